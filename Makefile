@@ -1,0 +1,37 @@
+# The front door. CMake does the building.
+BUILD ?= build
+PYTHON := /usr/bin/python3
+SOURCES = $(shell find src lab tests bench proto -name '*.cc' -o -name '*.h' -o -name '*.proto')
+
+.PHONY: build demo test unit end-to-end lint format configure clean
+
+build: configure
+	cmake --build $(BUILD)
+
+configure:
+	@tools/install-packages build
+	@test -f $(BUILD)/build.ninja || cmake -B $(BUILD) -G Ninja $(CMAKE_FLAGS)
+
+demo: build
+	$(BUILD)/bin/gangway-lab run scenarios/demo.toml
+
+test:
+	@tools/install-packages build test
+	$(MAKE) lint unit end-to-end
+
+unit: build
+	cmake --build $(BUILD) --target tests
+	ctest --test-dir $(BUILD) --output-on-failure -j $$(nproc)
+
+end-to-end: build
+	$(PYTHON) -m pytest -q tests
+
+lint: build
+	clang-format-19 --dry-run --Werror $(SOURCES)
+	run-clang-tidy-19 -quiet -p $(BUILD) '^$(CURDIR)/(src|lab)/'
+
+format:
+	clang-format-19 -i $(SOURCES)
+
+clean:
+	rm -rf $(BUILD)

@@ -1,0 +1,43 @@
+# One library for each folder, from every .cc file in it but main.cc. A folder may use only those
+# listed before it.
+function(layer name)
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS ${name}/*.cc)
+  list(FILTER sources EXCLUDE REGEX "/main\\.cc$")
+  if(sources)
+    add_library(gangway_${name} STATIC ${sources})
+    target_link_libraries(gangway_${name} PUBLIC ${ARGN})
+  else()
+    add_library(gangway_${name} INTERFACE)
+    target_link_libraries(gangway_${name} INTERFACE ${ARGN})
+  endif()
+endfunction()
+
+layer(base gangway_proto Boost::headers fmt::fmt spdlog::spdlog absl::flat_hash_map
+      absl::flat_hash_set OpenSSL::SSL Threads::Threads tomlplusplus::tomlplusplus
+      nlohmann_json::nlohmann_json)
+target_include_directories(gangway_base PUBLIC ${CMAKE_CURRENT_SOURCE_DIR})
+target_compile_definitions(gangway_base PUBLIC BOOST_ASIO_SEPARATE_COMPILATION
+                           GANGWAY_VERSION="${PROJECT_VERSION}")
+layer(page gangway_base IPSec_MB zstd xxhash)
+layer(net gangway_base)
+layer(guest gangway_page)
+layer(store gangway_net)
+layer(ledger gangway_store)
+layer(rack gangway_ledger)
+layer(vault gangway_page gangway_rack)
+layer(dedup gangway_vault gangway_guest)
+layer(move gangway_dedup)
+layer(agent gangway_move)
+layer(drain gangway_ledger)
+layer(api gangway_drain)
+layer(daemon gangway_agent gangway_api)
+layer(cli gangway_net CLI11::CLI11)
+
+if(EXISTS ${CMAKE_CURRENT_SOURCE_DIR}/daemon/main.cc)
+  add_executable(gangwayd daemon/main.cc)
+  target_link_libraries(gangwayd gangway_daemon CLI11::CLI11)
+endif()
+if(EXISTS ${CMAKE_CURRENT_SOURCE_DIR}/cli/main.cc)
+  add_executable(gangway cli/main.cc)
+  target_link_libraries(gangway gangway_cli)
+endif()

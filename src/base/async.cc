@@ -1,0 +1,96 @@
+#include "base/async.h"
+
+#include <spdlog/spdlog.h>
+
+#include <boost/asio/co_spawn.hpp>
+#include <boost/asio/redirect_error.hpp>
+
+namespace gangway {
+namespace {
+
+Task<> keep_alive(std::function<Task<>()> body) { co_await body(); }
+
+}  // namespace
+
+asio::io_context& loop() {
+  // Never destroyed: pool threads may still post to it while the process exits.
+  static auto* context = new asio::io_context(1);
+  return *context;
+}
+
+void spawn(std::string what, Task<> task) {
+  asio::co_spawn(loop(), attempt(std::move(task)),
+                 [what = std::move(what)](const std::exception_ptr&, std::optional<Error> error) {
+                   if (error) spdlog::warn("{}: {}", what, error->what());
+                 });
+}
+
+void spawn(std::string what, std::function<Task<>()> body) {
+  spawn(std::move(what), keep_alive(std::move(body)));
+}
+
+void run(std::function<Task<>()> body) {
+  std::exception_ptr failure;
+  asio::co_spawn(loop(), keep_alive(std::move(body)), [&](const std::exception_ptr& thrown) {
+    failure = thrown;
+    loop().stop();
+  });
+  loop().restart();
+  loop().run();
+  if (failure) std::rethrow_exception(failure);
+}
+
+Task<> sleep(Duration duration) {
+  asio::steady_timer timer(loop(), duration);
+  co_await timer.async_wait(asio::use_awaitable);
+}
+
+Task<std::optional<Error>> attempt(Task<> task) {
+  try {
+    co_await std::move(task);
+  } catch (const Error& error) {
+    co_return error;
+  } catch (const std::exception& other) {
+    co_return Error(Error::kFailed, "{}", other.what());
+  }
+  co_return std::nullopt;
+}
+
+void Signal::notify() {
+  for (asio::steady_timer& waiter : waiters_) waiter.cancel();
+}
+
+Task<> Signal::wait(Time deadline) {
+  const auto waiter = waiters_.emplace(waiters_.end(), loop(), deadline);
+  boost::system::error_code woken;
+  co_await waiter->async_wait(asio::redirect_error(asio::use_awaitable, woken));
+  waiters_.erase(waiter);
+}
+
+void Gate::Leave::operator()(Gate* gate) const {
+  ++gate->admitted_;
+  gate->changed_.notify();
+}
+
+Task<Gate::Pass> Gate::enter() {
+  const uint64_t ticket = tickets_++;
+  co_await changed_.until([&] { return ticket < admitted_; });
+  co_return Pass(this);
+}
+
+void Group::start(Task<> task) {
+  ++state_->running;
+  asio::co_spawn(loop(), std::move(task), [state = state_](const std::exception_ptr& thrown) {
+    if (!state->failure) state->failure = thrown;
+    if (--state->running == 0) state->finished.notify();
+  });
+}
+
+void Group::start(std::function<Task<>()> body) { start(keep_alive(std::move(body))); }
+
+Task<> Group::join() {
+  co_await state_->finished.until([&] { return state_->running == 0; });
+  if (state_->failure) std::rethrow_exception(std::exchange(state_->failure, nullptr));
+}
+
+}  // namespace gangway

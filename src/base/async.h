@@ -1,0 +1,108 @@
+// Gangway's one model of concurrency. All state belongs to one thread, which runs coroutines on
+// loop(). Work that computes or blocks goes to a Pool (base/pool.h), and touches only what it is
+// handed.
+//
+// Nothing is cancelled from outside: every wait has a deadline, or ends when a connection closes.
+// A coroutine's reference arguments must outlive it, so one that is spawned takes values.
+#pragma once
+
+#include <utility>
+
+#include <boost/asio/awaitable.hpp>
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/steady_timer.hpp>
+#include <boost/asio/use_awaitable.hpp>
+#include <exception>
+#include <functional>
+#include <list>
+#include <memory>
+#include <optional>
+
+#include "base/error.h"
+#include "base/units.h"
+
+namespace gangway {
+
+namespace asio = boost::asio;
+
+template <typename T = void>
+using Task = asio::awaitable<T>;
+
+asio::io_context& loop();
+
+// Starts a task in the background. If it throws, that is logged as a failure of `what`.
+void spawn(std::string what, Task<> task);
+// The same for a coroutine lambda, whose captures are kept alive until it ends.
+void spawn(std::string what, std::function<Task<>()> body);
+
+// Runs the loop until the task ends, and throws what it throws. For main() and tests.
+void run(std::function<Task<>()> body);
+
+Task<> sleep(Duration duration);
+
+// Runs a task and returns what it threw, if anything: C++ allows no co_await in a catch block.
+Task<std::optional<Error>> attempt(Task<> task);
+
+// A condition variable for coroutines.
+class Signal {
+ public:
+  Signal() = default;
+  Signal(const Signal&) = delete;
+  Signal& operator=(const Signal&) = delete;
+
+  void notify();  // wakes all who are waiting now
+  // Returns after a notify() or at the deadline. The signal must outlive the wait.
+  Task<> wait(Time deadline = Time::max());
+
+  // Returns whether the condition came true before the deadline.
+  template <typename Condition>
+  Task<bool> until(Condition condition, Time deadline = Time::max()) {
+    while (!condition()) {
+      if (now() >= deadline) co_return false;
+      co_await wait(deadline);
+    }
+    co_return true;
+  }
+
+ private:
+  std::list<asio::steady_timer> waiters_;
+};
+
+// Lets a bounded number of coroutines in at a time, in the order of their arrival.
+class Gate {
+ public:
+  struct Leave {
+    void operator()(Gate* gate) const;
+  };
+  using Pass = std::unique_ptr<Gate, Leave>;
+
+  explicit Gate(size_t capacity = 1) : admitted_(capacity) {}
+  Task<Pass> enter();
+
+ private:
+  uint64_t tickets_ = 0;
+  uint64_t admitted_;
+  Signal changed_;
+};
+
+// Tasks that run side by side. They may refer to the caller's locals only if the caller always
+// reaches join(), so it must not throw in between.
+class Group {
+ public:
+  void start(Task<> task);
+  void start(std::function<Task<>()> body);
+  size_t running() const { return state_->running; }
+  bool failed() const { return state_->failure != nullptr; }
+  // Waits for all of them, then throws what the first to fail threw.
+  Task<> join();
+
+ private:
+  struct State {
+    size_t running = 0;
+    std::exception_ptr failure;
+    Signal finished;
+  };
+  std::shared_ptr<State> state_ = std::make_shared<State>();
+};
+
+}  // namespace gangway

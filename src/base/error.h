@@ -1,0 +1,53 @@
+#pragma once
+
+#include <fmt/format.h>
+
+#include <cerrno>
+#include <stdexcept>
+#include <string>
+#include <system_error>
+
+namespace gangway {
+
+// The one way in which Gangway reports a failure. Its text says what was being done, to what, and
+// if possible what the reader can do next. It travels across calls between daemons intact.
+class Error : public std::runtime_error {
+ public:
+  enum Kind {
+    kFailed = 1,
+    kInvalid,  // bad input: repeating it cannot help
+    kNotFound,
+    kDenied,    // the caller's certificate does not allow it
+    kConflict,  // the state of things does not allow it
+    kNoRoom,    // memory or disk
+    kCorrupt,   // bytes failed their check
+    kUnknown,   // no answer: a request may or may not have taken effect
+  };
+
+  template <typename... Args>
+  Error(Kind kind, fmt::format_string<Args...> text, Args&&... args)
+      : std::runtime_error(fmt::format(text, std::forward<Args>(args)...)), kind_(kind) {}
+
+  Kind kind() const { return kind_; }
+
+ private:
+  Kind kind_;
+};
+
+// An Error for the system call that has just failed.
+inline Error system_error(std::string_view doing) {
+  const int code = errno;
+  const auto kind = code == ENOSPC || code == EDQUOT || code == ENOMEM ? Error::kNoRoom
+                    : code == ENOENT                                   ? Error::kNotFound
+                                                                       : Error::kFailed;
+  return {kind, "{}: {}", doing, std::generic_category().message(code)};
+}
+
+[[noreturn]] void invariant_failed(const char* condition, const char* file, int line);
+
+}  // namespace gangway
+
+// For what only a bug of ours could make false. Checked in release builds too: a daemon's death
+// never harms a guest, but carrying on might.
+#define GANGWAY_CHECK(condition) \
+  ((condition) ? (void)0 : ::gangway::invariant_failed(#condition, __FILE__, __LINE__))

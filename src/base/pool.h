@@ -1,0 +1,56 @@
+#pragma once
+
+#include <array>
+#include <condition_variable>
+#include <deque>
+#include <functional>
+#include <mutex>
+#include <type_traits>
+
+#include "base/async.h"
+
+namespace gangway {
+
+enum class Priority { kUrgent, kNormal };  // kUrgent: a guest is paused, or about to be
+
+// Threads for work that must stay off the loop. They start when needed and end when idle. Called
+// from the loop only. The caller waits, so the work may refer to the caller's locals.
+class Pool {
+ public:
+  Pool(size_t most_threads, int nice) : most_threads_(most_threads), nice_(nice) {}
+
+  // Returns what the work returns, or throws what it throws.
+  template <typename Work, typename Result = std::invoke_result_t<Work>>
+  Task<Result> run(Work work, Priority priority = Priority::kNormal) {
+    if constexpr (std::is_void_v<Result>) {
+      co_await execute(std::ref(work), priority);
+    } else {
+      std::optional<Result> result;
+      co_await execute([&] { result.emplace(work()); }, priority);
+      co_return std::move(*result);
+    }
+  }
+
+  // Calls work(begin, end) for slices of [0, count), each at most `grain` long, on many threads.
+  Task<> for_slices(size_t count, size_t grain, std::function<void(size_t, size_t)> work,
+                    Priority priority = Priority::kNormal);
+
+ private:
+  Task<> execute(std::function<void()> work, Priority priority);
+  void submit(std::function<void()> job, Priority priority);
+  void serve();
+
+  const size_t most_threads_;
+  const int nice_;
+  std::mutex mutex_;
+  std::condition_variable work_arrived_;
+  std::array<std::deque<std::function<void()>>, 2> queues_;  // by Priority
+  size_t threads_ = 0;
+  size_t idle_threads_ = 0;
+};
+
+Pool& compute();     // hashing and compression
+Pool& background();  // the same, when nobody is waiting: it yields to guests
+Pool& blocking();    // disks and child processes
+
+}  // namespace gangway

@@ -1,0 +1,65 @@
+#include "base/units.h"
+
+#include <charconv>
+#include <initializer_list>
+
+#include "base/error.h"
+
+namespace gangway {
+namespace {
+
+struct Unit {
+  std::string_view suffix;
+  double scale;
+};
+
+double parse(std::string_view text, std::initializer_list<Unit> units, std::string_view expected) {
+  double number = 0;
+  const auto [rest, problem] = std::from_chars(text.begin(), text.end(), number);
+  if (problem == std::errc() && number >= 0) {
+    for (const Unit& unit : units) {
+      const double value = number * unit.scale;
+      if (std::string_view(rest, text.end()) == unit.suffix && value < 9e18) return value;
+    }
+  }
+  throw Error(Error::kInvalid, "\"{}\" is not {}", text, expected);
+}
+
+std::string format_decimal(double value, std::string_view unit) {
+  for (const char* prefix : {"", "k", "M", "G"}) {
+    if (value < 999.5) return fmt::format("{:.3g} {}{}", value, prefix, unit);
+    value /= 1000;
+  }
+  return fmt::format("{:.1f} T{}", value, unit);
+}
+
+}  // namespace
+
+uint64_t parse_size(std::string_view text) {
+  return parse(text, {{"B", 1}, {"KiB", kKiB}, {"MiB", kMiB}, {"GiB", kGiB}, {"TiB", 1024 * kGiB}},
+               "a size such as 256MiB or 8GiB");
+}
+
+uint64_t parse_bit_rate(std::string_view text) {
+  return parse(text, {{"bps", 1}, {"kbps", 1e3}, {"Kbps", 1e3}, {"Mbps", 1e6}, {"Gbps", 1e9}},
+               "a rate such as 400Mbps or 2.5Gbps");
+}
+
+Duration parse_duration(std::string_view text) {
+  return Duration(static_cast<int64_t>(
+      parse(text, {{"us", 1e3}, {"ms", 1e6}, {"s", 1e9}, {"m", 60e9}, {"h", 3600e9}},
+            "a time such as 300ms, 20s or 5m")));
+}
+
+std::string format_bytes(double bytes) { return format_decimal(bytes, "B"); }
+std::string format_bit_rate(double bits_per_second) {
+  return format_decimal(bits_per_second, "bps");
+}
+
+std::string format_duration(Duration duration) {
+  if (duration < 1s) return fmt::format("{} ms", duration / 1ms);
+  if (duration < 2min) return fmt::format("{:.1f} s", to_seconds(duration));
+  return fmt::format("{} min {} s", duration / 1min, duration % 1min / 1s);
+}
+
+}  // namespace gangway

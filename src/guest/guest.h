@@ -1,0 +1,81 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/file.h"
+#include "base/units.h"
+#include "proto/ledger.pb.h"
+
+namespace gangway::guest {
+
+struct PageRange {
+  PageNumber begin;
+  PageNumber end;
+};
+
+// One copy of a guest: a process of its own, which outlives the daemon and this object. This is
+// all that the engine knows of emulated guests and QEMU alike.
+//
+// Every call but memory() may block, for a bounded time, and throws Error. Any thread may call;
+// take_dirty() may overlap the others and never waits for them.
+class Guest {
+ public:
+  virtual ~Guest() = default;
+
+  // All of its memory, mapped shared. Valid while this object lives, even if the process has died.
+  virtual MutableBytes memory() = 0;
+
+  // The pages that the process may have written since the last call, in order. The first call
+  // starts the tracking, and may report anything. It is only a hint: it misses a device's writes,
+  // and does not see writes through memory(). Nothing if the kernel cannot track at all.
+  virtual std::optional<std::vector<PageRange>> take_dirty() = 0;
+
+  // When it returns, nothing writes to the memory until resume(). Both are safe to repeat.
+  virtual void pause() = 0;
+  virtual void resume() = 0;
+
+  // Holds the guest back for this share of its time; 0 lifts that. It lapses by itself unless it
+  // is repeated within two seconds, so that a daemon's death cannot leave a guest slowed.
+  virtual void slow_down(double share) = 0;
+
+  // Once for each pause. resume() must still work afterwards.
+  virtual std::string save_device_state() = 0;
+  // Once, on a copy started as Start::kEmpty whose memory has been filled. It stays paused.
+  virtual void load_device_state(std::string_view state) = 0;
+
+  virtual bool is_alive() = 0;  // does not block
+  // Ends the process, and waits until it can no longer run.
+  virtual void destroy() = 0;
+};
+
+// How a host runs guests: the [guests] table of its configuration.
+struct Settings {
+  std::string host;  // this host's name
+  Path emulated_program = "gangway-guest";
+  Path qemu_program = "qemu-system-x86_64";
+  std::string user;  // that guests run as; empty for the daemon's own
+};
+
+enum class Start {
+  kBoot,   // as its definition says
+  kEmpty,  // with all memory zero, to be filled
+};
+
+// Starts a copy, paused. It keeps its memory and sockets in `directory`, which the caller has made
+// on a tmpfs and removes after destroy().
+std::unique_ptr<Guest> start(const Settings& settings, const proto::GuestDefinition& definition,
+                             const Path& directory, Start how);
+
+// Takes over the copy that an earlier daemon started in `directory`, running or paused as it is.
+// Null only if its process is certainly gone, or never came up and has now been ended.
+std::unique_ptr<Guest> adopt(const Settings& settings, const proto::GuestDefinition& definition,
+                             const Path& directory);
+
+// Whether running it can change something outside its memory, such as a disk. If so, its image is
+// no longer safe to restore once it has resumed.
+bool writes_to_disk(const proto::GuestDefinition& definition);
+
+}  // namespace gangway::guest

@@ -1,0 +1,134 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <google/protobuf/message_lite.h>
+
+#include <any>
+#include <deque>
+#include <memory>
+
+#include "base/async.h"
+#include "base/bytes.h"
+#include "net/identity.h"
+#include "proto/net.pb.h"
+
+namespace gangway::net {
+
+class Router;
+class TlsStream;
+
+// Holds a connection's sending to what the uplinks on its path allow.
+class Pacer {
+ public:
+  virtual ~Pacer() = default;
+  // Waits for leave to put bytes on the wire, headers included, and says how many: some, and at
+  // most `wanted`. If it throws, the connection closes.
+  virtual Task<size_t> acquire(size_t wanted) = 0;
+  // That many more of the acquired bytes have been acknowledged by the peer. `extra` bytes were
+  // sent without leave, as retransmissions.
+  virtual void delivered(size_t bytes, size_t extra) = 0;
+  // Nothing more will be sent. Ends any acquire().
+  virtual void close() = 0;
+};
+
+// A reply with the bulk bytes that came beside it.
+template <typename Body>
+struct WithPayload {
+  Body body;
+  Buffer payload;
+};
+
+// An authenticated connection on which either end may call the other, many calls at a time. Calls
+// are handed to their handlers in the order in which they were made. Loop only.
+//
+// A peer that owes a reply and stops answering pings is given up after Network::patience(), so a
+// call needs a deadline only against a peer that is alive but stuck.
+class Connection : public std::enable_shared_from_this<Connection> {
+ public:
+  static constexpr size_t kLargestMessage = 32 * kMiB;
+  static constexpr Duration kDefaultTimeout = 60s;
+
+  Connection(std::unique_ptr<TlsStream> stream, const Router& router, Duration patience);
+  ~Connection();
+  void start();  // once; it then keeps itself alive until it is closed
+
+  // Throws what the peer's handler threw, or Error::kUnknown if no reply came.
+  template <typename Reply>
+  Task<Reply> call(const google::protobuf::MessageLite& request,
+                   Duration timeout = kDefaultTimeout) {
+    Reply reply;
+    co_await exchange(request, Buffer(), reply, timeout);
+    co_return reply;
+  }
+  template <typename Reply>
+  Task<WithPayload<Reply>> call_with(const google::protobuf::MessageLite& request, Buffer payload,
+                                     Duration timeout = kDefaultTimeout) {
+    WithPayload<Reply> reply;
+    reply.payload = co_await exchange(request, std::move(payload), reply.body, timeout);
+    co_return reply;
+  }
+  // A call whose reply is neither sent nor awaited.
+  void tell(const google::protobuf::MessageLite& request, Buffer payload = {});
+
+  // Fails every call, and discards whatever the kernel has not sent yet.
+  void close(std::string reason);
+  bool is_open() const { return !close_reason_; }
+  // Waits for the close and returns its reason. Meanwhile the peer must answer pings.
+  Task<std::string> watch();
+
+  const Identity& peer() const { return peer_; }
+  void pace_with(std::shared_ptr<Pacer> pacer) { pacer_ = std::move(pacer); }
+  size_t backlog() const { return backlog_; }  // bytes waiting to be sent
+  uint64_t wire_bytes() const { return wire_bytes_; }
+
+  std::any session;  // for handlers: what they know of this connection; cleared when it closes
+
+ private:
+  struct Pending;
+
+  Task<Buffer> exchange(const google::protobuf::MessageLite& request, Buffer payload,
+                        google::protobuf::MessageLite& reply, Duration timeout);
+  void send(const proto::Envelope& envelope, Buffer payload);
+  Task<> write_messages();
+  void write_chunk(size_t size);
+  void write_signal(uint32_t signal);
+  Task<> follow_delivery();
+  Task<> read_messages();
+  Task<> read_stream(MutableBytes into);
+  Task<> answer(proto::Envelope request, Buffer payload);
+  Task<> mind_peer();
+  void run_until_closed(Task<> task);
+
+  const std::unique_ptr<TlsStream> stream_;
+  const Router& router_;
+  const Duration patience_;
+  const Identity peer_;
+  std::optional<std::string> close_reason_;
+  Signal closed_;
+
+  uint64_t last_call_ = 0;
+  absl::flat_hash_map<uint64_t, Pending*> pending_;
+  size_t watchers_ = 0;
+  Signal expecting_;
+  size_t answering_ = 0;
+  size_t answering_bytes_ = 0;
+  Signal room_;
+  uint32_t chunk_left_ = 0;
+
+  std::deque<Buffer> outbox_;
+  size_t backlog_ = 0;
+  Signal outbox_filled_;
+  std::shared_ptr<Pacer> pacer_;
+  struct InFlight {
+    uint64_t end;    // in the TCP stream
+    size_t granted;  // by the pacer
+  };
+  std::deque<InFlight> in_flight_;
+  size_t in_flight_bytes_ = 0;
+  Signal in_flight_changed_;
+  uint64_t wire_bytes_ = 0;
+};
+
+using ConnectionPtr = std::shared_ptr<Connection>;
+
+}  // namespace gangway::net

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <boost/asio/ip/tcp.hpp>
+#include <map>
+
+#include "net/router.h"
+
+namespace gangway::net {
+
+// Peers with another version refuse each other in the TLS handshake.
+constexpr int kProtocolVersion = 1;
+
+// "10.0.0.1:7420" or "name:7420". Throws Error::kInvalid.
+asio::ip::tcp::endpoint parse_address(const std::string& address);
+
+// A daemon's door to the others. It lives as long as the loop runs. Loop only.
+class Network {
+ public:
+  // Connections are made from `address` too, so that a host's traffic is recognisably its own.
+  Network(Credentials& credentials, std::string address, Duration patience);
+
+  Router& router() { return router_; }
+  void listen();
+
+  // A new connection, which the caller must close. The peer's certificate must bear `name`; if
+  // that is empty it must be a control host's. Throws Error::kUnknown if it cannot be reached.
+  Task<ConnectionPtr> dial(std::string name, std::string address);
+  // The same, but shared by all who ask, and dialled again once it has closed.
+  Task<ConnectionPtr> shared(std::string name, std::string address);
+
+  Credentials& credentials() { return credentials_; }
+  const Identity& identity() const { return credentials_.identity(); }
+  const std::string& address() const { return address_; }
+  Duration patience() const { return patience_; }  // with a silent peer
+
+ private:
+  struct Shared {
+    ConnectionPtr connection;
+    bool dialling = false;
+    std::optional<Error> failure;
+    Signal dialled;
+  };
+
+  Task<> accept_all(asio::ip::tcp::acceptor acceptor);
+  Task<> welcome(asio::ip::tcp::socket socket);
+
+  Credentials& credentials_;
+  const std::string address_;
+  const Duration patience_;
+  Router router_;
+  std::map<std::pair<std::string, std::string>, Shared> shared_;
+  size_t handshakes_ = 0;
+};
+
+}  // namespace gangway::net

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "net/network.h"
+#include "proto/api.pb.h"
+
+namespace gangway::drain {
+
+struct Settings {
+  uint64_t default_cap = 0;  // bits a second
+  uint32_t copies = 2;
+  std::vector<std::string> power_probe;  // a command, or empty
+};
+
+// Everything that an administrator can ask for; proto/api.proto says what each request means.
+// `actor` is the name on the caller's certificate, for the event log: whether the caller may make
+// the request is not checked here. Loop only.
+//
+// Every call throws Error::kUnknown unless this control host is the coordinator, or if it stops
+// being so meanwhile; all are safe to repeat at the next one. Bad input is kInvalid or kNotFound.
+class Coordinator {
+ public:
+  bool leading() const;
+
+  // Throws kConflict if the request's deadline cannot be met, and says what cap would meet it.
+  Task<api::Drain> start_drain(api::DrainRequest request, std::string actor);
+  Task<api::Plan> plan_drain(api::DrainRequest request);
+  Task<api::Drain> watch_drain(api::WatchDrain request);
+  Task<api::Drain> steer_drain(api::SteerDrain request, std::string actor);
+  api::DrainList list_drains();
+  api::Report report(const std::string& drain);
+
+  Task<> cordon(api::Cordon request, std::string actor);
+  Task<> set_rack_cap(api::SetRackCap request, std::string actor);
+  Task<> confirm_off(api::ConfirmOff request, std::string actor);
+  Task<> set_group(proto::GroupRecord group, std::string actor);
+  Task<> delete_group(std::string name, std::string actor);
+  api::GroupList list_groups();
+
+  // These three return once the guests run, are gone or are stranded, or else after a minute with
+  // those that are not there yet still booting or deleting. Each replies with the guests named.
+  Task<api::VmList> create_vms(api::CreateVms request, std::string actor);
+  Task<api::VmList> delete_vms(api::VmNames request, std::string actor);
+  Task<api::VmList> reboot_vms(api::VmNames request, std::string actor);  // stranded ones only
+  api::VmList list_vms();
+  api::ImageSource locate_image(const std::string& guest);
+  Task<api::Pruned> prune_images(api::PruneImages request, std::string actor);
+
+  Task<api::Status> status();
+  api::EventList list_events(const api::ListEvents& request);
+};
+
+}  // namespace gangway::drain

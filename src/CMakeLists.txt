@@ -31,7 +31,7 @@ layer(agent gangway_move)
 layer(drain gangway_ledger)
 layer(api gangway_drain)
 layer(daemon gangway_agent gangway_api)
-layer(cli gangway_net CLI11::CLI11)
+layer(cli gangway_net absl::strings CLI11::CLI11)
 
 if(EXISTS ${CMAKE_CURRENT_SOURCE_DIR}/daemon/main.cc)
   add_executable(gangwayd daemon/main.cc)

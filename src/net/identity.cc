@@ -47,6 +47,11 @@ std::shared_ptr<SSL_CTX> load_context(const TlsFiles& files) {
 
 }  // namespace
 
+std::string_view name_of(Identity::Role role) {
+  constexpr std::string_view kNames[] = {"host", "control", "admin", "viewer"};
+  return kNames[static_cast<int>(role)];
+}
+
 Credentials::Credentials(TlsFiles files)
     : files_(std::move(files)),
       context_(load_context(files_)),

@@ -17,6 +17,8 @@ struct Identity {
   std::string rack;
 };
 
+std::string_view name_of(Identity::Role role);
+
 struct TlsFiles {
   Path authority;    // the cluster's certificate authority
   Path certificate;  // this party's

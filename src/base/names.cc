@@ -1,0 +1,27 @@
+#include "base/names.h"
+
+#include <algorithm>
+#include <cctype>
+
+#include "base/error.h"
+
+namespace gangway {
+
+bool is_name(std::string_view text) {
+  const auto is_plain = [](unsigned char c) {
+    return std::isalnum(c) != 0 || c == '.' || c == '-' || c == '_';
+  };
+  return !text.empty() && text.size() <= 63 &&
+         std::isalnum(static_cast<unsigned char>(text.front())) != 0 &&
+         std::ranges::all_of(text, is_plain);
+}
+
+void check_name(std::string_view what, std::string_view text) {
+  if (is_name(text)) return;
+  throw Error(Error::kInvalid,
+              "\"{:.80}\" cannot name {}: use up to 63 letters, digits, dots, dashes and "
+              "underscores, starting with a letter or a digit",
+              text, what);
+}
+
+}  // namespace gangway

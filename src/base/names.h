@@ -1,0 +1,13 @@
+#pragma once
+
+#include <string_view>
+
+namespace gangway {
+
+// Names of hosts, racks, guests and drains end up in paths, keys, URLs and logs, so they are kept
+// plain: 1 to 63 letters, digits, dots, dashes and underscores, the first a letter or a digit.
+bool is_name(std::string_view text);
+// Throws Error::kInvalid, saying that `text` cannot be the name of `what` ("a rack").
+void check_name(std::string_view what, std::string_view text);
+
+}  // namespace gangway

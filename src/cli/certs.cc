@@ -1,0 +1,110 @@
+#include <absl/strings/str_split.h>
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+
+#include "base/error.h"
+#include "cli/command.h"
+#include "net/authority.h"
+
+namespace gangway::cli {
+namespace {
+
+using net::Authority;
+using Role = net::Identity::Role;
+
+struct Options {
+  std::string directory;
+  std::string role;
+  std::string rack;
+  std::vector<std::string> names;
+  int days = Authority::kDefaultDays;
+  bool superseded = false;
+};
+
+const std::map<std::string, Role> kRoles = {{"host", Role::kHost},
+                                            {"control", Role::kControl},
+                                            {"admin", Role::kAdmin},
+                                            {"viewer", Role::kViewer}};
+
+void tell(const Invocation& invocation, const nlohmann::json& result, const std::string& words) {
+  fmt::print("{}\n", invocation.json ? result.dump(2) : words);
+}
+
+void init(const Invocation& invocation, const Options& options) {
+  Authority::create(options.directory);
+  tell(invocation, {{"authority", Path(options.directory) / "ca.pem"}},
+       fmt::format("Made an authority in {}. Keep ca.key off the cluster's hosts.",
+                   options.directory));
+}
+
+void issue(const Invocation& invocation, const Options& options) {
+  const Role role = kRoles.at(options.role);
+  if ((role == Role::kHost) == options.rack.empty()) {
+    throw Error(Error::kInvalid, "--rack is needed with --role host, and only with that");
+  }
+  const Authority authority(options.directory);
+  nlohmann::json issued = nlohmann::json::array();
+  for (const std::string& argument : options.names) {
+    const auto [name, list] =
+        std::pair<std::string, std::string>(absl::StrSplit(argument, absl::MaxSplits('=', 1)));
+    const std::vector<std::string> addresses = absl::StrSplit(list, ',', absl::SkipEmpty());
+    if (role == Role::kControl && addresses.empty()) {
+      throw Error(Error::kInvalid, "etcd needs a control host's address: write {}=IP", name);
+    }
+    const auto files = authority.issue({name, role, options.rack}, addresses, options.days);
+    issued.push_back({{"name", name}, {"certificate", files.certificate}, {"key", files.key}});
+  }
+  tell(
+      invocation, issued,
+      fmt::format("Issued {} in {}, for {} days.", issued.size(), options.directory, options.days));
+}
+
+void revoke(const Invocation& invocation, const Options& options) {
+  const Authority authority(options.directory);
+  size_t count = 0;
+  for (const std::string& name : options.names) {
+    count += authority.revoke(
+        name, options.superseded ? Authority::Which::kSuperseded : Authority::Which::kAll);
+  }
+  tell(invocation, {{"revoked", count}, {"list", authority.revocation_list()}},
+       fmt::format("Revoked {}. Copy {} to every host: it takes effect there within seconds.",
+                   count, authority.revocation_list().string()));
+}
+
+}  // namespace
+
+void add_certs_commands(CLI::App& app, Invocation& invocation) {
+  const auto options = std::make_shared<Options>();
+  CLI::App* certs = app.add_subcommand("certs", "Make and revoke the cluster's certificates");
+  certs->require_subcommand(1);
+  const auto add = [&](const char* name, const char* summary, auto action) {
+    CLI::App* command = certs->add_subcommand(name, summary);
+    command->add_option("DIR", options->directory, "The authority's directory")->required();
+    return command->callback([&invocation, options, action] { action(invocation, *options); });
+  };
+
+  add("init", "Make a new authority: DIR/ca.pem, ca.key and revoked.pem", init);
+
+  CLI::App* command = add("issue", "Make DIR/NAME.pem and DIR/NAME.key for each name", issue);
+  command->add_option("NAME", options->names, "NAME, or NAME=ADDRESS[,ADDRESS...]")->required();
+  command->add_option("--role", options->role, "What the holders may do")
+      ->required()
+      ->check(CLI::IsMember(kRoles));
+  command->add_option("--rack", options->rack, "The hosts' rack");
+  command->add_option("--days", options->days, "How long they last")
+      ->capture_default_str()
+      ->check(CLI::Range(1, 7300));
+  command->footer(
+      "To rotate a certificate, issue it again and copy both files over the old ones.\n\n"
+      "Examples:\n"
+      "  gangway certs issue pki --role host --rack r01 r01-h01 r01-h02\n"
+      "  gangway certs issue pki --role control control-1=10.0.0.1\n"
+      "  gangway certs issue pki --role admin alice");
+
+  command = add("revoke", "Add names' certificates to DIR/revoked.pem", revoke);
+  command->add_option("NAME", options->names, "Whose certificates")->required();
+  command->add_flag("--superseded", options->superseded, "Spare each name's latest certificate");
+}
+
+}  // namespace gangway::cli

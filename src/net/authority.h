@@ -1,0 +1,48 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "net/identity.h"
+
+namespace gangway::net {
+
+// Only control hosts' certificates bear this DNS name, so that etcd can admit them alone.
+constexpr std::string_view kControlDnsName = "control.gangway";
+
+// The cluster's certificate authority: a directory that holds
+//
+//   ca.pem, ca.key        its own certificate and key
+//   revoked.pem           its revocation list
+//   issued.txt            one line for each certificate: serial number, name
+//   NAME.pem, NAME.key    the latest certificate of each name
+//
+// Keys are ECDSA P-256 and certificates carry little else, because handshakes count against the
+// cap. Every call blocks and throws Error.
+class Authority {
+ public:
+  static constexpr int kDefaultDays = 825;
+
+  // Makes a new one. Throws Error::kConflict if the directory holds one already.
+  static Authority create(const Path& directory);
+  explicit Authority(Path directory);
+
+  // Good for both ends of a connection. `addresses` are the IP addresses or DNS names at which
+  // etcd or a browser will look for the holder. Earlier certificates of that name stay valid.
+  TlsFiles issue(const Identity& holder, const std::vector<std::string>& addresses = {},
+                 int days = kDefaultDays) const;
+
+  enum class Which { kAll, kSuperseded };  // kSuperseded spares the latest
+  // Adds a name's certificates to the revocation list, and says how many were not on it yet.
+  size_t revoke(const std::string& name, Which which = Which::kAll) const;
+
+  Path revocation_list() const { return directory_ / "revoked.pem"; }
+
+ private:
+  Path directory_;
+  std::shared_ptr<X509> certificate_;
+  std::shared_ptr<EVP_PKEY> key_;
+};
+
+}  // namespace gangway::net

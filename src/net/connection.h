@@ -77,9 +77,10 @@ class Connection : public std::enable_shared_from_this<Connection> {
   Task<std::string> watch();
 
   const Identity& peer() const { return peer_; }
-  void pace_with(std::shared_ptr<Pacer> pacer) { pacer_ = std::move(pacer); }
-  size_t backlog() const { return backlog_; }  // bytes waiting to be sent
-  uint64_t wire_bytes() const { return wire_bytes_; }
+  void pace_with(std::shared_ptr<Pacer> pacer);  // once
+  bool is_paced() const { return pacer_ != nullptr; }
+  size_t backlog() const { return backlog_; }          // bytes waiting to be sent
+  uint64_t wire_bytes() const { return wire_bytes_; }  // sent, if it is paced
 
   std::any session;  // for handlers: what they know of this connection; cleared when it closes
 
@@ -90,9 +91,11 @@ class Connection : public std::enable_shared_from_this<Connection> {
                         google::protobuf::MessageLite& reply, Duration timeout);
   void send(const proto::Envelope& envelope, Buffer payload);
   Task<> write_messages();
+  Task<> write_granted();
   void write_chunk(size_t size);
   void write_signal(uint32_t signal);
   Task<> follow_delivery();
+  void note_delivery();
   Task<> read_messages();
   Task<> read_stream(MutableBytes into);
   Task<> answer(proto::Envelope request, Buffer payload);
@@ -124,7 +127,6 @@ class Connection : public std::enable_shared_from_this<Connection> {
     size_t granted;  // by the pacer
   };
   std::deque<InFlight> in_flight_;
-  size_t in_flight_bytes_ = 0;
   Signal in_flight_changed_;
   uint64_t wire_bytes_ = 0;
 };

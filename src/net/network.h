@@ -7,7 +7,7 @@
 
 namespace gangway::net {
 
-// Peers with another version refuse each other in the TLS handshake.
+// Peers with another version refuse each other.
 constexpr int kProtocolVersion = 1;
 
 // "10.0.0.1:7420" or "name:7420". Throws Error::kInvalid.
@@ -27,6 +27,8 @@ class Network {
   Task<ConnectionPtr> dial(std::string name, std::string address);
   // The same, but shared by all who ask, and dialled again once it has closed.
   Task<ConnectionPtr> shared(std::string name, std::string address);
+  // Closes that shared connection, if there is one.
+  void hang_up(const std::string& name, const std::string& address, std::string reason);
 
   Credentials& credentials() { return credentials_; }
   const Identity& identity() const { return credentials_.identity(); }

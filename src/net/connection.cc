@@ -1,0 +1,312 @@
+#include "net/connection.h"
+
+#include "net/router.h"
+#include "net/tls_stream.h"
+
+namespace gangway::net {
+namespace {
+
+constexpr uint32_t kPing = 0xffff'ffff;
+constexpr uint32_t kPong = 0xffff'fffe;
+constexpr size_t kLargestChunk = 256 * kKiB;
+
+// A peer with more calls open is hostile. One with more bytes waiting is made to wait.
+constexpr size_t kMostCalls = 2048;
+constexpr size_t kMostBytes = 64 * kMiB;
+
+// Grants that may sit in the kernel unacknowledged. After a stall they all go at once.
+constexpr size_t kMostGrantsInFlight = 12;
+constexpr Duration kDeliveryCheck = 2ms;
+
+constexpr int kChecksInPatience = 8;
+
+// Between bytes of the stream of messages and bytes on the wire, erring towards the cap.
+class WireCost {
+ public:
+  explicit WireCost(size_t segment_size)
+      : factor_((1 + double{TlsStream::kRecordOverhead} / TlsStream::kRecordSize) *
+                (1 + double{kPacketHeaders} / segment_size)) {}
+  size_t of(size_t bytes) const { return static_cast<size_t>(bytes * factor_) + kFixed + 1; }
+  size_t covered_by(size_t wire) const { return wire > kFixed ? (wire - kFixed) / factor_ : 0; }
+
+ private:
+  static constexpr size_t kFixed = sizeof(uint32_t) + TlsStream::kRecordOverhead + kPacketHeaders;
+  double factor_;
+};
+
+template <typename T>
+MutableBytes bytes_of(T& value) {
+  return {reinterpret_cast<uint8_t*>(&value), sizeof value};
+}
+
+}  // namespace
+
+struct Connection::Pending {
+  std::optional<proto::Envelope> reply;
+  Buffer payload;
+  Signal answered;
+};
+
+Connection::Connection(std::unique_ptr<TlsStream> stream, const Router& router, Duration patience)
+    : stream_(std::move(stream)),
+      router_(router),
+      patience_(patience),
+      peer_(peer_identity(stream_->session())) {}
+
+Connection::~Connection() = default;
+
+void Connection::start() {
+  run_until_closed(read_messages());
+  run_until_closed(write_messages());
+  run_until_closed(mind_peer());
+}
+
+void Connection::pace_with(std::shared_ptr<Pacer> pacer) {
+  GANGWAY_CHECK(!pacer_);
+  pacer_ = std::move(pacer);
+  is_open() ? run_until_closed(follow_delivery()) : pacer_->close();
+}
+
+void Connection::run_until_closed(Task<> task) {
+  spawn("connection", [](ConnectionPtr self, Task<> task) -> Task<> {
+    if (const auto error = co_await attempt(std::move(task))) self->close(error->what());
+  }(shared_from_this(), std::move(task)));
+}
+
+void Connection::close(std::string reason) {
+  if (!is_open()) return;
+  const ConnectionPtr self = shared_from_this();
+  close_reason_ = std::move(reason);
+  stream_->close();
+  if (pacer_) pacer_->close();
+  outbox_.clear();
+  backlog_ = 0;
+  for (auto& [id, pending] : pending_) pending->answered.notify();
+  for (Signal* signal : {&closed_, &expecting_, &room_, &outbox_filled_, &in_flight_changed_}) {
+    signal->notify();
+  }
+  session.reset();
+}
+
+Task<std::string> Connection::watch() {
+  const ConnectionPtr self = shared_from_this();
+  ++watchers_;
+  expecting_.notify();
+  co_await closed_.until([&] { return !is_open(); });
+  co_return *close_reason_;
+}
+
+// Counts checks rather than time, so that a daemon that was itself stopped blames nobody.
+Task<> Connection::mind_peer() {
+  const auto expecting = [&] { return watchers_ > 0 || !pending_.empty(); };
+  for (int silent = 0; is_open();) {
+    if (!expecting()) silent = 0;
+    co_await expecting_.until([&] { return expecting() || !is_open(); });
+    const uint64_t heard = stream_->bytes_read();
+    co_await closed_.until([&] { return !is_open(); }, now() + patience_ / kChecksInPatience);
+    const bool listening = answering_bytes_ <= kMostBytes;
+    silent = stream_->bytes_read() == heard && listening ? silent + 1 : 0;
+    if (silent >= kChecksInPatience) close("it was silent for " + format_duration(patience_));
+    if (silent >= 2) write_signal(kPing);
+  }
+}
+
+// ---- Calls
+
+Task<Buffer> Connection::exchange(const google::protobuf::MessageLite& request, Buffer payload,
+                                  google::protobuf::MessageLite& reply, Duration timeout) {
+  const ConnectionPtr self = shared_from_this();
+  proto::Envelope envelope;
+  envelope.set_call(++last_call_);
+  envelope.set_method(Router::method_of(request));
+  envelope.set_body(request.SerializeAsString());
+  send(envelope, std::move(payload));
+
+  Pending pending;
+  pending_[envelope.call()] = &pending;
+  expecting_.notify();
+  co_await pending.answered.until([&] { return pending.reply || !is_open(); }, now() + timeout);
+  pending_.erase(envelope.call());
+
+  if (!pending.reply) {
+    throw Error(Error::kUnknown, "no answer from {} to {}: {}", peer_.name, envelope.method(),
+                close_reason_.value_or("waited " + format_duration(timeout)));
+  }
+  if (const uint32_t kind = pending.reply->error_kind(); kind != 0) {
+    throw Error(kind <= Error::kUnknown ? static_cast<Error::Kind>(kind) : Error::kFailed,
+                "{}: {:.1000}", peer_.name, pending.reply->error());
+  }
+  if (!reply.ParseFromString(pending.reply->body())) {
+    throw Error(Error::kUnknown, "{} sent a malformed reply to {}", peer_.name, envelope.method());
+  }
+  co_return std::move(pending.payload);
+}
+
+void Connection::tell(const google::protobuf::MessageLite& request, Buffer payload) {
+  proto::Envelope envelope;
+  envelope.set_method(Router::method_of(request));
+  envelope.set_body(request.SerializeAsString());
+  send(envelope, std::move(payload));
+}
+
+Task<> Connection::answer(proto::Envelope request, Buffer payload) {
+  const size_t size = request.body().size() + payload.size();
+  Call call{.connection = shared_from_this(), .payload = std::move(payload)};
+  proto::Envelope reply;
+  reply.set_call(request.call());
+  const auto handle = [&]() -> Task<> {
+    reply.set_body(
+        co_await router_.dispatch(request.method(), std::move(*request.mutable_body()), call));
+  };
+  if (const auto error = is_open() ? co_await attempt(handle()) : std::nullopt) {
+    reply.set_error_kind(error->kind());
+    reply.set_error(error->what());
+    call.reply_payload = {};
+  }
+  if (request.call() != 0) send(reply, std::move(call.reply_payload));
+  if (!is_open()) session.reset();  // the handler may have set it since
+  --answering_;
+  answering_bytes_ -= size;
+  room_.notify();
+}
+
+// ---- Receiving
+
+Task<> Connection::read_messages() {
+  for (;;) {
+    co_await room_.until([&] { return answering_bytes_ <= kMostBytes || !is_open(); });
+    std::array<uint32_t, 2> sizes{};
+    co_await read_stream(bytes_of(sizes));
+    if (uint64_t{sizes[0]} + sizes[1] > kLargestMessage) {
+      throw Error(Error::kInvalid, "it sent a message of over {} bytes", kLargestMessage);
+    }
+    const Buffer head(sizes[0]);
+    Buffer payload(sizes[1]);
+    co_await read_stream(head.span());
+    co_await read_stream(payload.span());
+    proto::Envelope envelope;
+    if (!envelope.ParseFromArray(head.data(), head.size())) {
+      throw Error(Error::kInvalid, "it sent a malformed message");
+    }
+
+    if (!envelope.method().empty()) {
+      if (++answering_ > kMostCalls) throw Error(Error::kInvalid, "it made too many calls at once");
+      answering_bytes_ += envelope.body().size() + payload.size();
+      run_until_closed(answer(std::move(envelope), std::move(payload)));
+    } else if (const auto pending = pending_.find(envelope.call()); pending != pending_.end()) {
+      pending->second->reply = std::move(envelope);
+      pending->second->payload = std::move(payload);
+      pending->second->answered.notify();
+    }
+  }
+}
+
+Task<> Connection::read_stream(MutableBytes into) {
+  while (!into.empty()) {
+    while (chunk_left_ == 0) {
+      uint32_t length = 0;
+      co_await stream_->read(bytes_of(length));
+      if (length == kPing) write_signal(kPong);
+      if (length != kPing && length != kPong) chunk_left_ = length;
+    }
+    const size_t count = std::min<size_t>(into.size(), chunk_left_);
+    co_await stream_->read(into.first(count));
+    into = into.subspan(count);
+    chunk_left_ -= count;
+  }
+}
+
+// ---- Sending
+
+void Connection::send(const proto::Envelope& envelope, Buffer payload) {
+  if (backlog_ > 2 * kMostBytes) close("it does not take what is sent to it");
+  if (!is_open()) return;
+  const std::array<uint32_t, 2> sizes{static_cast<uint32_t>(envelope.ByteSizeLong()),
+                                      static_cast<uint32_t>(payload.size())};
+  Buffer head(sizeof sizes + sizes[0]);
+  store(head.data(), sizes);
+  envelope.SerializeWithCachedSizesToArray(head.data() + sizeof sizes);
+  backlog_ += head.size() + payload.size();
+  outbox_.push_back(std::move(head));
+  if (!payload.empty()) outbox_.push_back(std::move(payload));
+  outbox_filled_.notify();
+}
+
+Task<> Connection::write_messages() {
+  while (is_open()) {
+    if (backlog_ == 0) {
+      co_await outbox_filled_.wait();
+    } else if (!pacer_) {
+      write_chunk(std::min(backlog_, kLargestChunk));
+      co_await stream_->drain();
+      if (backlog_ > 0) co_await sleep(0s);  // lets the other connections have their turn
+    } else if (in_flight_.size() >= kMostGrantsInFlight) {
+      co_await in_flight_changed_.wait();
+    } else {
+      co_await write_granted();
+    }
+  }
+}
+
+Task<> Connection::write_granted() {
+  const WireCost cost(stream_->tcp_info().segment_size);
+  const size_t granted = co_await pacer_->acquire(cost.of(backlog_));
+  wire_bytes_ += granted;
+  for (size_t left = std::min(backlog_, cost.covered_by(granted)); left > 0 && is_open();) {
+    const size_t size = std::min(left, kLargestChunk - sizeof(uint32_t));
+    write_chunk(size);
+    left -= size;
+    co_await stream_->drain();
+  }
+  in_flight_.push_back({stream_->bytes_encrypted(), granted});
+  note_delivery();
+  in_flight_changed_.notify();
+}
+
+void Connection::write_chunk(size_t size) {
+  uint32_t length = size;
+  stream_->reserve(size);
+  stream_->write(bytes_of(length));
+  backlog_ -= size;
+  while (size > 0) {
+    Buffer& next = outbox_.front();
+    const size_t count = std::min(size, next.size());
+    stream_->write(next.span().first(count));
+    size -= count;
+    next = next.slice(count, next.size() - count);
+    if (next.empty()) outbox_.pop_front();
+  }
+}
+
+void Connection::write_signal(uint32_t signal) {
+  if (!is_open() || stream_->congested()) return;
+  stream_->write(bytes_of(signal));
+  stream_->flush();
+}
+
+Task<> Connection::follow_delivery() {
+  while (is_open()) {
+    if (in_flight_.empty()) {
+      co_await in_flight_changed_.wait();
+    } else {
+      co_await sleep(kDeliveryCheck);
+      if (is_open()) note_delivery();
+    }
+  }
+}
+
+void Connection::note_delivery() {
+  const TcpInfo kernel = stream_->tcp_info();
+  size_t delivered = 0;
+  for (; !in_flight_.empty() && in_flight_.front().end <= kernel.acknowledged;
+       in_flight_.pop_front()) {
+    delivered += in_flight_.front().granted;
+  }
+  const size_t extra = kernel.wire_bytes > wire_bytes_ ? kernel.wire_bytes - wire_bytes_ : 0;
+  wire_bytes_ += extra;
+  if (delivered + extra == 0) return;
+  pacer_->delivered(delivered, extra);
+  in_flight_changed_.notify();
+}
+
+}  // namespace gangway::net

@@ -1,0 +1,166 @@
+#include "net/network.h"
+
+#include <netinet/in.h>
+#include <spdlog/spdlog.h>
+
+#include <boost/asio/redirect_error.hpp>
+
+#include "net/tls_stream.h"
+
+namespace gangway::net {
+namespace {
+
+using asio::ip::tcp;
+
+// Those who have not yet shown a certificate get this much of a daemon, and no more.
+constexpr size_t kMostHandshakes = 512;
+
+// Calls `expire` unless it is destroyed in time.
+class Deadline {
+ public:
+  Deadline(Duration allowed, std::function<void()> expire) : timer_(loop(), allowed) {
+    timer_.async_wait([armed = std::weak_ptr(armed_), expire = std::move(expire)](auto) {
+      if (armed.lock()) expire();
+    });
+  }
+
+ private:
+  asio::steady_timer timer_;
+  std::shared_ptr<bool> armed_ = std::make_shared<bool>();
+};
+
+Task<> greet(TlsStream& stream, Duration allowed) {
+  const Deadline deadline(allowed, [&] { stream.close(); });
+  co_await stream.handshake();
+  const std::array<uint8_t, 8> ours{'g', 'a', 'n', 'g', 'w', 'a', 'y', kProtocolVersion};
+  std::array<uint8_t, 8> theirs{};
+  stream.write(ours);
+  co_await stream.drain();
+  co_await stream.read(theirs);
+  if (!std::equal(ours.begin(), ours.end() - 1, theirs.begin())) {
+    throw Error(Error::kDenied, "it does not speak Gangway's protocol");
+  }
+  if (theirs != ours) {
+    throw Error(
+        Error::kDenied,
+        "it speaks version {} of the protocol and this daemon version {}; upgrade the older",
+        theirs.back(), kProtocolVersion);
+  }
+}
+
+Task<tcp::socket> connect(const tcp::endpoint& from, const tcp::endpoint& to, Duration allowed) {
+  tcp::socket socket(loop(), to.protocol());
+  const int yes = 1;
+  setsockopt(socket.native_handle(), IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT, &yes, sizeof yes);
+  socket.bind({from.address(), 0});
+  boost::system::error_code failure;
+  const Deadline deadline(allowed, [&] { socket.cancel(); });
+  co_await socket.async_connect(to, asio::redirect_error(asio::use_awaitable, failure));
+  if (failure == asio::error::operation_aborted) throw Error(Error::kUnknown, "no answer");
+  if (failure) throw Error(Error::kUnknown, "{}", failure.message());
+  co_return socket;
+}
+
+}  // namespace
+
+tcp::endpoint parse_address(const std::string& address) {
+  const size_t colon = address.rfind(':');
+  boost::system::error_code failure;
+  if (colon != std::string::npos && colon > 0 && colon + 1 < address.size()) {
+    const auto found = tcp::resolver(loop()).resolve(tcp::v4(), address.substr(0, colon),
+                                                     address.substr(colon + 1),
+                                                     tcp::resolver::numeric_service, failure);
+    if (!found.empty()) return found.begin()->endpoint();
+  }
+  throw Error(Error::kInvalid, "\"{}\" is not a known host and a port, such as 10.0.0.1:7420",
+              address);
+}
+
+Network::Network(Credentials& credentials, std::string address, Duration patience)
+    : credentials_(credentials),
+      address_(std::move(address)),
+      patience_(patience),
+      router_(credentials.identity().rack) {}
+
+void Network::listen() {
+  try {
+    spawn("accepting connections", accept_all(tcp::acceptor(loop(), parse_address(address_))));
+  } catch (const boost::system::system_error& failure) {
+    throw Error(Error::kFailed, "listening on {}: {}", address_, failure.code().message());
+  }
+}
+
+Task<> Network::accept_all(tcp::acceptor acceptor) {
+  for (;;) {
+    boost::system::error_code failure;
+    tcp::socket socket =
+        co_await acceptor.async_accept(asio::redirect_error(asio::use_awaitable, failure));
+    if (failure) {
+      spdlog::warn("accepting a connection: {}", failure.message());
+      co_await sleep(100ms);
+    } else if (handshakes_ < kMostHandshakes) {
+      spawn("accepting a connection", welcome(std::move(socket)));
+    }
+  }
+}
+
+Task<> Network::welcome(tcp::socket socket) {
+  boost::system::error_code gone;
+  const std::string from = socket.remote_endpoint(gone).address().to_string();
+  // The kernel notices a peer that vanished while it owed nothing.
+  std::ignore = socket.set_option(asio::socket_base::keep_alive(true), gone);
+  auto stream = std::make_unique<TlsStream>(std::move(socket), credentials_.context(),
+                                            TlsStream::Side::kServer);
+  ++handshakes_;
+  const auto error = co_await attempt(greet(*stream, 2 * patience_));
+  --handshakes_;
+  if (!error) {
+    std::make_shared<Connection>(std::move(stream), router_, patience_)->start();
+  } else if (error->kind() == Error::kDenied) {
+    spdlog::warn("refused a connection from {}: {}", from, error->what());
+  }
+}
+
+Task<ConnectionPtr> Network::dial(std::string name, std::string address) {
+  try {
+    auto stream = std::make_unique<TlsStream>(
+        co_await connect(parse_address(address_), parse_address(address), patience_),
+        credentials_.context(), TlsStream::Side::kClient);
+    co_await greet(*stream, patience_);
+    auto connection = std::make_shared<Connection>(std::move(stream), router_, patience_);
+    const Identity& peer = connection->peer();
+    const bool daemon = peer.role == Identity::Role::kHost || peer.role == Identity::Role::kControl;
+    if (name.empty() ? peer.role != Identity::Role::kControl : peer.name != name || !daemon) {
+      throw Error(Error::kDenied, "its certificate is that of {}", peer.name);
+    }
+    connection->start();
+    co_return connection;
+  } catch (const std::exception& failure) {
+    throw Error(Error::kUnknown, "connecting to {} at {}: {}",
+                name.empty() ? "the control host" : name, address, failure.what());
+  }
+}
+
+Task<ConnectionPtr> Network::shared(std::string name, std::string address) {
+  Shared& shared = shared_[{name, address}];
+  if (shared.dialling) {
+    co_await shared.dialled.wait();
+  } else if (!shared.connection || !shared.connection->is_open()) {
+    const auto redial = [&]() -> Task<> { shared.connection = co_await dial(name, address); };
+    shared.dialling = true;
+    shared.failure = co_await attempt(redial());
+    shared.dialling = false;
+    shared.dialled.notify();
+  }
+  if (shared.failure) throw Error(*shared.failure);
+  co_return shared.connection;
+}
+
+void Network::hang_up(const std::string& name, const std::string& address, std::string reason) {
+  const auto shared = shared_.find({name, address});
+  if (shared != shared_.end() && shared->second.connection) {
+    shared->second.connection->close(std::move(reason));
+  }
+}
+
+}  // namespace gangway::net

@@ -1,0 +1,26 @@
+// Apart from the rest because the kernel's header clashes with the C library's, which lacks these
+// fields.
+#include "net/tcp_info.h"
+
+#include <linux/tcp.h>
+#include <netinet/in.h>
+#include <sys/socket.h>
+
+#include <algorithm>
+
+#include "base/error.h"
+
+namespace gangway::net {
+
+TcpInfo tcp_info_of(int socket) {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  if (getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size) != 0) {
+    throw system_error("asking for a connection's counters");
+  }
+  return {.acknowledged = info.tcpi_bytes_acked,
+          .wire_bytes = info.tcpi_bytes_sent + uint64_t{info.tcpi_segs_out} * kPacketHeaders,
+          .segment_size = std::max<size_t>(info.tcpi_snd_mss, 536)};
+}
+
+}  // namespace gangway::net

@@ -1,0 +1,19 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+namespace gangway::net {
+
+constexpr size_t kPacketHeaders = 14 + 20 + 32;  // Ethernet, IP, and TCP with timestamps
+
+// What the kernel knows of a connection's sending.
+struct TcpInfo {
+  uint64_t acknowledged = 0;  // bytes of the stream
+  uint64_t wire_bytes = 0;    // with headers, acknowledgements and retransmissions
+  size_t segment_size = 536;
+};
+
+TcpInfo tcp_info_of(int socket);
+
+}  // namespace gangway::net

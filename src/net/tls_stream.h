@@ -1,0 +1,57 @@
+#pragma once
+
+#include <boost/asio/ip/tcp.hpp>
+
+#include "base/async.h"
+#include "base/bytes.h"
+#include "net/identity.h"
+#include "net/tcp_info.h"
+
+namespace gangway::net {
+
+// TLS over a socket. Unlike asio::ssl::stream it encrypts ahead of sending, so that many records
+// go in one system call and their size on the wire is known. Failures are Error::kUnknown, or
+// Error::kDenied for a certificate. One reader at a time; loop only.
+class TlsStream {
+ public:
+  enum class Side { kClient, kServer };
+  static constexpr size_t kRecordSize = 16384;
+  static constexpr size_t kRecordOverhead = 22;
+
+  TlsStream(asio::ip::tcp::socket socket, SSL_CTX* context, Side side);
+  ~TlsStream();
+
+  Task<> handshake();
+  const SSL* session() const { return session_; }
+
+  Task<> read(MutableBytes into);  // fills it
+  uint64_t bytes_read() const { return bytes_read_; }
+
+  void reserve(size_t bytes);  // that are about to be written
+  void write(Bytes bytes);     // only gathers them
+  bool flush();                // whether the kernel has taken all that was written
+  Task<> drain();              // waits until it has
+  bool congested() const { return !ciphertext_.empty(); }
+  uint64_t bytes_encrypted() const { return bytes_encrypted_; }
+
+  TcpInfo tcp_info() { return tcp_info_of(socket_.native_handle()); }
+  // With a reset, so that nothing left in the kernel is sent later.
+  void close();
+
+ private:
+  static BIO* ciphertext_sink(TlsStream* stream);
+  void encrypt(Bytes bytes);
+  Task<> wait_for(asio::socket_base::wait_type readiness);
+  Task<> recover_from(int result);
+
+  asio::ip::tcp::socket socket_;
+  SSL* const session_;
+  std::string plaintext_;  // less than a record
+  std::string ciphertext_;
+  size_t ciphertext_sent_ = 0;
+  uint64_t bytes_encrypted_ = 0;
+  uint64_t bytes_read_ = 0;
+  uint64_t last_yield_ = 0;
+};
+
+}  // namespace gangway::net

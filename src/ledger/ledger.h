@@ -1,0 +1,64 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <set>
+
+#include "ledger/replica.h"
+#include "ledger/rules.h"
+
+namespace gangway::ledger {
+
+// The revision at which a coordinator was elected. Later coordinators have greater terms.
+enum class Term : Revision {};
+
+// A move's name in Ledger::moves, logs and reports: its id as 16 hexadecimal digits.
+std::string move_name(uint64_t id);
+
+// The ledger as a control host sees it. It lives as long as the loop runs. Loop only.
+//
+//   store::Etcd etcd(credentials, members);
+//   Ledger ledger(etcd);
+//   Service service(ledger, network.router());
+//   Election election(ledger, self);
+//   ... whatever else makes a Table on ledger.replica ...
+//   ledger.replica.start();
+//   election.start();
+class Ledger {
+ public:
+  explicit Ledger(store::Etcd& etcd);
+
+  store::Etcd& etcd;
+  Replica replica;
+  Table<proto::GuestRecord> guests{replica, "guests"};
+  Table<proto::MoveRecord> moves{replica, "moves"};  // by move_name()
+  Table<proto::HostRecord> hosts{replica, "hosts"};
+  Table<proto::LeadRecord> leads{replica, "leads"};  // by rack
+  Table<proto::DrainRecord> drains{replica, "drains"};
+  Table<proto::CoordinatorRecord> offices{replica, "offices"};  // see Election
+
+  // The guests whose records name a host in any way (see parties()).
+  const std::set<std::string>& guests_of(std::string_view host) const;
+
+  // Adds an effect to a transaction, if the guest's record is still at `revision` (0: absent).
+  // It takes one expected key, and at most two written ones.
+  void stage(store::Transaction& to, std::string_view guest, Revision revision,
+             const Effect& effect) const;
+
+  // The coordinator's way to write. Takes effect only while `term` is the current one, and uses
+  // one expected key for that. Afterwards the replica is at least as new as the transaction.
+  //
+  // False means that a record had changed, perhaps by an earlier try of this very transaction:
+  // look again and decide again. Throws Error::kConflict if the term is over, and Error::kUnknown
+  // if the store did not answer, in which case it may yet take effect.
+  Task<bool> write(Term term, store::Transaction transaction);
+  // The same for one effect.
+  Task<bool> write(Term term, std::string guest, Revision revision, Effect effect);
+
+  static constexpr std::string_view kCoordinator = "coordinator";  // in `offices`
+
+ private:
+  absl::flat_hash_map<std::string, std::set<std::string>> guests_by_host_;
+};
+
+}  // namespace gangway::ledger

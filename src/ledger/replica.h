@@ -1,0 +1,142 @@
+#pragma once
+
+#include <spdlog/spdlog.h>
+
+#include <functional>
+#include <map>
+#include <vector>
+
+#include "store/etcd.h"
+
+namespace gangway::ledger {
+
+using store::Revision;
+
+class Replica;
+
+// The keys under /gangway/NAME/. See Table.
+class Folder {
+ public:
+  Folder(Replica& replica, std::string_view name);
+  Folder(const Folder&) = delete;
+  Folder& operator=(const Folder&) = delete;
+  virtual ~Folder() = default;
+
+  std::string key(std::string_view name) const { return prefix_ + std::string(name); }
+
+ private:
+  friend class Replica;
+  virtual void set(const std::string& name, const std::string& value, Revision revision) = 0;
+  virtual void unset(const std::string& name) = 0;
+  virtual std::vector<std::string> names() const = 0;
+
+  const std::string prefix_;
+};
+
+// A control host's copy of the store, in memory, kept up by a watch. Between two co_awaits it is
+// the store as it was at one revision, which may be long past. Loop only.
+class Replica {
+ public:
+  explicit Replica(store::Etcd& etcd) : etcd_(etcd) {}
+  void start();  // once, after every Table has been made
+
+  Revision revision() const { return revision_; }  // 0 until the first load
+  Signal& changed() { return changed_; }           // after every advance of the revision
+
+  // Returns once the copy is no older than the moment of the call. Those who call at the same
+  // time share one transaction. Throws Error::kUnknown if the store does not answer.
+  Task<> catch_up();
+  // The same for a revision that is known to exist.
+  Task<> reach(Revision revision);
+
+ private:
+  friend class Folder;
+  struct Barrier;
+
+  Task<> follow();
+  Task<> load();
+  void apply(const store::Etcd::Change& change);
+
+  store::Etcd& etcd_;
+  std::map<std::string, Folder*, std::less<>> folders_;  // by prefix
+  bool started_ = false;
+  Revision revision_ = 0;
+  Signal changed_;
+  Gate one_barrier_;
+  std::shared_ptr<Barrier> next_barrier_;
+};
+
+template <typename Record>
+struct Stored {
+  Record record;
+  Revision revision = 0;
+};
+
+// One kind of record in a Replica, by name. It must live as long as the replica. Pointers and
+// iterators into it last only until the next co_await.
+template <typename Record>
+class Table : public Folder {
+ public:
+  using Folder::Folder;
+
+  const std::map<std::string, Stored<Record>, std::less<>>& all() const { return records_; }
+  const Record* find(std::string_view name) const {
+    const auto found = records_.find(name);
+    return found == records_.end() ? nullptr : &found->second.record;
+  }
+  Revision revision(std::string_view name) const {  // 0 if absent
+    const auto found = records_.find(name);
+    return found == records_.end() ? 0 : found->second.revision;
+  }
+
+  // Called at each change, the first load included; null means absent. Other keys of the same
+  // transaction may be yet to come, and after an outage changes may be merged and in any order,
+  // so an observer should only take note, and act after Replica::changed(). It must not throw.
+  using Observer =
+      std::function<void(const std::string& name, const Record* before, const Record* after)>;
+  void observe(Observer observer) { observers_.push_back(std::move(observer)); }
+
+  // Each adds to a transaction, which is to succeed only if the record is still at `revision`.
+  void expect(store::Transaction& to, std::string_view name, Revision revision) const {
+    to.expect[key(name)] = revision;
+  }
+  void put(store::Transaction& to, std::string_view name, Revision revision,
+           const Record& record) const {
+    expect(to, name, revision);
+    to.writes[key(name)] = record.SerializeAsString();
+  }
+  void erase(store::Transaction& to, std::string_view name, Revision revision) const {
+    expect(to, name, revision);
+    to.writes[key(name)] = std::nullopt;
+  }
+
+ private:
+  void set(const std::string& name, const std::string& value, Revision revision) override {
+    Stored<Record>& stored = records_[name];
+    if (stored.revision == revision) return;
+    const Stored<Record> before = std::exchange(stored, {{}, revision});
+    // To carry on would be to act on a guess about who owns what.
+    const bool readable = stored.record.ParseFromString(value);
+    if (!readable) spdlog::critical("the store's record {} is unreadable", key(name));
+    GANGWAY_CHECK(readable);
+    for (const Observer& observer : observers_) {
+      observer(name, before.revision != 0 ? &before.record : nullptr, &stored.record);
+    }
+  }
+  void unset(const std::string& name) override {
+    const auto before = records_.extract(name);
+    if (!before) return;
+    for (const Observer& observer : observers_) observer(name, &before.mapped().record, nullptr);
+  }
+  std::vector<std::string> names() const override {
+    std::vector<std::string> names;
+    names.reserve(records_.size());
+    for (const auto& [name, stored] : records_) names.push_back(name);
+    return names;
+  }
+
+  std::map<std::string, Stored<Record>, std::less<>> records_;
+  std::vector<Observer> observers_;
+};
+
+}  // namespace gangway::ledger

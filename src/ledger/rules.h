@@ -1,0 +1,84 @@
+// Every change that may be made to a guest's record, as pure functions. The store applies an
+// Effect only if nothing that it was worked out from has changed since.
+//
+// Two facts carry the promise that a guest runs in one place, however late or often a message
+// arrives:
+//   1. A record names one instance, and never again one that it has stopped naming.
+//   2. A move is opened at most once, and the transaction that closes it writes its outcome.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "proto/ledger.pb.h"
+
+namespace gangway::ledger {
+
+// With no field set, the change does nothing.
+struct Effect {
+  std::optional<proto::GuestRecord> guest;  // the new record
+  bool remove = false;                      // or: there is to be none
+  std::optional<proto::MoveRecord> move;    // the move that this decides
+
+  bool empty() const { return !guest && !remove && !move; }
+};
+
+// ---- A host's changes. proto/ledger.proto says what each does.
+
+// What a host's change depends on, besides the guest's record.
+struct Circumstances {
+  std::string caller;          // by its certificate
+  std::string caller_boot_id;  // by its HostRecord
+  bool move_decided = false;   // the change's move id has a MoveRecord
+  bool drain_running = false;  // the drain that an OpenMove names
+  int64_t unix_ms = 0;
+};
+
+// Throws Error::kDenied if the change would have an effect but is not the caller's to make, and
+// Error::kInvalid if it is malformed.
+Effect apply(const proto::GuestRecord& guest, const proto::ChangeGuest& change,
+             const Circumstances& circumstances);
+
+// ---- The coordinator's changes. Every `instance` is a fresh random_id().
+
+// A new guest, BOOTING on `owner`.
+Effect create(const proto::GuestDefinition& definition, const proto::HostRecord& owner,
+              uint64_t instance);
+
+// Makes it DELETING, and aborts any open move. The owner ends it and removes the record.
+Effect begin_delete(const proto::GuestRecord& guest, int64_t unix_ms);
+
+// Removes a DELETING record whose owner is known to be off. The rule of recover() applies.
+Effect finish_delete(const proto::GuestRecord& guest);
+
+// Nothing, unless `move` is the open one.
+Effect abort_move(const proto::GuestRecord& guest, uint64_t move, proto::MoveRecord::Blame blame,
+                  const std::string& reason, int64_t unix_ms);
+
+// Gives the guest a new instance on `owner`, RESTORING from its image or BOOTING from its
+// definition, and aborts any open move. Nothing, if it is DELETING.
+//
+// The old instance must be unable to run: the record is STOPPED or STRANDED, or its host is known
+// to be off or to have rebooted. Expect the revision that was read BEFORE that evidence was
+// sought, since the guest may have changed hands meanwhile.
+enum class Start { kRestore, kReboot };
+Effect recover(const proto::GuestRecord& guest, const proto::HostRecord& owner, uint64_t instance,
+               Start start, int64_t unix_ms);
+
+// Makes it STRANDED, and aborts any open move. The rule of recover() applies.
+Effect strand(const proto::GuestRecord& guest, const std::string& trouble, int64_t unix_ms);
+
+// Says which hosts are to have the image. Those that hold it stay in `hosts`, the others become
+// `wanted`, and any not named are dropped. Nothing, if that would drop the last whole copy.
+Effect place_image(const proto::GuestRecord& guest, const std::vector<std::string>& keepers);
+
+// Forgets the image. Nothing, while the guest is being restored from it.
+Effect prune_image(const proto::GuestRecord& guest);
+
+// ---- Reading a record.
+
+// Every host that the record names, once each: owner, destination, and the image's keepers.
+std::vector<std::string> parties(const proto::GuestRecord& guest);
+
+}  // namespace gangway::ledger

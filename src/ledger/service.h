@@ -1,0 +1,24 @@
+#pragma once
+
+#include "ledger/ledger.h"
+#include "net/router.h"
+
+namespace gangway::ledger {
+
+// Answers the calls that hosts make in proto/ledger.proto. Every control host does, coordinator or
+// not. It lives as long as the loop runs. Loop only.
+class Service {
+ public:
+  Service(Ledger& ledger, net::Router& router);
+
+ private:
+  Task<proto::GuestReply> change(const proto::ChangeGuest& request, const net::Identity& caller);
+  Task<proto::Done> account(const proto::AccountForMove& request, const net::Identity& caller);
+  Task<proto::Registration> enrol(const proto::RegisterHost& request, const net::Identity& caller);
+  Task<proto::Duties> duties(const proto::ListDuties& request, const net::Identity& caller);
+  Task<proto::Lead> contest(const proto::ContestLead& request, const net::Identity& caller);
+
+  Ledger& ledger_;
+};
+
+}  // namespace gangway::ledger

@@ -1,0 +1,23 @@
+#pragma once
+
+#include "store/etcd.h"
+
+namespace gangway::store {
+
+struct KeeperSettings {
+  std::string name;  // this host's; one of `members`
+  Members members;
+  Path data_dir;  // the keeper uses store/ in it
+  net::TlsFiles tls;
+  Duration patience = 2s;  // with a silent peer
+
+  // An administrator's way out when a member will not come back: the absent members whose logs
+  // are to be given up, with any decision that only they hold. See docs/store.md.
+  std::vector<std::string> abandon;
+};
+
+// Runs this host's member of the store as a child process, and lets it vote only when that is
+// safe. Returns only by throwing, if the settings are unusable. The child dies with this process.
+Task<> keep(KeeperSettings settings);
+
+}  // namespace gangway::store

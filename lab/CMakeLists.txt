@@ -1,1 +1,2 @@
 # The lab's programs.
+add_subdirectory(guest)

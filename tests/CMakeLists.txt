@@ -15,3 +15,6 @@ foreach(folder ${folders})
     add_dependencies(tests ${folder}_test)
   endif()
 endforeach()
+
+add_dependencies(guest_test gangway-guest)
+target_compile_definitions(guest_test PRIVATE GANGWAY_BIN="${CMAKE_RUNTIME_OUTPUT_DIRECTORY}")

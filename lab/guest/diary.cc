@@ -1,0 +1,75 @@
+#include "diary.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <nlohmann/json.hpp>
+
+namespace lab {
+namespace {
+
+using Json = nlohmann::json;
+enum CounterWord { kWrites, kPid, kTime, kWords };
+
+uint64_t* map_counter(const std::string& path) {
+  const int file = open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0644);
+  const std::array<uint64_t, kWords> zeros{};
+  if (file < 0 || (lseek(file, 0, SEEK_END) == 0 && write(file, &zeros, sizeof zeros) < 0)) {
+    fail("creating " + path);
+  }
+  auto* words = reinterpret_cast<uint64_t*>(map_for_writing(file).data());
+  close(file);
+  return words;
+}
+
+}  // namespace
+
+void Diary::started() { began("start", Json::object()); }
+
+void Diary::resumed(bool loaded) { began("resume", {{"loaded", loaded}}); }
+
+void Diary::began(const char* event, Json line) {
+  if (spec_.witness) line["sha256"] = machine_.sha256();
+  if (counter_ == nullptr && !spec_.counter.empty()) counter_ = map_counter(spec_.counter);
+  if (counter_ != nullptr) counter_[kPid] = getpid();
+  wrote();
+  append(spec_.log, event, monotonic_ns(), std::move(line));
+}
+
+void Diary::paused() {
+  const int64_t last_instant = monotonic_ns();
+  Json line = Json::object();
+  if (spec_.witness) line["sha256"] = machine_.sha256();
+  append(spec_.log, "pause", last_instant, std::move(line));
+}
+
+void Diary::wrote() {
+  if (counter_ == nullptr) return;
+  counter_[kWrites] = machine_.writes();
+  counter_[kTime] = monotonic_ns();
+}
+
+void Diary::held(double share) {
+  append(spec_.side_log, "held", monotonic_ns(), {{"share", share}});
+}
+
+void Diary::proved(bool intact, bool running) {
+  append(spec_.side_log, "proof", monotonic_ns(), {{"ok", intact}, {"running", running}});
+}
+
+void Diary::append(const std::string& path, const char* event, int64_t ns, Json line) const {
+  if (path.empty()) return;
+  line.update({{"event", event},
+               {"host", host_},
+               {"pid", getpid()},
+               {"monotonic_ns", ns},
+               {"writes", machine_.writes()}});
+  const std::string text = line.dump() + "\n";
+  const int file = open(path.c_str(), O_WRONLY | O_APPEND | O_CREAT | O_CLOEXEC, 0644);
+  if (file < 0 || write(file, text.data(), text.size()) != std::ssize(text)) {
+    fail("appending to " + path);
+  }
+  close(file);
+}
+
+}  // namespace lab

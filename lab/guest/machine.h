@@ -1,0 +1,50 @@
+#pragma once
+
+#include <span>
+#include <string>
+
+#include "script.h"
+
+namespace lab {
+
+// A guest's memory and device state: all that a move must carry.
+class Machine {
+ public:
+  // Two mappings of the same memory, at first all zero. The guest's processor writes through the
+  // first. Its devices and its loader use the second.
+  Machine(const Spec& spec, std::span<uint8_t> tracked, std::span<uint8_t> untracked);
+
+  void boot();
+  void write();
+  uint64_t writes() const { return script_.position().writes; }
+
+  // Lets the guest run for this long, and returns how many writes fall due. Time and bursts are the
+  // guest's own: they stand still while it is paused or held back.
+  uint64_t pass(double seconds);
+  double seconds_to_next_write() const;  // or to the next change of rate; may be infinite
+
+  std::string save() const;
+  void load(std::string_view state);
+
+  // Whether no page has ever been changed by anything but write().
+  bool is_intact() const { return sum_of_memory() == sum_; }
+  std::string sha256() const;
+
+ private:
+  struct Rate {
+    double writes_a_second;
+    double seconds;  // until it changes
+  };
+  Rate rate() const;
+  uint64_t sum_of_memory() const;
+
+  Spec spec_;
+  std::span<uint8_t> tracked_;
+  std::span<uint8_t> untracked_;
+  Script script_;
+  uint64_t sum_ = 0;    // of hash(page number, content), kept up to date by write()
+  double cycle_ = 0;    // seconds since the last burst began
+  double accrued_ = 0;  // the part of the next write that is already due
+};
+
+}  // namespace lab

@@ -1,0 +1,193 @@
+#include "run.h"
+
+#include <poll.h>
+#include <sys/signalfd.h>
+#include <sys/socket.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cmath>
+#include <csignal>
+#include <utility>
+
+#include "diary.h"
+#include "machine.h"
+
+namespace lab {
+namespace {
+
+constexpr int kMemoryDescriptor = 3;
+constexpr int kListenerDescriptor = 4;
+constexpr size_t kLargestRequest = 65536;
+
+// All in seconds.
+constexpr double kShortestSleep = 0.001;  // a fast writer writes in batches
+constexpr double kLongestBatch = 0.002;   // after which it looks for requests
+constexpr double kLongestBacklog = 0.25;  // a guest that the machine starves loses older writes
+constexpr double kHoldLapses = 2;
+
+double seconds() { return static_cast<double>(monotonic_ns()) * 1e-9; }
+
+int listen_for_proof_signal() {
+  sigset_t signals;
+  sigemptyset(&signals);
+  sigaddset(&signals, SIGUSR1);
+  sigprocmask(SIG_BLOCK, &signals, nullptr);
+  const int descriptor = signalfd(-1, &signals, SFD_CLOEXEC);
+  if (descriptor < 0) fail("listening for signals");
+  return descriptor;
+}
+
+std::span<uint8_t> map_tracked_memory() {
+  const auto memory = map_for_writing(kMemoryDescriptor);
+  allow_tracking(memory);
+  return memory;
+}
+
+class Copy {
+ public:
+  Copy(const Spec& spec, const std::string& host, bool boot)
+      : machine_(spec, map_tracked_memory(), map_for_writing(kMemoryDescriptor)),
+        diary_(spec, host, machine_),
+        state_(boot ? State::kBooted : State::kEmpty),
+        most_owed_(1 +
+                   std::llround(kLongestBacklog * (spec.dirty + spec.burst.dirty) / kPageSize)) {
+    if (boot) machine_.boot();
+  }
+
+  [[noreturn]] void run() {
+    for (;;) {
+      // One connection at a time, so that requests take effect in the order they were made.
+      pollfd events[] = {{connection_ < 0 ? kListenerDescriptor : connection_, POLLIN},
+                         {signals_, POLLIN}};
+      const double sleep = std::min(time_to_sleep(), 3600.0);
+      const timespec timeout{static_cast<time_t>(sleep), std::lround(std::fmod(sleep, 1) * 999e6)};
+      ppoll(events, 2, &timeout, nullptr);
+      if (events[0].revents != 0) serve();
+      if (events[1].revents != 0) prove();
+      if (state_ == State::kRunning) work();
+    }
+  }
+
+ private:
+  enum class State { kEmpty, kBooted, kLoaded, kRunning, kPaused };
+
+  double time_to_sleep() const {
+    if (state_ != State::kRunning) return INFINITY;
+    if (owed_ > 0) return 0;
+    double wake = clock_ + std::max(kShortestSleep, machine_.seconds_to_next_write() / (1 - held_));
+    if (held_ > 0) wake = std::min(wake, held_until_);
+    return std::max(0.0, wake - seconds());
+  }
+
+  void keep_time() {
+    const double now = seconds();
+    owed_ = std::min(most_owed_, owed_ + machine_.pass((now - clock_) * (1 - held_)));
+    clock_ = now;
+  }
+
+  void work() {
+    keep_time();
+    if (held_ > 0 && clock_ >= held_until_) hold(0);
+    if (owed_ == 0) return;
+    do {
+      for (uint64_t i = 0; i < 16 && owed_ > 0; ++i, --owed_) machine_.write();
+      diary_.wrote();
+    } while (owed_ > 0 && seconds() < clock_ + kLongestBatch);
+  }
+
+  void hold(double share) {
+    if (state_ != State::kRunning) return;
+    keep_time();
+    if (share != held_) diary_.held(share);
+    held_ = share;
+    held_until_ = clock_ + kHoldLapses;
+  }
+
+  void pause() {
+    if (state_ != State::kRunning) return;
+    hold(0);
+    state_ = State::kPaused;
+    owed_ = 0;
+    diary_.paused();
+  }
+
+  void resume() {
+    if (state_ == State::kRunning) return;
+    if (state_ == State::kEmpty) throw std::runtime_error("it has no device state");
+    if (state_ == State::kBooted) {
+      diary_.started();
+    } else {
+      diary_.resumed(state_ == State::kLoaded);
+    }
+    state_ = State::kRunning;
+    clock_ = seconds();
+  }
+
+  void prove() {
+    signalfd_siginfo signal{};
+    if (read(signals_, &signal, sizeof signal) < 0) return;
+    if (state_ == State::kRunning || state_ == State::kPaused) {
+      diary_.proved(machine_.is_intact(), state_ == State::kRunning);
+    }
+  }
+
+  std::string answer(std::string_view request) {
+    if (request == "pause") {
+      pause();
+    } else if (request == "resume") {
+      resume();
+    } else if (request.starts_with("slow ")) {
+      hold(std::clamp(std::stod(std::string(request.substr(5))), 0.0, 0.999));
+    } else if (request == "save") {
+      if (state_ == State::kRunning) throw std::runtime_error("it is running");
+      if (state_ == State::kEmpty) throw std::runtime_error("it has no device state");
+      return machine_.save();
+    } else if (request.starts_with("load ")) {
+      if (state_ != State::kEmpty) throw std::runtime_error("it already has device state");
+      machine_.load(request.substr(5));
+      state_ = State::kLoaded;
+    } else if (request != "hello") {
+      throw std::runtime_error("unknown request");
+    }
+    return "";
+  }
+
+  void serve() {
+    if (connection_ < 0) connection_ = accept4(kListenerDescriptor, nullptr, nullptr, SOCK_CLOEXEC);
+    if (connection_ < 0) return;
+    char request[kLargestRequest];
+    const ssize_t size = recv(connection_, request, sizeof request, MSG_DONTWAIT);
+    if (size < 0 && errno == EAGAIN) return;
+    if (size > 0) {
+      std::string reply;
+      try {
+        reply = "+" + answer({request, static_cast<size_t>(size)});
+      } catch (const std::exception& error) {
+        reply = std::string("-") + error.what();
+      }
+      send(connection_, reply.data(), reply.size(), MSG_NOSIGNAL | MSG_DONTWAIT);
+    }
+    close(std::exchange(connection_, -1));
+  }
+
+  const int signals_ = listen_for_proof_signal();
+  int connection_ = -1;
+  Machine machine_;
+  Diary diary_;
+  State state_;
+
+  double clock_ = 0;   // up to when the machine's time has been advanced
+  uint64_t owed_ = 0;  // writes that are due
+  const uint64_t most_owed_;
+  double held_ = 0;
+  double held_until_ = 0;
+};
+
+}  // namespace
+
+void run_guest(const Spec& spec, const std::string& host, bool boot) {
+  Copy(spec, host, boot).run();
+}
+
+}  // namespace lab

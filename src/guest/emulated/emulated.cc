@@ -1,0 +1,65 @@
+#include "guest/emulated/emulated.h"
+
+#include <sys/socket.h>
+
+#include "base/error.h"
+#include "guest/instance.h"
+#include "guest/socket.h"
+
+namespace gangway::guest::emulated {
+namespace {
+
+// Long enough for a guest that reads all of its memory before it answers, on a busy host.
+Duration patience(uint64_t memory_bytes) { return 30s + memory_bytes / (32 * kMiB) * 1s; }
+
+std::string call(const Path& directory, std::string_view request, Duration limit) {
+  Socket socket = Socket::connect(directory / "control", SOCK_SEQPACKET, now() + limit);
+  socket.send(request);
+  std::string reply;
+  if (!socket.receive(reply)) throw Error(Error::kUnknown, "the guest's process hung up");
+  if (reply[0] != '+') {
+    throw Error(Error::kFailed, "the guest refused to {}: {}", request.substr(0, request.find(' ')),
+                printable(reply.substr(1, 200)));
+  }
+  return reply.substr(1);
+}
+
+class EmulatedGuest final : public InstanceGuest {
+ public:
+  using InstanceGuest::InstanceGuest;
+
+  void pause() override { ask("pause"); }
+  void resume() override { ask("resume"); }
+  void slow_down(double share) override { ask(fmt::format("slow {}", share)); }
+  std::string save_device_state() override { return ask("save"); }
+  void load_device_state(std::string_view state) override { ask("load " + std::string(state)); }
+
+ private:
+  std::string ask(std::string_view request) {
+    return call(instance().directory(), request, patience(memory().size()));
+  }
+};
+
+}  // namespace
+
+std::unique_ptr<Guest> start(const Settings& settings, const proto::GuestDefinition& definition,
+                             const Path& directory, Start how) {
+  Launch launch{.command = {settings.emulated_program}, .user = settings.user};
+  const auto& arguments = definition.emulated().arguments();
+  launch.command.insert(launch.command.end(), arguments.begin(), arguments.end());
+  launch.command.insert(launch.command.end(), {"--host", settings.host, "--start",
+                                               how == Start::kBoot ? "boot" : "empty"});
+  std::vector<File> descriptors;
+  descriptors.push_back(Socket::listen(directory / "control", SOCK_SEQPACKET));
+  const uint64_t size = definition.memory_bytes();
+  return std::make_unique<EmulatedGuest>(
+      Instance::start(directory, size, std::move(launch), std::move(descriptors),
+                      [&] { call(directory, "hello", 4 * patience(size)); }));
+}
+
+std::unique_ptr<Guest> adopt(const proto::GuestDefinition& definition, const Path& directory) {
+  auto instance = Instance::adopt(directory, definition.memory_bytes());
+  return instance ? std::make_unique<EmulatedGuest>(std::move(instance)) : nullptr;
+}
+
+}  // namespace gangway::guest::emulated

@@ -1,0 +1,21 @@
+#include "guest/guest.h"
+
+#include "base/error.h"
+#include "guest/emulated/emulated.h"
+
+namespace gangway::guest {
+
+std::unique_ptr<Guest> start(const Settings& settings, const proto::GuestDefinition& definition,
+                             const Path& directory, Start how) {
+  if (definition.has_emulated()) return emulated::start(settings, definition, directory, how);
+  throw Error(Error::kInvalid, "{} is of a kind that this host cannot run", definition.name());
+}
+
+std::unique_ptr<Guest> adopt(const Settings&, const proto::GuestDefinition& definition,
+                             const Path& directory) {
+  return emulated::adopt(definition, directory);
+}
+
+bool writes_to_disk(const proto::GuestDefinition&) { return false; }
+
+}  // namespace gangway::guest

@@ -1,0 +1,86 @@
+#include "guest/instance.h"
+
+#include <fcntl.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include "base/error.h"
+#include "guest/socket.h"
+
+namespace gangway::guest {
+namespace {
+
+// Open at both ends and never blocking, so that printing can neither kill nor stall the process.
+File open_output(const Path& directory) {
+  return File::open(directory / "output", O_RDWR | O_NONBLOCK);
+}
+
+}  // namespace
+
+std::unique_ptr<Instance> Instance::start(const Path& directory, uint64_t memory_bytes,
+                                          Launch launch, std::vector<File> descriptors,
+                                          const std::function<void()>& greet) {
+  if (memory_bytes == 0 || memory_bytes % kPageSize != 0 || memory_bytes / kPageSize > UINT32_MAX) {
+    throw Error(Error::kInvalid, "a guest's memory must be a whole number of 4 KiB pages");
+  }
+  File memory = File::open(directory / "memory", O_RDWR | O_CREAT | O_EXCL);
+  if (::ftruncate(memory.descriptor(), static_cast<off_t>(memory_bytes)) != 0 ||
+      ::mkfifo((directory / "output").c_str(), 0600) != 0) {
+    throw system_error("preparing " + directory.string());
+  }
+  const File output = open_output(directory);
+  launch.output = output.descriptor();
+  launch.descriptors = {memory.descriptor()};
+  for (const File& file : descriptors) launch.descriptors.push_back(file.descriptor());
+
+  std::unique_ptr<Instance> instance;
+  try {
+    Process process = Process::launch(launch, directory / "process");
+    descriptors.clear();  // so that its sockets refuse us if it dies
+    instance =
+        std::make_unique<Instance>(directory, std::move(memory), memory_bytes, std::move(process));
+    greet();
+    File::open(directory / "ready", O_WRONLY | O_CREAT);
+    return instance;
+  } catch (const Error& error) {
+    if (const auto process = Process::find(directory / "process")) process->kill();
+    if (!instance) throw;
+    throw Error(error.kind(), "starting {}: {}{}", launch.command[0], error.what(),
+                instance->last_words());
+  }
+}
+
+std::unique_ptr<Instance> Instance::adopt(const Path& directory, uint64_t memory_bytes) {
+  std::optional<Process> process = Process::find(directory / "process");
+  if (!process) return nullptr;
+  if (!std::filesystem::exists(directory / "ready")) {
+    process->kill();
+    return nullptr;
+  }
+  return std::make_unique<Instance>(directory, File::open(directory / "memory", O_RDWR),
+                                    memory_bytes, std::move(*process));
+}
+
+Instance::Instance(Path directory, File memory, uint64_t memory_bytes, Process process)
+    : directory_(std::move(directory)),
+      file_(std::move(memory)),
+      process_(std::move(process)),
+      output_(open_output(directory_)),
+      tracker_(process_, file_, memory_bytes) {
+  void* address =
+      ::mmap(nullptr, memory_bytes, PROT_READ | PROT_WRITE, MAP_SHARED, file_.descriptor(), 0);
+  if (address == MAP_FAILED) throw system_error("mapping the memory in " + directory_.string());
+  ::madvise(address, memory_bytes, MADV_DONTDUMP);
+  memory_ = {static_cast<uint8_t*>(address), memory_bytes};
+}
+
+Instance::~Instance() { ::munmap(memory_.data(), memory_.size()); }
+
+std::string Instance::last_words() const {
+  std::string text(2048, 0);
+  text.resize(std::max<ssize_t>(0, ::read(output_.descriptor(), text.data(), text.size())));
+  return text.empty() ? "" : "; it said: " + printable(std::move(text));
+}
+
+}  // namespace gangway::guest

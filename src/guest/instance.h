@@ -1,0 +1,71 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "guest/guest.h"
+#include "guest/process.h"
+#include "guest/tracker.h"
+
+namespace gangway::guest {
+
+// What every kind of guest is made of: a process and a memory file, found again through the files
+// of its directory.
+//
+//   memory    its RAM. Only the daemon's user may open it; the process inherits a descriptor
+//   process   who the process is: see Process
+//   output    a FIFO with the first 64 KiB that the process has printed
+//   ready     exists once start() has succeeded
+class Instance {
+ public:
+  static constexpr int kMemoryDescriptor = 3;  // in the process; the others follow it
+
+  // `greet` returns once the process is ready for use. If it throws, the process is ended and the
+  // error includes what that had printed. The process inherits `descriptors`.
+  static std::unique_ptr<Instance> start(const Path& directory, uint64_t memory_bytes,
+                                         Launch launch, std::vector<File> descriptors,
+                                         const std::function<void()>& greet);
+  // As guest::adopt.
+  static std::unique_ptr<Instance> adopt(const Path& directory, uint64_t memory_bytes);
+
+  Instance(Path directory, File memory, uint64_t memory_bytes, Process process);
+  Instance(const Instance&) = delete;
+  Instance& operator=(const Instance&) = delete;
+  ~Instance();
+
+  const Path& directory() const { return directory_; }
+  MutableBytes memory() const { return memory_; }
+  const Process& process() const { return process_; }
+  Tracker& tracker() { return tracker_; }
+  // To follow an error's text: what the process has printed since the last call, if anything.
+  std::string last_words() const;
+
+ private:
+  Path directory_;
+  File file_;
+  Process process_;
+  File output_;
+  Tracker tracker_;
+  MutableBytes memory_;
+};
+
+// The half of Guest that does not depend on the kind.
+class InstanceGuest : public Guest {
+ public:
+  explicit InstanceGuest(std::unique_ptr<Instance> instance) : instance_(std::move(instance)) {}
+
+  MutableBytes memory() final { return instance_->memory(); }
+  std::optional<std::vector<PageRange>> take_dirty() final {
+    return instance_->tracker().take_dirty();
+  }
+  bool is_alive() final { return instance_->process().is_alive(); }
+  void destroy() final { instance_->process().kill(); }
+
+ protected:
+  const Instance& instance() const { return *instance_; }
+
+ private:
+  std::unique_ptr<Instance> instance_;
+};
+
+}  // namespace gangway::guest

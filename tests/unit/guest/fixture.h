@@ -1,0 +1,65 @@
+#pragma once
+
+#include <gtest/gtest.h>
+
+#include <cstdlib>
+#include <functional>
+#include <thread>
+
+#include "base/error.h"
+#include "guest/guest.h"
+
+namespace gangway::guest {
+
+inline bool eventually(const std::function<bool()>& condition, Duration limit = 60s) {
+  for (const Time deadline = now() + limit; now() < deadline; std::this_thread::sleep_for(5ms)) {
+    if (condition()) return true;
+  }
+  return false;
+}
+
+// Starts copies of one guest under a temporary directory, and ends them afterwards.
+class GuestFixture : public testing::Test {
+ protected:
+  GuestFixture() {
+    std::string pattern = "/dev/shm/gangway-test-XXXXXX";
+    root_ = ::mkdtemp(pattern.data());
+    settings_.host = "h1";
+    settings_.emulated_program = Path(GANGWAY_BIN) / "gangway-guest";
+    definition_.set_name("g");
+  }
+
+  ~GuestFixture() override {
+    for (int i = 0; i < copies_; ++i) {
+      if (const auto guest = adopt(settings_, definition_, directory(i))) guest->destroy();
+    }
+    std::filesystem::remove_all(root_);
+  }
+
+  Path directory(int copy) const { return root_ / fmt::format("copy-{}", copy); }
+
+  Path next_directory() {
+    std::filesystem::create_directory(directory(copies_));
+    return directory(copies_++);
+  }
+
+  std::unique_ptr<Guest> start_copy(Start how) {
+    return start(settings_, definition_, next_directory(), how);
+  }
+
+  // Pauses `source`, and returns a paused copy of it.
+  std::unique_ptr<Guest> copy_of(Guest& source) {
+    auto copy = start_copy(Start::kEmpty);
+    source.pause();
+    std::ranges::copy(source.memory(), copy->memory().begin());
+    copy->load_device_state(source.save_device_state());
+    return copy;
+  }
+
+  Path root_;
+  Settings settings_;
+  proto::GuestDefinition definition_;
+  int copies_ = 0;
+};
+
+}  // namespace gangway::guest

@@ -1,6 +1,7 @@
 #include "diary.h"
 
 #include <fcntl.h>
+#include <sys/file.h>
 #include <unistd.h>
 
 #include <nlohmann/json.hpp>
@@ -26,7 +27,10 @@ uint64_t* map_counter(const std::string& path) {
 
 void Diary::started() { began("start", Json::object()); }
 
-void Diary::resumed(bool loaded) { began("resume", {{"loaded", loaded}}); }
+void Diary::resumed(bool loaded) {
+  if (loaded) wait_at_gate(".hold-resume");
+  began("resume", {{"loaded", loaded}});
+}
 
 void Diary::began(const char* event, Json line) {
   if (spec_.witness) line["sha256"] = machine_.sha256();
@@ -41,6 +45,16 @@ void Diary::paused() {
   Json line = Json::object();
   if (spec_.witness) line["sha256"] = machine_.sha256();
   append(spec_.log, "pause", last_instant, std::move(line));
+  wait_at_gate(".hold-pause");
+}
+
+void Diary::wait_at_gate(const char* suffix) const {
+  const std::string path = spec_.log + suffix;
+  const int gate = spec_.log.empty() ? -1 : open(path.c_str(), O_WRONLY | O_APPEND | O_CLOEXEC);
+  if (gate < 0) return;
+  const std::string line = Json{{"host", host_}, {"pid", getpid()}}.dump() + "\n";
+  if (write(gate, line.data(), line.size()) > 0) flock(gate, LOCK_SH);
+  close(gate);
 }
 
 void Diary::wrote() {

@@ -22,6 +22,7 @@ class Diary {
 
  private:
   void began(const char* event, nlohmann::json line);
+  void wait_at_gate(const char* suffix) const;
   void append(const std::string& path, const char* event, int64_t ns, nlohmann::json line) const;
 
   const Spec& spec_;

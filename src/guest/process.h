@@ -13,7 +13,7 @@ namespace gangway::guest {
 
 struct Launch {
   std::vector<std::string> command;      // the program is looked for in PATH
-  std::vector<std::string> environment;  // "NAME=value"; nothing else is passed on but PATH
+  std::vector<std::string> environment;  // "NAME=value", added to our own
   std::string user;                      // empty for our own
   int output = -1;                       // its standard output and error
   std::vector<int> descriptors;          // become its 3, 4, ...; it inherits no others

@@ -109,14 +109,10 @@ GANGWAY_BEFORE_EXEC int become_parent(void* argument) {
   return 0;
 }
 
-std::string search_path() {
-  const char* path = std::getenv("PATH");
-  return path != nullptr ? path : "/usr/local/bin:/usr/bin:/bin";
-}
-
 std::string locate(const std::string& program) {
   if (program.find('/') != std::string::npos) return program;
-  std::istringstream directories(search_path());
+  const char* search_path = std::getenv("PATH");
+  std::istringstream directories(search_path != nullptr ? search_path : "/usr/bin:/bin");
   for (std::string directory; std::getline(directories, directory, ':');) {
     const Path path = Path(directory) / program;
     if (::access(path.c_str(), X_OK) == 0) return path;
@@ -154,7 +150,9 @@ Spawned spawn(const Launch& launch, const File& record) {
   command.push_back(locate(launch.command.at(0)));
   command.insert(command.end(), launch.command.begin() + 1, launch.command.end());
   std::vector<std::string> environment = launch.environment;
-  environment.push_back("PATH=" + search_path());
+  for (char** variable = environ; *variable != nullptr; ++variable) {
+    environment.emplace_back(*variable);
+  }
 
   std::vector<char*> arguments = pointers_to(command);
   std::vector<char*> variables = pointers_to(environment);

@@ -26,7 +26,7 @@ T load(const uint8_t* from) {
   return value;
 }
 template <typename T>
-void store(uint8_t* to, const T& value) {
+void store_at(uint8_t* to, const T& value) {
   std::memcpy(to, &value, sizeof value);
 }
 

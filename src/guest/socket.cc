@@ -64,8 +64,8 @@ void Socket::send(std::string_view bytes, int descriptor) {
     if (descriptor >= 0) {
       message.msg_control = control;
       message.msg_controllen = sizeof control;
-      store(control, cmsghdr{CMSG_LEN(sizeof descriptor), SOL_SOCKET, SCM_RIGHTS});
-      store(control + CMSG_LEN(0), descriptor);
+      store_at(control, cmsghdr{CMSG_LEN(sizeof descriptor), SOL_SOCKET, SCM_RIGHTS});
+      store_at(control + CMSG_LEN(0), descriptor);
     }
     const ssize_t count = ::sendmsg(file_.descriptor(), &message, MSG_NOSIGNAL | MSG_DONTWAIT);
     if (count >= 0) {

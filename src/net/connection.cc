@@ -224,7 +224,7 @@ void Connection::send(const proto::Envelope& envelope, Buffer payload) {
   const std::array<uint32_t, 2> sizes{static_cast<uint32_t>(envelope.ByteSizeLong()),
                                       static_cast<uint32_t>(payload.size())};
   Buffer head(sizeof sizes + sizes[0]);
-  store(head.data(), sizes);
+  store_at(head.data(), sizes);
   envelope.SerializeWithCachedSizesToArray(head.data() + sizeof sizes);
   backlog_ += head.size() + payload.size();
   outbox_.push_back(std::move(head));

@@ -21,7 +21,7 @@ target_compile_definitions(gangway_base PUBLIC BOOST_ASIO_SEPARATE_COMPILATION
 layer(page gangway_base IPSec_MB zstd xxhash)
 layer(net gangway_base)
 layer(guest gangway_page)
-layer(store gangway_net)
+layer(store gangway_net absl::strings)
 layer(ledger gangway_store)
 layer(rack gangway_ledger)
 layer(vault gangway_page gangway_rack)

@@ -8,6 +8,7 @@
 
 #include "base/async.h"
 #include "net/identity.h"
+#include "store/hedge.h"
 
 namespace gangway::store {
 
@@ -41,7 +42,7 @@ struct Outcome {
 };
 
 // A client of etcd, through its v3 JSON gateway. It keeps its connections open, and turns to the
-// next member when one fails or is slow. Loop only.
+// next member when one fails or is slow. It lives as long as the loop runs. Loop only.
 //
 // etcd 3.4 can serve stale reads after a pause, so only transact() may decide anything.
 class Etcd {
@@ -73,7 +74,8 @@ class Etcd {
   struct MemberHealth {
     std::string name;
     std::string address;
-    bool healthy = false;  // it answers, votes, and knows of a leader
+    bool voting = false;   // it answers, has a vote, and knows of a leader
+    bool healthy = false;  // and has raised no alarm
     bool leader = false;
     std::string trouble;  // why it is not healthy
     Revision revision = 0;
@@ -82,12 +84,13 @@ class Etcd {
   // Asks every member. Takes at most a second, and does not throw.
   Task<std::vector<MemberHealth>> health();
 
- private:
-  Task<nlohmann::json> call(std::string path, std::string request, Duration timeout);
-  void give_up_on(size_t member);
+  // Any other request of etcd's API, to whichever member answers. It may be sent more than once.
+  Task<nlohmann::json> call(std::string path, std::string request, Duration timeout = kTimeout);
 
+ private:
   std::vector<std::unique_ptr<Gateway>> members_;
-  size_t preferred_ = 0;
+  size_t watched_;
+  Hedge hedge_;
 };
 
 }  // namespace gangway::store

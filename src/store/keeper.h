@@ -9,6 +9,7 @@ struct KeeperSettings {
   Members members;
   Path data_dir;  // the keeper uses store/ in it
   net::TlsFiles tls;
+  std::string boot_id;     // must change whenever the machine loses power; empty if that is unknown
   Duration patience = 2s;  // with a silent peer
 
   // An administrator's way out when a member will not come back: the absent members whose logs

@@ -1,0 +1,186 @@
+#include "store/keeper.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/bytes.h"
+#include "store/member.h"
+#include "store/membership.h"
+#include "store/reviver.h"
+
+namespace gangway::store {
+namespace {
+
+constexpr Duration kBusyTick = 50ms;
+constexpr Duration kQuietTick = 250ms;
+constexpr Duration kComplaintInterval = 10s;
+
+// A member that dies this often without getting back on its feet has a damaged directory.
+constexpr int kMostRestarts = 3;
+// One that takes longer than this to catch up while the others serve starts afresh.
+constexpr Duration kLongestCatchUp = 10min;
+
+// A member starts in one of three ways: as it is, if its disk is known to be current; as a new
+// member, through a healthy majority; or on the reviver's order, when there is no majority.
+class Keeper {
+ public:
+  explicit Keeper(KeeperSettings settings)
+      : settings_(std::move(settings)),
+        credentials_(settings_.tls),
+        network_(credentials_, address_of(settings_.members.at(settings_.name), Port::kKeeper),
+                 settings_.patience),
+        reviver_(settings_, network_),
+        member_(settings_),
+        membership_(settings_, credentials_) {}
+
+  Task<> run() {
+    net::Router& router = network_.router();
+    constexpr auto kControl = net::Allow::kControl;
+    router.on<proto::AskKeeper>(kControl, [this](const auto&, net::Call&) { return state(); });
+    router.on<proto::HaltMember>(
+        kControl, [this](const auto&, net::Call& call) { return halt(call.caller().name); });
+    router.on<proto::StartMember>(kControl,
+                                  [this](const auto& order, net::Call&) { return obey(order); });
+    network_.listen();
+    for (;; co_await sleep(serving_ && settled_ ? kQuietTick : kBusyTick)) {
+      const auto trouble = co_await attempt(tend());
+      if (serving_ && settled_) next_complaint_ = now() + settings_.patience;
+      if (!trouble || now() < next_complaint_) continue;
+      spdlog::warn("this member of the store is not serving: {}", trouble->what());
+      next_complaint_ = now() + kComplaintInterval;
+    }
+  }
+
+ private:
+  Task<> tend() {
+    if (!member_.running() && member_.is_current()) restart();
+    const uint64_t ticket = ticket_;
+    const bool serving = member_.running() && co_await membership_.serving();
+    serving_ = serving && ticket == ticket_;
+    if (serving_) {
+      reviver_.store_serves();
+      if (!settled_) co_await settle();
+      co_return;
+    }
+
+    const Roll roll = co_await call_roll(network_, settings_.members);
+    if (std::ranges::none_of(roll, [](const auto& keeper) { return keeper.second.serving(); })) {
+      co_return co_await reviver_.consider(roll);
+    }
+    reviver_.store_serves();
+    if (ticket != ticket_) co_return;
+    if (!member_.running()) {
+      if (!member_.is_current()) co_await rejoin();
+    } else if (!member_.is_current() && !settled_ && now() > started_ + kLongestCatchUp) {
+      member_.stop();
+    } else {
+      co_await membership_.promote();
+    }
+  }
+
+  void restart() {
+    if (++restarts_ > kMostRestarts) return member_.set_current(false);
+    spdlog::info("starting etcd again: its disk is as it left it");
+    turn_over();
+    member_.start_from_log();
+  }
+
+  Task<> rejoin() {
+    const uint64_t ticket = turn_over();
+    const Members cluster = co_await membership_.replace();
+    if (ticket != ticket_) co_return;  // the majority has gone, and the reviver has taken charge
+    spdlog::info("this disk may be an old one: rejoining the store as a new member");
+    turn_over();
+    member_.start_empty(cluster);
+  }
+
+  Task<> settle() {
+    const uint64_t ticket = ticket_;
+    co_await membership_.settle();
+    if (ticket != ticket_) co_return;
+    member_.set_current(true);
+    settled_ = true;
+    restarts_ = 0;
+    spdlog::info("this member of the store is up to date, and votes");
+  }
+
+  // Voids every order that was given, and every step that was begun, before now.
+  uint64_t turn_over() {
+    serving_ = settled_ = false;
+    started_ = now();
+    return ticket_ = random_id();
+  }
+
+  Task<proto::KeeperState> state() {
+    proto::KeeperState state;
+    state.set_running(member_.running());
+    state.set_serving(state.running() && serving_);
+    state.set_ticket(ticket_);
+    co_return state;
+  }
+
+  Task<proto::HaltedMember> halt(std::string caller) {
+    if (caller != reviver_.name()) {
+      throw Error(Error::kConflict,
+                  "{} takes orders from {}, not {}; give every keeper the same --abandon",
+                  settings_.name, reviver_.name(), caller);
+    }
+    member_.stop();
+    member_.set_current(false);  // or it would start by itself, and might vote with a laggard
+    proto::HaltedMember halted;
+    halted.set_ticket(turn_over());
+    const LogEnd log = member_.log_end();
+    halted.set_last_term(log.term);
+    halted.set_last_index(log.index);
+    co_return halted;
+  }
+
+  Task<proto::Done> obey(proto::StartMember order) {
+    // An empty etcd asks the others who it is, and gives up if they are not there yet.
+    Members cluster;
+    const auto find_cluster = [&]() -> Task<> {
+      cluster = co_await membership_.as_seen_by_others();
+    };
+    while (order.how() == proto::StartMember::EMPTY && order.ticket() == ticket_) {
+      const auto failure = co_await attempt(find_cluster());
+      if (!failure) break;
+      if (now() > started_ + net::Connection::kDefaultTimeout / 2) throw Error(*failure);
+      co_await sleep(kBusyTick);
+    }
+    if (order.ticket() != ticket_) throw Error(Error::kConflict, "that order is out of date");
+    turn_over();
+    if (order.how() == proto::StartMember::FOUNDING) {
+      member_.start_founding();
+    } else if (order.how() == proto::StartMember::EMPTY) {
+      member_.start_empty(cluster);
+    } else {
+      member_.start_from_log();
+    }
+    co_return proto::Done();
+  }
+
+  const KeeperSettings settings_;
+  net::Credentials credentials_;
+  net::Network network_;
+  Reviver reviver_;
+  Member member_;
+  Membership membership_;
+
+  uint64_t ticket_ = random_id();
+  Time started_ = now();
+  bool serving_ = false;
+  bool settled_ = false;  // it has been up to date since it was started
+  int restarts_ = 0;
+  Time next_complaint_ = now() + settings_.patience;
+};
+
+}  // namespace
+
+Task<> keep(KeeperSettings settings) {
+  if (!settings.members.contains(settings.name)) {
+    throw Error(Error::kInvalid, "store.members does not name this host, {}", settings.name);
+  }
+  Keeper keeper(std::move(settings));
+  co_await keeper.run();
+}
+
+}  // namespace gangway::store

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include "store/keeper.h"
+#include "store/wal.h"
+
+namespace gangway::store {
+
+// A member's three addresses are consecutive ports.
+enum class Port { kClients, kPeers, kKeeper };
+std::string address_of(const std::string& client_address, Port port);
+std::string peer_url(const std::string& client_address);
+
+// This host's etcd: the child process and its directory, DATA_DIR/store.
+//
+//   lock            held by the keeper and its child
+//   etcd/           etcd's own
+//   authority.pem   whose certificates etcd accepts
+//   current         see is_current()
+//
+// Every call blocks, briefly, and throws Error.
+class Member {
+ public:
+  explicit Member(const KeeperSettings& settings);
+  ~Member() { stop(); }
+
+  void start_from_log();
+  // Each discards the log first. `cluster` is every member that the store has at that moment.
+  void start_founding();
+  void start_empty(const Members& cluster);
+  void stop();
+  bool running();
+
+  LogEnd log_end() const;  // only while it is stopped
+
+  // Whether the disk is known to be as etcd left it: the member was up to date earlier in this
+  // boot, in this very directory. It may then start again as it is, like any Raft member.
+  bool is_current() const;
+  void set_current(bool current);
+
+ private:
+  void start(const Members& cluster, const char* state);
+  void discard_log();
+  std::string stamp() const;
+  Path trusted_authority() const;
+
+  const KeeperSettings& settings_;
+  const Path directory_;
+  File lock_;
+  pid_t child_ = 0;
+};
+
+}  // namespace gangway::store

@@ -1,0 +1,55 @@
+#include "store/revival.h"
+
+#include <algorithm>
+#include <vector>
+
+#include "base/error.h"
+
+namespace gangway::store {
+
+std::map<std::string, proto::StartMember::How> plan_revival(
+    size_t members, const std::map<std::string, LogEnd>& logs,
+    const std::set<std::string>& abandoned, size_t round) {
+  const size_t majority = majority_of(members);
+  if (logs.size() < majority) {
+    throw Error(Error::kConflict,
+                "only {} of its {} members are here; start the others, on empty disks if need be",
+                logs.size(), members);
+  }
+  LogEnd best;
+  std::vector<std::string> lost;
+  for (const auto& [name, log] : logs) {
+    if (!abandoned.contains(name)) best = std::max(best, log);
+    if (!log.has_history()) lost.push_back(name);
+  }
+
+  std::map<std::string, proto::StartMember::How> plan;
+  if (lost.size() == logs.size()) {
+    for (const auto& [name, log] : logs) plan[name] = proto::StartMember::FOUNDING;
+    return plan;
+  }
+  if (!best.has_history()) {
+    throw Error(Error::kConflict, "only members that are to be abandoned have a log");
+  }
+  std::erase_if(lost, [&](const std::string& name) { return abandoned.contains(name); });
+  if (!lost.empty() && lost.size() + abandoned.size() >= majority) {
+    throw Error(Error::kConflict,
+                "a majority of its disks is gone ({} came back empty), so the logs that are left "
+                "may lack decisions; see --abandon in docs/store.md",
+                fmt::join(lost, " and "));
+  }
+
+  std::vector<std::string> laggards;
+  for (const auto& [name, log] : logs) {
+    if (log == best) plan[name] = proto::StartMember::FROM_LOG;
+    if (log < best) laggards.push_back(name);
+  }
+  std::ranges::sort(laggards, std::greater(), [&](auto& name) { return logs.at(name); });
+  for (size_t i = 0; i < std::min(laggards.size(), majority - 1); ++i) {
+    const std::string& name = laggards[(round + i) % laggards.size()];
+    plan[name] = logs.at(name).term > 0 ? proto::StartMember::FROM_LOG : proto::StartMember::EMPTY;
+  }
+  return plan;
+}
+
+}  // namespace gangway::store

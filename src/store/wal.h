@@ -1,0 +1,24 @@
+#pragma once
+
+#include <compare>
+#include <cstdint>
+
+#include "base/file.h"
+
+namespace gangway::store {
+
+// The last entry of a member's log, ordered as Raft orders logs in an election.
+struct LogEnd {
+  uint64_t term = 0;
+  uint64_t index = 0;
+
+  auto operator<=>(const LogEnd&) const = default;
+  // Founding a store writes entries of term 1, and the first leader has term 2.
+  bool has_history() const { return term > 1; }
+};
+
+// What a stopped etcd will find in its data directory: zeros if there is no log, and nothing past
+// a torn record. It syncs the log first, so that the answer survives a loss of power. Blocks.
+LogEnd read_log_end(const Path& etcd_data);
+
+}  // namespace gangway::store

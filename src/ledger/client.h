@@ -5,11 +5,12 @@
 
 #include "net/network.h"
 #include "proto/ledger.pb.h"
+#include "store/hedge.h"
 
 namespace gangway::ledger {
 
 // A host's way to the ledger, through whichever control host answers. proto/ledger.proto says what
-// each call does. Loop only.
+// each call does. It lives as long as the loop runs. Loop only.
 //
 // A control host that is slow is raced against the next, since a guest may be paused meanwhile.
 // If none has answered within `timeout`, a call throws Error::kUnknown: it may still take effect.
@@ -28,8 +29,12 @@ class Client {
   Task<proto::Lead> contest_lead(proto::ContestLead contest, Duration timeout = kTimeout);
 
  private:
+  template <typename Reply, typename Request>
+  Task<Reply> call(Request request, Duration slow, Duration timeout);
+
   net::Network& network_;
   std::vector<std::string> addresses_;
+  store::Hedge hedge_;
 };
 
 }  // namespace gangway::ledger

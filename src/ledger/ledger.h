@@ -1,6 +1,6 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
+#include <absl/container/node_hash_map.h>
 
 #include <set>
 
@@ -58,7 +58,7 @@ class Ledger {
   static constexpr std::string_view kCoordinator = "coordinator";  // in `offices`
 
  private:
-  absl::flat_hash_map<std::string, std::set<std::string>> guests_by_host_;
+  absl::node_hash_map<std::string, std::set<std::string>> guests_by_host_;
 };
 
 }  // namespace gangway::ledger

@@ -1,0 +1,54 @@
+#include "ledger/ledger.h"
+
+namespace gangway::ledger {
+
+std::string move_name(uint64_t id) { return fmt::format("{:016x}", id); }
+
+Ledger::Ledger(store::Etcd& etcd) : etcd(etcd), replica(etcd) {
+  guests.observe([this](const std::string& name, const proto::GuestRecord* before,
+                        const proto::GuestRecord* after) {
+    for (const std::string& host : before ? parties(*before) : std::vector<std::string>()) {
+      const auto entry = guests_by_host_.find(host);
+      entry->second.erase(name);
+      if (entry->second.empty()) guests_by_host_.erase(entry);
+    }
+    for (const std::string& host : after ? parties(*after) : std::vector<std::string>()) {
+      guests_by_host_[host].insert(name);
+    }
+  });
+}
+
+const std::set<std::string>& Ledger::guests_of(std::string_view host) const {
+  static const std::set<std::string> kNone;
+  const auto found = guests_by_host_.find(absl::string_view(host.data(), host.size()));
+  return found == guests_by_host_.end() ? kNone : found->second;
+}
+
+void Ledger::stage(store::Transaction& to, std::string_view guest, Revision revision,
+                   const Effect& effect) const {
+  guests.expect(to, guest, revision);
+  if (effect.guest) guests.put(to, guest, revision, *effect.guest);
+  if (effect.remove) guests.erase(to, guest, revision);
+  // While the guest's record shows a move as open, nobody has written its outcome.
+  if (effect.move) {
+    to.writes[moves.key(move_name(effect.move->id()))] = effect.move->SerializeAsString();
+  }
+}
+
+Task<bool> Ledger::write(Term term, store::Transaction transaction) {
+  offices.expect(transaction, kCoordinator, static_cast<Revision>(term));
+  const store::Outcome outcome = co_await etcd.transact(std::move(transaction));
+  co_await replica.reach(outcome.revision);
+  if (!outcome.succeeded && Term{offices.revision(kCoordinator)} != term) {
+    throw Error(Error::kConflict, "this control host is no longer the coordinator");
+  }
+  co_return outcome.succeeded;
+}
+
+Task<bool> Ledger::write(Term term, std::string guest, Revision revision, Effect effect) {
+  store::Transaction transaction;
+  stage(transaction, guest, revision, effect);
+  return write(term, std::move(transaction));
+}
+
+}  // namespace gangway::ledger

@@ -1,0 +1,111 @@
+#include "ledger/replica.h"
+
+#include <absl/container/flat_hash_set.h>
+
+namespace gangway::ledger {
+namespace {
+
+constexpr std::string_view kRoot = "/gangway/";
+
+// The coordinator's pulse is a change too, so a member that is silent for this long is cut off.
+constexpr Duration kSilence = 1s;
+constexpr Duration kRest = 50ms;
+
+}  // namespace
+
+Folder::Folder(Replica& replica, std::string_view name)
+    : prefix_(fmt::format("{}{}/", kRoot, name)) {
+  GANGWAY_CHECK(!replica.started_);
+  const bool is_new = replica.folders_.emplace(prefix_, this).second;
+  GANGWAY_CHECK(is_new);
+}
+
+struct Replica::Barrier {
+  std::optional<Revision> revision;
+  std::optional<Error> failure;
+  Signal passed;
+};
+
+void Replica::start() {
+  started_ = true;
+  spawn("following the store", follow());
+}
+
+Task<> Replica::follow() {
+  const auto take = [&](const std::vector<store::Etcd::Change>& changes) {
+    for (const store::Etcd::Change& change : changes) apply(change);
+    revision_ = changes.back().entry.revision;
+    changed_.notify();
+  };
+  for (bool loaded = false;; co_await sleep(kRest)) {
+    if (!loaded) {
+      const auto failure = co_await attempt(load());
+      if (failure) spdlog::warn("loading the ledger: {}", failure->what());
+      if (failure) continue;
+    }
+    const auto failure = co_await attempt(etcd_.watch(revision_, kSilence, take));
+    spdlog::debug("watching the ledger: {}", failure->what());
+    loaded = failure->kind() != Error::kNotFound;
+  }
+}
+
+// Gathers it all before it changes anything, so that no reader sees a mixture of revisions.
+Task<> Replica::load() {
+  std::vector<store::Etcd::Change> entries;
+  const Revision revision = co_await etcd_.read_all([&](std::vector<store::Entry> page) {
+    for (store::Entry& entry : page) entries.push_back({std::move(entry)});
+  });
+  absl::flat_hash_set<std::string_view> present;
+  for (const store::Etcd::Change& change : entries) {
+    apply(change);
+    present.insert(change.entry.key);
+  }
+  for (const auto& [prefix, folder] : folders_) {
+    for (const std::string& name : folder->names()) {
+      if (!present.contains(folder->key(name))) folder->unset(name);
+    }
+  }
+  revision_ = revision;
+  changed_.notify();
+}
+
+void Replica::apply(const store::Etcd::Change& change) {
+  const std::string& key = change.entry.key;
+  const size_t length = key.find('/', kRoot.size()) + 1;
+  const auto folder = folders_.find(std::string_view(key).substr(0, length));
+  if (folder == folders_.end()) return;
+  if (change.removed) {
+    folder->second->unset(key.substr(length));
+  } else {
+    folder->second->set(key.substr(length), change.entry.value, change.entry.revision);
+  }
+}
+
+// A transaction that is already under way may have been ordered before the call, so the caller
+// shares the next one.
+Task<> Replica::catch_up() {
+  const bool is_first = !next_barrier_;
+  if (is_first) next_barrier_ = std::make_shared<Barrier>();
+  const std::shared_ptr<Barrier> barrier = next_barrier_;
+  if (is_first) {
+    const Gate::Pass pass = co_await one_barrier_.enter();
+    next_barrier_.reset();
+    const auto pass_barrier = [&]() -> Task<> {
+      barrier->revision = (co_await etcd_.transact({})).revision;
+    };
+    barrier->failure = co_await attempt(pass_barrier());
+    barrier->passed.notify();
+  }
+  co_await barrier->passed.until([&] { return barrier->revision || barrier->failure; });
+  if (barrier->failure) throw Error(*barrier->failure);
+  co_await reach(*barrier->revision);
+}
+
+Task<> Replica::reach(Revision revision) {
+  const Time deadline = now() + store::Etcd::kTimeout;
+  if (co_await changed_.until([&] { return revision_ >= revision; }, deadline)) co_return;
+  throw Error(Error::kUnknown, "this control host has the ledger only up to revision {} of {}",
+              revision_, revision);
+}
+
+}  // namespace gangway::ledger

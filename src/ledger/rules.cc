@@ -1,0 +1,284 @@
+#include "ledger/rules.h"
+
+#include <algorithm>
+
+#include "base/error.h"
+
+namespace gangway::ledger {
+namespace {
+
+using proto::ChangeGuest;
+using proto::GuestRecord;
+using proto::MoveRecord;
+using Names = google::protobuf::RepeatedPtrField<std::string>;
+
+// Records are bounded, whatever a host sends.
+constexpr size_t kLongestReason = 500;
+constexpr size_t kLargestChange = 4096;
+
+template <typename List>
+bool contains(const List& names, const std::string& name) {
+  return std::find(names.begin(), names.end(), name) != names.end();
+}
+
+void transfer(const std::string& name, Names& from, Names& to) {
+  from.erase(std::remove(from.begin(), from.end(), name), from.end());
+  *to.Add() = name;
+}
+
+// Cut between characters: protobuf refuses to read a string that is not UTF-8.
+std::string shortened(std::string text) {
+  size_t size = std::min(text.size(), kLongestReason);
+  while (size > 0 && size < text.size() && (text[size] & 0xc0) == 0x80) --size;
+  text.resize(size);
+  return text;
+}
+
+void require_caller(const std::string& party, const GuestRecord& guest, const Circumstances& in) {
+  if (in.caller == party) return;
+  throw Error(Error::kDenied, "{} may not make that change to {}; only {} may", in.caller,
+              guest.definition().name(), party);
+}
+
+bool is_open(const GuestRecord& guest, uint64_t move) {
+  return guest.has_move() && guest.move().id() == move;
+}
+
+bool is_starting(const GuestRecord& guest) {
+  return guest.state() == GuestRecord::BOOTING || guest.state() == GuestRecord::RESTORING;
+}
+
+// The only way in which a move is ever closed.
+Effect close_move(const GuestRecord& guest, MoveRecord::Outcome outcome, int64_t unix_ms) {
+  Effect effect{.guest = guest, .move = MoveRecord()};
+  effect.guest->clear_move();
+  effect.move->set_id(guest.move().id());
+  effect.move->set_gang(guest.move().gang());
+  effect.move->set_guest(guest.definition().name());
+  effect.move->set_source(guest.owner());
+  effect.move->set_destination(guest.move().destination());
+  effect.move->set_outcome(outcome);
+  effect.move->set_opened_unix_ms(guest.move().opened_unix_ms());
+  effect.move->set_decided_unix_ms(unix_ms);
+  return effect;
+}
+
+// Only a RUNNING guest may have an open move, so whatever changes the state aborts it.
+Effect enter(const GuestRecord& guest, GuestRecord::State state, MoveRecord::Blame blame,
+             const std::string& reason, int64_t unix_ms) {
+  Effect effect = abort_move(guest, guest.move().id(), blame, reason, unix_ms);
+  if (!effect.guest) effect.guest = guest;
+  effect.guest->set_state(state);
+  return effect;
+}
+
+void hand_over(GuestRecord& guest, const std::string& owner, const std::string& boot_id,
+               uint64_t instance) {
+  guest.set_owner(owner);
+  guest.set_boot_id(boot_id);
+  guest.set_instance(instance);
+  guest.set_epoch(guest.epoch() + 1);
+  guest.clear_trouble();
+}
+
+Effect open(const GuestRecord& guest, const ChangeGuest::OpenMove& open, const Circumstances& in) {
+  if (open.id() == 0 || open.id() == open.instance() || open.destination().empty() ||
+      open.destination() == in.caller) {
+    throw Error(Error::kInvalid, "a move needs an id of its own and another host to go to");
+  }
+  if (guest.instance() != open.instance()) return {};
+  require_caller(guest.owner(), guest, in);
+  if (guest.state() != GuestRecord::RUNNING || guest.has_move()) return {};
+  if (in.move_decided || !in.drain_running) return {};
+  Effect effect{.guest = guest};
+  proto::OpenedMove& move = *effect.guest->mutable_move();
+  move.set_id(open.id());
+  move.set_gang(open.gang());
+  move.set_destination(open.destination());
+  move.set_opened_unix_ms(in.unix_ms);
+  return effect;
+}
+
+Effect commit(const GuestRecord& guest, const ChangeGuest::CommitMove& commit,
+              const Circumstances& in) {
+  if (!is_open(guest, commit.id())) return {};
+  require_caller(guest.move().destination(), guest, in);
+  if (commit.boot_id() != in.caller_boot_id) {
+    return abort_move(guest, commit.id(), MoveRecord::FAULT,
+                      in.caller + " rebooted before its commit arrived", in.unix_ms);
+  }
+  Effect effect = close_move(guest, MoveRecord::COMMITTED, in.unix_ms);
+  hand_over(*effect.guest, in.caller, commit.boot_id(), commit.id());
+  *effect.guest->mutable_image() = commit.image();
+  return effect;
+}
+
+Effect abort(const GuestRecord& guest, const ChangeGuest::AbortMove& abort,
+             const Circumstances& in) {
+  const bool is_source = in.caller == guest.owner();
+  const bool is_an_end = is_source || in.caller == guest.move().destination();
+  if (is_open(guest, abort.id()) || (abort.id() == 0 && is_an_end)) {
+    if (!is_an_end) require_caller(guest.owner(), guest, in);
+    return abort_move(guest, guest.move().id(), abort.blame(), abort.reason(), in.unix_ms);
+  }
+  // A former owner needs no tombstone: its OpenMove names an instance that is gone for good.
+  if (abort.id() == 0 || in.move_decided || !is_source) return {};
+  Effect effect{.move = MoveRecord()};
+  effect.move->set_id(abort.id());
+  effect.move->set_guest(guest.definition().name());
+  effect.move->set_source(in.caller);
+  effect.move->set_outcome(MoveRecord::NEVER_OPENED);
+  effect.move->set_blame(abort.blame());
+  effect.move->set_reason(shortened(abort.reason()));
+  effect.move->set_decided_unix_ms(in.unix_ms);
+  return effect;
+}
+
+Effect report(const GuestRecord& guest, const ChangeGuest::Report& report,
+              const Circumstances& in) {
+  using Report = ChangeGuest::Report;
+  if (report.what() == Report::DIED && is_open(guest, report.instance())) {
+    require_caller(guest.move().destination(), guest, in);
+    return abort_move(guest, report.instance(), MoveRecord::FAULT, "the destination's copy died",
+                      in.unix_ms);
+  }
+  if (guest.instance() != report.instance()) return {};
+  require_caller(guest.owner(), guest, in);
+  const bool same_boot = report.boot_id() == guest.boot_id();
+  switch (report.what()) {
+    case Report::STARTED:
+      if (!is_starting(guest) || !same_boot) return {};
+      return enter(guest, GuestRecord::RUNNING, MoveRecord::FAULT, "", in.unix_ms);
+    case Report::DIED:
+      if (!is_starting(guest) && guest.state() != GuestRecord::RUNNING) return {};
+      return enter(guest, GuestRecord::STOPPED, MoveRecord::FAULT, "the guest died", in.unix_ms);
+    case Report::FAILED:
+      return is_starting(guest) ? strand(guest, report.reason(), in.unix_ms) : Effect();
+    case Report::DELETED:
+      return finish_delete(guest);
+    default:
+      throw Error(Error::kInvalid, "unknown report {}", static_cast<int>(report.what()));
+  }
+}
+
+Effect copy(const GuestRecord& guest, const ChangeGuest::Copy& copy, const Circumstances& in) {
+  const proto::Image& image = guest.image();
+  if (image.log() != copy.log() || image.manifest() != copy.manifest()) return {};
+  if (!contains(copy.held() ? image.wanted() : image.hosts(), in.caller)) return {};
+  if (copy.held() && copy.boot_id() != in.caller_boot_id) return {};
+  Effect effect{.guest = guest};
+  Names& hosts = *effect.guest->mutable_image()->mutable_hosts();
+  Names& wanted = *effect.guest->mutable_image()->mutable_wanted();
+  copy.held() ? transfer(in.caller, wanted, hosts) : transfer(in.caller, hosts, wanted);
+  return effect;
+}
+
+}  // namespace
+
+Effect apply(const GuestRecord& guest, const ChangeGuest& change,
+             const Circumstances& circumstances) {
+  const size_t reasons = change.abort().reason().size() + change.report().reason().size();
+  if (change.ByteSizeLong() - reasons > kLargestChange) {
+    throw Error(Error::kInvalid, "a change to a guest may take at most {} bytes", kLargestChange);
+  }
+  switch (change.change_case()) {
+    case ChangeGuest::kOpen:
+      return open(guest, change.open(), circumstances);
+    case ChangeGuest::kCommit:
+      return commit(guest, change.commit(), circumstances);
+    case ChangeGuest::kAbort:
+      return abort(guest, change.abort(), circumstances);
+    case ChangeGuest::kReport:
+      return report(guest, change.report(), circumstances);
+    case ChangeGuest::kCopy:
+      return copy(guest, change.copy(), circumstances);
+    case ChangeGuest::kConfirm:
+      return {};
+    default:
+      throw Error(Error::kInvalid, "unknown change to the guest {}", change.guest());
+  }
+}
+
+Effect create(const proto::GuestDefinition& definition, const proto::HostRecord& owner,
+              uint64_t instance) {
+  Effect effect{.guest = GuestRecord()};
+  *effect.guest->mutable_definition() = definition;
+  effect.guest->set_state(GuestRecord::BOOTING);
+  hand_over(*effect.guest, owner.name(), owner.boot_id(), instance);
+  return effect;
+}
+
+Effect begin_delete(const GuestRecord& guest, int64_t unix_ms) {
+  if (guest.state() == GuestRecord::DELETING) return {};
+  return enter(guest, GuestRecord::DELETING, MoveRecord::CANCELLED, "the guest was deleted",
+               unix_ms);
+}
+
+Effect finish_delete(const GuestRecord& guest) {
+  return {.remove = guest.state() == GuestRecord::DELETING};
+}
+
+Effect abort_move(const GuestRecord& guest, uint64_t move, MoveRecord::Blame blame,
+                  const std::string& reason, int64_t unix_ms) {
+  if (!is_open(guest, move)) return {};
+  Effect effect = close_move(guest, MoveRecord::ABORTED, unix_ms);
+  effect.move->set_blame(blame);
+  effect.move->set_reason(shortened(reason));
+  return effect;
+}
+
+Effect recover(const GuestRecord& guest, const proto::HostRecord& owner, uint64_t instance,
+               Start start, int64_t unix_ms) {
+  if (guest.state() == GuestRecord::DELETING) return {};
+  GANGWAY_CHECK(start == Start::kReboot || guest.image().restorable());
+  Effect effect =
+      enter(guest, start == Start::kRestore ? GuestRecord::RESTORING : GuestRecord::BOOTING,
+            MoveRecord::FAULT, guest.owner() + " lost power", unix_ms);
+  hand_over(*effect.guest, owner.name(), owner.boot_id(), instance);
+  return effect;
+}
+
+Effect strand(const GuestRecord& guest, const std::string& trouble, int64_t unix_ms) {
+  if (guest.state() == GuestRecord::DELETING) return {};
+  Effect effect = enter(guest, GuestRecord::STRANDED, MoveRecord::FAULT, trouble, unix_ms);
+  effect.guest->set_trouble(shortened(trouble));
+  return effect;
+}
+
+Effect place_image(const GuestRecord& guest, const std::vector<std::string>& keepers) {
+  if (!guest.has_image()) return {};
+  Effect effect{.guest = guest};
+  proto::Image& image = *effect.guest->mutable_image();
+  image.clear_hosts();
+  image.clear_wanted();
+  for (const std::string& keeper : keepers) {
+    Names& list =
+        contains(guest.image().hosts(), keeper) ? *image.mutable_hosts() : *image.mutable_wanted();
+    if (!contains(list, keeper)) *list.Add() = keeper;
+  }
+  if (image.hosts().empty() && !guest.image().hosts().empty()) return {};
+  if (std::ranges::is_permutation(image.hosts(), guest.image().hosts()) &&
+      std::ranges::is_permutation(image.wanted(), guest.image().wanted())) {
+    return {};
+  }
+  return effect;
+}
+
+Effect prune_image(const GuestRecord& guest) {
+  if (!guest.has_image() || guest.state() == GuestRecord::RESTORING) return {};
+  Effect effect{.guest = guest};
+  effect.guest->clear_image();
+  return effect;
+}
+
+std::vector<std::string> parties(const GuestRecord& guest) {
+  std::vector<std::string> hosts{guest.owner()};
+  if (guest.has_move()) hosts.push_back(guest.move().destination());
+  hosts.insert(hosts.end(), guest.image().hosts().begin(), guest.image().hosts().end());
+  hosts.insert(hosts.end(), guest.image().wanted().begin(), guest.image().wanted().end());
+  std::sort(hosts.begin(), hosts.end());
+  hosts.erase(std::unique(hosts.begin(), hosts.end()), hosts.end());
+  return hosts;
+}
+
+}  // namespace gangway::ledger

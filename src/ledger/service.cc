@@ -1,0 +1,149 @@
+#include "ledger/service.h"
+
+#include "base/names.h"
+#include "ledger/attempt.h"
+
+namespace gangway::ledger {
+namespace {
+
+constexpr size_t kLargestRecord = 4 * kKiB;
+
+void check_size(const google::protobuf::MessageLite& request) {
+  if (request.ByteSizeLong() <= kLargestRecord) return;
+  throw Error(Error::kInvalid, "a record may take at most {} bytes", kLargestRecord);
+}
+
+// Reads no more than this kind of change depends on, so that nothing else can make it fail.
+Circumstances read_circumstances(Attempt& attempt, const Ledger& ledger,
+                                 const proto::ChangeGuest& change, const std::string& caller) {
+  Circumstances circumstances{.caller = caller, .unix_ms = unix_ms()};
+  if (change.has_commit() || change.has_copy()) {
+    circumstances.caller_boot_id = attempt.read(ledger.hosts, caller).record.boot_id();
+  }
+  if (const uint64_t move = change.has_open() ? change.open().id() : change.abort().id()) {
+    circumstances.move_decided = attempt.read(ledger.moves, move_name(move)).revision != 0;
+  }
+  if (change.has_open()) {
+    check_name("a drain", change.open().gang());
+    const auto drain = attempt.read(ledger.drains, change.open().gang());
+    circumstances.drain_running =
+        drain.revision != 0 && drain.record.state() == proto::DrainRecord::RUNNING;
+  }
+  return circumstances;
+}
+
+}  // namespace
+
+Service::Service(Ledger& ledger, net::Router& router) : ledger_(ledger) {
+  const auto route = [&]<typename Request, typename Reply>(
+                         Task<Reply> (Service::*handler)(const Request&, const net::Identity&)) {
+    router.on<Request>(net::Allow::kHosts,
+                       [this, handler](const Request& request, net::Call& call) {
+                         return (this->*handler)(request, call.caller());
+                       });
+  };
+  route(&Service::change);
+  route(&Service::account);
+  route(&Service::enrol);
+  route(&Service::duties);
+  route(&Service::contest);
+}
+
+Task<proto::GuestReply> Service::change(const proto::ChangeGuest& request,
+                                        const net::Identity& caller) {
+  check_name("a guest", request.guest());
+  proto::GuestReply reply;
+  co_await Attempt::run(ledger_.etcd, [&](Attempt& attempt) {
+    reply.Clear();
+    const auto guest = attempt.read(ledger_.guests, request.guest());
+    const Circumstances circumstances = read_circumstances(attempt, ledger_, request, caller.name);
+    if (guest.revision == 0) return;
+    const Effect effect = apply(guest.record, request, circumstances);
+    ledger_.stage(attempt.transaction, request.guest(), guest.revision, effect);
+    if (!effect.remove) *reply.mutable_record() = effect.guest.value_or(guest.record);
+  });
+  co_return reply;
+}
+
+Task<proto::Done> Service::account(const proto::AccountForMove& request,
+                                   const net::Identity& caller) {
+  check_size(request);
+  const std::string name = move_name(request.id());
+  co_await Attempt::run(ledger_.etcd, [&](Attempt& attempt) {
+    auto move = attempt.read(ledger_.moves, name);
+    if (move.revision == 0 || move.record.has_account()) return;
+    if (move.record.source() != caller.name) {
+      throw Error(Error::kDenied, "{} was not the source of move {}", caller.name, name);
+    }
+    *move.record.mutable_account() = request.account();
+    ledger_.moves.put(attempt.transaction, name, move.revision, move.record);
+  });
+  co_return proto::Done();
+}
+
+Task<proto::Registration> Service::enrol(const proto::RegisterHost& request,
+                                         const net::Identity& caller) {
+  check_size(request);
+  if (request.host().name() != caller.name || request.host().rack() != caller.rack) {
+    throw Error(Error::kDenied, "the certificate of {} in {} cannot register {} in {}", caller.name,
+                caller.rack, request.host().name(), request.host().rack());
+  }
+  Stored<proto::HostRecord> host;
+  const Revision written = co_await Attempt::run(ledger_.etcd, [&](Attempt& attempt) {
+    host = attempt.read(ledger_.hosts, caller.name);
+    if (host.revision != request.revision()) return;
+    host.record = request.host();
+    ledger_.hosts.put(attempt.transaction, caller.name, host.revision, host.record);
+  });
+  proto::Registration reply;
+  *reply.mutable_host() = host.record;
+  reply.set_revision(std::max(written, host.revision));
+  co_return reply;
+}
+
+Task<proto::Duties> Service::duties(const proto::ListDuties&, const net::Identity& caller) {
+  co_await ledger_.replica.catch_up();
+  proto::Duties reply;
+  std::set<std::string> keepers;
+  for (const std::string& name : ledger_.guests_of(caller.name)) {
+    const proto::GuestRecord& guest = *ledger_.guests.find(name);
+    *reply.add_guests() = guest;
+    keepers.insert(guest.image().hosts().begin(), guest.image().hosts().end());
+    keepers.insert(guest.image().wanted().begin(), guest.image().wanted().end());
+  }
+  keepers.erase(caller.name);
+  for (const std::string& name : keepers) {
+    if (const proto::HostRecord* host = ledger_.hosts.find(name)) *reply.add_hosts() = *host;
+  }
+  for (const auto& [id, drain] : ledger_.drains.all()) {
+    if (drain.record.state() != proto::DrainRecord::FINISHED) reply.add_open_gangs(id);
+  }
+  co_return reply;
+}
+
+Task<proto::Lead> Service::contest(const proto::ContestLead& request, const net::Identity& caller) {
+  check_size(request);
+  Stored<proto::LeadRecord> lead;
+  Revision written = 0;
+  if (request.action() == proto::ContestLead::TAKE) {
+    written = co_await Attempt::run(ledger_.etcd, [&](Attempt& attempt) {
+      lead = attempt.read(ledger_.leads, caller.rack);
+      if (lead.revision != request.term()) return;
+      lead.record.set_host(caller.name);
+      lead.record.set_address(request.address());
+      ledger_.leads.put(attempt.transaction, caller.rack, lead.revision, lead.record);
+    });
+  } else {
+    const bool may_be_stale = request.action() == proto::ContestLead::LOOK;
+    co_await (may_be_stale ? ledger_.replica.reach(1) : ledger_.replica.catch_up());
+    if (const proto::LeadRecord* record = ledger_.leads.find(caller.rack)) {
+      lead = {*record, ledger_.leads.revision(caller.rack)};
+    }
+  }
+  proto::Lead reply;
+  if (written != 0 || lead.revision != 0) *reply.mutable_record() = lead.record;
+  reply.set_term(std::max(written, lead.revision));
+  co_return reply;
+}
+
+}  // namespace gangway::ledger

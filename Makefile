@@ -24,14 +24,17 @@ unit: build
 	ctest --test-dir $(BUILD) --output-on-failure -j $$(nproc)
 
 end-to-end: build
-	$(PYTHON) -m pytest -q tests
+	GANGWAY_BIN=$(abspath $(BUILD))/bin $(PYTHON) -m pytest -q -n $$(( ($$(nproc) + 3) / 4 )) tests
 
 lint: build
 	clang-format-19 --dry-run --Werror $(SOURCES)
 	run-clang-tidy-19 -quiet -p $(BUILD) '^$(CURDIR)/(src|lab)/'
+	black --quiet --check --diff lab tests
+	pyflakes3 lab tests
 
 format:
 	clang-format-19 -i $(SOURCES)
+	black --quiet lab tests
 
 clean:
 	rm -rf $(BUILD)

@@ -1,0 +1,36 @@
+"""Reads a host's log of arrivals (docs/configuration.md)."""
+
+import struct
+from dataclasses import dataclass
+
+HEADER = struct.Struct("<IIQQQQQ")
+ARRIVED, KEPT = 1, 2
+DIGEST = 32
+
+
+@dataclass(slots=True)
+class Batch:
+    host: str
+    ns: int
+    wire_bytes: int
+    gang: int
+    tenant: int
+    pages: int
+    names: bytes  # the first 8 bytes of each page's SHA-256, which is enough to count by
+    kept: bool = False
+
+
+def read(file, host):
+    """A record that a crash has cut short at the end is left out."""
+    data = memoryview(file.read_bytes() if file.exists() else b"")
+    batches, by_id, at = [], {}, 0
+    while at + HEADER.size <= len(data):
+        kind, pages, number, wire_bytes, ns, gang, tenant = HEADER.unpack_from(data, at)
+        first, at = at + HEADER.size, at + HEADER.size + pages * DIGEST
+        if kind == ARRIVED and at <= len(data):
+            names = data[first:at].cast("Q")[:: DIGEST // 8].tobytes() if pages else b""
+            by_id[number] = Batch(host, ns, wire_bytes, gang, tenant, pages, names)
+            batches.append(by_id[number])
+        elif kind == KEPT and number in by_id:
+            by_id[number].kept = True
+    return batches

@@ -1,0 +1,163 @@
+"""Follows one guest through its own log: one copy at a time, and no write lost or repeated."""
+
+from dataclasses import dataclass, field
+
+from ..units import SECOND_NS
+
+_SLOWDOWN_WINDOW_NS = 5 * SECOND_NS
+_DESTROYS_A_COPY = ("wipe", "stale-disk", "corrupt")
+
+
+@dataclass
+class History:
+    violations: list[str] = field(default_factory=list)
+    pauses: list[dict] = field(default_factory=list)
+    moves: list[dict] = field(default_factory=list)  # the line on which each resumed
+    restored: int = 0
+    rebooted: int = 0
+
+
+def copy_of(line):
+    return line["host"], line["pid"]
+
+
+def follow(record, name):
+    return _Follower(record, name).history
+
+
+class _Follower:
+    def __init__(self, record, name):
+        self._record = record
+        self._name = name
+        self._image = None  # the pause of the last move, and the rack that it went to
+        self.history = History()
+        lines = record.logs[name]
+        if not lines or lines[0]["event"] != "start":
+            self._violation("has no record of its start")
+        for last, line in zip(lines, lines[1:]):
+            if copy_of(line) == copy_of(last):
+                self._same_copy(last, line)
+            elif line["event"] == "start":
+                self._reboot(last, line)
+            elif not line.get("loaded"):
+                self._violation(
+                    f"ran on {line['host']} after a later copy had run on {last['host']}"
+                )
+            elif last["event"] == "pause" and not self._is_restore(last, line):
+                self._move(last, line)
+            else:
+                self._restore(last, line)
+
+    def _violation(self, what):
+        self.history.violations.append(f"{self._name} {what}")
+
+    def _same_copy(self, last, line):
+        if (last["event"] == "pause") == (line["event"] == "pause") or line["event"] == "start":
+            self._violation(f"logged {line['event']} after {last['event']} on {line['host']}")
+        elif line["event"] == "resume":
+            self._end_of_pause(last, line, "aborted")
+        elif line["writes"] < last["writes"]:
+            self._violation(f"lost count of its writes on {line['host']}")
+
+    def _is_restore(self, pause, line):
+        """A guest that lost its host in the pause of a second move goes back to its first image."""
+        return line["writes"] != pause["writes"] and self._image and self._died(pause, line)
+
+    def _move(self, pause, line):
+        if line["monotonic_ns"] + self._record.skew_ns < pause["monotonic_ns"]:
+            self._violation(f"ran on {line['host']} before it had paused on {pause['host']}")
+        self._end_of_pause(pause, line, "committed")
+        self._image = pause, self._record.scenario.rack_of(line["host"])
+        self.history.moves.append(line)
+
+    def _end_of_pause(self, pause, line, outcome):
+        self._compare(pause, line)
+        self.history.pauses.append({
+            "guest": self._name,
+            "ns": pause["monotonic_ns"],
+            "ms": (line["monotonic_ns"] - pause["monotonic_ns"]) / 1e6,
+            "source": pause["host"],
+            "destination": line["host"],
+            "outcome": outcome,
+        })  # fmt: skip
+
+    def _compare(self, pause, line):
+        for key in ("writes", "sha256"):
+            if pause.get(key) != line.get(key):
+                self._violation(
+                    f"paused on {pause['host']} with {key} {pause.get(key)}, "
+                    f"but resumed on {line['host']} with {line.get(key)}"
+                )
+
+    def _died(self, last, line):
+        return self._record.lost_power(last["host"], last["monotonic_ns"], line["monotonic_ns"])
+
+    def _check_fenced(self, last, line):
+        if not self._died(last, line):
+            how = "ran in two places: it " if last["event"] != "pause" else ""
+            self._violation(
+                f"{how}was started on {line['host']} though {last['host']} had kept its power"
+            )
+
+    def _restore(self, last, line):
+        self.history.restored += 1
+        self._check_fenced(last, line)
+        if self._image:
+            self._compare(self._image[0], line)
+        else:
+            self._violation(f"was restored on {line['host']}, but had no committed image")
+
+    def _reboot(self, last, line):
+        self.history.rebooted += 1
+        # It may have been committed to a host that failed before it could run there.
+        unseen = self._committed_to(last) if last["event"] == "pause" else None
+        if not unseen:
+            self._check_fenced(last, line)
+        rack = unseen or (self._image and self._image[1])
+        if rack and self._copies_destroyed(rack, line["monotonic_ns"]) < 2:
+            self._violation(f"was rebooted on {line['host']} though {rack} had a safe image of it")
+        self._image = None
+
+    def _committed_to(self, pause):
+        for drain in self._record.drains:
+            for move in drain.get("moves", []):
+                ours = (move["guest"], move["source"]) == (self._name, pause["host"])
+                if ours and move["outcome"] == "COMMITTED":
+                    return self._record.scenario.rack_of(move["destination"])
+        return None
+
+    def _copies_destroyed(self, rack, by):
+        """How many of the rack's disks were gone for good. Losing both copies is not covered."""
+        return len({
+            host
+            for fault in self._record.faults()
+            if fault["ns"] <= by
+            and (fault["do"] in _DESTROYS_A_COPY or fault["until"] == float("inf"))
+            for host in fault["hosts"]
+            if self._record.scenario.rack_of(host) == rack
+        })  # fmt: skip
+
+
+def worst_slowdown(record, name):
+    """The largest share of any five seconds for which the guest was held back."""
+    end = max((event["ns"] for event in record.events), default=0)
+    held = [line for line in record.side_logs.get(name, []) if line["event"] == "held"]
+    spans = []
+    for index, line in enumerate(held):
+        if line["share"]:
+            begin = line["monotonic_ns"]
+            ends = [held[index + 1]["monotonic_ns"] if index + 1 < len(held) else end]
+            ends += [
+                event["since_ns"]
+                for event in record.all("power-off")
+                if line["host"] in event["hosts"] and event["ns"] > begin
+            ]
+            spans.append((begin, min(ends), line["share"]))
+
+    def share_from(start):
+        stop = start + _SLOWDOWN_WINDOW_NS
+        total = sum(share * max(0, min(b, stop) - max(a, start)) for a, b, share in spans)
+        return total / _SLOWDOWN_WINDOW_NS
+
+    starts = [edge for a, b, _ in spans for edge in (a, b - _SLOWDOWN_WINDOW_NS)]
+    return max(map(share_from, starts), default=0.0)

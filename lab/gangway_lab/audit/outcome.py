@@ -1,0 +1,91 @@
+"""Checks how things ended: each guest runs once, intact, where the ledger and the drain say."""
+
+import collections
+import math
+
+from ..errors import DRAINED
+from .history import copy_of
+
+
+def check_census(record):
+    census = record.last("census")
+    if not census:
+        yield "the lab ended before it had looked for the guests"
+        return
+    lasting = [fault for fault in record.faults() if fault["until"] > census["ns"]]
+    if census["vms"] is None and not _store_is_struck(record, lasting):
+        yield "at the end `gangway vm list` gave no answer"
+    # Without its daemon or the store, a host may not know what it should resume or end. And a drain
+    # that the lab gave up on is still moving guests.
+    excused = record.last("returned").get("status", 0) is None or any(
+        fault["do"] in ("kill", "pause", "partition", "one-way", "disk-full") for fault in lasting
+    )
+    excused = excused or _store_is_struck(record, lasting)
+    for name, copies in census["copies"].items():
+        lines = [line for line in record.logs[name] if line["monotonic_ns"] <= census["ns"]]
+        if lines:
+            yield from _check_guest(record, census, name, lines[-1], copies, excused)
+        for line in record.side_logs[name]:
+            if line["event"] == "proof" and not line["ok"]:
+                yield f"{name} is corrupt on {line['host']}: its proof fails"
+
+
+def _store_is_struck(record, faults):
+    struck = {host for fault in faults for host in fault["hosts"]}
+    return sum(not record.scenario.rack_of(host) for host in struck) >= 2
+
+
+def _check_guest(record, census, name, last, copies, excused):
+    host = last["host"]
+    alive = copy_of(last) in map(copy_of, copies)
+    drained = record.last("returned").get("status") == DRAINED
+    if drained and record.scenario.rack_of(host) in record.scenario.drained:
+        yield f"{name} last ran on {host}, though its rack was reported empty"
+    if alive and not any(
+        line["event"] == "proof" and copy_of(line) == copy_of(last)
+        for line in record.side_logs[name]
+    ):
+        if not excused:
+            yield f"{name} gave no proof on {host}"
+    if excused:
+        if (
+            not alive
+            and last["event"] != "pause"
+            and not record.lost_power(host, last["monotonic_ns"], math.inf)
+        ):
+            yield f"{name} died on {host}, which had kept its power"
+        return
+    if not alive:
+        yield f"{name} is lost: no copy of it runs (it last ran on {host})"
+    elif last["event"] == "pause":
+        yield f"{name} was left paused on {host}"
+    elif len(copies) > 1:
+        yield f"{name} was left with copies on {', '.join(copy['host'] for copy in copies)}"
+    elif census["vms"] is not None:
+        vm = census["vms"].get(name, {"host": "no host", "state": "unknown"})
+        if (vm["host"], vm["state"]) != (host, "running"):
+            yield f"{name} runs on {host}, but is listed as {vm['state']} on {vm['host']}"
+
+
+def check_decisions(record, histories):
+    """The migrator's account of its moves, against the guests'."""
+    if record.last("returned").get("status") == DRAINED and not record.drains:
+        yield "the drain wrote no report"
+    moves = [move for drain in record.drains for move in drain.get("moves", [])]
+    for move, count in collections.Counter(move["id"] for move in moves).items():
+        if count > 1:
+            yield f"move {move} is reported {count} times"
+    committed = collections.Counter(m["guest"] for m in moves if m.get("outcome") == "COMMITTED")
+    for move in moves:
+        if move.get("outcome") not in ("COMMITTED", "ABORTED"):
+            yield f"a move of {move['guest']} ended neither committed nor aborted"
+    lasting = any(fault["until"] == math.inf for fault in record.faults())
+    for name, history in histories.items() if record.drains else ():
+        seen = len(history.moves)
+        if seen > committed[name] or (seen + history.rebooted < committed[name] and not lasting):
+            yield f"{name} moved {seen} times, but {committed[name]} moves are reported committed"
+
+
+def check_daemons(record):
+    for event in record.all("crashed"):
+        yield f"`{event['program']}` on {event['host']} ended by itself, with status {event['status']}"

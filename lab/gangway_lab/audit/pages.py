@@ -1,0 +1,156 @@
+"""Counts the pages that crossed more than once, and checks that none can have crossed unlogged."""
+
+import collections
+import hashlib
+from dataclasses import dataclass
+
+import numpy
+
+from ..units import PAGE, SECOND_NS, format_bytes
+
+_ZERO_PAGE = numpy.frombuffer(hashlib.sha256(bytes(PAGE)).digest()[:8], numpy.uint64)[0]
+
+# What may enter the racks besides the logged batches.
+_HEADERS = 0.03  # of those: TLS, TCP, IP and Ethernet, and acknowledgements
+_FOR_EACH_OFFER = 12
+_FOR_EACH_MOVE = 48_000  # connections, control messages and device state
+_FOR_EACH_GUEST = 4_000  # surveys, orders and records
+_FOR_EACH_RACK_SECOND = 4_000  # directions and heartbeats
+_FOR_EACH_BUSY_RACK_SECOND = 40_000  # grants
+_FOR_EACH_HOST_SECOND = 200
+_CAP_SECONDS_FOR_EACH_FAULT = 0.5  # what was on its way to a host that failed, and retransmissions
+
+
+@dataclass
+class Tally:
+    crossed: int = 0
+    zero: int = 0
+    resent: int = 0  # among the batches that were kept
+    resent_at_most: int = 0  # among all
+    in_doubt: int = 0  # pages of batches that arrived, but were not logged as kept
+
+
+def tally(record, batches):
+    """Duplicates are counted within each gang, isolated tenant, and scope of deduplication."""
+    dedup = record.last("command").get("dedup", "rack")
+    groups, result = collections.defaultdict(list), Tally()
+    for batch in batches:
+        scope = batch.host if dedup == "host" else record.scenario.rack_of(batch.host)
+        groups[batch.gang, scope, batch.tenant].append(batch)
+        result.crossed += batch.pages
+        result.in_doubt += 0 if batch.kept else batch.pages
+    for group in groups.values():
+        names = _sorted_names(group)
+        kept = [batch for batch in group if batch.kept]
+        result.zero += int((names == _ZERO_PAGE).sum())
+        result.resent_at_most += _repeats(names)
+        result.resent += _repeats(names if len(kept) == len(group) else _sorted_names(kept))
+    return result
+
+
+def _sorted_names(batches):
+    return numpy.sort(numpy.frombuffer(b"".join(batch.names for batch in batches), numpy.uint64))
+
+
+def _repeats(names):
+    return int((names[1:] == names[:-1]).sum())
+
+
+def summarize(record, counted):
+    """The report's "pages"."""
+    dedup = record.last("command").get("dedup", "rack")
+    explained = min(record.claimed("resent"), counted.resent) if record.faults() else 0
+    return {
+        "crossed": counted.crossed,
+        "resent": counted.resent if dedup == "rack" or record.faults() and dedup == "host" else 0,
+        "unexplained_duplicates": _unexplained(record, counted, dedup, explained),
+        "in_doubt": counted.in_doubt,
+        "duplicates": counted.resent,
+    }
+
+
+def _unexplained(record, counted, dedup, explained):
+    if dedup == "off" or (dedup == "host" and record.faults()):
+        return 0  # only a rack's duplicates are promised to be counted
+    return counted.resent - explained
+
+
+def check(record, batches, counted):
+    if counted.zero:
+        yield f"{counted.zero} zero pages crossed the core"
+    if unexplained := summarize(record, counted)["unexplained_duplicates"]:
+        why = (
+            f"only {record.claimed('resent')} are reported" if record.faults() else "nothing failed"
+        )
+        yield f"{counted.resent} pages crossed into a rack again, and {why} ({unexplained} unexplained)"
+    if record.claimed("resent") > counted.resent_at_most:
+        yield f"{record.claimed('resent')} resends are reported, but {counted.resent_at_most} were seen"
+    if command := record.last("command"):
+        if early := sum(b.pages for b in batches if b.ns + record.skew_ns < command["ns"]):
+            yield f"{early} pages crossed before the command was given"
+    yield from _check_kept(record, batches)
+
+
+def _check_kept(record, batches):
+    if record.last("returned").get("status", 0) is None:
+        return  # the lab gave up while pages were still moving
+    faults, unexplained = record.faults(), collections.Counter()
+    for batch in batches:
+        if not batch.kept and not any(
+            batch.host in fault["hosts"] and fault["until"] + record.skew_ns >= batch.ns
+            for fault in faults
+        ):
+            unexplained[batch.host] += batch.pages
+    for host, pages in unexplained.items():
+        yield f"{pages} pages reached {host} and were never kept, though no fault struck it"
+
+
+def reconcile(record, batches, core_bytes):
+    """The report's "accounting": the kernel's bytes, the logs', and how far apart they may be."""
+    scenario = record.scenario
+    begin, end = record.span()
+    logged = sum(batch.wire_bytes for batch in batches if begin <= batch.ns <= end)
+    moves = record.claimed("moves", "committed") + record.claimed("moves", "aborted")
+    busy = len({scenario.rack_of(batch.host) for batch in batches} | set(scenario.drained))
+    each_second = (
+        _FOR_EACH_RACK_SECOND * len(scenario.racks)
+        + _FOR_EACH_BUSY_RACK_SECOND * busy
+        + _FOR_EACH_HOST_SECOND * len(scenario.hosts())
+    )
+    allowed = (
+        _HEADERS * logged
+        + _FOR_EACH_OFFER * _offers(record)
+        + _FOR_EACH_MOVE * moves
+        + _FOR_EACH_GUEST * len(scenario.guests)
+        + each_second * (1 + (end - begin) / SECOND_NS)
+        + _CAP_SECONDS_FOR_EACH_FAULT * record.cap() / 8 * len(record.faults())
+    )
+    return {
+        "logged_bytes": logged,
+        "overhead_bytes": core_bytes - logged,
+        "allowed_bytes": int(allowed),
+    }
+
+
+def _offers(record):
+    """As reported, but no more than the guests' sizes and writes can account for."""
+    attempts = collections.Counter(m["guest"] for d in record.drains for m in d.get("moves", []))
+    pages = {guest.name: guest.family.memory // PAGE for guest in record.scenario.guests}
+    possible = sum(
+        count * pages.get(name, 0)
+        + max((line["writes"] for line in record.logs.get(name, [])), default=0)
+        for name, count in attempts.items()
+    )
+    # A source that is struck may never give its account.
+    return possible if record.faults() else min(possible, record.claimed("pages", "offered"))
+
+
+def check_accounting(record, accounting):
+    overhead, allowed = accounting["overhead_bytes"], accounting["allowed_bytes"]
+    if overhead < 0:
+        yield f"the logs of arrivals hold {format_bytes(-overhead)} more than the kernel counted"
+    elif overhead > allowed and record.drains:
+        yield (
+            f"{format_bytes(overhead)} crossed the core outside the logs of arrivals; "
+            f"headers and control messages explain {format_bytes(allowed)}"
+        )

@@ -1,0 +1,73 @@
+"""All that a lab leaves behind, loaded for the audit and the report."""
+
+import json
+import math
+from dataclasses import dataclass, field
+
+from ..events import Events
+from ..layout import read_lines
+from ..scenario import Scenario
+
+
+@dataclass
+class Record:
+    scenario: Scenario
+    events: list[dict]  # see events.py
+    logs: dict[str, list[dict]] = field(default_factory=dict)  # by guest, in order of time
+    side_logs: dict[str, list[dict]] = field(default_factory=dict)
+    drains: list[dict] = field(default_factory=list)  # the migrator's own reports
+    skew_ns: int = 0  # by how much two hosts' clocks may differ
+
+    @classmethod
+    def load(cls, layout):
+        scenario = layout.load_scenario()
+        names = [guest.name for guest in scenario.guests]
+        return cls(
+            scenario,
+            events=sorted(Events(layout.events).read(), key=lambda event: event["ns"]),
+            logs={name: read_lines(layout.guest_log(name)) for name in names},
+            side_logs={name: read_lines(layout.guest_side_log(name)) for name in names},
+            drains=[json.loads(f.read_text()) for f in sorted(layout.drain_reports.glob("*.json"))],
+            skew_ns=layout.load_settings().get("skew_ns", 0),
+        )
+
+    def all(self, kind):
+        return [event for event in self.events if event["event"] == kind]
+
+    def last(self, kind):
+        """An empty event if there was none."""
+        return next(reversed(self.all(kind)), {})
+
+    def span(self):
+        """Of the drain; or, in a lab that gave no command itself, from `up` to the census."""
+        begin = self.last("command") or self.last("up")
+        end = self.last("returned") or self.last("census")
+        return begin.get("ns", 0), end.get("ns", math.inf)
+
+    def cap(self):
+        return self.last("command").get("cap", self.scenario.cap)
+
+    def claimed(self, *path):
+        """A number in the migrator's reports, summed over them."""
+        total = 0
+        for value in self.drains:
+            for key in ("drain", *path):
+                value = value.get(key, {})
+            total += int(value or 0)
+        return total
+
+    def faults(self):
+        """Each fault that struck, with "until": when it was undone, or infinity."""
+        undone, found = self.all("undone"), []
+        for struck in self.all("struck"):
+            same = (e for e in undone if all(e[key] == struck[key] for key in ("do", "hosts")))
+            if end := next(same, None):
+                undone.remove(end)
+            found.append(struck | {"until": end["ns"] if end else math.inf})
+        return found
+
+    def lost_power(self, host, after, before):
+        return any(
+            host in event["hosts"] and after - self.skew_ns <= event["ns"] <= before + self.skew_ns
+            for event in self.all("power-off")
+        )

@@ -1,0 +1,95 @@
+"""The command line of gangway-lab."""
+
+import argparse
+import signal
+import sys
+from pathlib import Path
+
+from . import run, standing, units
+from .errors import LabError
+from .scenario import FAULTS, ROLES
+
+
+def _parser():
+    parser = argparse.ArgumentParser(
+        prog="gangway-lab",
+        description="Runs Gangway on an emulated cluster, strikes it with faults, and audits it.",
+        epilog="Exit status: 0 drained, 1 error, 2 bad input, 3 guests left behind, 4 violation.",
+    )
+    commands = parser.add_subparsers(required=True, metavar="COMMAND")
+
+    def command(main, summary, *shared):
+        sub = commands.add_parser(main.__name__, help=summary, description=summary)
+        sub.set_defaults(main=main)
+        for add in shared:
+            add(sub.add_argument)
+        return sub
+
+    def scenario(add):
+        add("scenario", type=Path, help="a scenario file; see docs/scenarios.md")
+        add("--seed", type=_seed, metavar="N", help="in place of the scenario's")
+        add(
+            "--witness", action="store_true", help="guests log a hash of their memory at each pause"
+        )
+
+    def loopback(add):
+        add("--loopback", action="store_true", help="use no namespaces, as if they were refused")
+
+    def directory(add):
+        add("--dir", type=Path, required=True, help="the lab's directory")
+
+    def report(add):
+        add("--report", type=Path, metavar="FILE", help="write the report there, as JSON")
+
+    sub = command(
+        run.run, "start a cluster, drain it, audit and clean up", scenario, loopback, report
+    )
+    sub.epilog = "Options after -- are given to gangway drain."
+    sub.add_argument("--keep", type=Path, metavar="DIR", help="leave the logs there")
+    sub.add_argument("--ext4", action="store_true", help="use the disks that power faults need")
+
+    command(standing.up, "start a cluster and leave it running", scenario, loopback, directory)
+    command(standing.down, "end a cluster that is up", directory)
+
+    sub = command(standing.strike, "strike a fault, and print the hosts that it struck", directory)
+    sub.add_argument("do", choices=FAULTS, metavar="DO", help=", ".join(FAULTS))
+    sub.add_argument("target", metavar="TARGET", help="a host, a rack, " + ", ".join(ROLES))
+    sub.add_argument(
+        "--for", dest="lasts", type=_time, metavar="TIME", help="undo it after that long"
+    )
+    sub.add_argument("--wait", type=_time, default=30, metavar="TIME", help="for a target (30s)")
+
+    sub = command(standing.undo, "undo the faults in force, or those that match", directory)
+    sub.add_argument("do", nargs="?", choices=FAULTS, metavar="DO")
+    sub.add_argument("target", nargs="?", metavar="TARGET")
+
+    sub = command(standing.audit, "audit a lab that is up, or its logs", directory, report)
+    sub.add_argument("--wait", type=_time, default=90, metavar="TIME", help="for recovery (90s)")
+    return parser
+
+
+def _time(text):
+    try:
+        return units.seconds(text)
+    except ValueError as error:
+        raise argparse.ArgumentTypeError(error) from None
+
+
+def _seed(text):
+    if not text.isdigit() or int(text) >= 2**63:
+        raise argparse.ArgumentTypeError("expected a whole number")
+    return int(text)
+
+
+def main():
+    words = sys.argv[1:]
+    ours = words.index("--") if "--" in words else len(words)
+    arguments = _parser().parse_args(words[:ours])
+    arguments.options = words[ours + 1 :]
+    try:
+        sys.exit(arguments.main(arguments))
+    except (LabError, OSError) as error:
+        print(f"gangway-lab: {error}", file=sys.stderr)
+        sys.exit(getattr(error, "status", LabError.status))
+    except KeyboardInterrupt:
+        sys.exit(128 + signal.SIGINT)

@@ -1,0 +1,182 @@
+"""A running emulated cluster: its network, disks, hosts and guests."""
+
+import collections
+import os
+import signal
+import threading
+import time
+from pathlib import Path
+
+from . import configs, isolation, linux, network, processes, tenants, uplinks
+from .client import Client
+from .disks import LoopDisk, PlainDisk
+from .errors import LabError
+from .events import Events
+from .host import Host
+from .scenario import CONTROL_HOSTS
+
+_UNMEASURED_ON_LOOPBACK = (
+    "no network namespaces: the uplinks' rate, tenants' traffic, core_bytes, the cap and partitions"
+)
+_UNMEASURED_ON_PLAIN_DISKS = "no loop devices: the loss of unsynced writes, and full disks"
+
+
+class Cluster:
+    """Made by the worker (see keeper.py) while it has one thread. Nothing here cleans up.
+
+    Hold `lock` to start or end a host's processes.
+    """
+
+    def __init__(self, layout, scenario, isolated, want_ext4):
+        self.layout = layout
+        self.scenario = scenario
+        self.events = Events(layout.events)
+        self.lock = threading.RLock()
+        self.loop_disks = want_ext4 and isolated.loop_devices()
+        self.network = (network.Network if isolated.namespaces else network.Loopback)(scenario)
+        self.unmeasured = [] if isolated.namespaces else [_UNMEASURED_ON_LOOPBACK]
+        if want_ext4 and not self.loop_disks:
+            self.unmeasured.append(_UNMEASURED_ON_PLAIN_DISKS)
+        self.client = Client(layout.inner_client_config, self.network.core.entered)
+        self.hosts = {
+            name: Host(
+                name, scenario.rack_of(name), layout.host(name), self.network.site_of(name).entered
+            )
+            for name in (*CONTROL_HOSTS, *scenario.hosts())
+        }
+        self._keeper = os.getppid()
+        if self.network.emulated:
+            self._start_helpers()
+        isolation.provide_memory(layout.memory, isolated)
+        self.disks = dict(zip(self.hosts, linux.in_parallel(self._equip, self.hosts.values())))
+
+    def _start_helpers(self):
+        counters = uplinks.open_counters(self.network)
+        processes.in_background(uplinks.sample_forever, counters, self.layout.uplink_samples)
+        if self.scenario.tenants:
+            senders = tenants.open_sockets(self.network, self.scenario.drained)
+            processes.in_background(tenants.send_forever, senders, self.scenario.tenants)
+
+    def _equip(self, host):
+        addresses, ports = self.network.addresses, self.network.ports
+        configs.write_host(self.layout, self.scenario, host.name, addresses, ports)
+        configs.write_boot_id(host.files)
+        host.files.run_dir.mkdir()
+        if not self.loop_disks:
+            return PlainDisk(host.files)
+        return LoopDisk(host.files, self.scenario.racks[host.rack].host_memory if host.rack else 0)
+
+    def api_endpoints(self):
+        return [(self.network.addresses[name], self.network.ports["api"]) for name in CONTROL_HOSTS]
+
+    def start(self, witness):
+        """Returns once every guest runs."""
+        layout = self.layout
+        layout.drain_reports.mkdir()
+        configs.issue_certificates(layout, self.scenario, self.network.addresses)
+        configs.write_power_probe(layout)
+        configs.write_client(layout, layout.inner_client_config, self.api_endpoints())
+        configs.write_guests(layout, self.scenario, witness)
+        patience = 120 + len(self.hosts) / 4
+        for name in CONTROL_HOSTS:
+            self.hosts[name].start()
+        self.client.wait_for_hosts(0, patience, self._check_started)
+        linux.in_parallel(Host.start, self.hosts.values())
+        self.client.wait_for_hosts(len(self.scenario.hosts()), patience, self._check_started)
+        if self.scenario.guests:
+            memory = sum(guest.family.memory for guest in self.scenario.guests)
+            self.client.run("vm", "create", layout.definitions, timeout=patience + memory / 20e6)
+        for what in self.unmeasured:
+            print(f"lab: cannot emulate or measure, with {what}", flush=True)
+        self.events.add(
+            "up", disks="ext4" if self.loop_disks else "plain", unmeasured=self.unmeasured
+        )
+
+    def _check_started(self):
+        for host in self.hosts.values():
+            for command, status in host.bury().items():
+                raise LabError(f"`{command}` on {host.name} ended at once, with status {status}")
+
+    def watch(self, restart):
+        """From now on measures the daemons, and notes (or also restarts) any that ends by itself."""
+
+        def forever():
+            while True:
+                for host in self.hosts.values():
+                    with self.lock:
+                        host.measure()
+                        for command, status in host.bury().items():
+                            self.events.add(
+                                "crashed", host=host.name, program=command, status=status
+                            )
+                            if restart:
+                                host.start()
+                time.sleep(max(0.1, len(self.hosts) / 1000))
+
+        threading.Thread(target=forever, daemon=True).start()
+
+    def note_usage(self):
+        with self.lock:
+            for host in self.hosts.values():
+                host.measure()
+            usage = {name: [h.cpu_seconds(), h.peak_bytes] for name, h in self.hosts.items()}
+        self.events.add("usage", hosts=usage)
+
+    def processes_by_host(self):
+        """Every live process of each host: daemons, their children, and guests."""
+        parents = processes.descendants(self._keeper)
+        owners = {pid: host.name for host in self.hosts.values() for pid in host.pids()}
+        found = collections.defaultdict(list)
+        for pid, parent in parents.items():  # parents come before their children
+            if parent == self._keeper and pid != os.getpid():
+                owners[pid] = self._owner_of_orphan(pid)
+            elif pid not in owners:
+                owners[pid] = owners.get(parent)
+            if owners[pid] and processes.is_alive(pid):
+                found[owners[pid]].append(pid)
+        return found
+
+    def _owner_of_orphan(self, pid):
+        for _ in range(100):  # in the middle of an exec, a process has no arguments
+            if processes.arguments(pid) or not processes.is_alive(pid):
+                break
+            time.sleep(0.001)
+        words = processes.paths_of(pid)
+        if "--host" in words[:-1]:
+            return words[words.index("--host") + 1]
+        for folder in (self.layout.hosts, self.layout.disks, self.layout.memory.resolve()):
+            for word in words:
+                if rest := word.partition(f"{folder}/")[2]:
+                    return Path(rest).parts[0]
+        return None
+
+    def migrator_processes(self, names):
+        """gangwayd, and on a control host the store's keeper and its etcd."""
+        pids = [pid for name in names for pid in self.hosts[name].pids()]
+        if controls := [name for name in names if not self.hosts[name].rack]:
+            everything = self.processes_by_host()
+            pids += [pid for name in controls for pid in everything[name] if pid not in pids]
+        return pids
+
+    def guest_copies(self):
+        """The host and pid of each live copy, by guest."""
+        copies = {guest.name: [] for guest in self.scenario.guests}
+        by_spec = {str(self.layout.guest_spec(name)): name for name in copies}
+        with self.lock:
+            everything = self.processes_by_host()
+        for host, pids in everything.items():
+            for pid in pids:
+                for name in filter(None, map(by_spec.get, processes.arguments(pid))):
+                    copies[name].append({"host": host, "pid": pid})
+        return copies
+
+    def take_snapshots(self, names):
+        """For stale-disk. The daemons stand still meanwhile, so that each copy is of one instant."""
+        with self.lock:
+            pids = [p for p in self.migrator_processes(names) if not processes.is_stopped(p)]
+            for first in range(0, len(names), 16):
+                batch = names[first : first + 16]
+                stopped = set(self.migrator_processes(batch)).intersection(pids)
+                processes.send(stopped, signal.SIGSTOP)
+                linux.in_parallel(lambda name: self.disks[name].take_snapshot(), batch)
+                processes.send(stopped, signal.SIGCONT)

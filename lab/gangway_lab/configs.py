@@ -1,0 +1,119 @@
+"""Writes what Gangway and the guests are configured with: see docs/configuration.md."""
+
+import dataclasses
+import shlex
+import uuid
+
+from . import linux, tables
+from .layout import program, write_json
+from .scenario import CONTROL_HOSTS
+
+ADMINISTRATOR = "lab"
+
+
+def bit_rate(bits_per_second):
+    return f"{bits_per_second / 1e6:.6f}".rstrip("0").rstrip(".") + "Mbps"
+
+
+def issue_certificates(layout, scenario, addresses):
+    def issue(options, names):
+        named = [f"{name}={addresses[name]}" if name in addresses else name for name in names]
+        linux.tool(program("gangway"), "certs", "issue", layout.certificates, *options, *named)
+
+    linux.tool(program("gangway"), "certs", "init", layout.certificates)
+    batches = [(["--role", "control"], CONTROL_HOSTS), (["--role", "admin"], [ADMINISTRATOR])]
+    batches += [(["--role", "host", "--rack", r.name], r.hosts) for r in scenario.racks.values()]
+    linux.in_parallel(lambda batch: issue(*batch), batches)
+
+
+def _tls(layout, name):
+    folder = layout.certificates
+    return {
+        "authority": folder / "ca.pem",
+        "certificate": folder / f"{name}.pem",
+        "key": folder / f"{name}.key",
+    }
+
+
+def write_host(layout, scenario, name, addresses, ports):
+    def endpoint(host, service):
+        return f"{addresses[host]}:{ports[service]}"
+
+    files = layout.host(name)
+    config = {
+        "name": name,
+        "address": endpoint(name, "host"),
+        "data_dir": files.data_dir,
+        "tls": _tls(layout, name),
+    }
+    if rack := scenario.rack_of(name):
+        config |= {
+            "rack": rack,
+            "control_hosts": [endpoint(host, "host") for host in CONTROL_HOSTS],
+            "memory": f"{scenario.racks[rack].host_memory // 1024}KiB",
+            "run_dir": files.run_dir,
+            "boot_id_file": files.boot_id,
+            "guests": {"emulated_program": program("gangway-guest")},
+            "log": {"arrivals": files.arrivals},
+        }
+    else:
+        config["control"] = {
+            "api": endpoint(name, "api"),
+            "default_cap": bit_rate(scenario.cap),
+            "power_probe": [layout.power_probe],
+        }
+        config["store"] = {"members": {host: endpoint(host, "store") for host in CONTROL_HOSTS}}
+    files.home.mkdir(parents=True, exist_ok=True)
+    files.config.write_text(tables.dumps(config))
+
+
+def write_boot_id(files):
+    files.boot_id.write_text(f"{uuid.uuid4()}\n")
+
+
+def write_power_probe(layout):
+    """A host is off while its `off` file exists."""
+    hosts = shlex.quote(str(layout.hosts))
+    layout.power_probe.write_text(f'#!/bin/sh\n[ -e {hosts}/"$1"/off ] && exit 2\nexit 0\n')
+    layout.power_probe.chmod(0o755)
+
+
+def write_client(layout, file, endpoints):
+    api = [f"{address}:{port}" for address, port in endpoints]
+    file.write_text(tables.dumps({"api": api, "tls": _tls(layout, ADMINISTRATOR)}))
+
+
+def write_guests(layout, scenario, witness):
+    """Each guest's spec (lab/guest/README.md), and the file for `gangway vm create`."""
+    layout.guests.mkdir(exist_ok=True)
+    pools = {name: dataclasses.asdict(pool) for name, pool in scenario.pools.items()}
+    definitions = []
+    for guest in scenario.guests:
+        spec = layout.guest_spec(guest.name)
+        write_json(spec, {
+            "seed": scenario.seed,
+            "name": guest.name,
+            "number": guest.number,
+            "witness": witness,
+            "log": str(layout.guest_log(guest.name)),
+            "side_log": str(layout.guest_side_log(guest.name)),
+            "counter": str(layout.guest_counter(guest.name)),
+            "vms": _describe(guest.family),
+            "pools": pools,
+        })  # fmt: skip
+        definitions.append({
+            "name": guest.name,
+            "host": guest.host,
+            "memory": f"{guest.family.memory // 1024}KiB",
+            "tenant": guest.family.tenant or None,
+            "isolated": guest.family.isolated,
+            "emulated": {"arguments": ["--spec", spec]},
+        })  # fmt: skip
+    layout.definitions.write_text(tables.dumps({"vm": definitions}))
+
+
+def _describe(family):
+    table = {key: value for key, value in dataclasses.asdict(family).items() if value is not None}
+    if family.burst:
+        table["burst"]["for"] = table["burst"].pop("lasts")
+    return table

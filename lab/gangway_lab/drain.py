@@ -1,0 +1,41 @@
+"""Gives the real `gangway drain` command, and times it."""
+
+import argparse
+import threading
+
+from . import configs, units
+from .errors import BadInput
+
+_LIFTED_PAUSE = 60.0  # seconds: a witness hashes all its memory in the pause
+
+
+def command_for(scenario, witness, options, report):
+    """The command's arguments, and the terms that the audit holds it to. `options` prevail."""
+    parser = argparse.ArgumentParser(add_help=False, allow_abbrev=False, exit_on_error=False)
+    parser.add_argument("--cap", default=configs.bit_rate(scenario.cap))
+    pause = _LIFTED_PAUSE if witness else scenario.max_pause
+    parser.add_argument("--max-pause", default=f"{pause * 1000:.3f}".rstrip("0").rstrip(".") + "ms")
+    parser.add_argument("--to", nargs="+", default=scenario.to)
+    parser.add_argument("--dedup", default="rack")
+    parser.add_argument("--report")
+    try:
+        given, rest = parser.parse_known_args(options)
+        cap = units.bit_rate(given.cap)
+    except (argparse.ArgumentError, ValueError) as error:
+        raise BadInput(f"options for gangway drain: {error}") from None
+    if given.report:
+        raise BadInput('give --report to gangway-lab; the drain\'s own is under its key "drain"')
+    arguments = ["drain", *scenario.drained, "--cap", given.cap, "--max-pause", given.max_pause]
+    arguments += ["--dedup", given.dedup, *rest, *(["--to", *given.to] if given.to else [])]
+    terms = {"cap": cap, "dedup": given.dedup, "to": given.to or scenario.destinations()}
+    return [*arguments, "--report", report], terms
+
+
+def wait(process, deadline):
+    """Its exit status, or None if it had to be given up on."""
+    overdue = threading.Event()
+    timer = threading.Timer(deadline, lambda: (overdue.set(), process.kill()))
+    timer.start()
+    status = process.wait()  # wait(timeout) would poll, and blur the moment of its end
+    timer.cancel()
+    return None if overdue.is_set() else status

@@ -1,0 +1,189 @@
+"""What each fault does to its hosts, and how it is undone. Faults may overlap on a host."""
+
+import collections
+import random
+import signal
+import threading
+import time
+from dataclasses import dataclass
+from typing import Callable
+
+from . import configs, disks, linux, processes
+from .errors import LabError
+
+CORRUPTED_PLACES = 100
+
+
+@dataclass(eq=False)
+class Strike:
+    do: str
+    target: str
+    hosts: list[str]
+    mend: Callable[[], None]
+
+
+class Striker:
+    """Any thread may call."""
+
+    def __init__(self, cluster):
+        self._cluster = cluster
+        self._random = random.Random(f"corrupt {cluster.scenario.seed}")
+        self.in_force = []
+        # For each host, the faults that keep it so.
+        self._off = collections.defaultdict(set)
+        self._killed = collections.defaultdict(set)
+        self._paused = collections.defaultdict(set)
+        self._full = collections.defaultdict(set)
+
+    def has_power(self, host):
+        return not self._off[host]
+
+    def strike(self, do, target, hosts, **details):
+        """Raises LabError, having done nothing, if the fault cannot be struck here."""
+        effect = {
+            "kill": self._kill,
+            "pause": self._pause,
+            "partition": lambda hosts: self._cut(hosts, inbound=True),
+            "one-way": lambda hosts: self._cut(hosts, inbound=False),
+            "power-loss": self.cut_power,
+            "wipe": lambda hosts: self.cut_power(hosts, disks.PlainDisk.wipe),
+            "stale-disk": lambda hosts: self.cut_power(hosts, disks.PlainDisk.go_back_to_snapshot),
+            "disk-full": self._fill,
+            "corrupt": self._corrupt,
+        }[do]
+        with self._cluster.lock:
+            began = time.monotonic_ns()
+            strike = Strike(do, target, hosts, effect(hosts))
+            self._cluster.events.add(
+                "struck", ns=began, do=do, target=target, hosts=hosts, **details
+            )
+            self.in_force.append(strike)
+        return strike
+
+    def undo(self, strike):
+        """Safe to repeat."""
+        with self._cluster.lock:
+            if strike in self.in_force:
+                strike.mend()
+                self.in_force.remove(strike)
+                self._cluster.events.add(
+                    "undone", do=strike.do, target=strike.target, hosts=strike.hosts
+                )
+
+    def _hold(self, reasons, hosts, release):
+        """Returns a function that calls release() with those hosts that nothing else then holds."""
+        token = object()
+        for host in hosts:
+            reasons[host].add(token)
+
+        def mend():
+            freed = [host for host in hosts if reasons[host] == {token}]
+            for host in hosts:
+                reasons[host].discard(token)
+            release(freed)
+
+        return mend
+
+    def _start_daemons(self, hosts):
+        for name in hosts:
+            if not self._off[name] and not self._killed[name]:
+                self._cluster.hosts[name].start()
+
+    def _end(self, hosts, find):
+        for name in hosts:
+            self._cluster.hosts[name].measure()
+            self._paused[name].clear()
+        while pids := [pid for pid in find() if processes.is_alive(pid)]:
+            processes.kill(pids)  # and look again, for one may just have forked
+        for name in hosts:
+            self._cluster.hosts[name].bury()
+
+    def _kill(self, hosts):
+        self._end(hosts, lambda: self._cluster.migrator_processes(hosts))
+        return self._hold(self._killed, hosts, self._start_daemons)
+
+    def _pause(self, hosts):
+        def send(names, number):
+            processes.send(self._cluster.migrator_processes(names), number)
+
+        send(hosts, signal.SIGSTOP)
+        return self._hold(self._paused, hosts, lambda freed: send(freed, signal.SIGCONT))
+
+    def _cut(self, hosts, inbound):
+        if not self._cluster.network.emulated:
+            raise LabError("partitions need network namespaces")
+        return self._cluster.network.cut(hosts, inbound)
+
+    def cut_power(self, hosts, spoil_disk=None):
+        cluster = self._cluster
+        lit = [name for name in hosts if self.has_power(name)]
+
+        def find():
+            everything = cluster.processes_by_host()
+            return [pid for name in lit for pid in everything[name]]
+
+        # All stop at one instant. They die only once nobody can hear of it.
+        began = time.monotonic_ns()
+        processes.send([pid for name in lit for pid in cluster.hosts[name].pids()], signal.SIGSTOP)
+        processes.send(find(), signal.SIGSTOP)
+        reconnect = cluster.network.cut(hosts, inbound=True)
+        linux.in_parallel(lambda name: cluster.disks[name].lose_power(), lit)
+        self._end(lit, find)
+        cluster.network.drop_sockets(lit)
+        cluster.events.add("power-off", hosts=lit, since_ns=began)
+        for name in lit:
+            self._killed[name].clear()
+            cluster.hosts[name].files.off.touch()
+        linux.in_parallel(self._forget_memory, lit)
+        if spoil_disk:
+            linux.in_parallel(lambda name: spoil_disk(cluster.disks[name]), hosts)
+        power_on = self._hold(self._off, hosts, self._power_on)
+        return lambda: (reconnect(), power_on())
+
+    def _forget_memory(self, name):
+        disks.empty(self._cluster.hosts[name].files.run_dir)
+        self._cluster.disks[name].recover()
+
+    def _power_on(self, hosts):
+        for name in hosts:
+            files = self._cluster.hosts[name].files
+            files.off.unlink()
+            configs.write_boot_id(files)
+        self._cluster.events.add("power-on", hosts=hosts)
+        self._start_daemons(hosts)
+
+    def _fill(self, hosts):
+        if not self._cluster.loop_disks:
+            raise LabError("disk-full needs loop devices, and so root")
+
+        def top_up():
+            with self._cluster.lock:
+                full = [name for name in hosts if self._full[name]]
+                for name in full:
+                    self._cluster.disks[name].fill()
+            return full
+
+        def keep_full():  # the host may free some space itself
+            while top_up():
+                time.sleep(0.2)
+
+        def unfill(freed):
+            for name in freed:
+                self._cluster.disks[name].unfill()
+
+        mend = self._hold(self._full, hosts, unfill)
+        top_up()
+        threading.Thread(target=keep_full, daemon=True).start()
+        return mend
+
+    def _corrupt(self, hosts):
+        flips = [
+            self._cluster.disks[name].corrupt(CORRUPTED_PLACES, self._random) for name in hosts
+        ]
+        if not any(flips):
+            raise NotYet(f"{', '.join(hosts)} has stored no pages")
+        return lambda: None
+
+
+class NotYet(LabError):
+    """There is nothing to strike now, but there may be later."""

@@ -1,0 +1,50 @@
+"""One host's daemons: starting, signalling and measuring them."""
+
+import contextlib
+import subprocess
+
+from . import processes
+from .layout import program
+
+
+class Host:
+    def __init__(self, name, rack, files, entered=contextlib.nullcontext):
+        self.name = name
+        self.rack = rack  # None for a control host
+        self.files = files
+        self._entered = entered
+        self._daemons = {}  # by command
+        self._cpu_seconds = {}  # by pid, past ones too
+        self.peak_bytes = 0
+
+    def start(self):
+        """Starts whichever of its daemons are not running."""
+        logs = {"gangwayd": self.files.log}
+        if not self.rack:
+            logs["gangwayd store"] = self.files.store_log
+        for command, log in logs.items():
+            if command not in self._daemons:
+                words = [program("gangwayd"), *command.split()[1:], "--config", self.files.config]
+                with open(log, "ab") as output, self._entered():
+                    self._daemons[command] = subprocess.Popen(
+                        words, stdin=subprocess.DEVNULL, stdout=output, stderr=output
+                    )
+
+    def pids(self):
+        """gangwayd's comes first."""
+        return [daemon.pid for _, daemon in sorted(self._daemons.items())]
+
+    def bury(self):
+        """Forgets the daemons that have ended, and returns the exit status of each by command."""
+        ended = {c: d.returncode for c, d in self._daemons.items() if d.poll() is not None}
+        for command in ended:
+            del self._daemons[command]
+        return ended
+
+    def measure(self):
+        for pid in self.pids():
+            self._cpu_seconds[pid] = processes.cpu_seconds(pid) or self._cpu_seconds.get(pid, 0)
+            self.peak_bytes = max(self.peak_bytes, processes.anonymous_bytes(pid))
+
+    def cpu_seconds(self):
+        return sum(self._cpu_seconds.values())

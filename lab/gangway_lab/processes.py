@@ -1,0 +1,116 @@
+"""Finds, measures and ends the processes that a lab has started, and no others.
+
+The keeper adopts orphans, so everything that it starts stays among its descendants: guests too, which
+outlive their daemons.
+"""
+
+import contextlib
+import os
+import signal
+import time
+import traceback
+
+from . import linux
+from .units import PAGE
+
+_GONE = (FileNotFoundError, ProcessLookupError)
+
+
+def _read(pid, name):
+    try:
+        with open(f"/proc/{pid}/{name}", "rb", buffering=0) as file:
+            return file.readall()
+    except (*_GONE, PermissionError):
+        return b""
+
+
+def _status(pid):
+    """The fields of /proc/PID/stat from the state on."""
+    return _read(pid, "stat").rpartition(b")")[2].split()
+
+
+def is_alive(pid):
+    fields = _status(pid)
+    # A process whose first thread has ended is shown as a zombie while the others still run.
+    return bool(fields) and (fields[0] not in b"ZX" or int(fields[17]) > 1)
+
+
+def is_stopped(pid):
+    return _status(pid)[:1] in ([b"T"], [b"Z"], [])
+
+
+def descendants(root):
+    """The parent of each, by process id."""
+    children = {}
+    for name in os.listdir("/proc"):
+        if name.isdigit() and (fields := _status(name)):
+            children.setdefault(int(fields[1]), []).append(int(name))
+    found, queue = {}, [root]
+    for parent in queue:
+        for child in children.get(parent, ()):
+            found[child] = parent
+            queue.append(child)
+    return found
+
+
+def arguments(pid):
+    return os.fsdecode(_read(pid, "cmdline")).split("\0")[:-1]
+
+
+def paths_of(pid):
+    """What its command line names, and its working directory."""
+    with contextlib.suppress(*_GONE, PermissionError):
+        return [*arguments(pid), os.readlink(f"/proc/{pid}/cwd")]
+    return arguments(pid)
+
+
+def send(pids, number):
+    for pid in pids:
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(pid, number)
+
+
+def wait_until(holds, pids):
+    for pid in pids:
+        while not holds(pid):
+            time.sleep(0.001)
+
+
+def kill(pids):
+    """Returns once none of them can run."""
+    send(pids, signal.SIGKILL)
+    wait_until(lambda pid: not is_alive(pid), pids)
+
+
+def kill_descendants():
+    while pids := descendants(os.getpid()):
+        kill(pids)
+        with contextlib.suppress(ChildProcessError):
+            while os.waitpid(-1, os.WNOHANG)[0]:
+                pass
+
+
+def cpu_seconds(pid):
+    try:
+        return time.clock_gettime((~pid << 3) | 2)  # as clock_getcpuclockid() makes it
+    except OSError:
+        return 0.0
+
+
+def anonymous_bytes(pid):
+    """Its own memory: neither files nor guests' shared mappings."""
+    fields = _read(pid, "statm").split()
+    return (int(fields[1]) - int(fields[2])) * PAGE if fields else 0
+
+
+def in_background(work, *args):
+    """Forks a helper that ends with this process. Call it before any thread is started."""
+    if pid := os.fork():
+        return pid
+    try:
+        linux.signal_on_parents_death(signal.SIGKILL)
+        work(*args)
+    except Exception:
+        traceback.print_exc()
+    finally:
+        os._exit(1)

@@ -1,0 +1,95 @@
+"""`gangway-lab run`: one scenario from nothing to its report."""
+
+import os
+import shutil
+import sys
+import tempfile
+import time
+from pathlib import Path
+
+from . import census, drain, errors, isolation, keeper, linux, processes, report, resources
+from . import scenario as scenarios
+from .cluster import Cluster
+from .faults import Striker
+from .layout import Layout, claim_directory
+from .schedule import Schedule
+
+_RECOVERY_PATIENCE = 90  # seconds, after the last fault has been undone
+
+
+def run(arguments):
+    scenario = scenarios.load(arguments.scenario).with_seed(arguments.seed)
+    drain.command_for(scenario, arguments.witness, arguments.options, "")  # refuses bad options
+    if arguments.report and not arguments.report.absolute().parent.is_dir():
+        raise errors.BadInput(f"--report {arguments.report}: there is no such directory")
+    # Not /tmp, which is often a tmpfs: the vaults must be on a disk.
+    scratch = Path(os.environ.get("GANGWAY_LAB_SCRATCH", "/var/tmp"))
+    if arguments.keep:
+        claim_directory(arguments.keep)
+    resources.check(scenario, arguments.keep or scratch)
+    layout = Layout(arguments.keep or tempfile.mkdtemp(prefix="gangway-lab-", dir=scratch))
+    layout.save_scenario(arguments.scenario, scenario, arguments.witness)
+
+    def keep_logs(status):
+        return arguments.keep or status in (errors.ERROR, errors.VIOLATION)
+
+    linux.adopt_orphans()  # in case the keeper itself is killed
+    work = lambda: _work(layout, scenario, arguments)
+    status = keeper.wait(keeper.start(layout, work, outlive=False, keep_logs=keep_logs))
+    processes.kill_descendants()
+    keeper.remove_all_but_logs(layout)
+    if not keep_logs(status):
+        shutil.rmtree(layout.root, ignore_errors=True)
+    return status
+
+
+def _work(layout, scenario, arguments):
+    try:
+        cluster = _start(layout, scenario, arguments)
+        _drain(cluster, arguments)
+    except errors.LabError:
+        report.print_warnings(layout)
+        raise
+    with cluster.lock:  # for good: the record is complete, and the replays can have the cores
+        everything = [pid for pids in cluster.processes_by_host().values() for pid in pids]
+        processes.kill(everything)
+        return report.conclude(layout, arguments.report)
+
+
+def _start(layout, scenario, arguments):
+    isolated = isolation.enter(private_mounts=True, allow_namespaces=not arguments.loopback)
+    need_ext4 = (*scenarios.POWER_FAULTS, "disk-full")
+    wanted = arguments.ext4 or any(fault.do in need_ext4 for fault in scenario.faults)
+    print(
+        f"lab: starting {len(scenario.hosts())} hosts and {len(scenario.guests)} guests", flush=True
+    )
+    cluster = Cluster(layout, scenario, isolated, want_ext4=wanted)
+    cluster.start(arguments.witness)
+    cluster.watch(restart=True)
+    return cluster
+
+
+def _drain(cluster, arguments):
+    layout, scenario, events = cluster.layout, cluster.scenario, cluster.events
+    command, terms = drain.command_for(
+        scenario, arguments.witness, arguments.options, layout.drain_reports / "drain.json"
+    )
+    striker = Striker(cluster)
+    time.sleep(scenario.after)
+    schedule = Schedule(cluster, striker)
+    print(f"lab: gangway {' '.join(command[:-2])}", flush=True)
+    events.add("command", writes=census.count_writes(layout, scenario), **terms)
+    process = cluster.client.start(*command)
+    schedule.begin()
+    status = drain.wait(process, scenario.deadline)
+    events.add("returned", status=status)
+    if status == errors.DRAINED:
+        with cluster.lock:
+            striker.cut_power(
+                [host for rack in scenario.drained for host in scenario.racks[rack].hosts]
+            )
+    elif status is None:
+        print(f"lab: gave up on the drain after {scenario.deadline:.0f} s", file=sys.stderr)
+    schedule.finish()
+    census.take(cluster, _RECOVERY_PATIENCE if status is not None else 0)
+    cluster.note_usage()

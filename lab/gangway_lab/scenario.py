@@ -1,0 +1,310 @@
+"""A scenario file, parsed and checked. docs/scenarios.md describes every key."""
+
+import collections
+import dataclasses
+import math
+import re
+from dataclasses import dataclass
+from pathlib import Path
+
+from . import units
+from .tables import Table, boolean, integer, list_of, number, one_of, text, where
+
+CONTROL_HOSTS = ("control-1", "control-2", "control-3")
+MAX_RACKS = 250  # each has a /16 of 10.0.0.0/8
+
+DEFAULT_WRITES = {
+    "patch": 0.60,
+    "fresh": 0.30,
+    "pool": 0.04,
+    "echo": 0.02,
+    "zero": 0.02,
+    "revert": 0.02,
+    "untracked": 0.0,
+}
+POWER_FAULTS = ("power-loss", "wipe", "stale-disk")
+FAULTS = ("kill", "pause", "partition", "one-way", *POWER_FAULTS, "disk-full", "corrupt")
+CONTROL_ROLES = ("coordinator", "store-leader", "store-quorum")
+ROLES = ("source", "destination", "holder", "dedup-server", "rack-lead", *CONTROL_ROLES)
+MOMENTS = ("paused", "committed", "end")
+
+
+@dataclass(frozen=True)
+class Rack:
+    name: str
+    hosts: tuple[str, ...]
+    host_memory: int
+
+
+@dataclass(frozen=True)
+class Pool:
+    name: str
+    size: int
+    skew: float
+    compress: float
+
+
+@dataclass(frozen=True)
+class Burst:
+    every: float
+    lasts: float
+    dirty: int
+
+
+@dataclass(frozen=True)
+class Family:
+    """One [[vms]] table."""
+
+    name: str
+    rack: str
+    count: int
+    memory: int
+    tenant: str
+    isolated: bool
+    zero: float
+    pools: dict[str, float]
+    compress: float
+    dirty: int
+    hot: float
+    writes: dict[str, float]
+    burst: Burst | None
+    image: str | None  # absolute, with {n} still in it
+
+
+@dataclass(frozen=True)
+class Guest:
+    name: str
+    number: int  # from 1, within its family
+    family: Family
+    host: str  # where it starts
+
+
+@dataclass(frozen=True)
+class Fault:
+    do: str
+    target: str
+    lasts: float | None = None  # None: it is never undone
+    # When it strikes: exactly one of these is set.
+    share: float | None = None
+    seconds: float | None = None
+    moment: str | None = None
+
+
+@dataclass(frozen=True)
+class Scenario:
+    name: str
+    seed: int
+    link: int  # bits a second, like the next two
+    cap: int
+    tenants: int
+    max_pause: float
+    racks: dict[str, Rack]
+    pools: dict[str, Pool]
+    guests: tuple[Guest, ...]
+    drained: tuple[str, ...]
+    to: tuple[str, ...]  # empty: any other rack
+    after: float
+    deadline: float
+    faults: tuple[Fault, ...]
+
+    def rack_of(self, host):
+        """None for a control host."""
+        return None if host in CONTROL_HOSTS else host.rpartition("-h")[0]
+
+    def hosts(self):
+        return [host for rack in self.racks.values() for host in rack.hosts]
+
+    def destinations(self):
+        return self.to or tuple(rack for rack in self.racks if rack not in self.drained)
+
+    def leaving(self):
+        return [guest for guest in self.guests if guest.family.rack in self.drained]
+
+    def with_seed(self, seed):
+        return self if seed is None else dataclasses.replace(self, seed=seed)
+
+
+def positive(parse):
+    return where(parse, lambda value: value > 0, "more than 0")
+
+
+def between(parse, low, high):
+    return where(parse, lambda value: low <= value <= high, f"from {low} to {high}")
+
+
+_name = where(
+    text,
+    re.compile(r"[A-Za-z0-9][A-Za-z0-9_.-]{0,47}").fullmatch,
+    "up to 48 letters, digits, dots, dashes and underscores",
+)
+_share = between(number, 0, 1)
+_compress = between(number, 1, 32)
+_pages = where(
+    units.size, lambda size: size > 0 and size % units.PAGE == 0, "a positive multiple of 4KiB"
+)
+
+
+def load(file, images_in=None):
+    """Raises BadInput. Images are looked for beside the file, unless `images_in` is given."""
+    file = Path(file)
+    top = Table.load(file)
+    core, limits, drain = top.table("core"), top.table("limits", {}), top.table("drain")
+    racks = _read_racks(top)
+    pools = _read_pools(top.table("pools", {}))
+    link = core.take("link", positive(units.bit_rate))
+    rack_names = list_of(one_of(racks))
+    drained = tuple(dict.fromkeys(drain.take("racks", where(rack_names, len, "one rack or more"))))
+    elsewhere = where(
+        rack_names, lambda to: to and not set(to) & set(drained), "racks that are not drained"
+    )
+    scenario = Scenario(
+        name=top.take("name", text, file.stem),
+        seed=top.take("seed", between(integer, 0, 2**63 - 1), 1),
+        link=link,
+        cap=core.take("cap", positive(units.bit_rate)),
+        tenants=core.take("tenants", where(units.bit_rate, link.__ge__, "at most the link"), 0),
+        max_pause=limits.take("max_pause", positive(units.seconds), 0.3),
+        racks=racks,
+        pools=pools,
+        guests=_read_guests(top.tables("vms", []), racks, pools, images_in or file.parent),
+        drained=drained,
+        to=tuple(dict.fromkeys(drain.take("to", elsewhere, ()))),
+        after=drain.take("after", units.seconds, 10.0),
+        deadline=drain.take("deadline", positive(units.seconds), 600.0),
+        faults=tuple(_read_fault(table, racks) for table in top.tables("faults", [])),
+    )
+    for table in (core, limits, drain, top):
+        table.finish()
+    return scenario
+
+
+def _read_racks(top):
+    racks = {}
+    for table in top.tables("racks"):
+        name = table.take("name", _name)
+        if name in racks or name in ROLES or name in CONTROL_HOSTS:
+            raise table.error("name", f"{name} is taken")
+        if len(racks) == MAX_RACKS:
+            raise table.error("name", f"the lab has addresses for {MAX_RACKS} racks")
+        count = table.take("hosts", between(integer, 1, 10_000))
+        hosts = tuple(f"{name}-h{index:02}" for index in range(1, count + 1))
+        racks[name] = Rack(name, hosts, table.take("host_memory", positive(units.size)))
+        table.finish()
+    return racks
+
+
+def _read_pools(tables):
+    pools = {}
+    for name in tables.keys():
+        table = tables.table(name)
+        pools[name] = Pool(
+            name,
+            size=table.take("size", _pages),
+            skew=table.take("skew", between(number, 0, 10), 1.0),
+            compress=table.take("compress", _compress, 2.0),
+        )
+        table.finish()
+    return pools
+
+
+def _read_guests(tables, racks, pools, images_in):
+    guests, names = [], set()
+    dealt, used = collections.Counter(), collections.Counter()
+    for table in tables:
+        family = _read_family(table, racks, pools, images_in)
+        if family.name in names:
+            raise table.error("name", f"{family.name} is taken")
+        names.add(family.name)
+        rack = racks[family.rack]
+        for index in range(1, family.count + 1):
+            host = rack.hosts[dealt[rack.name] % len(rack.hosts)]
+            dealt[rack.name] += 1
+            used[host] += family.memory
+            if used[host] > rack.host_memory:
+                raise table.error("count", f"these guests exceed the host_memory of {host}")
+            if family.image and not Path(family.image.replace("{n}", str(index))).is_file():
+                raise table.error("image", f'no file {family.image.replace("{n}", str(index))}')
+            guests.append(Guest(f"{family.name}-{index:04}", index, family, host))
+    return tuple(guests)
+
+
+def _read_family(table, racks, pools, images_in):
+    image = table.take("image", text, None)
+    for key in ("zero", "pools"):
+        if image and key in table:
+            raise table.error(key, "image takes its place; give one or the other")
+    family = Family(
+        name=table.take("name", _name),
+        rack=table.take("rack", one_of(racks)),
+        count=table.take("count", between(integer, 1, 1_000_000)),
+        memory=table.take("memory", _pages),
+        tenant=table.take("tenant", text, ""),
+        isolated=table.take("isolated", boolean, False),
+        zero=table.take("zero", _share, 0.0),
+        pools=_read_shares(table.table("pools", {}), pools),
+        compress=table.take("compress", _compress, 2.0),
+        dirty=table.take("dirty", units.byte_rate, 0),
+        hot=table.take("hot", _share, 0.05),
+        writes=_read_writes(table),
+        burst=_read_burst(table.table("burst")) if "burst" in table else None,
+        image=image and str(Path(images_in).absolute() / image),
+    )
+    table.finish()
+    if family.zero + sum(family.pools.values()) > 1 + 1e-9:
+        raise table.error("pools", "these shares and zero add up to more than 1")
+    if family.isolated and not family.tenant:
+        raise table.error("isolated", "an isolated guest needs a tenant")
+    return family
+
+
+def _read_shares(table, known):
+    shares = {name: table.take(name, _share) for name in known if name in table}
+    table.finish()
+    return shares
+
+
+def _read_writes(table):
+    if "writes" not in table:
+        return DEFAULT_WRITES
+    shares = _read_shares(table.table("writes"), DEFAULT_WRITES)
+    if not math.isclose(sum(shares.values()), 1, abs_tol=1e-6):
+        raise table.error("writes", f"the shares add up to {sum(shares.values()):g}, not 1")
+    return dict.fromkeys(DEFAULT_WRITES, 0.0) | shares
+
+
+def _read_burst(table):
+    every = table.take("every", positive(units.seconds))
+    lasts = table.take("for", where(positive(units.seconds), every.__ge__, "at most `every`"))
+    burst = Burst(every, lasts, table.take("dirty", units.byte_rate))
+    table.finish()
+    return burst
+
+
+def parse_target(racks):
+    places = {*ROLES, *CONTROL_HOSTS, *racks, *(h for rack in racks.values() for h in rack.hosts)}
+    return where(text, places.__contains__, "a host, a rack, or one of " + ", ".join(ROLES))
+
+
+def _parse_at(value):
+    if text(value) in MOMENTS:
+        return {"moment": value}
+    percent = re.fullmatch(r"(\d+(?:\.\d+)?)%", value)
+    if percent and float(percent[1]) <= 100:
+        return {"share": float(percent[1]) / 100}
+    try:
+        return {"seconds": units.seconds(value)}
+    except ValueError:
+        raise ValueError(
+            f'expected "0%" to "100%", a time, or one of {", ".join(MOMENTS)}; not {value!r}'
+        ) from None
+
+
+def _read_fault(table, racks):
+    fault = Fault(
+        do=table.take("do", one_of(FAULTS)),
+        target=table.take("target", parse_target(racks)),
+        lasts=table.take("for", units.seconds, None),
+        **table.take("at", _parse_at),
+    )
+    table.finish()
+    return fault

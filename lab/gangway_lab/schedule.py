@@ -1,0 +1,208 @@
+"""Strikes a scenario's faults, each at its moment, and undoes them."""
+
+import concurrent.futures
+import random
+import threading
+import time
+
+from .errors import LabError
+from .faults import NotYet
+from .holds import Holds
+from .layout import read_lines
+from .scenario import CONTROL_HOSTS, CONTROL_ROLES
+from .targets import Targets
+
+_POLL = 0.02
+
+
+def strike_now(cluster, striker, fault, random, known=None, **details):
+    hosts = Targets(cluster, striker, random, known).find(fault.target)
+    return striker.strike(fault.do, fault.target, hosts, **details)
+
+
+class _Progress:
+    """Where the leaving guests last ran, by their own logs."""
+
+    def __init__(self, layout, scenario):
+        self._layout = layout
+        self._scenario = scenario
+        self._lock = threading.Lock()
+        self._sizes = dict.fromkeys((guest.name for guest in scenario.leaving()), 0)
+        self._read_at = 0
+        self.receivers = set()
+
+    def remaining(self):
+        with self._lock:
+            if time.monotonic() > self._read_at + max(_POLL, len(self._sizes) / 10_000):
+                self._read_at = time.monotonic()
+                for name in list(self._sizes):
+                    self._read(name)
+            return list(self._sizes)
+
+    def _read(self, name):
+        log = self._layout.guest_log(name)
+        size = log.stat().st_size
+        if size != self._sizes[name]:
+            self._sizes[name] = size
+            host = read_lines(log)[-1]["host"]
+            if self._scenario.rack_of(host) not in self._scenario.drained:
+                del self._sizes[name]
+                self.receivers.add(host)
+
+
+class Schedule:
+    """Make it just before the command is given. Each fault has a thread of its own."""
+
+    def __init__(self, cluster, striker):
+        self._cluster = cluster
+        self._striker = striker
+        self._scenario = scenario = cluster.scenario
+        self._leaving = [guest.name for guest in scenario.leaving()]
+        self._progress = _Progress(cluster.layout, scenario)
+        self._holds = Holds(cluster.layout)
+        self._returned = threading.Event()
+        self._pool = concurrent.futures.ThreadPoolExecutor(len(scenario.faults) + 1)
+        self._running = []
+        self._draws = [random.Random(f"{scenario.seed} {n}") for n in range(len(scenario.faults))]
+        self._held = {}  # by fault's index: the guests in whose moves it may strike
+        cluster.take_snapshots(self._may_go_stale())
+        for index, fault in enumerate(scenario.faults):
+            if fault.moment in ("paused", "committed"):
+                self._held[index] = []
+                self._hold(index, self._draws[index].sample(self._leaving, bool(self._leaving)))
+
+    def _may_go_stale(self):
+        hosts = set()
+        for fault in self._scenario.faults:
+            if fault.do == "stale-disk":
+                control = fault.target in (*CONTROL_ROLES, *CONTROL_HOSTS)
+                hosts.update(CONTROL_HOSTS if control else self._scenario.hosts())
+        return sorted(hosts)
+
+    def begin(self):
+        self._began = time.monotonic()
+        self._launch(lambda fault: fault.moment != "end")
+
+    def finish(self):
+        """The command has returned. Strikes what is due now, and waits for all to be undone."""
+        self._returned.set()
+        self._launch(lambda fault: fault.moment == "end")
+        for future in self._running:
+            future.result()
+
+    def _launch(self, chosen):
+        for index, fault in enumerate(self._scenario.faults):
+            if chosen(fault):
+                self._running.append(self._pool.submit(self._run, index, fault))
+
+    def _run(self, index, fault):
+        try:
+            if index in self._held:
+                strike = self._strike_in_a_move(index, fault)
+            elif fault.moment == "end":
+                strike = self._strike_at_the_end(index, fault)
+            else:
+                strike = self._strike_when_due(index, fault)
+        except LabError as why:
+            self._cluster.events.add(
+                "missed", do=fault.do, target=fault.target, index=index, why=str(why)
+            )
+            print(f"lab: {fault.do} of {fault.target} never struck: {why}", flush=True)
+            return
+        if fault.lasts is not None:
+            time.sleep(fault.lasts)
+            self._striker.undo(strike)
+
+    def _strike(self, index, fault, known=None, **details):
+        draw = self._draws[index]
+        strike = strike_now(
+            self._cluster, self._striker, fault, draw, known, index=index, **details
+        )
+        print(f"lab: {fault.do} of {fault.target} ({', '.join(strike.hosts[:3])})", flush=True)
+        return strike
+
+    def _keep_trying(self, attempt, stop):
+        """`stop` waits a little, and says whether to give up after one more attempt."""
+        last = False
+        while True:
+            try:
+                return attempt()
+            except NotYet:
+                if last:
+                    raise
+            last = stop()
+
+    def _strike_when_due(self, index, fault):
+        def attempt():
+            if fault.share is None:
+                due = time.monotonic() >= self._began + fault.seconds
+            else:
+                gone = len(self._leaving) - len(self._progress.remaining())
+                due = gone >= fault.share * len(self._leaving) - 1e-9
+            if not due:
+                raise NotYet("the command returned first")
+            return self._strike(index, fault)
+
+        return self._keep_trying(attempt, lambda: self._returned.wait(_POLL))
+
+    def _strike_at_the_end(self, index, fault):
+        deadline = time.monotonic() + 30  # for a role that an earlier fault has left vacant
+
+        def attempt():
+            self._progress.remaining()
+            receivers = list(self._progress.receivers)
+            known = dict.fromkeys(("destination", "dedup-server"), receivers)
+            return self._strike(index, fault, known)
+
+        def stop():
+            time.sleep(0.2)
+            return fault.target not in CONTROL_ROLES or time.monotonic() > deadline
+
+        return self._keep_trying(attempt, stop)
+
+    def _hold(self, index, guests):
+        for guest in set(guests).difference(self._held[index]):
+            self._holds.set(guest, self._scenario.faults[index].moment, index)
+            self._held[index].append(guest)
+
+    def _release(self, index, guests):
+        for guest in list(guests):
+            self._holds.release(guest, self._scenario.faults[index].moment, index)
+            self._held[index].remove(guest)
+
+    def _strike_in_a_move(self, index, fault):
+        def attempt():
+            held = self._held[index]
+            for guest in held:
+                if host := self._holds.caught_on(guest, fault.moment):
+                    try:
+                        return self._strike(
+                            index, fault, self._ends(guest, host, fault), guest=guest
+                        )
+                    except NotYet:
+                        self._release(index, [guest])
+                        break
+            # The drawn guest may never get there: it can be refused, or die with its host.
+            remaining = self._progress.remaining()
+            if not set(held).intersection(remaining) or len(remaining) < len(self._leaving) / 10:
+                self._hold(index, remaining)
+            raise NotYet(f"no move was {fault.moment} while the target existed")
+
+        try:
+            return self._keep_trying(attempt, lambda: self._returned.wait(_POLL / 4))
+        finally:
+            self._release(index, self._held[index])
+
+    def _ends(self, guest, host, fault):
+        """The source and destination of the move in which the guest is held on that host."""
+        last = read_lines(self._cluster.layout.guest_log(guest))[-1]
+        if last["event"] != "pause":
+            raise NotYet("it is being restored, not moved")
+        ends = {"source": [last["host"]], "destination": [host]}
+        if fault.moment == "paused" and fault.target == "destination":
+            try:
+                vms = self._cluster.client.vms()
+            except LabError as error:
+                raise NotYet(str(error)) from None
+            ends["destination"] = [vm.get("destination") for vm in vms if vm["name"] == guest]
+        return ends

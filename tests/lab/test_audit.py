@@ -1,0 +1,169 @@
+"""The audit passes a true record, and catches each violation that is planted in one."""
+
+import hashlib
+from pathlib import Path
+
+import numpy
+import pytest
+from gangway_lab import arrivals, scenario
+from gangway_lab.audit import cap, history, outcome, pages
+from gangway_lab.audit.record import Record
+
+DEMO = scenario.load(Path(__file__).parents[2] / "scenarios/demo.toml")
+GUEST = "web-0001"
+SOURCE, FIRST, SECOND = "r01-h01", "r02-h01", "r02-h02"
+S = 10**9
+
+
+def line(event, host, seconds, writes, **more):
+    pid = int(host[2] + host[-1])
+    return dict(
+        event=event, host=host, pid=pid, monotonic_ns=int(seconds * S), writes=writes, **more
+    )
+
+
+def event(kind, seconds, **fields):
+    return {"event": kind, "ns": int(seconds * S), **fields}
+
+
+def power_off(host, seconds):
+    return event("power-off", seconds, hosts=[host], since_ns=int(seconds * S))
+
+
+def struck(do, host, seconds):
+    return event("struck", seconds, do=do, target=host, hosts=[host])
+
+
+START = line("start", SOURCE, 0, 0)
+PAUSE = line("pause", SOURCE, 2, 50)
+ARRIVE = line("resume", FIRST, 2.04, 50, loaded=True)
+MOVED = [START, PAUSE, ARRIVE]
+
+
+def follow(lines, *events):
+    return history.follow(Record(DEMO, list(events), {GUEST: lines}), GUEST)
+
+
+def test_an_abort_a_move_and_a_restore_are_told_apart():
+    aborted = [line("pause", SOURCE, 1, 20), line("resume", SOURCE, 1.5, 20, loaded=False)]
+    restored = line("resume", SECOND, 9, 50, loaded=True)
+    found = follow([START, *aborted, PAUSE, ARRIVE, restored], power_off(FIRST, 5))
+    assert (found.violations, len(found.moves), found.restored) == ([], 1, 1)
+    assert [(p["outcome"], round(p["ms"])) for p in found.pauses] == [
+        ("aborted", 500),
+        ("committed", 40),
+    ]
+
+
+def test_a_guest_without_an_image_may_be_rebooted():
+    found = follow([START, line("start", FIRST, 9, 0)], power_off(SOURCE, 5))
+    assert (found.violations, found.rebooted) == ([], 1)
+
+
+@pytest.mark.parametrize(
+    "lines, events, complaint",
+    [
+        ([START, ARRIVE], [], "two places"),
+        ([*MOVED, line("resume", SOURCE, 3, 50, loaded=False)], [], "after a later copy"),
+        ([START, PAUSE, ARRIVE | {"writes": 49}], [], "with writes 50"),
+        ([START, PAUSE | {"sha256": "a"}, ARRIVE | {"sha256": "b"}], [], "with sha256 a"),
+        ([START, PAUSE, line("start", FIRST, 9, 0)], [], "had kept its power"),
+        ([*MOVED, line("resume", SECOND, 4, 50, loaded=True)], [power_off(FIRST, 5)], "two places"),
+        ([*MOVED, line("resume", SECOND, 9, 40, loaded=True)], [power_off(FIRST, 5)], "writes 50"),
+        ([*MOVED, line("start", SECOND, 9, 0)], [power_off(FIRST, 5)], "had a safe image"),
+    ],
+)
+def test_planted_in_a_guests_log(lines, events, complaint):
+    assert complaint in " ".join(follow(lines, *events).violations)
+
+
+def census(lines, alive, proof=True, listed=FIRST):
+    vms = {GUEST: {"host": listed, "state": "running"}}
+    events = [event("returned", 5, status=0), event("census", 6, vms=vms, copies={GUEST: alive})]
+    proofs = [] if proof is None else [lines[-1] | {"event": "proof", "ok": proof}]
+    return " ".join(outcome.check_census(Record(DEMO, events, {GUEST: lines}, {GUEST: proofs})))
+
+
+def test_planted_in_the_census():
+    assert census(MOVED, [ARRIVE]) == ""
+    assert "is lost" in census(MOVED, [])
+    assert "is corrupt" in census(MOVED, [ARRIVE], proof=False)
+    assert "no proof" in census(MOVED, [ARRIVE], proof=None)
+    assert "left with copies" in census(MOVED, [ARRIVE, START])
+    assert "is listed as running on r02-h02" in census(MOVED, [ARRIVE], listed=SECOND)
+    assert "left paused" in census([*MOVED, line("pause", FIRST, 4, 60)], [ARRIVE])
+    assert "reported empty" in census([START], [START], listed=SOURCE)
+
+
+def test_a_move_that_is_reported_aborted_must_not_have_happened():
+    drain = {"moves": [{"id": "7", "guest": GUEST, "outcome": "ABORTED"}]}
+    found = outcome.check_decisions(Record(DEMO, [], drains=[drain]), {GUEST: follow(MOVED)})
+    assert "moved 1 times, but 0" in " ".join(found)
+
+
+def test_slowdown_is_the_worst_five_seconds():
+    shares = [(1, 0.5), (2, 0), (10, 0.2), (14, 0.4), (15, 0)]
+    held = [line("held", SOURCE, at, 0, share=share) for at, share in shares]
+    record = Record(DEMO, [event("census", 30)], side_logs={GUEST: held})
+    assert history.worst_slowdown(record, GUEST) == pytest.approx((4 * 0.2 + 0.4) / 5)
+
+
+def batch(tmp_path, host, contents, kept=True, tenant=0, seconds=2):
+    """Through the log's own format."""
+    digests = b"".join(hashlib.sha256(content).digest() for content in contents)
+    data = arrivals.HEADER.pack(1, len(contents), 9, 1000, seconds * S, 1, tenant) + digests
+    data += arrivals.HEADER.pack(2, 0, 9, 1000, seconds * S, 1, tenant) * kept
+    (tmp_path / "arrivals").write_bytes(data)
+    return arrivals.read(tmp_path / "arrivals", host)[0]
+
+
+def check_pages(batches, *faults, resent=0, dedup="rack"):
+    events = [event("command", 1, dedup=dedup), *faults]
+    record = Record(DEMO, events, drains=[{"drain": {"resent": str(resent)}}])
+    return " ".join(pages.check(record, batches, pages.tally(record, batches)))
+
+
+def test_planted_in_the_arrivals(tmp_path):
+    first, again = batch(tmp_path, FIRST, [b"a", b"b"]), batch(tmp_path, SECOND, [b"b", b"c"])
+    unkept = batch(tmp_path, FIRST, [b"b"], kept=False)
+    fault = struck("kill", FIRST, 2)
+    assert check_pages([first, batch(tmp_path, "r03-h01", [b"a"])]) == ""
+    assert check_pages([first, batch(tmp_path, SECOND, [b"a"], tenant=5)]) == ""
+    assert check_pages([first, again], dedup="host") == ""
+    assert "nothing failed" in check_pages([first, again], resent=1)
+    assert "nothing failed" in check_pages([first, first], dedup="host")
+    assert check_pages([first, again], fault, resent=1) == ""
+    assert "only 0 are reported" in check_pages([first, again], fault)
+    assert "2 resends are reported" in check_pages([first, again], fault, resent=2)
+    assert (
+        check_pages([unkept, again], fault) == check_pages([unkept, again], fault, resent=1) == ""
+    )
+    assert "never kept" in check_pages([unkept], struck("kill", SECOND, 2))
+    assert "zero pages" in check_pages([batch(tmp_path, FIRST, [bytes(4096)])])
+    assert "before the command" in check_pages([batch(tmp_path, FIRST, [b"a"], seconds=0)])
+
+
+@pytest.mark.parametrize("kernel, complaint", [(999, "more than"), (10**8, "outside the logs")])
+def test_the_logs_must_account_for_the_kernels_bytes(tmp_path, kernel, complaint):
+    record = Record(DEMO, [event("command", 1), event("returned", 5)], drains=[{}])
+    accounting = pages.reconcile(record, [batch(tmp_path, FIRST, [b"a"])], kernel)
+    assert complaint in " ".join(pages.check_accounting(record, accounting))
+
+
+def sampled(bytes_by, lateness_ns):
+    """A sampler that wakes late, and is then held up between reading its clock and the counter."""
+    random = numpy.random.default_rng(1)
+    before = numpy.arange(500) * 9_990_000 + random.integers(0, lateness_ns, 500)
+    read = before + random.integers(0, lateness_ns, 500)
+    return {("r01", "out"): cap.Series(before, bytes_by(read / S).astype(int), read + 1000)}
+
+
+@pytest.mark.parametrize("lateness_ns", [100_000, 4_000_000])
+def test_jitter_neither_invents_an_excess_nor_hides_one(lateness_ns):
+    record, full = Record(DEMO, []), DEMO.cap / 8
+    steady = sampled(lambda t: t * full * 0.9999, lateness_ns)
+    assert not list(cap.check(record, steady))
+    at_least, at_most = cap.peak_over_cap(record, steady)
+    assert 0.998 < at_least <= 0.9999 <= at_most
+    burst = sampled(lambda t: t * full * 0.95 + (t > 2) * full * 0.055, lateness_ns)
+    assert "times the cap" in " ".join(cap.check(record, burst))

@@ -13,7 +13,7 @@ function(layer name)
 endfunction()
 
 layer(base gangway_proto Boost::headers fmt::fmt spdlog::spdlog absl::flat_hash_map
-      absl::flat_hash_set OpenSSL::SSL Threads::Threads tomlplusplus::tomlplusplus
+      absl::flat_hash_set absl::strings OpenSSL::SSL Threads::Threads tomlplusplus::tomlplusplus
       nlohmann_json::nlohmann_json)
 target_include_directories(gangway_base PUBLIC ${CMAKE_CURRENT_SOURCE_DIR})
 target_compile_definitions(gangway_base PUBLIC BOOST_ASIO_SEPARATE_COMPILATION
@@ -31,7 +31,7 @@ layer(agent gangway_move)
 layer(drain gangway_ledger)
 layer(api gangway_drain)
 layer(daemon gangway_agent gangway_api)
-layer(cli gangway_net absl::strings CLI11::CLI11)
+layer(cli gangway_net CLI11::CLI11)
 
 if(EXISTS ${CMAKE_CURRENT_SOURCE_DIR}/daemon/main.cc)
   add_executable(gangwayd daemon/main.cc)

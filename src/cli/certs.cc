@@ -1,8 +1,6 @@
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
-#include <nlohmann/json.hpp>
-
 #include "base/error.h"
 #include "cli/command.h"
 #include "net/authority.h"
@@ -27,13 +25,9 @@ const std::map<std::string, Role> kRoles = {{"host", Role::kHost},
                                             {"admin", Role::kAdmin},
                                             {"viewer", Role::kViewer}};
 
-void tell(const Invocation& invocation, const nlohmann::json& result, const std::string& words) {
-  fmt::print("{}\n", invocation.json ? result.dump(2) : words);
-}
-
 void init(const Invocation& invocation, const Options& options) {
   Authority::create(options.directory);
-  tell(invocation, {{"authority", Path(options.directory) / "ca.pem"}},
+  invocation.show({{"authority", Path(options.directory) / "ca.pem"}},
        fmt::format("Made an authority in {}. Keep ca.key off the cluster's hosts.",
                    options.directory));
 }
@@ -44,7 +38,7 @@ void issue(const Invocation& invocation, const Options& options) {
     throw Error(Error::kInvalid, "--rack is needed with --role host, and only with that");
   }
   const Authority authority(options.directory);
-  nlohmann::json issued = nlohmann::json::array();
+  Json issued = Json::array();
   for (const std::string& argument : options.names) {
     const auto [name, list] =
         std::pair<std::string, std::string>(absl::StrSplit(argument, absl::MaxSplits('=', 1)));
@@ -67,7 +61,7 @@ void revoke(const Invocation& invocation, const Options& options) {
     count += authority.revoke(
         name, options.superseded ? Authority::Which::kSuperseded : Authority::Which::kAll);
   }
-  tell(invocation, {{"revoked", count}, {"list", authority.revocation_list()}},
+  invocation.show({{"revoked", count}, {"list", authority.revocation_list()}},
        fmt::format("Revoked {}. Copy {} to every host: it takes effect there within seconds.",
                    count, authority.revocation_list().string()));
 }
@@ -76,12 +70,11 @@ void revoke(const Invocation& invocation, const Options& options) {
 
 void add_certs_commands(CLI::App& app, Invocation& invocation) {
   const auto options = std::make_shared<Options>();
-  CLI::App* certs = app.add_subcommand("certs", "Make and revoke the cluster's certificates");
-  certs->require_subcommand(1);
+  CLI::App& certs = add_family(app, "certs", "Make and revoke the cluster's certificates");
   const auto add = [&](const char* name, const char* summary, auto action) {
-    CLI::App* command = certs->add_subcommand(name, summary);
+    CLI::App* command = add_command(certs, name, summary, invocation, options, action);
     command->add_option("DIR", options->directory, "The authority's directory")->required();
-    return command->callback([&invocation, options, action] { action(invocation, *options); });
+    return command;
   };
 
   add("init", "Make a new authority: DIR/ca.pem, ca.key and revoked.pem", init);

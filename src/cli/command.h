@@ -1,23 +1,53 @@
-// What the commands of `gangway` have in common. Each file of this folder adds one family of them.
+// What the commands of `gangway` have in common.
 #pragma once
 
 #include <CLI/App.hpp>
 #include <CLI/Config.hpp>
 #include <CLI/Formatter.hpp>
 
-#include "base/file.h"
+#include "base/json.h"
+#include "cli/client.h"
 
 namespace gangway::cli {
 
 enum ExitStatus { kSuccess = 0, kError = 1, kBadInput = 2, kGuestsLeftBehind = 3 };
 
 // One run of the program. A command that fails throws Error.
-struct Invocation {
-  Path config;
+class Invocation {
+ public:
+  std::string config;
+  std::string timeout = "60s";
   bool json = false;
   ExitStatus status = kSuccess;
+
+  Client& client();
+  // Prints a command's result: as JSON if that was asked for, or else in words.
+  void show(const Json& result, std::string_view words) const;
+
+ private:
+  std::optional<Client> client_;
 };
 
+// Adds a subcommand that calls action(invocation, *options), and lists the common flags.
+template <typename Options, typename Action>
+CLI::App* add_command(CLI::App& parent, const std::string& name, const std::string& summary,
+                      Invocation& invocation, std::shared_ptr<Options> options, Action action) {
+  CLI::App* command = parent.add_subcommand(name, summary);
+  command->add_flag_callback("--json", [&] { invocation.json = true; }, "Print JSON")
+      ->group("Output");
+  return command->callback([&invocation, options, action] { action(invocation, *options); });
+}
+
+// Adds a subcommand that only holds others.
+inline CLI::App& add_family(CLI::App& app, const std::string& name, const std::string& summary) {
+  return *app.add_subcommand(name, summary)->require_subcommand(1);
+}
+
+// Each is in the file of its name.
+void add_drain_commands(CLI::App& app, Invocation& invocation);
+void add_place_commands(CLI::App& app, Invocation& invocation);
+void add_vm_commands(CLI::App& app, Invocation& invocation);
+void add_status_commands(CLI::App& app, Invocation& invocation);
 void add_certs_commands(CLI::App& app, Invocation& invocation);
 
 }  // namespace gangway::cli

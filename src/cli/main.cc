@@ -2,6 +2,7 @@
 
 #include "base/error.h"
 #include "cli/command.h"
+#include "cli/text.h"
 
 int main(int argc, char** argv) {
   using namespace gangway;
@@ -14,7 +15,20 @@ int main(int argc, char** argv) {
   app.add_option("--config", invocation.config, "Where the cluster is, and who you are")
       ->envname("GANGWAY_CONFIG")
       ->type_name("FILE");
+  app.add_option("--timeout", invocation.timeout, "How long to look for a coordinator")
+      ->capture_default_str()
+      ->type_name("TIME");
   app.add_flag("--json", invocation.json, "Print JSON");
+  app.footer(
+      "A maintenance window:\n"
+      "  gangway drain r07 --dry-run   what would happen, and how long it would take\n"
+      "  gangway drain r07             returns when r07 may be switched off\n"
+      "  gangway uncordon r07          afterwards\n\n"
+      "`gangway COMMAND --help` says more.");
+  cli::add_drain_commands(app, invocation);
+  cli::add_status_commands(app, invocation);
+  cli::add_place_commands(app, invocation);
+  cli::add_vm_commands(app, invocation);
   cli::add_certs_commands(app, invocation);
 
   try {
@@ -23,7 +37,7 @@ int main(int argc, char** argv) {
   } catch (const CLI::ParseError& error) {
     return app.exit(error) == 0 ? cli::kSuccess : cli::kBadInput;
   } catch (const Error& error) {
-    fmt::print(stderr, "gangway: {}\n", error.what());
+    fmt::print(stderr, "gangway: {}\n", cli::harmless(error.what()));
     const bool bad_input = error.kind() == Error::kInvalid || error.kind() == Error::kNotFound;
     return bad_input ? cli::kBadInput : cli::kError;
   } catch (const std::exception& error) {

@@ -1,0 +1,59 @@
+#include "api/routes.h"
+
+#include <absl/strings/str_split.h>
+
+namespace gangway::api {
+namespace {
+
+std::vector<std::string> split(std::string_view text, char separator) {
+  return absl::StrSplit(std::string(text), separator, absl::SkipEmpty());
+}
+
+// The placeholders' values, or nothing if the request does not match. Nothing is unescaped: every
+// name and number that a URL may carry here is plain.
+std::optional<Json> match(std::string_view pattern, const Request& request) {
+  const auto wanted = split(pattern, '/');
+  const auto found = split(fmt::format("{} {}", request.method, request.path()), '/');
+  if (wanted.size() != found.size()) return std::nullopt;
+  Json values = Json::object();
+  for (size_t i = 0; i < wanted.size(); ++i) {
+    if (wanted[i].starts_with('{')) {
+      values[wanted[i].substr(1, wanted[i].size() - 2)] = found[i];
+    } else if (wanted[i] != found[i]) {
+      return std::nullopt;
+    }
+  }
+  return values;
+}
+
+}  // namespace
+
+void Routes::add(std::string pattern, Server::Handler handler) {
+  routes_.emplace_back(std::move(pattern), std::move(handler));
+}
+
+Task<Response> Routes::answer(const Request& request) const {
+  for (const auto& [pattern, handler] : routes_) {
+    if (match(pattern, request)) return handler(request);
+  }
+  throw Error(Error::kNotFound, "there is no {:.10} {:.100}; docs/api.md lists what there is",
+              request.method, request.path());
+}
+
+void Routes::fill(google::protobuf::Message& message, std::string_view pattern,
+                  const Request& request) {
+  if (!request.body.empty()) parse_json(request.body, message, UnknownFields::kRefuse);
+
+  Json fields = *match(pattern, request);
+  if (request.target.size() > request.path().size()) {
+    for (const std::string& pair : split(request.target.substr(request.path().size() + 1), '&')) {
+      const size_t equals = std::min(pair.find('='), pair.size());
+      fields.emplace(pair.substr(0, equals), pair.substr(std::min(equals + 1, pair.size())));
+    }
+  }
+  const std::unique_ptr<google::protobuf::Message> from_url(message.New());
+  parse_json(print_json(fields), *from_url, UnknownFields::kRefuse);
+  message.MergeFrom(*from_url);
+}
+
+}  // namespace gangway::api

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <google/protobuf/message.h>
+
+#include "api/server.h"
+#include "base/json.h"
+
+namespace gangway::api {
+
+// Finds the handler for a request, and turns the request into the message that it takes.
+class Routes {
+ public:
+  // A pattern is such as "GET /v1/drains/{id}".
+  void add(std::string pattern, Server::Handler handler);
+
+  // The handler is a function (In, const Request&) -> Task<Out>. The fields of `In` come from the
+  // body, the query and the pattern's placeholders; `Out` is sent as JSON.
+  template <typename In, typename Out, typename Handler>
+  void add(std::string pattern, Handler handler) {
+    add(pattern, [pattern, handler](const Request& request) -> Task<Response> {
+      In in;
+      fill(in, pattern, request);
+      const Out out = co_await handler(std::move(in), request);
+      co_return Response{"application/json", print_json(to_json(out)) + "\n"};
+    });
+  }
+
+  Task<Response> answer(const Request& request) const;  // throws Error::kNotFound if none matches
+
+  // Throws Error::kInvalid.
+  static void fill(google::protobuf::Message& message, std::string_view pattern,
+                   const Request& request);
+
+ private:
+  std::vector<std::pair<std::string, Server::Handler>> routes_;
+};
+
+}  // namespace gangway::api

@@ -1,0 +1,161 @@
+#include "api/server.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/json.h"
+#include "net/https.h"
+#include "net/network.h"
+
+#include <boost/asio/redirect_error.hpp>
+#include <boost/asio/write.hpp>
+#include <boost/beast/http.hpp>
+
+namespace gangway::api {
+namespace {
+
+namespace http = net::http;
+using asio::use_awaitable;
+using asio::ip::tcp;
+using Role = net::Identity::Role;
+using Message = http::request<http::string_body>;
+
+constexpr Duration kHandshakeTime = 10s;
+constexpr Duration kIdleTime = 60s;  // to send a request, or to take a piece of a reply
+
+// A browser shows its certificate whichever page asks. But it names a foreign page in Origin, and
+// will not send JSON for one without our leave, which we never give.
+void check_origin(const Message& message) {
+  const std::string_view origin = message[http::field::origin];
+  if (!origin.empty() && origin != "https://" + std::string(message[http::field::host])) {
+    throw Error(Error::kDenied, "requests from other sites' pages are refused");
+  }
+  if (message.method() != http::verb::get &&
+      !message[http::field::content_type].starts_with("application/json")) {
+    throw Error(Error::kInvalid, "a change needs the header Content-Type: application/json");
+  }
+}
+
+void check_role(const Message& message, const net::Identity& caller) {
+  if (caller.role == Role::kAdmin) return;
+  if (caller.role != Role::kViewer) {
+    throw Error(Error::kDenied, "{} has a {} certificate; this is for administrators and viewers",
+                caller.name, net::name_of(caller.role));
+  }
+  if (message.method() != http::verb::get) {
+    throw Error(Error::kDenied, "{} is a viewer; this needs an administrator's certificate",
+                caller.name);
+  }
+}
+
+Task<> send(net::HttpsStream& stream, http::status status, Response response, bool keep_alive) {
+  http::response<http::string_body> message(status, 11, std::move(response.body));
+  message.keep_alive(keep_alive);
+  message.content_length(response.next_piece ? response.length : message.body().size());
+  message.set(http::field::content_type, response.content_type);
+  message.set(http::field::cache_control, "no-store");
+  message.set("X-Content-Type-Options", "nosniff");
+  message.set("Content-Security-Policy", "default-src 'self'; frame-ancestors 'none'");
+  if (!response.redirect.empty()) message.set(http::field::location, response.redirect);
+  stream.allow(kIdleTime);
+  co_await http::async_write(stream.tls, message, use_awaitable);
+
+  for (uint64_t sent = 0; sent < response.length;) {
+    const Buffer piece = co_await response.next_piece();
+    stream.allow(kIdleTime);
+    sent += co_await asio::async_write(stream.tls, asio::buffer(piece.data(), piece.size()),
+                                       use_awaitable);
+  }
+}
+
+Response response_to(const Error& error) {
+  return {"application/json", print_json({{"error", error.what()}}) + "\n"};
+}
+
+}  // namespace
+
+void Server::listen(const std::string& address) {
+  std::shared_ptr<tcp::acceptor> acceptor;
+  try {
+    acceptor = std::make_shared<tcp::acceptor>(loop(), net::parse_address(address));
+  } catch (const boost::system::system_error& error) {
+    throw Error(Error::kFailed, "listening on {}: {}", address, error.code().message());
+  }
+  spawn("serving HTTPS", [this, acceptor]() -> Task<> {
+    for (;;) {
+      boost::system::error_code failed;
+      tcp::socket socket =
+          co_await acceptor->async_accept(asio::redirect_error(use_awaitable, failed));
+      if (failed) {
+        co_await sleep(100ms);  // out of descriptors, most likely
+        continue;
+      }
+      socket.set_option(tcp::no_delay(true), failed);
+      spawn("an HTTPS connection",
+            converse(std::make_shared<net::HttpsStream>(std::move(socket), credentials_)));
+    }
+  });
+}
+
+Task<> Server::converse(std::shared_ptr<net::HttpsStream> stream) {
+  if (const auto failure = co_await attempt(shake_hands(*stream))) {
+    std::erase(handshakes_, stream.get());
+    spdlog::debug("refused an HTTPS connection: {}", failure->what());
+    co_return;
+  }
+  std::erase(handshakes_, stream.get());
+  const net::Identity caller = net::peer_identity(stream->tls.native_handle());
+  if (++connections_[caller.name] <= kMostConnectionsEach) {
+    const auto ending = co_await attempt(answer_all(*stream, caller));
+    if (ending) spdlog::debug("{}'s HTTPS connection ended: {}", caller.name, ending->what());
+  }
+  if (--connections_[caller.name] == 0) connections_.erase(caller.name);
+}
+
+Task<> Server::shake_hands(net::HttpsStream& stream) {
+  if (handshakes_.size() == kMostHandshakes) {
+    handshakes_.front()->tls.next_layer().close();
+    handshakes_.pop_front();
+  }
+  handshakes_.push_back(&stream);
+  stream.allow(kHandshakeTime);
+  co_await stream.tls.async_handshake(asio::ssl::stream_base::server, use_awaitable);
+}
+
+Task<> Server::answer_all(net::HttpsStream& stream, const net::Identity& caller) {
+  for (bool keep_alive = true; keep_alive;) {
+    http::request_parser<http::string_body> parser;
+    parser.body_limit(caller.role == Role::kAdmin ? kLargestBody : 64 * kKiB);
+    boost::system::error_code failed;
+    stream.allow(kIdleTime);
+    co_await http::async_read(stream.tls, stream.buffer, parser,
+                              asio::redirect_error(use_awaitable, failed));
+    if (failed) {
+      const Error error(Error::kInvalid, "reading the request: {}", failed.message());
+      if (parser.got_some()) {
+        co_await send(stream, http::status::bad_request, response_to(error), false);
+      }
+      co_return;
+    }
+
+    Message& message = parser.get();
+    Response response;
+    const auto handle = [&]() -> Task<> {
+      check_role(message, caller);
+      check_origin(message);
+      const Request request{caller, message.method_string(), message.target(),
+                            std::move(message.body())};
+      response = co_await handler_(request);
+    };
+    http::status status = http::status::ok;
+    if (const auto error = co_await attempt(handle())) {
+      status = net::status_for(error->kind());
+      response = response_to(*error);
+    } else if (!response.redirect.empty()) {
+      status = http::status::temporary_redirect;
+    }
+    keep_alive = message.keep_alive() && status != http::status::forbidden;
+    co_await send(stream, status, std::move(response), keep_alive);
+  }
+}
+
+}  // namespace gangway::api

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <list>
+#include <map>
+
+#include "base/async.h"
+#include "base/bytes.h"
+#include "net/identity.h"
+
+namespace gangway::net {
+struct HttpsStream;
+}
+
+namespace gangway::api {
+
+struct Request {
+  net::Identity caller;  // an administrator, or a viewer if the method is GET
+  std::string method;
+  std::string target;  // the path and the query, as sent
+  std::string body;
+
+  std::string_view path() const { return std::string_view(target).substr(0, target.find('?')); }
+};
+
+struct Response {
+  std::string content_type;
+  std::string body;
+  std::string redirect;  // if set, a URL to be asked instead
+  // A long body comes in pieces instead. If `next_piece` throws, the connection is cut.
+  uint64_t length = 0;
+  std::function<Task<Buffer>()> next_piece;
+};
+
+// HTTPS for administrators, viewers and their browsers. It lets in nobody else, lets viewers only
+// GET, and refuses what another site's page makes a browser send. What the handler throws becomes
+// a status and {"error": TEXT}. It lives as long as the loop runs. Loop only.
+class Server {
+ public:
+  using Handler = std::function<Task<Response>(const Request&)>;
+
+  static constexpr size_t kLargestBody = 4 * kMiB;
+  static constexpr size_t kMostHandshakes = 64;  // a newcomer displaces the oldest
+  static constexpr size_t kMostConnectionsEach = 32;
+
+  Server(net::Credentials& credentials, Handler handler)
+      : credentials_(credentials), handler_(std::move(handler)) {}
+
+  void listen(const std::string& address);
+
+ private:
+  Task<> converse(std::shared_ptr<net::HttpsStream> stream);
+  Task<> shake_hands(net::HttpsStream& stream);
+  Task<> answer_all(net::HttpsStream& stream, const net::Identity& caller);
+
+  net::Credentials& credentials_;
+  const Handler handler_;
+  std::list<net::HttpsStream*> handshakes_;
+  std::map<std::string, size_t> connections_;  // by the caller's name
+};
+
+}  // namespace gangway::api

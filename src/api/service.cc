@@ -1,0 +1,130 @@
+// tools/openapi reads the routes of this file, and the comment above each, into docs/openapi.json.
+#include "api/service.h"
+
+namespace gangway::api {
+namespace {
+
+template <typename T>
+Task<T> at_once(T value) {
+  co_return value;
+}
+
+Task<Empty> with_empty_reply(Task<> task) {
+  co_await std::move(task);
+  co_return Empty();
+}
+
+}  // namespace
+
+Service::Service(drain::Coordinator& coordinator, net::Network& network)
+    : coordinator_(coordinator), network_(network) {
+  add_drain_routes();
+  add_place_routes();
+  add_guest_routes();
+  add_health_routes();
+}
+
+Task<Response> Service::answer(const Request& request) {
+  const bool needs_coordinator = request.path() == "/" || request.path().starts_with("/v1/");
+  if (needs_coordinator && !coordinator_.leading()) {
+    const std::string address = coordinator_.leader_api_address();
+    if (address.empty()) {
+      throw Error(Error::kUnknown, "{} knows of no coordinator: the store may have no majority",
+                  network_.identity().name);
+    }
+    co_return Response{"application/json",
+                       print_json({{"error", "the coordinator is at " + address}}) + "\n",
+                       "https://" + address + request.target};
+  }
+  co_return co_await routes_.answer(request);
+}
+
+void Service::add_drain_routes() {
+  // Says what a drain would do, and changes nothing.
+  routes_.add<DrainRequest, Plan>("POST /v1/plans", [this](auto in, auto&) {
+    return coordinator_.plan_drain(in);
+  });
+  // Starts a drain, or finds the one that is emptying the same places.
+  routes_.add<DrainRequest, Drain>("POST /v1/drains", [this](auto in, auto& request) {
+    return coordinator_.start_drain(in, request.caller.name);
+  });
+  // Lists the drains.
+  routes_.add<Empty, DrainList>("GET /v1/drains", [this](auto, auto&) {
+    return at_once(coordinator_.list_drains());
+  });
+  // Gives a drain's progress, as soon as it has finished or after wait_ms.
+  routes_.add<WatchDrain, Drain>("GET /v1/drains/{id}", [this](auto in, auto&) {
+    return coordinator_.watch_drain(in);
+  });
+  // Pauses, resumes or cancels a drain, or sets its cap.
+  routes_.add<SteerDrain, Drain>("PATCH /v1/drains/{id}", [this](auto in, auto& request) {
+    return coordinator_.steer_drain(in, request.caller.name);
+  });
+  // Gives a drain's report, with every attempt at a move so far.
+  routes_.add<DrainId, Report>("GET /v1/drains/{id}/report", [this](auto in, auto&) {
+    return at_once(coordinator_.report(in.id()));
+  });
+}
+
+void Service::add_place_routes() {
+  // Cordons or uncordons racks and hosts.
+  routes_.add<Cordon, Empty>("POST /v1/cordons", [this](auto in, auto& request) {
+    return with_empty_reply(coordinator_.cordon(in, request.caller.name));
+  });
+  // Gives a rack a cap of its own, or takes it away.
+  routes_.add<SetRackCap, Empty>("PUT /v1/racks/{rack}/cap", [this](auto in, auto& request) {
+    return with_empty_reply(coordinator_.set_rack_cap(in, request.caller.name));
+  });
+  // Vouches that a host has no power, so that its guests are started elsewhere.
+  routes_.add<ConfirmOff, Empty>("POST /v1/hosts/{host}/off", [this](auto in, auto& request) {
+    return with_empty_reply(coordinator_.confirm_off(in, request.caller.name));
+  });
+  // Lists the groups' rules.
+  routes_.add<Empty, GroupList>("GET /v1/groups", [this](auto, auto&) {
+    return at_once(coordinator_.list_groups());
+  });
+  // Sets a group's rules.
+  routes_.add<proto::GroupRecord, Empty>("PUT /v1/groups/{name}", [this](auto in, auto& request) {
+    return with_empty_reply(coordinator_.set_group(in, request.caller.name));
+  });
+  // Removes a group's rules.
+  routes_.add<Named, Empty>("DELETE /v1/groups/{name}", [this](auto in, auto& request) {
+    return with_empty_reply(coordinator_.delete_group(in.name(), request.caller.name));
+  });
+}
+
+void Service::add_guest_routes() {
+  // Lists the guests.
+  routes_.add<Empty, VmList>("GET /v1/vms", [this](auto, auto&) {
+    return at_once(coordinator_.list_vms());
+  });
+  // Creates guests, and waits up to a minute for them to run.
+  routes_.add<CreateVms, VmList>("POST /v1/vms", [this](auto in, auto& request) {
+    return coordinator_.create_vms(in, request.caller.name);
+  });
+  // Deletes guests, and waits up to a minute for them to be gone.
+  routes_.add<VmNames, VmList>("POST /v1/vms/delete", [this](auto in, auto& request) {
+    return coordinator_.delete_vms(in, request.caller.name);
+  });
+  // Starts stranded guests afresh from their definitions.
+  routes_.add<VmNames, VmList>("POST /v1/vms/reboot", [this](auto in, auto& request) {
+    return coordinator_.reboot_vms(in, request.caller.name);
+  });
+  // Forgets committed images, so that the vaults can reclaim their space.
+  routes_.add<PruneImages, Pruned>("POST /v1/images/prune", [this](auto in, auto& request) {
+    return coordinator_.prune_images(in, request.caller.name);
+  });
+}
+
+void Service::add_health_routes() {
+  // Gives the health of the store, the racks, the hosts and the images.
+  routes_.add<Empty, Status>("GET /v1/status", [this](auto, auto&) {
+    return coordinator_.status();
+  });
+  // Says who did what.
+  routes_.add<ListEvents, EventList>("GET /v1/events", [this](auto in, auto&) {
+    return at_once(coordinator_.list_events(in));
+  });
+}
+
+}  // namespace gangway::api

@@ -1,0 +1,28 @@
+#pragma once
+
+#include "api/routes.h"
+#include "drain/coordinator.h"
+#include "net/network.h"
+
+namespace gangway::api {
+
+// All that a control host serves over HTTPS; docs/api.md describes it. One that is not the
+// coordinator answers for its own health and metrics, and redirects the rest. Loop only.
+class Service {
+ public:
+  Service(drain::Coordinator& coordinator, net::Network& network);
+
+  Task<Response> answer(const Request& request);
+
+ private:
+  void add_drain_routes();
+  void add_place_routes();
+  void add_guest_routes();
+  void add_health_routes();
+
+  drain::Coordinator& coordinator_;
+  net::Network& network_;
+  Routes routes_;
+};
+
+}  // namespace gangway::api

@@ -1,0 +1,97 @@
+#include "base/json.h"
+
+#include <absl/strings/escaping.h>
+#include <google/protobuf/util/json_util.h>
+
+#include "base/error.h"
+
+namespace gangway {
+namespace {
+
+using google::protobuf::Message;
+using Field = google::protobuf::FieldDescriptor;
+using Reflection = google::protobuf::Reflection;
+
+// `index` counts only if the field is repeated.
+Json value_of(const Message& message, const Field* field, int index) {
+  const Reflection* reflection = message.GetReflection();
+  const auto get = [&](auto single, auto repeated) {
+    return field->is_repeated() ? (reflection->*repeated)(message, field, index)
+                                : (reflection->*single)(message, field);
+  };
+  switch (field->cpp_type()) {
+    case Field::CPPTYPE_BOOL:
+      return get(&Reflection::GetBool, &Reflection::GetRepeatedBool);
+    case Field::CPPTYPE_INT32:
+      return get(&Reflection::GetInt32, &Reflection::GetRepeatedInt32);
+    case Field::CPPTYPE_UINT32:
+      return get(&Reflection::GetUInt32, &Reflection::GetRepeatedUInt32);
+    case Field::CPPTYPE_INT64:
+      return get(&Reflection::GetInt64, &Reflection::GetRepeatedInt64);
+    case Field::CPPTYPE_UINT64: {
+      const uint64_t number = get(&Reflection::GetUInt64, &Reflection::GetRepeatedUInt64);
+      return field->type() == Field::TYPE_FIXED64 ? Json(std::to_string(number)) : Json(number);
+    }
+    case Field::CPPTYPE_FLOAT:
+      return get(&Reflection::GetFloat, &Reflection::GetRepeatedFloat);
+    case Field::CPPTYPE_DOUBLE:
+      return get(&Reflection::GetDouble, &Reflection::GetRepeatedDouble);
+    case Field::CPPTYPE_ENUM:
+      return get(&Reflection::GetEnum, &Reflection::GetRepeatedEnum)->name();
+    case Field::CPPTYPE_STRING: {
+      const std::string text = get(&Reflection::GetString, &Reflection::GetRepeatedString);
+      return field->type() == Field::TYPE_BYTES ? absl::Base64Escape(text) : text;
+    }
+    case Field::CPPTYPE_MESSAGE:
+      break;
+  }
+  return to_json(field->is_repeated() ? reflection->GetRepeatedMessage(message, field, index)
+                                      : reflection->GetMessage(message, field));
+}
+
+Json values_of(const Message& message, const Field* field) {
+  Json values = field->is_map() ? Json::object() : Json::array();
+  for (int i = 0; i < message.GetReflection()->FieldSize(message, field); ++i) {
+    Json value = value_of(message, field, i);
+    if (field->is_map()) {
+      values[value["key"].get<std::string>()] = value["value"];
+    } else {
+      values.push_back(std::move(value));
+    }
+  }
+  return values;
+}
+
+}  // namespace
+
+Json to_json(const Message& message) {
+  Json object = Json::object();
+  for (int i = 0; i < message.GetDescriptor()->field_count(); ++i) {
+    const Field* field = message.GetDescriptor()->field(i);
+    if (field->is_repeated()) {
+      object[field->name()] = values_of(message, field);
+    } else if (field->containing_oneof() == nullptr ||
+               message.GetReflection()->HasField(message, field)) {
+      object[field->name()] = value_of(message, field, 0);
+    }
+  }
+  return object;
+}
+
+std::string print_json(const Json& json, int indent) {
+  return json.dump(indent, ' ', false, Json::error_handler_t::replace);
+}
+
+void parse_json(std::string_view text, Message& message, UnknownFields unknown) {
+  google::protobuf::util::JsonParseOptions options;
+  options.ignore_unknown_fields = unknown == UnknownFields::kIgnore;
+  options.case_insensitive_enum_parsing = true;
+  const auto status =
+      google::protobuf::util::JsonStringToMessage({text.data(), text.size()}, &message, options);
+  if (!status.ok()) {
+    throw Error(Error::kInvalid, "reading JSON as a {}: {:.300}", message.GetDescriptor()->name(),
+                status.message().ToString());
+  }
+}
+
+}  // namespace gangway

@@ -1,0 +1,23 @@
+#pragma once
+
+#include <google/protobuf/message.h>
+
+#include <nlohmann/json.hpp>
+
+namespace gangway {
+
+using Json = nlohmann::ordered_json;
+
+// Protocol Buffers' JSON mapping, with the .proto's own field names and with defaults written out.
+// Unlike the library's printer it writes 64-bit counts as numbers, which is what jq and browsers
+// want. Ids (fixed64) stay strings, since those tools would round them.
+Json to_json(const google::protobuf::Message& message);
+
+// Never throws: bytes that are not UTF-8, as a peer's error text may hold, are replaced.
+std::string print_json(const Json& json, int indent = -1);
+
+enum class UnknownFields { kRefuse, kIgnore };
+// Throws Error::kInvalid.
+void parse_json(std::string_view text, google::protobuf::Message& message, UnknownFields unknown);
+
+}  // namespace gangway

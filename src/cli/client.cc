@@ -1,0 +1,156 @@
+#include "cli/client.h"
+
+#include "base/json.h"
+#include "net/config.h"
+#include "net/https.h"
+#include "net/network.h"
+
+#include <boost/asio/redirect_error.hpp>
+#include <boost/beast/http.hpp>
+
+namespace gangway::cli {
+namespace {
+
+namespace http = net::http;
+using asio::use_awaitable;
+
+constexpr Duration kQuietDelay = 3s;  // an election takes less, and is not worth a message
+
+// Why one control host gave no answer.
+struct Miss {
+  std::string reason;
+  bool over_certificates = false;  // which waiting will not mend
+};
+
+Miss miss_for(const boost::system::error_code& code) {
+  if (code.category() != asio::error::get_ssl_category()) return {code.message()};
+  return {fmt::format("TLS failed: {}; check the [tls] files", code.message()), true};
+}
+
+}  // namespace
+
+struct Client::Exchange {
+  std::string route;
+  std::string request;
+  Waits waits;
+  const File* file = nullptr;  // takes a successful reply, in place of `reply`
+
+  http::status status = http::status::unknown;
+  std::string reply;
+  uint64_t length = 0;
+
+  Error error() const {
+    const Json body = Json::parse(reply, nullptr, false);
+    return {net::kind_for(status), "{}", body.is_object() ? body.value("error", reply) : reply};
+  }
+};
+
+Client::Client(const Path& config, Duration patience)
+    : on_delay([](const std::string& text) { fmt::print(stderr, "gangway: {}\n", text); }),
+      patience_(patience) {
+  const Table table = Table::load(config);
+  table.allow_only({"api", "tls"});
+  addresses_ = net::read_addresses(table, "api");
+  credentials_.emplace(net::read_tls_files(table.table("tls")));
+}
+
+Client::~Client() = default;
+
+void Client::call(const std::string& route, const google::protobuf::Message& request,
+                  google::protobuf::Message& reply, Waits waits) {
+  Exchange exchange{route, route.starts_with("GET") ? "" : print_json(to_json(request)), waits};
+  run([&] { return persist(exchange); });
+  parse_json(exchange.reply, reply, UnknownFields::kIgnore);
+}
+
+uint64_t Client::download(const std::string& route, const File& file) {
+  Exchange exchange{.route = route, .waits = {.reply = 2min}, .file = &file};
+  run([&] { return persist(exchange); });
+  return exchange.length;
+}
+
+Task<> Client::persist(Exchange& exchange) {
+  const Time start = now();
+  std::vector<Miss> misses(addresses_.size());
+  bool told = false;
+  for (size_t tries = 1;; ++tries) {
+    Miss& miss = misses[current_];
+    try {
+      if (!stream_) co_await connect(tries <= addresses_.size() ? 1s : 4s);
+      co_await ask(exchange);
+      if (exchange.status == http::status::ok) co_return;
+      if (exchange.error().kind() != Error::kUnknown) throw exchange.error();
+      miss = {exchange.error().what()};
+    } catch (const boost::system::system_error& error) {
+      miss = miss_for(error.code());
+    }
+    stream_.reset();
+    current_ = (current_ + 1) % addresses_.size();
+    if (tries % addresses_.size() != 0) continue;
+
+    std::vector<std::string> reasons(misses.size());
+    for (size_t i = 0; i < misses.size(); ++i) reasons[i] = addresses_[i] + ": " + misses[i].reason;
+    const std::string summary = fmt::format("{}", fmt::join(reasons, "; "));
+    if (std::ranges::all_of(misses, &Miss::over_certificates)) {
+      throw Error(Error::kDenied, "{}", summary);
+    }
+    if (now() - start > patience_ && !exchange.waits.for_ever) {
+      throw Error(Error::kUnknown, "no coordinator answered within {} ({}). It is safe to repeat",
+                  format_duration(patience_), summary);
+    }
+    if (now() - start > kQuietDelay && !std::exchange(told, true)) {
+      on_delay("waiting for a coordinator (" + summary + ")");
+    }
+    co_await sleep(100ms);
+  }
+}
+
+Task<> Client::connect(Duration timeout) {
+  const std::string& address = addresses_[current_];
+  stream_ = std::make_unique<net::HttpsStream>(asio::ip::tcp::socket(loop()), *credentials_);
+  stream_->allow(timeout);
+  co_await stream_->tls.next_layer().async_connect(net::parse_address(address), use_awaitable);
+  stream_->tls.next_layer().socket().set_option(asio::ip::tcp::no_delay(true));
+  co_await stream_->tls.async_handshake(asio::ssl::stream_base::client, use_awaitable);
+  const net::Identity peer = net::peer_identity(stream_->tls.native_handle());
+  if (peer.role != net::Identity::Role::kControl) {
+    throw Error(Error::kDenied, "{} is {}, which is not a control host", address, peer.name);
+  }
+}
+
+Task<> Client::ask(Exchange& exchange) {
+  const size_t space = exchange.route.find(' ');
+  http::request<http::string_body> request(http::string_to_verb(exchange.route.substr(0, space)),
+                                           exchange.route.substr(space + 1), 11, exchange.request);
+  request.set(http::field::host, addresses_[current_]);
+  request.set(http::field::content_type, "application/json");
+  request.prepare_payload();
+  stream_->allow(exchange.waits.reply);
+  co_await http::async_write(stream_->tls, request, use_awaitable);
+
+  http::response_parser<http::buffer_body> parser;
+  parser.body_limit(std::numeric_limits<uint64_t>::max());
+  const Buffer piece(256 * kKiB);
+  stream_->buffer.reserve(64 * kKiB);  // Beast reads no more at a time than there is room for
+  co_await http::async_read_header(stream_->tls, stream_->buffer, parser, use_awaitable);
+  exchange.status = parser.get().result();
+  exchange.reply.clear();
+  for (exchange.length = 0; !parser.is_done();) {
+    parser.get().body().data = piece.data();
+    parser.get().body().size = piece.size();
+    boost::system::error_code failed;
+    stream_->allow(exchange.waits.reply);
+    co_await http::async_read(stream_->tls, stream_->buffer, parser,
+                              asio::redirect_error(use_awaitable, failed));
+    if (failed && failed != http::error::need_buffer) throw boost::system::system_error(failed);
+    const Bytes bytes = piece.span().first(piece.size() - parser.get().body().size);
+    if (exchange.file != nullptr && exchange.status == http::status::ok) {
+      exchange.file->write_at(exchange.length, bytes);
+    } else {
+      exchange.reply += as_text(bytes);
+    }
+    exchange.length += bytes.size();
+  }
+}
+
+}  // namespace gangway::cli

@@ -1,0 +1,208 @@
+#include <fcntl.h>
+#include <unistd.h>
+
+#include "base/names.h"
+#include "cli/command.h"
+#include "cli/drain_text.h"
+#include "cli/watch.h"
+
+namespace gangway::cli {
+namespace {
+
+using proto::DrainRecord;
+
+constexpr Client::Waits kPlanning{.reply = 30s};
+
+struct Options {
+  std::vector<std::string> places;
+  std::vector<std::string> to;
+  std::optional<std::string> cap;
+  std::optional<std::string> max_pause;
+  std::optional<std::string> deadline;
+  std::string dedup = "rack";
+  std::string compress = "auto";
+  std::string report;
+  bool dry_run = false;
+  bool detach = false;
+  std::string id;
+};
+
+const std::map<std::string, proto::Gang::Dedup> kDedup = {
+    {"rack", proto::Gang::RACK}, {"host", proto::Gang::HOST}, {"off", proto::Gang::OFF}};
+
+api::DrainRequest request_for(const Options& options) {
+  api::DrainRequest request;
+  request.mutable_places()->Add(options.places.begin(), options.places.end());
+  request.mutable_to()->Add(options.to.begin(), options.to.end());
+  if (options.cap) request.set_cap_bits_per_second(parse_bit_rate(*options.cap));
+  if (options.max_pause) {
+    request.set_max_pause_us(to_microseconds(parse_duration(*options.max_pause)));
+  }
+  if (options.deadline) {
+    request.set_deadline_seconds(to_seconds(parse_duration(*options.deadline)));
+    if (request.deadline_seconds() == 0) throw Error(Error::kInvalid, "--deadline must not be 0");
+  }
+  request.set_dedup(kDedup.at(options.dedup));
+  request.set_compress(options.compress == "auto");
+  return request;
+}
+
+// Opened before anything is started, so that a bad path is found while it costs nothing.
+File open_report(const Options& options) {
+  if (options.report.empty()) return {};
+  return File::open(options.report, O_WRONLY | O_CREAT | O_TRUNC, 0644);
+}
+
+void write_report(const File& file, const google::protobuf::Message& report) {
+  if (file) file.write(as_bytes(print_json(to_json(report), 2) + "\n"));
+}
+
+api::Report fetch_report(Client& client, const std::string& id) {
+  return client.call<api::Report>("GET /v1/drains/" + id + "/report", api::Empty(),
+                                  {.for_ever = true});
+}
+
+void see_through(Invocation& invocation, api::Drain drain, const File& report) {
+  const Progress progress = invocation.json              ? Progress::kNone
+                            : isatty(STDOUT_FILENO) != 0 ? Progress::kScreen
+                                                         : Progress::kLines;
+  drain = watch(invocation.client(), drain, progress);
+  if (report) write_report(report, fetch_report(invocation.client(), drain.id()));
+  invocation.show(to_json(drain), describe_outcome(drain));
+  if (!drain.safe_to_switch_off()) invocation.status = kGuestsLeftBehind;
+}
+
+void dry_run(Invocation& invocation, const api::DrainRequest& request, const File& report) {
+  const auto plan = invocation.client().call<api::Plan>("POST /v1/plans", request, kPlanning);
+  write_report(report, plan);
+  invocation.show(to_json(plan), describe_plan(plan));
+  if (plan.deadline_seconds() > 0 && !plan.meets_deadline()) invocation.status = kError;
+  for (const api::PlannedMove& move : plan.moves()) {
+    if (!move.refused().empty()) invocation.status = kGuestsLeftBehind;
+  }
+}
+
+void start(Invocation& invocation, const Options& options) {
+  const api::DrainRequest request = request_for(options);
+  const File report = open_report(options);
+  if (options.dry_run) return dry_run(invocation, request, report);
+  const auto drain = invocation.client().call<api::Drain>(
+      "POST /v1/drains", request, options.deadline ? kPlanning : Client::Waits());
+  if (options.detach) return invocation.show(to_json(drain), headline(drain));
+  see_through(invocation, drain, report);
+}
+
+// The drain that was named; or else the only open one; or else, if none is open, the latest.
+api::Drain choose(Client& client, const Options& options) {
+  if (!options.id.empty()) {
+    check_name("a drain", options.id);
+    return client.call<api::Drain>("GET /v1/drains/" + options.id);
+  }
+  const auto list = client.call<api::DrainList>("GET /v1/drains");
+  if (list.drains().empty()) throw Error(Error::kNotFound, "there has been no drain");
+  const api::Drain* open = nullptr;
+  for (const api::Drain& drain : list.drains()) {
+    if (drain.state() == DrainRecord::FINISHED) continue;
+    if (open != nullptr) {
+      throw Error(Error::kInvalid, "say which drain: both {} and {} are open", open->id(),
+                  drain.id());
+    }
+    open = &drain;
+  }
+  return open != nullptr ? *open : *list.drains().rbegin();
+}
+
+auto steer(api::SteerDrain::Action action) {
+  return [action](Invocation& invocation, const Options& options) {
+    Client& client = invocation.client();
+    api::SteerDrain request;
+    request.set_action(action);
+    if (options.cap) request.set_cap_bits_per_second(parse_bit_rate(*options.cap));
+    auto drain = client.call<api::Drain>("PATCH /v1/drains/" + choose(client, options).id(), request);
+    if (action == api::SteerDrain::CANCEL) {
+      drain = watch(client, drain, Progress::kNone);
+      return invocation.show(to_json(drain), describe_outcome(drain));
+    }
+    invocation.show(to_json(drain),
+                    fmt::format("Drain {} is {}, with a cap of {}.", drain.id(), state_of(drain),
+                                format_bit_rate(drain.cap_bits_per_second())));
+  };
+}
+
+void list(Invocation& invocation, const Options&) {
+  const auto list = invocation.client().call<api::DrainList>("GET /v1/drains");
+  invocation.show(to_json(list)["drains"], describe_drains(list));
+}
+
+void attach(Invocation& invocation, const Options& options) {
+  const File report = open_report(options);
+  see_through(invocation, choose(invocation.client(), options), report);
+}
+
+void report(Invocation& invocation, const Options& options) {
+  const auto report = fetch_report(invocation.client(), choose(invocation.client(), options).id());
+  invocation.show(to_json(report), describe_report(report));
+}
+
+void add_start_command(CLI::App& app, Invocation& invocation, std::shared_ptr<Options> options) {
+  CLI::App* command = add_command(app, "drain", "Move every guest out of racks or hosts",
+                                  invocation, options, start);
+  command->add_option("PLACE", options->places, "The racks or hosts to empty")->required();
+  command->add_option("--to", options->to, "The racks that may take the guests (default: any)")
+      ->type_name("RACK");
+  command->add_option("--cap", options->cap, "The most to put on any uplink, such as 25Gbps")
+      ->type_name("RATE");
+  command->add_option("--max-pause", options->max_pause, "The longest pause (default: 300ms)")
+      ->type_name("TIME");
+  command->add_option("--deadline", options->deadline, "Start only if it can end within this")
+      ->type_name("TIME");
+  auto* report = command->add_option("--report", options->report, "Write the report here, as JSON")
+                     ->type_name("FILE");
+  auto* dry_run = command->add_flag("--dry-run", options->dry_run, "Only show what would be done");
+  command->add_flag("--detach", options->detach, "Return as soon as the drain has started")
+      ->excludes(report, dry_run);
+  command->add_option("--dedup", options->dedup, "Where to look for a page before sending it")
+      ->transform(CLI::IsMember(kDedup))
+      ->capture_default_str()
+      ->group("For comparison");
+  command->add_option("--compress", options->compress, "Whether to compress pages")
+      ->check(CLI::IsMember({"auto", "off"}))
+      ->capture_default_str()
+      ->group("For comparison");
+  command->footer(
+      "The places are cordoned first, and stay so until `gangway uncordon`. Ctrl-C leaves the\n"
+      "drain running, and repeating the command attaches to it again.\n\n"
+      "Exit status: 0 drained, 1 error, 2 bad input, 3 some guests left behind.\n\n"
+      "Examples:\n"
+      "  gangway drain r07 r08 --dry-run --deadline 20m\n"
+      "  gangway drain r07 r08 --cap 25Gbps --report drain.json");
+}
+
+}  // namespace
+
+void add_drain_commands(CLI::App& app, Invocation& invocation) {
+  const auto options = std::make_shared<Options>();
+  add_start_command(app, invocation, options);
+
+  CLI::App& drains = add_family(app, "drains", "Watch and steer drains");
+  add_command(drains, "list", "List the drains, oldest first", invocation, options, list);
+  const auto add = [&](const char* name, const char* summary, auto action) {
+    CLI::App* command = add_command(drains, name, summary, invocation, options, action);
+    command->add_option("DRAIN", options->id, "Which (default: the open one, or else the latest)");
+    return command;
+  };
+  add("watch", "Show a drain's progress until it ends", attach)
+      ->add_option("--report", options->report, "Write the report here, as JSON")
+      ->type_name("FILE");
+  add("report", "Show every move, pause, abort, resend and restart of a drain", report);
+  add("pause", "Abort the open moves, and start no more for now", steer(api::SteerDrain::PAUSE));
+  add("resume", "Carry on after a pause", steer(api::SteerDrain::RESUME));
+  add("cancel", "End a drain, leaving every guest running where it is",
+      steer(api::SteerDrain::CANCEL));
+  add("set-cap", "Change a drain's cap", steer(api::SteerDrain::SET_CAP))
+      ->positionals_at_end()
+      ->add_option("RATE", options->cap, "Such as 10Gbps")
+      ->required();
+}
+
+}  // namespace gangway::cli

@@ -1,0 +1,233 @@
+#include "cli/drain_text.h"
+
+#include <absl/strings/ascii.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/units.h"
+#include "cli/text.h"
+
+namespace gangway::cli {
+namespace {
+
+using proto::DrainRecord;
+
+constexpr size_t kMostUplinksShown = 8;
+
+std::string seconds(double time) { return format_duration(from_seconds(time)); }
+std::string places(const api::Drain& drain) {
+  return fmt::format("{}", fmt::join(drain.places(), ", "));
+}
+
+uint64_t saved_bytes(const api::Savings& savings) {
+  return savings.zero_bytes() + savings.host_bytes() + savings.rack_bytes() +
+         savings.compression_bytes();
+}
+
+uint64_t rate_of(const api::Uplink& uplink) {
+  return std::max(uplink.out_bits_per_second(), uplink.in_bits_per_second());
+}
+
+std::vector<api::Uplink> busiest_uplinks(const api::Drain& drain, size_t most) {
+  std::vector<api::Uplink> uplinks(drain.uplinks().begin(), drain.uplinks().end());
+  std::ranges::stable_sort(uplinks, std::greater(), rate_of);
+  uplinks.resize(std::min(uplinks.size(), most));
+  std::ranges::sort(uplinks, {}, &api::Uplink::rack);
+  return uplinks;
+}
+
+std::string tally(const api::MoveTotals& moves) {
+  std::string text =
+      fmt::format("{}/{} moved, {} moving", moves.committed(), moves.guests(), moves.moving());
+  if (moves.aborted() > 0) text += ", " + counted(moves.aborted(), "abort");
+  if (moves.refused() > 0) text += fmt::format(", {} refused", moves.refused());
+  return text;
+}
+
+std::string outlook(const api::Drain& drain) {
+  if (!drain.waiting_for().empty()) return "waiting for " + drain.waiting_for();
+  if (drain.state() != DrainRecord::RUNNING) return state_of(drain);
+  return drain.seconds_left() > 0 ? "about " + seconds(drain.seconds_left()) + " left" : "running";
+}
+
+std::string pauses(const api::Pauses& pause) {
+  return fmt::format("median {:.0f} ms, p99 {:.0f} ms, longest {:.0f} ms", pause.p50_ms(),
+                     pause.p99_ms(), pause.max_ms());
+}
+
+std::string describe_savings(const api::Savings& savings) {
+  Columns columns;
+  const auto add = [&](const char* what, const char* sign, uint64_t bytes) {
+    columns.add({what, fmt::format("{:>9}", sign + format_bytes(bytes)),
+                 fmt::format("{:>4}", percent(bytes, savings.memory_bytes()))});
+  };
+  add("guests' memory", "", savings.memory_bytes());
+  add("written again while moving", "+", savings.rewritten_bytes());
+  add("zero pages", "-", savings.zero_bytes());
+  add("already on the host", "-", savings.host_bytes());
+  add("already in the rack", "-", savings.rack_bytes());
+  add("compression and deltas", "-", savings.compression_bytes());
+  add("crossed the core, with headers", "", savings.wire_bytes());
+  return columns.text("  ");
+}
+
+std::string verdict(const api::Drain& drain) {
+  if (drain.state() != DrainRecord::FINISHED) {
+    return fmt::format("Drain {} is {}. Do not switch off {} yet.\n", drain.id(), state_of(drain),
+                       places(drain));
+  }
+  if (drain.safe_to_switch_off()) return fmt::format("Safe to switch off: {}.\n", places(drain));
+  return fmt::format("NOT safe to switch off: {}. {} still there; {}.\n", places(drain),
+                     counted(drain.moves().guests() - drain.moves().committed(), "guest"),
+                     drain.result() == DrainRecord::CANCELLED
+                         ? "`gangway uncordon` lets guests be placed there again"
+                         : "remove the cause and repeat the command");
+}
+
+}  // namespace
+
+std::string describe_plan(const api::Plan& plan) {
+  Columns moves({"GUEST", "FROM", "TO", "MEMORY", "TO CROSS", "NOTE"});
+  size_t refused = 0;
+  for (const api::PlannedMove& move : plan.moves()) {
+    refused += move.refused().empty() ? 0 : 1;
+    moves.add({move.guest(), move.source(), move.refused().empty() ? move.destination() : "-",
+               format_bytes(move.memory_bytes()), format_bytes(move.core_bytes()),
+               !move.refused().empty()  ? "refused: " + move.refused()
+               : !move.slowed().empty() ? "slowed: " + move.slowed()
+                                        : ""});
+  }
+  Columns uplinks({"UPLINK", "CAP", "OUT", "IN"});
+  for (const api::PlannedUplink& uplink : plan.uplinks()) {
+    uplinks.add({uplink.rack(), format_bit_rate(uplink.cap_bits_per_second()),
+                 format_bytes(uplink.bytes_out()), format_bytes(uplink.bytes_in())});
+  }
+  std::string text = fmt::format(
+      "{}\n{}\n{} with {} of memory: {} zero, {} shared.\n"
+      "About {} would cross the core, in about {} at a cap of {}.\n",
+      moves.text(), uplinks.text(), counted(plan.moves_size() - refused, "guest"),
+      format_bytes(plan.memory_bytes()), percent(plan.zero_bytes(), plan.memory_bytes()),
+      percent(plan.shared_bytes(), plan.memory_bytes()), format_bytes(plan.core_bytes()),
+      seconds(plan.seconds()), format_bit_rate(plan.cap_bits_per_second()));
+  if (refused > 0) text += counted(refused, "guest") + " would be left behind.\n";
+  if (plan.unsurveyed() > 0) {
+    text += counted(plan.unsurveyed(), "guest") + " gave no samples, and may cost less.\n";
+  }
+  if (plan.deadline_seconds() > 0) {
+    text += fmt::format("That {} the deadline of {}, which takes a cap of {}.\n",
+                        plan.meets_deadline() ? "meets" : "misses",
+                        seconds(plan.deadline_seconds()), format_bit_rate(plan.cap_for_deadline()));
+  }
+  return text + "Nothing was changed.\n";
+}
+
+std::string state_of(const api::Drain& drain) {
+  return absl::AsciiStrToLower(drain.state() == DrainRecord::FINISHED
+                                   ? DrainRecord::Result_Name(drain.result())
+                                   : DrainRecord::State_Name(drain.state()));
+}
+
+std::string headline(const api::Drain& drain) {
+  return fmt::format("Drain {}: emptying {}{}{}, cap {}, pauses up to {}\n", drain.id(),
+                     places(drain), drain.to().empty() ? "" : " into ", fmt::join(drain.to(), ", "),
+                     format_bit_rate(drain.cap_bits_per_second()),
+                     format_duration(drain.max_pause_us() * 1us));
+}
+
+std::string progress_line(const api::Drain& drain) {
+  std::string text = fmt::format("{:6.1f} s  {}", drain.elapsed_seconds(), tally(drain.moves()));
+  for (const api::Uplink& uplink : busiest_uplinks(drain, 1)) {
+    text += fmt::format("; {} at {} of its cap", uplink.rack(),
+                        percent(rate_of(uplink), uplink.cap_bits_per_second()));
+  }
+  return fmt::format("{}; {} saved; {}\n", text, format_bytes(saved_bytes(drain.savings())),
+                     outlook(drain));
+}
+
+std::string progress_screen(const api::Drain& drain) {
+  Columns gauges;
+  gauges.add({"guests", bar(drain.moves().committed(), drain.moves().guests(), 24),
+              tally(drain.moves())});
+  for (const api::Uplink& uplink : busiest_uplinks(drain, kMostUplinksShown)) {
+    const bool leaving = uplink.bytes_out() >= uplink.bytes_in();
+    gauges.add({uplink.rack() + (leaving ? " out" : " in"),
+                bar(rate_of(uplink), uplink.cap_bits_per_second(), 24),
+                fmt::format("{} of {}", format_bit_rate(rate_of(uplink)),
+                            format_bit_rate(uplink.cap_bits_per_second()))});
+  }
+  Columns stragglers;
+  for (const api::Straggler& guest : drain.stragglers()) {
+    const bool moving = !guest.destination().empty();
+    stragglers.add({guest.guest(), guest.source() + (moving ? " → " + guest.destination() : ""),
+                    moving ? seconds(guest.seconds()) : "waiting",
+                    guest.attempts() > 0 ? counted(guest.attempts(), "abort") : "",
+                    guest.reason()});
+  }
+  return fmt::format("\n{}\n  {} gone, {}\n  {} sent, {} saved; pauses: {}\n{}{}", gauges.text("  "),
+                     seconds(drain.elapsed_seconds()), outlook(drain),
+                     format_bytes(drain.savings().wire_bytes()),
+                     format_bytes(saved_bytes(drain.savings())), pauses(drain.pause()),
+                     drain.stragglers().empty() ? "" : "\n", stragglers.text("  "));
+}
+
+std::string describe_outcome(const api::Drain& drain) {
+  const api::MoveTotals& moves = drain.moves();
+  std::string text = fmt::format("\nMoved {} of {} in {}.\n", moves.committed(),
+                                 counted(moves.guests(), "guest"), seconds(drain.elapsed_seconds()));
+  if (moves.committed() > 0) {
+    text += fmt::format("{}Pauses: {}.\n", describe_savings(drain.savings()), pauses(drain.pause()));
+  }
+  if (drain.worst_slowdown() > 0) {
+    text += fmt::format("Worst slowdown of a guest: {}.\n", percent(drain.worst_slowdown(), 1));
+  }
+  text += fmt::format("{}, {} resent, {} restored, {} rebooted.\n",
+                      counted(moves.aborted(), "abort"), counted(drain.resent(), "page"),
+                      counted(moves.restored(), "guest"), moves.rebooted());
+  for (const auto& [cause, pages] : drain.resent_by_cause()) {
+    text += fmt::format("  {} resent: {}\n", counted(pages, "page"), cause);
+  }
+  for (const api::Straggler& guest : drain.refusals()) {
+    text += fmt::format("  {} stays on {}: {}\n", guest.guest(), guest.source(), guest.reason());
+  }
+  return text + verdict(drain);
+}
+
+std::string describe_report(const api::Report& report) {
+  Columns moves({"GUEST", "FROM", "TO", "OUTCOME", "TOOK", "SENT", "PAUSE", "MOVE", "NOTE"});
+  for (const proto::MoveRecord& move : report.moves()) {
+    const proto::MoveAccount& account = move.account();
+    std::string note = move.reason();
+    if (account.slowed() > 0) {
+      note += fmt::format("{}slowed by {}: {}", note.empty() ? "" : "; ",
+                          percent(account.slowed(), 1), account.slowed_reason());
+    }
+    moves.add({move.guest(), move.source(), move.destination(),
+               absl::AsciiStrToLower(proto::MoveRecord::Outcome_Name(move.outcome())),
+               format_duration((move.decided_unix_ms() - move.opened_unix_ms()) * 1ms),
+               format_bytes(account.pages().wire_bytes()),
+               account.pause_us() > 0 ? format_duration(account.pause_us() * 1us) : "-",
+               fmt::format("{:016x}", move.id()), note});
+  }
+  Columns restarts;
+  for (const proto::EventRecord& event : report.restarts()) {
+    restarts.add({local_time(event.unix_ms()), event.subject(), event.kind(), event.text()});
+  }
+  return fmt::format("{}Started by {} at {}.\n\n{}{}{}{}", headline(report.drain()),
+                     report.drain().started_by(), local_time(report.drain().started_unix_ms()),
+                     moves.text(), report.restarts().empty() ? "" : "\n", restarts.text(),
+                     describe_outcome(report.drain()));
+}
+
+std::string describe_drains(const api::DrainList& list) {
+  Columns columns({"DRAIN", "PLACES", "STATE", "MOVED", "CAP", "STARTED", "BY", "TOOK"});
+  for (const api::Drain& drain : list.drains()) {
+    columns.add({drain.id(), places(drain), state_of(drain),
+                 fmt::format("{}/{}", drain.moves().committed(), drain.moves().guests()),
+                 format_bit_rate(drain.cap_bits_per_second()), local_time(drain.started_unix_ms()),
+                 drain.started_by(), seconds(drain.elapsed_seconds())});
+  }
+  return columns.text();
+}
+
+}  // namespace gangway::cli

@@ -1,0 +1,20 @@
+// A drain in words: before, during and after.
+#pragma once
+
+#include <string>
+
+#include "proto/api.pb.h"
+
+namespace gangway::cli {
+
+std::string describe_plan(const api::Plan& plan);
+
+std::string state_of(const api::Drain& drain);          // "running", "drained", ...
+std::string headline(const api::Drain& drain);          // what it empties, and its limits
+std::string progress_line(const api::Drain& drain);     // for a pipe
+std::string progress_screen(const api::Drain& drain);   // for a terminal
+std::string describe_outcome(const api::Drain& drain);  // ends with whether to switch off
+std::string describe_report(const api::Report& report);
+std::string describe_drains(const api::DrainList& list);
+
+}  // namespace gangway::cli

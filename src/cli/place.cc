@@ -1,0 +1,141 @@
+// Commands that say where guests may go: cordons, racks' caps, groups, and hosts that are off.
+#include "base/names.h"
+#include "cli/command.h"
+#include "cli/text.h"
+
+namespace gangway::cli {
+namespace {
+
+struct Options {
+  std::vector<std::string> places;
+  std::string name;
+  std::string cap;
+  bool separate_hosts = false;
+  uint32_t most_moving = 0;
+};
+
+auto set_cordon(bool cordoned) {
+  return [cordoned](Invocation& invocation, const Options& options) {
+    api::Cordon request;
+    request.mutable_places()->Add(options.places.begin(), options.places.end());
+    request.set_cordoned(cordoned);
+    invocation.client().call<api::Empty>("POST /v1/cordons", request);
+    invocation.show(to_json(request), fmt::format("{} {}.", cordoned ? "Cordoned" : "Uncordoned",
+                                                  fmt::join(options.places, ", ")));
+  };
+}
+
+void set_rack_cap(Invocation& invocation, const Options& options) {
+  check_name("a rack", options.name);
+  api::SetRackCap request;
+  request.set_rack(options.name);
+  if (options.cap != "none") request.set_cap_bits_per_second(parse_bit_rate(options.cap));
+  invocation.client().call<api::Empty>("PUT /v1/racks/" + options.name + "/cap", request);
+  invocation.show(to_json(request), fmt::format("{}'s own cap: {}.", options.name, options.cap));
+}
+
+void confirm_off(Invocation& invocation, const Options& options) {
+  check_name("a host", options.name);
+  invocation.client().call<api::Empty>("POST /v1/hosts/" + options.name + "/off");
+  invocation.show({{"host", options.name}},
+                  options.name + " counts as off. Its guests are being started elsewhere.");
+}
+
+void list_racks(Invocation& invocation, const Options&) {
+  const auto status = invocation.client().call<api::Status>("GET /v1/status");
+  Columns columns({"RACK", "STATE", "LEAD", "HOSTS", "GUESTS", "OWN CAP", "OUT", "IN"});
+  for (const api::RackStatus& rack : status.racks()) {
+    const uint64_t cap = rack.own_cap_bits_per_second();
+    columns.add({rack.name(),
+                 fmt::format("{}{}", rack.reachable() ? "live" : "silent",
+                             rack.cordoned() ? ",cordoned" : ""),
+                 rack.lead(), fmt::format("{}/{}", rack.live_hosts(), rack.hosts()),
+                 std::to_string(rack.guests()), cap > 0 ? format_bit_rate(cap) : "none",
+                 format_bit_rate(rack.uplink().out_bits_per_second()),
+                 format_bit_rate(rack.uplink().in_bits_per_second())});
+  }
+  invocation.show(to_json(status)["racks"], columns.text());
+}
+
+void list_hosts(Invocation& invocation, const Options&) {
+  const auto status = invocation.client().call<api::Status>("GET /v1/status");
+  Columns columns({"HOST", "RACK", "STATE", "GUESTS", "MEMORY", "USED", "DISK FREE", "ADDRESS"});
+  for (const api::HostStatus& host : status.hosts()) {
+    columns.add({host.name(), host.rack(),
+                 fmt::format("{}{}", host.live() ? "live" : "silent",
+                             host.cordoned() ? ",cordoned" : ""),
+                 std::to_string(host.guests()), format_bytes(host.memory_bytes()),
+                 percent(host.used_bytes(), host.memory_bytes()),
+                 host.live() ? format_bytes(host.disk_free_bytes()) : "-", host.address()});
+  }
+  invocation.show(to_json(status)["hosts"], columns.text());
+}
+
+void list_groups(Invocation& invocation, const Options&) {
+  const auto list = invocation.client().call<api::GroupList>("GET /v1/groups");
+  Columns columns({"GROUP", "SEPARATE HOSTS", "MOST MOVING"});
+  for (const proto::GroupRecord& group : list.groups()) {
+    columns.add({group.name(), group.separate_hosts() ? "yes" : "no",
+                 group.most_moving() > 0 ? std::to_string(group.most_moving()) : "any"});
+  }
+  invocation.show(to_json(list)["groups"], columns.text());
+}
+
+void set_group(Invocation& invocation, const Options& options) {
+  check_name("a group", options.name);
+  proto::GroupRecord group;
+  group.set_name(options.name);
+  group.set_separate_hosts(options.separate_hosts);
+  group.set_most_moving(options.most_moving);
+  invocation.client().call<api::Empty>("PUT /v1/groups/" + options.name, group);
+  invocation.show(to_json(group), "Set the rules of " + options.name + ".");
+}
+
+void delete_group(Invocation& invocation, const Options& options) {
+  check_name("a group", options.name);
+  invocation.client().call<api::Empty>("DELETE /v1/groups/" + options.name);
+  invocation.show({{"name", options.name}}, options.name + " has no rules now.");
+}
+
+}  // namespace
+
+void add_place_commands(CLI::App& app, Invocation& invocation) {
+  const auto options = std::make_shared<Options>();
+  const auto add = [&](CLI::App& parent, const char* name, const char* summary, auto action) {
+    return add_command(parent, name, summary, invocation, options, action);
+  };
+  add(app, "cordon", "Place no more guests in racks or on hosts", set_cordon(true))
+      ->add_option("PLACE", options->places, "Racks or hosts")
+      ->required();
+  add(app, "uncordon", "Let racks or hosts take guests again", set_cordon(false))
+      ->add_option("PLACE", options->places, "Racks or hosts")
+      ->required();
+
+  CLI::App& rack = add_family(app, "rack", "List racks, and give them caps of their own");
+  add(rack, "list", "List the racks", list_racks);
+  CLI::App* command = add(rack, "set-cap", "Limit all migration on a rack's uplink", set_rack_cap);
+  command->add_option("RACK", options->name, "The rack")->required();
+  command->add_option("RATE", options->cap, "Such as 10Gbps, or none")->required();
+  command->footer("The cap in effect is the least of the rack's own and those of its drains.");
+
+  CLI::App& host = add_family(app, "host", "List hosts, and say that one is off");
+  add(host, "list", "List the hosts", list_hosts);
+  command = add(host, "confirm-off", "Vouch that a silent host has no power", confirm_off);
+  command->add_option("HOST", options->name, "The host")->required();
+  command->footer(
+      "Its guests are then started elsewhere. If the host is only cut off, they will run in two\n"
+      "places: look at its power, not at its network.");
+
+  CLI::App& group = add_family(app, "group", "Set rules for groups of guests");
+  add(group, "list", "List the groups' rules", list_groups);
+  command = add(group, "set", "Replace a group's rules", set_group);
+  command->add_option("GROUP", options->name, "As its guests' definitions name it")->required();
+  command->add_flag("--separate-hosts", options->separate_hosts, "Keep them on different hosts");
+  command->add_option("--most-moving", options->most_moving, "How many may move at once")
+      ->check(CLI::Range(1, 1'000'000));
+  add(group, "delete", "Remove a group's rules", delete_group)
+      ->add_option("GROUP", options->name, "The group")
+      ->required();
+}
+
+}  // namespace gangway::cli

@@ -1,0 +1,105 @@
+#include "base/names.h"
+#include "cli/command.h"
+#include "cli/text.h"
+
+namespace gangway::cli {
+namespace {
+
+constexpr size_t kMostNamesShown = 8;
+
+struct Options {
+  uint32_t limit = 50;
+  std::string drain;
+};
+
+// " (silent: a, b)", or nothing if there are no names.
+std::string aside(std::string_view what, std::vector<std::string> names) {
+  if (names.empty()) return "";
+  if (const size_t count = names.size(); count > kMostNamesShown) {
+    names.resize(kMostNamesShown);
+    names.push_back(fmt::format("and {} more", count - kMostNamesShown));
+  }
+  return fmt::format(" ({}: {})", what, fmt::join(names, ", "));
+}
+
+template <typename Items, typename Test>
+std::vector<std::string> names_where(const Items& items, Test test) {
+  std::vector<std::string> names;
+  for (const auto& item : items) {
+    if (test(item)) names.push_back(item.name());
+  }
+  return names;
+}
+
+// "3 of 4 live (silent: d)"
+template <typename Items, typename Test>
+std::string census(const Items& items, std::string_view good, std::string_view bad, Test is_good) {
+  const auto others = names_where(items, std::not_fn(is_good));
+  return fmt::format("{} of {} {}{}", items.size() - others.size(), items.size(), good,
+                     aside(bad, others));
+}
+
+std::string describe_guests(const api::Status& status) {
+  std::vector<std::string> counts;
+  for (const auto& [state, count] : std::map(status.guests().begin(), status.guests().end())) {
+    if (count > 0) counts.push_back(fmt::format("{} {}", count, state));
+  }
+  return counts.empty() ? "none" : fmt::format("{}", fmt::join(counts, ", "));
+}
+
+void status(Invocation& invocation, const Options&) {
+  const auto status = invocation.client().call<api::Status>("GET /v1/status");
+  const auto cordoned_racks = names_where(status.racks(), std::mem_fn(&api::RackStatus::cordoned));
+  const auto cordoned_hosts = names_where(status.hosts(), [&](const api::HostStatus& host) {
+    return host.cordoned() && std::ranges::count(cordoned_racks, host.rack()) == 0;
+  });
+  const auto learners = names_where(status.store(), std::mem_fn(&api::StoreMember::learner));
+  const api::ImageHealth& images = status.images();
+
+  Columns columns;
+  columns.add({"Coordinator", status.coordinator()});
+  columns.add({"Store", census(status.store(), "healthy", "not answering",
+                               std::mem_fn(&api::StoreMember::healthy)) +
+                            aside("catching up", learners)});
+  columns.add({"Racks", census(status.racks(), "live", "silent",
+                               std::mem_fn(&api::RackStatus::reachable)) +
+                            aside("cordoned", cordoned_racks)});
+  columns.add({"Hosts", census(status.hosts(), "live", "silent",
+                               std::mem_fn(&api::HostStatus::live)) +
+                            aside("cordoned", cordoned_hosts)});
+  columns.add({"Guests", describe_guests(status)});
+  columns.add({"Images", fmt::format("{} saved, {} short of copies, {} unreachable",
+                                     images.images(), images.short_of_copies(),
+                                     images.unreachable())});
+  columns.add({"Drains", status.open_drains().empty()
+                             ? "none open"
+                             : fmt::format("{}", fmt::join(status.open_drains(), ", "))});
+  invocation.show(to_json(status), columns.text());
+}
+
+void events(Invocation& invocation, const Options& options) {
+  if (!options.drain.empty()) check_name("a drain", options.drain);
+  const auto list = invocation.client().call<api::EventList>(
+      fmt::format("GET /v1/events?limit={}&drain={}", options.limit, options.drain));
+  Columns columns({"WHEN", "WHO", "WHAT", "SUBJECT", "DETAIL"});
+  for (const proto::EventRecord& event : list.events()) {
+    columns.add(
+        {local_time(event.unix_ms()), event.actor(), event.kind(), event.subject(), event.text()});
+  }
+  invocation.show(to_json(list)["events"], columns.text());
+}
+
+}  // namespace
+
+void add_status_commands(CLI::App& app, Invocation& invocation) {
+  const auto options = std::make_shared<Options>();
+  add_command(app, "status", "Show the health of the store, hosts and images", invocation, options,
+              status);
+  CLI::App* command = add_command(app, "events", "Show who did what", invocation, options, events);
+  command->add_option("--limit", options->limit, "How many of the latest")
+      ->capture_default_str()
+      ->check(CLI::Range(1, 10'000));
+  command->add_option("--drain", options->drain, "Only this drain's")->type_name("DRAIN");
+}
+
+}  // namespace gangway::cli

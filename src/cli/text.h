@@ -1,0 +1,31 @@
+// Small helps for printing to people.
+#pragma once
+
+#include <string>
+#include <vector>
+
+namespace gangway::cli {
+
+// Rows of cells, printed in aligned columns.
+class Columns {
+ public:
+  explicit Columns(std::vector<std::string> headings = {});
+  void add(std::vector<std::string> row) { rows_.push_back(std::move(row)); }
+  std::string text(std::string_view indent = "") const;
+
+ private:
+  std::vector<std::vector<std::string>> rows_;
+};
+
+std::string counted(uint64_t count, std::string_view noun);  // "1 guest", "2 guests"
+std::string percent(double part, double whole);              // "37%"
+std::string bar(double part, double whole, int width);
+std::string local_time(int64_t unix_ms);
+
+// Without control characters but newlines. Reasons come from hosts and guests, which must not be
+// able to command an administrator's terminal.
+std::string harmless(std::string_view text);
+// The first `width` characters of a line.
+std::string_view clipped(std::string_view line, size_t width);
+
+}  // namespace gangway::cli

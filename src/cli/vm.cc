@@ -1,0 +1,164 @@
+#include <fcntl.h>
+#include <unistd.h>
+
+#include "base/names.h"
+#include "cli/command.h"
+#include "cli/definitions.h"
+#include "cli/text.h"
+
+namespace gangway::cli {
+namespace {
+
+constexpr size_t kGuestsInOneRequest = 2000;
+constexpr Client::Waits kStarting{.reply = 75s};  // the coordinator waits a minute for guests
+constexpr int kMostRounds = 10;                   // of such a minute
+
+struct Options {
+  std::string file;
+  std::string name;
+  std::vector<std::string> names;
+  std::optional<std::string> older_than;
+  bool all = false;
+};
+
+// Repeats a request until none of its guests is on its way in or out any more.
+api::VmList settle(Client& client, const std::string& route,
+                   const google::protobuf::Message& request) {
+  const auto is_unsettled = [](const api::Vm& vm) {
+    return vm.state() == "booting" || vm.state() == "deleting";
+  };
+  for (int round = 1;; ++round) {
+    auto list = client.call<api::VmList>(route, request, kStarting);
+    const auto late = std::ranges::find_if(list.vms(), is_unsettled);
+    if (late == list.vms().end()) return list;
+    const std::string trouble =
+        fmt::format("{} is still {} on {}", late->name(), late->state(), late->host());
+    if (round == kMostRounds) throw Error(Error::kFailed, "{}; see `gangway status`", trouble);
+    client.on_delay(trouble);
+  }
+}
+
+void show_started(Invocation& invocation, const api::VmList& list) {
+  std::string words;
+  size_t running = 0;
+  for (const api::Vm& vm : list.vms()) {
+    if (vm.state() == "running") {
+      ++running;
+      continue;
+    }
+    words += fmt::format("{} is {} on {}: {}\n", vm.name(), vm.state(), vm.host(), vm.trouble());
+    invocation.status = kError;
+  }
+  invocation.show(to_json(list)["vms"], words + counted(running, "guest") + " running.");
+}
+
+api::VmNames names_in(const Options& options) {
+  api::VmNames request;
+  request.mutable_names()->Add(options.names.begin(), options.names.end());
+  return request;
+}
+
+void create(Invocation& invocation, const Options& options) {
+  const std::vector<api::NewVm> vms = read_definitions(options.file);
+  api::VmList created;
+  for (size_t first = 0; first < vms.size(); first += kGuestsInOneRequest) {
+    api::CreateVms request;
+    request.mutable_vms()->Add(vms.begin() + first,
+                               vms.begin() + std::min(first + kGuestsInOneRequest, vms.size()));
+    created.MergeFrom(settle(invocation.client(), "POST /v1/vms", request));
+  }
+  show_started(invocation, created);
+}
+
+void list(Invocation& invocation, const Options&) {
+  const auto list = invocation.client().call<api::VmList>("GET /v1/vms");
+  Columns columns({"GUEST", "RACK", "HOST", "STATE", "EPOCH", "MEMORY", "IMAGE ON", "NOTE"});
+  for (const api::Vm& vm : list.vms()) {
+    columns.add({vm.name(), vm.rack(), vm.host(), vm.state(), std::to_string(vm.epoch()),
+                 format_bytes(vm.memory_bytes()),
+                 vm.image_hosts().empty() ? "-" : fmt::format("{}", fmt::join(vm.image_hosts(), ",")),
+                 vm.destination().empty() ? vm.trouble() : "moving to " + vm.destination()});
+  }
+  invocation.show(to_json(list)["vms"], columns.text());
+}
+
+void remove_guests(Invocation& invocation, const Options& options) {
+  settle(invocation.client(), "POST /v1/vms/delete", names_in(options));
+  invocation.show({{"deleted", options.names}},
+                  fmt::format("Deleted {}.", counted(options.names.size(), "guest")));
+}
+
+void reboot(Invocation& invocation, const Options& options) {
+  show_started(invocation, invocation.client().call<api::VmList>("POST /v1/vms/reboot",
+                                                                 names_in(options), kStarting));
+}
+
+void export_image(Invocation& invocation, const Options& options) {
+  check_name("a guest", options.name);
+  namespace fs = std::filesystem;
+  if (fs::exists(options.file) && !fs::is_regular_file(options.file)) {
+    throw Error(Error::kInvalid, "{} is not a regular file", options.file);
+  }
+  // Under another name until it is whole, so that a part cannot pass for the image.
+  const Path draft = options.file + ".part";
+  try {
+    const File file = File::open(draft, O_WRONLY | O_CREAT | O_TRUNC);
+    const uint64_t bytes =
+        invocation.client().download("GET /v1/vms/" + options.name + "/image", file);
+    fs::rename(draft, options.file);
+    invocation.show({{"file", options.file}, {"bytes", bytes}},
+                    fmt::format("Wrote {} to {}.", format_bytes(bytes), options.file));
+  } catch (const Error&) {
+    unlink(draft.c_str());
+    throw;
+  }
+}
+
+void prune(Invocation& invocation, const Options& options) {
+  if (options.names.empty() && !options.older_than && !options.all) {
+    throw Error(Error::kInvalid, "say which images: guests' names, --older-than TIME, or --all");
+  }
+  api::PruneImages request;
+  request.mutable_guests()->Add(options.names.begin(), options.names.end());
+  if (options.older_than) {
+    request.set_older_than_seconds(to_seconds(parse_duration(*options.older_than)));
+  }
+  const auto pruned =
+      invocation.client().call<api::Pruned>("POST /v1/images/prune", request, kStarting);
+  invocation.show(to_json(pruned), fmt::format("Pruned {}.", counted(pruned.images(), "image")));
+}
+
+}  // namespace
+
+void add_vm_commands(CLI::App& app, Invocation& invocation) {
+  const auto options = std::make_shared<Options>();
+  const auto add = [&](CLI::App& parent, const char* name, const char* summary, auto action) {
+    return add_command(parent, name, summary, invocation, options, action);
+  };
+  CLI::App& vm = add_family(app, "vm", "Create, list and delete guests");
+  CLI::App* command = add(vm, "create", "Start the guests that a file defines", create);
+  command->add_option("FILE", options->file, "TOML, with a [[vm]] table for each")->required();
+  command->footer(
+      "It returns once they all run. A guest that exists with the same definition is left as it\n"
+      "is, so the command is safe to repeat.");
+  add(vm, "list", "List the guests", list);
+  add(vm, "delete", "End guests, and forget them and their images", remove_guests)
+      ->add_option("NAME", options->names, "The guests")
+      ->required();
+  add(vm, "reboot", "Start stranded guests afresh from their definitions", reboot)
+      ->add_option("NAME", options->names, "The guests")
+      ->required();
+  command = add(vm, "export-image", "Save a guest's memory as of its last move, raw", export_image);
+  command->add_option("NAME", options->name, "The guest")->required();
+  command->add_option("FILE", options->file, "Where to put it")->required();
+
+  CLI::App& image = add_family(app, "image", "Manage the images that moves leave in the vaults");
+  command = add(image, "prune", "Forget images, and reclaim their space", prune);
+  auto* names = command->add_option("NAME", options->names, "Only these guests'");
+  auto* age = command->add_option("--older-than", options->older_than, "Only those this old")
+                  ->type_name("TIME");
+  command->add_flag("--all", options->all, "Every image")->excludes(names, age);
+  command->footer("A guest without an image is rebooted, not restored, if its host loses power.");
+}
+
+}  // namespace gangway::cli

@@ -1,0 +1,15 @@
+// The parts of a configuration file that the daemon and the client share.
+#pragma once
+
+#include "base/table.h"
+#include "net/identity.h"
+
+namespace gangway::net {
+
+TlsFiles read_tls_files(const Table& tls);
+
+// "HOST:PORT", checked for its form but not resolved.
+std::string read_address(const Table& table, std::string_view key);
+std::vector<std::string> read_addresses(const Table& table, std::string_view key);  // one or more
+
+}  // namespace gangway::net

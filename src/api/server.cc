@@ -140,6 +140,9 @@ Task<> Server::answer_all(net::HttpsStream& stream, const net::Identity& caller)
     Message& message = parser.get();
     Response response;
     const auto handle = [&]() -> Task<> {
+      if (credentials_.is_revoked(caller)) {
+        throw Error(Error::kDenied, "{}'s certificate was revoked", caller.name);
+      }
       check_role(message, caller);
       check_origin(message);
       const Request request{caller, message.method_string(), message.target(),

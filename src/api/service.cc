@@ -16,8 +16,9 @@ Task<Empty> with_empty_reply(Task<> task) {
 
 }  // namespace
 
-Service::Service(drain::Coordinator& coordinator, net::Network& network)
-    : coordinator_(coordinator), network_(network) {
+Service::Service(drain::Coordinator& coordinator, const ledger::Election& election,
+                 net::Network& network)
+    : coordinator_(coordinator), election_(election), network_(network) {
   add_drain_routes();
   add_place_routes();
   add_guest_routes();
@@ -27,11 +28,12 @@ Service::Service(drain::Coordinator& coordinator, net::Network& network)
 Task<Response> Service::answer(const Request& request) {
   const bool needs_coordinator = request.path() == "/" || request.path().starts_with("/v1/");
   if (needs_coordinator && !coordinator_.leading()) {
-    const std::string address = coordinator_.leader_api_address();
-    if (address.empty()) {
+    const proto::CoordinatorRecord* leader = election_.coordinator();
+    if (leader == nullptr || leader->name() == network_.identity().name) {
       throw Error(Error::kUnknown, "{} knows of no coordinator: the store may have no majority",
                   network_.identity().name);
     }
+    const std::string& address = leader->api_address();
     co_return Response{"application/json",
                        print_json({{"error", "the coordinator is at " + address}}) + "\n",
                        "https://" + address + request.target};
@@ -41,21 +43,18 @@ Task<Response> Service::answer(const Request& request) {
 
 void Service::add_drain_routes() {
   // Says what a drain would do, and changes nothing.
-  routes_.add<DrainRequest, Plan>("POST /v1/plans", [this](auto in, auto&) {
-    return coordinator_.plan_drain(in);
-  });
+  routes_.add<DrainRequest, Plan>("POST /v1/plans",
+                                  [this](auto in, auto&) { return coordinator_.plan_drain(in); });
   // Starts a drain, or finds the one that is emptying the same places.
   routes_.add<DrainRequest, Drain>("POST /v1/drains", [this](auto in, auto& request) {
     return coordinator_.start_drain(in, request.caller.name);
   });
   // Lists the drains.
-  routes_.add<Empty, DrainList>("GET /v1/drains", [this](auto, auto&) {
-    return at_once(coordinator_.list_drains());
-  });
+  routes_.add<Empty, DrainList>(
+      "GET /v1/drains", [this](auto, auto&) { return at_once(coordinator_.list_drains()); });
   // Gives a drain's progress, as soon as it has finished or after wait_ms.
-  routes_.add<WatchDrain, Drain>("GET /v1/drains/{id}", [this](auto in, auto&) {
-    return coordinator_.watch_drain(in);
-  });
+  routes_.add<WatchDrain, Drain>("GET /v1/drains/{id}",
+                                 [this](auto in, auto&) { return coordinator_.watch_drain(in); });
   // Pauses, resumes or cancels a drain, or sets its cap.
   routes_.add<SteerDrain, Drain>("PATCH /v1/drains/{id}", [this](auto in, auto& request) {
     return coordinator_.steer_drain(in, request.caller.name);
@@ -80,9 +79,8 @@ void Service::add_place_routes() {
     return with_empty_reply(coordinator_.confirm_off(in, request.caller.name));
   });
   // Lists the groups' rules.
-  routes_.add<Empty, GroupList>("GET /v1/groups", [this](auto, auto&) {
-    return at_once(coordinator_.list_groups());
-  });
+  routes_.add<Empty, GroupList>(
+      "GET /v1/groups", [this](auto, auto&) { return at_once(coordinator_.list_groups()); });
   // Sets a group's rules.
   routes_.add<proto::GroupRecord, Empty>("PUT /v1/groups/{name}", [this](auto in, auto& request) {
     return with_empty_reply(coordinator_.set_group(in, request.caller.name));
@@ -95,9 +93,8 @@ void Service::add_place_routes() {
 
 void Service::add_guest_routes() {
   // Lists the guests.
-  routes_.add<Empty, VmList>("GET /v1/vms", [this](auto, auto&) {
-    return at_once(coordinator_.list_vms());
-  });
+  routes_.add<Empty, VmList>("GET /v1/vms",
+                             [this](auto, auto&) { return at_once(coordinator_.list_vms()); });
   // Creates guests, and waits up to a minute for them to run.
   routes_.add<CreateVms, VmList>("POST /v1/vms", [this](auto in, auto& request) {
     return coordinator_.create_vms(in, request.caller.name);
@@ -118,13 +115,11 @@ void Service::add_guest_routes() {
 
 void Service::add_health_routes() {
   // Gives the health of the store, the racks, the hosts and the images.
-  routes_.add<Empty, Status>("GET /v1/status", [this](auto, auto&) {
-    return coordinator_.status();
-  });
+  routes_.add<Empty, Status>("GET /v1/status",
+                             [this](auto, auto&) { return coordinator_.status(); });
   // Says who did what.
-  routes_.add<ListEvents, EventList>("GET /v1/events", [this](auto in, auto&) {
-    return at_once(coordinator_.list_events(in));
-  });
+  routes_.add<ListEvents, EventList>(
+      "GET /v1/events", [this](auto in, auto&) { return at_once(coordinator_.list_events(in)); });
 }
 
 }  // namespace gangway::api

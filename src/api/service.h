@@ -2,6 +2,7 @@
 
 #include "api/routes.h"
 #include "drain/coordinator.h"
+#include "ledger/election.h"
 #include "net/network.h"
 
 namespace gangway::api {
@@ -10,7 +11,7 @@ namespace gangway::api {
 // coordinator answers for its own health and metrics, and redirects the rest. Loop only.
 class Service {
  public:
-  Service(drain::Coordinator& coordinator, net::Network& network);
+  Service(drain::Coordinator& coordinator, const ledger::Election& election, net::Network& network);
 
   Task<Response> answer(const Request& request);
 
@@ -21,6 +22,7 @@ class Service {
   void add_health_routes();
 
   drain::Coordinator& coordinator_;
+  const ledger::Election& election_;
   net::Network& network_;
   Routes routes_;
 };

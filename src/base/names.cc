@@ -24,4 +24,13 @@ void check_name(std::string_view what, std::string_view text) {
               text, what);
 }
 
+std::string printable(std::string_view text, Newlines newlines) {
+  std::string result(text);
+  const auto is_control = [&](unsigned char c) {
+    return c == '\n' ? newlines == Newlines::kReplace : std::iscntrl(c) != 0;
+  };
+  std::ranges::replace_if(result, is_control, '?');
+  return result;
+}
+
 }  // namespace gangway

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <string>
 #include <string_view>
 
 namespace gangway {
@@ -9,5 +10,10 @@ namespace gangway {
 bool is_name(std::string_view text);
 // Throws Error::kInvalid, saying that `text` cannot be the name of `what` ("a rack").
 void check_name(std::string_view what, std::string_view text);
+
+// Replaces control characters. Reasons come from peers and guests, which must not be able to forge
+// a line of a log or to command an administrator's terminal.
+enum class Newlines { kKeep, kReplace };
+std::string printable(std::string_view text, Newlines newlines = Newlines::kKeep);
 
 }  // namespace gangway

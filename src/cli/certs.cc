@@ -28,8 +28,8 @@ const std::map<std::string, Role> kRoles = {{"host", Role::kHost},
 void init(const Invocation& invocation, const Options& options) {
   Authority::create(options.directory);
   invocation.show({{"authority", Path(options.directory) / "ca.pem"}},
-       fmt::format("Made an authority in {}. Keep ca.key off the cluster's hosts.",
-                   options.directory));
+                  fmt::format("Made an authority in {}. Keep ca.key off the cluster's hosts.",
+                              options.directory));
 }
 
 void issue(const Invocation& invocation, const Options& options) {
@@ -49,9 +49,8 @@ void issue(const Invocation& invocation, const Options& options) {
     const auto files = authority.issue({name, role, options.rack}, addresses, options.days);
     issued.push_back({{"name", name}, {"certificate", files.certificate}, {"key", files.key}});
   }
-  tell(
-      invocation, issued,
-      fmt::format("Issued {} in {}, for {} days.", issued.size(), options.directory, options.days));
+  invocation.show(issued, fmt::format("Issued {} in {}, for {} days.", issued.size(),
+                                      options.directory, options.days));
 }
 
 void revoke(const Invocation& invocation, const Options& options) {
@@ -61,9 +60,10 @@ void revoke(const Invocation& invocation, const Options& options) {
     count += authority.revoke(
         name, options.superseded ? Authority::Which::kSuperseded : Authority::Which::kAll);
   }
-  invocation.show({{"revoked", count}, {"list", authority.revocation_list()}},
-       fmt::format("Revoked {}. Copy {} to every host: it takes effect there within seconds.",
-                   count, authority.revocation_list().string()));
+  invocation.show(
+      {{"revoked", count}, {"list", authority.revocation_list()}},
+      fmt::format("Revoked {}. Copy {} to every host: it takes effect there within seconds.", count,
+                  authority.revocation_list().string()));
 }
 
 }  // namespace

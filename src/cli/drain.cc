@@ -118,7 +118,8 @@ auto steer(api::SteerDrain::Action action) {
     api::SteerDrain request;
     request.set_action(action);
     if (options.cap) request.set_cap_bits_per_second(parse_bit_rate(*options.cap));
-    auto drain = client.call<api::Drain>("PATCH /v1/drains/" + choose(client, options).id(), request);
+    auto drain =
+        client.call<api::Drain>("PATCH /v1/drains/" + choose(client, options).id(), request);
     if (action == api::SteerDrain::CANCEL) {
       drain = watch(client, drain, Progress::kNone);
       return invocation.show(to_json(drain), describe_outcome(drain));

@@ -31,7 +31,7 @@ uint64_t rate_of(const api::Uplink& uplink) {
 
 std::vector<api::Uplink> busiest_uplinks(const api::Drain& drain, size_t most) {
   std::vector<api::Uplink> uplinks(drain.uplinks().begin(), drain.uplinks().end());
-  std::ranges::stable_sort(uplinks, std::greater(), rate_of);
+  std::ranges::sort(uplinks, std::greater(), rate_of);
   uplinks.resize(std::min(uplinks.size(), most));
   std::ranges::sort(uplinks, {}, &api::Uplink::rack);
   return uplinks;
@@ -147,8 +147,8 @@ std::string progress_line(const api::Drain& drain) {
 
 std::string progress_screen(const api::Drain& drain) {
   Columns gauges;
-  gauges.add({"guests", bar(drain.moves().committed(), drain.moves().guests(), 24),
-              tally(drain.moves())});
+  gauges.add(
+      {"guests", bar(drain.moves().committed(), drain.moves().guests(), 24), tally(drain.moves())});
   for (const api::Uplink& uplink : busiest_uplinks(drain, kMostUplinksShown)) {
     const bool leaving = uplink.bytes_out() >= uplink.bytes_in();
     gauges.add({uplink.rack() + (leaving ? " out" : " in"),
@@ -164,8 +164,8 @@ std::string progress_screen(const api::Drain& drain) {
                     guest.attempts() > 0 ? counted(guest.attempts(), "abort") : "",
                     guest.reason()});
   }
-  return fmt::format("\n{}\n  {} gone, {}\n  {} sent, {} saved; pauses: {}\n{}{}", gauges.text("  "),
-                     seconds(drain.elapsed_seconds()), outlook(drain),
+  return fmt::format("\n{}\n  {} gone, {}\n  {} sent, {} saved; pauses: {}\n{}{}",
+                     gauges.text("  "), seconds(drain.elapsed_seconds()), outlook(drain),
                      format_bytes(drain.savings().wire_bytes()),
                      format_bytes(saved_bytes(drain.savings())), pauses(drain.pause()),
                      drain.stragglers().empty() ? "" : "\n", stragglers.text("  "));
@@ -173,10 +173,12 @@ std::string progress_screen(const api::Drain& drain) {
 
 std::string describe_outcome(const api::Drain& drain) {
   const api::MoveTotals& moves = drain.moves();
-  std::string text = fmt::format("\nMoved {} of {} in {}.\n", moves.committed(),
-                                 counted(moves.guests(), "guest"), seconds(drain.elapsed_seconds()));
+  std::string text =
+      fmt::format("\nMoved {} of {} in {}.\n", moves.committed(), counted(moves.guests(), "guest"),
+                  seconds(drain.elapsed_seconds()));
   if (moves.committed() > 0) {
-    text += fmt::format("{}Pauses: {}.\n", describe_savings(drain.savings()), pauses(drain.pause()));
+    text +=
+        fmt::format("{}Pauses: {}.\n", describe_savings(drain.savings()), pauses(drain.pause()));
   }
   if (drain.worst_slowdown() > 0) {
     text += fmt::format("Worst slowdown of a guest: {}.\n", percent(drain.worst_slowdown(), 1));

@@ -1,8 +1,8 @@
 #include <csignal>
 
 #include "base/error.h"
+#include "base/names.h"
 #include "cli/command.h"
-#include "cli/text.h"
 
 int main(int argc, char** argv) {
   using namespace gangway;
@@ -37,7 +37,7 @@ int main(int argc, char** argv) {
   } catch (const CLI::ParseError& error) {
     return app.exit(error) == 0 ? cli::kSuccess : cli::kBadInput;
   } catch (const Error& error) {
-    fmt::print(stderr, "gangway: {}\n", cli::harmless(error.what()));
+    fmt::print(stderr, "gangway: {}\n", printable(error.what()));
     const bool bad_input = error.kind() == Error::kInvalid || error.kind() == Error::kNotFound;
     return bad_input ? cli::kBadInput : cli::kError;
   } catch (const std::exception& error) {

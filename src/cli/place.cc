@@ -61,12 +61,12 @@ void list_hosts(Invocation& invocation, const Options&) {
   const auto status = invocation.client().call<api::Status>("GET /v1/status");
   Columns columns({"HOST", "RACK", "STATE", "GUESTS", "MEMORY", "USED", "DISK FREE", "ADDRESS"});
   for (const api::HostStatus& host : status.hosts()) {
-    columns.add({host.name(), host.rack(),
-                 fmt::format("{}{}", host.live() ? "live" : "silent",
-                             host.cordoned() ? ",cordoned" : ""),
-                 std::to_string(host.guests()), format_bytes(host.memory_bytes()),
-                 percent(host.used_bytes(), host.memory_bytes()),
-                 host.live() ? format_bytes(host.disk_free_bytes()) : "-", host.address()});
+    columns.add(
+        {host.name(), host.rack(),
+         fmt::format("{}{}", host.live() ? "live" : "silent", host.cordoned() ? ",cordoned" : ""),
+         std::to_string(host.guests()), format_bytes(host.memory_bytes()),
+         percent(host.used_bytes(), host.memory_bytes()),
+         host.live() ? format_bytes(host.disk_free_bytes()) : "-", host.address()});
   }
   invocation.show(to_json(status)["hosts"], columns.text());
 }

@@ -61,16 +61,16 @@ void status(Invocation& invocation, const Options&) {
   columns.add({"Store", census(status.store(), "healthy", "not answering",
                                std::mem_fn(&api::StoreMember::healthy)) +
                             aside("catching up", learners)});
-  columns.add({"Racks", census(status.racks(), "live", "silent",
-                               std::mem_fn(&api::RackStatus::reachable)) +
-                            aside("cordoned", cordoned_racks)});
-  columns.add({"Hosts", census(status.hosts(), "live", "silent",
-                               std::mem_fn(&api::HostStatus::live)) +
-                            aside("cordoned", cordoned_hosts)});
+  columns.add(
+      {"Racks", census(status.racks(), "live", "silent", std::mem_fn(&api::RackStatus::reachable)) +
+                    aside("cordoned", cordoned_racks)});
+  columns.add(
+      {"Hosts", census(status.hosts(), "live", "silent", std::mem_fn(&api::HostStatus::live)) +
+                    aside("cordoned", cordoned_hosts)});
   columns.add({"Guests", describe_guests(status)});
-  columns.add({"Images", fmt::format("{} saved, {} short of copies, {} unreachable",
-                                     images.images(), images.short_of_copies(),
-                                     images.unreachable())});
+  columns.add(
+      {"Images", fmt::format("{} saved, {} short of copies, {} unreachable", images.images(),
+                             images.short_of_copies(), images.unreachable())});
   columns.add({"Drains", status.open_drains().empty()
                              ? "none open"
                              : fmt::format("{}", fmt::join(status.open_drains(), ", "))});

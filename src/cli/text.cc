@@ -54,13 +54,6 @@ std::string local_time(int64_t unix_ms) {
   return fmt::format("{:%Y-%m-%d %H:%M:%S}", fmt::localtime(unix_ms / 1000));
 }
 
-std::string harmless(std::string_view text) {
-  std::string result(text);
-  std::ranges::replace_if(
-      result, [](unsigned char c) { return (c < ' ' && c != '\n') || c == 0x7f; }, '?');
-  return result;
-}
-
 std::string_view clipped(std::string_view line, size_t width) {
   for (size_t i = 0; i < line.size(); ++i) {
     if (starts_character(line[i]) && width-- == 0) return line.substr(0, i);

@@ -22,9 +22,6 @@ std::string percent(double part, double whole);              // "37%"
 std::string bar(double part, double whole, int width);
 std::string local_time(int64_t unix_ms);
 
-// Without control characters but newlines. Reasons come from hosts and guests, which must not be
-// able to command an administrator's terminal.
-std::string harmless(std::string_view text);
 // The first `width` characters of a line.
 std::string_view clipped(std::string_view line, size_t width);
 

@@ -74,10 +74,11 @@ void list(Invocation& invocation, const Options&) {
   const auto list = invocation.client().call<api::VmList>("GET /v1/vms");
   Columns columns({"GUEST", "RACK", "HOST", "STATE", "EPOCH", "MEMORY", "IMAGE ON", "NOTE"});
   for (const api::Vm& vm : list.vms()) {
-    columns.add({vm.name(), vm.rack(), vm.host(), vm.state(), std::to_string(vm.epoch()),
-                 format_bytes(vm.memory_bytes()),
-                 vm.image_hosts().empty() ? "-" : fmt::format("{}", fmt::join(vm.image_hosts(), ",")),
-                 vm.destination().empty() ? vm.trouble() : "moving to " + vm.destination()});
+    columns.add(
+        {vm.name(), vm.rack(), vm.host(), vm.state(), std::to_string(vm.epoch()),
+         format_bytes(vm.memory_bytes()),
+         vm.image_hosts().empty() ? "-" : fmt::format("{}", fmt::join(vm.image_hosts(), ",")),
+         vm.destination().empty() ? vm.trouble() : "moving to " + vm.destination()});
   }
   invocation.show(to_json(list)["vms"], columns.text());
 }

@@ -6,6 +6,7 @@
 
 #include <boost/asio/signal_set.hpp>
 
+#include "base/names.h"
 #include "cli/drain_text.h"
 #include "cli/text.h"
 
@@ -18,7 +19,7 @@ class Screen {
   void draw(const std::string& text) {
     winsize size{};
     if (ioctl(STDOUT_FILENO, TIOCGWINSZ, &size) != 0 || size.ws_row == 0) size = {24, 80};
-    std::vector<std::string> lines = absl::StrSplit(harmless(text), '\n');
+    std::vector<std::string> lines = absl::StrSplit(printable(text), '\n');
     // A line that wrapped, or scrolled away, could not be found again.
     lines.resize(std::min<size_t>(lines.size(), size.ws_row) - 1);
 
@@ -56,16 +57,16 @@ api::Drain watch(Client& client, api::Drain drain, Progress progress) {
       std::fflush(stdout);
     };
   }
-  if (progress != Progress::kNone) fmt::print("{}", harmless(headline(drain)));
+  if (progress != Progress::kNone) fmt::print("{}", printable(headline(drain)));
   while (drain.state() != proto::DrainRecord::FINISHED) {
     if (progress == Progress::kScreen) screen.draw(progress_screen(drain));
-    if (progress == Progress::kLines) fmt::print("{}", harmless(progress_line(drain)));
+    if (progress == Progress::kLines) fmt::print("{}", printable(progress_line(drain)));
     std::fflush(stdout);
     // The reply comes early if the drain ends, so a long wait costs no time.
     const Duration wait = progress == Progress::kScreen ? 250ms : 2s;
-    drain = client.call<api::Drain>(
-        fmt::format("GET /v1/drains/{}?wait_ms={}", drain.id(), wait / 1ms), api::Empty(),
-        {.reply = wait + 2s, .for_ever = true});
+    drain =
+        client.call<api::Drain>(fmt::format("GET /v1/drains/{}?wait_ms={}", drain.id(), wait / 1ms),
+                                api::Empty(), {.reply = wait + 2s, .for_ever = true});
   }
   if (progress == Progress::kScreen) screen.draw("");
   client.on_delay = usual_notice;

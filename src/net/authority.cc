@@ -95,7 +95,7 @@ void publish(X509_CRL* list, const X509* issuer, EVP_PKEY* key, const Path& path
   replace_file(path, to_pem(PEM_write_bio_X509_CRL, list), 0644);
 }
 
-std::string alternative_names(const Identity& holder, const std::vector<std::string>& addresses) {
+std::string alternative_names(const std::vector<std::string>& addresses) {
   std::vector<std::string> names;
   for (const std::string& address : addresses) {
     in6_addr parsed{};
@@ -105,54 +105,61 @@ std::string alternative_names(const Identity& holder, const std::vector<std::str
       continue;
     }
     check_name("an address", address);
-    if (strncasecmp(address.c_str(), kControlDnsName.data(), kControlDnsName.size()) == 0) {
-      throw Error(Error::kInvalid, "the name {} is reserved for --role control", kControlDnsName);
-    }
     names.push_back("DNS:" + address);
-  }
-  if (holder.role == Identity::Role::kControl) {
-    names.push_back(fmt::format("DNS:{}", kControlDnsName));
   }
   return fmt::format("{}", fmt::join(names, ","));
 }
 
 }  // namespace
 
+Authority::Signer Authority::make_signer(const Path& directory, const std::string& name,
+                                         const Signer* parent) {
+  Signer made{.key = new_key()};
+  made.certificate = new_certificate(made.key.get(), random_id(), kAuthorityDays);
+  X509* certificate = made.certificate.get();
+  // A name of its own lets hosts trust two authorities while one replaces the other.
+  add_to_subject(certificate, NID_commonName,
+                 fmt::format("gangway-{:08x}", static_cast<uint32_t>(random_id())));
+  add_extension(certificate, NID_basic_constraints, "critical,CA:TRUE");
+  add_extension(certificate, NID_key_usage, "critical,keyCertSign,cRLSign");
+  const Signer& signer = parent != nullptr ? *parent : made;
+  sign(certificate, signer.certificate.get(), signer.key.get());
+  replace_file(directory / (name + ".pem"), to_pem(PEM_write_bio_X509, certificate), 0644);
+  replace_file(directory / (name + ".key"), key_to_pem(made.key.get()));
+  return made;
+}
+
+Authority::Signer Authority::load_signer(const Path& directory, const std::string& name) {
+  if (!std::filesystem::exists(directory / (name + ".key"))) {
+    throw Error(Error::kInvalid, "{0} holds no authority; make one with: gangway certs init {0}",
+                directory.string());
+  }
+  return {read_pem(directory / (name + ".pem"), PEM_read_bio_X509, X509_free),
+          read_pem(directory / (name + ".key"), PEM_read_bio_PrivateKey, EVP_PKEY_free)};
+}
+
 Authority Authority::create(const Path& directory) {
   if (std::filesystem::exists(directory / "ca.key")) {
     throw Error(Error::kConflict, "{} already holds an authority", directory.string());
   }
   std::filesystem::create_directories(directory);
-  const auto key = new_key();
-  const auto certificate = new_certificate(key.get(), random_id(), kAuthorityDays);
-  // A name of its own lets hosts trust two authorities while one replaces the other.
-  add_to_subject(certificate.get(), NID_commonName,
-                 fmt::format("gangway-{:08x}", static_cast<uint32_t>(random_id())));
-  add_extension(certificate.get(), NID_basic_constraints, "critical,CA:TRUE,pathlen:0");
-  add_extension(certificate.get(), NID_key_usage, "critical,keyCertSign,cRLSign");
-  sign(certificate.get(), certificate.get(), key.get());
-
-  replace_file(directory / "ca.pem", to_pem(PEM_write_bio_X509, certificate.get()), 0644);
-  publish(own(X509_CRL_new(), X509_CRL_free).get(), certificate.get(), key.get(),
+  const Signer root = make_signer(directory, "ca", nullptr);
+  make_signer(directory, "control-ca", &root);
+  publish(own(X509_CRL_new(), X509_CRL_free).get(), root.certificate.get(), root.key.get(),
           directory / "revoked.pem");
   replace_file(directory / "issued.txt", "", 0644);
-  replace_file(directory / "ca.key", key_to_pem(key.get()));
   return Authority(directory);
 }
 
-Authority::Authority(Path directory) : directory_(std::move(directory)) {
-  if (!std::filesystem::exists(directory_ / "ca.key")) {
-    throw Error(Error::kInvalid, "{0} holds no authority; make one with: gangway certs init {0}",
-                directory_.string());
-  }
-  certificate_ = read_pem(directory_ / "ca.pem", PEM_read_bio_X509, X509_free);
-  key_ = read_pem(directory_ / "ca.key", PEM_read_bio_PrivateKey, EVP_PKEY_free);
-}
+Authority::Authority(Path directory)
+    : directory_(std::move(directory)),
+      root_(load_signer(directory_, "ca")),
+      control_(load_signer(directory_, "control-ca")) {}
 
 TlsFiles Authority::issue(const Identity& holder, const std::vector<std::string>& addresses,
                           int days) const {
   check_name("a certificate's holder", holder.name);
-  if (holder.name == "ca" || holder.name == "revoked") {
+  if (holder.name == "ca" || holder.name == "control-ca" || holder.name == "revoked") {
     throw Error(Error::kInvalid, "the name \"{}\" is the authority's own", holder.name);
   }
   const uint64_t serial = random_id();
@@ -165,17 +172,20 @@ TlsFiles Authority::issue(const Identity& holder, const std::vector<std::string>
   add_to_subject(certificate.get(), NID_organizationalUnitName, name_of(holder.role));
   add_to_subject(certificate.get(), NID_commonName, holder.name);
   add_extension(certificate.get(), NID_ext_key_usage, "serverAuth,clientAuth");
-  if (const std::string names = alternative_names(holder, addresses); !names.empty()) {
+  if (const std::string names = alternative_names(addresses); !names.empty()) {
     add_extension(certificate.get(), NID_subject_alt_name, names);
   }
-  sign(certificate.get(), certificate_.get(), key_.get());
+  const Signer& signer = holder.role == Identity::Role::kControl ? control_ : root_;
+  sign(certificate.get(), signer.certificate.get(), signer.key.get());
+  std::string chain = to_pem(PEM_write_bio_X509, certificate.get());
+  if (&signer != &root_) chain += to_pem(PEM_write_bio_X509, signer.certificate.get());
 
   File::open(directory_ / "issued.txt", O_WRONLY | O_CREAT | O_APPEND, 0644)
       .write(as_bytes(fmt::format("{:016x} {}\n", serial, holder.name)));
   TlsFiles files{directory_ / "ca.pem", directory_ / (holder.name + ".pem"),
                  directory_ / (holder.name + ".key")};
   put_file(files.key, key_to_pem(key.get()), 0600);
-  put_file(files.certificate, to_pem(PEM_write_bio_X509, certificate.get()), 0644);
+  put_file(files.certificate, chain, 0644);
   return files;
 }
 
@@ -202,7 +212,7 @@ size_t Authority::revoke(const std::string& name, Which which) const {
             X509_CRL_add0_revoked(list.get(), entry));
     ++added;
   }
-  publish(list.get(), certificate_.get(), key_.get(), revocation_list());
+  publish(list.get(), root_.certificate.get(), root_.key.get(), revocation_list());
   return added;
 }
 

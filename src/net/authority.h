@@ -8,15 +8,13 @@
 
 namespace gangway::net {
 
-// Only control hosts' certificates bear this DNS name, so that etcd can admit them alone.
-constexpr std::string_view kControlDnsName = "control.gangway";
-
 // The cluster's certificate authority: a directory that holds
 //
 //   ca.pem, ca.key        its own certificate and key
-//   revoked.pem           its revocation list
+//   control-ca.pem, .key  an intermediate for control hosts alone: the only one that etcd trusts
+//   revoked.pem           the revocation list of both
 //   issued.txt            one line for each certificate: serial number, name
-//   NAME.pem, NAME.key    the latest certificate of each name
+//   NAME.pem, NAME.key    the latest certificate of each name; a control host's has its chain
 //
 // Keys are ECDSA P-256 and certificates carry little else, because handshakes count against the
 // cap. Every call blocks and throws Error.
@@ -40,9 +38,16 @@ class Authority {
   Path revocation_list() const { return directory_ / "revoked.pem"; }
 
  private:
+  struct Signer {
+    std::shared_ptr<X509> certificate;
+    std::shared_ptr<EVP_PKEY> key;
+  };
+  static Signer make_signer(const Path& directory, const std::string& name, const Signer* parent);
+  static Signer load_signer(const Path& directory, const std::string& name);
+
   Path directory_;
-  std::shared_ptr<X509> certificate_;
-  std::shared_ptr<EVP_PKEY> key_;
+  Signer root_;
+  Signer control_;
 };
 
 }  // namespace gangway::net

@@ -3,9 +3,11 @@
 #include <openssl/types.h>
 
 #include <memory>
+#include <set>
 #include <string>
 
 #include "base/file.h"
+#include "base/units.h"
 
 namespace gangway::net {
 
@@ -15,6 +17,7 @@ struct Identity {
   std::string name;
   Role role = Role::kViewer;
   std::string rack;
+  std::string serial;  // the certificate's, by which it can be revoked
 };
 
 std::string_view name_of(Identity::Role role);
@@ -27,18 +30,28 @@ struct TlsFiles {
 };
 
 // This party's TLS 1.3 settings, for both ends of a connection. A peer must show a certificate
-// from the authority. Loop only.
+// from the authority, and not a revoked one. Loop only.
+//
+// It follows the files as they are replaced, within a second. Files that do not load, such as a new
+// certificate whose key has not arrived yet, leave the old ones in force.
 class Credentials {
  public:
   explicit Credentials(TlsFiles files);  // throws Error::kInvalid
 
-  // For new connections; SSL_new keeps it alive. Follows the files as they are replaced.
-  SSL_CTX* context();
+  SSL_CTX* context();  // for new connections; SSL_new keeps it alive
+  bool is_revoked(const Identity& peer);
+  int64_t expiry_unix_seconds();
   const Identity& identity() const { return identity_; }
   const TlsFiles& files() const { return files_; }
 
  private:
+  void follow_files();
+
   TlsFiles files_;
+  Time last_look_ = now();
+  std::string context_stamp_;  // tells one version of the files from the next
+  std::string revoked_stamp_;
+  std::unique_ptr<std::set<std::string>> revoked_;  // serial numbers; contexts point to it
   std::shared_ptr<SSL_CTX> context_;
   Identity identity_;
 };

@@ -45,12 +45,15 @@ class Network {
 
   Task<> accept_all(asio::ip::tcp::acceptor acceptor);
   Task<> welcome(asio::ip::tcp::socket socket);
+  void start(const ConnectionPtr& connection);
+  Task<> expel_revoked();
 
   Credentials& credentials_;
   const std::string address_;
   const Duration patience_;
   Router router_;
   std::map<std::pair<std::string, std::string>, Shared> shared_;
+  std::multimap<std::string, std::weak_ptr<Connection>> connections_;  // by the peer's name
   size_t handshakes_ = 0;
 };
 

@@ -1,0 +1,122 @@
+#include "daemon/config.h"
+
+#include "base/names.h"
+#include "net/config.h"
+
+namespace gangway::daemon {
+namespace {
+
+using Role = net::Identity::Role;
+
+constexpr uint64_t kLeastCap = 2'000'000;
+
+LogSettings read_log(const Table& table) {
+  LogSettings log;
+  if (table.has("level")) log.level = table.one_of("level", {"debug", "info", "warning", "error"});
+  if (table.has("format")) log.json = table.one_of("format", {"text", "json"}) == "json";
+  return log;
+}
+
+// A bare name is looked for in PATH.
+Path read_program(const Table& table, std::string_view key) {
+  const Path program = table.text(key);
+  return program.has_parent_path() ? table.path(key) : program;
+}
+
+guest::Settings read_guests(const Table& table) {
+  table.allow_only({"emulated_program", "qemu_program", "user"});
+  guest::Settings guests;
+  if (table.has("emulated_program")) {
+    guests.emulated_program = read_program(table, "emulated_program");
+  }
+  if (table.has("qemu_program")) guests.qemu_program = read_program(table, "qemu_program");
+  if (table.has("user")) guests.user = table.name("user");
+  return guests;
+}
+
+GuestHostConfig read_guest_host(const Table& root) {
+  root.allow_only({"name", "rack", "address", "control_hosts", "memory", "data_dir", "run_dir",
+                   "boot_id_file", "failure_timeout", "metrics", "tls", "guests", "log"});
+  GuestHostConfig host{.rack = root.name("rack"),
+                       .control_hosts = net::read_addresses(root, "control_hosts"),
+                       .memory_bytes = root.size("memory", kPageSize),
+                       .run_dir = root.path("run_dir")};
+  if (root.has("boot_id_file")) host.boot_id_file = root.path("boot_id_file");
+  if (root.has("metrics")) host.metrics_address = net::read_address(root, "metrics");
+  if (root.has("guests")) host.guests = read_guests(root.table("guests"));
+  host.guests.host = root.name("name");
+  if (root.has("log")) {
+    const Table log = root.table("log");
+    log.allow_only({"level", "format", "arrivals"});
+    if (log.has("arrivals")) host.arrivals_log = log.path("arrivals");
+  }
+  return host;
+}
+
+store::Members read_members(const Table& store, const std::string& own_name) {
+  store.allow_only({"members"});
+  const Table table = store.table("members");
+  store::Members members;
+  for (const std::string& name : table.keys()) {
+    table.blame(name, [&] { check_name("a control host", name); });
+    members[name] = net::read_address(table, name);
+  }
+  if (!members.contains(own_name)) store.reject("members", "must include this host, " + own_name);
+  return members;
+}
+
+ControlHostConfig read_control_host(const Table& root) {
+  root.allow_only(
+      {"name", "address", "data_dir", "failure_timeout", "tls", "log", "control", "store"});
+  if (root.has("log")) root.table("log").allow_only({"level", "format"});
+  const Table control = root.table("control");
+  control.allow_only({"api", "default_cap", "copies", "power_probe"});
+  ControlHostConfig host{.api_address = net::read_address(control, "api"),
+                         .members = read_members(root.table("store"), root.name("name"))};
+  host.coordinator.default_cap = control.bit_rate("default_cap", kLeastCap);
+  if (control.has("copies")) host.coordinator.copies = control.integer("copies", 1, 8);
+  if (control.has("power_probe")) host.coordinator.power_probe = control.texts("power_probe");
+  return host;
+}
+
+void check_certificate(const Table& root, const Config& config) {
+  const net::Identity holder =
+      root.blame("tls", [&] { return net::Credentials(config.tls).identity(); });
+  const auto* guest_host = std::get_if<GuestHostConfig>(&config.role);
+  const Role role = guest_host != nullptr ? Role::kHost : Role::kControl;
+  if (holder.role != role) {
+    root.table("tls").reject("certificate", fmt::format("has the role {}, and this host needs {}",
+                                                        name_of(holder.role), name_of(role)));
+  }
+  if (holder.name != config.name) root.reject("name", "the certificate says " + holder.name);
+  if (guest_host != nullptr && holder.rack != guest_host->rack) {
+    root.reject("rack", "the certificate says " + holder.rack);
+  }
+}
+
+}  // namespace
+
+Config read_config(const Path& file) {
+  const Table root = Table::load(file);
+  Config config;
+  if (root.has("control") || root.has("store")) {
+    config.role = read_control_host(root);
+  } else {
+    config.role = read_guest_host(root);
+  }
+  config.name = root.name("name");
+  config.address = net::read_address(root, "address");
+  if (config.address.starts_with("0.0.0.0:")) {
+    root.reject("address", "must be one that other hosts can reach");
+  }
+  config.data_dir = root.path("data_dir");
+  if (root.has("failure_timeout")) {
+    config.failure_timeout = root.duration("failure_timeout", 100ms, 10min);
+  }
+  if (root.has("log")) config.log = read_log(root.table("log"));
+  config.tls = net::read_tls_files(root.table("tls"));
+  check_certificate(root, config);
+  return config;
+}
+
+}  // namespace gangway::daemon

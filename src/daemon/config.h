@@ -1,0 +1,44 @@
+// The daemon's configuration file. docs/configuration.md says what each key means.
+#pragma once
+
+#include <variant>
+
+#include "daemon/log.h"
+#include "drain/coordinator.h"
+#include "guest/guest.h"
+#include "net/identity.h"
+#include "store/etcd.h"
+
+namespace gangway::daemon {
+
+struct GuestHostConfig {
+  std::string rack;
+  std::vector<std::string> control_hosts;
+  uint64_t memory_bytes = 0;
+  Path run_dir;
+  Path boot_id_file = "/proc/sys/kernel/random/boot_id";
+  Path arrivals_log;
+  std::string metrics_address;  // empty if they are not served
+  guest::Settings guests;
+};
+
+struct ControlHostConfig {
+  std::string api_address;
+  drain::Settings coordinator;
+  store::Members members;
+};
+
+struct Config {
+  std::string name;
+  std::string address;
+  Path data_dir;
+  Duration failure_timeout = 2s;
+  net::TlsFiles tls;
+  LogSettings log;
+  std::variant<GuestHostConfig, ControlHostConfig> role;
+};
+
+// Also checks that the certificate loads, and is this host's. Throws Error::kInvalid.
+Config read_config(const Path& file);
+
+}  // namespace gangway::daemon

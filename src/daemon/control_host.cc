@@ -1,0 +1,44 @@
+#include <spdlog/spdlog.h>
+
+#include "api/service.h"
+#include "daemon/roles.h"
+#include "ledger/election.h"
+#include "ledger/service.h"
+#include "store/keeper.h"
+
+namespace gangway::daemon {
+
+Task<> run_control_host(const Config& config, const ControlHostConfig& host) {
+  net::Credentials credentials(config.tls);
+  net::Network network(credentials, config.address, config.failure_timeout);
+  store::Etcd etcd(credentials, host.members);
+  ledger::Ledger ledger(etcd);
+  const ledger::Service ledger_service(ledger, network.router());
+  proto::CoordinatorRecord self;
+  self.set_name(config.name);
+  self.set_api_address(host.api_address);
+  ledger::Election election(ledger, self);
+  drain::Coordinator coordinator(network, ledger, election, host.coordinator);
+  api::Service service(coordinator, election, network);
+  api::Server server(credentials, std::bind_front(&api::Service::answer, &service));
+
+  network.listen();
+  server.listen(host.api_address);
+  ledger.replica.start();
+  election.start();
+  spdlog::info("gangwayd {} is control host {}, at {} and https://{}", GANGWAY_VERSION, config.name,
+               config.address, host.api_address);
+  co_await coordinator.run();
+}
+
+Task<> run_store(const Config& config, const ControlHostConfig& host,
+                 std::vector<std::string> abandon) {
+  return store::keep({.name = config.name,
+                      .members = host.members,
+                      .data_dir = config.data_dir,
+                      .tls = config.tls,
+                      .patience = config.failure_timeout,
+                      .abandon = std::move(abandon)});
+}
+
+}  // namespace gangway::daemon

@@ -1,0 +1,28 @@
+#include <absl/strings/ascii.h>
+#include <spdlog/spdlog.h>
+
+#include "daemon/roles.h"
+
+namespace gangway::daemon {
+namespace {
+
+std::string read_boot_id(const Path& file) {
+  std::string id(absl::StripAsciiWhitespace(read_file(file)));
+  if (id.empty()) throw Error(Error::kInvalid, "{} holds no boot id", file.string());
+  return id;
+}
+
+}  // namespace
+
+Task<> run_guest_host(const Config& config, const GuestHostConfig& host) {
+  net::Credentials credentials(config.tls);
+  net::Network network(credentials, config.address, config.failure_timeout);
+  const std::string boot_id = read_boot_id(host.boot_id_file);
+  network.listen();
+  spdlog::info("gangwayd {} runs guests as {} of {}, at {}", GANGWAY_VERSION, config.name,
+               host.rack, config.address);
+  // TODO(agent): agent::Agent agent(network, {...}) before listen(), and co_await agent.run().
+  co_await Signal().wait();
+}
+
+}  // namespace gangway::daemon

@@ -1,0 +1,95 @@
+#include <spdlog/spdlog.h>
+#include <sys/resource.h>
+
+#include <CLI/App.hpp>
+#include <CLI/Config.hpp>
+#include <CLI/Formatter.hpp>
+#include <csignal>
+
+#include "daemon/roles.h"
+
+#include <boost/asio/signal_set.hpp>
+
+namespace gangway::daemon {
+namespace {
+
+constexpr int kBadInput = 2;
+
+struct Options {
+  std::string config;
+  bool check = false;
+  bool store = false;
+  std::vector<std::string> abandon;
+};
+
+void raise_descriptor_limit() {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+// There is no orderly shutdown to get wrong. Guests are processes of their own, and all that a
+// daemon promises must hold after a crash anyway.
+Task<> exit_when_asked() {
+  asio::signal_set signals(loop(), SIGTERM, SIGINT);
+  const int signal = co_await signals.async_wait(asio::use_awaitable);
+  spdlog::info("stopping on SIG{}", sigabbrev_np(signal));
+  std::_Exit(0);
+}
+
+Task<> play_role(const Config& config, const Options& options) {
+  if (const auto* host = std::get_if<ControlHostConfig>(&config.role)) {
+    return options.store ? run_store(config, *host, options.abandon)
+                         : run_control_host(config, *host);
+  }
+  if (options.store) {
+    throw Error(Error::kInvalid, "{} has no [store]: only control hosts run it", options.config);
+  }
+  return run_guest_host(config, std::get<GuestHostConfig>(config.role));
+}
+
+void serve(const Options& options) {
+  const Config config = read_config(options.config);
+  if (options.check) return fmt::print("{} is valid.\n", options.config);
+  start_logging(config.log, config.name);
+  raise_descriptor_limit();
+  std::signal(SIGPIPE, SIG_IGN);
+  std::signal(SIGHUP, SIG_IGN);
+  spawn("waiting for signals", exit_when_asked());
+  run([&] { return play_role(config, options); });
+}
+
+}  // namespace
+}  // namespace gangway::daemon
+
+int main(int argc, char** argv) {
+  using namespace gangway;
+  daemon::Options options;
+  CLI::App app("Gangway's daemon: a guest host or a control host, as its configuration says.",
+               "gangwayd");
+  app.fallthrough();
+  app.set_version_flag("--version", fmt::format("gangwayd {} (protocol {})", GANGWAY_VERSION,
+                                                net::kProtocolVersion));
+  app.add_option("--config", options.config, "The configuration")->required()->type_name("FILE");
+  app.add_flag("--check", options.check, "Only check the configuration and the certificate");
+  app.add_subcommand("store", "Run this control host's member of the store")
+      ->callback([&] { options.store = true; })
+      ->add_option("--abandon", options.abandon,
+                   "Go on without this absent member, and any decision that only it holds")
+      ->type_name("MEMBER");
+  app.footer("Stopping or restarting the daemon leaves its guests running.");
+
+  try {
+    app.parse(argc, argv);
+    daemon::serve(options);
+    return 0;
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error) == 0 ? 0 : daemon::kBadInput;
+  } catch (const std::exception& failure) {
+    fmt::print(stderr, "gangwayd: {}\n", failure.what());
+    const auto* error = dynamic_cast<const Error*>(&failure);
+    // Threads of the pools may still be at work, so no destructor of a static may run.
+    std::_Exit(error != nullptr && error->kind() == Error::kInvalid ? daemon::kBadInput : 1);
+  }
+}

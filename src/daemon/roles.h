@@ -1,0 +1,14 @@
+// The three things that gangwayd can be. Each builds its parts, and runs until the process ends.
+#pragma once
+
+#include "base/async.h"
+#include "daemon/config.h"
+
+namespace gangway::daemon {
+
+Task<> run_guest_host(const Config& config, const GuestHostConfig& host);
+Task<> run_control_host(const Config& config, const ControlHostConfig& host);
+Task<> run_store(const Config& config, const ControlHostConfig& host,
+                 std::vector<std::string> abandon);
+
+}  // namespace gangway::daemon

@@ -1,7 +1,5 @@
 #include "net/https.h"
 
-#include <boost/asio/ssl/impl/src.hpp>
-
 namespace gangway::net {
 namespace {
 

@@ -18,3 +18,11 @@ endforeach()
 
 add_dependencies(guest_test gangway-guest)
 target_compile_definitions(guest_test PRIVATE GANGWAY_BIN="${CMAKE_RUNTIME_OUTPUT_DIRECTORY}")
+
+add_executable(test-keeper support/keeper_main.cc)
+target_link_libraries(test-keeper gangway_store)
+set_target_properties(test-keeper PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
+foreach(program store_test ledger_test)
+  add_dependencies(${program} test-keeper)
+  target_compile_definitions(${program} PRIVATE TEST_KEEPER="$<TARGET_FILE:test-keeper>")
+endforeach()

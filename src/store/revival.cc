@@ -24,12 +24,13 @@ std::map<std::string, proto::StartMember::How> plan_revival(
   }
 
   std::map<std::string, proto::StartMember::How> plan;
-  if (lost.size() == logs.size()) {
+  if (lost.size() == members) {
     for (const auto& [name, log] : logs) plan[name] = proto::StartMember::FOUNDING;
     return plan;
   }
   if (!best.has_history()) {
-    throw Error(Error::kConflict, "only members that are to be abandoned have a log");
+    throw Error(Error::kConflict,
+                "no member has a log, except perhaps those that are to be abandoned");
   }
   std::erase_if(lost, [&](const std::string& name) { return abandoned.contains(name); });
   if (!lost.empty() && lost.size() + abandoned.size() >= majority) {

@@ -1,0 +1,136 @@
+#pragma once
+
+#include <gtest/gtest.h>
+#include <sys/prctl.h>
+#include <sys/wait.h>
+
+#include <csignal>
+
+#include "base/bytes.h"
+#include "net/authority.h"
+#include "store/etcd.h"
+
+namespace gangway {
+
+// Real keepers with real etcd, named c0, c1, ..., on a loopback address of their own.
+class StoreCluster {
+ public:
+  explicit StoreCluster(int size) : keepers_(size), boots_(size) {
+    for (int i = 0; i < size; ++i) {
+      members_[name(i)] = address(20000 + 10 * i);
+      authority_.issue({name(i), net::Identity::Role::kControl}, {ip_});
+    }
+    client_ = &connect(size - 1);
+    for (int i = 0; i < size; ++i) start(i);
+  }
+
+  ~StoreCluster() {
+    for (size_t i = 0; i < keepers_.size(); ++i) kill(i);
+    std::filesystem::remove_all(root_);
+  }
+
+  // Whatever a coroutine may still refer to when its test has ended is never destroyed.
+  template <typename T, typename... Arguments>
+  static T& forever(Arguments&&... arguments) {
+    static auto* kept = new std::vector<T*>;
+    return *kept->emplace_back(new T(std::forward<Arguments>(arguments)...));
+  }
+
+  static std::string name(int member) { return fmt::format("c{}", member); }
+  std::string address(int port) const { return fmt::format("{}:{}", ip_, port); }
+  Path disk(int member) const { return root_ / name(member); }
+  const store::Members& members() const { return members_; }
+  const net::Authority& authority() const { return authority_; }
+  store::Etcd& etcd() { return *client_; }
+
+  net::Credentials& credentials(const net::Identity& holder) {
+    return forever<net::Credentials>(authority_.issue(holder, {ip_}));
+  }
+  net::Credentials& credentials(int member) {
+    const Path certs = root_ / "certs";
+    return forever<net::Credentials>(net::TlsFiles{
+        certs / "ca.pem", certs / (name(member) + ".pem"), certs / (name(member) + ".key")});
+  }
+  store::Etcd& connect(int member) { return forever<store::Etcd>(credentials(member), members_); }
+
+  void start(int member, const std::string& abandon = "") {
+    std::vector<std::string> command{TEST_KEEPER, root_, name(member),
+                                     std::to_string(boots_[member]), abandon};
+    for (const auto& [name, at] : members_) command.push_back(name + "=" + at);
+    std::vector<char*> arguments;
+    for (std::string& argument : command) arguments.push_back(argument.data());
+    arguments.push_back(nullptr);
+    if ((keepers_[member] = fork()) != 0) return setpgid(keepers_[member], 0), void();
+    setpgid(0, 0);
+    prctl(PR_SET_PDEATHSIG, SIGKILL);
+    execv(arguments[0], arguments.data());
+    _exit(127);
+  }
+
+  void signal(int member, int number) {
+    if (keepers_[member] != 0) ::kill(-keepers_[member], number);
+  }
+  void kill(int member) {
+    prctl(PR_SET_CHILD_SUBREAPER, 1);  // so as to wait for its etcd too
+    signal(member, SIGKILL);
+    while (keepers_[member] != 0 && waitpid(-keepers_[member], nullptr, 0) > 0) continue;
+    keepers_[member] = 0;
+  }
+  void cut_power(int member) {
+    kill(member);
+    ++boots_[member];
+  }
+  void wipe(int member) {
+    cut_power(member);
+    std::filesystem::remove_all(disk(member));
+  }
+  void back_up(int member) {
+    signal(member, SIGSTOP);
+    std::filesystem::copy(disk(member), backup(member), std::filesystem::copy_options::recursive);
+    signal(member, SIGCONT);
+  }
+  void put_back_old_disk(int member) {
+    std::filesystem::remove_all(disk(member));
+    std::filesystem::rename(backup(member), disk(member));
+  }
+
+  // Waits until that many members vote and are up to date. Returns the leader.
+  Task<int> healthy(size_t count) {
+    for (const Time deadline = now() + 120s; now() < deadline; co_await sleep(20ms)) {
+      const auto health = co_await client_->health();
+      size_t ready = 0;
+      int leader = -1;
+      for (size_t i = 0; i < health.size(); ++i) {
+        ready += health[i].healthy && std::filesystem::exists(disk(i) / "store" / "current");
+        if (health[i].leader) leader = i;
+      }
+      if (ready >= count && leader >= 0) co_return leader;
+    }
+    throw Error(Error::kFailed, "the store never had {} healthy members", count);
+  }
+
+  Task<> put(std::string key, std::string value) {
+    co_await client_->transact({.writes = {{key, value}}}, 60s);
+  }
+  Task<std::string> get(std::string key, Duration timeout = 60s) {
+    co_return (co_await client_->transact({.expect = {{key, 0}}}, timeout)).found[key].value;
+  }
+
+ private:
+  static Path make_root() {
+    std::string pattern = testing::TempDir() + "gangway-store-XXXXXX";
+    return mkdtemp(pattern.data());
+  }
+  Path backup(int member) const { return root_ / (name(member) + ".old"); }
+
+  const Path root_ = make_root();
+  const std::string ip_ =
+      fmt::format("127.{}.{}.{}", 1 + random_id() % 250, random_id() % 250, 1 + random_id() % 250);
+  const net::Authority authority_ = net::Authority::create(root_ / "certs");
+  store::Members members_;
+  std::vector<pid_t> keepers_;
+  std::vector<int> boots_;
+  store::Etcd* client_;
+};
+
+}  // namespace gangway

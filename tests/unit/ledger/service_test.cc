@@ -1,0 +1,233 @@
+#include "ledger/service.h"
+
+#include "ledger/client.h"
+#include "ledger/election.h"
+#include "support/store_cluster.h"
+
+namespace gangway::ledger {
+namespace {
+
+using proto::ChangeGuest;
+using proto::ContestLead;
+using proto::GuestRecord;
+using proto::MoveRecord;
+
+struct ControlHost {
+  ControlHost(StoreCluster& cluster, int index)
+      : network(cluster.credentials(index), cluster.address(21000 + index), 60s),
+        ledger(cluster.connect(index)),
+        service(ledger, network.router()) {
+    network.listen();
+  }
+  net::Network network;
+  Ledger ledger;
+  Service service;
+};
+
+// Repeats a call until its outcome is known, as every real caller does.
+template <typename Call>
+auto settle(Call call) -> decltype(call()) {
+  for (;;) {
+    try {
+      co_return co_await call();
+    } catch (const Error& error) {
+      if (error.kind() != Error::kUnknown) throw;
+    }
+  }
+}
+
+class ServiceTest : public testing::Test {
+ protected:
+  static constexpr uint64_t kInstance = 100;
+
+  // A guest runs on "source", and a drain is running. The replica of control host 2 never starts,
+  // so it is as far behind as can be.
+  Task<> prepare() {
+    co_await cluster_.healthy(3);
+    for (int i = 0; i < 3; ++i)
+      control_.push_back(&StoreCluster::forever<ControlHost>(cluster_, i));
+    for (int i = 0; i < 2; ++i) control_[i]->ledger.replica.start();
+    source_ = co_await host("source", {0, 1});
+    destination_ = co_await host("destination", {1, 0});
+    proto::GuestDefinition definition;
+    definition.set_name("g");
+    Effect effect = create(definition, record_of("source"), kInstance);
+    effect.guest->set_state(GuestRecord::RUNNING);
+    store::Transaction transaction;
+    ledger().stage(transaction, "g", 0, effect);
+    ledger().drains.put(transaction, "d", 0, {});
+    co_await cluster_.etcd().transact(transaction, 60s);
+  }
+
+  static proto::HostRecord record_of(const std::string& name, const std::string& boot = "boot") {
+    proto::HostRecord record;
+    record.set_name(name);
+    record.set_rack("r1");
+    record.set_boot_id(boot);
+    return record;
+  }
+
+  Task<Client*> host(std::string name, std::vector<int> through) {
+    auto& network = StoreCluster::forever<net::Network>(
+        cluster_.credentials({name, net::Identity::Role::kHost, "r1"}), cluster_.address(22000),
+        60s);
+    std::vector<std::string> addresses;
+    for (const int index : through) addresses.push_back(cluster_.address(21000 + index));
+    Client& client = StoreCluster::forever<Client>(network, addresses);
+    co_await settle([&] { return client.register_host(record_of(name)); });
+    co_return &client;
+  }
+
+  static Task<GuestRecord> change(Client* client, ChangeGuest change) {
+    change.set_guest("g");
+    co_return (co_await settle([&] { return client->change(change); })).value();
+  }
+  static ChangeGuest open(uint64_t id, uint64_t instance = kInstance,
+                          const std::string& to = "destination") {
+    ChangeGuest change;
+    change.mutable_open()->set_id(id);
+    change.mutable_open()->set_instance(instance);
+    change.mutable_open()->set_gang("d");
+    change.mutable_open()->set_destination(to);
+    return change;
+  }
+  static ChangeGuest commit(uint64_t id) {
+    ChangeGuest change;
+    change.mutable_commit()->set_id(id);
+    change.mutable_commit()->set_boot_id("boot");
+    return change;
+  }
+  static ChangeGuest abort(uint64_t id) {
+    ChangeGuest change;
+    change.mutable_abort()->set_id(id);
+    return change;
+  }
+  template <typename T>
+  static Task<Error::Kind> refusal(Task<T> call) {
+    const auto make = [&]() -> Task<> { co_await std::move(call); };
+    co_return (co_await attempt(make())).value().kind();
+  }
+
+  Ledger& ledger() { return control_[0]->ledger; }
+  Task<> catch_up() {
+    return settle([this] { return ledger().replica.catch_up(); });
+  }
+
+  StoreCluster cluster_{3};
+  std::vector<ControlHost*> control_;
+  Client* source_ = nullptr;
+  Client* destination_ = nullptr;
+};
+
+TEST_F(ServiceTest, BothEndsOfARaceBetweenCommitAndAbortLearnTheSameOutcome) {
+  run([&]() -> Task<> {
+    co_await prepare();
+    uint64_t instance = kInstance;
+    std::string to = "destination";
+    std::string from = "source";
+    for (uint64_t id = 1; id <= 40; ++id) {
+      EXPECT_EQ((co_await change(source_, open(id, instance, to))).move().id(), id);
+      GuestRecord at_source;
+      GuestRecord at_destination;
+      Group race;
+      race.start([&]() -> Task<> { at_source = co_await change(source_, abort(id)); });
+      race.start([&]() -> Task<> { at_destination = co_await change(destination_, commit(id)); });
+      co_await race.join();
+      EXPECT_EQ(at_source.SerializeAsString(), at_destination.SerializeAsString());
+      co_await catch_up();
+      const bool committed = at_source.instance() == id;
+      EXPECT_EQ(ledger().moves.find(move_name(id))->outcome(),
+                committed ? MoveRecord::COMMITTED : MoveRecord::ABORTED);
+      if (committed) instance = id, std::swap(source_, destination_), std::swap(from, to);
+    }
+  });
+}
+
+TEST_F(ServiceTest, AControlHostThatIsBehindStillAnswersRightly) {
+  run([&]() -> Task<> {
+    co_await prepare();
+    Client* source = co_await host("source", {2});
+    Client* destination = co_await host("destination", {2});
+    co_await change(source, abort(1));
+    EXPECT_FALSE((co_await change(source, open(1))).has_move());
+    EXPECT_TRUE((co_await change(source, open(2))).has_move());
+    EXPECT_EQ((co_await change(destination, commit(2))).owner(), "destination");
+    EXPECT_EQ((co_await change(source, abort(2))).owner(), "destination");
+  });
+}
+
+TEST_F(ServiceTest, OneHostCannotActAsAnother) {
+  run([&]() -> Task<> {
+    co_await prepare();
+    Client* stranger = co_await host("stranger", {0});
+    EXPECT_EQ(co_await refusal(change(stranger, open(1))), Error::kDenied);
+    co_await change(source_, open(1));
+    EXPECT_EQ(co_await refusal(change(stranger, commit(1))), Error::kDenied);
+    EXPECT_EQ(co_await refusal(change(source_, commit(1))), Error::kDenied);
+    EXPECT_EQ(co_await refusal(change(stranger, abort(1))), Error::kDenied);
+    EXPECT_TRUE((co_await change(stranger, abort(0))).has_move());
+    EXPECT_EQ(co_await refusal(stranger->register_host(record_of("source"))), Error::kDenied);
+  });
+}
+
+TEST_F(ServiceTest, ListsDutiesAsFreshAsTheCall) {
+  run([&]() -> Task<> {
+    co_await prepare();
+    const auto duties = [&] { return settle([&] { return destination_->duties(); }); };
+    EXPECT_EQ((co_await duties()).guests_size(), 0);
+    co_await change(source_, open(1));
+    EXPECT_EQ((co_await duties()).guests_size(), 1);
+    co_await change(source_, abort(1));
+    EXPECT_EQ((co_await duties()).guests_size(), 0);
+    EXPECT_EQ((co_await duties()).open_gangs_size(), 1);
+  });
+}
+
+TEST_F(ServiceTest, OneHostTakesEachTermOfARack) {
+  run([&]() -> Task<> {
+    co_await prepare();
+    const auto contest = [&](Client* client, ContestLead::Action action, int64_t term) {
+      ContestLead request;
+      request.set_action(action);
+      request.set_term(term);
+      return settle([=] { return client->contest_lead(request); });
+    };
+    const proto::Lead first = co_await contest(source_, ContestLead::TAKE, 0);
+    EXPECT_EQ((co_await contest(destination_, ContestLead::TAKE, 0)).record().host(), "source");
+    const proto::Lead second = co_await contest(destination_, ContestLead::TAKE, first.term());
+    EXPECT_GT(second.term(), first.term());
+    EXPECT_EQ((co_await contest(source_, ContestLead::CONFIRM, 0)).term(), second.term());
+  });
+}
+
+TEST_F(ServiceTest, ADeposedCoordinatorCannotWrite) {
+  run([&]() -> Task<> {
+    co_await prepare();
+    // One that was elected and has since stopped: its pulse stands still.
+    proto::CoordinatorRecord self;
+    self.set_name("stopped");
+    store::Transaction elect;
+    ledger().offices.put(elect, Ledger::kCoordinator, 0, self);
+    co_await cluster_.etcd().transact(elect, 60s);
+    co_await catch_up();
+    const Term old{ledger().offices.revision(Ledger::kCoordinator)};
+
+    self.set_name("c0");
+    auto& election = StoreCluster::forever<Election>(ledger(), self);
+    election.start();
+    const Term term = co_await election.win();
+    EXPECT_GT(term, old);
+    const auto remove = [&](Term as) {
+      return settle([=, this] {
+        return ledger().write(as, "g", ledger().guests.revision("g"), {.remove = true});
+      });
+    };
+    EXPECT_EQ(co_await refusal(remove(old)), Error::kConflict);
+    EXPECT_EQ(ledger().guests_of("source").size(), 1);
+    co_await remove(term);
+    EXPECT_EQ(ledger().guests_of("source").size(), 0);
+  });
+}
+
+}  // namespace
+}  // namespace gangway::ledger

@@ -1,0 +1,46 @@
+#include "store/revival.h"
+
+#include <gtest/gtest.h>
+
+#include "base/error.h"
+
+namespace gangway::store {
+namespace {
+
+TEST(Revival, ALaterTermBeatsALongerLog) {
+  const auto plan = plan_revival(3, {{"a", {2, 90}}, {"b", {3, 10}}, {"c", {2, 80}}}, {}, 0);
+  EXPECT_TRUE(plan.contains("a") && plan.contains("b") && !plan.contains("c"));
+}
+
+TEST(Revival, FoundsAStoreOnlyIfNoLogHasHistory) {
+  EXPECT_EQ(plan_revival(3, {{"a", {1, 3}}, {"b", {}}, {"c", {}}}, {}, 0).at("a"),
+            proto::StartMember::FOUNDING);
+  EXPECT_THROW(plan_revival(3, {{"a", {2, 4}}, {"b", {}}, {"c", {}}}, {}, 0), Error);
+  EXPECT_THROW(plan_revival(3, {{"b", {}}, {"c", {}}}, {"a"}, 0), Error);
+}
+
+TEST(Revival, StartsAMajorityInWhichLaggardsAreAMinority) {
+  const std::vector<LogEnd> choices{{}, {2, 5}, {2, 9}, {3, 7}};
+  for (const size_t size : {3, 5}) {
+    for (unsigned draw = 0; draw < 1U << (2 * size); ++draw) {
+      std::map<std::string, LogEnd> logs;
+      LogEnd best;
+      size_t empty = 0;
+      for (size_t i = 0; i < size; ++i) {
+        best = std::max(best, logs[std::to_string(i)] = choices[draw >> (2 * i) & 3]);
+        empty += (draw >> (2 * i) & 3) == 0;
+      }
+      if (empty >= majority_of(size)) continue;
+      for (size_t round = 0; round < size; ++round) {
+        const auto plan = plan_revival(size, logs, {}, round);
+        const size_t laggards = std::ranges::count_if(
+            plan, [&](const auto& started) { return logs[started.first] < best; });
+        EXPECT_GE(plan.size(), majority_of(size));
+        EXPECT_LT(laggards, majority_of(size - 1));  // even while one member is rejoining
+      }
+    }
+  }
+}
+
+}  // namespace
+}  // namespace gangway::store

@@ -44,6 +44,7 @@ def write_host(layout, scenario, name, addresses, ports):
         "name": name,
         "address": endpoint(name, "host"),
         "data_dir": files.data_dir,
+        "boot_id_file": files.boot_id,
         "tls": _tls(layout, name),
     }
     if rack := scenario.rack_of(name):
@@ -52,7 +53,6 @@ def write_host(layout, scenario, name, addresses, ports):
             "control_hosts": [endpoint(host, "host") for host in CONTROL_HOSTS],
             "memory": f"{scenario.racks[rack].host_memory // 1024}KiB",
             "run_dir": files.run_dir,
-            "boot_id_file": files.boot_id,
             "guests": {"emulated_program": program("gangway-guest")},
             "log": {"arrivals": files.arrivals},
         }

@@ -29,6 +29,8 @@ layer(dedup gangway_vault gangway_guest)
 layer(move gangway_dedup)
 layer(agent gangway_move)
 layer(drain gangway_ledger)
+# Clang finds a deprecated call inside libstdc++ 12's own std::stable_sort.
+target_compile_options(gangway_drain PRIVATE -Wno-deprecated-declarations)
 layer(api gangway_drain)
 layer(daemon gangway_agent gangway_api)
 layer(cli gangway_net CLI11::CLI11)

@@ -8,10 +8,6 @@
 
 namespace gangway::daemon {
 
-#if 1  // TODO: remove this stand-in once the ledger and the coordinator can be linked.
-Task<> run_control_host(const Config&, const ControlHostConfig&) { throw Error(Error::kFailed, "not yet"); }
-Task<> run_store(const Config&, const ControlHostConfig&, std::vector<std::string>) { throw Error(Error::kFailed, "not yet"); }
-#else
 Task<> run_control_host(const Config& config, const ControlHostConfig& host) {
   net::Credentials credentials(config.tls);
   net::Network network(credentials, config.address, config.failure_timeout);
@@ -44,6 +40,5 @@ Task<> run_store(const Config& config, const ControlHostConfig& host,
                       .patience = config.failure_timeout,
                       .abandon = std::move(abandon)});
 }
-#endif
 
 }  // namespace gangway::daemon

@@ -2,18 +2,16 @@
 
 #include <memory>
 #include <string>
-#include <vector>
 
+#include "drain/records.h"
+#include "drain/settings.h"
+#include "ledger/election.h"
 #include "net/network.h"
 #include "proto/api.pb.h"
 
 namespace gangway::drain {
 
-struct Settings {
-  uint64_t default_cap = 0;  // bits a second
-  uint32_t copies = 2;
-  std::vector<std::string> power_probe;  // a command, or empty
-};
+class Office;
 
 // Everything that an administrator can ask for; proto/api.proto says what each request means.
 // `actor` is the name on the caller's certificate, for the event log: whether the caller may make
@@ -21,8 +19,17 @@ struct Settings {
 //
 // Every call throws Error::kUnknown unless this control host is the coordinator, or if it stops
 // being so meanwhile; all are safe to repeat at the next one. Bad input is kInvalid or kNotFound.
+//
+//   coordinator.cc         terms of office, and drains
+//   coordinator_places.cc  racks, hosts, groups, status and events
+//   coordinator_guests.cc  guests and their images
+//   office.h               the loop that carries all of it out
 class Coordinator {
  public:
+  // Before the replica starts. It lives as long as the loop runs.
+  Coordinator(net::Network& network, ledger::Ledger& ledger, ledger::Election& election,
+              Settings settings);
+  Task<> run();  // serves each term that this host wins; never returns
   bool leading() const;
 
   // Throws kConflict if the request's deadline cannot be met, and says what cap would meet it.
@@ -46,11 +53,22 @@ class Coordinator {
   Task<api::VmList> delete_vms(api::VmNames request, std::string actor);
   Task<api::VmList> reboot_vms(api::VmNames request, std::string actor);  // stranded ones only
   api::VmList list_vms();
-  api::ImageSource locate_image(const std::string& guest);
+  api::ImageSource locate_image(const std::string& name);
   Task<api::Pruned> prune_images(api::PruneImages request, std::string actor);
 
   Task<api::Status> status();
   api::EventList list_events(const api::ListEvents& request);
+
+ private:
+  std::shared_ptr<Office> office() const;  // throws unless leading
+  Task<api::VmList> settled(Office& office, Names guests) const;
+
+  net::Network& network_;
+  ledger::Ledger& ledger_;
+  ledger::Election& election_;
+  const Settings settings_;
+  Records records_;
+  std::shared_ptr<Office> office_;
 };
 
 }  // namespace gangway::drain

@@ -75,6 +75,7 @@ Task<> ask_health(Gateway& member, Etcd::MemberHealth& health) {
     health.revision = revision_of(status);
     health.database_bytes = number_in(status, "dbSize");
     const bool learner = status.value("isLearner", false);
+    health.learner = learner;
     health.voting = !learner && leader != 0;
     if (learner) {
       health.trouble = "it is catching up, and has no vote yet";

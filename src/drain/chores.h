@@ -1,0 +1,34 @@
+#pragma once
+
+#include "drain/cluster.h"
+
+namespace gangway::drain {
+
+// Guests that need looking at, each at a time of its own and by one task at a time. Loop only.
+class Chores {
+ public:
+  // Looks at one guest, and says when to look again, if at all. It may call write().
+  using Look = std::function<std::optional<Duration>(const std::string& guest)>;
+
+  Chores(Cluster& cluster, Look look) : cluster_(cluster), look_(std::move(look)) {}
+
+  void add(const std::string& guest, Duration after = {});
+  void step();  // does a bounded part of what is due
+
+  // Changes the record of the guest being looked at, if it is still as it is now. Afterwards,
+  // whatever the outcome, the guest is looked at again and `held` is let go.
+  void write(const std::string& guest, ledger::Effect effect, std::optional<Event> event = {},
+             Cluster::Booking held = {});
+
+  // Every guest that is to be looked at, and when.
+  const std::map<std::string, Time>& pending() const { return due_; }
+
+ private:
+  Cluster& cluster_;
+  const Look look_;
+  std::map<std::string, Time> due_;
+  std::set<std::pair<Time, std::string>> by_time_;
+  Names writing_;
+};
+
+}  // namespace gangway::drain

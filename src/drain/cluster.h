@@ -1,0 +1,62 @@
+#pragma once
+
+#include "drain/racks.h"
+#include "drain/settings.h"
+
+namespace gangway::drain {
+
+// What every part of the coordinator works from in one term: the ledger, the racks' reports, and
+// the room that has been promised to guests whose records do not show it yet. Loop only.
+class Cluster {
+ public:
+  Cluster(const Settings& settings, Records& records, ledger::Election& election, ledger::Term term,
+          net::Network& network)
+      : settings(settings),
+        records(records),
+        ledger(records.ledger),
+        tenure(records, election, term),
+        racks(records, tenure, network) {}
+
+  const Settings& settings;
+  Records& records;
+  ledger::Ledger& ledger;
+  Tenure tenure;
+  Racks racks;
+
+  // Holds room on a host for as long as it lives, which must not be longer than the Cluster.
+  using Booking = std::shared_ptr<void>;
+  enum class Purpose { kMove, kStart };
+  Booking book(const std::string& host, const proto::GuestDefinition& guest, Purpose purpose);
+
+  uint64_t free_memory(const std::string& host) const;
+  bool fits(const proto::GuestDefinition& guest, const std::string& host) const;
+  bool takes_guests(const std::string& host) const;  // live, and not cordoned
+  // The groups that want separate hosts and have a guest on this one, or on its way there.
+  Names exclusive_groups(const std::string& host) const;
+  bool is_exclusive(const std::string& group) const;
+  bool may_move_more(const std::string& group) const;
+
+  // An order that has been withdrawn may have been started just before.
+  void note_withdrawal(const std::string& destination) { withdrawn_[destination] = now(); }
+  bool may_receive_guest(const std::string& host) const;
+
+ private:
+  absl::flat_hash_map<std::string, Records::Load> booked_;
+  absl::flat_hash_map<std::string, uint32_t> ordered_in_group_;
+  absl::flat_hash_map<std::string, Time> withdrawn_;
+};
+
+// Of the hosts that `suits` accepts, the one with the most free memory. Empty if there is none.
+std::string roomiest(const Cluster& cluster, const auto& hosts, const auto& suits) {
+  const std::string* best = nullptr;
+  uint64_t most = 0;
+  for (const std::string& host : hosts) {
+    const uint64_t free = cluster.free_memory(host);
+    if ((best != nullptr && free <= most) || !suits(host)) continue;
+    best = &host;
+    most = free;
+  }
+  return best != nullptr ? *best : "";
+}
+
+}  // namespace gangway::drain

@@ -1,0 +1,321 @@
+#include "drain/drain.h"
+
+namespace gangway::drain {
+namespace {
+
+// A guest sent to the wrong rack costs about as long as this, so the survey is worth waiting for.
+constexpr Duration kSurveyWait = 1s;
+constexpr Duration kSurveyAgain = 3s;
+constexpr Duration kLookForRoomAgain = 1s;
+
+// A short list of orders leaves more guests to be planned again, and a long one gives the lead
+// more choice, and enough to do between two Directs when guests are small.
+constexpr size_t kFewestOrders = 8;
+constexpr size_t kMostOrders = 24;
+constexpr size_t kGuestsPerOrder = 6;
+constexpr uint64_t kThinCap = 20'000'000;
+
+// Orders of the previous coordinator may be opening into any permitted rack for this long.
+constexpr Duration kInheritedOrders = 2s;
+
+}  // namespace
+
+Drain::Drain(Cluster& cluster, const proto::DrainRecord& record, std::function<Rivals()> rivals)
+    : cluster_(cluster), record_(record), rivals_(std::move(rivals)), survey_(cluster) {
+  for (const auto& host : cluster.records.hosts_in(record)) touch(cluster.records.rack_of(host));
+  for (const auto& guest : cluster.records.guests_in(record)) note_guest(guest);
+  for (const auto& move : cluster.records.moves_of(id()))
+    note_move(*cluster.ledger.moves.find(move));
+}
+
+void Drain::step(const Changes& changes) {
+  record_ = *cluster_.ledger.drains.find(id());
+  for (const auto& guest : changes.guests) note_guest(guest);
+  for (const auto& name : changes.moves) {
+    if (const auto* move = cluster_.ledger.moves.find(name)) note_move(*move);
+  }
+  stale_plan_ |= !changes.hosts.empty() || changes.places || changes.drains;
+  if (record_.state() == proto::DrainRecord::RUNNING && cluster_.racks.roll_called()) {
+    consider_surveying();
+    consider_planning();
+  }
+  for (auto& [rack, source] : sources_) give_orders(source);
+  consider_closing();
+}
+
+void Drain::touch(const std::string& rack) {
+  if (!touched_.contains(rack)) touched_[rack] = cluster_.racks.uplink(rack);
+}
+
+void Drain::note_guest(const std::string& name) {
+  const auto* guest = cluster_.ledger.guests.find(name);
+  const auto known = leavers_.find(name);
+  if (guest == nullptr || !cluster_.records.covers(record_, guest->owner())) {
+    if (known != leavers_.end()) set_stage(known->second, Leaver::kGone);
+    return;
+  }
+  Leaver& leaver = leavers_[name];
+  if (known == leavers_.end()) {
+    ++in_stage_[leaver.stage];
+    ++sources_[cluster_.records.rack_of(guest->owner())].guests;
+  }
+  if (leaver.source != guest->owner()) set_stage(leaver, Leaver::kGone);
+  leaver.name = name;
+  leaver.source = guest->owner();
+  leaver.definition = guest->definition();
+  leaver.definition.clear_kind();
+  leaver.stranded.clear();
+  if (guest->has_move()) {
+    set_stage(leaver, Leaver::kMoving);
+    leaver.destination = guest->move().destination();
+    touch(*entered_.insert(cluster_.records.rack_of(leaver.destination)).first);
+  } else if (guest->state() != proto::GuestRecord::RUNNING) {
+    set_stage(leaver, Leaver::kDown);
+    if (guest->state() == proto::GuestRecord::STRANDED) {
+      leaver.stranded = guest->trouble().empty() ? "no reason was given" : guest->trouble();
+    }
+  } else if (leaver.stage != Leaver::kWaiting && leaver.stage != Leaver::kOrdered) {
+    set_stage(leaver, Leaver::kWaiting);
+    leaver.destination.clear();
+    stale_plan_ = true;
+  }
+}
+
+void Drain::note_move(const proto::MoveRecord& move) {
+  const auto known = leavers_.find(move.guest());
+  if (known != leavers_.end() && known->second.stage == Leaver::kOrdered &&
+      known->second.order.id() == move.id()) {
+    set_stage(known->second, Leaver::kWaiting);
+    known->second.not_before = now() + 100ms;
+  }
+  if (move.gang() != id()) return;
+  last_decision_ = now();
+  const std::string& rack = cluster_.records.rack_of(move.destination());
+  touch(*entered_.insert(rack).first);
+  if (known == leavers_.end()) ++in_stage_[Leaver::kGone];
+  Leaver& leaver = leavers_[move.guest()];
+  if (move.outcome() == proto::MoveRecord::COMMITTED) {
+    survey_.note_arrival(move.guest(), rack);
+  } else {
+    leaver.note_abort(move);
+    stale_plan_ = true;
+  }
+}
+
+void Drain::set_stage(Leaver& leaver, Leaver::Stage stage) {
+  --in_stage_[leaver.stage];
+  ++in_stage_[stage];
+  leaver.stage = stage;
+  if (stage != Leaver::kOrdered) leaver.booking.reset();
+  if (stage == Leaver::kMoving) {
+    moving_.insert(&leaver);
+  } else {
+    moving_.erase(&leaver);
+  }
+}
+
+// ---- Planning. Whatever has not been ordered is planned afresh whenever anything has changed.
+
+void Drain::consider_surveying() {
+  if (surveying_ || (surveyed_ != Time() && now() < surveyed_ + kSurveyAgain)) return;
+  surveyed_ = now();
+  std::vector<std::string> unknown;
+  for (const auto& [name, leaver] : leavers_) {
+    if (leaver.stage == Leaver::kGone || leaver.stage == Leaver::kDown) continue;
+    if (!survey_.knows(name) && cluster_.racks.live(leaver.source)) unknown.push_back(name);
+  }
+  if (unknown.empty()) return;
+  surveying_ = true;
+  cluster_.tenure.start("surveying", [this, self = shared_from_this(), unknown]() -> Task<> {
+    co_await attempt(survey_.take(record_, unknown));
+    spdlog::info("surveyed {} guests in {} (drain={})", unknown.size(),
+                 format_duration(now() - surveyed_), id());
+    surveying_ = false;
+    stale_plan_ = true;
+    cluster_.tenure.wake();
+  });
+}
+
+void Drain::consider_planning() {
+  const size_t waiting = in_stage_[Leaver::kWaiting];
+  // Estimates drift from the truth, so racks that must finish together need correcting.
+  stale_plan_ |= waiting >= kFewestOrders && waiting <= waiting_when_planned_ / 2;
+  stale_plan_ |= unplaced_ && now() >= next_plan_ + kLookForRoomAgain;
+  if (!stale_plan_ || planning_ || waiting == 0 || now() < next_plan_) return;
+  if (surveying_ && waiting_when_planned_ == 0 && now() < surveyed_ + kSurveyWait) return;
+  planning_ = true;
+  cluster_.tenure.start("planning", [this, self = shared_from_this()]() -> Task<> {
+    const Time start = now();
+    const auto error = co_await attempt(plan());
+    planning_ = false;
+    next_plan_ = now() + 2 * (now() - start);
+    cluster_.tenure.wake();
+    if (error) throw Error(*error);
+  });
+}
+
+Task<> Drain::plan() {
+  const Time start = now();
+  stale_plan_ = false;
+  waiting_when_planned_ = in_stage_[Leaver::kWaiting];
+  const Plan plan = co_await make_plan(cluster_, survey_, plan_request());
+  adopt(plan);
+  spdlog::info("planned {} moves in {}: {} to cross in {:.1f} s (drain={})", plan.steps.size(),
+               format_duration(now() - start), format_bytes(plan.totals.core_bytes()),
+               plan.totals.seconds(), id());
+}
+
+PlanRequest Drain::plan_request() const {
+  PlanRequest request{.drain = record_, .rivals = rivals_()};
+  for (const auto& [name, leaver] : leavers_) {
+    // The ledger may be a step ahead of the leavers.
+    if (leaver.stage == Leaver::kGone || cluster_.ledger.guests.find(name) == nullptr) continue;
+    if (leaver.stage == Leaver::kOrdered || leaver.stage == Leaver::kMoving) {
+      const double left = leaver.stage == Leaver::kMoving ? 0.5 : 1;
+      request.underway.push_back({name, leaver.destination, left * leaver.core_bytes});
+    } else if (leaver.stage == Leaver::kWaiting && !leaver.given_up()) {
+      request.waiting.push_back(
+          {name, cluster_.records.rack_of(leaver.tried), leaver.hosts_to_avoid()});
+    }
+  }
+  request.progress = 1 - 1.0 * request.waiting.size() / leavers_.size();
+  return request;
+}
+
+void Drain::adopt(const Plan& plan) {
+  for (auto& [rack, source] : sources_) {
+    source.queue.remove_if([](const Leaver* leaver) { return leaver->stage != Leaver::kOrdered; });
+  }
+  unplaced_ = false;
+  size_t planned = 0;
+  // Second attempts go first: the destination has many of their pages, which are growing stale.
+  for (const bool retries : {true, false}) {
+    for (const auto& [move, heavy, may_fit_later] : plan.steps) {
+      Leaver& leaver = leavers_.at(move.guest());
+      if (leaver.stage != Leaver::kWaiting || leaver.tried.empty() == retries) continue;
+      ++planned;
+      leaver.destination = move.destination();
+      leaver.core_bytes = move.core_bytes();
+      leaver.heavy = heavy;
+      leaver.note_no_place(move.refused(), may_fit_later);
+      if (leaver.destination.empty()) {
+        unplaced_ = true;
+      } else {
+        touch(move.destination_rack());
+        sources_[cluster_.records.rack_of(leaver.source)].queue.push_back(&leaver);
+      }
+    }
+  }
+  // An order may have been withdrawn meanwhile, and its guest is then in no queue.
+  const auto expected = std::ranges::count_if(leavers_, [](const auto& entry) {
+    return entry.second.stage == Leaver::kWaiting && !entry.second.given_up();
+  });
+  stale_plan_ |= std::cmp_less(planned, expected);
+}
+
+// ---- Orders
+
+void Drain::give_orders(Source& source) {
+  const size_t most = record_.cap_bits_per_second() < kThinCap
+                          ? kFewestOrders
+                          : std::clamp(source.guests / kGuestsPerOrder, kFewestOrders, kMostOrders);
+  std::vector<Leaver*> ordered;
+  for (auto entry = source.queue.begin(); entry != source.queue.end();) {
+    Leaver& leaver = **entry;
+    if (leaver.stage == Leaver::kOrdered && !is_possible(leaver)) withdraw(leaver);
+    if (leaver.stage == Leaver::kOrdered) ordered.push_back(&leaver);
+    const bool queued = leaver.stage == Leaver::kOrdered ||
+                        (leaver.stage == Leaver::kWaiting && !leaver.destination.empty());
+    entry = queued ? std::next(entry) : source.queue.erase(entry);
+  }
+
+  const auto heavy_here = [&](const Leaver* leaver) {
+    return leaver->heavy && &sources_[cluster_.records.rack_of(leaver->source)] == &source;
+  };
+  bool heavy = std::ranges::any_of(ordered, heavy_here) || std::ranges::any_of(moving_, heavy_here);
+  const auto add_orders = [&](size_t up_to, bool despite_heavy) {
+    for (Leaver* leaver : source.queue) {
+      if (ordered.size() >= up_to) break;
+      if ((leaver->heavy && heavy && !despite_heavy) || !can_order(*leaver)) continue;
+      order(*leaver);
+      ordered.push_back(leaver);
+      heavy |= leaver->heavy;
+    }
+  };
+  add_orders(most, false);
+  add_orders(1, true);  // two heavy writers at once are better than an idle uplink
+
+  source.orders.clear();
+  for (const Leaver* leaver : ordered) source.orders.push_back(leaver->order);
+}
+
+bool Drain::is_possible(const Leaver& leaver) const {
+  return record_.state() == proto::DrainRecord::RUNNING && !closing_ &&
+         cluster_.racks.live(leaver.source) && cluster_.takes_guests(leaver.destination) &&
+         cluster_.racks.reachable(cluster_.records.rack_of(leaver.destination));
+}
+
+bool Drain::can_order(const Leaver& leaver) {
+  if (leaver.stage != Leaver::kWaiting || leaver.given_up() || now() < leaver.not_before ||
+      !is_possible(leaver) || !cluster_.may_move_more(leaver.definition.group()) ||
+      !cluster_.racks.expects(cluster_.records.rack_of(leaver.destination), id(),
+                              record_.cap_bits_per_second())) {
+    return false;
+  }
+  const bool fits = cluster_.fits(leaver.definition, leaver.destination);
+  stale_plan_ |= !fits;
+  return fits;
+}
+
+void Drain::order(Leaver& leaver) {
+  const proto::HostRecord& destination = *cluster_.ledger.hosts.find(leaver.destination);
+  leaver.order.set_id(random_id());
+  leaver.order.set_gang(id());
+  leaver.order.set_guest(leaver.name);
+  leaver.order.set_source(leaver.source);
+  leaver.order.set_destination(destination.name());
+  leaver.order.set_destination_rack(destination.rack());
+  leaver.order.set_destination_address(destination.address());
+  set_stage(leaver, Leaver::kOrdered);
+  leaver.booking = cluster_.book(destination.name(), leaver.definition, Cluster::Purpose::kMove);
+}
+
+void Drain::withdraw(Leaver& leaver) {
+  cluster_.note_withdrawal(leaver.destination);
+  set_stage(leaver, Leaver::kWaiting);
+}
+
+void Drain::add_wishes(std::map<std::string, Wishes>& wishes) const {
+  const auto limit = [&](const std::string& rack) -> Wishes& {
+    Wishes& wish = wishes[rack];
+    const uint64_t cap = record_.cap_bits_per_second();
+    wish.cap = wish.cap == 0 ? cap : std::min(wish.cap, cap);
+    return wish;
+  };
+  for (const auto& [rack, counters] : touched_) limit(rack).gangs.push_back(record_.gang());
+  if (record_.coordinator_term() != cluster_.tenure.term() && now() < began_ + kInheritedOrders) {
+    for (const auto& [rack, hosts] : cluster_.records.racks()) {
+      if (touched_.contains(rack) || (!record_.to().empty() && !has(record_.to(), rack))) continue;
+      limit(rack).gangs.push_back(record_.gang());
+    }
+  }
+  // Drains that leave the same rack take turns in its list.
+  for (const auto& [rack, source] : sources_) {
+    auto& orders = wishes[rack].orders;
+    for (size_t i = 0; i < source.orders.size(); ++i) {
+      orders.insert(orders.begin() + std::min(2 * i + 1, orders.size()), source.orders[i]);
+    }
+  }
+}
+
+void Drain::add_as_rival(Rivals& rivals) const {
+  for (const auto& [rack, counters] : touched_) {
+    rivals.caps[rack].push_back(record_.cap_bits_per_second());
+  }
+  for (const auto& [name, leaver] : leavers_) {
+    if (leaver.stage != Leaver::kWaiting || leaver.destination.empty()) continue;
+    rivals.memory[leaver.destination] += leaver.definition.memory_bytes();
+  }
+}
+
+}  // namespace gangway::drain

@@ -1,0 +1,90 @@
+#pragma once
+
+#include <list>
+
+#include "drain/leaver.h"
+#include "drain/plan.h"
+
+namespace gangway::drain {
+
+// Carries out one open drain: plans it, keeps each source rack supplied with orders, and closes it.
+// All that it knows can be rebuilt from the ledger, as it is when a coordinator takes over.
+//
+//   drain.cc           follows the ledger, plans, and gives orders
+//   drain_progress.cc  says how far it is, and closes it
+class Drain : public std::enable_shared_from_this<Drain> {
+ public:
+  Drain(Cluster& cluster, const proto::DrainRecord& record, std::function<Rivals()> rivals);
+
+  // The drain's record must still be open.
+  void step(const Changes& changes);
+  void add_wishes(std::map<std::string, Wishes>& wishes) const;
+  void add_as_rival(Rivals& rivals) const;
+
+  void reclaim_space() const;  // once it has finished
+
+  api::Drain progress(const proto::DrainRecord& current) const;
+  bool includes(const std::string& guest) const { return leavers_.contains(guest); }
+
+ private:
+  // The guests that are to leave one rack.
+  struct Source {
+    std::list<Leaver*> queue;  // those ordered or waiting with a destination, in order
+    std::vector<proto::MoveOrder> orders;
+    size_t guests = 0;
+  };
+
+  const std::string& id() const { return record_.gang().id(); }
+  void note_guest(const std::string& name);
+  void note_move(const proto::MoveRecord& move);
+  void set_stage(Leaver& leaver, Leaver::Stage stage);
+  void withdraw(Leaver& leaver);
+  void touch(const std::string& rack);
+
+  void consider_planning();
+  void consider_surveying();
+  Task<> plan();
+  PlanRequest plan_request() const;
+  void adopt(const Plan& plan);
+
+  void give_orders(Source& source);
+  bool can_order(const Leaver& leaver);
+  bool is_possible(const Leaver& leaver) const;
+  void order(Leaver& leaver);
+
+  std::string obstacle() const;
+  void consider_closing();
+  bool has_all_accounts() const;
+  bool may_have_resent() const;
+  Task<> close();
+  Task<> count_resends(std::string rack, api::Drain& summary);
+  void add_leavers(api::Drain& progress) const;
+  api::Straggler describe(const Leaver& leaver) const;
+
+  Cluster& cluster_;
+  proto::DrainRecord record_;
+  const std::function<Rivals()> rivals_;
+  const Time began_ = now();
+
+  std::map<std::string, Leaver> leavers_;  // never removed
+  std::array<size_t, Leaver::kDown + 1> in_stage_{};
+  std::set<const Leaver*> moving_;
+  std::map<std::string, Source> sources_;
+  std::map<std::string, api::Uplink> touched_;  // the racks it uses, with their counters at first
+  Names entered_;                               // those of them that a move was opened into
+  Time last_decision_;
+
+  Survey survey_;
+  bool surveying_ = false;
+  Time surveyed_;  // when the last survey began
+
+  bool planning_ = false;
+  bool stale_plan_ = true;
+  Time next_plan_;
+  size_t waiting_when_planned_ = 0;
+  bool unplaced_ = false;  // the last plan left somebody out
+  bool closing_ = false;
+  Time next_closing_;
+};
+
+}  // namespace gangway::drain

@@ -1,0 +1,221 @@
+#include "drain/drain.h"
+#include "drain/report.h"
+
+namespace gangway::drain {
+namespace {
+
+constexpr size_t kMostStragglers = 8;
+constexpr size_t kMostRefusals = 2000;  // the summary must fit in one record of the store
+constexpr Duration kAccountWait = 1s;
+constexpr Duration kTallyTimeout = 60s;
+constexpr Duration kTallyPatience = 30s;
+
+}  // namespace
+
+api::Drain Drain::progress(const proto::DrainRecord& current) const {
+  api::Drain progress = summarise(cluster_.records, current);
+  if (closing_) progress.set_state(proto::DrainRecord::CLOSING);
+  add_leavers(progress);
+
+  std::map<std::string, std::pair<double, double>> left;  // out of and into each rack
+  for (const auto& [name, leaver] : leavers_) {
+    if (leaver.stage == Leaver::kGone || leaver.stage == Leaver::kDown) continue;
+    const double bytes = leaver.core_bytes * (leaver.stage == Leaver::kMoving ? 0.5 : 1);
+    left[cluster_.records.rack_of(leaver.source)].first += bytes;
+    left[cluster_.records.rack_of(leaver.destination)].second += bytes;
+  }
+  for (const auto& [rack, at_first] : touched_) {
+    api::Uplink& uplink = *progress.add_uplinks() = cluster_.racks.uplink(rack);
+    uplink.set_bytes_out(uplink.bytes_out() - at_first.bytes_out());
+    uplink.set_bytes_in(uplink.bytes_in() - at_first.bytes_in());
+    uplink.set_idle_seconds(uplink.idle_seconds() - at_first.idle_seconds());
+    if (uplink.cap_bits_per_second() == 0) continue;
+    const double bits = 8 * std::max(left[rack].first, left[rack].second);
+    progress.set_seconds_left(
+        std::max(progress.seconds_left(), bits / uplink.cap_bits_per_second()));
+  }
+  if (moving_.empty() && in_stage_[Leaver::kOrdered] == 0) progress.set_waiting_for(obstacle());
+  return progress;
+}
+
+void Drain::add_leavers(api::Drain& progress) const {
+  auto& totals = *progress.mutable_moves();
+  std::vector<api::Straggler> stragglers;
+  for (const auto& [name, leaver] : leavers_) {
+    if (leaver.stage == Leaver::kGone) continue;
+    api::Straggler straggler = describe(leaver);
+    if (const std::string refusal = leaver.refusal(); !refusal.empty()) {
+      totals.set_refused(totals.refused() + 1);
+      straggler.set_reason(refusal);
+      if (totals.refused() <= kMostRefusals) *progress.add_refusals() = std::move(straggler);
+    } else if (leaver.stage == Leaver::kMoving || !straggler.reason().empty()) {
+      stragglers.push_back(std::move(straggler));
+    }
+  }
+  totals.set_guests(leavers_.size());
+  totals.set_moving(moving_.size());
+  totals.set_waiting(leavers_.size() - in_stage_[Leaver::kGone] - moving_.size() -
+                     totals.refused());
+  std::ranges::stable_sort(stragglers, std::greater(), [](const api::Straggler& straggler) {
+    return std::pair(!straggler.reason().empty(), straggler.seconds());
+  });
+  stragglers.resize(std::min(stragglers.size(), kMostStragglers));
+  progress.mutable_stragglers()->Add(stragglers.begin(), stragglers.end());
+}
+
+api::Straggler Drain::describe(const Leaver& leaver) const {
+  api::Straggler straggler;
+  straggler.set_guest(leaver.name);
+  straggler.set_source(leaver.source);
+  straggler.set_attempts(leaver.attempts);
+  straggler.set_reason(leaver.last_failure);
+  if (leaver.stage == Leaver::kMoving) {
+    straggler.set_destination(leaver.destination);
+    const auto* guest = cluster_.ledger.guests.find(leaver.name);
+    if (guest != nullptr && guest->has_move()) {
+      straggler.set_seconds(std::max<int64_t>(0, unix_ms() - guest->move().opened_unix_ms()) / 1e3);
+    }
+  } else if (cluster_.racks.away(leaver.source)) {
+    straggler.set_reason(
+        fmt::format("its host is away; if that has lost power, run `gangway host confirm-off {}`",
+                    leaver.source));
+  } else if (leaver.stage == Leaver::kDown) {
+    straggler.set_reason("it is not running");
+  } else if (!leaver.no_place.empty()) {
+    straggler.set_reason(leaver.no_place);
+  }
+  return straggler;
+}
+
+// What stands between the drain and its end, or nothing.
+std::string Drain::obstacle() const {
+  if (!moving_.empty()) return "open moves";
+  if (record_.state() == proto::DrainRecord::CANCELLING) return "";
+  if (record_.state() == proto::DrainRecord::PAUSED) return "an administrator to resume it";
+  bool refusing = false;
+  for (const auto& [name, leaver] : leavers_) {
+    if (leaver.stage == Leaver::kGone) continue;
+    if (leaver.refusal().empty()) {
+      const std::string reason = describe(leaver).reason();
+      return reason.empty() ? "the next move" : fmt::format("{}: {}", name, reason);
+    }
+    refusing = true;
+  }
+  if (refusing) return in_stage_[Leaver::kWaiting] > 0 && planning_ ? "a plan" : "";
+  for (const auto& host : cluster_.records.hosts_in(record_)) {
+    if (const auto& guests = cluster_.ledger.guests_of(host); !guests.empty()) {
+      return fmt::format("the image of {} to be copied away from {}", *guests.begin(), host);
+    }
+    if (cluster_.may_receive_guest(host)) return "guests that were bound for " + host;
+  }
+  return "";
+}
+
+void Drain::consider_closing() {
+  if (closing_ || now() < next_closing_ || in_stage_[Leaver::kOrdered] > 0) return;
+  // A refusal stands only if it is the verdict of a plan that knew of every change.
+  const bool planning_due = record_.state() == proto::DrainRecord::RUNNING && stale_plan_ &&
+                            in_stage_[Leaver::kWaiting] > 0;
+  if (planning_due || !obstacle().empty()) return;
+  if (now() < last_decision_ + kAccountWait && !has_all_accounts()) return;
+  closing_ = true;
+  cluster_.tenure.start("closing drain " + id(), [this, self = shared_from_this()]() -> Task<> {
+    const auto error = co_await attempt(close());
+    closing_ = false;
+    next_closing_ = now() + 50ms;
+    if (error) throw Error(*error);
+  });
+}
+
+bool Drain::has_all_accounts() const {
+  return std::ranges::all_of(cluster_.records.moves_of(id()), [&](const std::string& name) {
+    return cluster_.ledger.moves.find(name)->has_account();
+  });
+}
+
+// Only a failure allows a resend, and counting them takes a pass over the vaults.
+bool Drain::may_have_resent() const {
+  if (record_.gang().dedup() != proto::Gang::RACK) return false;
+  const auto troubled = [&](const std::string& name) {
+    const proto::MoveRecord& move = *cluster_.ledger.moves.find(name);
+    return move.outcome() != proto::MoveRecord::COMMITTED || !move.has_account() ||
+           move.account().disturbed();
+  };
+  const auto upset = [&](const auto& rack) { return cluster_.racks.last_upset(rack) > began_; };
+  return record_.coordinator_term() != cluster_.tenure.term() ||
+         std::ranges::any_of(entered_, upset) ||
+         std::ranges::any_of(cluster_.records.moves_of(id()), troubled);
+}
+
+Task<> Drain::close() {
+  api::Drain resends;
+  if (may_have_resent()) {
+    Group counting;
+    for (const auto& rack : entered_) counting.start(count_resends(rack, resends));
+    co_await counting.join();
+  }
+  // Judged on the ledger as it is now, and written only if the record is still the same.
+  const store::Revision revision = cluster_.ledger.drains.revision(id());
+  const auto* current = cluster_.ledger.drains.find(id());
+  if (current == nullptr || current->state() != record_.state() || !obstacle().empty()) co_return;
+  proto::DrainRecord record = *current;
+
+  api::Drain summary = progress(record);
+  summary.MergeFrom(resends);
+  const bool empty = std::ranges::all_of(cluster_.records.hosts_in(record), [&](const auto& host) {
+    return cluster_.ledger.guests_of(host).empty();
+  });
+  const bool cancelled = record.state() == proto::DrainRecord::CANCELLING;
+  if (!empty && !cancelled && summary.moves().refused() == 0) co_return;
+  record.set_result(cancelled ? proto::DrainRecord::CANCELLED
+                    : empty   ? proto::DrainRecord::DRAINED
+                              : proto::DrainRecord::INCOMPLETE);
+  record.set_state(proto::DrainRecord::FINISHED);
+  summary.set_state(record.state());
+  summary.set_result(record.result());
+  summary.set_safe_to_switch_off(empty);
+  summary.set_seconds_left(0);
+  summary.clear_stragglers();
+  record.set_summary(summary.SerializeAsString());
+
+  store::Transaction transaction;
+  cluster_.ledger.drains.put(transaction, id(), revision, record);
+  const Event event{.kind = "finished",
+                    .subject = listed(record.places()),
+                    .drain = id(),
+                    .text = fmt::format("{} of {} guests moved in {:.1f} s; {} to switch off",
+                                        summary.moves().committed(), summary.moves().guests(),
+                                        summary.elapsed_seconds(), empty ? "safe" : "NOT safe")};
+  co_await cluster_.tenure.write(std::move(transaction), event);
+}
+
+Task<> Drain::count_resends(std::string rack, api::Drain& summary) {
+  proto::Tally request;
+  request.set_gang(id());
+  for (const Time give_up = now() + kTallyPatience; !cluster_.tenure.over();) {
+    try {
+      const auto reply =
+          co_await cluster_.racks.ask<proto::TallyReply>(rack, request, kTallyTimeout);
+      for (const auto& [cause, pages] : reply.resent()) {
+        (*summary.mutable_resent_by_cause())[cause] += pages;
+        summary.set_resent(summary.resent() + pages);
+      }
+      co_return;
+    } catch (const Error& error) {
+      if (now() >= give_up) {
+        spdlog::warn("counting resends into rack {}: {} (drain={})", rack, error.what(), id());
+        summary.add_uncounted_racks(rack);
+        co_return;
+      }
+    }
+    co_await sleep(100ms);
+  }
+}
+
+void Drain::reclaim_space() const {
+  for (const auto& rack : entered_) {
+    for (const auto& host : cluster_.records.hosts_in(rack)) cluster_.racks.poke(host);
+  }
+}
+
+}  // namespace gangway::drain

@@ -1,0 +1,156 @@
+#include "drain/images.h"
+
+namespace gangway::drain {
+namespace {
+
+// After its lead has given a host up. A daemon that is only being restarted is back by then.
+constexpr Duration kGrace = 1s;
+constexpr Duration kLookAgain = 500ms;
+constexpr Duration kPokeAgain = 2s;
+constexpr Duration kReclaimEvery = 1s;
+constexpr double kTypicalImageShare = 0.3;  // of a guest's memory
+
+}  // namespace
+
+Images::Images(Cluster& cluster)
+    : cluster_(cluster), chores_(cluster, [this](const std::string& name) { return look(name); }) {}
+
+void Images::step(const Changes& changes, const std::vector<const std::string*>& affected) {
+  const auto consider = [&](const std::string& name) {
+    const auto* guest = cluster_.ledger.guests.find(name);
+    if (guest != nullptr && !is_well(*guest)) chores_.add(name);
+  };
+  for (const std::string* name : affected) consider(*name);
+  if (changes.drains) {
+    for (const auto& id : cluster_.records.open_drains()) {
+      for (const auto& host : cluster_.records.hosts_in(*cluster_.ledger.drains.find(id))) {
+        for (const auto& name : cluster_.ledger.guests_of(host)) consider(name);
+      }
+    }
+  }
+  chores_.step();
+
+  released_.insert(changes.released.begin(), changes.released.end());
+  if (released_.empty() || now() < next_reclaim_) return;
+  next_reclaim_ = now() + kReclaimEvery;
+  for (const auto& host : std::exchange(released_, {})) cluster_.racks.poke(host);
+}
+
+// The image of a guest that is itself about to be moved will be replaced, and need not be copied.
+bool Images::is_leaving(const proto::GuestRecord& guest, const std::string& keeper) const {
+  const auto* drain = cluster_.records.drain_of(keeper);
+  return drain != nullptr && !cluster_.records.covers(*drain, guest.owner());
+}
+
+bool Images::can_keep(const proto::GuestRecord& guest, const std::string& host) const {
+  const Racks::Health& health = cluster_.racks.health(host);
+  const bool lost = health.presence == Racks::Health::kAway && now() >= health.since + kGrace;
+  return !lost && !is_leaving(guest, host);
+}
+
+bool Images::can_take(const proto::GuestRecord& guest, const std::string& host) const {
+  return cluster_.racks.health(host).disk_free >=
+         kTypicalImageShare * guest.definition().memory_bytes();
+}
+
+bool Images::is_well(const proto::GuestRecord& guest) const {
+  if (!guest.has_image() || guest.state() == proto::GuestRecord::DELETING) return true;
+  const proto::Image& image = guest.image();
+  return image.wanted().empty() && std::cmp_equal(image.hosts_size(), cluster_.settings.copies) &&
+         std::ranges::none_of(image.hosts(), [&](const std::string& host) {
+           return cluster_.racks.away(host) || is_leaving(guest, host);
+         });
+}
+
+std::optional<Duration> Images::look(const std::string& name) {
+  const auto* guest = cluster_.ledger.guests.find(name);
+  if (guest == nullptr || is_well(*guest)) return {};
+  const proto::Image& image = guest->image();
+  if (std::ranges::none_of(image.hosts(), [&](auto& host) { return cluster_.racks.live(host); })) {
+    return kPokeAgain;  // there is nothing to copy from
+  }
+  const auto keepers = choose_keepers(*guest);
+  Names before(image.hosts().begin(), image.hosts().end());
+  before.insert(image.wanted().begin(), image.wanted().end());
+  if (before != Names(keepers.begin(), keepers.end())) {
+    chores_.write(name, ledger::place_image(*guest, keepers));
+    return {};
+  }
+  for (const auto& host : image.wanted()) cluster_.racks.poke(host, name);
+  return image.wanted().empty() ? kLookAgain : kPokeAgain;
+}
+
+// No copy is forgotten until enough others are whole and within reach.
+std::vector<std::string> Images::choose_keepers(const proto::GuestRecord& guest) const {
+  const proto::Image& image = guest.image();
+  const size_t copies = cluster_.settings.copies;
+  std::vector<std::string> keepers;
+  for (const auto& host : image.hosts()) {
+    if (cluster_.racks.live(host) && !is_leaving(guest, host)) keepers.push_back(host);
+  }
+  if (keepers.size() >= copies) {
+    std::ranges::stable_partition(keepers, [&](const auto& host) { return host == guest.owner(); });
+    keepers.resize(copies);
+    return keepers;
+  }
+  keepers.assign(image.hosts().begin(), image.hosts().end());
+  size_t good = std::ranges::count_if(keepers, [&](auto& host) { return can_keep(guest, host); });
+  for (const auto& host : image.wanted()) {
+    if (!can_keep(guest, host) || !can_take(guest, host)) continue;
+    keepers.push_back(host);
+    ++good;
+  }
+  for (; good < copies; ++good) {
+    std::string another = choose_another(guest, keepers);
+    if (another.empty()) break;
+    keepers.push_back(std::move(another));
+  }
+  return keepers;
+}
+
+// In a holder's rack, and next to it by name, so that images which share pages stay together.
+// A copy crosses the core only to get out of a rack that is being drained.
+std::string Images::choose_another(const proto::GuestRecord& guest,
+                                   const std::vector<std::string>& keepers) const {
+  const Records& records = cluster_.records;
+  const auto suits = [&](const std::string& host) {
+    return cluster_.racks.live(host) && !has(keepers, host) && can_take(guest, host) &&
+           !is_leaving(guest, host) && (!records.cordoned(host) || records.cordoned(guest.owner()));
+  };
+  const auto next_to = [&](const std::string& neighbour) -> std::string {
+    const Names& hosts = records.hosts_in(records.rack_of(neighbour));
+    if (records.rack_of(guest.owner()) == records.rack_of(neighbour) && suits(guest.owner())) {
+      return guest.owner();
+    }
+    auto found = std::find_if(hosts.upper_bound(neighbour), hosts.end(), suits);
+    if (found == hosts.end()) found = std::ranges::find_if(hosts, suits);
+    return found == hosts.end() ? "" : *found;
+  };
+  bool must_leave = false;
+  for (const auto& holder : guest.image().hosts()) {
+    must_leave |= is_leaving(guest, holder);
+    if (!cluster_.racks.live(holder)) continue;
+    if (auto host = next_to(holder); !host.empty()) return host;
+  }
+  if (!must_leave) return "";
+  if (auto host = next_to(guest.owner()); !host.empty()) return host;
+  const auto& all = cluster_.ledger.hosts.all();
+  const auto found = std::ranges::find_if(all, [&](const auto& host) { return suits(host.first); });
+  return found == all.end() ? "" : found->first;
+}
+
+api::ImageHealth Images::health() const {
+  api::ImageHealth health;
+  health.set_images(cluster_.records.images());
+  for (const auto& [name, due] : chores_.pending()) {
+    const auto* guest = cluster_.ledger.guests.find(name);
+    if (guest == nullptr || !guest->has_image()) continue;
+    const size_t live = std::ranges::count_if(
+        guest->image().hosts(), [&](const std::string& host) { return cluster_.racks.live(host); });
+    if (live < cluster_.settings.copies) health.set_short_of_copies(health.short_of_copies() + 1);
+    if (live == 0) health.set_unreachable(health.unreachable() + 1);
+  }
+  return health;
+}
+
+}  // namespace gangway::drain

@@ -1,0 +1,34 @@
+#pragma once
+
+#include "drain/chores.h"
+#include "proto/api.pb.h"
+
+namespace gangway::drain {
+
+// Keeps `copies` copies of every committed image on live hosts that are not being drained
+// (promise 4), and has hosts reclaim the space of those that are no longer needed. Loop only.
+class Images {
+ public:
+  explicit Images(Cluster& cluster);
+
+  // `affected` are the guests that changed, and those of the hosts that did.
+  void step(const Changes& changes, const std::vector<const std::string*>& affected);
+  api::ImageHealth health() const;
+
+ private:
+  bool is_leaving(const proto::GuestRecord& guest, const std::string& keeper) const;
+  bool can_keep(const proto::GuestRecord& guest, const std::string& host) const;
+  bool can_take(const proto::GuestRecord& guest, const std::string& host) const;
+  bool is_well(const proto::GuestRecord& guest) const;
+  std::optional<Duration> look(const std::string& name);
+  std::vector<std::string> choose_keepers(const proto::GuestRecord& guest) const;
+  std::string choose_another(const proto::GuestRecord& guest,
+                             const std::vector<std::string>& keepers) const;
+
+  Cluster& cluster_;
+  Chores chores_;
+  Names released_;
+  Time next_reclaim_;
+};
+
+}  // namespace gangway::drain

@@ -1,0 +1,60 @@
+#include "drain/leaver.h"
+
+namespace gangway::drain {
+namespace {
+
+constexpr uint32_t kMostOverruns = 5;
+constexpr uint32_t kMostAttempts = 50;
+constexpr Duration kFirstBackoff = 50ms;
+constexpr Duration kLongestBackoff = 4s;
+constexpr Duration kAvoidance = 10s;
+constexpr Duration kHope = 2min;  // for a host that is away, or a disk that is full
+
+}  // namespace
+
+void Leaver::note_abort(const proto::MoveRecord& move) {
+  const bool same_host = std::exchange(tried, move.destination()) == move.destination();
+  if (move.blame() == proto::MoveRecord::CANCELLED) return;
+  last_failure = move.reason();
+  not_before = now() + std::min(kLongestBackoff, kFirstBackoff * (1 << std::min(attempts, 10U)));
+  ++attempts;
+  if (move.blame() == proto::MoveRecord::PAUSE) {
+    ++overruns;
+  } else if (move.blame() == proto::MoveRecord::NO_ROOM || same_host) {
+    avoid_until[move.destination()] = now() + kAvoidance;
+    if (stage == kWaiting) destination.clear();
+  }
+}
+
+void Leaver::note_no_place(const std::string& reason, bool may_fit_later) {
+  if (!may_fit_later) {
+    hope_until = now();
+  } else if (no_place != reason) {
+    hope_until = now() + kHope;
+  }
+  no_place = reason;
+}
+
+Names Leaver::hosts_to_avoid() const {
+  Names hosts;
+  for (const auto& [host, until] : avoid_until) {
+    if (now() < until) hosts.insert(host);
+  }
+  return hosts;
+}
+
+bool Leaver::given_up() const { return overruns >= kMostOverruns || attempts >= kMostAttempts; }
+
+std::string Leaver::refusal() const {
+  if (stage == kDown && !stranded.empty()) return "it is stranded: " + stranded;
+  if (stage != kWaiting) return "";
+  if (overruns >= kMostOverruns) {
+    return fmt::format("{} attempts would have overrun the pause; try a longer --max-pause ({})",
+                       overruns, last_failure);
+  }
+  if (attempts >= kMostAttempts)
+    return fmt::format("{} attempts failed ({})", attempts, last_failure);
+  return now() >= hope_until ? no_place : "";
+}
+
+}  // namespace gangway::drain

@@ -1,0 +1,122 @@
+#include "drain/office.h"
+
+#include "drain/report.h"
+#include "drain/tidy.h"
+
+namespace gangway::drain {
+namespace {
+
+constexpr Duration kTick = 50ms;
+constexpr Duration kTidyEvery = 5s;
+
+}  // namespace
+
+Office::Office(const Settings& settings, Records& records, ledger::Election& election,
+               ledger::Term term, net::Network& network)
+    : cluster(settings, records, election, term, network),
+      recovery(cluster, fencing, [this](const std::string& guest) { return drain_of(guest); }) {}
+
+Task<> Office::serve() {
+  Tenure& tenure = cluster.tenure;
+  cluster.records.follow([&tenure] { tenure.wake(); });
+  Changes changes{.places = true, .drains = true, .leads = true};
+  for (const auto& [name, host] : cluster.ledger.hosts.all()) changes.hosts.insert(name);
+  while (!tenure.over()) {
+    const Time start = now();
+    step(std::move(changes));
+    tenure.stepped.notify();
+    // Under load, changes are taken in batches, and half the time is left for hosts' calls.
+    co_await sleep(std::min<Duration>(now() - start, kTick));
+    co_await tenure.rest(kTick);
+    changes = cluster.records.take_changes();
+  }
+  cluster.records.follow(nullptr);
+  cluster.racks.close();
+  tenure.stepped.notify();
+}
+
+void Office::step(Changes changes) {
+  cluster.racks.step(changes);
+  fencing.step(changes);
+  step_drains(changes);
+  direct_racks();
+
+  std::vector<const std::string*> affected;
+  for (const auto& guest : changes.guests) affected.push_back(&guest);
+  for (const auto& host : changes.hosts) {
+    for (const auto& guest : cluster.ledger.guests_of(host)) affected.push_back(&guest);
+  }
+  recovery.step(changes, affected);
+  images.step(changes, affected);
+
+  if (tidying_ || now() < next_tidying_) return;
+  tidying_ = true;
+  cluster.tenure.start("tidying the store", [this]() -> Task<> {
+    co_await attempt(tidy(cluster));  // what fails is tried again next time
+    tidying_ = false;
+    next_tidying_ = now() + kTidyEvery;
+  });
+}
+
+void Office::step_drains(const Changes& changes) {
+  const Names& open = cluster.records.open_drains();
+  std::erase_if(drains_, [&](const auto& entry) {
+    if (open.contains(entry.first)) return false;
+    entry.second->reclaim_space();
+    return true;
+  });
+  for (const auto& id : open) {
+    auto& drain = drains_[id];
+    if (drain) {
+      drain->step(changes);
+      continue;
+    }
+    drain = std::make_shared<Drain>(cluster, *cluster.ledger.drains.find(id),
+                                    [this, id] { return rivals_of(id); });
+    drain->step({});
+  }
+}
+
+void Office::direct_racks() {
+  std::map<std::string, Wishes> wishes;
+  for (const auto& [id, drain] : drains_) drain->add_wishes(wishes);
+  for (const auto& [rack, lead] : cluster.ledger.leads.all()) {
+    auto asked = wishes.extract(rack);
+    Wishes wish = asked ? std::move(asked.mapped()) : Wishes{.cap = cluster.settings.default_cap};
+    wish.cap = cluster.records.cap_within(rack, wish.cap);
+    cluster.racks.wish(rack, std::move(wish));
+  }
+}
+
+Rivals Office::rivals_of(const std::string& drain) const {
+  Rivals rivals;
+  for (const auto& [id, other] : drains_) {
+    if (id != drain) other->add_as_rival(rivals);
+  }
+  return rivals;
+}
+
+std::string Office::drain_of(const std::string& guest) const {
+  for (const auto& [id, drain] : drains_) {
+    if (drain->includes(guest)) return id;
+  }
+  return "";
+}
+
+bool Office::has_taken_up(const std::string& drain) const {
+  return drains_.contains(drain) || !cluster.records.open_drains().contains(drain);
+}
+
+const proto::DrainRecord& Office::record_of(const std::string& drain) const {
+  if (const auto* record = cluster.ledger.drains.find(drain)) return *record;
+  throw Error(Error::kNotFound, "there is no drain {}; see `gangway drains list`", drain);
+}
+
+api::Drain Office::progress(const std::string& drain) const {
+  const proto::DrainRecord& record = record_of(drain);
+  if (record.state() == proto::DrainRecord::FINISHED) return final_progress(record);
+  const auto& known = value_at(drains_, drain);
+  return known ? known->progress(record) : summarise(cluster.records, record);
+}
+
+}  // namespace gangway::drain

@@ -1,0 +1,42 @@
+#pragma once
+
+#include "drain/drain.h"
+#include "drain/images.h"
+#include "drain/recovery.h"
+
+namespace gangway::drain {
+
+// The coordinator for one term: a loop that compares the ledger with what the racks report, and
+// lets each part act on what has changed. A step never waits, and costs only as much as there are
+// changes, racks and guests still to be moved. Loop only.
+class Office {
+ public:
+  Office(const Settings& settings, Records& records, ledger::Election& election, ledger::Term term,
+         net::Network& network);
+
+  Task<> serve();  // until the term is over; then Tenure::join() before destroying it
+
+  Cluster cluster;
+  Fencing fencing{cluster};
+  Recovery recovery;
+  Images images{cluster};
+  Gate one_change;  // administrators' changes are checked against each other's results
+
+  Rivals rivals_of(const std::string& drain) const;
+  std::string drain_of(const std::string& guest) const;  // the open one, or nothing
+  bool has_taken_up(const std::string& drain) const;
+  // These two throw Error::kNotFound.
+  const proto::DrainRecord& record_of(const std::string& drain) const;
+  api::Drain progress(const std::string& drain) const;
+
+ private:
+  void step(Changes changes);
+  void step_drains(const Changes& changes);
+  void direct_racks();
+
+  std::map<std::string, std::shared_ptr<Drain>> drains_;  // the open ones
+  bool tidying_ = false;
+  Time next_tidying_;
+};
+
+}  // namespace gangway::drain

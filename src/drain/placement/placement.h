@@ -1,0 +1,93 @@
+// Where each leaving guest goes, and in what order. No I/O and no clock: the same problem always
+// gets the same answer. journal/placement.md has the reasoning and the measurements.
+//
+//   search.cc    chooses racks, for the shortest drain and then the fewest bytes on the core
+//   spread.cc    chooses hosts within each rack
+//   schedule.cc  orders the moves, and estimates what each will send
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "proto/ledger.pb.h"
+
+namespace gangway::drain {
+
+constexpr int kNowhere = -1;  // in place of an index
+constexpr int kNoGroup = -1;
+
+// Stands for one page's content. A page is sampled in every guest that holds it, or in none.
+using Sample = uint32_t;
+
+// What is known of a guest's memory.
+struct Content {
+  std::vector<Sample> samples;
+  double bytes_per_sample = 0;  // of memory
+  double unsampled_bytes = 0;   // not zero, and assumed to be in no other guest
+  double nonzero_bytes = 0;
+  double compressed_share = 1;
+  double dirty_bytes_per_second = 0;
+
+  double compressed_bytes() const {
+    return (samples.size() * bytes_per_sample + unsampled_bytes) * compressed_share;
+  }
+};
+
+struct Problem {
+  struct Rack {
+    double bytes_per_second = 0;  // its cap, each way
+    std::vector<Sample> held;     // there already, or on their way
+    double promised_out = 0;      // bytes that moves outside this problem have yet to send
+    double promised_in = 0;
+  };
+  struct Host {  // one that may take guests
+    int rack = 0;
+    uint64_t free_memory = 0;
+    double free_disk = 0;
+    int mirror = kNowhere;    // the host whose disk gets a copy of all that this one receives
+    std::vector<int> groups;  // of its guests, where those must be on separate hosts
+  };
+  struct Mover {
+    int source_rack = 0;
+    int source_host = 0;  // only ever compared with other movers'
+    uint64_t memory = 0;
+    int group = kNoGroup;
+    std::shared_ptr<const Content> content;
+    int tried_rack = kNowhere;  // an aborted attempt left some of its pages there
+    std::vector<int> avoid;     // hosts
+  };
+
+  std::vector<Rack> racks;  // sources and destinations
+  std::vector<Host> hosts;
+  std::vector<Mover> movers;
+  proto::Gang::Dedup dedup = proto::Gang::RACK;
+  double progress = 0;  // the share of the drain that lies before these movers
+};
+
+struct Placement {
+  struct Move {
+    int mover = 0;
+    int host = kNowhere;
+    double core_bytes = 0;
+    double shared_bytes = 0;  // of its memory: found at the destination
+    bool heavy = false;       // it writes so fast that it should not share the uplink with its like
+    bool slowed = false;      // it may not converge even so
+  };
+  std::vector<Move> moves;                  // in order
+  std::vector<int> unplaced;                // movers that fit nowhere
+  std::vector<double> bytes_out, bytes_in;  // by rack, promised bytes included
+  double seconds = 0;
+};
+
+// Its effort grows with the drain's expected time, up to about a second.
+Placement place(const Problem& problem);
+
+// The steps of place(). An Assignment has each mover's host, or kNowhere.
+using Assignment = std::vector<int>;
+Assignment search(const Problem& problem);
+Assignment spread(const Problem& problem, const Assignment& packed);
+Placement schedule(const Problem& problem, const Assignment& assignment);
+
+}  // namespace gangway::drain

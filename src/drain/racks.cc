@@ -1,0 +1,253 @@
+#include "drain/racks.h"
+
+namespace gangway::drain {
+namespace {
+
+constexpr Duration kBusyBeat = 250ms;
+constexpr Duration kIdleBeat = 1s;
+constexpr Duration kCallTimeout = 4s;
+constexpr Duration kRollCall = 1500ms;
+
+// Directs cross the capped uplink. On average they are this far apart, and take no more than this
+// share of the cap; but a few may follow each other at once, as when a drain begins.
+constexpr Duration kLeastGap = 50ms;
+constexpr double kShareOfCap = 0.005;
+constexpr Duration kBurst = 4 * kLeastGap;
+
+constexpr size_t kPokesPerDirect = 128;
+constexpr size_t kMostPokes = 4096;
+
+bool same(const Wishes& a, const Wishes& b) {
+  const auto same_id = [](const auto& x, const auto& y) { return x.id() == y.id(); };
+  return a.cap == b.cap && std::ranges::equal(a.gangs, b.gangs, same_id) &&
+         std::ranges::equal(a.orders, b.orders, same_id);
+}
+
+Duration gap_after(const proto::Direct& direct) {
+  const double seconds = 8.0 * direct.ByteSizeLong() / (kShareOfCap * direct.cap_bits_per_second());
+  return std::clamp(from_seconds(seconds), kLeastGap, kIdleBeat);
+}
+
+}  // namespace
+
+void Racks::step(Changes& changes) {
+  for (const auto& host : changes.hosts) {
+    const std::string& rack = records_.rack_of(host);
+    if (rack.empty() || health(host).presence != Health::kUnknown) continue;
+    const Link& known = open_link(rack);
+    if (known.settled || known.given_up) call_roll(rack);
+  }
+  if (changes.leads) follow_leads();
+  const Time long_ago = now() - kPatience;
+  for (auto& [rack, link] : links_) {
+    if (link.given_up || link.heard > long_ago) continue;
+    link.given_up = true;
+    link.heard_hosts.clear();
+    call_roll(rack);
+  }
+  changes.hosts.merge(std::exchange(changed_, {}));
+}
+
+void Racks::close() {
+  for (auto& [rack, link] : links_) disconnect(link);
+}
+
+Racks::Link& Racks::open_link(const std::string& rack) {
+  const auto [entry, added] = links_.try_emplace(rack);
+  if (added) entry->second.heard = now();
+  return entry->second;
+}
+
+void Racks::follow_leads() {
+  for (const auto& [rack, lead] : records_.ledger.leads.all()) {
+    Link& link = open_link(rack);
+    if (link.lead == lead.revision) continue;
+    if (std::exchange(link.lead, lead.revision) != 0) {
+      link.upset = link.heard = now();
+      disconnect(link);
+    }
+    tenure_.start("following rack " + rack,
+                  [this, rack, lead] { return follow(rack, lead.revision, lead.record); });
+  }
+}
+
+void Racks::disconnect(Link& link) {
+  if (link.connection) std::exchange(link.connection, nullptr)->close("it is no longer needed");
+  link.reachable = false;
+  link.stirred.notify();
+}
+
+Task<> Racks::follow(std::string rack, store::Revision lead, proto::LeadRecord record) {
+  Link& link = links_[rack];
+  const auto replaced = [&] { return link.lead != lead || tenure_.over(); };
+  for (Duration pause = 20ms; !replaced(); pause = std::min<Duration>(2 * pause, kIdleBeat)) {
+    const auto error = co_await attempt(converse(rack, lead, record));
+    if (replaced()) break;
+    if (link.reachable) {
+      spdlog::warn("lost {}, the lead of rack {}: {}", record.host(), rack,
+                   error ? error->what() : "");
+      link.upset = now();
+      pause = 20ms;
+    }
+    link.tried = true;
+    disconnect(link);
+    tenure_.wake();
+    co_await link.stirred.until(replaced, now() + pause);
+  }
+}
+
+Task<> Racks::converse(std::string rack, store::Revision lead, proto::LeadRecord record) {
+  Link& link = links_[rack];
+  const net::ConnectionPtr connection = co_await network_.dial(record.host(), record.address());
+  if (link.lead != lead || tenure_.over()) {
+    connection->close("it is no longer needed");
+    co_return;
+  }
+  link.connection = connection;
+  const auto dropped = [&] { return link.connection != connection; };
+  for (Time due; !dropped();) {
+    const proto::Direct direct = compose(link);
+    const Time sent = now();
+    due = std::max(due, sent - kBurst) + gap_after(direct);
+    proto::RackReport report;
+    try {
+      report = co_await connection->call<proto::RackReport>(direct, kCallTimeout);
+    } catch (const Error&) {
+      for (const auto& lost : direct.reconcile()) poke(lost.host(), lost.guest());
+      throw;
+    }
+    if (dropped()) break;
+    absorb(rack, direct, report);
+    const bool busy = !direct.gangs().empty() || !report.settled() ||
+                      link.heard_hosts.size() < records_.hosts_in(rack).size();
+    co_await link.stirred.until([&] { return dropped() || link.news; },
+                                sent + (busy ? kBusyBeat : kIdleBeat));
+    co_await link.stirred.until(dropped, due);
+  }
+}
+
+proto::Direct Racks::compose(Link& link) const {
+  proto::Direct direct;
+  direct.set_term(tenure_.term());
+  direct.set_cap_bits_per_second(link.wishes.cap);
+  direct.mutable_gangs()->Add(link.wishes.gangs.begin(), link.wishes.gangs.end());
+  direct.mutable_orders()->Add(link.wishes.orders.begin(), link.wishes.orders.end());
+  for (size_t n = 0; n < kPokesPerDirect && !link.pokes.empty(); ++n) {
+    const auto [host, guest] = link.pokes.extract(link.pokes.begin()).value();
+    auto* reconcile = direct.add_reconcile();
+    reconcile->set_host(host);
+    reconcile->set_guest(guest);
+  }
+  link.news = !link.pokes.empty();
+  return direct;
+}
+
+void Racks::absorb(const std::string& rack, const proto::Direct& sent,
+                   const proto::RackReport& report) {
+  Link& link = links_[rack];
+  Names gangs;
+  for (const auto& gang : sent.gangs()) gangs.insert(gang.id());
+  if (!link.reachable || link.gangs != gangs || link.cap != sent.cap_bits_per_second()) {
+    tenure_.wake();
+  }
+  link.gangs = std::move(gangs);
+  link.cap = sent.cap_bits_per_second();
+  link.reachable = link.tried = true;
+  link.given_up = false;
+  link.heard = now();
+  link.started = {report.started().begin(), report.started().end()};
+  count(link, report);
+
+  const bool was_settled = std::exchange(link.settled, report.settled());
+  if (!report.hosts_unchanged()) link.heard_hosts = {report.hosts().begin(), report.hosts().end()};
+  if (!report.hosts_unchanged() || was_settled != link.settled) call_roll(rack);
+}
+
+void Racks::call_roll(const std::string& rack) {
+  const Link& link = links_[rack];
+  for (const auto& host : records_.hosts_in(rack)) {
+    const auto heard = std::ranges::find(link.heard_hosts, host, &proto::HostHealth::name);
+    if (heard != link.heard_hosts.end()) {
+      hosts_[host].disk_free = heard->disk_free_bytes();
+      mark(host, Health::kLive);
+    } else if (link.settled || link.given_up) {
+      mark(host, Health::kAway);
+    }
+  }
+}
+
+void Racks::mark(const std::string& host, Health::Presence presence) {
+  Health& health = hosts_[host];
+  const auto before = std::exchange(health.presence, presence);
+  if (before == presence) return;
+  health.since = now();
+  changed_.insert(host);
+  tenure_.wake();
+  if (before == Health::kUnknown) return;
+  links_[records_.rack_of(host)].upset = now();
+  spdlog::info("host {} is {}", host, presence == Health::kLive ? "live" : "away");
+  poke(host);
+}
+
+void Racks::count(Link& link, const proto::RackReport& report) {
+  const Totals counted{now(), report.bytes_out(), report.bytes_in(), report.idle_us()};
+  Totals last = std::exchange(link.counted, counted);
+  if (std::exchange(link.counted_term, report.term()) != report.term()) {
+    last = link.history.empty() ? counted : Totals();
+  }
+  const Totals sum = link.history.empty() ? Totals() : link.history.back();
+  link.history.push_back({counted.at, sum.out + counted.out - last.out,
+                          sum.in + counted.in - last.in,
+                          sum.idle_us + counted.idle_us - last.idle_us});
+  while (link.history.size() > 2 && link.history[1].at <= counted.at - 1s) link.history.pop_front();
+}
+
+void Racks::wish(const std::string& rack, Wishes wishes) {
+  Link& link = open_link(rack);
+  if (same(link.wishes, wishes)) return;
+  link.wishes = std::move(wishes);
+  link.news = true;
+  link.stirred.notify();
+}
+
+void Racks::poke(const std::string& host, const std::string& guest) {
+  if (away(host) || records_.rack_of(host).empty()) return;
+  Link& link = open_link(records_.rack_of(host));
+  link.pokes.emplace(host, link.pokes.size() < kMostPokes ? guest : "");
+  link.news = true;
+  link.stirred.notify();
+}
+
+bool Racks::roll_called() const {
+  return tenure_.age() > kRollCall ||
+         std::ranges::all_of(links_, [](const auto& entry) { return entry.second.tried; });
+}
+
+bool Racks::expects(const std::string& rack, const std::string& gang, uint64_t cap) const {
+  const Link& known = link(rack);
+  return known.reachable && known.cap <= cap && known.gangs.contains(gang);
+}
+
+bool Racks::started(const std::string& rack, uint64_t move) const {
+  return link(rack).started.contains(move);
+}
+
+api::Uplink Racks::uplink(const std::string& rack) const {
+  const Link& known = link(rack);
+  api::Uplink uplink;
+  uplink.set_rack(rack);
+  uplink.set_cap_bits_per_second(known.wishes.cap);
+  if (known.history.empty()) return uplink;
+  const Totals& first = known.history.front();
+  const Totals& last = known.history.back();
+  uplink.set_bytes_out(last.out);
+  uplink.set_bytes_in(last.in);
+  uplink.set_idle_seconds(last.idle_us / 1e6);
+  if (const double seconds = to_seconds(last.at - first.at); known.reachable && seconds > 0) {
+    uplink.set_out_bits_per_second(8 * (last.out - first.out) / seconds);
+    uplink.set_in_bits_per_second(8 * (last.in - first.in) / seconds);
+  }
+  return uplink;
+}
+
+}  // namespace gangway::drain

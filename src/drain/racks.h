@@ -1,0 +1,120 @@
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+
+#include <deque>
+
+#include "drain/tenure.h"
+#include "net/network.h"
+#include "proto/api.pb.h"
+#include "proto/rack.pb.h"
+
+namespace gangway::drain {
+
+// What the coordinator wants of one rack.
+struct Wishes {
+  uint64_t cap = 0;
+  std::vector<proto::Gang> gangs;
+  std::vector<proto::MoveOrder> orders;
+};
+
+// The coordinator's line to every rack's lead: it keeps each told of its Wishes, and remembers
+// what each reports. Loop only.
+class Racks {
+ public:
+  // Long enough for a rack to replace its lead. Meanwhile its hosts are taken to be as they were.
+  static constexpr Duration kPatience = 5s;
+
+  Racks(Records& records, Tenure& tenure, net::Network& network)
+      : records_(records), tenure_(tenure), network_(network) {}
+
+  // Follows new leads, gives up on silent racks, and adds the hosts that came or went to `changes`.
+  void step(Changes& changes);
+  void close();
+
+  void wish(const std::string& rack, Wishes wishes);
+  // Has the host reconcile one guest, or everything. Best effort; a host that was away is always
+  // poked about everything on its return.
+  void poke(const std::string& host, const std::string& guest = {});
+
+  // A host is neither live nor away until its rack has been heard from or given up on.
+  struct Health {
+    enum Presence { kUnknown, kLive, kAway };
+    Presence presence = kUnknown;
+    Time since;
+    uint64_t disk_free = 0;
+  };
+  const Health& health(const std::string& host) const { return value_at(hosts_, host); }
+  bool live(const std::string& host) const { return health(host).presence == Health::kLive; }
+  bool away(const std::string& host) const { return health(host).presence == Health::kAway; }
+  bool roll_called() const;  // every rack that is going to answer promptly has
+
+  bool reachable(const std::string& rack) const { return link(rack).reachable; }
+  // Whether the present lead has acknowledged the gang, and a cap no higher than this one.
+  bool expects(const std::string& rack, const std::string& gang, uint64_t cap) const;
+  bool started(const std::string& rack, uint64_t move) const;
+  Time last_upset(const std::string& rack) const {
+    return link(rack).upset;
+  }                                                   // a host or lead lost
+  api::Uplink uplink(const std::string& rack) const;  // with totals since this term began
+
+  // A call to the rack's lead. Throws Error::kUnknown if there is none within reach.
+  template <typename Reply>
+  Task<Reply> ask(std::string rack, const google::protobuf::MessageLite& request,
+                  Duration timeout) {
+    const net::ConnectionPtr connection = link(rack).connection;
+    if (!connection) throw Error(Error::kUnknown, "the lead of rack {} cannot be reached", rack);
+    co_return co_await connection->call<Reply>(request, timeout);
+  }
+
+ private:
+  struct Totals {
+    Time at;
+    uint64_t out = 0, in = 0, idle_us = 0;
+  };
+  struct Link {
+    store::Revision lead = 0;  // the revision of the LeadRecord that is being followed
+    net::ConnectionPtr connection;
+    bool reachable = false;
+    bool tried = false;
+    Time heard;  // or when the wait for it began
+    bool given_up = false;
+    Time upset;
+
+    Wishes wishes;
+    std::set<std::pair<std::string, std::string>> pokes;
+    bool news = false;  // in either of those
+    Signal stirred;
+
+    Names gangs;  // these two as last acknowledged
+    uint64_t cap = 0;
+    absl::flat_hash_set<uint64_t> started;
+    std::vector<proto::HostHealth> heard_hosts;
+    bool settled = false;
+
+    int64_t counted_term = 0;
+    Totals counted;              // the lead's counters at its last report
+    std::deque<Totals> history;  // sums across leads, for about the last second
+  };
+
+  const Link& link(const std::string& rack) const { return value_at(links_, rack); }
+  Link& open_link(const std::string& rack);
+  void follow_leads();
+  Task<> follow(std::string rack, store::Revision lead, proto::LeadRecord record);
+  Task<> converse(std::string rack, store::Revision lead, proto::LeadRecord record);
+  proto::Direct compose(Link& link) const;
+  void absorb(const std::string& rack, const proto::Direct& sent, const proto::RackReport& report);
+  void call_roll(const std::string& rack);
+  void mark(const std::string& host, Health::Presence presence);
+  static void count(Link& link, const proto::RackReport& report);
+  static void disconnect(Link& link);
+
+  Records& records_;
+  Tenure& tenure_;
+  net::Network& network_;
+  std::map<std::string, Link> links_;
+  absl::flat_hash_map<std::string, Health> hosts_;
+  Names changed_;
+};
+
+}  // namespace gangway::drain

@@ -1,0 +1,172 @@
+#include "drain/records.h"
+
+namespace gangway::drain {
+namespace {
+
+// Debian's Abseil has a string_view of its own.
+absl::string_view as_key(std::string_view name) { return {name.data(), name.size()}; }
+
+bool still_keeps(const proto::GuestRecord* guest, const proto::Image& image,
+                 const std::string& host) {
+  if (guest == nullptr) return false;
+  const proto::Image& current = guest->image();
+  return current.log() == image.log() && current.manifest() == image.manifest() &&
+         (has(current.hosts(), host) || has(current.wanted(), host));
+}
+
+}  // namespace
+
+Records::Records(ledger::Ledger& ledger) : ledger(ledger) {
+  observe_guests();
+  observe_others();
+}
+
+void Records::observe_guests() {
+  ledger.guests.observe([this](const std::string& name, const auto* before, const auto* after) {
+    if (before) count(name, *before, -1);
+    if (after) count(name, *after, +1);
+    note([&](Changes& changes) {
+      changes.guests.insert(name);
+      if (!before) return;
+      const proto::Image& image = before->image();
+      for (const auto* keepers : {&image.hosts(), &image.wanted()}) {
+        for (const auto& host : *keepers) {
+          if (!still_keeps(after, image, host)) changes.released.insert(host);
+        }
+      }
+    });
+  });
+  ledger.moves.observe([this](const std::string& name, const auto* before, const auto* after) {
+    if (after) {
+      moves_of_[after->gang()].insert(name);
+    } else if (Names& moves = moves_of_[before->gang()]; moves.erase(name) && moves.empty()) {
+      moves_of_.erase(before->gang());
+    }
+    note([&](Changes& changes) {
+      if (!before) changes.moves.push_back(name);
+    });
+  });
+}
+
+void Records::observe_others() {
+  ledger.hosts.observe([this](const std::string& name, const auto* before, const auto* after) {
+    if (before) {
+      racks_[before->rack()].erase(name);
+      if (racks_[before->rack()].empty()) racks_.erase(before->rack());
+      rack_of_.erase(name);
+    }
+    if (after) {
+      racks_[after->rack()].insert(name);
+      rack_of_[name] = after->rack();
+    }
+    note([&](Changes& changes) { changes.hosts.insert(name); });
+  });
+  ledger.drains.observe([this](const std::string& name, const auto*, const auto* after) {
+    open_drains_.erase(name);
+    if (after && after->state() != proto::DrainRecord::FINISHED) open_drains_.insert(name);
+    note([](Changes& changes) { changes.drains = true; });
+  });
+  const auto sets = [this](bool Changes::* flag) {
+    return [this, flag](auto&&...) { note([&](Changes& changes) { changes.*flag = true; }); };
+  };
+  ledger.leads.observe(sets(&Changes::leads));
+  places.observe(sets(&Changes::places));
+  groups.observe(sets(&Changes::places));
+}
+
+void Records::count(const std::string& name, const proto::GuestRecord& guest, int sign) {
+  const std::string& group = guest.definition().group();
+  const auto occupy = [&](const std::string& host) {
+    Load& load = loads_[host];
+    load.memory += sign * static_cast<int64_t>(guest.definition().memory_bytes());
+    if (!group.empty() && (load.groups[group] += sign) == 0) load.groups.erase(group);
+  };
+  occupy(guest.owner());
+  loads_[guest.owner()].guests += sign;
+  states_[guest.state()] += sign;
+  if (guest.has_image()) images_ += sign;
+  if (!guest.has_move()) return;
+  occupy(guest.move().destination());
+  if ((moving_in_[group] += sign) == 0) moving_in_.erase(group);
+  if (sign > 0) {
+    moving_.insert(name);
+  } else {
+    moving_.erase(name);
+  }
+}
+
+void Records::follow(std::function<void()> wake) {
+  wake_ = std::move(wake);
+  changes_ = {};
+}
+
+void Records::note(const std::function<void(Changes&)>& change) {
+  if (!wake_) return;
+  change(changes_);
+  wake_();
+}
+
+const Records::Load& Records::load(std::string_view host) const {
+  return value_at(loads_, as_key(host));
+}
+
+const Names& Records::hosts_in(std::string_view rack) const { return value_at(racks_, rack); }
+
+const std::string& Records::rack_of(std::string_view host) const {
+  return value_at(rack_of_, as_key(host));
+}
+
+Names Records::hosts_in(const proto::DrainRecord& drain) const {
+  Names hosts;
+  for (const auto& place : drain.places()) {
+    hosts.insert(hosts_in(place).begin(), hosts_in(place).end());
+    if (rack_of_.contains(place)) hosts.insert(place);
+  }
+  return hosts;
+}
+
+std::vector<std::string> Records::guests_in(const proto::DrainRecord& drain) const {
+  std::vector<std::string> guests;
+  for (const auto& host : hosts_in(drain)) {
+    for (const auto& guest : ledger.guests_of(host)) {
+      if (ledger.guests.find(guest)->owner() == host) guests.push_back(guest);
+    }
+  }
+  return guests;
+}
+
+bool Records::covers(const proto::DrainRecord& drain, std::string_view host) const {
+  return has(drain.places(), host) || has(drain.places(), rack_of(host));
+}
+
+const proto::DrainRecord* Records::drain_of(std::string_view host) const {
+  for (const auto& id : open_drains_) {
+    if (const auto* drain = ledger.drains.find(id); covers(*drain, host)) return drain;
+  }
+  return nullptr;
+}
+
+const proto::PlaceRecord& Records::place(std::string_view name) const {
+  return value_at(places.all(), name).record;
+}
+
+bool Records::cordoned(std::string_view host) const {
+  return place(host).cordoned() || place(rack_of(host)).cordoned() || drain_of(host) != nullptr;
+}
+
+uint64_t Records::cap_within(std::string_view rack, uint64_t cap) const {
+  const uint64_t own = place(rack).cap_bits_per_second();
+  return own == 0 ? cap : std::min(cap, own);
+}
+
+uint32_t Records::moving_in(std::string_view group) const {
+  return value_at(moving_in_, as_key(group));
+}
+
+const Names& Records::moves_of(std::string_view gang) const {
+  return value_at(moves_of_, as_key(gang));
+}
+
+std::string event_name(uint64_t sequence) { return fmt::format("{:012}", sequence); }
+
+}  // namespace gangway::drain

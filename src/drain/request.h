@@ -1,0 +1,22 @@
+#pragma once
+
+#include "drain/records.h"
+#include "drain/settings.h"
+#include "proto/api.pb.h"
+
+namespace gangway::drain {
+
+// Checks an administrator's request, and makes the record of a new drain for it.
+proto::DrainRecord draft_drain(const Records& records, const Settings& settings,
+                               const api::DrainRequest& request);
+
+// The open drain that already empties all of the draft's places, if there is one. Throws
+// Error::kConflict if one empties only some of them.
+const proto::DrainRecord* same_drain(const Records& records, const proto::DrainRecord& draft);
+
+// Each throws an Error that says what would be accepted.
+void check_cap(uint64_t bits_per_second);
+void check_rack(const Records& records, const std::string& rack);
+void check_place(const Records& records, const std::string& place);
+
+}  // namespace gangway::drain

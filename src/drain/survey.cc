@@ -1,0 +1,159 @@
+#include "drain/survey.h"
+
+#include <bit>
+#include <cmath>
+
+namespace gangway::drain {
+namespace {
+
+constexpr Duration kTimeout = 4s;
+constexpr uint64_t kSamplesPerGuest = 256;  // at most, for a guest of the mean size
+constexpr uint64_t kDensest = 32;           // so that samples cost far less than offers will
+
+// The question to each destination takes a few milliseconds of its cap, and all of them together a
+// negligible share of the drain's bytes.
+constexpr double kAskingSeconds = 0.005;
+constexpr double kAskingShare = 0.001;
+constexpr double kFewestWanted = 256;
+constexpr double kMostWanted = 16384;
+constexpr size_t kMostRacksAsked = 64;
+
+// Typical of real memory, for a guest whose host did not answer.
+constexpr double kGuessedNonzero = 0.7;
+constexpr double kGuessedCompressed = 0.5;
+
+double within(double value, double least, double most) {
+  return std::isfinite(value) ? std::clamp(value, least, most) : most;
+}
+
+Content content_of(const proto::GuestSurvey& surveyed, uint32_t one_in) {
+  Content content;
+  content.samples.assign(surveyed.samples().begin(), surveyed.samples().end());
+  std::ranges::sort(content.samples);
+  content.samples.erase(std::ranges::unique(content.samples).begin(), content.samples.end());
+  content.bytes_per_sample = 1.0 * one_in * kPageSize;
+  content.nonzero_bytes = 1.0 * surveyed.nonzero_pages() * kPageSize;
+  if (content.samples.empty()) content.unsampled_bytes = content.nonzero_bytes;
+  content.compressed_share =
+      surveyed.compressed_share() > 0 ? within(surveyed.compressed_share(), 0, 1) : 1;
+  content.dirty_bytes_per_second = within(surveyed.dirty_bytes_per_second(), 0, 1e12);
+  return content;
+}
+
+}  // namespace
+
+Task<> Survey::take(proto::DrainRecord drain, std::vector<std::string> guests) {
+  std::map<std::string, proto::Survey> requests;
+  uint64_t pages = 0;
+  for (const auto& name : guests) {
+    const auto* guest = cluster_.ledger.guests.find(name);
+    if (guest == nullptr) continue;
+    requests[cluster_.records.rack_of(guest->owner())].add_guests(name);
+    pages += guest->definition().memory_bytes() / kPageSize;
+  }
+  if (requests.empty()) co_return;
+  if (one_in_ == 0) {
+    one_in_ = std::bit_ceil(std::max(kDensest, pages / guests.size() / kSamplesPerGuest));
+  }
+  const size_t known = contents_.size();
+  Group describing;
+  for (auto& [rack, request] : requests) {
+    request.set_one_in(one_in_);
+    describing.start(describe(rack, std::move(request)));
+  }
+  co_await describing.join();
+
+  const auto racks = racks_worth_asking(drain);
+  if (drain.gang().dedup() != proto::Gang::RACK || racks.empty() || contents_.size() == known) {
+    co_return;
+  }
+  double bytes = 0;
+  for (const auto& [name, content] : contents_) bytes += content->compressed_bytes();
+  const double affordable = std::min(drain.cap_bits_per_second() / 8.0 * kAskingSeconds,
+                                     bytes * kAskingShare / racks.size());
+  const auto wanted =
+      most_common_samples(std::clamp(affordable / sizeof(Sample), kFewestWanted, kMostWanted));
+  if (wanted.empty()) co_return;
+  proto::Survey request;
+  request.set_one_in(one_in_);
+  request.mutable_wanted()->Add(wanted.begin(), wanted.end());
+  Group looking;
+  for (const auto& rack : racks) looking.start(look_for(rack, request));
+  co_await looking.join();
+}
+
+Task<> Survey::describe(std::string rack, proto::Survey request) {
+  try {
+    const auto reply = co_await cluster_.racks.ask<proto::SurveyReply>(rack, request, kTimeout);
+    const Names asked(request.guests().begin(), request.guests().end());
+    for (const auto& guest : reply.guests()) {
+      if (!asked.contains(guest.guest())) continue;
+      contents_[guest.guest()] = std::make_shared<Content>(content_of(guest, one_in_));
+    }
+  } catch (const Error& error) {
+    spdlog::warn("sampling the guests of rack {}: {}", rack, error.what());
+  }
+}
+
+Task<> Survey::look_for(std::string rack, proto::Survey request) {
+  try {
+    const auto reply = co_await cluster_.racks.ask<proto::SurveyReply>(rack, request, kTimeout);
+    held_[rack].insert(reply.held().begin(), reply.held().end());
+  } catch (const Error& error) {
+    spdlog::warn("asking rack {} what it holds: {}", rack, error.what());
+  }
+}
+
+// Those that have guests to lend pages, and the most room for more.
+std::vector<std::string> Survey::racks_worth_asking(const proto::DrainRecord& drain) const {
+  std::vector<std::pair<uint64_t, std::string>> rooms;
+  for (const auto& [rack, hosts] : cluster_.records.racks()) {
+    if (!drain.to().empty() && !has(drain.to(), rack)) continue;
+    uint64_t room = 0;
+    uint32_t residents = 0;
+    for (const auto& host : hosts) {
+      residents += cluster_.records.load(host).guests;
+      if (cluster_.takes_guests(host) && !cluster_.records.covers(drain, host)) {
+        room += cluster_.free_memory(host);
+      }
+    }
+    if (room > 0 && residents > 0) rooms.emplace_back(room, rack);
+  }
+  std::ranges::sort(rooms, std::greater());
+  rooms.resize(std::min(rooms.size(), kMostRacksAsked));
+  std::vector<std::string> racks;
+  racks.reserve(rooms.size());
+  for (auto& [room, rack] : rooms) racks.push_back(std::move(rack));
+  return racks;
+}
+
+std::vector<Sample> Survey::most_common_samples(size_t most) const {
+  absl::flat_hash_map<Sample, int> times;
+  for (const auto& [name, content] : contents_) {
+    for (const Sample sample : content->samples) ++times[sample];
+  }
+  std::vector<std::pair<int, Sample>> ranked;
+  ranked.reserve(times.size());
+  for (const auto& [sample, count] : times) ranked.emplace_back(count, sample);
+  most = std::min(most, ranked.size());
+  std::ranges::nth_element(ranked, ranked.begin() + most, std::greater());
+  std::vector<Sample> samples(most);
+  for (size_t i = 0; i < most; ++i) samples[i] = ranked[i].second;
+  return samples;
+}
+
+std::shared_ptr<const Content> Survey::content(const proto::GuestDefinition& guest) const {
+  if (const auto& known = value_at(contents_, guest.name())) return known;
+  const double nonzero = kGuessedNonzero * guest.memory_bytes();
+  return std::make_shared<Content>(Content{.unsampled_bytes = nonzero,
+                                           .nonzero_bytes = nonzero,
+                                           .compressed_share = kGuessedCompressed});
+}
+
+void Survey::note_arrival(const std::string& guest, const std::string& rack) {
+  if (const auto& known = value_at(contents_, guest)) {
+    held_[rack].insert(known->samples.begin(), known->samples.end());
+  }
+}
+
+}  // namespace gangway::drain

@@ -1,0 +1,91 @@
+#include "drain/tenure.h"
+
+namespace gangway::drain {
+
+namespace {
+
+constexpr int kMostTries = 20;
+
+}  // namespace
+
+Error deposed() { return {Error::kUnknown, "this control host is not the coordinator"}; }
+
+Tenure::Tenure(Records& records, ledger::Election& election, ledger::Term term)
+    : records_(records), election_(election), term_(term) {
+  const auto& events = records.events.all();
+  if (!events.empty()) last_event_ = events.rbegin()->second.record.sequence();
+}
+
+Task<bool> Tenure::write(store::Transaction transaction, std::optional<Event> event) {
+  if (event) {
+    proto::EventRecord record;
+    record.set_sequence(++last_event_);
+    record.set_unix_ms(unix_ms());
+    record.set_actor(event->actor);
+    record.set_kind(event->kind);
+    record.set_subject(event->subject);
+    record.set_drain(event->drain);
+    record.set_text(event->text);
+    records_.events.put(transaction, event_name(last_event_), 0, record);
+  }
+  bool written = false;
+  try {
+    written = co_await records_.ledger.write(term_, std::move(transaction));
+  } catch (const Error& error) {
+    if (error.kind() == Error::kConflict) throw deposed();
+    throw;
+  }
+  if (written && event) {
+    spdlog::info("{} {}: {} (actor={}{}{})", event->kind, event->subject, event->text, event->actor,
+                 event->drain.empty() ? "" : " drain=", event->drain);
+  }
+  co_return written;
+}
+
+Task<bool> Tenure::write(std::string guest, store::Revision revision, ledger::Effect effect,
+                         std::optional<Event> event) {
+  if (effect.empty()) co_return false;
+  store::Transaction transaction;
+  records_.ledger.stage(transaction, guest, revision, effect);
+  co_return co_await write(std::move(transaction), std::move(event));
+}
+
+Task<> Tenure::change(Decide decide) {
+  for (int tries = 0; tries < kMostTries; ++tries) {
+    store::Transaction transaction;
+    std::optional<Event> event = decide(transaction);
+    if (transaction.writes.empty()) co_return;
+    if (co_await write(std::move(transaction), std::move(event))) co_return;
+  }
+  throw Error(Error::kUnknown, "the records kept changing; try again");
+}
+
+void Tenure::announce(Event event) {
+  start("logging an event",
+        [this, event]() -> Task<> { co_await write(store::Transaction(), event); });
+}
+
+void Tenure::start(std::string what, std::function<Task<>()> body) {
+  if (over()) return;
+  tasks_.start([this, what = std::move(what), body = std::move(body)]() -> Task<> {
+    const auto error = co_await attempt(body());
+    if (error && !over()) spdlog::warn("{}: {}", what, error->what());
+  });
+}
+
+void Tenure::wake() {
+  if (!std::exchange(woken_, true)) waking_.notify();
+}
+
+Task<> Tenure::rest(Duration longest) {
+  co_await waking_.until([this] { return woken_; }, now() + longest);
+  woken_ = false;
+}
+
+Task<bool> Tenure::until(std::function<bool()> condition, Duration longest) {
+  const bool met = co_await stepped.until([&] { return over() || condition(); }, now() + longest);
+  if (over()) throw deposed();
+  co_return met;
+}
+
+}  // namespace gangway::drain

@@ -1,0 +1,58 @@
+#pragma once
+
+#include "drain/records.h"
+#include "ledger/election.h"
+
+namespace gangway::drain {
+
+struct Event {
+  std::string actor = "coordinator";
+  std::string kind, subject, drain, text;  // as in proto::EventRecord
+};
+
+// One term as coordinator: the right to write, and the tasks that end with it. Loop only.
+class Tenure {
+ public:
+  Tenure(Records& records, ledger::Election& election, ledger::Term term);
+
+  int64_t term() const { return static_cast<int64_t>(term_); }
+  Duration age() const { return now() - began_; }
+  bool over() const { return election_.term() != term_; }
+
+  // As Ledger::write(), but the end of the term is Error::kUnknown: ask the next coordinator. The
+  // event is logged if and only if the transaction succeeds.
+  Task<bool> write(store::Transaction transaction, std::optional<Event> event = {});
+  Task<bool> write(std::string guest, store::Revision revision, ledger::Effect effect,
+                   std::optional<Event> event = {});
+  // Calls `decide` to fill a transaction from the replica, until one succeeds or is left empty.
+  // `decide` returns the event to log with it.
+  using Decide = std::function<std::optional<Event>(store::Transaction&)>;
+  Task<> change(Decide decide);
+  void announce(Event event);  // on its own, if the store allows
+
+  // Starts a task, unless the term is over. It must end soon after that; join() waits for it.
+  void start(std::string what, std::function<Task<>()> body);
+  Task<> join() { return tasks_.join(); }
+
+  // The reconcile loop takes a step after wake(), and then notifies `stepped`.
+  void wake();
+  Task<> rest(Duration longest);
+  Signal stepped;
+
+  // Waits until the condition holds after a step. Throws Error::kUnknown if the term ends first.
+  Task<bool> until(std::function<bool()> condition, Duration longest);
+
+ private:
+  Records& records_;
+  ledger::Election& election_;
+  const ledger::Term term_;
+  const Time began_ = now();
+  uint64_t last_event_ = 0;
+  Group tasks_;
+  bool woken_ = false;
+  Signal waking_;
+};
+
+Error deposed();
+
+}  // namespace gangway::drain

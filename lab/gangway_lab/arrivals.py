@@ -1,11 +1,15 @@
 """Reads a host's log of arrivals (docs/configuration.md)."""
 
+import hashlib
 import struct
 from dataclasses import dataclass
+
+from .units import PAGE
 
 HEADER = struct.Struct("<IIQQQQQ")
 ARRIVED, KEPT = 1, 2
 DIGEST = 32
+ZERO_PAGE = hashlib.sha256(bytes(PAGE)).digest()[:8]
 
 
 @dataclass(slots=True)

@@ -46,6 +46,14 @@ def _settled(layout, vms, copies):
     return vms is not None and all(runs(name) for name in copies if name in vms)
 
 
+def copies_among(pids, layout, names):
+    """The guest of which each of those processes is a copy, if it is one."""
+    by_spec = {str(layout.guest_spec(name)): name for name in names}
+    return [
+        (by_spec[word], pid) for pid in pids for word in processes.arguments(pid) if word in by_spec
+    ]
+
+
 def ask_for_proofs(layout, copies):
     """Returns once each copy that has ever run has answered in its side log, or is long overdue."""
     asked = time.monotonic_ns()

@@ -8,6 +8,7 @@ from pathlib import Path
 from . import run, standing, units
 from .errors import LabError
 from .scenario import FAULTS, ROLES
+from .spread import driver, machine, packs, plan
 
 
 def _parser():
@@ -65,6 +66,52 @@ def _parser():
 
     sub = command(standing.audit, "audit a lab that is up, or its logs", directory, report)
     sub.add_argument("--wait", type=_time, default=90, metavar="TIME", help="for recovery (90s)")
+
+    def logs(add):
+        add("--logs", type=Path, required=True, help="this machine's; they outlast a power loss")
+
+    sub = command(plan.prepare, "on separate machines: make what they share", scenario, directory)
+    sub.add_argument(
+        "--addresses",
+        type=Path,
+        required=True,
+        metavar="FILE",
+        help="one a line: three control hosts, then the scenario's hosts",
+    )
+
+    sub = command(machine.host, "on separate machines: be one host, until stopped", directory, logs)
+    sub.add_argument("--index", type=int, required=True, help="in the list of addresses, from 0")
+    sub.add_argument("--data", type=Path, required=True, help="the daemon's data_dir")
+
+    sub = command(
+        driver.drive, "on separate machines: create the guests, and drain", directory, logs
+    )
+    sub.add_argument("--create-only", action="store_true", help="leave the drain for a second call")
+
+    sub = command(
+        packs.pack, "on separate machines: reduce this one's logs to a file", directory, logs
+    )
+    sub.add_argument("--out", type=Path, required=True, metavar="FILE")
+    sub.add_argument(
+        "--one-in",
+        type=int,
+        default=16,
+        choices=[1 << n for n in range(9)],
+        metavar="N",
+        help="name this sample of the pages (16; 1 is exact)",
+    )
+
+    sub = command(packs.collate, "on separate machines: audit their packs", directory, report)
+    sub.add_argument("packs", type=Path, nargs="+", metavar="PACK")
+    sub.add_argument("--skew", type=_time, default=0.05, metavar="TIME", help="of clocks (50ms)")
+    sub.add_argument(
+        "--struck",
+        nargs=2,
+        action="append",
+        default=[],
+        metavar=("DO", "TARGET"),
+        help="a fault on a host or rack that its machine could not see, such as a partition",
+    )
     return parser
 
 

@@ -37,6 +37,13 @@ class Client:
     def vms(self):
         return json.loads(self.run("vm", "list", "--json"))
 
+    def create_guests(self, scenario, definitions):
+        if scenario.guests:
+            memory = sum(guest.family.memory for guest in scenario.guests)
+            self.run(
+                "vm", "create", definitions, timeout=120 + len(scenario.guests) + memory / 20e6
+            )
+
     def wait_for_hosts(self, count, timeout, check=lambda: None):
         """Until the coordinator answers and knows of that many live hosts. `check` may raise."""
         deadline = time.monotonic() + timeout

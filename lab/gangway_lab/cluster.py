@@ -7,7 +7,7 @@ import threading
 import time
 from pathlib import Path
 
-from . import configs, isolation, linux, network, processes, tenants, uplinks
+from . import census, configs, isolation, linux, network, processes, tenants, uplinks
 from .client import Client
 from .disks import LoopDisk, PlainDisk
 from .errors import LabError
@@ -47,7 +47,7 @@ class Cluster:
         self._keeper = os.getppid()
         if self.network.emulated:
             self._start_helpers()
-        isolation.provide_memory(layout.memory, isolated)
+        isolation.provide_memory(layout.memory, may_mount=isolated.namespaces)
         self.disks = dict(zip(self.hosts, linux.in_parallel(self._equip, self.hosts.values())))
 
     def _start_helpers(self):
@@ -59,8 +59,8 @@ class Cluster:
 
     def _equip(self, host):
         addresses, ports = self.network.addresses, self.network.ports
-        configs.write_host(self.layout, self.scenario, host.name, addresses, ports)
-        configs.write_boot_id(host.files)
+        config = configs.for_host(self.layout, self.scenario, host.name, addresses, ports)
+        configs.write_host(host.files, config)
         host.files.run_dir.mkdir()
         if not self.loop_disks:
             return PlainDisk(host.files)
@@ -76,16 +76,15 @@ class Cluster:
         configs.issue_certificates(layout, self.scenario, self.network.addresses)
         configs.write_power_probe(layout)
         configs.write_client(layout, layout.inner_client_config, self.api_endpoints())
-        configs.write_guests(layout, self.scenario, witness)
+        configs.write_specs(layout, self.scenario, witness)
+        configs.write_definitions(layout, self.scenario, layout.guest_spec)
         patience = 120 + len(self.hosts) / 4
         for name in CONTROL_HOSTS:
             self.hosts[name].start()
         self.client.wait_for_hosts(0, patience, self._check_started)
         linux.in_parallel(Host.start, self.hosts.values())
         self.client.wait_for_hosts(len(self.scenario.hosts()), patience, self._check_started)
-        if self.scenario.guests:
-            memory = sum(guest.family.memory for guest in self.scenario.guests)
-            self.client.run("vm", "create", layout.definitions, timeout=patience + memory / 20e6)
+        self.client.create_guests(self.scenario, layout.definitions)
         for what in self.unmeasured:
             print(f"lab: cannot emulate or measure, with {what}", flush=True)
         self.events.add(
@@ -117,9 +116,7 @@ class Cluster:
 
     def note_usage(self):
         with self.lock:
-            for host in self.hosts.values():
-                host.measure()
-            usage = {name: [h.cpu_seconds(), h.peak_bytes] for name, h in self.hosts.items()}
+            usage = {name: host.usage() for name, host in self.hosts.items()}
         self.events.add("usage", hosts=usage)
 
     def processes_by_host(self):
@@ -161,13 +158,10 @@ class Cluster:
     def guest_copies(self):
         """The host and pid of each live copy, by guest."""
         copies = {guest.name: [] for guest in self.scenario.guests}
-        by_spec = {str(self.layout.guest_spec(name)): name for name in copies}
         with self.lock:
-            everything = self.processes_by_host()
-        for host, pids in everything.items():
-            for pid in pids:
-                for name in filter(None, map(by_spec.get, processes.arguments(pid))):
-                    copies[name].append({"host": host, "pid": pid})
+            hosts = {pid: host for host, pids in self.processes_by_host().items() for pid in pids}
+        for name, pid in census.copies_among(hosts, self.layout, copies):
+            copies[name].append({"host": hosts[pid], "pid": pid})
         return copies
 
     def take_snapshots(self, names):

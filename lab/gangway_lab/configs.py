@@ -35,7 +35,7 @@ def _tls(layout, name):
     }
 
 
-def write_host(layout, scenario, name, addresses, ports):
+def for_host(layout, scenario, name, addresses, ports):
     def endpoint(host, service):
         return f"{addresses[host]}:{ports[service]}"
 
@@ -63,8 +63,14 @@ def write_host(layout, scenario, name, addresses, ports):
             "power_probe": [layout.power_probe],
         }
         config["store"] = {"members": {host: endpoint(host, "store") for host in CONTROL_HOSTS}}
+    return config
+
+
+def write_host(files, config):
+    """With a new boot id."""
     files.home.mkdir(parents=True, exist_ok=True)
     files.config.write_text(tables.dumps(config))
+    write_boot_id(files)
 
 
 def write_boot_id(files):
@@ -83,14 +89,12 @@ def write_client(layout, file, endpoints):
     file.write_text(tables.dumps({"api": api, "tls": _tls(layout, ADMINISTRATOR)}))
 
 
-def write_guests(layout, scenario, witness):
-    """Each guest's spec (lab/guest/README.md), and the file for `gangway vm create`."""
+def write_specs(layout, scenario, witness):
+    """See lab/guest/README.md."""
     layout.guests.mkdir(exist_ok=True)
     pools = {name: dataclasses.asdict(pool) for name, pool in scenario.pools.items()}
-    definitions = []
     for guest in scenario.guests:
-        spec = layout.guest_spec(guest.name)
-        write_json(spec, {
+        spec = {
             "seed": scenario.seed,
             "name": guest.name,
             "number": guest.number,
@@ -100,15 +104,23 @@ def write_guests(layout, scenario, witness):
             "counter": str(layout.guest_counter(guest.name)),
             "vms": _describe(guest.family),
             "pools": pools,
-        })  # fmt: skip
-        definitions.append({
+        }
+        write_json(layout.guest_spec(guest.name), spec)
+
+
+def write_definitions(layout, scenario, spec_of):
+    """The file for `gangway vm create`."""
+    definitions = [
+        {
             "name": guest.name,
             "host": guest.host,
             "memory": f"{guest.family.memory // 1024}KiB",
             "tenant": guest.family.tenant or None,
             "isolated": guest.family.isolated,
-            "emulated": {"arguments": ["--spec", spec]},
-        })  # fmt: skip
+            "emulated": {"arguments": ["--spec", spec_of(guest.name)]},
+        }
+        for guest in scenario.guests
+    ]
     layout.definitions.write_text(tables.dumps({"vm": definitions}))
 
 

@@ -11,9 +11,8 @@ Each line has "event" and "ns" (CLOCK_MONOTONIC), and:
     power-off   hosts, since_ns       their processes ended between since_ns and ns
     power-on    hosts
     crashed     host, program, status a daemon ended, and not by the lab's hand
-    usage       cpu_seconds, ...      what the daemons have used
-    census      vms, copies, proofs   the ledger's list of guests, the kernel's, and their proofs
-    violation   what                  something that the lab saw for itself
+    usage       hosts                 what each host's daemons have used
+    census      vms, copies           the ledger's list of guests, and the kernel's
 """
 
 import json

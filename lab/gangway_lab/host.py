@@ -15,7 +15,7 @@ class Host:
         self._entered = entered
         self._daemons = {}  # by command
         self._cpu_seconds = {}  # by pid, past ones too
-        self.peak_bytes = 0
+        self._peak_bytes = 0
 
     def start(self):
         """Starts whichever of its daemons are not running."""
@@ -44,7 +44,8 @@ class Host:
     def measure(self):
         for pid in self.pids():
             self._cpu_seconds[pid] = processes.cpu_seconds(pid) or self._cpu_seconds.get(pid, 0)
-            self.peak_bytes = max(self.peak_bytes, processes.anonymous_bytes(pid))
+            self._peak_bytes = max(self._peak_bytes, processes.anonymous_bytes(pid))
 
-    def cpu_seconds(self):
-        return sum(self._cpu_seconds.values())
+    def usage(self):
+        self.measure()
+        return {"cpu_seconds": sum(self._cpu_seconds.values()), "peak_bytes": self._peak_bytes}

@@ -49,9 +49,9 @@ def _works(flags):
         os._exit(status)
 
 
-def provide_memory(directory, isolation):
+def provide_memory(directory, may_mount):
     """Makes `directory` lead to a tmpfs."""
-    if not isolation.namespaces:
+    if not may_mount:
         directory.symlink_to(tempfile.mkdtemp(prefix="gangway-lab-", dir="/dev/shm"))
         return
     directory.mkdir()

@@ -107,11 +107,12 @@ class Layout:
         """How the names of its namespaces begin."""
         return f"gangway-{zlib.crc32(os.fsencode(self.root)):08x}"
 
-    def save_scenario(self, file, scenario, witness):
+    def save_scenario(self, file, scenario, witness, **more):
         shutil.copyfile(file, self.scenario)
         images_in = str(Path(file).absolute().parent)
         write_json(
-            self.settings, {"seed": scenario.seed, "witness": witness, "images_in": images_in}
+            self.settings,
+            {"seed": scenario.seed, "witness": witness, "images_in": images_in, **more},
         )
 
     def load_settings(self):

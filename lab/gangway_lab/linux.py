@@ -3,6 +3,7 @@
 import concurrent.futures
 import ctypes
 import os
+import struct
 import subprocess
 
 from .errors import LabError
@@ -85,3 +86,12 @@ def in_parallel(work, items, threads=None):
 
 def cores():
     return len(os.sched_getaffinity(0))
+
+
+def netlink_attribute(message, at, wanted):
+    """The value of that attribute, among those that begin at that offset."""
+    while True:
+        length, kind = struct.unpack_from("HH", message, at)
+        if kind & 0x3FFF == wanted:
+            return message[at + 4 : at + length]
+        at += max(4, (length + 3) & ~3)

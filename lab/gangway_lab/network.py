@@ -26,6 +26,7 @@ UPLINK = "uplink"
 CORE_ADDRESS = "10.255.0.1"
 TENANT_SINK = "10.254.0.1"  # the core discards what is sent here
 MIGRATION_CLASS = 0x1_0010  # 1:10
+PORTS = {"host": 7420, "api": 7443, "store": 7379}
 NAMES = Path("/run/netns")
 
 
@@ -99,7 +100,7 @@ class Network:
     """The caller must already be in a network namespace of its own."""
 
     emulated = True
-    ports = {"host": 7420, "api": 7443, "store": 7379}
+    ports = PORTS
 
     def __init__(self, scenario):
         self._scenario = scenario

@@ -14,7 +14,10 @@ def conclude(layout, file):
     """Writes the report, prints its last line, and returns the exit status."""
     from .audit import findings  # with numpy, which the lab's other commands can do without
 
-    report, status = findings.examine(layout)
+    return publish(layout, file, *findings.examine(layout))
+
+
+def publish(layout, file, report, status):
     for path in filter(None, (layout.report, file)):
         path.write_text(json.dumps(report, indent=1) + "\n")
     violations = report["audit"]["violations"]

@@ -14,6 +14,7 @@ import socket
 import struct
 import time
 
+from . import linux
 from .network import MIGRATION_CLASS, UPLINK
 
 DIRECTIONS = ("out", "in")
@@ -36,13 +37,8 @@ class Counter:
 
     def read(self):
         self._socket.send(self._request)
-        reply = self._socket.recv(4096)
-        at = _ATTRIBUTES_AT
-        while True:
-            length, kind = struct.unpack_from("HH", reply, at)
-            if kind == _STATISTICS:
-                return struct.unpack_from("Q", reply, at + 4)[0]
-            at += (length + 3) & ~3
+        statistics = linux.netlink_attribute(self._socket.recv(4096), _ATTRIBUTES_AT, _STATISTICS)
+        return struct.unpack_from("Q", statistics)[0]
 
 
 def open_counters(network):
@@ -54,7 +50,8 @@ def open_counters(network):
     ]
 
 
-def sample_forever(counters, file):
+def sample_forever(counters, file, period_ns=_PERIOD_NS, clock=time.monotonic_ns):
+    """Whenever `clock` is at a multiple of the period."""
     with contextlib.suppress(OSError):  # wider brackets only make the peak less exact
         os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(1))
     with open(file, "ab", buffering=0) as output:
@@ -64,4 +61,4 @@ def sample_forever(counters, file):
                 row.append(counter.read())
                 row.append(time.monotonic_ns())
             output.write(row)
-            time.sleep((_PERIOD_NS - time.monotonic_ns() % _PERIOD_NS) / 1e9)
+            time.sleep((period_ns - clock() % period_ns) / 1e9)

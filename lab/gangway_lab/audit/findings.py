@@ -13,15 +13,17 @@ _RESULTS = {errors.DRAINED: "drained", errors.INCOMPLETE: "incomplete"}
 def examine(layout):
     """The report, and the drain's exit status (0 if the lab gave no command itself)."""
     record = Record.load(layout)
+    hosts = record.scenario.hosts()
+    batches = [batch for host in hosts for batch in arrivals.read(layout.host(host).arrivals, host)]
+    return weigh(layout, record, batches, cap.load(layout.uplink_samples, record.scenario.racks))
+
+
+def weigh(layout, record, batches, uplinks):
+    """As examine(), with the evidence already loaded."""
     scenario = record.scenario
     histories = {name: history.follow(record, name) for name in record.logs}
-    batches = [
-        b for host in scenario.hosts() for b in arrivals.read(layout.host(host).arrivals, host)
-    ]
     counted = pages.tally(record, batches)
-    network, network_violations = _network(
-        record, cap.load(layout.uplink_samples, scenario.racks), batches
-    )
+    network, network_violations = _network(record, uplinks, batches)
     violations = [
         *(violation for each in histories.values() for violation in each.violations),
         *outcome.check_census(record),
@@ -47,13 +49,13 @@ def examine(layout):
             (history.worst_slowdown(record, name) for name in histories), default=0
         ),
         "pages": pages.summarize(record, counted),
-        "cpu_seconds": sum(seconds for seconds, _ in usage.values()),
-        "peak_daemon_bytes": max((peak for _, peak in usage.values()), default=0),
+        "cpu_seconds": sum(host["cpu_seconds"] for host in usage.values()),
+        "peak_daemon_bytes": max((host["peak_bytes"] for host in usage.values()), default=0),
         "faults": _faults(record),
         "audit": {"passed": not violations, "violations": violations},
         "unmeasured": record.last("up").get("unmeasured", []),
         "disks": record.last("up").get("disks"),
-        "hosts": {host: {"cpu_seconds": s, "peak_bytes": b} for host, (s, b) in usage.items()},
+        "hosts": usage,
         "pauses": pauses,
         **network,
         "drain": record.drains[-1] if record.drains else None,

@@ -32,7 +32,7 @@ class _Follower:
         self._image = None  # the pause of the last move, and the rack that it went to
         self.history = History()
         lines = record.logs[name]
-        if not lines or lines[0]["event"] != "start":
+        if not (lines and lines[0]["event"] == "start") and not record.unlogged:
             self._violation("has no record of its start")
         for last, line in zip(lines, lines[1:]):
             if copy_of(line) == copy_of(last):
@@ -104,7 +104,7 @@ class _Follower:
         self._check_fenced(last, line)
         if self._image:
             self._compare(self._image[0], line)
-        else:
+        elif not self._record.unlogged:
             self._violation(f"was restored on {line['host']}, but had no committed image")
 
     def _reboot(self, last, line):

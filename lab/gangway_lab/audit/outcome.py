@@ -79,7 +79,7 @@ def check_decisions(record, histories):
     for move in moves:
         if move.get("outcome") not in ("COMMITTED", "ABORTED"):
             yield f"a move of {move['guest']} ended neither committed nor aborted"
-    lasting = any(fault["until"] == math.inf for fault in record.faults())
+    lasting = record.unlogged or any(fault["until"] == math.inf for fault in record.faults())
     for name, history in histories.items() if record.drains else ():
         seen = len(history.moves)
         if seen > committed[name] or (seen + history.rebooted < committed[name] and not lasting):

@@ -1,14 +1,14 @@
 """Counts the pages that crossed more than once, and checks that none can have crossed unlogged."""
 
 import collections
-import hashlib
 from dataclasses import dataclass
 
 import numpy
 
+from ..arrivals import ZERO_PAGE
 from ..units import PAGE, SECOND_NS, format_bytes
 
-_ZERO_PAGE = numpy.frombuffer(hashlib.sha256(bytes(PAGE)).digest()[:8], numpy.uint64)[0]
+_ZERO_PAGE = numpy.frombuffer(ZERO_PAGE, numpy.uint64)[0]
 
 # What may enter the racks besides the logged batches.
 _HEADERS = 0.03  # of those: TLS, TCP, IP and Ethernet, and acknowledgements
@@ -66,6 +66,7 @@ def summarize(record, counted):
         "unexplained_duplicates": _unexplained(record, counted, dedup, explained),
         "in_doubt": counted.in_doubt,
         "duplicates": counted.resent,
+        "counted_one_in": record.one_in,
     }
 
 
@@ -83,12 +84,20 @@ def check(record, batches, counted):
             f"only {record.claimed('resent')} are reported" if record.faults() else "nothing failed"
         )
         yield f"{counted.resent} pages crossed into a rack again, and {why} ({unexplained} unexplained)"
-    if record.claimed("resent") > counted.resent_at_most:
+    if (
+        record.claimed("resent") > _scaled_up(record, counted.resent_at_most)
+        and not record.unlogged
+    ):
         yield f"{record.claimed('resent')} resends are reported, but {counted.resent_at_most} were seen"
     if command := record.last("command"):
         if early := sum(b.pages for b in batches if b.ns + record.skew_ns < command["ns"]):
             yield f"{early} pages crossed before the command was given"
     yield from _check_kept(record, batches)
+
+
+def _scaled_up(record, sampled):
+    """The most that a count among the sampled pages can stand for: five deviations above it."""
+    return sampled if record.one_in == 1 else record.one_in * (sampled + 5 * sampled**0.5 + 25)
 
 
 def _check_kept(record, batches):
@@ -149,7 +158,7 @@ def check_accounting(record, accounting):
     overhead, allowed = accounting["overhead_bytes"], accounting["allowed_bytes"]
     if overhead < 0:
         yield f"the logs of arrivals hold {format_bytes(-overhead)} more than the kernel counted"
-    elif overhead > allowed and record.drains:
+    elif overhead > allowed and record.drains and not record.unlogged:
         yield (
             f"{format_bytes(overhead)} crossed the core outside the logs of arrivals; "
             f"headers and control messages explain {format_bytes(allowed)}"

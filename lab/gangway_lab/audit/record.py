@@ -17,6 +17,8 @@ class Record:
     side_logs: dict[str, list[dict]] = field(default_factory=dict)
     drains: list[dict] = field(default_factory=list)  # the migrator's own reports
     skew_ns: int = 0  # by how much two hosts' clocks may differ
+    one_in: int = 1  # the logs of arrivals name only this sample of the pages
+    unlogged: tuple[str, ...] = ()  # hosts whose logs were destroyed with them
 
     @classmethod
     def load(cls, layout):
@@ -28,7 +30,6 @@ class Record:
             logs={name: read_lines(layout.guest_log(name)) for name in names},
             side_logs={name: read_lines(layout.guest_side_log(name)) for name in names},
             drains=[json.loads(f.read_text()) for f in sorted(layout.drain_reports.glob("*.json"))],
-            skew_ns=layout.load_settings().get("skew_ns", 0),
         )
 
     def all(self, kind):

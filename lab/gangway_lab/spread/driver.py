@@ -1,0 +1,53 @@
+"""`gangway-lab drive`: the administrator's commands, from any one of the machines."""
+
+import time
+
+from .. import configs, drain, errors, network
+from ..client import Client
+from ..events import Events
+from ..scenario import CONTROL_HOSTS
+from . import clock
+from .plan import Plan
+
+FOLDER = "drive"
+_PATIENCE = 300  # seconds: for all hosts to start, and for guests to be recovered
+
+
+def drive(arguments):
+    plan = Plan(arguments.dir)
+    scenario, layout = plan.scenario, plan.layout(arguments.logs / FOLDER)
+    events, client = Events(layout.events), Client(layout.client_config)
+    command, terms = drain.command_for(
+        scenario, plan.witness, arguments.options, layout.drain_reports / "drain.json"
+    )
+    if not layout.drain_reports.exists():
+        api = [(plan.addresses[name], network.PORTS["api"]) for name in CONTROL_HOSTS]
+        configs.write_client(layout, layout.client_config, api)
+        configs.write_definitions(layout, scenario, lambda name: layout.guest_spec(name).name)
+        client.wait_for_hosts(len(scenario.hosts()), _PATIENCE)
+        client.create_guests(scenario, layout.definitions)
+        layout.drain_reports.mkdir()
+        print(f"lab: the guests run; use GANGWAY_CONFIG={layout.client_config}", flush=True)
+        time.sleep(scenario.after)
+    clock.note(events, plan.addresses)
+    if arguments.create_only:
+        return 0
+    events.add("command", **terms)
+    status = drain.wait(client.start(*command), scenario.deadline)
+    events.add("returned", status=status)
+    events.add("listed", vms=_list_once_all_run(client))
+    clock.note(events, plan.addresses)
+    return errors.ERROR if status is None else status
+
+
+def _list_once_all_run(client):
+    deadline = time.monotonic() + _PATIENCE
+    while True:
+        try:
+            vms = {vm["name"]: {key: vm[key] for key in ("host", "state")} for vm in client.vms()}
+        except errors.LabError:
+            vms = None
+        running = vms is not None and all(vm["state"] == "running" for vm in vms.values())
+        if running or time.monotonic() > deadline:
+            return vms
+        time.sleep(1)

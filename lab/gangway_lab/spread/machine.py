@@ -1,0 +1,146 @@
+"""`gangway-lab host`: this machine as one host. Each run of it is a boot, with a folder of logs."""
+
+import mmap
+import os
+import re
+import shlex
+import signal
+import time
+from pathlib import Path
+
+from .. import configs, isolation, keeper, linux, network, processes, uplinks
+from ..errors import BadInput, LabError
+from ..events import Events
+from ..host import Host
+from ..layout import Layout, program, write_json
+from ..scenario import CONTROL_HOSTS
+from . import clock, counters
+from .plan import Plan
+
+SAMPLE_PERIOD_NS = 49_750_000  # twenty are under a second, with room for the error of the clocks
+_RESTART_AFTER = 3  # seconds, for a daemon that has ended
+
+
+def boots(logs):
+    return [Layout(folder) for folder in sorted(logs.glob("boot-*"))]
+
+
+def live_keeper(layout):
+    """Its pid, or None if that boot is over."""
+    pid = int(layout.keeper_pid.read_text()) if layout.keeper_pid.exists() else None
+    return pid if pid and "host" in processes.arguments(pid) else None
+
+
+def usage_file(layout):
+    return layout.root / "usage.json"
+
+
+def host(arguments):
+    plan = Plan(arguments.dir)
+    if not 0 <= arguments.index < len(plan.addresses):
+        raise BadInput(f"--index {arguments.index}: there are {len(plan.addresses)} machines")
+    earlier = boots(arguments.logs)
+    for layout in earlier:
+        if live_keeper(layout):
+            raise LabError(f"a host is running already, with its logs in {layout.root}")
+        keeper.remove_all_but_logs(layout)
+    layout = plan.layout(arguments.logs / f"boot-{len(earlier) + 1:03}")
+    name = list(plan.addresses)[arguments.index]
+    work = lambda: _boot(plan, layout, name, arguments.data.absolute())
+    return keeper.wait(keeper.start(layout, work, outlive=False, keep_logs=lambda _: True))
+
+
+def _boot(plan, layout, name, data_dir):
+    events = Events(layout.events)
+    own = Host(name, plan.scenario.rack_of(name), layout.host(name))
+    if name == CONTROL_HOSTS[0]:
+        processes.in_background(clock.tell_forever, plan.addresses)
+    offset = memoryview(mmap.mmap(-1, 8)).cast("q")  # shared with the sampler
+    offset[0] = clock.note(events, plan.addresses)
+    events.add("boot", host=name)
+    if own.rack:
+        _count_bytes(plan, layout, name, lambda: time.monotonic_ns() + offset[0])
+    _configure(plan, layout, own, data_dir)
+    own.start()
+    meter, restart_at = _MachineMeter(), 0
+    for tick in range(1 << 62):
+        time.sleep(0.2)
+        usage = own.usage() | meter.read()
+        write_json(usage_file(layout), {"ns": time.monotonic_ns(), "usage": usage})
+        for command, status in own.bury().items():
+            restart_at = time.monotonic() + _RESTART_AFTER
+            if status == -signal.SIGKILL:
+                events.add("struck", do="kill", target=name, hosts=[name])
+            else:
+                events.add("crashed", host=name, program=command, status=status)
+        if restart_at and time.monotonic() > restart_at:
+            restart_at = 0
+            own.start()
+            events.add("undone", do="kill", target=name, hosts=[name])
+        if tick % 25 == 5:
+            offset[0] = clock.note(events, plan.addresses)
+
+
+def _count_bytes(plan, layout, name, common_clock):
+    try:
+        both = counters.open_counters(plan, name)
+    except LabError as error:
+        print(f"lab: cannot count this machine's traffic: {error}", flush=True)
+        return
+    file = layout.uplink_samples
+    processes.in_background(uplinks.sample_forever, both, file, SAMPLE_PERIOD_NS, common_clock)
+
+
+def _configure(plan, layout, own, data_dir):
+    config = configs.for_host(layout, plan.scenario, own.name, plan.addresses, network.PORTS)
+    config["data_dir"] = data_dir
+    data_dir.mkdir(parents=True, exist_ok=True)
+    if own.rack:
+        isolation.provide_memory(layout.memory, may_mount=_enter_private_mounts())
+        own.files.run_dir.mkdir()
+        configs.write_specs(layout, plan.scenario, plan.witness)
+        config["guests"]["emulated_program"] = _write_launcher(layout)
+    else:
+        del config["control"]["power_probe"]  # a host is known to have been off by its new boot id
+    configs.write_host(own.files, config)
+
+
+def _enter_private_mounts():
+    try:
+        linux.unshare(linux.NEW_MOUNTS)
+    except OSError:
+        return False
+    return True
+
+
+def _write_launcher(layout):
+    """Definitions are the same everywhere, so they name only a spec's file and not its folder."""
+    launcher = layout.root / "start-guest"
+    guest, folder = (shlex.quote(str(path)) for path in (program("gangway-guest"), layout.guests))
+    launcher.write_text(f'#!/bin/sh\nspec=$2; shift 2\nexec {guest} --spec {folder}/"$spec" "$@"\n')
+    launcher.chmod(0o755)
+    return launcher
+
+
+class _MachineMeter:
+    """The whole machine's use, guests and kernel included."""
+
+    def __init__(self):
+        self._cpu_at_boot = self._cpu_seconds()
+        self._peak_bytes = 0
+
+    def read(self):
+        memory = dict(re.findall(r"(\w+): +(\d+)", Path("/proc/meminfo").read_text()))
+        used = 1024 * (int(memory["MemTotal"]) - int(memory["MemAvailable"]))
+        self._peak_bytes = max(self._peak_bytes, used)
+        return {
+            "machine_cpu_seconds": self._cpu_seconds() - self._cpu_at_boot,
+            "machine_peak_bytes": self._peak_bytes,
+        }
+
+    @staticmethod
+    def _cpu_seconds():
+        user, nice, system, _, _, irq, softirq = map(
+            int, Path("/proc/stat").read_text().split()[1:8]
+        )
+        return (user + nice + system + irq + softirq) / os.sysconf("SC_CLK_TCK")

@@ -1,0 +1,137 @@
+"""A pack is one machine's logs, on the common clock, and small enough to fetch from hundreds.
+
+It is compressed JSON. Arrivals are summed by the second and name only a sample of their pages,
+chosen by digest, so that a sampled page is sampled everywhere. Quiet samples of bytes are dropped.
+"""
+
+import array
+import base64
+import json
+import lzma
+import time
+
+from .. import arrivals, census, processes, report
+from ..errors import BadInput
+from ..events import Events
+from ..layout import Layout, read_lines
+from ..units import SECOND_NS
+from . import clock, driver, machine
+from .plan import Plan
+
+QUIET_BYTES = 2000
+_LOG_TAIL_BYTES = 40_000
+
+
+def pack(arguments):
+    """While the host still runs, since its guests are asked for their proofs."""
+    plan = Plan(arguments.dir)
+    contents = {
+        "one_in": arguments.one_in,
+        "boots": [
+            _boot(plan, layout, arguments.one_in) for layout in machine.boots(arguments.logs)
+        ],
+    }
+    if (arguments.logs / driver.FOLDER).exists():
+        layout = Layout(arguments.logs / driver.FOLDER)
+        contents["events"] = _events(layout)[0]
+        contents["drains"] = [
+            json.loads(file.read_text()) for file in layout.drain_reports.glob("*")
+        ]
+    arguments.out.write_bytes(lzma.compress(json.dumps(contents).encode()))
+    return 0
+
+
+def collate(arguments):
+    from . import collation  # with numpy, which the machines do not have
+
+    packs = []
+    for file in arguments.packs:
+        try:
+            packs.append(json.loads(lzma.decompress(file.read_bytes())))
+        except (lzma.LZMAError, ValueError):
+            raise BadInput(f"{file} was not made by `gangway-lab pack`") from None
+    plan = Plan(arguments.dir)
+    layout = plan.layout(arguments.dir / "collated")
+    skew_ns = round(arguments.skew * SECOND_NS)
+    found = collation.examine(plan, layout, packs, arguments.struck, skew_ns)
+    return report.publish(layout, arguments.report, *found)
+
+
+def _events(layout):
+    events = Events(layout.events).read()
+    common = clock.Converter(events)
+    return [e | {"ns": common(e["ns"])} for e in events if e["event"] != "clock"], common
+
+
+def _boot(plan, layout, one_in):
+    events, common = _events(layout)
+    host = events[0]["host"]
+    files, names = layout.host(host), [guest.name for guest in plan.scenario.guests]
+    keeper, copies = machine.live_keeper(layout), {}
+    asked = time.monotonic_ns()
+    for name, pid in census.copies_among(
+        processes.descendants(keeper) if keeper else [], layout, names
+    ):
+        copies.setdefault(name, []).append({"host": host, "pid": pid})
+    census.ask_for_proofs(layout, copies)
+
+    def lines(file_of):
+        found = {name: read_lines(file_of(name)) for name in names}
+        return {
+            name: [line | {"monotonic_ns": common(line["monotonic_ns"])} for line in each]
+            for name, each in found.items()
+            if each
+        }
+
+    last = json.loads(machine.usage_file(layout).read_text())
+    return {
+        "host": host,
+        "running": bool(keeper),
+        "last_seen_ns": common(asked if keeper else last["ns"]),
+        "clock_error_ns": common.error_ns,
+        "usage": last["usage"],
+        "events": events,
+        "copies": copies,
+        "logs": lines(layout.guest_log),
+        "side_logs": lines(layout.guest_side_log),
+        "arrivals": _arrivals(arrivals.read(files.arrivals, host), common, one_in),
+        "samples": _samples(layout.uplink_samples, common),
+        "daemon_logs": {
+            log.name: log.read_text(errors="replace")[-_LOG_TAIL_BYTES:]
+            for log in files.home.glob("*.log")
+        },
+    }
+
+
+def _arrivals(batches, common, one_in):
+    """Each with the time of its first batch."""
+    sums = {}
+    for batch in batches:
+        key = batch.ns // SECOND_NS, batch.gang, batch.tenant, batch.kept
+        fields = dict(ns=common(batch.ns), gang=batch.gang, tenant=batch.tenant, kept=batch.kept)
+        total = sums.setdefault(key, dict(fields, wire_bytes=0, pages=0, names=bytearray()))
+        total["wire_bytes"] += batch.wire_bytes
+        total["pages"] += batch.pages
+        for at in range(0, len(batch.names), 8):
+            name = batch.names[at : at + 8]
+            if name[0] % one_in == 0 or name == arrivals.ZERO_PAGE:
+                total["names"] += name
+    return [total | {"names": base64.b64encode(total["names"]).decode()} for total in sums.values()]
+
+
+def _samples(file, common):
+    """Columns of differences from the row before: microseconds before and after, and out and in."""
+    if not file.exists():
+        return None
+    data = file.read_bytes()
+    flat = array.array("q", data[: len(data) // 40 * 40])
+    rows = list(zip(flat[0::5], flat[4::5], flat[1::5], flat[3::5]))
+    columns, last = [[], [], [], []], (0, 0, 0, 0)
+    for (before, after, out, inward), following in zip(rows, [*rows[1:], None]):
+        if following and last[0] and sum(following[2:]) - sum(last[2:]) < QUIET_BYTES:
+            continue
+        row = (common(before) // 1000, common(after) // 1000 + 1, out, inward)
+        for column, now, then in zip(columns, row, last):
+            column.append(now - then)
+        last = row
+    return columns

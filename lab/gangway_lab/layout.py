@@ -121,3 +121,8 @@ class Layout:
     def load_scenario(self):
         settings = self.load_settings()
         return scenarios.load(self.scenario, settings["images_in"]).with_seed(settings["seed"])
+
+    def load_drain_reports(self):
+        """A drain that did not end leaves its file empty."""
+        texts = [file.read_text() for file in sorted(self.drain_reports.glob("*.json"))]
+        return [json.loads(text) for text in texts if text]

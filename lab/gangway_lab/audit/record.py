@@ -1,6 +1,5 @@
 """All that a lab leaves behind, loaded for the audit and the report."""
 
-import json
 import math
 from dataclasses import dataclass, field
 
@@ -29,7 +28,7 @@ class Record:
             events=sorted(Events(layout.events).read(), key=lambda event: event["ns"]),
             logs={name: read_lines(layout.guest_log(name)) for name in names},
             side_logs={name: read_lines(layout.guest_side_log(name)) for name in names},
-            drains=[json.loads(f.read_text()) for f in sorted(layout.drain_reports.glob("*.json"))],
+            drains=layout.load_drain_reports(),
         )
 
     def all(self, kind):

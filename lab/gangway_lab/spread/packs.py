@@ -34,9 +34,7 @@ def pack(arguments):
     if (arguments.logs / driver.FOLDER).exists():
         layout = Layout(arguments.logs / driver.FOLDER)
         contents["events"] = _events(layout)[0]
-        contents["drains"] = [
-            json.loads(file.read_text()) for file in layout.drain_reports.glob("*")
-        ]
+        contents["drains"] = layout.load_drain_reports()
     arguments.out.write_bytes(lzma.compress(json.dumps(contents).encode()))
     return 0
 

@@ -35,6 +35,16 @@ layer(api gangway_drain)
 layer(daemon gangway_agent gangway_api)
 layer(cli gangway_net CLI11::CLI11)
 
+# The web page is built into the daemon.
+file(GLOB web_files CONFIGURE_DEPENDS api/web/*)
+set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${web_files})
+foreach(file ${web_files})
+  file(READ ${file} content)
+  cmake_path(GET file FILENAME name)
+  string(APPEND web_entries "{\"${name}\", R\"web(${content})web\"},\n")
+endforeach()
+file(CONFIGURE OUTPUT ${CMAKE_BINARY_DIR}/generated/web_files.inc CONTENT "@web_entries@" @ONLY)
+
 if(EXISTS ${CMAKE_CURRENT_SOURCE_DIR}/daemon/main.cc)
   add_executable(gangwayd daemon/main.cc)
   target_link_libraries(gangwayd gangway_daemon CLI11::CLI11)

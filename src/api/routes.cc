@@ -32,6 +32,11 @@ void Routes::add(std::string pattern, Server::Handler handler) {
   routes_.emplace_back(std::move(pattern), std::move(handler));
 }
 
+void Routes::add(std::string pattern, Response always) {
+  add(std::move(pattern),
+      [always = std::move(always)](const Request&) -> Task<Response> { co_return always; });
+}
+
 Task<Response> Routes::answer(const Request& request) const {
   for (const auto& [pattern, handler] : routes_) {
     if (match(pattern, request)) return handler(request);

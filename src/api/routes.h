@@ -12,6 +12,7 @@ class Routes {
  public:
   // A pattern is such as "GET /v1/drains/{id}".
   void add(std::string pattern, Server::Handler handler);
+  void add(std::string pattern, Response always);
 
   // The handler is a function (In, const Request&) -> Task<Out>. The fields of `In` come from the
   // body, the query and the pattern's placeholders; `Out` is sent as JSON.

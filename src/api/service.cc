@@ -1,6 +1,9 @@
 // tools/openapi reads the routes of this file, and the comment above each, into docs/openapi.json.
 #include "api/service.h"
 
+#include "api/metrics.h"
+#include "api/web.h"
+
 namespace gangway::api {
 namespace {
 
@@ -23,6 +26,20 @@ Service::Service(drain::Coordinator& coordinator, const ledger::Election& electi
   add_place_routes();
   add_guest_routes();
   add_health_routes();
+  add_monitoring(routes_, network_.credentials(), &coordinator_);
+  add_web_page(routes_);
+  spawn("keeping the uplinks' history", keep_history());
+}
+
+Task<> Service::keep_history() {
+  for (;;) {
+    co_await sleep(1s);
+    if (!coordinator_.leading()) continue;
+    const DrainList list = coordinator_.list_drains();
+    for (const Drain& drain : list.drains()) {
+      if (drain.state() != proto::DrainRecord::FINISHED) history_.record(drain);
+    }
+  }
 }
 
 Task<Response> Service::answer(const Request& request) {
@@ -62,6 +79,10 @@ void Service::add_drain_routes() {
   // Gives a drain's report, with every attempt at a move so far.
   routes_.add<DrainId, Report>("GET /v1/drains/{id}/report", [this](auto in, auto&) {
     return at_once(coordinator_.report(in.id()));
+  });
+  // Gives the use of a drain's uplinks over time.
+  routes_.add<DrainId, UplinkHistory>("GET /v1/drains/{id}/history", [this](auto in, auto&) {
+    return at_once(history_.of(in.id()));
   });
 }
 
@@ -114,6 +135,11 @@ void Service::add_guest_routes() {
 }
 
 void Service::add_health_routes() {
+  // Answers 200 if this control host can reach the store and knows of a coordinator, or else 503.
+  routes_.add("GET /readyz", [this](const Request&) -> Task<Response> {
+    if (election_.coordinator() == nullptr) throw Error(Error::kUnknown, "there is no coordinator");
+    co_return Response{"text/plain", "ok\n"};
+  });
   // Gives the health of the store, the racks, the hosts and the images.
   routes_.add<Empty, Status>("GET /v1/status",
                              [this](auto, auto&) { return coordinator_.status(); });

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "api/history.h"
 #include "api/routes.h"
 #include "drain/coordinator.h"
 #include "ledger/election.h"
@@ -8,7 +9,8 @@
 namespace gangway::api {
 
 // All that a control host serves over HTTPS; docs/api.md describes it. One that is not the
-// coordinator answers for its own health and metrics, and redirects the rest. Loop only.
+// coordinator answers for its own health and metrics, and redirects the rest. It lives as long
+// as the loop runs. Loop only.
 class Service {
  public:
   Service(drain::Coordinator& coordinator, const ledger::Election& election, net::Network& network);
@@ -20,11 +22,13 @@ class Service {
   void add_place_routes();
   void add_guest_routes();
   void add_health_routes();
+  Task<> keep_history();
 
   drain::Coordinator& coordinator_;
   const ledger::Election& election_;
   net::Network& network_;
   Routes routes_;
+  History history_;
 };
 
 }  // namespace gangway::api

@@ -34,8 +34,7 @@ CLI::App* add_command(CLI::App& parent, const std::string& name, const std::stri
                       Invocation& invocation, std::shared_ptr<Options> options, Action action) {
   CLI::App* command = parent.add_subcommand(name, summary);
   command->add_flag_callback(
-             "--json", [&] { invocation.json = true; }, "Print JSON")
-      ->group("Output");
+             "--json", [&] { invocation.json = true; }, "Print JSON");
   return command->callback([&invocation, options, action] { action(invocation, *options); });
 }
 

@@ -163,7 +163,7 @@ void add_start_command(CLI::App& app, Invocation& invocation, std::shared_ptr<Op
   command->add_flag("--detach", options->detach, "Return as soon as the drain has started")
       ->excludes(report, dry_run);
   command->add_option("--dedup", options->dedup, "Where to look for a page before sending it")
-      ->transform(CLI::IsMember(kDedup))
+      ->check(CLI::IsMember(kDedup))
       ->capture_default_str()
       ->group("For comparison");
   command->add_option("--compress", options->compress, "Whether to compress pages")

@@ -19,17 +19,17 @@ int main(int argc, char** argv) {
       ->capture_default_str()
       ->type_name("TIME");
   app.add_flag("--json", invocation.json, "Print JSON");
-  app.footer(
-      "A maintenance window:\n"
-      "  gangway drain r07 --dry-run   what would happen, and how long it would take\n"
-      "  gangway drain r07             returns when r07 may be switched off\n"
-      "  gangway uncordon r07          afterwards\n\n"
-      "`gangway COMMAND --help` says more.");
   cli::add_drain_commands(app, invocation);
   cli::add_status_commands(app, invocation);
   cli::add_place_commands(app, invocation);
   cli::add_vm_commands(app, invocation);
   cli::add_certs_commands(app, invocation);
+  app.footer(  // last, or the subcommands would inherit it
+      "A maintenance window:\n"
+      "  gangway drain r07 --dry-run   what would happen, and how long it would take\n"
+      "  gangway drain r07             returns when r07 may be switched off\n"
+      "  gangway uncordon r07          afterwards\n\n"
+      "`gangway COMMAND --help` says more.");
 
   try {
     app.parse(argc, argv);

@@ -1,0 +1,70 @@
+# Prometheus alert rules. docs/operations.md says what to do about each.
+groups:
+  - name: gangway
+    rules:
+      - alert: GangwayNoCoordinator
+        expr: absent(gangway_coordinator == 1)
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "No control host is the coordinator. Guests run on, but nothing moves or recovers."
+      - alert: GangwayStoreMemberDown
+        expr: gangway_store_member_up == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.member }} does not vote in the store."
+      - alert: GangwayHostSilent
+        expr: gangway_host_up == 0 and gangway_host_guests > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.host }} is silent and owns guests, which wait until it is known to be off."
+      - alert: GangwayGuestsDown
+        expr: gangway_guests{state=~"stopped|stranded"} > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} guests are {{ $labels.state }}. See gangway vm list."
+      - alert: GangwayImagesShortOfCopies
+        expr: gangway_images_short_of_copies > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} images have too few copies on live hosts."
+      - alert: GangwayImagesUnreachable
+        expr: gangway_images_unreachable > 0
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} images have no copy on a live host."
+      - alert: GangwayVaultDiskLow
+        expr: gangway_host_disk_free_bytes < 0.1 * gangway_host_memory_bytes
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.host }} has little room for its vault. See gangway image prune."
+      - alert: GangwayDrainStalled
+        expr: >-
+          gangway_drain_info{state="running"}
+          and on (drain) gangway_drain_elapsed_seconds > 600
+          and on (drain) changes(gangway_drain_guests{state="committed"}[10m]) == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Drain {{ $labels.drain }} has moved no guest for ten minutes."
+      - alert: GangwayGuestsRefused
+        expr: gangway_drain_guests{state="refused"} > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "Drain {{ $labels.drain }} leaves {{ $value }} guests behind."
+      - alert: GangwayPauseTooLong
+        expr: gangway_drain_pause_max_seconds > gangway_drain_pause_limit_seconds
+        labels: {severity: warning}
+        annotations:
+          summary: "Drain {{ $labels.drain }} paused a guest for {{ $value | humanizeDuration }}."
+      - alert: GangwayCertificateExpiring
+        expr: gangway_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} expires within 30 days."

@@ -1,0 +1,162 @@
+#include "api/metrics.h"
+
+#include <absl/strings/ascii.h>
+#include <unistd.h>
+
+#include <fstream>
+
+#include "base/names.h"
+
+namespace gangway::api {
+namespace {
+
+using Labels = std::map<std::string, std::string>;
+
+// Prometheus's text format.
+class Metrics {
+ public:
+  // A counter if its name ends in _total, and otherwise a gauge.
+  void add(const std::string& name, const char* help, double value, const Labels& labels = {}) {
+    std::string& family = families_[name];
+    if (family.empty()) {
+      family = fmt::format("# HELP {0} {1}\n# TYPE {0} {2}\n", name, help,
+                           name.ends_with("_total") ? "counter" : "gauge");
+    }
+    std::vector<std::string> pairs;
+    for (const auto& [key, text] : labels) pairs.push_back(key + "=" + print_json(printable(text)));
+    family += pairs.empty() ? name : fmt::format("{}{{{}}}", name, fmt::join(pairs, ","));
+    family += fmt::format(" {}\n", value);
+  }
+
+  std::string text() const {
+    std::string text;
+    for (const auto& [name, family] : families_) text += family;
+    return text;
+  }
+
+ private:
+  std::map<std::string, std::string> families_;
+};
+
+void add_process(Metrics& metrics, net::Credentials& credentials) {
+  metrics.add("gangway_build_info", "The daemon's version.", 1,
+              {{"version", GANGWAY_VERSION}, {"protocol", std::to_string(net::kProtocolVersion)}});
+  metrics.add("gangway_certificate_expiry_timestamp_seconds", "When its certificate expires.",
+              credentials.expiry_unix_seconds());
+  metrics.add("process_cpu_seconds_total", "Processor time that the daemon has used.",
+              static_cast<double>(std::clock()) / CLOCKS_PER_SEC);
+  uint64_t size = 0, resident = 0, shared = 0;
+  std::ifstream("/proc/self/statm") >> size >> resident >> shared;
+  metrics.add("gangway_private_memory_bytes", "The daemon's own memory, without its guests'.",
+              (resident - shared) * getpagesize());
+  metrics.add("process_open_fds", "The daemon's open descriptors.",
+              std::ranges::distance(std::filesystem::directory_iterator("/proc/self/fd")));
+}
+
+void add_rack(Metrics& metrics, const RackStatus& rack) {
+  const Labels labels{{"rack", rack.name()}};
+  metrics.add("gangway_rack_up", "Whether the rack's lead answers.", rack.reachable(), labels);
+  metrics.add("gangway_rack_cordoned", "Whether the rack is cordoned.", rack.cordoned(), labels);
+  metrics.add("gangway_uplink_cap_bytes_per_second", "The cap in effect on the rack's uplink.",
+              rack.uplink().cap_bits_per_second() / 8.0, labels);
+  for (const auto& [direction, bytes] :
+       {std::pair("in", rack.uplink().bytes_in()), std::pair("out", rack.uplink().bytes_out())}) {
+    metrics.add("gangway_uplink_bytes_total", "Migration's bytes on the rack's uplink.", bytes,
+                {{"rack", rack.name()}, {"direction", direction}});
+  }
+}
+
+void add_host(Metrics& metrics, const HostStatus& host) {
+  const Labels labels{{"rack", host.rack()}, {"host", host.name()}};
+  metrics.add("gangway_host_up", "Whether its rack's lead hears the host.", host.live(), labels);
+  metrics.add("gangway_host_guests", "Guests that the host owns.", host.guests(), labels);
+  metrics.add("gangway_host_memory_bytes", "Memory for guests.", host.memory_bytes(), labels);
+  metrics.add("gangway_host_used_memory_bytes", "Memory held by guests and by moves to the host.",
+              host.used_bytes(), labels);
+  if (!host.live()) return;
+  metrics.add("gangway_host_disk_free_bytes", "Room for the vault.", host.disk_free_bytes(), labels);
+}
+
+void add_cluster(Metrics& metrics, const Status& status) {
+  for (const StoreMember& member : status.store()) {
+    metrics.add("gangway_store_member_up", "Whether the store's member answers and votes.",
+                member.healthy(), {{"member", member.name()}});
+  }
+  for (const RackStatus& rack : status.racks()) add_rack(metrics, rack);
+  for (const HostStatus& host : status.hosts()) add_host(metrics, host);
+  for (const auto& [state, count] : status.guests()) {
+    metrics.add("gangway_guests", "Guests, by state.", count, {{"state", state}});
+  }
+  metrics.add("gangway_images", "Committed images.", status.images().images());
+  metrics.add("gangway_images_short_of_copies", "Images with too few copies on live hosts.",
+              status.images().short_of_copies());
+  metrics.add("gangway_images_unreachable", "Images with no copy on a live host.",
+              status.images().unreachable());
+}
+
+void add_drain(Metrics& metrics, const Drain& drain) {
+  const auto add = [&](const std::string& name, const char* help, double value, Labels more = {}) {
+    more["drain"] = drain.id();
+    metrics.add("gangway_drain_" + name, help, value, more);
+  };
+  add("info", "The drain's state and result.", 1,
+      {{"state", absl::AsciiStrToLower(proto::DrainRecord::State_Name(drain.state()))},
+       {"result", absl::AsciiStrToLower(proto::DrainRecord::Result_Name(drain.result()))}});
+  const MoveTotals& moves = drain.moves();
+  for (const auto& [state, count] :
+       {std::pair("committed", moves.committed()), std::pair("moving", moves.moving()),
+        std::pair("waiting", moves.waiting()), std::pair("refused", moves.refused())}) {
+    add("guests", "The drain's guests, by state.", count, {{"state", state}});
+  }
+  add("aborts_total", "Attempts at moves that were aborted.", moves.aborted());
+  add("resent_pages_total", "Pages that crossed into a rack again.", drain.resent());
+  add("elapsed_seconds", "How long the drain has taken.", drain.elapsed_seconds());
+  add("remaining_seconds", "How much longer it should take.", drain.seconds_left());
+  add("pause_p99_seconds", "The 99th percentile of its pauses.", drain.pause().p99_ms() / 1e3);
+  add("pause_max_seconds", "Its longest pause.", drain.pause().max_ms() / 1e3);
+  add("pause_limit_seconds", "The longest pause allowed.", drain.max_pause_us() / 1e6);
+  add("slowdown_ratio", "The most that a guest was held back.", drain.worst_slowdown());
+  const Savings& savings = drain.savings();
+  add("sent_bytes_total", "What the sources of its decided moves sent.", savings.wire_bytes());
+  for (const auto& [technique, bytes] :
+       {std::pair("zero", savings.zero_bytes()), std::pair("host", savings.host_bytes()),
+        std::pair("rack", savings.rack_bytes()),
+        std::pair("compression", savings.compression_bytes())}) {
+    add("saved_bytes_total", "What did not cross the core.", bytes, {{"technique", technique}});
+  }
+}
+
+// The open drains, and the latest, so that its last values are scraped too.
+void add_drains(Metrics& metrics, const DrainList& list) {
+  for (const Drain& drain : list.drains()) {
+    if (drain.state() != proto::DrainRecord::FINISHED || &drain == &*list.drains().rbegin()) {
+      add_drain(metrics, drain);
+    }
+  }
+}
+
+Task<Response> scrape(net::Credentials& credentials, drain::Coordinator* coordinator) {
+  Metrics metrics;
+  add_process(metrics, credentials);
+  if (coordinator != nullptr) {
+    metrics.add("gangway_coordinator", "Whether this host is it.", coordinator->leading());
+    if (coordinator->leading()) {
+      add_cluster(metrics, co_await coordinator->status());
+      add_drains(metrics, coordinator->list_drains());
+    }
+  }
+  co_return Response{"text/plain; version=0.0.4", metrics.text()};
+}
+
+}  // namespace
+
+void add_monitoring(Routes& routes, net::Credentials& credentials, drain::Coordinator* coordinator) {
+  // Answers whenever the daemon runs.
+  routes.add("GET /healthz", Response{"text/plain", "ok\n"});
+  // Gives Prometheus metrics: the daemon's own, and at the coordinator the cluster's too.
+  routes.add("GET /metrics", [&credentials, coordinator](const Request&) {
+    return scrape(credentials, coordinator);
+  });
+}
+
+}  // namespace gangway::api

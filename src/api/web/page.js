@@ -1,0 +1,139 @@
+// Asks the API once a second, and draws what it says. The page changes nothing.
+import {drawPauses, drawSavings, drawUplinks} from './charts.js';
+import {drawMap} from './map.js';
+import {byId, bytes, count, element, rate, share, time} from './parts.js';
+
+const MOST_ROWS = 200;
+const TONES = {committed: 'entering', moving: 'leaving', waiting: 'idle', aborted: 'bad', refused: 'bad'};
+
+let report = null;  // of the drain on show
+
+async function get(path) {
+  const reply = await fetch(path, {redirect: 'manual', signal: AbortSignal.timeout(10000)});
+  if (reply.type === 'opaqueredirect') location.reload();  // and so to the new coordinator
+  const body = await reply.json();
+  if (!reply.ok) throw new Error(body.error);
+  return body;
+}
+
+const stateOf = drain => (drain.state === 'FINISHED' ? drain.result : drain.state).toLowerCase();
+
+function drawHealth(status) {
+  const item = (good, text) => element('li', good ? 'entering' : 'bad', text);
+  const census = (items, isGood, noun) => item(
+      items.every(isGood), `${count(items.filter(isGood).length)} of ${count(items.length)} ${noun}`);
+  const guests = Object.values(status.guests).reduce((a, b) => a + b, 0);
+  const short = status.images.short_of_copies;
+  byId('health').replaceChildren(
+      census(status.store, member => member.healthy, 'store members'),
+      census(status.hosts, host => host.live, 'hosts'),
+      item(!status.guests.stranded, `${count(status.guests.running ?? 0)} of ${count(guests)} guests running`),
+      item(short === 0, short === 0 ? `${count(status.images.images)} images saved` :
+                                      `${count(short)} images short of copies`));
+}
+
+function drawChoice(drains, chosen) {
+  const choice = byId('choice');
+  choice.hidden = drains.length < 2;
+  if (document.activeElement === choice) return;
+  choice.replaceChildren(...[...drains].reverse().map(drain => new Option(
+      `${drain.id}: ${drain.places.join(', ')} (${stateOf(drain)})`, drain.id, false, drain === chosen)));
+}
+
+function drawSummary(drain) {
+  const {moves, savings} = drain;
+  const finished = drain.state === 'FINISHED';
+  byId('title').textContent = `${finished ? 'Drain of' : 'Draining'} ${drain.places.join(', ')}`;
+  byId('subtitle').textContent = `${drain.id}, started by ${drain.started_by} on ` +
+      `${new Date(drain.started_unix_ms).toLocaleString()}, with a cap of ${rate(drain.cap_bits_per_second)}`;
+
+  const verdict = byId('verdict');
+  verdict.className = !finished ? 'leaving' : drain.safe_to_switch_off ? 'entering' : 'bad';
+  verdict.textContent =
+      drain.safe_to_switch_off ? 'Safe to switch off' :
+      finished ? `Not safe to switch off: ${stateOf(drain)}` :
+      drain.waiting_for ? `Waiting for ${drain.waiting_for}` :
+      drain.state === 'RUNNING' ? `About ${time(Math.ceil(drain.seconds_left))} left` : stateOf(drain);
+
+  [moves.committed, moves.moving, moves.refused].forEach((guests, i) => {
+    byId('progress').children[i].style.width = share(guests, moves.guests);
+  });
+  const figures = {
+    'Guests moved': `${count(moves.committed)} of ${count(moves.guests)}`,
+    'Moving': count(moves.moving),
+    'Time': time(drain.elapsed_seconds),
+    'Crossed the core': `${bytes(savings.wire_bytes)} for ${bytes(savings.memory_bytes)}`,
+    'Pause, median and p99': `${Math.round(drain.pause.p50_ms)}, ${Math.round(drain.pause.p99_ms)} ms`,
+    'Aborts': count(moves.aborted),
+    'Pages resent': count(drain.resent),
+    'Restarts': count(moves.restored + moves.rebooted),
+  };
+  byId('figures').replaceChildren(...Object.entries(figures).map(([name, value]) =>
+    element('div', '', element('dt', '', name), element('dd', '', value))));
+}
+
+// Those that need attention, and then the decided ones, latest first.
+function rowsOf({drain, moves}) {
+  const unmoved = (guest, outcome) => [guest.guest, guest.source, guest.destination, outcome,
+    guest.destination ? time(guest.seconds) : '', '', '', guest.reason];
+  return [
+    ...drain.refusals.map(guest => unmoved(guest, 'refused')),
+    ...drain.stragglers.map(guest => unmoved(guest, guest.destination ? 'moving' : 'waiting')),
+    ...[...moves].reverse().map(({account, ...move}) => [
+      move.guest, move.source, move.destination, move.outcome.toLowerCase(),
+      time((move.decided_unix_ms - move.opened_unix_ms) / 1000), bytes(account.pages.wire_bytes),
+      account.pause_us > 0 ? time(account.pause_us / 1e6) : '', move.reason || account.slowed_reason,
+    ]),
+  ];
+}
+
+function drawMoves() {
+  const words = byId('filter').value.split(' ');
+  const rows = rowsOf(report).filter(row => words.every(word => row.join(' ').includes(word)));
+  byId('moves').replaceChildren(...rows.slice(0, MOST_ROWS).map(row =>
+    element('tr', TONES[row[3]], ...row.map(cell => element('td', '', cell)))));
+  byId('more').textContent = rows.length > MOST_ROWS ?
+      `${count(rows.length - MOST_ROWS)} more. Filter to find them.` : '';
+}
+
+async function refresh() {
+  const [status, {drains}] = await Promise.all([get('/v1/status'), get('/v1/drains')]);
+  const chosen = drains.find(drain => `#${drain.id}` === location.hash) ?? drains.at(-1);
+  document.body.className = chosen ? '' : 'no-drain';
+  drawHealth(status);
+  drawChoice(drains, chosen);
+  drawMap(status, chosen);
+  if (!chosen) {
+    byId('title').textContent = 'No drain yet';
+    byId('subtitle').textContent = 'Start one with: gangway drain RACK';
+    return;
+  }
+  if (report?.drain.id === chosen.id && report.drain.state === 'FINISHED') return;
+
+  let history;
+  [report, history] = await Promise.all(
+      [get(`/v1/drains/${chosen.id}/report`), get(`/v1/drains/${chosen.id}/history`)]);
+  drawSummary(report.drain);
+  drawUplinks(report.drain, history);
+  drawSavings(report.drain.savings);
+  drawPauses(report.drain, report.moves);
+  drawMoves();
+}
+
+async function keepFresh() {
+  try {
+    if (!document.hidden) await refresh();
+    byId('trouble').hidden = true;
+  } catch (error) {
+    byId('trouble').hidden = false;
+    byId('trouble').textContent = `What you see may be out of date: ${error.message}`;
+  }
+  setTimeout(keepFresh, 1000);
+}
+
+byId('choice').onchange = event => {
+  location.hash = event.target.value;
+  event.target.blur();
+};
+byId('filter').oninput = drawMoves;
+keepFresh();

@@ -2,8 +2,9 @@
 BUILD ?= build
 PYTHON := /usr/bin/python3
 SOURCES = $(shell find src lab tests bench proto -name '*.cc' -o -name '*.h' -o -name '*.proto')
+SCRIPTS := lab tests tools/openapi packaging/make-manuals
 
-.PHONY: build demo test unit end-to-end lint format configure clean
+.PHONY: build demo package test unit end-to-end lint format configure clean
 
 build: configure
 	cmake --build $(BUILD)
@@ -14,6 +15,10 @@ configure:
 
 demo: build
 	$(BUILD)/bin/gangway-lab run scenarios/demo.toml
+
+package: build
+	@tools/install-packages package
+	cpack --config $(BUILD)/CPackConfig.cmake
 
 test:
 	@tools/install-packages build test
@@ -29,12 +34,12 @@ end-to-end: build
 lint: build
 	clang-format-19 --dry-run --Werror $(SOURCES)
 	run-clang-tidy-19 -quiet -p $(BUILD) '^$(CURDIR)/(src|lab)/'
-	black --quiet --check --diff lab tests
-	pyflakes3 lab tests
+	black --quiet --check --diff $(SCRIPTS)
+	pyflakes3 $(SCRIPTS)
 
 format:
 	clang-format-19 -i $(SOURCES)
-	black --quiet lab tests
+	black --quiet $(SCRIPTS)
 
 clean:
 	rm -rf $(BUILD)

@@ -32,6 +32,7 @@ def _tls(layout, name):
         "authority": folder / "ca.pem",
         "certificate": folder / f"{name}.pem",
         "key": folder / f"{name}.key",
+        "revoked": folder / "revoked.pem",
     }
 
 

@@ -74,7 +74,8 @@ void add_host(Metrics& metrics, const HostStatus& host) {
   metrics.add("gangway_host_used_memory_bytes", "Memory held by guests and by moves to the host.",
               host.used_bytes(), labels);
   if (!host.live()) return;
-  metrics.add("gangway_host_disk_free_bytes", "Room for the vault.", host.disk_free_bytes(), labels);
+  metrics.add("gangway_host_disk_free_bytes", "Room for the vault.", host.disk_free_bytes(),
+              labels);
 }
 
 void add_cluster(Metrics& metrics, const Status& status) {
@@ -150,7 +151,8 @@ Task<Response> scrape(net::Credentials& credentials, drain::Coordinator* coordin
 
 }  // namespace
 
-void add_monitoring(Routes& routes, net::Credentials& credentials, drain::Coordinator* coordinator) {
+void add_monitoring(Routes& routes, net::Credentials& credentials,
+                    drain::Coordinator* coordinator) {
   // Answers whenever the daemon runs.
   routes.add("GET /healthz", Response{"text/plain", "ok\n"});
   // Gives Prometheus metrics: the daemon's own, and at the coordinator the cluster's too.

@@ -19,9 +19,9 @@ Task<Empty> with_empty_reply(Task<> task) {
 
 }  // namespace
 
-Service::Service(drain::Coordinator& coordinator, const ledger::Election& election,
-                 net::Network& network)
-    : coordinator_(coordinator), election_(election), network_(network) {
+Service::Service(drain::Coordinator& coordinator, ledger::Ledger& ledger,
+                 const ledger::Election& election, net::Network& network)
+    : coordinator_(coordinator), ledger_(ledger), election_(election), network_(network) {
   add_drain_routes();
   add_place_routes();
   add_guest_routes();
@@ -135,9 +135,9 @@ void Service::add_guest_routes() {
 }
 
 void Service::add_health_routes() {
-  // Answers 200 if this control host can reach the store and knows of a coordinator, or else 503.
+  // Answers 200 if this control host can reach a majority of the store, or else 503.
   routes_.add("GET /readyz", [this](const Request&) -> Task<Response> {
-    if (election_.coordinator() == nullptr) throw Error(Error::kUnknown, "there is no coordinator");
+    co_await ledger_.replica.catch_up();
     co_return Response{"text/plain", "ok\n"};
   });
   // Gives the health of the store, the racks, the hosts and the images.

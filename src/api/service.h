@@ -13,7 +13,8 @@ namespace gangway::api {
 // as the loop runs. Loop only.
 class Service {
  public:
-  Service(drain::Coordinator& coordinator, const ledger::Election& election, net::Network& network);
+  Service(drain::Coordinator& coordinator, ledger::Ledger& ledger, const ledger::Election& election,
+          net::Network& network);
 
   Task<Response> answer(const Request& request);
 
@@ -25,6 +26,7 @@ class Service {
   Task<> keep_history();
 
   drain::Coordinator& coordinator_;
+  ledger::Ledger& ledger_;
   const ledger::Election& election_;
   net::Network& network_;
   Routes routes_;

@@ -33,8 +33,7 @@ template <typename Options, typename Action>
 CLI::App* add_command(CLI::App& parent, const std::string& name, const std::string& summary,
                       Invocation& invocation, std::shared_ptr<Options> options, Action action) {
   CLI::App* command = parent.add_subcommand(name, summary);
-  command->add_flag_callback(
-             "--json", [&] { invocation.json = true; }, "Print JSON");
+  command->add_flag_callback("--json", [&] { invocation.json = true; }, "Print JSON");
   return command->callback([&invocation, options, action] { action(invocation, *options); });
 }
 

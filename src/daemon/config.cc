@@ -1,5 +1,7 @@
 #include "daemon/config.h"
 
+#include <absl/strings/ascii.h>
+
 #include "base/names.h"
 #include "net/config.h"
 
@@ -9,6 +11,7 @@ namespace {
 using Role = net::Identity::Role;
 
 constexpr uint64_t kLeastCap = 2'000'000;
+constexpr char kKernelBootId[] = "/proc/sys/kernel/random/boot_id";
 
 LogSettings read_log(const Table& table) {
   LogSettings log;
@@ -41,7 +44,6 @@ GuestHostConfig read_guest_host(const Table& root) {
                        .control_hosts = net::read_addresses(root, "control_hosts"),
                        .memory_bytes = root.size("memory", kPageSize),
                        .run_dir = root.path("run_dir")};
-  if (root.has("boot_id_file")) host.boot_id_file = root.path("boot_id_file");
   if (root.has("metrics")) host.metrics_address = net::read_address(root, "metrics");
   if (root.has("guests")) host.guests = read_guests(root.table("guests"));
   host.guests.host = root.name("name");
@@ -66,8 +68,8 @@ store::Members read_members(const Table& store, const std::string& own_name) {
 }
 
 ControlHostConfig read_control_host(const Table& root) {
-  root.allow_only(
-      {"name", "address", "data_dir", "failure_timeout", "tls", "log", "control", "store"});
+  root.allow_only({"name", "address", "data_dir", "boot_id_file", "failure_timeout", "tls", "log",
+                   "control", "store"});
   if (root.has("log")) root.table("log").allow_only({"level", "format"});
   const Table control = root.table("control");
   control.allow_only({"api", "default_cap", "copies", "power_probe"});
@@ -78,6 +80,14 @@ ControlHostConfig read_control_host(const Table& root) {
   if (control.has("copies")) host.coordinator.copies = control.integer("copies", 1, 8);
   if (control.has("power_probe")) host.coordinator.power_probe = control.texts("power_probe");
   return host;
+}
+
+std::string read_boot_id(const Table& root) {
+  const Path file = root.has("boot_id_file") ? root.path("boot_id_file") : kKernelBootId;
+  const std::string text = root.blame("boot_id_file", [&] { return read_file(file); });
+  std::string id(absl::StripAsciiWhitespace(text));
+  if (id.empty()) root.reject("boot_id_file", file.string() + " is empty");
+  return id;
 }
 
 void check_certificate(const Table& root, const Config& config) {
@@ -111,6 +121,7 @@ Config read_config(const Path& file) {
     root.reject("address", "must be one that other hosts can reach");
   }
   config.data_dir = root.path("data_dir");
+  config.boot_id = read_boot_id(root);
   if (root.has("failure_timeout")) {
     config.failure_timeout = root.duration("failure_timeout", 100ms, 10min);
   }

@@ -16,7 +16,6 @@ struct GuestHostConfig {
   std::vector<std::string> control_hosts;
   uint64_t memory_bytes = 0;
   Path run_dir;
-  Path boot_id_file = "/proc/sys/kernel/random/boot_id";
   Path arrivals_log;
   std::string metrics_address;  // empty if they are not served
   guest::Settings guests;
@@ -32,6 +31,7 @@ struct Config {
   std::string name;
   std::string address;
   Path data_dir;
+  std::string boot_id;
   Duration failure_timeout = 2s;
   net::TlsFiles tls;
   LogSettings log;

@@ -19,7 +19,7 @@ Task<> run_control_host(const Config& config, const ControlHostConfig& host) {
   self.set_api_address(host.api_address);
   ledger::Election election(ledger, self);
   drain::Coordinator coordinator(network, ledger, election, host.coordinator);
-  api::Service service(coordinator, election, network);
+  api::Service service(coordinator, ledger, election, network);
   api::Server server(credentials, std::bind_front(&api::Service::answer, &service));
 
   network.listen();
@@ -37,6 +37,7 @@ Task<> run_store(const Config& config, const ControlHostConfig& host,
                       .members = host.members,
                       .data_dir = config.data_dir,
                       .tls = config.tls,
+                      .boot_id = config.boot_id,
                       .patience = config.failure_timeout,
                       .abandon = std::move(abandon)});
 }

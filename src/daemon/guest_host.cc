@@ -1,24 +1,13 @@
-#include <absl/strings/ascii.h>
 #include <spdlog/spdlog.h>
 
 #include "api/metrics.h"
 #include "daemon/roles.h"
 
 namespace gangway::daemon {
-namespace {
-
-std::string read_boot_id(const Path& file) {
-  std::string id(absl::StripAsciiWhitespace(read_file(file)));
-  if (id.empty()) throw Error(Error::kInvalid, "{} holds no boot id", file.string());
-  return id;
-}
-
-}  // namespace
 
 Task<> run_guest_host(const Config& config, const GuestHostConfig& host) {
   net::Credentials credentials(config.tls);
   net::Network network(credentials, config.address, config.failure_timeout);
-  const std::string boot_id = read_boot_id(host.boot_id_file);
   api::Routes routes;
   api::add_monitoring(routes, credentials, nullptr);
   api::Server monitoring(credentials, std::bind_front(&api::Routes::answer, &routes));

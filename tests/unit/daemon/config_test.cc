@@ -1,0 +1,81 @@
+#include "daemon/config.h"
+
+#include <absl/strings/str_replace.h>
+
+#include "net/authority.h"
+#include "support/scratch.h"
+
+namespace gangway::daemon {
+namespace {
+
+constexpr char kHost[] = R"(name = "h1"
+rack = "r1"
+address = "10.1.0.1:7420"
+control_hosts = ["10.0.0.1:7420"]
+memory = "1GiB"
+data_dir = "data"
+run_dir = "/run/gangway"
+[tls]
+authority = "pki/ca.pem"
+certificate = "pki/h1.pem"
+key = "pki/h1.key"
+)";
+
+constexpr char kControl[] = R"(name = "c1"
+address = "10.0.0.1:7420"
+data_dir = "data"
+tls = { authority = "pki/ca.pem", certificate = "pki/c1.pem", key = "pki/c1.key" }
+control = { api = "10.0.0.1:7443", default_cap = "25Gbps" }
+store.members = { c1 = "10.0.0.1:7379" }
+)";
+
+class ConfigTest : public testing::Test {
+ protected:
+  ConfigTest() {
+    const auto authority = net::Authority::create(scratch_ / "pki");
+    authority.issue({"h1", net::Identity::Role::kHost, "r1"});
+    authority.issue({"c1", net::Identity::Role::kControl});
+  }
+  Config read(const std::string& text) { return read_config(scratch_.write("d.toml", text)); }
+  void expect_refused(const char* text, const char* from, const char* to, const char* complaint) {
+    const std::string spoiled = absl::StrReplaceAll(text, {{from, to}});
+    EXPECT_THAT([&] { read(spoiled); }, Fails(Error::kInvalid, complaint));
+  }
+
+  Scratch scratch_;
+};
+
+TEST_F(ConfigTest, ReadsBothKindsOfHost) {
+  const Config host = read(kHost);
+  EXPECT_EQ(host.data_dir, scratch_ / "data");
+  EXPECT_FALSE(host.boot_id.empty());
+  EXPECT_EQ(std::get<GuestHostConfig>(host.role).memory_bytes, kGiB);
+  EXPECT_EQ(std::get<ControlHostConfig>(read(kControl).role).coordinator.default_cap, 25e9);
+}
+
+TEST_F(ConfigTest, EachMistakeNamesTheFileTheLineAndTheKey) {
+  expect_refused(kHost, "memory =", "memroy =", "d.toml:5: memroy: unknown key");
+  expect_refused(kHost, "\"1GiB\"", "1", "d.toml:5: memory: must be a size");
+  expect_refused(kHost, "1GiB", "1GB", "d.toml:5: memory: \"1GB\" is not a size");
+  expect_refused(kHost, "1GiB", "0GiB", "d.toml:5: memory: must be at least");
+  expect_refused(kHost, "key =", "# key =", "d.toml:8: tls.key: missing");
+  expect_refused(kHost, "0.0.1:7420", "0.0.1", "d.toml:4: control_hosts:");
+  expect_refused(kHost, "\"r1\"", "\"r1", "d.toml:2: ");
+  expect_refused(kControl, "25Gbps", "0Gbps", "d.toml:5: control.default_cap: must be at least");
+  expect_refused(kControl, "{ c1 =", "{ c2 =", "d.toml:6: store.members: must include");
+}
+
+TEST_F(ConfigTest, TheCertificateMustBeThisHosts) {
+  expect_refused(kHost, "\"r1\"", "\"r2\"", "d.toml:2: rack: the certificate says r1");
+  expect_refused(kHost, "\"h1\"", "\"h2\"", "d.toml:1: name: the certificate says h1");
+  expect_refused(kHost, "pki/h1", "pki/c1", "tls.certificate: has the role control");
+  expect_refused(kHost, "h1.key", "c1.key", "c1.key");
+}
+
+TEST(Log, FindsIdsInAMessage) {
+  EXPECT_EQ(ids_in("aborted drain=d-1 move=00ff (guest=web-1): size=3"),
+            Json({{"drain", "d-1"}, {"move", "00ff"}, {"guest", "web-1"}}));
+}
+
+}  // namespace
+}  // namespace gangway::daemon

@@ -1,0 +1,99 @@
+#include <openssl/ssl.h>
+
+#include <thread>
+
+#include "net/authority.h"
+#include "support/scratch.h"
+
+namespace gangway::net {
+namespace {
+
+using Role = Identity::Role;
+
+// Who the server takes the client for, or nothing if either refuses the other.
+std::optional<Identity> shake_hands(Credentials& client, Credentials& server) {
+  const std::shared_ptr<SSL> caller(SSL_new(client.context()), SSL_free);
+  const std::shared_ptr<SSL> callee(SSL_new(server.context()), SSL_free);
+  BIO *near = nullptr, *far = nullptr;
+  BIO_new_bio_pair(&near, 0, &far, 0);
+  SSL_set_bio(caller.get(), near, near);
+  SSL_set_bio(callee.get(), far, far);
+  for (int flight = 0; flight < 3; ++flight) {
+    const bool connected = SSL_connect(caller.get()) == 1;
+    if (SSL_accept(callee.get()) == 1 && connected) return peer_identity(callee.get());
+  }
+  tls_error();
+  return std::nullopt;
+}
+
+class CredentialsTest : public testing::Test {
+ protected:
+  Credentials issue(const Identity& holder) {
+    TlsFiles files = authority_.issue(holder);
+    files.revoked = authority_.revocation_list();
+    return Credentials(files);
+  }
+  static void let_files_be_noticed() { std::this_thread::sleep_for(1050ms); }
+
+  Scratch scratch_;
+  Authority authority_ = Authority::create(scratch_ / "pki");
+  Credentials host_ = issue({"h1", Role::kHost, "r1"});
+  Credentials control_ = issue({"c1", Role::kControl});
+};
+
+TEST_F(CredentialsTest, PeersLearnNameRoleAndRack) {
+  EXPECT_THAT(*shake_hands(host_, control_),
+              testing::FieldsAre("h1", Role::kHost, "r1", testing::_));
+  EXPECT_EQ(shake_hands(control_, host_)->role, Role::kControl);
+}
+
+TEST_F(CredentialsTest, RefusesAnotherAuthoritysCertificate) {
+  TlsFiles files = Authority::create(scratch_ / "other").issue({"alice", Role::kAdmin});
+  files.authority = host_.files().authority;
+  Credentials stranger(files);
+  EXPECT_FALSE(shake_hands(stranger, control_));
+}
+
+TEST_F(CredentialsTest, RevocationReachesOldAndNewConnectionsOfEitherSigner) {
+  Credentials other = issue({"h2", Role::kHost, "r1"});
+  const Identity host = *shake_hands(host_, other);
+  EXPECT_FALSE(other.is_revoked(host));
+  EXPECT_EQ(authority_.revoke("h1") + authority_.revoke("c1") + authority_.revoke("h1"), 2);
+  let_files_be_noticed();
+  EXPECT_TRUE(other.is_revoked(host));
+  EXPECT_FALSE(shake_hands(host_, other));
+  EXPECT_FALSE(shake_hands(other, control_));
+  EXPECT_TRUE(shake_hands(other, other));
+}
+
+TEST_F(CredentialsTest, RotationNeedsNoRestart) {
+  const Identity before = *shake_hands(host_, control_);
+  authority_.issue({"h1", Role::kHost, "r1"});
+  EXPECT_EQ(authority_.revoke("h1", Authority::Which::kSuperseded), 1);
+  let_files_be_noticed();
+  EXPECT_TRUE(control_.is_revoked(before));
+  EXPECT_TRUE(shake_hands(host_, control_));
+}
+
+TEST_F(CredentialsTest, BadFilesLeaveTheOldOnesInForce) {
+  authority_.revoke("c1");
+  let_files_be_noticed();
+  ASSERT_TRUE(host_.is_revoked(control_.identity()));
+  scratch_.write("pki/revoked.pem", "half a li");
+  authority_.issue({"h1", Role::kAdmin});
+  for (int look = 0; look < 2; ++look) {
+    let_files_be_noticed();
+    EXPECT_TRUE(host_.is_revoked(control_.identity()));
+    EXPECT_EQ(shake_hands(host_, host_)->role, Role::kHost);
+  }
+}
+
+TEST_F(CredentialsTest, TheAuthorityGuardsItsOwnFiles) {
+  EXPECT_THAT([&] { Authority::create(scratch_ / "pki"); }, Fails(Error::kConflict, "already"));
+  for (const char* name : {"ca", "control-ca", "revoked", "../x", ""}) {
+    EXPECT_THAT([&] { authority_.issue({name, Role::kViewer}); }, Fails(Error::kInvalid, name));
+  }
+}
+
+}  // namespace
+}  // namespace gangway::net

@@ -74,10 +74,9 @@ Task<> ask_health(Gateway& member, Etcd::MemberHealth& health) {
     health.leader = leader != 0 && leader == number_in(part_of(status, "header"), "member_id");
     health.revision = revision_of(status);
     health.database_bytes = number_in(status, "dbSize");
-    const bool learner = status.value("isLearner", false);
-    health.learner = learner;
-    health.voting = !learner && leader != 0;
-    if (learner) {
+    health.learner = status.value("isLearner", false);
+    health.voting = !health.learner && leader != 0;
+    if (health.learner) {
       health.trouble = "it is catching up, and has no vote yet";
     } else if (leader == 0) {
       health.trouble = "it knows of no leader";

@@ -77,7 +77,7 @@ class Etcd {
     bool voting = false;   // it answers, has a vote, and knows of a leader
     bool healthy = false;  // and has raised no alarm
     bool leader = false;
-    bool learner = false;
+    bool learner = false;  // it is rejoining
     std::string trouble;  // why it is not healthy
     Revision revision = 0;
     uint64_t database_bytes = 0;

@@ -54,8 +54,9 @@ class Keeper {
   Task<> tend() {
     if (!member_.running() && member_.is_current()) restart();
     const uint64_t ticket = ticket_;
-    const bool serving = member_.running() && co_await membership_.serving();
-    serving_ = serving && ticket == ticket_;
+    Etcd::MemberHealth health;
+    if (member_.running()) health = co_await membership_.health();
+    serving_ = health.voting && ticket == ticket_;
     if (serving_) {
       reviver_.store_serves();
       if (!settled_) co_await settle();
@@ -72,7 +73,7 @@ class Keeper {
       if (!member_.is_current()) co_await rejoin();
     } else if (!member_.is_current() && !settled_ && now() > started_ + kLongestCatchUp) {
       member_.stop();
-    } else {
+    } else if (health.learner) {
       co_await membership_.promote();
     }
   }

@@ -76,7 +76,7 @@ Task<> Membership::settle() {
                           .writes = {{kTurnKey, std::nullopt}}});
 }
 
-Task<bool> Membership::serving() { co_return (co_await own_.health()).front().voting; }
+Task<Etcd::MemberHealth> Membership::health() { co_return (co_await own_.health()).front(); }
 
 Task<Members> Membership::as_seen_by_others() {
   for (const auto& [name, address] : settings_.members) {

@@ -21,7 +21,7 @@ class Membership {
   // Succeeds only once the member has applied a write of its own, and ends its turn.
   Task<> settle();
 
-  Task<bool> serving();  // whether it votes, and knows of a leader
+  Task<Etcd::MemberHealth> health();
   // The members as another sees them, even one that has no majority.
   Task<Members> as_seen_by_others();
 

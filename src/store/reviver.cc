@@ -117,7 +117,11 @@ Task<> Reviver::revive(const Roll& roll) {
     co_await (co_await keeper(name))->call<proto::Done>(order);
   };
   Group starting;
-  for (const auto& [name, how] : plan) starting.start(start(name));
+  for (const auto& [name, how] : plan) {
+    starting.start(start(name));
+    // A founder spends a second on each peer that is listening but not yet answering.
+    if (how == proto::StartMember::FOUNDING) co_await sleep(100ms);
+  }
   co_await starting.join();
 }
 

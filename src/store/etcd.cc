@@ -11,6 +11,8 @@ namespace {
 constexpr Duration kSlow = 250ms;
 
 constexpr int kEntriesInPage = 4000;
+constexpr const char* kRangePath = "/v3/kv/range";
+constexpr Duration kSlowForPage = 2s;
 constexpr Duration kPageTimeout = 20s;
 
 // As a key and as the end of a range, one zero byte means "the first" and "the last".
@@ -102,7 +104,7 @@ Etcd::Etcd(net::Credentials& credentials, const Members& members)
 Etcd::~Etcd() = default;
 
 Task<Json> Etcd::call(std::string path, std::string request, Duration timeout) {
-  const Duration slow = std::max(kSlow, timeout / 12);
+  const Duration slow = path == kRangePath ? kSlowForPage : kSlow;
   return hedge_.ask<Json>(slow, timeout, [this, path, request](size_t member, Time deadline) {
     return members_[member]->call(path, request, deadline);
   });
@@ -129,7 +131,7 @@ Task<Revision> Etcd::read_all(std::function<void(std::vector<Entry>)> page) {
                   {"limit", kEntriesInPage},
                   {"revision", std::to_string(revision)}};
   for (bool more = true; more;) {
-    const Json reply = co_await call("/v3/kv/range", request.dump(), kPageTimeout);
+    const Json reply = co_await call(kRangePath, request.dump(), kPageTimeout);
     std::vector<Entry> entries;
     for (const Json& pair : part_of(reply, "kvs")) entries.push_back(entry_from(pair));
     more = reply.value("more", false) && !entries.empty();

@@ -78,7 +78,7 @@ class Etcd {
     bool healthy = false;  // and has raised no alarm
     bool leader = false;
     bool learner = false;  // it is rejoining
-    std::string trouble;  // why it is not healthy
+    std::string trouble;   // why it is not healthy
     Revision revision = 0;
     uint64_t database_bytes = 0;
   };

@@ -20,7 +20,7 @@ class Hedge {
     const size_t first = preferred_;
     for (size_t tries = 0; !race->over() && now() < deadline; ++tries) {
       if (tries > 0 && tries % servers_ == 0) {
-        slow *= 2;  // all are in trouble, and more requests would add to it
+        if (tries > servers_) slow *= 2;  // all are in trouble, and more requests would add to it
         co_await race->news.until([&] { return race->over(); }, std::min(deadline, now() + kRest));
         if (race->over()) break;
       }

@@ -22,7 +22,12 @@ target_compile_definitions(guest_test PRIVATE GANGWAY_BIN="${CMAKE_RUNTIME_OUTPU
 add_executable(test-keeper support/keeper_main.cc)
 target_link_libraries(test-keeper gangway_store)
 set_target_properties(test-keeper PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
-foreach(program store_test ledger_test)
+foreach(program store_test ledger_test drain_test)
   add_dependencies(${program} test-keeper)
   target_compile_definitions(${program} PRIVATE TEST_KEEPER="$<TARGET_FILE:test-keeper>")
 endforeach()
+
+add_library(simulated_racks STATIC support/simulated_racks.cc)
+target_include_directories(simulated_racks PUBLIC ${CMAKE_CURRENT_SOURCE_DIR})
+target_link_libraries(simulated_racks PUBLIC gangway_ledger)
+target_link_libraries(drain_test simulated_racks)

@@ -1,0 +1,326 @@
+#include "support/simulated_racks.h"
+
+namespace gangway {
+namespace {
+
+using proto::ChangeGuest;
+using proto::GuestRecord;
+
+constexpr size_t kMovesAtOnce = 4;
+constexpr double kSamplesPerGuest = 256;
+constexpr Duration kSlice = 10ms;  // of an uplink's time
+
+bool has(const auto& range, const auto& value) {
+  return std::find(range.begin(), range.end(), value) != range.end();
+}
+
+ChangeGuest confirm() {
+  ChangeGuest request;
+  request.mutable_confirm();
+  return request;
+}
+
+}  // namespace
+
+SimulatedRacks::SimulatedRacks(const net::Authority& authority, store::Etcd& etcd,
+                               Settings settings)
+    : authority_(authority), ledger_(etcd), settings_(std::move(settings)) {}
+
+// Most hosts never say anything, so each gets its certificate when it first needs one.
+SimulatedRacks::Host& SimulatedRacks::awake(const std::string& name, const std::string& address) {
+  Host& host = hosts_.at(name);
+  if (host.ledger) return host;
+  host.credentials = std::make_unique<net::Credentials>(
+      authority_.issue({name, net::Identity::Role::kHost, host.rack}));
+  host.network = std::make_unique<net::Network>(
+      *host.credentials, address.empty() ? settings_.ip + ":1" : address, settings_.patience);
+  host.ledger = std::make_unique<ledger::Client>(*host.network, settings_.control_addresses);
+  return host;
+}
+
+proto::HostRecord SimulatedRacks::record_of(const std::string& host) const {
+  proto::HostRecord record;
+  record.set_name(host);
+  record.set_rack(hosts_.at(host).rack);
+  record.set_address("192.0.2.1:7420");
+  record.set_memory_bytes(racks_.at(record.rack()).host_memory);
+  record.set_boot_id(hosts_.at(host).boot_id);
+  return record;
+}
+
+Task<> SimulatedRacks::add_rack(std::string name, int hosts, uint64_t host_memory) {
+  proto::LeadRecord lead;
+  lead.set_host(name + "-h01");
+  lead.set_address(fmt::format("{}:{}", settings_.ip, settings_.first_port + racks_.size()));
+  Rack& rack = racks_[name];
+  rack.host_memory = host_memory;
+  store::Transaction transaction;
+  for (int i = 1; i <= hosts; ++i) {
+    const std::string& host = rack.hosts.emplace_back(fmt::format("{}-h{:02}", name, i));
+    hosts_[host].rack = name;
+    ledger_.hosts.put(transaction, host, 0, record_of(host));
+  }
+  net::Network& network = *awake(lead.host(), lead.address()).network;
+  network.router().on<proto::Direct>(
+      net::Allow::kControl,
+      [this, &rack](auto& request, net::Call& call) -> Task<proto::RackReport> {
+        co_return direct(rack, request, *call.connection);
+      });
+  network.router().on<proto::Survey>(
+      net::Allow::kControl, [this, &rack](auto& request, net::Call&) -> Task<proto::SurveyReply> {
+        co_return survey(rack, request);
+      });
+  network.router().on<proto::Tally>(net::Allow::kControl,
+                                    [this](auto&, net::Call&) -> Task<proto::TallyReply> {
+                                      ++tallies_;
+                                      co_return proto::TallyReply();
+                                    });
+  network.listen();
+  ledger_.leads.put(transaction, name, 0, lead);
+  co_await ledger_.etcd.transact(std::move(transaction), 60s);
+}
+
+Task<> SimulatedRacks::add_guests(std::string rack, int per_host, uint64_t memory,
+                                  std::string group) {
+  store::Transaction transaction;
+  for (const auto& host : racks_.at(rack).hosts) {
+    for (int i = 1; i <= per_host; ++i) {
+      proto::GuestDefinition definition;
+      definition.set_name(fmt::format("{}-g{:02}", host, i));
+      definition.set_memory_bytes(memory);
+      definition.set_group(group);
+      definition.mutable_emulated();
+      ledger::Effect effect = ledger::create(definition, record_of(host), random_id());
+      effect.guest->set_state(GuestRecord::RUNNING);
+      ledger_.stage(transaction, definition.name(), 0, effect);
+      racks_.at(rack).residents.push_back(definition.name());
+      memory_[definition.name()] = memory;
+      if (transaction.writes.size() == store::Transaction::kMostKeys) {
+        co_await ledger_.etcd.transact(std::exchange(transaction, {}), 60s);
+      }
+    }
+  }
+  co_await ledger_.etcd.transact(std::move(transaction), 60s);
+}
+
+void SimulatedRacks::confirm_terms(Duration idle, Duration busy) {
+  for (auto& [name, rack] : racks_) {
+    spawn("confirming a term", [this, &rack, idle, busy]() -> Task<> {
+      proto::ContestLead contest;
+      contest.set_action(proto::ContestLead::CONFIRM);
+      for (Time last = now() - idle * (random_id() % 1000) / 1000;; co_await sleep(busy)) {
+        if (rack.direct.gangs().empty() && now() < last + idle) continue;
+        last = now();
+        try {
+          co_await awake(rack.hosts[0]).ledger->contest_lead(contest);
+        } catch (const Error& error) {
+          spdlog::warn("confirming a term: {}", error.what());
+        }
+      }
+    });
+  }
+}
+
+void SimulatedRacks::set_away(const std::string& host, bool away) {
+  hosts_.at(host).away = away;
+  ++racks_.at(hosts_.at(host).rack).health_version;
+}
+
+Task<> SimulatedRacks::reboot(std::string host) {
+  hosts_.at(host).boot_id += "+";
+  co_await awake(host).ledger->register_host(record_of(host));
+  set_away(host, false);
+}
+
+const Kind& SimulatedRacks::kind_of(const std::string& guest) {
+  const size_t draw = std::hash<std::string>()(guest) % 10;
+  return draw < 5 ? kWeb : draw < 7 ? kDatabase : draw < 9 ? kWindows : kBuilder;
+}
+
+std::vector<drain::Sample> SimulatedRacks::samples_of(const std::string& guest) {
+  return draw_samples(kind_of(guest), std::hash<std::string>()(guest));
+}
+
+// A few residents stand for them all: between them they hold nearly all of their pools.
+absl::flat_hash_set<drain::Sample>& SimulatedRacks::held_in(Rack& rack) {
+  rack.residents.resize(std::min<size_t>(rack.residents.size(), 32));
+  for (const auto& guest : std::exchange(rack.residents, {})) {
+    for (const drain::Sample sample : samples_of(guest)) rack.held.insert(sample);
+  }
+  return rack.held;
+}
+
+proto::RackReport SimulatedRacks::direct(Rack& rack, const proto::Direct& request,
+                                         net::Connection& caller) {
+  if (request.term() < rack.direct.term()) throw Error(Error::kConflict, "an old coordinator");
+  rack.direct = request;
+  for (const auto& poke : request.reconcile()) {
+    if (!hosts_.at(poke.host()).away) spawn("reconciling", reconcile(poke.host(), poke.guest()));
+  }
+  admit(rack);
+
+  proto::RackReport report;
+  report.set_term(1);
+  report.set_settled(true);
+  const int* told = std::any_cast<int>(&caller.session);
+  report.set_hosts_unchanged(told != nullptr && *told == rack.health_version);
+  caller.session = rack.health_version;
+  for (const auto& name : rack.hosts) {
+    if (report.hosts_unchanged() || hosts_.at(name).away) continue;
+    proto::HostHealth& health = *report.add_hosts();
+    health.set_name(name);
+    health.set_boot_id(hosts_.at(name).boot_id);
+    health.set_disk_free_bytes(4096 * kGiB);
+  }
+  for (const auto& [id, destination] : rack.running) report.add_started(id);
+  report.set_bytes_out(rack.bytes_out);
+  report.set_bytes_in(rack.bytes_in);
+  return report;
+}
+
+proto::SurveyReply SimulatedRacks::survey(Rack& rack, const proto::Survey& request) {
+  proto::SurveyReply reply;
+  for (const auto& name : request.guests()) {
+    const auto samples = samples_of(name);
+    proto::GuestSurvey& guest = *reply.add_guests();
+    guest.set_guest(name);
+    guest.mutable_samples()->Add(samples.begin(), samples.end());
+    guest.set_nonzero_pages(samples.size() * request.one_in());
+    guest.set_compressed_share(kind_of(name).compressed_share);
+  }
+  for (const drain::Sample sample : request.wanted()) {
+    if (held_in(rack).contains(sample)) reply.add_held(sample);
+  }
+  return reply;
+}
+
+// Prefers, as a real lead does, a destination that this rack is not sending to yet.
+void SimulatedRacks::admit(Rack& rack) {
+  for (const bool choosy : {true, false}) {
+    for (const auto& order : rack.direct.orders()) {
+      if (rack.running.size() >= kMovesAtOnce) return;
+      const auto same_way = [&](const auto& move) {
+        return move.second == order.destination_rack();
+      };
+      if (hosts_.at(order.source()).away || rack.tried.contains(order.id()) ||
+          (choosy && std::ranges::any_of(rack.running, same_way))) {
+        continue;
+      }
+      rack.tried.insert(order.id());
+      rack.running[order.id()] = order.destination_rack();
+      spawn("moving", [this, &rack, order]() -> Task<> {
+        co_await attempt(move(rack, order));
+        rack.running.erase(order.id());
+        admit(rack);
+      });
+    }
+  }
+}
+
+Task<> SimulatedRacks::move(Rack& from, proto::MoveOrder order) {
+  Rack& to = racks_.at(order.destination_rack());
+  const auto is_ours = [&](const proto::Gang& gang) { return gang.id() == order.gang(); };
+  unexpected_ += std::ranges::none_of(to.direct.gangs(), is_ours);
+  auto record = co_await change(order.source(), order.guest(), confirm());
+  if (!record || record->owner() != order.source()) co_return;
+  ChangeGuest request;
+  request.mutable_open()->set_id(order.id());
+  request.mutable_open()->set_instance(record->instance());
+  request.mutable_open()->set_gang(order.gang());
+  request.mutable_open()->set_destination(order.destination());
+  record = co_await change(order.source(), order.guest(), request);
+  if (!record || record->move().id() != order.id()) co_return;
+
+  most_moving_ = std::max(most_moving_, ++moving_);
+  co_await transfer(from, to, order);
+  --moving_;
+  const auto blame = objection ? objection(order) : std::nullopt;
+  if (blame || hosts_.at(order.source()).away || hosts_.at(order.destination()).away) {
+    request.mutable_abort()->set_id(order.id());
+    request.mutable_abort()->set_blame(blame.value_or(proto::MoveRecord::FAULT));
+    co_await change(order.source(), order.guest(), request);
+  } else {
+    request.mutable_commit()->set_id(order.id());
+    request.mutable_commit()->set_boot_id(hosts_.at(order.destination()).boot_id);
+    proto::Image& image = *request.mutable_commit()->mutable_image();
+    image.set_gang(order.gang());
+    image.set_log(order.id());
+    image.set_root(std::string(32, 'r'));
+    image.set_restorable(true);
+    image.add_hosts(order.destination());
+    auto mirror = std::ranges::find(to.hosts, order.destination());
+    do mirror = ++mirror == to.hosts.end() ? to.hosts.begin() : mirror;
+    while (hosts_.at(*mirror).away);
+    image.add_hosts(*mirror);
+    co_await change(order.destination(), order.guest(), request);
+  }
+  proto::AccountForMove account;
+  account.set_id(order.id());
+  account.mutable_account()->set_rounds(1);
+  co_await awake(order.source()).ledger->account_for(account);
+}
+
+Task<> SimulatedRacks::transfer(Rack& from, Rack& to, proto::MoveOrder order) {
+  double left = 0;
+  for (const drain::Sample sample : samples_of(order.guest()))
+    left += held_in(to).insert(sample).second;
+  left *= kind_of(order.guest()).compressed_share * memory_[order.guest()] / kSamplesPerGuest;
+  while (hold_moves) co_await sleep(kSlice);
+  while (left > 0) {
+    const double bytes =
+        std::min(left, from.direct.cap_bits_per_second() / 8.0 * to_seconds(kSlice));
+    left -= bytes;
+    // An uplink may catch up on a little time, or late timers would count as idleness.
+    const auto occupy = [bytes](Time& free, const Rack& rack) {
+      free = std::max(free, now() - kSlice) +
+             from_seconds(8 * bytes / rack.direct.cap_bits_per_second());
+      return sleep(free - now());
+    };
+    co_await occupy(to.in_free, to);
+    co_await occupy(from.out_free, from);
+    from.bytes_out += bytes;
+    to.bytes_in += bytes;
+  }
+}
+
+Task<> SimulatedRacks::reconcile(std::string host, std::string guest) {
+  if (guest.empty()) {
+    const proto::Duties duties = co_await awake(host).ledger->duties();
+    for (const auto& duty : duties.guests()) {
+      if (duty.state() == GuestRecord::RUNNING && duty.image().wanted().empty()) continue;
+      co_await reconcile(host, duty.definition().name());
+    }
+    co_return;
+  }
+  const auto record = co_await change(host, guest, confirm());
+  if (!record) co_return;
+  memory_[guest] = record->definition().memory_bytes();
+  ChangeGuest request;
+  if (has(record->image().wanted(), host)) {
+    request.mutable_copy()->set_log(record->image().log());
+    request.mutable_copy()->set_held(true);
+    request.mutable_copy()->set_boot_id(hosts_.at(host).boot_id);
+    co_await change(host, guest, request);
+  }
+  if (record->owner() != host || record->state() == GuestRecord::RUNNING) co_return;
+  const bool deleting = record->state() == GuestRecord::DELETING;
+  request.mutable_report()->set_what(deleting ? ChangeGuest::Report::DELETED
+                                              : ChangeGuest::Report::STARTED);
+  request.mutable_report()->set_instance(record->instance());
+  request.mutable_report()->set_boot_id(hosts_.at(host).boot_id);
+  co_await change(host, guest, request);
+}
+
+Task<std::optional<GuestRecord>> SimulatedRacks::change(std::string host, std::string guest,
+                                                        ChangeGuest request) {
+  request.set_guest(guest);
+  for (;; co_await sleep(50ms)) {
+    try {
+      co_return co_await awake(host).ledger->change(request);
+    } catch (const Error& error) {
+      if (error.kind() != Error::kUnknown) throw;
+    }
+  }
+}
+
+}  // namespace gangway

@@ -1,0 +1,91 @@
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+
+#include "ledger/client.h"
+#include "ledger/ledger.h"
+#include "net/authority.h"
+#include "proto/rack.pb.h"
+#include "support/sampled_guests.h"
+
+namespace gangway {
+
+// Racks without guests or pages, for a real coordinator and a real store. Each answers the
+// coordinator as a lead would, and its hosts make the calls to the ledger that real ones make. A
+// move takes as long as its sampled content needs at the caps. It lives as long as the loop runs.
+class SimulatedRacks {
+ public:
+  struct Settings {
+    std::string ip;
+    int first_port = 0;  // one for each rack
+    std::vector<std::string> control_addresses;
+    Duration patience = 2s;
+  };
+  SimulatedRacks(const net::Authority& authority, store::Etcd& etcd, Settings settings);
+
+  // These two write straight to the store. Hosts are named RACK-h01, ..., and guests HOST-g01, ...
+  Task<> add_rack(std::string rack, int hosts, uint64_t host_memory);
+  Task<> add_guests(std::string rack, int per_host, uint64_t memory, std::string group = "");
+  // Has each lead confirm its term with the ledger this often, as real ones do.
+  void confirm_terms(Duration idle, Duration busy);
+
+  void set_away(const std::string& host, bool away);
+  Task<> reboot(std::string host);
+  // Asked before each commit: a reason to abort the move instead, if there is one.
+  std::function<std::optional<proto::MoveRecord::Blame>(const proto::MoveOrder&)> objection;
+  bool hold_moves = false;  // open ones make no progress
+
+  uint64_t cap(const std::string& rack) const {
+    return racks_.at(rack).direct.cap_bits_per_second();
+  }
+  size_t moving() const { return moving_; }
+  size_t most_moving() const { return most_moving_; }
+  size_t tallies() const { return tallies_; }
+  size_t unexpected_moves() const { return unexpected_; }  // into a rack that knew of no such gang
+
+ private:
+  struct Host {
+    std::string rack;
+    std::string boot_id = "boot";
+    bool away = false;
+    std::unique_ptr<net::Credentials> credentials;
+    std::unique_ptr<net::Network> network;
+    std::unique_ptr<ledger::Client> ledger;
+  };
+  struct Rack {
+    std::vector<std::string> hosts;
+    uint64_t host_memory = 0;
+    std::vector<std::string> residents;  // until their samples are in `held`
+    absl::flat_hash_set<drain::Sample> held;
+    proto::Direct direct;
+    int health_version = 1;
+    std::map<uint64_t, std::string> running;  // each move's destination rack
+    std::set<uint64_t> tried;
+    Time out_free, in_free;
+    uint64_t bytes_out = 0, bytes_in = 0;
+  };
+
+  Host& awake(const std::string& name, const std::string& address = "");
+  proto::HostRecord record_of(const std::string& host) const;
+  static const Kind& kind_of(const std::string& guest);
+  static std::vector<drain::Sample> samples_of(const std::string& guest);
+  static absl::flat_hash_set<drain::Sample>& held_in(Rack& rack);
+  proto::RackReport direct(Rack& rack, const proto::Direct& request, net::Connection& caller);
+  proto::SurveyReply survey(Rack& rack, const proto::Survey& request);
+  void admit(Rack& rack);
+  Task<> move(Rack& from, proto::MoveOrder order);
+  Task<> transfer(Rack& from, Rack& to, proto::MoveOrder order);
+  Task<> reconcile(std::string host, std::string guest);
+  Task<std::optional<proto::GuestRecord>> change(std::string host, std::string guest,
+                                                 proto::ChangeGuest request);
+
+  const net::Authority& authority_;
+  ledger::Ledger ledger_;  // only to make transactions: its replica is never started
+  const Settings settings_;
+  std::map<std::string, Host> hosts_;
+  std::map<std::string, Rack> racks_;
+  absl::flat_hash_map<std::string, uint64_t> memory_;  // of each guest
+  size_t moving_ = 0, most_moving_ = 0, tallies_ = 0, unexpected_ = 0;
+};
+
+}  // namespace gangway

@@ -1,0 +1,210 @@
+#include <gmock/gmock.h>
+
+#include "fixture.h"
+
+namespace gangway::drain {
+namespace {
+
+using proto::DrainRecord;
+using proto::MoveRecord;
+using testing::HasSubstr;
+
+class DrainTest : public CoordinatorTest {
+ protected:
+  Task<api::Drain> steer(const api::Drain& drain, api::SteerDrain::Action action,
+                         uint64_t cap = 0) {
+    api::SteerDrain request;
+    request.set_id(drain.id());
+    request.set_action(action);
+    request.set_cap_bits_per_second(cap);
+    return coordinator().steer_drain(request, "ada");
+  }
+  Task<api::Drain> start_held(api::DrainRequest request) {
+    racks_->hold_moves = true;
+    const api::Drain drain = co_await start(request);
+    co_await eventually([&] { return racks_->moving() > 0; });
+    co_return drain;
+  }
+};
+
+TEST_F(DrainTest, EmptiesARackAndCordonsIt) {
+  test([&]() -> Task<> {
+    const api::Drain done = co_await drain("r1");
+    EXPECT_EQ(done.result(), DrainRecord::DRAINED);
+    EXPECT_TRUE(done.safe_to_switch_off());
+    EXPECT_EQ(done.moves().committed(), 12);
+    EXPECT_EQ(guests_in("r1"), 0);
+    EXPECT_TRUE((co_await coordinator().status()).racks(0).cordoned());
+    EXPECT_EQ((co_await drain("r1")).result(), DrainRecord::DRAINED);
+  });
+}
+
+TEST_F(DrainTest, LeavesNoImageBehindInADrainedHost) {
+  test([&]() -> Task<> {
+    co_await drain("r1", "r2");
+    EXPECT_TRUE((co_await drain("r2-h02")).safe_to_switch_off());
+    EXPECT_TRUE(control_->ledger.guests_of("r2-h02").empty());
+    const api::VmList list = coordinator().list_vms();
+    for (const auto& vm : list.vms()) EXPECT_EQ(vm.image_hosts_size(), 2);
+  });
+}
+
+TEST_F(DrainTest, RefusesBadInput) {
+  test([&]() -> Task<> {
+    EXPECT_EQ(co_await failure_of(start(request("r9"))), Error::kNotFound);
+    EXPECT_EQ(co_await failure_of(start(request("r1", "r1"))), Error::kInvalid);
+    api::DrainRequest bad = request("r1");
+    bad.set_cap_bits_per_second(0);
+    EXPECT_EQ(co_await failure_of(start(bad)), Error::kInvalid);
+    EXPECT_TRUE(coordinator().list_drains().drains().empty());
+  });
+}
+
+TEST_F(DrainTest, RefusesToTakeAwayTheStoresMajority) {
+  settings_.store_members = {
+      {"r1-h01", "10.0.0.1:1"}, {"r1-h02", "10.0.0.2:1"}, {"c", "10.0.0.3:1"}};
+  test([&]() -> Task<> {
+    EXPECT_EQ(co_await failure_of(start(request("r1"))), Error::kConflict);
+    EXPECT_EQ((co_await drain("r1-h01")).result(), DrainRecord::DRAINED);
+  });
+}
+
+TEST_F(DrainTest, ADeadlineIsJudgedBeforeAnythingMoves) {
+  test([&]() -> Task<> {
+    api::DrainRequest slow = request("r1");
+    slow.set_cap_bits_per_second(10'000'000);
+    slow.set_deadline_seconds(10);
+    const api::Plan plan = co_await coordinator().plan_drain(slow);
+    EXPECT_EQ(plan.moves_size(), 12);
+    EXPECT_FALSE(plan.meets_deadline());
+    EXPECT_EQ(co_await failure_of(start(slow)), Error::kConflict);
+    slow.set_cap_bits_per_second(plan.cap_for_deadline());
+    EXPECT_TRUE((co_await coordinator().plan_drain(slow)).meets_deadline());
+    EXPECT_EQ(guests_in("r1"), 12);
+  });
+}
+
+TEST_F(DrainTest, MovesWhatFitsAndSaysWhyNotTheRest) {
+  test([&]() -> Task<> {
+    api::Cordon cordon;
+    cordon.add_places("r2-h01");
+    cordon.add_places("r2-h02");
+    cordon.set_cordoned(true);
+    co_await coordinator().cordon(cordon, "ada");
+    const api::Drain done = co_await drain("r1", "r2");
+    EXPECT_EQ(done.result(), DrainRecord::INCOMPLETE);
+    EXPECT_FALSE(done.safe_to_switch_off());
+    EXPECT_EQ(guests_in("r2-h03"), 6);
+    EXPECT_EQ(done.moves().refused(), 6);
+    EXPECT_THAT(done.refusals(0).reason(), HasSubstr("memory"));
+  });
+}
+
+TEST_F(DrainTest, RetriesElsewhereAndGivesUpOnlyAfterFiveOverruns) {
+  test([&]() -> Task<> {
+    racks_->objection = [](const proto::MoveOrder& order) -> std::optional<MoveRecord::Blame> {
+      if (order.guest() == "r1-h01-g01") return MoveRecord::PAUSE;
+      if (order.destination().ends_with("h02")) return MoveRecord::NO_ROOM;
+      return std::nullopt;
+    };
+    const api::Drain done = co_await drain("r1");
+    EXPECT_EQ(done.moves().committed(), 11);
+    EXPECT_EQ(done.refusals(0).attempts(), 5);
+    EXPECT_THAT(done.refusals(0).reason(), HasSubstr("--max-pause"));
+    EXPECT_GT(racks_->tallies(), 0);
+  });
+}
+
+TEST_F(DrainTest, WaitsForHostsThatAreOnlyAway) {
+  test([&]() -> Task<> {
+    for (const auto* host : {"r2-h01", "r2-h02"}) racks_->set_away(host, true);
+    const api::Drain started = co_await start(request("r1", "r2"));
+    co_await eventually([&] {
+      return coordinator().report(started.id()).drain().waiting_for().find("away") !=
+             std::string::npos;
+    });
+    for (const auto* host : {"r2-h01", "r2-h02"}) racks_->set_away(host, false);
+    EXPECT_EQ((co_await finish(started)).result(), DrainRecord::DRAINED);
+  });
+}
+
+TEST_F(DrainTest, RepeatingIsSafeAndOverlappingIsRefused) {
+  test([&]() -> Task<> {
+    const api::Drain first = co_await start_held(request("r1-h01"));
+    EXPECT_EQ((co_await start(request("r1-h01"))).id(), first.id());
+    EXPECT_EQ(co_await failure_of(start(request("r1"))), Error::kConflict);
+    const api::Drain second = co_await start(request("r1-h02"));
+    racks_->hold_moves = false;
+    EXPECT_TRUE((co_await finish(first)).safe_to_switch_off());
+    EXPECT_TRUE((co_await finish(second)).safe_to_switch_off());
+  });
+}
+
+TEST_F(DrainTest, ARackHasTheLeastOfItsCaps) {
+  test([&]() -> Task<> {
+    api::SetRackCap own;
+    own.set_rack("r2");
+    own.set_cap_bits_per_second(kDefaultCap / 4);
+    co_await coordinator().set_rack_cap(own, "ada");
+    api::DrainRequest capped = request("r1", "r2");
+    capped.set_cap_bits_per_second(kDefaultCap / 2);
+    const api::Drain started = co_await start_held(capped);
+    EXPECT_EQ(racks_->cap("r1"), kDefaultCap / 2);
+    EXPECT_EQ(racks_->cap("r2"), kDefaultCap / 4);
+    EXPECT_EQ(racks_->cap("r3"), kDefaultCap);
+    co_await steer(started, api::SteerDrain::SET_CAP, kDefaultCap / 8);
+    co_await eventually([&] {
+      return racks_->cap("r1") == kDefaultCap / 8 && racks_->cap("r2") == kDefaultCap / 8;
+    });
+    racks_->hold_moves = false;
+    co_await finish(started);
+    co_await eventually([&] { return racks_->cap("r1") == kDefaultCap; });
+  });
+}
+
+TEST_F(DrainTest, PausesResumesAndCancels) {
+  test([&]() -> Task<> {
+    const api::Drain started = co_await start_held(request("r1"));
+    co_await steer(started, api::SteerDrain::PAUSE);
+    co_await eventually([&] {
+      const auto moves = coordinator().report(started.id()).drain().moves();
+      return moves.aborted() > 0 && moves.moving() == 0;
+    });
+    EXPECT_EQ((co_await steer(started, api::SteerDrain::RESUME)).state(), DrainRecord::RUNNING);
+    co_await steer(started, api::SteerDrain::CANCEL);
+    EXPECT_EQ((co_await finish(started)).result(), DrainRecord::CANCELLED);
+    EXPECT_EQ(guests_in("r1"), 12);
+  });
+}
+
+TEST_F(DrainTest, KeepsToAGroupsRules) {
+  test(
+      [&]() -> Task<> {
+        proto::GroupRecord group;
+        group.set_name("replicas");
+        group.set_separate_hosts(true);
+        group.set_most_moving(1);
+        co_await coordinator().set_group(group, "ada");
+        const api::Drain done = co_await drain("r1");
+        EXPECT_EQ(done.moves().committed(), 6);
+        EXPECT_THAT(done.refusals(0).reason(), HasSubstr("replicas"));
+        EXPECT_EQ(racks_->most_moving(), 1);
+      },
+      "replicas");
+}
+
+TEST_F(DrainTest, ASuccessorCarriesOnFromTheLedger) {
+  test([&]() -> Task<> {
+    const api::Drain started = co_await start_held(request("r1"));
+    co_await depose();
+    racks_->hold_moves = false;
+    const api::Drain done = co_await finish(started);
+    EXPECT_EQ(done.moves().guests(), 12);
+    EXPECT_EQ(done.moves().committed(), 12);
+    EXPECT_EQ(done.moves().aborted(), 0);
+    EXPECT_GT(racks_->tallies(), 0);
+  });
+}
+
+}  // namespace
+}  // namespace gangway::drain

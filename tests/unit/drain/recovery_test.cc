@@ -1,0 +1,120 @@
+#include "fixture.h"
+
+namespace gangway::drain {
+namespace {
+
+class RecoveryTest : public CoordinatorTest {
+ protected:
+  Task<> confirm_off(const std::string& host) {
+    api::ConfirmOff request;
+    request.set_host(host);
+    return coordinator().confirm_off(request, "ada");
+  }
+  Task<> go_away(std::string host) {
+    racks_->set_away(host, true);
+    for (;; co_await sleep(20ms)) {
+      const api::Status status = co_await coordinator().status();
+      if (!std::ranges::find(status.hosts(), host, &api::HostStatus::name)->live()) co_return;
+    }
+  }
+  bool all_images_have_two_copies_without(const std::string& host) {
+    const api::VmList list = coordinator().list_vms();
+    return std::ranges::all_of(list.vms(), [&](const api::Vm& vm) {
+      return vm.image_hosts_size() == 2 && !has(vm.image_hosts(), host);
+    });
+  }
+};
+
+TEST_F(RecoveryTest, AHostThatIsOnlyAwayKeepsItsGuests) {
+  settings_.power_probe = {"true"};
+  test([&]() -> Task<> {
+    co_await go_away("r1-h02");
+    co_await sleep(1s);
+    EXPECT_EQ(guests_in("r1-h02"), 4);
+    EXPECT_EQ(guest("r1-h02-g01").epoch(), 1);
+
+    co_await confirm_off("r1-h02");
+    co_await eventually([&] { return guests_in("r1-h01") + guests_in("r1-h03") == 12; });
+    EXPECT_EQ(events("rebooted"), 4);
+  });
+}
+
+TEST_F(RecoveryTest, ANewBootIdIsEvidence) {
+  test([&]() -> Task<> {
+    co_await racks_->reboot("r1-h02");
+    co_await eventually([&] { return events("rebooted") == 4 && guests_in("r1-h02") == 4; });
+    EXPECT_EQ(guest("r1-h02-g01").epoch(), 2);
+    EXPECT_EQ(guest("r1-h01-g01").epoch(), 1);
+  });
+}
+
+TEST_F(RecoveryTest, RestoresFromImagesOnTheProbesWordAndCopiesThemAgain) {
+  settings_.power_probe = {"sh", "-c", "test $0 = r2-h02 && exit 2"};
+  test([&]() -> Task<> {
+    co_await drain("r1", "r2");
+    const size_t lost = guests_in("r2-h02");
+    co_await go_away("r2-h02");
+    co_await eventually([&] { return guests_in("r2-h01") + guests_in("r2-h03") == 12; });
+    EXPECT_EQ(events("restored"), lost);
+    EXPECT_EQ(events("rebooted"), 0);
+    co_await eventually([&] { return all_images_have_two_copies_without("r2-h02"); });
+  });
+}
+
+TEST_F(RecoveryTest, WaitsForAnImageRatherThanReboot) {
+  test([&]() -> Task<> {
+    co_await drain("r1", "r2");
+    const size_t lost = guests_in("r2-h02");
+    for (const auto* host : {"r2-h01", "r2-h02", "r2-h03"}) racks_->set_away(host, true);
+    co_await confirm_off("r2-h02");
+    co_await eventually([&] { return events("down") == lost; });
+    EXPECT_EQ((co_await coordinator().status()).images().unreachable(), 12);
+
+    racks_->set_away("r2-h03", false);
+    co_await eventually([&] { return events("restored") == lost; });
+    EXPECT_EQ(events("rebooted"), 0);
+    EXPECT_EQ(guests_in("r1"), 0);
+  });
+}
+
+TEST_F(RecoveryTest, AGuestLostDuringADrainIsRestartedOutsideIt) {
+  test([&]() -> Task<> {
+    co_await go_away("r1-h03");
+    const api::Drain started = co_await start(request("r1"));
+    co_await confirm_off("r1-h03");
+    const api::Drain done = co_await finish(started);
+    EXPECT_TRUE(done.safe_to_switch_off());
+    EXPECT_EQ(done.moves().committed(), 8);
+    EXPECT_EQ(done.moves().rebooted(), 4);
+    EXPECT_EQ(coordinator().report(done.id()).restarts_size(), 4);
+  });
+}
+
+TEST_F(RecoveryTest, CreatesDeletesAndPrunes) {
+  test([&]() -> Task<> {
+    api::CreateVms create;
+    proto::GuestDefinition& definition = *create.add_vms()->mutable_definition();
+    definition.set_name("new");
+    definition.set_memory_bytes(kHost + kPageSize);
+    definition.mutable_emulated();
+    EXPECT_EQ(co_await failure_of(coordinator().create_vms(create, "ada")), Error::kNoRoom);
+    definition.set_memory_bytes(kGuest);
+    for (int repeat = 0; repeat < 2; ++repeat) {
+      const api::VmList created = co_await coordinator().create_vms(create, "ada");
+      EXPECT_EQ(created.vms(0).state(), "running");
+      EXPECT_EQ(created.vms(0).epoch(), 1);
+    }
+    api::VmNames names;
+    names.add_names("new");
+    EXPECT_TRUE((co_await coordinator().delete_vms(names, "ada")).vms().empty());
+
+    co_await drain("r1");
+    api::PruneImages prune;
+    prune.set_older_than_seconds(3600);
+    EXPECT_EQ((co_await coordinator().prune_images(prune, "ada")).images(), 0);
+    EXPECT_EQ((co_await coordinator().prune_images({}, "ada")).images(), 12);
+  });
+}
+
+}  // namespace
+}  // namespace gangway::drain

@@ -158,6 +158,7 @@ class Search {
       }
     }
     Movers movers = everyone_;
+    std::ranges::shuffle(movers, random_);  // so that every source sends to every destination
     std::ranges::stable_sort(movers, {}, [&](int mover) { return least[mover]; });
     return movers;
   }

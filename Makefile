@@ -4,7 +4,7 @@ PYTHON := /usr/bin/python3
 SOURCES = $(shell find src lab tests bench proto -name '*.cc' -o -name '*.h' -o -name '*.proto')
 SCRIPTS := lab tests bench tools/openapi packaging/make-manuals
 
-.PHONY: build demo package test unit end-to-end lint format configure clean
+.PHONY: build demo demo-qemu linux-guest package test unit end-to-end lint format configure clean
 
 build: configure
 	cmake --build $(BUILD)
@@ -16,6 +16,13 @@ configure:
 demo: build
 	$(BUILD)/bin/gangway-lab run scenarios/demo.toml
 
+linux-guest: build
+	@tools/install-packages qemu
+	cmake --build $(BUILD) --target linux-guest
+
+demo-qemu: linux-guest
+	$(BUILD)/bin/gangway-lab run scenarios/demo-qemu.toml
+
 package: build
 	@tools/install-packages package
 	cpack --config $(BUILD)/CPackConfig.cmake
@@ -24,11 +31,11 @@ test:
 	@tools/install-packages build test
 	$(MAKE) lint unit end-to-end
 
-unit: build
+unit: linux-guest
 	cmake --build $(BUILD) --target tests
 	ctest --test-dir $(BUILD) --output-on-failure -j $$(nproc)
 
-end-to-end: build
+end-to-end: linux-guest
 	GANGWAY_BIN=$(abspath $(BUILD))/bin $(PYTHON) -m pytest -q -n $$(( ($$(nproc) + 3) / 4 )) tests
 
 lint: build

@@ -1,5 +1,6 @@
 # The lab's programs.
 add_subdirectory(guest)
+add_subdirectory(linux)
 
 # gangway-lab is the Python package gangway_lab, zipped into one file.
 file(GLOB_RECURSE lab_sources CONFIGURE_DEPENDS gangway_lab/*.py)

@@ -31,9 +31,9 @@ layer(agent gangway_move)
 layer(drain gangway_ledger)
 # Clang finds a deprecated call inside libstdc++ 12's own std::stable_sort.
 target_compile_options(gangway_drain PRIVATE -Wno-deprecated-declarations)
-layer(api gangway_drain)
+layer(api gangway_drain gangway_guest)
 layer(daemon gangway_agent gangway_api)
-layer(cli gangway_net CLI11::CLI11)
+layer(cli gangway_net gangway_guest CLI11::CLI11)
 
 # The web page is built into the daemon.
 file(GLOB web_files CONFIGURE_DEPENDS api/web/*)
@@ -53,3 +53,10 @@ if(EXISTS ${CMAKE_CURRENT_SOURCE_DIR}/cli/main.cc)
   add_executable(gangway cli/main.cc)
   target_link_libraries(gangway gangway_cli)
 endif()
+
+# Goes into QEMU, which is not built with a sanitizer. gangwayd finds it in ../lib/gangway.
+add_library(gangway-qemu MODULE guest/qemu/preload.c)
+set_target_properties(gangway-qemu PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/lib/gangway)
+target_compile_options(gangway-qemu PRIVATE -D_GNU_SOURCE -fno-sanitize=all)
+target_link_options(gangway-qemu PRIVATE -fno-sanitize=all)
+add_dependencies(gangway_guest gangway-qemu)

@@ -16,7 +16,7 @@ foreach(folder ${folders})
   endif()
 endforeach()
 
-add_dependencies(guest_test gangway-guest)
+add_dependencies(guest_test gangway-guest linux-guest)
 target_compile_definitions(guest_test PRIVATE GANGWAY_BIN="${CMAKE_RUNTIME_OUTPUT_DIRECTORY}")
 
 add_executable(test-keeper support/keeper_main.cc)

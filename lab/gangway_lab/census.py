@@ -4,7 +4,7 @@ import signal
 import struct
 import time
 
-from . import processes
+from . import processes, real
 from .errors import LabError
 from .layout import read_lines
 
@@ -29,7 +29,9 @@ def take(cluster, patience):
             break
         time.sleep(0.2)
     asked = time.monotonic_ns()
-    ask_for_proofs(cluster.layout, copies)
+    real_names = {guest.name for guest in cluster.real_guests}
+    ask_for_proofs(cluster.layout, {n: each for n, each in copies.items() if n not in real_names})
+    real.write_proofs(cluster.layout, cluster.real_guests, copies, cluster.street)
     cluster.events.add("census", ns=asked, vms=vms, copies=copies)
 
 
@@ -49,6 +51,7 @@ def _settled(layout, vms, copies):
 def copies_among(pids, layout, names):
     """The guest of which each of those processes is a copy, if it is one."""
     by_spec = {str(layout.guest_spec(name)): name for name in names}
+    by_spec |= {f"guest={name}": name for name in names}  # QEMU's -name
     return [
         (by_spec[word], pid) for pid in pids for word in processes.arguments(pid) if word in by_spec
     ]

@@ -7,17 +7,19 @@ import threading
 import time
 from pathlib import Path
 
-from . import census, configs, isolation, linux, network, processes, tenants, uplinks
+from . import census, configs, isolation, linux, network, processes, real, tenants, uplinks
 from .client import Client
 from .disks import LoopDisk, PlainDisk
 from .errors import LabError
 from .events import Events
 from .host import Host
 from .scenario import CONTROL_HOSTS
+from .street import Street
 
 _UNMEASURED_ON_LOOPBACK = (
     "no network namespaces: the uplinks' rate, tenants' traffic, core_bytes, the cap and partitions"
 )
+_UNMEASURED_WITHOUT_A_STREET = "no tap devices: the connections of QEMU guests"
 _UNMEASURED_ON_PLAIN_DISKS = "no loop devices: the loss of unsynced writes, and full disks"
 
 
@@ -47,6 +49,8 @@ class Cluster:
         self._keeper = os.getppid()
         if self.network.emulated:
             self._start_helpers()
+        self.real_guests = real.among(scenario)
+        self.street = self._lay_street() if self.real_guests else None
         isolation.provide_memory(layout.memory, may_mount=isolated.namespaces)
         self.disks = dict(zip(self.hosts, linux.in_parallel(self._equip, self.hosts.values())))
 
@@ -57,9 +61,17 @@ class Cluster:
             senders = tenants.open_sockets(self.network, self.scenario.drained)
             processes.in_background(tenants.send_forever, senders, self.scenario.tenants)
 
+    def _lay_street(self):
+        if not Street.available(self.network):
+            self.unmeasured.append(_UNMEASURED_WITHOUT_A_STREET)
+            return None
+        return Street(self.network, self.scenario.racks, [guest.name for guest in self.real_guests])
+
     def _equip(self, host):
         addresses, ports = self.network.addresses, self.network.ports
         config = configs.for_host(self.layout, self.scenario, host.name, addresses, ports)
+        if host.rack and self.real_guests:
+            config["guests"]["qemu_program"] = real.write_launcher(self.layout, host.name)
         configs.write_host(host.files, config)
         host.files.run_dir.mkdir()
         if not self.loop_disks:
@@ -77,7 +89,7 @@ class Cluster:
         configs.write_power_probe(layout)
         configs.write_client(layout, layout.inner_client_config, self.api_endpoints())
         configs.write_specs(layout, self.scenario, witness)
-        configs.write_definitions(layout, self.scenario, layout.guest_spec)
+        configs.write_definitions(layout, self.scenario, layout.guest_spec, self.street)
         patience = 120 + len(self.hosts) / 4
         for name in CONTROL_HOSTS:
             self.hosts[name].start()
@@ -85,6 +97,9 @@ class Cluster:
         linux.in_parallel(Host.start, self.hosts.values())
         self.client.wait_for_hosts(len(self.scenario.hosts()), patience, self._check_started)
         self.client.create_guests(self.scenario, layout.definitions)
+        real.wait_until_working(layout, self.real_guests)
+        if self.street:
+            self.street.call_everyone()
         for what in self.unmeasured:
             print(f"lab: cannot emulate or measure, with {what}", flush=True)
         self.events.add(

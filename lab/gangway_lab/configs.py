@@ -4,7 +4,7 @@ import dataclasses
 import shlex
 import uuid
 
-from . import linux, tables
+from . import linux, real, tables
 from .layout import program, write_json
 from .scenario import CONTROL_HOSTS
 
@@ -106,11 +106,19 @@ def write_specs(layout, scenario, witness):
             "vms": _describe(guest.family),
             "pools": pools,
         }
+        if guest.family.qemu:
+            spec["vms"]["image"] = str(layout.guest_snapshot(guest.name))
         write_json(layout.guest_spec(guest.name), spec)
 
 
-def write_definitions(layout, scenario, spec_of):
+def write_definitions(layout, scenario, spec_of, street=None):
     """The file for `gangway vm create`."""
+
+    def kind(guest):
+        if guest.family.qemu:
+            return {"qemu": real.definition(layout, scenario, guest, street)}
+        return {"emulated": {"arguments": ["--spec", spec_of(guest.name)]}}
+
     definitions = [
         {
             "name": guest.name,
@@ -118,7 +126,7 @@ def write_definitions(layout, scenario, spec_of):
             "memory": f"{guest.family.memory // 1024}KiB",
             "tenant": guest.family.tenant or None,
             "isolated": guest.family.isolated,
-            "emulated": {"arguments": ["--spec", spec_of(guest.name)]},
+            **kind(guest),
         }
         for guest in scenario.guests
     ]

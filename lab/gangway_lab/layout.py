@@ -103,6 +103,15 @@ class Layout:
     def guest_counter(self, name):
         return self.guests / f"{name}.counter"
 
+    def guest_console(self, name):
+        return self.guests / f"{name}.console"
+
+    def guest_disk(self, name):
+        return self.guests / f"{name}.disk"
+
+    def guest_snapshot(self, name):
+        return self.memory / f"{name}.snapshot"
+
     def network_names(self):
         """How the names of its namespaces begin."""
         return f"gangway-{zlib.crc32(os.fsencode(self.root)):08x}"

@@ -5,11 +5,13 @@ import re
 import shutil
 from pathlib import Path
 
+from . import real
 from .errors import LabError
 from .units import MIB, format_bytes
 
 _FOR_EACH_HOST = 12 * MIB
 _FOR_EACH_GUEST = 2 * MIB
+_FOR_EACH_QEMU = 128 * MIB
 _FOR_THE_STORE = 400 * MIB  # in memory, and again on disk
 
 
@@ -20,6 +22,11 @@ def check(scenario, directory):
     twice = min(leaving, max(leaving // 4, 2 * largest))  # a guest has two copies while it moves
     memory = everyone + twice + _FOR_THE_STORE
     memory += len(scenario.hosts()) * _FOR_EACH_HOST + len(scenario.guests) * _FOR_EACH_GUEST
+    if real_guests := real.among(scenario):
+        real.check_available()
+        memory += sum(
+            guest.family.memory + _FOR_EACH_QEMU for guest in real_guests
+        )  # and a snapshot
     stored = sum(
         guest.family.memory * (1 - guest.family.zero) / guest.family.compress
         for guest in scenario.leaving()

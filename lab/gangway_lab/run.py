@@ -7,7 +7,7 @@ import tempfile
 import time
 from pathlib import Path
 
-from . import census, drain, errors, isolation, keeper, linux, processes, report, resources
+from . import census, drain, errors, isolation, keeper, linux, processes, real, report, resources
 from . import scenario as scenarios
 from .cluster import Cluster
 from .faults import Striker
@@ -76,6 +76,7 @@ def _drain(cluster, arguments):
     )
     striker = Striker(cluster)
     time.sleep(scenario.after)
+    real.take_snapshots(layout, cluster.real_guests)
     schedule = Schedule(cluster, striker)
     print(f"lab: gangway {' '.join(command[:-2])}", flush=True)
     events.add("command", writes=census.count_writes(layout, scenario), **terms)

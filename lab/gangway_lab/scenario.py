@@ -26,6 +26,7 @@ POWER_FAULTS = ("power-loss", "wipe", "stale-disk")
 FAULTS = ("kill", "pause", "partition", "one-way", *POWER_FAULTS, "disk-full", "corrupt")
 CONTROL_ROLES = ("coordinator", "store-leader", "store-quorum")
 ROLES = ("source", "destination", "holder", "dedup-server", "rack-lead", *CONTROL_ROLES)
+QEMU_ROLES = ("web", "database", "compiler", "memory", "disk")
 MOMENTS = ("paused", "committed", "end")
 
 
@@ -69,6 +70,8 @@ class Family:
     writes: dict[str, float]
     burst: Burst | None
     image: str | None  # absolute, with {n} still in it
+    qemu: str | None = None  # the role of a real guest
+    own_disk: bool = False
 
 
 @dataclass(frozen=True)
@@ -229,6 +232,7 @@ def _read_guests(tables, racks, pools, images_in):
 
 
 def _read_family(table, racks, pools, images_in):
+    qemu = _read_qemu(table)
     image = table.take("image", text, None)
     for key in ("zero", "pools"):
         if image and key in table:
@@ -248,6 +252,7 @@ def _read_family(table, racks, pools, images_in):
         writes=_read_writes(table),
         burst=_read_burst(table.table("burst")) if "burst" in table else None,
         image=image and str(Path(images_in).absolute() / image),
+        **qemu,
     )
     table.finish()
     if family.zero + sum(family.pools.values()) > 1 + 1e-9:
@@ -255,6 +260,21 @@ def _read_family(table, racks, pools, images_in):
     if family.isolated and not family.tenant:
         raise table.error("isolated", "an isolated guest needs a tenant")
     return family
+
+
+def _read_qemu(table):
+    if "qemu" not in table:
+        return {}
+    for key in ("zero", "pools", "compress", "dirty", "hot", "writes", "burst", "image"):
+        if key in table:
+            raise table.error(key, "a QEMU guest's memory and writes are its own")
+    qemu = table.table("qemu")
+    keys = {
+        "qemu": qemu.take("role", one_of(QEMU_ROLES)),
+        "own_disk": qemu.take("own_disk", boolean, False),
+    }
+    qemu.finish()
+    return keys
 
 
 def _read_shares(table, known):

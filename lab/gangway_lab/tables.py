@@ -137,6 +137,8 @@ def dumps(document):
     def inline(value):
         if isinstance(value, dict):
             return "{ " + ", ".join(pairs(value)) + " }"
+        if isinstance(value, list):
+            return "[" + ", ".join(map(inline, value)) + "]"
         return json.dumps(value, default=str, ensure_ascii=False)
 
     def pairs(table):

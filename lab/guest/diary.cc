@@ -6,6 +6,8 @@
 
 #include <nlohmann/json.hpp>
 
+#include "system.h"
+
 namespace lab {
 namespace {
 
@@ -33,7 +35,7 @@ void Diary::resumed(bool loaded) {
 }
 
 void Diary::began(const char* event, Json line) {
-  if (spec_.witness) line["sha256"] = machine_.sha256();
+  if (spec_.witness) line["sha256"] = subject_.sha256();
   if (counter_ == nullptr && !spec_.counter.empty()) counter_ = map_counter(spec_.counter);
   if (counter_ != nullptr) counter_[kPid] = getpid();
   wrote();
@@ -43,7 +45,7 @@ void Diary::began(const char* event, Json line) {
 void Diary::paused() {
   const int64_t last_instant = monotonic_ns();
   Json line = Json::object();
-  if (spec_.witness) line["sha256"] = machine_.sha256();
+  if (spec_.witness) line["sha256"] = subject_.sha256();
   append(spec_.log, "pause", last_instant, std::move(line));
   wait_at_gate(".hold-pause");
 }
@@ -59,7 +61,7 @@ void Diary::wait_at_gate(const char* suffix) const {
 
 void Diary::wrote() {
   if (counter_ == nullptr) return;
-  counter_[kWrites] = machine_.writes();
+  counter_[kWrites] = subject_.writes();
   counter_[kTime] = monotonic_ns();
 }
 
@@ -77,7 +79,7 @@ void Diary::append(const std::string& path, const char* event, int64_t ns, Json 
                {"host", host_},
                {"pid", getpid()},
                {"monotonic_ns", ns},
-               {"writes", machine_.writes()}});
+               {"writes", subject_.writes()}});
   const std::string text = line.dump() + "\n";
   const int file = open(path.c_str(), O_WRONLY | O_APPEND | O_CREAT | O_CLOEXEC, 0644);
   if (file < 0 || write(file, text.data(), text.size()) != std::ssize(text)) {

@@ -3,15 +3,23 @@
 #include <nlohmann/json_fwd.hpp>
 #include <string>
 
-#include "machine.h"
+#include "spec.h"
 
 namespace lab {
+
+// Whom a diary is about.
+class Subject {
+ public:
+  virtual ~Subject() = default;
+  virtual uint64_t writes() const = 0;
+  virtual std::string sha256() const = 0;  // of all its memory
+};
 
 // What a copy tells the lab: its log, its side log and its counter, as README.md describes them.
 class Diary {
  public:
-  Diary(const Spec& spec, std::string host, const Machine& machine)
-      : spec_(spec), host_(std::move(host)), machine_(machine) {}
+  Diary(const Spec& spec, std::string host, const Subject& subject)
+      : spec_(spec), host_(std::move(host)), subject_(subject) {}
 
   void started();
   void resumed(bool loaded);
@@ -27,7 +35,7 @@ class Diary {
 
   const Spec& spec_;
   std::string host_;
-  const Machine& machine_;
+  const Subject& subject_;
   volatile uint64_t* counter_ = nullptr;
 };
 

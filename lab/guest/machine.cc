@@ -4,7 +4,6 @@
 
 #include <atomic>
 #include <cmath>
-#include <cstring>
 
 #include "digest.h"
 
@@ -112,7 +111,7 @@ std::string Machine::save() const {
 void Machine::load(std::string_view state) {
   const auto take = [&state](auto& value) {
     if (state.size() < sizeof value) throw std::runtime_error("the device state is cut short");
-    std::memcpy(&value, state.data(), sizeof value);
+    state.copy(reinterpret_cast<char*>(&value), sizeof value);
     state.remove_prefix(sizeof value);
   };
   Saved saved{};

@@ -3,12 +3,13 @@
 #include <span>
 #include <string>
 
+#include "diary.h"
 #include "script.h"
 
 namespace lab {
 
 // A guest's memory and device state: all that a move must carry.
-class Machine {
+class Machine final : public Subject {
  public:
   // Two mappings of the same memory, at first all zero. The guest's processor writes through the
   // first. Its devices and its loader use the second.
@@ -16,7 +17,7 @@ class Machine {
 
   void boot();
   void write();
-  uint64_t writes() const { return script_.position().writes; }
+  uint64_t writes() const override { return script_.position().writes; }
 
   // Lets the guest run for this long, and returns how many writes fall due. Time and bursts are the
   // guest's own: they stand still while it is paused or held back.
@@ -28,7 +29,7 @@ class Machine {
 
   // Whether no page has ever been changed by anything but write().
   bool is_intact() const { return sum_of_memory() == sum_; }
-  std::string sha256() const;
+  std::string sha256() const override;
 
  private:
   struct Rate {

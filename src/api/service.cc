@@ -3,6 +3,7 @@
 
 #include "api/metrics.h"
 #include "api/web.h"
+#include "guest/qemu/definition.h"
 
 namespace gangway::api {
 namespace {
@@ -118,6 +119,11 @@ void Service::add_guest_routes() {
                              [this](auto, auto&) { return at_once(coordinator_.list_vms()); });
   // Creates guests, and waits up to a minute for them to run.
   routes_.add<CreateVms, VmList>("POST /v1/vms", [this](auto in, auto& request) {
+    for (NewVm& vm : *in.mutable_vms()) {
+      if (!vm.definition().has_qemu()) continue;
+      guest::qemu::add_defaults(*vm.mutable_definition());
+      guest::qemu::check(vm.definition());
+    }
     return coordinator_.create_vms(in, request.caller.name);
   });
   // Deletes guests, and waits up to a minute for them to be gone.

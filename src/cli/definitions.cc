@@ -3,6 +3,7 @@
 #include <set>
 
 #include "base/table.h"
+#include "guest/qemu/definition.h"
 
 namespace gangway::cli {
 namespace {
@@ -53,7 +54,11 @@ api::NewVm read_definition(const Table& table) {
   if (table.has("emulated") == table.has("qemu")) {
     table.reject("qemu", "a guest needs either this table or `emulated`");
   }
-  if (table.has("qemu")) fill(*definition.mutable_qemu(), table.table("qemu"));
+  if (table.has("qemu")) {
+    fill(*definition.mutable_qemu(), table.table("qemu"));
+    guest::qemu::add_defaults(definition);
+    table.blame("qemu", [&] { guest::qemu::check(definition); });
+  }
   if (table.has("emulated")) fill(*definition.mutable_emulated(), table.table("emulated"));
   return vm;
 }

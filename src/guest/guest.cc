@@ -1,21 +1,28 @@
 #include "guest/guest.h"
 
+#include <algorithm>
+
 #include "base/error.h"
 #include "guest/emulated/emulated.h"
+#include "guest/qemu/qemu.h"
 
 namespace gangway::guest {
 
 std::unique_ptr<Guest> start(const Settings& settings, const proto::GuestDefinition& definition,
                              const Path& directory, Start how) {
+  if (definition.has_qemu()) return qemu::start(settings, definition, directory, how);
   if (definition.has_emulated()) return emulated::start(settings, definition, directory, how);
   throw Error(Error::kInvalid, "{} is of a kind that this host cannot run", definition.name());
 }
 
 std::unique_ptr<Guest> adopt(const Settings&, const proto::GuestDefinition& definition,
                              const Path& directory) {
-  return emulated::adopt(definition, directory);
+  return definition.has_qemu() ? qemu::adopt(definition, directory)
+                               : emulated::adopt(definition, directory);
 }
 
-bool writes_to_disk(const proto::GuestDefinition&) { return false; }
+bool writes_to_disk(const proto::GuestDefinition& definition) {
+  return !std::ranges::all_of(definition.qemu().disks(), &proto::QemuGuest::Disk::read_only);
+}
 
 }  // namespace gangway::guest

@@ -70,12 +70,10 @@ def _seconds(record, ns):
 def _timing(layout, record, status):
     if not record.last("command"):
         return dict.fromkeys(("result", "drain_seconds", "floor_bytes", "floor_seconds"))
-    floor_bytes, floor_seconds = replay.floor(layout, record)
     return {
         "result": _RESULTS.get(status, "failed"),
         "drain_seconds": _seconds(record, record.span()[1]) if status == errors.DRAINED else None,
-        "floor_bytes": floor_bytes,
-        "floor_seconds": floor_seconds,
+        **replay.floor(layout, record),
     }
 
 

@@ -102,7 +102,11 @@ class _Follower:
     def _restore(self, last, line):
         self.history.restored += 1
         self._check_fenced(last, line)
-        if self._image:
+        if self._record.family(self._name).own_disk:
+            self._violation(
+                f"was restored on {line['host']}, though it had run with a writable disk"
+            )
+        elif self._image:
             self._compare(self._image[0], line)
         elif not self._record.unlogged:
             self._violation(f"was restored on {line['host']}, but had no committed image")
@@ -113,7 +117,8 @@ class _Follower:
         unseen = self._committed_to(last) if last["event"] == "pause" else None
         if not unseen:
             self._check_fenced(last, line)
-        rack = unseen or (self._image and self._image[1])
+        safe = self._image and not self._record.family(self._name).own_disk
+        rack = unseen or (safe and self._image[1])
         if rack and self._copies_destroyed(rack, line["monotonic_ns"]) < 2:
             self._violation(f"was rebooted on {line['host']} though {rack} had a safe image of it")
         self._image = None

@@ -28,6 +28,15 @@ def check_census(record):
         for line in record.side_logs[name]:
             if line["event"] == "proof" and not line["ok"]:
                 yield f"{name} is corrupt on {line['host']}: its proof fails"
+            if line.get("connection_kept") is False and not _ever_lost_power(record, lines):
+                yield f"{name} did not keep its TCP connection"
+
+
+def _ever_lost_power(record, lines):
+    return any(
+        record.lost_power(line["host"], line["monotonic_ns"], later["monotonic_ns"])
+        for line, later in zip(lines, lines[1:])
+    )
 
 
 def _store_is_struck(record, faults):

@@ -31,6 +31,9 @@ class Record:
             drains=layout.load_drain_reports(),
         )
 
+    def family(self, name):
+        return next(guest.family for guest in self.scenario.guests if guest.name == name)
+
     def all(self, kind):
         return [event for event in self.events if event["event"] == kind]
 

@@ -3,7 +3,7 @@
 import json
 import tempfile
 
-from .. import linux
+from .. import linux, real
 from ..layout import program, write_json
 
 
@@ -23,7 +23,7 @@ def check_witnesses(layout, record):
         (name, line)
         for name, lines in record.logs.items()
         for line in lines
-        if line.get("loaded") and "sha256" in line
+        if line.get("loaded") and "sha256" in line and not record.family(name).qemu
     ]
     for (name, line), right in zip(loaded, linux.in_parallel(is_right, loaded)):
         if not right:
@@ -31,8 +31,10 @@ def check_witnesses(layout, record):
 
 
 def floor(layout, record):
-    """floor_bytes and floor_seconds, as docs/lab.md defines them."""
+    """floor_bytes, floor_seconds and content, as docs/lab.md defines them."""
     scenario, command = record.scenario, record.last("command")
+    if not all(layout.guest_snapshot(guest.name).exists() for guest in real.among(scenario)):
+        return dict.fromkeys(("floor_bytes", "floor_seconds", "content"))  # the lab is down
     guests = [
         {
             "spec": str(layout.guest_spec(guest.name)),
@@ -48,4 +50,8 @@ def floor(layout, record):
         found = _guest_tool("floor", f"{folder}/guests.json")
     uplinks = max(1, min(len(scenario.drained), len(command["to"])))
     busiest = max([found["floor_bytes"] / uplinks, *found["rack_bytes"].values()])
-    return found["floor_bytes"], busiest * 8 / record.cap()
+    return {
+        "floor_bytes": found["floor_bytes"],
+        "floor_seconds": busiest * 8 / record.cap(),
+        "content": {key: count for key, count in found.items() if key.endswith("pages")},
+    }

@@ -1,0 +1,24 @@
+# The lab's real guest. Both programs run inside others, so they are never built with a sanitizer,
+# and cannot share gangway_lab_guest's objects.
+set(folder ${CMAKE_BINARY_DIR}/lib/gangway-lab)
+set_directory_properties(PROPERTIES LINK_OPTIONS "-fuse-ld=mold;LINKER:--as-needed")
+add_compile_options(-fno-sanitize=all -fvisibility=hidden)
+add_compile_definitions(OPENSSL_API_COMPAT=10101)
+include_directories(..)
+
+add_library(witness MODULE witness.cc ../guest/diary.cc ../guest/spec.cc ../guest/system.cc)
+target_link_libraries(witness crypto)
+set_target_properties(witness PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${folder})
+
+add_executable(workload EXCLUDE_FROM_ALL workload.cc ../guest/content.cc ../guest/layout.cc
+               ../guest/machine.cc ../guest/script.cc ../guest/system.cc)
+target_link_libraries(workload crypto xxhash -static)
+set_target_properties(workload PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
+
+# Not part of the default build, since it downloads packages.
+add_custom_command(
+  OUTPUT ${folder}/root.raw
+  COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/build-image $<TARGET_FILE:workload> ${folder}
+  DEPENDS workload build-image init work
+  COMMENT "Making the Linux guest")
+add_custom_target(linux-guest DEPENDS ${folder}/root.raw)

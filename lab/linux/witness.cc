@@ -1,0 +1,98 @@
+// Loaded into QEMU by the lab, so that a real guest keeps the same logs as an emulated one
+// (lab/guest/README.md). It hears of each pause from QEMU itself, whoever does the migrating, and
+// changes nothing. `writes` is always 0.
+//
+// GANGWAY_LAB_GUESTS is the folder of the specs, and GANGWAY_LAB_HOST this host's name.
+#include <algorithm>
+#include <atomic>
+#include <csignal>
+#include <mutex>
+#include <thread>
+
+#include "guest/diary.h"
+#include "guest/digest.h"
+
+// What QEMU exports for its own modules. Weak, since the library may pass through other programs.
+extern "C" {
+#pragma GCC visibility push(default)
+[[gnu::weak]] extern const char* qemu_name;
+[[gnu::weak]] void* qemu_add_vm_change_state_handler_prio(void (*)(void*, bool, int), void*, int);
+[[gnu::weak]] void* qemu_ram_block_by_name(const char*);
+[[gnu::weak]] uint8_t* qemu_ram_get_host_addr(void*);
+[[gnu::weak]] size_t qemu_ram_get_used_length(void*);
+[[gnu::weak]] void bdrv_drain_all();
+[[gnu::weak]] int cpu_throttle_get_percentage();
+#pragma GCC visibility pop
+}
+
+namespace lab {
+namespace {
+
+class Witness final : public Subject {
+ public:
+  explicit Witness(bool loaded)
+      : spec_(read_spec(variable("GANGWAY_LAB_GUESTS") + "/" + qemu_name + ".spec.json")),
+        diary_(spec_, variable("GANGWAY_LAB_HOST"), *this) {
+    loaded ? diary_.resumed(true) : diary_.started();
+    sigset_t all, before;  // QEMU decides which of its threads gets which signal
+    sigfillset(&all);
+    pthread_sigmask(SIG_SETMASK, &all, &before);
+    std::thread([this] {
+      for (;; std::this_thread::sleep_for(std::chrono::milliseconds(20))) note_throttle();
+    }).detach();
+    pthread_sigmask(SIG_SETMASK, &before, nullptr);
+  }
+
+  void changed(bool running) {
+    running_ = running;
+    note_throttle();
+    running ? diary_.resumed(false) : diary_.paused();
+  }
+
+  uint64_t writes() const override { return 0; }
+  std::string sha256() const override {
+    bdrv_drain_all();  // reads that are under way at a pause belong to it
+    void* ram = qemu_ram_block_by_name("ram");
+    return Sha256().add({qemu_ram_get_host_addr(ram), qemu_ram_get_used_length(ram)}).hex();
+  }
+
+ private:
+  static std::string variable(const char* name) {
+    const char* value = std::getenv(name);
+    return value != nullptr ? value : "";
+  }
+
+  void note_throttle() {
+    const std::lock_guard lock(mutex_);
+    const int percent = running_ ? cpu_throttle_get_percentage() : 0;
+    if (percent != held_) diary_.held(percent / 100.0);
+    held_ = percent;
+  }
+
+  Spec spec_;
+  Diary diary_;
+  std::atomic<bool> running_ = true;
+  std::mutex mutex_;
+  int held_ = 0;
+};
+
+bool incoming = false;
+Witness* witness = nullptr;  // from the first run until the process ends
+
+void on_change(void*, bool running, int) {
+  if (witness != nullptr) {
+    witness->changed(running);
+  } else if (running) {
+    witness = new Witness(incoming);
+  }
+}
+
+[[gnu::constructor]] void install(int argc, char** argv) {
+  if (qemu_add_vm_change_state_handler_prio == nullptr) return;
+  incoming = std::find(argv, argv + argc, std::string_view("-incoming")) != argv + argc;
+  // Below every device's priority: last at a pause, and first at a resume.
+  qemu_add_vm_change_state_handler_prio(on_change, nullptr, -1);
+}
+
+}  // namespace
+}  // namespace lab

@@ -1,0 +1,164 @@
+// The lab's own program inside its Linux guest. It makes each guest's data, and does the two jobs
+// that no packaged program does. `work` says how it is used.
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <cmath>
+#include <fstream>
+#include <iostream>
+#include <thread>
+
+#include "guest/machine.h"
+
+namespace lab {
+namespace {
+
+constexpr size_t kMiB = 1 << 20;
+constexpr size_t kPatternMiB = 64;
+
+void report(const char* job, bool ok) {
+  std::cout << std::string("check ") + job + (ok ? " ok\n" : " FAILED\n") << std::flush;
+}
+
+// The emulated guest's writes and proof, within a real guest.
+[[noreturn]] void check_memory(uint64_t seed, size_t size, uint64_t writes_a_second) {
+  std::vector<uint8_t> memory(size);
+  Machine machine({.seed = seed, .pages = static_cast<uint32_t>(size / kPageSize)}, memory, memory);
+  machine.boot();
+  for (;;) {
+    report("memory", machine.is_intact());
+    for (int tenth = 0; tenth < 10; ++tenth) {
+      for (uint64_t i = 0; i < writes_a_second / 10; ++i) machine.write();
+      std::this_thread::sleep_for(std::chrono::milliseconds(100));
+    }
+  }
+}
+
+// Every word of the pattern disk follows from its place, and no two pages are alike.
+uint64_t pattern(uint64_t index) { return index * 0x9e3779b97f4a7c15; }
+
+// Keeps large reads in flight, straight into its buffers. It does not write to them itself, and
+// checks each only some time after its read, so a read that a move has lost is found.
+[[noreturn]] void check_disk(const std::string& device) {
+  constexpr size_t kReadSize = 4 * kMiB;
+  constexpr size_t kWords = kReadSize / 8;
+  constexpr size_t kBuffers = 6;
+  const int disk = open(device.c_str(), O_RDONLY | O_DIRECT);
+  auto* buffers = static_cast<uint64_t*>(std::aligned_alloc(kPageSize, kBuffers * kReadSize));
+  const auto first_word = [](uint64_t read) {
+    return read % (kPatternMiB * kMiB / kReadSize) * kWords;
+  };
+  bool ok = true;
+  for (uint64_t read = 0, reported = 0;; ++read) {
+    uint64_t* buffer = buffers + read % kBuffers * kWords;
+    for (size_t i = 0; read >= kBuffers && i < kWords; i += 64) {  // a word of each sector
+      ok = ok && buffer[i] == pattern(first_word(read - kBuffers) + i);
+    }
+    ok = pread(disk, buffer, kReadSize, 8 * first_word(read)) == kReadSize && ok;
+    if (const uint64_t second = monotonic_ns() / 1'000'000'000; second != reported) {
+      report("disk", ok);
+      reported = second;
+    }
+  }
+}
+
+// A language of 20,000 words, used by Zipf's law.
+class Writer {
+ public:
+  explicit Writer(uint64_t seed) : random_(seed) {
+    constexpr std::string_view kLetters = "eeeetttaaooiinnsshrrdlcumwfgypbv";
+    std::vector<std::string> words(20000);
+    for (std::string& word : words) {
+      for (uint64_t i = 2 + random_.below(8); i > 0; --i) word += kLetters[random_.below(32)];
+    }
+    for (size_t i = 0; i < 1 << 16; ++i) {
+      by_chance_.push_back(words[static_cast<size_t>(std::pow(words.size(), random_.share())) - 1]);
+    }
+  }
+  std::string words(size_t count) {
+    std::string text;
+    while (count-- > 0) (text += by_chance_[random_.below(by_chance_.size())]) += ' ';
+    return text;
+  }
+  std::string number(uint64_t limit) { return std::to_string(random_.below(limit)); }
+
+ private:
+  Random random_;
+  std::vector<std::string> by_chance_;
+};
+
+void write_site(Writer writer, const std::string& folder) {
+  for (int page = 0; page < 512; ++page) {
+    std::ofstream file(folder + "/" + std::to_string(page) + ".html");
+    file << "<!doctype html><html><head><title>" << writer.words(5) << "</title></head><body>\n";
+    for (int item = 0; item < 100; ++item) {
+      file << R"(<div class="item"><h2><a href="/)" << writer.number(512) << R"(.html">)"
+           << writer.words(4) << "</a></h2>\n<p>" << writer.words(60) << "</p></div>\n";
+    }
+  }
+}
+
+[[noreturn]] void write_bank(Writer writer) {
+  constexpr int kAccounts = 100000;
+  std::cout << "create table accounts(id integer primary key, balance, owner, note); begin;\n";
+  for (int id = 0; id < kAccounts; ++id) {
+    std::cout << (id % 100 == 0 ? ";\ninsert into accounts values (" : ",(") << id << ",0,'"
+              << writer.words(2) << "','" << writer.words(30) << "')";
+  }
+  std::cout << "; commit;\n";
+  for (;;) {
+    std::cout
+        << "select 'check database ' || iif(sum(balance) = 0, 'ok', 'FAILED') from accounts;\n";
+    for (int transfer = 0; transfer < 500; ++transfer) {
+      const std::string amount = writer.number(10000);
+      std::cout << "begin;";
+      for (const char sign : {'+', '-'}) {
+        // Nine transfers in ten touch the newest twentieth of the accounts.
+        std::cout << "update accounts set balance = balance " << sign << amount
+                  << " where id = " << kAccounts - 1 << " - "
+                  << writer.number(transfer % 10 ? kAccounts / 20 : kAccounts) << ";";
+      }
+      std::cout << "commit;\n";
+    }
+  }
+}
+
+void write_sources(Writer writer, const std::string& folder) {
+  constexpr int kFunctions = 6;
+  for (int source = 0; source < 200; ++source) {
+    std::ofstream file(folder + "/" + std::to_string(source) + ".c");
+    file << "#include <stdio.h>\n#include <stdlib.h>\n#include <string.h>\nunsigned t[64];\n";
+    for (int i = 0; i < kFunctions; ++i) {
+      file << "/* " << writer.words(300) << "*/\nunsigned f" << i << "(unsigned x) {\n"
+           << "  for (unsigned i = 0; i < " << writer.number(99) << "; ++i) {\n";
+      for (int line = 0; line < 4; ++line) {
+        file << "    if (x % 7 == " << writer.number(7) << ") t[i % 64] += x >> "
+             << writer.number(9) << "; else x = x * " << writer.number(1 << 30)
+             << "u + t[x % 64] + i;\n";
+      }
+      file << "  }\n  return x + strlen(\"" << writer.words(20) << "\");\n}\n";
+    }
+    file << "int main(void) {\n  unsigned x = 1;\n";
+    for (int i = 0; i < kFunctions; ++i) file << "  x = f" << i << "(x);\n";
+    file << "  printf(\"%u\\n\", x);\n}\n";
+  }
+}
+
+}  // namespace
+}  // namespace lab
+
+int main(int argc, char** argv) {
+  using namespace lab;
+  const std::vector<std::string> words(argv, argv + argc);
+  const auto number = [&](size_t i) { return std::stoull(words.at(i)); };
+  const std::string& job = words.at(1);
+  if (job == "memory") check_memory(number(2), number(3) * kMiB, number(4));
+  if (job == "disk") check_disk(words.at(2));
+  if (job == "bank") write_bank(Writer(number(2)));
+  if (job == "site") write_site(Writer(number(2)), words.at(3));
+  if (job == "sources") write_sources(Writer(number(2)), words.at(3));
+  for (uint64_t i = 0; job == "pattern" && i < kPatternMiB * kMiB / 8; ++i) {
+    const uint64_t word = pattern(i);
+    std::cout.write(reinterpret_cast<const char*>(&word), sizeof word);
+  }
+}

@@ -1,0 +1,191 @@
+#include "guest/qemu/qemu.h"
+
+#include <sys/mman.h>
+#include <sys/socket.h>
+
+#include <cmath>
+#include <mutex>
+#include <thread>
+
+#include "base/error.h"
+#include "guest/instance.h"
+#include "guest/qemu/definition.h"
+#include "guest/qemu/monitor.h"
+#include "guest/qemu/tap.h"
+
+namespace gangway::guest::qemu {
+namespace {
+
+using Json = Monitor::Json;
+
+constexpr Duration kPatience = 60s;  // a pause waits for the guest's disks
+constexpr size_t kLargestDeviceState = 16 * kMiB;
+
+// The same place in the build tree and under /usr.
+Path preload_library() {
+  const Path library = std::filesystem::read_symlink("/proc/self/exe").parent_path().parent_path() /
+                       "lib/gangway/libgangway-qemu.so";
+  if (!std::filesystem::exists(library)) {
+    throw Error(Error::kNotFound, "{} is missing; install Gangway again", library.string());
+  }
+  return library;
+}
+
+void configure(Monitor& monitor) {
+  Json capabilities;
+  // With the second, a copy takes its disks' locks when it runs, not when its state is loaded.
+  for (const char* name : {"x-ignore-shared", "late-block-activate"}) {
+    capabilities.push_back({{"capability", name}, {"state", true}});
+  }
+  monitor.execute("migrate-set-capabilities", {{"capabilities", capabilities}});
+  // A loaded copy must not draw the guest's packets to itself: the move may yet abort.
+  monitor.execute(
+      "migrate-set-parameters",
+      {{"announce-rounds", 0}, {"max-bandwidth", 1024 * kGiB}, {"downtime-limit", 60000}});
+}
+
+// Begins "migrate" or "migrate-incoming", and returns our end of its stream.
+Socket open_stream(Monitor& monitor, const char* command) {
+  int ends[2];
+  if (::socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends) != 0) {
+    throw system_error("making a socket for QEMU's device state");
+  }
+  Socket ours{File(ends[0]), now() + kPatience};
+  const File theirs(ends[1]);
+  monitor.execute("getfd", {{"fdname", "state"}}, theirs.descriptor());
+  monitor.execute(command, {{"uri", "fd:state"}});
+  return ours;
+}
+
+bool is_over(const std::string& migration) {
+  return migration.empty() || migration == "completed" || migration == "failed" ||
+         migration == "cancelled";
+}
+
+template <typename Condition>
+void wait_until(Condition holds) {
+  for (const Time deadline = now() + kPatience; !holds(); std::this_thread::sleep_for(200us)) {
+    if (now() > deadline) throw Error(Error::kUnknown, "QEMU is stuck on its device state");
+  }
+}
+
+class QemuGuest final : public InstanceGuest {
+ public:
+  using InstanceGuest::InstanceGuest;
+
+  void pause() override {
+    converse([](Monitor& monitor) { monitor.execute("stop"); });
+  }
+
+  void resume() override {
+    converse([](Monitor& monitor) {
+      const std::string status = monitor.query("query-status", "status");
+      if (status == "running") return;
+      // QEMU would accept it, and run as soon as a state had been loaded.
+      if (status == "inmigrate") throw Error(Error::kConflict, "this copy has no device state");
+      // A save that an earlier daemon left unfinished would stop the guest again.
+      const auto is_idle = [&] { return is_over(monitor.query("query-migrate", "status")); };
+      if (!is_idle()) {
+        monitor.execute("migrate_cancel");
+        wait_until(is_idle);
+      }
+      wait_until([&] { return monitor.query("query-status", "status") != "finish-migrate"; });
+      monitor.execute("cont");
+      monitor.execute("announce-self",
+                      {{"initial", 50}, {"max", 550}, {"rounds", 5}, {"step", 100}});
+    });
+  }
+
+  void slow_down(double share) override {
+    Socket socket =
+        Socket::connect(instance().directory() / "throttle", SOCK_SEQPACKET, now() + kPatience);
+    socket.send(std::string(1, static_cast<char>(std::clamp(std::lround(share * 100), 0L, 99L))));
+    std::string reply;
+    if (!socket.receive(reply) || reply != "+") {
+      throw Error(Error::kFailed, "this build of QEMU cannot be slowed");
+    }
+  }
+
+  std::string save_device_state() override {
+    std::string state;
+    converse([&](Monitor& monitor) {
+      // Of a running guest, QEMU would choose the pause itself, and end it if we died.
+      if (monitor.query("query-status", "status") == "running") {
+        throw Error(Error::kConflict, "a running guest's device state cannot be saved");
+      }
+      Socket stream = open_stream(monitor, "migrate");
+      while (stream.receive(state)) {
+        if (state.size() > kLargestDeviceState) {
+          throw Error(Error::kFailed, "QEMU's device state is too large");
+        }
+      }
+      // The stream has no end mark that we could check.
+      std::string outcome;
+      wait_until([&] { return is_over(outcome = monitor.query("query-migrate", "status")); });
+      if (outcome != "completed") {
+        throw Error(Error::kFailed, "QEMU could not save its device state: {}",
+                    monitor.query("query-migrate", "error-desc"));
+      }
+    });
+    return state;
+  }
+
+  void load_device_state(std::string_view state) override {
+    converse([&](Monitor& monitor) {
+      // Closed at once, so that QEMU gives up on a state that is cut short. It exits if it does.
+      open_stream(monitor, "migrate-incoming").send(state);
+      wait_until([&] { return monitor.query("query-status", "status") != "inmigrate"; });
+    });
+  }
+
+ private:
+  // Each call has a connection of its own, so none inherits the confusion of one that failed.
+  void converse(const std::function<void(Monitor&)>& talk) {
+    const std::lock_guard lock(mutex_);
+    try {
+      Monitor monitor(instance().directory() / "monitor", now() + kPatience);
+      talk(monitor);
+    } catch (const Error& error) {
+      throw Error(error.kind(), "{}{}", error.what(), instance().last_words());
+    }
+  }
+
+  std::mutex mutex_;
+};
+
+}  // namespace
+
+std::unique_ptr<Guest> start(const Settings& settings, const proto::GuestDefinition& definition,
+                             const Path& directory, Start how) {
+  check(definition);
+  Launch launch{.command = arguments_for(definition, how),
+                .environment = {"LD_PRELOAD=" + preload_library().string()},
+                .user = settings.user};
+  launch.command.insert(launch.command.begin(), settings.qemu_program);
+
+  static_assert(kMemory == Instance::kMemoryDescriptor);
+  std::vector<File> descriptors;  // in the order of Descriptor
+  descriptors.push_back(Socket::listen(directory / "throttle", SOCK_SEQPACKET));
+  descriptors.push_back(Socket::listen(directory / "monitor", SOCK_STREAM));
+  descriptors.push_back(Socket::listen(directory / "console", SOCK_STREAM));
+  for (const auto& network : definition.qemu().networks()) {
+    descriptors.push_back(open_tap(network.bridge()));
+  }
+  auto instance = Instance::start(directory, definition.memory_bytes(), std::move(launch),
+                                  std::move(descriptors), [&] {
+                                    Monitor monitor(directory / "monitor", now() + kPatience);
+                                    configure(monitor);
+                                  });
+  if (how == Start::kBoot) {
+    // Touched first through our mapping, the memory comes in huge pages, which we read faster.
+    ::madvise(instance->memory().data(), instance->memory().size(), MADV_POPULATE_WRITE);
+  }
+  return std::make_unique<QemuGuest>(std::move(instance));
+}
+
+std::unique_ptr<Guest> adopt(const proto::GuestDefinition& definition, const Path& directory) {
+  auto instance = Instance::adopt(directory, definition.memory_bytes());
+  return instance ? std::make_unique<QemuGuest>(std::move(instance)) : nullptr;
+}
+
+}  // namespace gangway::guest::qemu

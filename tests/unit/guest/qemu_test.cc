@@ -1,0 +1,151 @@
+#include <gmock/gmock.h>
+#include <sys/socket.h>
+
+#include "guest/process.h"
+#include "guest/qemu/definition.h"
+#include "guest/qemu/monitor.h"
+#include "unit/guest/fixture.h"
+
+namespace gangway::guest {
+namespace {
+
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+class Qemu : public GuestFixture {
+ protected:
+  Qemu() {
+    definition_.set_memory_bytes(192 * kMiB);
+    qemu().set_accelerator("tcg");
+    qemu().set_kernel(image_ / "kernel");
+    qemu().set_initrd(image_ / "initrd");
+    qemu().set_command_line("console=ttyS0 quiet no_timer_check lab_seed=1 lab_role=memory");
+    qemu().set_console_log(root_ / "con,sole");
+    add_disk(image_ / "root.raw", "raw", true);
+  }
+
+  proto::QemuGuest& qemu() { return *definition_.mutable_qemu(); }
+
+  void add_disk(const Path& path, const char* format, bool read_only) {
+    auto& disk = *qemu().add_disks();
+    disk.set_path(path);
+    disk.set_format(format);
+    disk.set_cache("writeback");
+    disk.set_read_only(read_only);
+    qemu::add_defaults(definition_);
+  }
+
+  void expect_a_good_check(Guest& guest) {
+    const size_t before = read_file(qemu().console_log()).size();
+    guest.resume();
+    const auto console = [&] { return read_file(qemu().console_log()).substr(before); };
+    EXPECT_TRUE(eventually([&] { return console().find("memory ok") != std::string::npos; }, 120s));
+    EXPECT_THAT(console(), testing::Not(HasSubstr("FAILED")));
+  }
+
+  static size_t count_dirty(Guest& guest) {
+    size_t count = 0;
+    for (const PageRange& range : guest.take_dirty().value_or(std::vector<PageRange>{})) {
+      count += range.end - range.begin;
+    }
+    return count;
+  }
+
+  const Path image_ = Path(GANGWAY_BIN) / "../lib/gangway-lab";
+};
+
+TEST_F(Qemu, LinuxMovesWithItsDiskAndSurvivesAnAbort) {
+  const Path disk = root_ / "disk.qcow2";
+  ASSERT_EQ(std::system(fmt::format("qemu-img create -q -f qcow2 {} 1M", disk.string()).c_str()),
+            0);
+  EXPECT_FALSE(writes_to_disk(definition_));
+  add_disk(disk, "qcow2", false);
+  EXPECT_TRUE(writes_to_disk(definition_));
+
+  auto guest = start_copy(Start::kBoot);
+  expect_a_good_check(*guest);
+  copy_of(*guest)->destroy();
+  expect_a_good_check(*guest);
+  for (int move = 0; move < 2; ++move) {
+    auto next = copy_of(*guest);
+    EXPECT_TRUE(std::ranges::equal(guest->memory(), next->memory()));
+    expect_a_good_check(*next);  // while the old copy lives: it has given up the disk
+    guest->destroy();
+    guest = std::move(next);
+  }
+}
+
+TEST_F(Qemu, IsTrackedSlowedAndAdoptedInTheMiddleOfASave) {
+  auto guest = start_copy(Start::kBoot);
+  expect_a_good_check(*guest);
+  if (guest->take_dirty()) {
+    guest->slow_down(0.5);
+    expect_a_good_check(*guest);
+    guest->pause();
+    EXPECT_THAT(count_dirty(*guest), testing::AllOf(testing::Gt(0), testing::Lt(20000)));
+    EXPECT_EQ(count_dirty(*guest), 0);
+  }
+
+  // The stream is never read, as if the daemon had been stopped and then replaced.
+  guest->pause();
+  int ends[2];
+  ASSERT_EQ(::socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends), 0);
+  {
+    const File ours(ends[0]), theirs(ends[1]);
+    qemu::Monitor monitor(directory(0) / "monitor", now() + 60s);
+    monitor.execute("getfd", {{"fdname", "state"}}, theirs.descriptor());
+    monitor.execute("migrate", {{"uri", "fd:state"}});
+  }
+  Socket::connect(directory(0) / "monitor", SOCK_STREAM, now() + 60s).send(R"({"execute": "qu)");
+  guest = adopt(settings_, definition_, directory(0));
+  ASSERT_TRUE(guest);
+  expect_a_good_check(*guest);
+  expect_a_good_check(*copy_of(*guest));
+}
+
+TEST_F(Qemu, AnEmptyCopyIsZeroAndRefusesToRunOrToLoadHalfAState) {
+  const std::string state = start_copy(Start::kBoot)->save_device_state();
+  auto copy = start_copy(Start::kEmpty);
+  EXPECT_EQ(std::ranges::count(copy->memory(), 0), copy->memory().size());
+  EXPECT_THROW(copy->resume(), Error);
+  EXPECT_THROW(copy->load_device_state(state.substr(0, state.size() / 2)), Error);
+}
+
+TEST_F(Qemu, RunsAsAnotherUser) {
+  if (::geteuid() != 0) GTEST_SKIP() << "changing user needs root";
+  if (std::system(fmt::format("setpriv --reuid=nobody test -r {}", qemu().kernel()).c_str()) != 0) {
+    GTEST_SKIP() << "other users cannot read the build directory";
+  }
+  std::filesystem::permissions(root_, std::filesystem::perms::all);
+  settings_.user = "nobody";
+  auto guest = start_copy(Start::kBoot);
+  const pid_t pid = Process::find(directory(0) / "process")->pid();
+  EXPECT_THAT(read_file(fmt::format("/proc/{}/status", pid)), HasSubstr("Uid:\t65534"));
+  expect_a_good_check(*guest);
+}
+
+TEST_F(Qemu, AFailureToStartSaysWhy) {
+  qemu().set_kernel("/no/such/kernel");
+  EXPECT_THAT([&] { start_copy(Start::kBoot); },
+              ThrowsMessage<Error>(HasSubstr("/no/such/kernel")));
+}
+
+TEST_F(Qemu, WhatCannotBeMovedSafelyIsRefusedWithTheReason) {
+  const auto expect_refusal = [&](const char* reason, const auto& spoil) {
+    proto::GuestDefinition definition = definition_;
+    spoil(*definition.mutable_qemu());
+    qemu::add_defaults(definition);
+    EXPECT_THAT([&] { qemu::check(definition); }, ThrowsMessage<Error>(HasSubstr(reason)));
+  };
+  expect_refusal("may lack", [](auto& q) { q.set_cpu_model("host"); });
+  expect_refusal("may lack", [](auto& q) { q.set_cpu_model("qemu64,+invtsc"); });
+  expect_refusal("must carry a version", [](auto& q) { q.set_machine("q35"); });
+  expect_refusal("raw or qcow2", [](auto& q) { q.mutable_disks(0)->set_format("vmdk"); });
+  expect_refusal("see every write", [](auto& q) { q.mutable_disks(0)->set_cache("unsafe"); });
+  expect_refusal("every host sees", [](auto& q) { q.mutable_disks(0)->set_path("disk.raw"); });
+  expect_refusal("bridge", [](auto& q) { q.add_networks(); });
+  expect_refusal("kernel or a disk", [](auto& q) { q.Clear(); });
+}
+
+}  // namespace
+}  // namespace gangway::guest

@@ -31,3 +31,7 @@ add_library(simulated_racks STATIC support/simulated_racks.cc)
 target_include_directories(simulated_racks PUBLIC ${CMAKE_CURRENT_SOURCE_DIR})
 target_link_libraries(simulated_racks PUBLIC gangway_ledger)
 target_link_libraries(drain_test simulated_racks)
+
+if(NOT GANGWAY_SANITIZE)
+  add_subdirectory(fuzz)
+endif()

@@ -1,0 +1,23 @@
+# Each fuzzer compiles the parsers that it aims at once more, with coverage and sanitizers, and takes
+# the rest from the ordinary libraries. `ctest` gives each a fixed number of inputs; `make fuzz`
+# gives each minutes.
+add_custom_target(fuzz)
+function(fuzzer name runs layers)
+  list(TRANSFORM layers PREPEND gangway_)
+  list(TRANSFORM ARGN PREPEND ${CMAKE_SOURCE_DIR}/src/)
+  add_executable(${name}_fuzzer ${name}.cc ${ARGN})
+  target_include_directories(${name}_fuzzer PRIVATE ..)
+  target_compile_options(${name}_fuzzer PRIVATE -O1 -fsanitize=fuzzer,address,undefined
+                         -fno-sanitize-recover=all)
+  target_link_options(${name}_fuzzer PRIVATE -fsanitize=fuzzer,address,undefined)
+  target_link_libraries(${name}_fuzzer ${layers} GTest::gmock)
+  set_target_properties(${name}_fuzzer PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
+  add_dependencies(tests ${name}_fuzzer)
+  add_test(NAME Fuzz.${name} COMMAND ${name}_fuzzer -seed=1 -runs=${runs})
+  add_custom_target(fuzz-${name} COMMAND ${name}_fuzzer -max_total_time=300 -print_final_stats=1)
+  add_dependencies(fuzz fuzz-${name})
+endfunction()
+
+fuzzer(wire 1500 net net/connection.cc net/router.cc)
+fuzzer(configuration 20000 "daemon;cli" base/table.cc base/units.cc daemon/config.cc
+       net/config.cc cli/definitions.cc)

@@ -35,6 +35,7 @@ void Drain::step(const Changes& changes) {
     if (const auto* move = cluster_.ledger.moves.find(name)) note_move(*move);
   }
   stale_plan_ |= !changes.hosts.empty() || changes.places || changes.drains;
+  if (!changes.hosts.empty()) next_survey_ = now();
   if (record_.state() == proto::DrainRecord::RUNNING && cluster_.racks.roll_called()) {
     consider_surveying();
     consider_planning();
@@ -117,8 +118,9 @@ void Drain::set_stage(Leaver& leaver, Leaver::Stage stage) {
 // ---- Planning. Whatever has not been ordered is planned afresh whenever anything has changed.
 
 void Drain::consider_surveying() {
-  if (surveying_ || (surveyed_ != Time() && now() < surveyed_ + kSurveyAgain)) return;
+  if (surveying_ || now() < next_survey_) return;
   surveyed_ = now();
+  next_survey_ = now() + kSurveyAgain;
   std::vector<std::string> unknown;
   for (const auto& [name, leaver] : leavers_) {
     if (leaver.stage == Leaver::kGone || leaver.stage == Leaver::kDown) continue;
@@ -233,10 +235,15 @@ void Drain::give_orders(Source& source) {
     return leaver->heavy && &sources_[cluster_.records.rack_of(leaver->source)] == &source;
   };
   bool heavy = std::ranges::any_of(ordered, heavy_here) || std::ranges::any_of(moving_, heavy_here);
+  bool crowded_out = false;
   const auto add_orders = [&](size_t up_to, bool despite_heavy) {
     for (Leaver* leaver : source.queue) {
       if (ordered.size() >= up_to) break;
-      if ((leaver->heavy && heavy && !despite_heavy) || !can_order(*leaver)) continue;
+      if ((leaver->heavy && heavy && !despite_heavy) || !is_due(*leaver)) continue;
+      if (!cluster_.fits(leaver->definition, leaver->destination)) {
+        crowded_out = true;
+        continue;
+      }
       order(*leaver);
       ordered.push_back(leaver);
       heavy |= leaver->heavy;
@@ -244,6 +251,9 @@ void Drain::give_orders(Source& source) {
   };
   add_orders(most, false);
   add_orders(1, true);  // two heavy writers at once are better than an idle uplink
+  // Orders given during a plan take room that it counted on. To plan again at once would do the
+  // same.
+  stale_plan_ |= crowded_out && ordered.size() < most;
 
   source.orders.clear();
   for (const Leaver* leaver : ordered) source.orders.push_back(leaver->order);
@@ -255,16 +265,11 @@ bool Drain::is_possible(const Leaver& leaver) const {
          cluster_.racks.reachable(cluster_.records.rack_of(leaver.destination));
 }
 
-bool Drain::can_order(const Leaver& leaver) {
-  if (leaver.stage != Leaver::kWaiting || leaver.given_up() || now() < leaver.not_before ||
-      !is_possible(leaver) || !cluster_.may_move_more(leaver.definition.group()) ||
-      !cluster_.racks.expects(cluster_.records.rack_of(leaver.destination), id(),
-                              record_.cap_bits_per_second())) {
-    return false;
-  }
-  const bool fits = cluster_.fits(leaver.definition, leaver.destination);
-  stale_plan_ |= !fits;
-  return fits;
+bool Drain::is_due(const Leaver& leaver) const {
+  return leaver.stage == Leaver::kWaiting && !leaver.given_up() && now() >= leaver.not_before &&
+         is_possible(leaver) && cluster_.may_move_more(leaver.definition.group()) &&
+         cluster_.racks.expects(cluster_.records.rack_of(leaver.destination), id(),
+                                record_.cap_bits_per_second());
 }
 
 void Drain::order(Leaver& leaver) {

@@ -48,7 +48,7 @@ class Drain : public std::enable_shared_from_this<Drain> {
   void adopt(const Plan& plan);
 
   void give_orders(Source& source);
-  bool can_order(const Leaver& leaver);
+  bool is_due(const Leaver& leaver) const;
   bool is_possible(const Leaver& leaver) const;
   void order(Leaver& leaver);
 
@@ -77,6 +77,7 @@ class Drain : public std::enable_shared_from_this<Drain> {
   Survey survey_;
   bool surveying_ = false;
   Time surveyed_;  // when the last survey began
+  Time next_survey_;
 
   bool planning_ = false;
   bool stale_plan_ = true;

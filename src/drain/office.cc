@@ -7,6 +7,7 @@ namespace gangway::drain {
 namespace {
 
 constexpr Duration kTick = 50ms;
+constexpr size_t kGuestsPerStep = 1000;
 constexpr Duration kTidyEvery = 5s;
 
 }  // namespace
@@ -41,11 +42,7 @@ void Office::step(Changes changes) {
   step_drains(changes);
   direct_racks();
 
-  std::vector<const std::string*> affected;
-  for (const auto& guest : changes.guests) affected.push_back(&guest);
-  for (const auto& host : changes.hosts) {
-    for (const auto& guest : cluster.ledger.guests_of(host)) affected.push_back(&guest);
-  }
+  const auto affected = affected_guests(changes);
   recovery.step(changes, affected);
   images.step(changes, affected);
 
@@ -56,6 +53,27 @@ void Office::step(Changes changes) {
     tidying_ = false;
     next_tidying_ = now() + kTidyEvery;
   });
+}
+
+// When a term begins every host has changed. To look at all their guests in one step would stop
+// the election's pulse for long enough to lose the office again.
+std::vector<const std::string*> Office::affected_guests(const Changes& changes) {
+  for (const auto& host : changes.hosts) {
+    if (cluster.racks.away(host)) {
+      unexamined_.push_front(host);
+    } else if (cluster.racks.live(host)) {
+      unexamined_.push_back(host);
+    }
+  }
+  std::vector<const std::string*> guests;
+  guests.reserve(changes.guests.size());
+  for (const auto& guest : changes.guests) guests.push_back(&guest);
+  for (; !unexamined_.empty() && guests.size() < kGuestsPerStep; unexamined_.pop_front()) {
+    for (const auto& guest : cluster.ledger.guests_of(unexamined_.front()))
+      guests.push_back(&guest);
+  }
+  if (!unexamined_.empty()) cluster.tenure.wake();
+  return guests;
 }
 
 void Office::step_drains(const Changes& changes) {

@@ -33,8 +33,10 @@ class Office {
   void step(Changes changes);
   void step_drains(const Changes& changes);
   void direct_racks();
+  std::vector<const std::string*> affected_guests(const Changes& changes);
 
   std::map<std::string, std::shared_ptr<Drain>> drains_;  // the open ones
+  std::deque<std::string> unexamined_;                    // hosts that have changed
   bool tidying_ = false;
   Time next_tidying_;
 };

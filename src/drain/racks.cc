@@ -6,7 +6,7 @@ namespace {
 constexpr Duration kBusyBeat = 250ms;
 constexpr Duration kIdleBeat = 1s;
 constexpr Duration kCallTimeout = 4s;
-constexpr Duration kRollCall = 1500ms;
+constexpr Duration kRollCallSilence = 300ms;  // then the rest are not about to answer
 
 // Directs cross the capped uplink. On average they are this far apart, and take no more than this
 // share of the cap; but a few may follow each other at once, as when a drain begins.
@@ -45,6 +45,8 @@ void Racks::step(Changes& changes) {
     link.heard_hosts.clear();
     call_roll(rack);
   }
+  roll_called_ = roll_called_ || now() > last_first_answer_ + kRollCallSilence ||
+                 std::ranges::all_of(links_, [](const auto& entry) { return entry.second.tried; });
   changes.hosts.merge(std::exchange(changed_, {}));
 }
 
@@ -152,7 +154,8 @@ void Racks::absorb(const std::string& rack, const proto::Direct& sent,
   }
   link.gangs = std::move(gangs);
   link.cap = sent.cap_bits_per_second();
-  link.reachable = link.tried = true;
+  link.reachable = true;
+  if (!std::exchange(link.tried, true)) last_first_answer_ = now();
   link.given_up = false;
   link.heard = now();
   link.started = {report.started().begin(), report.started().end()};
@@ -216,11 +219,6 @@ void Racks::poke(const std::string& host, const std::string& guest) {
   link.pokes.emplace(host, link.pokes.size() < kMostPokes ? guest : "");
   link.news = true;
   link.stirred.notify();
-}
-
-bool Racks::roll_called() const {
-  return tenure_.age() > kRollCall ||
-         std::ranges::all_of(links_, [](const auto& entry) { return entry.second.tried; });
 }
 
 bool Racks::expects(const std::string& rack, const std::string& gang, uint64_t cap) const {

@@ -47,7 +47,7 @@ class Racks {
   const Health& health(const std::string& host) const { return value_at(hosts_, host); }
   bool live(const std::string& host) const { return health(host).presence == Health::kLive; }
   bool away(const std::string& host) const { return health(host).presence == Health::kAway; }
-  bool roll_called() const;  // every rack that is going to answer promptly has
+  bool roll_called() const { return roll_called_; }  // all that will answer promptly have
 
   bool reachable(const std::string& rack) const { return link(rack).reachable; }
   // Whether the present lead has acknowledged the gang, and a cap no higher than this one.
@@ -55,7 +55,7 @@ class Racks {
   bool started(const std::string& rack, uint64_t move) const;
   Time last_upset(const std::string& rack) const {
     return link(rack).upset;
-  }                                                   // a host or lead lost
+  }  // a host or lead lost
   api::Uplink uplink(const std::string& rack) const;  // with totals since this term began
 
   // A call to the rack's lead. Throws Error::kUnknown if there is none within reach.
@@ -115,6 +115,8 @@ class Racks {
   std::map<std::string, Link> links_;
   absl::flat_hash_map<std::string, Health> hosts_;
   Names changed_;
+  bool roll_called_ = false;
+  Time last_first_answer_ = now() + 1s;  // the first may take longer than the gaps between them
 };
 
 }  // namespace gangway::drain

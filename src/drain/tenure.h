@@ -16,7 +16,6 @@ class Tenure {
   Tenure(Records& records, ledger::Election& election, ledger::Term term);
 
   int64_t term() const { return static_cast<int64_t>(term_); }
-  Duration age() const { return now() - began_; }
   bool over() const { return election_.term() != term_; }
 
   // As Ledger::write(), but the end of the term is Error::kUnknown: ask the next coordinator. The
@@ -46,7 +45,6 @@ class Tenure {
   Records& records_;
   ledger::Election& election_;
   const ledger::Term term_;
-  const Time began_ = now();
   uint64_t last_event_ = 0;
   Group tasks_;
   bool woken_ = false;

@@ -13,9 +13,10 @@ Cluster::Booking Cluster::book(const std::string& host, const proto::GuestDefini
                     group = guest.group()](int sign) {
     Records::Load& load = booked_[host];
     load.memory += sign * memory;
-    if ((load.groups[group] += sign) == 0) load.groups.erase(group);
-    if ((load.guests += sign) == 0) booked_.erase(host);
-    if (purpose == Purpose::kMove) ordered_in_group_[group] += sign;
+    load.guests += sign;
+    add_count(load.groups, group, sign);
+    if (load.guests == 0) booked_.erase(host);
+    if (purpose == Purpose::kMove) add_count(ordered_in_group_, group, sign);
   };
   add(+1);
   return {this, [add](void*) { add(-1); }};

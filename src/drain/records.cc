@@ -79,7 +79,7 @@ void Records::count(const std::string& name, const proto::GuestRecord& guest, in
   const auto occupy = [&](const std::string& host) {
     Load& load = loads_[host];
     load.memory += sign * static_cast<int64_t>(guest.definition().memory_bytes());
-    if (!group.empty() && (load.groups[group] += sign) == 0) load.groups.erase(group);
+    if (!group.empty()) add_count(load.groups, group, sign);
   };
   occupy(guest.owner());
   loads_[guest.owner()].guests += sign;
@@ -87,7 +87,7 @@ void Records::count(const std::string& name, const proto::GuestRecord& guest, in
   if (guest.has_image()) images_ += sign;
   if (!guest.has_move()) return;
   occupy(guest.move().destination());
-  if ((moving_in_[group] += sign) == 0) moving_in_.erase(group);
+  add_count(moving_in_, group, sign);
   if (sign > 0) {
     moving_.insert(name);
   } else {

@@ -92,6 +92,12 @@ bool has(const auto& range, const auto& value) {
   return std::find(range.begin(), range.end(), value) != range.end();
 }
 
+// Adds to one count in a map, which keeps no zeros.
+void add_count(auto& counts, const std::string& key, int change) {
+  counts[key] += change;
+  if (counts[key] == 0) counts.erase(key);
+}
+
 // The map's value for a key, or an empty value.
 template <typename Map>
 const typename Map::mapped_type& value_at(const Map& map, const auto& key) {

@@ -55,6 +55,7 @@ class Search {
   // Which source will send a shared page is not known, so each is given a fixed share of all bytes.
   void weigh_sources() {
     std::vector<double> bytes;
+    bytes.reserve(problem_.racks.size());
     for (const auto& rack : problem_.racks) bytes.push_back(rack.promised_out);
     for (const int mover : everyone_) {
       bytes[problem_.movers[mover].source_rack] += layout_.fair_bytes(mover) + 1;

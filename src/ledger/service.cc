@@ -136,8 +136,10 @@ Task<proto::Lead> Service::contest(const proto::ContestLead& request, const net:
   } else {
     const bool may_be_stale = request.action() == proto::ContestLead::LOOK;
     co_await (may_be_stale ? ledger_.replica.reach(1) : ledger_.replica.catch_up());
-    if (const proto::LeadRecord* record = ledger_.leads.find(caller.rack)) {
-      lead = {*record, ledger_.leads.revision(caller.rack)};
+    const std::string& rack =
+        may_be_stale && !request.rack().empty() ? request.rack() : caller.rack;
+    if (const proto::LeadRecord* record = ledger_.leads.find(rack)) {
+      lead = {*record, ledger_.leads.revision(rack)};
     }
   }
   proto::Lead reply;

@@ -56,6 +56,7 @@ Connection::Connection(std::unique_ptr<TlsStream> stream, const Router& router, 
 Connection::~Connection() = default;
 
 void Connection::start() {
+  stream_->reset_on_close();
   run_until_closed(read_messages());
   run_until_closed(write_messages());
   run_until_closed(mind_peer());
@@ -305,7 +306,8 @@ void Connection::note_delivery() {
   const size_t extra = kernel.wire_bytes > wire_bytes_ ? kernel.wire_bytes - wire_bytes_ : 0;
   wire_bytes_ += extra;
   if (delivered + extra == 0) return;
-  pacer_->delivered(delivered, extra);
+  pacer_->delivered(delivered, extra, kernel.wire_bytes_received - wire_bytes_received_);
+  wire_bytes_received_ = kernel.wire_bytes_received;
   in_flight_changed_.notify();
 }
 

@@ -25,8 +25,8 @@ class Pacer {
   // most `wanted`. If it throws, the connection closes.
   virtual Task<size_t> acquire(size_t wanted) = 0;
   // That many more of the acquired bytes have been acknowledged by the peer. `extra` bytes were
-  // sent without leave, as retransmissions.
-  virtual void delivered(size_t bytes, size_t extra) = 0;
+  // sent without leave, as retransmissions, and `returned` bytes came the other way.
+  virtual void delivered(size_t bytes, size_t extra, size_t returned) = 0;
   // Nothing more will be sent. Ends any acquire().
   virtual void close() = 0;
 };
@@ -129,6 +129,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   std::deque<InFlight> in_flight_;
   Signal in_flight_changed_;
   uint64_t wire_bytes_ = 0;
+  uint64_t wire_bytes_received_ = 0;
 };
 
 using ConnectionPtr = std::shared_ptr<Connection>;

@@ -149,12 +149,14 @@ Task<> Network::expel_revoked() {
   }
 }
 
-Task<ConnectionPtr> Network::dial(std::string name, std::string address) {
+Task<ConnectionPtr> Network::dial(std::string name, std::string address,
+                                  std::optional<Duration> timeout) {
+  const Duration allowed = timeout.value_or(patience_);
   try {
     auto stream = std::make_unique<TlsStream>(
-        co_await connect(parse_address(address_), parse_address(address), patience_),
+        co_await connect(parse_address(address_), parse_address(address), allowed),
         credentials_.context(), TlsStream::Side::kClient);
-    co_await greet(*stream, patience_);
+    co_await greet(*stream, allowed);
     auto connection = std::make_shared<Connection>(std::move(stream), router_, patience_);
     const Identity& peer = connection->peer();
     if (name.empty() ? peer.role != Identity::Role::kControl : peer.name != name) {

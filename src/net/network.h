@@ -24,7 +24,8 @@ class Network {
 
   // A new connection, which the caller must close. The peer's certificate must bear `name`; if
   // that is empty it must be a control host's. Throws Error::kUnknown if it cannot be reached.
-  Task<ConnectionPtr> dial(std::string name, std::string address);
+  Task<ConnectionPtr> dial(std::string name, std::string address,
+                           std::optional<Duration> timeout = {});
   // The same, but shared by all who ask, and dialled again once it has closed.
   Task<ConnectionPtr> shared(std::string name, std::string address);
   // Closes that shared connection, if there is one.

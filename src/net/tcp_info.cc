@@ -20,6 +20,8 @@ TcpInfo tcp_info_of(int socket) {
   }
   return {.acknowledged = info.tcpi_bytes_acked,
           .wire_bytes = info.tcpi_bytes_sent + uint64_t{info.tcpi_segs_out} * kPacketHeaders,
+          .wire_bytes_received =
+              info.tcpi_bytes_received + uint64_t{info.tcpi_segs_in} * kPacketHeaders,
           .segment_size = std::max<size_t>(info.tcpi_snd_mss, 536)};
 }
 

@@ -7,10 +7,11 @@ namespace gangway::net {
 
 constexpr size_t kPacketHeaders = 14 + 20 + 32;  // Ethernet, IP, and TCP with timestamps
 
-// What the kernel knows of a connection's sending.
+// What the kernel knows of a connection.
 struct TcpInfo {
   uint64_t acknowledged = 0;  // bytes of the stream
   uint64_t wire_bytes = 0;    // with headers, acknowledgements and retransmissions
+  uint64_t wire_bytes_received = 0;
   size_t segment_size = 536;
 };
 

@@ -139,9 +139,13 @@ Task<> TlsStream::drain() {
   while (!flush()) co_await wait_for(asio::socket_base::wait_write);
 }
 
-void TlsStream::close() {
+void TlsStream::reset_on_close() {
   boost::system::error_code already_closed;
   std::ignore = socket_.set_option(asio::socket_base::linger(true, 0), already_closed);
+}
+
+void TlsStream::close() {
+  boost::system::error_code already_closed;
   std::ignore = socket_.close(already_closed);
 }
 

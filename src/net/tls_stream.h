@@ -35,7 +35,8 @@ class TlsStream {
   uint64_t bytes_encrypted() const { return bytes_encrypted_; }
 
   TcpInfo tcp_info() { return tcp_info_of(socket_.native_handle()); }
-  // With a reset, so that nothing left in the kernel is sent later.
+  // So that nothing left in the kernel is sent later, even if this process is killed.
+  void reset_on_close();
   void close();
 
  private:

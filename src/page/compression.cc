@@ -1,0 +1,31 @@
+#include "page/compression.h"
+
+#include <zstd.h>
+
+#include "base/error.h"
+
+namespace gangway::page {
+
+Buffer compress(Bytes plain, Effort effort) {
+  if (effort == Effort::kNone || plain.empty()) return Buffer::copy_of(plain);
+  thread_local const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> context(ZSTD_createCCtx(),
+                                                                                  ZSTD_freeCCtx);
+  const Buffer packed(plain.size() - 1);
+  const size_t size = ZSTD_compressCCtx(context.get(), packed.data(), packed.size(), plain.data(),
+                                        plain.size(), effort == Effort::kQuick ? -1 : 1);
+  return ZSTD_isError(size) ? Buffer::copy_of(plain) : packed.slice(0, size);
+}
+
+Buffer decompress(const Buffer& packed, size_t size) {
+  if (packed.size() == size) return packed;
+  thread_local const std::unique_ptr<ZSTD_DCtx, decltype(&ZSTD_freeDCtx)> context(ZSTD_createDCtx(),
+                                                                                  ZSTD_freeDCtx);
+  Buffer plain(size);
+  if (ZSTD_decompressDCtx(context.get(), plain.data(), size, packed.data(), packed.size()) !=
+      size) {
+    throw Error(Error::kCorrupt, "{} bytes do not decompress to {}", packed.size(), size);
+  }
+  return plain;
+}
+
+}  // namespace gangway::page

@@ -1,0 +1,38 @@
+#include "page/delta.h"
+
+#include <xxhash.h>
+
+#include <bit>
+
+namespace gangway::page {
+
+Outline outline_of(Bytes page) {
+  Outline outline;
+  for (size_t i = 0; i < outline.size(); ++i) {
+    outline[i] = XXH3_64bits(&page[i * kDeltaBlock], kDeltaBlock);
+  }
+  return outline;
+}
+
+BlockMask blocks_that_differ(Bytes page, const Outline& old) {
+  const Outline current = outline_of(page);
+  BlockMask blocks = 0;
+  for (size_t i = 0; i < old.size(); ++i) blocks |= (current[i] != old[i]) << i;
+  return blocks;
+}
+
+size_t size_of(BlockMask blocks) { return std::popcount(blocks) * kDeltaBlock; }
+
+void append_blocks(Bytes page, BlockMask blocks, std::string& to) {
+  for (; blocks != 0; blocks &= blocks - 1) {
+    to += as_text(page.subspan(std::countr_zero(blocks) * kDeltaBlock, kDeltaBlock));
+  }
+}
+
+void apply_blocks(Bytes from, BlockMask blocks, MutableBytes page) {
+  for (; blocks != 0; blocks &= blocks - 1, from = from.subspan(kDeltaBlock)) {
+    std::memcpy(&page[std::countr_zero(blocks) * kDeltaBlock], from.data(), kDeltaBlock);
+  }
+}
+
+}  // namespace gangway::page

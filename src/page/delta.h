@@ -1,0 +1,26 @@
+// Deltas in the manner of rsync. Whoever holds the old page describes it, and whoever holds the new
+// one sends the blocks that differ, so neither keeps old pages for the purpose. The result is only
+// believed once it has been hashed.
+#pragma once
+
+#include <array>
+#include <string>
+
+#include "base/bytes.h"
+#include "base/units.h"
+
+namespace gangway::page {
+
+constexpr size_t kDeltaBlock = 256;
+using Outline = std::array<uint32_t, kPageSize / kDeltaBlock>;  // a checksum of each block
+using BlockMask = uint16_t;
+
+Outline outline_of(Bytes page);
+BlockMask blocks_that_differ(Bytes page, const Outline& old);
+size_t size_of(BlockMask blocks);
+
+void append_blocks(Bytes page, BlockMask blocks, std::string& to);
+// `from` holds size_of(blocks) bytes.
+void apply_blocks(Bytes from, BlockMask blocks, MutableBytes page);
+
+}  // namespace gangway::page

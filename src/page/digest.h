@@ -1,0 +1,72 @@
+// Three ways to say what a page holds. All functions here may be called from any thread.
+//
+//   Digest  SHA-256. The proof.
+//   Tag     a secretly keyed checksum that never leaves this process. Many times faster, and as
+//           safe for asking "is this still what was hashed?".
+//   Name    a few keyed bytes of the digest, which stand for it in offers and claims. A hint.
+#pragma once
+
+#include <array>
+#include <string_view>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/units.h"
+
+namespace gangway::page {
+
+struct Digest {
+  std::array<uint8_t, 32> bytes{};  // all zero for the page of zeros
+
+  bool is_zero() const { return *this == Digest{}; }
+  bool operator==(const Digest&) const = default;
+};
+
+struct Tag {
+  uint64_t low = 0;  // both zero for the page of zeros
+  uint64_t high = 0;
+
+  bool operator==(const Tag&) const = default;
+};
+
+struct Hashes {
+  Digest digest;
+  Tag tag;
+};
+
+Digest sha256(Bytes bytes);
+Tag tag_of(const uint8_t* page);
+// Of consecutive pages that nobody is writing, so that each digest and its tag agree.
+std::vector<Hashes> hash_pages(Bytes pages);
+
+inline MutableBytes page_at(MutableBytes pages, size_t index) {
+  return pages.subspan(index * kPageSize, kPageSize);
+}
+inline void copy_page(Bytes from, MutableBytes to) {
+  std::memcpy(to.data(), from.data(), kPageSize);
+}
+
+using Name = uint64_t;  // never 0
+
+// Gives equal pages equal names, within one gang and one circle of tenants that may share.
+class Namer {
+ public:
+  // Pages whose names collided are offered again under the next `attempt`.
+  Namer(uint64_t gang_secret, uint32_t name_bytes, std::string_view isolated_tenant,
+        uint32_t attempt = 0);
+  static Namer with_seed(uint64_t seed, uint32_t name_bytes) { return {seed, name_bytes}; }
+
+  Name operator()(const Digest& digest) const;
+  uint64_t seed() const { return seed_; }
+
+ private:
+  Namer(uint64_t seed, uint32_t name_bytes);
+
+  uint64_t seed_;
+  uint64_t mask_;
+};
+
+// Stable, fast and not secret.
+uint64_t hash_text(std::string_view text, uint64_t seed = 0);
+
+}  // namespace gangway::page

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <atomic>
+#include <vector>
+
+#include "base/pool.h"
+#include "page/digest.h"
+
+namespace gangway::page {
+
+// The hashes of every page of one guest, as last taken. It starts as that of a guest of zeros.
+//
+// Threads may set different pages at once, and may read any tag meanwhile: one that is caught
+// half-written matches no page.
+class Table {
+ public:
+  explicit Table(size_t pages);
+
+  size_t size() const { return digests_.size(); }
+  const Digest& digest(PageNumber page) const { return digests_[page]; }
+  Tag tag(PageNumber page) const;
+  void set(PageNumber page, const Hashes& hashes);
+
+  // SHA-256 over those pages' digests, by which two hosts see whether they agree on them.
+  Digest check(std::span<const PageNumber> pages) const;
+
+  // SHA-256 over every digest and the device state. It costs little when little has been set since
+  // the last call. Nothing may be set meanwhile.
+  Task<Digest> root(Bytes device_state, Priority priority);
+
+  // Reads all of `memory`, and returns the pages whose tags differ from the table's, in order.
+  Task<std::vector<PageNumber>> sweep(MutableBytes memory, Priority priority) const;
+
+ private:
+  static constexpr size_t kPagesInBranch = 64;
+
+  std::vector<Digest> digests_;
+  std::vector<std::array<std::atomic<uint64_t>, 2>> tags_;
+  std::vector<Digest> branches_;
+  std::vector<std::atomic<bool>> branch_current_;
+};
+
+}  // namespace gangway::page

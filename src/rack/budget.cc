@@ -1,0 +1,96 @@
+#include "rack/budget.h"
+
+#include <algorithm>
+
+namespace gangway::rack {
+namespace {
+
+constexpr Duration kWindow = 1s;
+constexpr Duration kResolution = 1ms;
+constexpr Duration kGrantLength = 3ms;  // of the uplink's time
+constexpr Duration kBurst = 12ms;
+constexpr uint64_t kGrantOnThinCaps = 8 * kKiB;
+
+// For what nobody asks leave for: handshakes, pings, and hosts' calls to the ledger.
+double reserve(double cap) { return std::max(0.003 * cap, std::min(0.1 * cap, 128e3)); }
+
+// The urgent go first, but only by so much: a neighbour may be waiting for a bulk sender's pages.
+Duration head_start(proto::AskGrant::Urgency urgency) {
+  switch (urgency) {
+    case proto::AskGrant::PAUSED:
+      return 400ms;
+    case proto::AskGrant::CATCHING_UP:
+      return 150ms;
+    default:
+      return 0ms;
+  }
+}
+
+}  // namespace
+
+void Budget::set_cap(uint64_t bits_per_second) {
+  const double cap = bits_per_second / 8.0;
+  rate_ = cap - reserve(cap);
+}
+
+uint64_t Budget::largest_grant() const {
+  return std::max<uint64_t>(rate_ * to_seconds(kGrantLength), kGrantOnThinCaps);
+}
+
+Budget::Ticket Budget::ask(uint64_t bytes, proto::AskGrant::Urgency urgency, Time now) {
+  waiting_.emplace(now - head_start(urgency), Grant{++last_ticket_, bytes});
+  return last_ticket_;
+}
+
+std::vector<Budget::Grant> Budget::grant(Time now) {
+  advance(now);
+  std::vector<Grant> grants;
+  while (!waiting_.empty() && tokens_ >= 0) {
+    Grant next = waiting_.begin()->second;
+    next.bytes = std::min(next.bytes, largest_grant());
+    if (spent_bytes_ + outstanding_ + next.bytes > rate_ * to_seconds(kWindow)) break;
+    waiting_.erase(waiting_.begin());
+    tokens_ -= next.bytes;
+    outstanding_ += next.bytes;
+    total_ += next.bytes;
+    grants.push_back(next);
+  }
+  return grants;
+}
+
+Time Budget::next_chance(Time now) const {
+  if (waiting_.empty() || rate_ == 0) return Time::max();
+  if (tokens_ < 0) return std::max(now, refilled_ + from_seconds(-tokens_ / rate_) + 1us);
+  return spent_.empty() ? Time::max() : spent_.front().first;
+}
+
+void Budget::settle(uint64_t bytes, Time now) {
+  bytes = std::min(bytes, outstanding_);
+  outstanding_ -= bytes;
+  spend(bytes, now);
+}
+
+void Budget::charge(uint64_t bytes, Time now) {
+  advance(now);
+  tokens_ = std::max(tokens_ - bytes, -rate_ * to_seconds(kWindow));
+  total_ += bytes;
+  spend(bytes, now);
+}
+
+void Budget::spend(uint64_t bytes, Time now) {
+  if (spent_.empty() || spent_.back().first < now + kWindow) {
+    spent_.emplace_back(now + kWindow + kResolution, 0);
+  }
+  spent_.back().second += bytes;
+  spent_bytes_ += bytes;
+}
+
+void Budget::advance(Time now) {
+  tokens_ = std::min(tokens_ + rate_ * to_seconds(now - refilled_), rate_ * to_seconds(kBurst));
+  refilled_ = now;
+  for (; !spent_.empty() && spent_.front().first <= now; spent_.pop_front()) {
+    spent_bytes_ -= spent_.front().second;
+  }
+}
+
+}  // namespace gangway::rack

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <vector>
+
+#include "base/units.h"
+#include "proto/rack.pb.h"
+
+namespace gangway::rack {
+
+// One direction of one uplink: who may send how much, and when. A state machine without I/O.
+//
+// A granted byte counts against the cap from its grant until one second after it is known to have
+// been delivered. Whenever in between it really crossed, no second can then hold more than the cap.
+// A token bucket spreads the grants evenly, so that a paused guest never meets a spent second.
+class Budget {
+ public:
+  using Ticket = uint64_t;
+  struct Grant {
+    Ticket ticket;
+    uint64_t bytes;
+  };
+
+  void set_cap(uint64_t bits_per_second);  // nothing is granted until it is set
+
+  Ticket ask(uint64_t bytes, proto::AskGrant::Urgency urgency, Time now);
+  // The grants that are due, each for at most what was asked.
+  std::vector<Grant> grant(Time now);
+  // When to call grant() again, if nothing else happens first.
+  Time next_chance(Time now) const;
+
+  // Granted bytes that have been delivered, or now never will be.
+  void settle(uint64_t bytes, Time now);
+  // Bytes that crossed without a grant.
+  void charge(uint64_t bytes, Time now);
+
+  double bytes_per_second() const { return rate_; }  // the cap, less the reserve
+  uint64_t largest_grant() const;
+  uint64_t total() const { return total_; }  // granted and charged
+
+ private:
+  void advance(Time now);
+  void spend(uint64_t bytes, Time now);
+
+  double rate_ = 0;
+  double tokens_ = 0;
+  Time refilled_{};
+  std::multimap<Time, Grant> waiting_;  // by turn
+  Ticket last_ticket_ = 0;
+  uint64_t outstanding_ = 0;
+  std::deque<std::pair<Time, uint64_t>> spent_;  // each until that time
+  uint64_t spent_bytes_ = 0;
+  uint64_t total_ = 0;
+};
+
+}  // namespace gangway::rack

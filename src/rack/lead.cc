@@ -1,0 +1,268 @@
+#include "rack/lead.h"
+
+#include <spdlog/spdlog.h>
+
+#include <set>
+
+namespace gangway::rack {
+namespace {
+
+using net::Allow;
+using net::Call;
+
+constexpr Duration kLongestSettling = 1s;
+constexpr Duration kShortestSettling = 300ms;  // when there is no view to go by
+constexpr Duration kSurveyTimeout = 1500ms;
+constexpr Duration kTallyTimeout = 10min;
+constexpr Duration kMoveTimeout = 24h;
+
+// Charged to the uplink for traffic that asks for no grant.
+constexpr uint64_t kMoveFee = 8 * kKiB;  // its calls to the ledger
+uint64_t wire_size(const google::protobuf::MessageLite& message) {
+  return message.ByteSizeLong() * 21 / 20 + 200;
+}
+
+bool same(const google::protobuf::MessageLite& a, const google::protobuf::MessageLite& b) {
+  return a.SerializeAsString() == b.SerializeAsString();
+}
+
+}  // namespace
+
+Lead::Lead(net::Network& network, ledger::Client& ledger, int64_t term, bool has_predecessor,
+           proto::RackView inherited)
+    : term_(term),
+      uplink_(std::make_shared<Uplink>(network, ledger, term, has_predecessor)),
+      view_(std::move(inherited)) {
+  view_.clear_cap_bits_per_second();
+  view_.clear_gangs();
+}
+
+void Lead::route(net::Router& router, std::function<Task<std::shared_ptr<Lead>>()> current) {
+  router.on<proto::Join>(Allow::kOwnRack, [=](auto& request, Call& call) -> Task<proto::Done> {
+    (co_await current())->join(request, call.connection);
+    co_return proto::Done();
+  });
+  router.on<proto::AskGrant>(Allow::kHosts, [=](auto& request, Call& call) -> Task<proto::Grant> {
+    const auto lead = co_await current();
+    co_return co_await lead->uplink_->ask(request, call.connection);
+  });
+  router.on<proto::SettleGrant>(Allow::kHosts, [=](auto& request, Call& call) -> Task<proto::Done> {
+    (co_await current())->uplink_->settle(request, call.connection);
+    co_return proto::Done();
+  });
+  router.on<proto::Direct>(Allow::kControl,
+                           [=](auto& request, Call& call) -> Task<proto::RackReport> {
+                             co_return (co_await current())->direct(request, *call.connection);
+                           });
+  router.on<proto::Survey>(Allow::kControl, [=](auto& request, Call&) -> Task<proto::SurveyReply> {
+    const auto lead = co_await current();
+    co_return co_await lead->survey(request);
+  });
+  router.on<proto::Tally>(Allow::kControl, [=](auto& request, Call&) -> Task<proto::TallyReply> {
+    const auto lead = co_await current();
+    co_return co_await lead->tally(request);
+  });
+}
+
+void Lead::start() {
+  spdlog::info("leading the rack, term={}", term_);
+  const auto self = shared_from_this();
+  spawn("publishing views", [self] { return self->publish_views(); });
+  spawn("admitting moves", [self] { return self->admit_moves(); });
+  spawn("leading", [self]() -> Task<> {
+    co_await self->uplink_->run();
+    self->stop();
+  });
+}
+
+void Lead::stop() {
+  if (std::exchange(stopped_, true)) return;
+  spdlog::info("no longer leading the rack, term={}", term_);
+  uplink_->stop();
+  for (auto& [name, host] : hosts_) host.connection->close("the lead has changed");
+  changed_.notify();
+  orders_changed_.notify();
+}
+
+// ---- Hosts
+
+void Lead::join(const proto::Join& request, net::ConnectionPtr connection) {
+  const std::string name = connection->peer().name;
+  Host& host = hosts_[name];
+  host.join = request;
+  host.join.mutable_health()->set_name(name);
+  ++health_version_;
+  if (host.connection == connection) return;
+
+  if (host.connection) host.connection->close("it joined again");
+  host.connection = connection;
+  hosts_changed_ = true;
+  changed_.notify();
+  spawn("watching " + name, [self = shared_from_this(), name, connection]() -> Task<> {
+    const std::string reason = co_await connection->watch();
+    const auto host = self->hosts_.find(name);
+    if (self->stopped_ || host == self->hosts_.end() || host->second.connection != connection) {
+      co_return;
+    }
+    spdlog::warn("lost {}: {}", name, reason);
+    self->hosts_.erase(host);
+    ++self->health_version_;
+    self->hosts_changed_ = true;
+    self->changed_.notify();
+    self->uplink_->doubt();
+  });
+}
+
+Task<> Lead::publish_views() {
+  // All but the old lead should be back. Leaving one out would cost its share of the index.
+  const auto most_are_back = [&] {
+    return stopped_ || static_cast<int>(hosts_.size()) + 1 >= view_.hosts_size();
+  };
+  const Time began = now();
+  co_await sleep(kShortestSettling);
+  co_await changed_.until(most_are_back, began + kLongestSettling);
+  settled_ = true;
+  while (!stopped_) {
+    hosts_changed_ = false;
+    proto::RackView next = view_;
+    next.clear_hosts();
+    for (const auto& [name, host] : hosts_) {
+      proto::RackView::Host& entry = *next.add_hosts();
+      entry.set_name(name);
+      entry.set_address(host.join.address());
+      entry.set_incarnation(host.join.incarnation());
+    }
+    if (!same(next, view_)) {
+      next.set_previous_id(view_.id());
+      next.set_id(random_id());
+      view_ = next;
+    }
+    publish();
+    co_await changed_.until([&] { return hosts_changed_ || stopped_; });
+    co_await sleep(10ms);  // failures and starts come in groups
+  }
+}
+
+void Lead::publish() {
+  if (!settled_) return;
+  for (auto& [name, host] : hosts_) host.connection->tell(view_);
+}
+
+// ---- The coordinator
+
+proto::RackReport Lead::direct(const proto::Direct& request, net::Connection& coordinator) {
+  if (request.term() < coordinator_term_) {
+    throw Error(Error::kConflict, "a newer coordinator has spoken");
+  }
+  coordinator_term_ = request.term();
+  uplink_->set_cap(request.cap_bits_per_second(), !request.gangs().empty());
+  proto::RackView next = view_;
+  next.set_cap_bits_per_second(request.cap_bits_per_second());
+  *next.mutable_gangs() = request.gangs();
+  if (!same(next, view_)) {
+    view_ = next;
+    publish();
+  }
+  admission_.set_orders({request.orders().begin(), request.orders().end()});
+  orders_changed_.notify();
+  for (const proto::Reconcile& poke : request.reconcile()) {
+    if (const auto host = hosts_.find(poke.host()); host != hosts_.end()) {
+      host->second.connection->tell(poke);
+    }
+  }
+
+  proto::RackReport report;
+  report.set_term(term_);
+  report.set_settled(settled_);
+  const std::pair told{term_, health_version_};
+  const auto* last_told = std::any_cast<std::pair<int64_t, uint64_t>>(&coordinator.session);
+  if (last_told != nullptr && *last_told == told) {
+    report.set_hosts_unchanged(true);
+  } else {
+    for (const auto& [name, host] : hosts_) *report.add_hosts() = host.join.health();
+    coordinator.session = told;
+  }
+  for (const auto& [id, order] : admission_.running()) report.add_started(id);
+  report.set_bytes_out(uplink_->budget(Uplink::kOut).total());
+  report.set_bytes_in(uplink_->budget(Uplink::kIn).total());
+  report.set_idle_us(to_microseconds(idle_));
+  uplink_->charge(Uplink::kIn, wire_size(request));
+  uplink_->charge(Uplink::kOut, wire_size(report));
+  return report;
+}
+
+Task<> Lead::admit_moves() {
+  const Budget& out = uplink_->budget(Uplink::kOut);
+  while (!stopped_) {
+    co_await orders_changed_.until([&] { return !admission_.idle() || stopped_; });
+    const Time began = now();
+    const Duration waited_before = uplink_->waited();
+    const uint64_t granted_before = out.total();
+    while (!stopped_ && now() < began + Admission::kTick) {
+      while (const proto::MoveOrder* order = settled_ ? admission_.admit(now()) : nullptr) {
+        spawn("running a move",
+              [self = shared_from_this(), order = *order] { return self->run_move(order); });
+      }
+      co_await orders_changed_.wait(began + Admission::kTick);
+    }
+    if (stopped_ || uplink_->is_stalled()) continue;  // more moves would not help
+    const double seconds = to_seconds(now() - began);
+    const double waiting = to_seconds(uplink_->waited() - waited_before) / seconds;
+    const double used = (out.total() - granted_before) / (out.bytes_per_second() * seconds);
+    admission_.observe(waiting, used);
+    if (waiting < 1) idle_ += from_seconds(seconds * std::max(0.0, 1 - used));
+  }
+}
+
+Task<> Lead::run_move(proto::MoveOrder order) {
+  if (const auto host = hosts_.find(order.source()); host != hosts_.end()) {
+    for (const auto direction : {Uplink::kOut, Uplink::kIn}) uplink_->charge(direction, kMoveFee);
+    const net::ConnectionPtr source = host->second.connection;
+    try {
+      co_await source->call<proto::Done>(order, kMoveTimeout);
+    } catch (const Error& error) {
+      spdlog::warn("ordering a move of {}: {}", order.guest(), error.what());
+    }
+  }
+  admission_.finished(order.id(), now());
+  orders_changed_.notify();
+}
+
+Task<proto::SurveyReply> Lead::survey(proto::Survey request) {
+  uplink_->charge(Uplink::kIn, wire_size(request));
+  proto::SurveyHost question;
+  *question.mutable_survey() = request;
+  proto::SurveyReply all;
+  std::set<uint32_t> held;
+  Group hosts;
+  for (const auto& [name, host] : hosts_) {
+    hosts.start([&, connection = host.connection]() -> Task<> {
+      const auto part = co_await connection->call<proto::SurveyReply>(question, kSurveyTimeout);
+      all.mutable_guests()->MergeFrom(part.guests());
+      held.insert(part.held().begin(), part.held().end());
+    });
+  }
+  co_await attempt(hosts.join());  // a plan can do without some
+  all.mutable_held()->Add(held.begin(), held.end());
+  co_await uplink_->spend(Uplink::kOut, wire_size(all));
+  co_return all;
+}
+
+Task<proto::TallyReply> Lead::tally(proto::Tally request) {
+  if (!settled_ || hosts_changed_) throw Error(Error::kConflict, "the rack's hosts are changing");
+  proto::TallyHost question;
+  *question.mutable_tally() = request;
+  question.set_view(view_.id());
+  proto::TallyReply all;
+  Group hosts;
+  for (const auto& [name, host] : hosts_) {
+    hosts.start([&, connection = host.connection]() -> Task<> {
+      const auto part = co_await connection->call<proto::TallyReply>(question, kTallyTimeout);
+      for (const auto& [cause, pages] : part.resent()) (*all.mutable_resent())[cause] += pages;
+    });
+  }
+  co_await hosts.join();
+  co_return all;
+}
+
+}  // namespace gangway::rack

@@ -1,0 +1,56 @@
+#pragma once
+
+#include "rack/admission.h"
+#include "rack/uplink.h"
+
+namespace gangway::rack {
+
+// A rack's lead, for one term: it says which hosts are live, passes on the coordinator's wishes,
+// admits moves and divides the uplink. It holds nothing that its successor needs. Loop only.
+class Lead : public std::enable_shared_from_this<Lead> {
+ public:
+  // `inherited` is the last view that this host saw, whose hosts are given time to join.
+  Lead(net::Network& network, ledger::Client& ledger, int64_t term, bool has_predecessor,
+       proto::RackView inherited);
+
+  // Routes a lead's calls to whichever `current` returns. It throws if this host is not the lead.
+  static void route(net::Router& router, std::function<Task<std::shared_ptr<Lead>>()> current);
+
+  void start();
+  void stop();
+  bool stopped() const { return stopped_; }
+  int64_t term() const { return term_; }
+
+ private:
+  struct Host {
+    proto::Join join;
+    net::ConnectionPtr connection;
+  };
+
+  void join(const proto::Join& request, net::ConnectionPtr connection);
+  Task<> publish_views();
+  void publish();
+  proto::RackReport direct(const proto::Direct& request, net::Connection& coordinator);
+  Task<> admit_moves();
+  Task<> run_move(proto::MoveOrder order);
+  Task<proto::SurveyReply> survey(proto::Survey request);
+  Task<proto::TallyReply> tally(proto::Tally request);
+
+  const int64_t term_;
+  const std::shared_ptr<Uplink> uplink_;
+  bool stopped_ = false;
+
+  std::map<std::string, Host> hosts_;
+  bool hosts_changed_ = true;
+  uint64_t health_version_ = 1;
+  bool settled_ = false;
+  proto::RackView view_;
+  Signal changed_;
+
+  int64_t coordinator_term_ = 0;
+  Admission admission_;
+  Signal orders_changed_;
+  Duration idle_{};
+};
+
+}  // namespace gangway::rack

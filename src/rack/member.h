@@ -1,0 +1,45 @@
+#pragma once
+
+#include "rack/lead.h"
+
+namespace gangway::rack {
+
+// A host's place in its rack: it keeps a connection to the lead, becomes the lead if there is none,
+// and knows which hosts are live. It lives as long as the loop runs. Loop only.
+class Member {
+ public:
+  Member(net::Network& network, ledger::Client& ledger, std::function<proto::HostHealth()> health);
+  Task<> run();
+
+  const std::string& name() const { return network_.identity().name; }
+  net::Network& network() { return network_; }
+
+  // The last that a lead said. It may be out of date, or lack this very host.
+  const proto::RackView& view() const { return view_; }
+  Signal& changed() { return changed_; }  // the view, or the lead
+  const proto::RackView::Host* find_host(std::string_view name) const;
+  // Waits a little for the lead to announce it. Throws Error::kNotFound.
+  Task<proto::Gang> gang(std::string id);
+
+  net::ConnectionPtr lead() const;                 // null if there is none just now
+  void require_lead(const net::Call& call) const;  // throws Error::kDenied
+
+ private:
+  Task<int64_t> serve_one_lead(int64_t lost_term);
+  Task<> follow(const proto::Lead& lead, bool in_haste);
+  Task<proto::Lead> take_lead(int64_t term);
+  Task<std::shared_ptr<Lead>> own_lead();
+  void adopt(const proto::RackView& view);
+
+  net::Network& network_;
+  ledger::Client& ledger_;
+  const std::function<proto::HostHealth()> health_;
+  const uint64_t incarnation_ = random_id();
+  proto::RackView view_;
+  Signal changed_;
+  net::ConnectionPtr connection_;
+  std::shared_ptr<Lead> own_lead_;
+  bool contesting_ = false;
+};
+
+}  // namespace gangway::rack

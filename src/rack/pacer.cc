@@ -1,0 +1,57 @@
+#include "rack/pacer.h"
+
+namespace gangway::rack {
+
+std::shared_ptr<Pacer> Pacer::attach(Member& member, net::Connection& connection) {
+  const std::string& rack = connection.peer().rack;
+  auto pacer = std::make_shared<Pacer>(member, rack);
+  if (rack != member.network().identity().rack && !connection.is_paced()) {
+    connection.pace_with(pacer);
+  }
+  return pacer;
+}
+
+Task<size_t> Pacer::acquire(size_t wanted) {
+  proto::AskGrant request;
+  request.set_to_rack(to_rack_);
+  request.set_bytes(wanted);
+  for (bool first = true; !closed_; first = false) {
+    if (!first) co_await sleep(25ms);
+    const net::ConnectionPtr lead = member_.lead();
+    if (!lead) continue;
+    request.set_urgency(urgency_);
+    size_t granted = 0;
+    try {
+      granted = (co_await lead->call<proto::Grant>(request, 24h)).bytes();
+    } catch (const Error&) {
+      continue;  // one of the two racks is between leads
+    }
+    if (lead != grantor_) owed_to_nobody_ += std::exchange(owed_to_grantor_, 0);
+    grantor_ = lead;
+    owed_to_grantor_ += granted;
+    if (!closed_) co_return std::min(granted, wanted);
+    close();
+  }
+  throw Error(Error::kUnknown, "the connection was closed");
+}
+
+void Pacer::delivered(size_t bytes, size_t extra, size_t returned) {
+  if (!grantor_) return;
+  const size_t unknown = std::min(bytes, owed_to_nobody_);
+  const size_t known = std::min(bytes - unknown, owed_to_grantor_);
+  owed_to_nobody_ -= unknown;
+  owed_to_grantor_ -= known;
+  proto::SettleGrant settlement;
+  settlement.set_to_rack(to_rack_);
+  settlement.set_delivered(known);
+  settlement.set_extra(extra + unknown);
+  settlement.set_returned(returned);
+  grantor_->tell(settlement);
+}
+
+void Pacer::close() {
+  closed_ = true;
+  if (owed_to_grantor_ > 0) delivered(owed_to_nobody_ + owed_to_grantor_, 0, 0);
+}
+
+}  // namespace gangway::rack

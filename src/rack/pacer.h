@@ -1,0 +1,30 @@
+#pragma once
+
+#include "rack/member.h"
+
+namespace gangway::rack {
+
+// Keeps one connection across the core within the grants of the rack's lead, whoever that is.
+class Pacer : public net::Pacer {
+ public:
+  // Paces the connection if it leaves the rack and is not paced yet. Never null.
+  static std::shared_ptr<Pacer> attach(Member& member, net::Connection& connection);
+
+  Pacer(Member& member, std::string to_rack) : member_(member), to_rack_(std::move(to_rack)) {}
+  void set_urgency(proto::AskGrant::Urgency urgency) { urgency_ = urgency; }
+
+  Task<size_t> acquire(size_t wanted) override;
+  void delivered(size_t bytes, size_t extra, size_t returned) override;
+  void close() override;
+
+ private:
+  Member& member_;
+  const std::string to_rack_;
+  proto::AskGrant::Urgency urgency_ = proto::AskGrant::BULK;
+  bool closed_ = false;
+  net::ConnectionPtr grantor_;
+  size_t owed_to_grantor_ = 0;
+  size_t owed_to_nobody_ = 0;  // granted by earlier leads
+};
+
+}  // namespace gangway::rack

@@ -1,0 +1,219 @@
+#include "rack/uplink.h"
+
+namespace gangway::rack {
+namespace {
+
+constexpr Duration kConfirmationLasts = 1200ms;
+// The silence between two leads' grants, which makes up for the new one's not knowing the old
+// one's.
+constexpr Duration kGapBetweenLeads = 150ms;
+constexpr Duration kConfirmWhenBusy = 400ms;
+constexpr Duration kConfirmWhenIdle = 10s;
+
+// What asking for and settling one grant puts on the core, each way.
+constexpr uint64_t kGrantFee = 400;
+constexpr uint64_t kDialFee = 4 * kKiB;
+constexpr uint64_t kLargestCharge = kGiB;  // more can only be a lie
+
+}  // namespace
+
+Uplink::Uplink(net::Network& network, ledger::Client& ledger, int64_t term, bool has_predecessor)
+    : network_(network),
+      ledger_(ledger),
+      term_(term),
+      begins_(has_predecessor ? now() + kConfirmationLasts + kGapBetweenLeads : now()) {}
+
+Task<> Uplink::run() {
+  spawn("granting", [self = shared_from_this()] { return self->serve_budgets(); });
+  proto::ContestLead confirm;
+  confirm.set_action(proto::ContestLead::CONFIRM);
+  confirm.set_term(term_);
+  while (!stopped_) {
+    const Time asked = now();
+    doubted_ = false;
+    try {
+      if ((co_await ledger_.contest_lead(confirm, kConfirmationLasts)).term() != term_) break;
+      confirmed_until_ = asked + kConfirmationLasts;
+      changed_.notify();
+    } catch (const Error&) {
+      doubted_ = true;
+    }
+    co_await sleep(asked + (doubted_ ? kConfirmWhenBusy / 4 : kConfirmWhenBusy) - now());
+    const auto wanted = [&] {
+      return busy_ || doubted_ || stopped_ || !waiters_[kOut].empty() || !waiters_[kIn].empty();
+    };
+    co_await confirmation_wanted_.until(wanted, asked + kConfirmWhenIdle);
+  }
+  stop();
+}
+
+void Uplink::stop() {
+  stopped_ = true;
+  changed_.notify();
+  confirmation_wanted_.notify();
+  for (auto& waiters : waiters_) {
+    for (auto& [ticket, waiter] : waiters) waiter->granted.notify();
+  }
+  for (auto& [rack, lead] : other_leads_) {
+    if (lead.connection) lead.connection->close("this host no longer leads");
+  }
+}
+
+void Uplink::set_cap(uint64_t bits_per_second, bool busy) {
+  for (Budget& budget : budgets_) budget.set_cap(bits_per_second);
+  busy_ = busy;
+  changed_.notify();
+  confirmation_wanted_.notify();
+}
+
+void Uplink::doubt() {
+  doubted_ = true;
+  confirmation_wanted_.notify();
+}
+
+Task<> Uplink::serve_budgets() {
+  while (!stopped_) {
+    const Time instant = now();
+    Time next = instant < begins_ ? begins_ : Time::max();
+    if (instant >= begins_ && instant < confirmed_until_) {
+      for (const Direction direction : {kOut, kIn}) {
+        for (const Budget::Grant& grant : budgets_[direction].grant(instant)) {
+          Waiter& waiter = *waiters_[direction].at(grant.ticket);
+          waiter.bytes = grant.bytes;
+          waiter.granted.notify();
+        }
+        next = std::min(next, budgets_[direction].next_chance(instant));
+      }
+    }
+    co_await changed_.wait(next);
+  }
+}
+
+Task<proto::Grant> Uplink::take(Direction direction, uint64_t bytes,
+                                proto::AskGrant::Urgency urgency) {
+  const Time asked = now();
+  const Budget::Ticket ticket =
+      budgets_[direction].ask(std::max<uint64_t>(bytes, 1), urgency, asked);
+  Waiter waiter;
+  waiters_[direction][ticket] = &waiter;
+  changed_.notify();
+  confirmation_wanted_.notify();
+  co_await waiter.granted.until([&] { return waiter.bytes > 0 || stopped_; });
+  waiters_[direction].erase(ticket);
+  if (stopped_) throw Error(Error::kConflict, "no longer leads its rack");
+  proto::Grant grant;
+  grant.set_bytes(waiter.bytes);
+  grant.set_waited_us(to_microseconds(now() - asked));
+  co_return grant;
+}
+
+Task<proto::Grant> Uplink::ask(proto::AskGrant request, net::ConnectionPtr asker) {
+  const auto self = shared_from_this();
+  const Direction direction = direction_of(*asker);
+  uint64_t bytes = std::min(request.bytes(), budgets_[direction].largest_grant());
+  Debt debt;
+  if (direction == kOut && !request.to_rack().empty()) {
+    request.set_bytes(bytes);
+    bytes = std::min(bytes, (co_await take_inbound(request, debt)).bytes());
+  }
+  for (const Direction either : {kOut, kIn}) charge(either, kGrantFee);
+
+  const proto::Grant grant = co_await take(direction, bytes, request.urgency());
+  if (direction == kOut) waited_ += std::chrono::microseconds(grant.waited_us());
+  Debt& total = debts_of(asker)[request.to_rack()];
+  total.bytes += grant.bytes();
+  total.other_lead = debt.other_lead;
+  if (const auto other = debt.other_lead.lock(); other && grant.bytes() < bytes) {
+    proto::SettleGrant unused;  // the cap has just been lowered
+    unused.set_to_rack(request.to_rack());
+    unused.set_delivered(bytes - grant.bytes());
+    other->tell(unused);
+  }
+  co_return grant;
+}
+
+Task<proto::Grant> Uplink::take_inbound(const proto::AskGrant& request, Debt& debt) {
+  const net::ConnectionPtr lead = co_await reach_lead_of(request.to_rack());
+  debt.other_lead = lead;
+  try {
+    const auto grant = co_await lead->call<proto::Grant>(request);
+    waited_ += std::chrono::microseconds(std::min<uint64_t>(grant.waited_us(), 1'000'000));
+    co_return grant;
+  } catch (const Error& error) {
+    lead->close(error.what());
+    throw;
+  }
+}
+
+Task<net::ConnectionPtr> Uplink::reach_lead_of(const std::string& rack) {
+  OtherLead& lead = other_leads_[rack];
+  const Gate::Pass pass = co_await lead.dialling.enter();
+  if (!lead.connection || !lead.connection->is_open()) {
+    // One attempt answers for all who queued behind it.
+    if (now() < lead.next_attempt) throw Error(Error::kUnknown, "{} has no lead just now", rack);
+    const auto dial = [&]() -> Task<> {
+      proto::ContestLead look;
+      look.set_rack(rack);
+      const proto::LeadRecord record = (co_await ledger_.contest_lead(look)).record();
+      lead.connection =
+          co_await network_.dial(record.host(), record.address(), network_.patience() / 2);
+    };
+    const auto error = co_await attempt(dial());
+    lead.next_attempt = now() + 100ms;
+    for (const Direction either : {kOut, kIn}) charge(either, kDialFee);
+    if (error) throw Error(*error);
+  }
+  co_return lead.connection;
+}
+
+void Uplink::settle(const proto::SettleGrant& settlement, const net::ConnectionPtr& asker) {
+  Debts& debts = debts_of(asker);
+  const auto debt = debts.find(settlement.to_rack());
+  if (debt != debts.end()) release(direction_of(*asker), debt->second, settlement);
+}
+
+void Uplink::release(Direction direction, Debt& debt, proto::SettleGrant settlement) {
+  settlement.set_delivered(std::min(settlement.delivered(), debt.bytes));
+  debt.bytes -= settlement.delivered();
+  budgets_[direction].settle(settlement.delivered(), now());
+  charge(direction, settlement.extra());
+  charge(direction == kOut ? kIn : kOut, settlement.returned());
+  if (const auto other = debt.other_lead.lock()) other->tell(settlement);
+  changed_.notify();
+}
+
+Uplink::Direction Uplink::direction_of(const net::Connection& asker) const {
+  return asker.peer().rack == network_.identity().rack ? kOut : kIn;
+}
+
+Uplink::Debts& Uplink::debts_of(const net::ConnectionPtr& asker) {
+  const auto [debts, is_new] = debts_.try_emplace(asker);
+  if (is_new) {
+    spawn("settling grants", [self = shared_from_this(), asker]() -> Task<> {
+      co_await asker->watch();
+      for (auto& [rack, debt] : self->debts_[asker]) {
+        proto::SettleGrant all;
+        all.set_to_rack(rack);
+        all.set_delivered(debt.bytes);
+        self->release(self->direction_of(*asker), debt, all);
+      }
+      self->debts_.erase(asker);
+    });
+  }
+  return debts->second;
+}
+
+void Uplink::charge(Direction direction, uint64_t bytes) {
+  if (bytes > 0) budgets_[direction].charge(std::min(bytes, kLargestCharge), now());
+}
+
+Task<> Uplink::spend(Direction direction, uint64_t bytes) {
+  const auto self = shared_from_this();
+  while (bytes > 0) {
+    const proto::Grant grant = co_await take(direction, bytes, proto::AskGrant::CATCHING_UP);
+    budgets_[direction].settle(grant.bytes(), now());
+    bytes -= grant.bytes();
+  }
+}
+
+}  // namespace gangway::rack

@@ -1,0 +1,81 @@
+#pragma once
+
+#include <map>
+
+#include "ledger/client.h"
+#include "rack/budget.h"
+
+namespace gangway::rack {
+
+// A lead's charge of its rack's uplink, for one term. It grants only while it has just been
+// confirmed as lead, and begins only when its predecessor's last confirmation has run out. Loop
+// only.
+class Uplink : public std::enable_shared_from_this<Uplink> {
+ public:
+  enum Direction { kOut, kIn };
+
+  Uplink(net::Network& network, ledger::Client& ledger, int64_t term, bool has_predecessor);
+  // Returns once another host has been made lead.
+  Task<> run();
+  void stop();
+
+  void set_cap(uint64_t bits_per_second, bool busy);
+  void doubt();  // something suggests that there is a new lead: find out now
+
+  // From a host of this rack, for sending; or from another rack's lead, for receiving.
+  Task<proto::Grant> ask(proto::AskGrant request, net::ConnectionPtr asker);
+  void settle(const proto::SettleGrant& settlement, const net::ConnectionPtr& asker);
+
+  // For the lead's own talk with the coordinator.
+  void charge(Direction direction, uint64_t bytes);
+  Task<> spend(Direction direction, uint64_t bytes);
+
+  const Budget& budget(Direction direction) const { return budgets_[direction]; }
+  // Summed over this rack's senders: the time that they have waited for room on either uplink.
+  Duration waited() const { return waited_; }
+  bool is_stalled() const { return now() < begins_ || now() >= confirmed_until_; }
+
+ private:
+  // Bytes granted over one connection and not yet settled, by the rack that they are bound for.
+  struct Debt {
+    uint64_t bytes = 0;
+    std::weak_ptr<net::Connection> other_lead;
+  };
+  using Debts = std::map<std::string, Debt>;
+  struct Waiter {
+    uint64_t bytes = 0;
+    Signal granted;
+  };
+  struct OtherLead {
+    net::ConnectionPtr connection;
+    Gate dialling;
+    Time next_attempt{};
+  };
+
+  Task<> serve_budgets();
+  Task<proto::Grant> take(Direction direction, uint64_t bytes, proto::AskGrant::Urgency urgency);
+  Task<proto::Grant> take_inbound(const proto::AskGrant& request, Debt& debt);
+  Task<net::ConnectionPtr> reach_lead_of(const std::string& rack);
+  Direction direction_of(const net::Connection& asker) const;
+  Debts& debts_of(const net::ConnectionPtr& asker);
+  void release(Direction direction, Debt& debt, proto::SettleGrant settlement);
+
+  net::Network& network_;
+  ledger::Client& ledger_;
+  const int64_t term_;
+  const Time begins_;
+  Time confirmed_until_{};
+  bool busy_ = false;
+  bool doubted_ = false;
+  bool stopped_ = false;
+  Signal confirmation_wanted_;
+
+  std::array<Budget, 2> budgets_;
+  std::array<std::map<Budget::Ticket, Waiter*>, 2> waiters_;
+  Signal changed_;
+  std::map<net::ConnectionPtr, Debts> debts_;
+  std::map<std::string, OtherLead> other_leads_;
+  Duration waited_{};
+};
+
+}  // namespace gangway::rack

@@ -1,5 +1,6 @@
 #include <spdlog/spdlog.h>
 
+#include "agent/agent.h"
 #include "api/metrics.h"
 #include "daemon/roles.h"
 
@@ -12,11 +13,12 @@ Task<> run_guest_host(const Config& config, const GuestHostConfig& host) {
   api::add_monitoring(routes, credentials, nullptr);
   api::Server monitoring(credentials, std::bind_front(&api::Routes::answer, &routes));
   if (!host.metrics_address.empty()) monitoring.listen(host.metrics_address);
+  agent::Agent agent(network, {.control_hosts = host.control_hosts, .memory_bytes = host.memory_bytes,
+   .data_dir = config.data_dir, .run_dir = host.run_dir, .boot_id = config.boot_id, .arrivals_log = host.arrivals_log, .guests = host.guests});
   network.listen();
   spdlog::info("gangwayd {} runs guests as {} of {}, at {}", GANGWAY_VERSION, config.name,
                host.rack, config.address);
-  // TODO(agent): agent::Agent agent(network, {...}) before listen(), and co_await agent.run().
-  co_await Signal().wait();
+  co_await agent.run();
 }
 
 }  // namespace gangway::daemon

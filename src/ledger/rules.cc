@@ -204,6 +204,7 @@ Effect create(const proto::GuestDefinition& definition, const proto::HostRecord&
   Effect effect{.guest = GuestRecord()};
   *effect.guest->mutable_definition() = definition;
   effect.guest->set_state(GuestRecord::BOOTING);
+  effect.guest->set_first_instance(instance);
   hand_over(*effect.guest, owner.name(), owner.boot_id(), instance);
   return effect;
 }

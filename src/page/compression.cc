@@ -6,14 +6,14 @@
 
 namespace gangway::page {
 
-Buffer compress(Bytes plain, Effort effort) {
-  if (effort == Effort::kNone || plain.empty()) return Buffer::copy_of(plain);
+Buffer compress(const Buffer& plain, Effort effort) {
+  if (effort == Effort::kNone || plain.empty()) return plain;
   thread_local const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> context(ZSTD_createCCtx(),
                                                                                   ZSTD_freeCCtx);
   const Buffer packed(plain.size() - 1);
   const size_t size = ZSTD_compressCCtx(context.get(), packed.data(), packed.size(), plain.data(),
                                         plain.size(), effort == Effort::kQuick ? -1 : 1);
-  return ZSTD_isError(size) ? Buffer::copy_of(plain) : packed.slice(0, size);
+  return ZSTD_isError(size) ? plain : packed.slice(0, size);
 }
 
 Buffer decompress(const Buffer& packed, size_t size) {

@@ -10,9 +10,9 @@ enum class Effort {
   kCore,   // for what crosses the core
 };
 
-// A zstd frame that is shorter than `plain`, or else a copy of it. Each stands alone, so no two
+// A zstd frame that is shorter than `plain`, or else `plain` itself. Each stands alone, so no two
 // guests ever share a compression context. Any thread.
-Buffer compress(Bytes plain, Effort effort);
+Buffer compress(const Buffer& plain, Effort effort);
 
 // `size` is the plain one. Throws Error::kCorrupt.
 Buffer decompress(const Buffer& packed, size_t size);

@@ -1,0 +1,180 @@
+#include "agent/agent.h"
+
+#include <spdlog/spdlog.h>
+
+#include "agent/survey.h"
+#include "base/names.h"
+#include "move/receiver.h"
+#include "move/sender.h"
+#include "vault/service.h"
+
+namespace gangway::agent {
+namespace {
+
+using move::Verdict;
+using net::Allow;
+using net::Call;
+
+constexpr Duration kGuestCheck = 2s;
+constexpr uint64_t kLeastFreeDisk = 8 * kMiB;
+
+}  // namespace
+
+Agent::Agent(net::Network& network, Settings settings)
+    : network_(network),
+      settings_(std::move(settings)),
+      ledger_(network, settings_.control_hosts),
+      vault_(settings_.data_dir / "vault"),
+      clerk_(ledger_, {network.identity().name, settings_.boot_id}, settings_.data_dir / "epochs"),
+      member_(network, ledger_,
+              [this] {
+                proto::HostHealth health;
+                health.set_boot_id(settings_.boot_id);
+                health.set_disk_free_bytes(vault_.free_bytes());
+                return health;
+              }),
+      copies_(settings_.run_dir, settings_.guests, settings_.memory_bytes),
+      dedup_(vault_, member_, settings_.arrivals_log, [this] { return copies_.running(); }),
+      curator_(vault_, member_, clerk_) {
+  vault::serve(vault_, member_, [this](auto log, auto extent, auto label) {
+    return dedup_.note_mirrored(std::move(log), extent, std::move(label));
+  });
+  route(network.router());
+}
+
+void Agent::route(net::Router& router) {
+  move::Sender::route(router);
+  move::Receiver::route(router);
+  router.on<proto::MoveOrder>(Allow::kOwnRack, [this](auto& order, Call& call) -> Task<proto::Done> {
+    member_.require_lead(call);
+    co_await send(order);
+    co_return proto::Done();
+  });
+  router.on<proto::BeginMove>(Allow::kHosts, [this](auto& request, Call& call) -> Task<proto::Done> {
+    co_await receive(request, call.connection);
+    co_return proto::Done();
+  });
+  router.on<proto::Reconcile>(Allow::kOwnRack, [this](auto& poke, Call& call) -> Task<proto::Done> {
+    member_.require_lead(call);
+    if (poke.guest().empty()) {
+      curator_.wake();
+      co_await reconcile_all();
+    } else {
+      reconcile_soon(poke.guest());
+    }
+    co_return proto::Done();
+  });
+  router.on<proto::SurveyHost>(Allow::kOwnRack, [this](auto& request, Call& call) -> Task<proto::SurveyReply> {
+    member_.require_lead(call);
+    co_return co_await survey(copies_.running(), request.survey());
+  });
+}
+
+Task<> Agent::run() {
+  co_await copies_.adopt_all();
+  proto::HostRecord host;
+  host.set_name(network_.identity().name);
+  host.set_rack(network_.identity().rack);
+  host.set_address(network_.address());
+  host.set_memory_bytes(settings_.memory_bytes);
+  host.set_boot_id(settings_.boot_id);
+  for (int failures = 0; const auto error = co_await attempt(ledger_.register_host(host)); ++failures) {
+    if (failures % 20 == 4) spdlog::warn("registering this host: {}", error->what());
+    co_await sleep(250ms);
+  }
+  started_ = true;
+  for (const auto& copy : copies_.all()) reconcile_soon(copy->name());
+  spawn("taking part in the rack", member_.run());
+  curator_.wake(/*distrust=*/true);
+  while (co_await attempt(reconcile_all())) co_await sleep(250ms);
+  spdlog::info("ready, with {} guests", copies_.all().size());
+
+  for (;;) {
+    co_await sleep(kGuestCheck);
+    for (const auto& copy : copies_.running()) {
+      if (!copy->process().is_alive()) reconcile_soon(copy->name());
+    }
+    std::erase_if(slots_, [](const auto& slot) { return slot.second.expired(); });
+  }
+}
+
+Agent::SlotPtr Agent::slot_of(const std::string& guest) {
+  check_name("a guest", guest);
+  SlotPtr slot = slots_[guest].lock();
+  if (!slot) slots_[guest] = slot = std::make_shared<Slot>();
+  return slot;
+}
+
+// ---- Moves
+
+Task<> Agent::send(proto::MoveOrder order) {
+  const SlotPtr slot = slot_of(order.guest());
+  // A new lead repeats the orders that are running, and so comes to count them.
+  if (slot->move && slot->move->id != order.id()) reconcile_soon(order.guest());
+  const Gate::Pass turn = co_await slot->turn.enter();
+  const auto copies = copies_.of(order.guest());
+  if (copies.size() != 1 || !copies[0]->is_hashing_ahead()) {
+    reconcile_soon(order.guest());
+    throw Error(Error::kNotFound, "it is not running here");
+  }
+  move::Sender sender(clerk_, member_, copies[0], order);
+  slot->move = {order.id(), [&](std::string reason) { sender.cancel(std::move(reason)); }, [&] { return sender.has_opened(); }};
+  co_await conclude(copies[0], sender.run());
+}
+
+Task<> Agent::receive(proto::BeginMove request, net::ConnectionPtr source) {
+  if (!started_ || source->session.has_value()) throw Error(Error::kConflict, "it is not ready for a move");
+  source->session = request.id();
+  const auto record = co_await clerk_.confirm(request.guest());
+  if (!record || !record->has_move() || record->move().id() != request.id() ||
+      record->move().destination() != member_.name() || record->owner() != source->peer().name) {
+    throw Error(Error::kDenied, "the ledger has no such move from {} to here", source->peer().name);
+  }
+  if (vault_.free_bytes() < kLeastFreeDisk) throw Error(Error::kNoRoom, "its disk is full");
+
+  const SlotPtr slot = slot_of(request.guest());
+  if (slot->move) slot->move->cancel("a later move has been opened");
+  auto turn = std::make_shared<Gate::Pass>(co_await slot->turn.enter());
+  // Whatever is here of this guest was an earlier move's, or this one's on an earlier daemon.
+  for (const auto& copy : copies_.of(request.guest())) {
+    if (move::judge(*record, clerk_.self(), copy->instance()) != Verdict::kEnd || copy->is_hashing_ahead()) {
+      reconcile_soon(request.guest());
+      throw Error(Error::kConflict, "it has a copy of that guest already");
+    }
+    co_await copies_.destroy(copy);
+  }
+  const auto supply = co_await dedup_.supply(record->move().gang());
+  supply->writer();
+  const auto copy = co_await copies_.create(record->definition(), request.id(), guest::Start::kEmpty);
+  std::shared_ptr<move::Receiver> receiver;
+  try {
+    receiver = std::make_shared<move::Receiver>(clerk_, supply, copy, source);
+  } catch (const Error&) {
+    reconcile_soon(request.guest());
+    throw;
+  }
+  receiver->begin();
+  slot->move = {request.id(), [receiver](std::string reason) { receiver->cancel(std::move(reason)); }};
+  spawn("receiving " + request.guest(), [this, slot, turn, copy, receiver]() -> Task<> {
+    const Gate::Pass pass = std::move(*turn);
+    co_await conclude(copy, receiver->run());
+  });
+}
+
+Task<> Agent::conclude(std::shared_ptr<guest::Copy> copy, Task<Verdict> move) {
+  Verdict verdict = Verdict::kWait;
+  const auto decide = [&]() -> Task<> { verdict = co_await std::move(move); };
+  const auto error = co_await attempt(decide());
+  slot_of(copy->name())->move.reset();
+  if (error) {
+    reconcile_soon(copy->name());
+    throw Error(*error);
+  }
+  if (verdict == Verdict::kRun) {
+    copy->hash_ahead();
+  } else {
+    co_await copies_.destroy(copy);
+  }
+}
+
+}  // namespace gangway::agent

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <map>
+
+#include "guest/copy.h"
+
+namespace gangway::agent {
+
+// The guests' processes on this host, each in a directory named for its instance, from which a
+// later daemon can take it over. Loop only.
+class Copies {
+ public:
+  Copies(Path run_dir, guest::Settings settings, uint64_t memory_bytes);
+
+  Task<> adopt_all();
+
+  // Starts a copy, paused. Throws Error::kNoRoom. If there is a `fill`, no daemon will adopt the
+  // copy unless that has returned.
+  using Fill = std::function<Task<>(guest::Copy&)>;
+  Task<std::shared_ptr<guest::Copy>> create(proto::GuestDefinition definition, uint64_t instance,
+                                            guest::Start how, Fill fill = {});
+  Task<> destroy(std::shared_ptr<guest::Copy> copy);
+
+  std::vector<std::shared_ptr<guest::Copy>> all() const;
+  std::vector<std::shared_ptr<guest::Copy>> of(const std::string& guest) const;
+  std::vector<std::shared_ptr<guest::Copy>> running() const;
+
+ private:
+  Path directory_of(uint64_t instance) const;
+  std::shared_ptr<guest::Copy> adopt(const Path& directory) const;
+
+  const Path run_dir_;
+  const guest::Settings settings_;
+  const uint64_t memory_bytes_;
+  uint64_t used_bytes_ = 0;
+  std::map<uint64_t, std::shared_ptr<guest::Copy>> copies_;
+};
+
+}  // namespace gangway::agent

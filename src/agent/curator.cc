@@ -1,0 +1,216 @@
+#include "agent/curator.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <numeric>
+
+#include "vault/mender.h"
+
+namespace gangway::agent {
+namespace {
+
+// Scrubbing never stops while images are young, since that is when they are most likely to be
+// needed: the racks that the guests came from are about to be switched off.
+constexpr double kScrubBytesPerSecond = 16e6;
+constexpr Duration kYoung = 10min;
+constexpr Duration kRestWhileYoung = 3s;
+constexpr Duration kRestWhenOld = 6h;
+
+bool names(const google::protobuf::RepeatedPtrField<std::string>& hosts, const std::string& host) {
+  return std::ranges::count(hosts, host) != 0;
+}
+
+std::vector<proto::HostRecord> holders_of(const proto::Image& image, const proto::Duties& duties) {
+  // One that is only wanted may have a part that the others have lost.
+  std::vector<proto::HostRecord> holders;
+  for (const auto* list : {&image.hosts(), &image.wanted()}) {
+    for (const proto::HostRecord& host : duties.hosts()) {
+      if (names(*list, host.name())) holders.push_back(host);
+    }
+  }
+  return holders;
+}
+
+}  // namespace
+
+Curator::Curator(vault::Vault& vault, rack::Member& member, move::Clerk& clerk)
+    : vault_(vault), member_(member), clerk_(clerk) {
+  spawn("keeping images", attend_to_duties());
+  spawn("scrubbing images", scrub_forever());
+}
+
+void Curator::wake(bool distrust) {
+  woken_ = true;
+  distrust_ |= distrust;
+  waking_.notify();
+}
+
+Task<> Curator::restore(guest::Copy& copy, proto::Image image) {
+  ++restoring_;
+  const auto error = co_await attempt(fill(copy, std::move(image)));
+  --restoring_;
+  if (error) throw Error(*error);
+}
+
+Task<> Curator::fill(guest::Copy& copy, proto::Image record) {
+  const proto::Duties duties = co_await clerk_.ledger().duties();
+  for (const proto::GuestRecord& guest : duties.guests()) {
+    if (guest.image().root() == record.root() && guest.image().log() == record.log()) record = guest.image();
+  }
+  vault::Mender mender(vault_, member_, record, holders_of(record, duties));
+  const vault::Image image = co_await mender.open();
+  if (image.pages() != copy.pages()) throw Error(Error::kCorrupt, "the image is of another size");
+  co_await copy.fault_in();
+  co_await copy.scan(Priority::kNormal);
+  co_await image.read(0, copy.memory());
+  co_await blocking().run([&] { copy.process().load_device_state(image.device_state()); });
+
+  std::vector<PageNumber> pages(copy.pages());
+  std::iota(pages.begin(), pages.end(), 0);
+  const auto is_right = [&]() -> Task<bool> {
+    co_await copy.rehash(pages, compute(), Priority::kNormal);
+    const page::Digest root = co_await copy.table().root(as_bytes(image.device_state()), Priority::kNormal);
+    co_return as_text(root.bytes) == record.root();
+  };
+  if (co_await is_right()) co_return;
+  // Loading the device state may have written to memory.
+  co_await compute().run([&] { std::ranges::fill(copy.memory(), 0); });
+  co_await image.read(0, copy.memory());
+  if (!co_await is_right()) throw Error(Error::kCorrupt, "the image does not match its root");
+}
+
+// ---- Duties
+
+Task<> Curator::attend_to_duties() {
+  for (;;) {
+    co_await waking_.until([&] { return woken_; });
+    woken_ = false;
+    if (const auto error = co_await attempt(attend_once())) {
+      spdlog::warn("keeping images: {}", error->what());
+      co_await waking_.until([&] { return woken_; }, now() + 2s);
+      woken_ = true;
+    }
+    co_await sleep(100ms);
+  }
+}
+
+Task<> Curator::attend_once() {
+  // Listed first, since a log that is made after the duties are read may be of a newer gang.
+  const auto logs = vault_.logs();
+  const bool distrust = distrust_;
+  const proto::Duties duties = co_await clerk_.ledger().duties();
+  if (distrust) distrust_ = false;
+  if (!duties.open_gangs().empty()) last_gang_ = now();
+
+  held_.clear();
+  std::set<Key> still_suspect;
+  for (const proto::GuestRecord& record : duties.guests()) {
+    const proto::Image& image = record.image();
+    const Key key{image.log(), image.manifest()};
+    const bool held = names(image.hosts(), member_.name());
+    if (held) held_.push_back(image);
+    if (names(image.wanted(), member_.name()) || (held && (distrust || suspect_.contains(key)))) {
+      still_suspect.insert(key);
+    }
+  }
+  suspect_ = still_suspect;
+  std::optional<Error> failure;
+  for (const proto::GuestRecord& record : duties.guests()) {
+    if (!still_suspect.contains({record.image().log(), record.image().manifest()})) continue;
+    if (auto error = co_await attempt(keep(record, duties))) failure = std::move(error);
+  }
+  co_await reclaim(logs, duties);
+  if (failure) throw Error(*failure);
+}
+
+Task<> Curator::keep(const proto::GuestRecord& record, const proto::Duties& duties) {
+  const proto::Image& image = record.image();
+  const std::string& guest = record.definition().name();
+  vault::Mender mender(vault_, member_, image, holders_of(image, duties));
+  const auto error = co_await attempt(mender.make_whole());
+  if (!error) {
+    suspect_.erase({image.log(), image.manifest()});
+    trimmed_for_.erase(image.log());
+  }
+  if (mender.frames_fetched() > 0) {
+    spdlog::info("copied {} frames of an image here: guest={}", mender.frames_fetched(), guest);
+  }
+  if (!error != names(image.hosts(), member_.name())) {
+    proto::ChangeGuest change;
+    change.set_guest(guest);
+    change.mutable_copy()->set_log(image.log());
+    change.mutable_copy()->set_manifest(image.manifest());
+    change.mutable_copy()->set_held(!error);
+    change.mutable_copy()->set_boot_id(clerk_.self().boot_id);
+    co_await clerk_.ask(change);
+    woken_ |= !error;
+  }
+  if (error) throw Error(error->kind(), "the image of {}: {}", guest, error->what());
+}
+
+Task<> Curator::reclaim(std::vector<std::shared_ptr<vault::Log>> logs, const proto::Duties& duties) {
+  for (const auto& log : logs) {
+    if (names(duties.open_gangs(), log->gang()) || restoring_ > 0) continue;
+    std::map<uint64_t, proto::Image> images;
+    std::set<uint64_t> manifests;
+    for (const proto::GuestRecord& record : duties.guests()) {
+      if (!record.has_image() || record.image().log() != log->id()) continue;
+      images[record.image().manifest()] = record.image();
+      manifests.insert(record.image().manifest());
+    }
+    if (images.empty()) {
+      trimmed_for_.erase(log->id());
+      co_await vault_.remove(log);
+    } else if (trimmed_for_[log->id()] != manifests) {
+      const auto trim = [&]() -> Task<> {
+        std::set<vault::Extent> needed;
+        for (const auto& [manifest, image] : images) {
+          const vault::Image opened = co_await vault::Image::open(image, vault::Image::frames_of(log));
+          needed.insert(opened.frames().begin(), opened.frames().end());
+        }
+        co_await log->keep_only(std::move(needed));
+        trimmed_for_[log->id()] = manifests;
+      };
+      co_await attempt(trim());  // if an image cannot be read, all of its log is kept
+    }
+  }
+}
+
+// ---- Scrubbing
+
+Task<> Curator::scrub_forever() {
+  for (Time scrubbed = now();;) {
+    co_await sleep(kRestWhileYoung);
+    if (vault_.logs().empty() && held_.empty()) continue;
+    if (!member_.view().gangs().empty()) {
+      last_gang_ = now();
+      wake();  // more images are being committed
+      co_await sleep(200ms);
+    }
+    if (now() > last_gang_ + kYoung && now() < scrubbed + kRestWhenOld) continue;
+
+    std::set<std::pair<vault::LogId, vault::Extent>> checked;
+    for (const proto::Image& image : std::vector(held_)) {
+      if (const auto error = co_await attempt(scrub(image, checked))) {
+        spdlog::warn("scrubbing an image: {}", error->what());
+        suspect_.insert({image.log(), image.manifest()});
+        wake();
+      }
+    }
+    scrubbed = now();
+  }
+}
+
+Task<> Curator::scrub(proto::Image image, std::set<std::pair<vault::LogId, vault::Extent>>& checked) {
+  const auto log = vault_.find(image.gang(), image.log());
+  const vault::Image opened = co_await vault::Image::open(image, vault::Image::frames_of(log));
+  for (const vault::Extent extent : opened.frames()) {
+    if (checked.contains({log->id(), extent})) continue;
+    co_await log->read(extent);
+    checked.insert({log->id(), extent});
+    co_await sleep(from_seconds(extent.size() / kScrubBytesPerSecond));
+  }
+}
+
+}  // namespace gangway::agent

@@ -1,0 +1,77 @@
+#include "agent/survey.h"
+
+#include <absl/container/flat_hash_set.h>
+
+#include <algorithm>
+
+#include "page/compression.h"
+
+namespace gangway::agent {
+namespace {
+
+proto::GuestSurvey sample(guest::Copy& copy, uint64_t one_in) {
+  proto::GuestSurvey found;
+  const uint64_t circle = copy.isolated_tenant().empty() ? 0 : page::hash_text(copy.isolated_tenant());
+  absl::flat_hash_set<uint32_t> samples;
+  uint64_t hashed = 0;
+  uint64_t unhashed = 0;
+  for (PageNumber page = 0; page < copy.pages(); ++page) {
+    const page::Digest& digest = copy.table().digest(page);
+    if (digest.is_zero()) {
+      unhashed += copy.is_stale(page);
+      continue;
+    }
+    ++hashed;
+    const uint64_t value = load<uint64_t>(digest.bytes.data()) ^ circle;
+    if ((value & (one_in - 1)) == 0) samples.insert(value >> 32);
+  }
+  // Samples of only a part would make the guest look smaller than it is.
+  if (unhashed < copy.pages() / 4) found.mutable_samples()->Add(samples.begin(), samples.end());
+  found.set_guest(copy.name());
+  found.set_nonzero_pages(hashed + unhashed);
+  return found;
+}
+
+double compressed_share(const guest::Copy& copy) {
+  constexpr size_t kPlaces = 128;
+  const Buffer pages(kPlaces * kPageSize);
+  size_t count = 0;
+  for (size_t place = 0; place < kPlaces; ++place) {
+    const MutableBytes to = page::page_at(pages.span(), count);
+    page::copy_page(page::page_at(copy.memory(), page::hash_text("", place) % copy.pages()), to);
+    count += page::tag_of(to.data()) != page::Tag{};
+  }
+  const Buffer some = pages.slice(0, count * kPageSize);
+  return some.empty() ? 1 : 1.0 * page::compress(some, page::Effort::kCore).size() / some.size();
+}
+
+}  // namespace
+
+Task<proto::SurveyReply> survey(std::vector<std::shared_ptr<guest::Copy>> copies,
+                                proto::Survey request) {
+  const absl::flat_hash_set<std::string> asked(request.guests().begin(), request.guests().end());
+  const absl::flat_hash_set<uint32_t> wanted(request.wanted().begin(), request.wanted().end());
+  proto::SurveyReply reply;
+  Group guests;
+  for (const auto& copy : copies) {
+    const bool describe = asked.contains(copy->name());
+    if (copy->leaving || (!describe && wanted.empty())) continue;
+    guests.start([&, copy, describe]() -> Task<> {
+      const Gate::Pass pass = co_await copy->lock();
+      proto::GuestSurvey found = co_await compute().run([&] {
+        proto::GuestSurvey samples = sample(*copy, std::max(request.one_in(), 1U));
+        if (describe) samples.set_compressed_share(compressed_share(*copy));
+        return samples;
+      });
+      for (const uint32_t value : found.samples()) {
+        if (wanted.contains(value)) reply.add_held(value);
+      }
+      found.set_dirty_bytes_per_second(copy->dirty_bytes_per_second());
+      if (describe) *reply.add_guests() = std::move(found);
+    });
+  }
+  co_await guests.join();
+  co_return reply;
+}
+
+}  // namespace gangway::agent

@@ -1,0 +1,11 @@
+#pragma once
+
+#include "guest/copy.h"
+#include "proto/rack.pb.h"
+
+namespace gangway::agent {
+
+// This host's part of the samples from which the coordinator places guests.
+Task<proto::SurveyReply> survey(std::vector<std::shared_ptr<guest::Copy>> copies, proto::Survey request);
+
+}  // namespace gangway::agent

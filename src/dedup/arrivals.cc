@@ -1,0 +1,52 @@
+#include "dedup/arrivals.h"
+
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+
+#include "base/error.h"
+
+namespace gangway::dedup {
+namespace {
+
+struct Record {
+  enum Kind : uint32_t { kArrived = 1, kKept = 2 } kind;
+  uint32_t pages;
+  uint64_t batch;
+  uint64_t wire_bytes;
+  int64_t monotonic_ns;
+  uint64_t gang;
+  uint64_t tenant;
+};
+
+void append(const File& file, Record record, std::span<const page::Hashes> hashes) {
+  record.pages = hashes.size();
+  record.monotonic_ns = now().time_since_epoch() / 1ns;
+  std::string bytes(reinterpret_cast<const char*>(&record), sizeof record);
+  for (const page::Hashes& page : hashes) bytes += as_text(page.digest.bytes);
+  try {
+    file.write(as_bytes(bytes));
+  } catch (const Error& error) {
+    spdlog::warn("{}", error.what());
+  }
+}
+
+}  // namespace
+
+Arrivals::Arrivals(const Path& path) {
+  if (!path.empty()) file_ = File::open(path, O_WRONLY | O_CREAT | O_APPEND);
+}
+
+std::function<void()> Arrivals::note(const std::string& gang, std::string_view isolated_tenant,
+                                     const Pages& pages, size_t wire_bytes) {
+  if (!file_) return {};
+  Record record{.kind = Record::kArrived,
+                .batch = random_id(),
+                .wire_bytes = wire_bytes,
+                .gang = page::hash_text(gang),
+                .tenant = isolated_tenant.empty() ? 0 : page::hash_text(isolated_tenant)};
+  append(file_, record, pages.hashes);
+  record.kind = Record::kKept;
+  return [this, record] { append(file_, record, {}); };
+}
+
+}  // namespace gangway::dedup

@@ -1,0 +1,264 @@
+#include "dedup/gathering.h"
+
+#include <algorithm>
+#include <map>
+#include <numeric>
+
+#include "page/compression.h"
+
+namespace gangway::dedup {
+
+using Stage = Supply::Stage;
+using vault::Origin;
+
+Gathering::Gathering(Supply& supply, const Errand& errand)
+    : supply_(supply),
+      errand_(errand),
+      sharing_(supply.gang().dedup() != proto::Gang::OFF),
+      all_(errand.names.size()),
+      states_(errand.names.size(), State::kWanted),
+ stored_at_(errand.names.size()) {
+  std::iota(all_.begin(), all_.end(), 0);
+}
+
+Task<Gathering::Result> Gathering::run() {
+  // A page that is already there needs nothing: so it is with most of an offer that is repeated.
+  for (const uint32_t i : all_) {
+    const page::Digest& digest = errand_.copy->table().digest(errand_.pages[i]);
+    if (!digest.is_zero() && errand_.repeated && errand_.namer(digest) == errand_.names[i]) {
+      states_[i] = State::kPlaced;
+    }
+  }
+  while (!those(all_, State::kWanted).empty()) {
+    const auto error = co_await attempt(take_turn());
+    for (const uint32_t i : those(all_, State::kExpected)) settle(i, State::kWanted);
+    supply_.expected_changed().notify();
+    if (error) throw Error(*error);
+
+    // Only now, with nobody waiting for us, is it safe to wait for other moves.
+    for (const uint32_t i : those(all_, State::kWanted)) {
+      const auto arrived = [&] { return !supply_.expected().contains(errand_.names[i]); };
+      if (!arrived()) co_await supply_.expected_changed().until(arrived);
+    }
+  }
+  result_.changed = those(all_, State::kChanged);
+  co_return std::move(result_);
+}
+
+Task<> Gathering::take_turn() {
+  co_await supply_.writer()->room();
+  if (errand_.abandoned()) throw Error(Error::kFailed, "the move is over");
+  const Which wanted = those(all_, State::kWanted);
+  if (!sharing_) co_return co_await pull(wanted, Origin::kCore);
+
+  Stock& stock = supply_.stock();
+  for (const uint32_t i : wanted) stock.prefetch(errand_.names[i]);
+  const std::set<vault::Extent>& lost = supply_.writer()->lost();
+  Which stocked;
+  Which absent;
+  for (const uint32_t i : wanted) {
+    const page::Name name = errand_.names[i];
+    if (supply_.expected().contains(name)) continue;
+    if (!lost.empty() && lost.contains(stock.own_location(name).frame())) {
+      stock.disown(name);
+      result_.disturbed = true;
+    }
+    const bool here = stock.has(name);
+    (here ? stocked : absent).push_back(i);
+    stored_at_[i] = here ? stock.own_location(name) : vault::Location();
+    if (!stored_at_[i]) {
+      supply_.expected()[name] = here ? Stage::kCopying : Stage::kClaiming;
+      states_[i] = State::kExpected;
+    }
+  }
+  Group both;
+  if (!stocked.empty()) both.start(take_from_stock(std::move(stocked)));
+  if (!absent.empty()) {
+    both.start(supply_.gang().dedup() == proto::Gang::RACK
+                   ? claim_and_get(std::move(absent), std::nullopt, Origin::kCore)
+                   : pull(std::move(absent), Origin::kCore));
+  }
+  co_await both.join();
+}
+
+Task<> Gathering::take_from_stock(Which which) {
+  // An image lies in one log, so what comes from anywhere else is stored there too.
+  Group kinds;
+  for (const State state : {State::kWanted, State::kExpected}) {
+    kinds.start([this, some = those(which, state), store = state == State::kExpected]() -> Task<> {
+      for (Pages& pages : co_await supply_.stock().read(errand_.names, some, errand_.namer,
+                                                        errand_.priority, result_.disturbed)) {
+        result_.found_on_host += pages.size();
+        co_await place(std::move(pages), store ? std::optional(Origin::kRack) : std::nullopt);
+      }
+    });
+  }
+  co_await kinds.join();
+}
+
+Task<> Gathering::claim_and_get(Which which, std::optional<Disappointment> disappointment,
+                                Origin origin) {
+  std::vector<page::Name> names;
+  for (const uint32_t i : which) names.push_back(errand_.names[i]);
+  expect(which, Stage::kClaiming);
+  const auto claimed = co_await claim(supply_.neighbours(), supply_.gang().id(), names,
+                                      disappointment ? &*disappointment : nullptr, errand_.abandoned);
+  Which mine;
+  std::map<std::string_view, std::pair<Which, Disappointment>> theirs;
+  for (size_t k = 0; k < which.size(); ++k) {
+    const Answer& answer = claimed->answers[k];
+    if (answer.holder.empty()) {
+      mine.push_back(which[k]);
+      continue;
+    }
+    auto& [wanted, named] = theirs[answer.holder];
+    wanted.push_back(which[k]);
+    named.generations.push_back(answer.generation);
+  }
+
+  Group all;
+  expect(mine, Stage::kPulling);
+  if (!mine.empty()) all.start(pull(std::move(mine), origin));
+  for (auto& [holder, entry] : theirs) {
+    auto& [wanted, named] = entry;
+    named.holder = holder;
+    named.view = claimed->view;
+    expect(wanted, Stage::kCopying);
+    all.start(fetch_named(std::move(wanted), std::move(named)));
+  }
+  if (!theirs.empty()) supply_.expected_changed().notify();
+  co_await all.join();
+}
+
+Task<> Gathering::pull(Which which, Origin origin) {
+  const auto get = [&]() -> Task<> {
+    for (Crossed& crossed : co_await errand_.pull(which)) {
+      if (crossed.pages.size() == 0) continue;
+      auto kept = supply_.arrivals().note(supply_.gang().id(), errand_.copy->isolated_tenant(),
+                                          crossed.pages, crossed.wire_bytes);
+      co_await place(std::move(crossed.pages), origin, std::move(kept));
+    }
+  };
+  const auto error = co_await attempt(get());
+  for (const uint32_t i : which) {
+    if (states_[i] != State::kPlaced) settle(i, State::kChanged);
+  }
+  supply_.expected_changed().notify();
+  if (error) throw Error(*error);
+  result_.disturbed |= origin != Origin::kCore;
+}
+
+Task<> Gathering::fetch_named(Which which, Disappointment named) {
+  const bool damaged = (co_await fetch(named.holder, which, false)).damaged();
+  if (those(which, State::kExpected).empty()) co_return;
+  co_await fetch_from_anyone(those(which, State::kExpected), named.holder);
+
+  Which missing;
+  Disappointment again{named.holder, named.view};
+  for (size_t k = 0; k < which.size(); ++k) {
+    if (states_[which[k]] != State::kExpected) continue;
+    missing.push_back(which[k]);
+    again.generations.push_back(named.generations[k]);
+  }
+  if (missing.empty()) co_return;
+  // Most often nothing has failed: the page changed before it could be pulled or borrowed.
+  const Origin origin = !supply_.neighbours().is_live(named.holder) ? Origin::kCoreAfterLostHost
+                        : damaged                                   ? Origin::kCoreAfterDamage
+                                                                    : Origin::kCore;
+  co_await claim_and_get(std::move(missing), std::move(again), origin);
+}
+
+Task<> Gathering::fetch_from_anyone(Which which, const std::string& except) {
+  std::map<std::string, proto::Fetched> offers;
+  Group asking;
+  for (const std::string& host : supply_.neighbours().names()) {
+    if (host == except) continue;
+    asking.start([&, host]() -> Task<> { offers[host] = co_await fetch(host, which, true); });
+  }
+  co_await asking.join();
+  for (const auto& [host, offer] : offers) {
+    Which has;
+    for (const uint32_t k : offer.which()) {
+      if (k < which.size() && states_[which[k]] == State::kExpected) has.push_back(which[k]);
+    }
+    if (!has.empty()) co_await fetch(host, std::move(has), false);
+  }
+}
+
+// A neighbour that is slow or unreachable has not failed until the rack's lead says so.
+Task<proto::Fetched> Gathering::fetch(std::string host, Which which, bool only_ask) {
+  proto::Fetch request;
+  request.set_gang(supply_.gang().id());
+  request.set_seed(errand_.namer.seed());
+  request.set_only_ask(only_ask);
+  request.set_urgent(errand_.priority == Priority::kUrgent);
+  for (const uint32_t i : which) request.add_names(errand_.names[i]);
+
+  net::WithPayload<proto::Fetched> reply;
+  const auto call = [&]() -> Task<> {
+    reply = co_await supply_.neighbours().call<proto::Fetched>(host, request);
+  };
+  for (;;) {
+    if (errand_.abandoned()) throw Error(Error::kFailed, "the move is over");
+    if (!supply_.neighbours().is_live(host)) co_return proto::Fetched();
+    if (!co_await attempt(call())) break;
+    if (supply_.neighbours().is_live(host)) co_await supply_.neighbours().pause();
+  }
+  if (only_ask || reply.body.which().empty()) co_return reply.body;
+
+  Which sent;
+  for (const uint32_t k : reply.body.which()) sent.push_back(which.at(k));
+  if (sent.size() > which.size()) throw Error(Error::kInvalid, "{} sent too many pages", host);
+  Pages pages = co_await compute().run(
+      [&] { return Pages::unpack(reply.payload, sent, errand_.names, errand_.namer); },
+      errand_.priority);
+  result_.found_in_rack += pages.size();
+  if (pages.size() > 0) co_await place(std::move(pages), Origin::kRack);
+  co_return reply.body;
+}
+
+Task<> Gathering::place(Pages pages, std::optional<Origin> store_as, std::function<void()> kept) {
+  const std::shared_ptr<vault::Writer> writer = supply_.writer();
+  vault::Frame::Label label{.origin = store_as.value_or(Origin::kRack)};
+  for (const uint32_t i : pages.which) label.names.push_back(errand_.names[i]);
+  std::optional<vault::Frame> frame;
+  const auto copy_and_frame = [&] {
+    for (size_t k = 0; k < pages.size(); ++k) {
+      errand_.copy->place(errand_.pages[pages.which[k]], pages[k], pages.hashes[k]);
+    }
+    if (!store_as) return;
+    if (pages.packed.empty()) pages.packed = page::compress(pages.bytes, page::Effort::kQuick);
+    frame = vault::Frame::make(writer->log()->id(), label, pages.packed.span(), pages.bytes.size());
+  };
+  co_await compute().run(copy_and_frame, errand_.priority);
+
+  Stock& stock = supply_.stock();
+  const vault::Extent extent = frame ? writer->append(*frame, std::move(kept)) : vault::Extent();
+  if (frame && sharing_) stock.add(writer->log(), extent, label, true);
+  for (size_t k = 0; k < pages.size(); ++k) {
+    const uint32_t i = pages.which[k];
+    const page::Name name = errand_.names[i];
+    const vault::Location location = frame ? vault::Location::in(extent, k) : stored_at_[i];
+    errand_.image.set(errand_.pages[i], location);
+    if (sharing_) stock.note_placed(name, errand_.copy, errand_.pages[i]);
+    settle(i, State::kPlaced);
+  }
+  if (frame) supply_.expected_changed().notify();
+}
+
+void Gathering::expect(const Which& which, Stage stage) {
+  for (const uint32_t i : which) supply_.expected()[errand_.names[i]] = stage;
+}
+
+void Gathering::settle(uint32_t i, State state) {
+  if (states_[i] == State::kExpected) supply_.expected().erase(errand_.names[i]);
+  states_[i] = state;
+}
+
+Which Gathering::those(const Which& which, State state) const {
+  Which chosen;
+  std::ranges::copy_if(which, std::back_inserter(chosen), [&](uint32_t i) { return states_[i] == state; });
+  return chosen;
+}
+
+}  // namespace gangway::dedup

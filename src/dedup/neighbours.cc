@@ -1,0 +1,39 @@
+#include "dedup/neighbours.h"
+
+#include <algorithm>
+
+namespace gangway::dedup {
+
+using Host = proto::RackView::Host;
+
+std::vector<std::string> Neighbours::names() const {
+  std::vector<std::string> names;
+  for (const Host& host : view_.hosts()) names.push_back(host.name());
+  return names;
+}
+
+bool Neighbours::is_live(const std::string& name) const {
+  return std::ranges::count(view_.hosts(), name, &Host::name) != 0;
+}
+
+size_t Neighbours::server_of(size_t share) {
+  if (dealt_for_ != view_.id() || servers_.empty()) {
+    servers_ = deal_shares(names());
+    dealt_for_ = view_.id();
+  }
+  return std::min<size_t>(servers_.at(share), view_.hosts_size() - 1);
+}
+
+Task<> Neighbours::agree_on(uint64_t view) {
+  if (!co_await changed_.until([&] { return view_.id() == view; }, now() + 50ms)) {
+    throw Error(Error::kConflict, "it has another view of the rack");
+  }
+}
+
+Task<net::ConnectionPtr> Neighbours::connect(std::string name) {
+  const auto host = std::ranges::find(view_.hosts(), name, &Host::name);
+  if (host == view_.hosts().end()) throw Error(Error::kUnknown, "{} is not live", name);
+  return network_.shared(name, host->address());
+}
+
+}  // namespace gangway::dedup

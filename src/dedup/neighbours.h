@@ -1,0 +1,46 @@
+#pragma once
+
+#include "dedup/index.h"
+#include "net/network.h"
+#include "proto/rack.pb.h"
+
+namespace gangway::dedup {
+
+// The live hosts of this rack, this one included, as its lead last listed them. Loop only.
+class Neighbours {
+ public:
+  // `changed` is notified whenever `view` has been replaced.
+  Neighbours(net::Network& network, const proto::RackView& view, Signal& changed)
+      : network_(network), view_(view), changed_(changed) {}
+
+  const std::string& own_name() const { return network_.identity().name; }
+  const proto::RackView& view() const { return view_; }
+  Signal& changed() { return changed_; }
+  std::vector<std::string> names() const;
+  bool is_live(const std::string& name) const;
+
+  // An index in names(), which must not be empty.
+  size_t server_of(size_t share);
+
+  // Waits a moment for that view to arrive. Throws Error::kConflict.
+  Task<> agree_on(uint64_t view);
+  // After a failed call: returns when it is worth another try.
+  Task<> pause() { return changed_.wait(now() + 50ms); }
+
+  template <typename Reply>
+  Task<net::WithPayload<Reply>> call(std::string name, const google::protobuf::MessageLite& request) {
+    const net::ConnectionPtr connection = co_await connect(std::move(name));
+    co_return co_await connection->call_with<Reply>(request, {});
+  }
+
+ private:
+  Task<net::ConnectionPtr> connect(std::string name);
+
+  net::Network& network_;
+  const proto::RackView& view_;
+  Signal& changed_;
+  uint64_t dealt_for_ = 0;
+  std::vector<uint16_t> servers_;
+};
+
+}  // namespace gangway::dedup

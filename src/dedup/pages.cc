@@ -1,0 +1,33 @@
+#include "dedup/pages.h"
+
+#include "page/compression.h"
+
+namespace gangway::dedup {
+
+Pages Pages::verify(Buffer bytes, Which which, std::span<const page::Name> names,
+                    const page::Namer& namer) {
+  std::vector<page::Hashes> hashes = page::hash_pages(bytes.span());
+  size_t good = 0;
+  for (size_t i = 0; i < which.size(); ++i) {
+    if (which[i] >= names.size() || namer(hashes[i].digest) != names[which[i]]) continue;
+    if (good != i) {
+      page::copy_page(page::page_at(bytes.span(), i), page::page_at(bytes.span(), good));
+      hashes[good] = hashes[i];
+      which[good] = which[i];
+    }
+    ++good;
+  }
+  hashes.resize(good);
+  which.resize(good);
+  return {bytes.slice(0, good * kPageSize), std::move(hashes), std::move(which)};
+}
+
+Pages Pages::unpack(Buffer packed, Which which, std::span<const page::Name> names,
+                    const page::Namer& namer) {
+  const size_t count = which.size();
+  Pages pages = verify(page::decompress(packed, count * kPageSize), std::move(which), names, namer);
+  if (pages.size() == count) pages.packed = std::move(packed);
+  return pages;
+}
+
+}  // namespace gangway::dedup

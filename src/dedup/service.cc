@@ -1,0 +1,93 @@
+#include "dedup/service.h"
+
+#include <malloc.h>
+
+#include <algorithm>
+
+#include "dedup/tally.h"
+
+namespace gangway::dedup {
+
+using net::Allow;
+using net::Call;
+
+Service::Service(vault::Vault& vault, rack::Member& member, const Path& arrivals_log,
+                 Residents residents)
+    : vault_(vault),
+      member_(member),
+      neighbours_(member.network(), member.view(), member.changed()),
+      arrivals_(arrivals_log),
+      residents_(std::move(residents)) {
+  route(member.network().router());
+  spawn("closing gangs", close_finished_gangs());
+}
+
+void Service::route(net::Router& router) {
+  router.on<proto::Claim>(Allow::kOwnRack, [this](auto& request, Call& call) -> Task<proto::Answers> {
+    const auto held = co_await supply(request.gang());
+    co_return co_await held->server().claim(request, call.caller().name);
+  });
+  router.on<proto::Collect>(Allow::kOwnRack, [this](auto& request, Call&) -> Task<proto::Collected> {
+    const auto held = co_await supply(request.gang());
+    co_await neighbours_.agree_on(request.view());
+    co_return held->collect(request);
+  });
+  router.on<proto::Fetch>(Allow::kOwnRack, [this](auto& request, Call& call) -> Task<proto::Fetched> {
+    const auto held = co_await supply(request.gang());
+    auto reply = co_await held->fetch(request);
+    call.reply_payload = std::move(reply.payload);
+    co_return std::move(reply.body);
+  });
+  router.on<proto::ListCrossings>(Allow::kOwnRack, [this](auto& request, Call&) -> Task<proto::Crossings> {
+    co_return (co_await supply(request.gang()))->stock().crossings(request);
+  });
+  router.on<proto::TallyHost>(Allow::kOwnRack, [this](auto& request, Call& call) -> Task<proto::TallyReply> {
+    member_.require_lead(call);
+    co_return co_await tally(neighbours_, request.tally().gang(), request.view());
+  });
+}
+
+Task<std::shared_ptr<Supply>> Service::supply(std::string gang) {
+  if (!entries_.contains(gang)) {
+    const proto::Gang terms = co_await member_.gang(gang);
+    if (const auto [at, is_new] = entries_.try_emplace(gang); is_new) {
+      const auto entry = at->second = std::make_shared<Entry>(
+          std::make_shared<Supply>(terms, vault_, member_, neighbours_, arrivals_));
+      spawn("joining a gang", [this, entry]() -> Task<> {
+        const auto error = co_await attempt(entry->supply->start(residents_()));
+        entry->started = true;
+        started_.notify();
+        if (error) throw Error(*error);
+      });
+    }
+  }
+  const std::shared_ptr<Entry> entry = entries_.at(gang);
+  if (!entry->started) co_await started_.until([&] { return entry->started; });
+  co_return entry->supply;
+}
+
+Task<> Service::note_mirrored(std::shared_ptr<vault::Log> log, vault::Extent extent,
+                              vault::Frame::Label label) {
+  const auto held = co_await supply(log->gang());
+  if (held->gang().dedup() == proto::Gang::RACK) held->stock().add(log, extent, label, false);
+}
+
+Task<> Service::close_finished_gangs() {
+  for (;;) {
+    co_await member_.changed().wait();
+    const proto::RackView& view = member_.view();
+    if (view.cap_bits_per_second() == 0) continue;
+    const size_t closed = std::erase_if(entries_, [&](const auto& entry) {
+      const bool open = std::ranges::count(view.gangs(), entry.first, &proto::Gang::id) != 0;
+      if (!open) entry.second->supply->stop();
+      return !open;
+    });
+    if (closed == 0) continue;
+    spawn("returning memory", []() -> Task<> {
+      co_await sleep(1s);
+      co_await blocking().run([] { malloc_trim(0); });
+    });
+  }
+}
+
+}  // namespace gangway::dedup

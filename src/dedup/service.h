@@ -1,0 +1,38 @@
+#pragma once
+
+#include "dedup/supply.h"
+
+namespace gangway::dedup {
+
+// Keeps a Supply for each open gang that has asked anything of this host, and answers the calls of
+// proto/dedup.proto. It lives as long as the loop runs. Loop only.
+class Service {
+ public:
+  using Residents = std::function<std::vector<std::shared_ptr<guest::Copy>>()>;
+
+  Service(vault::Vault& vault, rack::Member& member, const Path& arrivals_log, Residents residents);
+
+  // Throws Error::kNotFound unless the gang is open.
+  Task<std::shared_ptr<Supply>> supply(std::string gang);
+  // For vault::serve.
+  Task<> note_mirrored(std::shared_ptr<vault::Log> log, vault::Extent extent, vault::Frame::Label label);
+
+ private:
+  struct Entry {
+    std::shared_ptr<Supply> supply;
+    bool started = false;
+  };
+
+  void route(net::Router& router);
+  Task<> close_finished_gangs();
+
+  vault::Vault& vault_;
+  rack::Member& member_;
+  Neighbours neighbours_;
+  Arrivals arrivals_;
+  const Residents residents_;
+  std::map<std::string, std::shared_ptr<Entry>> entries_;
+  Signal started_;
+};
+
+}  // namespace gangway::dedup

@@ -1,0 +1,217 @@
+#include "dedup/stock.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <map>
+
+#include "vault/image.h"
+
+namespace gangway::dedup {
+
+struct Stock::Reading {
+  std::span<const page::Name> names;
+  const page::Namer& namer;
+  Priority priority;
+  bool& damaged;
+  std::vector<Pages> found;
+  Which unresolved;
+
+  // Returns those of `tried` that are not among the pages.
+  Which keep(Pages pages, const Which& tried) {
+    Which missed;
+    std::ranges::set_difference(tried, pages.which, std::back_inserter(missed));
+    unresolved.insert(unresolved.end(), missed.begin(), missed.end());
+    if (pages.size() > 0) found.push_back(std::move(pages));
+    return missed;
+  }
+};
+
+Task<> Stock::borrow_from(std::shared_ptr<guest::Copy> copy, page::Namer namer) {
+  if (copy->leaving) co_return;
+  const Gate::Pass pass = co_await copy->lock();
+  const uint32_t lender = lender_number(copy);
+  // Each thread fills its own shares.
+  constexpr size_t kSharesInSlice = kShares / 4;
+  const auto note = [&](size_t first_share, size_t end_share) {
+    for (PageNumber page = 0; page < copy->pages(); ++page) {
+      const page::Digest& digest = copy->table().digest(page);
+      if (digest.is_zero() || copy->is_stale(page)) continue;
+      const page::Name name = namer(digest);
+      if (share_of(name) >= first_share && share_of(name) < end_share) lent_[name] = {lender, page};
+    }
+  };
+  co_await compute().for_slices(kShares, kSharesInSlice, note);
+}
+
+uint32_t Stock::lender_number(const std::shared_ptr<guest::Copy>& copy) {
+  for (size_t number = lenders_.size(); number > 0; --number) {
+    const auto& known = lenders_[number - 1];
+    if (!known.owner_before(copy) && !copy.owner_before(known)) return number;
+  }
+  lenders_.push_back(copy);
+  return lenders_.size();
+}
+
+void Stock::add(const std::shared_ptr<vault::Log>& log, vault::Extent extent,
+                const vault::Frame::Label& label, bool own) {
+  if (label.origin != vault::Origin::kRack) {
+    crossings_.push_back({log->id() + extent.bits, label.origin, label.names});
+  }
+  if (own) {
+    own_log_ = log;
+    for (const page::Name name : label.names) own_.prefetch(name);
+    for (size_t slot = 0; slot < label.names.size(); ++slot) {
+      own_[label.names[slot]].location = vault::Location::in(extent, slot);
+    }
+    return;
+  }
+  const auto known = std::ranges::find(other_logs_, log, &OtherLog::log);
+  OtherLog& other = known != other_logs_.end() ? *known : other_logs_.emplace_back(log);
+  for (const page::Name name : label.names) other.pages.prefetch(name);
+  for (size_t slot = 0; slot < label.names.size(); ++slot) {
+    other.pages[label.names[slot]] = vault::Location::in(extent, slot);
+  }
+}
+
+void Stock::note_placed(page::Name name, const std::shared_ptr<guest::Copy>& copy, PageNumber page) {
+  if (Own* own = own_.find(name)) own->loan = {lender_number(copy), page};
+}
+
+void Stock::prefetch(page::Name name) const {
+  own_.prefetch(name);
+  lent_.prefetch(name);
+  for (const OtherLog& other : other_logs_) other.pages.prefetch(name);
+}
+
+bool Stock::has(page::Name name) { return find_stored(name).first != nullptr || find_loan(name); }
+
+vault::Location Stock::own_location(page::Name name) {
+  const Own* own = own_.find(name);
+  return own != nullptr ? own->location : vault::Location();
+}
+
+void Stock::disown(page::Name name) { forget_stored(name, own_log_.get()); }
+
+Stock::Loan* Stock::find_loan(page::Name name) {
+  if (Own* own = own_.find(name); own != nullptr && own->loan.lender != 0) return &own->loan;
+  Loan* loan = lent_.find(name);
+  return loan != nullptr && loan->lender != 0 ? loan : nullptr;
+}
+
+std::pair<vault::Log*, vault::Location> Stock::find_stored(page::Name name) {
+  if (const vault::Location location = own_location(name)) return {own_log_.get(), location};
+  for (OtherLog& other : other_logs_) {
+    if (const vault::Location* location = other.pages.find(name)) return {other.log.get(), *location};
+  }
+  return {};
+}
+
+void Stock::forget_stored(page::Name name, const vault::Log* log) {
+  if (log == own_log_.get()) own_.erase(name);
+  for (OtherLog& other : other_logs_) {
+    if (log == other.log.get()) other.pages.erase(name);
+  }
+}
+
+Task<std::vector<Pages>> Stock::read(std::span<const page::Name> names, Which which,
+                                     const page::Namer& namer, Priority priority, bool& damaged) {
+  // Each turn tries the best place left for every page, and forgets the places that fail.
+  Reading reading{names, namer, priority, damaged, {}, std::move(which)};
+  while (!reading.unresolved.empty()) {
+    std::ranges::sort(reading.unresolved);
+    Which on_loan;
+    std::map<std::pair<vault::Log*, vault::Extent>, std::pair<Which, std::vector<size_t>>> frames;
+    for (const uint32_t i : std::exchange(reading.unresolved, {})) {
+      if (find_loan(names[i]) != nullptr) {
+        on_loan.push_back(i);
+      } else if (const auto [log, location] = find_stored(names[i]); log != nullptr) {
+        auto& [wanted, slots] = frames[{log, location.frame()}];
+        wanted.push_back(i);
+        slots.push_back(location.slot());
+      }
+    }
+    if (!on_loan.empty()) co_await read_loans(reading, std::move(on_loan));
+    if (frames.empty()) continue;
+    auto next = frames.begin();
+    co_await vault::for_each_frame(frames.size(), [&](size_t) {
+      auto& [place, wanted] = *next++;
+      return read_frame(reading, place.first, place.second, wanted.first, wanted.second);
+    });
+  }
+  co_return std::move(reading.found);
+}
+
+Task<> Stock::read_loans(Reading& reading, Which which) {
+  std::map<uint32_t, std::shared_ptr<guest::Copy>> lenders;  // keeps their memory mapped
+  std::vector<Bytes> sources;
+  Which copied;
+  for (const uint32_t i : which) {
+    const Loan loan = *find_loan(reading.names[i]);
+    auto& lender = lenders[loan.lender];
+    if (!lender) lender = lenders_[loan.lender - 1].lock();
+    if (!lender || lender->retired()) continue;
+    sources.emplace_back(page::page_at(lender->memory(), loan.page));
+    copied.push_back(i);
+  }
+  const auto copy_and_hash = [&] {
+    const Buffer bytes(sources.size() * kPageSize);
+    for (size_t k = 0; k < sources.size(); ++k) page::copy_page(sources[k], page::page_at(bytes.span(), k));
+    return Pages::verify(bytes, copied, reading.names, reading.namer);
+  };
+  for (const uint32_t i : reading.keep(co_await compute().run(copy_and_hash, reading.priority), which)) {
+    if (Loan* loan = find_loan(reading.names[i])) *loan = {};
+  }
+}
+
+Task<> Stock::read_frame(Reading& reading, vault::Log* log, vault::Extent extent, Which which,
+                         std::vector<size_t> slots) {
+  Pages pages;
+  try {
+    const vault::Frame frame = co_await log->read(extent);
+    const auto pick_and_hash = [&] {
+      const Buffer stored = frame.unpack(vault::Kind::kPages);
+      const Buffer bytes(slots.size() * kPageSize);
+      for (size_t k = 0; k < slots.size(); ++k) {
+        if (slots[k] >= stored.size() / kPageSize) throw Error(Error::kCorrupt, "a frame is short");
+        page::copy_page(page::page_at(stored.span(), slots[k]), page::page_at(bytes.span(), k));
+      }
+      return Pages::verify(bytes, which, reading.names, reading.namer);
+    };
+    pages = co_await compute().run(pick_and_hash, reading.priority);
+  } catch (const Error& error) {
+    spdlog::warn("reading {} stored pages: {}", which.size(), error.what());
+  }
+  for (const uint32_t i : reading.keep(std::move(pages), which)) {
+    forget_stored(reading.names[i], log);
+    reading.damaged = true;
+  }
+}
+
+void Stock::list(size_t share, proto::Collected& into) {
+  for (const auto& [name, own] : own_.share(share)) into.add_stored(name);
+  for (OtherLog& other : other_logs_) {
+    for (const auto& [name, location] : other.pages.share(share)) into.add_stored(name);
+  }
+  for (const auto& [name, loan] : lent_.share(share)) {
+    if (loan.lender != 0) into.add_lent(name);
+  }
+}
+
+proto::Crossings Stock::crossings(const proto::ListCrossings& request) const {
+  constexpr size_t kFramesInReply = 2048;
+  proto::Crossings reply;
+  size_t next = request.cursor();
+  for (; next < crossings_.size() && reply.frames_size() < int{kFramesInReply}; ++next) {
+    proto::Crossings::Frame& frame = *reply.add_frames();
+    frame.set_id(crossings_[next].frame);
+    frame.set_origin(static_cast<uint32_t>(crossings_[next].origin));
+    for (const page::Name name : crossings_[next].names) {
+      if (name % std::max(request.parts(), 1U) == request.part()) frame.add_names(name);
+    }
+  }
+  reply.set_cursor(next < crossings_.size() ? next : 0);
+  return reply;
+}
+
+}  // namespace gangway::dedup

@@ -1,0 +1,72 @@
+#pragma once
+
+#include "dedup/index.h"
+#include "dedup/pages.h"
+#include "guest/copy.h"
+#include "proto/dedup.pb.h"
+#include "vault/log.h"
+
+namespace gangway::dedup {
+
+// The pages that this host can produce for one gang, by name: from the memory of its guests, which
+// is quick but may have been overwritten, or else from its logs. Loop only.
+class Stock {
+ public:
+  // Makes known the pages of a guest that runs here. Before anything else is called.
+  Task<> borrow_from(std::shared_ptr<guest::Copy> copy, page::Namer namer);
+
+  // Makes known a frame's pages. `own` is for the log that this host is writing now.
+  void add(const std::shared_ptr<vault::Log>& log, vault::Extent extent,
+           const vault::Frame::Label& label, bool own);
+  // Notes that a page of the own log has been put in a guest.
+  void note_placed(page::Name name, const std::shared_ptr<guest::Copy>& copy, PageNumber page);
+
+  void prefetch(page::Name name) const;
+  bool has(page::Name name);
+  vault::Location own_location(page::Name name);  // nowhere, if the own log lacks it
+  void disown(page::Name name);                   // the own log's copy is damaged
+
+  // Those of `which` that it really has. It forgets the others, and sets `damaged` if a log failed.
+  Task<std::vector<Pages>> read(std::span<const page::Name> names, Which which,
+                                const page::Namer& namer, Priority priority, bool& damaged);
+
+  void list(size_t share, proto::Collected& into);
+  proto::Crossings crossings(const proto::ListCrossings& request) const;
+
+ private:
+  struct Loan {
+    uint32_t lender = 0;  // from 1
+    PageNumber page = 0;
+  };
+  struct Own {
+    vault::Location location;
+    Loan loan;
+  };
+  struct OtherLog {
+    std::shared_ptr<vault::Log> log;
+    ByName<vault::Location> pages;
+  };
+  struct Crossing {
+    uint64_t frame;
+    vault::Origin origin;
+    std::vector<page::Name> names;
+  };
+  struct Reading;
+
+  uint32_t lender_number(const std::shared_ptr<guest::Copy>& copy);
+  Loan* find_loan(page::Name name);
+  std::pair<vault::Log*, vault::Location> find_stored(page::Name name);
+  void forget_stored(page::Name name, const vault::Log* log);
+  Task<> read_loans(Reading& reading, Which which);
+  Task<> read_frame(Reading& reading, vault::Log* log, vault::Extent extent, Which which,
+                    std::vector<size_t> slots);
+
+  std::vector<std::weak_ptr<guest::Copy>> lenders_;
+  ByName<Loan> lent_;
+  std::shared_ptr<vault::Log> own_log_;
+  ByName<Own> own_;
+  std::deque<OtherLog> other_logs_;
+  std::deque<Crossing> crossings_;
+};
+
+}  // namespace gangway::dedup

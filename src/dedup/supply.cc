@@ -1,0 +1,112 @@
+#include "dedup/supply.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <numeric>
+
+#include "page/compression.h"
+
+namespace gangway::dedup {
+
+Supply::Supply(proto::Gang gang, vault::Vault& vault, rack::Member& member, Neighbours& neighbours,
+               Arrivals& arrivals)
+    : gang_(std::move(gang)), vault_(vault), member_(member), neighbours_(neighbours), arrivals_(arrivals) {}
+
+Task<> Supply::start(std::vector<std::shared_ptr<guest::Copy>> residents) {
+  if (gang_.dedup() == proto::Gang::OFF) co_return;
+  for (const auto& copy : residents) co_await stock_.borrow_from(copy, namer(*copy, 0));
+  for (const auto& log : vault_.logs()) {
+    if (log->gang() != gang_.id()) continue;
+    try {
+      for (const auto& [extent, label] : co_await log->list()) stock_.add(log, extent, label, false);
+    } catch (const Error& error) {
+      spdlog::debug("listing a log: {}", error.what());  // as when it has no frame on disk yet
+    }
+  }
+  if (gang_.dedup() == proto::Gang::RACK && !stopped_) server();
+}
+
+void Supply::stop() {
+  stopped_ = true;
+  if (server_) server_->stop();
+  if (writer_) writer_->stop();
+  expected_changed_.notify();
+}
+
+page::Namer Supply::namer(const guest::Copy& copy, uint32_t attempt) const {
+  return {gang_.secret(), gang_.name_bytes(), copy.isolated_tenant(), attempt};
+}
+
+Server& Supply::server() {
+  if (stopped_) throw Error(Error::kConflict, "the drain is over");
+  if (!server_) {
+    server_ = std::make_shared<Server>(neighbours_, gang_.id());
+    server_->start();
+  }
+  return *server_;
+}
+
+const std::shared_ptr<vault::Writer>& Supply::writer() {
+  if (stopped_) throw Error(Error::kConflict, "the drain is over");
+  if (!writer_) writer_ = vault::Writer::start(vault_, member_, gang_);
+  return writer_;
+}
+
+proto::Collected Supply::collect(const proto::Collect& request) {
+  constexpr int kNamesInReply = 200'000;
+  proto::Collected reply;
+  std::vector<bool> covered(kShares);
+  for (const uint32_t share : request.shares()) {
+    if (share >= kShares) throw Error(Error::kInvalid, "there is no share {}", share);
+    if (reply.stored_size() + reply.lent_size() >= kNamesInReply) break;
+    stock_.list(share, reply);
+    covered[share] = true;
+    reply.set_shares(reply.shares() + 1);
+  }
+  for (const auto& [name, stage] : expected_) {
+    if (stage == Stage::kPulling && covered[share_of(name)]) reply.add_stored(name);
+  }
+  return reply;
+}
+
+Task<net::WithPayload<proto::Fetched>> Supply::fetch(const proto::Fetch& request) {
+  if (request.names_size() > int{vault::kMostPagesInFrame}) {
+    throw Error(Error::kInvalid, "too many pages in one fetch");
+  }
+  const std::span<const page::Name> names(request.names().data(), request.names_size());
+  net::WithPayload<proto::Fetched> reply;
+  Which wanted(names.size());
+  std::iota(wanted.begin(), wanted.end(), 0);
+  if (request.only_ask()) {
+    for (const uint32_t i : wanted) {
+      if (stock_.has(names[i])) reply.body.add_which(i);
+    }
+    co_return reply;
+  }
+
+  for (const page::Name name : names) {
+    const auto settled = [&] {
+      const auto stage = expected_.find(name);
+      return stage == expected_.end() || stage->second == Stage::kCopying || stopped_;
+    };
+    if (!settled()) co_await expected_changed_.until(settled);
+  }
+  const Gate::Pass pass = co_await serving_.enter();
+  const Priority priority = request.urgent() ? Priority::kUrgent : Priority::kNormal;
+  const auto namer = page::Namer::with_seed(request.seed(), gang_.name_bytes());
+  bool damaged = false;
+  const std::vector<Pages> found = co_await stock_.read(names, wanted, namer, priority, damaged);
+  reply.body.set_damaged(damaged);
+  for (const Pages& pages : found) reply.body.mutable_which()->Add(pages.which.begin(), pages.which.end());
+  const auto pack = [&] {
+    if (found.size() == 1) return page::compress(found[0].bytes, page::Effort::kQuick);
+    std::string together;
+    for (const Pages& pages : found) together += as_text(pages.bytes.span());
+    return page::compress(Buffer::copy_of(as_bytes(together)), page::Effort::kQuick);
+  };
+  reply.payload = co_await compute().run(pack, priority);
+  co_return reply;
+}
+
+}  // namespace gangway::dedup

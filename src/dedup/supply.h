@@ -1,0 +1,56 @@
+#pragma once
+
+#include "dedup/arrivals.h"
+#include "dedup/server.h"
+#include "dedup/stock.h"
+#include "vault/writer.h"
+
+namespace gangway::dedup {
+
+// All that this host does for one gang as a member of a destination rack: what it has, what it is
+// getting, its log, and its shares of the index. Loop only.
+class Supply {
+ public:
+  // A page that some move on this host has undertaken to get. Other moves here wait for it in any
+  // stage. Neighbours wait only in the first two, which depend on no neighbour's pages, so that
+  // waits can never form a circle.
+  enum class Stage : uint8_t { kClaiming, kPulling, kCopying };
+
+  Supply(proto::Gang gang, vault::Vault& vault, rack::Member& member, Neighbours& neighbours,
+         Arrivals& arrivals);
+  // Takes stock of these guests, and of the logs that an earlier daemon left for this gang.
+  Task<> start(std::vector<std::shared_ptr<guest::Copy>> residents);
+  void stop();
+  bool stopped() const { return stopped_; }
+
+  const proto::Gang& gang() const { return gang_; }
+  page::Namer namer(const guest::Copy& copy, uint32_t attempt) const;
+  Neighbours& neighbours() { return neighbours_; }
+  Arrivals& arrivals() { return arrivals_; }
+  Stock& stock() { return stock_; }
+  Server& server();
+  const std::shared_ptr<vault::Writer>& writer();
+
+  absl::flat_hash_map<page::Name, Stage>& expected() { return expected_; }
+  Signal& expected_changed() { return expected_changed_; }
+
+  // Neighbours' calls.
+  proto::Collected collect(const proto::Collect& request);
+  Task<net::WithPayload<proto::Fetched>> fetch(const proto::Fetch& request);
+
+ private:
+  const proto::Gang gang_;
+  vault::Vault& vault_;
+  rack::Member& member_;
+  Neighbours& neighbours_;
+  Arrivals& arrivals_;
+  bool stopped_ = false;
+  Stock stock_;
+  std::shared_ptr<Server> server_;
+  std::shared_ptr<vault::Writer> writer_;
+  absl::flat_hash_map<page::Name, Stage> expected_;
+  Signal expected_changed_;
+  Gate serving_{32};
+};
+
+}  // namespace gangway::dedup

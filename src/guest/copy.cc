@@ -1,0 +1,170 @@
+#include "guest/copy.h"
+
+#include <sys/mman.h>
+
+#include <algorithm>
+#include <thread>
+
+namespace gangway::guest {
+namespace {
+
+constexpr size_t kPagesInBatch = 128;
+
+// A scan costs the host its own time, and the guest a fault for each page that it then writes.
+constexpr Duration kFaultCost = 2us;
+constexpr int kRestPerScanCost = 200;
+constexpr Duration kShortestRest = 2s;
+constexpr Duration kLongestRest = 20s;  // which it grows to while nothing costly forces more
+
+}  // namespace
+
+Copy::Copy(proto::GuestDefinition definition, uint64_t instance, std::unique_ptr<Guest> process,
+           bool empty)
+    : definition_(std::move(definition)),
+      isolated_tenant_(definition_.isolated() ? "tenant " + definition_.tenant() : ""),
+      instance_(instance),
+      process_(std::move(process)),
+      memory_(process_->memory()),
+      table_(memory_.size() / kPageSize),
+      stale_(pages(), !empty),
+      heat_(pages()) {}
+
+Copy::~Copy() {
+  // Unmapping gigabytes would stop the loop for as long as a pause.
+  std::thread([process = std::move(process_)] {}).detach();
+}
+
+Task<> Copy::scan(Priority priority) {
+  const Time began = now();
+  auto dirty = co_await blocking().run([&] { return process_->take_dirty(); }, priority);
+  if (!dirty) {
+    dirty.emplace();
+    for (const PageNumber page : co_await table_.sweep(memory_, priority)) {
+      dirty->push_back({page, page + 1});
+    }
+  }
+  size_t count = 0;
+  for (const PageRange& range : *dirty) {
+    if (!scanned_) break;  // the first scan only starts the tracking
+    for (PageNumber page = range.begin; page < std::min<size_t>(range.end, pages()); ++page) {
+      stale_[page] = true;
+      heat_[page] += heat_[page] < 255;
+      ++count;
+    }
+  }
+  if (scanned_) dirty_rate_ = count * kPageSize / to_seconds(now() - *scanned_);
+  scan_cost_ = scanned_ ? now() - began + static_cast<int64_t>(count) * kFaultCost : Duration();
+  scanned_ = began;
+}
+
+Task<std::vector<PageNumber>> Copy::rehash(std::span<const PageNumber> pages, Pool& pool,
+                                           Priority priority) {
+  for (const PageNumber page : pages) stale_[page] = false;
+  std::vector<uint8_t> differs(pages.size());
+  const auto hash = [&](size_t begin, size_t end) {
+    // The digest and the tag must come from the same bytes, which the guest cannot touch.
+    const Buffer copies((end - begin) * kPageSize);
+    std::vector<size_t> copied;
+    for (size_t i = begin; i < end; ++i) {
+      const Bytes live = page::page_at(memory_, pages[i]);
+      if (page::tag_of(live.data()) == table_.tag(pages[i])) continue;
+      page::copy_page(live, page::page_at(copies.span(), copied.size()));
+      copied.push_back(i);
+    }
+    const auto hashes = page::hash_pages(copies.span().first(copied.size() * kPageSize));
+    for (size_t k = 0; k < copied.size(); ++k) {
+      table_.set(pages[copied[k]], hashes[k]);
+      differs[copied[k]] = true;
+    }
+  };
+  co_await pool.for_slices(pages.size(), kPagesInBatch, hash, priority);
+  std::vector<PageNumber> changed;
+  for (size_t i = 0; i < pages.size(); ++i) {
+    if (differs[i]) changed.push_back(pages[i]);
+  }
+  co_return changed;
+}
+
+Task<std::vector<PageNumber>> Copy::check_stale() {
+  std::vector<PageNumber> stale;
+  for (PageNumber page = 0; page < pages(); ++page) {
+    if (stale_[page]) stale.push_back(page);
+  }
+  stale_.assign(pages(), false);
+  std::mutex mutex;
+  std::vector<PageNumber> wrong;
+  const auto compare = [&](size_t begin, size_t end) {
+    for (const PageNumber page : std::span(stale).subspan(begin, end - begin)) {
+      if (page::tag_of(page::page_at(memory_, page).data()) == table_.tag(page)) continue;
+      const std::lock_guard lock(mutex);
+      wrong.push_back(page);
+    }
+  };
+  co_await compute().for_slices(stale.size(), 1024, compare, Priority::kUrgent);
+  co_return wrong;
+}
+
+void Copy::place(PageNumber page, Bytes content, const page::Hashes& hashes) {
+  page::copy_page(content, page::page_at(memory_, page));
+  table_.set(page, hashes);
+}
+
+Task<> Copy::fault_in() {
+  constexpr size_t kSlice = 2 * kMiB;
+  constexpr int kLanes = 4;  // more would crowd out the pages that are arriving
+  const auto self = shared_from_this();
+  size_t next = 0;
+  Group lanes;
+  for (int lane = 0; lane < kLanes; ++lane) {
+    lanes.start([&]() -> Task<> {
+      while (next < memory_.size() && !retired_) {
+        const MutableBytes slice = memory_.subspan(next, std::min(4 * kSlice, memory_.size() - next));
+        next += slice.size();
+        co_await compute().run([&] {
+          if (madvise(slice.data(), slice.size(), MADV_POPULATE_WRITE) != 0 && errno != EINVAL) {
+            throw Error(Error::kNoRoom, "this host has no memory left for {}", name());
+          }
+        });
+      }
+    });
+  }
+  co_await lanes.join();
+}
+
+void Copy::hash_ahead() {
+  if (std::exchange(hashing_ahead_, true)) return;
+  spawn("hashing " + name(), [self = shared_from_this()] { return self->keep_hashing(); });
+}
+
+void Copy::retire() {
+  retired_ = true;
+  retiring_.notify();
+}
+
+Task<> Copy::keep_hashing() {
+  for (Duration rest = kShortestRest; !retired_; rest = std::min(rest + rest / 4, kLongestRest)) {
+    // A guest that has died is the agent's business.
+    if (co_await attempt(hash_cold_pages()) && !process_->is_alive()) break;
+    co_await retiring_.until([&] { return retired_; },
+                             now() + std::max(rest, kRestPerScanCost * scan_cost_));
+  }
+}
+
+Task<> Copy::hash_cold_pages() {
+  constexpr size_t kPagesInTurn = 2048;  // for which a move may have to wait
+  Gate::Pass pass = co_await lock();
+  if (retired_) co_return;
+  for (uint8_t& heat : heat_) heat -= (heat + 2) / 4;
+  co_await scan(Priority::kNormal);
+  for (PageNumber next = 0; next < pages() && !retired_;) {
+    std::vector<PageNumber> cold;
+    for (; next < pages() && cold.size() < kPagesInTurn; ++next) {
+      if (is_stale(next) && !is_hot(next)) cold.push_back(next);
+    }
+    co_await rehash(cold, background(), Priority::kNormal);
+    pass.reset();
+    pass = co_await lock();
+  }
+}
+
+}  // namespace gangway::guest

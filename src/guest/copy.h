@@ -1,0 +1,74 @@
+#pragma once
+
+#include "guest/guest.h"
+#include "page/table.h"
+
+namespace gangway::guest {
+
+// A guest's process on this host, with what is known of its pages. Loop only.
+class Copy : public std::enable_shared_from_this<Copy> {
+ public:
+  // A copy that was started empty is known to be all zeros. Of any other, nothing is known yet.
+  Copy(proto::GuestDefinition definition, uint64_t instance, std::unique_ptr<Guest> process,
+       bool empty);
+  ~Copy();
+
+  const proto::GuestDefinition& definition() const { return definition_; }
+  const std::string& name() const { return definition_.name(); }
+  std::string_view isolated_tenant() const { return isolated_tenant_; }  // empty if it may share
+  uint64_t instance() const { return instance_; }
+  Guest& process() { return *process_; }
+  MutableBytes memory() const { return memory_; }
+  size_t pages() const { return table_.size(); }
+
+  // Whoever uses the table, or anything below, holds this while the guest runs here.
+  Task<Gate::Pass> lock() { return lock_.enter(); }
+  bool leaving = false;  // a move holds the lock, and will for long
+  page::Table& table() { return table_; }
+
+  // A stale page may have been written since it was hashed. A hot one is written again and again.
+  bool is_stale(PageNumber page) const { return stale_[page]; }
+  bool is_hot(PageNumber page) const { return heat_[page] >= 2; }
+  void mark_stale(PageNumber page) { stale_[page] = true; }
+  double dirty_bytes_per_second() const { return dirty_rate_; }
+
+  // Marks as stale the pages that have been written since the last scan.
+  Task<> scan(Priority priority);
+  // Hashes these pages again, and returns those whose content has changed.
+  Task<std::vector<PageNumber>> rehash(std::span<const PageNumber> pages, Pool& pool,
+                                       Priority priority);
+  // The stale pages that are not what the table says. No page is stale afterwards.
+  Task<std::vector<PageNumber>> check_stale();
+  // Writes pages that have been hashed into the guest. Any thread, for different pages.
+  void place(PageNumber page, Bytes content, const page::Hashes& hashes);
+  // Has the kernel provide all of the memory, so that neither a move nor its pause waits for it.
+  Task<> fault_in();
+
+  // Keeps the table nearly up to date, at little cost to the guest, until retire().
+  void hash_ahead();
+  bool is_hashing_ahead() const { return hashing_ahead_; }  // so: it has run here
+  void retire();
+  bool retired() const { return retired_; }
+
+ private:
+  Task<> keep_hashing();
+  Task<> hash_cold_pages();
+
+  const proto::GuestDefinition definition_;
+  const std::string isolated_tenant_;
+  const uint64_t instance_;
+  std::unique_ptr<Guest> process_;
+  const MutableBytes memory_;
+  Gate lock_;
+  page::Table table_;
+  std::vector<bool> stale_;
+  std::vector<uint8_t> heat_;  // scans that found it written, halved with time
+  std::optional<Time> scanned_;
+  Duration scan_cost_{};
+  double dirty_rate_ = 0;
+  bool hashing_ahead_ = false;
+  bool retired_ = false;
+  Signal retiring_;
+};
+
+}  // namespace gangway::guest

@@ -1,0 +1,80 @@
+#include "move/clerk.h"
+
+#include <spdlog/spdlog.h>
+
+#include <fstream>
+
+#include "base/pool.h"
+
+namespace gangway::move {
+
+Clerk::Clerk(ledger::Client& ledger, Self self, Path epochs_file)
+    : ledger_(ledger), self_(std::move(self)), epochs_file_(std::move(epochs_file)) {
+  std::ifstream file(epochs_file_);
+  std::string guest;
+  for (uint64_t first = 0, epoch = 0; file >> guest >> first >> epoch;) epochs_[guest] = {first, epoch};
+}
+
+Task<std::optional<proto::GuestRecord>> Clerk::ask(proto::ChangeGuest change) {
+  // Calls about one guest may overlap, so only what was seen before this one began can refute it.
+  const auto known = epochs_.find(change.guest());
+  const auto seen = known != epochs_.end() ? known->second : std::pair<uint64_t, uint64_t>();
+  auto record = co_await ledger_.change(change);
+  if (!record) co_return record;
+  if (record->first_instance() == seen.first && record->epoch() < seen.second) {
+    throw Error(Error::kCorrupt,
+                "the store says that {} is in epoch {}, but this host has seen epoch {}: the store "
+                "has lost writes, so the guest is left as it is; see docs/operations.md",
+                change.guest(), record->epoch(), seen.second);
+  }
+  note_epoch(*record);
+  co_return record;
+}
+
+proto::ChangeGuest Clerk::confirmation_of(std::string guest) {
+  proto::ChangeGuest change;
+  change.set_guest(std::move(guest));
+  change.mutable_confirm();
+  return change;
+}
+
+Task<std::optional<proto::GuestRecord>> Clerk::insist(proto::ChangeGuest change) {
+  for (int failures = 0;; ++failures) {
+    Duration rest = 50ms;
+    try {
+      co_return co_await ask(change);
+    } catch (const Error& error) {
+      if (error.kind() != Error::kUnknown) rest = 1s;
+      if (failures % 20 == 0) spdlog::warn("still asking about {}: {}", change.guest(), error.what());
+    }
+    co_await sleep(rest);
+  }
+}
+
+Task<Verdict> Clerk::settle(const Handover& handover) {
+  for (;;) {
+    const Verdict verdict = handover.on_answer(co_await insist(handover.request()));
+    if (verdict != Verdict::kWait) co_return verdict;
+    co_await sleep(50ms);
+  }
+}
+
+void Clerk::note_epoch(const proto::GuestRecord& record) {
+  auto& [first, epoch] = epochs_[record.definition().name()];
+  if (first == record.first_instance() && epoch >= record.epoch()) return;
+  first = record.first_instance();
+  epoch = record.epoch();
+  if (!std::exchange(saving_, true)) spawn("saving guests' epochs", save_epochs());
+}
+
+Task<> Clerk::save_epochs() {
+  co_await sleep(1s);  // a pause must not wait for it, and one write does for many moves
+  const auto saved = epochs_;
+  std::string text;
+  for (const auto& [guest, seen] : saved) text += fmt::format("{} {} {}\n", guest, seen.first, seen.second);
+  const auto error = co_await attempt(blocking().run([&] { replace_file(epochs_file_, text); }));
+  saving_ = error || saved != epochs_;
+  if (saving_) spawn("saving guests' epochs", save_epochs());
+}
+
+}  // namespace gangway::move

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <cstddef>
+
+#include "base/units.h"
+
+namespace gangway::move {
+
+// After each round of pre-copy: go again, pause, or slow the guest. A state machine without I/O.
+class Convergence {
+ public:
+  enum class Step { kAgain, kPause, kGiveUp };
+
+  // The last round costs nothing while it is shorter than the sweep that runs beside it.
+  Convergence(Duration max_pause, Duration sweep) : max_pause_(max_pause), sweep_(sweep) {}
+
+  // A round sent `sent` pages in `took`, and `left` were written meanwhile.
+  Step after_round(size_t sent, Duration took, size_t left);
+
+  double slowing() const { return slowing_; }  // the share of its time to hold the guest back for
+  Duration last_estimate() const { return estimate_; }
+
+ private:
+  const Duration max_pause_;
+  const Duration sweep_;
+  Duration estimate_{};
+  size_t fewest_left_ = SIZE_MAX;
+  int idle_rounds_ = 0;  // since it last got nearer
+  Duration idle_time_{};
+  double slowing_ = 0;
+};
+
+}  // namespace gangway::move

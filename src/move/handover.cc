@@ -1,0 +1,69 @@
+#include "move/handover.h"
+
+namespace gangway::move {
+
+Verdict judge(const proto::GuestRecord& record, const Self& self, uint64_t instance) {
+  if (record.has_move() && record.move().id() == instance) return Verdict::kWait;
+  if (record.instance() != instance || record.owner() != self.host ||
+      record.boot_id() != self.boot_id) {
+    return Verdict::kEnd;
+  }
+  switch (record.state()) {
+    case proto::GuestRecord::RUNNING:
+      return record.has_move() ? Verdict::kWait : Verdict::kRun;
+    case proto::GuestRecord::BOOTING:
+    case proto::GuestRecord::RESTORING:
+      return Verdict::kWait;
+    default:
+      return Verdict::kEnd;
+  }
+}
+
+bool Handover::seal() {
+  sealed_ = sealed_ || !abort_;
+  return sealed_;
+}
+
+bool Handover::verified(proto::Image image) {
+  if (!seal()) return false;
+  image_ = std::move(image);
+  return true;
+}
+
+void Handover::give_up(proto::MoveRecord::Blame blame, std::string reason) {
+  if (abort_) return;
+  abort_.emplace();
+  abort_->set_blame(blame);
+  abort_->set_reason(std::move(reason));
+}
+
+Verdict Handover::alone() const {
+  if (sealed_ || !abort_) return Verdict::kWait;
+  return is_source() ? Verdict::kRun : Verdict::kEnd;
+}
+
+proto::ChangeGuest Handover::request() const {
+  proto::ChangeGuest change;
+  change.set_guest(guest_);
+  if (image_) {
+    change.mutable_commit()->set_id(move_);
+    change.mutable_commit()->set_boot_id(self_.boot_id);
+    *change.mutable_commit()->mutable_image() = *image_;
+  } else {
+    // This is also how a source learns that the move was committed: the abort then has no effect.
+    if (abort_) *change.mutable_abort() = *abort_;
+    change.mutable_abort()->set_id(move_);
+  }
+  return change;
+}
+
+Verdict Handover::on_answer(const std::optional<proto::GuestRecord>& record) const {
+  if (!record) return Verdict::kEnd;
+  if (record->has_move() && record->move().id() == move_) return Verdict::kWait;
+  // Any other open move is a stray of this host's own, which has sent no root and never will.
+  proto::GuestRecord decided = *record;
+  decided.clear_move();
+  return judge(decided, self_, instance_);
+}
+
+}  // namespace gangway::move

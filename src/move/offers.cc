@@ -1,0 +1,186 @@
+#include "move/offers.h"
+
+#include <algorithm>
+
+namespace gangway::move {
+namespace {
+
+// Enough offers are open to keep a grant always wanted, and no more: each holds claims that others
+// may be waiting on, and its pages grow stale as it waits. In time of the uplink at the cap:
+constexpr Duration kOfferLength = 12ms;  // if nothing in it were shared or compressed
+constexpr Duration kWindowLength = 20ms;
+constexpr size_t kFewestOpen = 3;
+constexpr size_t kMostOpen = 32;
+constexpr size_t kFewestPagesInOffer = 32;
+
+constexpr uint32_t kMostNamings = 16;
+
+}  // namespace
+
+Offers::Offers(std::shared_ptr<guest::Copy> copy, proto::Gang gang, const rack::Member& member,
+               net::ConnectionPtr connection)
+    : copy_(std::move(copy)),
+      gang_(std::move(gang)),
+      member_(member),
+      connection_(std::move(connection)),
+      flags_(copy_->pages(), kUnsent),
+      bytes_per_offer_(pages_in_offer() * kPageSize / 2.0) {}
+
+bool Offers::is_due(PageNumber page) const {
+  return (flags_[page] & kOpen) == 0 && ((flags_[page] & kUnsent) != 0 || copy_->is_stale(page));
+}
+
+size_t Offers::count_due() const {
+  size_t count = 0;
+  for (PageNumber page = 0; page < flags_.size(); ++page) count += is_due(page);
+  return count;
+}
+
+size_t Offers::pages_in_offer() const {
+  const double bytes = member_.view().cap_bits_per_second() / 8.0 * to_seconds(kOfferLength);
+  return std::clamp<size_t>(bytes / kPageSize, kFewestPagesInOffer, vault::kMostPagesInFrame);
+}
+
+bool Offers::has_room() const {
+  const double window = member_.view().cap_bits_per_second() / 8.0 * to_seconds(kWindowLength);
+  return running_ < kFewestOpen || (running_ < kMostOpen && running_ * bytes_per_offer_ < window);
+}
+
+Task<size_t> Offers::send(Filter chosen) {
+  size_t count = 0;
+  for (PageNumber next = 0; next < flags_.size();) {
+    co_await changed_.until([&] { return has_room() || failure_; });
+    if (failure_) throw Error(*failure_);
+    std::vector<PageNumber> batch;
+    for (const size_t most = pages_in_offer(); next < flags_.size() && batch.size() < most; ++next) {
+      if (!is_due(next) || !chosen(next)) continue;
+      if ((flags_[next] & kOffered) == 0 && !copy_->is_stale(next) &&
+          copy_->table().digest(next).is_zero()) {
+        flags_[next] &= ~kUnsent;  // the destination starts with zeros
+        counts_.set_zero(counts_.zero() + 1);
+        continue;
+      }
+      flags_[next] |= kOpen;
+      batch.push_back(next);
+    }
+    if (batch.empty()) break;
+    count += batch.size();
+    ++running_;
+    spawn("offering pages", [self = shared_from_this(), batch = std::move(batch)]() -> Task<> {
+      if (auto error = co_await attempt(self->offer(batch))) self->fail(std::move(*error));
+      for (const PageNumber page : batch) self->flags_[page] &= ~kOpen;
+      --self->running_;
+      self->changed_.notify();
+    });
+  }
+  co_return count;
+}
+
+Task<> Offers::offer(std::vector<PageNumber> batch) {
+  std::vector<PageNumber> stale;
+  std::ranges::copy_if(batch, std::back_inserter(stale), [&](PageNumber page) { return copy_->is_stale(page); });
+  for (const PageNumber page : co_await copy_->rehash(stale, compute(), priority_)) {
+    flags_[page] |= kUnsent;
+  }
+
+  std::vector<PageNumber> named;
+  std::vector<PageNumber> zeros;
+  for (const PageNumber page : batch) {
+    if ((flags_[page] & kUnsent) == 0) continue;
+    flags_[page] &= ~kUnsent;
+    const bool again = (flags_[page] & kOffered) != 0;
+    if (copy_->table().digest(page).is_zero()) {
+      counts_.set_zero(counts_.zero() + 1);
+      if (again) zeros.push_back(page);
+    } else {
+      counts_.set_offered(counts_.offered() + 1);
+      counts_.set_offered_again(counts_.offered_again() + again);
+      flags_[page] |= kOffered;
+      named.push_back(page);
+    }
+  }
+  if (!named.empty() || !zeros.empty()) co_await offer_hashed(std::move(named), std::move(zeros));
+}
+
+Task<> Offers::offer_hashed(std::vector<PageNumber> named, std::vector<PageNumber> zeros) {
+  for (uint32_t naming = 0; naming < kMostNamings; ++naming) {
+    const page::Namer namer(gang_.secret(), gang_.name_bytes(), copy_->isolated_tenant(), naming);
+    std::vector<page::Name> names;
+    names.reserve(named.size());
+    for (const PageNumber page : named) names.push_back(namer(copy_->table().digest(page)));
+    proto::Offer offer;
+    offer.set_id(++last_id_);
+    write_runs(named, *offer.mutable_pages());
+    write_runs(std::exchange(zeros, {}), *offer.mutable_zero_pages());
+    offer.set_names(write_names(names, gang_.name_bytes()));
+    offer.set_attempt(naming);
+    offer.set_urgent(priority_ == Priority::kUrgent);
+    counts_.set_offer_bytes(counts_.offer_bytes() + offer.ByteSizeLong());
+
+    const auto open = open_[offer.id()] = std::make_shared<Open>(named);
+    const auto accepted = co_await connection_->call<proto::Accepted>(offer, 10min);
+    open_.erase(offer.id());
+    bytes_per_offer_ += (open->bytes + offer.ByteSizeLong() - bytes_per_offer_) / 8;
+    counts_.set_found_on_host(counts_.found_on_host() + accepted.found_on_host());
+    counts_.set_found_in_rack(counts_.found_in_rack() + accepted.found_in_rack());
+    disturbed_ |= accepted.disturbed();
+
+    const dedup::Which changed = read_bitmap(accepted.changed(), named.size());
+    for (const uint32_t i : changed) {
+      flags_[named[i]] |= kUnsent | (std::ranges::count(open->deltas, i) != 0 ? kNoDelta : 0);
+      copy_->mark_stale(named[i]);
+    }
+    named = all_but(named, changed);
+    if (accepted.check() == as_text(copy_->table().check(named).bytes).substr(0, kCheckBytes)) co_return;
+  }
+  throw Error(Error::kCorrupt, "the destination keeps placing other pages than were offered");
+}
+
+Task<proto::Pulled> Offers::answer(const proto::Pull& pull, net::Call& call) {
+  const auto found = open_.find(pull.offer());
+  if (found == open_.end()) throw Error(Error::kInvalid, "that offer is not open");
+  const std::shared_ptr<Open> open = found->second;
+  dedup::Which no_delta;
+  for (size_t i = 0; i < open->pages.size(); ++i) {
+    if ((flags_[open->pages[i]] & kNoDelta) != 0) no_delta.push_back(i);
+  }
+  const page::Effort effort = gang_.compress() ? page::Effort::kCore : page::Effort::kNone;
+  const Gate::Pass pass = co_await packing_.enter();
+  auto reply = co_await compute().run(
+      [&] { return pack_pages(*copy_, open->pages, pull, call.payload.span(), no_delta, effort); },
+      priority_);
+
+  const dedup::Which deltas = read_bitmap(reply.body.deltas(), open->pages.size());
+  const size_t pages = deltas.size() + read_bitmap(reply.body.whole(), open->pages.size()).size();
+  open->pages_pulled += pages;
+  if (open->pages_pulled > open->pages.size()) throw Error(Error::kInvalid, "pages were pulled twice");
+  open->deltas.insert(open->deltas.end(), deltas.begin(), deltas.end());
+  open->bytes += reply.payload.size();
+  counts_.set_crossed(counts_.crossed() + pages);
+  counts_.set_crossed_as_delta(counts_.crossed_as_delta() + deltas.size());
+  counts_.set_page_bytes(counts_.page_bytes() + reply.payload.size());
+  call.reply_payload = std::move(reply.payload);
+  co_return std::move(reply.body);
+}
+
+Task<> Offers::all_accepted() {
+  co_await changed_.until([&] { return running_ == 0 || failure_; });
+  if (failure_) throw Error(*failure_);
+}
+
+void Offers::fail(Error error) {
+  if (!failure_) failure_ = std::move(error);
+  changed_.notify();
+}
+
+Task<> Offers::finish() {
+  co_await changed_.until([&] { return running_ == 0; }, now() + 3s);
+  counts_.set_wire_bytes(connection_->wire_bytes());
+  connection_->close("the move is over");
+  co_await changed_.until([&] { return running_ == 0; });
+  for (const auto& [id, open] : open_) {
+    counts_.set_lost_in_flight(counts_.lost_in_flight() + open->pages_pulled);
+  }
+}
+
+}  // namespace gangway::move

@@ -1,0 +1,77 @@
+#pragma once
+
+#include <map>
+
+#include "move/parcel.h"
+
+namespace gangway::move {
+
+// The source's side of getting pages across: it offers them, answers pulls, and knows which pages
+// the destination does not have as the table has them. Its user holds the copy's lock until
+// finish() has returned. Loop only.
+class Offers : public std::enable_shared_from_this<Offers> {
+ public:
+  using Filter = std::function<bool(PageNumber)>;
+
+  Offers(std::shared_ptr<guest::Copy> copy, proto::Gang gang, const rack::Member& member,
+         net::ConnectionPtr connection);
+
+  void set_priority(Priority priority) { priority_ = priority; }
+
+  // Offers, in order, each page that is due and that `chosen` accepts when its turn comes. Returns
+  // how many that was, while the last are still on their way.
+  Task<size_t> send(Filter chosen);
+  Task<> all_accepted();
+  size_t count_due() const;
+
+  // From now on send() and all_accepted() throw this. What has been offered can still be pulled.
+  void fail(Error error);
+  // Lets the open offers end, for a while, and then closes the connection.
+  Task<> finish();
+
+  Task<proto::Pulled> answer(const proto::Pull& pull, net::Call& call);
+
+  const proto::PageCounts& counts() const { return counts_; }
+  proto::PageCounts& counts() { return counts_; }
+  bool disturbed() const { return disturbed_; }
+
+ private:
+  enum Flag : uint8_t {
+    kUnsent = 1,    // the destination lacks what the table says
+    kOpen = 2,      // in an offer that has not been accepted yet
+    kOffered = 4,   // ever: so the destination's page may not be zero
+    kNoDelta = 8,   // a delta of it went wrong
+  };
+  struct Open {
+    std::vector<PageNumber> pages;
+    dedup::Which deltas;
+    size_t pages_pulled = 0;
+    size_t bytes = 0;
+  };
+
+  bool is_due(PageNumber page) const;
+  size_t pages_in_offer() const;
+  bool has_room() const;
+  Task<> offer(std::vector<PageNumber> batch);
+  Task<> offer_hashed(std::vector<PageNumber> named, std::vector<PageNumber> zeros);
+
+  const std::shared_ptr<guest::Copy> copy_;
+  const proto::Gang gang_;
+  const rack::Member& member_;
+  const net::ConnectionPtr connection_;
+  Priority priority_ = Priority::kNormal;
+
+  std::vector<uint8_t> flags_;
+  uint64_t last_id_ = 0;
+  std::map<uint64_t, std::shared_ptr<Open>> open_;
+  size_t running_ = 0;
+  double bytes_per_offer_;  // lately
+  std::optional<Error> failure_;
+  Signal changed_;
+  Gate packing_{32};
+
+  proto::PageCounts counts_;
+  bool disturbed_ = false;
+};
+
+}  // namespace gangway::move

@@ -1,0 +1,237 @@
+#include "move/receiver.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+namespace gangway::move {
+namespace {
+
+using net::Allow;
+using net::Call;
+
+constexpr size_t kMostOpenOffers = 64;
+constexpr size_t kLargestDeviceState = 128 * kMiB;
+constexpr std::array<uint8_t, kPageSize> kZeros{};
+
+std::shared_ptr<Receiver> receiver_of(const Call& call) {
+  const auto* session = std::any_cast<std::weak_ptr<Receiver>>(&call.connection->session);
+  auto receiver = session != nullptr ? session->lock() : nullptr;
+  if (!receiver) throw Error(Error::kConflict, "no move is using this connection");
+  return receiver;
+}
+
+}  // namespace
+
+Receiver::Receiver(Clerk& clerk, std::shared_ptr<dedup::Supply> supply,
+                   std::shared_ptr<guest::Copy> copy, net::ConnectionPtr source)
+    : clerk_(clerk),
+      supply_(std::move(supply)),
+      copy_(std::move(copy)),
+      source_(std::move(source)),
+      writer_(supply_->writer()),
+      image_(writer_, copy_->pages()),
+      handover_(clerk.self(), copy_->name(), copy_->instance(), copy_->instance()),
+      open_(copy_->pages()) {}
+
+void Receiver::route(net::Router& router) {
+  router.on<proto::Offer>(Allow::kHosts, [](auto& offer, Call& call) -> Task<proto::Accepted> {
+    const auto receiver = receiver_of(call);
+    co_return co_await receiver->accept(offer);
+  });
+  router.on<proto::Prepare>(Allow::kHosts, [](auto&, Call& call) -> Task<proto::Done> {
+    const auto receiver = receiver_of(call);
+    co_await receiver->prepare();
+    co_return proto::Done();
+  });
+  router.on<proto::Pausing>(Allow::kHosts, [](auto&, Call& call) -> Task<proto::Done> {
+    receiver_of(call)->start_sweep();
+    co_return proto::Done();
+  });
+  router.on<proto::Seal>(Allow::kHosts, [](auto& seal, Call& call) -> Task<proto::Done> {
+    const auto receiver = receiver_of(call);
+    co_await receiver->seal(seal, call.payload);
+    co_return proto::Done();
+  });
+}
+
+void Receiver::begin() {
+  source_->session = weak_from_this();
+  setting_up_.start([copy = copy_]() -> Task<> {
+    co_await copy->fault_in();
+    co_await copy->scan(Priority::kNormal);  // the first is slow
+  });
+  spawn("watching a move's source", [source = source_, weak = weak_from_this()]() -> Task<> {
+    const std::string reason = co_await source->watch();
+    if (const auto self = weak.lock()) self->cancel("lost the source: " + reason);
+  });
+}
+
+Task<Verdict> Receiver::run() {
+  co_await changed_.until([&] { return handover_.is_sealed() || handover_.has_given_up(); });
+  const Verdict verdict = co_await clerk_.settle(handover_);
+  std::optional<Error> error;
+  if (verdict == Verdict::kRun) {
+    error = co_await attempt(blocking().run([&] { copy_->process().resume(); }, Priority::kUrgent));
+  }
+  settled_ = true;
+  changed_.notify();
+  if (error) throw Error(*error);
+  co_return verdict;
+}
+
+void Receiver::cancel(std::string reason) {
+  handover_.give_up(proto::MoveRecord::FAULT, std::move(reason));
+  changed_.notify();
+}
+
+// ---- Pages
+
+Task<proto::Accepted> Receiver::accept(const proto::Offer& offer) {
+  if (handover_.has_given_up()) throw Error(Error::kConflict, "the move is over");
+  const auto named = read_runs(offer.pages(), copy_->pages(), vault::kMostPagesInFrame);
+  const auto zeros = read_runs(offer.zero_pages(), copy_->pages(), kMostZerosInOffer);
+  const auto is_open = [&](PageNumber page) -> bool { return open_[page]; };
+  if (sealing_ || open_offers_ >= kMostOpenOffers || std::ranges::any_of(named, is_open) ||
+      std::ranges::any_of(zeros, is_open)) {
+    throw Error(Error::kInvalid, "an offer came out of turn");
+  }
+  if (pausing_) {
+    // The sweep may already have passed them.
+    suspect_.insert(suspect_.end(), named.begin(), named.end());
+    suspect_.insert(suspect_.end(), zeros.begin(), zeros.end());
+  }
+  for (const PageNumber page : zeros) {
+    copy_->place(page, kZeros, {});
+    image_.set(page, {});
+  }
+
+  proto::Accepted accepted;
+  const auto get = [&]() -> Task<> { accepted = co_await gather(offer, named); };
+  for (const PageNumber page : named) open_[page] = true;
+  ++open_offers_;
+  const auto error = co_await attempt(get());
+  --open_offers_;
+  for (const PageNumber page : named) open_[page] = false;
+  if (error) {
+    broken_ = true;  // the guest and its image may now disagree
+    throw Error(*error);
+  }
+  co_return accepted;
+}
+
+Task<proto::Accepted> Receiver::gather(const proto::Offer& offer, std::vector<PageNumber> pages) {
+  dedup::Errand errand{
+      .copy = copy_,
+      .image = image_,
+      .namer = supply_->namer(*copy_, offer.attempt()),
+      .priority = offer.urgent() ? Priority::kUrgent : Priority::kNormal,
+      .repeated = offer.attempt() > 0,
+      .names = read_names(offer.names(), supply_->gang().name_bytes(), pages.size()),
+      .pages = std::move(pages),
+      .abandoned = [this] { return handover_.has_given_up() || supply_->stopped(); }};
+  errand.pull = [&](dedup::Which which) { return pull(offer.id(), errand, std::move(which)); };
+  dedup::Gathering gathering(*supply_, errand);
+  const dedup::Gathering::Result result = co_await gathering.run();
+
+  proto::Accepted accepted;
+  accepted.set_changed(write_bitmap(result.changed));
+  const page::Digest check = copy_->table().check(all_but(errand.pages, result.changed));
+  accepted.set_check(check.bytes.data(), kCheckBytes);
+  accepted.set_found_on_host(result.found_on_host);
+  accepted.set_found_in_rack(result.found_in_rack);
+  accepted.set_disturbed(result.disturbed);
+  co_return accepted;
+}
+
+Task<std::vector<dedup::Crossed>> Receiver::pull(uint64_t offer, const dedup::Errand& errand,
+                                                 dedup::Which which) {
+  const bool deltas = supply_->gang().compress() && std::ranges::any_of(which, [&](uint32_t i) {
+                        return !copy_->table().digest(errand.pages[i]).is_zero();
+                      });
+  const auto make_request = [&] { return request_pages(errand, which, deltas); };
+  auto request = deltas ? co_await compute().run(make_request, errand.priority) : make_request();
+  request.body.set_offer(offer);
+  const auto reply = co_await source_->call_with<proto::Pulled>(request.body, request.payload, 10min);
+  co_return co_await compute().run([&] { return unpack_pages(errand, which, reply); }, errand.priority);
+}
+
+// ---- The pause
+
+Task<> Receiver::prepare() {
+  co_await setting_up_.join();
+  Group all;
+  all.start(image_.sync());
+  // No guest is paused for a move that the store could not decide.
+  all.start([&]() -> Task<> {
+    const auto record = co_await clerk_.insist(Clerk::confirmation_of(copy_->name()));
+    if (!record || record->move().id() != copy_->instance()) {
+      throw Error(Error::kConflict, "the move has been aborted");
+    }
+  });
+  co_await all.join();
+}
+
+void Receiver::start_sweep() {
+  if (std::exchange(pausing_, true)) return;
+  for (PageNumber page = 0; open_offers_ > 0 && page < open_.size(); ++page) {
+    if (open_[page]) suspect_.push_back(page);
+  }
+  sweeping_.start([self = shared_from_this()]() -> Task<> {
+    const auto differing = co_await self->copy_->table().sweep(self->copy_->memory(), Priority::kUrgent);
+    self->suspect_.insert(self->suspect_.end(), differing.begin(), differing.end());
+  });
+}
+
+Task<> Receiver::seal(const proto::Seal& seal, Buffer packed_state) {
+  if (!pausing_ || open_offers_ > 0 || broken_ || std::exchange(sealing_, true) ||
+      seal.device_state_bytes() > kLargestDeviceState) {
+    throw Error(Error::kInvalid, "the seal came out of turn");
+  }
+  const std::string device_state(as_text(page::decompress(packed_state, seal.device_state_bytes()).span()));
+  proto::Image image;
+  Group both;
+  both.start([&]() -> Task<> { image = co_await image_.finish(device_state); });
+  both.start(verify(seal, device_state));
+  co_await both.join();
+
+  image.set_root(seal.root());
+  image.set_restorable(!guest::writes_to_disk(copy_->definition()));
+  if (!handover_.verified(std::move(image))) throw Error(Error::kConflict, "the move is over");
+  changed_.notify();
+  co_await changed_.until([&] { return settled_; });
+}
+
+Task<> Receiver::verify(const proto::Seal& seal, const std::string& device_state) {
+  const page::Digest root = co_await copy_->table().root(as_bytes(device_state), Priority::kUrgent);
+  if (as_text(root.bytes) != seal.root()) {
+    throw Error(Error::kCorrupt, "its root differs from the source's");
+  }
+  // Loading the device state may write to memory, and the sweep may be past the place by then.
+  co_await blocking().run([&] { copy_->process().load_device_state(device_state); }, Priority::kUrgent);
+  co_await copy_->scan(Priority::kUrgent);
+  co_await sweeping_.join();
+  for (const PageNumber page : suspect_) copy_->mark_stale(page);
+
+  const std::vector<PageNumber> wrong = co_await copy_->check_stale();
+  if (!wrong.empty()) {
+    spdlog::warn("{} pages of {} changed after they had arrived; repairing them", wrong.size(), copy_->name());
+  }
+  co_await vault::for_each_frame(wrong.size(), [&](size_t i) { return repair(wrong[i]); });
+}
+
+Task<> Receiver::repair(PageNumber page) {
+  const MutableBytes memory = page::page_at(copy_->memory(), page);
+  if (const vault::Location location = image_.location(page)) {
+    const vault::Frame frame = co_await writer_->log()->read(location.frame());
+    const Buffer stored = co_await compute().run([&] { return frame.unpack(vault::Kind::kPages); }, Priority::kUrgent);
+    page::copy_page(page::page_at(stored.span(), location.slot()), memory);
+  } else {
+    page::copy_page(kZeros, memory);
+  }
+  if (page::tag_of(memory.data()) != copy_->table().tag(page)) {
+    throw Error(Error::kCorrupt, "page {} is wrong in memory and in the vault", page);
+  }
+}
+
+}  // namespace gangway::move

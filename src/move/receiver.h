@@ -1,0 +1,53 @@
+#pragma once
+
+#include "move/clerk.h"
+#include "move/parcel.h"
+
+namespace gangway::move {
+
+// The destination's end of one move. Loop only.
+class Receiver : public std::enable_shared_from_this<Receiver> {
+ public:
+  // `copy` was started empty, and its instance id is the move's.
+  Receiver(Clerk& clerk, std::shared_ptr<dedup::Supply> supply, std::shared_ptr<guest::Copy> copy,
+           net::ConnectionPtr source);
+  static void route(net::Router& router);
+
+  // Takes the source's calls from now on.
+  void begin();
+  // With kRun the guest is running here. With kEnd it is the caller's to destroy. It does not return
+  // while the outcome is unknown.
+  Task<Verdict> run();
+  void cancel(std::string reason);
+
+ private:
+  Task<proto::Accepted> accept(const proto::Offer& offer);
+  Task<proto::Accepted> gather(const proto::Offer& offer, std::vector<PageNumber> pages);
+  Task<std::vector<dedup::Crossed>> pull(uint64_t offer, const dedup::Errand& errand, dedup::Which which);
+  Task<> prepare();
+  void start_sweep();
+  Task<> seal(const proto::Seal& seal, Buffer packed_state);
+  Task<> verify(const proto::Seal& seal, const std::string& device_state);
+  Task<> repair(PageNumber page);
+
+  Clerk& clerk_;
+  const std::shared_ptr<dedup::Supply> supply_;
+  const std::shared_ptr<guest::Copy> copy_;
+  const net::ConnectionPtr source_;
+  const std::shared_ptr<vault::Writer> writer_;
+  vault::ImageDraft image_;
+  Handover handover_;
+  Signal changed_;
+
+  Group setting_up_;
+  std::vector<bool> open_;  // pages in offers that are being gathered
+  size_t open_offers_ = 0;
+  bool broken_ = false;
+  bool pausing_ = false;
+  bool sealing_ = false;
+  Group sweeping_;
+  std::vector<PageNumber> suspect_;  // to be checked again at the seal
+  bool settled_ = false;
+};
+
+}  // namespace gangway::move

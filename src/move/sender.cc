@@ -1,0 +1,292 @@
+#include "move/sender.h"
+
+#include <spdlog/spdlog.h>
+
+namespace gangway::move {
+namespace {
+
+using proto::AskGrant;
+using proto::MoveRecord;
+
+constexpr Duration kPreparationLasts = 300ms;
+constexpr Duration kSlowingRenewed = 500ms;
+constexpr double kSweepBytesPerSecond = 50e9;  // only a guess at what is worth another round
+
+bool any_page(PageNumber) { return true; }
+
+// Runs `work`, and `chore` beside it again and again, each time after the rest that it returns.
+Task<> with_chore(Task<> work, std::function<Task<Duration>()> chore) {
+  bool done = false;
+  Signal finished;
+  Group beside;
+  beside.start([&]() -> Task<> {
+    while (!done) {
+      const Duration rest = co_await chore();
+      co_await finished.until([&] { return done; }, now() + rest);
+    }
+  });
+  const auto error = co_await attempt(std::move(work));
+  done = true;
+  finished.notify();
+  co_await beside.join();
+  if (error) throw Error(*error);
+}
+
+}  // namespace
+
+Sender::Sender(Clerk& clerk, rack::Member& member, std::shared_ptr<guest::Copy> copy,
+               proto::MoveOrder order)
+    : clerk_(clerk),
+      member_(member),
+      copy_(std::move(copy)),
+      order_(std::move(order)),
+      label_(fmt::format("guest={} drain={} move={:016x}", order_.guest(), order_.gang(), order_.id())),
+      handover_(clerk.self(), order_.guest(), order_.id(), copy_->instance()) {}
+
+void Sender::route(net::Router& router) {
+  router.on<proto::Pull>(net::Allow::kHosts, [](auto& pull, net::Call& call) -> Task<proto::Pulled> {
+    const auto* session = std::any_cast<std::weak_ptr<Offers>>(&call.connection->session);
+    const std::shared_ptr<Offers> offers = session != nullptr ? session->lock() : nullptr;
+    if (!offers) throw Error(Error::kDenied, "no move is using this connection");
+    co_return co_await offers->answer(pull, call);
+  });
+}
+
+Task<Verdict> Sender::run() {
+  gang_ = co_await member_.gang(order_.gang());
+  max_pause_ = std::chrono::microseconds(gang_.max_pause_us());
+  proto::ChangeGuest open;
+  open.set_guest(order_.guest());
+  open.mutable_open()->set_id(order_.id());
+  open.mutable_open()->set_instance(copy_->instance());
+  open.mutable_open()->set_gang(order_.gang());
+  open.mutable_open()->set_destination(order_.destination());
+  const auto record = co_await clerk_.insist(open);
+  if (!record || record->move().id() != order_.id()) {
+    throw Error(Error::kConflict, "the ledger would not open the move");
+  }
+
+  opened_ = true;
+  copy_->leaving = true;
+  const Gate::Pass pass = co_await copy_->lock();
+  if (const auto error = co_await attempt(transfer())) {
+    fail(error->kind() == Error::kNoRoom ? MoveRecord::NO_ROOM : MoveRecord::FAULT, *error);
+  }
+  if (handover_.alone() == Verdict::kRun) co_await resume();
+  if (offers_ && !handover_.is_sealed()) co_await offers_->finish();
+  const Verdict verdict = co_await clerk_.settle(handover_);
+  if (verdict == Verdict::kRun) co_await resume();
+  if (offers_ && handover_.is_sealed()) co_await offers_->finish();
+  copy_->leaving = false;
+  co_await attempt(account(verdict));
+  if (verdict == Verdict::kRun && paused_at_) throw Error(Error::kFailed, "it would not resume");
+  co_return verdict;
+}
+
+void Sender::cancel(std::string reason) {
+  fail(MoveRecord::CANCELLED, Error(Error::kConflict, "{}", reason));
+}
+
+void Sender::fail(MoveRecord::Blame blame, const Error& error) {
+  handover_.give_up(blame, error.what());
+  if (!failure_) failure_ = error;
+  if (offers_) offers_->fail(error);
+}
+
+Task<> Sender::transfer() {
+  co_await connect();
+  co_await send_cold_pages();
+  co_await with_chore(converge(), [&]() -> Task<Duration> {
+    if (slowing_ > 0) co_await blocking().run([&, share = slowing_] { copy_->process().slow_down(share); });
+    co_return kSlowingRenewed / 5;
+  });
+  co_await pause_and_seal();
+}
+
+Task<> Sender::connect() {
+  connection_ = co_await member_.network().dial(order_.destination(), order_.destination_address());
+  pacer_ = rack::Pacer::attach(member_, *connection_);
+  offers_ = std::make_shared<Offers>(copy_, gang_, member_, connection_);
+  connection_->session = std::weak_ptr(offers_);
+  if (failure_) throw Error(*failure_);
+
+  proto::BeginMove begin;
+  begin.set_id(order_.id());
+  begin.set_guest(order_.guest());
+  set_urgency(AskGrant::CATCHING_UP);
+  co_await connection_->call<proto::Done>(begin);
+  set_urgency(AskGrant::BULK);
+}
+
+// First the pages that were hashed ahead of time, by when it is clear which of the others are hot.
+Task<> Sender::send_cold_pages() {
+  co_await copy_->scan(Priority::kNormal);
+  const auto send = [&]() -> Task<> {
+    co_await offers_->send([&](PageNumber page) { return !copy_->is_stale(page); });
+    co_await offers_->send([&](PageNumber page) { return !copy_->is_hot(page); });
+    co_await offers_->all_accepted();
+  };
+  bool first = true;
+  co_await with_chore(send(), [&]() -> Task<Duration> {
+    const Time began = now();
+    if (!std::exchange(first, false)) co_await copy_->scan(Priority::kNormal);
+    co_return std::max<Duration>(200ms, 20 * (now() - began));
+  });
+  account_.set_rounds(1);
+}
+
+Task<> Sender::converge() {
+  set_urgency(AskGrant::CATCHING_UP);
+  Convergence convergence(max_pause_, from_seconds(copy_->memory().size() / kSweepBytesPerSecond));
+  // The destination gets ready while the rounds go on, or the guest would run ahead meanwhile.
+  Group preparing;
+  std::optional<Time> prepared;
+  const auto prepare = [&]() -> Task<> {
+    co_await connection_->call<proto::Done>(proto::Prepare(), 10min);
+    prepared = now();
+  };
+  const auto rounds = [&]() -> Task<> {
+    co_await copy_->scan(Priority::kUrgent);
+    while (!preparing.failed()) {
+      if (preparing.running() == 0 && (!prepared || now() > *prepared + kPreparationLasts / 2)) {
+        preparing.start(prepare);
+      }
+      const Time began = now();
+      const size_t sent = co_await offers_->send(any_page);
+      co_await offers_->all_accepted();
+      const Duration took = now() - began;
+      if (sent < 64) {
+        const auto ready = [&] { return preparing.running() == 0; };
+        for (int i = 0; i < 10 && !ready(); ++i) co_await sleep(1ms);
+      }
+      co_await copy_->scan(Priority::kUrgent);
+      account_.set_rounds(account_.rounds() + 1);
+
+      const size_t left = offers_->count_due();
+      const Convergence::Step step = convergence.after_round(sent, took, left);
+      spdlog::debug("round of {} pages in {}, {} left: {}", sent, format_duration(took), left, label_);
+      slowing_ = convergence.slowing();
+      if (slowing_ > account_.slowed()) {
+        account_.set_slowed(slowing_);
+        account_.set_slowed_reason(fmt::format("it wrote {}/s, faster than its move could send",
+                                               format_bytes(copy_->dirty_bytes_per_second())));
+      }
+      if (step == Convergence::Step::kPause && prepared && now() < *prepared + kPreparationLasts) break;
+      if (step == Convergence::Step::kGiveUp) {
+        fail(MoveRecord::PAUSE,
+             Error(Error::kFailed, "even at a standstill its last pages would take {}",
+                   format_duration(convergence.last_estimate())));
+        throw Error(*failure_);
+      }
+    }
+  };
+  const auto error = co_await attempt(rounds());
+  if (error && preparing.running() > 0) {
+    fail(error->kind() == Error::kNoRoom ? MoveRecord::NO_ROOM : MoveRecord::FAULT, *error);
+    co_await offers_->finish();
+  }
+  co_await preparing.join();
+  if (error) throw Error(*error);
+}
+
+Task<> Sender::pause_and_seal() {
+  if (failure_) throw Error(*failure_);
+  co_await copy_->table().root({}, Priority::kUrgent);  // so that little is left to do
+  set_urgency(AskGrant::PAUSED);
+  paused_at_ = now();
+  const Time deadline = *paused_at_ + max_pause_ * 9 / 10;
+  const Error overrun(Error::kFailed, "its pause would have been longer than {}", format_duration(max_pause_));
+  co_await blocking().run([&] { copy_->process().pause(); }, Priority::kUrgent);
+  connection_->tell(proto::Pausing());
+
+  std::string device_state;
+  Buffer packed;
+  Group both;
+  both.start(send_last_pages());
+  both.start(blocking().run(
+      [&] {
+        device_state = copy_->process().save_device_state();
+        packed = page::compress(Buffer::copy_of(as_bytes(device_state)), page::Effort::kCore);
+      },
+      Priority::kUrgent));
+  co_await with_chore(both.join(), [&]() -> Task<Duration> {
+    if (now() >= deadline) fail(MoveRecord::PAUSE, overrun);
+    co_return now() < deadline ? deadline - now() : 1h;
+  });
+
+  const page::Digest root = co_await copy_->table().root(as_bytes(device_state), Priority::kUrgent);
+  proto::Seal seal;
+  seal.set_root(std::string(as_text(root.bytes)));
+  seal.set_device_state_bytes(device_state.size());
+  if (!handover_.seal()) throw Error(*failure_);
+  const Time sealed = now();
+  try {
+    co_await connection_->call_with<proto::Done>(seal, packed, deadline - now());
+    account_.set_pause_us(to_microseconds(now() - *paused_at_));
+  } catch (const Error&) {
+    if (now() >= deadline) fail(MoveRecord::PAUSE, overrun);
+    throw;
+  }
+  spdlog::debug("sealed after {}, decided {} later: {}", format_duration(sealed - *paused_at_),
+                format_duration(now() - sealed), label_);
+}
+
+// Tracking says where to start. Only the sweep says that nothing is left.
+Task<> Sender::send_last_pages() {
+  std::vector<PageNumber> differing;
+  Group both;
+  both.start([&]() -> Task<> { differing = co_await copy_->table().sweep(copy_->memory(), Priority::kUrgent); });
+  both.start([&]() -> Task<> {
+    co_await copy_->scan(Priority::kUrgent);
+    co_await offers_->send(any_page);
+    co_await offers_->all_accepted();
+  });
+  co_await both.join();
+
+  size_t surprises = 0;
+  for (const PageNumber page : differing) {
+    if (page::tag_of(page::page_at(copy_->memory(), page).data()) == copy_->table().tag(page)) continue;
+    copy_->mark_stale(page);
+    ++surprises;
+  }
+  offers_->counts().set_found_by_sweep(surprises);
+  while (co_await offers_->send(any_page) > 0) co_await offers_->all_accepted();
+}
+
+Task<> Sender::resume() {
+  const auto error = co_await attempt(blocking().run(
+      [&] {
+        if (slowing_ > 0) copy_->process().slow_down(0);
+        if (paused_at_) copy_->process().resume();
+      },
+      Priority::kUrgent));
+  if (error) co_return spdlog::error("resuming {}: {}", label_, error->what());
+  if (paused_at_) account_.set_pause_us(to_microseconds(now() - *paused_at_));
+  paused_at_.reset();
+  slowing_ = 0;
+}
+
+void Sender::set_urgency(AskGrant::Urgency urgency) {
+  pacer_->set_urgency(urgency);
+  offers_->set_priority(urgency == AskGrant::BULK ? Priority::kNormal : Priority::kUrgent);
+}
+
+Task<> Sender::account(Verdict verdict) {
+  if (paused_at_ && account_.pause_us() == 0) account_.set_pause_us(to_microseconds(now() - *paused_at_));
+  if (offers_) {
+    *account_.mutable_pages() = offers_->counts();
+    account_.set_disturbed(offers_->disturbed());
+  }
+  if (verdict == Verdict::kRun || (failure_ && !handover_.is_sealed())) {
+    spdlog::warn("aborted: {}: {}", failure_ ? failure_->what() : "by another", label_);
+  } else {
+    spdlog::info("moved to {} in {} rounds, paused for {} ms: {}", order_.destination(), account_.rounds(),
+                 account_.pause_us() / 1000, label_);
+  }
+  proto::AccountForMove entry;
+  entry.set_id(order_.id());
+  *entry.mutable_account() = account_;
+  co_await clerk_.ledger().account_for(entry);
+}
+
+}  // namespace gangway::move

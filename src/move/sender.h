@@ -1,0 +1,54 @@
+#pragma once
+
+#include "move/clerk.h"
+#include "move/convergence.h"
+#include "move/offers.h"
+#include "rack/pacer.h"
+
+namespace gangway::move {
+
+// The source's end of one move, from opening it to knowing its outcome. Loop only.
+class Sender {
+ public:
+  Sender(Clerk& clerk, rack::Member& member, std::shared_ptr<guest::Copy> copy, proto::MoveOrder order);
+  static void route(net::Router& router);
+
+  // With kRun the guest is running here. With kEnd it is the caller's to destroy. It does not return
+  // while the outcome is unknown.
+  Task<Verdict> run();
+  bool has_opened() const { return opened_; }
+  void cancel(std::string reason);
+
+ private:
+  Task<> transfer();
+  Task<> connect();
+  Task<> send_cold_pages();
+  Task<> converge();
+  Task<> pause_and_seal();
+  Task<> send_last_pages();
+  Task<> resume();
+  void fail(proto::MoveRecord::Blame blame, const Error& error);
+  void set_urgency(proto::AskGrant::Urgency urgency);
+  Task<> account(Verdict verdict);
+
+  Clerk& clerk_;
+  rack::Member& member_;
+  const std::shared_ptr<guest::Copy> copy_;
+  const proto::MoveOrder order_;
+  const std::string label_;  // for logs
+  proto::Gang gang_;
+  Duration max_pause_{};
+  Handover handover_;
+  bool opened_ = false;
+
+  net::ConnectionPtr connection_;
+  std::shared_ptr<rack::Pacer> pacer_;
+  std::shared_ptr<Offers> offers_;
+  std::optional<Error> failure_;
+
+  double slowing_ = 0;
+  std::optional<Time> paused_at_;
+  proto::MoveAccount account_;
+};
+
+}  // namespace gangway::move

@@ -1,0 +1,74 @@
+#pragma once
+
+#include <compare>
+#include <optional>
+#include <vector>
+
+#include "page/digest.h"
+
+namespace gangway::vault {
+
+using LogId = uint64_t;
+constexpr size_t kBlockSize = 4096;
+constexpr size_t kMostPagesInFrame = 256;
+constexpr size_t kLargestFrame = 24 * kMiB;
+
+// Where a frame lies in its log.
+struct Extent {
+  uint64_t bits = 0;  // 40 for the first block, 16 for the number of blocks, 8 that are zero
+
+  static Extent at(uint64_t offset, uint64_t size) {
+    return {offset / kBlockSize << 24 | size / kBlockSize << 8};
+  }
+  uint64_t offset() const { return (bits >> 24) * kBlockSize; }
+  uint64_t size() const { return (bits >> 8 & 0xffff) * kBlockSize; }
+  uint64_t end() const { return offset() + size(); }
+  auto operator<=>(const Extent&) const = default;
+};
+
+// Where a page lies in its log. The page of zeros lies nowhere.
+struct Location {
+  uint64_t bits = 0;  // an Extent's, with the page's index in the last 8
+
+  static Location in(Extent frame, size_t slot) { return {frame.bits | slot}; }
+  Extent frame() const { return {bits & ~uint64_t{0xff}}; }
+  size_t slot() const { return bits & 0xff; }
+  explicit operator bool() const { return bits != 0; }
+  auto operator<=>(const Location&) const = default;
+};
+
+enum class Kind : uint8_t { kPages, kMap, kManifest };
+
+// How a frame's pages came to this host.
+enum class Origin : uint8_t {
+  kRack,                // from inside the rack
+  kCore,                // across the core
+  kCoreAfterLostHost,   // across the core, in the place of a host that was lost
+  kCoreAfterDamage,     // across the core, because a stored copy was damaged
+};
+
+// The unit that a log stores, mirrors and checks: compressed bytes, padded to whole blocks. Cheap
+// to copy, and never changed. Any thread.
+class Frame {
+ public:
+  struct Label {
+    Kind kind = Kind::kPages;
+    Origin origin = Origin::kRack;
+    std::vector<page::Name> names;  // of its pages
+    size_t size = 0;                // of the whole frame; set by Frame
+  };
+
+  static Frame make(LogId log, const Label& label, Bytes packed, size_t plain_size);
+  static Frame check(LogId log, Buffer bytes);  // throws Error::kCorrupt
+  // From a frame's first block alone; nothing if that is not what it is.
+  static std::optional<Label> read_label(LogId log, Bytes first_block);
+
+  const Buffer& bytes() const { return bytes_; }
+  Buffer unpack(Kind expected) const;  // throws Error::kCorrupt
+
+ private:
+  explicit Frame(Buffer bytes) : bytes_(std::move(bytes)) {}
+  Buffer bytes_;
+};
+
+}  // namespace gangway::vault

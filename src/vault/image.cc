@@ -1,0 +1,138 @@
+#include "vault/image.h"
+
+#include <algorithm>
+
+#include "base/pool.h"
+#include "page/compression.h"
+
+namespace gangway::vault {
+namespace {
+
+constexpr size_t kEntrySize = sizeof(PageNumber) + sizeof(Location);
+constexpr size_t kEntriesInMap = 16384;
+constexpr uint64_t kMostPages = uint64_t{1} << 30;
+
+}  // namespace
+
+ImageDraft::ImageDraft(std::shared_ptr<Writer> writer, size_t pages)
+    : writer_(std::move(writer)), locations_(pages) {
+  manifest_.set_pages(pages);
+}
+
+void ImageDraft::set(PageNumber page, Location location) {
+  locations_[page] = location;
+  std::array<uint8_t, kEntrySize> entry{};
+  store_at(entry.data(), page);
+  store_at(entry.data() + sizeof page, location);
+  unwritten_ += as_text(entry);
+  if (unwritten_.size() >= kEntriesInMap * kEntrySize) write_map();
+}
+
+void ImageDraft::write_map() {
+  if (unwritten_.empty()) return;
+  manifest_.add_maps(append(Kind::kMap, unwritten_).bits);
+  unwritten_.clear();
+}
+
+Extent ImageDraft::append(Kind kind, std::string_view plain) {
+  const Buffer packed = page::compress(Buffer::copy_of(as_bytes(plain)), page::Effort::kQuick);
+  return writer_->append(
+      Frame::make(writer_->log()->id(), {.kind = kind}, packed.span(), plain.size()));
+}
+
+Task<> ImageDraft::sync() {
+  write_map();
+  co_await writer_->sync();
+  check_nothing_lost();
+}
+
+Task<proto::Image> ImageDraft::finish(std::string device_state) {
+  write_map();
+  manifest_.set_device_state(std::move(device_state));
+  proto::Image image;
+  image.set_gang(writer_->log()->gang());
+  image.set_log(writer_->log()->id());
+  image.set_manifest(append(Kind::kManifest, manifest_.SerializeAsString()).bits);
+  for (std::string& host : co_await writer_->sync()) image.add_hosts(std::move(host));
+  check_nothing_lost();
+  if (writer_->lost().contains({image.manifest()})) throw Error(Error::kCorrupt, "the manifest was lost");
+  co_return image;
+}
+
+void ImageDraft::check_nothing_lost() const {
+  const std::set<Extent>& lost = writer_->lost();
+  if (lost.empty()) return;
+  if (std::ranges::any_of(locations_, [&](Location at) { return lost.contains(at.frame()); }) ||
+      std::ranges::any_of(manifest_.maps(), [&](uint64_t map) { return lost.contains({map}); })) {
+    throw Error(Error::kCorrupt, "stored pages were damaged while the vault had no mirror");
+  }
+}
+
+Image::FrameSource Image::frames_of(std::shared_ptr<Log> log) {
+  return [log = std::move(log)](Extent extent) { return log->read(extent); };
+}
+
+Task<Image> Image::open(proto::Image image, FrameSource source) {
+  Image opened;
+  const Buffer manifest = (co_await source({image.manifest()})).unpack(Kind::kManifest);
+  if (!opened.manifest_.ParseFromArray(manifest.data(), manifest.size()) ||
+      opened.manifest_.pages() > kMostPages) {
+    throw Error(Error::kCorrupt, "an image's manifest is malformed");
+  }
+  opened.frames_.insert({image.manifest()});
+  opened.locations_.resize(opened.manifest_.pages());
+  for (const uint64_t extent : opened.manifest_.maps()) {
+    opened.frames_.insert({extent});
+    const Buffer map = (co_await source({extent})).unpack(Kind::kMap);
+    for (size_t at = 0; at + kEntrySize <= map.size(); at += kEntrySize) {
+      const auto page = load<PageNumber>(map.data() + at);
+      if (page >= opened.pages()) throw Error(Error::kCorrupt, "an image's map is malformed");
+      opened.locations_[page] = load<Location>(map.data() + at + sizeof page);
+    }
+  }
+  co_await compute().run([&] {
+    Extent last;
+    for (const Location location : opened.locations_) {
+      if (location && location.frame() != last) opened.frames_.insert(last = location.frame());
+    }
+  });
+  opened.source_ = std::move(source);
+  co_return opened;
+}
+
+Task<> Image::read(PageNumber first, MutableBytes into) const {
+  GANGWAY_CHECK(first + into.size() / kPageSize <= pages());
+  std::vector<std::pair<Extent, std::vector<PageNumber>>> frames;
+  co_await compute().run([&] {
+    std::map<Extent, std::vector<PageNumber>> users;
+    for (PageNumber i = 0; i < into.size() / kPageSize; ++i) {
+      if (const Location location = locations_[first + i]) users[location.frame()].push_back(i);
+    }
+    frames.assign(std::make_move_iterator(users.begin()), std::make_move_iterator(users.end()));
+  });
+  co_await for_each_frame(frames.size(), [&](size_t index) -> Task<> {
+    const Frame frame = co_await source_(frames[index].first);
+    co_await compute().run([&] {
+      const Buffer stored = frame.unpack(Kind::kPages);
+      for (const PageNumber i : frames[index].second) {
+        const size_t slot = locations_[first + i].slot();
+        if (slot >= stored.size() / kPageSize) throw Error(Error::kCorrupt, "a map is malformed");
+        page::copy_page(page::page_at(stored.span(), slot), page::page_at(into, i));
+      }
+    });
+  });
+}
+
+Task<> for_each_frame(size_t count, std::function<Task<>(size_t)> visit) {
+  constexpr int kAtOnce = 8;
+  size_t next = 0;
+  Group lanes;
+  for (int lane = 0; lane < kAtOnce; ++lane) {
+    lanes.start([&]() -> Task<> {
+      while (next < count && !lanes.failed()) co_await visit(next++);
+    });
+  }
+  co_await lanes.join();
+}
+
+}  // namespace gangway::vault

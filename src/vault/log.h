@@ -1,0 +1,58 @@
+#pragma once
+
+#include <deque>
+#include <set>
+
+#include "base/async.h"
+#include "base/file.h"
+#include "vault/frame.h"
+
+namespace gangway::vault {
+
+// One file of frames. A log and its mirrors hold the same frames at the same offsets, though each
+// may lack some. Loop only.
+class Log : public std::enable_shared_from_this<Log> {
+ public:
+  Log(Path path, std::string gang, LogId id) : path_(std::move(path)), gang_(std::move(gang)), id_(id) {}
+
+  const std::string& gang() const { return gang_; }
+  LogId id() const { return id_; }
+
+  // Queues a frame for the disk. If the disk refuses it, it stays in memory and is tried again;
+  // meanwhile room() and sync() throw the reason.
+  void put(Extent extent, Frame frame);
+  Task<> room();  // waits while much is queued
+  Task<> sync();  // all that has been put
+
+  Task<Frame> read(Extent extent);  // throws Error::kCorrupt
+  // The label of every frame, by a search of the whole file.
+  Task<std::vector<std::pair<Extent, Frame::Label>>> list();
+
+  // Give space back. A crash may leave either undone, and nothing worse.
+  Task<> keep_only(std::set<Extent> needed);
+  Task<> remove();
+
+ private:
+  using Write = std::pair<Extent, Frame>;
+
+  Task<> open(bool create);
+  Task<> write_queue();
+  void write(const std::vector<Write>& writes);
+  Task<> flushed(uint64_t frames);
+
+  const Path path_;
+  const std::string gang_;
+  const LogId id_;
+  Gate opening_;
+  File file_;
+  uint64_t allocated_ = 0;  // the writing thread's
+
+  std::deque<Write> queue_;
+  size_t queued_bytes_ = 0;
+  uint64_t frames_written_ = 0;
+  std::optional<Error> failure_;
+  bool broken_ = false;  // for good: removed, or a sync has failed
+  Signal progress_;
+};
+
+}  // namespace gangway::vault

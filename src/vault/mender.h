@@ -1,0 +1,40 @@
+#pragma once
+
+#include "vault/image.h"
+
+namespace gangway::vault {
+
+// Reads an image's frames from this host's log, and gets each that is missing or damaged from
+// another holder and stores it. That is how an image is copied, and how it is repaired. Loop only.
+class Mender {
+ public:
+  Mender(Vault& vault, rack::Member& member, proto::Image image, std::vector<proto::HostRecord> holders);
+  ~Mender();
+
+  // Throws Error::kCorrupt if every holder says that it lacks the frame, and Error::kUnknown if one
+  // could not be asked.
+  Task<Frame> read(Extent extent);
+  Task<Image> open();  // its reads go through this object
+  // Returns once this host has the whole image, synced.
+  Task<> make_whole();
+
+  size_t frames_fetched() const { return fetched_; }
+
+ private:
+  struct Holder {
+    proto::HostRecord host;
+    net::ConnectionPtr connection;
+    bool dialled = false;
+  };
+  Task<Frame> fetch(Holder& holder, Extent extent);
+
+  rack::Member& member_;
+  const proto::Image image_;
+  const std::shared_ptr<Log> log_;
+  std::vector<Holder> holders_;
+  Gate dialling_;
+  size_t fetched_ = 0;
+  bool unstored_ = false;
+};
+
+}  // namespace gangway::vault

@@ -1,0 +1,81 @@
+#include "vault/service.h"
+
+#include <algorithm>
+
+#include "rack/pacer.h"
+
+namespace gangway::vault {
+namespace {
+
+using net::Allow;
+using net::Call;
+
+constexpr size_t kMostPagesInRead = 1024;
+
+// An export makes many calls about one image.
+struct OpenImage {
+  std::string identity;
+  std::shared_ptr<const Image> image;
+};
+
+Task<std::shared_ptr<const Image>> open_for(net::Connection& reader, Vault& vault,
+                                            const proto::Image& wanted) {
+  const std::string identity = fmt::format("{}/{}", wanted.log(), wanted.manifest());
+  const auto* last = std::any_cast<OpenImage>(&reader.session);
+  if (last != nullptr && last->identity == identity) co_return last->image;
+  auto image = std::make_shared<const Image>(
+      co_await Image::open(wanted, Image::frames_of(vault.find(wanted.gang(), wanted.log()))));
+  reader.session = OpenImage{identity, image};
+  co_return image;
+}
+
+}  // namespace
+
+void serve(Vault& vault, rack::Member& member, FrameListener listener) {
+  net::Router& router = member.network().router();
+  const auto reading = std::make_shared<Gate>(16);
+
+  router.on<proto::PutFrame>(Allow::kOwnRack, [&, listener](auto& request, Call& call) -> Task<proto::Done> {
+    co_await member.gang(request.gang());
+    const auto log = vault.log(request.gang(), Vault::id_for(request.key()));
+    const Extent extent{request.extent()};
+    const Frame frame = Frame::check(log->id(), call.payload);
+    if (extent.size() != frame.bytes().size()) throw Error(Error::kInvalid, "malformed extent");
+    co_await log->room();
+    log->put(extent, frame);
+    co_await listener(log, extent, *Frame::read_label(log->id(), frame.bytes().span()));
+    co_return proto::Done();
+  });
+
+  router.on<proto::SyncLog>(Allow::kOwnRack, [&](auto& request, Call&) -> Task<proto::Done> {
+    co_await member.gang(request.gang());
+    const auto log = vault.log(request.gang(), Vault::id_for(request.key()));
+    co_await log->sync();
+    co_return proto::Done();
+  });
+
+  router.on<proto::GetFrame>(Allow::kHosts, [&, reading](auto& request, Call& call) -> Task<proto::Done> {
+    const auto log = vault.find(request.gang(), request.log());
+    rack::Pacer::attach(member, *call.connection);
+    const Gate::Pass pass = co_await reading->enter();
+    call.reply_payload = (co_await log->read({request.extent()})).bytes();
+    co_return proto::Done();
+  });
+
+  router.on<proto::ReadImage>(
+      Allow::kControl, [&, reading](auto& request, Call& call) -> Task<proto::ImagePages> {
+        rack::Pacer::attach(member, *call.connection);
+        const Gate::Pass pass = co_await reading->enter();
+        const auto image = co_await open_for(*call.connection, vault, request.image());
+        const size_t first = std::min<size_t>(request.first_page(), image->pages());
+        const size_t pages = std::min<size_t>({request.pages(), kMostPagesInRead, image->pages() - first});
+        call.reply_payload = Buffer(pages * kPageSize);
+        std::ranges::fill(call.reply_payload.span(), 0);
+        co_await image->read(first, call.reply_payload.span());
+        proto::ImagePages reply;
+        reply.set_total_pages(image->pages());
+        co_return reply;
+      });
+}
+
+}  // namespace gangway::vault

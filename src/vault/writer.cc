@@ -1,0 +1,204 @@
+#include "vault/writer.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "proto/vault.pb.h"
+
+namespace gangway::vault {
+namespace {
+
+constexpr uint64_t kMostUnmirrored = 16 * kMiB;
+constexpr uint64_t kMostInMemory = 2 * kMostUnmirrored;
+constexpr uint64_t kMostBytesInFlight = 8 * kMiB;
+constexpr size_t kMostFramesInFlight = 256;
+constexpr Duration kShunned = 3s;
+
+}  // namespace
+
+std::shared_ptr<Writer> Writer::start(Vault& vault, rack::Member& member, const proto::Gang& gang) {
+  auto writer = std::make_shared<Writer>(vault, member, gang);
+  for (Mirror& mirror : writer->mirrors_) {
+    spawn("mirroring the vault", [writer, &mirror] { return writer->keep_mirror(mirror); });
+  }
+  return writer;
+}
+
+Writer::Writer(Vault& vault, rack::Member& member, const proto::Gang& gang)
+    : member_(member),
+      log_(vault.log(gang.id(), Vault::id_for(key_))),
+      mirrors_(std::clamp(gang.copies(), 1U, 8U) - 1) {}
+
+void Writer::stop() {
+  stopped_ = true;
+  for (Mirror& mirror : mirrors_) {
+    if (mirror.connection) mirror.connection->close("the gang is over");
+  }
+  appended_.notify();
+  progress_.notify();
+}
+
+uint64_t Writer::offset_of(size_t frame) const {
+  return frame == 0 ? 0 : extents_[frame - 1].end();
+}
+
+Extent Writer::append(Frame frame, std::function<void()> kept) {
+  const Extent extent = Extent::at(offset_of(extents_.size()), frame.bytes().size());
+  if (kept) unkept_.emplace_back(extents_.size(), std::move(kept));
+  extents_.push_back(extent);
+  log_->put(extent, frame);
+  latest_.push_back(std::move(frame));
+  while (extent.end() - offset_of(extents_.size() - latest_.size()) > kMostInMemory) {
+    latest_.pop_front();
+  }
+  if (std::ranges::none_of(mirrors_, &Mirror::is_up)) note_kept(extents_.size());
+  appended_.notify();
+  return extent;
+}
+
+Task<> Writer::room() {
+  co_await log_->room();
+  const uint64_t end = offset_of(extents_.size());
+  if (end > kMostUnmirrored) co_await mirrors_reach(end - kMostUnmirrored);
+}
+
+Task<> Writer::mirrors_reach(uint64_t offset) {
+  const auto there = [&](const Mirror& mirror) {
+    return mirror.is_up() && offset_of(mirror.received) >= offset;
+  };
+  // A mirror that is catching up is waited for as long as it makes progress.
+  Time deadline = now() + 3 * member_.network().patience();
+  for (size_t best = 0; !std::ranges::all_of(mirrors_, there);) {
+    if (stopped_) throw Error(Error::kConflict, "the drain is over");
+    if (now() >= deadline) throw Error(Error::kFailed, "no host of the rack can mirror the vault");
+    co_await progress_.wait(deadline);
+    const size_t slowest = std::ranges::min_element(mirrors_, {}, &Mirror::received)->received;
+    if (slowest > best) deadline = now() + 3 * member_.network().patience();
+    best = std::max(best, slowest);
+  }
+}
+
+Task<std::vector<std::string>> Writer::sync() {
+  std::vector<std::string> hosts{member_.name()};
+  const uint64_t end = offset_of(extents_.size());
+  proto::SyncLog request;
+  request.set_gang(log_->gang());
+  request.set_key(key_);
+  Group all;
+  all.start(log_->sync());
+  all.start([&]() -> Task<> {
+    co_await mirrors_reach(end);
+    for (const Mirror& mirror : mirrors_) {
+      hosts.push_back(mirror.host);
+      all.start([&, connection = mirror.connection]() -> Task<> {
+        try {
+          co_await connection->call<proto::Done>(request);
+        } catch (const Error& error) {
+          connection->close(error.what());
+          throw Error(Error::kFailed, "syncing the vault's mirror: {}", error.what());
+        }
+      });
+    }
+  });
+  co_await all.join();
+  co_return hosts;
+}
+
+Task<> Writer::keep_mirror(Mirror& mirror) {
+  while (!stopped_) {
+    const proto::RackView::Host* host = choose_host();
+    if (host == nullptr) {
+      co_await member_.changed().wait(now() + 200ms);
+      continue;
+    }
+    mirror = {.host = host->name()};
+    const auto serve = [&, address = host->address()]() -> Task<> {
+      mirror.connection = co_await member_.network().dial(mirror.host, address);
+      progress_.notify();
+      co_await stream(mirror);
+    };
+    const auto error = co_await attempt(serve());
+    if (error && !stopped_) spdlog::warn("mirroring the vault on {}: {}", mirror.host, error->what());
+    shunned_[mirror.host] = now() + kShunned;
+    mirror = {};
+  }
+}
+
+const proto::RackView::Host* Writer::choose_host() const {
+  const auto& hosts = member_.view().hosts();
+  const int after = std::ranges::upper_bound(hosts, member_.name(), {}, &proto::RackView::Host::name) -
+                    hosts.begin();
+  for (int i = 0; i < hosts.size(); ++i) {
+    const proto::RackView::Host& host = hosts[(after + i) % hosts.size()];
+    const auto shunned = shunned_.find(host.name());
+    if (host.name() != member_.name() && (shunned == shunned_.end() || shunned->second <= now()) &&
+        std::ranges::count(mirrors_, host.name(), &Mirror::host) == 0) {
+      return &host;
+    }
+  }
+  return nullptr;
+}
+
+// Throws once the connection has closed.
+Task<> Writer::stream(Mirror& mirror) {
+  const net::ConnectionPtr connection = mirror.connection;
+  Group calls;
+  calls.start([&]() -> Task<> {
+    const std::string reason = co_await connection->watch();
+    appended_.notify();
+    throw Error(Error::kUnknown, "{}", reason);
+  });
+  while (connection->is_open() && !stopped_) {
+    const size_t index = mirror.sent;
+    if (index == extents_.size() || index - mirror.received >= kMostFramesInFlight ||
+        offset_of(index) - offset_of(mirror.received) >= kMostBytesInFlight) {
+      co_await appended_.wait();
+      continue;
+    }
+    ++mirror.sent;
+    try {
+      const size_t from_end = extents_.size() - index;
+      Frame frame = from_end <= latest_.size() ? latest_[latest_.size() - from_end]
+                                               : co_await log_->read(extents_[index]);
+      calls.start(send(mirror, connection, index, std::move(frame)));
+    } catch (const Error& error) {
+      spdlog::warn("reading the vault for its new mirror: {}", error.what());
+      lost_.insert(extents_[index]);
+      note_received(mirror, index);
+    }
+  }
+  connection->close("the gang is over");
+  co_await calls.join();
+}
+
+Task<> Writer::send(Mirror& mirror, net::ConnectionPtr connection, size_t index, Frame frame) {
+  proto::PutFrame request;
+  request.set_gang(log_->gang());
+  request.set_key(key_);
+  request.set_extent(extents_[index].bits);
+  try {
+    co_await connection->call_with<proto::Done>(request, frame.bytes());
+    note_received(mirror, index);
+  } catch (const Error& error) {
+    connection->close(error.what());
+  }
+}
+
+void Writer::note_received(Mirror& mirror, size_t index) {
+  mirror.received_early.insert(index);
+  while (mirror.received_early.erase(mirror.received) != 0) ++mirror.received;
+  note_kept(mirror.received);
+  const size_t slowest = std::ranges::min_element(mirrors_, {}, &Mirror::received)->received;
+  while (latest_.size() > extents_.size() - slowest) latest_.pop_front();
+  appended_.notify();
+  progress_.notify();
+}
+
+void Writer::note_kept(size_t frames) {
+  for (; !unkept_.empty() && unkept_.front().first < frames; unkept_.pop_front()) {
+    unkept_.front().second();
+  }
+}
+
+}  // namespace gangway::vault

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <list>
+
+#include "rack/member.h"
+#include "vault/vault.h"
+
+namespace gangway::vault {
+
+// Appends to a new log of this host's, and streams it to mirrors as it grows. A mirror is the next
+// live host of the rack by name; when one is lost, the one after gets the log from its start. Loop
+// only.
+class Writer : public std::enable_shared_from_this<Writer> {
+ public:
+  static std::shared_ptr<Writer> start(Vault& vault, rack::Member& member, const proto::Gang& gang);
+  Writer(Vault& vault, rack::Member& member, const proto::Gang& gang);
+  void stop();
+
+  const std::shared_ptr<Log>& log() const { return log_; }
+
+  // `kept` is called once a mirror has the frame, or this host's disk if no mirror can be reached.
+  Extent append(Frame frame, std::function<void()> kept = {});
+  // Waits until the disk and the mirrors have nearly caught up. Throws if one of them cannot.
+  Task<> room();
+  // Syncs all that has been appended, here and on the mirrors, and returns those hosts.
+  Task<std::vector<std::string>> sync();
+
+  // Frames that could not be read back for a new mirror. No image may use them.
+  const std::set<Extent>& lost() const { return lost_; }
+
+ private:
+  struct Mirror {
+    std::string host;
+    net::ConnectionPtr connection;
+    size_t sent = 0;      // frames
+    size_t received = 0;  // frames, all of them from the first
+    std::set<size_t> received_early;
+
+    bool is_up() const { return connection && connection->is_open(); }
+  };
+
+  Task<> keep_mirror(Mirror& mirror);
+  const proto::RackView::Host* choose_host() const;
+  Task<> stream(Mirror& mirror);
+  Task<> send(Mirror& mirror, net::ConnectionPtr connection, size_t index, Frame frame);
+  void note_received(Mirror& mirror, size_t index);
+  void note_kept(size_t frames);
+  uint64_t offset_of(size_t frame) const;
+  Task<> mirrors_reach(uint64_t offset);
+
+  rack::Member& member_;
+  const uint64_t key_ = random_id();
+  const std::shared_ptr<Log> log_;
+  bool stopped_ = false;
+
+  std::vector<Extent> extents_;
+  std::deque<Frame> latest_;  // the last few, which the mirrors may still need
+  std::deque<std::pair<size_t, std::function<void()>>> unkept_;
+  std::set<Extent> lost_;
+  std::list<Mirror> mirrors_;
+  std::map<std::string, Time> shunned_;  // until then
+  Signal appended_;
+  Signal progress_;
+};
+
+}  // namespace gangway::vault

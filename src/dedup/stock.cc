@@ -67,14 +67,15 @@ void Stock::add(const std::shared_ptr<vault::Log>& log, vault::Extent extent,
     return;
   }
   const auto known = std::ranges::find(other_logs_, log, &OtherLog::log);
-  OtherLog& other = known != other_logs_.end() ? *known : other_logs_.emplace_back(log);
+  OtherLog& other = known != other_logs_.end() ? *known : other_logs_.emplace_back(OtherLog{log});
   for (const page::Name name : label.names) other.pages.prefetch(name);
   for (size_t slot = 0; slot < label.names.size(); ++slot) {
     other.pages[label.names[slot]] = vault::Location::in(extent, slot);
   }
 }
 
-void Stock::note_placed(page::Name name, const std::shared_ptr<guest::Copy>& copy, PageNumber page) {
+void Stock::note_placed(page::Name name, const std::shared_ptr<guest::Copy>& copy,
+                        PageNumber page) {
   if (Own* own = own_.find(name)) own->loan = {lender_number(copy), page};
 }
 
@@ -102,7 +103,8 @@ Stock::Loan* Stock::find_loan(page::Name name) {
 std::pair<vault::Log*, vault::Location> Stock::find_stored(page::Name name) {
   if (const vault::Location location = own_location(name)) return {own_log_.get(), location};
   for (OtherLog& other : other_logs_) {
-    if (const vault::Location* location = other.pages.find(name)) return {other.log.get(), *location};
+    if (const vault::Location* location = other.pages.find(name))
+      return {other.log.get(), *location};
   }
   return {};
 }
@@ -156,10 +158,12 @@ Task<> Stock::read_loans(Reading& reading, Which which) {
   }
   const auto copy_and_hash = [&] {
     const Buffer bytes(sources.size() * kPageSize);
-    for (size_t k = 0; k < sources.size(); ++k) page::copy_page(sources[k], page::page_at(bytes.span(), k));
+    for (size_t k = 0; k < sources.size(); ++k)
+      page::copy_page(sources[k], page::page_at(bytes.span(), k));
     return Pages::verify(bytes, copied, reading.names, reading.namer);
   };
-  for (const uint32_t i : reading.keep(co_await compute().run(copy_and_hash, reading.priority), which)) {
+  for (const uint32_t i :
+       reading.keep(co_await compute().run(copy_and_hash, reading.priority), which)) {
     if (Loan* loan = find_loan(reading.names[i])) *loan = {};
   }
 }

@@ -4,6 +4,7 @@ namespace gangway::drain {
 namespace {
 
 constexpr Duration kWithdrawalTakes = 2s;
+constexpr double kTypicalImageShare = 0.3;  // of a guest's memory
 
 }  // namespace
 
@@ -32,6 +33,10 @@ uint64_t Cluster::free_memory(const std::string& host) const {
 bool Cluster::fits(const proto::GuestDefinition& guest, const std::string& host) const {
   return free_memory(host) >= guest.memory_bytes() &&
          !(is_exclusive(guest.group()) && exclusive_groups(host).contains(guest.group()));
+}
+
+bool Cluster::has_disk_for(const proto::GuestDefinition& guest, const std::string& host) const {
+  return racks.health(host).disk_free >= kTypicalImageShare * guest.memory_bytes();
 }
 
 bool Cluster::takes_guests(const std::string& host) const {

@@ -30,6 +30,8 @@ class Cluster {
 
   uint64_t free_memory(const std::string& host) const;
   bool fits(const proto::GuestDefinition& guest, const std::string& host) const;
+  bool has_disk_for(const proto::GuestDefinition& guest,
+                    const std::string& host) const;  // an image
   bool takes_guests(const std::string& host) const;  // live, and not cordoned
   // The groups that want separate hosts and have a guest on this one, or on its way there.
   Names exclusive_groups(const std::string& host) const;

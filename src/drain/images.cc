@@ -8,7 +8,6 @@ constexpr Duration kGrace = 1s;
 constexpr Duration kLookAgain = 500ms;
 constexpr Duration kPokeAgain = 2s;
 constexpr Duration kReclaimEvery = 1s;
-constexpr double kTypicalImageShare = 0.3;  // of a guest's memory
 
 }  // namespace
 
@@ -48,11 +47,6 @@ bool Images::can_keep(const proto::GuestRecord& guest, const std::string& host) 
   return !lost && !is_leaving(guest, host);
 }
 
-bool Images::can_take(const proto::GuestRecord& guest, const std::string& host) const {
-  return cluster_.racks.health(host).disk_free >=
-         kTypicalImageShare * guest.definition().memory_bytes();
-}
-
 bool Images::is_well(const proto::GuestRecord& guest) const {
   if (!guest.has_image() || guest.state() == proto::GuestRecord::DELETING) return true;
   const proto::Image& image = guest.image();
@@ -89,14 +83,16 @@ std::vector<std::string> Images::choose_keepers(const proto::GuestRecord& guest)
     if (cluster_.racks.live(host) && !is_leaving(guest, host)) keepers.push_back(host);
   }
   if (keepers.size() >= copies) {
-    std::ranges::stable_partition(keepers, [&](const auto& host) { return host == guest.owner(); });
+    // A host that has only just come back may not have checked its disk yet.
+    std::ranges::stable_sort(keepers, {},
+                             [&](auto& host) { return cluster_.racks.health(host).since; });
     keepers.resize(copies);
     return keepers;
   }
   keepers.assign(image.hosts().begin(), image.hosts().end());
   size_t good = std::ranges::count_if(keepers, [&](auto& host) { return can_keep(guest, host); });
   for (const auto& host : image.wanted()) {
-    if (!can_keep(guest, host) || !can_take(guest, host)) continue;
+    if (!can_keep(guest, host) || !cluster_.has_disk_for(guest.definition(), host)) continue;
     keepers.push_back(host);
     ++good;
   }
@@ -114,8 +110,9 @@ std::string Images::choose_another(const proto::GuestRecord& guest,
                                    const std::vector<std::string>& keepers) const {
   const Records& records = cluster_.records;
   const auto suits = [&](const std::string& host) {
-    return cluster_.racks.live(host) && !has(keepers, host) && can_take(guest, host) &&
-           !is_leaving(guest, host) && (!records.cordoned(host) || records.cordoned(guest.owner()));
+    return cluster_.racks.live(host) && !has(keepers, host) &&
+           cluster_.has_disk_for(guest.definition(), host) && !is_leaving(guest, host) &&
+           (!records.cordoned(host) || records.cordoned(guest.owner()));
   };
   const auto next_to = [&](const std::string& neighbour) -> std::string {
     const Names& hosts = records.hosts_in(records.rack_of(neighbour));

@@ -18,7 +18,6 @@ class Images {
  private:
   bool is_leaving(const proto::GuestRecord& guest, const std::string& keeper) const;
   bool can_keep(const proto::GuestRecord& guest, const std::string& host) const;
-  bool can_take(const proto::GuestRecord& guest, const std::string& host) const;
   bool is_well(const proto::GuestRecord& guest) const;
   std::optional<Duration> look(const std::string& name);
   std::vector<std::string> choose_keepers(const proto::GuestRecord& guest) const;

@@ -13,7 +13,7 @@ constexpr Duration kLookAgain = 250ms;
 constexpr Duration kPokeAgain = 2s;
 constexpr Duration kUnstarted = 3s;
 // After a power cut hosts come back one by one, and a better one may be about to.
-constexpr Duration kBeforeCordoned = 10s;
+constexpr Duration kBeforeDesperate = 10s;
 
 // A guest that keeps dying is restarted ever more slowly, until it has stayed up for a while.
 constexpr Duration kFirstBackoff = 250ms;
@@ -136,7 +136,10 @@ Recovery::Again Recovery::restart(const std::string& name, const proto::GuestRec
   }
   const bool restore = can_restore(guest);
   const auto& holders = guest.image().hosts();
+  const bool desperate = known.stuck_since && now() > *known.stuck_since + kBeforeDesperate;
   if (restore && holders.empty()) {
+    // Two damaged copies may yet be mended from each other.
+    if (!desperate) return wait_for(name, "a whole copy of its image");
     const std::string trouble = cause + ", and every copy of its image is lost";
     chores_.write(
         name, ledger::strand(guest, trouble, unix_ms()),
@@ -148,7 +151,7 @@ Recovery::Again Recovery::restart(const std::string& name, const proto::GuestRec
     return wait_for(name, fmt::format("a host that has its image ({})", fmt::join(holders, ", ")));
   }
   const auto start = restore ? ledger::Start::kRestore : ledger::Start::kReboot;
-  const bool desperate = known.stuck_since && now() > *known.stuck_since + kBeforeCordoned;
+
   const std::string host = choose_host(guest, start, desperate);
   if (host.empty()) return wait_for(name, "a host with room for it");
 
@@ -173,7 +176,7 @@ Recovery::Again Recovery::wait_for(const std::string& name, const std::string& w
                               .drain = drain_of_(name),
                               .text = "it cannot be started until there is " + what});
   }
-  return now() < *since + kBeforeCordoned ? kLookAgain : 2s;
+  return now() < *since + kBeforeDesperate ? kLookAgain : 2s;
 }
 
 std::string Recovery::choose_host(const proto::GuestRecord& guest, ledger::Start start,
@@ -189,6 +192,10 @@ std::string Recovery::choose_host(const proto::GuestRecord& guest, ledger::Start
     if (!even_cordoned) {
       if (records.cordoned(host)) return false;
       if (drain != nullptr && !drain->to().empty() && !has(drain->to(), rack)) return false;
+    }
+    if (start == ledger::Start::kRestore && !has(guest.image().hosts(), host) &&
+        !cluster_.has_disk_for(guest.definition(), host)) {
+      return false;
     }
     // Its room on its owner is still counted as taken.
     return host == guest.owner() ? !owner_is_off : cluster_.fits(guest.definition(), host);

@@ -10,6 +10,9 @@ constexpr Duration kTimeout = 4s;
 constexpr uint64_t kSamplesPerGuest = 256;  // at most, for a guest of the mean size
 constexpr uint64_t kDensest = 32;           // so that samples cost far less than offers will
 
+// A guest that should have this many samples, and has none, has not been hashed.
+constexpr double kSurelySampled = 16;
+
 // The question to each destination takes a few milliseconds of its cap, and all of them together a
 // negligible share of the drain's bytes.
 constexpr double kAskingSeconds = 0.005;
@@ -55,7 +58,7 @@ Task<> Survey::take(proto::DrainRecord drain, std::vector<std::string> guests) {
   if (one_in_ == 0) {
     one_in_ = std::bit_ceil(std::max(kDensest, pages / guests.size() / kSamplesPerGuest));
   }
-  const size_t known = contents_.size();
+
   Group describing;
   for (auto& [rack, request] : requests) {
     request.set_one_in(one_in_);
@@ -64,7 +67,8 @@ Task<> Survey::take(proto::DrainRecord drain, std::vector<std::string> guests) {
   co_await describing.join();
 
   const auto racks = racks_worth_asking(drain);
-  if (drain.gang().dedup() != proto::Gang::RACK || racks.empty() || contents_.size() == known) {
+  const bool news = std::ranges::any_of(guests, [&](const auto& guest) { return knows(guest); });
+  if (drain.gang().dedup() != proto::Gang::RACK || racks.empty() || !news) {
     co_return;
   }
   double bytes = 0;
@@ -140,6 +144,11 @@ std::vector<Sample> Survey::most_common_samples(size_t most) const {
   std::vector<Sample> samples(most);
   for (size_t i = 0; i < most; ++i) samples[i] = ranked[i].second;
   return samples;
+}
+
+bool Survey::knows(const std::string& guest) const {
+  const auto& content = value_at(contents_, guest);
+  return content && content->unsampled_bytes <= kSurelySampled * content->bytes_per_sample;
 }
 
 std::shared_ptr<const Content> Survey::content(const proto::GuestDefinition& guest) const {

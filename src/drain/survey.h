@@ -15,7 +15,7 @@ class Survey {
   // does not answer is left out. One at a time.
   Task<> take(proto::DrainRecord drain, std::vector<std::string> guests);
 
-  bool knows(const std::string& guest) const { return contents_.contains(guest); }
+  bool knows(const std::string& guest) const;  // not if it was too young to have been hashed
   // For a guest that it does not know: a guess.
   std::shared_ptr<const Content> content(const proto::GuestDefinition& guest) const;
   const absl::flat_hash_set<Sample>& held(const std::string& rack) const {

@@ -126,7 +126,8 @@ void Service::add_guest_routes() {
     }
     return coordinator_.create_vms(in, request.caller.name);
   });
-  // Deletes guests, and waits up to a minute for them to be gone.
+  // Deletes guests, and waits up to a minute for them to be gone. One that is gone already is no
+  // error.
   routes_.add<VmNames, VmList>("POST /v1/vms/delete", [this](auto in, auto& request) {
     return coordinator_.delete_vms(in, request.caller.name);
   });

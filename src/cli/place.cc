@@ -36,9 +36,11 @@ void set_rack_cap(Invocation& invocation, const Options& options) {
 
 void confirm_off(Invocation& invocation, const Options& options) {
   check_name("a host", options.name);
-  invocation.client().call<api::Empty>("POST /v1/hosts/" + options.name + "/off");
-  invocation.show({{"host", options.name}},
-                  options.name + " counts as off. Its guests are being started elsewhere.");
+  invocation.client().call<api::Empty>("POST /v1/hosts/" + options.name + "/off", api::Empty(),
+                                       {.reply = 75s});
+  invocation.show(
+      {{"host", options.name}},
+      options.name + " counts as off. `gangway events` says what became of its guests.");
 }
 
 void list_racks(Invocation& invocation, const Options&) {

@@ -84,6 +84,12 @@ void list(Invocation& invocation, const Options&) {
 }
 
 void remove_guests(Invocation& invocation, const Options& options) {
+  // The API lets an unknown name pass, so that the request can be repeated. Here it is a typo.
+  const auto known = invocation.client().call<api::VmList>("GET /v1/vms");
+  for (const std::string& name : options.names) {
+    if (std::ranges::count(known.vms(), name, &api::Vm::name) > 0) continue;
+    throw Error(Error::kNotFound, "there is no guest {}; `gangway vm list` lists them", name);
+  }
   settle(invocation.client(), "POST /v1/vms/delete", names_in(options));
   invocation.show({{"deleted", options.names}},
                   fmt::format("Deleted {}.", counted(options.names.size(), "guest")));

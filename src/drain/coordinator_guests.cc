@@ -157,7 +157,6 @@ Task<api::VmList> Coordinator::create_vms(api::CreateVms request, std::string ac
 Task<api::VmList> Coordinator::delete_vms(api::VmNames request, std::string actor) {
   const auto office = this->office();
   const Names names(request.names().begin(), request.names().end());
-  for (const auto& name : names) existing(ledger_, name);
   co_await change_each(office->cluster, names,
                        {.actor = actor, .kind = "delete", .text = "deleted"},
                        [](const std::string&, const proto::GuestRecord* guest) {

@@ -1,0 +1,139 @@
+"""The HTTPS API: what docs/openapi.json says of it, its metrics, and whom it obeys."""
+
+import contextlib
+import json
+import re
+import socket
+import ssl
+import subprocess
+from pathlib import Path
+
+import jsonschema
+import pytest
+from harness import scenario, vms, wait_for
+from https import Api, api_addresses, coordinator_address, issue
+
+ROOT = Path(__file__).parents[2]
+OPENAPI = json.loads((ROOT / "docs/openapi.json").read_text())
+ROUTES = [f"{verb.upper()} {path}" for path, verbs in OPENAPI["paths"].items() for verb in verbs]
+
+
+def test_the_openapi_file_is_up_to_date():
+    made = json.loads(subprocess.check_output(ROOT / "tools/openapi"))
+    assert made == OPENAPI, "run: tools/openapi > docs/openapi.json"
+    in_code = re.findall(
+        r'"([A-Z]+ /\w[^"]*)"', "".join(map(Path.read_text, ROOT.glob("src/api/*.cc")))
+    )
+    assert sorted(in_code) == sorted(ROUTES)
+
+
+def test_every_route_answers_as_the_openapi_file_says(lab):
+    lab.up(scenario(vms(count=2)))
+    api, untried = Api(lab), set(ROUTES)
+
+    def call(route, body=None, query="", status=200, **places):
+        verb, path = route.split()
+        operation = OPENAPI["paths"][path][verb.lower()]
+        reply = api.send(route.format(**places) + query, body)
+        assert reply.status == status, f"{route}: {reply.body}"
+        untried.discard(route)
+        responses = operation["responses"] if status == 200 else OPENAPI["components"]["responses"]
+        [(kind, content)] = responses["200" if status == 200 else "Failure"]["content"].items()
+        assert reply.getheader("Content-Type").startswith(kind)
+        if kind != "application/json":
+            return reply.body
+        jsonschema.validate(json.loads(reply.body), OPENAPI | content["schema"])
+        if body:
+            jsonschema.validate(body, OPENAPI | operation["requestBody"]["content"][kind]["schema"])
+        return json.loads(reply.body)
+
+    call("PUT /v1/groups/{name}", {"most_moving": 1}, name="web")
+    call("PUT /v1/racks/{rack}/cap", {"cap_bits_per_second": 50_000_000}, rack="r02")
+    request = {"places": ["r01"], "max_pause_us": 60_000_000}
+    assert len(call("POST /v1/plans", request)["moves"]) == 2
+    drain = call("POST /v1/drains", request)["id"]
+    wait_for(
+        lambda: call("GET /v1/drains/{id}", query="?wait_ms=999", id=drain)["safe_to_switch_off"]
+    )
+    call("PATCH /v1/drains/{id}", {"action": "PAUSE"}, id=drain, status=409)
+    for route in [route for route in ROUTES if route.startswith("GET")]:
+        call(route, id=drain, name="web-0001")
+    call("POST /v1/cordons", {"places": ["r01"], "cordoned": False})
+    call("POST /v1/hosts/{host}/off", host="r09-h01", status=404)
+    call("POST /v1/vms", {"vms": [{"definition": {"name": "no/good"}}]}, status=400)
+    call("POST /v1/vms/reboot", {"names": ["web-0001"]}, status=409)
+    assert call("POST /v1/images/prune", {"guests": ["web-0002"]}) == {"images": 1}
+    for _ in range(2):
+        assert call("POST /v1/vms/delete", {"names": ["web-0001"]}) == {"vms": []}
+    call("DELETE /v1/groups/{name}", name="web")
+    assert not untried
+
+
+def test_metrics_and_alerts(lab):
+    lab.up(scenario(vms(count=2)))
+    lab.drain("r01")
+    viewer = issue(lab, "viewer", "prometheus")
+    scrapes = [Api(lab, viewer, a).send("GET /metrics").body for a in api_addresses(lab)]
+    for scrape in scrapes:
+        subprocess.run(["promtool", "check", "metrics"], input=scrape, check=True)
+    [cluster] = [scrape.decode() for scrape in scrapes if b"\ngangway_coordinator 1" in scrape]
+    assert re.search(r'gangway_drain_guests{drain=".*",state="committed"} 2\n', cluster)
+
+    rules = ROOT / "packaging/alerts.yml"
+    subprocess.run(["promtool", "check", "rules", rules], check=True)
+    for metric in re.findall(r"gangway_\w+", rules.read_text()):
+        assert f"# TYPE {metric} " in cluster
+
+
+def test_other_control_hosts_redirect_and_answer_for_their_health(lab):
+    lab.up(scenario(vms(count=1)))
+    other = Api(lab, "lab", min(set(api_addresses(lab)) - {coordinator_address(lab)}))
+    leader = lab.hosts()[Api(lab).json("GET /v1/status")["coordinator"]]
+    location = other.send("GET /v1/vms").getheader("Location")
+    assert re.fullmatch(rf"https://{leader['address']}:\d+/v1/vms", location)
+    assert other.status("GET /healthz") == other.status("GET /readyz") == 200
+
+
+def test_only_administrators_change_anything_and_hosts_see_nothing(lab):
+    lab.up(scenario(vms(count=2)))
+    lab.drain("r01")
+    address, viewer = coordinator_address(lab), issue(lab, "viewer", "vera")
+    before = Api(lab).json("GET /v1/events")
+    drain = Api(lab, viewer).json("GET /v1/drains")["drains"][0]["id"]
+    for pattern in ROUTES:
+        route = pattern.format(id=drain, name="web-0001", rack="r01", host="r01-h01")
+        may_see = route.startswith("GET") and not route.endswith("/image")
+        assert Api(lab, viewer, address).status(route) == (200 if may_see else 403), route
+        for host in ("r01-h01", "control-1"):
+            assert Api(lab, host, address).status(route) == 403, route
+    assert Api(lab).json("GET /v1/events") == before
+
+
+def test_other_sites_cannot_use_an_administrators_browser(lab):
+    lab.up(scenario(vms(count=1)))
+    route, body = "POST /v1/cordons", {"places": ["r01"], "cordoned": True}
+    assert Api(lab).status(route, body, Origin="https://evil.example") == 403
+    assert Api(lab).status(route, body, **{"Content-Type": "text/plain"}) == 400
+    assert not any(rack["cordoned"] for rack in Api(lab).json("GET /v1/status")["racks"])
+
+
+def test_bad_requests_and_idle_connections_do_not_shut_administrators_out(lab):
+    lab.up(scenario(vms(count=1)))
+    address, viewer = coordinator_address(lab), issue(lab, "viewer", "vera")
+    api = Api(lab)
+    for body in ("{", "[]", '{"places": 7}', '{"plcaes": []}', "[" * 100_000, b"\xff\x00"):
+        assert api.status("POST /v1/drains", body) == 400
+    assert api.status("GET /v1/events?limit=many") == api.status("GET /v1/events?x") == 400
+    assert api.status("GET /v1/../../etc/passwd") == api.status("GET /v1/drains/nil") == 404
+    assert Api(lab).status("POST /v1/vms", "", **{"Content-Length": str(1 << 30)}) == 400
+
+    with contextlib.ExitStack() as held:
+        host, port = address.split(":")
+        for _ in range(200):
+            held.enter_context(socket.create_connection((host, port)))
+        with pytest.raises((ConnectionError, ssl.SSLError)):
+            for _ in range(100):
+                greedy = Api(lab, viewer, address)
+                held.callback(greedy.connection.close)
+                greedy.status("GET /healthz")
+        assert len(lab.vms()) == 1

@@ -1,0 +1,34 @@
+"""The web page, against a real drain."""
+
+from browser import open_page
+from harness import scenario, vms, wait_for
+
+
+def test_the_page_follows_a_drain(lab):
+    lab.up(scenario(vms(count=4, zero=0.1, compress=1.0, dirty="0kB/s")))
+    with open_page(lab) as page:
+
+        def read(selector, expression="e.textContent"):
+            script = f"return [...document.querySelectorAll(arguments[0])].map(e => {expression})"
+            return page.execute_script(script, selector)
+
+        wait_for(lambda: read("#title") == ["No drain yet"])
+        assert read(".rack .quiet") == ["4 guests", "empty"]
+        assert len(read(".host")) == 5
+
+        drain = lab.start_drain("r01", "--cap", "2Mbps")
+        wait_for(lambda: "moving" in read("#moves td") and read("#uplinks polyline.leaving"))
+        assert read("#title") == ["Draining r01"] and read(".rack.leaving b") == ["r01"]
+        lab.gangway("drains", "set-cap", "80Mbps")
+        assert drain.wait(300) == 0
+
+        wait_for(lambda: read("#verdict") == ["Safe to switch off"])
+        wait_for(lambda: read(".rack .quiet") == ["cordoned", "4 guests"])
+        assert read(".rack.leaving .host i", "e.style.transform") == ["scaleY(0)"] * 2
+        assert read("#moves td").count("committed") == 4
+        assert sum(int(title.split()[0]) for title in read("#pauses rect title")) == 4
+        assert read("#savings b")[0] == "33.6 MB"
+        page.find_element("id", "filter").send_keys("web-0003 committed")
+        assert read("#moves td:first-child") == ["web-0003"]
+        # Chromium logs script errors, failed requests, and whatever the page's policy blocks.
+        assert page.get_log("browser") == []

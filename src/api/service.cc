@@ -1,6 +1,9 @@
 // tools/openapi reads the routes of this file, and the comment above each, into docs/openapi.json.
 #include "api/service.h"
 
+#include <spdlog/spdlog.h>
+
+#include "api/image.h"
 #include "api/metrics.h"
 #include "api/web.h"
 #include "guest/qemu/definition.h"
@@ -134,6 +137,16 @@ void Service::add_guest_routes() {
   // Starts stranded guests afresh from their definitions.
   routes_.add<VmNames, VmList>("POST /v1/vms/reboot", [this](auto in, auto& request) {
     return coordinator_.reboot_vms(in, request.caller.name);
+  });
+  // Gives the memory of a guest's committed image, raw. For administrators only.
+  routes_.add("GET /v1/vms/{name}/image", [this](const Request& request) {
+    if (request.caller.role != net::Identity::Role::kAdmin) {
+      throw Error(Error::kDenied, "only an administrator may read a guest's memory");
+    }
+    const std::string guest = Path(request.path()).parent_path().filename();
+    ImageSource source = coordinator_.locate_image(guest);
+    spdlog::info("{} exports the image of guest={}", request.caller.name, guest);
+    return stream_image(network_, std::move(source));
   });
   // Forgets committed images, so that the vaults can reclaim their space.
   routes_.add<PruneImages, Pruned>("POST /v1/images/prune", [this](auto in, auto& request) {

@@ -189,6 +189,9 @@ std::string describe_outcome(const api::Drain& drain) {
   for (const auto& [cause, pages] : drain.resent_by_cause()) {
     text += fmt::format("  {} resent: {}\n", counted(pages, "page"), cause);
   }
+  if (!drain.uncounted_racks().empty()) {
+    text += fmt::format("  resends into {} could not be counted\n", fmt::join(drain.uncounted_racks(), ", "));
+  }
   for (const api::Straggler& guest : drain.refusals()) {
     text += fmt::format("  {} stays on {}: {}\n", guest.guest(), guest.source(), guest.reason());
   }

@@ -57,12 +57,15 @@ void status(Invocation& invocation, const Options&) {
   const api::ImageHealth& images = status.images();
 
   Columns columns;
+  const auto leaders = names_where(status.store(), std::mem_fn(&api::StoreMember::leader));
   columns.add({"Coordinator", status.coordinator()});
-  columns.add({"Store", census(status.store(), "healthy", "not answering",
+  columns.add({"Store", census(status.store(), "healthy", "not",
                                std::mem_fn(&api::StoreMember::healthy)) +
-                            aside("catching up", learners)});
-  columns.add(
-      {"Racks", census(status.racks(), "live", "silent", std::mem_fn(&api::RackStatus::reachable)) +
+                            aside("catching up", learners) + aside("leader", leaders)});
+  for (const api::StoreMember& member : status.store()) {
+    if (!member.trouble().empty()) columns.add({"", member.name() + ": " + member.trouble()});
+  }
+  columns.add({"Racks", census(status.racks(), "live", "silent", std::mem_fn(&api::RackStatus::reachable)) +
                     aside("cordoned", cordoned_racks)});
   columns.add(
       {"Hosts", census(status.hosts(), "live", "silent", std::mem_fn(&api::HostStatus::live)) +

@@ -78,12 +78,12 @@ void check_cap(uint64_t bits_per_second) {
 
 void check_rack(const Records& records, const std::string& rack) {
   if (!records.hosts_in(rack).empty()) return;
-  throw Error(Error::kNotFound, "there is no rack {}; `gangway status` lists them", rack);
+  throw Error(Error::kNotFound, "there is no rack {}; `gangway rack list` lists them", rack);
 }
 
 void check_place(const Records& records, const std::string& place) {
   if (!records.hosts_in(place).empty() || !records.rack_of(place).empty()) return;
-  throw Error(Error::kNotFound, "there is no rack or host {}; `gangway status` lists them", place);
+  throw Error(Error::kNotFound, "there is no rack or host {}; `gangway host list` lists them", place);
 }
 
 proto::DrainRecord draft_drain(const Records& records, const Settings& settings,

@@ -1,0 +1,69 @@
+#include "api/image.h"
+
+#include "proto/vault.pb.h"
+
+namespace gangway::api {
+namespace {
+
+constexpr uint64_t kPagesAtOnce = 1024;
+
+class ImageReader {
+ public:
+  ImageReader(net::Network& network, ImageSource source)
+      : network_(network), source_(std::move(source)) {}
+  ~ImageReader() {
+    if (connection_) connection_->close("the image has been read");
+  }
+
+  // Makes sure that the next piece is at hand.
+  Task<> read_ahead() {
+    while (piece_.empty()) {
+      const std::optional<Error> failure = co_await attempt(ask_holder());
+      if (!failure) break;
+      if (connection_) std::exchange(connection_, nullptr)->close(failure->what());
+      if (++holder_ == source_.holders_size()) throw Error(*failure);
+    }
+  }
+
+  Task<Buffer> next() {
+    co_await read_ahead();
+    co_return std::exchange(piece_, {});
+  }
+
+ private:
+  Task<> ask_holder() {
+    const ImageSource::Holder& holder = source_.holders(holder_);
+    // Its own connection, since the holder paces it under the rack's cap.
+    if (!connection_) connection_ = co_await network_.dial(holder.name(), holder.address());
+    proto::ReadImage request;
+    *request.mutable_image() = source_.image();
+    request.set_first_page(next_page_);
+    request.set_pages(std::min(kPagesAtOnce, source_.memory_bytes() / kPageSize - next_page_));
+    const auto reply = co_await connection_->call_with<proto::ImagePages>(request, {});
+    if (reply.payload.size() != request.pages() * kPageSize) {
+      throw Error(Error::kCorrupt, "{} has an image of another size", holder.name());
+    }
+    next_page_ += request.pages();
+    piece_ = reply.payload;
+  }
+
+  net::Network& network_;
+  const ImageSource source_;
+  int holder_ = 0;
+  net::ConnectionPtr connection_;
+  PageNumber next_page_ = 0;
+  Buffer piece_;
+};
+
+}  // namespace
+
+Task<Response> stream_image(net::Network& network, ImageSource source) {
+  const uint64_t length = source.memory_bytes();
+  const auto reader = std::make_shared<ImageReader>(network, std::move(source));
+  co_await reader->read_ahead();  // while a failure can still be told as one
+  co_return Response{.content_type = "application/octet-stream",
+                     .length = length,
+                     .next_piece = [reader] { return reader->next(); }};
+}
+
+}  // namespace gangway::api

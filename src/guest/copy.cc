@@ -3,7 +3,6 @@
 #include <sys/mman.h>
 
 #include <algorithm>
-#include <thread>
 
 namespace gangway::guest {
 namespace {
@@ -31,7 +30,9 @@ Copy::Copy(proto::GuestDefinition definition, uint64_t instance, std::unique_ptr
 
 Copy::~Copy() {
   // Unmapping gigabytes would stop the loop for as long as a pause.
-  std::thread([process = std::move(process_)] {}).detach();
+  spawn("unmapping a guest", [](std::unique_ptr<Guest> process) -> Task<> {
+    co_await blocking().run([&] { process.reset(); });
+  }(std::move(process_)));
 }
 
 Task<> Copy::scan(Priority priority) {
@@ -118,7 +119,8 @@ Task<> Copy::fault_in() {
   for (int lane = 0; lane < kLanes; ++lane) {
     lanes.start([&]() -> Task<> {
       while (next < memory_.size() && !retired_) {
-        const MutableBytes slice = memory_.subspan(next, std::min(4 * kSlice, memory_.size() - next));
+        const MutableBytes slice =
+            memory_.subspan(next, std::min(4 * kSlice, memory_.size() - next));
         next += slice.size();
         co_await compute().run([&] {
           if (madvise(slice.data(), slice.size(), MADV_POPULATE_WRITE) != 0 && errno != EINVAL) {

@@ -12,6 +12,7 @@ add_custom_command(
   COMMAND ${CMAKE_COMMAND} -E copy_directory ${CMAKE_CURRENT_SOURCE_DIR}/gangway_lab ${staging}/gangway_lab
   COMMAND /usr/bin/python3 -m zipapp ${staging} --main gangway_lab.cli:main --python /usr/bin/python3
           --output ${staging}.pyz
+  COMMAND chmod 755 ${staging}.pyz
   COMMAND ${CMAKE_COMMAND} -E rename ${staging}.pyz ${lab_program}
   DEPENDS ${lab_sources}
   COMMENT "Zipping gangway-lab")

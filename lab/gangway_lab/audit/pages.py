@@ -13,6 +13,7 @@ _ZERO_PAGE = numpy.frombuffer(ZERO_PAGE, numpy.uint64)[0]
 # What may enter the racks besides the logged batches.
 _HEADERS = 0.03  # of those: TLS, TCP, IP and Ethernet, and acknowledgements
 _FOR_EACH_OFFER = 12
+_FOR_EACH_REPEATED_OFFER = 64  # the outline of the old page, against which a delta is made
 _FOR_EACH_MOVE = 48_000  # connections, control messages and device state
 _FOR_EACH_GUEST = 4_000  # surveys, orders and records
 _FOR_EACH_RACK_SECOND = 4_000  # directions and heartbeats
@@ -128,7 +129,7 @@ def reconcile(record, batches, core_bytes):
     )
     allowed = (
         _HEADERS * logged
-        + _FOR_EACH_OFFER * _offers(record)
+        + _offer_bytes(record)
         + _FOR_EACH_MOVE * moves
         + _FOR_EACH_GUEST * len(scenario.guests)
         + each_second * (1 + (end - begin) / SECOND_NS)
@@ -141,17 +142,16 @@ def reconcile(record, batches, core_bytes):
     }
 
 
-def _offers(record):
-    """As reported, but no more than the guests' sizes and writes can account for."""
+def _offer_bytes(record):
+    """For the offers that are reported, but no more than guests' sizes and writes account for."""
     attempts = collections.Counter(m["guest"] for d in record.drains for m in d.get("moves", []))
     pages = {guest.name: guest.family.memory // PAGE for guest in record.scenario.guests}
-    possible = sum(
-        count * pages.get(name, 0)
-        + max((line["writes"] for line in record.logs.get(name, [])), default=0)
-        for name, count in attempts.items()
-    )
-    # A source that is struck may never give its account.
-    return possible if record.faults() else min(possible, record.claimed("pages", "offered"))
+    again = sum(line["writes"] for name in attempts for line in record.logs.get(name, [])[-1:])
+    offers = again + sum(count * pages.get(name, 0) for name, count in attempts.items())
+    if not record.faults():  # a source that is struck may never give its account
+        offers = min(offers, record.claimed("pages", "offered"))
+        again = min(again, record.claimed("pages", "offered_again"))
+    return _FOR_EACH_OFFER * offers + _FOR_EACH_REPEATED_OFFER * again
 
 
 def check_accounting(record, accounting):

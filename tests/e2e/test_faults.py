@@ -1,0 +1,72 @@
+"""One fault at a time. Each must strike, the drain must end by itself, and the audit must pass."""
+
+import pytest
+from harness import needs_namespaces, needs_root, scenario, vms
+
+
+def case(at, do, target, lasts="3s"):
+    marks = {"disk-full": needs_root, "partition": needs_namespaces, "one-way": needs_namespaces}
+    fault = {"at": at, "do": do, "target": target, "for": lasts}
+    return pytest.param(fault, id=f"{do} {target} at {at}", marks=marks.get(do, ()))
+
+
+@pytest.mark.parametrize(
+    "fault",
+    [
+        case("25%", "kill", "source"),
+        case("25%", "kill", "destination"),
+        case("25%", "kill", "dedup-server"),
+        case("25%", "kill", "rack-lead"),
+        case("25%", "kill", "coordinator"),
+        case("paused", "kill", "source"),
+        case("paused", "kill", "destination"),
+        case("committed", "kill", "source"),
+        case("committed", "kill", "destination"),
+        case("25%", "pause", "holder", "6s"),
+        case("25%", "pause", "rack-lead", "6s"),
+        case("25%", "pause", "coordinator", "8s"),
+        case("paused", "pause", "store-quorum", "6s"),
+        case("25%", "partition", "r02", "6s"),
+        case("25%", "partition", "store-leader", "6s"),
+        case("paused", "partition", "source", "6s"),
+        case("committed", "partition", "destination", "6s"),
+        case("25%", "one-way", "source", "6s"),
+        case("paused", "one-way", "destination", "6s"),
+        case("25%", "power-loss", "holder", None),
+        case("25%", "power-loss", "r02"),
+        case("25%", "power-loss", "store-quorum"),
+        case("1s", "power-loss", "source"),
+        case("paused", "power-loss", "source"),
+        case("committed", "power-loss", "destination"),
+        case("25%", "wipe", "holder"),
+        case("25%", "wipe", "store-leader"),
+        case("end", "wipe", "destination"),
+        case("25%", "stale-disk", "holder"),
+        case("25%", "stale-disk", "store-leader"),
+        case("25%", "disk-full", "destination", "6s"),
+        case("25%", "disk-full", "store-leader", "6s"),
+        case("25%", "corrupt", "holder", None),
+    ],
+)
+def test_one_fault(lab, fault):
+    document = scenario(vms(count=12), hosts=(3, 4), cap="24Mbps", faults=[fault])
+    report = lab.run(document, "--witness")
+    assert report["faults"][0]["struck_at_seconds"] is not None
+    assert report["result"] == "drained"
+
+
+def test_committed_guests_survive_a_blackout_and_a_wiped_disk(lab):
+    lab.up(scenario(vms(count=8, dirty="500kB/s"), hosts=(2, 4)))
+    lab.drain("r01")
+    paused = {name: lab.log(name)[-2] for name in lab.vms()}
+    # The control hosts go first, or they would begin to recover the others.
+    for target in ("control-1", "control-2", "control-3", "r01", "r02"):
+        lab.command("strike", "power-loss", target)
+    lab.command("strike", "wipe", lab.log("web-0001")[-1]["host"])
+    for target in ("r02", "control-1", "control-2", "control-3"):
+        lab.command("undo", "power-loss", target)
+    lab.command("undo", "wipe")
+    moves = lab.audit()["moves"]
+    assert (moves["restored"], moves["rebooted"]) == (8, 0)
+    for name, pause in paused.items():
+        assert lab.log(name)[-1]["sha256"] == pause["sha256"]

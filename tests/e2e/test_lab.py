@@ -1,0 +1,118 @@
+"""The lab itself: with fewer privileges, interrupted, and spread over machines."""
+
+import json
+import os
+import re
+import shutil
+import signal
+import subprocess
+from pathlib import Path
+
+import pytest
+from gangway_lab import processes
+from harness import BIN, execute, needs_root, scenario, vms, wait_for
+
+
+def test_on_loopback_it_says_what_it_could_not_measure(lab):
+    report = lab.run(scenario(vms(count=2)), "--loopback")
+    assert (report["result"], report["core_bytes"], report["peak_over_cap"]) == (
+        "drained",
+        None,
+        None,
+    )
+    assert report["unmeasured"]
+
+
+@needs_root
+def test_without_root_it_uses_a_user_namespace(lab):
+    shutil.copytree(BIN, lab.folder / "bin")
+    file, report = lab.write(scenario(vms(count=2))), lab.folder / "report.json"
+    os.chown(lab.folder, 65534, 65534)
+    nobody = {"user": 65534, "group": 65534, "extra_groups": [], "cwd": lab.folder}
+    if subprocess.run(["unshare", "-Urn", "true"], **nobody).returncode:
+        pytest.skip("user namespaces are refused here")
+    output = execute(
+        lab.folder / "bin/gangway-lab", "run", file, "--report", report, **nobody
+    ).stdout
+    last_line = r"drain [\d.]+ s, [\d.]+x floor, p99 pause \d+ ms, core [\d.]+ MB, audit passed"
+    assert re.fullmatch(last_line, output.splitlines()[-1])
+    assert 0 < json.loads(report.read_text())["peak_over_cap"] <= 1
+
+
+@pytest.mark.parametrize("number", [signal.SIGINT, signal.SIGKILL], ids=["Ctrl-C", "SIGKILL"])
+def test_nothing_is_left_after_an_interruption(lab, number):
+    scratch = lab.folder / "scratch"
+    scratch.mkdir()
+    command = [BIN / "gangway-lab", "run", lab.write(scenario(cap="2Mbps")), "--ext4"]
+    running = subprocess.Popen(command, env=os.environ | {"GANGWAY_LAB_SCRATCH": str(scratch)})
+    wait_for(lambda: any(file.stat().st_size for file in scratch.glob("*/hosts/*/arrivals")))
+    started = list(processes.descendants(running.pid))
+    running.send_signal(number)
+    assert running.wait(60) != 0
+    wait_for(lambda: not any(map(processes.is_alive, started)))
+    assert not list(scratch.iterdir())
+    backing_files = Path("/sys/block").glob("loop*/loop/backing_file")
+    assert str(scratch) not in subprocess.getoutput(
+        f"cat /dev/null {' '.join(map(str, backing_files))}"
+    )
+
+
+@needs_root
+def test_on_separate_machines_with_a_power_loss(lab):
+    """The machines are addresses in one network namespace, and this test is the outside tool."""
+    network = subprocess.Popen(
+        ["unshare", "--net", "sh", "-c", "ip link set lo up && echo && exec cat"],
+        stdin=subprocess.PIPE,
+        stdout=subprocess.PIPE,
+    )
+    network.stdout.readline()
+    plan, count = lab.folder / "plan", 3 + 2 + 3
+    (lab.folder / "addresses").write_text("".join(f"127.1.0.{n + 1}\n" for n in range(count)))
+    file = lab.write(scenario(vms(count=8), cap="24Mbps"))
+    execute(
+        "gangway-lab",
+        "prepare",
+        file,
+        "--addresses",
+        lab.folder / "addresses",
+        "--dir",
+        plan,
+        "--witness",
+    )
+
+    def on(index, verb, *arguments):
+        inside = ["nsenter", f"--net=/proc/{network.pid}/ns/net", BIN / "gangway-lab"]
+        return subprocess.Popen(
+            [*inside, verb, "--dir", plan, "--logs", lab.folder / f"logs{index}", *arguments]
+        )
+
+    def boot(index):
+        return on(index, "host", "--index", str(index), "--data", lab.folder / f"data{index}")
+
+    def receiver():
+        logs = lab.folder.glob("logs*/boot-001/guests/*.jsonl")
+        return next(
+            (log for log in logs if '"loaded":true' in log.read_text().replace(" ", "")), None
+        )
+
+    machines = [boot(index) for index in range(count)]
+    try:
+        driver = on(0, "drive")
+        victim = int(wait_for(receiver).parents[2].name.removeprefix("logs"))
+        machines[victim].terminate()
+        machines[victim].wait()
+        machines[victim] = boot(victim)
+        assert driver.wait(300) == 0
+        packs = [lab.folder / f"{index}.pack" for index in range(count)]
+        assert not any(
+            on(n, "pack", "--out", pack, "--one-in", "2").wait() for n, pack in enumerate(packs)
+        )
+    finally:
+        for process in (*machines, driver, network):
+            process.terminate()
+            process.wait()
+    execute("gangway-lab", "collate", "--dir", plan, *packs, "--report", lab.folder / "report.json")
+    report = json.loads((lab.folder / "report.json").read_text())
+    assert [fault["do"] for fault in report["faults"]] == ["power-loss"]
+    assert report["moves"]["restored"] > 0
+    assert 0.5 < report["peak_over_cap"] <= 1

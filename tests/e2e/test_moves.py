@@ -1,0 +1,98 @@
+"""Hard cases that need a hand in the middle of a move."""
+
+import contextlib
+import hashlib
+import json
+import mmap
+from pathlib import Path
+
+import pytest
+from gangway_lab import processes
+from gangway_lab.holds import Holds
+from harness import PAGES, execute, scenario, vms, wait_for
+
+GUEST = "web-0001"
+
+
+@contextlib.contextmanager
+def paused_in_a_drain(lab, guest):
+    holds = Holds(lab.layout)
+    holds.set(guest, "paused", None)
+    drain = lab.start_drain("r01")
+    try:
+        wait_for(lambda: holds.caught_on(guest, "paused"))
+        yield
+    finally:
+        holds.release(guest, "paused", None)
+    assert drain.wait(300) == 0
+
+
+def assert_image_is_the_last_pause(lab, guest):
+    lab.gangway("vm", "export-image", guest, lab.folder / "image")
+    pause, spec = lab.log(guest)[-2], lab.layout.guest_spec(guest)
+    replay = execute("gangway-guest", "image", "--spec", spec, "--writes", pause["writes"])
+    exported = hashlib.sha256((lab.folder / "image").read_bytes()).hexdigest()
+    assert exported == json.loads(replay.stdout)["sha256"] == pause["sha256"]
+
+
+def test_from_a_to_b_to_c_and_back(lab):
+    lab.up(scenario(vms(count=4, dirty="500kB/s"), hosts=(2, 2, 2)))
+    for source, destination in (("r01", "r02"), ("r02", "r03"), ("r03", "r01")):
+        before = lab.vms()
+        lab.drain(source, "--to", destination)
+        for name, vm in lab.vms().items():
+            assert (vm["rack"], vm["epoch"] > before[name]["epoch"]) == (destination, True)
+            assert_image_is_the_last_pause(lab, name)
+        lab.gangway("uncordon", source)
+    assert lab.audit()["moves"]["committed"] == 12
+
+
+def memory_of_the_new_copy(lab, guest):
+    spec = str(lab.layout.guest_spec(guest))
+    for pid in processes.descendants(int(lab.layout.keeper_pid.read_text())):
+        if {spec, "empty"} <= set(processes.arguments(pid)):
+            return Path(f"/proc/{pid}/fd/3")
+
+
+@pytest.mark.parametrize("zero", [False, True], ids=["a page that arrived", "a zero page"])
+def test_a_bit_that_flips_at_the_destination_never_reaches_the_guest(lab, zero):
+    lab.up(scenario(vms(count=1, dirty="0B/s")))
+    with paused_in_a_drain(lab, GUEST), open(memory_of_the_new_copy(lab, GUEST), "r+b") as file:
+        source = Path(f"/proc/{lab.log(GUEST)[0]['pid']}/fd/3").read_bytes()
+        with mmap.mmap(file.fileno(), 0) as memory:
+            pages = ((at, source[at : at + 4096]) for at in range(0, len(source), 4096))
+            at = next(
+                at for at, page in pages if page == memory[at : at + 4096] and any(page) != zero
+            )
+            memory[at + 77] ^= 4
+    assert lab.audit()["moves"]["committed"] == 1
+    assert_image_is_the_last_pause(lab, GUEST)
+
+
+def test_a_retry_after_an_abort_sends_nothing_twice(lab):
+    lab.up(scenario(vms(count=1, dirty="500kB/s")))
+    with paused_in_a_drain(lab, GUEST):
+        lab.gangway("drains", "pause")
+        wait_for(lambda: not lab.vms()[GUEST].get("destination"))
+        lab.gangway("drains", "resume")
+    report = lab.audit()
+    assert [pause["outcome"] for pause in report["pauses"]] == ["aborted", "committed"]
+    assert report["pages"]["resent"] == 0
+
+
+def test_a_page_outlives_the_guest_that_brought_it(lab):
+    """The first clone arrives and its memory is gone, before the second is let go."""
+    lab.up(scenario(vms(count=2, zero=0, pools={"os": 1.0}, dirty="0B/s"), host_memory="8MiB"))
+    lab.command("strike", "pause", "r01-h02")
+    drain = lab.start_drain("r01")
+    wait_for(lambda: lab.log(GUEST)[-1].get("loaded"))
+    with open(memory_of_the_new_copy(lab, GUEST), "r+b") as file:
+        original = file.read()
+        file.seek(0)
+        file.write(b"\xa5" * len(original))
+        file.flush()
+        lab.command("undo")
+        assert drain.wait(300) == 0
+        file.seek(0)
+        file.write(original)  # the guest writes nothing, so it never noticed
+    assert lab.audit()["pages"]["crossed"] == PAGES

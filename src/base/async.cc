@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include <boost/asio/co_spawn.hpp>
-#include <boost/asio/redirect_error.hpp>
 
 namespace gangway {
 namespace {
@@ -11,12 +10,6 @@ namespace {
 Task<> keep_alive(std::function<Task<>()> body) { co_await body(); }
 
 }  // namespace
-
-asio::io_context& loop() {
-  // Never destroyed: pool threads may still post to it while the process exits.
-  static auto* context = new asio::io_context(1);
-  return *context;
-}
 
 void spawn(std::string what, Task<> task) {
   asio::co_spawn(loop(), attempt(std::move(task)),
@@ -40,11 +33,6 @@ void run(std::function<Task<>()> body) {
   if (failure) std::rethrow_exception(failure);
 }
 
-Task<> sleep(Duration duration) {
-  asio::steady_timer timer(loop(), duration);
-  co_await timer.async_wait(asio::use_awaitable);
-}
-
 Task<std::optional<Error>> attempt(Task<> task) {
   try {
     co_await std::move(task);
@@ -58,13 +46,6 @@ Task<std::optional<Error>> attempt(Task<> task) {
 
 void Signal::notify() {
   for (asio::steady_timer& waiter : waiters_) waiter.cancel();
-}
-
-Task<> Signal::wait(Time deadline) {
-  const auto waiter = waiters_.emplace(waiters_.end(), loop(), deadline);
-  boost::system::error_code woken;
-  co_await waiter->async_wait(asio::redirect_error(asio::use_awaitable, woken));
-  waiters_.erase(waiter);
 }
 
 void Gate::Leave::operator()(Gate* gate) const {

@@ -139,6 +139,8 @@ Task<> TlsStream::drain() {
   while (!flush()) co_await wait_for(asio::socket_base::wait_write);
 }
 
+TcpInfo TlsStream::tcp_info() { return tcp_info_of(socket_.native_handle()); }
+
 void TlsStream::reset_on_close() {
   boost::system::error_code already_closed;
   std::ignore = socket_.set_option(asio::socket_base::linger(true, 0), already_closed);

@@ -34,7 +34,7 @@ class TlsStream {
   bool congested() const { return !ciphertext_.empty(); }
   uint64_t bytes_encrypted() const { return bytes_encrypted_; }
 
-  TcpInfo tcp_info() { return tcp_info_of(socket_.native_handle()); }
+  TcpInfo tcp_info();
   // So that nothing left in the kernel is sent later, even if this process is killed.
   void reset_on_close();
   void close();

@@ -26,7 +26,7 @@ constexpr Duration kIdleTime = 60s;  // to send a request, or to take a piece of
 // will not send JSON for one without our leave, which we never give.
 void check_origin(const Message& message) {
   const std::string_view origin = message[http::field::origin];
-  if (!origin.empty() && origin != "https://" + std::string(message[http::field::host])) {
+  if (!origin.empty() && !origin.ends_with("://" + std::string(message[http::field::host]))) {
     throw Error(Error::kDenied, "requests from other sites' pages are refused");
   }
   if (message.method() != http::verb::get &&

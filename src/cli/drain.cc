@@ -25,6 +25,7 @@ struct Options {
   bool dry_run = false;
   bool detach = false;
   std::string id;
+  std::vector<std::string> words;  // of set-cap: [DRAIN] RATE
 };
 
 const std::map<std::string, proto::Gang::Dedup> kDedup = {
@@ -130,6 +131,12 @@ auto steer(api::SteerDrain::Action action) {
   };
 }
 
+void set_cap(Invocation& invocation, Options options) {
+  options.cap = options.words.back();
+  if (options.words.size() > 1) options.id = options.words.front();
+  steer(api::SteerDrain::SET_CAP)(invocation, options);
+}
+
 void list(Invocation& invocation, const Options&) {
   const auto list = invocation.client().call<api::DrainList>("GET /v1/drains");
   invocation.show(to_json(list)["drains"], describe_drains(list));
@@ -200,9 +207,9 @@ void add_drain_commands(CLI::App& app, Invocation& invocation) {
   add("resume", "Carry on after a pause", steer(api::SteerDrain::RESUME));
   add("cancel", "End a drain, leaving every guest running where it is",
       steer(api::SteerDrain::CANCEL));
-  add("set-cap", "Change a drain's cap", steer(api::SteerDrain::SET_CAP))
-      ->positionals_at_end()
-      ->add_option("RATE", options->cap, "Such as 10Gbps")
+  add_command(drains, "set-cap", "Change a drain's cap", invocation, options, set_cap)
+      ->add_option("RATE", options->words, "Such as 10Gbps; after DRAIN, if several are open")
+      ->expected(1, 2)
       ->required();
 }
 

@@ -32,6 +32,12 @@ target_include_directories(simulated_racks PUBLIC ${CMAKE_CURRENT_SOURCE_DIR})
 target_link_libraries(simulated_racks PUBLIC gangway_ledger)
 target_link_libraries(drain_test simulated_racks)
 
+add_library(memory_ledger STATIC support/memory_ledger.cc)
+target_include_directories(memory_ledger PUBLIC ${CMAKE_CURRENT_SOURCE_DIR})
+target_link_libraries(memory_ledger PUBLIC gangway_ledger)
+target_sources(agent_test PRIVATE support/scripted_guest.cc support/small_cluster.cc)
+target_link_libraries(agent_test memory_ledger)
+
 if(NOT GANGWAY_SANITIZE)
   add_subdirectory(fuzz)
 endif()

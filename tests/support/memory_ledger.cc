@@ -1,0 +1,78 @@
+#include "support/memory_ledger.h"
+
+#include <algorithm>
+
+namespace gangway {
+
+using net::Identity;
+
+MemoryLedger::MemoryLedger(net::Router& router) {
+  const auto route = [&]<typename Request, typename Reply>(
+                         Reply (MemoryLedger::*handler)(const Request&, const Identity&)) {
+    router.on<Request>(net::Allow::kHosts,
+                       [this, handler](const Request& request, net::Call& call) -> Task<Reply> {
+                         co_return (this->*handler)(request, call.caller());
+                       });
+  };
+  route(&MemoryLedger::change);
+  route(&MemoryLedger::account);
+  route(&MemoryLedger::enrol);
+  route(&MemoryLedger::duties);
+  route(&MemoryLedger::contest);
+}
+
+void MemoryLedger::write(const std::string& guest, const ledger::Effect& effect) {
+  if (effect.guest) guests[guest] = *effect.guest;
+  if (effect.remove) guests.erase(guest);
+  if (effect.move) GANGWAY_CHECK(moves.emplace(effect.move->id(), *effect.move).second);
+}
+
+proto::GuestReply MemoryLedger::change(const proto::ChangeGuest& request, const Identity& caller) {
+  if (before_change) before_change(request);
+  proto::GuestReply reply;
+  if (!guests.contains(request.guest())) return reply;
+  const ledger::Circumstances circumstances{
+      .caller = caller.name,
+      .caller_boot_id = hosts[caller.name].boot_id(),
+      .move_decided =
+          moves.contains(request.has_open() ? request.open().id() : request.abort().id()),
+      .drain_running = open_gangs.contains(request.open().gang())};
+  const ledger::Effect effect = ledger::apply(guests[request.guest()], request, circumstances);
+  write(request.guest(), effect);
+  if (!effect.remove) *reply.mutable_record() = guests[request.guest()];
+  return reply;
+}
+
+proto::Done MemoryLedger::account(const proto::AccountForMove& request, const Identity&) {
+  *moves.at(request.id()).mutable_account() = request.account();
+  return {};
+}
+
+proto::Registration MemoryLedger::enrol(const proto::RegisterHost& request,
+                                        const Identity& caller) {
+  proto::Registration reply;
+  *reply.mutable_host() = hosts[caller.name] = request.host();
+  return reply;
+}
+
+proto::Duties MemoryLedger::duties(const proto::ListDuties&, const Identity& caller) {
+  proto::Duties reply;
+  for (const auto& [name, guest] : guests) {
+    if (std::ranges::count(ledger::parties(guest), caller.name) != 0) *reply.add_guests() = guest;
+  }
+  for (const auto& [name, host] : hosts) *reply.add_hosts() = host;
+  for (const std::string& gang : open_gangs) reply.add_open_gangs(gang);
+  return reply;
+}
+
+proto::Lead MemoryLedger::contest(const proto::ContestLead& request, const Identity& caller) {
+  proto::Lead& lead = leads[request.rack().empty() ? caller.rack : request.rack()];
+  if (request.action() == proto::ContestLead::TAKE && request.term() == lead.term()) {
+    lead.set_term(lead.term() + 1);
+    lead.mutable_record()->set_host(caller.name);
+    lead.mutable_record()->set_address(request.address());
+  }
+  return lead;
+}
+
+}  // namespace gangway

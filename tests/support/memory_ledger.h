@@ -1,0 +1,35 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "ledger/rules.h"
+#include "net/network.h"
+
+namespace gangway {
+
+// Answers hosts' calls to the ledger by the real rules, but keeps the records in memory. It lives
+// as long as the loop runs.
+class MemoryLedger {
+ public:
+  explicit MemoryLedger(net::Router& router);
+  void write(const std::string& guest, const ledger::Effect& effect);
+
+  std::map<std::string, proto::GuestRecord> guests;
+  std::map<uint64_t, proto::MoveRecord> moves;
+  std::map<std::string, proto::HostRecord> hosts;
+  std::map<std::string, proto::Lead> leads;  // by rack
+  std::set<std::string> open_gangs;
+
+  // Called before each change is applied. If it throws, so does the call.
+  std::function<void(const proto::ChangeGuest&)> before_change;
+
+ private:
+  proto::GuestReply change(const proto::ChangeGuest& request, const net::Identity& caller);
+  proto::Done account(const proto::AccountForMove& request, const net::Identity& caller);
+  proto::Registration enrol(const proto::RegisterHost& request, const net::Identity& caller);
+  proto::Duties duties(const proto::ListDuties& request, const net::Identity& caller);
+  proto::Lead contest(const proto::ContestLead& request, const net::Identity& caller);
+};
+
+}  // namespace gangway

@@ -1,0 +1,150 @@
+#include "support/scripted_guest.h"
+
+#include "support/loopback.h"
+#include "support/pages.h"
+
+namespace gangway {
+namespace {
+
+using State = ScriptedCopy::State;
+
+std::map<std::string, ScriptedGuest*>& guests() {
+  static auto& by_name = forever<std::map<std::string, ScriptedGuest*>>();
+  return by_name;
+}
+
+}  // namespace
+
+void ScriptedCopy::write(PageNumber first, std::string_view content) {
+  const std::lock_guard lock(mutex_);
+  write_untracked(first, content);
+  for (size_t at = 0; at < content.size(); at += kPageSize) dirty_.insert(first + at / kPageSize);
+}
+
+void ScriptedCopy::write_untracked(PageNumber first, std::string_view content) {
+  GANGWAY_CHECK(first * kPageSize + content.size() <= memory_.size());
+  std::ranges::copy(content, memory_.data() + first * kPageSize);
+}
+
+ScriptedGuest& ScriptedGuest::define(const std::string& name, std::string content) {
+  ScriptedGuest& guest = *(guests()[name] = &forever<ScriptedGuest>());
+  guest.name = name;
+  guest.content_ = std::move(content);
+  return guest;
+}
+
+ScriptedCopy& ScriptedGuest::on(const std::string& host) {
+  const std::lock_guard lock(mutex_);
+  if (!copies_.contains(host)) throw Error(Error::kNotFound, "{} has no copy on {}", name, host);
+  return std::prev(copies_.upper_bound(host))->second;
+}
+
+bool ScriptedGuest::runs_on(const std::string& host) {
+  const std::lock_guard lock(mutex_);
+  return copies_.contains(host) &&
+         std::prev(copies_.upper_bound(host))->second.state == State::kRunning;
+}
+
+std::string ScriptedGuest::memory_at_pause() {
+  const std::lock_guard lock(mutex_);
+  return at_pause_;
+}
+
+// The engine's side of a copy.
+class ScriptedProcess : public guest::Guest {
+ public:
+  ScriptedProcess(ScriptedGuest& guest, const std::string& host, guest::Start how) : guest_(guest) {
+    const std::lock_guard lock(guest_.mutex_);
+    empty_ = how == guest::Start::kEmpty;
+    const std::string content = empty_ ? std::string(guest.content_.size(), '\0') : guest.content_;
+    copy_ = &guest.copies_.emplace(host, content)->second;
+    guest.arriving_ = empty_ ? copy_ : nullptr;
+    guest.scans_in_move_ = 0;
+  }
+
+  MutableBytes memory() override { return copy_->memory_.span(); }
+
+  std::optional<std::vector<guest::PageRange>> take_dirty() override {
+    std::vector<guest::PageRange> dirty;
+    int scan = 0;
+    {
+      const std::scoped_lock lock(guest_.mutex_, copy_->mutex_);
+      for (const PageNumber page : std::exchange(copy_->dirty_, {})) {
+        dirty.push_back({page, page + 1});
+      }
+      if (guest_.arriving_ != nullptr && copy_->state == State::kRunning) {
+        scan = ++guest_.scans_in_move_;
+      }
+    }
+    if (scan > 0 && guest_.cues.after_scan) guest_.cues.after_scan(scan);
+    ++copy_->scans;
+    return guest_.tracked ? std::optional(dirty) : std::nullopt;
+  }
+
+  void pause() override {
+    if (guest_.cues.before_pause) guest_.cues.before_pause();
+    const std::lock_guard lock(guest_.mutex_);
+    copy_->state = State::kPaused;
+    ++copy_->pauses;
+    guest_.at_pause_ = copy_->memory();
+  }
+
+  void resume() override {
+    std::unique_lock lock(guest_.mutex_);
+    EXPECT_NE(copy_->state, State::kDestroyed);
+    const bool arrived = std::exchange(guest_.owner_, copy_) != copy_ && empty_;
+    for (const auto& [host, other] : guest_.copies_) {
+      EXPECT_FALSE(&other != copy_ && other.state == State::kRunning) << "also runs on " << host;
+    }
+    if (arrived) {
+      EXPECT_THAT(differing_pages(copy_->memory(), guest_.at_pause_), testing::IsEmpty());
+      EXPECT_EQ(copy_->device_state_, guest_.saved_state_);
+      guest_.arriving_ = nullptr;
+    }
+    copy_->state = State::kRunning;
+    lock.unlock();
+    if (arrived && guest_.cues.on_arrival) guest_.cues.on_arrival();
+  }
+
+  void slow_down(double) override {}
+
+  std::string save_device_state() override {
+    const std::lock_guard lock(guest_.mutex_);
+    EXPECT_EQ(copy_->state, State::kPaused);
+    return guest_.saved_state_ = fmt::format("registers {}", random_id());
+  }
+
+  void load_device_state(std::string_view state) override {
+    if (guest_.cues.on_load) guest_.cues.on_load();
+    copy_->device_state_ = state;
+  }
+
+  bool is_alive() override { return copy_->state != State::kDestroyed; }
+
+  void destroy() override {
+    const std::lock_guard lock(guest_.mutex_);
+    copy_->state = State::kDestroyed;
+    if (guest_.arriving_ == copy_) guest_.arriving_ = nullptr;
+  }
+
+ private:
+  ScriptedGuest& guest_;
+  ScriptedCopy* copy_;
+  bool empty_;
+};
+
+namespace guest {
+
+std::unique_ptr<Guest> start(const Settings& settings, const proto::GuestDefinition& definition,
+                             const Path&, Start how) {
+  return std::make_unique<ScriptedProcess>(*guests().at(definition.name()), settings.host, how);
+}
+
+std::unique_ptr<Guest> adopt(const Settings&, const proto::GuestDefinition&, const Path&) {
+  return nullptr;
+}
+
+bool writes_to_disk(const proto::GuestDefinition&) { return false; }
+
+}  // namespace guest
+}  // namespace gangway

@@ -1,0 +1,76 @@
+// Guests that write only when a test says so. scripted_guest.cc defines the functions of
+// guest/guest.h, so a program that links it starts these in place of real ones.
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <map>
+#include <mutex>
+#include <set>
+
+#include "guest/guest.h"
+
+namespace gangway {
+
+// One copy of a guest. Any thread.
+class ScriptedCopy {
+ public:
+  enum class State { kPaused, kRunning, kDestroyed };
+
+  explicit ScriptedCopy(std::string_view content) : memory_(Buffer::copy_of(as_bytes(content))) {}
+
+  void write(PageNumber first, std::string_view content);
+  void write_untracked(PageNumber first, std::string_view content);  // as a device does
+  std::string memory() const { return std::string(as_text(memory_.span())); }
+
+  std::atomic<State> state = State::kPaused;
+  std::atomic<int> scans = 0;
+  std::atomic<int> pauses = 0;
+
+ private:
+  friend class ScriptedProcess;
+
+  const Buffer memory_;
+  std::mutex mutex_;
+  std::set<PageNumber> dirty_;
+  std::string device_state_;
+};
+
+// One guest, in all its copies. It fails the test if two of them ever run at once, or if one
+// resumes with anything but what the guest had when it was paused.
+class ScriptedGuest {
+ public:
+  // The cues are called on the engine's threads, during moves. Each may write, wait or throw. Set
+  // them between moves.
+  struct Cues {
+    std::function<void(int scan)> after_scan;  // of the source; the first of each move is 1
+    std::function<void()> before_pause;
+    std::function<void()> on_load;     // of the destination's device state
+    std::function<void()> on_arrival;  // the destination has resumed
+  };
+
+  // The one that guest::start() finds by this name from now on. It is never destroyed.
+  static ScriptedGuest& define(const std::string& name, std::string content);
+
+  ScriptedCopy& on(const std::string& host);  // the latest copy there
+  bool runs_on(const std::string& host);
+  std::string memory_at_pause();
+
+  std::string name;
+  Cues cues;
+  bool tracked = true;  // false: as on a kernel that cannot track writes
+
+ private:
+  friend class ScriptedProcess;
+
+  std::mutex mutex_;
+  std::string content_;  // at boot
+  std::string at_pause_;
+  std::string saved_state_;
+  std::multimap<std::string, ScriptedCopy> copies_;  // by host
+  ScriptedCopy* owner_ = nullptr;                    // the last to have run
+  ScriptedCopy* arriving_ = nullptr;
+  int scans_in_move_ = 0;
+};
+
+}  // namespace gangway

@@ -1,0 +1,201 @@
+#include "support/small_cluster.h"
+
+#include <fcntl.h>
+
+#include "agent/agent.h"
+
+namespace gangway {
+
+SmallCluster::SmallCluster(const std::vector<std::string>& hosts) {
+  gang.set_id("gang");
+  gang.set_secret(1);
+  gang.set_name_bytes(8);
+  gang.set_compress(true);
+  gang.set_max_pause_us(to_microseconds(60s));
+  gang.set_copies(2);
+
+  for (const std::string& host : hosts) {
+    racks_[host[0]].push_back(host);
+    const Path home = loopback_.scratch / host;
+    std::filesystem::create_directory(home);
+    const agent::Settings settings{.control_hosts = {control_.address()},
+                                   .memory_bytes = kGiB,
+                                   .data_dir = home,
+                                   .run_dir = home / "run",
+                                   .boot_id = "boot",
+                                   .arrivals_log = home / "arrivals",
+                                   .guests = {.host = host}};
+    net::Network& network = loopback_.join({host, net::Identity::Role::kHost, host.substr(0, 1)});
+    spawn(host, forever<agent::Agent>(network, settings).run());
+  }
+  for (const auto& [rack, members] : racks_) {
+    run_until([&] { return ledger.leads[{rack}].term() != 0; });
+    const auto is_whole = [&](const proto::RackReport& report) {
+      return report.settled() && std::cmp_equal(report.hosts_size(), members.size());
+    };
+    // A new connection is always told who is there.
+    for (; !is_whole(direct(rack)); result_of(sleep(20ms))) lead_of(rack)->close("asking again");
+  }
+}
+
+net::ConnectionPtr SmallCluster::lead_of(char rack) {
+  const proto::LeadRecord lead = ledger.leads[{rack}].record();
+  return result_of(control_.shared(lead.host(), lead.address()));
+}
+
+proto::RackReport SmallCluster::direct(char rack, const proto::Reconcile* poke) {
+  proto::Direct request;
+  request.set_cap_bits_per_second(cap_bits_per_second);
+  if (ledger.open_gangs.contains(gang.id())) *request.add_gangs() = gang;
+  for (const proto::MoveOrder& order : orders_) {
+    if (order.source()[0] == rack && !ledger.moves.contains(order.id())) {
+      *request.add_orders() = order;
+    }
+  }
+  if (poke != nullptr) *request.add_reconcile() = *poke;
+  return result_of(lead_of(rack)->call<proto::RackReport>(request));
+}
+
+void SmallCluster::poke(const std::string& host, const std::string& guest) {
+  proto::Reconcile poke;
+  poke.set_host(host);
+  poke.set_guest(guest);
+  direct(host[0], &poke);
+}
+
+ScriptedGuest& SmallCluster::boot(const std::string& host, std::string content,
+                                  const std::string& isolated_tenant) {
+  proto::GuestDefinition definition;
+  definition.set_name(fmt::format("guest-{}", ledger.guests.size()));
+  definition.set_memory_bytes(content.size());
+  definition.set_tenant(isolated_tenant);
+  definition.set_isolated(!isolated_tenant.empty());
+  ScriptedGuest& guest = ScriptedGuest::define(definition.name(), std::move(content));
+  ledger.write(guest.name, ledger::create(definition, ledger.hosts.at(host), random_id()));
+  poke(host, guest.name);
+  run_until([&] { return guest.runs_on(host) && guest.on(host).scans > 0; });
+  return guest;
+}
+
+proto::MoveOrder SmallCluster::order(const ScriptedGuest& guest, const std::string& destination) {
+  if (ledger.open_gangs.insert(gang.id()).second) {
+    for (const auto& [rack, hosts] : racks_) direct(rack);
+  }
+  proto::MoveOrder order;
+  order.set_id(random_id());
+  order.set_gang(gang.id());
+  order.set_guest(guest.name);
+  order.set_source(ledger.guests.at(guest.name).owner());
+  order.set_destination(destination);
+  order.set_destination_rack(destination.substr(0, 1));
+  order.set_destination_address(ledger.hosts.at(destination).address());
+  orders_.push_back(order);
+  direct(order.source()[0]);
+  return order;
+}
+
+proto::MoveRecord SmallCluster::outcome(ScriptedGuest& guest, const proto::MoveOrder& order) {
+  run_until([&] { return ledger.moves.contains(order.id()); });
+  direct(order.source()[0]);
+  const proto::MoveRecord& move = ledger.moves[order.id()];
+  const bool committed = move.outcome() == proto::MoveRecord::COMMITTED;
+  const Path unused = loopback_.scratch / (committed ? order.source() : order.destination()) /
+                      "run" / fmt::format("{:016x}", order.id());
+  run_until([&] {
+    return move.has_account() && guest.runs_on(committed ? order.destination() : order.source()) &&
+           (committed ? guest.on(order.source()).state == ScriptedCopy::State::kDestroyed
+                      : !exists(unused));
+  });
+  if (committed) {
+    const proto::Image image = ledger.guests[guest.name].image();
+    EXPECT_EQ(std::set(image.hosts().begin(), image.hosts().end()).size(), gang.copies());
+    for (const std::string& host : image.hosts()) {
+      EXPECT_THAT(differing_pages(read_image(guest, host), guest.memory_at_pause()),
+                  testing::IsEmpty())
+          << "in the image on " << host;
+    }
+  }
+  return move;
+}
+
+proto::MoveRecord SmallCluster::move(ScriptedGuest& guest, const std::string& destination) {
+  return outcome(guest, order(guest, destination));
+}
+
+std::vector<proto::MoveRecord> SmallCluster::move_together(const std::vector<Trip>& trips) {
+  std::vector<proto::MoveOrder> orders;
+  for (const Trip& trip : trips) orders.push_back(order(trip.guest, trip.destination));
+  std::vector<proto::MoveRecord> moves;
+  for (size_t i = 0; i < trips.size(); ++i) moves.push_back(outcome(trips[i].guest, orders[i]));
+  return moves;
+}
+
+void SmallCluster::close_gang() {
+  ledger.open_gangs.clear();
+  for (const auto& [rack, hosts] : racks_) direct(rack);
+  gang.set_id(gang.id() + "-next");
+  gang.set_secret(gang.secret() + 1);
+}
+
+// docs/configuration.md has the format.
+std::vector<page::Digest> SmallCluster::arrived_in(char rack) const {
+  constexpr size_t kRecordSize = 48;
+  std::vector<page::Digest> digests;
+  for (const std::string& host : racks_.at(rack)) {
+    const std::string file = read_file(loopback_.scratch / host / "arrivals");
+    for (Bytes rest = as_bytes(file); !rest.empty();) {
+      const auto pages = load<uint32_t>(&rest[4]);
+      rest = rest.subspan(kRecordSize);
+      for (uint32_t i = 0; i < pages; ++i, rest = rest.subspan(sizeof(page::Digest))) {
+        digests.push_back(load<page::Digest>(rest.data()));
+      }
+    }
+  }
+  return digests;
+}
+
+size_t SmallCluster::arrivals(char rack) const { return arrived_in(rack).size(); }
+
+size_t SmallCluster::arrivals(char rack, std::string_view page) const {
+  return std::ranges::count(arrived_in(rack), page::sha256(as_bytes(page)));
+}
+
+uint64_t SmallCluster::resends(char rack) {
+  proto::Tally request;
+  request.set_gang(gang.id());
+  const auto reply = result_of(lead_of(rack)->call<proto::TallyReply>(request));
+  uint64_t total = 0;
+  for (const auto& [cause, pages] : reply.resent()) total += pages;
+  return total;
+}
+
+std::string SmallCluster::read_image(const ScriptedGuest& guest, const std::string& host) {
+  const auto holder = result_of(control_.dial(host, ledger.hosts.at(host).address()));
+  proto::ReadImage request;
+  *request.mutable_image() = ledger.guests.at(guest.name).image();
+  request.set_pages(1024);
+  std::string memory;
+  for (uint64_t total = 1; memory.size() < total * kPageSize;) {
+    request.set_first_page(memory.size() / kPageSize);
+    const auto reply = result_of(holder->call_with<proto::ImagePages>(request, {}));
+    memory += as_text(reply.payload.span());
+    total = reply.body.total_pages();
+  }
+  holder->close("the image has been read");
+  return memory;
+}
+
+std::vector<Path> SmallCluster::logs_on(const std::string& host) const {
+  return {std::filesystem::directory_iterator(loopback_.scratch / host / "vault"), {}};
+}
+
+void SmallCluster::damage_vault(const std::string& host) const {
+  for (const Path& log : logs_on(host)) {
+    const File file = File::open(log, O_RDWR);
+    for (uint64_t at = 100; at < file.size(); at += kPageSize)
+      file.write_at(at, as_bytes("damage"));
+    file.sync();
+  }
+}
+
+}  // namespace gangway

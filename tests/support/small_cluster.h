@@ -1,0 +1,68 @@
+#pragma once
+
+#include "proto/rack.pb.h"
+#include "support/loopback.h"
+#include "support/memory_ledger.h"
+#include "support/pages.h"
+#include "support/scripted_guest.h"
+
+namespace gangway {
+
+// Real agents in this process, talking TLS over loopback, with a MemoryLedger and ScriptedGuests.
+// The test plays the coordinator. A host's rack is the first letter of its name. Every call runs
+// the loop until what it says has happened.
+class SmallCluster {
+ public:
+  struct Trip {
+    ScriptedGuest& guest;
+    std::string destination;
+  };
+
+  explicit SmallCluster(const std::vector<std::string>& hosts);
+  ~SmallCluster() { ledger.before_change = {}; }
+
+  // Its pages have been hashed by the time that anything else can look at them.
+  ScriptedGuest& boot(const std::string& host, std::string content,
+                      const std::string& isolated_tenant = "");
+
+  // Each ends with the guest running in one place and its other copy gone. After a commit, every
+  // saved copy of the image is checked against the guest's memory at the pause.
+  proto::MoveRecord move(ScriptedGuest& guest, const std::string& destination);
+  std::vector<proto::MoveRecord> move_together(const std::vector<Trip>& trips);
+  // The same in two halves, for a test that interferes.
+  proto::MoveOrder order(const ScriptedGuest& guest, const std::string& destination);
+  proto::MoveRecord outcome(ScriptedGuest& guest, const proto::MoveOrder& order);
+
+  // Has a host act on a guest's record, or on all its duties.
+  void poke(const std::string& host, const std::string& guest = "");
+  void close_gang();  // the next move opens another
+
+  // By the hosts' logs of arrivals: how many pages have crossed into the rack, counting each time.
+  size_t arrivals(char rack) const;
+  size_t arrivals(char rack, std::string_view page) const;
+  uint64_t resends(char rack);  // by the rack's own tally
+
+  std::string read_image(const ScriptedGuest& guest, const std::string& host);
+  std::vector<Path> logs_on(const std::string& host) const;
+  void damage_vault(const std::string& host) const;  // every block of every log
+  std::string log() const { return loopback_.log.text(); }
+
+  // The gang's terms may be changed until its first move.
+  proto::Gang gang;
+  uint64_t cap_bits_per_second = 10'000'000'000;
+
+ private:
+  proto::RackReport direct(char rack, const proto::Reconcile* poke = nullptr);
+  net::ConnectionPtr lead_of(char rack);
+  std::vector<page::Digest> arrived_in(char rack) const;
+
+  Loopback loopback_;
+  net::Network& control_ = loopback_.join({"control", net::Identity::Role::kControl});
+  std::map<char, std::vector<std::string>> racks_;
+  std::vector<proto::MoveOrder> orders_;
+
+ public:
+  MemoryLedger& ledger = forever<MemoryLedger>(control_.router());
+};
+
+}  // namespace gangway

@@ -112,6 +112,11 @@ def take_snapshots(layout, guests):
     linux.in_parallel(take, guests)
 
 
+def _was_restarted(layout, name):
+    events = [line["event"] for line in read_lines(layout.guest_log(name))]
+    return any("pause" not in pair for pair in zip(events, events[1:]))
+
+
 def write_proofs(layout, guests, copies, street):
     """Adds the `proof` line that an emulated guest would write itself."""
     last = {guest.name: read_lines(layout.guest_log(guest.name))[-1] for guest in guests}
@@ -123,11 +128,12 @@ def write_proofs(layout, guests, copies, street):
     ]
     # The second round is one that began after now.
     for guest in wait_for_checks(layout, running, rounds=2):
+        called = street and not _was_restarted(layout, guest.name)
         line = {key: last[guest.name][key] for key in ("host", "pid", "writes")} | {
             "event": "proof",
             "monotonic_ns": time.monotonic_ns(),
             "ok": all(verdict == "ok" for _, verdict in checks(layout, guest.name)),
-            "connection_kept": street.is_kept(guest.name) if street else None,
+            "connection_kept": street.is_kept(guest.name) if called else None,
         }
         with open(layout.guest_side_log(guest.name), "a") as side_log:
             side_log.write(json.dumps(line) + "\n")

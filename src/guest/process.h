@@ -19,9 +19,9 @@ struct Launch {
   std::vector<int> descriptors;          // become its 3, 4, ...; it inherits no others
 };
 
-// A guest's process. It is not our child and has a session of its own, so nothing that befalls the
-// daemon reaches it, and init reaps it. It may not call ftruncate: a memory file that shrank would
-// kill the daemon with SIGBUS.
+// A guest's process. It is not our child, and has its own process group and no terminal, so nothing
+// that befalls the daemon reaches it, and init reaps it. It may not call ftruncate: a memory file
+// that shrank would kill the daemon with SIGBUS.
 //
 // Before it runs its program, the process writes who it is to a record. So whenever the daemon
 // dies, the next one finds either that record or no process. Any thread may call.

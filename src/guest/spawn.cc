@@ -6,6 +6,7 @@
 #include <linux/seccomp.h>
 #include <pwd.h>
 #include <sched.h>
+#include <sys/ioctl.h>
 #include <sys/prctl.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
@@ -71,7 +72,10 @@ GANGWAY_BEFORE_EXEC int become_guest(void* argument) {
   if (size <= 0 || syscall(SYS_write, plan.record, stat, size) != size) {
     return give_up(plan, "recording its process");
   }
-  syscall(SYS_setsid);
+  // Not setsid: Linux may schedule each session as a group, and then every guest would weigh as
+  // much as all of the daemon's threads together, whatever their priority.
+  syscall(SYS_setpgid, 0, 0);
+  syscall(SYS_ioctl, syscall(SYS_openat, AT_FDCWD, "/dev/tty", O_RDWR | O_CLOEXEC), TIOCNOTTY);
 
   // By way of higher numbers, since one may stand where another has to go.
   long moved[kMostDescriptors];

@@ -1,5 +1,6 @@
 """Small scenarios, and the built programs as an outside user would run them."""
 
+import contextlib
 import json
 import os
 import subprocess
@@ -9,6 +10,7 @@ from pathlib import Path
 import pytest
 from gangway_lab import tables
 from gangway_lab.disks import LoopDisk
+from gangway_lab.holds import Holds
 from gangway_lab.layout import Layout, read_lines
 
 BIN = Path(os.environ.get("GANGWAY_BIN", Path(__file__).parents[2] / "build/bin"))
@@ -63,6 +65,19 @@ def wait_for(condition, seconds=120):
         assert time.monotonic() < deadline, "waited in vain"
         time.sleep(0.01)
     return value
+
+
+@contextlib.contextmanager
+def paused_in_a_drain(lab, guest, *arguments):
+    holds = Holds(lab.layout)
+    holds.set(guest, "paused", None)
+    drain = lab.start_drain("r01", *arguments)
+    try:
+        wait_for(lambda: holds.caught_on(guest, "paused"))
+        yield
+    finally:
+        holds.release(guest, "paused", None)
+    assert drain.wait(300) == 0
 
 
 class Lab:

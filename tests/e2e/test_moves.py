@@ -1,6 +1,5 @@
 """Hard cases that need a hand in the middle of a move."""
 
-import contextlib
 import hashlib
 import json
 import mmap
@@ -8,23 +7,9 @@ from pathlib import Path
 
 import pytest
 from gangway_lab import processes
-from gangway_lab.holds import Holds
-from harness import PAGES, execute, scenario, vms, wait_for
+from harness import PAGES, execute, paused_in_a_drain, scenario, vms, wait_for
 
 GUEST = "web-0001"
-
-
-@contextlib.contextmanager
-def paused_in_a_drain(lab, guest):
-    holds = Holds(lab.layout)
-    holds.set(guest, "paused", None)
-    drain = lab.start_drain("r01")
-    try:
-        wait_for(lambda: holds.caught_on(guest, "paused"))
-        yield
-    finally:
-        holds.release(guest, "paused", None)
-    assert drain.wait(300) == 0
 
 
 def assert_image_is_the_last_pause(lab, guest):

@@ -202,7 +202,7 @@ TEST_F(Emulated, InheritsNothingAndIsNoChild) {
   const File leaky(::open("/dev/null", O_RDONLY));
   auto guest = start_copy(Start::kEmpty);
   const pid_t pid = Process::find(directory(0) / "process")->pid();
-  EXPECT_EQ(::getsid(pid), pid);
+  EXPECT_EQ(::getpgid(pid), pid);
   EXPECT_EQ(::waitpid(-1, nullptr, WNOHANG | __WALL), -1);
   int nulls = 0;
   for (const auto& entry : std::filesystem::directory_iterator(fmt::format("/proc/{}/fd", pid))) {

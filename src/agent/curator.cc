@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <numeric>
+#include <random>
 
 #include "vault/mender.h"
 
@@ -32,6 +33,19 @@ std::vector<proto::HostRecord> holders_of(const proto::Image& image, const proto
   return holders;
 }
 
+Task<> check(std::shared_ptr<vault::Log> log, vault::Extent extent) { co_await log->read(extent); }
+
+Task<> mend_while_growing(std::shared_ptr<vault::Log> log) {
+  const std::vector<vault::Extent> frames = log->shared_with_twins();
+  co_await vault::for_each_frame(frames.size(), [&](size_t i) -> Task<> {
+    if (!co_await attempt(check(log, frames[i]))) co_return;
+    if (const auto error = co_await attempt(log->mend_from_twins(frames[i]))) {
+      spdlog::warn("{}", error->what());
+    }
+  });
+  if (!frames.empty()) co_await attempt(log->sync());
+}
+
 }  // namespace
 
 Curator::Curator(vault::Vault& vault, rack::Member& member, move::Clerk& clerk)
@@ -56,7 +70,8 @@ Task<> Curator::restore(guest::Copy& copy, proto::Image image) {
 Task<> Curator::fill(guest::Copy& copy, proto::Image record) {
   const proto::Duties duties = co_await clerk_.ledger().duties();
   for (const proto::GuestRecord& guest : duties.guests()) {
-    if (guest.image().root() == record.root() && guest.image().log() == record.log()) record = guest.image();
+    if (guest.image().root() == record.root() && guest.image().log() == record.log())
+      record = guest.image();
   }
   vault::Mender mender(vault_, member_, record, holders_of(record, duties));
   const vault::Image image = co_await mender.open();
@@ -70,7 +85,8 @@ Task<> Curator::fill(guest::Copy& copy, proto::Image record) {
   std::iota(pages.begin(), pages.end(), 0);
   const auto is_right = [&]() -> Task<bool> {
     co_await copy.rehash(pages, compute(), Priority::kNormal);
-    const page::Digest root = co_await copy.table().root(as_bytes(image.device_state()), Priority::kNormal);
+    const page::Digest root =
+        co_await copy.table().root(as_bytes(image.device_state()), Priority::kNormal);
     co_return as_text(root.bytes) == record.root();
   };
   if (co_await is_right()) co_return;
@@ -149,7 +165,8 @@ Task<> Curator::keep(const proto::GuestRecord& record, const proto::Duties& duti
   if (error) throw Error(error->kind(), "the image of {}: {}", guest, error->what());
 }
 
-Task<> Curator::reclaim(std::vector<std::shared_ptr<vault::Log>> logs, const proto::Duties& duties) {
+Task<> Curator::reclaim(std::vector<std::shared_ptr<vault::Log>> logs,
+                        const proto::Duties& duties) {
   for (const auto& log : logs) {
     if (names(duties.open_gangs(), log->gang()) || restoring_ > 0) continue;
     std::map<uint64_t, proto::Image> images;
@@ -161,14 +178,17 @@ Task<> Curator::reclaim(std::vector<std::shared_ptr<vault::Log>> logs, const pro
     }
     if (images.empty()) {
       trimmed_for_.erase(log->id());
+      ++reclaimed_;
       co_await vault_.remove(log);
     } else if (trimmed_for_[log->id()] != manifests) {
       const auto trim = [&]() -> Task<> {
         std::set<vault::Extent> needed;
         for (const auto& [manifest, image] : images) {
-          const vault::Image opened = co_await vault::Image::open(image, vault::Image::frames_of(log));
+          const vault::Image opened =
+              co_await vault::Image::open(image, vault::Image::frames_of(log));
           needed.insert(opened.frames().begin(), opened.frames().end());
         }
+        ++reclaimed_;
         co_await log->keep_only(std::move(needed));
         trimmed_for_[log->id()] = manifests;
       };
@@ -190,25 +210,39 @@ Task<> Curator::scrub_forever() {
     }
     if (now() > last_gang_ + kYoung && now() < scrubbed + kRestWhenOld) continue;
 
-    std::set<std::pair<vault::LogId, vault::Extent>> checked;
-    for (const proto::Image& image : std::vector(held_)) {
-      if (const auto error = co_await attempt(scrub(image, checked))) {
-        spdlog::warn("scrubbing an image: {}", error->what());
-        suspect_.insert({image.log(), image.manifest()});
-        wake();
-      }
+    if (const auto error = co_await attempt(scrub())) {
+      // Damage seldom comes alone, and the other copy may be the next to go.
+      spdlog::warn("checking all of the vault at once, since {}", error->what());
+      wake(/*distrust=*/true);
+      for (const auto& log : vault_.logs()) co_await mend_while_growing(log);
     }
     scrubbed = now();
   }
 }
 
-Task<> Curator::scrub(proto::Image image, std::set<std::pair<vault::LogId, vault::Extent>>& checked) {
-  const auto log = vault_.find(image.gang(), image.log());
-  const vault::Image opened = co_await vault::Image::open(image, vault::Image::frames_of(log));
-  for (const vault::Extent extent : opened.frames()) {
-    if (checked.contains({log->id(), extent})) continue;
-    co_await log->read(extent);
-    checked.insert({log->id(), extent});
+// In random order, so that scattered damage is found early in a pass. Throws at the first.
+Task<> Curator::scrub() {
+  std::map<std::shared_ptr<vault::Log>, std::set<vault::Extent>> needed;
+  for (const auto& log : vault_.logs()) {
+    const std::vector<vault::Extent> shared = log->shared_with_twins();
+    needed[log].insert(shared.begin(), shared.end());
+  }
+  for (const proto::Image& image : std::vector(held_)) {
+    const auto log = vault_.find(image.gang(), image.log());
+    const vault::Image opened = co_await vault::Image::open(image, vault::Image::frames_of(log));
+    needed[log].insert(opened.frames().begin(), opened.frames().end());
+  }
+  std::vector<std::pair<std::shared_ptr<vault::Log>, vault::Extent>> frames;
+  for (const auto& [log, extents] : std::exchange(needed, {})) {
+    for (const vault::Extent extent : extents) frames.emplace_back(log, extent);
+  }
+  std::ranges::shuffle(frames, std::mt19937_64(random_id()));
+
+  const uint64_t reclaimed = reclaimed_;
+  for (const auto& [log, extent] : frames) {
+    const auto error = co_await attempt(check(log, extent));
+    if (reclaimed != reclaimed_) break;  // the list may name frames that are rightly gone
+    if (error) throw Error(*error);
     co_await sleep(from_seconds(extent.size() / kScrubBytesPerSecond));
   }
 }

@@ -17,8 +17,8 @@ class Curator {
   void wake(bool distrust = false);
 
   // Fills an empty copy, and proves it equal to the guest at its commit. Throws Error::kCorrupt if
-  // every holder has been asked and no whole image can be had, and otherwise something that is worth
-  // another try.
+  // every holder has been asked and no whole image can be had, and otherwise something that is
+  // worth another try.
   Task<> restore(guest::Copy& copy, proto::Image image);
 
  private:
@@ -30,7 +30,7 @@ class Curator {
   Task<> keep(const proto::GuestRecord& record, const proto::Duties& duties);
   Task<> reclaim(std::vector<std::shared_ptr<vault::Log>> logs, const proto::Duties& duties);
   Task<> scrub_forever();
-  Task<> scrub(proto::Image image, std::set<std::pair<vault::LogId, vault::Extent>>& checked);
+  Task<> scrub();
 
   vault::Vault& vault_;
   rack::Member& member_;
@@ -43,6 +43,7 @@ class Curator {
   std::vector<proto::Image> held_;
   std::set<Key> suspect_;
   std::map<vault::LogId, std::set<uint64_t>> trimmed_for_;  // those manifests
+  uint64_t reclaimed_ = 0;  // times that frames have been given back
   Time last_gang_{};
 };
 

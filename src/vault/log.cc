@@ -7,6 +7,7 @@
 #include <algorithm>
 
 #include "base/pool.h"
+#include "proto/vault.pb.h"
 
 namespace gangway::vault {
 namespace {
@@ -33,6 +34,7 @@ Task<> Log::open(bool create) {
 
 void Log::put(Extent extent, Frame frame) {
   if (broken_) return;
+  put_.insert(extent);
   queued_bytes_ += frame.bytes().size();
   queue_.emplace_back(extent, std::move(frame));
   if (queue_.size() == 1) {
@@ -137,7 +139,44 @@ Task<std::vector<std::pair<Extent, Frame::Label>>> Log::list() {
   });
 }
 
+void Log::add_twin(const net::ConnectionPtr& twin) {
+  std::erase_if(twins_, [&](const auto& known) { return known.expired() || known.lock() == twin; });
+  twins_.push_back(twin);
+}
+
+std::vector<net::ConnectionPtr> Log::open_twins() const {
+  std::vector<net::ConnectionPtr> open;
+  for (const auto& known : twins_) {
+    if (auto twin = known.lock(); twin && twin->is_open()) open.push_back(std::move(twin));
+  }
+  return open;
+}
+
+std::vector<Extent> Log::shared_with_twins() const {
+  if (open_twins().empty()) return {};
+  return {put_.begin(), put_.end()};
+}
+
+Task<> Log::mend_from_twins(Extent extent) {
+  proto::GetFrame request;
+  request.set_gang(gang_);
+  request.set_log(id_);
+  request.set_extent(extent.bits);
+  for (const net::ConnectionPtr& twin : open_twins()) {
+    const auto fetch = [&]() -> Task<> {
+      const auto reply = co_await twin->call_with<proto::Done>(request, {});
+      if (reply.payload.size() != extent.size()) throw Error(Error::kCorrupt, "another frame");
+      co_await room();
+      put(extent, Frame::check(id_, reply.payload));
+    };
+    if (!co_await attempt(fetch())) co_return;
+  }
+  put_.erase(extent);
+  throw Error(Error::kCorrupt, "no other host could mend a frame of log {:016x}", id_);
+}
+
 Task<> Log::keep_only(std::set<Extent> needed) {
+  put_.clear();
   co_await flushed(frames_written_ + queue_.size());
   co_await open(false);
   co_await blocking().run([&] {

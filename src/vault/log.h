@@ -5,6 +5,7 @@
 
 #include "base/async.h"
 #include "base/file.h"
+#include "net/connection.h"
 #include "vault/frame.h"
 
 namespace gangway::vault {
@@ -13,7 +14,8 @@ namespace gangway::vault {
 // may lack some. Loop only.
 class Log : public std::enable_shared_from_this<Log> {
  public:
-  Log(Path path, std::string gang, LogId id) : path_(std::move(path)), gang_(std::move(gang)), id_(id) {}
+  Log(Path path, std::string gang, LogId id)
+      : path_(std::move(path)), gang_(std::move(gang)), id_(id) {}
 
   const std::string& gang() const { return gang_; }
   LogId id() const { return id_; }
@@ -28,6 +30,12 @@ class Log : public std::enable_shared_from_this<Log> {
   // The label of every frame, by a search of the whole file.
   Task<std::vector<std::pair<Extent, Frame::Label>>> list();
 
+  // While a log grows, new images may come to use any of its frames. So until then its twins (its
+  // mirrors, or its writer) make good whichever frames are damaged here, in an image or not.
+  void add_twin(const net::ConnectionPtr& twin);
+  std::vector<Extent> shared_with_twins() const;  // none once they have all hung up
+  Task<> mend_from_twins(Extent extent);          // throws Error::kCorrupt, and gives that frame up
+
   // Give space back. A crash may leave either undone, and nothing worse.
   Task<> keep_only(std::set<Extent> needed);
   Task<> remove();
@@ -39,6 +47,7 @@ class Log : public std::enable_shared_from_this<Log> {
   Task<> write_queue();
   void write(const std::vector<Write>& writes);
   Task<> flushed(uint64_t frames);
+  std::vector<net::ConnectionPtr> open_twins() const;
 
   const Path path_;
   const std::string gang_;
@@ -53,6 +62,9 @@ class Log : public std::enable_shared_from_this<Log> {
   std::optional<Error> failure_;
   bool broken_ = false;  // for good: removed, or a sync has failed
   Signal progress_;
+
+  std::vector<std::weak_ptr<net::Connection>> twins_;
+  std::set<Extent> put_;  // by this process, and not reclaimed
 };
 
 }  // namespace gangway::vault

@@ -35,17 +35,19 @@ void serve(Vault& vault, rack::Member& member, FrameListener listener) {
   net::Router& router = member.network().router();
   const auto reading = std::make_shared<Gate>(16);
 
-  router.on<proto::PutFrame>(Allow::kOwnRack, [&, listener](auto& request, Call& call) -> Task<proto::Done> {
-    co_await member.gang(request.gang());
-    const auto log = vault.log(request.gang(), Vault::id_for(request.key()));
-    const Extent extent{request.extent()};
-    const Frame frame = Frame::check(log->id(), call.payload);
-    if (extent.size() != frame.bytes().size()) throw Error(Error::kInvalid, "malformed extent");
-    co_await log->room();
-    log->put(extent, frame);
-    co_await listener(log, extent, *Frame::read_label(log->id(), frame.bytes().span()));
-    co_return proto::Done();
-  });
+  router.on<proto::PutFrame>(
+      Allow::kOwnRack, [&, listener](auto& request, Call& call) -> Task<proto::Done> {
+        co_await member.gang(request.gang());
+        const auto log = vault.log(request.gang(), Vault::id_for(request.key()));
+        const Extent extent{request.extent()};
+        const Frame frame = Frame::check(log->id(), call.payload);
+        if (extent.size() != frame.bytes().size()) throw Error(Error::kInvalid, "malformed extent");
+        log->add_twin(call.connection);
+        co_await log->room();
+        log->put(extent, frame);
+        co_await listener(log, extent, *Frame::read_label(log->id(), frame.bytes().span()));
+        co_return proto::Done();
+      });
 
   router.on<proto::SyncLog>(Allow::kOwnRack, [&](auto& request, Call&) -> Task<proto::Done> {
     co_await member.gang(request.gang());
@@ -54,13 +56,14 @@ void serve(Vault& vault, rack::Member& member, FrameListener listener) {
     co_return proto::Done();
   });
 
-  router.on<proto::GetFrame>(Allow::kHosts, [&, reading](auto& request, Call& call) -> Task<proto::Done> {
-    const auto log = vault.find(request.gang(), request.log());
-    rack::Pacer::attach(member, *call.connection);
-    const Gate::Pass pass = co_await reading->enter();
-    call.reply_payload = (co_await log->read({request.extent()})).bytes();
-    co_return proto::Done();
-  });
+  router.on<proto::GetFrame>(
+      Allow::kHosts, [&, reading](auto& request, Call& call) -> Task<proto::Done> {
+        const auto log = vault.find(request.gang(), request.log());
+        rack::Pacer::attach(member, *call.connection);
+        const Gate::Pass pass = co_await reading->enter();
+        call.reply_payload = (co_await log->read({request.extent()})).bytes();
+        co_return proto::Done();
+      });
 
   router.on<proto::ReadImage>(
       Allow::kControl, [&, reading](auto& request, Call& call) -> Task<proto::ImagePages> {
@@ -68,7 +71,8 @@ void serve(Vault& vault, rack::Member& member, FrameListener listener) {
         const Gate::Pass pass = co_await reading->enter();
         const auto image = co_await open_for(*call.connection, vault, request.image());
         const size_t first = std::min<size_t>(request.first_page(), image->pages());
-        const size_t pages = std::min<size_t>({request.pages(), kMostPagesInRead, image->pages() - first});
+        const size_t pages =
+            std::min<size_t>({request.pages(), kMostPagesInRead, image->pages() - first});
         call.reply_payload = Buffer(pages * kPageSize);
         std::ranges::fill(call.reply_payload.span(), 0);
         co_await image->read(first, call.reply_payload.span());

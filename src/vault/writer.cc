@@ -115,11 +115,13 @@ Task<> Writer::keep_mirror(Mirror& mirror) {
     mirror = {.host = host->name()};
     const auto serve = [&, address = host->address()]() -> Task<> {
       mirror.connection = co_await member_.network().dial(mirror.host, address);
+      log_->add_twin(mirror.connection);
       progress_.notify();
       co_await stream(mirror);
     };
     const auto error = co_await attempt(serve());
-    if (error && !stopped_) spdlog::warn("mirroring the vault on {}: {}", mirror.host, error->what());
+    if (error && !stopped_)
+      spdlog::warn("mirroring the vault on {}: {}", mirror.host, error->what());
     shunned_[mirror.host] = now() + kShunned;
     mirror = {};
   }
@@ -127,8 +129,9 @@ Task<> Writer::keep_mirror(Mirror& mirror) {
 
 const proto::RackView::Host* Writer::choose_host() const {
   const auto& hosts = member_.view().hosts();
-  const int after = std::ranges::upper_bound(hosts, member_.name(), {}, &proto::RackView::Host::name) -
-                    hosts.begin();
+  const int after =
+      std::ranges::upper_bound(hosts, member_.name(), {}, &proto::RackView::Host::name) -
+      hosts.begin();
   for (int i = 0; i < hosts.size(); ++i) {
     const proto::RackView::Host& host = hosts[(after + i) % hosts.size()];
     const auto shunned = shunned_.find(host.name());

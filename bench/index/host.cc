@@ -140,7 +140,7 @@ class Host {
     figures_.batches.note(now() - asked);
     figures_.claims += names.size();
     for (size_t i = 0; i < pages.size(); ++i) {
-      const std::string_view holder = claimed->answers[i].holder;
+      const std::string_view holder = claimed.answers[i].holder;
       board_.referee.note(pages[i], holder.empty() ? number_ : number_in(holder), holder.empty());
       board_.vaults.add(number_, names[i]);
     }
@@ -160,15 +160,15 @@ class Host {
     adopt_view(hosts - 1);
     const auto claimed = co_await claim(names);
     figures_.refill = now() - lost;
-    for (const dedup::Answer& answer : claimed->answers) {
+    for (const dedup::Answer& answer : claimed.answers) {
       if (answer.holder != rack_.hosts[other].name && answer.holder != rack_.hosts[mirror].name) {
         throw Error(Error::kFailed, "the refilled index has lost a page of host {}", other);
       }
     }
   }
 
-  Task<std::unique_ptr<dedup::Claimed>> claim(std::span<const page::Name> names) {
-    co_return co_await dedup::claim(neighbours_, kGang, names, nullptr, [] { return false; });
+  Task<dedup::Claimed> claim(std::span<const page::Name> names) {
+    co_return co_await client_.claim(names, nullptr, [] { return false; });
   }
 
   const Rack& rack_;
@@ -184,6 +184,7 @@ class Host {
   proto::RackView view_;
   Signal view_changed_;
   dedup::Neighbours neighbours_{network_, view_, view_changed_};
+  dedup::Client client_{neighbours_, kGang};
   const std::shared_ptr<dedup::Server> server_ =
       std::make_shared<dedup::Server>(neighbours_, kGang);
   std::vector<uint8_t> has_;  // by pool page

@@ -5,59 +5,101 @@
 namespace gangway::dedup {
 namespace {
 
-struct Part {
+constexpr size_t kMostNamesInRound = 16384;
+
+}  // namespace
+
+struct Client::Round {
+  const Disappointment* disappointment = nullptr;  // if so, no other claim joins it
+  std::vector<page::Name> names;
+
+  uint64_t view = 0;
+  std::vector<Answer> answers;
+  std::deque<std::string> holders;  // what the answers refer to
+  bool over = false;
+  bool failed = false;
+  Signal ended;
+};
+
+// One server's part of a round.
+struct Client::Part {
   proto::Claim request;
   std::vector<uint32_t> which;  // indexes in the whole
 };
 
-Task<> ask(Neighbours& neighbours, std::string server, const Part& part, Claimed& claimed) {
-  const auto reply = (co_await neighbours.call<proto::Answers>(server, part.request)).body;
-  if (reply.answers_size() != part.request.names_size()) {
-    throw Error(Error::kInvalid, "{} answered another claim", server);
-  }
-  const size_t first_holder = claimed.holders.size();
-  claimed.holders.insert(claimed.holders.end(), reply.holders().begin(), reply.holders().end());
-  for (size_t i = 0; i < part.which.size(); ++i) {
-    if (const uint32_t answer = reply.answers(i); answer != 0) {
-      claimed.answers[part.which[i]] = {claimed.holders.at(first_holder + (answer >> 16) - 1),
-                                        static_cast<uint16_t>(answer)};
+Task<Claimed> Client::claim(std::span<const page::Name> names, const Disappointment* disappointment,
+                            const std::function<bool()>& abandoned) {
+  for (;;) {
+    if (neighbours_.view().hosts().empty()) {
+      throw Error(Error::kConflict, "the rack has no live hosts");
     }
+    const bool joins =
+        disappointment == nullptr && forming_ && forming_->names.size() < kMostNamesInRound;
+    const auto round = joins ? forming_ : std::make_shared<Round>(disappointment);
+    const size_t first = round->names.size();
+    round->names.insert(round->names.end(), names.begin(), names.end());
+    if (joins) {
+      co_await round->ended.until([&] { return round->over; });
+    } else {
+      if (disappointment == nullptr) forming_ = round;
+      co_await lead(*round);
+    }
+
+    const bool same_view = round->view == neighbours_.view().id();
+    if (!round->failed && same_view) {
+      co_return Claimed{std::span(round->answers).subspan(first, names.size()), round->view, round};
+    }
+    if (abandoned()) throw Error(Error::kFailed, "gave up claiming pages");
+    if (same_view) co_await neighbours_.pause();
   }
 }
 
-}  // namespace
+Task<> Client::lead(Round& round) {
+  const Gate::Pass pass = co_await in_flight_.enter();
+  if (forming_.get() == &round) forming_.reset();
+  round.failed = (co_await attempt(send(round))).has_value();
+  round.over = true;
+  round.ended.notify();
+}
 
-Task<std::unique_ptr<Claimed>> claim(Neighbours& neighbours, const std::string& gang,
-                                     std::span<const page::Name> names,
-                                     const Disappointment* disappointment,
-                                     const std::function<bool()>& abandoned) {
-  for (;;) {
-    auto claimed = std::make_unique<Claimed>(std::vector<Answer>(names.size()), neighbours.view().id());
-    const bool again = disappointment != nullptr && disappointment->view == claimed->view;
-    const auto& hosts = neighbours.view().hosts();
-    if (hosts.empty()) throw Error(Error::kConflict, "the rack has no live hosts");
-    std::vector<Part> parts(hosts.size());
-    for (uint32_t i = 0; i < names.size(); ++i) {
-      Part& part = parts[neighbours.server_of(share_of(names[i]))];
-      part.which.push_back(i);
-      part.request.add_names(names[i]);
-      if (again) part.request.add_generations(disappointment->generations[i]);
-    }
+Task<> Client::send(Round& round) {
+  round.view = neighbours_.view().id();
+  round.answers.resize(round.names.size());
+  const Disappointment* disappointment = round.disappointment;
+  const bool again = disappointment != nullptr && disappointment->view == round.view;
+  const auto& hosts = neighbours_.view().hosts();
+  std::vector<Part> parts(hosts.size());
+  for (uint32_t i = 0; i < round.names.size(); ++i) {
+    Part& part = parts[neighbours_.server_of(share_of(round.names[i]))];
+    part.which.push_back(i);
+    part.request.add_names(round.names[i]);
+    if (again) part.request.add_generations(disappointment->generations[i]);
+  }
 
-    Group servers;
-    for (size_t server = 0; server < parts.size(); ++server) {
-      Part& part = parts[server];
-      if (part.which.empty()) continue;
-      part.request.set_gang(gang);
-      part.request.set_view(claimed->view);
-      if (again) part.request.set_failed_holder(disappointment->holder);
-      servers.start(ask(neighbours, hosts[server].name(), part, *claimed));
+  Group servers;
+  for (size_t server = 0; server < parts.size(); ++server) {
+    Part& part = parts[server];
+    if (part.which.empty()) continue;
+    part.request.set_gang(gang_);
+    part.request.set_view(round.view);
+    if (again) part.request.set_failed_holder(disappointment->holder);
+    servers.start(ask(hosts[server].name(), part, round));
+  }
+  co_await servers.join();
+}
+
+Task<> Client::ask(std::string server, const Part& part, Round& round) {
+  const auto reply = (co_await neighbours_.call<proto::Answers>(server, part.request)).body;
+  if (reply.answers_size() != part.request.names_size()) {
+    throw Error(Error::kInvalid, "{} answered another claim", server);
+  }
+  const size_t first_holder = round.holders.size();
+  round.holders.insert(round.holders.end(), reply.holders().begin(), reply.holders().end());
+  for (size_t i = 0; i < part.which.size(); ++i) {
+    if (const uint32_t answer = reply.answers(i); answer != 0) {
+      round.answers[part.which[i]] = {round.holders.at(first_holder + (answer >> 16) - 1),
+                                      static_cast<uint16_t>(answer)};
     }
-    const auto error = co_await attempt(servers.join());
-    const bool same_view = claimed->view == neighbours.view().id();
-    if (!error && same_view) co_return claimed;
-    if (abandoned()) throw Error(Error::kFailed, "gave up claiming pages");
-    if (same_view) co_await neighbours.pause();
   }
 }
 

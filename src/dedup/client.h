@@ -17,17 +17,39 @@ struct Disappointment {
 };
 
 struct Claimed {
-  std::vector<Answer> answers;  // one for each name
-  uint64_t view = 0;            // the current one, until the caller next waits
-  std::deque<std::string> holders;  // what the answers refer to
+  std::span<const Answer> answers;    // one for each name
+  uint64_t view = 0;                  // the current one, until the caller next waits
+  std::shared_ptr<const void> owner;  // of the answers
 };
 
-// Claims pages at the servers of their shares, and rides out the loss of a server. Every answer is
-// from the present view: the caller must note what is its to bring before it next waits, so that
-// a new server that collects from this host hears of it. Throws once `abandoned` says so.
-Task<std::unique_ptr<Claimed>> claim(Neighbours& neighbours, const std::string& gang,
-                                     std::span<const page::Name> names,
-                                     const Disappointment* disappointment,
-                                     const std::function<bool()>& abandoned);
+// Claims one gang's pages at the servers of their shares, and rides out the loss of a server. Loop
+// only.
+//
+// One offer has only a few names for each server, and a message costs as much as a hundred names.
+// So claims that have to wait for earlier ones go together, in one round.
+class Client {
+ public:
+  Client(Neighbours& neighbours, std::string gang)
+      : neighbours_(neighbours), gang_(std::move(gang)) {}
+
+  // Every answer is from the present view: the caller must note what is its to bring before it next
+  // waits, so that a new server that collects from this host hears of it. Throws once `abandoned`
+  // says so.
+  Task<Claimed> claim(std::span<const page::Name> names, const Disappointment* disappointment,
+                      const std::function<bool()>& abandoned);
+
+ private:
+  struct Round;
+  struct Part;
+
+  Task<> lead(Round& round);
+  Task<> send(Round& round);
+  Task<> ask(std::string server, const Part& part, Round& round);
+
+  Neighbours& neighbours_;
+  const std::string gang_;
+  Gate in_flight_{2};
+  std::shared_ptr<Round> forming_;  // it waits at the gate, and takes more names meanwhile
+};
 
 }  // namespace gangway::dedup

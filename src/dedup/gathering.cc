@@ -17,7 +17,7 @@ Gathering::Gathering(Supply& supply, const Errand& errand)
       sharing_(supply.gang().dedup() != proto::Gang::OFF),
       all_(errand.names.size()),
       states_(errand.names.size(), State::kWanted),
- stored_at_(errand.names.size()) {
+      stored_at_(errand.names.size()) {
   std::iota(all_.begin(), all_.end(), 0);
 }
 
@@ -101,12 +101,12 @@ Task<> Gathering::claim_and_get(Which which, std::optional<Disappointment> disap
   std::vector<page::Name> names;
   for (const uint32_t i : which) names.push_back(errand_.names[i]);
   expect(which, Stage::kClaiming);
-  const auto claimed = co_await claim(supply_.neighbours(), supply_.gang().id(), names,
-                                      disappointment ? &*disappointment : nullptr, errand_.abandoned);
+  const Claimed claimed = co_await supply_.client().claim(
+      names, disappointment ? &*disappointment : nullptr, errand_.abandoned);
   Which mine;
   std::map<std::string_view, std::pair<Which, Disappointment>> theirs;
   for (size_t k = 0; k < which.size(); ++k) {
-    const Answer& answer = claimed->answers[k];
+    const Answer& answer = claimed.answers[k];
     if (answer.holder.empty()) {
       mine.push_back(which[k]);
       continue;
@@ -122,7 +122,7 @@ Task<> Gathering::claim_and_get(Which which, std::optional<Disappointment> disap
   for (auto& [holder, entry] : theirs) {
     auto& [wanted, named] = entry;
     named.holder = holder;
-    named.view = claimed->view;
+    named.view = claimed.view;
     expect(wanted, Stage::kCopying);
     all.start(fetch_named(std::move(wanted), std::move(named)));
   }
@@ -257,7 +257,8 @@ void Gathering::settle(uint32_t i, State state) {
 
 Which Gathering::those(const Which& which, State state) const {
   Which chosen;
-  std::ranges::copy_if(which, std::back_inserter(chosen), [&](uint32_t i) { return states_[i] == state; });
+  std::ranges::copy_if(which, std::back_inserter(chosen),
+                       [&](uint32_t i) { return states_[i] == state; });
   return chosen;
 }
 

@@ -1,6 +1,5 @@
 #pragma once
 
-#include "dedup/client.h"
 #include "dedup/supply.h"
 #include "vault/image.h"
 
@@ -18,7 +17,7 @@ struct Errand {
   vault::ImageDraft& image;
   page::Namer namer;
   Priority priority;
-  bool repeated;  // under new names, because the old ones collided
+  bool repeated;                  // under new names, because the old ones collided
   std::vector<page::Name> names;  // at most vault::kMostPagesInFrame
   std::vector<PageNumber> pages;  // one for each name
 
@@ -46,7 +45,8 @@ class Gathering {
 
   Task<> take_turn();
   Task<> take_from_stock(Which which);
-  Task<> claim_and_get(Which which, std::optional<Disappointment> disappointment, vault::Origin origin);
+  Task<> claim_and_get(Which which, std::optional<Disappointment> disappointment,
+                       vault::Origin origin);
   Task<> pull(Which which, vault::Origin origin);
   Task<> fetch_named(Which which, Disappointment named);
   Task<> fetch_from_anyone(Which which, const std::string& except);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "dedup/arrivals.h"
+#include "dedup/client.h"
 #include "dedup/server.h"
 #include "dedup/stock.h"
 #include "vault/writer.h"
@@ -28,6 +29,7 @@ class Supply {
   Neighbours& neighbours() { return neighbours_; }
   Arrivals& arrivals() { return arrivals_; }
   Stock& stock() { return stock_; }
+  Client& client() { return client_; }
   Server& server();
   const std::shared_ptr<vault::Writer>& writer();
 
@@ -46,6 +48,7 @@ class Supply {
   Arrivals& arrivals_;
   bool stopped_ = false;
   Stock stock_;
+  Client client_{neighbours_, gang_.id()};
   std::shared_ptr<Server> server_;
   std::shared_ptr<vault::Writer> writer_;
   absl::flat_hash_map<page::Name, Stage> expected_;

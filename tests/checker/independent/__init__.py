@@ -1,0 +1,1 @@
+"""A check of Gangway's promises, written from its documents alone. See ../PROMISES.md."""

@@ -1,0 +1,281 @@
+"""Drains a lab round after round, with clients at work and faults striking, and records it all.
+
+A round ends as a maintenance window does: the drained places are switched off. Then the cluster
+is given time to come to rest, its state is written down, and the places are uncordoned.
+"""
+
+import fcntl
+import json
+import os
+import signal
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import asdict
+from pathlib import Path
+from random import Random
+
+from . import plan as plans
+from .lab import Lab, Unsupported
+from .record import json_lines
+from .watch import watch_uplinks, watch_writers
+
+PATIENCE = 120  # seconds, for anything that must come about once the faults are over
+
+
+class Stuck(Exception):
+    """The cluster did not do what it must, and the campaign cannot go on."""
+
+
+def await_true(what, condition):
+    deadline = time.monotonic() + PATIENCE
+    while not (result := condition()):
+        if time.monotonic() > deadline:
+            raise Stuck(f"{PATIENCE} s after the last fault, still waiting for {what}")
+        time.sleep(0.3)
+    return result
+
+
+def run(folder, seed, rounds):
+    """Leaves the record in `folder`. The first round, and every fifth, has no fault."""
+    if os.geteuid():
+        raise Unsupported("reading the uplinks' counters needs root")
+    lab = Lab(folder)
+    scenario = Path(__file__).with_name("cluster.toml")
+    try:
+        lab.command("up", scenario, "--seed", str(seed), "--witness", check=True)
+        layout = lab.layout()
+        if layout["unmeasured"] or layout["uplinks"][0]["netns"].startswith("/"):
+            raise Unsupported(f"the lab lacks its namespaces or disks: {layout['unmeasured']}")
+        lab.ours.mkdir()
+        offset = time.time() - time.monotonic()
+        lab.note("facts", {"default_cap": plans.DEFAULT_CAP, "unix_offset": offset})
+        Campaign(lab, seed).run(rounds)
+    finally:
+        lab.command("down")
+
+
+class Campaign:
+    def __init__(self, lab, seed):
+        self.lab, self.seed = lab, seed
+        self.racks = {}
+        for host in lab.layout()["hosts"]:
+            self.racks.setdefault(host["rack"], []).append(host["name"])
+        self.extras = 0
+
+    def run(self, rounds):
+        stop = threading.Event()
+        with ThreadPoolExecutor() as pool:
+            watchers = [pool.submit(w, self.lab, stop) for w in (watch_uplinks, watch_writers)]
+            try:
+                self.lab.call("group set", "pair", "--separate-hosts", "--most-moving", 1)
+                for name in ("pair-1", "pair-2"):
+                    self.lab.call("vm create", self.define(name, 'rack = "r01"\ngroup = "pair"'))
+                vms = self.rest()
+                for number in range(rounds):
+                    random = Random(f"{self.seed}/{number}")
+                    plan = plans.draw(random, self.racks, vms, calm=number % 5 == 0)
+                    self.lab.note("plans", [time.monotonic(), asdict(plan)])
+                    vms = self.play(plan, random)
+            except Stuck as stuck:
+                self.lab.note("troubles", [time.monotonic(), str(stuck)])
+                self.lab.call("status")
+                self.ask_for_history()
+            finally:
+                stop.set()
+            for watcher in watchers:
+                watcher.result()
+
+    def define(self, name, keys=""):
+        files = self.lab.folder / "guests" / name
+        spec = {"seed": self.seed, "name": name, "witness": True, "log": f"{files}.jsonl"}
+        spec.update(side_log=f"{files}.side", counter=f"{files}.counter")
+        spec.update(vms={"name": name, "memory": 2 << 20, "dirty": 100_000})
+        Path(f"{files}.spec.json").write_text(json.dumps(spec))
+        arguments = json.dumps(["--spec", f"{files}.spec.json"])
+        definition = self.lab.ours / f"{name}.toml"
+        definition.write_text(
+            f'[[vm]]\nname = "{name}"\nmemory = "2MiB"\n{keys}\n'
+            f"emulated = {{ arguments = {arguments} }}\n"
+        )
+        return definition
+
+    def play(self, plan, random):
+        lab, drained, stop = self.lab, threading.Event(), threading.Event()
+        with ThreadPoolExecutor(32) as pool:
+            chores = (self.look, self.look, self.churn)
+            clients = [pool.submit(chore, Random(random.random()), stop) for chore in chores]
+            try:
+                drains = [pool.submit(self.drain, *drain) for drain in plan.drains]
+                others = [pool.submit(self.strike, strike, drained) for strike in plan.strikes]
+                others.append(pool.submit(self.steer, plan.steering, Random(random.random())))
+                ended = [drain.result() for drain in drains]
+                drained.set()
+                for other in others:
+                    other.result()
+            finally:
+                drained.set()
+                stop.set()
+            for client in clients:
+                client.result()
+
+        safe = {
+            place for drain in ended if drain["safe_to_switch_off"] for place in drain["places"]
+        }
+        lab.call("vm list")
+        if plan.blackout:
+            with ThreadPoolExecutor(8) as pool:
+                everything = [*self.racks, *plans.CONTROL_HOSTS]
+                list(pool.map(lambda place: lab.strike("power-loss", place), everything))
+        lab.command("undo", check=True)
+        await_true("the cluster to heal", self.healthy)
+        # Nothing that is needed remains there, so any image can be read while they are off.
+        for place in sorted(safe):
+            lab.strike("power-loss", place)
+        vms = await_true("a list", lambda: lab.call("vm list")[1])
+        saved = [vm for vm in vms if vm["image_hosts"]]
+        begin = time.monotonic()
+        for vm in random.sample(saved, min(2, len(saved))):  # only a few: they go at the cap
+            lab.export(vm)
+        exports = [begin, time.monotonic()]
+        lab.command("undo", check=True)
+        vms = self.rest(exports)
+        places = [place for _, places, _ in plan.drains for place in places]
+        await_true("uncordon", lambda: lab.call("uncordon", *places)[0] == 0)
+        return vms
+
+    def drain(self, delay, places, options):
+        """Gives the command, detaches, and then repeats it until it says how the drain ended."""
+        time.sleep(delay)
+        command = ("drain", *places, *options)
+        started = await_true("a drain to start", lambda: self.lab.call(*command, "--detach")[1])
+        status, reply = self.lab.call(*command, patience=PATIENCE + 30)
+        if status is None:
+            raise Stuck(f"the drain of {places} has not ended after {PATIENCE + 30} s")
+        if reply is None:  # it found no coordinator for a minute
+
+            def end():
+                reply = self.lab.call("drains watch", started["id"])[1]
+                return reply and reply["state"] == "FINISHED" and reply
+
+            reply = await_true(f"the end of {started['id']}", end)
+        return reply
+
+    def open_drains(self):
+        drains = self.lab.call("drains list")[1] or []
+        return [drain["id"] for drain in drains if drain["state"] != "FINISHED"]
+
+    def steer(self, steering, random):
+        lab = self.lab
+        for delay, action, argument in steering:
+            time.sleep(delay)
+            drains = self.open_drains()
+            if not drains:
+                return
+            drain = random.choice(drains)
+            if action == "pause":
+                lab.call("drains pause", drain)
+                time.sleep(argument)
+                await_true(
+                    f"{drain} to resume",
+                    lambda: lab.call("drains resume", drain)[0] == 0
+                    or drain not in self.open_drains(),
+                )
+            elif action == "set-cap":
+                lab.call("drains set-cap", drain, argument)
+            elif action == "rack-cap":
+                lab.call("rack set-cap", argument, "15Mbps")
+                time.sleep(5)
+                await_true("set-cap", lambda: lab.call("rack set-cap", argument, "none")[0] == 0)
+            else:
+                lab.call("drains cancel", drain)
+
+    def strike(self, strike, drained):
+        if not strike.guest:
+            if not drained.wait(strike.when):
+                self.lab.strike(strike.do, strike.target, strike.seconds)
+            return
+        # The guest waits at a gate (lab/guest/README.md) until the fault has struck.
+        log = self.lab.folder / "guests" / f"{strike.guest}.jsonl"
+        gate = Path(f"{log}.hold-{'pause' if strike.when == 'paused' else 'resume'}")
+        with open(self.lab.ours / gate.name, "w") as lock:
+            fcntl.flock(lock, fcntl.LOCK_EX)
+            os.rename(lock.name, gate)
+            while not gate.stat().st_size and not drained.wait(0.01):
+                pass
+            if gate.stat().st_size:
+                hosts = {"source": json_lines(log)[-1]["host"]}
+                copies = self.lab.guest_processes().get(strike.guest, [])
+                hosts.update({"destination": h for h, _ in copies if h != hosts["source"]})
+                self.lab.strike(strike.do, hosts.get(strike.target, strike.target), strike.seconds)
+            gate.unlink()
+
+    def look(self, random, stop):
+        while not stop.wait(random.uniform(0.1, 0.6)):
+            vms = self.lab.call("vm list", patience=15)[1]
+            for drain in self.open_drains():
+                self.lab.call("drains report", drain, patience=15)
+            if vms and random.random() < 0.1:
+                self.lab.export(random.choice(vms), patience=15)
+
+    def churn(self, random, stop):
+        """Creates guests, deletes them, and prunes images."""
+        while not stop.wait(random.uniform(1, 3)):
+            vms = [vm["name"] for vm in self.lab.call("vm list")[1] or []]
+            extras = [name for name in vms if name.startswith("extra")]
+            if vms and random.random() < 0.2:
+                self.lab.call("image prune", random.choice(vms))
+            elif len(extras) > random.randrange(5):
+                self.lab.call("vm delete", random.choice(extras))
+            else:
+                self.extras += 1
+                self.lab.call("vm create", self.define(f"extra-{self.extras}"))
+
+    def healthy(self):
+        status = self.lab.call("status")[1]
+        return (
+            status
+            and all(member["healthy"] and not member["learner"] for member in status["store"])
+            and len(status["store"]) == len(plans.CONTROL_HOSTS)
+            and all(host["live"] for host in status["hosts"])
+            and not status["open_drains"]
+            and not status["images"]["short_of_copies"]
+            and not status["images"]["unreachable"]
+            and self.running()
+        )
+
+    def running(self):
+        """The list of guests, if each has one process, which runs where the list says."""
+        vms, processes = self.lab.call("vm list")[1] or [], self.lab.guest_processes()
+        for vm in vms:
+            last = (json_lines(self.lab.folder / "guests" / f"{vm['name']}.jsonl") or [{}])[-1]
+            expected = [[vm["host"], last.get("pid")]]
+            if processes.pop(vm["name"], []) != expected or last["event"] == "pause":
+                return None
+        return not processes and all(vm["state"] == "running" for vm in vms) and vms
+
+    def ask_for_history(self):
+        for drain in self.lab.call("drains list")[1] or []:
+            self.lab.call("drains report", drain["id"])
+        self.lab.call("events", "--limit", 10000)
+
+    def rest(self, exports=None):
+        lab = self.lab
+        vms = await_true("the cluster to heal", self.healthy)
+        begin, processes = time.monotonic(), lab.guest_processes()
+
+        def proved(name):
+            lines = json_lines(lab.folder / "guests" / f"{name}.side")
+            return any(n["event"] == "proof" and n["monotonic_ns"] / 1e9 > begin for n in lines)
+
+        for copies in processes.values():
+            os.kill(copies[0][1], signal.SIGUSR1)
+        await_true("the guests' proofs", lambda: all(map(proved, processes)))
+        self.ask_for_history()
+        layout = lab.layout()
+        daemons = {host["name"]: host["pid"] for host in layout["hosts"] + layout["control_hosts"]}
+        alive = {name: pid for name, pid in daemons.items() if Path(f"/proc/{pid}").exists()}
+        lab.note(
+            "rests", dict(at=begin, vms=vms, processes=processes, daemons=alive, exports=exports)
+        )
+        return vms

@@ -1,0 +1,102 @@
+"""A running lab, used only through its commands. Every call of `gangway` is written down."""
+
+import hashlib
+import json
+import os
+import signal
+import subprocess
+import threading
+import time
+from pathlib import Path
+
+from .record import NAME_BYTES
+
+BIN = Path(os.environ.get("GANGWAY_BIN", Path(__file__).resolve().parents[3] / "build/bin"))
+PAGE = 4096
+
+
+class Unsupported(Exception):
+    """This machine cannot give a lab its namespaces and disks."""
+
+
+class Lab:
+    def __init__(self, folder):
+        self.folder = Path(folder).resolve()
+        self.ours = self.folder / "checker"
+        self._lock = threading.Lock()
+
+    def command(self, verb, *arguments, check=False):
+        line = [BIN / "gangway-lab", verb, "--dir", self.folder, *arguments]
+        done = subprocess.run(line, stdin=subprocess.DEVNULL, capture_output=True, text=True)
+        if check and done.returncode:
+            raise RuntimeError(f"gangway-lab {verb}: {done.stderr}")
+        return done
+
+    def layout(self):
+        return json.loads((self.folder / "lab.json").read_text())
+
+    def note(self, file, *entries):
+        with self._lock, open(self.ours / file, "a") as out:
+            out.writelines(json.dumps(entry) + "\n" for entry in entries)
+
+    def strike(self, do, target, seconds=None):
+        lasting = ["--for", f"{round(seconds * 1000)}ms"] if seconds else []
+        done = self.command("strike", do, target, "--wait", "3s", *lasting)
+        self.note("strikes", [time.monotonic(), do, target, done.stdout, done.stderr])
+
+    def call(self, verb, *arguments, patience=90, digest=None):
+        """Returns (status, reply). After `patience` seconds the client gets Ctrl-C."""
+        arguments = [str(argument) for argument in arguments]
+        line = [BIN / "gangway", "--config", self.folder / "client.toml", *verb.split(), "--json"]
+        begin = time.monotonic()
+        pipes = dict(stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, stderr=subprocess.PIPE)
+        with subprocess.Popen(line + arguments, text=True, **pipes) as client:
+            try:
+                out, error = client.communicate(timeout=patience)
+                status = client.returncode
+            except subprocess.TimeoutExpired:
+                client.send_signal(signal.SIGINT)
+                try:
+                    out, error = client.communicate(timeout=2)
+                except subprocess.TimeoutExpired:
+                    client.kill()
+                    out, error = client.communicate()
+                status = None
+        end = time.monotonic()
+        try:
+            reply = digest() if digest and status == 0 else json.loads(out)
+        except json.JSONDecodeError:
+            reply = None
+        call = dict(verb=verb, arguments=arguments, begin=begin, end=end, status=status)
+        self.note("calls", dict(call, reply=reply, error=error[-500:]))
+        return status, reply
+
+    def export(self, vm, patience=90):
+        """Records an image's hash as the reply, and for an isolated guest its pages' too."""
+        file = self.ours / f"image-{threading.get_ident()}"
+
+        def digest():
+            memory = file.read_bytes()
+            reply = {"sha256": hashlib.sha256(memory).hexdigest()}
+            if vm["name"].startswith("isolated"):
+                pages = (memory[start : start + PAGE] for start in range(0, len(memory), PAGE))
+                reply["pages"] = [hashlib.sha256(p).digest()[:NAME_BYTES].hex() for p in pages]
+            return reply
+
+        self.call("vm export-image", vm["name"], file, patience=patience, digest=digest)
+        file.unlink(missing_ok=True)
+
+    def guest_processes(self):
+        """{guest: [[host, pid]]}, from /proc."""
+        found = {}
+        for entry in Path("/proc").glob("[0-9]*"):
+            try:
+                words = (entry / "cmdline").read_bytes().decode(errors="replace").split("\0")
+            except OSError:
+                continue
+            if words[0].endswith("gangway-guest") and "--host" in words:
+                spec = Path(words[words.index("--spec") + 1])
+                if spec.parent == self.folder / "guests":
+                    copy = [words[words.index("--host") + 1], int(entry.name)]
+                    found.setdefault(spec.name.split(".")[0], []).append(copy)
+        return found

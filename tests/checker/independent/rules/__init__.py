@@ -1,0 +1,41 @@
+"""Holds a record to the promises. Each rule yields (number in PROMISES.md, time, what it saw)."""
+
+from collections import Counter
+from typing import NamedTuple
+
+from . import cap, commands, guests, images, outcomes, pages
+from .story import Story
+
+
+class Violation(NamedTuple):
+    promise: int
+    at: float
+    text: str
+
+    def __str__(self):
+        return f"promise {self.promise}, at {self.at:.3f}: {self.text}"
+
+
+def check(record):
+    story = Story(record)
+    modules = (guests, outcomes, images, pages, cap, commands)
+    found = {Violation(*seen) for m in modules for rule in m.RULES for seen in rule(record, story)}
+    return sorted(found, key=lambda violation: violation.at)
+
+
+def summary(record):
+    """How much there was to check, so that an empty record does not pass for a clean one."""
+    story = Story(record)
+    outcomes = Counter(move.outcome for move in story.moves.values())
+    counts = {
+        "calls": len(record.calls),
+        "guests": len(record.guests),
+        "drains": len(story.drains),
+        "committed": outcomes["COMMITTED"],
+        "aborted": outcomes["ABORTED"],
+        "faults": len(record.faults),
+        "restarts": len(story.restarts),
+        "pages": sum(len(batch.pages) for batch in record.batches),
+        "resent": sum(drain.last["resent"] for drain in story.drains.values()),
+    }
+    return ", ".join(f"{count} {name}" for name, count in counts.items())

@@ -1,0 +1,109 @@
+"""Commands do what their help and docs/operations.md say."""
+
+import math
+from itertools import combinations
+
+
+def exit_status_tells(record, story):
+    for call in record.said("drain"):
+        if "--detach" in call.arguments or not call.reply or call.status is None:
+            continue
+        drain = call.reply
+        # A drain that is cancelled when nothing is left is safe too.
+        if call.ok != drain["safe_to_switch_off"] or (drain["result"] == "DRAINED" and not call.ok):
+            yield 25, call.end, f"{drain['id']} ended {drain['result']}, with status {call.status}"
+    for name, drain in story.drains.items():
+        result = drain.last["result"]
+        if result == "CANCELLED" and not story.may_have("drains cancel", name, 0, drain.end):
+            yield 26, drain.end, f"{name} was cancelled by nobody"
+        # A campaign always leaves room for every guest, and undoes every fault.
+        if result == "INCOMPLETE" and (record.rests or not drain.last["refusals"]):
+            yield 26, drain.end, f"{name} left guests behind: {drain.last['refusals'][:2]}"
+
+
+def drained_places_are_empty(record, story):
+    for name, drain in story.drains.items():
+        if not drain.last["safe_to_switch_off"]:
+            continue
+        for place in drain.last["places"]:
+            told = min(call.end for call, seen in drain.sightings if seen["safe_to_switch_off"])
+            until = reopened(record, story, place, drain.begin)
+            for guest, lines in record.guests.items():
+                for line, following in zip(lines, lines[1:] + [None]):
+                    if line.event == "pause" or not record.within(line.host, [place]):
+                        continue
+                    if line.at > until or (following and following.at < told):
+                        continue
+                    ended = record.lost_power(line.host, line.at, told)
+                    if not ended and not story.may_have("vm delete", guest, 0, told):
+                        yield 16, told, f"{guest} ran on {line.host} after {name} called it safe"
+            for call in record.said("vm list"):
+                for vm in call.reply if call.ok and told < call.begin and call.end < until else []:
+                    if any(record.within(h, [place]) for h in [vm["host"], *vm["image_hosts"]]):
+                        yield 16, told, f"{vm['name']} needs {place} after {name} called it safe"
+
+
+def reopened(record, story, place, after):
+    related = [place, record.racks.get(place)]
+    related += [host for host, rack in record.racks.items() if rack == place]
+    return min(story.next_call("uncordon", other, after) for other in related)
+
+
+def moves_go_where_allowed(record, story):
+    for name, drain in story.drains.items():
+        told, to = drain.sightings[0][0].end, drain.last["to"]
+        for move in story.moves.values():
+            if move.outcome != "COMMITTED":
+                continue
+            if move.gang == name and to and not record.within(move.destination, to):
+                yield 28, move.opened, f"{name} moved {move.guest} to {move.destination}, not {to}"
+            for place in drain.last["places"]:
+                if record.within(move.destination, [place]):
+                    if told < move.opened < reopened(record, story, place, drain.begin):
+                        yield 28, move.opened, f"{move.guest} was moved into cordoned {place}"
+
+
+def steering_is_obeyed(record, story):
+    for call in record.said("drains pause", "drains cancel"):
+        name, until = call.arguments[0], math.inf
+        if call.verb == "drains pause":
+            until = story.next_call("drains resume", name, call.begin)
+        for move in story.moves.values() if call.ok else []:
+            if move.gang == name and move.outcome == "COMMITTED" and call.end < move.opened < until:
+                yield 29, move.opened, f"{name} moved {move.guest} after `{call.verb}`"
+
+
+def groups_are_respected(record, story):
+    """The campaign's one group is kept on separate hosts, and moves one at a time."""
+    for rest in record.rests:
+        hosts = [vm["host"] for vm in rest["vms"] if vm["group"]]
+        if len(set(hosts)) < len(hosts):
+            yield 30, rest["at"], f"two guests of one group are on {hosts}"
+    members = {vm["name"] for rest in record.rests for vm in rest["vms"] if vm["group"]}
+    moves = [m for m in story.moves.values() if m.guest in members and m.outcome != "NEVER_OPENED"]
+    for one, other in combinations(moves, 2):
+        if max(one.opened, other.opened) + record.skew < min(one.decided, other.decided):
+            yield 30, other.opened, f"{one.guest} and {other.guest} moved at the same time"
+
+
+def guests_come_and_go(record, story):
+    for call in record.said("vm create"):
+        for vm in call.reply if call.ok else []:
+            if not any(line.at < call.end for line in record.guests.get(vm["name"], [])):
+                yield 32, call.end, f"{vm['name']} had not run when `vm create` returned"
+    for call in record.said("vm delete"):
+        guest = call.arguments[0]
+        for rest in record.rests:
+            present = guest in rest["processes"] or any(vm["name"] == guest for vm in rest["vms"])
+            if call.ok and rest["at"] > call.end and present:
+                yield 32, rest["at"], f"{guest} is there after it was deleted"
+
+
+RULES = (
+    exit_status_tells,
+    drained_places_are_empty,
+    moves_go_where_allowed,
+    steering_is_obeyed,
+    groups_are_respected,
+    guests_come_and_go,
+)

@@ -1,0 +1,73 @@
+"""Committed is saved."""
+
+from itertools import combinations
+
+from ..record import DISK_FAULTS
+
+REPAIR = 15  # seconds in which a lost or damaged copy is to be made again
+
+
+def may_be_gone(record, story, move, at):
+    """Whether the move's image was pruned, or lost in a way that is not covered."""
+    if any(
+        story.may_have(verb, move.guest, move.decided, at) for verb in ("image prune", "vm delete")
+    ):
+        return True
+    losses = [f for f in record.faults_in(move.opened, at) if f.do in DISK_FAULTS]
+    disks = [(host, f.begin) for f in losses for host in f.hosts if host in record.racks]
+    return any(
+        one != other and record.racks[one] == record.racks[other] and not abs(t - u) > REPAIR
+        for (one, t), (other, u) in combinations(disks, 2)
+    )
+
+
+def restarts_use_the_image(record, story):
+    for restart in story.restarts:
+        guest, line = restart.guest, restart.line
+        move = story.last_commit(guest, line.at)
+        if line.loaded and not (move and move.pause and move.pause.memory == line.memory):
+            yield 13, line.at, f"{guest} was restored as {line.memory}: not its last committed move"
+        if not line.loaded and move and not may_be_gone(record, story, move, line.at):
+            yield 13, line.at, f"{guest} was rebooted, though move {move.id} had saved it"
+
+
+def exports_are_the_image(record, story):
+    for call in record.said("vm export-image"):
+        guest = call.arguments[0]
+        # A decision is timed before it is stored, which a fault can hold up until the guest runs.
+        lines = record.guests.get(guest, [])
+        ran = max((line.at for line in lines if line.loaded and line.at < call.begin), default=0)
+        surely = story.last_commit(guest, ran)
+        possible = [
+            move
+            for move in story.commits.get(guest, [])
+            if move.decided <= call.end and (not surely or move.decided >= surely.decided)
+        ]
+        if call.ok:
+            if call.reply["sha256"] not in [move.pause.sha256 for move in possible if move.pause]:
+                yield 14, call.end, f"the exported image of {guest} is not its last committed move"
+            elif possible == [surely] and pruned(record, guest, ran, call.begin):
+                yield 17, call.end, f"{guest} has an image after it was pruned"
+        elif surely and not may_be_gone(record, story, surely, call.end):
+            windows = [rest["exports"] for rest in record.rests if rest["exports"]]
+            if call.status == 2:
+                yield 17, call.end, f"{guest} lost the image of move {surely.id}: {call.error}"
+            elif any(begin <= call.begin <= end for begin, end in windows):
+                yield 16, call.end, f"with the drained places off, {guest}: {call.error}"
+
+
+def pruned(record, guest, begin, end):
+    prunes = [call for call in record.said("image prune") if call.ok and guest in call.arguments]
+    return any(begin < call.begin and call.end < end for call in prunes)
+
+
+def images_have_two_copies(record, story):
+    for rest in record.rests:
+        for vm in rest["vms"]:
+            move, holders = story.last_commit(vm["name"], rest["at"]), set(vm["image_hosts"])
+            if move and not may_be_gone(record, story, move, rest["at"]):
+                if len(holders) < 2 or len({record.racks[host] for host in holders}) != 1:
+                    yield 15, rest["at"], f"the image of {vm['name']} is on {sorted(holders)}"
+
+
+RULES = (restarts_use_the_image, exports_are_the_image, images_have_two_copies)

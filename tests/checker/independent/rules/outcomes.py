@@ -1,0 +1,75 @@
+"""One outcome: what clients are told never changes, and is what the guests lived through."""
+
+from collections import Counter
+
+
+def outcomes_stay(record, story):
+    for call in story.reports:
+        for told in call.reply["moves"]:
+            first = story.moves[told["id"]].outcome
+            if told["outcome"] != first or first == "UNKNOWN":
+                yield 4, call.end, f"move {told['id']} was {first}, and is {told['outcome']}"
+    latest = {}
+    for call in story.reports:
+        drain, ids = call.reply["drain"], {move["id"] for move in call.reply["moves"]}
+        end, earlier = latest.get(drain["id"], (call.begin, set()))
+        if end < call.begin and earlier - ids:
+            yield 4, call.end, f"{drain['id']} no longer reports the moves {sorted(earlier - ids)}"
+        latest[drain["id"]] = call.end, ids
+
+
+def finished_drains_stay(record, story):
+    for name, drain in story.drains.items():
+        finished = [(call, seen) for call, seen in drain.sightings if seen["state"] == "FINISHED"]
+        for call, seen in drain.sightings if finished else []:
+            if call.begin > finished[0][0].end and seen != finished[0][1]:
+                keys = [key for key in seen if seen[key] != finished[0][1][key]]
+                yield 27, call.end, f"{name} had finished, and then its {keys} changed"
+                break
+
+
+def totals_add_up(record, story):
+    for call in story.reports:
+        drain = call.reply["drain"]
+        if drain["state"] == "FINISHED":
+            listed, totals = Counter(m["outcome"] for m in call.reply["moves"]), drain["moves"]
+            counted = {"committed": listed["COMMITTED"], "aborted": listed["ABORTED"], "moving": 0}
+            if any(totals[key] != count for key, count in counted.items()):
+                at = story.drains[drain["id"]].end
+                yield 4, at, f"{drain['id']} lists {dict(listed)}, but its totals are {totals}"
+
+
+def commits_happened(record, story):
+    for guest, lines in record.guests.items():
+        for move in story.commits.get(guest, []):
+            if not move.pause:
+                yield 6, move.decided, f"{guest} never paused for committed move {move.id}"
+                continue
+            for line in lines:
+                if line.at > move.pause.at and line.copy == move.pause.copy:
+                    yield 6, line.at, f"{guest} ran on at the source of committed move {move.id}"
+                    break
+            following = next((line for line in lines if line.at > move.pause.at), None)
+            if following and following.at < move.decided - record.skew:
+                yield 6, following.at, f"{guest} ran before move {move.id} was decided"
+
+
+def lists_never_go_back(record, story):
+    """A list is at least as new as any that was given before it was asked for."""
+    lists = [call for call in record.said("vm list") if call.ok]
+    moments = [(call.begin, False, call) for call in lists]
+    moments += [(call.end, True, call) for call in lists]
+    known, floors = {}, {}
+    for _, ended, call in sorted(moments, key=lambda moment: moment[:2]):
+        if not ended:
+            floors[id(call)] = dict(known)
+            continue
+        floor = floors.pop(id(call))
+        for vm in call.reply:
+            name, epoch = vm["name"], vm["epoch"]
+            if epoch < floor.get(name, 0):
+                yield 12, call.end, f"{name} was listed at epoch {floor[name]}, and then {epoch}"
+            known[name] = max(epoch, known.get(name, 0))
+
+
+RULES = (outcomes_stay, finished_drains_stay, totals_add_up, commits_happened, lists_never_go_back)

@@ -1,0 +1,108 @@
+"""At most once, judged from the logs of arrivals."""
+
+import hashlib
+from collections import Counter
+
+from ..record import NAME_BYTES
+
+ZERO = hashlib.sha256(bytes(4096)).digest()[:NAME_BYTES].hex()
+AFTERMATH = 5  # seconds after a fault has been undone in which it may still break a move
+
+
+def repeats(record, batches):
+    counts = Counter((record.racks[b.host], b.tenant, page) for b in batches for page in b.pages)
+    return sum(counts.values()) - len(counts)
+
+
+def undisturbed(record, drain):
+    return not record.faults_in(drain.begin - AFTERMATH, drain.end)
+
+
+def objection(record, drain, batches):
+    told, most = drain.last, repeats(record, batches)
+    least = repeats(record, [batch for batch in batches if batch.kept])
+    if told["dedup"] != "RACK":
+        return None
+    if undisturbed(record, drain) and (most or told["resent"]):
+        return 18, f"with no fault, {most} pages crossed again and {told['resent']} were reported"
+    if told["state"] != "FINISHED":
+        return None
+    if told["resent"] != sum(told["resent_by_cause"].values()):
+        return 20, f"{told['resent']} resends have the causes {told['resent_by_cause']}"
+    # A batch that came but was never kept may be counted either way (docs/lab.md).
+    too_few = told["resent"] < least and not told.get("uncounted_racks")
+    if too_few or (told["resent"] > most and not record.sampled):
+        return 20, f"{least} to {most} pages crossed again, and {told['resent']} were reported"
+    return None
+
+
+def each_page_crosses_once(record, story):
+    gangs = {}
+    for batch in record.batches:
+        gangs.setdefault(batch.gang, []).append(batch)
+        if ZERO in batch.pages:
+            yield 19, batch.at, f"a zero page crossed to {batch.host}"
+    for batches in gangs.values():
+        # The log gives only a hash of the gang's id, so a gang is known by when and where it went.
+        first, hosts = min(b.at for b in batches), {b.host for b in batches}
+        candidates = [
+            (name, objection(record, drain, batches))
+            for name, drain in story.drains.items()
+            if drain.begin - record.skew <= first <= drain.end + record.skew
+            and (
+                drain.last["state"] != "FINISHED"
+                or hosts <= {m.destination for m in story.moves.values() if m.gang == name}
+            )
+        ]
+        if not candidates:
+            yield 22, first, f"pages crossed to {sorted(hosts)} for no drain"
+        elif all(found for _, found in candidates):
+            name, (promise, text) = candidates[0]
+            yield promise, first, f"{name}: {text}"
+
+
+def isolated_tenants_bring_their_own(record, story):
+    arrived = {(record.racks[b.host], p) for b in record.batches if b.tenant for p in b.pages}
+    for call in record.said("vm export-image"):
+        if not (call.ok and "pages" in call.reply):
+            continue
+        guest = call.arguments[0]
+        tenants = [lines for name, lines in record.guests.items() if name.startswith("isolated")]
+        native = {record.racks[n.host] for lines in tenants for n in lines if n.event == "start"}
+        move = next(iter(story.commits.get(guest, [])), None)
+        restored = any(
+            restart.guest.startswith("isolated")
+            for restart in story.restarts
+            if move and restart.line.at < move.decided
+        )
+        if move and not restored and record.racks[move.destination] not in native:
+            rack = record.racks[move.destination]
+            taken = {p for p in call.reply["pages"] if p != ZERO and (rack, p) not in arrived}
+            if taken:
+                yield 21, move.decided, f"{guest} got {len(taken)} pages in {rack} from others"
+
+
+def nothing_crosses_unlogged(record, story):
+    """In a stretch with no fault, the kernel counts little more than the logs of arrivals have."""
+    for name, drain in story.drains.items():
+        if not undisturbed(record, drain) or drain.last["state"] != "FINISHED":
+            continue
+        batches = [
+            batch for batch in record.batches if drain.begin - 1 <= batch.at <= drain.end + 1
+        ]
+        for rack in {record.racks[batch.host] for batch in batches}:
+            logged = sum(b.wire_bytes for b in batches if record.racks[b.host] == rack)
+            entered = 0
+            for series in record.uplinks.get(f"{rack} in", []):
+                counts = [
+                    n for before, after, n in series if drain.begin < before and after < drain.end
+                ]
+                entered += counts[-1] - counts[0] if counts else 0
+            # Headers and names of pages; and acknowledgements and heartbeats, 5% of the highest cap.
+            caps = [other.last["cap_bits_per_second"] for other in story.drains.values()]
+            allowed = 1.1 * logged + 0.05 * max(caps) / 8 * (drain.end - drain.begin + 2)
+            if entered > allowed:
+                yield 22, drain.end, f"{entered} bytes entered {rack} in {name}; {logged} are logged"
+
+
+RULES = (each_page_crosses_once, isolated_tenants_bring_their_own, nothing_crosses_unlogged)

@@ -1,0 +1,193 @@
+"""The checker passes an honest record, and catches each way of doctoring it."""
+
+import copy
+
+import pytest
+
+from independent import rules
+from independent.record import Batch, Call, Fault, Line, Record
+from independent.rules.pages import ZERO
+
+CAP = 8e6  # a million bytes a second
+GUEST = "isolated-1"
+
+
+def honest():
+    """One guest leaves r1 between 10 s and 20 s. At 40 s its new host loses power."""
+    racks = {f"{rack}-h{host}": rack for rack in ("r1", "r2") for host in (1, 2)}
+    record = Record(racks, CAP)
+    record.guests[GUEST] = [
+        Line(1, "start", "r1-h1", 100, 0, "boot"),
+        Line(15, "pause", "r1-h1", 100, 50, "moved"),
+        Line(15.2, "resume", "r2-h1", 200, 50, "moved", loaded=True),
+        Line(45, "resume", "r2-h2", 300, 50, "moved", loaded=True),
+    ]
+    record.writers = [[GUEST, 1, 100], [GUEST, 15.3, 200], [GUEST, 45.1, 300]]
+    record.proofs = [(GUEST, 60.1, True)]
+    record.faults = [Fault("power-loss", ["r2-h1"], 40, 50)]
+    record.batches = [Batch(12, "r2-h1", 7, 9, 900_000, ["a", "b"], kept=True)]
+    record.uplinks["r2 in"] = [[[t / 10, t / 10, 900_000 * (t > 120)] for t in range(600)]]
+
+    drain = dict(id="d", state="FINISHED", result="DRAINED", places=["r1"], to=[], dedup="RACK")
+    drain.update(started_unix_ms=10_000, elapsed_seconds=10, safe_to_switch_off=True, refusals=[])
+    drain.update(cap_bits_per_second=CAP, max_pause_us=300_000, resent=0, resent_by_cause={})
+    drain.update(moves=dict(committed=1, aborted=0, moving=0))
+    move = dict(id="1", gang="d", guest=GUEST, source="r1-h1", destination="r2-h1")
+    move.update(outcome="COMMITTED", opened_unix_ms=11_000, decided_unix_ms=15_100)
+    vm = dict(name=GUEST, host="r2-h1", epoch=2, image_hosts=["r2-h1", "r2-h2"], group="pair")
+    calls = [
+        Call("vm create", ["file"], 0, 2, 0, [{"name": GUEST}]),
+        Call("drain", ["r1", "--detach"], 10, 10.1, 0, dict(drain, state="RUNNING")),
+        Call("drain", ["r1"], 10.1, 20.1, 0, drain),
+        Call("drains report", ["d"], 21, 22, 0, {"drain": drain, "moves": [move]}),
+        Call("vm list", [], 23, 24, 0, [vm]),
+        Call("vm export-image", [GUEST], 25, 26, 0, {"sha256": "moved", "pages": ["a", ZERO]}),
+        Call("vm list", [], 55, 56, 0, [dict(vm, host="r2-h2", epoch=3)]),
+        Call("drains report", ["d"], 61, 62, 0, {"drain": drain, "moves": [move]}),
+        Call("events", [], 63, 64, 0, [{"subject": GUEST, "kind": "restored"}]),
+    ]
+    record.calls = [copy.deepcopy(call) for call in calls]
+    record.calls[1].reply.update(result="UNDECIDED", safe_to_switch_off=False)
+    for at, host, pid in ((5, "r1-h1", 100), (60, "r2-h2", 300)):
+        vms, processes = [dict(copy.deepcopy(vm), host=host)], {GUEST: [[host, pid]]}
+        rest = dict(at=at, vms=vms, processes=processes, daemons={"r1-h1": 1}, exports=[24, 27])
+        record.rests.append(rest)
+    return record
+
+
+def change(thing, **values):
+    (thing if isinstance(thing, dict) else vars(thing)).update(values)
+
+
+def line(record, number):
+    return record.guests[GUEST][number]
+
+
+def last(record, verb):
+    return record.said(verb)[-1]
+
+
+def tell(record, **values):
+    """Changes the drain, in every reply alike."""
+    for call in record.said("drain", "drains report"):
+        call.reply.get("drain", call.reply).update(values)
+
+
+def tell_of_move(record, **values):
+    for call in record.said("drains report"):
+        call.reply["moves"][0].update(values)
+
+
+def add_line(record, *facts):
+    record.guests[GUEST].append(Line(*facts))
+    record.guests[GUEST].sort(key=lambda line: line.at)
+
+
+def send_again(record, kept=True):
+    record.batches.append(Batch(13, "r2-h1", 7, 9, 100, ["a"], kept))
+
+
+def disturb(record):
+    record.faults.append(Fault("kill", ["r2-h1"], 12.5, 13))
+
+
+def send(record, way, at, count):
+    record.uplinks[f"r1 {way}"] = [[[t / 10, t / 10, count * (t > 10 * at)] for t in range(600)]]
+
+
+def reboot(record):
+    change(line(record, 3), event="start", loaded=False, writes=0, sha256="boot")
+    change(last(record, "events").reply[0], kind="rebooted")
+
+
+def call(record, verb, at, *arguments):
+    record.calls.append(Call(verb, list(arguments), at, at + 0.1, 0))
+
+
+def trickle(record):
+    for sample in record.uplinks["r2 in"][0]:
+        sample[2] += 90_000 * sample[0]
+
+
+def stall(record):
+    add_line(record, 2, "pause", "r1-h1", 100, 5, "early")
+    add_line(record, 9, "resume", "r1-h1", 100, 5, "early")
+
+
+DOCTORINGS = {
+    "other memory": (1, lambda r: change(line(r, 2), sha256="other")),
+    "other device state": (1, lambda r: change(line(r, 2), writes=49)),
+    "failed proof": (1, lambda r: r.proofs.append((GUEST, 61, False))),
+    "outcome flips": (4, lambda r: change(r.calls[7].reply["moves"][0], outcome="ABORTED")),
+    "move forgotten": (4, lambda r: r.calls[7].reply["moves"].clear()),
+    "wrong totals": (4, lambda r: tell(r, moves=dict(committed=2, aborted=0, moving=0))),
+    "no pause": (5, lambda r: r.guests[GUEST].pop(1)),
+    "source resumes too": (5, lambda r: add_line(r, 16, "resume", "r1-h1", 100, 50, "moved")),
+    "source writes silently": (5, lambda r: r.writers.append([GUEST, 46, 100])),
+    "restarted when cut off": (5, lambda r: change(r.faults[0], do="partition")),
+    "runs before the decision": (6, lambda r: tell_of_move(r, decided_unix_ms=16_000)),
+    "commit with no pause": (6, lambda r: tell_of_move(r, decided_unix_ms=14_000)),
+    "left paused": (7, lambda r: add_line(r, 50, "pause", "r2-h2", 300, 60, "late")),
+    "long pause": (8, stall),
+    "aborted but moved": (9, lambda r: tell_of_move(r, outcome="ABORTED")),
+    "another host lost power": (9, lambda r: change(r.faults[0], hosts=["r1-h2"])),
+    "two processes": (10, lambda r: r.rests[1]["processes"][GUEST].append(["r1-h1", 100])),
+    "lost guest": (10, lambda r: change(r.rests[1], vms=[], processes={})),
+    "never heals": (10, lambda r: r.troubles.append([70, "still waiting"])),
+    "silent restore": (11, lambda r: last(r, "events").reply.clear()),
+    "list goes back": (12, lambda r: change(last(r, "vm list").reply[0], epoch=1)),
+    "restored from another image": (13, lambda r: change(line(r, 3), sha256="boot")),
+    "rebooted despite an image": (13, reboot),
+    "wrong export": (14, lambda r: change(last(r, "vm export-image").reply, sha256="boot")),
+    "one copy": (15, lambda r: r.rests[1]["vms"][0]["image_hosts"].pop()),
+    "copy left behind": (16, lambda r: r.calls[4].reply[0]["image_hosts"].append("r1-h2")),
+    "guest comes back": (16, lambda r: change(line(r, 3), host="r1-h2")),
+    "image out of reach": (16, lambda r: change(last(r, "vm export-image"), status=1)),
+    "image vanishes": (17, lambda r: change(last(r, "vm export-image"), status=2)),
+    "prune ignored": (17, lambda r: call(r, "image prune", 22, GUEST)),
+    "crosses twice": (18, send_again),
+    "zero page": (19, lambda r: r.batches[0].pages.append(ZERO)),
+    "resend hidden": (20, lambda r: (disturb(r), send_again(r))),
+    "resend invented": (20, lambda r: (disturb(r), tell(r, resent=1, resent_by_cause={"x": 1}))),
+    "resend with no cause": (20, lambda r: (disturb(r), send_again(r), tell(r, resent=1))),
+    "isolation broken": (21, lambda r: change(r.batches[0], tenant=0)),
+    "pages for no drain": (22, lambda r: r.batches.append(Batch(30, "r2-h1", 8, 0, 9, ["c"]))),
+    "unlogged bytes": (22, trickle),
+    "over the cap": (23, lambda r: send(r, "out", 12, 1_000_001)),
+    "over the cap with no drain": (23, lambda r: send(r, "in", 50, 1_000_001)),
+    "over the rack's cap": (23, lambda r: call(r, "rack set-cap", 3, "r2", "4Mbps")),
+    "success when unsafe": (25, lambda r: tell(r, safe_to_switch_off=False)),
+    "gives up": (26, lambda r: tell(r, result="INCOMPLETE")),
+    "cancels itself": (26, lambda r: tell(r, result="CANCELLED")),
+    "finished drain changes": (27, lambda r: change(r.calls[7].reply["drain"], resent=1)),
+    "wrong rack": (28, lambda r: tell(r, to=["r3"])),
+    "into a cordon": (28, lambda r: tell(r, places=["r1", "r2-h1"])),
+    "pause ignored": (29, lambda r: call(r, "drains pause", 10.2, "d")),
+    "group on one host": (30, lambda r: r.rests[1]["vms"].append(dict(r.rests[1]["vms"][0]))),
+    "daemon crashes": (31, lambda r: change(r.rests[1], daemons={})),
+    "create returns early": (32, lambda r: change(r.calls[0], end=0.5)),
+    "delete ignored": (32, lambda r: call(r, "vm delete", 57, GUEST)),
+}
+
+ALLOWED = {
+    "nothing changed": lambda r: None,
+    "reboot after a prune": lambda r: (reboot(r), call(r, "image prune", 30, GUEST)),
+    "batch never kept": lambda r: (disturb(r), send_again(r, kept=False)),
+    "exactly the cap": lambda r: send(r, "out", 12, 1_000_000),
+    "another tenant's page": lambda r: r.batches.append(Batch(13, "r2-h1", 7, 0, 9, ["a"], True)),
+}
+
+
+@pytest.mark.parametrize("name", ALLOWED)
+def test_what_is_allowed_passes(name):
+    record = honest()
+    ALLOWED[name](record)
+    assert rules.check(record) == []
+
+
+@pytest.mark.parametrize("name", DOCTORINGS)
+def test_a_doctored_record_is_caught(name):
+    promise, doctor = DOCTORINGS[name]
+    record = honest()
+    doctor(record)
+    assert promise in {violation.promise for violation in rules.check(record)}

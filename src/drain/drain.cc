@@ -7,16 +7,7 @@ namespace {
 constexpr Duration kSurveyWait = 1s;
 constexpr Duration kSurveyAgain = 3s;
 constexpr Duration kLookForRoomAgain = 1s;
-
-// A short list of orders leaves more guests to be planned again, and a long one gives the lead
-// more choice, and enough to do between two Directs when guests are small.
-constexpr size_t kFewestOrders = 8;
-constexpr size_t kMostOrders = 24;
-constexpr size_t kGuestsPerOrder = 6;
-constexpr uint64_t kThinCap = 20'000'000;
-
-// Orders of the previous coordinator may be opening into any permitted rack for this long.
-constexpr Duration kInheritedOrders = 2s;
+constexpr size_t kFewestWorthReplanning = 8;
 
 }  // namespace
 
@@ -40,7 +31,7 @@ void Drain::step(const Changes& changes) {
     consider_surveying();
     consider_planning();
   }
-  for (auto& [rack, source] : sources_) give_orders(source);
+  give_orders();
   consider_closing();
 }
 
@@ -141,7 +132,7 @@ void Drain::consider_surveying() {
 void Drain::consider_planning() {
   const size_t waiting = in_stage_[Leaver::kWaiting];
   // Estimates drift from the truth, so racks that must finish together need correcting.
-  stale_plan_ |= waiting >= kFewestOrders && waiting <= waiting_when_planned_ / 2;
+  stale_plan_ |= waiting >= kFewestWorthReplanning && waiting <= waiting_when_planned_ / 2;
   stale_plan_ |= unplaced_ && now() >= next_plan_ + kLookForRoomAgain;
   if (!stale_plan_ || planning_ || waiting == 0 || now() < next_plan_) return;
   if (surveying_ && waiting_when_planned_ == 0 && now() < surveyed_ + kSurveyWait) return;
@@ -173,8 +164,7 @@ PlanRequest Drain::plan_request() const {
     // The ledger may be a step ahead of the leavers.
     if (leaver.stage == Leaver::kGone || cluster_.ledger.guests.find(name) == nullptr) continue;
     if (leaver.stage == Leaver::kOrdered || leaver.stage == Leaver::kMoving) {
-      const double left = leaver.stage == Leaver::kMoving ? 0.5 : 1;
-      request.underway.push_back({name, leaver.destination, left * leaver.core_bytes});
+      request.underway.push_back({name, leaver.destination, leaver.bytes_left()});
     } else if (leaver.stage == Leaver::kWaiting && !leaver.given_up()) {
       request.waiting.push_back(
           {name, cluster_.records.rack_of(leaver.tried), leaver.hosts_to_avoid()});
@@ -187,6 +177,10 @@ PlanRequest Drain::plan_request() const {
 void Drain::adopt(const Plan& plan) {
   for (auto& [rack, source] : sources_) {
     source.queue.remove_if([](const Leaver* leaver) { return leaver->stage != Leaver::kOrdered; });
+  }
+  destination_caps_.clear();
+  for (const auto& uplink : plan.totals.uplinks()) {
+    if (uplink.bytes_in() > 0) destination_caps_.push_back(uplink.cap_bits_per_second());
   }
   unplaced_ = false;
   size_t planned = 0;
@@ -213,114 +207,6 @@ void Drain::adopt(const Plan& plan) {
     return entry.second.stage == Leaver::kWaiting && !entry.second.given_up();
   });
   stale_plan_ |= std::cmp_less(planned, expected);
-}
-
-// ---- Orders
-
-void Drain::give_orders(Source& source) {
-  const size_t most = record_.cap_bits_per_second() < kThinCap
-                          ? kFewestOrders
-                          : std::clamp(source.guests / kGuestsPerOrder, kFewestOrders, kMostOrders);
-  std::vector<Leaver*> ordered;
-  for (auto entry = source.queue.begin(); entry != source.queue.end();) {
-    Leaver& leaver = **entry;
-    if (leaver.stage == Leaver::kOrdered && !is_possible(leaver)) withdraw(leaver);
-    if (leaver.stage == Leaver::kOrdered) ordered.push_back(&leaver);
-    const bool queued = leaver.stage == Leaver::kOrdered ||
-                        (leaver.stage == Leaver::kWaiting && !leaver.destination.empty());
-    entry = queued ? std::next(entry) : source.queue.erase(entry);
-  }
-
-  const auto heavy_here = [&](const Leaver* leaver) {
-    return leaver->heavy && &sources_[cluster_.records.rack_of(leaver->source)] == &source;
-  };
-  bool heavy = std::ranges::any_of(ordered, heavy_here) || std::ranges::any_of(moving_, heavy_here);
-  bool crowded_out = false;
-  const auto add_orders = [&](size_t up_to, bool despite_heavy) {
-    for (Leaver* leaver : source.queue) {
-      if (ordered.size() >= up_to) break;
-      if ((leaver->heavy && heavy && !despite_heavy) || !is_due(*leaver)) continue;
-      if (!cluster_.fits(leaver->definition, leaver->destination)) {
-        crowded_out = true;
-        continue;
-      }
-      order(*leaver);
-      ordered.push_back(leaver);
-      heavy |= leaver->heavy;
-    }
-  };
-  add_orders(most, false);
-  add_orders(1, true);  // two heavy writers at once are better than an idle uplink
-  // Orders given during a plan take room that it counted on. To plan again at once would do the
-  // same.
-  stale_plan_ |= crowded_out && ordered.size() < most;
-
-  source.orders.clear();
-  for (const Leaver* leaver : ordered) source.orders.push_back(leaver->order);
-}
-
-bool Drain::is_possible(const Leaver& leaver) const {
-  return record_.state() == proto::DrainRecord::RUNNING && !closing_ &&
-         cluster_.racks.live(leaver.source) && cluster_.takes_guests(leaver.destination) &&
-         cluster_.racks.reachable(cluster_.records.rack_of(leaver.destination));
-}
-
-bool Drain::is_due(const Leaver& leaver) const {
-  return leaver.stage == Leaver::kWaiting && !leaver.given_up() && now() >= leaver.not_before &&
-         is_possible(leaver) && cluster_.may_move_more(leaver.definition.group()) &&
-         cluster_.racks.expects(cluster_.records.rack_of(leaver.destination), id(),
-                                record_.cap_bits_per_second());
-}
-
-void Drain::order(Leaver& leaver) {
-  const proto::HostRecord& destination = *cluster_.ledger.hosts.find(leaver.destination);
-  leaver.order.set_id(random_id());
-  leaver.order.set_gang(id());
-  leaver.order.set_guest(leaver.name);
-  leaver.order.set_source(leaver.source);
-  leaver.order.set_destination(destination.name());
-  leaver.order.set_destination_rack(destination.rack());
-  leaver.order.set_destination_address(destination.address());
-  set_stage(leaver, Leaver::kOrdered);
-  leaver.booking = cluster_.book(destination.name(), leaver.definition, Cluster::Purpose::kMove);
-}
-
-void Drain::withdraw(Leaver& leaver) {
-  cluster_.note_withdrawal(leaver.destination);
-  set_stage(leaver, Leaver::kWaiting);
-}
-
-void Drain::add_wishes(std::map<std::string, Wishes>& wishes) const {
-  const auto limit = [&](const std::string& rack) -> Wishes& {
-    Wishes& wish = wishes[rack];
-    const uint64_t cap = record_.cap_bits_per_second();
-    wish.cap = wish.cap == 0 ? cap : std::min(wish.cap, cap);
-    return wish;
-  };
-  for (const auto& [rack, counters] : touched_) limit(rack).gangs.push_back(record_.gang());
-  if (record_.coordinator_term() != cluster_.tenure.term() && now() < began_ + kInheritedOrders) {
-    for (const auto& [rack, hosts] : cluster_.records.racks()) {
-      if (touched_.contains(rack) || (!record_.to().empty() && !has(record_.to(), rack))) continue;
-      limit(rack).gangs.push_back(record_.gang());
-    }
-  }
-  // Drains that leave the same rack take turns in its list.
-  for (const auto& [rack, source] : sources_) {
-    auto& orders = wishes[rack].orders;
-    for (size_t i = 0; i < source.orders.size(); ++i) {
-      orders.insert(orders.begin() + std::min(2 * i + 1, orders.size()), source.orders[i]);
-    }
-  }
-}
-
-void Drain::add_as_rival(Rivals& rivals) const {
-  for (const auto& [rack, counters] : touched_) {
-    rivals.caps[rack].push_back(record_.cap_bits_per_second());
-  }
-  for (const auto& [name, leaver] : leavers_) {
-    if (leaver.stage != Leaver::kWaiting || leaver.destination.empty()) continue;
-    rivals.memory[leaver.destination] += leaver.definition.memory_bytes();
-  }
 }
 
 }  // namespace gangway::drain

@@ -10,7 +10,8 @@ namespace gangway::drain {
 // Carries out one open drain: plans it, keeps each source rack supplied with orders, and closes it.
 // All that it knows can be rebuilt from the ledger, as it is when a coordinator takes over.
 //
-//   drain.cc           follows the ledger, plans, and gives orders
+//   drain.cc           follows the ledger, and plans
+//   drain_orders.cc    turns the plan into orders, a few at a time
 //   drain_progress.cc  says how far it is, and closes it
 class Drain : public std::enable_shared_from_this<Drain> {
  public:
@@ -30,8 +31,12 @@ class Drain : public std::enable_shared_from_this<Drain> {
   // The guests that are to leave one rack.
   struct Source {
     std::list<Leaver*> queue;  // those ordered or waiting with a destination, in order
-    std::vector<proto::MoveOrder> orders;
     size_t guests = 0;
+    // As of the last step.
+    std::vector<const Leaver*> ordered;
+    size_t moving = 0;
+    double bytes_left = 0;
+    bool has_heavy = false;  // ordered or moving
   };
 
   const std::string& id() const { return record_.gang().id(); }
@@ -47,7 +52,9 @@ class Drain : public std::enable_shared_from_this<Drain> {
   PlanRequest plan_request() const;
   void adopt(const Plan& plan);
 
-  void give_orders(Source& source);
+  void give_orders();
+  void take_stock(const std::string& rack, Source& source);
+  void give_orders(Source& source, size_t most);
   bool is_due(const Leaver& leaver) const;
   bool is_possible(const Leaver& leaver) const;
   void order(Leaver& leaver);
@@ -83,7 +90,8 @@ class Drain : public std::enable_shared_from_this<Drain> {
   bool stale_plan_ = true;
   Time next_plan_;
   size_t waiting_when_planned_ = 0;
-  bool unplaced_ = false;  // the last plan left somebody out
+  std::vector<uint64_t> destination_caps_;  // of the racks that the last plan fills
+  bool unplaced_ = false;                   // the last plan left somebody out
   bool closing_ = false;
   Time next_closing_;
 };

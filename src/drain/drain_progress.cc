@@ -20,7 +20,7 @@ api::Drain Drain::progress(const proto::DrainRecord& current) const {
   std::map<std::string, std::pair<double, double>> left;  // out of and into each rack
   for (const auto& [name, leaver] : leavers_) {
     if (leaver.stage == Leaver::kGone || leaver.stage == Leaver::kDown) continue;
-    const double bytes = leaver.core_bytes * (leaver.stage == Leaver::kMoving ? 0.5 : 1);
+    const double bytes = leaver.bytes_left();
     left[cluster_.records.rack_of(leaver.source)].first += bytes;
     left[cluster_.records.rack_of(leaver.destination)].second += bytes;
   }

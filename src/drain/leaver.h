@@ -42,6 +42,7 @@ struct Leaver {
 
   void note_abort(const proto::MoveRecord& move);
   void note_no_place(const std::string& reason, bool may_fit_later);
+  double bytes_left() const { return stage == kMoving ? core_bytes / 2 : core_bytes; }
   Names hosts_to_avoid() const;
   bool given_up() const;        // whatever a plan might say
   std::string refusal() const;  // why the drain would leave it behind if it ended now, or empty

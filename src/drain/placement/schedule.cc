@@ -23,6 +23,7 @@ constexpr double kLastHeavy = 0.7;
 
 // For estimates; see journal/placement.md.
 constexpr double kNameBytes = 8;         // to offer one page
+constexpr double kMoveBytes = 24e3;      // its handshakes, device state and calls to the ledger
 constexpr double kWireOverhead = 1.012;  // TLS, TCP and IP
 constexpr double kUsableCap = 0.98;
 constexpr double kEndsSeconds = 0.2;  // before the first page and after the last
@@ -137,7 +138,7 @@ class Scheduler {
       move.shared_bytes = content.nonzero_bytes - fresh;
       if (destination(move) == guest(move).source_rack) continue;
       const double names = content.nonzero_bytes / kPageSize * kNameBytes;
-      move.core_bytes = (fresh * content.compressed_share + names) * kWireOverhead;
+      move.core_bytes = (fresh * content.compressed_share + names + kMoveBytes) * kWireOverhead;
       placement_.bytes_out[guest(move).source_rack] += move.core_bytes;
       placement_.bytes_in[destination(move)] += move.core_bytes;
     }

@@ -1,0 +1,167 @@
+#include <cmath>
+#include <numeric>
+
+#include "drain/drain.h"
+
+namespace gangway::drain {
+namespace {
+
+// A short list of orders leaves more guests to be planned again, and a long one gives the lead
+// more choice, and enough to do between two Directs when guests are small.
+constexpr size_t kFewestOrders = 8;
+constexpr size_t kMostOrders = 24;
+constexpr size_t kGuestsPerOrder = 6;
+constexpr uint64_t kThinCap = 20'000'000;
+
+// Orders of the previous coordinator may be opening into any permitted rack for this long.
+constexpr Duration kInheritedOrders = 2s;
+
+constexpr size_t kFewestPerDestination = 6;  // moves, where destinations are the bottleneck
+
+}  // namespace
+
+// Where sources can send more than destinations can take, their leads cannot tell how many moves
+// to run, and would share the destinations equally. The largest source would then be left to finish
+// alone, on its one uplink. So each gets a number of moves in proportion to what it has left.
+void Drain::give_orders() {
+  double bytes_left = 0;
+  uint64_t sending = 0;
+  for (auto& [rack, source] : sources_) {
+    take_stock(rack, source);
+    bytes_left += source.bytes_left;
+    if (source.bytes_left > 0)
+      sending += cluster_.records.cap_within(rack, record_.cap_bits_per_second());
+  }
+  const size_t destinations = destination_caps_.size();
+  const bool funnel =
+      destinations > 0 && sending > std::reduce(destination_caps_.begin(), destination_caps_.end());
+  const size_t moves = std::clamp(leavers_.size() / (2 * kGuestsPerOrder),
+                                  destinations * kFewestPerDestination, destinations * kMostOrders);
+  for (auto& [rack, source] : sources_) {
+    size_t most = record_.cap_bits_per_second() < kThinCap
+                      ? kFewestOrders
+                      : std::clamp(source.guests / kGuestsPerOrder, kFewestOrders, kMostOrders);
+    if (funnel) {
+      const size_t share = std::max(1.0, std::round(moves * source.bytes_left / bytes_left));
+      most = std::min(most, share - std::min(share, source.moving));
+    }
+    give_orders(source, most);
+  }
+}
+
+// Withdraws what can no longer be done, and drops from the queue whatever has left it.
+void Drain::take_stock(const std::string& rack, Source& source) {
+  source.ordered.clear();
+  source.bytes_left = 0;
+  source.moving = 0;
+  source.has_heavy = false;
+  for (auto entry = source.queue.begin(); entry != source.queue.end();) {
+    Leaver& leaver = **entry;
+    if (leaver.stage == Leaver::kOrdered && !is_possible(leaver)) withdraw(leaver);
+    if (leaver.stage == Leaver::kOrdered) {
+      source.ordered.push_back(&leaver);
+      source.has_heavy |= leaver.heavy;
+    } else if (leaver.stage != Leaver::kWaiting || leaver.destination.empty()) {
+      entry = source.queue.erase(entry);
+      continue;
+    }
+    source.bytes_left += leaver.bytes_left();
+    ++entry;
+  }
+  for (const Leaver* leaver : moving_) {
+    if (cluster_.records.rack_of(leaver->source) != rack) continue;
+    ++source.moving;
+    source.bytes_left += leaver->bytes_left();
+    source.has_heavy |= leaver->heavy;
+  }
+  // A rack that cannot send must not keep its share from the others.
+  if (source.moving == 0 && !cluster_.racks.reachable(rack)) source.bytes_left = 0;
+}
+
+void Drain::give_orders(Source& source, size_t most) {
+  bool crowded_out = false;
+  const auto add_orders = [&](size_t up_to, bool despite_heavy) {
+    for (Leaver* leaver : source.queue) {
+      if (source.ordered.size() >= up_to) break;
+      if ((leaver->heavy && source.has_heavy && !despite_heavy) || !is_due(*leaver)) continue;
+      if (!cluster_.fits(leaver->definition, leaver->destination)) {
+        crowded_out = true;
+        continue;
+      }
+      order(*leaver);
+      source.ordered.push_back(leaver);
+      source.has_heavy |= leaver->heavy;
+    }
+  };
+  add_orders(most, false);
+  add_orders(std::min<size_t>(most, 1), true);  // two heavy writers are better than an idle uplink
+  // Orders given during a plan take room that it counted on. To plan again at once would only
+  // repeat that, so it waits until there is nothing else to order.
+  stale_plan_ |= crowded_out && source.ordered.size() < most;
+}
+
+bool Drain::is_possible(const Leaver& leaver) const {
+  return record_.state() == proto::DrainRecord::RUNNING && !closing_ &&
+         cluster_.racks.live(leaver.source) && cluster_.takes_guests(leaver.destination) &&
+         cluster_.racks.reachable(cluster_.records.rack_of(leaver.destination));
+}
+
+bool Drain::is_due(const Leaver& leaver) const {
+  return leaver.stage == Leaver::kWaiting && !leaver.given_up() && now() >= leaver.not_before &&
+         is_possible(leaver) && cluster_.may_move_more(leaver.definition.group()) &&
+         cluster_.racks.expects(cluster_.records.rack_of(leaver.destination), id(),
+                                record_.cap_bits_per_second());
+}
+
+void Drain::order(Leaver& leaver) {
+  const proto::HostRecord& destination = *cluster_.ledger.hosts.find(leaver.destination);
+  leaver.order.set_id(random_id());
+  leaver.order.set_gang(id());
+  leaver.order.set_guest(leaver.name);
+  leaver.order.set_source(leaver.source);
+  leaver.order.set_destination(destination.name());
+  leaver.order.set_destination_rack(destination.rack());
+  leaver.order.set_destination_address(destination.address());
+  set_stage(leaver, Leaver::kOrdered);
+  leaver.booking = cluster_.book(destination.name(), leaver.definition, Cluster::Purpose::kMove);
+}
+
+void Drain::withdraw(Leaver& leaver) {
+  cluster_.note_withdrawal(leaver.destination);
+  set_stage(leaver, Leaver::kWaiting);
+}
+
+void Drain::add_wishes(std::map<std::string, Wishes>& wishes) const {
+  const auto limit = [&](const std::string& rack) -> Wishes& {
+    Wishes& wish = wishes[rack];
+    const uint64_t cap = record_.cap_bits_per_second();
+    wish.cap = wish.cap == 0 ? cap : std::min(wish.cap, cap);
+    return wish;
+  };
+  for (const auto& [rack, counters] : touched_) limit(rack).gangs.push_back(record_.gang());
+  if (record_.coordinator_term() != cluster_.tenure.term() && now() < began_ + kInheritedOrders) {
+    for (const auto& [rack, hosts] : cluster_.records.racks()) {
+      if (touched_.contains(rack) || (!record_.to().empty() && !has(record_.to(), rack))) continue;
+      limit(rack).gangs.push_back(record_.gang());
+    }
+  }
+  // Drains that leave the same rack take turns in its list.
+  for (const auto& [rack, source] : sources_) {
+    auto& orders = wishes[rack].orders;
+    for (size_t i = 0; i < source.ordered.size(); ++i) {
+      orders.insert(orders.begin() + std::min(2 * i + 1, orders.size()), source.ordered[i]->order);
+    }
+  }
+}
+
+void Drain::add_as_rival(Rivals& rivals) const {
+  for (const auto& [rack, counters] : touched_) {
+    rivals.caps[rack].push_back(record_.cap_bits_per_second());
+  }
+  for (const auto& [name, leaver] : leavers_) {
+    if (leaver.stage != Leaver::kWaiting || leaver.destination.empty()) continue;
+    rivals.memory[leaver.destination] += leaver.definition.memory_bytes();
+  }
+}
+
+}  // namespace gangway::drain

@@ -45,10 +45,9 @@ Agent::Agent(net::Network& network, Settings settings)
 void Agent::route(net::Router& router) {
   move::Sender::route(router);
   move::Receiver::route(router);
-  router.on<proto::MoveOrder>(Allow::kOwnRack, [this](auto& order, Call& call) -> Task<proto::Done> {
+  router.on<proto::MoveOrder>(Allow::kOwnRack, [this](auto& order, Call& call) -> Task<proto::MoveEnded> {
     member_.require_lead(call);
-    co_await send(order);
-    co_return proto::Done();
+    co_return co_await send(order);
   });
   router.on<proto::BeginMove>(Allow::kHosts, [this](auto& request, Call& call) -> Task<proto::Done> {
     co_await receive(request, call.connection);
@@ -107,7 +106,7 @@ Agent::SlotPtr Agent::slot_of(const std::string& guest) {
 
 // ---- Moves
 
-Task<> Agent::send(proto::MoveOrder order) {
+Task<proto::MoveEnded> Agent::send(proto::MoveOrder order) {
   const SlotPtr slot = slot_of(order.guest());
   // A new lead repeats the orders that are running, and so comes to count them.
   if (slot->move && slot->move->id != order.id()) reconcile_soon(order.guest());
@@ -120,6 +119,9 @@ Task<> Agent::send(proto::MoveOrder order) {
   move::Sender sender(clerk_, member_, copies[0], order);
   slot->move = {order.id(), [&](std::string reason) { sender.cancel(std::move(reason)); }, [&] { return sender.has_opened(); }};
   co_await conclude(copies[0], sender.run());
+  proto::MoveEnded ended;
+  ended.set_overran_its_pause(sender.overran_its_pause());
+  co_return ended;
 }
 
 Task<> Agent::receive(proto::BeginMove request, net::ConnectionPtr source) {

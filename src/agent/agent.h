@@ -42,7 +42,7 @@ class Agent {
 
   void route(net::Router& router);
   SlotPtr slot_of(const std::string& guest);
-  Task<> send(proto::MoveOrder order);
+  Task<proto::MoveEnded> send(proto::MoveOrder order);
   Task<> receive(proto::BeginMove request, net::ConnectionPtr source);
   Task<> conclude(std::shared_ptr<guest::Copy> copy, Task<move::Verdict> move);
 

@@ -1,9 +1,9 @@
 #include "base/pool.h"
 
 #include <sched.h>
-#include <sys/resource.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <atomic>
 #include <boost/asio/post.hpp>
 #include <thread>
@@ -59,39 +59,42 @@ Task<> Pool::for_slices(size_t count, size_t grain, std::function<void(size_t, s
 }
 
 void Pool::submit(std::function<void()> job, Priority priority) {
-  {
-    const std::lock_guard lock(mutex_);
-    queues_[static_cast<int>(priority)].push_back(std::move(job));
-    if (queues_[0].size() + queues_[1].size() > idle_threads_ && threads_ < most_threads_) {
-      std::thread([this] { serve(); }).detach();
-      ++threads_;
-    }
+  Crew& crew = crews_[static_cast<int>(priority)];
+  const std::lock_guard lock(mutex_);
+  if (!crew.resting.empty()) {
+    crew.resting.back()->notify_one();
+    crew.resting.pop_back();
+  } else if (crew.threads < most_threads_) {
+    std::thread([this, priority] { serve(priority); }).detach();
+    ++crew.threads;
   }
-  work_arrived_.notify_one();
+  crew.queue.push_back(std::move(job));
 }
 
-void Pool::serve() {
-  if (nice_ != 0) setpriority(PRIO_PROCESS, gettid(), nice_);
-  const auto has_work = [&] { return !queues_[0].empty() || !queues_[1].empty(); };
+void Pool::serve(Priority priority) {
+  if (priority == Priority::kNormal && nice_ != 0) std::ignore = nice(nice_);  // this thread alone
+  Crew& crew = crews_[static_cast<int>(priority)];
+  std::condition_variable woken;
   std::unique_lock lock(mutex_);
   for (;;) {
-    ++idle_threads_;
-    const bool woken = work_arrived_.wait_for(lock, kIdleThreadLife, has_work);
-    --idle_threads_;
-    if (!woken) break;
-    auto& queue = queues_[queues_[0].empty() ? 1 : 0];
-    const std::function<void()> job = std::move(queue.front());
-    queue.pop_front();
-    lock.unlock();
-    job();
-    lock.lock();
+    while (!crew.queue.empty()) {
+      const std::function<void()> job = std::move(crew.queue.front());
+      crew.queue.pop_front();
+      lock.unlock();
+      job();
+      lock.lock();
+    }
+    crew.resting.push_back(&woken);
+    const auto called = [&] { return std::ranges::count(crew.resting, &woken) == 0; };
+    if (!woken.wait_for(lock, kIdleThreadLife, called)) break;
   }
-  --threads_;
+  std::erase(crew.resting, &woken);
+  --crew.threads;
 }
 
 // The pools are never destroyed, since their threads are detached.
 Pool& compute() {
-  static auto* pool = new Pool(std::min<size_t>(cores(), 16), 0);
+  static auto* pool = new Pool(std::min<size_t>(cores(), 16), 8);
   return *pool;
 }
 

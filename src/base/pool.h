@@ -6,6 +6,7 @@
 #include <functional>
 #include <mutex>
 #include <type_traits>
+#include <vector>
 
 #include "base/async.h"
 
@@ -17,6 +18,8 @@ enum class Priority { kUrgent, kNormal };  // kUrgent: a guest is paused, or abo
 // from the loop only. The caller waits, so the work may refer to the caller's locals.
 class Pool {
  public:
+  // Each priority has threads of its own. Those for kNormal run at `nice`, so that the kernel too
+  // puts guests and pauses first.
   Pool(size_t most_threads, int nice) : most_threads_(most_threads), nice_(nice) {}
 
   // Returns what the work returns, or throws what it throws.
@@ -36,17 +39,21 @@ class Pool {
                     Priority priority = Priority::kNormal);
 
  private:
+  struct Crew {
+    std::deque<std::function<void()>> queue;
+    size_t threads = 0;
+    // The last to rest is the first to be woken: its caches are warm, and the others can end.
+    std::vector<std::condition_variable*> resting;
+  };
+
   Task<> execute(std::function<void()> work, Priority priority);
   void submit(std::function<void()> job, Priority priority);
-  void serve();
+  void serve(Priority priority);
 
   const size_t most_threads_;
   const int nice_;
   std::mutex mutex_;
-  std::condition_variable work_arrived_;
-  std::array<std::deque<std::function<void()>>, 2> queues_;  // by Priority
-  size_t threads_ = 0;
-  size_t idle_threads_ = 0;
+  std::array<Crew, 2> crews_;  // by Priority
 };
 
 Pool& compute();     // hashing and compression

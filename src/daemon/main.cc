@@ -1,3 +1,5 @@
+#include <malloc.h>
+#include <spdlog/cfg/env.h>
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
 
@@ -29,6 +31,14 @@ void raise_descriptor_limit() {
   setrlimit(RLIMIT_NOFILE, &limit);
 }
 
+// Buffers of up to a megabyte are made on one thread and freed on another, thousands a second. Left
+// alone, the allocator keeps an arena of them for each thread, or gives each back to the kernel.
+void tune_allocator() {
+  mallopt(M_ARENA_MAX, 2);
+  mallopt(M_MMAP_THRESHOLD, 2 * kMiB);
+  mallopt(M_TRIM_THRESHOLD, 32 * kMiB);
+}
+
 // There is no orderly shutdown to get wrong. Guests are processes of their own, and all that a
 // daemon promises must hold after a crash anyway.
 Task<> exit_when_asked() {
@@ -53,7 +63,9 @@ void serve(const Options& options) {
   const Config config = read_config(options.config);
   if (options.check) return fmt::print("{} is valid.\n", options.config);
   start_logging(config.log, config.name);
+  spdlog::cfg::load_env_levels();
   raise_descriptor_limit();
+  tune_allocator();
   std::signal(SIGPIPE, SIG_IGN);
   std::signal(SIGHUP, SIG_IGN);
   spawn("waiting for signals", exit_when_asked());

@@ -111,16 +111,17 @@ void Copy::place(PageNumber page, Bytes content, const page::Hashes& hashes) {
 }
 
 Task<> Copy::fault_in() {
-  constexpr size_t kSlice = 2 * kMiB;
-  constexpr int kLanes = 4;  // more would crowd out the pages that are arriving
+  constexpr size_t kSlice = 8 * kMiB;
+  // Enough to stay ahead of the pages that are arriving. More would crowd them out.
+  const size_t lane_count = std::clamp<size_t>(memory_.size() / kGiB, 1, 4);
   const auto self = shared_from_this();
   size_t next = 0;
   Group lanes;
-  for (int lane = 0; lane < kLanes; ++lane) {
+  for (size_t lane = 0; lane < lane_count; ++lane) {
     lanes.start([&]() -> Task<> {
       while (next < memory_.size() && !retired_) {
         const MutableBytes slice =
-            memory_.subspan(next, std::min(4 * kSlice, memory_.size() - next));
+            memory_.subspan(next, std::min(kSlice, memory_.size() - next));
         next += slice.size();
         co_await compute().run([&] {
           if (madvise(slice.data(), slice.size(), MADV_POPULATE_WRITE) != 0 && errno != EINVAL) {

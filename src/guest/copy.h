@@ -30,6 +30,7 @@ class Copy : public std::enable_shared_from_this<Copy> {
   bool is_stale(PageNumber page) const { return stale_[page]; }
   bool is_hot(PageNumber page) const { return heat_[page] >= 2; }
   void mark_stale(PageNumber page) { stale_[page] = true; }
+  Time scanned_at() const { return scanned_.value_or(Time()); }
   double dirty_bytes_per_second() const { return dirty_rate_; }
 
   // Marks as stale the pages that have been written since the last scan.

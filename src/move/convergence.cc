@@ -15,7 +15,8 @@ constexpr Duration kPatientTime = 2s;
 
 }  // namespace
 
-Convergence::Step Convergence::after_round(size_t sent, Duration took, size_t left) {
+Convergence::Step Convergence::after_round(const Round& round) {
+  const auto [sent, took, left, written_per_second] = round;
   estimate_ = from_seconds(to_seconds(took) * left / std::max(sent, kHandful));
   const Duration allowed = max_pause_ * 2 / 5;  // the rest is for the handover, and for bad luck
   if (left <= kHandful || estimate_ <= std::min(allowed, std::max(kUnnoticed, sweep_ / 2))) {
@@ -31,11 +32,13 @@ Convergence::Step Convergence::after_round(size_t sent, Duration took, size_t le
 
   ++idle_rounds_;
   idle_time_ += took;
-  if (slowing_ == 0 && (idle_rounds_ < kPatientRounds || idle_time_ < kPatientTime)) {
+  const double keeping_up = sent / to_seconds(took) / std::max(written_per_second, 1.0);
+  const bool hopeless = keeping_up < 0.5;
+  if (slowing_ == 0 && ((idle_rounds_ < kPatientRounds && !hopeless) || idle_time_ < kPatientTime)) {
     return Step::kAgain;
   }
   if (slowing_ >= kMostSlowing) return idle_rounds_ > 2 * kPatientRounds ? Step::kGiveUp : Step::kAgain;
-  slowing_ = std::min(1 - (1 - slowing_) * 0.7, kMostSlowing);
+  slowing_ = std::min(1 - (1 - slowing_) * std::min(0.7, 0.6 * keeping_up), kMostSlowing);
   idle_rounds_ = 0;
   return Step::kAgain;
 }

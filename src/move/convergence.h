@@ -14,8 +14,14 @@ class Convergence {
   // The last round costs nothing while it is shorter than the sweep that runs beside it.
   Convergence(Duration max_pause, Duration sweep) : max_pause_(max_pause), sweep_(sweep) {}
 
-  // A round sent `sent` pages in `took`, and `left` were written meanwhile.
-  Step after_round(size_t sent, Duration took, size_t left);
+  struct Round {
+    size_t sent;  // pages
+    Duration took;
+    size_t left;  // pages that were written meanwhile
+    // Over a short time. A long round hides it, as the same pages are written many times.
+    double written_per_second;
+  };
+  Step after_round(const Round& round);
 
   double slowing() const { return slowing_; }  // the share of its time to hold the guest back for
   Duration last_estimate() const { return estimate_; }

@@ -9,7 +9,9 @@ using proto::AskGrant;
 using proto::MoveRecord;
 
 constexpr Duration kPreparationLasts = 300ms;
-constexpr Duration kSlowingRenewed = 500ms;
+constexpr Duration kSlowingRenewed = 1s;
+constexpr Duration kScanEvery = 150ms;
+constexpr Duration kShortestRound = 15ms;
 constexpr double kSweepBytesPerSecond = 50e9;  // only a guess at what is worth another round
 
 bool any_page(PageNumber) { return true; }
@@ -67,6 +69,7 @@ Task<Verdict> Sender::run() {
   }
 
   opened_ = true;
+  spdlog::debug("opened: {}", label_);
   copy_->leaving = true;
   const Gate::Pass pass = co_await copy_->lock();
   if (const auto error = co_await attempt(transfer())) {
@@ -89,18 +92,32 @@ void Sender::cancel(std::string reason) {
 
 void Sender::fail(MoveRecord::Blame blame, const Error& error) {
   handover_.give_up(blame, error.what());
+  overran_ |= !failure_ && blame == MoveRecord::PAUSE;
   if (!failure_) failure_ = error;
   if (offers_) offers_->fail(error);
 }
 
 Task<> Sender::transfer() {
   co_await connect();
-  co_await send_cold_pages();
-  co_await with_chore(converge(), [&]() -> Task<Duration> {
-    if (slowing_ > 0) co_await blocking().run([&, share = slowing_] { copy_->process().slow_down(share); });
-    co_return kSlowingRenewed / 5;
-  });
+  co_await copy_->scan(Priority::kNormal);
+  const auto pre_copy = [&]() -> Task<> {
+    co_await send_cold_pages();
+    co_await converge();
+  };
+  co_await with_chore(pre_copy(), [&] { return mind_guest(); });
   co_await pause_and_seal();
+}
+
+// Scans often enough to tell hot pages from cold, and keeps up any slowing.
+Task<Duration> Sender::mind_guest() {
+  if (slowing_ > 0) {
+    co_await blocking().run([&, share = slowing_] { copy_->process().slow_down(share); });
+  }
+  if (const Duration age = now() - copy_->scanned_at(); age < kScanEvery) co_return kScanEvery - age;
+  const Time began = now();
+  co_await copy_->scan(Priority::kNormal);
+  written_per_second_ = copy_->dirty_bytes_per_second() / kPageSize;
+  co_return std::clamp<Duration>(20 * (now() - began), kScanEvery, kSlowingRenewed);
 }
 
 Task<> Sender::connect() {
@@ -116,77 +133,68 @@ Task<> Sender::connect() {
   set_urgency(AskGrant::CATCHING_UP);
   co_await connection_->call<proto::Done>(begin);
   set_urgency(AskGrant::BULK);
+  spdlog::debug("began: {}", label_);
 }
 
 // First the pages that were hashed ahead of time, by when it is clear which of the others are hot.
 Task<> Sender::send_cold_pages() {
-  co_await copy_->scan(Priority::kNormal);
-  const auto send = [&]() -> Task<> {
-    co_await offers_->send([&](PageNumber page) { return !copy_->is_stale(page); });
-    co_await offers_->send([&](PageNumber page) { return !copy_->is_hot(page); });
-    co_await offers_->all_accepted();
-  };
-  bool first = true;
-  co_await with_chore(send(), [&]() -> Task<Duration> {
-    const Time began = now();
-    if (!std::exchange(first, false)) co_await copy_->scan(Priority::kNormal);
-    co_return std::max<Duration>(200ms, 20 * (now() - began));
-  });
+  co_await offers_->send([&](PageNumber page) { return !copy_->is_stale(page); });
+  co_await offers_->send([&](PageNumber page) { return !copy_->is_hot(page); });
+  co_await offers_->all_accepted();
   account_.set_rounds(1);
+  spdlog::debug("sent the cold pages: {}", label_);
 }
 
 Task<> Sender::converge() {
   set_urgency(AskGrant::CATCHING_UP);
   Convergence convergence(max_pause_, from_seconds(copy_->memory().size() / kSweepBytesPerSecond));
-  // The destination gets ready while the rounds go on, or the guest would run ahead meanwhile.
-  Group preparing;
-  std::optional<Time> prepared;
-  const auto prepare = [&]() -> Task<> {
-    co_await connection_->call<proto::Done>(proto::Prepare(), 10min);
-    prepared = now();
-  };
-  const auto rounds = [&]() -> Task<> {
+  co_await copy_->scan(Priority::kUrgent);
+  for (;;) {
+    keep_prepared();
+    const Time began = now();
+    const size_t sent = co_await offers_->send(any_page);
+    co_await offers_->all_accepted();
+    const Duration took = now() - began;
+    // With next to nothing to send, it is the destination that is being waited for.
+    co_await preparation_->changed.until([&] { return !preparation_->running; }, began + kShortestRound);
     co_await copy_->scan(Priority::kUrgent);
-    while (!preparing.failed()) {
-      if (preparing.running() == 0 && (!prepared || now() > *prepared + kPreparationLasts / 2)) {
-        preparing.start(prepare);
-      }
-      const Time began = now();
-      const size_t sent = co_await offers_->send(any_page);
-      co_await offers_->all_accepted();
-      const Duration took = now() - began;
-      if (sent < 64) {
-        const auto ready = [&] { return preparing.running() == 0; };
-        for (int i = 0; i < 10 && !ready(); ++i) co_await sleep(1ms);
-      }
-      co_await copy_->scan(Priority::kUrgent);
-      account_.set_rounds(account_.rounds() + 1);
+    account_.set_rounds(account_.rounds() + 1);
 
-      const size_t left = offers_->count_due();
-      const Convergence::Step step = convergence.after_round(sent, took, left);
-      spdlog::debug("round of {} pages in {}, {} left: {}", sent, format_duration(took), left, label_);
-      slowing_ = convergence.slowing();
-      if (slowing_ > account_.slowed()) {
-        account_.set_slowed(slowing_);
-        account_.set_slowed_reason(fmt::format("it wrote {}/s, faster than its move could send",
-                                               format_bytes(copy_->dirty_bytes_per_second())));
-      }
-      if (step == Convergence::Step::kPause && prepared && now() < *prepared + kPreparationLasts) break;
-      if (step == Convergence::Step::kGiveUp) {
-        fail(MoveRecord::PAUSE,
-             Error(Error::kFailed, "even at a standstill its last pages would take {}",
-                   format_duration(convergence.last_estimate())));
-        throw Error(*failure_);
-      }
+    const size_t left = offers_->count_due();
+    spdlog::debug("round of {} pages in {}, {} left: {}", sent, format_duration(took), left, label_);
+    const Convergence::Step step = convergence.after_round({sent, took, left, written_per_second_});
+    slow_to(convergence.slowing());
+    if (step == Convergence::Step::kPause && now() < preparation_->lasts_until) co_return;
+    if (step == Convergence::Step::kGiveUp) {
+      fail(MoveRecord::PAUSE, Error(Error::kFailed, "even at a standstill its last pages would take {}",
+                                    format_duration(convergence.last_estimate())));
     }
-  };
-  const auto error = co_await attempt(rounds());
-  if (error && preparing.running() > 0) {
-    fail(error->kind() == Error::kNoRoom ? MoveRecord::NO_ROOM : MoveRecord::FAULT, *error);
-    co_await offers_->finish();
   }
-  co_await preparing.join();
-  if (error) throw Error(*error);
+}
+
+// The destination gets ready while the rounds go on, or the guest would run ahead meanwhile.
+void Sender::keep_prepared() {
+  if (preparation_->running || now() + kPreparationLasts / 2 < preparation_->lasts_until) return;
+  preparation_->running = true;
+  spawn("preparing a move", [state = preparation_, connection = connection_, offers = offers_]() -> Task<> {
+    try {
+      co_await connection->call<proto::Done>(proto::Prepare(), 10min);
+      state->lasts_until = now() + kPreparationLasts;
+    } catch (const Error& error) {
+      offers->fail(error);
+    }
+    state->running = false;
+    state->changed.notify();
+  });
+}
+
+void Sender::slow_to(double share) {
+  if (account_.slowed() == 0 && share > 0) {
+    account_.set_slowed_reason(fmt::format("it wrote {}/s, faster than its move could send",
+                                           format_bytes(copy_->dirty_bytes_per_second())));
+  }
+  account_.set_slowed(std::max(account_.slowed(), share));
+  slowing_ = share;
 }
 
 Task<> Sender::pause_and_seal() {

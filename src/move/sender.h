@@ -17,13 +17,23 @@ class Sender {
   // while the outcome is unknown.
   Task<Verdict> run();
   bool has_opened() const { return opened_; }
+  bool overran_its_pause() const { return overran_; }
   void cancel(std::string reason);
 
  private:
+  struct Preparation {
+    bool running = false;
+    Time lasts_until{};
+    Signal changed;
+  };
+
   Task<> transfer();
+  Task<Duration> mind_guest();
   Task<> connect();
   Task<> send_cold_pages();
   Task<> converge();
+  void keep_prepared();
+  void slow_to(double share);
   Task<> pause_and_seal();
   Task<> send_last_pages();
   Task<> resume();
@@ -40,12 +50,15 @@ class Sender {
   Duration max_pause_{};
   Handover handover_;
   bool opened_ = false;
+  bool overran_ = false;
 
   net::ConnectionPtr connection_;
   std::shared_ptr<rack::Pacer> pacer_;
   std::shared_ptr<Offers> offers_;
   std::optional<Error> failure_;
 
+  const std::shared_ptr<Preparation> preparation_ = std::make_shared<Preparation>();
+  double written_per_second_ = 0;
   double slowing_ = 0;
   std::optional<Time> paused_at_;
   proto::MoveAccount account_;

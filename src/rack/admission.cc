@@ -6,58 +6,82 @@ namespace gangway::rack {
 namespace {
 
 constexpr size_t kMost = 32;
-constexpr int kMostFromOneHost = 4;
-constexpr size_t kLookAhead = 8;  // how far an order may jump the queue
-constexpr int kCrowdedTicks = 20;
+constexpr size_t kMostForOtherRacks = 2;  // beyond the limit
+constexpr int kMostFromOneHost = 6;
+constexpr double kFull = 0.96;
+constexpr int kTrialTicks = 3;
+constexpr int kLongestBackoff = 25;
+constexpr int kCrowdedTicks = 10;
 constexpr Duration kRest = 1s;
 
 }  // namespace
 
 void Admission::set_orders(std::vector<proto::MoveOrder> orders) {
   orders_ = std::move(orders);
-  if (idle()) limit_ = kFewest;
+  if (idle() && resting_.empty()) *this = {};
 }
 
 void Admission::observe(double waiting, double used) {
-  if (waiting < 0.8 && used < 0.95 && running_.size() >= limit_)
-    limit_ = std::min(limit_ + 1, kMost);
-  crowded_ticks_ = waiting > 2 ? crowded_ticks_ + 1 : 0;
-  if (crowded_ticks_ >= kCrowdedTicks && running_.size() <= limit_) {
-    limit_ = std::max(limit_ - 1, kFewest);
+  held_up_elsewhere_ = used < kFull && waiting >= 1;
+  if (trial_) return judge_trial(used);
+
+  crowded_ticks_ = waiting > limit_ * 0.6 ? crowded_ticks_ + 1 : 0;
+  if (crowded_ticks_ >= kCrowdedTicks && limit_ > kUsual) {
+    --limit_;
     crowded_ticks_ = 0;
   }
+  if (--ticks_to_next_trial_ < 0 && used < kFull && waiting < 1.5 && running_.size() >= limit_) {
+    trial_ = {limit_, used, kTrialTicks};
+    limit_ = std::min(kMost, limit_ + (used < 0.6 ? std::max<size_t>(limit_ / 2, 1) : 1));
+  }
+}
+
+void Admission::judge_trial(double used) {
+  // A third of what the new moves would add if nothing else were in their way is enough.
+  const double growth = 1.0 * limit_ / trial_->limit_before - 1;
+  const bool helped = used >= std::min(kFull, trial_->used_before * (1 + growth / 3));
+  if (!helped && --trial_->ticks_left > 0) return;
+  if (!helped) limit_ = trial_->limit_before;
+  backoff_ticks_ = helped ? 0 : std::min(2 * backoff_ticks_ + 2, kLongestBackoff);
+  ticks_to_next_trial_ = backoff_ticks_;
+  trial_.reset();
 }
 
 const proto::MoveOrder* Admission::admit(Time now) {
   std::erase_if(resting_, [&](const auto& rest) { return rest.second <= now; });
-  if (running_.size() >= limit_) return nullptr;
+  const bool full = running_.size() >= limit_;
+  if (full && (!held_up_elsewhere_ || running_.size() >= limit_ + kMostForOtherRacks)) return nullptr;
 
   const proto::MoveOrder* best = nullptr;
   int least_rivalry = 0;
-  size_t considered = 0;
   for (const proto::MoveOrder& order : orders_) {
     if (running_.contains(order.id()) || resting_.contains(order.id())) continue;
     int same_source = 0;
-    int rivalry = 0;
+    int same_rack = 0;
+    int same_host = 0;
     for (const auto& [id, other] : running_) {
       same_source += other.source() == order.source();
-      rivalry += 2 * (other.destination_rack() == order.destination_rack()) +
-                 2 * (other.destination() == order.destination());
+      same_rack += other.destination_rack() == order.destination_rack();
+      same_host += other.destination() == order.destination();
     }
-    if (same_source >= kMostFromOneHost) continue;
-    rivalry += same_source;
+    if (same_source >= kMostFromOneHost || (full && same_rack > 0)) continue;
+    // Its place in the list counts too, or an order that always has rivals would be left to the end.
+    const int rivalry = 8 * same_rack + 3 * same_host + 2 * same_source + (&order - orders_.data());
     if (best == nullptr || rivalry < least_rivalry) {
       best = &order;
       least_rivalry = rivalry;
     }
-    if (++considered == kLookAhead) break;
   }
   return best == nullptr ? nullptr : &running_.emplace(best->id(), *best).first->second;
 }
 
-void Admission::finished(uint64_t id, Time now) {
+void Admission::finished(uint64_t id, bool overran_its_pause, Time now) {
   running_.erase(id);
   resting_[id] = now + kRest;
+  if (!overran_its_pause) return;
+  limit_ = std::max<size_t>((trial_ ? trial_->limit_before : limit_) * 2 / 3, 1);
+  trial_.reset();
+  ticks_to_next_trial_ = kCrowdedTicks;
 }
 
 }  // namespace gangway::rack

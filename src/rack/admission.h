@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <vector>
 
 #include "base/units.h"
@@ -10,11 +11,12 @@ namespace gangway::rack {
 
 // Which moves out of a rack start when. A state machine without I/O.
 //
-// It runs as few as keep somebody always waiting for the uplink. The fewer, the sooner each is
-// over, and the less its guest dirties meanwhile.
+// It runs as few as keep somebody always waiting for the uplink: the fewer, the sooner each is over,
+// and the less its guest dirties meanwhile. If the uplink has room it tries more, and keeps them
+// only if that helps, because when processors or disks are the limit more moves only lengthen pauses.
 class Admission {
  public:
-  static constexpr Duration kTick = 50ms;
+  static constexpr Duration kTick = 200ms;
 
   void set_orders(std::vector<proto::MoveOrder> orders);
   // Once a tick: how many senders were waiting for room on the average, and the share of the cap
@@ -23,19 +25,32 @@ class Admission {
 
   // The next order to start, if there is room for one. It then counts as running.
   const proto::MoveOrder* admit(Time now);
-  void finished(uint64_t id, Time now);
+  void finished(uint64_t id, bool overran_its_pause, Time now);
 
   const std::map<uint64_t, proto::MoveOrder>& running() const { return running_; }
   bool idle() const { return orders_.empty() && running_.empty(); }
+  size_t limit() const { return limit_; }
 
  private:
-  static constexpr size_t kFewest = 3;
+  static constexpr size_t kUsual = 4;
+
+  struct Trial {
+    size_t limit_before;
+    double used_before;
+    int ticks_left;
+  };
+
+  void judge_trial(double used);
 
   std::vector<proto::MoveOrder> orders_;
   std::map<uint64_t, proto::MoveOrder> running_;
   std::map<uint64_t, Time> resting_;  // just run: the coordinator may not know yet
-  size_t limit_ = kFewest;
+  size_t limit_ = kUsual;
+  std::optional<Trial> trial_;
+  int ticks_to_next_trial_ = 1;
+  int backoff_ticks_ = 0;
   int crowded_ticks_ = 0;
+  bool held_up_elsewhere_ = false;  // by the uplinks of the racks that are being sent to
 };
 
 }  // namespace gangway::rack

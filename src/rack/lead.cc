@@ -210,21 +210,23 @@ Task<> Lead::admit_moves() {
     const double waiting = to_seconds(uplink_->waited() - waited_before) / seconds;
     const double used = (out.total() - granted_before) / (out.bytes_per_second() * seconds);
     admission_.observe(waiting, used);
+    spdlog::debug("uplink {:.0f}% used, {:.1f} waiting; {} moves of at most {}", 100 * used, waiting, admission_.running().size(), admission_.limit());
     if (waiting < 1) idle_ += from_seconds(seconds * std::max(0.0, 1 - used));
   }
 }
 
 Task<> Lead::run_move(proto::MoveOrder order) {
+  proto::MoveEnded ended;
   if (const auto host = hosts_.find(order.source()); host != hosts_.end()) {
     for (const auto direction : {Uplink::kOut, Uplink::kIn}) uplink_->charge(direction, kMoveFee);
     const net::ConnectionPtr source = host->second.connection;
     try {
-      co_await source->call<proto::Done>(order, kMoveTimeout);
+      ended = co_await source->call<proto::MoveEnded>(order, kMoveTimeout);
     } catch (const Error& error) {
       spdlog::warn("ordering a move of {}: {}", order.guest(), error.what());
     }
   }
-  admission_.finished(order.id(), now());
+  admission_.finished(order.id(), ended.overran_its_pause(), now());
   orders_changed_.notify();
 }
 

@@ -190,6 +190,7 @@ Uplink::Debts& Uplink::debts_of(const net::ConnectionPtr& asker) {
   const auto [debts, is_new] = debts_.try_emplace(asker);
   if (is_new) {
     spawn("settling grants", [self = shared_from_this(), asker]() -> Task<> {
+      co_await sleep(0s);  // it may have closed already, and the caller has a debt to add
       co_await asker->watch();
       for (auto& [rack, debt] : self->debts_[asker]) {
         proto::SettleGrant all;

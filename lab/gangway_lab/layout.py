@@ -129,7 +129,9 @@ class Layout:
 
     def load_scenario(self):
         settings = self.load_settings()
-        return scenarios.load(self.scenario, settings["images_in"]).with_seed(settings["seed"])
+        return scenarios.load(self.scenario, settings["images_in"], needs_drain=False).with_seed(
+            settings["seed"]
+        )
 
     def load_drain_reports(self):
         """A drain that did not end leaves its file empty."""

@@ -8,7 +8,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from . import units
-from .tables import Table, boolean, integer, list_of, number, one_of, text, where
+from .tables import REQUIRED, Table, boolean, integer, list_of, number, one_of, text, where
 
 CONTROL_HOSTS = ("control-1", "control-2", "control-3")
 MAX_RACKS = 250  # each has a /16 of 10.0.0.0/8
@@ -147,16 +147,17 @@ _pages = where(
 )
 
 
-def load(file, images_in=None):
+def load(file, images_in=None, needs_drain=True):
     """Raises BadInput. Images are looked for beside the file, unless `images_in` is given."""
     file = Path(file)
     top = Table.load(file)
-    core, limits, drain = top.table("core"), top.table("limits", {}), top.table("drain")
+    core, limits, drain = top.table("core"), top.table("limits", {}), top.table("drain", {})
     racks = _read_racks(top)
     pools = _read_pools(top.table("pools", {}))
     link = core.take("link", positive(units.bit_rate))
     rack_names = list_of(one_of(racks))
-    drained = tuple(dict.fromkeys(drain.take("racks", where(rack_names, len, "one rack or more"))))
+    some_racks = where(rack_names, len, "one rack or more")
+    drained = tuple(dict.fromkeys(drain.take("racks", some_racks, REQUIRED if needs_drain else ())))
     elsewhere = where(
         rack_names, lambda to: to and not set(to) & set(drained), "racks that are not drained"
     )

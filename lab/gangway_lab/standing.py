@@ -21,7 +21,7 @@ from .schedule import strike_now
 
 
 def up(arguments):
-    scenario = scenarios.load(arguments.scenario).with_seed(arguments.seed)
+    scenario = scenarios.load(arguments.scenario, needs_drain=False).with_seed(arguments.seed)
     claim_directory(arguments.dir)
     resources.check(scenario, arguments.dir)
     layout = Layout(arguments.dir)
@@ -50,14 +50,13 @@ def down(arguments):
         if "up" in processes.arguments(pid):  # and not some later owner of that id
             processes.send([pid], signal.SIGTERM)
             processes.wait_until(lambda pid: not processes.is_alive(pid), [pid])
-        else:
-            processes.kill(_strays(layout))
+    processes.kill(_strays(layout))
     keeper.remove_all_but_logs(layout)
     return 0
 
 
 def _strays(layout):
-    """What a keeper that was itself killed has left running: daemons and guests of this lab."""
+    """Its daemons and guests, if the keeper was killed or somebody restarted a daemon by hand."""
 
     def is_ours(words):
         pairs = zip(words, words[1:])

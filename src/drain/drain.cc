@@ -90,6 +90,10 @@ void Drain::note_move(const proto::MoveRecord& move) {
     survey_.note_arrival(move.guest(), rack);
   } else {
     leaver.note_abort(move);
+    // Pauses overrun while hosts fail, which says nothing of what a guest can do afterwards.
+    if (move.blame() == proto::MoveRecord::FAULT) {
+      for (auto& [name, other] : leavers_) other.overruns = 0;
+    }
     stale_plan_ = true;
   }
 }

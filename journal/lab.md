@@ -1,0 +1,41 @@
+# The lab
+
+## Measuring the cap without hiding an excess or inventing one
+
+The migrator runs at over 99% of the cap, so the measurement has to be better than 1%.
+
+- **Which counter.** A veth device counts an offloaded packet of 64 KiB as one, with one set of headers.
+  An HTB class counts each segment's: 100,000,000 bytes of TCP came to 100,737,930, which is the 66
+  bytes of each 9,000-byte segment. The classes also keep tenants' traffic apart.
+- **Which window.** Samples 10 ms apart give windows of 0.99 s, which hide 1%, or of a little over
+  1 s, which invent an excess whenever the sampler wakes late. So each reading is bracketed by the
+  clock, only pairs certainly within a second count, and the period is 9.99 ms, so that a hundred of
+  them are such a pair. Read through netlink from Python, the widest bracket on a busy machine was 0.2 ms.
+  With three racks the sampler took 1% of a core, and 400 Mbps of tenants' traffic 2.5%.
+
+## Striking inside a pause
+
+A pause lasts about 10 ms and the gap between commit and resume far less, so watching logs would miss
+both, and the daemon may have no test switches. The guest is ours, and the daemon must wait for its
+answers anyway. It withholds one until the lab has struck.
+
+## Cleaning up
+
+The worker that builds a lab has no code for taking it down. A parent that adopts all orphans ends its
+descendants and removes their disks, however the worker or the command ended. A namespace of process
+ids would do the same with less, but the ids in `lab.json` and in guests' logs would then mean nothing
+outside it.
+
+## What it found
+
+- **A mirror that was damaged before the commit.** In a `chaos` with guests an eighth of the size, a
+  mirror was corrupted at 30%. Later images used its damaged frames, since only committed images were
+  scrubbed, one after another. The other copy was wiped at the end, 15 s after their commit, and two
+  guests were lost. Growing logs are now scrubbed too, in random order, and the first damaged frame
+  starts a check of everything at full speed.
+- **Guests given up on for others' faults.** On an overloaded machine, with up to 32 moves at once,
+  guests used up their five overruns of the pause while hosts were failing, and two of six such drains
+  ended incomplete. Overruns now count only since the drain's last fault.
+- **An allowance that was missing from the audit.** A guest that rewrote all its memory nine times put
+  13.3 MB on the core beside 297 MB of logged pages, where 12.7 MB was allowed. The rest was the 64-byte
+  outlines that a destination sends back for deltas, which now have an allowance of their own.

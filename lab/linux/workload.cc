@@ -14,7 +14,7 @@ namespace lab {
 namespace {
 
 constexpr size_t kMiB = 1 << 20;
-constexpr size_t kPatternMiB = 64;
+constexpr size_t kPatternMiB = 28;
 
 void report(const char* job, bool ok) {
   std::cout << std::string("check ") + job + (ok ? " ok\n" : " FAILED\n") << std::flush;
@@ -37,17 +37,15 @@ void report(const char* job, bool ok) {
 // Every word of the pattern disk follows from its place, and no two pages are alike.
 uint64_t pattern(uint64_t index) { return index * 0x9e3779b97f4a7c15; }
 
-// Keeps large reads in flight, straight into its buffers. It does not write to them itself, and
+// Makes large reads, straight into its buffers. It does not write to them itself, and
 // checks each only some time after its read, so a read that a move has lost is found.
 [[noreturn]] void check_disk(const std::string& device) {
-  constexpr size_t kReadSize = 4 * kMiB;
+  constexpr size_t kReadSize = 24 * kMiB;
   constexpr size_t kWords = kReadSize / 8;
-  constexpr size_t kBuffers = 6;
+  constexpr size_t kBuffers = 3;
   const int disk = open(device.c_str(), O_RDONLY | O_DIRECT);
   auto* buffers = static_cast<uint64_t*>(std::aligned_alloc(kPageSize, kBuffers * kReadSize));
-  const auto first_word = [](uint64_t read) {
-    return read % (kPatternMiB * kMiB / kReadSize) * kWords;
-  };
+  const auto first_word = [](uint64_t read) { return read % 4 * kMiB / 8; };
   bool ok = true;
   for (uint64_t read = 0, reported = 0;; ++read) {
     uint64_t* buffer = buffers + read % kBuffers * kWords;
@@ -55,6 +53,7 @@ uint64_t pattern(uint64_t index) { return index * 0x9e3779b97f4a7c15; }
       ok = ok && buffer[i] == pattern(first_word(read - kBuffers) + i);
     }
     ok = pread(disk, buffer, kReadSize, 8 * first_word(read)) == kReadSize && ok;
+    std::this_thread::sleep_for(std::chrono::milliseconds(50));
     if (const uint64_t second = monotonic_ns() / 1'000'000'000; second != reported) {
       report("disk", ok);
       reported = second;

@@ -1,8 +1,9 @@
 """Real Linux guests under stock QEMU. The lab runs them with a witness, which hashes their RAM at
 each pause and resume, so an audit that passes has seen them arrive byte for byte."""
 
+import json
+
 import pytest
-from gangway_lab import real
 from gangway_lab.layout import read_lines
 from harness import needs_root, paused_in_a_drain, scenario, vms, wait_for
 
@@ -40,14 +41,20 @@ def test_linux_moves_from_a_to_b_to_c_and_survives_an_abort_with_its_connection_
 
 
 def test_large_direct_reads_arrive_byte_for_byte(lab):
+    """Whether tracking misses a read is a race, so the guest goes to and fro until it has."""
     lab.up(cluster(linux("disk"), hosts=(2, 2)))
-    for source, destination in (("r01", "r02"), ("r02", "r01"), ("r01", "r02")):
+    for number, (source, destination) in enumerate(10 * [("r01", "r02"), ("r02", "r01")]):
         lab.drain(source, "--to", destination)
+        lab.gangway("uncordon", source)
         pause, resume = lab.log(GUEST)[-2:]
         assert resume["loaded"] and resume["sha256"] == pause["sha256"]
-        lab.gangway("uncordon", source)
-    assert lab.audit()["moves"]["committed"] == 3
-    assert ("disk", "FAILED") not in real.checks(lab.layout, GUEST)
+        report = json.loads((lab.layout.drain_reports / f"{number}.json").read_text())
+        if missed := sum(move["account"]["pages"]["found_by_sweep"] for move in report["moves"]):
+            break
+    lab.audit()
+    assert proof(lab, GUEST)["ok"]
+    if not missed:
+        pytest.skip("all else passed, but tracking missed nothing on this machine's disk")
 
 
 def test_a_daemon_killed_in_the_pause_adopts_its_guest(lab):

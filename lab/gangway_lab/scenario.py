@@ -154,6 +154,7 @@ def load(file, images_in=None, needs_drain=True):
     core, limits, drain = top.table("core"), top.table("limits", {}), top.table("drain", {})
     racks = _read_racks(top)
     pools = _read_pools(top.table("pools", {}))
+    guests = _read_guests(top.tables("vms", []), racks, pools, images_in or file.parent)
     link = core.take("link", positive(units.bit_rate))
     rack_names = list_of(one_of(racks))
     some_racks = where(rack_names, len, "one rack or more")
@@ -170,12 +171,12 @@ def load(file, images_in=None, needs_drain=True):
         max_pause=limits.take("max_pause", positive(units.seconds), 0.3),
         racks=racks,
         pools=pools,
-        guests=_read_guests(top.tables("vms", []), racks, pools, images_in or file.parent),
+        guests=guests,
         drained=drained,
         to=tuple(dict.fromkeys(drain.take("to", elsewhere, ()))),
         after=drain.take("after", units.seconds, 10.0),
         deadline=drain.take("deadline", positive(units.seconds), 600.0),
-        faults=tuple(_read_fault(table, racks) for table in top.tables("faults", [])),
+        faults=tuple(_read_fault(table, racks, guests) for table in top.tables("faults", [])),
     )
     for table in (core, limits, drain, top):
         table.finish()
@@ -301,9 +302,12 @@ def _read_burst(table):
     return burst
 
 
-def parse_target(racks):
+def parse_target(racks, guests):
     places = {*ROLES, *CONTROL_HOSTS, *racks, *(h for rack in racks.values() for h in rack.hosts)}
-    return where(text, places.__contains__, "a host, a rack, or one of " + ", ".join(ROLES))
+    places.update(guest.name for guest in guests)
+    return where(
+        text, places.__contains__, "a host, a rack, a guest, or one of " + ", ".join(ROLES)
+    )
 
 
 def _parse_at(value):
@@ -320,10 +324,10 @@ def _parse_at(value):
         ) from None
 
 
-def _read_fault(table, racks):
+def _read_fault(table, racks, guests):
     fault = Fault(
         do=table.take("do", one_of(FAULTS)),
-        target=table.take("target", parse_target(racks)),
+        target=table.take("target", parse_target(racks, guests)),
         lasts=table.take("for", units.seconds, None),
         **table.take("at", _parse_at),
     )

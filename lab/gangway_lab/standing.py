@@ -156,7 +156,8 @@ class _Worker:
 
     def strike(self, do, target, lasts, wait):
         try:
-            scenarios.parse_target(self._cluster.scenario.racks)(target)
+            scenario = self._cluster.scenario
+            scenarios.parse_target(scenario.racks, scenario.guests)(target)
         except ValueError as error:
             raise errors.BadInput(f"target: {error}") from None
         deadline = time.monotonic() + wait

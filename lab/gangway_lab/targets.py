@@ -5,6 +5,7 @@ import functools
 
 from .errors import LabError
 from .faults import NotYet
+from .layout import read_lines
 from .scenario import CONTROL_HOSTS
 
 
@@ -54,6 +55,8 @@ class Targets:
                 return [self._status["coordinator"]]
             case "store-leader":
                 return [member["name"] for member in self._status["store"] if member.get("leader")]
+            case guest:
+                return [read_lines(self._cluster.layout.guest_log(guest))[-1]["host"]]
 
     def _quorum(self):
         """The leader, and one other."""

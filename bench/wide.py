@@ -2,6 +2,7 @@
 """Runs scenarios/wide.toml or scenarios/wide-holder.toml, and prints what docs/scaling.md quotes."""
 
 import argparse
+import itertools
 import json
 import statistics
 import subprocess
@@ -68,34 +69,37 @@ def describe_drain(report):
     yield f"pauses: {pauses}; pages: {report['pages']}"
 
 
+def longest_stall(move, batches):
+    """For how long no page crossed to its destination. Another move to that host can hide a part."""
+    opened, decided = monotonic(move["opened_unix_ms"]), monotonic(move["decided_unix_ms"])
+    times = sorted(batch.ns / 1e9 for batch in batches[move["destination"]])
+    times = [opened, *(at for at in times if opened < at < decided), decided]
+    return max(later - earlier for earlier, later in itertools.pairwise(times))
+
+
+def monotonic(unix_ms):
+    return unix_ms / 1000 - time.time() + time.monotonic()
+
+
+def pages_in(batches):
+    return {name for batch in batches for name in memoryview(batch.names).cast("Q")}
+
+
 def describe_loss(layout, report):
-    """A move cannot have stalled for longer than it lasted."""
-    (fault,) = report["faults"]
-    (holder,) = fault["hosts"]
+    (struck,) = [event for event in read_lines(layout.events) if event["event"] == "struck"]
+    (holder,) = struck["hosts"]
+    hosts = [home.name for home in layout.hosts.iterdir()]
+    batches = {host: arrivals.read(layout.host(host).arrivals, host) for host in hosts}
+    kept = pages_in(batch for batch in batches[holder] if batch.kept)
+    again = sum(len(kept & pages_in(batches[host])) for host in hosts if host != holder)
     moves = report["drain"]["moves"]
-    struck = report["drain"]["drain"]["started_unix_ms"] + 1000 * fault["struck_at_seconds"]
     heirs = [move for move in moves if move["guest"].startswith("heir")]
-    early = sum(move["opened_unix_ms"] < struck for move in heirs)
-    caught = [
-        move for move in moves if move["opened_unix_ms"] - 3000 < struck < move["decided_unix_ms"]
-    ]
-    batches = [
-        batch
-        for home in layout.hosts.iterdir()
-        for batch in arrivals.read(layout.host(home.name).arrivals, home.name)
-    ]
-    kept = {
-        name
-        for b in batches
-        if b.host == holder and b.kept
-        for name in memoryview(b.names).cast("Q")
-    }
-    again = sum(
-        len(kept.intersection(memoryview(b.names).cast("Q"))) for b in batches if b.host != holder
-    )
-    yield (
-        f"loss: {holder} at {fault['struck_at_seconds']:.1f} s, when {early} heirs had begun; "
-        f"the longest of {len(caught)} moves then lasted {max(map(seconds_of, caught)):.2f} s; "
+    late = sum(monotonic(move["opened_unix_ms"]) > struck["ns"] / 1e9 for move in heirs)
+    since = [move for move in moves if monotonic(move["decided_unix_ms"]) > struck["ns"] / 1e9]
+    return (
+        f"loss: {holder}, before {late} of {len(heirs)} moves of heirs; "
+        f"longest stall {max(longest_stall(move, batches) for move in since):.2f} s, "
+        f"longest move {max(map(seconds_of, since)):.2f} s; "
         f"{again} of the {len(kept)} pages that it had kept crossed again"
     )
 
@@ -115,7 +119,7 @@ def main():
             report = json.loads(layout.report.read_text())
             print(idle or "idle: no daemon", *describe_drain(report), sep="\n")
             if report["faults"]:
-                print(*describe_loss(layout, report))
+                print(describe_loss(layout, report))
     return lab.returncode
 
 

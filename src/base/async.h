@@ -30,7 +30,8 @@ using Task = asio::awaitable<T>;
 
 asio::io_context& loop();
 
-// Starts a task in the background. If it throws, that is logged as a failure of `what`.
+// Starts a task in the background. It may run up to its first wait, or to its end, before this
+// returns. If it throws, that is logged as a failure of `what`.
 void spawn(std::string what, Task<> task);
 // The same for a coroutine lambda, whose captures are kept alive until it ends.
 void spawn(std::string what, std::function<Task<>()> body);

@@ -52,7 +52,8 @@ Task<size_t> Offers::send(Filter chosen) {
     co_await changed_.until([&] { return has_room() || failure_; });
     if (failure_) throw Error(*failure_);
     std::vector<PageNumber> batch;
-    for (const size_t most = pages_in_offer(); next < flags_.size() && batch.size() < most; ++next) {
+    for (const size_t most = pages_in_offer(); next < flags_.size() && batch.size() < most;
+         ++next) {
       if (!is_due(next) || !chosen(next)) continue;
       if ((flags_[next] & kOffered) == 0 && !copy_->is_stale(next) &&
           copy_->table().digest(next).is_zero()) {
@@ -78,7 +79,8 @@ Task<size_t> Offers::send(Filter chosen) {
 
 Task<> Offers::offer(std::vector<PageNumber> batch) {
   std::vector<PageNumber> stale;
-  std::ranges::copy_if(batch, std::back_inserter(stale), [&](PageNumber page) { return copy_->is_stale(page); });
+  std::ranges::copy_if(batch, std::back_inserter(stale),
+                       [&](PageNumber page) { return copy_->is_stale(page); });
   for (const PageNumber page : co_await copy_->rehash(stale, compute(), priority_)) {
     flags_[page] |= kUnsent;
   }
@@ -131,7 +133,8 @@ Task<> Offers::offer_hashed(std::vector<PageNumber> named, std::vector<PageNumbe
       copy_->mark_stale(named[i]);
     }
     named = all_but(named, changed);
-    if (accepted.check() == as_text(copy_->table().check(named).bytes).substr(0, kCheckBytes)) co_return;
+    if (accepted.check() == as_text(copy_->table().check(named).bytes).substr(0, kCheckBytes))
+      co_return;
   }
   throw Error(Error::kCorrupt, "the destination keeps placing other pages than were offered");
 }
@@ -153,7 +156,8 @@ Task<proto::Pulled> Offers::answer(const proto::Pull& pull, net::Call& call) {
   const dedup::Which deltas = read_bitmap(reply.body.deltas(), open->pages.size());
   const size_t pages = deltas.size() + read_bitmap(reply.body.whole(), open->pages.size()).size();
   open->pages_pulled += pages;
-  if (open->pages_pulled > open->pages.size()) throw Error(Error::kInvalid, "pages were pulled twice");
+  if (open->pages_pulled > open->pages.size())
+    throw Error(Error::kInvalid, "pages were pulled twice");
   open->deltas.insert(open->deltas.end(), deltas.begin(), deltas.end());
   open->bytes += reply.payload.size();
   counts_.set_crossed(counts_.crossed() + pages);
@@ -173,8 +177,11 @@ void Offers::fail(Error error) {
   changed_.notify();
 }
 
-Task<> Offers::finish() {
+Task<> Offers::land() {
   co_await changed_.until([&] { return running_ == 0; }, now() + 3s);
+}
+
+Task<> Offers::finish() {
   counts_.set_wire_bytes(connection_->wire_bytes());
   connection_->close("the move is over");
   co_await changed_.until([&] { return running_ == 0; });

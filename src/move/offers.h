@@ -26,8 +26,8 @@ class Offers : public std::enable_shared_from_this<Offers> {
 
   // From now on send() and all_accepted() throw this. What has been offered can still be pulled.
   void fail(Error error);
-  // Lets the open offers end, for a while, and then closes the connection.
-  Task<> finish();
+  Task<> land();    // lets the open offers end, for a while
+  Task<> finish();  // closes the connection; once
 
   Task<proto::Pulled> answer(const proto::Pull& pull, net::Call& call);
 
@@ -37,10 +37,10 @@ class Offers : public std::enable_shared_from_this<Offers> {
 
  private:
   enum Flag : uint8_t {
-    kUnsent = 1,    // the destination lacks what the table says
-    kOpen = 2,      // in an offer that has not been accepted yet
-    kOffered = 4,   // ever: so the destination's page may not be zero
-    kNoDelta = 8,   // a delta of it went wrong
+    kUnsent = 1,   // the destination lacks what the table says
+    kOpen = 2,     // in an offer that has not been accepted yet
+    kOffered = 4,  // ever: so the destination's page may not be zero
+    kNoDelta = 8,  // a delta of it went wrong
   };
   struct Open {
     std::vector<PageNumber> pages;

@@ -76,10 +76,11 @@ Task<Verdict> Sender::run() {
     fail(error->kind() == Error::kNoRoom ? MoveRecord::NO_ROOM : MoveRecord::FAULT, *error);
   }
   if (handover_.alone() == Verdict::kRun) co_await resume();
-  if (offers_ && !handover_.is_sealed()) co_await offers_->finish();
+  if (offers_ && !handover_.is_sealed()) co_await offers_->land();
+  // The connection stays open meanwhile, or the destination might abort first, for a wrong reason.
   const Verdict verdict = co_await clerk_.settle(handover_);
   if (verdict == Verdict::kRun) co_await resume();
-  if (offers_ && handover_.is_sealed()) co_await offers_->finish();
+  if (offers_) co_await offers_->finish();
   copy_->leaving = false;
   co_await attempt(account(verdict));
   if (verdict == Verdict::kRun && paused_at_) throw Error(Error::kFailed, "it would not resume");

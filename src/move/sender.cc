@@ -165,7 +165,7 @@ Task<> Sender::converge() {
     spdlog::debug("round of {} pages in {}, {} left: {}", sent, format_duration(took), left, label_);
     const Convergence::Step step = convergence.after_round({sent, took, left, written_per_second_});
     slow_to(convergence.slowing());
-    if (step == Convergence::Step::kPause && now() < preparation_->lasts_until) co_return;
+    if (step == Convergence::Step::kPause && began < preparation_->lasts_until) co_return;
     if (step == Convergence::Step::kGiveUp) {
       fail(MoveRecord::PAUSE, Error(Error::kFailed, "even at a standstill its last pages would take {}",
                                     format_duration(convergence.last_estimate())));

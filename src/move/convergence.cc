@@ -18,6 +18,7 @@ constexpr Duration kPatientTime = 2s;
 Convergence::Step Convergence::after_round(const Round& round) {
   const auto [sent, took, left, written_per_second] = round;
   estimate_ = from_seconds(to_seconds(took) * left / std::max(sent, kHandful));
+  if (sent < kHandful && left > kHandful) return Step::kAgain;  // it says nothing of the speed
   const Duration allowed = max_pause_ * 2 / 5;  // the rest is for the handover, and for bad luck
   if (left <= kHandful || estimate_ <= std::min(allowed, std::max(kUnnoticed, sweep_ / 2))) {
     return Step::kPause;

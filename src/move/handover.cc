@@ -58,7 +58,8 @@ proto::ChangeGuest Handover::request() const {
 }
 
 Verdict Handover::on_answer(const std::optional<proto::GuestRecord>& record) const {
-  if (!record) return Verdict::kEnd;
+  // A deletion waits for the owner, so a store that has no record of its guest has lost it.
+  if (!record) return is_source() && !sealed_ ? Verdict::kRun : Verdict::kEnd;
   if (record->has_move() && record->move().id() == move_) return Verdict::kWait;
   // Any other open move is a stray of this host's own, which has sent no root and never will.
   proto::GuestRecord decided = *record;

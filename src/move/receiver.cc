@@ -121,13 +121,14 @@ Task<proto::Accepted> Receiver::accept(const proto::Offer& offer) {
 }
 
 Task<proto::Accepted> Receiver::gather(const proto::Offer& offer, std::vector<PageNumber> pages) {
+  const page::Namer namer = supply_->namer(*copy_, offer.attempt());
   dedup::Errand errand{
       .copy = copy_,
       .image = image_,
-      .namer = supply_->namer(*copy_, offer.attempt()),
+      .namer = namer,
       .priority = offer.urgent() ? Priority::kUrgent : Priority::kNormal,
       .repeated = offer.attempt() > 0,
-      .names = read_names(offer.names(), supply_->gang().name_bytes(), pages.size()),
+      .names = read_names(offer.names(), supply_->gang().name_bytes(), pages.size(), namer),
       .pages = std::move(pages),
       .abandoned = [this] { return handover_.has_given_up() || supply_->stopped(); }};
   errand.pull = [&](dedup::Which which) { return pull(offer.id(), errand, std::move(which)); };
@@ -152,8 +153,10 @@ Task<std::vector<dedup::Crossed>> Receiver::pull(uint64_t offer, const dedup::Er
   const auto make_request = [&] { return request_pages(errand, which, deltas); };
   auto request = deltas ? co_await compute().run(make_request, errand.priority) : make_request();
   request.body.set_offer(offer);
-  const auto reply = co_await source_->call_with<proto::Pulled>(request.body, request.payload, 10min);
-  co_return co_await compute().run([&] { return unpack_pages(errand, which, reply); }, errand.priority);
+  const auto reply =
+      co_await source_->call_with<proto::Pulled>(request.body, request.payload, 10min);
+  co_return co_await compute().run([&] { return unpack_pages(errand, which, reply); },
+                                   errand.priority);
 }
 
 // ---- The pause
@@ -178,7 +181,8 @@ void Receiver::start_sweep() {
     if (open_[page]) suspect_.push_back(page);
   }
   sweeping_.start([self = shared_from_this()]() -> Task<> {
-    const auto differing = co_await self->copy_->table().sweep(self->copy_->memory(), Priority::kUrgent);
+    const auto differing =
+        co_await self->copy_->table().sweep(self->copy_->memory(), Priority::kUrgent);
     self->suspect_.insert(self->suspect_.end(), differing.begin(), differing.end());
   });
 }
@@ -188,7 +192,8 @@ Task<> Receiver::seal(const proto::Seal& seal, Buffer packed_state) {
       seal.device_state_bytes() > kLargestDeviceState) {
     throw Error(Error::kInvalid, "the seal came out of turn");
   }
-  const std::string device_state(as_text(page::decompress(packed_state, seal.device_state_bytes()).span()));
+  const std::string device_state(
+      as_text(page::decompress(packed_state, seal.device_state_bytes()).span()));
   proto::Image image;
   Group both;
   both.start([&]() -> Task<> { image = co_await image_.finish(device_state); });
@@ -208,14 +213,16 @@ Task<> Receiver::verify(const proto::Seal& seal, const std::string& device_state
     throw Error(Error::kCorrupt, "its root differs from the source's");
   }
   // Loading the device state may write to memory, and the sweep may be past the place by then.
-  co_await blocking().run([&] { copy_->process().load_device_state(device_state); }, Priority::kUrgent);
+  co_await blocking().run([&] { copy_->process().load_device_state(device_state); },
+                          Priority::kUrgent);
   co_await copy_->scan(Priority::kUrgent);
   co_await sweeping_.join();
   for (const PageNumber page : suspect_) copy_->mark_stale(page);
 
   const std::vector<PageNumber> wrong = co_await copy_->check_stale();
   if (!wrong.empty()) {
-    spdlog::warn("{} pages of {} changed after they had arrived; repairing them", wrong.size(), copy_->name());
+    spdlog::warn("{} pages of {} changed after they had arrived; repairing them", wrong.size(),
+                 copy_->name());
   }
   co_await vault::for_each_frame(wrong.size(), [&](size_t i) { return repair(wrong[i]); });
 }
@@ -224,7 +231,8 @@ Task<> Receiver::repair(PageNumber page) {
   const MutableBytes memory = page::page_at(copy_->memory(), page);
   if (const vault::Location location = image_.location(page)) {
     const vault::Frame frame = co_await writer_->log()->read(location.frame());
-    const Buffer stored = co_await compute().run([&] { return frame.unpack(vault::Kind::kPages); }, Priority::kUrgent);
+    const Buffer stored = co_await compute().run([&] { return frame.unpack(vault::Kind::kPages); },
+                                                 Priority::kUrgent);
     page::copy_page(page::page_at(stored.span(), location.slot()), memory);
   } else {
     page::copy_page(kZeros, memory);

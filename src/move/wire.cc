@@ -59,12 +59,16 @@ std::string write_names(std::span<const page::Name> names, size_t name_bytes) {
   return bytes;
 }
 
-std::vector<page::Name> read_names(std::string_view bytes, size_t name_bytes, size_t count) {
+std::vector<page::Name> read_names(std::string_view bytes, size_t name_bytes, size_t count,
+                                   const page::Namer& namer) {
   if (name_bytes > sizeof(page::Name) || bytes.size() != count * name_bytes) {
     throw Error(Error::kInvalid, "an offer's names do not match its pages");
   }
   std::vector<page::Name> names(count);
-  for (size_t i = 0; i < count; ++i) std::memcpy(&names[i], bytes.data() + i * name_bytes, name_bytes);
+  for (size_t i = 0; i < count; ++i) {
+    std::memcpy(&names[i], bytes.data() + i * name_bytes, name_bytes);
+    names[i] = namer.completed(names[i]);
+  }
   return names;
 }
 

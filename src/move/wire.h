@@ -17,7 +17,8 @@ std::string write_bitmap(const dedup::Which& which);
 dedup::Which read_bitmap(std::string_view bitmap, size_t size);
 
 std::string write_names(std::span<const page::Name> names, size_t name_bytes);
-std::vector<page::Name> read_names(std::string_view bytes, size_t name_bytes, size_t count);
+std::vector<page::Name> read_names(std::string_view bytes, size_t name_bytes, size_t count,
+                                   const page::Namer& namer);
 
 // The pages whose indexes are not in `except`, which is ascending.
 std::vector<PageNumber> all_but(std::span<const PageNumber> pages, const dedup::Which& except);

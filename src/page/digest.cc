@@ -126,10 +126,12 @@ Namer::Namer(uint64_t gang_secret, uint32_t name_bytes, std::string_view isolate
     : Namer(hash_text(fmt::format("{}/{}", attempt, isolated_tenant), gang_secret), name_bytes) {}
 
 Namer::Namer(uint64_t seed, uint32_t name_bytes)
-    : seed_(seed), mask_(~uint64_t{0} >> (64 - 8 * std::clamp(name_bytes, 1U, 8U))) {}
+    : seed_(seed),
+      mask_(~uint64_t{0} >> (64 - 8 * std::clamp(name_bytes, 1U, 8U))),
+      mark_(hash_text("", seed) & ~mask_) {}
 
 Name Namer::operator()(const Digest& digest) const {
-  return std::max<Name>(1, XXH3_64bits_withSeed(&digest, sizeof digest, seed_) & mask_);
+  return completed(std::max<Name>(1, XXH3_64bits_withSeed(&digest, sizeof digest, seed_) & mask_));
 }
 
 uint64_t hash_text(std::string_view text, uint64_t seed) {

@@ -49,6 +49,9 @@ inline void copy_page(Bytes from, MutableBytes to) {
 using Name = uint64_t;  // never 0
 
 // Gives equal pages equal names, within one gang and one circle of tenants that may share.
+//
+// Only a name's lowest `name_bytes` come from the page. The others mark the circle and the attempt,
+// or one tenant's page would pass for a damaged copy of another's, and be sent again.
 class Namer {
  public:
   // Pages whose names collided are offered again under the next `attempt`.
@@ -57,6 +60,7 @@ class Namer {
   static Namer with_seed(uint64_t seed, uint32_t name_bytes) { return {seed, name_bytes}; }
 
   Name operator()(const Digest& digest) const;
+  Name completed(uint64_t lowest_bytes) const { return mark_ | lowest_bytes; }
   uint64_t seed() const { return seed_; }
 
  private:
@@ -64,6 +68,7 @@ class Namer {
 
   uint64_t seed_;
   uint64_t mask_;
+  uint64_t mark_;
 };
 
 // Stable, fast and not secret.

@@ -51,10 +51,12 @@ Task<> Gathering::take_turn() {
   const Which wanted = those(all_, State::kWanted);
   if (!sharing_) co_return co_await pull(wanted, Origin::kCore);
 
+  const bool rack_wide = supply_.gang().dedup() == proto::Gang::RACK;
   Stock& stock = supply_.stock();
   for (const uint32_t i : wanted) stock.prefetch(errand_.names[i]);
   const std::set<vault::Extent>& lost = supply_.writer()->lost();
   Which stocked;
+  Which damaged;
   Which absent;
   for (const uint32_t i : wanted) {
     const page::Name name = errand_.names[i];
@@ -64,7 +66,7 @@ Task<> Gathering::take_turn() {
       result_.disturbed = true;
     }
     const bool here = stock.has(name);
-    (here ? stocked : absent).push_back(i);
+    (here ? stocked : rack_wide && stock.was_damaged(name) ? damaged : absent).push_back(i);
     stored_at_[i] = here ? stock.own_location(name) : vault::Location();
     if (!stored_at_[i]) {
       supply_.expected()[name] = here ? Stage::kCopying : Stage::kClaiming;
@@ -73,10 +75,10 @@ Task<> Gathering::take_turn() {
   }
   Group both;
   if (!stocked.empty()) both.start(take_from_stock(std::move(stocked)));
+  if (!damaged.empty()) both.start(replace_damaged(std::move(damaged)));
   if (!absent.empty()) {
-    both.start(supply_.gang().dedup() == proto::Gang::RACK
-                   ? claim_and_get(std::move(absent), std::nullopt, Origin::kCore)
-                   : pull(std::move(absent), Origin::kCore));
+    both.start(rack_wide ? claim_and_get(std::move(absent), std::nullopt, Origin::kCore)
+                         : pull(std::move(absent), Origin::kCore));
   }
   co_await both.join();
 }
@@ -89,11 +91,24 @@ Task<> Gathering::take_from_stock(Which which) {
       for (Pages& pages : co_await supply_.stock().read(errand_.names, some, errand_.namer,
                                                         errand_.priority, result_.disturbed)) {
         result_.found_on_host += pages.size();
-        co_await place(std::move(pages), store ? std::optional(Origin::kRack) : std::nullopt);
+        // The own log may have failed, and another have had the page.
+        const bool stored = !store && std::ranges::all_of(pages.which, [&](uint32_t i) {
+          return supply_.stock().own_location(errand_.names[i]) == stored_at_[i];
+        });
+        co_await place(std::move(pages), stored ? std::nullopt : std::optional(Origin::kRack));
       }
     });
   }
   co_await kinds.join();
+}
+
+// The index would say that they are this host's to bring, though its mirror may have them.
+Task<> Gathering::replace_damaged(Which which) {
+  expect(which, Stage::kCopying);
+  co_await fetch_from_anyone(which, supply_.neighbours().own_name());
+  which = those(which, State::kExpected);
+  if (!which.empty())
+    co_await claim_and_get(std::move(which), std::nullopt, Origin::kCoreAfterDamage);
 }
 
 Task<> Gathering::claim_and_get(Which which, std::optional<Disappointment> disappointment,

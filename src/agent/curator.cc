@@ -119,7 +119,7 @@ Task<> Curator::attend_once() {
   if (distrust) distrust_ = false;
   if (!duties.open_gangs().empty()) last_gang_ = now();
 
-  held_.clear();
+  const size_t held_before = std::exchange(held_, {}).size();
   std::set<Key> still_suspect;
   for (const proto::GuestRecord& record : duties.guests()) {
     const proto::Image& image = record.image();
@@ -130,6 +130,7 @@ Task<> Curator::attend_once() {
       still_suspect.insert(key);
     }
   }
+  if (held_.size() > held_before) last_gang_ = now();  // a short one can pass unseen
   suspect_ = still_suspect;
   std::optional<Error> failure;
   for (const proto::GuestRecord& record : duties.guests()) {

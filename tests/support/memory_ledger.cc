@@ -44,7 +44,7 @@ proto::GuestReply MemoryLedger::change(const proto::ChangeGuest& request, const 
 }
 
 proto::Done MemoryLedger::account(const proto::AccountForMove& request, const Identity&) {
-  *moves.at(request.id()).mutable_account() = request.account();
+  if (moves.contains(request.id())) *moves[request.id()].mutable_account() = request.account();
   return {};
 }
 

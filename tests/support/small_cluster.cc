@@ -190,12 +190,13 @@ std::vector<Path> SmallCluster::logs_on(const std::string& host) const {
 }
 
 void SmallCluster::damage_vault(const std::string& host) const {
-  for (const Path& log : logs_on(host)) {
-    const File file = File::open(log, O_RDWR);
-    for (uint64_t at = 100; at < file.size(); at += kPageSize)
-      file.write_at(at, as_bytes("damage"));
-    file.sync();
-  }
+  for (const Path& log : logs_on(host)) damage(log);
+}
+
+void SmallCluster::damage(const Path& log) {
+  const File file = File::open(log, O_RDWR);
+  for (uint64_t at = 40; at < file.size(); at += kPageSize) file.write_at(at, as_bytes("damage"));
+  file.sync();
 }
 
 }  // namespace gangway

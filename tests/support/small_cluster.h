@@ -44,7 +44,8 @@ class SmallCluster {
 
   std::string read_image(const ScriptedGuest& guest, const std::string& host);
   std::vector<Path> logs_on(const std::string& host) const;
-  void damage_vault(const std::string& host) const;  // every block of every log
+  void damage_vault(const std::string& host) const;
+  static void damage(const Path& log);  // every block of it
   std::string log() const { return loopback_.log.text(); }
 
   // The gang's terms may be changed until its first move.

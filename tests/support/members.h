@@ -1,0 +1,36 @@
+#pragma once
+
+#include "rack/member.h"
+#include "support/loopback.h"
+#include "support/memory_ledger.h"
+
+namespace gangway {
+
+// A ledger in memory, and hosts that do nothing but take part in their racks.
+class Members : public Loopback {
+ public:
+  // Its rack is the first letter of its name. It has yet to be run.
+  rack::Member& member(const std::string& name) {
+    net::Network& network = host(name);
+    return forever<rack::Member>(network, client_of(network), [] { return proto::HostHealth(); });
+  }
+  net::Network& host(const std::string& name) {
+    return join({name, net::Identity::Role::kHost, name.substr(0, 1)});
+  }
+  ledger::Client& client_of(net::Network& network) {
+    return forever<ledger::Client>(network, std::vector{control.address()});
+  }
+
+  // Waits for the rack to have a lead.
+  proto::RackReport direct(const std::string& rack, const proto::Direct& request) {
+    run_until([&] { return ledger.leads[rack].term() != 0; });
+    const proto::LeadRecord lead = ledger.leads[rack].record();
+    return result_of(
+        result_of(control.shared(lead.host(), lead.address()))->call<proto::RackReport>(request));
+  }
+
+  net::Network& control = join({"control", net::Identity::Role::kControl});
+  MemoryLedger& ledger = forever<MemoryLedger>(control.router());
+};
+
+}  // namespace gangway

@@ -1,0 +1,177 @@
+// Moves that meet a slow guest, a short pause, an administrator, a damaged disk or a lost store.
+#include <thread>
+
+#include "support/small_cluster.h"
+
+namespace gangway {
+namespace {
+
+using proto::ChangeGuest;
+using proto::MoveRecord;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+constexpr size_t kPages = 100;
+const std::string kContent = pages_from(1, kPages);
+
+class Trouble : public testing::Test {
+ protected:
+  // Moves a new guest, whose memory is then of no use to others.
+  proto::PageCounts bring(const std::string& host, const std::string& content = kContent,
+                          const std::string& isolated_tenant = "") {
+    auto& guest = cluster_.boot("a1", content, isolated_tenant);
+    const MoveRecord move = cluster_.move(guest, host);
+    EXPECT_EQ(move.outcome(), MoveRecord::COMMITTED) << move.reason();
+    guest.on(host).write(0, std::string(content.size(), '\0'));
+    return move.account().pages();
+  }
+
+  SmallCluster cluster_{{"a1", "b1", "b2", "b3"}};
+};
+
+TEST_F(Trouble, GuestWhoseRoundsAreSlowIsStillPaused) {
+  auto& guest = cluster_.boot("a1", kContent);
+  // The destination is ready long before each round ends.
+  guest.cues.after_scan = [](int scan) {
+    if (scan > 20) throw Error(Error::kFailed, "it goes round for ever");
+    std::this_thread::sleep_for(400ms);
+  };
+  const MoveRecord move = cluster_.move(guest, "b1");
+  EXPECT_EQ(move.outcome(), MoveRecord::COMMITTED) << move.reason();
+}
+
+TEST_F(Trouble, OverrunIsBlamedOnThePauseEvenIfTheSourceIsSlowToSaySo) {
+  cluster_.gang.set_max_pause_us(to_microseconds(10ms));
+  auto& guest = cluster_.boot("a1", kContent);
+  guest.cues.before_pause = [] { std::this_thread::sleep_for(20ms); };
+  cluster_.ledger.before_change = [refusals = 3](const ChangeGuest& change) mutable {
+    if (change.abort().blame() == MoveRecord::PAUSE && refusals-- > 0) {
+      throw Error(Error::kUnknown, "away");
+    }
+  };
+  const MoveRecord move = cluster_.move(guest, "b1");
+  EXPECT_EQ(move.outcome(), MoveRecord::ABORTED);
+  EXPECT_EQ(move.blame(), MoveRecord::PAUSE) << move.reason();
+  EXPECT_EQ(move.account().pages().lost_in_flight(), 0);
+}
+
+TEST_F(Trouble, NoGuestIsPausedWhileTheLedgerIsAwayAndTheMoveCanBeCancelled) {
+  auto& guest = cluster_.boot("a1", kContent);
+  int refusals = 0;
+  cluster_.ledger.before_change = [&](const ChangeGuest&) {
+    if (cluster_.arrivals('b') > 0) throw Error(Error::kUnknown, "away {}", ++refusals);
+  };
+  const proto::MoveOrder order = cluster_.order(guest, "b1");
+  run_until([&] { return refusals > 10; });
+  cluster_.ledger.write(guest.name,
+                        ledger::abort_move(cluster_.ledger.guests[guest.name], order.id(),
+                                           MoveRecord::CANCELLED, "enough", 0));
+  cluster_.ledger.before_change = {};
+  cluster_.poke("a1", guest.name);
+  EXPECT_EQ(cluster_.outcome(guest, order).blame(), MoveRecord::CANCELLED);
+  EXPECT_EQ(guest.on("a1").pauses, 0);
+}
+
+TEST_F(Trouble, SourceStaysPausedUntilItKnowsTheOutcome) {
+  auto& guest = cluster_.boot("a1", kContent);
+  int refusals = 0;
+  std::atomic<bool> sealed = false;
+  guest.cues.on_load = [&] {
+    sealed = true;
+    throw Error(Error::kFailed, "it would not load");
+  };
+  cluster_.ledger.before_change = [&](const ChangeGuest&) {
+    if (sealed) throw Error(Error::kUnknown, "away {}", ++refusals);
+  };
+  const proto::MoveOrder order = cluster_.order(guest, "b1");
+  run_until([&] { return refusals > 10; });
+  EXPECT_FALSE(guest.runs_on("a1"));
+  EXPECT_FALSE(guest.runs_on("b1"));
+  sealed = false;
+  EXPECT_EQ(cluster_.outcome(guest, order).outcome(), MoveRecord::ABORTED);
+}
+
+TEST_F(Trouble, StoreThatForgetsAGuestDuringPreCopyDoesNotEndIt) {
+  auto& guest = cluster_.boot("a1", kContent);
+  cluster_.ledger.before_change = [&](const ChangeGuest&) {
+    if (cluster_.arrivals('b') > 0) cluster_.ledger.guests.clear();
+  };
+  cluster_.order(guest, "b1");
+  run_until([&] { return cluster_.log().find("aborted: ") != std::string::npos; });
+  run_until([&] { return guest.on("b1").state == ScriptedCopy::State::kDestroyed; });
+  result_of(sleep(200ms));
+  EXPECT_TRUE(guest.runs_on("a1"));
+}
+
+TEST_F(Trouble, NamesOfDifferentTenantsDoNotPassForDamageOrResends) {
+  cluster_.gang.set_name_bytes(2);
+  for (const std::string tenant : {"bank", "clinic"}) bring("b1", pages_from(1, 1000), tenant);
+  EXPECT_EQ(bring("b3", pages_from(1, 1000), "bank").crossed(), 0);
+  EXPECT_EQ(cluster_.resends('b'), 0);
+}
+
+TEST_F(Trouble, HolderWithADamagedDiskIsReplacedByItsMirror) {
+  bring("b1");
+  cluster_.damage_vault("b1");
+  EXPECT_EQ(bring("b3").crossed(), 0);
+}
+
+TEST_F(Trouble, HostWithADamagedDiskGetsItsOwnPagesBackFromItsMirror) {
+  bring("b1");
+  cluster_.damage_vault("b1");
+  EXPECT_EQ(bring("b1").crossed(), 0);
+}
+
+TEST_F(Trouble, ImageDoesNotUseAFrameThatWasFoundDamaged) {
+  bring("b1");
+  const Path mirrored = cluster_.logs_on("b2").at(0);
+  bring("b2");
+  for (const Path& log : cluster_.logs_on("b2")) {
+    if (log != mirrored) SmallCluster::damage(log);
+  }
+  EXPECT_EQ(bring("b2").found_on_host(), kPages);
+}
+
+TEST_F(Trouble, PageWhoseCopiesAreAllDamagedIsResentAndCounted) {
+  bring("b1");
+  cluster_.damage_vault("b1");
+  cluster_.damage_vault("b2");
+  EXPECT_EQ(bring("b3").crossed(), kPages);
+  EXPECT_EQ(cluster_.resends('b'), kPages);
+}
+
+TEST_F(Trouble, DamagedImageIsMendedFromItsMirrorAndReclaimedOncePruned) {
+  auto& guest = cluster_.boot("a1", kContent);
+  cluster_.move(guest, "b1");
+  cluster_.close_gang();
+  cluster_.damage_vault("b1");
+  cluster_.poke("b1");
+  const Path log = cluster_.logs_on("b1").at(0);
+  run_until([&] { return read_file(log).find("damage") == std::string::npos; });
+  EXPECT_THAT(differing_pages(cluster_.read_image(guest, "b1"), kContent), IsEmpty());
+
+  cluster_.ledger.write(guest.name, ledger::prune_image(cluster_.ledger.guests[guest.name]));
+  for (const std::string host : {"b1", "b2"}) {
+    cluster_.poke(host);
+    run_until([&] { return cluster_.logs_on(host).empty(); });
+  }
+}
+
+TEST_F(Trouble, GuestThatDiedIsRestoredOnAHostWithoutItsImage) {
+  auto& guest = cluster_.boot("a1", kContent + zero_pages(3));
+  cluster_.move(guest, "b1");
+  guest.on("b1").state = ScriptedCopy::State::kDestroyed;
+  cluster_.poke("b1", guest.name);
+  const proto::GuestRecord& record = cluster_.ledger.guests[guest.name];
+  run_until([&] { return record.state() == proto::GuestRecord::STOPPED; });
+
+  cluster_.damage_vault("b1");
+  cluster_.ledger.write(guest.name, ledger::recover(record, cluster_.ledger.hosts["b3"],
+                                                    random_id(), ledger::Start::kRestore, 0));
+  cluster_.poke("b3", guest.name);
+  run_until([&] { return guest.runs_on("b3"); });
+  EXPECT_THAT(cluster_.log(), HasSubstr("restoring"));
+}
+
+}  // namespace
+}  // namespace gangway

@@ -1,0 +1,84 @@
+#include "rack/uplink.h"
+
+#include "support/members.h"
+
+namespace gangway::rack {
+namespace {
+
+class UplinkTest : public testing::Test {
+ protected:
+  static constexpr uint64_t kGrant = 8 * kKiB;
+  static constexpr uint64_t kOneGrantASecond = 8 * 12'000;
+
+  ~UplinkTest() override { uplink_->stop(); }
+
+  void start(int64_t term = 1) {
+    members_.ledger.leads["a"].set_term(term);
+    uplink_ = std::make_shared<Uplink>(lead_, members_.client_of(lead_), term, term > 1);
+    spawn("leading", [uplink = uplink_] { return uplink->run(); });
+  }
+  net::ConnectionPtr connect(const std::string& host) {
+    return result_of(lead_.dial(host, members_.host(host).address()));
+  }
+  // The answer appears when there is one: the bytes granted, or 0 for a refusal.
+  std::shared_ptr<std::optional<uint64_t>> ask(const net::ConnectionPtr& asker) {
+    auto answer = std::make_shared<std::optional<uint64_t>>();
+    spawn("asking", [uplink = uplink_, asker, answer]() -> Task<> {
+      proto::AskGrant request;
+      request.set_bytes(kGrant);
+      try {
+        *answer = (co_await uplink->ask(request, asker)).bytes();
+      } catch (const Error&) {
+        *answer = 0;
+      }
+    });
+    return answer;
+  }
+  static uint64_t await(const std::shared_ptr<std::optional<uint64_t>>& answer) {
+    run_until([&] { return answer->has_value(); });
+    return **answer;
+  }
+
+  Members members_;
+  net::Network& lead_ = members_.host("a1");
+  std::shared_ptr<Uplink> uplink_;
+};
+
+TEST_F(UplinkTest, UnsettledGrantCountsUntilItsHolderIsGone) {
+  start();
+  uplink_->set_cap(kOneGrantASecond, true);
+  const net::ConnectionPtr first = connect("a2");
+  EXPECT_EQ(await(ask(first)), kGrant);
+  const auto second = ask(connect("a3"));
+  result_of(sleep(1500ms));
+  EXPECT_FALSE(second->has_value());
+  first->close("it has died");
+  EXPECT_EQ(await(second), kGrant);
+}
+
+TEST_F(UplinkTest, GrantToAHostThatDiedWhileWaitingIsNotLostForGood) {
+  start();
+  const net::ConnectionPtr dying = connect("a2");
+  const auto unwanted = ask(dying);
+  result_of(sleep(1ms));
+  dying->close("it has died");
+  uplink_->set_cap(kOneGrantASecond, true);
+  await(unwanted);
+  EXPECT_EQ(await(ask(connect("a3"))), kGrant);
+}
+
+TEST_F(UplinkTest, ReplacedLeadGrantsNothingOnceItsSuccessorMay) {
+  start();
+  uplink_->set_cap(1'000'000'000, true);
+  const net::ConnectionPtr asker = connect("a2");
+  EXPECT_EQ(await(ask(asker)), kGrant);
+
+  const std::shared_ptr<Uplink> old = uplink_;
+  start(2);
+  uplink_->set_cap(1'000'000'000, true);
+  EXPECT_EQ(await(ask(asker)), kGrant);
+  EXPECT_TRUE(old->is_stalled());
+}
+
+}  // namespace
+}  // namespace gangway::rack

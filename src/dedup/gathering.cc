@@ -149,8 +149,10 @@ Task<> Gathering::pull(Which which, Origin origin) {
   const auto get = [&]() -> Task<> {
     for (Crossed& crossed : co_await errand_.pull(which)) {
       if (crossed.pages.size() == 0) continue;
-      auto kept = supply_.arrivals().note(supply_.gang().id(), errand_.copy->isolated_tenant(),
-                                          crossed.pages, crossed.wire_bytes);
+      auto kept = errand_.within_rack ? nullptr
+                                      : supply_.arrivals().note(supply_.gang().id(),
+                                                                errand_.copy->isolated_tenant(),
+                                                                crossed.pages, crossed.wire_bytes);
       co_await place(std::move(crossed.pages), origin, std::move(kept));
     }
   };

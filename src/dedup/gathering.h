@@ -20,6 +20,7 @@ struct Errand {
   bool repeated;                  // under new names, because the old ones collided
   std::vector<page::Name> names;  // at most vault::kMostPagesInFrame
   std::vector<PageNumber> pages;  // one for each name
+  bool within_rack = false;       // the source is a neighbour: nothing crosses the core
 
   // Asks the move's source for some of them. It leaves out those that have changed since.
   std::function<Task<std::vector<Crossed>>(Which)> pull;

@@ -27,6 +27,7 @@ class Supply {
   const proto::Gang& gang() const { return gang_; }
   page::Namer namer(const guest::Copy& copy, uint32_t attempt) const;
   Neighbours& neighbours() { return neighbours_; }
+  const std::string& rack() const { return member_.rack(); }
   Arrivals& arrivals() { return arrivals_; }
   Stock& stock() { return stock_; }
   Client& client() { return client_; }

@@ -80,7 +80,8 @@ Task<> change_each(
                              change);
         changed.push_back(names[i]);
       }
-      event.subject = listed(changed);
+      event.subject = changed.size() == 1 ? changed[0] : fmt::format("{} guests", changed.size());
+      event.text = listed(changed);
       return event;
     });
   }
@@ -142,7 +143,7 @@ Task<api::VmList> Coordinator::create_vms(api::CreateVms request, std::string ac
     const std::string host = host_for(cluster, vm);
     newcomers[guest.name()] = {&guest, host, cluster.book(host, guest, Cluster::Purpose::kStart)};
   }
-  co_await change_each(cluster, names, {.actor = actor, .kind = "create", .text = "created"},
+  co_await change_each(cluster, names, {.actor = actor, .kind = "create"},
                        [&](const std::string& name, const proto::GuestRecord* known) {
                          const Newcomer& guest = value_at(newcomers, name);
                          if (known != nullptr || guest.host.empty()) return ledger::Effect();
@@ -157,8 +158,7 @@ Task<api::VmList> Coordinator::create_vms(api::CreateVms request, std::string ac
 Task<api::VmList> Coordinator::delete_vms(api::VmNames request, std::string actor) {
   const auto office = this->office();
   const Names names(request.names().begin(), request.names().end());
-  co_await change_each(office->cluster, names,
-                       {.actor = actor, .kind = "delete", .text = "deleted"},
+  co_await change_each(office->cluster, names, {.actor = actor, .kind = "delete"},
                        [](const std::string&, const proto::GuestRecord* guest) {
                          return guest ? ledger::begin_delete(*guest, unix_ms()) : ledger::Effect();
                        });
@@ -265,17 +265,17 @@ Task<api::Pruned> Coordinator::prune_images(api::PruneImages request, std::strin
     }
   }
   Names pruned;
-  co_await change_each(
-      office->cluster, names, {.actor = actor, .kind = "prune", .text = "image forgotten"},
-      [&](const std::string& name, const proto::GuestRecord* guest) {
-        // The image of a guest that is down is about to be needed.
-        if (guest == nullptr || !guest->has_image() || young.contains(name) ||
-            guest->state() != State::RUNNING || office->cluster.racks.away(guest->owner())) {
-          return ledger::Effect();
-        }
-        pruned.insert(name);
-        return ledger::prune_image(*guest);
-      });
+  co_await change_each(office->cluster, names, {.actor = actor, .kind = "prune"},
+                       [&](const std::string& name, const proto::GuestRecord* guest) {
+                         // The image of a guest that is down is about to be needed.
+                         if (guest == nullptr || !guest->has_image() || young.contains(name) ||
+                             guest->state() != State::RUNNING ||
+                             office->cluster.racks.away(guest->owner())) {
+                           return ledger::Effect();
+                         }
+                         pruned.insert(name);
+                         return ledger::prune_image(*guest);
+                       });
   api::Pruned reply;
   reply.set_images(pruned.size());
   co_return reply;

@@ -7,7 +7,7 @@ namespace {
 constexpr Duration kSurveyWait = 1s;
 constexpr Duration kSurveyAgain = 3s;
 constexpr Duration kLookForRoomAgain = 1s;
-constexpr size_t kFewestWorthReplanning = 8;
+constexpr size_t kWorthCorrecting = 30;  // guests for each destination
 
 }  // namespace
 
@@ -135,8 +135,10 @@ void Drain::consider_surveying() {
 
 void Drain::consider_planning() {
   const size_t waiting = in_stage_[Leaver::kWaiting];
-  // Estimates drift from the truth, so racks that must finish together need correcting.
-  stale_plan_ |= waiting >= kFewestWorthReplanning && waiting <= waiting_when_planned_ / 2;
+  // Estimates drift from the truth, so racks that must finish together need correcting. But how far
+  // the open moves have come is a guess, which in a small drain errs by more than the drift.
+  stale_plan_ |= waiting >= kWorthCorrecting * destination_caps_.size() &&
+                 waiting <= waiting_when_planned_ / 2;
   stale_plan_ |= unplaced_ && now() >= next_plan_ + kLookForRoomAgain;
   if (!stale_plan_ || planning_ || waiting == 0 || now() < next_plan_) return;
   if (surveying_ && waiting_when_planned_ == 0 && now() < surveyed_ + kSurveyWait) return;

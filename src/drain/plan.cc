@@ -137,8 +137,7 @@ class Planner {
     const int from = racks_.find(cluster_.records.rack_of(guest.owner()));
     const int to = racks_.find(cluster_.records.rack_of(move.destination));
     if (from == kNowhere || to == kNowhere) return;
-    problem_.racks[from].promised_out += move.bytes_left;
-    problem_.racks[to].promised_in += move.bytes_left;
+    problem_.promised[{from, to}] += move.bytes_left;
     const auto content = survey_.content(guest.definition());
     auto& held = problem_.racks[to].held;
     held.insert(held.end(), content->samples.begin(), content->samples.end());

@@ -1,14 +1,11 @@
 #include "drain/survey.h"
 
-#include <bit>
-#include <cmath>
+#include "base/pool.h"
 
 namespace gangway::drain {
 namespace {
 
 constexpr Duration kTimeout = 4s;
-constexpr uint64_t kSamplesPerGuest = 256;  // at most, for a guest of the mean size
-constexpr uint64_t kDensest = 32;           // so that samples cost far less than offers will
 
 // A guest that should have this many samples, and has none, has not been hashed.
 constexpr double kSurelySampled = 16;
@@ -25,24 +22,6 @@ constexpr size_t kMostRacksAsked = 64;
 constexpr double kGuessedNonzero = 0.7;
 constexpr double kGuessedCompressed = 0.5;
 
-double within(double value, double least, double most) {
-  return std::isfinite(value) ? std::clamp(value, least, most) : most;
-}
-
-Content content_of(const proto::GuestSurvey& surveyed, uint32_t one_in) {
-  Content content;
-  content.samples.assign(surveyed.samples().begin(), surveyed.samples().end());
-  std::ranges::sort(content.samples);
-  content.samples.erase(std::ranges::unique(content.samples).begin(), content.samples.end());
-  content.bytes_per_sample = 1.0 * one_in * kPageSize;
-  content.nonzero_bytes = 1.0 * surveyed.nonzero_pages() * kPageSize;
-  if (content.samples.empty()) content.unsampled_bytes = content.nonzero_bytes;
-  content.compressed_share =
-      surveyed.compressed_share() > 0 ? within(surveyed.compressed_share(), 0, 1) : 1;
-  content.dirty_bytes_per_second = within(surveyed.dirty_bytes_per_second(), 0, 1e12);
-  return content;
-}
-
 }  // namespace
 
 Task<> Survey::take(proto::DrainRecord drain, std::vector<std::string> guests) {
@@ -55,16 +34,22 @@ Task<> Survey::take(proto::DrainRecord drain, std::vector<std::string> guests) {
     pages += guest->definition().memory_bytes() / kPageSize;
   }
   if (requests.empty()) co_return;
-  if (one_in_ == 0) {
-    one_in_ = std::bit_ceil(std::max(kDensest, pages / guests.size() / kSamplesPerGuest));
+  if (sampling_.one_in == 0) {
+    sampling_ =
+        choose_sampling(guests.size(), pages, requests.size() * drain.cap_bits_per_second());
   }
+  std::vector<proto::GuestSurvey> surveyed;
 
   Group describing;
   for (auto& [rack, request] : requests) {
-    request.set_one_in(one_in_);
-    describing.start(describe(rack, std::move(request)));
+    request.set_one_in(sampling_.one_in);
+    describing.start(describe(rack, std::move(request), surveyed));
   }
   co_await describing.join();
+  auto contents = co_await compute().run([&] { return contents_of(surveyed, sampling_); });
+  for (size_t i = 0; i < contents.size(); ++i) {
+    contents_[surveyed[i].guest()] = std::make_shared<Content>(std::move(contents[i]));
+  }
 
   const auto racks = racks_worth_asking(drain);
   const bool news = std::ranges::any_of(guests, [&](const auto& guest) { return knows(guest); });
@@ -79,20 +64,20 @@ Task<> Survey::take(proto::DrainRecord drain, std::vector<std::string> guests) {
       most_common_samples(std::clamp(affordable / sizeof(Sample), kFewestWanted, kMostWanted));
   if (wanted.empty()) co_return;
   proto::Survey request;
-  request.set_one_in(one_in_);
+  request.set_one_in(sampling_.one_in);
   request.mutable_wanted()->Add(wanted.begin(), wanted.end());
   Group looking;
   for (const auto& rack : racks) looking.start(look_for(rack, request));
   co_await looking.join();
 }
 
-Task<> Survey::describe(std::string rack, proto::Survey request) {
+Task<> Survey::describe(std::string rack, proto::Survey request,
+                        std::vector<proto::GuestSurvey>& surveyed) {
   try {
     const auto reply = co_await cluster_.racks.ask<proto::SurveyReply>(rack, request, kTimeout);
     const Names asked(request.guests().begin(), request.guests().end());
     for (const auto& guest : reply.guests()) {
-      if (!asked.contains(guest.guest())) continue;
-      contents_[guest.guest()] = std::make_shared<Content>(content_of(guest, one_in_));
+      if (asked.contains(guest.guest())) surveyed.push_back(guest);
     }
   } catch (const Error& error) {
     spdlog::warn("sampling the guests of rack {}: {}", rack, error.what());
@@ -148,7 +133,8 @@ std::vector<Sample> Survey::most_common_samples(size_t most) const {
 
 bool Survey::knows(const std::string& guest) const {
   const auto& content = value_at(contents_, guest);
-  return content && content->unsampled_bytes <= kSurelySampled * content->bytes_per_sample;
+  return content && (!content->samples.empty() ||
+                     content->nonzero_bytes <= kSurelySampled * content->bytes_per_sample);
 }
 
 std::shared_ptr<const Content> Survey::content(const proto::GuestDefinition& guest) const {

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "drain/cluster.h"
-#include "drain/placement/placement.h"
+#include "drain/placement/sampling.h"
 
 namespace gangway::drain {
 
@@ -24,13 +24,14 @@ class Survey {
   void note_arrival(const std::string& guest, const std::string& rack);
 
  private:
-  Task<> describe(std::string rack, proto::Survey request);
+  Task<> describe(std::string rack, proto::Survey request,
+                  std::vector<proto::GuestSurvey>& surveyed);
   Task<> look_for(std::string rack, proto::Survey request);
   std::vector<std::string> racks_worth_asking(const proto::DrainRecord& drain) const;
   std::vector<Sample> most_common_samples(size_t most) const;
 
   Cluster& cluster_;
-  uint32_t one_in_ = 0;
+  Sampling sampling_;
   absl::flat_hash_map<std::string, std::shared_ptr<const Content>> contents_;
   std::map<std::string, absl::flat_hash_set<Sample>> held_;
 };

@@ -130,6 +130,7 @@ Task<proto::Accepted> Receiver::gather(const proto::Offer& offer, std::vector<Pa
       .repeated = offer.attempt() > 0,
       .names = read_names(offer.names(), supply_->gang().name_bytes(), pages.size(), namer),
       .pages = std::move(pages),
+      .within_rack = source_->peer().rack == supply_->rack(),
       .abandoned = [this] { return handover_.has_given_up() || supply_->stopped(); }};
   errand.pull = [&](dedup::Which which) { return pull(offer.id(), errand, std::move(which)); };
   dedup::Gathering gathering(*supply_, errand);

@@ -12,6 +12,7 @@ class Member {
   Task<> run();
 
   const std::string& name() const { return network_.identity().name; }
+  const std::string& rack() const { return network_.identity().rack; }
   net::Network& network() { return network_; }
 
   // The last that a lead said. It may be out of date, or lack this very host.

@@ -8,7 +8,8 @@ using proto::GuestRecord;
 
 constexpr size_t kMovesAtOnce = 4;
 constexpr double kSamplesPerGuest = 256;
-constexpr Duration kSlice = 10ms;  // of an uplink's time
+constexpr uint32_t kMostParts = 64;  // of one of those, when a survey wants more
+constexpr Duration kSlice = 10ms;    // of an uplink's time
 
 bool has(const auto& range, const auto& value) {
   return std::find(range.begin(), range.end(), value) != range.end();
@@ -184,12 +185,16 @@ proto::SurveyReply SimulatedRacks::survey(Rack& rack, const proto::Survey& reque
     const auto samples = samples_of(name);
     proto::GuestSurvey& guest = *reply.add_guests();
     guest.set_guest(name);
-    guest.mutable_samples()->Add(samples.begin(), samples.end());
-    guest.set_nonzero_pages(samples.size() * request.one_in());
+    const double each = memory_[name] / kPageSize / kSamplesPerGuest;
+    for (const drain::Sample sample : samples) {
+      for (uint32_t part = 0; part < each / request.one_in(); ++part)
+        guest.add_samples(sample * kMostParts + part);
+    }
+    guest.set_nonzero_pages(guest.samples_size() * request.one_in());
     guest.set_compressed_share(kind_of(name).compressed_share);
   }
   for (const drain::Sample sample : request.wanted()) {
-    if (held_in(rack).contains(sample)) reply.add_held(sample);
+    if (held_in(rack).contains(sample / kMostParts)) reply.add_held(sample);
   }
   return reply;
 }

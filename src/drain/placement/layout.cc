@@ -15,8 +15,10 @@ Layout::Layout(const Problem& problem)
       room_(problem),
       assignment_(problem.movers.size(), kNowhere),
       shares_(problem.movers.size()),
+      bytes_in_(problem.racks.size()),
+      flows_(problem.promised),
       costs_(problem.racks.size()) {
-  for (const auto& rack : problem.racks) bytes_in_.push_back(rack.promised_in);
+  for (const auto& [flow, bytes] : problem.promised) bytes_in_[flow.second] += bytes;
   for (size_t mover = 0; mover < shares_.size(); ++mover) {
     shares_[mover].own_bytes = problem.movers[mover].content->compressed_bytes();
     unplaced_memory_ += problem.movers[mover].memory;
@@ -83,6 +85,7 @@ void Layout::put(int mover, int host) {
   room_.take(mover, host);
   unplaced_memory_ -= problem_.movers[mover].memory;
   bytes_in_[rack] += own_bytes(mover, rack);
+  flows_[{problem_.movers[mover].source_rack, rack}] += fair_bytes(mover);
   for (const int number : shares_[mover].samples) {
     SharedSample& sample = samples_[number];
     const auto there = std::ranges::find(sample.racks, rack, &Presence::rack);
@@ -103,6 +106,7 @@ void Layout::take(int mover) {
   room_.give_back(mover, host);
   unplaced_memory_ += problem_.movers[mover].memory;
   bytes_in_[rack] -= own_bytes(mover, rack);
+  flows_[{problem_.movers[mover].source_rack, rack}] -= fair_bytes(mover);
   for (const int number : shares_[mover].samples) {
     SharedSample& sample = samples_[number];
     const auto there = std::ranges::find(sample.racks, rack, &Presence::rack);

@@ -22,6 +22,7 @@ class Layout {
   const Assignment& assignment() const { return assignment_; }
   const Room& room() const { return room_; }
   double bytes_in(int rack) const { return bytes_in_[rack]; }
+  const Flows& flows() const { return flows_; }  // in fair bytes
   uint64_t unplaced_memory() const { return unplaced_memory_; }
 
   // Shared samples are those of several movers, or of one and a rack. They are numbered from 0.
@@ -58,6 +59,7 @@ class Layout {
   std::vector<SharedSample> samples_;
   std::vector<Shares> shares_;
   std::vector<double> bytes_in_;
+  Flows flows_;
   std::vector<double> costs_;
   uint64_t unplaced_memory_ = 0;
   uint64_t work_ = 0;

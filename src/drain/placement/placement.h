@@ -7,6 +7,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <memory>
 #include <string>
 #include <vector>
@@ -25,7 +26,7 @@ using Sample = uint32_t;
 struct Content {
   std::vector<Sample> samples;
   double bytes_per_sample = 0;  // of memory
-  double unsampled_bytes = 0;   // not zero, and assumed to be in no other guest
+  double unsampled_bytes = 0;   // in no other guest, beyond what the samples show; may be negative
   double nonzero_bytes = 0;
   double compressed_share = 1;
   double dirty_bytes_per_second = 0;
@@ -35,12 +36,12 @@ struct Content {
   }
 };
 
+using Flows = std::map<std::pair<int, int>, double>;  // bytes from one rack to another
+
 struct Problem {
   struct Rack {
     double bytes_per_second = 0;  // its cap, each way
     std::vector<Sample> held;     // there already, or on their way
-    double promised_out = 0;      // bytes that moves outside this problem have yet to send
-    double promised_in = 0;
   };
   struct Host {  // one that may take guests
     int rack = 0;
@@ -62,6 +63,7 @@ struct Problem {
   std::vector<Rack> racks;  // sources and destinations
   std::vector<Host> hosts;
   std::vector<Mover> movers;
+  Flows promised;  // what moves outside this problem have yet to send
   proto::Gang::Dedup dedup = proto::Gang::RACK;
   double progress = 0;  // the share of the drain that lies before these movers
 };

@@ -88,12 +88,12 @@ class Scheduler {
     }
     for (const auto& move : placement_.moves) {
       const Content& content = *guest(move).content;
-      double bytes = content.unsampled_bytes + kPageSize;
+      double bytes = content.unsampled_bytes;
       for (const Sample sample : content.samples) {
         bytes +=
             content.bytes_per_sample / (problem_.dedup == proto::Gang::RACK ? times[sample] : 1);
       }
-      weight_[move.mover] = bytes * content.compressed_share;
+      weight_[move.mover] = std::max(0.0, bytes) * content.compressed_share + kMoveBytes;
     }
   }
 
@@ -121,9 +121,12 @@ class Scheduler {
 
   void estimate() {
     absl::flat_hash_set<std::pair<int, Sample>> arrived;  // at a rack or a host
+    placement_.bytes_in = placement_.bytes_out = std::vector<double>(problem_.racks.size());
+    for (const auto& [flow, bytes] : problem_.promised) {
+      placement_.bytes_out[flow.first] += bytes;
+      placement_.bytes_in[flow.second] += bytes;
+    }
     for (int rack = 0; rack < std::ssize(problem_.racks); ++rack) {
-      placement_.bytes_out.push_back(problem_.racks[rack].promised_out);
-      placement_.bytes_in.push_back(problem_.racks[rack].promised_in);
       if (problem_.dedup != proto::Gang::RACK) continue;
       for (const Sample sample : problem_.racks[rack].held) arrived.emplace(rack, sample);
     }
@@ -134,7 +137,7 @@ class Scheduler {
       for (const Sample sample : content.samples) {
         if (arrived.emplace(scope, sample).second) fresh += content.bytes_per_sample;
       }
-      if (problem_.dedup == proto::Gang::OFF) fresh = content.nonzero_bytes;
+      fresh = problem_.dedup == proto::Gang::OFF ? content.nonzero_bytes : std::max(0.0, fresh);
       move.shared_bytes = content.nonzero_bytes - fresh;
       if (destination(move) == guest(move).source_rack) continue;
       const double names = content.nonzero_bytes / kPageSize * kNameBytes;

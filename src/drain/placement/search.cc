@@ -23,6 +23,7 @@ constexpr double kLeastWork = 2e6;
 constexpr double kMostWork = 3e8;
 constexpr uint64_t kPackingWork = 50'000'000;
 constexpr int kFruitlessSteps = 400;
+constexpr int kSwapsPerStep = 4;
 
 class Search {
  public:
@@ -38,7 +39,9 @@ class Search {
     const double work = std::clamp(measure().sending * kWorkPerDrainSecond, kLeastWork, kMostWork);
     const uint64_t end = layout_.work() + static_cast<uint64_t>(work);
     for (int fruitless = 0; fruitless < kFruitlessSteps && layout_.work() < end;) {
-      fruitless = improve() ? 0 : fruitless + 1;
+      bool better = improve();
+      for (int i = 0; i < kSwapsPerStep; ++i) better |= swap_two();
+      fruitless = better ? 0 : fruitless + 1;
     }
     return layout_.assignment();
   }
@@ -54,9 +57,8 @@ class Search {
 
   // Which source will send a shared page is not known, so each is given a fixed share of all bytes.
   void weigh_sources() {
-    std::vector<double> bytes;
-    bytes.reserve(problem_.racks.size());
-    for (const auto& rack : problem_.racks) bytes.push_back(rack.promised_out);
+    std::vector<double> bytes(problem_.racks.size());
+    for (const auto& [flow, promised] : problem_.promised) bytes[flow.first] += promised;
     for (const int mover : everyone_) {
       bytes[problem_.movers[mover].source_rack] += layout_.fair_bytes(mover) + 1;
     }
@@ -84,11 +86,28 @@ class Search {
     }
     m.sending = bytes * seconds_per_byte_;
     m.even = rate > 0 ? bytes / rate : 0;
-    const double crowding = std::max(0.0, m.receiving - kComfortableLoad * m.sending);
-    m.score = {layout_.unplaced_memory(), std::max(m.sending, m.receiving) +
-                                              kByteWeight * m.sending +
-                                              (sources_ > 1 ? kCrowding * crowding : 0)};
+    const double seconds = std::max(m.sending, m.receiving);
+    const double crowding = std::min(m.receiving, m.sending) - kComfortableLoad * m.sending;
+    m.score = {layout_.unplaced_memory(), seconds + kByteWeight * m.sending};
+    if (sources_ > 1 && crowding > 0) m.score.second += crowding * (kCrowding + lopsidedness());
     return m;
+  }
+
+  // The share of all bytes that would have to go elsewhere for every source to divide its bytes
+  // among the destinations alike. One that has run out of other destinations waits for its last.
+  double lopsidedness() const {
+    std::vector<double> out(problem_.racks.size()), in(problem_.racks.size());
+    double total = 1;
+    for (const auto& [flow, bytes] : layout_.flows()) {
+      out[flow.first] += bytes;
+      in[flow.second] += bytes;
+      total += bytes;
+    }
+    double excess = 0;
+    for (const auto& [flow, bytes] : layout_.flows()) {
+      excess += std::max(0.0, bytes - out[flow.first] * in[flow.second] / total);
+    }
+    return excess / total;
   }
 
   // Into the cheapest rack that stays under `limit` seconds, or else the least loaded. Of equal
@@ -253,6 +272,17 @@ class Search {
       const int rack = std::exchange(forced, kNowhere);
       const int host = rack == kNowhere ? kNowhere : layout_.tightest_host(mover, rack);
       host == kNowhere ? put_cheaply(mover, limit) : layout_.put(mover, host);
+    });
+  }
+
+  bool swap_two() {
+    const int a = any_mover();
+    const int b = any_mover();
+    if (rack_of(a) == rack_of(b) || rack_of(a) == kNowhere || rack_of(b) == kNowhere) return false;
+
+    const std::array swapped = {rack_of(b), rack_of(a)};
+    return rearrange_if_better({a, b}, [&](int mover) {
+      layout_.put(mover, layout_.tightest_host(mover, swapped[mover == b]));
     });
   }
 

@@ -7,6 +7,7 @@
 #include <span>
 
 #include "base/units.h"
+#include "drain/placement/sampling.h"
 #include "support/sampled_guests.h"
 
 namespace gangway::drain {
@@ -237,6 +238,34 @@ TEST_F(PlacementTest, EverySourceHasAChoiceOfRacksUntilTheEnd) {
     last_flows.emplace(problem_.movers[move.mover].source_rack, rack_of(move));
   }
   EXPECT_EQ(last_flows.size(), 4);
+}
+
+TEST_F(PlacementTest, SourcesDivideTheirBytesAlikeWhenEveryUplinkIsNeeded) {
+  for (int i = 0; i < 2; ++i) add_movers(add_rack(), 20, kLoner);
+  for (int i = 0; i < 2; ++i) add_rack(3, 2 * kGiB);
+  std::map<std::pair<int, int>, int> flows;
+  for (const auto& move : solve().moves)
+    ++flows[{problem_.movers[move.mover].source_rack, rack_of(move)}];
+  for (const auto& [flow, guests] : flows) EXPECT_EQ(guests, 10);
+}
+
+TEST(SamplingTest, EqualGuestsAreJudgedEqualAndRepeatedPagesCountOnce) {
+  const Sampling sampling = choose_sampling(40, 40 * kGuest / kPageSize, 1'600'000'000);
+  EXPECT_EQ(sampling.one_in * sampling.thinning, 256);
+  const int pages = kGuest / kPageSize;
+  std::mt19937_64 random(1);
+  std::vector<proto::GuestSurvey> guests(40);
+  for (auto& guest : guests) {
+    guest.set_nonzero_pages(pages);
+    const int distinct = &guest == &guests.back() ? pages / 4 : pages;
+    for (int page = 0; page < distinct; ++page) {
+      if (random() % sampling.one_in == 0) guest.add_samples(random());
+    }
+  }
+  const std::vector<Content> contents = contents_of(guests, sampling);
+  for (const auto& content : std::span(contents).first(39))
+    EXPECT_NEAR(content.compressed_bytes() / kGuest, 1, 0.01);
+  EXPECT_NEAR(contents.back().compressed_bytes() / kGuest, 0.25, 0.04);
 }
 
 TEST_F(PlacementTest, EstimatesFollowTheScopeOfDeduplication) {

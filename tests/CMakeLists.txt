@@ -40,6 +40,8 @@ foreach(program rack_test vault_test agent_test)
   target_link_libraries(${program} memory_ledger)
 endforeach()
 
+
+add_subdirectory(sim)
 if(NOT GANGWAY_SANITIZE)
   add_subdirectory(fuzz)
 endif()

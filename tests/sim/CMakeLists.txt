@@ -1,0 +1,15 @@
+# The shipping libraries, with outside/ in the place of their files that touch the world. The linker
+# takes nothing from a library that the program has defined already.
+file(GLOB sources CONFIGURE_DEPENDS *.cc outside/*.cc)
+add_executable(gangway-sim ${sources})
+target_include_directories(gangway-sim PRIVATE ..)
+target_link_libraries(gangway-sim gangway_agent gangway_drain CLI11::CLI11)
+target_link_options(gangway-sim PRIVATE -no-pie)
+set_target_properties(gangway-sim PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
+add_dependencies(tests gangway-sim)
+
+if(GANGWAY_SANITIZE MATCHES address)
+  add_test(NAME Simulator COMMAND gangway-sim --seeds 200)
+elseif(NOT GANGWAY_SANITIZE)
+  add_test(NAME Simulator COMMAND gangway-sim --seeds 1000)
+endif()

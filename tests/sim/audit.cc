@@ -1,0 +1,184 @@
+#include "sim/audit.h"
+
+#include <set>
+
+#include "proto/vault.pb.h"
+#include "sim/outside/disk.h"
+#include "sim/outside/guests.h"
+#include "sim/outside/store.h"
+#include "vault/frame.h"
+
+namespace gangway::sim {
+namespace {
+
+using proto::GuestRecord;
+using proto::MoveRecord;
+
+template <typename Record>
+Record parse(const std::string& bytes) {
+  Record record;
+  require(record.ParseFromString(bytes), "a record is unreadable");
+  return record;
+}
+
+// Reads an image as docs/vault.md describes it, from what a loss of power would leave.
+std::optional<GuestState> saved_image(const Machine& machine, const proto::Image& image) {
+  const std::string log = synced_content(machine.data_dir() / "vault" /
+                                         fmt::format("{}.{:016x}.log", image.gang(), image.log()));
+  std::map<vault::Extent, Buffer> frames;
+  const auto read = [&](vault::Extent extent, vault::Kind kind) {
+    if (extent.end() > log.size()) throw Error(Error::kCorrupt, "the log is too short");
+    if (!frames.contains(extent)) {
+      const Buffer bytes = Buffer::copy_of(as_bytes(log).subspan(extent.offset(), extent.size()));
+      frames[extent] = vault::Frame::check(image.log(), bytes).unpack(kind);
+    }
+    return as_text(frames[extent].span());
+  };
+  try {
+    const auto manifest =
+        parse<proto::Manifest>(std::string(read({image.manifest()}, vault::Kind::kManifest)));
+    std::map<PageNumber, vault::Location> locations;
+    for (const uint64_t extent : manifest.maps()) {
+      for (Bytes map = as_bytes(read({extent}, vault::Kind::kMap)); !map.empty();
+           map = map.subspan(sizeof(PageNumber) + sizeof(vault::Location))) {
+        locations[load<PageNumber>(map.data())] = load<vault::Location>(&map[sizeof(PageNumber)]);
+      }
+    }
+    GuestState state{std::string(manifest.pages() * kPageSize, 0), manifest.device_state()};
+    for (const auto [page, at] : locations) {
+      if (!at) continue;
+      read(at.frame(), vault::Kind::kPages)
+          .copy(&state.memory.at(page * kPageSize), kPageSize, at.slot() * kPageSize);
+    }
+    return state;
+  } catch (const Error&) {
+    return std::nullopt;
+  }
+}
+
+void check_guest(const GuestRecord& before, const GuestRecord& after) {
+  const std::string& name = after.definition().name();
+  Tenant& tenant = tenants().at(name);
+  if (after.instance() != before.instance()) {
+    require(after.epoch() == before.epoch() + 1, "{} changed instance but not epoch", name);
+    require(!tenant.is_running(), "promise 3: {} is given away while it runs", name);
+  }
+  if (before.has_move() && after.instance() == before.move().id()) {
+    tenant.image = tenant.truth;
+    require(after.image().hosts_size() == 2, "promise 4: {} has not two copies", name);
+  }
+  for (const std::string& host : after.image().hosts()) {
+    const bool is_new = after.image().manifest() != before.image().manifest() ||
+                        after.image().log() != before.image().log() ||
+                        std::ranges::count(before.image().hosts(), host) == 0;
+    if (!is_new || machine_named(host).disk_damaged) continue;
+    require(saved_image(machine_named(host), after.image()) == tenant.image,
+            "promise 4: the image of {} is said to be on {}, but is not synced there", name, host);
+    if (after.instance() == before.instance()) note("a copy of an image was made again");
+  }
+}
+
+void check_move(const std::string& before, const MoveRecord& after) {
+  if (!before.empty()) {
+    require(parse<MoveRecord>(before).outcome() == after.outcome(),
+            "promise 2: a move of {} has two outcomes", after.guest());
+    if (after.account().pages().found_by_sweep() > 0) note("the sweep found a missed write");
+    if (after.account().pages().crossed_as_delta() > 0) note("a page crossed as a delta");
+    if (after.account().pages().lost_in_flight() > 0) note("pages were lost in flight");
+  } else if (after.outcome() == MoveRecord::ABORTED) {
+    note("a move was aborted: " + MoveRecord::Blame_Name(after.blame()));
+    if (after.reason().ends_with("before its commit arrived")) note("a commit outlived its boot");
+  } else {
+    note("a move was " + MoveRecord::Outcome_Name(after.outcome()));
+  }
+}
+
+// The pages of a gang that crossed into a rack again: of all that arrived, and of those that were
+// then in the rack's keeping. The format is in docs/configuration.md.
+std::pair<uint64_t, uint64_t> count_duplicates(const std::string& gang) {
+  struct Record {
+    uint32_t kind, pages;
+    uint64_t batch, wire_bytes, time, gang, tenant;
+  };
+  std::map<std::tuple<std::string, uint64_t, std::string>, std::pair<uint64_t, uint64_t>> crossings;
+  for (const Machine& machine : world().machines) {
+    if (!std::filesystem::exists(machine.arrivals_log())) continue;
+    const std::string log = read_file(machine.arrivals_log());
+    std::map<uint64_t, std::string> batches;
+    for (size_t at = 0; at < log.size();) {
+      const auto record = load<Record>(&as_bytes(log)[at]);
+      at += sizeof record;
+      std::string& digests = batches[record.batch];
+      digests += log.substr(at, record.pages * sizeof(page::Digest));
+      at += record.pages * sizeof(page::Digest);
+      if (record.gang != page::hash_text(gang)) continue;
+      for (size_t i = 0; i < digests.size(); i += sizeof(page::Digest)) {
+        auto& [arrived, kept] =
+            crossings[{machine.rack, record.tenant, digests.substr(i, sizeof(page::Digest))}];
+        ++(record.kind == 1 ? arrived : kept);
+      }
+    }
+  }
+  std::pair<uint64_t, uint64_t> duplicates;
+  for (const auto& [page, count] : crossings) {
+    duplicates.first += count.first - 1;
+    duplicates.second += std::max<uint64_t>(count.second, 1) - 1;
+  }
+  return duplicates;
+}
+
+}  // namespace
+
+void audit_the_ledger() {
+  the_store().observer = [](const std::string& key, const auto& before, const auto& after) {
+    if (key.starts_with("/gangway/guests/")) {
+      check_guest(parse<GuestRecord>(before), parse<GuestRecord>(after));
+    } else if (key.starts_with("/gangway/moves/")) {
+      check_move(before, parse<MoveRecord>(after));
+    } else if (key.starts_with("/gangway/leads/") && !before.empty()) {
+      note("a rack's lead was replaced");
+    } else if (key == "/gangway/offices/coordinator" && !before.empty()) {
+      note("the coordinator was replaced");
+    }
+  };
+}
+
+std::string unfinished_business() {
+  const auto guests = the_store().all<GuestRecord>("guests");
+  for (const auto& [name, tenant] : tenants()) {
+    if (!tenant.is_running()) return name + " is not running";
+    const GuestRecord& record = guests.at(name);
+    if (record.has_move()) return name + " has an open move";
+    if (!record.has_image()) continue;
+    if (record.image().hosts_size() != 2) return name + " has not two copies of its image";
+    for (const std::string& host : record.image().hosts()) {
+      if (saved_image(machine_named(host), record.image()) == tenant.image) continue;
+      return fmt::format("the image of {} on {} is not whole", name, host);
+    }
+  }
+  return live_guest_processes() == tenants().size() ? "" : "a stray copy of a guest is left";
+}
+
+void audit_drained(const api::Drain& drain) {
+  const auto is_drained = [&](const std::string& host) {
+    return std::ranges::count(drain.places(), machine_named(host).rack) != 0;
+  };
+  for (const auto& [name, record] : the_store().all<GuestRecord>("guests")) {
+    require(!is_drained(record.owner()), "promise 4: {} is still in a drained rack", name);
+    require(!record.has_image() || !std::ranges::all_of(record.image().hosts(), is_drained),
+            "promise 4: the image of {} is only in a drained rack", name);
+  }
+}
+
+void audit_resends(const api::Drain& drain, bool undisturbed) {
+  const auto [arrived, kept] = count_duplicates(drain.id());
+  require(!undisturbed || arrived == 0, "promise 5: {} pages crossed again, with no fault",
+          arrived);
+  require(drain.resent() <= arrived, "promise 5: {} resends reported, but only {} happened",
+          drain.resent(), arrived);
+  require(drain.resent() >= kept || drain.uncounted_racks_size() > 0,
+          "promise 5: {} resends reported, but {} happened", drain.resent(), kept);
+  if (drain.resent() > 0) note("a page was resent, and counted");
+}
+
+}  // namespace gangway::sim

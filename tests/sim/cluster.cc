@@ -1,0 +1,133 @@
+#include "sim/cluster.h"
+
+#include <spdlog/spdlog.h>
+
+#include <fstream>
+
+#include "agent/agent.h"
+#include "ledger/service.h"
+#include "sim/outside/disk.h"
+#include "sim/outside/guests.h"
+#include "sim/outside/store.h"
+#include "sim/outside/wire.h"
+
+namespace gangway::sim {
+namespace {
+
+constexpr Duration kPatience = 2s;
+
+auto& coordinators = *new std::map<const Process*, drain::Coordinator*>;
+
+Path off_marker(const Machine& machine) { return machine.name + ".off"; }
+
+Task<> run_control_host(Machine& machine, uint64_t default_cap) {
+  net::Credentials credentials({});
+  net::Network network(credentials, machine.name, kPatience);
+  store::Etcd etcd(credentials, {});
+  ledger::Ledger ledger(etcd);
+  const ledger::Service service(ledger, network.router());
+  proto::CoordinatorRecord self;
+  self.set_name(machine.name);
+  ledger::Election election(ledger, self);
+  drain::Coordinator coordinator(
+      network, ledger, election,
+      {.default_cap = default_cap, .power_probe = {"/bin/sh", "-c", "[ ! -e $0.off ] || exit 2"}});
+  coordinators[machine.daemon] = &coordinator;
+  network.listen();
+  ledger.replica.start();
+  election.start();
+  co_await coordinator.run();
+}
+
+Task<> run_guest_host(Machine& machine) {
+  net::Credentials credentials({});
+  net::Network network(credentials, machine.name, kPatience);
+  agent::Settings settings{.memory_bytes = kHostMemory,
+                           .data_dir = machine.data_dir(),
+                           .run_dir = machine.run_dir(),
+                           .boot_id = machine.boot_id(),
+                           .arrivals_log = machine.arrivals_log(),
+                           .guests = {.host = machine.name}};
+  for (const Machine& other : world().machines) {
+    if (other.rack.empty()) settings.control_hosts.push_back(other.name);
+  }
+  agent::Agent agent(network, settings);
+  network.listen();
+  co_await agent.run();
+}
+
+struct Errand {
+  Order order;
+  bool done = false;
+  Process* with = nullptr;  // whose answer it is waiting for
+};
+
+void pursue(const std::shared_ptr<Errand>& errand) {
+  if (errand->done) return;
+  world().after(100ms, nullptr, [=] { pursue(errand); });
+  const Machine* machine = coordinator_machine();
+  if (machine == nullptr || !coordinators.contains(machine->daemon)) return;
+  if (std::exchange(errand->with, machine->daemon) == machine->daemon) return;
+  world().at(now(), machine->daemon, [=, process = machine->daemon] {
+    spawn("an order", [=]() -> Task<> {
+      const auto error = co_await attempt(errand->order(*coordinators.at(process)));
+      if (error) spdlog::info("an order failed: {}", error->what());
+      errand->done |= !error;
+      if (errand->with == process) errand->with = nullptr;
+    });
+  });
+}
+
+}  // namespace
+
+void add_machine(std::string name, std::string rack) {
+  const Machine& machine = world().machines.emplace_back(std::move(name), std::move(rack));
+  std::filesystem::create_directories(machine.data_dir());
+}
+
+void start_daemon(Machine& machine, uint64_t default_cap) {
+  if (machine.daemon != nullptr || !machine.powered) return;
+  machine.daemon = new Process(machine);
+  world().at(now(), machine.daemon, [&machine, default_cap] {
+    spawn("the daemon", [&machine, default_cap]() -> Task<> {
+      const auto error = co_await attempt(
+          machine.rack.empty() ? run_control_host(machine, default_cap) : run_guest_host(machine));
+      violation(fmt::format("the daemon ended: {}", error ? error->what() : "for no reason"));
+    });
+  });
+}
+
+void kill_daemon(Machine& machine) {
+  if (machine.daemon == nullptr) return;
+  machine.daemon->dead = true;
+  Socket::close_all_of(*std::exchange(machine.daemon, nullptr));
+}
+
+void cut_power(Machine& machine) {
+  if (!std::exchange(machine.powered, false)) return;
+  kill_daemon(machine);
+  end_guests_on(machine);
+  drop_unsynced_writes(machine);
+  std::filesystem::remove_all(machine.run_dir());
+  const std::ofstream marker(off_marker(machine));
+}
+
+void restore_power(Machine& machine) {
+  if (std::exchange(machine.powered, true)) return;
+  ++machine.boots;
+  std::filesystem::remove(off_marker(machine));
+}
+
+Machine* coordinator_machine() {
+  const auto offices = the_store().all<proto::CoordinatorRecord>("offices");
+  const auto office = offices.find("coordinator");
+  return office == offices.end() ? nullptr : &machine_named(office->second.name());
+}
+
+std::shared_ptr<const bool> give_order(Order order) {
+  const auto errand = std::make_shared<Errand>(std::move(order));
+  pursue(errand);
+  return {errand, &errand->done};
+}
+
+}  // namespace gangway::sim

@@ -1,0 +1,24 @@
+// Starts and ends the shipping daemons on the world's machines, and gives them orders.
+#pragma once
+
+#include "drain/coordinator.h"
+#include "sim/world.h"
+
+namespace gangway::sim {
+
+constexpr uint64_t kHostMemory = 64 * kMiB;
+
+void add_machine(std::string name, std::string rack);
+void start_daemon(Machine& machine, uint64_t default_cap);
+void kill_daemon(Machine& machine);
+void cut_power(Machine& machine);
+void restore_power(Machine& machine);
+
+Machine* coordinator_machine();  // as the store has it; null if there is none
+
+// As an administrator's client does: gives the order to whoever coordinates, again and again, until
+// one has carried it out, and then sets the flag.
+using Order = std::function<Task<>(drain::Coordinator&)>;
+std::shared_ptr<const bool> give_order(Order order);
+
+}  // namespace gangway::sim

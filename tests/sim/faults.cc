@@ -1,0 +1,187 @@
+#include "sim/faults.h"
+
+#include <spdlog/spdlog.h>
+
+#include "sim/cluster.h"
+#include "sim/outside/disk.h"
+#include "sim/outside/guests.h"
+#include "sim/outside/store.h"
+
+namespace gangway::sim {
+namespace {
+
+enum Kind {
+  kKill,
+  kStop,
+  kPowerLoss,
+  kPartition,
+  kOneWay,
+  kDiskFull,
+  kCorrupt,
+  kNoStore,
+  kGuestCrash,
+  kBitFlip,
+  kPauseDrain,
+  kKinds
+};
+
+Machine& any_machine() { return world().machines[world().below(world().machines.size())]; }
+
+void steer_drains(api::SteerDrain::Action action) {
+  give_order([action](drain::Coordinator& coordinator) -> Task<> {
+    const api::DrainList list = coordinator.list_drains();
+    for (const api::Drain& drain : list.drains()) {
+      if (drain.state() > proto::DrainRecord::PAUSED) continue;
+      api::SteerDrain request;
+      request.set_id(drain.id());
+      request.set_action(action);
+      co_await coordinator.steer_drain(request, "sim");
+    }
+  });
+}
+
+}  // namespace
+
+void Faults::begin() {
+  striking_ = true;
+  for (uint64_t count = 1 + world().below(6); count > 0; --count) {
+    kinds_.push_back(world().below(kKinds));
+  }
+  world().hiccup_odds = std::array{0, 30, 300, 3000}[world().below(4)];
+  for (const Machine& machine : world().machines) remember_disk(machine);
+  world().after(world().between(0s, 1s), nullptr, [this] { strike_now_and_then(); });
+  watch_handovers();
+}
+
+void Faults::end() {
+  striking_ = false;
+  world().hiccup_odds = 0;
+  world().run_until([&] { return in_force_ == 0; }, 1h);
+  spdlog::info("the faults are over");
+}
+
+void Faults::strike_now_and_then() {
+  if (!striking_) return;
+  Machine* coordinator = coordinator_machine();
+  strike(coordinator != nullptr && world().one_in(8) ? *coordinator : any_machine());
+  world().after(world().between(0s, 3s), nullptr, [this] { strike_now_and_then(); });
+}
+
+// A handover takes milliseconds, which chance alone would seldom hit.
+void Faults::watch_handovers() {
+  world().on_handover = [this](const std::string& guest) {
+    if (!striking_ || !world().one_in(4)) return;
+    const auto record = the_store().all<proto::GuestRecord>("guests").at(guest);
+    const std::string host = world().one_in(2) ? record.owner() : record.move().destination();
+    if (host.empty()) return;
+    world().after(world().between(0us, 5ms), nullptr, [this, host] {
+      if (striking_) strike(machine_named(host));
+    });
+  };
+}
+
+void Faults::undo_after(Duration length, std::function<void()> undo) {
+  ++in_force_;
+  world().after(length, nullptr, [this, undo = std::move(undo)] {
+    undo();
+    --in_force_;
+  });
+}
+
+void Faults::strike(Machine& target) {
+  const Duration length = world().between(10ms, world().one_in(2) ? 1s : 8s);
+  const auto say = [&](std::string_view what) {
+    spdlog::info("FAULT: {}: {}, for {}", what, target.name, format_duration(length));
+    note(fmt::format("fault: {}", what));
+  };
+  switch (kinds_[world().below(kinds_.size())]) {
+    case kKill:
+      say("kill");
+      kill_daemon(target);
+      return undo_after(length, [&] { start_daemon(target, default_cap_); });
+    case kStop:
+      if (target.daemon == nullptr) return;
+      say("stop");
+      target.daemon->stopped = true;
+      return undo_after(length, [process = target.daemon] { world().resume(*process); });
+    case kPowerLoss:
+      say("power loss");
+      return lose_power(target, length);
+    case kPartition:
+      say("partition");
+      return cut_off(target, length);
+    case kOneWay:
+      say("one-way partition");
+      target.mute = true;
+      return undo_after(length, [&] { target.mute = false; });
+    case kDiskFull:
+      say("full disk");
+      target.disk_full = true;
+      return undo_after(length, [&] { target.disk_full = false; });
+    case kCorrupt:
+      if (target.rack.empty() || std::exchange(disk_damaged_, true)) return;
+      say("corruption");
+      return flip_stored_bits(target, 5);
+    case kNoStore:
+      say("store without a majority");
+      the_store().has_majority = false;
+      the_store().compacted = the_store().revision;
+      return undo_after(length, [] { the_store().has_majority = true; });
+    case kGuestCrash:
+      say("crash of some guest");
+      return crash_a_guest();
+    case kBitFlip:
+      say("flip in some guest");
+      return flip_a_bit_in_an_arriving_guest();
+    default:
+      say("pause of the drain");
+      steer_drains(api::SteerDrain::PAUSE);
+      return undo_after(length, [this] { resume_drains(); });
+  }
+}
+
+void Faults::lose_power(Machine& target, Duration length) {
+  cut_power(target);
+  if (!target.rack.empty() && world().one_in(2) && !std::exchange(disk_damaged_, true)) {
+    const bool empty = world().one_in(2);
+    spdlog::info("FAULT: its disk comes back {}", empty ? "empty" : "old");
+    note(empty ? "fault: empty disk" : "fault: old disk");
+    empty ? wipe_disk(target) : put_back_old_disk(target);
+  }
+  undo_after(length, [&] {
+    restore_power(target);
+    start_daemon(target, default_cap_);
+  });
+}
+
+void Faults::cut_off(Machine& target, Duration length) {
+  const int side = 1 + world().below(1'000'000);
+  const bool whole_rack = !target.rack.empty() && world().one_in(3);
+  if (whole_rack) spdlog::info("FAULT: with its whole rack");
+  for (Machine& machine : world().machines) {
+    if (&machine != &target && !(whole_rack && machine.rack == target.rack)) continue;
+    machine.side = side;
+    undo_after(length,
+               [&machine, side] { machine.side = machine.side == side ? 0 : machine.side; });
+  }
+}
+
+void Faults::resume_drains() { steer_drains(api::SteerDrain::RESUME); }
+
+void Faults::blackout() {
+  spdlog::info("FAULT: every machine loses power");
+  note("fault: blackout");
+  for (Machine& machine : world().machines) {
+    cut_power(machine);
+    undo_after(world().between(1s, 5s), [&] {
+      restore_power(machine);
+      start_daemon(machine, default_cap_);
+    });
+  }
+  Machine& wiped = any_machine();
+  spdlog::info("FAULT: the disk of {} comes back empty", wiped.name);
+  wipe_disk(wiped);
+  end();
+}
+
+}  // namespace gangway::sim

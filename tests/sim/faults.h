@@ -1,0 +1,36 @@
+#pragma once
+
+#include "sim/world.h"
+
+namespace gangway::sim {
+
+// Strikes at random: at moments in time, and just as a guest pauses or a commit is written. Every
+// fault is undone after a while. It keeps within what the promises cover, so only one disk is ever
+// damaged.
+class Faults {
+ public:
+  explicit Faults(uint64_t default_cap) : default_cap_(default_cap) {}
+
+  void begin();
+  // Strikes no more, and returns once all has been undone.
+  void end();
+  void resume_drains();
+  // The whole cluster loses power, and one disk comes back empty.
+  void blackout();
+
+ private:
+  void strike_now_and_then();
+  void watch_handovers();
+  void strike(Machine& target);
+  void lose_power(Machine& target, Duration length);
+  void cut_off(Machine& target, Duration length);
+  void undo_after(Duration length, std::function<void()> undo);
+
+  const uint64_t default_cap_;
+  bool striking_ = false;
+  bool disk_damaged_ = false;
+  int in_force_ = 0;
+  std::vector<int> kinds_;  // each run has a few, so that they meet more often
+};
+
+}  // namespace gangway::sim

@@ -1,0 +1,118 @@
+// Stands in for the C library's calls that sync, fill and measure a disk.
+#include "sim/outside/disk.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <sys/statvfs.h>
+#include <sys/syscall.h>
+#include <sys/uio.h>
+
+#include <fstream>
+#include <set>
+
+namespace gangway::sim {
+namespace {
+
+auto& synced = *new std::map<ino_t, std::string>;  // a tmpfs never uses a number again
+auto& remembered = *new std::map<const Machine*, std::map<Path, std::string>>;
+
+ino_t inode_of(const Path& file) {
+  struct stat status{};
+  return stat(file.c_str(), &status) == 0 ? status.st_ino : 0;
+}
+
+std::set<Path> files_of(const Machine& machine) {
+  std::set<Path> files;
+  for (const auto& entry : std::filesystem::recursive_directory_iterator(machine.data_dir())) {
+    if (entry.is_regular_file()) files.insert(entry.path());
+  }
+  return files;
+}
+
+void overwrite(const Path& file, const std::string& content) {
+  std::filesystem::create_directories(file.parent_path());
+  std::ofstream(file) << content;
+  synced[inode_of(file)] = content;
+}
+
+int note_sync(int descriptor) {
+  struct stat status{};
+  if (fstat(descriptor, &status) == 0 && S_ISREG(status.st_mode)) {
+    synced[status.st_ino] = read_file(fmt::format("/proc/self/fd/{}", descriptor));
+  }
+  return 0;
+}
+
+bool is_full() {
+  errno = ENOSPC;
+  return world().current != nullptr && world().current->machine.disk_full;
+}
+
+}  // namespace
+
+std::string synced_content(const Path& file) { return synced[inode_of(file)]; }
+
+void drop_unsynced_writes(const Machine& machine) {
+  for (const Path& file : files_of(machine)) {
+    // Some of it may have reached the disk all the same.
+    std::string content = synced_content(file);
+    const std::string latest = read_file(file);
+    if (content != latest) note("a loss of power dropped unsynced writes");
+    if (world().one_in(3) && latest.size() > content.size()) {
+      content = latest.substr(0, content.size() + world().below(latest.size() - content.size()));
+    }
+    overwrite(file, content);
+  }
+}
+
+void wipe_disk(Machine& machine) {
+  machine.disk_damaged = true;
+  std::filesystem::remove_all(machine.data_dir());
+  std::filesystem::create_directories(machine.data_dir());
+}
+
+void flip_stored_bits(Machine& machine, int count) {
+  machine.disk_damaged = true;
+  for (const Path& file : files_of(machine)) {
+    std::string content = read_file(file);
+    if (file.extension() != ".log" || content.empty()) continue;
+    for (int i = 0; i < count; ++i) content[world().below(content.size())] ^= 1;
+    overwrite(file, content);
+  }
+}
+
+void remember_disk(const Machine& machine) {
+  remembered[&machine].clear();
+  for (const Path& file : files_of(machine)) remembered[&machine][file] = synced_content(file);
+}
+
+void put_back_old_disk(Machine& machine) {
+  wipe_disk(machine);
+  for (const auto& [file, content] : remembered[&machine]) overwrite(file, content);
+}
+
+}  // namespace gangway::sim
+
+using gangway::sim::is_full;
+
+int fsync(int descriptor) { return gangway::sim::note_sync(descriptor); }
+int fdatasync(int descriptor) { return gangway::sim::note_sync(descriptor); }
+
+ssize_t pwrite(int descriptor, const void* bytes, size_t count, off_t offset) {
+  return is_full() ? -1 : syscall(SYS_pwrite64, descriptor, bytes, count, offset);
+}
+
+ssize_t pwritev(int descriptor, const iovec* parts, int count, off_t offset) {
+  return is_full() ? -1 : syscall(SYS_pwritev, descriptor, parts, count, offset, 0);
+}
+
+// Reserving room ahead would only make each sync slower to remember.
+int fallocate(int descriptor, int mode, off_t offset, off_t length) {
+  return mode == 0 ? 0 : syscall(SYS_fallocate, descriptor, mode, offset, length);
+}
+
+int statvfs(const char*, struct statvfs* disk) noexcept {
+  *disk = {.f_bsize = 4096, .f_frsize = 4096, .f_blocks = 1 << 28};
+  disk->f_bavail = disk->f_bfree = is_full() ? 0 : disk->f_blocks;
+  return 0;
+}

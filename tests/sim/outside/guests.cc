@@ -1,0 +1,245 @@
+// Stands in for guest/guest.cc.
+#include "sim/outside/guests.h"
+
+#include <sys/mman.h>
+
+#include <set>
+
+#include "guest/guest.h"
+#include "page/digest.h"
+#include "sim/outside/store.h"
+
+namespace gangway::sim {
+namespace {
+
+constexpr uint64_t kCommonPages = 150;
+
+auto& processes = *new std::map<Path, GuestProcess*>;
+
+// Equal ids give equal pages, which compress to about a quarter.
+void fill(MutableBytes page, uint64_t id) {
+  std::minstd_rand random(1 + id % (std::minstd_rand::modulus - 1));
+  std::ranges::fill(page, 0);
+  std::generate_n(page.begin(), 256 + id % 1536, [&] { return random() >> 8; });
+}
+
+void fill_at_random(MutableBytes page) {
+  switch (world().below(5)) {
+    case 0:
+      return static_cast<void>(std::ranges::fill(page, 0));
+    case 1:
+    case 2:
+      return fill(page, world().below(1 + world().below(kCommonPages)) * 1009);
+    default:
+      return fill(page, world().random());
+  }
+}
+
+}  // namespace
+
+struct GuestProcess {
+  const std::string name;
+  Machine& machine;
+  const MutableBytes memory;
+  const bool booted;
+  std::string devices = booted ? fmt::format("booted {}", world().random()) : "";
+  bool alive = true;
+  bool running = false;
+  bool has_run = false;
+  bool saved = false;  // in this pause
+  std::set<PageNumber> dirty;
+  double slowing = 0;
+  Time slowed_until;
+  std::optional<std::pair<PageNumber, std::string>> to_revert;
+
+  Tenant& tenant() const { return tenants().at(name); }
+  GuestState state() const { return {std::string(as_text(memory)), devices}; }
+
+  void work() {
+    if (!alive) return;
+    if (running) write();
+    const double pace = now() < slowed_until ? 1 - slowing : 1;
+    const Duration rest = from_seconds(to_seconds(tenant().between_writes) / pace);
+    world().after(world().between(rest / 2, rest * 3 / 2), nullptr, [this] { work(); });
+  }
+
+  void write() {
+    const size_t pages = tenant().pages;
+    PageNumber number = world().below(world().one_in(4) ? pages : pages / 8);
+    const uint64_t kind = world().below(10);
+    if (kind == 0 && to_revert) number = to_revert->first;
+    const MutableBytes page = page::page_at(memory, number);
+    const MutableBytes truth(reinterpret_cast<uint8_t*>(&tenant().truth.memory[number * kPageSize]),
+                             kPageSize);
+    require(std::ranges::equal(page, truth), "promise 1: {} was written to as it ran", name);
+    if (kind == 0 && to_revert) {
+      std::ranges::copy(std::exchange(to_revert, {})->second, page.begin());
+    } else if (kind < 4) {
+      fill_at_random(page);
+    } else {
+      if (!to_revert) to_revert = {number, std::string(as_text(page))};
+      page[world().below(kPageSize)] += 1 + world().below(255);
+    }
+    if (kind != 9) dirty.insert(number);  // as a device's writes are missed
+    std::ranges::copy(page, truth.begin());
+    tenant().truth.devices = devices = fmt::format("wrote at {}", now().time_since_epoch().count());
+  }
+
+  void resume() {
+    if (running) return;
+    Tenant& guest = tenant();
+    require(!guest.is_running(), "promise 2: {} runs on {} and starts on {}", name,
+            guest.is_running() ? guest.machine().name : "", machine.name);
+    const auto record = the_store().all<proto::GuestRecord>("guests").at(name);
+    require(record.owner() == machine.name, "promise 2: {} runs on {}, but belongs to {}", name,
+            machine.name, record.owner());
+    if (has_run) {
+      require(guest.runner == this, "promise 2: {} goes back to an old copy", name);
+      require(state() == guest.truth, "promise 1: {} changed while it was paused", name);
+      note("a guest resumed at its source");
+    } else if (booted) {
+      require(guest.runner == nullptr || guest.lost, "promise 3: {} is rebooted for nothing", name);
+      require(!guest.image, "promise 3: {} is rebooted, though it has an image", name);
+      if (guest.lost) note("a guest was rebooted");
+    } else {
+      require(state() == guest.image, "promise 1: {} starts on {} with other memory than it had",
+              name, machine.name);
+      require(guest.lost || guest.image == guest.truth, "promise 3: {} is restored for nothing",
+              name);
+      if (guest.lost) note("a guest was restored");
+    }
+    guest.truth = state();
+    guest.runner = this;
+    guest.lost = saved = false;
+    running = has_run = true;
+  }
+
+  void die() {
+    if (!std::exchange(alive, false)) return;
+    running = false;
+    // It may be the destination of a commit that is on its way, so any copy's death may cost a
+    // restart, but only the running one's can cost a write.
+    Tenant& guest = tenant();
+    guest.lost |= guest.runner == this || !guest.is_running();
+  }
+};
+
+namespace {
+
+class Handle : public guest::Guest {
+ public:
+  explicit Handle(GuestProcess& process) : process_(process) {}
+
+  MutableBytes memory() override { return process_.memory; }
+  std::optional<std::vector<guest::PageRange>> take_dirty() override {
+    std::vector<guest::PageRange> ranges;
+    for (const PageNumber page : std::exchange(live().dirty, {}))
+      ranges.push_back({page, page + 1});
+    return ranges;
+  }
+  void pause() override {
+    live().running = false;
+    world().on_handover(process_.name);
+  }
+  void resume() override { live().resume(); }
+  void slow_down(double share) override {
+    if (share > 0) note("a guest was slowed");
+    live().slowing = share;
+    process_.slowed_until = now() + 2s;
+  }
+  std::string save_device_state() override {
+    require(!live().running && !std::exchange(process_.saved, true), "saved out of turn");
+    return process_.devices;
+  }
+  void load_device_state(std::string_view state) override {
+    require(!live().has_run && process_.devices.empty(), "loaded out of turn");
+    process_.devices = state;
+    world().on_handover(process_.name);
+  }
+  bool is_alive() override { return process_.alive; }
+  void destroy() override {
+    require(!process_.running, "promise 2: {} was ended as it ran", process_.name);
+    process_.alive = false;
+  }
+
+ private:
+  GuestProcess& live() {
+    if (!process_.alive) throw Error(Error::kFailed, "the guest {} has died", process_.name);
+    return process_;
+  }
+
+  GuestProcess& process_;
+};
+
+GuestProcess* any_process(const std::function<bool(const GuestProcess&)>& suits) {
+  std::vector<GuestProcess*> some;
+  for (const auto& [directory, process] : processes) {
+    if (process->alive && suits(*process)) some.push_back(process);
+  }
+  return some.empty() ? nullptr : some[world().below(some.size())];
+}
+
+}  // namespace
+
+std::map<std::string, Tenant>& tenants() {
+  static auto* all = new std::map<std::string, Tenant>;
+  return *all;
+}
+
+bool Tenant::is_running() const { return runner != nullptr && runner->running; }
+const Machine& Tenant::machine() const { return runner->machine; }
+
+void end_guests_on(const Machine& machine) {
+  for (const auto& [directory, process] : processes) {
+    if (&process->machine == &machine) process->die();
+  }
+}
+
+void crash_a_guest() {
+  if (GuestProcess* process = any_process([](auto&) { return true; })) process->die();
+}
+
+// Only before its source is paused. No check can see a flip that comes after the last check.
+void flip_a_bit_in_an_arriving_guest() {
+  const auto is_arriving = [](auto& copy) { return !copy.has_run && copy.tenant().is_running(); };
+  if (GuestProcess* process = any_process(is_arriving)) {
+    process->memory[world().below(process->memory.size())] ^= 1;
+    note("a bit flipped in an arriving guest");
+  }
+}
+
+size_t live_guest_processes() {
+  return std::ranges::count_if(processes, [](const auto& entry) { return entry.second->alive; });
+}
+
+}  // namespace gangway::sim
+
+namespace gangway::guest {
+
+std::unique_ptr<Guest> start(const Settings& settings, const proto::GuestDefinition& definition,
+                             const Path& directory, Start how) {
+  const size_t size = definition.memory_bytes();
+  void* memory = mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  auto* process = new sim::GuestProcess{definition.name(),
+                                        sim::machine_named(settings.host),
+                                        {static_cast<uint8_t*>(memory), size},
+                                        how == Start::kBoot};
+  for (size_t page = 0; process->booted && page < size / kPageSize; ++page) {
+    sim::fill_at_random(page::page_at(process->memory, page));
+  }
+  process->work();
+  sim::processes[directory] = process;
+  return std::make_unique<sim::Handle>(*process);
+}
+
+std::unique_ptr<Guest> adopt(const Settings&, const proto::GuestDefinition&,
+                             const Path& directory) {
+  const auto found = sim::processes.find(directory);
+  if (found == sim::processes.end() || !found->second->alive) return nullptr;
+  sim::note(found->second->running ? "a running guest was adopted" : "a paused guest was adopted");
+  return std::make_unique<sim::Handle>(*found->second);
+}
+
+bool writes_to_disk(const proto::GuestDefinition&) { return false; }
+
+}  // namespace gangway::guest

@@ -1,0 +1,37 @@
+// Guests that write to memory, and an observer of them that no daemon can mislead.
+#pragma once
+
+#include "sim/world.h"
+
+namespace gangway::sim {
+
+struct GuestState {
+  std::string memory;
+  std::string devices;
+  bool operator==(const GuestState&) const = default;
+};
+
+struct GuestProcess;
+
+// One guest, wherever its copies are.
+struct Tenant {
+  size_t pages = 0;
+  Duration between_writes{};
+
+  GuestState truth;                 // as the copy that ran last has left it
+  GuestProcess* runner = nullptr;   // that copy
+  std::optional<GuestState> image;  // its state at its last commit
+  bool lost = false;                // a fault has ended the copy that it was entrusted to
+
+  bool is_running() const;
+  const Machine& machine() const;
+};
+
+std::map<std::string, Tenant>& tenants();
+
+void end_guests_on(const Machine& machine);
+void crash_a_guest();
+void flip_a_bit_in_an_arriving_guest();
+size_t live_guest_processes();
+
+}  // namespace gangway::sim

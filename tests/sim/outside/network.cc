@@ -1,0 +1,129 @@
+// Stands in for net/network.cc, net/tls_stream.cc and net/identity.cc. Nothing is encrypted, but
+// everything takes the room that it would. A TlsStream's "session" is its Socket.
+#include "net/network.h"
+
+#include "net/tls_stream.h"
+#include "sim/outside/wire.h"
+
+namespace gangway::net {
+namespace {
+
+using sim::Machine;
+using sim::Process;
+using sim::Socket;
+using sim::world;
+
+constexpr size_t kHandshakeBytes = 2000;  // each way
+
+auto& listeners = *new std::map<const Process*, std::function<void(Socket*)>>;
+
+Identity identity_of(const Machine& machine) {
+  return {machine.name, machine.rack.empty() ? Identity::Role::kControl : Identity::Role::kHost,
+          machine.rack};
+}
+
+Socket& socket_of(const SSL* session) { return *std::bit_cast<Socket*>(session); }
+
+ConnectionPtr connection_over(Socket* socket, const Router& router, Duration patience) {
+  return std::make_shared<Connection>(
+      std::make_unique<TlsStream>(asio::ip::tcp::socket(loop()), std::bit_cast<SSL_CTX*>(socket),
+                                  TlsStream::Side::kClient),
+      router, patience);
+}
+
+}  // namespace
+
+Credentials::Credentials(TlsFiles) : identity_(identity_of(world().current->machine)) {}
+
+Identity peer_identity(const SSL* session) {
+  return identity_of(socket_of(session).peer_machine());
+}
+
+std::string_view name_of(Identity::Role role) {
+  return role == Identity::Role::kHost ? "host" : "control";
+}
+
+// ---- Streams
+
+TlsStream::TlsStream(asio::ip::tcp::socket unused, SSL_CTX* socket, Side)
+    : socket_(std::move(unused)), session_(std::bit_cast<SSL*>(socket)) {}
+
+TlsStream::~TlsStream() { close(); }
+
+Task<> TlsStream::read(MutableBytes into) {
+  while (!into.empty()) {
+    const size_t count = co_await socket_of(session_).receive(into);
+    into = into.subspan(count);
+    bytes_read_ += count;
+  }
+}
+
+void TlsStream::reserve(size_t) {}
+void TlsStream::write(Bytes bytes) { plaintext_ += as_text(bytes); }
+
+bool TlsStream::flush() {
+  if (!socket_of(session_).is_open()) throw Error(Error::kUnknown, "the connection was closed");
+  for (size_t at = 0; at < plaintext_.size(); at += kRecordSize) {
+    const std::string record = plaintext_.substr(at, kRecordSize);
+    bytes_encrypted_ += record.size() + kRecordOverhead;
+    socket_of(session_).send(record, record.size() + kRecordOverhead);
+  }
+  plaintext_.clear();
+  return true;
+}
+
+Task<> TlsStream::drain() {
+  flush();
+  co_return;
+}
+
+TcpInfo TlsStream::tcp_info() { return socket_of(session_).info(); }
+void TlsStream::reset_on_close() {}
+void TlsStream::close() { socket_of(session_).close(); }
+
+// ---- Dialling
+
+Network::Network(Credentials& credentials, std::string address, Duration patience)
+    : credentials_(credentials),
+      address_(std::move(address)),
+      patience_(patience),
+      router_(credentials.identity().rack) {}
+
+void Network::listen() {
+  listeners[world().current] = [this](Socket* socket) {
+    connection_over(socket, router_, patience_)->start();
+  };
+}
+
+Task<ConnectionPtr> Network::dial(std::string, std::string address,
+                                  std::optional<Duration> timeout) {
+  const Machine& here = world().current->machine;
+  const Machine& there = sim::machine_named(address);
+  const Time deadline = now() + timeout.value_or(patience_);
+  for (Time next_try = now(); now() < deadline; co_await sleep(20ms)) {
+    if (now() < next_try) continue;
+    co_await sleep(world().delay(1ms, 50ms));
+    if (!cross(here, there, kPacketHeaders) || !cross(there, here, kPacketHeaders)) {
+      next_try = now() + 1s;
+      continue;
+    }
+    Process* const server = there.daemon;
+    if (!listeners.contains(server)) {
+      throw Error(Error::kUnknown, "connecting to {}: Connection refused", address);
+    }
+    if (server->stopped) {
+      next_try = now() + 100ms;
+      continue;
+    }
+    cross(here, there, kHandshakeBytes);
+    cross(there, here, kHandshakeBytes);
+    const auto [near, far] = Socket::connect(*world().current, *server);
+    world().at(now(), server, [server, far] { listeners.at(server)(far); });
+    const ConnectionPtr connection = connection_over(near, router_, patience_);
+    connection->start();
+    co_return connection;
+  }
+  throw Error(Error::kUnknown, "connecting to {}: no answer", address);
+}
+
+}  // namespace gangway::net

@@ -1,0 +1,121 @@
+// Stands in for store/etcd.cc.
+#include "sim/outside/store.h"
+
+#include "store/gateway.h"
+
+namespace gangway::sim {
+
+Store& the_store() {
+  static auto* store = new Store;
+  return *store;
+}
+
+store::Outcome Store::apply(const store::Transaction& transaction) {
+  require(std::max(transaction.expect.size(), transaction.writes.size()) <= transaction.kMostKeys,
+          "a transaction has too many keys");
+  store::Outcome outcome{.succeeded = true, .revision = revision};
+  for (const auto& [key, expected] : transaction.expect) {
+    outcome.found[key] = entries.contains(key) ? entries[key] : store::Entry{key};
+    outcome.succeeded &= outcome.found[key].revision == expected;
+  }
+  if (!outcome.succeeded) return outcome;
+  for (const auto& [key, value] : transaction.writes) {
+    if (!value && !entries.contains(key)) continue;
+    if (value) observer(key, entries[key].value, *value);
+    history.push_back({entries[key] = {key, value.value_or(""), revision + 1}, !value});
+    if (!value) entries.erase(key);
+  }
+  if (!history.empty()) revision = history.back().entry.revision;
+  for (auto& [process, signal] : watchers) {
+    world().after(world().delay(1ms, 2s), process, [&signal] { signal.notify(); });
+  }
+  return {.succeeded = true, .revision = revision};
+}
+
+}  // namespace gangway::sim
+
+namespace gangway::store {
+namespace {
+
+using sim::the_store;
+using sim::world;
+
+constexpr Duration kTryAgain = 250ms;
+
+bool in_touch(const sim::Machine& machine) {
+  return the_store().has_majority && machine.side == 0 && !machine.mute;
+}
+
+struct Request {
+  Transaction transaction;
+  sim::Process* caller = world().current;
+  std::optional<Outcome> outcome;
+  bool abandoned = false;
+  Signal answered;
+};
+
+void deliver(const std::shared_ptr<Request>& request) {
+  if (!in_touch(request->caller->machine)) {
+    // It may have reached a log, and be committed when a majority is back.
+    if (!world().one_in(8)) world().after(kTryAgain, nullptr, [=] { deliver(request); });
+    return;
+  }
+  const Outcome outcome = the_store().apply(request->transaction);
+  if (outcome.succeeded && !request->transaction.writes.empty() &&
+      (request->abandoned || request->caller->dead)) {
+    sim::note("a transaction took effect after its caller had gone");
+  }
+  world().after(world().delay(1ms, 2s), request->caller, [=] {
+    if (!request->outcome) request->outcome = outcome;
+    request->answered.notify();
+  });
+}
+
+}  // namespace
+
+Gateway::~Gateway() = default;
+struct Gateway::Link {};
+
+Etcd::Etcd(net::Credentials&, const Members&) : watched_(0), hedge_(1, 0) {}
+Etcd::~Etcd() = default;
+
+Task<Outcome> Etcd::transact(Transaction transaction, Duration timeout) {
+  const auto request = std::make_shared<Request>(std::move(transaction));
+  for (const Time deadline = now() + timeout; now() < deadline;) {
+    world().after(world().delay(2ms, 5s), nullptr, [=] { deliver(request); });
+    co_await request->answered.wait(std::min(deadline, now() + kTryAgain));
+    if (request->outcome) co_return *request->outcome;
+  }
+  request->abandoned = true;
+  throw Error(Error::kUnknown, "the store did not answer");
+}
+
+Task<Revision> Etcd::read_all(std::function<void(std::vector<Entry>)> page) {
+  co_await transact({});
+  std::vector<Entry> entries;
+  for (const auto& [key, entry] : the_store().entries) entries.push_back(entry);
+  page(std::move(entries));
+  co_return the_store().revision;
+}
+
+Task<> Etcd::watch(Revision after, Duration silence,
+                   std::function<void(std::vector<Change>)> changes) {
+  Signal& written = the_store().watchers[world().current];
+  const std::vector<Change>& history = the_store().history;
+  for (Time deadline = now() + silence; now() < deadline; co_await written.wait(deadline)) {
+    if (!in_touch(world().current->machine) || after == the_store().revision) continue;
+    if (after + 1 < the_store().compacted) {
+      sim::note("a replica was loaded again after a compaction");
+      throw Error(Error::kNotFound, "compacted");
+    }
+    const auto is_old = [&](const Change& change) { return change.entry.revision <= after; };
+    changes({std::ranges::partition_point(history, is_old), history.end()});
+    after = the_store().revision;
+    deadline = now() + silence;
+  }
+  throw Error(Error::kUnknown, "the store was silent");
+}
+
+Task<std::vector<Etcd::MemberHealth>> Etcd::health() { co_return std::vector<MemberHealth>(); }
+
+}  // namespace gangway::store

@@ -1,0 +1,38 @@
+#pragma once
+
+#include "sim/world.h"
+#include "store/etcd.h"
+
+namespace gangway::sim {
+
+// etcd as its clients may rely on it: one history, which they reach late, twice or not at all. What
+// makes real members behave so is tested with real members, in tests/unit/store.
+struct Store {
+  store::Outcome apply(const store::Transaction& transaction);
+
+  // The records under /gangway/FOLDER/, by name.
+  template <typename Record>
+  std::map<std::string, Record> all(std::string_view folder) const {
+    const std::string prefix = fmt::format("/gangway/{}/", folder);
+    std::map<std::string, Record> records;
+    for (auto at = entries.lower_bound(prefix); at != entries.end(); ++at) {
+      if (!at->first.starts_with(prefix)) break;
+      records[at->first.substr(prefix.size())].ParseFromString(at->second.value);
+    }
+    return records;
+  }
+
+  bool has_majority = true;
+  store::Revision revision = 1;
+  store::Revision compacted = 0;
+  std::map<std::string, store::Entry> entries;
+  std::vector<store::Etcd::Change> history;
+  // Told of each write just before it is made; `before` is empty if the key is absent.
+  std::function<void(const std::string& key, const std::string& before, const std::string& after)>
+      observer;
+  std::map<Process*, Signal> watchers;
+};
+
+Store& the_store();
+
+}  // namespace gangway::sim

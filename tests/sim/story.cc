@@ -1,0 +1,120 @@
+#include "sim/story.h"
+
+#include <spdlog/spdlog.h>
+
+#include "sim/audit.h"
+#include "sim/cluster.h"
+#include "sim/faults.h"
+#include "sim/outside/guests.h"
+#include "sim/outside/store.h"
+#include "sim/outside/wire.h"
+
+namespace gangway::sim {
+namespace {
+
+constexpr Duration kLongestRecovery = 180s;
+
+void build_cluster(uint64_t cap) {
+  for (const char* name : {"c1", "c2", "c3"}) add_machine(name, "");
+  for (const std::string rack : {"r1", "r2", "r3"}) {
+    for (uint64_t host = 0, hosts = 2 + world().below(3); host < hosts; ++host) {
+      add_machine(fmt::format("{}{}", rack, static_cast<char>('a' + host)), rack);
+    }
+  }
+  for (Machine& machine : world().machines) start_daemon(machine, cap);
+}
+
+void await(const std::shared_ptr<const bool>& done, std::string_view what) {
+  require(world().run_until([&] { return *done; }, kLongestRecovery), "no progress: {}", what);
+}
+
+void await_calm() {
+  const Time deadline = now() + kLongestRecovery;
+  for (std::string trouble; !(trouble = unfinished_business()).empty(); world().run_for(500ms)) {
+    require(now() < deadline, "no progress: {}", trouble);
+  }
+}
+
+void create_guests() {
+  api::CreateVms request;
+  for (uint64_t guest = 0, guests = 2 + world().below(7); guest < guests; ++guest) {
+    const std::string name = fmt::format("g{}", guest);
+    Tenant& tenant = tenants()[name];
+    tenant.pages = 16 + world().below(world().one_in(6) ? 600 : 100);
+    tenant.between_writes = std::array{3ms, 30ms, 30ms, 300ms, 300ms}[world().below(5)];
+    api::NewVm& vm = *request.add_vms();
+    vm.set_rack(guest < 2 || !world().one_in(4) ? "r1" : "r2");
+    vm.mutable_definition()->set_name(name);
+    vm.mutable_definition()->set_memory_bytes(tenant.pages * kPageSize);
+    vm.mutable_definition()->set_tenant("tenant");
+    vm.mutable_definition()->set_isolated(world().one_in(8));
+    vm.mutable_definition()->mutable_emulated();
+  }
+  await(give_order([request](drain::Coordinator& coordinator) -> Task<> {
+          co_await coordinator.create_vms(request, "sim");
+        }),
+        "creating the guests");
+  await_calm();
+}
+
+// Whatever an administrator does again is safe, so this may be begun many times.
+Task<> drain_rack(drain::Coordinator& coordinator, api::DrainRequest request, api::Drain& drain) {
+  if (drain.id().empty()) drain = co_await coordinator.start_drain(request, "sim");
+  api::WatchDrain watch;
+  watch.set_id(drain.id());
+  watch.set_wait_ms(1000);
+  for (api::Drain latest; drain.state() != proto::DrainRecord::FINISHED;) {
+    latest = co_await coordinator.watch_drain(watch);
+    if (drain.state() == proto::DrainRecord::FINISHED) co_return;
+    drain = latest;
+    if (drain.safe_to_switch_off()) audit_drained(drain);
+  }
+}
+
+void drain(const std::string& rack, const std::string& to, uint64_t cap, Faults* faults) {
+  api::DrainRequest request;
+  request.add_places(rack);
+  if (!to.empty()) request.add_to(to);
+  request.set_cap_bits_per_second(cap);
+  spdlog::info("draining {} at {}", rack, format_bit_rate(cap));
+  const auto drain = std::make_shared<api::Drain>();
+  const auto done = give_order(
+      [=](drain::Coordinator& coordinator) { return drain_rack(coordinator, request, *drain); });
+  if (faults != nullptr) {
+    faults->begin();
+    world().run_until([&] { return *done; }, world().between(2s, 15s));
+    faults->end();
+    // An order to pause may have been slower than the order to go on.
+    world().run_until([&] { return *done; }, 10s);
+    faults->resume_drains();
+  }
+  world().run_until([&] { return *done; }, kLongestRecovery);
+  require(*done && drain->result() == proto::DrainRecord::DRAINED, "no progress: {}",
+          drain->ShortDebugString());
+  require(faults != nullptr || drain->moves().aborted() == 0, "moves aborted with no fault");
+  audit_resends(*drain, faults == nullptr);
+  await_calm();
+}
+
+}  // namespace
+
+void run_story(uint64_t seed) {
+  world().random.seed(seed);
+  const uint64_t cap = (4 + world().below(world().one_in(4) ? 100 : 10)) * 1'000'000;
+  audit_the_ledger();
+  enforce_cap(cap);
+  build_cluster(cap);
+  create_guests();
+  world().run_for(world().between(0s, 3s));
+
+  Faults faults(cap);
+  const bool calm = world().one_in(8);
+  drain("r1", world().one_in(2) ? "r2" : "", cap, calm ? nullptr : &faults);
+  if (world().one_in(3)) drain("r2", "", cap, calm ? nullptr : &faults);
+  if (world().one_in(4)) {
+    faults.blackout();
+    await_calm();
+  }
+}
+
+}  // namespace gangway::sim

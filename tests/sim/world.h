@@ -1,0 +1,101 @@
+// A whole cluster in one thread, under one seed. README.md says how it fits together.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <random>
+
+#include "base/async.h"
+#include "base/file.h"
+
+namespace gangway::sim {
+
+struct Process;
+
+struct Machine {
+  std::string name;  // also its address
+  std::string rack;  // empty for a control host
+  Process* daemon = nullptr;
+  bool powered = true;
+  int boots = 0;
+  bool disk_full = false;
+  bool disk_damaged = false;  // at some time it has lost or spoiled what it had synced
+  int side = 0;               // of a partition; 0 is with the store
+  bool mute = false;          // what it sends is lost
+
+  std::string boot_id() const { return fmt::format("{}-boot-{}", name, boots); }
+  Path data_dir() const { return Path(name) / "data"; }
+  Path run_dir() const { return Path(name) / "run"; }
+  Path arrivals_log() const { return Path(name) / "arrivals"; }
+  bool reaches(const Machine& other) const {
+    return powered && other.powered && (this == &other || (!mute && side == other.side));
+  }
+};
+
+// One life of a daemon. To kill it is never to run its loop again, so, as with SIGKILL, no
+// destructor runs.
+struct Process {
+  explicit Process(Machine& machine) : machine(machine) {}
+
+  Machine& machine;
+  asio::io_context loop{BOOST_ASIO_CONCURRENCY_HINT_UNSAFE};
+  bool dead = false;
+  bool stopped = false;
+  std::deque<std::function<void()>> postponed;  // while it is stopped
+};
+
+class World {
+ public:
+  using Alarm = std::pair<Time, uint64_t>;
+
+  // Runs `event` as part of a process, followed by all that this wakes in it; or, if that is null,
+  // as part of the world outside.
+  Alarm at(Time when, Process* process, std::function<void()> event);
+  Alarm after(Duration delay, Process* process, std::function<void()> event) {
+    return at(time + delay, process, std::move(event));
+  }
+  void cancel(const Alarm& alarm) { events_.erase(alarm); }
+  // Returns whether the condition came true in time.
+  bool run_until(const std::function<bool()>& condition, Duration longest);
+  void run_for(Duration duration);
+  void resume(Process& process);
+
+  uint64_t below(uint64_t limit) { return random() % limit; }
+  bool one_in(uint64_t odds) { return odds != 0 && below(odds) == 0; }
+  Duration between(Duration least, Duration most) {
+    return least + Duration(below((most - least).count() + 1));
+  }
+  // Mostly about `usual`; while the weather is rough, now and then up to `worst`.
+  Duration delay(Duration usual, Duration worst) {
+    return one_in(hiccup_odds) ? between(usual, worst) : between(usual / 4, 2 * usual);
+  }
+
+  Time time{1h};
+  std::mt19937_64 random;
+  uint64_t hiccup_odds = 0;    // 0: never
+  Process* current = nullptr;  // whose code is running
+  std::deque<Machine> machines;
+  std::function<void(const std::string& guest)> on_handover = [](const std::string&) {};
+  std::map<std::string, uint64_t> seen;  // how often each path was taken
+
+ private:
+  void run_event(Process* process, std::function<void()> event);
+
+  std::map<Alarm, std::pair<Process*, std::function<void()>>> events_;
+  uint64_t last_event_ = 0;
+};
+
+World& world();
+Machine& machine_named(std::string_view name);
+
+// Counts a path, for the test that rare ones do run.
+inline void note(const std::string& path) { ++world().seen[path]; }
+
+// A promise is broken: says so and ends the run.
+[[noreturn]] void violation(std::string_view text);
+template <typename... Args>
+void require(bool holds, fmt::format_string<Args...> otherwise, Args&&... args) {
+  if (!holds) violation(fmt::format(otherwise, std::forward<Args>(args)...));
+}
+
+}  // namespace gangway::sim

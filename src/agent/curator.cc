@@ -117,9 +117,13 @@ Task<> Curator::attend_once() {
   const bool distrust = distrust_;
   const proto::Duties duties = co_await clerk_.ledger().duties();
   if (distrust) distrust_ = false;
-  if (!duties.open_gangs().empty()) last_gang_ = now();
 
   const size_t held_before = std::exchange(held_, {}).size();
+  const auto finished_before = std::exchange(finished_gangs_, {});
+  for (const auto& log : logs) {
+    if (!finished_before.contains(log->gang())) last_gang_ = now();
+    if (!names(duties.open_gangs(), log->gang())) finished_gangs_.insert(log->gang());
+  }
   std::set<Key> still_suspect;
   for (const proto::GuestRecord& record : duties.guests()) {
     const proto::Image& image = record.image();
@@ -203,10 +207,9 @@ Task<> Curator::reclaim(std::vector<std::shared_ptr<vault::Log>> logs,
 Task<> Curator::scrub_forever() {
   for (Time scrubbed = now();;) {
     co_await sleep(kRestWhileYoung);
-    if (vault_.logs().empty() && held_.empty()) continue;
-    if (!member_.view().gangs().empty()) {
-      last_gang_ = now();
-      wake();  // more images are being committed
+    const auto may_gain_images = [&](auto& log) { return !finished_gangs_.contains(log->gang()); };
+    if (std::ranges::any_of(vault_.logs(), may_gain_images)) {
+      wake();
       co_await sleep(200ms);
     }
     if (now() > last_gang_ + kYoung && now() < scrubbed + kRestWhenOld) continue;

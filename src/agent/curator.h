@@ -41,6 +41,7 @@ class Curator {
   bool distrust_ = false;
   Signal waking_;
   std::vector<proto::Image> held_;
+  std::set<std::string> finished_gangs_;  // of the logs here: held_ has all their images
   std::set<Key> suspect_;
   std::map<vault::LogId, std::set<uint64_t>> trimmed_for_;  // those manifests
   uint64_t reclaimed_ = 0;  // times that frames have been given back

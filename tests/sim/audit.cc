@@ -170,14 +170,20 @@ void audit_drained(const api::Drain& drain) {
   }
 }
 
-void audit_resends(const api::Drain& drain, bool undisturbed) {
+void audit_resends(const api::Drain& drain, Time began, bool undisturbed) {
   const auto [arrived, kept] = count_duplicates(drain.id());
   require(!undisturbed || arrived == 0, "promise 5: {} pages crossed again, with no fault",
           arrived);
   require(drain.resent() <= arrived, "promise 5: {} resends reported, but only {} happened",
           drain.resent(), arrived);
-  require(drain.resent() >= kept || drain.uncounted_racks_size() > 0,
-          "promise 5: {} resends reported, but {} happened", drain.resent(), kept);
+  // A crossing is recorded on two hosts of its rack, and goes uncounted only if both have been out.
+  std::map<std::string, int> hosts_out;
+  bool is_exact = drain.uncounted_racks().empty();
+  for (const Machine& machine : world().machines) {
+    is_exact &= machine.rack.empty() || machine.out_until < began || ++hosts_out[machine.rack] < 2;
+  }
+  require(drain.resent() >= kept || !is_exact, "promise 5: {} resends reported, but {} happened",
+          drain.resent(), kept);
   if (drain.resent() > 0) note("a page was resent, and counted");
 }
 

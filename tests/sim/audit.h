@@ -18,6 +18,6 @@ std::string unfinished_business();
 void audit_drained(const api::Drain& drain);
 
 // Compares a finished drain's count of resends with the hosts' logs of arrivals.
-void audit_resends(const api::Drain& drain, bool undisturbed);
+void audit_resends(const api::Drain& drain, Time began, bool undisturbed);
 
 }  // namespace gangway::sim

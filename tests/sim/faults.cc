@@ -90,11 +90,13 @@ void Faults::undo_after(Duration length, std::function<void()> undo) {
 
 void Faults::strike(Machine& target) {
   const Duration length = world().between(10ms, world().one_in(2) ? 1s : 8s);
+  const int kind = kinds_[world().below(kinds_.size())];
+  if (kind <= kCorrupt) target.out_until = std::max(target.out_until, now() + length);
   const auto say = [&](std::string_view what) {
     spdlog::info("FAULT: {}: {}, for {}", what, target.name, format_duration(length));
     note(fmt::format("fault: {}", what));
   };
-  switch (kinds_[world().below(kinds_.size())]) {
+  switch (kind) {
     case kKill:
       say("kill");
       kill_daemon(target);
@@ -161,6 +163,7 @@ void Faults::cut_off(Machine& target, Duration length) {
   for (Machine& machine : world().machines) {
     if (&machine != &target && !(whole_rack && machine.rack == target.rack)) continue;
     machine.side = side;
+    machine.out_until = std::max(machine.out_until, now() + length);
     undo_after(length,
                [&machine, side] { machine.side = machine.side == side ? 0 : machine.side; });
   }

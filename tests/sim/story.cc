@@ -77,6 +77,7 @@ void drain(const std::string& rack, const std::string& to, uint64_t cap, Faults*
   if (!to.empty()) request.add_to(to);
   request.set_cap_bits_per_second(cap);
   spdlog::info("draining {} at {}", rack, format_bit_rate(cap));
+  const Time began = now();
   const auto drain = std::make_shared<api::Drain>();
   const auto done = give_order(
       [=](drain::Coordinator& coordinator) { return drain_rack(coordinator, request, *drain); });
@@ -92,7 +93,7 @@ void drain(const std::string& rack, const std::string& to, uint64_t cap, Faults*
   require(*done && drain->result() == proto::DrainRecord::DRAINED, "no progress: {}",
           drain->ShortDebugString());
   require(faults != nullptr || drain->moves().aborted() == 0, "moves aborted with no fault");
-  audit_resends(*drain, faults == nullptr);
+  audit_resends(*drain, began, faults == nullptr);
   await_calm();
 }
 

@@ -20,6 +20,7 @@ struct Machine {
   int boots = 0;
   bool disk_full = false;
   bool disk_damaged = false;  // at some time it has lost or spoiled what it had synced
+  Time out_until;             // it was last off, or out of reach, until then
   int side = 0;               // of a partition; 0 is with the store
   bool mute = false;          // what it sends is lost
 

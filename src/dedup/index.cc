@@ -22,13 +22,12 @@ std::vector<uint16_t> deal_shares(const std::vector<std::string>& hosts) {
   return owners;
 }
 
-Index::Entry Index::claim(page::Name name, Host claimant, std::optional<Entry> failed) {
+std::optional<Index::Entry> Index::claim(page::Name name, Host claimant,
+                                         std::optional<Entry> failed) {
   Entry& entry = entries_[name];
-  // A host claims only what it lacks, so an entry that names it has failed too.
-  if (entry.holder == 0 || entry.holder == claimant || entry == failed) {
-    entry = {claimant, static_cast<uint16_t>(entry.generation + 1)};
-  }
-  return entry;
+  if (entry.holder != 0 && entry != failed) return entry;
+  entry = {claimant, static_cast<uint16_t>(entry.generation + 1)};
+  return std::nullopt;
 }
 
 void Index::announce(page::Name name, Host holder, bool stored) {

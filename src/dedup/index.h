@@ -52,8 +52,9 @@ class Index {
     bool operator==(const Entry&) const = default;
   };
 
-  // The page is the claimant's to bring if the entry that is returned names it.
-  Entry claim(page::Name name, Host claimant, std::optional<Entry> failed = {});
+  // Who has the page; or nothing, if it is now the claimant's to bring. A claimant can be told that
+  // it has the page itself, as when it has lost its disk, and should then ask its mirror.
+  std::optional<Entry> claim(page::Name name, Host claimant, std::optional<Entry> failed = {});
 
   // For filling a share. A stored page is a better answer than one that a guest may overwrite.
   void announce(page::Name name, Host holder, bool stored);

@@ -36,12 +36,12 @@ Task<proto::Answers> Server::claim(const proto::Claim& request, const std::strin
   for (int i = 0; i < request.names_size(); ++i) {
     std::optional<Index::Entry> failed;
     if (again) failed = {failed_holder, static_cast<uint16_t>(request.generations(i))};
-    const Index::Entry entry = index_.claim(request.names(i), asker, failed);
-    if (entry.holder != asker && listed_as[entry.holder] == 0) {
-      reply.add_holders(hosts_[entry.holder - 1]);
-      listed_as[entry.holder] = reply.holders_size();
+    const std::optional<Index::Entry> entry = index_.claim(request.names(i), asker, failed);
+    if (entry && listed_as[entry->holder] == 0) {
+      reply.add_holders(hosts_[entry->holder - 1]);
+      listed_as[entry->holder] = reply.holders_size();
     }
-    reply.add_answers(entry.holder == asker ? 0 : listed_as[entry.holder] << 16 | entry.generation);
+    reply.add_answers(entry ? listed_as[entry->holder] << 16 | entry->generation : 0);
   }
   co_return reply;
 }

@@ -62,8 +62,10 @@ void Curator::wake(bool distrust) {
 
 Task<> Curator::restore(guest::Copy& copy, proto::Image image) {
   ++restoring_;
-  const auto error = co_await attempt(fill(copy, std::move(image)));
+  const auto error = co_await attempt(fill(copy, image));
   --restoring_;
+  suspect_.insert({image.log(), image.manifest()});  // what was mended on the way is not synced yet
+  wake();
   if (error) throw Error(*error);
 }
 

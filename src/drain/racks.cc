@@ -172,6 +172,9 @@ void Racks::call_roll(const std::string& rack) {
     const auto heard = std::ranges::find(link.heard_hosts, host, &proto::HostHealth::name);
     if (heard != link.heard_hosts.end()) {
       hosts_[host].disk_free = heard->disk_free_bytes();
+      // It may have been back before it was missed.
+      const std::string boot_id = std::exchange(hosts_[host].boot_id, heard->boot_id());
+      if (!boot_id.empty() && boot_id != heard->boot_id()) links_[rack].upset = now();
       mark(host, Health::kLive);
     } else if (link.settled || link.given_up) {
       mark(host, Health::kAway);

@@ -43,6 +43,7 @@ class Racks {
     Presence presence = kUnknown;
     Time since;
     uint64_t disk_free = 0;
+    std::string boot_id;
   };
   const Health& health(const std::string& host) const { return value_at(hosts_, host); }
   bool live(const std::string& host) const { return health(host).presence == Health::kLive; }

@@ -152,7 +152,8 @@ std::string unfinished_business() {
     if (!record.has_image()) continue;
     if (record.image().hosts_size() != 2) return name + " has not two copies of its image";
     for (const std::string& host : record.image().hosts()) {
-      if (saved_image(machine_named(host), record.image()) == tenant.image) continue;
+      const Machine& machine = machine_named(host);
+      if (machine.powered && saved_image(machine, record.image()) == tenant.image) continue;
       return fmt::format("the image of {} on {} is not whole", name, host);
     }
   }

@@ -113,7 +113,7 @@ void cut_power(Machine& machine) {
 }
 
 void restore_power(Machine& machine) {
-  if (std::exchange(machine.powered, true)) return;
+  if (machine.out_until == Time::max() || std::exchange(machine.powered, true)) return;
   ++machine.boots;
   std::filesystem::remove(off_marker(machine));
 }

@@ -144,6 +144,13 @@ void Faults::strike(Machine& target) {
 
 void Faults::lose_power(Machine& target, Duration length) {
   cut_power(target);
+  const auto hosts = std::ranges::count(world().machines, target.rack, &Machine::rack);
+  if (hosts > 2 && world().one_in(4) && !std::exchange(disk_damaged_, true)) {
+    spdlog::info("FAULT: it never comes back");
+    note("fault: machine gone for good");
+    target.out_until = Time::max();
+    return;
+  }
   if (!target.rack.empty() && world().one_in(2) && !std::exchange(disk_damaged_, true)) {
     const bool empty = world().one_in(2);
     spdlog::info("FAULT: its disk comes back {}", empty ? "empty" : "old");

@@ -20,7 +20,25 @@ namespace {
 
 // A thousand seeds that miss one of these have not tested what they are thought to.
 constexpr std::array kRarePaths = {
+    "a copy of an image was made again",
     "a guest resumed at its source",
+    "a guest was rebooted",
+    "a guest was restored",
+    "a guest was slowed",
+    "a loss of power dropped unsynced writes",
+    "a move was aborted: CANCELLED",
+    "a move was aborted: NO_ROOM",
+    "a move was aborted: PAUSE",
+    "a page crossed as a delta",
+    "a page was resent, and counted",
+    "a paused guest was adopted",
+    "a rack's lead was replaced",
+    "a replica was loaded again after a compaction",
+    "a transaction took effect after its caller had gone",
+    "an uplink was over 80% full",
+    "pages were lost in flight",
+    "the coordinator was replaced",
+    "the sweep found a missed write",
 };
 
 class WhoAndWhen : public spdlog::custom_flag_formatter {

@@ -5,6 +5,7 @@
 #include "sim/audit.h"
 #include "sim/cluster.h"
 #include "sim/faults.h"
+#include "sim/outside/disk.h"
 #include "sim/outside/guests.h"
 #include "sim/outside/store.h"
 #include "sim/outside/wire.h"
@@ -35,13 +36,13 @@ void await_calm() {
   }
 }
 
-void create_guests() {
+void create_guests(bool large) {
   api::CreateVms request;
   for (uint64_t guest = 0, guests = 2 + world().below(7); guest < guests; ++guest) {
     const std::string name = fmt::format("g{}", guest);
     Tenant& tenant = tenants()[name];
-    tenant.pages = 16 + world().below(world().one_in(6) ? 600 : 100);
-    tenant.between_writes = std::array{3ms, 30ms, 30ms, 300ms, 300ms}[world().below(5)];
+    tenant.pages = 16 + world().below(large || world().one_in(8) ? 600 : 100);
+    tenant.between_writes = std::array{2ms, 10ms, 30ms, 100ms, 300ms, 300ms}[world().below(6)];
     api::NewVm& vm = *request.add_vms();
     vm.set_rack(guest < 2 || !world().one_in(4) ? "r1" : "r2");
     vm.mutable_definition()->set_name(name);
@@ -90,9 +91,19 @@ void drain(const std::string& rack, const std::string& to, uint64_t cap, Faults*
     faults->resume_drains();
   }
   world().run_until([&] { return *done; }, kLongestRecovery);
+  // Faults can make a guest overrun its pause so often that it is refused, with that reason. Asked
+  // again when they are over, the drain must finish.
+  const auto overran = [](auto& refusal) {
+    return refusal.reason().find("--max-pause") != std::string::npos;
+  };
+  if (*done && faults != nullptr && !drain->refusals().empty() &&
+      std::ranges::all_of(drain->refusals(), overran)) {
+    note("a guest was refused for its pauses, and moved later");
+    await_calm();
+    return sim::drain(rack, to, cap, nullptr);
+  }
   require(*done && drain->result() == proto::DrainRecord::DRAINED, "no progress: {}",
           drain->ShortDebugString());
-  require(faults != nullptr || drain->moves().aborted() == 0, "moves aborted with no fault");
   audit_resends(*drain, began, faults == nullptr);
   await_calm();
 }
@@ -101,17 +112,21 @@ void drain(const std::string& rack, const std::string& to, uint64_t cap, Faults*
 
 void run_story(uint64_t seed) {
   world().random.seed(seed);
-  const uint64_t cap = (4 + world().below(world().one_in(4) ? 100 : 10)) * 1'000'000;
+  const bool crowded = world().one_in(3);  // so that the cap is what holds the drain back
+  const uint64_t cap = (2 + world().below(crowded ? 4 : 40)) * 1'000'000;
   audit_the_ledger();
   enforce_cap(cap);
   build_cluster(cap);
-  create_guests();
+  write_back_now_and_then();
+  create_guests(crowded);
   world().run_for(world().between(0s, 3s));
 
   Faults faults(cap);
   const bool calm = world().one_in(8);
   drain("r1", world().one_in(2) ? "r2" : "", cap, calm ? nullptr : &faults);
   if (world().one_in(3)) drain("r2", "", cap, calm ? nullptr : &faults);
+  require(!calm || !world().seen.contains("a move was aborted: FAULT"),
+          "a move failed for nothing");
   if (world().one_in(4)) {
     faults.blackout();
     await_calm();

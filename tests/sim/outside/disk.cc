@@ -52,6 +52,13 @@ bool is_full() {
 
 std::string synced_content(const Path& file) { return synced[inode_of(file)]; }
 
+void write_back_now_and_then() {
+  for (const Machine& machine : world().machines) {
+    for (const Path& file : files_of(machine)) synced[inode_of(file)] = read_file(file);
+  }
+  world().after(30s, nullptr, write_back_now_and_then);
+}
+
 void drop_unsynced_writes(const Machine& machine) {
   for (const Path& file : files_of(machine)) {
     // Some of it may have reached the disk all the same.

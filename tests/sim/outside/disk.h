@@ -8,6 +8,7 @@ namespace gangway::sim {
 // What a file in a data directory would hold after a loss of power.
 std::string synced_content(const Path& file);
 
+void write_back_now_and_then();  // as a kernel does, unasked
 void drop_unsynced_writes(const Machine& machine);
 void wipe_disk(Machine& machine);
 void flip_stored_bits(Machine& machine, int count);

@@ -120,7 +120,7 @@ Task<> Curator::attend_once() {
   const proto::Duties duties = co_await clerk_.ledger().duties();
   if (distrust) distrust_ = false;
 
-  const size_t held_before = std::exchange(held_, {}).size();
+  held_.clear();
   const auto finished_before = std::exchange(finished_gangs_, {});
   for (const auto& log : logs) {
     if (!finished_before.contains(log->gang())) last_gang_ = now();
@@ -136,7 +136,6 @@ Task<> Curator::attend_once() {
       still_suspect.insert(key);
     }
   }
-  if (held_.size() > held_before) last_gang_ = now();  // a short one can pass unseen
   suspect_ = still_suspect;
   std::optional<Error> failure;
   for (const proto::GuestRecord& record : duties.guests()) {

@@ -25,3 +25,17 @@ An isolated tenant's name goes into the key, which is all that isolation takes.
 
 **A wrong start.** The first plan was to key the index by name and fall back to full digests after a
 mismatch. That needs a second index, or the colliding page crosses once for each guest that has it.
+
+**Two bugs, found by an audit that counted one page twice** in about sixty drains with 4-byte names.
+Both came from borrowing: a loan says "the page called `n` was put there", and after a collision the
+namesake is what is there.
+
+- A page that had crossed under its first name was hidden by its namesake, was not found under its
+  second, and crossed again.
+- Worse, and found only by thinking the first one through: a guest that wanted the namesake got it
+  from the loan, rightly, but its image pointed at the stored page of that name, which was the other
+  one. The guest was correct and its saved image was not.
+
+Each stored page now keeps half of its tag, and a loan must match that too, which mends both. A search
+under a page's former names was built for the first, and removed when it turned out that with this
+check only one content is ever bound to a name.

@@ -74,7 +74,9 @@ Task<> Gathering::take_turn() {
     }
   }
   Group both;
-  if (!stocked.empty()) both.start(take_from_stock(std::move(stocked)));
+  for (const State state : {State::kWanted, State::kExpected}) {
+    if (Which some = those(stocked, state); !some.empty()) both.start(take_from_stock(std::move(some)));
+  }
   if (!damaged.empty()) both.start(replace_damaged(std::move(damaged)));
   if (!absent.empty()) {
     both.start(rack_wide ? claim_and_get(std::move(absent), std::nullopt, Origin::kCore)
@@ -83,23 +85,18 @@ Task<> Gathering::take_turn() {
   co_await both.join();
 }
 
+// An image lies in one log, so what comes from anywhere else is stored there too.
 Task<> Gathering::take_from_stock(Which which) {
-  // An image lies in one log, so what comes from anywhere else is stored there too.
-  Group kinds;
-  for (const State state : {State::kWanted, State::kExpected}) {
-    kinds.start([this, some = those(which, state), store = state == State::kExpected]() -> Task<> {
-      for (Pages& pages : co_await supply_.stock().read(errand_.names, some, errand_.namer,
-                                                        errand_.priority, result_.disturbed)) {
-        result_.found_on_host += pages.size();
-        // The own log may have failed, and another have had the page.
-        const bool stored = !store && std::ranges::all_of(pages.which, [&](uint32_t i) {
-          return supply_.stock().own_location(errand_.names[i]) == stored_at_[i];
-        });
-        co_await place(std::move(pages), stored ? std::nullopt : std::optional(Origin::kRack));
-      }
-    });
+  Stock& stock = supply_.stock();
+  const auto is_stored = [&](uint32_t i) {
+    return stored_at_[i] && stored_at_[i] == stock.own_location(errand_.names[i]);
+  };
+  for (Pages& pages : co_await stock.read(errand_.names, std::move(which), 
+                                          errand_.namer, errand_.priority, result_.disturbed)) {
+    result_.found_on_host += pages.size();
+    const bool stored = std::ranges::all_of(pages.which, is_stored);
+    co_await place(std::move(pages), stored ? std::nullopt : std::optional(Origin::kRack));
   }
-  co_await kinds.join();
 }
 
 // The index would say that they are this host's to bring, though its mirror may have them.
@@ -251,7 +248,7 @@ Task<> Gathering::place(Pages pages, std::optional<Origin> store_as, std::functi
 
   Stock& stock = supply_.stock();
   const vault::Extent extent = frame ? writer->append(*frame, std::move(kept)) : vault::Extent();
-  if (frame && sharing_) stock.add(writer->log(), extent, label, true);
+  if (frame && sharing_) stock.add_own(writer->log(), extent, label, pages.hashes);
   for (size_t k = 0; k < pages.size(); ++k) {
     const uint32_t i = pages.which[k];
     const page::Name name = errand_.names[i];

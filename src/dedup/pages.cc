@@ -5,11 +5,12 @@
 namespace gangway::dedup {
 
 Pages Pages::verify(Buffer bytes, Which which, std::span<const page::Name> names,
-                    const page::Namer& namer) {
+                    const page::Namer& namer, std::span<const uint64_t> tags) {
   std::vector<page::Hashes> hashes = page::hash_pages(bytes.span());
   size_t good = 0;
   for (size_t i = 0; i < which.size(); ++i) {
     if (which[i] >= names.size() || namer(hashes[i].digest) != names[which[i]]) continue;
+    if (!tags.empty() && tags[i] != 0 && tags[i] != hashes[i].tag.low) continue;
     if (good != i) {
       page::copy_page(page::page_at(bytes.span(), i), page::page_at(bytes.span(), good));
       hashes[good] = hashes[i];

@@ -15,9 +15,10 @@ struct Pages {
   Which which;
   Buffer packed;  // `bytes` compressed, if they came that way
 
-  // Keeps those of `bytes` that are what `which` says. Any thread.
+  // Keeps those of `bytes` that are what `which` says, and have the low half of a tag where one
+  // other than 0 is given. Any thread.
   static Pages verify(Buffer bytes, Which which, std::span<const page::Name> names,
-                      const page::Namer& namer);
+                      const page::Namer& namer, std::span<const uint64_t> tags = {});
   // The same for pages that came compressed. Throws Error::kCorrupt.
   static Pages unpack(Buffer packed, Which which, std::span<const page::Name> names,
                       const page::Namer& namer);

@@ -23,28 +23,33 @@ Service::Service(vault::Vault& vault, rack::Member& member, const Path& arrivals
 }
 
 void Service::route(net::Router& router) {
-  router.on<proto::Claim>(Allow::kOwnRack, [this](auto& request, Call& call) -> Task<proto::Answers> {
-    const auto held = co_await supply(request.gang());
-    co_return co_await held->server().claim(request, call.caller().name);
-  });
-  router.on<proto::Collect>(Allow::kOwnRack, [this](auto& request, Call&) -> Task<proto::Collected> {
-    const auto held = co_await supply(request.gang());
-    co_await neighbours_.agree_on(request.view());
-    co_return held->collect(request);
-  });
-  router.on<proto::Fetch>(Allow::kOwnRack, [this](auto& request, Call& call) -> Task<proto::Fetched> {
-    const auto held = co_await supply(request.gang());
-    auto reply = co_await held->fetch(request);
-    call.reply_payload = std::move(reply.payload);
-    co_return std::move(reply.body);
-  });
-  router.on<proto::ListCrossings>(Allow::kOwnRack, [this](auto& request, Call&) -> Task<proto::Crossings> {
-    co_return (co_await supply(request.gang()))->stock().crossings(request);
-  });
-  router.on<proto::TallyHost>(Allow::kOwnRack, [this](auto& request, Call& call) -> Task<proto::TallyReply> {
-    member_.require_lead(call);
-    co_return co_await tally(neighbours_, request.tally().gang(), request.view());
-  });
+  router.on<proto::Claim>(Allow::kOwnRack,
+                          [this](auto& request, Call& call) -> Task<proto::Answers> {
+                            const auto held = co_await supply(request.gang());
+                            co_return co_await held->server().claim(request, call.caller().name);
+                          });
+  router.on<proto::Collect>(Allow::kOwnRack,
+                            [this](auto& request, Call&) -> Task<proto::Collected> {
+                              const auto held = co_await supply(request.gang());
+                              co_await neighbours_.agree_on(request.view());
+                              co_return held->collect(request);
+                            });
+  router.on<proto::Fetch>(Allow::kOwnRack,
+                          [this](auto& request, Call& call) -> Task<proto::Fetched> {
+                            const auto held = co_await supply(request.gang());
+                            auto reply = co_await held->fetch(request);
+                            call.reply_payload = std::move(reply.payload);
+                            co_return std::move(reply.body);
+                          });
+  router.on<proto::ListCrossings>(
+      Allow::kOwnRack, [this](auto& request, Call&) -> Task<proto::Crossings> {
+        co_return (co_await supply(request.gang()))->stock().crossings(request);
+      });
+  router.on<proto::TallyHost>(
+      Allow::kOwnRack, [this](auto& request, Call& call) -> Task<proto::TallyReply> {
+        member_.require_lead(call);
+        co_return co_await tally(neighbours_, request.tally().gang(), request.view());
+      });
 }
 
 Task<std::shared_ptr<Supply>> Service::supply(std::string gang) {
@@ -69,7 +74,7 @@ Task<std::shared_ptr<Supply>> Service::supply(std::string gang) {
 Task<> Service::note_mirrored(std::shared_ptr<vault::Log> log, vault::Extent extent,
                               vault::Frame::Label label) {
   const auto held = co_await supply(log->gang());
-  if (held->gang().dedup() == proto::Gang::RACK) held->stock().add(log, extent, label, false);
+  if (held->gang().dedup() == proto::Gang::RACK) held->stock().add_other(log, extent, label);
 }
 
 Task<> Service::close_finished_gangs() {

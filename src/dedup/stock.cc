@@ -53,19 +53,25 @@ uint32_t Stock::lender_number(const std::shared_ptr<guest::Copy>& copy) {
   return lenders_.size();
 }
 
-void Stock::add(const std::shared_ptr<vault::Log>& log, vault::Extent extent,
-                const vault::Frame::Label& label, bool own) {
-  if (label.origin != vault::Origin::kRack) {
-    crossings_.push_back({log->id() + extent.bits, label.origin, label.names});
+void Stock::note_crossing(const vault::Log& log, vault::Extent extent,
+                          const vault::Frame::Label& label) {
+  if (label.origin == vault::Origin::kRack) return;
+  crossings_.push_back({log.id() + extent.bits, label.origin, label.names});
+}
+
+void Stock::add_own(const std::shared_ptr<vault::Log>& log, vault::Extent extent,
+                    const vault::Frame::Label& label, std::span<const page::Hashes> hashes) {
+  note_crossing(*log, extent, label);
+  own_log_ = log;
+  for (const page::Name name : label.names) own_.prefetch(name);
+  for (size_t slot = 0; slot < label.names.size(); ++slot) {
+    own_[label.names[slot]] = {vault::Location::in(extent, slot), {}, hashes[slot].tag.low};
   }
-  if (own) {
-    own_log_ = log;
-    for (const page::Name name : label.names) own_.prefetch(name);
-    for (size_t slot = 0; slot < label.names.size(); ++slot) {
-      own_[label.names[slot]].location = vault::Location::in(extent, slot);
-    }
-    return;
-  }
+}
+
+void Stock::add_other(const std::shared_ptr<vault::Log>& log, vault::Extent extent,
+                      const vault::Frame::Label& label) {
+  note_crossing(*log, extent, label);
   const auto known = std::ranges::find(other_logs_, log, &OtherLog::log);
   OtherLog& other = known != other_logs_.end() ? *known : other_logs_.emplace_back(OtherLog{log});
   for (const page::Name name : label.names) other.pages.prefetch(name);
@@ -148,6 +154,7 @@ Task<std::vector<Pages>> Stock::read(std::span<const page::Name> names, Which wh
 Task<> Stock::read_loans(Reading& reading, Which which) {
   std::map<uint32_t, std::shared_ptr<guest::Copy>> lenders;  // keeps their memory mapped
   std::vector<Bytes> sources;
+  std::vector<uint64_t> stored_tags;
   Which copied;
   for (const uint32_t i : which) {
     const Loan loan = *find_loan(reading.names[i]);
@@ -155,13 +162,15 @@ Task<> Stock::read_loans(Reading& reading, Which which) {
     if (!lender) lender = lenders_[loan.lender - 1].lock();
     if (!lender || lender->retired()) continue;
     sources.emplace_back(page::page_at(lender->memory(), loan.page));
+    const Own* own = own_.find(reading.names[i]);
+    stored_tags.push_back(own != nullptr ? own->tag : 0);
     copied.push_back(i);
   }
   const auto copy_and_hash = [&] {
     const Buffer bytes(sources.size() * kPageSize);
     for (size_t k = 0; k < sources.size(); ++k)
       page::copy_page(sources[k], page::page_at(bytes.span(), k));
-    return Pages::verify(bytes, copied, reading.names, reading.namer);
+    return Pages::verify(bytes, copied, reading.names, reading.namer, stored_tags);
   };
   for (const uint32_t i :
        reading.keep(co_await compute().run(copy_and_hash, reading.priority), which)) {

@@ -17,9 +17,11 @@ class Stock {
   // Makes known the pages of a guest that runs here. Before anything else is called.
   Task<> borrow_from(std::shared_ptr<guest::Copy> copy, page::Namer namer);
 
-  // Makes known a frame's pages. `own` is for the log that this host is writing now.
-  void add(const std::shared_ptr<vault::Log>& log, vault::Extent extent,
-           const vault::Frame::Label& label, bool own);
+  // Makes known the pages of a frame of the log that this host is writing now, or of any other.
+  void add_own(const std::shared_ptr<vault::Log>& log, vault::Extent extent,
+               const vault::Frame::Label& label, std::span<const page::Hashes> hashes);
+  void add_other(const std::shared_ptr<vault::Log>& log, vault::Extent extent,
+                 const vault::Frame::Label& label);
   // Notes that a page of the own log has been put in a guest.
   void note_placed(page::Name name, const std::shared_ptr<guest::Copy>& copy, PageNumber page);
 
@@ -30,6 +32,7 @@ class Stock {
   void disown(page::Name name);                   // the own log's copy is damaged
 
   // Those of `which` that it really has. It forgets the others, and sets `damaged` if a log failed.
+  // Where the own log has a page of that name, it is that very page and not a namesake.
   Task<std::vector<Pages>> read(std::span<const page::Name> names, Which which,
                                 const page::Namer& namer, Priority priority, bool& damaged);
 
@@ -44,6 +47,7 @@ class Stock {
   struct Own {
     vault::Location location;
     Loan loan;
+    uint64_t tag = 0;  // half of it: images will say that what is borrowed is what is stored
   };
   struct OtherLog {
     std::shared_ptr<vault::Log> log;
@@ -57,6 +61,7 @@ class Stock {
   struct Reading;
 
   uint32_t lender_number(const std::shared_ptr<guest::Copy>& copy);
+  void note_crossing(const vault::Log& log, vault::Extent extent, const vault::Frame::Label& label);
   Loan* find_loan(page::Name name);
   std::pair<vault::Log*, vault::Location> find_stored(page::Name name);
   void forget_stored(page::Name name, const vault::Log* log);

@@ -11,7 +11,11 @@ namespace gangway::dedup {
 
 Supply::Supply(proto::Gang gang, vault::Vault& vault, rack::Member& member, Neighbours& neighbours,
                Arrivals& arrivals)
-    : gang_(std::move(gang)), vault_(vault), member_(member), neighbours_(neighbours), arrivals_(arrivals) {}
+    : gang_(std::move(gang)),
+      vault_(vault),
+      member_(member),
+      neighbours_(neighbours),
+      arrivals_(arrivals) {}
 
 Task<> Supply::start(std::vector<std::shared_ptr<guest::Copy>> residents) {
   if (gang_.dedup() == proto::Gang::OFF) co_return;
@@ -19,7 +23,7 @@ Task<> Supply::start(std::vector<std::shared_ptr<guest::Copy>> residents) {
   for (const auto& log : vault_.logs()) {
     if (log->gang() != gang_.id()) continue;
     try {
-      for (const auto& [extent, label] : co_await log->list()) stock_.add(log, extent, label, false);
+      for (const auto& [extent, label] : co_await log->list()) stock_.add_other(log, extent, label);
     } catch (const Error& error) {
       spdlog::debug("listing a log: {}", error.what());  // as when it has no frame on disk yet
     }
@@ -96,9 +100,12 @@ Task<net::WithPayload<proto::Fetched>> Supply::fetch(const proto::Fetch& request
   const Priority priority = request.urgent() ? Priority::kUrgent : Priority::kNormal;
   const auto namer = page::Namer::with_seed(request.seed(), gang_.name_bytes());
   bool damaged = false;
-  const std::vector<Pages> found = co_await stock_.read(names, wanted, namer, priority, damaged);
+  const std::vector<Pages> found = co_await stock_.read(
+      names, wanted,  namer,
+      priority, damaged);
   reply.body.set_damaged(damaged);
-  for (const Pages& pages : found) reply.body.mutable_which()->Add(pages.which.begin(), pages.which.end());
+  for (const Pages& pages : found)
+    reply.body.mutable_which()->Add(pages.which.begin(), pages.which.end());
   const auto pack = [&] {
     if (found.size() == 1) return page::compress(found[0].bytes, page::Effort::kQuick);
     std::string together;

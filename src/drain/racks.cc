@@ -42,7 +42,6 @@ void Racks::step(Changes& changes) {
   for (auto& [rack, link] : links_) {
     if (link.given_up || link.heard > long_ago) continue;
     link.given_up = true;
-    link.heard_hosts.clear();
     call_roll(rack);
   }
   roll_called_ = roll_called_ || now() > last_first_answer_ + kRollCallSilence ||
@@ -156,21 +155,21 @@ void Racks::absorb(const std::string& rack, const proto::Direct& sent,
   link.cap = sent.cap_bits_per_second();
   link.reachable = true;
   if (!std::exchange(link.tried, true)) last_first_answer_ = now();
-  link.given_up = false;
+  const bool was_given_up = std::exchange(link.given_up, false);
   link.heard = now();
   link.started = {report.started().begin(), report.started().end()};
   count(link, report);
 
   const bool was_settled = std::exchange(link.settled, report.settled());
   if (!report.hosts_unchanged()) link.heard_hosts = {report.hosts().begin(), report.hosts().end()};
-  if (!report.hosts_unchanged() || was_settled != link.settled) call_roll(rack);
+  if (!report.hosts_unchanged() || was_settled != link.settled || was_given_up) call_roll(rack);
 }
 
 void Racks::call_roll(const std::string& rack) {
   const Link& link = links_[rack];
   for (const auto& host : records_.hosts_in(rack)) {
     const auto heard = std::ranges::find(link.heard_hosts, host, &proto::HostHealth::name);
-    if (heard != link.heard_hosts.end()) {
+    if (heard != link.heard_hosts.end() && !link.given_up) {
       hosts_[host].disk_free = heard->disk_free_bytes();
       // It may have been back before it was missed.
       const std::string boot_id = std::exchange(hosts_[host].boot_id, heard->boot_id());

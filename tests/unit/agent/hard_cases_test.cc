@@ -246,6 +246,28 @@ TEST_P(CollidingNames, NeverPutOnePageInAnothersPlace) {
 }
 INSTANTIATE_TEST_SUITE_P(, CollidingNames, testing::Values(std::pair(1, 30), std::pair(2, 1500)));
 
+class Namesakes : public HardCases {
+ protected:
+  Namesakes() {
+    cluster_.gang.set_name_bytes(2);
+    const page::Namer namer(cluster_.gang.secret(), 2, "");
+    std::map<page::Name, std::string> seen;
+    for (size_t i = 1; first_.empty(); ++i) {
+      second_ = page_numbered(i);
+      first_ = std::exchange(seen[namer(page::sha256(as_bytes(second_)))], second_);
+    }
+  }
+  std::string first_;
+  std::string second_;
+};
+
+TEST_F(Namesakes, OneThatIsBorrowedIsNotSavedAsTheOther) {
+  committed(cluster_.move(cluster_.boot("a1", first_ + second_), "b1"));
+  committed(cluster_.move(cluster_.boot("a1", second_), "b1"));
+  committed(cluster_.move(cluster_.boot("a1", first_), "b1"));
+  EXPECT_EQ(cluster_.arrivals('b'), 2);
+}
+
 // Two pages whose first blocks differ but have one checksum.
 std::pair<std::string, std::string> pages_with_one_outline() {
   std::map<uint32_t, uint64_t> seen;

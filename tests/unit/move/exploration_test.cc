@@ -1,0 +1,334 @@
+// Every interleaving of one guest's handovers between two hosts, on the shipping Handover, judge()
+// and ledger rules. Only the agent's glue between them is modelled; tests/sim runs the real one.
+//
+// A request, once made, may take effect at any later time and any number of times. Its answer may
+// be any of those, and arrive at any time or never. Either end may give up at any moment.
+#include <absl/container/flat_hash_map.h>
+#include <gtest/gtest.h>
+
+#include <bitset>
+
+#include "base/error.h"
+#include "ledger/rules.h"
+#include "move/handover.h"
+
+namespace gangway::move {
+namespace {
+
+using proto::ChangeGuest;
+using proto::GuestRecord;
+using proto::MoveRecord;
+
+constexpr uint64_t kFirstInstance = 10;  // moves' ids are 1, 2, ...
+constexpr int kNone = -1;
+
+// Gives equal messages equal numbers, so that states are small.
+template <typename Message>
+class Numbered {
+ public:
+  int number(const Message& message, int extra = 0) {
+    const auto [at, is_new] =
+        numbers_.try_emplace({message.SerializeAsString(), extra}, all.size());
+    if (is_new) all.emplace_back(message, extra);
+    return at->second;
+  }
+  std::deque<std::pair<Message, int>> all;
+
+ private:
+  absl::flat_hash_map<std::pair<std::string, int>, int> numbers_;
+};
+
+enum class Job { kIdle, kOpening, kMoving, kReconciling };
+
+struct Host {
+  int boot = 0;
+  int registered_boot = 0;
+  uint64_t copy = 0;  // its instance
+  bool running = false;
+  Job job = Job::kIdle;
+  uint64_t move = 0;
+  std::optional<Handover> handover;
+  int asking = kNone;
+  int answer = kNone;
+};
+
+struct State {
+  std::array<Host, 2> hosts;
+  int record = kNone;
+  std::bitset<128> requests;     // all that were ever made
+  std::bitset<4> decided;        // by move
+  std::bitset<4> begun, sealed;  // by move: what its source has told its destination
+  std::bitset<32> superseded;    // by instance: another has run since it did
+  uint64_t last_run = kFirstInstance;
+  uint64_t moves = 0;
+  int faults = 0;
+
+  std::string key() const {
+    std::string key(reinterpret_cast<const char*>(&requests), sizeof requests);
+    key += fmt::format("{} {} {} {} {} {} {} {}", record, decided.to_ulong(), begun.to_ulong(),
+                       sealed.to_ulong(), superseded.to_ulong(), last_run, moves, faults);
+    for (const Host& host : hosts) {
+      for (const int part :
+           std::initializer_list<int>{host.boot, host.registered_boot, int(host.copy), host.running,
+                                      int(host.job), int(host.move), host.asking, host.answer >> 8,
+                                      host.answer, host.handover && host.handover->is_sealed(),
+                                      host.handover && host.handover->has_given_up()}) {
+        key += static_cast<char>(part);
+      }
+    }
+    return key;
+  }
+};
+
+class Explorer {
+ public:
+  Explorer(uint64_t most_moves, int most_faults)
+      : most_moves_(most_moves), most_faults_(most_faults) {}
+
+  // Returns the number of states.
+  size_t explore() {
+    State first;
+    first.hosts[0].copy = kFirstInstance;
+    first.hosts[0].running = true;
+    GuestRecord record = *ledger::create({}, host_record(first, 0), kFirstInstance).guest;
+    record.set_state(GuestRecord::RUNNING);
+    first.record = records_.number(record);
+    reach(first);
+    for (current_ = 0; !queue_.empty() && !testing::Test::HasFailure(); ++current_) {
+      const State state = std::move(queue_.front());
+      queue_.pop_front();
+      expand(state);
+    }
+    if (!testing::Test::HasFailure()) check_progress();
+    return seen_.size();
+  }
+
+ private:
+  static std::string name(int host) { return host == 0 ? "a" : "b"; }
+  static Self self(const State& state, int host) {
+    return {name(host), std::to_string(state.hosts[host].boot)};
+  }
+  static proto::HostRecord host_record(const State& state, int host) {
+    proto::HostRecord record;
+    record.set_name(name(host));
+    record.set_boot_id(std::to_string(state.hosts[host].registered_boot));
+    return record;
+  }
+  const GuestRecord& record(int number) const { return records_.all[number].first; }
+
+  void reach(const State& state, bool by_fault = false) {
+    const auto [at, is_new] = seen_.try_emplace(state.key(), seen_.size());
+    if (is_new) {
+      queue_.push_back(state);
+      earlier_.emplace_back();
+      const GuestRecord& guest = record(state.record);
+      const Host& owner = state.hosts[guest.owner() == name(1)];
+      if (owner.running && owner.copy == guest.instance() && !guest.has_move()) {
+        settled_.push_back(at->second);
+      }
+    }
+    if (!by_fault && current_ != at->second) earlier_[at->second].push_back(current_);
+  }
+
+  // From every state, the guest can come to run in one place without any further fault.
+  void check_progress() {
+    std::vector<bool> can_settle(seen_.size());
+    while (!settled_.empty()) {
+      const size_t state = settled_.back();
+      settled_.pop_back();
+      if (can_settle[state]) continue;
+      can_settle[state] = true;
+      settled_.insert(settled_.end(), earlier_[state].begin(), earlier_[state].end());
+    }
+    EXPECT_EQ(std::ranges::count(can_settle, false), 0) << "the guest can be left unable to run";
+  }
+
+  void expand(const State& state) {
+    const auto step = [&](auto change, bool by_fault = false) {
+      State next = state;
+      change(next);
+      reach(next, by_fault);
+    };
+    for (size_t request = 0; request < requests_.all.size(); ++request) {
+      if (state.requests[request]) step([&](State& next) { transact(next, request); });
+    }
+    const GuestRecord& guest = record(state.record);
+    step([&](State& next) {
+      write(next, ledger::abort_move(guest, guest.move().id(), MoveRecord::FAULT, "", 0));
+    });
+    const bool owner_is_gone = guest.boot_id() != self(state, guest.owner() == name(1)).boot_id;
+    for (const int i : {0, 1}) {
+      if (owner_is_gone && state.hosts[i].boot == state.hosts[i].registered_boot) {
+        step([&](State& next) {
+          write(next, ledger::recover(guest, host_record(state, i), kFirstInstance + guest.epoch(),
+                                      ledger::Start::kReboot, 0));
+        });
+      }
+      for (const bool power_too : {false, true}) {
+        if (state.faults < most_faults_)
+          step([&](State& next) { crash(next, i, power_too); }, true);
+      }
+      for (int choice = 0; choice < kChoices; ++choice)
+        step([&](State& next) { act(next, i, choice); });
+    }
+  }
+
+  void transact(State& state, int request) {
+    const auto& [change, caller] = requests_.all[request];
+    const uint64_t move = change.has_open() ? change.open().id() : change.abort().id();
+    write(state, ledger::apply(record(state.record), change,
+                               {.caller = name(caller),
+                                .caller_boot_id = host_record(state, caller).boot_id(),
+                                .move_decided = state.decided[move],
+                                .drain_running = true}));
+    if (state.hosts[caller].asking == request) state.hosts[caller].answer = state.record;
+  }
+
+  void write(State& state, const ledger::Effect& effect) {
+    if (effect.guest) state.record = records_.number(*effect.guest);
+    if (!effect.move) return;
+    EXPECT_FALSE(state.decided[effect.move->id()]) << "a move is decided twice";
+    state.decided[effect.move->id()] = true;
+  }
+
+  static void crash(State& state, int i, bool power_too) {
+    ++state.faults;
+    Host& host = state.hosts[i];
+    host = {.boot = host.boot + power_too,
+            .registered_boot = host.registered_boot,
+            .copy = power_too ? 0 : host.copy,
+            .running = host.running && !power_too};
+  }
+
+  void ask(State& state, int i, const ChangeGuest& change) {
+    state.hosts[i].asking = requests_.number(change, i);
+    state.hosts[i].answer = kNone;
+    state.requests.set(state.hosts[i].asking);
+  }
+
+  static void follow(State& state, int i, Verdict verdict) {
+    Host& host = state.hosts[i];
+    if (verdict == Verdict::kEnd) {
+      EXPECT_FALSE(host.running) << "a running guest is ended";
+      host.copy = 0;
+    } else if (verdict == Verdict::kRun && host.copy != 0) {
+      const Host& other = state.hosts[1 - i];
+      EXPECT_FALSE(other.running) << "the guest runs in two places";
+      EXPECT_FALSE(state.superseded[host.copy]) << "the guest goes back in time";
+      if (state.last_run != host.copy)
+        state.superseded[std::exchange(state.last_run, host.copy)] = true;
+      host.running = true;
+    }
+  }
+
+  static void finish(Host& host) {
+    host = {host.boot, host.registered_boot, host.copy, host.running};
+  }
+
+  static constexpr int kChoices = 3;
+
+  // What the agent may do next, as in agent/agent.cc, agent/reconcile.cc and move/.
+  void act(State& state, int i, int choice) {
+    Host& host = state.hosts[i];
+    if (host.registered_boot != host.boot) {
+      host.registered_boot = host.boot;
+    } else if (host.job == Job::kIdle) {
+      begin_job(state, i, choice);
+    } else if (host.job == Job::kMoving) {
+      hand_over(state, i, choice);
+    } else if (host.answer != kNone && host.job == Job::kReconciling) {
+      reconcile(state, i, record(host.answer));
+    } else if (host.answer != kNone && record(host.answer).move().id() == host.move) {
+      host.job = Job::kMoving;
+      host.asking = host.answer = kNone;
+      state.begun[host.move] = true;
+    } else if (host.answer != kNone) {
+      finish(host);
+    }
+  }
+
+  void begin_job(State& state, int i, int choice) {
+    Host& host = state.hosts[i];
+    const GuestRecord& guest = record(state.record);
+    ChangeGuest change;
+    if (choice == 0) {
+      host.job = Job::kReconciling;
+      change.mutable_confirm();
+      ask(state, i, change);
+    } else if (choice == 1 && host.running && state.moves < most_moves_) {
+      host.job = Job::kOpening;
+      host.move = ++state.moves;
+      host.handover.emplace(self(state, i), "", host.move, host.copy);
+      change.mutable_open()->set_id(host.move);
+      change.mutable_open()->set_instance(host.copy);
+      change.mutable_open()->set_destination(name(1 - i));
+      ask(state, i, change);
+    } else if (choice == 2 && host.copy == 0 && guest.move().destination() == name(i) &&
+               state.begun[guest.move().id()]) {
+      host.job = Job::kMoving;
+      host.copy = host.move = guest.move().id();
+      host.handover.emplace(self(state, i), "", host.move, host.copy);
+      state.begun[host.move] = false;
+    }
+  }
+
+  void hand_over(State& state, int i, int choice) {
+    Host& host = state.hosts[i];
+    Handover& handover = *host.handover;
+    const bool is_source = host.copy != host.move;
+    if (choice == 0) {
+      handover.give_up(MoveRecord::FAULT, "");
+    } else if (choice == 1 && is_source && host.asking == kNone) {
+      // Two steps, since it may give up while its guest is paused.
+      if (!std::exchange(host.running, false) && handover.seal()) state.sealed[host.move] = true;
+    } else if (choice == 1 && !is_source && state.sealed[host.move]) {
+      std::ignore = handover.verified({});
+    } else if (choice == 2 && host.answer != kNone) {
+      const Verdict verdict = handover.on_answer(record(host.answer));
+      follow(state, i, verdict);
+      verdict == Verdict::kWait ? ask(state, i, handover.request()) : finish(host);
+    } else if (choice == 2 && (handover.is_sealed() || handover.has_given_up())) {
+      if (is_source) follow(state, i, handover.alone());
+      ask(state, i, handover.request());
+    }
+  }
+
+  void reconcile(State& state, int i, const GuestRecord& guest) {
+    Host& host = state.hosts[i];
+    const bool is_owner = guest.owner() == name(i);
+    ChangeGuest change;
+    if (guest.has_move() && (is_owner || host.copy == guest.move().id())) {
+      change.mutable_abort()->set_id(guest.move().id());
+      return ask(state, i, change);
+    }
+    if (host.copy != 0) follow(state, i, judge(guest, self(state, i), host.copy));
+    if (!is_owner || judge(guest, self(state, i), guest.instance()) != Verdict::kWait)
+      return finish(host);
+    host.copy = guest.instance();
+    change.mutable_report()->set_instance(guest.instance());
+    change.mutable_report()->set_boot_id(self(state, i).boot_id);
+    ask(state, i, change);
+  }
+
+  const uint64_t most_moves_;
+  const int most_faults_;
+  Numbered<GuestRecord> records_;
+  Numbered<ChangeGuest> requests_;  // with the caller
+
+  absl::flat_hash_map<std::string, size_t> seen_;  // numbered in the order of the queue
+  std::deque<State> queue_;
+  size_t current_ = 0;
+  std::vector<std::vector<uint32_t>> earlier_;  // the states that lead to each without a fault
+  std::vector<size_t> settled_;
+};
+
+TEST(Handover, EveryInterleavingOfTwoMovesAndTwoCrashes) {
+  fmt::print("{} states\n", Explorer(2, 2).explore());
+}
+
+TEST(Handover, EveryInterleavingOfThreeMoves) {
+  fmt::print("{} states\n", Explorer(3, 0).explore());
+}
+
+}  // namespace
+}  // namespace gangway::move

@@ -4,7 +4,7 @@ PYTHON := /usr/bin/python3
 SOURCES = $(shell find src lab tests bench proto -name '*.cc' -o -name '*.h' -o -name '*.proto')
 SCRIPTS := lab tests tests/checker/check bench bench/qemu/compare tools/openapi packaging/make-manuals
 
-.PHONY: build demo demo-qemu linux-guest package test unit end-to-end lint format configure clean
+.PHONY: build demo demo-qemu linux-guest package test unit end-to-end fuzz sanitize lint format configure clean
 
 build: configure
 	cmake --build $(BUILD)
@@ -37,6 +37,16 @@ unit: linux-guest
 
 end-to-end: linux-guest
 	GANGWAY_BIN=$(abspath $(BUILD))/bin $(PYTHON) -m pytest -q -n $$(( ($$(nproc) + 3) / 4 )) tests
+
+# Each fuzzer for five minutes.
+fuzz: configure
+	@tools/install-packages test
+	cmake --build $(BUILD) --target fuzz
+
+sanitize:
+	@tools/install-packages build test qemu
+	tools/sanitize address,undefined $(BUILD)/asan
+	tools/sanitize thread $(BUILD)/tsan
 
 lint: build
 	clang-format-19 --dry-run --Werror $(SOURCES)

@@ -1,0 +1,69 @@
+// What a damaged disk or a hostile neighbour may hand to the vault: frames, manifests and maps.
+#include <fuzzer/FuzzedDataProvider.h>
+
+#include "fuzz/fuzzer.h"
+#include "page/compression.h"
+#include "vault/image.h"
+
+namespace gangway::fuzz {
+namespace {
+
+using vault::Extent;
+using vault::Frame;
+using vault::Kind;
+
+constexpr vault::LogId kLog = 7;
+constexpr uint64_t kMostPages = 1024;  // a larger image is only slower
+const Extent kManifest = Extent::at(0, vault::kBlockSize);
+const Extent kMap = Extent::at(vault::kBlockSize, vault::kBlockSize);
+const Extent kPages = Extent::at(2 * vault::kBlockSize, vault::kBlockSize);
+
+// As FuzzedDataProvider::ConsumeRandomLengthString wants it.
+constexpr const char* kEndOfPart = "\\.";
+
+}  // namespace
+
+std::vector<std::string> seeds() {
+  proto::Manifest manifest;
+  manifest.set_pages(4);
+  manifest.add_maps(kMap.bits);
+  manifest.set_device_state("devices");
+  std::array<uint8_t, 12> map{};
+  store_at(map.data(), PageNumber{3});
+  store_at(map.data() + sizeof(PageNumber), vault::Location::in(kPages, 1));
+  const Buffer pages = page::compress(Buffer::copy_of(as_bytes(std::string(2 * kPageSize, 'p'))),
+                                      page::Effort::kCore);
+  const Frame frame = Frame::make(kLog, {.names = {1, 2}}, pages.span(), 2 * kPageSize);
+  return {std::string(as_text(frame.bytes().span())),
+          fmt::format("{}{}{}{}{}", manifest.SerializeAsString(), kEndOfPart, as_text(map),
+                      kEndOfPart, as_text(pages.span()))};
+}
+
+void try_input(Bytes input) {
+  if (Frame::read_label(kLog, input))
+    Frame::check(kLog, Buffer::copy_of(input)).unpack(Kind::kPages);
+
+  // No mutation gets past a checksum, so the input is also taken as what sound frames hold.
+  FuzzedDataProvider parts(input.data(), input.size());
+  const std::string manifest = parts.ConsumeRandomLengthString();
+  const std::string map = parts.ConsumeRandomLengthString();
+  const std::string pages = parts.ConsumeRemainingBytesAsString();
+  if (proto::Manifest parsed; parsed.ParseFromString(manifest) && parsed.pages() > kMostPages)
+    return;
+  const auto frames = [&](Extent extent) -> Task<Frame> {
+    if (extent == kPages)
+      co_return Frame::make(kLog, {.names = {1, 2}}, as_bytes(pages), 2 * kPageSize);
+    const std::string& plain = extent == kManifest ? manifest : map;
+    co_return Frame::make(kLog, {.kind = extent == kManifest ? Kind::kManifest : Kind::kMap},
+                          as_bytes(plain), plain.size());
+  };
+  run([&]() -> Task<> {
+    proto::Image record;
+    record.set_manifest(kManifest.bits);
+    const vault::Image image = co_await vault::Image::open(record, frames);
+    const Buffer memory(image.pages() * kPageSize);
+    co_await image.read(0, memory.span());
+  });
+}
+
+}  // namespace gangway::fuzz

@@ -152,6 +152,7 @@ DOCTORINGS = {
     "resend with no cause": (20, lambda r: (disturb(r), send_again(r), tell(r, resent=1))),
     "isolation broken": (21, lambda r: change(r.batches[0], tenant=0)),
     "pages for no drain": (22, lambda r: r.batches.append(Batch(30, "r2-h1", 8, 0, 9, ["c"]))),
+    "one gang as two": (22, lambda r: r.batches.append(Batch(13, "r2-h1", 8, 9, 9, ["a"]))),
     "unlogged bytes": (22, trickle),
     "over the cap": (23, lambda r: send(r, "out", 12, 1_000_001)),
     "over the cap with no drain": (23, lambda r: send(r, "in", 50, 1_000_001)),

@@ -42,7 +42,19 @@ def each_page_crosses_once(record, story):
         gangs.setdefault(batch.gang, []).append(batch)
         if ZERO in batch.pages:
             yield 19, batch.at, f"a zero page crossed to {batch.host}"
-    for batches in gangs.values():
+    fits, gang_of = {}, {}
+
+    def assign(gang, tried):
+        """Gives the gang a drain of its own whose report it agrees with, moving others aside."""
+        for name in fits[gang]:
+            if name not in tried:
+                tried.add(name)
+                if name not in gang_of or assign(gang_of[name], tried):
+                    gang_of[name] = gang
+                    return True
+        return False
+
+    for gang, batches in gangs.items():
         # The log gives only a hash of the gang's id, so a gang is known by when and where it went.
         first, hosts = min(b.at for b in batches), {b.host for b in batches}
         candidates = [
@@ -54,11 +66,18 @@ def each_page_crosses_once(record, story):
                 or hosts <= {m.destination for m in story.moves.values() if m.gang == name}
             )
         ]
-        if not candidates:
-            yield 22, first, f"pages crossed to {sorted(hosts)} for no drain"
-        elif all(found for _, found in candidates):
-            name, (promise, text) = candidates[0]
-            yield promise, first, f"{name}: {text}"
+        fits[gang] = [name for name, found in candidates if not found]
+        if not assign(gang, set()):
+            objections = [(name, *found) for name, found in candidates if found]
+            for name, promise, text in objections[-1:]:
+                yield promise, first, f"{name}: {text}"
+            if not objections:
+                yield 22, first, f"pages crossed to {sorted(hosts)} for no drain"
+    # A drain that was given no gang brought no page, so it can have resent none.
+    if all(gang in gang_of.values() for gang in gangs) and not record.sampled:
+        for name, drain in story.drains.items():
+            if name not in gang_of and drain.last["resent"]:
+                yield 20, drain.end, f"{name} reports resends, but none of its pages arrived"
 
 
 def isolated_tenants_bring_their_own(record, story):

@@ -61,7 +61,7 @@ class Drain : public std::enable_shared_from_this<Drain> {
 
   std::string obstacle() const;
   void consider_closing();
-  bool has_all_accounts() const;
+  bool has_all_accounts() const;  // that may still be expected
   bool may_have_resent() const;
   Task<> close();
   Task<> count_resends(std::string rack, api::Drain& summary);

@@ -129,7 +129,8 @@ void Drain::consider_closing() {
 
 bool Drain::has_all_accounts() const {
   return std::ranges::all_of(cluster_.records.moves_of(id()), [&](const std::string& name) {
-    return cluster_.ledger.moves.find(name)->has_account();
+    const proto::MoveRecord& move = *cluster_.ledger.moves.find(name);
+    return move.has_account() || unix_ms() > move.decided_unix_ms() + kAccountWait / 1ms;
   });
 }
 

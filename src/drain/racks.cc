@@ -39,7 +39,10 @@ void Racks::step(Changes& changes) {
   }
   if (changes.leads) follow_leads();
   const Time long_ago = now() - kPatience;
+  // If it is this process that has stood still, the racks are not to blame for the silence.
+  const bool stalled = now() > std::exchange(last_step_, now()) + kIdleBeat;
   for (auto& [rack, link] : links_) {
+    if (stalled) link.heard = now();
     if (link.given_up || link.heard > long_ago) continue;
     link.given_up = true;
     call_roll(rack);

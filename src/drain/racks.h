@@ -116,6 +116,7 @@ class Racks {
   std::map<std::string, Link> links_;
   absl::flat_hash_map<std::string, Health> hosts_;
   Names changed_;
+  Time last_step_ = now();
   bool roll_called_ = false;
   Time last_first_answer_ = now() + 1s;  // the first may take longer than the gaps between them
 };

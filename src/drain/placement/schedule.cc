@@ -26,7 +26,9 @@ constexpr double kNameBytes = 8;         // to offer one page
 constexpr double kMoveBytes = 24e3;      // its handshakes, device state and calls to the ledger
 constexpr double kWireOverhead = 1.012;  // TLS, TCP and IP
 constexpr double kUsableCap = 0.98;
-constexpr double kEndsSeconds = 0.2;  // before the first page and after the last
+constexpr double kMovesAtOnce = 4;
+constexpr double kMostRewritten = 0.2;  // of a guest: most writes fall on pages that are sent last
+constexpr double kEndsSeconds = 0.2;    // before the first page and after the last
 
 using Moves = std::vector<Placement::Move*>;
 
@@ -141,6 +143,9 @@ class Scheduler {
       move.shared_bytes = content.nonzero_bytes - fresh;
       if (destination(move) == guest(move).source_rack) continue;
       const double names = content.nonzero_bytes / kPageSize * kNameBytes;
+      const double lasts = kMovesAtOnce * fresh * content.compressed_share / rate(move);
+      fresh +=
+          std::min(content.dirty_bytes_per_second * lasts, kMostRewritten * content.nonzero_bytes);
       move.core_bytes = (fresh * content.compressed_share + names + kMoveBytes) * kWireOverhead;
       placement_.bytes_out[guest(move).source_rack] += move.core_bytes;
       placement_.bytes_in[destination(move)] += move.core_bytes;

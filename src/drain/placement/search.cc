@@ -250,9 +250,11 @@ class Search {
     movers.push_back(founder);
     if (samples.empty()) return;
     const bool anywhere = pick(2) == 0;
+    const size_t first = movers.size();
     for (const int relative : layout_.movers_with(samples[pick(samples.size())])) {
       if (anywhere || rack_of(relative) == rack_of(founder)) movers.push_back(relative);
     }
+    std::shuffle(movers.begin() + first, movers.end(), random_);
   }
 
   bool improve() {

@@ -1,0 +1,43 @@
+# Simulating the daemons, not their state machines
+
+**The problem.** The plan was a simulator that drives the state machines without I/O: the handover, the
+index, the budget. When they were written they came to under 200 lines together. The protocols are in the
+coroutines around them: who waits for whom, what a restarted daemon does, when a lead may grant. A
+simulator of the state machines alone would have had to rewrite those, and would have tested the rewrite.
+
+**What was built instead.** The shipping libraries are linked against stand-ins for the few files that
+touch the world. Each daemon has its own `io_context`; to kill one is never to poll it again. The shipping
+code changed in three places, none in behaviour: two files were split and one function moved out of its
+header. A seed costs 0.13 to 0.2 s of CPU, so 100,000 take about five CPU-hours; state machines alone
+would have been far cheaper. The handover is small enough to explore in full, and is
+(2,086,664 states for two moves and two crashes, 110,630 for three moves). That found nothing.
+
+Replay needed two things besides a seeded generator: a heap with fixed addresses, and a fixed seed for
+Abseil's hashes, since some tables are ordered or hashed by address.
+
+**What it found**, in code that already drained racks from end to end. None was in a state machine alone.
+
+| seeds that failed | bug |
+|---|---|
+| 3 of the first 100 | A lead crashed, by a use after free, if a host's connection closed while it waited for its first grant. `spawn` runs a task at once, up to its first wait |
+| 55 of 2,000 | The images of a drain's last three seconds were not scrubbed, so a damaged copy stayed damaged |
+| 3 of 6,000 | Frames that a restore had mended were not synced |
+| 2 of 6,000 | A host back from a loss of power pulled pages again that its mirror had, since the index took "it names you" to mean "yours to bring". If it was back before it was missed, the resend was not counted either |
+| 1 of 3,000 | An overrun pause was recorded as a fault, because the destination saw the connection close and aborted first |
+| 1 of about 2,000 | A coordinator that was stopped for a while, and not replaced, took every host to be away for good |
+
+The last two were found by other tests at about the same time.
+
+**Where its first demands were more than is promised.** Each is now a stated limit in `docs/guarantees.md`.
+
+- *An exact count of resends, always.* It failed in 12 of 2,000 seeds. In those that we read, a holder and
+  its mirror had both lost their record, or were both away at the end. The count is now required to be exact
+  unless two hosts of one rack were out, and never too high. Comparing the sources' own counts with the
+  vaults' would let the report say when it is incomplete; that is not built.
+- *Every drain ends drained.* In 1 of 8,000 seeds, faults made one guest overrun its pause five times, and it
+  was refused. The simulator now asks again once the faults are over, and then requires success.
+- *No abort without a fault.* At caps of 2 to 3 Mbps, 5 of 3,000 seeds had a pause overrun behind other
+  moves' bytes. That costs a retry and breaks no promise. Only aborts blamed on a fault are forbidden.
+
+**A wrong guess.** The simulated disk never wrote back unasked, so a frame that had been rewritten but not
+synced looked damaged for ever. It now writes back every 30 s, as a kernel does.

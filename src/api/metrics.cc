@@ -1,9 +1,6 @@
 #include "api/metrics.h"
 
 #include <absl/strings/ascii.h>
-#include <unistd.h>
-
-#include <fstream>
 
 #include "base/names.h"
 
@@ -45,10 +42,8 @@ void add_process(Metrics& metrics, net::Credentials& credentials) {
               credentials.expiry_unix_seconds());
   metrics.add("process_cpu_seconds_total", "Processor time that the daemon has used.",
               static_cast<double>(std::clock()) / CLOCKS_PER_SEC);
-  uint64_t size = 0, resident = 0, shared = 0;
-  std::ifstream("/proc/self/statm") >> size >> resident >> shared;
   metrics.add("gangway_private_memory_bytes", "The daemon's own memory, without its guests'.",
-              (resident - shared) * getpagesize());
+              net::private_memory_bytes());
   metrics.add("process_open_fds", "The daemon's open descriptors.",
               std::ranges::distance(std::filesystem::directory_iterator("/proc/self/fd")));
 }

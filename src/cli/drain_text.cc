@@ -64,6 +64,7 @@ std::string describe_savings(const api::Savings& savings) {
   };
   add("guests' memory", "", savings.memory_bytes());
   add("written again while moving", "+", savings.rewritten_bytes());
+  if (savings.retried_bytes() > 0) add("aborted attempts", "+", savings.retried_bytes());
   add("zero pages", "-", savings.zero_bytes());
   add("already on the host", "-", savings.host_bytes());
   add("already in the rack", "-", savings.rack_bytes());
@@ -190,7 +191,8 @@ std::string describe_outcome(const api::Drain& drain) {
     text += fmt::format("  {} resent: {}\n", counted(pages, "page"), cause);
   }
   if (!drain.uncounted_racks().empty()) {
-    text += fmt::format("  resends into {} could not be counted\n", fmt::join(drain.uncounted_racks(), ", "));
+    text += fmt::format("  resends into {} could not be counted\n",
+                        fmt::join(drain.uncounted_racks(), ", "));
   }
   for (const api::Straggler& guest : drain.refusals()) {
     text += fmt::format("  {} stays on {}: {}\n", guest.guest(), guest.source(), guest.reason());

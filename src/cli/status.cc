@@ -59,13 +59,14 @@ void status(Invocation& invocation, const Options&) {
   Columns columns;
   const auto leaders = names_where(status.store(), std::mem_fn(&api::StoreMember::leader));
   columns.add({"Coordinator", status.coordinator()});
-  columns.add({"Store", census(status.store(), "healthy", "not",
-                               std::mem_fn(&api::StoreMember::healthy)) +
-                            aside("catching up", learners) + aside("leader", leaders)});
+  columns.add(
+      {"Store", census(status.store(), "healthy", "not", std::mem_fn(&api::StoreMember::healthy)) +
+                    aside("catching up", learners) + aside("leader", leaders)});
   for (const api::StoreMember& member : status.store()) {
     if (!member.trouble().empty()) columns.add({"", member.name() + ": " + member.trouble()});
   }
-  columns.add({"Racks", census(status.racks(), "live", "silent", std::mem_fn(&api::RackStatus::reachable)) +
+  columns.add(
+      {"Racks", census(status.racks(), "live", "silent", std::mem_fn(&api::RackStatus::reachable)) +
                     aside("cordoned", cordoned_racks)});
   columns.add(
       {"Hosts", census(status.hosts(), "live", "silent", std::mem_fn(&api::HostStatus::live)) +
@@ -86,8 +87,9 @@ void events(Invocation& invocation, const Options& options) {
       fmt::format("GET /v1/events?limit={}&drain={}", options.limit, options.drain));
   Columns columns({"WHEN", "WHO", "WHAT", "SUBJECT", "DETAIL"});
   for (const proto::EventRecord& event : list.events()) {
-    columns.add(
-        {local_time(event.unix_ms()), event.actor(), event.kind(), event.subject(), event.text()});
+    const std::string_view start = clipped(event.subject(), 40);
+    const std::string subject = fmt::format("{}{}", start, start == event.subject() ? "" : "...");
+    columns.add({local_time(event.unix_ms()), event.actor(), event.kind(), subject, event.text()});
   }
   invocation.show(to_json(list)["events"], columns.text());
 }

@@ -1,6 +1,7 @@
 #include "daemon/config.h"
 
 #include <absl/strings/ascii.h>
+#include <unistd.h>
 
 #include "base/names.h"
 #include "net/config.h"
@@ -38,7 +39,8 @@ guest::Settings read_guests(const Table& table) {
 
 GuestHostConfig read_guest_host(const Table& root) {
   root.allow_only({"name", "rack", "address", "control_hosts", "memory", "data_dir", "run_dir",
-                   "boot_id_file", "failure_timeout", "metrics", "tls", "guests", "log"});
+                   "boot_id_file", "failure_timeout", "daemon_memory", "metrics", "tls", "guests",
+                   "log"});
   GuestHostConfig host{.rack = root.name("rack"),
                        .control_hosts = net::read_addresses(root, "control_hosts"),
                        .memory_bytes = root.size("memory", kPageSize),
@@ -67,8 +69,8 @@ store::Members read_members(const Table& store, const std::string& own_name) {
 }
 
 ControlHostConfig read_control_host(const Table& root) {
-  root.allow_only({"name", "address", "data_dir", "boot_id_file", "failure_timeout", "tls", "log",
-                   "control", "store"});
+  root.allow_only({"name", "address", "data_dir", "boot_id_file", "failure_timeout",
+                   "daemon_memory", "tls", "log", "control", "store"});
   if (root.has("log")) root.table("log").allow_only({"level", "format"});
   const Table control = root.table("control");
   control.allow_only({"api", "default_cap", "copies", "power_probe"});
@@ -87,6 +89,13 @@ std::string read_boot_id(const Table& root) {
   std::string id(absl::StripAsciiWhitespace(text));
   if (id.empty()) root.reject("boot_id_file", file.string() + " is empty");
   return id;
+}
+
+// Several times what honest work takes.
+uint64_t usual_daemon_memory(const Config& config) {
+  const auto* guest_host = std::get_if<GuestHostConfig>(&config.role);
+  if (guest_host != nullptr) return kGiB + guest_host->memory_bytes / 16;
+  return std::max<uint64_t>(kGiB, sysconf(_SC_PHYS_PAGES) * kPageSize / 2);
 }
 
 void check_certificate(const Table& root, const Config& config) {
@@ -124,6 +133,8 @@ Config read_config(const Path& file) {
   if (root.has("failure_timeout")) {
     config.failure_timeout = root.duration("failure_timeout", 100ms, 10min);
   }
+  config.daemon_memory = root.has("daemon_memory") ? root.size("daemon_memory", 32 * kMiB)
+                                                   : usual_daemon_memory(config);
   if (root.has("log")) config.log = read_log(root.table("log"));
   config.tls = net::read_tls_files(root.table("tls"));
   check_certificate(root, config);

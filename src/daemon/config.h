@@ -33,6 +33,7 @@ struct Config {
   Path data_dir;
   std::string boot_id;
   Duration failure_timeout = 2s;
+  uint64_t daemon_memory = 0;
   net::TlsFiles tls;
   LogSettings log;
   std::variant<GuestHostConfig, ControlHostConfig> role;

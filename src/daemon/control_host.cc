@@ -11,6 +11,7 @@ namespace gangway::daemon {
 Task<> run_control_host(const Config& config, const ControlHostConfig& host) {
   net::Credentials credentials(config.tls);
   net::Network network(credentials, config.address, config.failure_timeout);
+  network.peers().limit_memory(config.daemon_memory);
   store::Etcd etcd(credentials, host.members);
   ledger::Ledger ledger(etcd);
   const ledger::Service ledger_service(ledger, network.router());

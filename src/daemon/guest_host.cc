@@ -9,12 +9,18 @@ namespace gangway::daemon {
 Task<> run_guest_host(const Config& config, const GuestHostConfig& host) {
   net::Credentials credentials(config.tls);
   net::Network network(credentials, config.address, config.failure_timeout);
+  network.peers().limit_memory(config.daemon_memory);
   api::Routes routes;
   api::add_monitoring(routes, credentials, nullptr);
   api::Server monitoring(credentials, std::bind_front(&api::Routes::answer, &routes));
   if (!host.metrics_address.empty()) monitoring.listen(host.metrics_address);
-  agent::Agent agent(network, {.control_hosts = host.control_hosts, .memory_bytes = host.memory_bytes,
-   .data_dir = config.data_dir, .run_dir = host.run_dir, .boot_id = config.boot_id, .arrivals_log = host.arrivals_log, .guests = host.guests});
+  agent::Agent agent(network, {.control_hosts = host.control_hosts,
+                               .memory_bytes = host.memory_bytes,
+                               .data_dir = config.data_dir,
+                               .run_dir = host.run_dir,
+                               .boot_id = config.boot_id,
+                               .arrivals_log = host.arrivals_log,
+                               .guests = host.guests});
   network.listen();
   spdlog::info("gangwayd {} runs guests as {} of {}, at {}", GANGWAY_VERSION, config.name,
                host.rack, config.address);

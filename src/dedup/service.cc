@@ -37,6 +37,7 @@ void Service::route(net::Router& router) {
   router.on<proto::Fetch>(Allow::kOwnRack,
                           [this](auto& request, Call& call) -> Task<proto::Fetched> {
                             const auto held = co_await supply(request.gang());
+                            co_await require_entering(entries_.at(request.gang()));
                             auto reply = co_await held->fetch(request);
                             call.reply_payload = std::move(reply.payload);
                             co_return std::move(reply.body);
@@ -69,6 +70,28 @@ Task<std::shared_ptr<Supply>> Service::supply(std::string gang) {
   const std::shared_ptr<Entry> entry = entries_.at(gang);
   if (!entry->started) co_await started_.until([&] { return entry->started; });
   co_return entry->supply;
+}
+
+// While the store is away this waits rather than fail, which would make the asker claim the pages
+// again, and they would cross twice.
+Task<> Service::require_entering(std::shared_ptr<Entry> entry) {
+  constexpr Duration kVouchingLasts = 1min;
+  if (entry->vouched_until > now()) co_return;
+  const Gate::Pass pass = co_await entry->vouching.enter();
+  const std::string& gang = entry->supply->gang().id();
+  while (entry->vouched_until <= now()) {
+    bool entering = entry->vouched_until.has_value();
+    const auto ask = [&]() -> Task<> { entering = co_await member_.ledger().is_entering(gang); };
+    const bool answered = !(co_await attempt(ask())).has_value();
+    if (entering) {
+      entry->vouched_until = now() + kVouchingLasts;
+    } else if (answered || entry->supply->stopped()) {
+      entry->vouched_until.reset();
+      throw Error(Error::kDenied, "drain {} is moving no guest into this rack", gang);
+    } else {
+      co_await sleep(100ms);
+    }
+  }
 }
 
 Task<> Service::note_mirrored(std::shared_ptr<vault::Log> log, vault::Extent extent,

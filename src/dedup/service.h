@@ -15,15 +15,19 @@ class Service {
   // Throws Error::kNotFound unless the gang is open.
   Task<std::shared_ptr<Supply>> supply(std::string gang);
   // For vault::serve.
-  Task<> note_mirrored(std::shared_ptr<vault::Log> log, vault::Extent extent, vault::Frame::Label label);
+  Task<> note_mirrored(std::shared_ptr<vault::Log> log, vault::Extent extent,
+                       vault::Frame::Label label);
 
  private:
   struct Entry {
     std::shared_ptr<Supply> supply;
     bool started = false;
+    std::optional<Time> vouched_until;  // by the ledger
+    Gate vouching;
   };
 
   void route(net::Router& router);
+  Task<> require_entering(std::shared_ptr<Entry> entry);
   Task<> close_finished_gangs();
 
   vault::Vault& vault_;

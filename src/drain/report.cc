@@ -28,7 +28,7 @@ api::Pauses summarise_pauses(std::vector<uint64_t> microseconds) {
   return pauses;
 }
 
-api::Savings savings_of(const proto::PageCounts& pages, uint64_t memory_bytes) {
+api::Savings savings_of(const proto::PageCounts& pages, uint64_t memory_bytes, bool aborted) {
   const uint64_t crossed = pages.crossed() * kPageSize;
   api::Savings savings;
   savings.set_memory_bytes(memory_bytes);
@@ -37,6 +37,10 @@ api::Savings savings_of(const proto::PageCounts& pages, uint64_t memory_bytes) {
   savings.set_rack_bytes(pages.found_in_rack() * kPageSize);
   savings.set_compression_bytes(crossed - std::min(crossed, pages.page_bytes()));
   savings.set_rewritten_bytes(pages.offered_again() * kPageSize);
+  const uint64_t handled =
+      savings.zero_bytes() + savings.host_bytes() + savings.rack_bytes() + crossed;
+  const uint64_t needed = memory_bytes + savings.rewritten_bytes();
+  if (aborted) savings.set_retried_bytes(handled - std::min(handled, needed));
   savings.set_wire_bytes(pages.wire_bytes());
   return savings;
 }
@@ -61,7 +65,7 @@ void add_moves(const Records& records, api::Drain& progress) {
     }
   }
   *progress.mutable_pause() = summarise_pauses(std::move(pauses));
-  *progress.mutable_savings() = savings_of(progress.pages(), memory);
+  *progress.mutable_savings() = savings_of(progress.pages(), memory, totals.aborted() > 0);
 }
 
 std::vector<const proto::EventRecord*> restarts_in(const Records& records, const std::string& id) {

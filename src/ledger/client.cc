@@ -54,6 +54,12 @@ Task<proto::Duties> Client::duties() {
   return call<proto::Duties>(proto::ListDuties(), kSlowOtherwise, kTimeout);
 }
 
+Task<bool> Client::is_entering(std::string gang) {
+  proto::CheckEntering request;
+  request.set_gang(std::move(gang));
+  co_return (co_await call<proto::Entering>(request, kSlowForLead, kTimeout)).is_entering();
+}
+
 Task<proto::Lead> Client::contest_lead(proto::ContestLead contest, Duration timeout) {
   return call<proto::Lead>(std::move(contest), kSlowForLead, timeout);
 }

@@ -26,6 +26,7 @@ class Client {
   Task<> account_for(proto::AccountForMove account);
   Task<> register_host(proto::HostRecord host);
   Task<proto::Duties> duties();
+  Task<bool> is_entering(std::string gang);
   Task<proto::Lead> contest_lead(proto::ContestLead contest, Duration timeout = kTimeout);
 
  private:

@@ -15,10 +15,10 @@ void check_size(const google::protobuf::MessageLite& request) {
 
 // Reads no more than this kind of change depends on, so that nothing else can make it fail.
 Circumstances read_circumstances(Attempt& attempt, const Ledger& ledger,
-                                 const proto::ChangeGuest& change, const std::string& caller) {
-  Circumstances circumstances{.caller = caller, .unix_ms = unix_ms()};
+                                 const proto::ChangeGuest& change, const net::Identity& caller) {
+  Circumstances circumstances{.caller = caller.name, .unix_ms = unix_ms()};
   if (change.has_commit() || change.has_copy()) {
-    circumstances.caller_boot_id = attempt.read(ledger.hosts, caller).record.boot_id();
+    circumstances.caller_boot_id = attempt.read(ledger.hosts, caller.name).record.boot_id();
   }
   if (const uint64_t move = change.has_open() ? change.open().id() : change.abort().id()) {
     circumstances.move_decided = attempt.read(ledger.moves, move_name(move)).revision != 0;
@@ -26,10 +26,30 @@ Circumstances read_circumstances(Attempt& attempt, const Ledger& ledger,
   if (change.has_open()) {
     check_name("a drain", change.open().gang());
     const auto drain = attempt.read(ledger.drains, change.open().gang());
-    circumstances.drain_running =
-        drain.revision != 0 && drain.record.state() == proto::DrainRecord::RUNNING;
+    // Or a hostile lead could use any drain to order its neighbours' guests to itself.
+    const auto is_callers = [&](auto& place) {
+      return place == caller.name || place == caller.rack;
+    };
+    circumstances.drain_running = std::ranges::any_of(drain.record.places(), is_callers) &&
+                                  drain.record.state() == proto::DrainRecord::RUNNING;
   }
   return circumstances;
+}
+
+bool is_entering(const Ledger& ledger, const std::string& gang, const std::string& rack) {
+  const proto::DrainRecord* drain = ledger.drains.find(gang);
+  if (drain == nullptr || drain->state() == proto::DrainRecord::FINISHED) return false;
+  for (const auto& [name, host] : ledger.hosts.all()) {
+    if (host.record.rack() != rack) continue;
+    for (const std::string& guest_name : ledger.guests_of(name)) {
+      const proto::GuestRecord& guest = *ledger.guests.find(guest_name);
+      if ((guest.move().gang() == gang && guest.move().destination() == name) ||
+          (guest.image().gang() == gang && guest.owner() == name)) {
+        return true;
+      }
+    }
+  }
+  return false;
 }
 
 }  // namespace
@@ -46,6 +66,7 @@ Service::Service(Ledger& ledger, net::Router& router) : ledger_(ledger) {
   route(&Service::account);
   route(&Service::enrol);
   route(&Service::duties);
+  route(&Service::entering);
   route(&Service::contest);
 }
 
@@ -56,7 +77,7 @@ Task<proto::GuestReply> Service::change(const proto::ChangeGuest& request,
   co_await Attempt::run(ledger_.etcd, [&](Attempt& attempt) {
     reply.Clear();
     const auto guest = attempt.read(ledger_.guests, request.guest());
-    const Circumstances circumstances = read_circumstances(attempt, ledger_, request, caller.name);
+    const Circumstances circumstances = read_circumstances(attempt, ledger_, request, caller);
     if (guest.revision == 0) return;
     const Effect effect = apply(guest.record, request, circumstances);
     ledger_.stage(attempt.transaction, request.guest(), guest.revision, effect);
@@ -117,6 +138,17 @@ Task<proto::Duties> Service::duties(const proto::ListDuties&, const net::Identit
   }
   for (const auto& [id, drain] : ledger_.drains.all()) {
     if (drain.record.state() != proto::DrainRecord::FINISHED) reply.add_open_gangs(id);
+  }
+  co_return reply;
+}
+
+Task<proto::Entering> Service::entering(const proto::CheckEntering& request,
+                                        const net::Identity& caller) {
+  proto::Entering reply;
+  reply.set_is_entering(is_entering(ledger_, request.gang(), caller.rack));
+  if (!reply.is_entering()) {
+    co_await ledger_.replica.catch_up();
+    reply.set_is_entering(is_entering(ledger_, request.gang(), caller.rack));
   }
   co_return reply;
 }

@@ -16,6 +16,7 @@ class Service {
   Task<proto::Done> account(const proto::AccountForMove& request, const net::Identity& caller);
   Task<proto::Registration> enrol(const proto::RegisterHost& request, const net::Identity& caller);
   Task<proto::Duties> duties(const proto::ListDuties& request, const net::Identity& caller);
+  Task<proto::Entering> entering(const proto::CheckEntering& request, const net::Identity& caller);
   Task<proto::Lead> contest(const proto::ContestLead& request, const net::Identity& caller);
 
   Ledger& ledger_;

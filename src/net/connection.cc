@@ -14,6 +14,9 @@ constexpr size_t kLargestChunk = 256 * kKiB;
 constexpr size_t kMostCalls = 2048;
 constexpr size_t kMostBytes = 64 * kMiB;
 
+constexpr size_t kLoadOfMessage = 8 * kKiB;  // besides its bytes: a handler's frames and state
+constexpr size_t kLoadBetweenChecks = 4 * kMiB;
+
 // Grants that may sit in the kernel unacknowledged. After a stall they all go at once.
 constexpr size_t kMostGrantsInFlight = 12;
 constexpr Duration kDeliveryCheck = 2ms;
@@ -137,7 +140,7 @@ Task<Buffer> Connection::exchange(const google::protobuf::MessageLite& request, 
     throw Error(kind <= Error::kUnknown ? static_cast<Error::Kind>(kind) : Error::kFailed,
                 "{}: {:.1000}", peer_.name, pending.reply->error());
   }
-  if (!reply.ParseFromString(pending.reply->body())) {
+  if (!parse_from_peer(pending.reply->body(), reply)) {
     throw Error(Error::kUnknown, "{} sent a malformed reply to {}", peer_.name, envelope.method());
   }
   co_return std::move(pending.payload);
@@ -164,11 +167,22 @@ Task<> Connection::answer(proto::Envelope request, Buffer payload) {
     reply.set_error(error->what());
     call.reply_payload = {};
   }
+  note_load(reply.body().size() + call.reply_payload.size());
   if (request.call() != 0) send(reply, std::move(call.reply_payload));
   if (!is_open()) session.reset();  // the handler may have set it since
   --answering_;
   answering_bytes_ -= size;
   room_.notify();
+}
+
+void Connection::note_load(size_t bytes) {
+  bytes += kLoadOfMessage;
+  if (bytes < load_to_next_check_) {
+    load_to_next_check_ -= bytes;
+  } else if (on_load && is_open()) {
+    load_to_next_check_ = kLoadBetweenChecks;
+    on_load(*this);
+  }
 }
 
 // ---- Receiving
@@ -181,12 +195,15 @@ Task<> Connection::read_messages() {
     if (uint64_t{sizes[0]} + sizes[1] > kLargestMessage) {
       throw Error(Error::kInvalid, "it sent a message of over {} bytes", kLargestMessage);
     }
+    reading_bytes_ = sizes[0] + sizes[1];
+    note_load(reading_bytes_);
     const Buffer head(sizes[0]);
     Buffer payload(sizes[1]);
     co_await read_stream(head.span());
     co_await read_stream(payload.span());
+    reading_bytes_ = 0;
     proto::Envelope envelope;
-    if (!envelope.ParseFromArray(head.data(), head.size())) {
+    if (!parse_from_peer(as_text(head.span()), envelope)) {
       throw Error(Error::kInvalid, "it sent a malformed message");
     }
 

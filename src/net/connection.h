@@ -82,6 +82,11 @@ class Connection : public std::enable_shared_from_this<Connection> {
   size_t backlog() const { return backlog_; }          // bytes waiting to be sent
   uint64_t wire_bytes() const { return wire_bytes_; }  // sent, if it is paced
 
+  // Called at the peer's first message, and then each time that its messages and our replies may
+  // have taken a few more megabytes. It may close the connection.
+  std::function<void(Connection&)> on_load;
+  size_t held_bytes() const { return reading_bytes_ + answering_bytes_ + backlog_; }
+
   std::any session;  // for handlers: what they know of this connection; cleared when it closes
 
  private:
@@ -99,6 +104,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   Task<> read_messages();
   Task<> read_stream(MutableBytes into);
   Task<> answer(proto::Envelope request, Buffer payload);
+  void note_load(size_t bytes);
   Task<> mind_peer();
   void run_until_closed(Task<> task);
 
@@ -115,6 +121,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   Signal expecting_;
   size_t answering_ = 0;
   size_t answering_bytes_ = 0;
+  size_t reading_bytes_ = 0;
+  size_t load_to_next_check_ = 0;
   Signal room_;
   uint32_t chunk_left_ = 0;
 

@@ -15,8 +15,6 @@ using asio::ip::tcp;
 // Those who have not yet shown a certificate get this much of a daemon, and no more.
 constexpr size_t kMostHandshakes = 512;
 
-constexpr Duration kRevocationCheck = 2s;
-
 // Calls `expire` unless it is destroyed in time.
 class Deadline {
  public:
@@ -90,7 +88,8 @@ void Network::listen() {
   } catch (const boost::system::system_error& failure) {
     throw Error(Error::kFailed, "listening on {}: {}", address_, failure.code().message());
   }
-  if (!credentials_.files().revoked.empty()) spawn("following revocations", expel_revoked());
+  if (!credentials_.files().revoked.empty())
+    spawn("following revocations", peers_.expel_revoked(credentials_));
 }
 
 Task<> Network::accept_all(tcp::acceptor acceptor) {
@@ -118,34 +117,11 @@ Task<> Network::welcome(tcp::socket socket) {
   const auto error = co_await attempt(greet(*stream, 2 * patience_));
   --handshakes_;
   if (!error) {
-    start(std::make_shared<Connection>(std::move(stream), router_, patience_));
+    const auto connection = std::make_shared<Connection>(std::move(stream), router_, patience_);
+    peers_.admit(connection);
+    connection->start();
   } else if (error->kind() == Error::kDenied) {
     spdlog::warn("refused a connection from {}: {}", from, error->what());
-  }
-}
-
-void Network::start(const ConnectionPtr& connection) {
-  const Identity& peer = connection->peer();
-  if (peer.role != Identity::Role::kHost && peer.role != Identity::Role::kControl) {
-    throw Error(Error::kDenied, "{} has no daemon's certificate", peer.name);
-  }
-  for (auto [other, end] = connections_.equal_range(peer.name); other != end;) {
-    const ConnectionPtr held = other->second.lock();
-    other = held && held->is_open() ? std::next(other) : connections_.erase(other);
-  }
-  connections_.emplace(peer.name, connection);
-  connection->start();
-}
-
-Task<> Network::expel_revoked() {
-  for (;;) {
-    co_await sleep(kRevocationCheck);
-    for (const auto& [name, weak] : connections_) {
-      const ConnectionPtr connection = weak.lock();
-      if (connection && credentials_.is_revoked(connection->peer())) {
-        connection->close("its certificate was revoked");
-      }
-    }
   }
 }
 
@@ -162,7 +138,8 @@ Task<ConnectionPtr> Network::dial(std::string name, std::string address,
     if (name.empty() ? peer.role != Identity::Role::kControl : peer.name != name) {
       throw Error(Error::kDenied, "its certificate is that of {}", peer.name);
     }
-    start(connection);
+    peers_.admit(connection);
+    connection->start();
     co_return connection;
   } catch (const std::exception& failure) {
     throw Error(Error::kUnknown, "connecting to {} at {}: {}",

@@ -3,6 +3,7 @@
 #include <boost/asio/ip/tcp.hpp>
 #include <map>
 
+#include "net/peers.h"
 #include "net/router.h"
 
 namespace gangway::net {
@@ -20,6 +21,7 @@ class Network {
   Network(Credentials& credentials, std::string address, Duration patience);
 
   Router& router() { return router_; }
+  Peers& peers() { return peers_; }
   void listen();
 
   // A new connection, which the caller must close. The peer's certificate must bear `name`; if
@@ -46,15 +48,13 @@ class Network {
 
   Task<> accept_all(asio::ip::tcp::acceptor acceptor);
   Task<> welcome(asio::ip::tcp::socket socket);
-  void start(const ConnectionPtr& connection);
-  Task<> expel_revoked();
 
   Credentials& credentials_;
   const std::string address_;
   const Duration patience_;
   Router router_;
   std::map<std::pair<std::string, std::string>, Shared> shared_;
-  std::multimap<std::string, std::weak_ptr<Connection>> connections_;  // by the peer's name
+  Peers peers_;
   size_t handshakes_ = 0;
 };
 

@@ -3,6 +3,7 @@
 #include <absl/container/node_hash_map.h>
 
 #include "net/connection.h"
+#include "net/parse.h"
 
 namespace gangway::net {
 
@@ -30,7 +31,7 @@ class Router {
     add(method_of(Request::default_instance()), allow,
         [handler = std::move(handler)](std::string body, Call& call) -> Task<std::string> {
           Request request;
-          if (!request.ParseFromString(body)) throw Error(Error::kInvalid, "malformed request");
+          if (!parse_from_peer(body, request)) throw Error(Error::kInvalid, "malformed request");
           co_return (co_await handler(request, call)).SerializeAsString();
         });
   }

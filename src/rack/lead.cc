@@ -15,6 +15,7 @@ constexpr Duration kShortestSettling = 300ms;  // when there is no view to go by
 constexpr Duration kSurveyTimeout = 1500ms;
 constexpr Duration kTallyTimeout = 10min;
 constexpr Duration kMoveTimeout = 24h;
+constexpr size_t kLargestJoin = kKiB;
 
 // Charged to the uplink for traffic that asks for no grant.
 constexpr uint64_t kMoveFee = 8 * kKiB;  // its calls to the ledger
@@ -87,6 +88,8 @@ void Lead::stop() {
 // ---- Hosts
 
 void Lead::join(const proto::Join& request, net::ConnectionPtr connection) {
+  // It is copied to every host of the rack, and to the coordinator.
+  if (request.ByteSizeLong() > kLargestJoin) throw Error(Error::kInvalid, "that Join is too long");
   const std::string name = connection->peer().name;
   Host& host = hosts_[name];
   host.join = request;

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "base/names.h"
+
 namespace gangway::rack {
 namespace {
 
@@ -12,6 +14,19 @@ constexpr Duration kHealthCheck = 2s;
 bool differs_much(const proto::HostHealth& a, const proto::HostHealth& b) {
   const auto [less, more] = std::minmax({a.disk_free_bytes(), b.disk_free_bytes()});
   return more - less > more / 8;
+}
+
+// Any host may have become the lead.
+void check_view(const proto::RackView& view) {
+  constexpr int kMostHosts = 1024;
+  constexpr int kMostGangs = 256;
+  const auto is_sound = [](const proto::Gang& gang) {
+    return is_name(gang.id()) && gang.name_bytes() >= 2 && gang.name_bytes() <= 8;
+  };
+  if (view.hosts_size() > kMostHosts || view.gangs_size() > kMostGangs ||
+      !std::ranges::all_of(view.gangs(), is_sound)) {
+    throw Error(Error::kInvalid, "the lead's view of the rack is malformed");
+  }
 }
 
 }  // namespace
@@ -116,6 +131,7 @@ Task<std::shared_ptr<Lead>> Member::own_lead() {
 }
 
 void Member::adopt(const proto::RackView& view) {
+  check_view(view);
   const proto::RackView old = std::exchange(view_, view);
   for (const proto::RackView::Host& host : old.hosts()) {
     const proto::RackView::Host* still = find_host(host.name());

@@ -14,6 +14,7 @@ class Member {
   const std::string& name() const { return network_.identity().name; }
   const std::string& rack() const { return network_.identity().rack; }
   net::Network& network() { return network_; }
+  ledger::Client& ledger() { return ledger_; }
 
   // The last that a lead said. It may be out of date, or lack this very host.
   const proto::RackView& view() const { return view_; }

@@ -1,5 +1,7 @@
 #include "rack/uplink.h"
 
+#include "base/names.h"
+
 namespace gangway::rack {
 namespace {
 
@@ -109,6 +111,7 @@ Task<proto::Grant> Uplink::take(Direction direction, uint64_t bytes,
 
 Task<proto::Grant> Uplink::ask(proto::AskGrant request, net::ConnectionPtr asker) {
   const auto self = shared_from_this();
+  if (!request.to_rack().empty()) check_name("a rack", request.to_rack());
   const Direction direction = direction_of(*asker);
   uint64_t bytes = std::min(request.bytes(), budgets_[direction].largest_grant());
   Debt debt;

@@ -18,6 +18,13 @@ struct OpenImage {
   std::shared_ptr<const Image> image;
 };
 
+// Each log takes a descriptor, and a neighbour starts one only for a new gang or after a restart.
+std::shared_ptr<Log> mirror_log(Vault& vault, const std::string& gang, uint64_t key) {
+  constexpr size_t kMostLogs = 16384;
+  if (vault.size() >= kMostLogs) return vault.find(gang, Vault::id_for(key));
+  return vault.log(gang, Vault::id_for(key));
+}
+
 Task<std::shared_ptr<const Image>> open_for(net::Connection& reader, Vault& vault,
                                             const proto::Image& wanted) {
   const std::string identity = fmt::format("{}/{}", wanted.log(), wanted.manifest());
@@ -38,7 +45,7 @@ void serve(Vault& vault, rack::Member& member, FrameListener listener) {
   router.on<proto::PutFrame>(
       Allow::kOwnRack, [&, listener](auto& request, Call& call) -> Task<proto::Done> {
         co_await member.gang(request.gang());
-        const auto log = vault.log(request.gang(), Vault::id_for(request.key()));
+        const auto log = mirror_log(vault, request.gang(), request.key());
         const Extent extent{request.extent()};
         const Frame frame = Frame::check(log->id(), call.payload);
         if (extent.size() != frame.bytes().size()) throw Error(Error::kInvalid, "malformed extent");
@@ -51,7 +58,7 @@ void serve(Vault& vault, rack::Member& member, FrameListener listener) {
 
   router.on<proto::SyncLog>(Allow::kOwnRack, [&](auto& request, Call&) -> Task<proto::Done> {
     co_await member.gang(request.gang());
-    const auto log = vault.log(request.gang(), Vault::id_for(request.key()));
+    const auto log = mirror_log(vault, request.gang(), request.key());
     co_await log->sync();
     co_return proto::Done();
   });

@@ -16,6 +16,7 @@ class Vault {
   std::shared_ptr<Log> log(const std::string& gang, LogId id);
   std::shared_ptr<Log> find(const std::string& gang, LogId id) const;  // throws Error::kNotFound
   std::vector<std::shared_ptr<Log>> logs() const;
+  size_t size() const { return logs_.size(); }
   Task<> remove(std::shared_ptr<Log> log);
 
   uint64_t free_bytes() const;

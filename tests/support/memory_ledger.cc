@@ -18,6 +18,7 @@ MemoryLedger::MemoryLedger(net::Router& router) {
   route(&MemoryLedger::account);
   route(&MemoryLedger::enrol);
   route(&MemoryLedger::duties);
+  route(&MemoryLedger::entering);
   route(&MemoryLedger::contest);
 }
 
@@ -62,6 +63,12 @@ proto::Duties MemoryLedger::duties(const proto::ListDuties&, const Identity& cal
   }
   for (const auto& [name, host] : hosts) *reply.add_hosts() = host;
   for (const std::string& gang : open_gangs) reply.add_open_gangs(gang);
+  return reply;
+}
+
+proto::Entering MemoryLedger::entering(const proto::CheckEntering& request, const Identity&) {
+  proto::Entering reply;
+  reply.set_is_entering(open_gangs.contains(request.gang()));
   return reply;
 }
 

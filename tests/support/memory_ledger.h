@@ -29,6 +29,7 @@ class MemoryLedger {
   proto::Done account(const proto::AccountForMove& request, const net::Identity& caller);
   proto::Registration enrol(const proto::RegisterHost& request, const net::Identity& caller);
   proto::Duties duties(const proto::ListDuties& request, const net::Identity& caller);
+  proto::Entering entering(const proto::CheckEntering& request, const net::Identity& caller);
   proto::Lead contest(const proto::ContestLead& request, const net::Identity& caller);
 };
 

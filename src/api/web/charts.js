@@ -64,7 +64,8 @@ export function drawPauses(drain, moves) {
 
 // A waterfall from the guests' memory down to what crossed the core.
 export function drawSavings(savings) {
-  const whole = savings.memory_bytes + savings.rewritten_bytes;
+  const again = savings.rewritten_bytes + savings.retried_bytes;
+  const whole = savings.memory_bytes + again;
   const row = (label, tone, from, size, sign = '') => {
     const bar = element('i', tone);
     bar.style.marginLeft = share(Math.max(0, from), whole);
@@ -75,7 +76,7 @@ export function drawSavings(savings) {
   const saved = (label, size) => row(label, 'entering', left -= size, size, '−');
   byId('savings').replaceChildren(
       ...row('Memory moved', 'idle', 0, savings.memory_bytes),
-      ...row('Written again', 'idle', savings.memory_bytes, savings.rewritten_bytes, '+'),
+      ...row('Rewritten or retried', 'idle', savings.memory_bytes, again, '+'),
       ...saved('Zero pages', savings.zero_bytes),
       ...saved('Already on the host', savings.host_bytes),
       ...saved('Already in the rack', savings.rack_bytes),

@@ -55,7 +55,9 @@ class ServiceTest : public testing::Test {
     effect.guest->set_state(GuestRecord::RUNNING);
     store::Transaction transaction;
     ledger().stage(transaction, "g", 0, effect);
-    ledger().drains.put(transaction, "d", 0, {});
+    proto::DrainRecord drain;
+    drain.add_places("r1");
+    ledger().drains.put(transaction, "d", 0, drain);
     co_await cluster_.etcd().transact(transaction, 60s);
   }
 

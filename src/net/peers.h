@@ -1,0 +1,38 @@
+#pragma once
+
+#include <map>
+
+#include "net/connection.h"
+
+namespace gangway::net {
+
+// A daemon's open connections, by peer, and the limits that hold for a peer however many it has.
+// It lives as long as the loop runs. Loop only.
+class Peers {
+ public:
+  static constexpr size_t kMostConnectionsEach = 512;
+
+  // Throws Error::kDenied if the peer is no daemon, or Error::kNoRoom if it has had enough.
+  void admit(const ConnectionPtr& connection);
+
+  // The last defence of the guests' memory, whatever a hostile host finds to make the daemon keep.
+  // While the daemon's own memory is over this, hosts that add to it are hung up on. Control hosts
+  // never are, so moves can always be settled.
+  void limit_memory(uint64_t bytes) { memory_limit_ = bytes; }
+
+  // Closes the connections of revoked certificates as they come to be so. Never returns.
+  Task<> expel_revoked(Credentials& credentials);
+
+ private:
+  std::vector<ConnectionPtr> open_connections() const;
+  void check_memory(Connection& latest);
+
+  std::multimap<std::string, std::weak_ptr<Connection>> connections_;  // by the peer's name
+  uint64_t memory_limit_ = UINT64_MAX;
+  Time next_trim_;
+};
+
+// What this process holds by itself, without files and guests' memory that it maps.
+uint64_t private_memory_bytes();
+
+}  // namespace gangway::net

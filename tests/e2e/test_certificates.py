@@ -1,0 +1,56 @@
+"""Certificates are rotated and revoked under running guests."""
+
+import json
+import ssl
+
+import pytest
+from harness import execute, scenario, vms, wait_for
+from https import Api, issue
+
+
+def revoke(lab, *arguments):
+    execute("gangway", "certs", "revoke", lab.layout.certificates, *arguments)
+
+
+def silent_hosts(lab):
+    hosts = json.loads(lab.gangway("host", "list", "--json").stdout)
+    return [host["name"] for host in hosts if not host["live"]]
+
+
+def test_every_certificate_is_replaced_without_a_restart(lab):
+    lab.up(scenario(vms(count=2)))
+    hosts = lab.hosts()
+    old = Api(lab)
+    assert old.status("GET /healthz") == 200
+    for name, host in hosts.items():
+        if host["rack"]:
+            issue(lab, "host", name, "--rack", host["rack"])
+        else:
+            issue(lab, "control", f"{name}={host['address']}")
+    issue(lab, "admin", "lab")
+    revoke(lab, "--superseded", "lab", *hosts)
+
+    wait_for(lambda: old.status("GET /healthz") == 403)
+    logs = [lab.layout.host(name).log for name in hosts]
+    wait_for(lambda: all("took up the new" in log.read_text() for log in logs))
+    wait_for(lambda: not silent_hosts(lab))
+    lab.drain("r01")
+    report = lab.audit()
+    assert report["moves"]["committed"] == 2 and report["moves"]["rebooted"] == 0
+    assert lab.hosts() == hosts
+
+
+def test_a_revoked_host_is_cut_off_and_its_guest_runs_on(lab):
+    lab.up(scenario(vms(count=2)))
+    viewer = issue(lab, "viewer", "vera")
+    revoke(lab, "r01-h02", viewer)
+    wait_for(lambda: silent_hosts(lab) == ["r01-h02"])
+    with pytest.raises((ssl.SSLError, ConnectionError)):
+        Api(lab, viewer).status("GET /v1/status")
+    config = lab.folder / "vera.toml"
+    config.write_text(lab.layout.client_config.read_text().replace("/lab.", "/vera."))
+    assert "revoked" in execute("gangway", "--config", config, "status", status=1).stderr
+
+    issue(lab, "host", "r01-h02", "--rack", "r01")
+    wait_for(lambda: not silent_hosts(lab))
+    assert lab.audit()["pauses"] == []

@@ -21,7 +21,7 @@ void check_view(const proto::RackView& view) {
   constexpr int kMostHosts = 1024;
   constexpr int kMostGangs = 256;
   const auto is_sound = [](const proto::Gang& gang) {
-    return is_name(gang.id()) && gang.name_bytes() >= 2 && gang.name_bytes() <= 8;
+    return is_name(gang.id()) && gang.name_bytes() >= 1 && gang.name_bytes() <= 8;
   };
   if (view.hosts_size() > kMostHosts || view.gangs_size() > kMostGangs ||
       !std::ranges::all_of(view.gangs(), is_sound)) {

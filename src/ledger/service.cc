@@ -83,6 +83,13 @@ Task<proto::GuestReply> Service::change(const proto::ChangeGuest& request,
     ledger_.stage(attempt.transaction, request.guest(), guest.revision, effect);
     if (!effect.remove) *reply.mutable_record() = effect.guest.value_or(guest.record);
   });
+  if (reply.has_record() && std::ranges::count(parties(reply.record()), caller.name) == 0) {
+    // Any host may ask where a guest is, as a former owner must. But the id of a log opens it.
+    proto::GuestRecord& record = *reply.mutable_record();
+    if (record.has_image()) record.mutable_image()->Clear();
+    record.clear_definition();
+    record.mutable_definition()->set_name(request.guest());
+  }
   co_return reply;
 }
 

@@ -213,7 +213,8 @@ Task<> Lead::admit_moves() {
     const double waiting = to_seconds(uplink_->waited() - waited_before) / seconds;
     const double used = (out.total() - granted_before) / (out.bytes_per_second() * seconds);
     admission_.observe(waiting, used);
-    spdlog::debug("uplink {:.0f}% used, {:.1f} waiting; {} moves of at most {}", 100 * used, waiting, admission_.running().size(), admission_.limit());
+    spdlog::debug("uplink {:.0f}% used, {:.1f} waiting; {} moves of at most {}", 100 * used,
+                  waiting, admission_.running().size(), admission_.limit());
     if (waiting < 1) idle_ += from_seconds(seconds * std::max(0.0, 1 - used));
   }
 }

@@ -54,3 +54,39 @@ def test_a_revoked_host_is_cut_off_and_its_guest_runs_on(lab):
     issue(lab, "host", "r01-h02", "--rack", "r01")
     wait_for(lambda: not silent_hosts(lab))
     assert lab.audit()["pauses"] == []
+
+
+def test_the_authority_is_replaced(lab):
+    """As docs/security.md says."""
+    lab.up(scenario(vms(count=2)))
+    old, new = lab.layout.certificates, lab.folder / "new"
+    hosts = lab.hosts()
+    controls = [name for name in hosts if not hosts[name]["rack"]]
+
+    def install(*files, append=False):
+        for file in files:
+            (old / "draft").write_text(append * (old / file).read_text() + (new / file).read_text())
+            (old / "draft").rename(old / file)
+
+    def reissue(name, *arguments):
+        execute("gangway", "certs", "issue", new, "--role", *arguments)
+        install(f"{name}.pem", f"{name}.key")
+
+    def restart(names):
+        for name in names:
+            lab.command("strike", "kill", name)
+        lab.command("undo")
+
+    execute("gangway", "certs", "init", new)
+    install("ca.pem", "revoked.pem", append=True)
+    for name in hosts.keys() - controls:
+        reissue(name, "host", "--rack", hosts[name]["rack"], name)
+    for name in controls:
+        reissue(name, "control", f"{name}={hosts[name]['address']}")
+    reissue("lab", "admin", "lab")
+    restart(controls)
+    wait_for(lambda: not silent_hosts(lab))
+    install("ca.pem", "revoked.pem")
+    restart(hosts.keys() - controls)
+    lab.drain("r01")
+    assert lab.audit()["moves"]["committed"] == 2

@@ -29,10 +29,10 @@ def ask(lab, *arguments):
     return json.loads(lab.gangway(*arguments, "--json").stdout)
 
 
-def start_slow_drain(lab):
-    """Of r01 into r02: its id, once moves are open. They last until the cap is raised."""
+def start_slow_drain(lab, place="r01"):
+    """Into r02: its id, once moves are open. They last until the cap is raised."""
     drain = ask(
-        lab, "drain", "r01", "--to", "r02", "--cap", "2Mbps", "--max-pause", "60s", "--detach"
+        lab, "drain", place, "--to", "r02", "--cap", "2Mbps", "--max-pause", "60s", "--detach"
     )
     wait_for(lambda: any(vm["destination"] for vm in lab.vms().values()))
     return drain["id"]
@@ -102,7 +102,6 @@ def test_a_host_cannot_act_as_another_or_as_the_coordinator(lab):
         {"abort": {"id": guest.move.id}},
         {"report": {"what": "DIED", "instance": guest.instance, "boot_id": guest.boot_id}},
         {"open": {"id": 7, "instance": guest.instance, "gang": gang, "destination": "r02-h01"}},
-        {"confirm": {}},
     ):
         with denied():
             ledger.call("ChangeGuest", guest="web-0001", **change)
@@ -132,7 +131,7 @@ def test_a_drain_moves_only_the_guests_of_its_own_places(lab):
 def test_knowing_a_pages_name_is_not_enough_to_read_it(lab):
     still = {"dirty": "0kB/s", "compress": 1.0, "zero": 0}
     up(lab, vms(count=2, **still), vms("resident", count=3, rack="r02", **still))
-    gang = start_slow_drain(lab)
+    gang = start_slow_drain(lab, "r01-h01")
 
     def names_held(rack, host):
         member = join(lab, thief_in(lab, rack), rack)
@@ -157,9 +156,9 @@ def test_knowing_a_pages_name_is_not_enough_to_read_it(lab):
         with denied():
             Peer(lab, outsider, "r02-h01").call("Fetch", **request)
     # A source rack hears of the gang too, but nothing is being moved into it.
-    at_source = names_held("r01", "r01-h01")
+    at_source = names_held("r01", "r01-h02")
     with denied():
-        Peer(lab, "thief-r01", "r01-h01").call("Fetch", **at_source)
+        Peer(lab, "thief-r01", "r01-h02").call("Fetch", **at_source)
 
     lab.gangway("drains", "cancel")
 
@@ -181,7 +180,11 @@ def test_images_are_not_for_other_hosts(lab):
     thief = Peer(lab, thief_in(lab, "r02"), holder)
     with denied():
         thief.call("ReadImage", image=guest.image, pages=1)
-    with pytest.raises(Refusal, match="no log"):  # it would need the log's id, which is a secret
+    # It would need the log's id, and the ledger does not tell it.
+    ledger = Peer(lab, "thief-r02", "control-1")
+    record = ledger.call("ChangeGuest", "GuestReply", guest="web-0001", confirm={})[0].record
+    assert record.owner == holder and record.image.log == 0
+    with pytest.raises(Refusal, match="no log"):
         thief.call("GetFrame", gang=guest.image.gang, log=1, extent=guest.image.manifest)
 
 

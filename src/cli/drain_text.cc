@@ -59,7 +59,7 @@ std::string pauses(const api::Pauses& pause) {
 std::string describe_savings(const api::Savings& savings) {
   Columns columns;
   const auto add = [&](const char* what, const char* sign, uint64_t bytes) {
-    columns.add({what, fmt::format("{:>9}", sign + format_bytes(bytes)),
+    columns.add({what, fmt::format("{:>9}", (bytes > 0 ? sign : "") + format_bytes(bytes)),
                  fmt::format("{:>4}", percent(bytes, savings.memory_bytes()))});
   };
   add("guests' memory", "", savings.memory_bytes());

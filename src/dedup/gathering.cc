@@ -56,7 +56,6 @@ Task<> Gathering::take_turn() {
   for (const uint32_t i : wanted) stock.prefetch(errand_.names[i]);
   const std::set<vault::Extent>& lost = supply_.writer()->lost();
   Which stocked;
-  Which damaged;
   Which absent;
   for (const uint32_t i : wanted) {
     const page::Name name = errand_.names[i];
@@ -66,7 +65,7 @@ Task<> Gathering::take_turn() {
       result_.disturbed = true;
     }
     const bool here = stock.has(name);
-    (here ? stocked : rack_wide && stock.was_damaged(name) ? damaged : absent).push_back(i);
+    (here ? stocked : absent).push_back(i);
     stored_at_[i] = here ? stock.own_location(name) : vault::Location();
     if (!stored_at_[i]) {
       supply_.expected()[name] = here ? Stage::kCopying : Stage::kClaiming;
@@ -75,9 +74,9 @@ Task<> Gathering::take_turn() {
   }
   Group both;
   for (const State state : {State::kWanted, State::kExpected}) {
-    if (Which some = those(stocked, state); !some.empty()) both.start(take_from_stock(std::move(some)));
+    if (Which some = those(stocked, state); !some.empty())
+      both.start(take_from_stock(std::move(some)));
   }
-  if (!damaged.empty()) both.start(replace_damaged(std::move(damaged)));
   if (!absent.empty()) {
     both.start(rack_wide ? claim_and_get(std::move(absent), std::nullopt, Origin::kCore)
                          : pull(std::move(absent), Origin::kCore));
@@ -91,21 +90,12 @@ Task<> Gathering::take_from_stock(Which which) {
   const auto is_stored = [&](uint32_t i) {
     return stored_at_[i] && stored_at_[i] == stock.own_location(errand_.names[i]);
   };
-  for (Pages& pages : co_await stock.read(errand_.names, std::move(which), 
-                                          errand_.namer, errand_.priority, result_.disturbed)) {
+  for (Pages& pages : co_await stock.read(errand_.names, std::move(which), errand_.namer,
+                                          errand_.priority, result_.disturbed)) {
     result_.found_on_host += pages.size();
     const bool stored = std::ranges::all_of(pages.which, is_stored);
     co_await place(std::move(pages), stored ? std::nullopt : std::optional(Origin::kRack));
   }
-}
-
-// The index would say that they are this host's to bring, though its mirror may have them.
-Task<> Gathering::replace_damaged(Which which) {
-  expect(which, Stage::kCopying);
-  co_await fetch_from_anyone(which, supply_.neighbours().own_name());
-  which = those(which, State::kExpected);
-  if (!which.empty())
-    co_await claim_and_get(std::move(which), std::nullopt, Origin::kCoreAfterDamage);
 }
 
 Task<> Gathering::claim_and_get(Which which, std::optional<Disappointment> disappointment,

@@ -46,7 +46,6 @@ class Gathering {
 
   Task<> take_turn();
   Task<> take_from_stock(Which which);
-  Task<> replace_damaged(Which which);
   Task<> claim_and_get(Which which, std::optional<Disappointment> disappointment,
                        vault::Origin origin);
   Task<> pull(Which which, vault::Origin origin);

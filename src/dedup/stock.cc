@@ -116,7 +116,6 @@ std::pair<vault::Log*, vault::Location> Stock::find_stored(page::Name name) {
 }
 
 void Stock::forget_stored(page::Name name, const vault::Log* log) {
-  damaged_.insert(name);
   if (log == own_log_.get()) own_.erase(name);
   for (OtherLog& other : other_logs_) {
     if (log == other.log.get()) other.pages.erase(name);

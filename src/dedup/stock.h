@@ -1,7 +1,5 @@
 #pragma once
 
-#include <absl/container/flat_hash_set.h>
-
 #include "dedup/index.h"
 #include "dedup/pages.h"
 #include "guest/copy.h"
@@ -27,7 +25,6 @@ class Stock {
 
   void prefetch(page::Name name) const;
   bool has(page::Name name);
-  bool was_damaged(page::Name name) const { return !damaged_.empty() && damaged_.contains(name); }
   vault::Location own_location(page::Name name);  // nowhere, if the own log lacks it
   void disown(page::Name name);                   // the own log's copy is damaged
 
@@ -74,7 +71,6 @@ class Stock {
   std::shared_ptr<vault::Log> own_log_;
   ByName<Own> own_;
   std::deque<OtherLog> other_logs_;
-  absl::flat_hash_set<page::Name> damaged_;
   std::deque<Crossing> crossings_;
 };
 

@@ -26,11 +26,15 @@ class Error : public std::runtime_error {
 
   template <typename... Args>
   Error(Kind kind, fmt::format_string<Args...> text, Args&&... args)
-      : std::runtime_error(fmt::format(text, std::forward<Args>(args)...)), kind_(kind) {}
+      : std::runtime_error(valid_utf8(fmt::format(text, std::forward<Args>(args)...))),
+        kind_(kind) {}
 
   Kind kind() const { return kind_; }
 
  private:
+  // The text may quote a path or a guest, and a message with anything else in it cannot be parsed.
+  static std::string valid_utf8(const std::string& text);
+
   Kind kind_;
 };
 

@@ -31,6 +31,8 @@ Duration head_start(proto::AskGrant::Urgency urgency) {
 void Budget::set_cap(uint64_t bits_per_second) {
   const double cap = bits_per_second / 8.0;
   rate_ = cap - reserve(cap);
+  // At a much lower rate, one grant at the old would take many seconds to make up for.
+  tokens_ = std::max(tokens_, -rate_ * to_seconds(kWindow));
 }
 
 uint64_t Budget::largest_grant() const {

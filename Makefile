@@ -2,7 +2,7 @@
 BUILD ?= build
 PYTHON := /usr/bin/python3
 SOURCES = $(shell find src lab tests bench proto -name '*.cc' -o -name '*.h' -o -name '*.proto')
-SCRIPTS := lab tests tests/checker/check bench bench/qemu/compare tools/openapi packaging/make-manuals
+SCRIPTS := lab tests tests/checker/check bench bench/qemu/compare tools/check-layers tools/openapi tools/tidy packaging/make-manuals
 
 .PHONY: build demo demo-qemu linux-guest package test unit end-to-end fuzz sanitize lint format configure clean
 
@@ -50,9 +50,10 @@ sanitize:
 
 lint: build
 	clang-format-19 --dry-run --Werror $(SOURCES)
-	run-clang-tidy-19 -quiet -p $(BUILD) '^$(CURDIR)/(src|lab)/'
+	tools/check-layers
 	black --quiet --check --diff $(SCRIPTS)
 	pyflakes3 $(SCRIPTS)
+	tools/tidy $(BUILD)
 
 format:
 	clang-format-19 -i $(SOURCES)

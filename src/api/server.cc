@@ -89,7 +89,7 @@ void Server::listen(const std::string& address) {
         co_await sleep(100ms);  // out of descriptors, most likely
         continue;
       }
-      socket.set_option(tcp::no_delay(true), failed);
+      std::ignore = socket.set_option(tcp::no_delay(true), failed);
       spawn("an HTTPS connection",
             converse(std::make_shared<net::HttpsStream>(std::move(socket), credentials_)));
     }

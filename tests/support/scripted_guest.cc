@@ -1,7 +1,8 @@
 #include "support/scripted_guest.h"
 
-#include "support/loopback.h"
 #include "support/pages.h"
+#include "support/scratch.h"
+#include "support/waiting.h"
 
 namespace gangway {
 namespace {

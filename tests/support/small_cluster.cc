@@ -160,6 +160,12 @@ size_t SmallCluster::arrivals(char rack, std::string_view page) const {
   return std::ranges::count(arrived_in(rack), page::sha256(as_bytes(page)));
 }
 
+size_t SmallCluster::distinct_arrivals(char rack) const {
+  std::set<decltype(page::Digest::bytes)> distinct;
+  for (const page::Digest& digest : arrived_in(rack)) distinct.insert(digest.bytes);
+  return distinct.size();
+}
+
 uint64_t SmallCluster::resends(char rack) {
   proto::Tally request;
   request.set_gang(gang.id());

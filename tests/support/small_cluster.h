@@ -40,6 +40,7 @@ class SmallCluster {
   // By the hosts' logs of arrivals: how many pages have crossed into the rack, counting each time.
   size_t arrivals(char rack) const;
   size_t arrivals(char rack, std::string_view page) const;
+  size_t distinct_arrivals(char rack) const;
   uint64_t resends(char rack);  // by the rack's own tally
 
   std::string read_image(const ScriptedGuest& guest, const std::string& host);

@@ -1,0 +1,36 @@
+#include "base/units.h"
+
+#include "support/scratch.h"
+
+namespace gangway {
+namespace {
+
+TEST(Units, AreParsed) {
+  EXPECT_EQ(parse_size("256MiB"), 256 * kMiB);
+  EXPECT_EQ(parse_size("1.5GiB"), 1536 * kMiB);
+  EXPECT_EQ(parse_bit_rate("2.5Gbps"), 2'500'000'000);
+  EXPECT_EQ(parse_duration("300ms"), 300ms);
+  EXPECT_EQ(parse_duration("5m"), 5min);
+}
+
+TEST(Units, AreRefusedWithAnExample) {
+  for (const char* text :
+       {"", "8", "GiB", "8GB", "8 GiB", "-1GiB", "nanGiB", "infGiB", "1e30GiB"}) {
+    EXPECT_THAT([&] { parse_size(text); }, Fails(Error::kInvalid, "such as 256MiB")) << text;
+  }
+  EXPECT_THAT([] { parse_bit_rate("25GBps"); }, Fails(Error::kInvalid, "such as 400Mbps"));
+  EXPECT_THAT([] { parse_duration("3000000h"); }, Fails(Error::kInvalid, "such as 300ms"));
+}
+
+TEST(Units, AreFormattedWithoutExponents) {
+  EXPECT_EQ(format_bytes(0), "0 B");
+  EXPECT_EQ(format_bytes(999.7), "1 kB");
+  EXPECT_EQ(format_bytes(7.94e9), "7.94 GB");
+  EXPECT_EQ(format_bit_rate(1.2e15), "1200.0 Tbps");
+  EXPECT_EQ(format_duration(999ms), "999 ms");
+  EXPECT_EQ(format_duration(61500ms), "61.5 s");
+  EXPECT_EQ(format_duration(425s), "7 min 5 s");
+}
+
+}  // namespace
+}  // namespace gangway

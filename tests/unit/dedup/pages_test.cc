@@ -1,0 +1,41 @@
+#include "dedup/pages.h"
+
+#include "support/pages.h"
+#include "support/scratch.h"
+
+namespace gangway::dedup {
+namespace {
+
+const page::Namer kNamer(1, 8, "");
+
+std::vector<page::Name> names_of(const std::string& pages) {
+  std::vector<page::Name> names;
+  for (const page::Hashes& page : page::hash_pages(as_bytes(pages))) {
+    names.push_back(kNamer(page.digest));
+  }
+  return names;
+}
+
+Pages unpack(const std::string& sent, Which which, const std::string& wanted) {
+  return Pages::unpack(Buffer::copy_of(as_bytes(sent)), std::move(which), names_of(wanted), kNamer);
+}
+
+TEST(ArrivingPages, KeepTheirPackingIfAllAreRight) {
+  const Pages pages = unpack(pages_from(2, 2), {1, 2}, pages_from(1, 3));
+  EXPECT_THAT(pages.which, testing::ElementsAre(1, 2));
+  EXPECT_FALSE(pages.packed.empty());
+}
+
+TEST(ArrivingPages, AreDroppedUnlessTheyAreWhatWasWanted) {
+  std::string sent = pages_from(1, 4) + page_numbered(1);
+  sent[100] ^= 1;
+  sent.replace(2 * kPageSize, kPageSize, zero_pages(1));
+  const Pages pages = unpack(sent, {0, 1, 2, 3, 99}, pages_from(1, 4));
+  EXPECT_THAT(pages.which, testing::ElementsAre(1, 3));
+  EXPECT_EQ(as_text(pages.bytes.span()), page_numbered(2) + page_numbered(4));
+  EXPECT_EQ(pages.hashes[1].digest, page::sha256(pages[1]));
+  EXPECT_TRUE(pages.packed.empty()) << "or the wrong ones would be stored";
+}
+
+}  // namespace
+}  // namespace gangway::dedup

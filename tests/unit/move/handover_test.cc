@@ -1,0 +1,108 @@
+#include "move/handover.h"
+
+#include <gmock/gmock.h>
+
+#include "base/error.h"
+#include "ledger/rules.h"
+
+namespace gangway::move {
+namespace {
+
+using proto::GuestRecord;
+using proto::MoveRecord;
+
+constexpr uint64_t kInstance = 1;
+constexpr uint64_t kMove = 2;
+const Self kSource{"a", "boot"};
+const Self kDestination{"b", "boot"};
+
+class Handovers : public testing::Test {
+ protected:
+  Handovers() {
+    record_.mutable_definition()->set_name("guest");
+    record_.set_owner("a");
+    record_.set_boot_id("boot");
+    record_.set_instance(kInstance);
+    record_.mutable_move()->set_id(kMove);
+    record_.mutable_move()->set_destination("b");
+  }
+
+  Verdict ask(const Handover& end, const Self& self) {
+    const ledger::Effect effect =
+        ledger::apply(record_, end.request(), {self.host, "boot", decided_.has_value()});
+    if (effect.guest) record_ = *effect.guest;
+    if (effect.move) decided_ = effect.move;
+    return end.on_answer(record_);
+  }
+  void seal_and_verify() {
+    proto::Image image;
+    image.add_hosts("b");
+    ASSERT_TRUE(source_.seal());
+    ASSERT_TRUE(destination_.verified(image));
+  }
+
+  GuestRecord record_;
+  std::optional<MoveRecord> decided_;
+  Handover source_{kSource, "guest", kMove, kInstance};
+  Handover destination_{kDestination, "guest", kMove, kMove};
+};
+
+TEST_F(Handovers, CommitThatComesFirstWins) {
+  seal_and_verify();
+  destination_.give_up(MoveRecord::FAULT, "too late to matter");
+  EXPECT_EQ(ask(destination_, kDestination), Verdict::kRun);
+  EXPECT_EQ(ask(source_, kSource), Verdict::kEnd);
+  EXPECT_EQ(ask(destination_, kDestination), Verdict::kRun) << "asking again changes nothing";
+}
+
+TEST_F(Handovers, AbortThatComesFirstWinsWithItsFirstReason) {
+  seal_and_verify();
+  source_.give_up(MoveRecord::PAUSE, "first");
+  source_.give_up(MoveRecord::FAULT, "second");
+  EXPECT_EQ(ask(source_, kSource), Verdict::kRun);
+  EXPECT_EQ(ask(destination_, kDestination), Verdict::kEnd);
+  EXPECT_EQ(decided_->blame(), MoveRecord::PAUSE);
+  EXPECT_EQ(decided_->reason(), "first");
+}
+
+TEST_F(Handovers, AbortWhoseReasonIsNotUnicodeStillReachesTheLedger) {
+  source_.give_up(MoveRecord::FAULT, Error(Error::kFailed, "opening {}", "caf\xe9.img").what());
+  EXPECT_TRUE(proto::ChangeGuest().ParseFromString(source_.request().SerializeAsString()));
+}
+
+TEST_F(Handovers, NeitherEndActsAloneOnceTheRootIsSent) {
+  seal_and_verify();
+  for (Handover* end : {&source_, &destination_}) {
+    end->give_up(MoveRecord::FAULT, "silence");
+    EXPECT_EQ(end->alone(), Verdict::kWait);
+    EXPECT_EQ(end->on_answer(record_), Verdict::kWait) << "the move is still open";
+  }
+}
+
+TEST_F(Handovers, EndThatGaveUpBeforeTheRootNeverGoesOn) {
+  source_.give_up(MoveRecord::FAULT, "silence");
+  destination_.give_up(MoveRecord::FAULT, "silence");
+  EXPECT_EQ(source_.alone(), Verdict::kRun);
+  EXPECT_EQ(destination_.alone(), Verdict::kEnd);
+  EXPECT_FALSE(source_.seal());
+  EXPECT_FALSE(destination_.verified({}));
+  EXPECT_TRUE(destination_.request().has_abort());
+}
+
+TEST_F(Handovers, CopyRunsOnlyIfTheRecordNamesItsInstanceHostAndBoot) {
+  EXPECT_EQ(judge(record_, kSource, kInstance), Verdict::kWait);
+  EXPECT_EQ(judge(record_, kDestination, kMove), Verdict::kWait);
+  record_.clear_move();
+  EXPECT_EQ(judge(record_, kSource, kInstance), Verdict::kRun);
+  EXPECT_EQ(judge(record_, kSource, kMove), Verdict::kEnd);
+  EXPECT_EQ(judge(record_, kDestination, kInstance), Verdict::kEnd);
+  EXPECT_EQ(judge(record_, {"a", "a later boot"}, kInstance), Verdict::kEnd);
+  for (const auto state : {GuestRecord::STOPPED, GuestRecord::STRANDED, GuestRecord::DELETING,
+                           GuestRecord::BOOTING, GuestRecord::RESTORING}) {
+    record_.set_state(state);
+    EXPECT_NE(judge(record_, kSource, kInstance), Verdict::kRun);
+  }
+}
+
+}  // namespace
+}  // namespace gangway::move

@@ -1,0 +1,233 @@
+#include "net/connection.h"
+
+#include <openssl/ssl.h>
+
+#include "net/tls_stream.h"
+#include "proto/move.pb.h"
+#include "support/loopback.h"
+
+namespace gangway::net {
+namespace {
+
+using Role = Identity::Role;
+using proto::BeginMove;
+using proto::Done;
+using testing::HasSubstr;
+
+BeginMove numbered(uint64_t id) {
+  BeginMove request;
+  request.set_id(id);
+  return request;
+}
+
+Buffer patterned(size_t size) {
+  const Buffer bytes(size);
+  for (size_t i = 0; i < size; ++i) bytes.data()[i] = i * i >> 5;
+  return bytes;
+}
+
+std::string words(std::vector<uint32_t> values) {
+  return {reinterpret_cast<const char*>(values.data()), values.size() * sizeof(uint32_t)};
+}
+
+// The server echoes BeginMove with its payload, never answers Prepare, and refuses Pausing.
+class Connections : public testing::Test {
+ protected:
+  Connections() {
+    Router& router = server_.router();
+    router.on<BeginMove>(Allow::kHosts, [this](auto& request, Call& call) -> Task<BeginMove> {
+      heard_.push_back(request.id());
+      call.reply_payload = call.payload;
+      co_return request;
+    });
+    router.on<proto::Prepare>(Allow::kHosts, [](auto&, Call& call) -> Task<Done> {
+      co_await call.connection->watch();
+      co_return Done();
+    });
+    router.on<proto::Pausing>(Allow::kOwnRack, [](auto&, Call&) -> Task<Done> {
+      throw Error(Error::kNoRoom, "the disk is full");
+    });
+  }
+
+  ConnectionPtr dial(Network& from) { return result_of(from.dial("server", server_.address())); }
+
+  // A peer that can send anything at all.
+  std::unique_ptr<TlsStream> raw_peer(SSL_CTX* context) {
+    asio::ip::tcp::socket socket(loop());
+    socket.connect(parse_address(server_.address()));
+    auto stream = std::make_unique<TlsStream>(std::move(socket), context, TlsStream::Side::kClient);
+    result_of(stream->handshake());
+    return stream;
+  }
+  std::unique_ptr<TlsStream> raw_peer() { return raw_peer(client_.credentials().context()); }
+  static std::string greeting(char version = kProtocolVersion) {
+    return std::string("gangway") + version;
+  }
+  static void expect_hang_up_after(TlsStream& peer, const std::string& bytes) {
+    const auto converse = [&]() -> Task<> {
+      peer.write(as_bytes(bytes));
+      co_await peer.drain();
+      for (std::array<uint8_t, 1> byte{};;) co_await peer.read(byte);
+    };
+    EXPECT_TRUE(result_of(attempt(converse())));
+  }
+
+  Loopback loopback_;
+  Network& server_ = loopback_.join({"server", Role::kHost, "r1"});
+  Network& client_ = loopback_.join({"client", Role::kHost, "r1"});
+  std::vector<uint64_t> heard_;
+};
+
+TEST_F(Connections, CarryPayloadsOfEverySizeAroundTheirBoundaries) {
+  const ConnectionPtr connection = dial(client_);
+  for (const size_t around : {size_t{40}, TlsStream::kRecordSize, 256 * kKiB}) {
+    for (size_t size = around - 40; size <= around + 4; ++size) {
+      const Buffer sent = patterned(size);
+      const auto reply = result_of(connection->call_with<BeginMove>(numbered(size), sent));
+      EXPECT_EQ(reply.body.id(), size);
+      EXPECT_TRUE(std::ranges::equal(reply.payload.span(), sent.span())) << size;
+    }
+  }
+}
+
+TEST_F(Connections, HandCallsOverInOrder) {
+  const ConnectionPtr connection = dial(client_);
+  for (uint64_t id = 0; id < 3000; ++id) connection->tell(numbered(id), patterned(id));
+  result_of(connection->call<BeginMove>(numbered(3000)));
+  EXPECT_EQ(heard_.size(), 3001);
+  EXPECT_TRUE(std::ranges::is_sorted(heard_));
+}
+
+TEST_F(Connections, CarryErrorsAcrossAndStayOpen) {
+  const ConnectionPtr connection = dial(client_);
+  EXPECT_THAT([&] { result_of(connection->call<Done>(proto::Pausing())); },
+              Fails(Error::kNoRoom, "server: the disk is full"));
+  EXPECT_THAT([&] { result_of(connection->call<Done>(proto::Seal())); },
+              Fails(Error::kInvalid, "no such call: Seal"));
+  EXPECT_THAT([&] { result_of(connection->call<Done>(proto::Prepare(), 5ms)); },
+              Fails(Error::kUnknown, "waited 5 ms"));
+  EXPECT_TRUE(connection->is_open());
+}
+
+TEST_F(Connections, CarryAnErrorWhoseTextIsNotUnicode) {
+  server_.router().on<proto::Seal>(Allow::kHosts, [](auto&, Call&) -> Task<Done> {
+    throw Error(Error::kNoRoom, "opening {}", "caf\xe9.img");
+  });
+  EXPECT_THAT([&] { result_of(dial(client_)->call<Done>(proto::Seal())); },
+              Fails(Error::kNoRoom, "opening caf"));
+}
+
+TEST_F(Connections, FailTheirCallsWhenClosed) {
+  const ConnectionPtr connection = result_of(client_.shared("server", server_.address()));
+  spawn("hanging up", [&]() -> Task<> {
+    co_await sleep(5ms);
+    client_.hang_up("server", server_.address(), "enough");
+  });
+  EXPECT_THAT([&] { result_of(connection->call<Done>(proto::Prepare())); },
+              Fails(Error::kUnknown, "enough"));
+  EXPECT_TRUE(result_of(client_.shared("server", server_.address()))->is_open());
+}
+
+TEST_F(Connections, CheckWhoIsAtTheOtherEnd) {
+  EXPECT_THAT([&] { result_of(client_.dial("other", server_.address())); },
+              Fails(Error::kUnknown, "its certificate is that of server"));
+  EXPECT_THROW(result_of(client_.dial("", server_.address())), Error) << "not a control host";
+
+  const ConnectionPtr stranger = dial(loopback_.join({"far", Role::kHost, "r2"}));
+  EXPECT_THAT([&] { result_of(stranger->call<Done>(proto::Pausing())); },
+              Fails(Error::kDenied, "far may not call Pausing"));
+  EXPECT_THROW(result_of(dial(loopback_.join({"ann", Role::kAdmin}))->call<BeginMove>(numbered(1))),
+               Error);
+  EXPECT_THAT(heard_, testing::IsEmpty());
+}
+
+TEST_F(Connections, AreRefusedToAPeerWithoutACertificate) {
+  const std::shared_ptr<SSL_CTX> anonymous(SSL_CTX_new(TLS_client_method()), SSL_CTX_free);
+  expect_hang_up_after(*raw_peer(anonymous.get()), greeting());
+  EXPECT_THAT(loopback_.log.text(), HasSubstr("did not return a certificate"));
+}
+
+TEST_F(Connections, AreRefusedToAnotherVersion) {
+  expect_hang_up_after(*raw_peer(), greeting(kProtocolVersion + 1));
+  EXPECT_THAT(loopback_.log.text(), HasSubstr("upgrade the older"));
+}
+
+TEST_F(Connections, AreClosedOnAnOversizedOrMalformedMessage) {
+  expect_hang_up_after(*raw_peer(), greeting() + words({8, Connection::kLargestMessage, 1}));
+  expect_hang_up_after(*raw_peer(), greeting() + words({8, 0xffff'ffff, 1}));
+  expect_hang_up_after(*raw_peer(), greeting() + words({12, 4, 0, 0xffff'ffff}));
+  EXPECT_EQ(result_of(dial(client_)->call<BeginMove>(numbered(1))).id(), 1);
+}
+
+TEST_F(Connections, AreClosedOnTooManyOpenCalls) {
+  const ConnectionPtr connection = dial(client_);
+  for (int i = 0; i < 3000; ++i) connection->tell(proto::Prepare());
+  result_of(connection->watch());
+}
+
+TEST_F(Connections, GiveUpOnASilentPeerButNotOnASlowOne) {
+  constexpr Duration kPatience = 500ms;
+  Network& impatient = loopback_.join({"impatient", Role::kHost, "r1"}, kPatience);
+  const ConnectionPtr slow = result_of(impatient.dial("server", server_.address(), 20s));
+  EXPECT_THAT([&] { result_of(slow->call<Done>(proto::Prepare(), 3 * kPatience)); },
+              Fails(Error::kUnknown, "waited"));
+
+  const std::string address = loopback_.next_address();
+  asio::ip::tcp::acceptor acceptor(loop(), parse_address(address));
+  std::optional<TlsStream> mute;
+  spawn("greeting", [&]() -> Task<> {
+    mute.emplace(co_await acceptor.async_accept(asio::use_awaitable),
+                 server_.credentials().context(), TlsStream::Side::kServer);
+    co_await mute->handshake();
+    mute->write(as_bytes(greeting()));
+    co_await mute->drain();
+  });
+  const ConnectionPtr silent = result_of(impatient.dial("server", address, 20s));
+  EXPECT_THAT([&] { result_of(silent->call<Done>(proto::Prepare())); },
+              Fails(Error::kUnknown, "it was silent for 500 ms"));
+}
+
+// Grants what the test has allowed, a little at a time.
+struct Allowance : Pacer {
+  Task<size_t> acquire(size_t wanted) override {
+    co_await changed.until([&] { return granted < allowed || closed; });
+    if (closed) throw Error(Error::kUnknown, "closed");
+    const size_t bytes = std::min({wanted, allowed - granted, 20 * kKiB});
+    granted += bytes;
+    co_return bytes;
+  }
+  void delivered(size_t bytes, size_t more, size_t) override {
+    settled += bytes;
+    extra += more;
+  }
+  void close() override {
+    closed = true;
+    changed.notify();
+  }
+
+  size_t allowed = 0, granted = 0, settled = 0, extra = 0;
+  bool closed = false;
+  Signal changed;
+};
+
+TEST_F(Connections, SendNoMoreThanTheirPacerGrantsAndAccountForEveryByte) {
+  const ConnectionPtr connection = dial(client_);
+  const auto pacer = std::make_shared<Allowance>();
+  connection->pace_with(pacer);
+  pacer->allowed = 100 * kKiB;
+  connection->tell(numbered(1), patterned(kMiB));
+  run_until([&] { return pacer->settled == pacer->allowed; });
+  EXPECT_GT(connection->backlog(), kMiB - pacer->allowed) << "headers count too";
+  EXPECT_THAT(heard_, testing::IsEmpty());
+
+  pacer->allowed = 2 * kMiB;
+  pacer->changed.notify();
+  run_until([&] { return !heard_.empty() && pacer->settled == pacer->granted; });
+  EXPECT_EQ(connection->wire_bytes(), pacer->granted + pacer->extra);
+  EXPECT_LT(pacer->granted, kMiB + kMiB / 20);
+  connection->close("done");
+  EXPECT_TRUE(pacer->closed);
+}
+
+}  // namespace
+}  // namespace gangway::net

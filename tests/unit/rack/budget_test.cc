@@ -1,0 +1,129 @@
+#include "rack/budget.h"
+
+#include <gmock/gmock.h>
+
+#include <random>
+
+namespace gangway::rack {
+namespace {
+
+using proto::AskGrant;
+
+constexpr Time kStart = Time() + 1h;
+
+// Greedy senders, whose bytes cross at some moment between their grant and its settlement.
+class Traffic {
+ public:
+  using Delay = std::function<Duration(Time)>;
+
+  Traffic(uint64_t cap, int senders, Duration length, const Delay& crossing,
+          const Delay& settling) {
+    Budget budget;
+    budget.set_cap(cap);
+    std::multimap<Time, uint64_t> settlements;
+    for (int i = 0; i < senders; ++i) budget.ask(kGiB, AskGrant::BULK, kStart);
+    for (Time now = kStart; now < kStart + length;) {
+      for (; !settlements.empty() && settlements.begin()->first <= now;
+           settlements.erase(settlements.begin())) {
+        budget.settle(settlements.begin()->second, now);
+      }
+      for (const Budget::Grant& grant : budget.grant(now)) {
+        const Time crossed = now + crossing(now);
+        crossings_[crossed] += grant.bytes;
+        total_ += grant.bytes;
+        settlements.emplace(crossed + settling(now), grant.bytes);
+        budget.ask(1 + random_() % (2 * budget.largest_grant()),
+                   static_cast<AskGrant::Urgency>(random_() % 3), now);
+      }
+      // It is called no more often than it asks to be.
+      now = std::min(budget.next_chance(now),
+                     settlements.empty() ? Time::max() : settlements.begin()->first);
+      now = std::max(now, last_ + 1us);
+      last_ = now;
+    }
+  }
+
+  uint64_t bits_in_all() const { return 8 * total_; }
+  uint64_t bits_in_busiest_second() const {
+    uint64_t most = 0;
+    uint64_t sum = 0;
+    auto first = crossings_.begin();
+    for (const auto& [time, bytes] : crossings_) {
+      for (sum += bytes; first->first <= time - 1s; ++first) sum -= first->second;
+      most = std::max(most, sum);
+    }
+    return 8 * most;
+  }
+
+ private:
+  std::mt19937_64 random_{1};
+  std::map<Time, uint64_t> crossings_;
+  uint64_t total_ = 0;
+  Time last_ = kStart;
+};
+
+TEST(Budgets, HoldEverySecondUnderTheCapWhateverTheDelays) {
+  for (int seed = 0; seed < 300; ++seed) {
+    std::mt19937_64 random(seed);
+    const uint64_t cap = std::array{1e6, 40e6, 1e9, 25e9}[seed % 4];
+    const Duration longest = std::array<Duration, 4>{1ms, 50ms, 900ms, 3s}[seed / 4 % 4];
+    const Traffic::Delay anything = [&](Time) { return Duration(random() % longest.count()); };
+    // All that was granted during a partition crosses the instant it heals.
+    const Traffic::Delay partitions = [&](Time now) {
+      const Duration into = (now - kStart) % (2 * longest);
+      return into < longest ? Duration() : 2 * longest - into;
+    };
+    const Traffic::Delay nothing = [](Time) { return Duration(); };
+    const Traffic traffic(cap, 1 + random() % 40, 10s, seed / 16 % 2 == 0 ? anything : partitions,
+                          seed / 32 % 2 == 0 ? nothing : anything);
+    EXPECT_LE(traffic.bits_in_busiest_second(), cap) << "seed " << seed;
+    EXPECT_GT(traffic.bits_in_all(), cap / 100) << "seed " << seed;
+  }
+}
+
+TEST(Budgets, KeepTheCapFullWhenDeliveryIsPrompt) {
+  const Traffic::Delay short_hop = [](Time) { return 1ms; };
+  EXPECT_GT(Traffic(1e9, 3, 20s, short_hop, short_hop).bits_in_all(), 0.985 * 20e9);
+}
+
+TEST(Budgets, GrantNothingUntilTheCapIsSet) {
+  Budget budget;
+  budget.ask(100, AskGrant::PAUSED, kStart);
+  EXPECT_THAT(budget.grant(kStart + 1h), testing::IsEmpty());
+  EXPECT_EQ(budget.next_chance(kStart + 1h), Time::max());
+}
+
+TEST(Budgets, PutAPausedGuestFirstButStarveNobody) {
+  Budget budget;
+  budget.set_cap(1e9);
+  const auto overdue = budget.ask(1, AskGrant::BULK, kStart - 2s);
+  const auto bulk = budget.ask(1, AskGrant::BULK, kStart);
+  const auto catching_up = budget.ask(1, AskGrant::CATCHING_UP, kStart + 1ms);
+  const auto paused = budget.ask(1, AskGrant::PAUSED, kStart + 2ms);
+  std::vector<Budget::Ticket> order;
+  for (const Budget::Grant& grant : budget.grant(kStart + 2ms)) order.push_back(grant.ticket);
+  EXPECT_THAT(order, testing::ElementsAre(overdue, paused, catching_up, bulk));
+}
+
+TEST(Budgets, MakeUpForWhatCrossedWithoutAGrant) {
+  Budget budget;
+  budget.set_cap(80e6);
+  budget.charge(10e6, kStart);
+  budget.ask(1000, AskGrant::PAUSED, kStart);
+  EXPECT_THAT(budget.grant(kStart + 999ms), testing::IsEmpty());
+  EXPECT_THAT(budget.grant(kStart + 1100ms), testing::SizeIs(1));
+}
+
+TEST(Budgets, GrantAgainWithinTwoSecondsOfAMuchLowerCap) {
+  Budget budget;
+  budget.set_cap(25e9);
+  for (int i = 0; i < 10; ++i) budget.ask(kGiB, AskGrant::BULK, kStart);
+  for (const Budget::Grant& grant : budget.grant(kStart)) budget.settle(grant.bytes, kStart);
+  budget.charge(10 * kMiB, kStart);
+  budget.set_cap(10e6);
+  EXPECT_THAT(budget.grant(kStart + 900ms), testing::IsEmpty());
+  EXPECT_THAT(budget.grant(kStart + 2s), testing::Not(testing::IsEmpty()));
+}
+
+}  // namespace
+}  // namespace gangway::rack

@@ -1,0 +1,71 @@
+#pragma once
+
+#include <fcntl.h>
+
+#include "support/members.h"
+#include "support/pages.h"
+#include "vault/mender.h"
+#include "vault/service.h"
+
+namespace gangway::vault {
+
+inline Frame frame_of(LogId log, uint64_t first, size_t count) {
+  return Frame::make(log, {.names = std::vector<page::Name>(count, first)},
+                     as_bytes(pages_from(first, count)), count * kPageSize);
+}
+
+inline void damage(const Path& log, Extent frame) {
+  const File file = File::open(log, O_WRONLY);
+  file.write_at(frame.offset() + 40, as_bytes("damage"));
+  file.sync();
+}
+
+// A rack of three hosts that serve their vaults, with one gang open.
+class VaultRack : public testing::Test {
+ protected:
+  struct Host {
+    rack::Member& member;
+    Vault& vault;
+    Path directory;
+    // A host that refuses frames is as good as lost to a writer.
+    std::shared_ptr<bool> refusing = std::make_shared<bool>();
+
+    Path path_of(LogId log) const { return directory / fmt::format("gang.{:016x}.log", log); }
+  };
+
+  VaultRack() {
+    gang_.set_id("gang");
+    gang_.set_copies(2);
+    for (const std::string name : {"b1", "b2", "b3"}) {
+      const Path directory = members_.scratch / name;
+      const Host& host =
+          hosts_.emplace_back(members_.member(name), forever<Vault>(directory), directory);
+      serve(host.vault, host.member, [refusing = host.refusing](auto, auto, auto) -> Task<> {
+        if (*refusing) throw Error(Error::kFailed, "it is going down");
+        co_return;
+      });
+      spawn(name, host.member.run());
+    }
+    proto::Direct direct;
+    direct.set_cap_bits_per_second(1'000'000'000);
+    *direct.add_gangs() = gang_;
+    members_.direct("b", direct);
+    run_until([&] { return hosts_[0].member.view().hosts_size() == 3; });
+  }
+  ~VaultRack() override {
+    if (writer_) writer_->stop();
+  }
+
+  void start_writer() { writer_ = Writer::start(hosts_[0].vault, hosts_[0].member, gang_); }
+  LogId log() const { return writer_->log()->id(); }
+  Extent append(uint64_t first, size_t count) {
+    return writer_->append(frame_of(log(), first, count));
+  }
+
+  Members members_;
+  proto::Gang gang_;
+  std::vector<Host> hosts_;
+  std::shared_ptr<Writer> writer_;  // on the first host
+};
+
+}  // namespace gangway::vault

@@ -1,0 +1,99 @@
+#include "vault/image.h"
+
+#include "unit/vault/fixture.h"
+
+namespace gangway::vault {
+namespace {
+
+using testing::IsEmpty;
+
+// The image holds 8 pages of two frames, and then zeros. A third frame has been overwritten.
+class Images : public VaultRack {
+ protected:
+  Images() {
+    start_writer();
+    ImageDraft draft(writer_, 10);
+    unused_ = append(100, 1);
+    for (int i = 0; i < 40'000; ++i) draft.set(i % 10, Location::in(unused_, 0));  // many maps
+    frames_ = {append(1, 4), append(5, 4)};
+    for (PageNumber page = 0; page < 10; ++page) {
+      draft.set(page, page < 8 ? Location::in(frames_[page / 4], page % 4) : Location());
+    }
+    record_ = result_of(draft.finish("registers"));
+  }
+
+  Image open_on(size_t host) {
+    const auto log = Vault(hosts_[host].directory).find("gang", record_.log());
+    return result_of(Image::open(record_, Image::frames_of(log)));
+  }
+  static std::vector<PageNumber> wrong_pages(const Image& image) {
+    const Buffer memory = Buffer::copy_of(as_bytes(zero_pages(image.pages())));
+    result_of(image.read(0, memory.span()));
+    return differing_pages(as_text(memory.span()), pages_from(1, 8) + zero_pages(2));
+  }
+  Mender mender_on(size_t host, const std::string& second_address = "") {
+    std::vector<proto::HostRecord> holders(2);
+    for (size_t i = 0; i < holders.size(); ++i) {
+      holders[i].set_name(hosts_[i].member.name());
+      holders[i].set_address(hosts_[i].member.network().address());
+    }
+    if (!second_address.empty()) holders[1].set_address(second_address);
+    return {hosts_[host].vault, hosts_[host].member, record_, holders};
+  }
+
+  Extent unused_;
+  std::array<Extent, 2> frames_;
+  proto::Image record_;
+};
+
+TEST_F(Images, AreWholeOnBothHostsAndNeedOnlyTheLatestPages) {
+  for (const size_t host : {0, 1}) {
+    const Image image = open_on(host);
+    EXPECT_THAT(wrong_pages(image), IsEmpty());
+    EXPECT_EQ(image.device_state(), "registers");
+    EXPECT_FALSE(image.frames().contains(unused_));
+  }
+  result_of(writer_->log()->keep_only(open_on(0).frames()));
+  EXPECT_THAT(wrong_pages(open_on(0)), IsEmpty());
+}
+
+TEST_F(Images, AreReadInParts) {
+  const Buffer part = Buffer::copy_of(as_bytes(zero_pages(2)));
+  result_of(open_on(0).read(3, part.span()));
+  EXPECT_THAT(differing_pages(as_text(part.span()), pages_from(4, 2)), IsEmpty());
+}
+
+TEST_F(Images, AreMendedFromTheOtherCopy) {
+  damage(hosts_[0].path_of(log()), frames_[1]);
+  EXPECT_THAT([&] { wrong_pages(open_on(0)); }, Fails(Error::kCorrupt, "damaged"));
+  Mender mender = mender_on(0);
+  result_of(mender.make_whole());
+  EXPECT_EQ(mender.frames_fetched(), 1);
+  EXPECT_THAT(wrong_pages(open_on(0)), IsEmpty());
+}
+
+TEST_F(Images, AreCopiedFromTwoHoldersThatAreEachDamaged) {
+  damage(hosts_[0].path_of(log()), frames_[0]);
+  damage(hosts_[0].path_of(log()), {record_.manifest()});
+  damage(hosts_[1].path_of(log()), frames_[1]);
+  result_of(mender_on(2).make_whole());
+  EXPECT_THAT(wrong_pages(open_on(2)), IsEmpty());
+}
+
+TEST_F(Images, AreGivenUpOnlyWhenEveryHolderHasSaidSo) {
+  for (const size_t host : {0, 1}) damage(hosts_[host].path_of(log()), frames_[0]);
+  EXPECT_THAT([&] { result_of(mender_on(2, members_.next_address()).make_whole()); },
+              Fails(Error::kUnknown, "b2"));
+  EXPECT_THAT([&] { result_of(mender_on(2).make_whole()); }, Fails(Error::kCorrupt, "every host"));
+}
+
+TEST_F(Images, CanBeReadOnAHostWhoseDiskIsFullButDoNotCountAsHeld) {
+  create_symlink("/dev/full", hosts_[2].path_of(log()));
+  Mender mender = mender_on(2);
+  EXPECT_THAT(wrong_pages(result_of(mender.open())), IsEmpty());
+  EXPECT_THAT([&] { result_of(mender.make_whole()); }, Fails(Error::kNoRoom, ""));
+  result_of(hosts_[2].vault.remove(hosts_[2].vault.find("gang", log())));
+}
+
+}  // namespace
+}  // namespace gangway::vault

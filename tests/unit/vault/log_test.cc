@@ -1,0 +1,134 @@
+#include "vault/log.h"
+
+#include <sys/resource.h>
+#include <sys/stat.h>
+
+#include <csignal>
+
+#include "unit/vault/fixture.h"
+
+namespace gangway::vault {
+namespace {
+
+using testing::ElementsAre;
+
+constexpr LogId kLog = 7;
+
+class Logs : public testing::Test {
+ protected:
+  // Frame `number` has a place of its own, whichever others the log holds.
+  static Extent extent(size_t number) { return Extent::at(number * kSize, kSize); }
+  void put(size_t number) { log_->put(extent(number), frame_of(kLog, 1 + 100 * number, kPages)); }
+  void expect_frame(size_t number) {
+    const Buffer pages = result_of(log_->read(extent(number))).unpack(Kind::kPages);
+    EXPECT_TRUE(as_text(pages.span()) == pages_from(1 + 100 * number, kPages)) << number;
+  }
+  std::vector<size_t> listed() {
+    std::vector<size_t> numbers;
+    for (const auto& [at, label] : result_of(log_->list())) numbers.push_back(at.offset() / kSize);
+    return numbers;
+  }
+  void restart() {
+    result_of(log_->sync());
+    log_ = Vault(scratch_ / "vault").find("gang", kLog);
+  }
+
+  static constexpr size_t kPages = 63;
+  static constexpr size_t kSize = (kPages + 1) * kBlockSize;
+  Scratch scratch_;
+  Vault vault_{scratch_ / "vault"};
+  const Path path_ = scratch_ / "vault/gang.0000000000000007.log";
+  std::shared_ptr<Log> log_ = vault_.log("gang", kLog);
+};
+
+TEST_F(Logs, ServeAFrameAtOnceAndAfterARestart) {
+  for (const size_t number : {5, 0, 1, 3}) put(number);
+  expect_frame(3);
+  restart();
+  EXPECT_THAT(listed(), ElementsAre(0, 1, 3, 5));
+  for (const size_t number : {0, 1, 3, 5}) expect_frame(number);
+  for (const size_t missing : {2, 99}) {
+    EXPECT_THAT([&] { expect_frame(missing); }, Fails(Error::kCorrupt, "missing or damaged"));
+  }
+}
+
+TEST_F(Logs, AreListedPastDamageAndATornEnd) {
+  for (size_t number = 0; number < 4; ++number) put(number);
+  restart();
+  damage(path_, extent(1));
+  resize_file(path_, extent(3).offset() + 100);
+  EXPECT_THAT(listed(), ElementsAre(0, 2));
+  expect_frame(2);
+}
+
+TEST_F(Logs, DoNotTakeAPageForAFrame) {
+  const Frame forged = frame_of(kLog + 1, 1, 1);
+  std::string pages(as_text(forged.bytes().span()));
+  pages.insert(0, kBlockSize - 32 - 3 * sizeof(page::Name), 'x');  // so that it starts a block
+  pages.resize(3 * kPageSize);
+  const Frame frame = Frame::make(kLog, {.names = {1, 2, 3}}, as_bytes(pages), pages.size());
+  log_->put(Extent::at(0, frame.bytes().size()), frame);
+  restart();
+  damage(path_, {});
+  EXPECT_THAT(listed(), testing::IsEmpty());
+}
+
+TEST_F(Logs, GiveBackTheSpaceOfFramesThatAreNotNeeded) {
+  for (size_t number = 0; number < 20; ++number) put(number);
+  result_of(log_->keep_only({extent(3), extent(4), extent(10)}));
+  restart();
+  EXPECT_THAT(listed(), ElementsAre(3, 4, 10));
+  for (const size_t number : {3, 4, 10}) expect_frame(number);
+  struct stat status{};
+  ASSERT_EQ(stat(path_.c_str(), &status), 0);
+  EXPECT_LT(status.st_blocks * 512, 4 * kSize);
+}
+
+TEST_F(Logs, SayThatTheDiskIsFullAndStillServeWhatTheyHold) {
+  create_symlink("/dev/full", path_);
+  put(0);
+  EXPECT_THAT([&] { result_of(log_->sync()); }, Fails(Error::kNoRoom, "No space left"));
+  EXPECT_THAT([&] { result_of(log_->room()); }, Fails(Error::kNoRoom, "No space left"));
+  expect_frame(0);
+  result_of(log_->remove());
+}
+
+TEST_F(Logs, LoseNothingIfTheDiskTakesItLater) {
+  rlimit before{};
+  getrlimit(RLIMIT_FSIZE, &before);
+  const rlimit small{kSize + kSize / 2, before.rlim_max};
+  std::signal(SIGXFSZ, SIG_IGN);
+  setrlimit(RLIMIT_FSIZE, &small);
+  for (size_t number = 0; number < 3; ++number) put(number);
+  const auto refusal = result_of(attempt(log_->sync()));
+  setrlimit(RLIMIT_FSIZE, &before);
+  EXPECT_TRUE(refusal);
+
+  while (result_of(attempt(log_->room()))) result_of(sleep(10ms));
+  restart();
+  for (size_t number = 0; number < 3; ++number) expect_frame(number);
+}
+
+TEST_F(Logs, AreNeverTrustedAgainAfterAFailedSync) {
+  create_symlink("/dev/null", path_);  // takes writes, and cannot be synced
+  put(0);
+  EXPECT_THAT([&] { result_of(log_->sync()); }, Fails(Error::kFailed, "syncing"));
+  EXPECT_THAT([&] { result_of(log_->room()); }, Fails(Error::kFailed, "syncing"));
+}
+
+TEST_F(Logs, DoNotComeBackOnceRemoved) {
+  put(0);
+  result_of(vault_.remove(log_));
+  put(1);
+  EXPECT_THAT([&] { result_of(log_->sync()); }, Fails(Error::kNotFound, "reclaimed"));
+  result_of(sleep(20ms));
+  EXPECT_FALSE(exists(path_));
+  EXPECT_THAT(vault_.logs(), testing::IsEmpty());
+}
+
+TEST_F(Logs, CannotBeNamedOutsideTheVault) {
+  for (const char* gang : {"", "../x", "a.b", "a/b"}) EXPECT_THROW(vault_.log(gang, 1), Error);
+}
+
+}  // namespace
+}  // namespace gangway::vault

@@ -1,0 +1,72 @@
+#include "vault/writer.h"
+
+#include "unit/vault/fixture.h"
+
+namespace gangway::vault {
+namespace {
+
+using testing::ElementsAre;
+
+class Writers : public VaultRack {
+ protected:
+  size_t frames_on(size_t host) {
+    return result_of(Vault(hosts_[host].directory).find("gang", log())->list()).size();
+  }
+  // The writer finds out with the next frame.
+  void lose_mirror() {
+    *hosts_[1].refusing = true;
+    append(9000, 1);
+    run_until([&] { return !hosts_[2].vault.logs().empty(); });
+  }
+};
+
+TEST_F(Writers, SyncOnAsManyHostsAsTheGangWants) {
+  gang_.set_copies(3);
+  start_writer();
+  int kept = 0;
+  for (int i = 0; i < 5; ++i) writer_->append(frame_of(log(), 1 + i, 1), [&] { ++kept; });
+  EXPECT_THAT(result_of(writer_->sync()), ElementsAre("b1", "b2", "b3"));
+  EXPECT_EQ(kept, 5);
+  for (const size_t host : {0, 1, 2}) EXPECT_EQ(frames_on(host), 5);
+}
+
+TEST_F(Writers, GiveANewMirrorTheLogFromItsStart) {
+  start_writer();
+  for (int i = 0; i < 300; ++i) append(1 + i, 1);
+  EXPECT_THAT(result_of(writer_->sync()), ElementsAre("b1", "b2"));
+  lose_mirror();
+  EXPECT_THAT(result_of(writer_->sync()), ElementsAre("b1", "b3"));
+  EXPECT_EQ(frames_on(2), 301);
+  EXPECT_THAT(writer_->lost(), testing::IsEmpty());
+}
+
+TEST_F(Writers, KeepAFrameThatIsOnNeitherHostOutOfEveryImage) {
+  start_writer();
+  ImageDraft needing_it(writer_, 1);
+  ImageDraft other(writer_, 1);
+  const Extent frame = append(1, 1);
+  needing_it.set(0, Location::in(frame, 0));
+  other.set(0, Location::in(append(2, 1), 0));
+  result_of(writer_->sync());
+  damage(hosts_[0].path_of(log()), frame);
+  lose_mirror();
+
+  EXPECT_THAT([&] { result_of(needing_it.finish("")); }, Fails(Error::kCorrupt, "damaged"));
+  EXPECT_THAT(writer_->lost(), ElementsAre(frame));
+  EXPECT_THAT(result_of(other.finish("")).hosts(), ElementsAre("b1", "b3"));
+}
+
+TEST_F(Writers, NeverSyncWithTooFewCopies) {
+  *hosts_[1].refusing = *hosts_[2].refusing = true;
+  start_writer();
+  append(1, 1);
+  spawn("ending the gang", [&]() -> Task<> {
+    while (hosts_[2].vault.logs().empty()) co_await sleep(1ms);
+    co_await sleep(50ms);
+    writer_->stop();
+  });
+  EXPECT_THAT([&] { result_of(writer_->sync()); }, Fails(Error::kConflict, "the drain is over"));
+}
+
+}  // namespace
+}  // namespace gangway::vault

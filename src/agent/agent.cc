@@ -45,14 +45,16 @@ Agent::Agent(net::Network& network, Settings settings)
 void Agent::route(net::Router& router) {
   move::Sender::route(router);
   move::Receiver::route(router);
-  router.on<proto::MoveOrder>(Allow::kOwnRack, [this](auto& order, Call& call) -> Task<proto::MoveEnded> {
-    member_.require_lead(call);
-    co_return co_await send(order);
-  });
-  router.on<proto::BeginMove>(Allow::kHosts, [this](auto& request, Call& call) -> Task<proto::Done> {
-    co_await receive(request, call.connection);
-    co_return proto::Done();
-  });
+  router.on<proto::MoveOrder>(Allow::kOwnRack,
+                              [this](auto& order, Call& call) -> Task<proto::MoveEnded> {
+                                member_.require_lead(call);
+                                co_return co_await send(order);
+                              });
+  router.on<proto::BeginMove>(Allow::kHosts,
+                              [this](auto& request, Call& call) -> Task<proto::Done> {
+                                co_await receive(request, call.connection);
+                                co_return proto::Done();
+                              });
   router.on<proto::Reconcile>(Allow::kOwnRack, [this](auto& poke, Call& call) -> Task<proto::Done> {
     member_.require_lead(call);
     if (poke.guest().empty()) {
@@ -63,10 +65,11 @@ void Agent::route(net::Router& router) {
     }
     co_return proto::Done();
   });
-  router.on<proto::SurveyHost>(Allow::kOwnRack, [this](auto& request, Call& call) -> Task<proto::SurveyReply> {
-    member_.require_lead(call);
-    co_return co_await survey(copies_.running(), request.survey());
-  });
+  router.on<proto::SurveyHost>(Allow::kOwnRack,
+                               [this](auto& request, Call& call) -> Task<proto::SurveyReply> {
+                                 member_.require_lead(call);
+                                 co_return co_await survey(copies_.running(), request.survey());
+                               });
 }
 
 Task<> Agent::run() {
@@ -77,7 +80,8 @@ Task<> Agent::run() {
   host.set_address(network_.address());
   host.set_memory_bytes(settings_.memory_bytes);
   host.set_boot_id(settings_.boot_id);
-  for (int failures = 0; const auto error = co_await attempt(ledger_.register_host(host)); ++failures) {
+  for (int failures = 0; const auto error = co_await attempt(ledger_.register_host(host));
+       ++failures) {
     if (failures % 20 == 4) spdlog::warn("registering this host: {}", error->what());
     co_await sleep(250ms);
   }
@@ -117,7 +121,8 @@ Task<proto::MoveEnded> Agent::send(proto::MoveOrder order) {
     throw Error(Error::kNotFound, "it is not running here");
   }
   move::Sender sender(clerk_, member_, copies[0], order);
-  slot->move = {order.id(), [&](std::string reason) { sender.cancel(std::move(reason)); }, [&] { return sender.has_opened(); }};
+  slot->move = {order.id(), [&](std::string reason) { sender.cancel(std::move(reason)); },
+                [&] { return sender.has_opened(); }};
   co_await conclude(copies[0], sender.run());
   proto::MoveEnded ended;
   ended.set_overran_its_pause(sender.overran_its_pause());
@@ -125,7 +130,8 @@ Task<proto::MoveEnded> Agent::send(proto::MoveOrder order) {
 }
 
 Task<> Agent::receive(proto::BeginMove request, net::ConnectionPtr source) {
-  if (!started_ || source->session.has_value()) throw Error(Error::kConflict, "it is not ready for a move");
+  if (!started_ || source->session.has_value())
+    throw Error(Error::kConflict, "it is not ready for a move");
   source->session = request.id();
   const auto record = co_await clerk_.confirm(request.guest());
   if (!record || !record->has_move() || record->move().id() != request.id() ||
@@ -139,7 +145,8 @@ Task<> Agent::receive(proto::BeginMove request, net::ConnectionPtr source) {
   auto turn = std::make_shared<Gate::Pass>(co_await slot->turn.enter());
   // Whatever is here of this guest was an earlier move's, or this one's on an earlier daemon.
   for (const auto& copy : copies_.of(request.guest())) {
-    if (move::judge(*record, clerk_.self(), copy->instance()) != Verdict::kEnd || copy->is_hashing_ahead()) {
+    if (move::judge(*record, clerk_.self(), copy->instance()) != Verdict::kEnd ||
+        copy->is_hashing_ahead()) {
       reconcile_soon(request.guest());
       throw Error(Error::kConflict, "it has a copy of that guest already");
     }
@@ -147,7 +154,8 @@ Task<> Agent::receive(proto::BeginMove request, net::ConnectionPtr source) {
   }
   const auto supply = co_await dedup_.supply(record->move().gang());
   supply->writer();
-  const auto copy = co_await copies_.create(record->definition(), request.id(), guest::Start::kEmpty);
+  const auto copy =
+      co_await copies_.create(record->definition(), request.id(), guest::Start::kEmpty);
   std::shared_ptr<move::Receiver> receiver;
   try {
     receiver = std::make_shared<move::Receiver>(clerk_, supply, copy, source);
@@ -156,7 +164,8 @@ Task<> Agent::receive(proto::BeginMove request, net::ConnectionPtr source) {
     throw;
   }
   receiver->begin();
-  slot->move = {request.id(), [receiver](std::string reason) { receiver->cancel(std::move(reason)); }};
+  slot->move = {request.id(),
+                [receiver](std::string reason) { receiver->cancel(std::move(reason)); }};
   spawn("receiving " + request.guest(), [this, slot, turn, copy, receiver]() -> Task<> {
     const Gate::Pass pass = std::move(*turn);
     co_await conclude(copy, receiver->run());

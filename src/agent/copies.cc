@@ -51,7 +51,8 @@ std::shared_ptr<guest::Copy> Copies::adopt(const Path& directory) const {
 
   proto::GuestDefinition definition;
   std::unique_ptr<guest::Guest> process;
-  if (fs::exists(directory / kDefinition) && definition.ParseFromString(read_file(directory / kDefinition))) {
+  if (fs::exists(directory / kDefinition) &&
+      definition.ParseFromString(read_file(directory / kDefinition))) {
     process = guest::adopt(settings_, definition, directory);
   }
   if (process && !fs::exists(directory / kUnfinished)) {
@@ -66,11 +67,13 @@ Task<std::shared_ptr<guest::Copy>> Copies::create(proto::GuestDefinition definit
                                                   uint64_t instance, guest::Start how, Fill fill) {
   const uint64_t size = definition.memory_bytes();
   if (size > memory_bytes_ || used_bytes_ > memory_bytes_ - size) {
-    throw Error(Error::kNoRoom, "{} needs {}, and guests here already hold {} of {}", definition.name(),
-                format_bytes(size), format_bytes(used_bytes_), format_bytes(memory_bytes_));
+    throw Error(Error::kNoRoom, "{} needs {}, and guests here already hold {} of {}",
+                definition.name(), format_bytes(size), format_bytes(used_bytes_),
+                format_bytes(memory_bytes_));
   }
   const Path directory = directory_of(instance);
-  if (!fs::create_directory(directory)) throw Error(Error::kConflict, "that instance is here already");
+  if (!fs::create_directory(directory))
+    throw Error(Error::kConflict, "that instance is here already");
   used_bytes_ += size;
 
   std::shared_ptr<guest::Copy> copy;
@@ -122,7 +125,8 @@ std::vector<std::shared_ptr<guest::Copy>> Copies::of(const std::string& guest) c
 
 std::vector<std::shared_ptr<guest::Copy>> Copies::running() const {
   auto some = all();
-  std::erase_if(some, [](const auto& copy) { return !copy->is_hashing_ahead() || copy->retired(); });
+  std::erase_if(some,
+                [](const auto& copy) { return !copy->is_hashing_ahead() || copy->retired(); });
   return some;
 }
 

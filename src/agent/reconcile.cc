@@ -60,18 +60,21 @@ Task<> Agent::reconcile(std::string guest) {
   if (record && record->has_move()) {
     const auto copies = copies_.of(guest);
     const uint64_t move = record->move().id();
-    if (record->owner() == member_.name() || std::ranges::count(copies, move, &guest::Copy::instance) != 0) {
+    if (record->owner() == member_.name() ||
+        std::ranges::count(copies, move, &guest::Copy::instance) != 0) {
       proto::ChangeGuest abort;
       abort.set_guest(guest);
       abort.mutable_abort()->set_id(move);
-      abort.mutable_abort()->set_reason(member_.name() + " was no longer running its end of the move");
+      abort.mutable_abort()->set_reason(member_.name() +
+                                        " was no longer running its end of the move");
       record = co_await clerk_.ask(abort);
     }
   }
   if (!record) {
     // A deletion asks the owner first, so this may be a store that has lost everything.
     if (!copies_.of(guest).empty()) {
-      spdlog::error("the ledger does not know a guest that is here; leaving it as it is: guest={}", guest);
+      spdlog::error("the ledger does not know a guest that is here; leaving it as it is: guest={}",
+                    guest);
     }
     co_return;
   }
@@ -82,7 +85,8 @@ Task<> Agent::reconcile(std::string guest) {
 Task<> Agent::obey(GuestRecord record) {
   std::shared_ptr<guest::Copy> own;
   for (const auto& copy : copies_.of(record.definition().name())) {
-    if (move::judge(record, clerk_.self(), copy->instance()) == Verdict::kEnd || !copy->process().is_alive()) {
+    if (move::judge(record, clerk_.self(), copy->instance()) == Verdict::kEnd ||
+        !copy->process().is_alive()) {
       co_await copies_.destroy(copy);
     } else if (copy->instance() == record.instance()) {
       own = copy;
@@ -99,9 +103,12 @@ Task<> Agent::obey(GuestRecord record) {
   if (record.has_move()) throw Error(Error::kConflict, "a move is still open");
   if (verdict == Verdict::kWait) {
     const auto error = own ? std::nullopt : co_await attempt(start(record));
-    if (error && (error->kind() == Error::kUnknown || error->kind() == Error::kNoRoom)) throw Error(*error);
-    if (error) spdlog::error("cannot start: {}: guest={}", error->what(), record.definition().name());
-    const auto after = co_await report(record, error ? Report::FAILED : Report::STARTED, error ? error->what() : "");
+    if (error && (error->kind() == Error::kUnknown || error->kind() == Error::kNoRoom))
+      throw Error(*error);
+    if (error)
+      spdlog::error("cannot start: {}: guest={}", error->what(), record.definition().name());
+    const auto after = co_await report(record, error ? Report::FAILED : Report::STARTED,
+                                       error ? error->what() : "");
     if (after && after->SerializeAsString() != record.SerializeAsString()) co_await obey(*after);
   } else if (own) {
     co_await blocking().run([&] { own->process().resume(); }, Priority::kUrgent);

@@ -11,7 +11,8 @@ namespace {
 
 proto::GuestSurvey sample(guest::Copy& copy, uint64_t one_in) {
   proto::GuestSurvey found;
-  const uint64_t circle = copy.isolated_tenant().empty() ? 0 : page::hash_text(copy.isolated_tenant());
+  const uint64_t circle =
+      copy.isolated_tenant().empty() ? 0 : page::hash_text(copy.isolated_tenant());
   absl::flat_hash_set<uint32_t> samples;
   uint64_t hashed = 0;
   uint64_t unhashed = 0;

@@ -6,6 +6,7 @@
 namespace gangway::agent {
 
 // This host's part of the samples from which the coordinator places guests.
-Task<proto::SurveyReply> survey(std::vector<std::shared_ptr<guest::Copy>> copies, proto::Survey request);
+Task<proto::SurveyReply> survey(std::vector<std::shared_ptr<guest::Copy>> copies,
+                                proto::Survey request);
 
 }  // namespace gangway::agent

@@ -18,7 +18,8 @@ inline size_t share_of(page::Name name) { return name % kShares; }
 // when a host comes or goes.
 std::vector<uint16_t> deal_shares(const std::vector<std::string>& hosts);
 
-// A table by name that can be listed or dropped a share at a time, and never grows in one long step.
+// A table by name that can be listed or dropped a share at a time, and never grows in one long
+// step.
 template <typename Value>
 class ByName {
  public:

@@ -28,7 +28,8 @@ class Neighbours {
   Task<> pause() { return changed_.wait(now() + 50ms); }
 
   template <typename Reply>
-  Task<net::WithPayload<Reply>> call(std::string name, const google::protobuf::MessageLite& request) {
+  Task<net::WithPayload<Reply>> call(std::string name,
+                                     const google::protobuf::MessageLite& request) {
     const net::ConnectionPtr connection = co_await connect(std::move(name));
     co_return co_await connection->call_with<Reply>(request, {});
   }

@@ -57,7 +57,8 @@ Task<> Server::follow_views() {
       for (const uint32_t share : shares) filled_[share] = true;
       ready_view_ = view;
       ready_.notify();
-      co_await neighbours_.changed().until([&] { return view != neighbours_.view().id() || stopped_; });
+      co_await neighbours_.changed().until(
+          [&] { return view != neighbours_.view().id() || stopped_; });
     } else if (view == neighbours_.view().id()) {
       spdlog::debug("filling the index: {}", error->what());
       co_await neighbours_.pause();
@@ -74,7 +75,8 @@ std::vector<uint32_t> Server::shares_to_fill() {
   const std::vector<std::string> hosts = neighbours_.names();
   std::vector<uint32_t> shares;
   for (uint32_t share = 0; share < kShares; ++share) {
-    const bool mine = !hosts.empty() && hosts[neighbours_.server_of(share)] == neighbours_.own_name();
+    const bool mine =
+        !hosts.empty() && hosts[neighbours_.server_of(share)] == neighbours_.own_name();
     filled_[share] = filled_[share] && mine && missed_none;
     if (!filled_[share]) index_.drop(share);
     if (!filled_[share] && mine) shares.push_back(share);

@@ -5,12 +5,13 @@
 
 namespace gangway::dedup {
 
-// This host's part of one gang's index. Before it answers for a share that is new to it, it collects
-// that share from every live host: at the start of the gang, and whenever another server is lost.
-// Loop only.
+// This host's part of one gang's index. Before it answers for a share that is new to it, it
+// collects that share from every live host: at the start of the gang, and whenever another server
+// is lost. Loop only.
 class Server : public std::enable_shared_from_this<Server> {
  public:
-  Server(Neighbours& neighbours, std::string gang) : neighbours_(neighbours), gang_(std::move(gang)) {}
+  Server(Neighbours& neighbours, std::string gang)
+      : neighbours_(neighbours), gang_(std::move(gang)) {}
   void start();
   void stop();
 

@@ -100,9 +100,7 @@ Task<net::WithPayload<proto::Fetched>> Supply::fetch(const proto::Fetch& request
   const Priority priority = request.urgent() ? Priority::kUrgent : Priority::kNormal;
   const auto namer = page::Namer::with_seed(request.seed(), gang_.name_bytes());
   bool damaged = false;
-  const std::vector<Pages> found = co_await stock_.read(
-      names, wanted,  namer,
-      priority, damaged);
+  const std::vector<Pages> found = co_await stock_.read(names, wanted, namer, priority, damaged);
   reply.body.set_damaged(damaged);
   for (const Pages& pages : found)
     reply.body.mutable_which()->Add(pages.which.begin(), pages.which.end());

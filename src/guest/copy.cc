@@ -120,8 +120,7 @@ Task<> Copy::fault_in() {
   for (size_t lane = 0; lane < lane_count; ++lane) {
     lanes.start([&]() -> Task<> {
       while (next < memory_.size() && !retired_) {
-        const MutableBytes slice =
-            memory_.subspan(next, std::min(kSlice, memory_.size() - next));
+        const MutableBytes slice = memory_.subspan(next, std::min(kSlice, memory_.size() - next));
         next += slice.size();
         co_await compute().run([&] {
           if (madvise(slice.data(), slice.size(), MADV_POPULATE_WRITE) != 0 && errno != EINVAL) {

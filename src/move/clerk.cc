@@ -12,7 +12,8 @@ Clerk::Clerk(ledger::Client& ledger, Self self, Path epochs_file)
     : ledger_(ledger), self_(std::move(self)), epochs_file_(std::move(epochs_file)) {
   std::ifstream file(epochs_file_);
   std::string guest;
-  for (uint64_t first = 0, epoch = 0; file >> guest >> first >> epoch;) epochs_[guest] = {first, epoch};
+  for (uint64_t first = 0, epoch = 0; file >> guest >> first >> epoch;)
+    epochs_[guest] = {first, epoch};
 }
 
 Task<std::optional<proto::GuestRecord>> Clerk::ask(proto::ChangeGuest change) {
@@ -45,7 +46,8 @@ Task<std::optional<proto::GuestRecord>> Clerk::insist(proto::ChangeGuest change)
       co_return co_await ask(change);
     } catch (const Error& error) {
       if (error.kind() != Error::kUnknown) rest = 1s;
-      if (failures % 20 == 0) spdlog::warn("still asking about {}: {}", change.guest(), error.what());
+      if (failures % 20 == 0)
+        spdlog::warn("still asking about {}: {}", change.guest(), error.what());
     }
     co_await sleep(rest);
   }
@@ -71,7 +73,8 @@ Task<> Clerk::save_epochs() {
   co_await sleep(1s);  // a pause must not wait for it, and one write does for many moves
   const auto saved = epochs_;
   std::string text;
-  for (const auto& [guest, seen] : saved) text += fmt::format("{} {} {}\n", guest, seen.first, seen.second);
+  for (const auto& [guest, seen] : saved)
+    text += fmt::format("{} {} {}\n", guest, seen.first, seen.second);
   const auto error = co_await attempt(blocking().run([&] { replace_file(epochs_file_, text); }));
   saving_ = error || saved != epochs_;
   if (saving_) spawn("saving guests' epochs", save_epochs());

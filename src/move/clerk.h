@@ -19,7 +19,9 @@ class Clerk {
 
   // The record afterwards, if there is one. Throws if there was no answer.
   Task<std::optional<proto::GuestRecord>> ask(proto::ChangeGuest change);
-  Task<std::optional<proto::GuestRecord>> confirm(std::string guest) { return ask(confirmation_of(std::move(guest))); }
+  Task<std::optional<proto::GuestRecord>> confirm(std::string guest) {
+    return ask(confirmation_of(std::move(guest)));
+  }
   static proto::ChangeGuest confirmation_of(std::string guest);
   // Asks until there is an answer, however long that takes.
   Task<std::optional<proto::GuestRecord>> insist(proto::ChangeGuest change);

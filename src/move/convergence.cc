@@ -35,10 +35,12 @@ Convergence::Step Convergence::after_round(const Round& round) {
   idle_time_ += took;
   const double keeping_up = sent / to_seconds(took) / std::max(written_per_second, 1.0);
   const bool hopeless = keeping_up < 0.5;
-  if (slowing_ == 0 && ((idle_rounds_ < kPatientRounds && !hopeless) || idle_time_ < kPatientTime)) {
+  if (slowing_ == 0 &&
+      ((idle_rounds_ < kPatientRounds && !hopeless) || idle_time_ < kPatientTime)) {
     return Step::kAgain;
   }
-  if (slowing_ >= kMostSlowing) return idle_rounds_ > 2 * kPatientRounds ? Step::kGiveUp : Step::kAgain;
+  if (slowing_ >= kMostSlowing)
+    return idle_rounds_ > 2 * kPatientRounds ? Step::kGiveUp : Step::kAgain;
   slowing_ = std::min(1 - (1 - slowing_) * std::min(0.7, 0.6 * keeping_up), kMostSlowing);
   idle_rounds_ = 0;
   return Step::kAgain;

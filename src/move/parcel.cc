@@ -12,7 +12,8 @@ net::WithPayload<proto::Pull> request_pages(const dedup::Errand& errand, const W
                                             bool allow_deltas) {
   Which outlined;
   for (const uint32_t i : which) {
-    if (allow_deltas && !errand.copy->table().digest(errand.pages[i]).is_zero()) outlined.push_back(i);
+    if (allow_deltas && !errand.copy->table().digest(errand.pages[i]).is_zero())
+      outlined.push_back(i);
   }
   std::ranges::sort(outlined);
   net::WithPayload<proto::Pull> request{.payload = Buffer(outlined.size() * sizeof(page::Outline))};
@@ -48,7 +49,8 @@ net::WithPayload<proto::Pulled> pack_pages(guest::Copy& copy, std::span<const Pa
     const auto outline = std::ranges::lower_bound(outlined, i);
     if (outline != outlined.end() && *outline == i && !std::ranges::binary_search(no_delta, i)) {
       const size_t at = (outline - outlined.begin()) * sizeof(page::Outline);
-      const page::BlockMask mask = page::blocks_that_differ(content, load<page::Outline>(&outlines[at]));
+      const page::BlockMask mask =
+          page::blocks_that_differ(content, load<page::Outline>(&outlines[at]));
       if (page::size_of(mask) <= kLargestDelta) {
         page::append_blocks(content, mask, blocks);
         reply.body.add_blocks(mask);
@@ -105,7 +107,8 @@ std::vector<dedup::Crossed> unpack_pages(const dedup::Errand& errand, const Whic
     page::apply_blocks(rest, mask, content);
     rest = rest.subspan(page::size_of(mask));
   }
-  crossed.push_back({dedup::Pages::verify(pages, deltas, errand.names, errand.namer), packed.size()});
+  crossed.push_back(
+      {dedup::Pages::verify(pages, deltas, errand.names, errand.namer), packed.size()});
   return crossed;
 }
 

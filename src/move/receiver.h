@@ -15,15 +15,16 @@ class Receiver : public std::enable_shared_from_this<Receiver> {
 
   // Takes the source's calls from now on.
   void begin();
-  // With kRun the guest is running here. With kEnd it is the caller's to destroy. It does not return
-  // while the outcome is unknown.
+  // With kRun the guest is running here. With kEnd it is the caller's to destroy. It does not
+  // return while the outcome is unknown.
   Task<Verdict> run();
   void cancel(std::string reason);
 
  private:
   Task<proto::Accepted> accept(const proto::Offer& offer);
   Task<proto::Accepted> gather(const proto::Offer& offer, std::vector<PageNumber> pages);
-  Task<std::vector<dedup::Crossed>> pull(uint64_t offer, const dedup::Errand& errand, dedup::Which which);
+  Task<std::vector<dedup::Crossed>> pull(uint64_t offer, const dedup::Errand& errand,
+                                         dedup::Which which);
   Task<> prepare();
   void start_sweep();
   Task<> seal(const proto::Seal& seal, Buffer packed_state);

@@ -42,16 +42,18 @@ Sender::Sender(Clerk& clerk, rack::Member& member, std::shared_ptr<guest::Copy> 
       member_(member),
       copy_(std::move(copy)),
       order_(std::move(order)),
-      label_(fmt::format("guest={} drain={} move={:016x}", order_.guest(), order_.gang(), order_.id())),
+      label_(fmt::format("guest={} drain={} move={:016x}", order_.guest(), order_.gang(),
+                         order_.id())),
       handover_(clerk.self(), order_.guest(), order_.id(), copy_->instance()) {}
 
 void Sender::route(net::Router& router) {
-  router.on<proto::Pull>(net::Allow::kHosts, [](auto& pull, net::Call& call) -> Task<proto::Pulled> {
-    const auto* session = std::any_cast<std::weak_ptr<Offers>>(&call.connection->session);
-    const std::shared_ptr<Offers> offers = session != nullptr ? session->lock() : nullptr;
-    if (!offers) throw Error(Error::kDenied, "no move is using this connection");
-    co_return co_await offers->answer(pull, call);
-  });
+  router.on<proto::Pull>(
+      net::Allow::kHosts, [](auto& pull, net::Call& call) -> Task<proto::Pulled> {
+        const auto* session = std::any_cast<std::weak_ptr<Offers>>(&call.connection->session);
+        const std::shared_ptr<Offers> offers = session != nullptr ? session->lock() : nullptr;
+        if (!offers) throw Error(Error::kDenied, "no move is using this connection");
+        co_return co_await offers->answer(pull, call);
+      });
 }
 
 Task<Verdict> Sender::run() {
@@ -114,7 +116,8 @@ Task<Duration> Sender::mind_guest() {
   if (slowing_ > 0) {
     co_await blocking().run([&, share = slowing_] { copy_->process().slow_down(share); });
   }
-  if (const Duration age = now() - copy_->scanned_at(); age < kScanEvery) co_return kScanEvery - age;
+  if (const Duration age = now() - copy_->scanned_at(); age < kScanEvery)
+    co_return kScanEvery - age;
   const Time began = now();
   co_await copy_->scan(Priority::kNormal);
   written_per_second_ = copy_->dirty_bytes_per_second() / kPageSize;
@@ -157,18 +160,21 @@ Task<> Sender::converge() {
     co_await offers_->all_accepted();
     const Duration took = now() - began;
     // With next to nothing to send, it is the destination that is being waited for.
-    co_await preparation_->changed.until([&] { return !preparation_->running; }, began + kShortestRound);
+    co_await preparation_->changed.until([&] { return !preparation_->running; },
+                                         began + kShortestRound);
     co_await copy_->scan(Priority::kUrgent);
     account_.set_rounds(account_.rounds() + 1);
 
     const size_t left = offers_->count_due();
-    spdlog::debug("round of {} pages in {}, {} left: {}", sent, format_duration(took), left, label_);
+    spdlog::debug("round of {} pages in {}, {} left: {}", sent, format_duration(took), left,
+                  label_);
     const Convergence::Step step = convergence.after_round({sent, took, left, written_per_second_});
     slow_to(convergence.slowing());
     if (step == Convergence::Step::kPause && began < preparation_->lasts_until) co_return;
     if (step == Convergence::Step::kGiveUp) {
-      fail(MoveRecord::PAUSE, Error(Error::kFailed, "even at a standstill its last pages would take {}",
-                                    format_duration(convergence.last_estimate())));
+      fail(MoveRecord::PAUSE,
+           Error(Error::kFailed, "even at a standstill its last pages would take {}",
+                 format_duration(convergence.last_estimate())));
     }
   }
 }
@@ -177,16 +183,17 @@ Task<> Sender::converge() {
 void Sender::keep_prepared() {
   if (preparation_->running || now() + kPreparationLasts / 2 < preparation_->lasts_until) return;
   preparation_->running = true;
-  spawn("preparing a move", [state = preparation_, connection = connection_, offers = offers_]() -> Task<> {
-    try {
-      co_await connection->call<proto::Done>(proto::Prepare(), 10min);
-      state->lasts_until = now() + kPreparationLasts;
-    } catch (const Error& error) {
-      offers->fail(error);
-    }
-    state->running = false;
-    state->changed.notify();
-  });
+  spawn("preparing a move",
+        [state = preparation_, connection = connection_, offers = offers_]() -> Task<> {
+          try {
+            co_await connection->call<proto::Done>(proto::Prepare(), 10min);
+            state->lasts_until = now() + kPreparationLasts;
+          } catch (const Error& error) {
+            offers->fail(error);
+          }
+          state->running = false;
+          state->changed.notify();
+        });
 }
 
 void Sender::slow_to(double share) {
@@ -204,7 +211,8 @@ Task<> Sender::pause_and_seal() {
   set_urgency(AskGrant::PAUSED);
   paused_at_ = now();
   const Time deadline = *paused_at_ + max_pause_ * 9 / 10;
-  const Error overrun(Error::kFailed, "its pause would have been longer than {}", format_duration(max_pause_));
+  const Error overrun(Error::kFailed, "its pause would have been longer than {}",
+                      format_duration(max_pause_));
   co_await blocking().run([&] { copy_->process().pause(); }, Priority::kUrgent);
   connection_->tell(proto::Pausing());
 
@@ -244,7 +252,9 @@ Task<> Sender::pause_and_seal() {
 Task<> Sender::send_last_pages() {
   std::vector<PageNumber> differing;
   Group both;
-  both.start([&]() -> Task<> { differing = co_await copy_->table().sweep(copy_->memory(), Priority::kUrgent); });
+  both.start([&]() -> Task<> {
+    differing = co_await copy_->table().sweep(copy_->memory(), Priority::kUrgent);
+  });
   both.start([&]() -> Task<> {
     co_await copy_->scan(Priority::kUrgent);
     co_await offers_->send(any_page);
@@ -254,7 +264,8 @@ Task<> Sender::send_last_pages() {
 
   size_t surprises = 0;
   for (const PageNumber page : differing) {
-    if (page::tag_of(page::page_at(copy_->memory(), page).data()) == copy_->table().tag(page)) continue;
+    if (page::tag_of(page::page_at(copy_->memory(), page).data()) == copy_->table().tag(page))
+      continue;
     copy_->mark_stale(page);
     ++surprises;
   }
@@ -281,7 +292,8 @@ void Sender::set_urgency(AskGrant::Urgency urgency) {
 }
 
 Task<> Sender::account(Verdict verdict) {
-  if (paused_at_ && account_.pause_us() == 0) account_.set_pause_us(to_microseconds(now() - *paused_at_));
+  if (paused_at_ && account_.pause_us() == 0)
+    account_.set_pause_us(to_microseconds(now() - *paused_at_));
   if (offers_) {
     *account_.mutable_pages() = offers_->counts();
     account_.set_disturbed(offers_->disturbed());
@@ -289,8 +301,8 @@ Task<> Sender::account(Verdict verdict) {
   if (verdict == Verdict::kRun || (failure_ && !handover_.is_sealed())) {
     spdlog::warn("aborted: {}: {}", failure_ ? failure_->what() : "by another", label_);
   } else {
-    spdlog::info("moved to {} in {} rounds, paused for {} ms: {}", order_.destination(), account_.rounds(),
-                 account_.pause_us() / 1000, label_);
+    spdlog::info("moved to {} in {} rounds, paused for {} ms: {}", order_.destination(),
+                 account_.rounds(), account_.pause_us() / 1000, label_);
   }
   proto::AccountForMove entry;
   entry.set_id(order_.id());

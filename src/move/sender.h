@@ -10,11 +10,12 @@ namespace gangway::move {
 // The source's end of one move, from opening it to knowing its outcome. Loop only.
 class Sender {
  public:
-  Sender(Clerk& clerk, rack::Member& member, std::shared_ptr<guest::Copy> copy, proto::MoveOrder order);
+  Sender(Clerk& clerk, rack::Member& member, std::shared_ptr<guest::Copy> copy,
+         proto::MoveOrder order);
   static void route(net::Router& router);
 
-  // With kRun the guest is running here. With kEnd it is the caller's to destroy. It does not return
-  // while the outcome is unknown.
+  // With kRun the guest is running here. With kEnd it is the caller's to destroy. It does not
+  // return while the outcome is unknown.
   Task<Verdict> run();
   bool has_opened() const { return opened_; }
   bool overran_its_pause() const { return overran_; }

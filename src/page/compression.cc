@@ -17,7 +17,8 @@ Buffer compress(const Buffer& plain, Effort effort) {
   ZSTD_CCtx_setParameter(context.get(), ZSTD_c_minMatch, quick ? 0 : 5);
   ZSTD_CCtx_setParameter(context.get(), ZSTD_c_hashLog, quick ? 0 : 14);
   const Buffer packed(plain.size() - 1);
-  const size_t size = ZSTD_compress2(context.get(), packed.data(), packed.size(), plain.data(), plain.size());
+  const size_t size =
+      ZSTD_compress2(context.get(), packed.data(), packed.size(), plain.data(), plain.size());
   return ZSTD_isError(size) ? plain : packed.slice(0, size);
 }
 

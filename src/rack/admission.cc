@@ -50,7 +50,8 @@ void Admission::judge_trial(double used) {
 const proto::MoveOrder* Admission::admit(Time now) {
   std::erase_if(resting_, [&](const auto& rest) { return rest.second <= now; });
   const bool full = running_.size() >= limit_;
-  if (full && (!held_up_elsewhere_ || running_.size() >= limit_ + kMostForOtherRacks)) return nullptr;
+  if (full && (!held_up_elsewhere_ || running_.size() >= limit_ + kMostForOtherRacks))
+    return nullptr;
 
   const proto::MoveOrder* best = nullptr;
   int least_rivalry = 0;
@@ -65,7 +66,8 @@ const proto::MoveOrder* Admission::admit(Time now) {
       same_host += other.destination() == order.destination();
     }
     if (same_source >= kMostFromOneHost || (full && same_rack > 0)) continue;
-    // Its place in the list counts too, or an order that always has rivals would be left to the end.
+    // Its place in the list counts too, or an order that always has rivals would be left to the
+    // end.
     const int rivalry = 8 * same_rack + 3 * same_host + 2 * same_source + (&order - orders_.data());
     if (best == nullptr || rivalry < least_rivalry) {
       best = &order;

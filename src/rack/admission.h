@@ -11,9 +11,10 @@ namespace gangway::rack {
 
 // Which moves out of a rack start when. A state machine without I/O.
 //
-// It runs as few as keep somebody always waiting for the uplink: the fewer, the sooner each is over,
-// and the less its guest dirties meanwhile. If the uplink has room it tries more, and keeps them
-// only if that helps, because when processors or disks are the limit more moves only lengthen pauses.
+// It runs as few as keep somebody always waiting for the uplink: the fewer, the sooner each is
+// over, and the less its guest dirties meanwhile. If the uplink has room it tries more, and keeps
+// them only if that helps, because when processors or disks are the limit more moves only lengthen
+// pauses.
 class Admission {
  public:
   static constexpr Duration kTick = 200ms;

@@ -33,7 +33,9 @@ struct Header {
 static_assert(sizeof(Header) == 32);
 static_assert(sizeof(Header) + kMostPagesInFrame * sizeof(page::Name) <= kBlockSize);
 
-uint64_t sum(LogId log, Bytes bytes) { return XXH3_64bits_withSeed(bytes.data(), bytes.size(), log); }
+uint64_t sum(LogId log, Bytes bytes) {
+  return XXH3_64bits_withSeed(bytes.data(), bytes.size(), log);
+}
 
 uint64_t label_sum(LogId log, const Header& header, Bytes frame) {
   return sum(log, frame.first(header.label_size()).subspan(sizeof header.label_sum));
@@ -71,7 +73,8 @@ std::optional<Frame::Label> Frame::read_label(LogId log, Bytes first_block) {
       (header.kind == Kind::kPages && header.plain_size != header.names * kPageSize)) {
     return std::nullopt;
   }
-  Label label{header.kind, header.origin, std::vector<page::Name>(header.names), header.frame_size()};
+  Label label{header.kind, header.origin, std::vector<page::Name>(header.names),
+              header.frame_size()};
   for (size_t i = 0; i < header.names; ++i) {
     label.names[i] = load<page::Name>(&first_block[sizeof header + i * sizeof(page::Name)]);
   }

@@ -41,10 +41,10 @@ enum class Kind : uint8_t { kPages, kMap, kManifest };
 
 // How a frame's pages came to this host.
 enum class Origin : uint8_t {
-  kRack,                // from inside the rack
-  kCore,                // across the core
-  kCoreAfterLostHost,   // across the core, in the place of a host that was lost
-  kCoreAfterDamage,     // across the core, because a stored copy was damaged
+  kRack,               // from inside the rack
+  kCore,               // across the core
+  kCoreAfterLostHost,  // across the core, in the place of a host that was lost
+  kCoreAfterDamage,    // across the core, because a stored copy was damaged
 };
 
 // The unit that a log stores, mirrors and checks: compressed bytes, padded to whole blocks. Cheap

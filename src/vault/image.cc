@@ -55,7 +55,8 @@ Task<proto::Image> ImageDraft::finish(std::string device_state) {
   image.set_manifest(append(Kind::kManifest, manifest_.SerializeAsString()).bits);
   for (std::string& host : co_await writer_->sync()) image.add_hosts(std::move(host));
   check_nothing_lost();
-  if (writer_->lost().contains({image.manifest()})) throw Error(Error::kCorrupt, "the manifest was lost");
+  if (writer_->lost().contains({image.manifest()}))
+    throw Error(Error::kCorrupt, "the manifest was lost");
   co_return image;
 }
 

@@ -6,7 +6,8 @@
 
 namespace gangway::vault {
 
-// Records where a guest's pages lie as they arrive, so that little is left for the pause. Loop only.
+// Records where a guest's pages lie as they arrive, so that little is left for the pause. Loop
+// only.
 class ImageDraft {
  public:
   ImageDraft(std::shared_ptr<Writer> writer, size_t pages);

@@ -44,14 +44,16 @@ Task<Frame> Mender::read(Extent extent) {
     }
   }
   if (unasked) throw Error(Error::kUnknown, "reading an image: {}", unasked->what());
-  throw Error(Error::kCorrupt, "a part of the image is missing or damaged on every host that held it");
+  throw Error(Error::kCorrupt,
+              "a part of the image is missing or damaged on every host that held it");
 }
 
 Task<Frame> Mender::fetch(Holder& holder, Extent extent) {
   {
     const Gate::Pass pass = co_await dialling_.enter();
     if (!std::exchange(holder.dialled, true)) {
-      holder.connection = co_await member_.network().dial(holder.host.name(), holder.host.address());
+      holder.connection =
+          co_await member_.network().dial(holder.host.name(), holder.host.address());
     }
   }
   if (!holder.connection) throw Error(Error::kUnknown, "{} cannot be reached", holder.host.name());

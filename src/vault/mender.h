@@ -8,7 +8,8 @@ namespace gangway::vault {
 // another holder and stores it. That is how an image is copied, and how it is repaired. Loop only.
 class Mender {
  public:
-  Mender(Vault& vault, rack::Member& member, proto::Image image, std::vector<proto::HostRecord> holders);
+  Mender(Vault& vault, rack::Member& member, proto::Image image,
+         std::vector<proto::HostRecord> holders);
   ~Mender();
 
   // Throws Error::kCorrupt if every holder says that it lacks the frame, and Error::kUnknown if one

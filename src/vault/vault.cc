@@ -29,7 +29,8 @@ Vault::Vault(Path directory) : directory_(std::move(directory)) {
 std::shared_ptr<Log> Vault::log(const std::string& gang, LogId id) {
   if (!is_gang_id(gang)) throw Error(Error::kInvalid, "\"{:.64}\" is not a drain's id", gang);
   std::shared_ptr<Log>& log = logs_[{gang, id}];
-  if (!log) log = std::make_shared<Log>(directory_ / fmt::format("{}.{:016x}.log", gang, id), gang, id);
+  if (!log)
+    log = std::make_shared<Log>(directory_ / fmt::format("{}.{:016x}.log", gang, id), gang, id);
   return log;
 }
 

@@ -143,7 +143,10 @@ TEST(Keeper, LosesNothingToPowerCutsAtRandomMoments) {
     int acknowledged = 0;
     Group writer;
     writer.start([&]() -> Task<> {
-      while (striking) { co_await cluster.put(std::to_string(acknowledged), "here"); ++acknowledged; }
+      while (striking) {
+        co_await cluster.put(std::to_string(acknowledged), "here");
+        ++acknowledged;
+      }
     });
     std::mt19937 random(testing::UnitTest::GetInstance()->random_seed());
     for (int strike = 0; strike < 20; ++strike) {

@@ -13,7 +13,9 @@ constexpr size_t kWorthCorrecting = 30;  // guests for each destination
 
 Drain::Drain(Cluster& cluster, const proto::DrainRecord& record, std::function<Rivals()> rivals)
     : cluster_(cluster), record_(record), rivals_(std::move(rivals)), survey_(cluster) {
-  for (const auto& host : cluster.records.hosts_in(record)) touch(cluster.records.rack_of(host));
+  for (const auto& host : cluster.records.hosts_in(record)) {
+    touch(sources_.try_emplace(cluster.records.rack_of(host)).first->first);
+  }
   for (const auto& guest : cluster.records.guests_in(record)) note_guest(guest);
   for (const auto& move : cluster.records.moves_of(id()))
     note_move(*cluster.ledger.moves.find(move));
@@ -32,6 +34,7 @@ void Drain::step(const Changes& changes) {
     consider_planning();
   }
   give_orders();
+  note_known_cordons();
   consider_closing();
 }
 

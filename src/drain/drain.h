@@ -32,6 +32,9 @@ class Drain : public std::enable_shared_from_this<Drain> {
   struct Source {
     std::list<Leaver*> queue;  // those ordered or waiting with a destination, in order
     size_t guests = 0;
+    // If only some of its hosts are drained: the moves into it that were open when it learned of
+    // their cordons, and so may have synced an image there. Nothing, until it has learned.
+    std::optional<std::set<uint64_t>> early_moves;
     // As of the last step.
     std::vector<const Leaver*> ordered;
     size_t moving = 0;
@@ -59,6 +62,8 @@ class Drain : public std::enable_shared_from_this<Drain> {
   bool is_possible(const Leaver& leaver) const;
   void order(Leaver& leaver);
 
+  void note_known_cordons();
+  bool may_mirror_image(const std::string& rack) const;
   std::string obstacle() const;
   void consider_closing();
   bool has_all_accounts() const;  // that may still be expected

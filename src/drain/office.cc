@@ -98,10 +98,15 @@ void Office::step_drains(const Changes& changes) {
 void Office::direct_racks() {
   std::map<std::string, Wishes> wishes;
   for (const auto& [id, drain] : drains_) drain->add_wishes(wishes);
+  for (const auto& [place, stored] : cluster.records.places.all()) {
+    const std::string& rack = cluster.records.rack_of(place);
+    if (stored.record.cordoned() && !rack.empty()) wishes[rack].cordoned.insert(place);
+  }
   for (const auto& [rack, lead] : cluster.ledger.leads.all()) {
     auto asked = wishes.extract(rack);
-    Wishes wish = asked ? std::move(asked.mapped()) : Wishes{.cap = cluster.settings.default_cap};
-    wish.cap = cluster.records.cap_within(rack, wish.cap);
+    Wishes wish = asked ? std::move(asked.mapped()) : Wishes();
+    wish.cap =
+        cluster.records.cap_within(rack, wish.cap > 0 ? wish.cap : cluster.settings.default_cap);
     cluster.racks.wish(rack, std::move(wish));
   }
 }

@@ -87,7 +87,7 @@ class Planner {
     if (!drain_.to().empty() && !has(drain_.to(), name)) return;
 
     const auto staying = [&](const std::string& host) {
-      return !cluster_.records.covers(drain_, host) && cluster_.records.drain_of(host) == nullptr;
+      return !cluster_.records.covers(drain_, host) && !cluster_.records.cordoned(host);
     };
     const int copies = drain_.gang().copies();
     if (std::ranges::count_if(hosts, staying) < copies) return;
@@ -97,19 +97,19 @@ class Planner {
 
     bool has_room = false;
     for (const auto& host : hosts) {
-      if (!staying(host) || cluster_.records.cordoned(host)) continue;
+      if (!staying(host)) continue;
       const Candidate& room = candidates_[host] = room_on(host);
       has_room |= room.free_memory > 0 && cluster_.racks.live(host);
     }
     if (usable && has_room) add_hosts(rack, hosts);
   }
 
-  // Each live host is mirrored by the next, so one that takes no guests is listed too, as full.
+  // Each is mirrored by the next.
   void add_hosts(int rack, const Names& hosts) {
     const int first = problem_.hosts.size();
     for (const auto& host : hosts) {
-      if (!cluster_.racks.live(host)) continue;
-      const Candidate& room = value_at(candidates_, host);
+      if (!cluster_.racks.live(host) || !candidates_.contains(host)) continue;
+      const Candidate& room = candidates_[host];
       hosts_.add(host);
       problem_.hosts.push_back({.rack = rack,
                                 .free_memory = room.free_memory,
@@ -201,9 +201,9 @@ class Planner {
       return step;
     }
     if (candidates_.empty()) {
-      step.move.set_refused(fmt::format(
-          "no permitted rack has an uncordoned host, and {} hosts to keep copies of its image",
-          drain_.gang().copies()));
+      step.move.set_refused(
+          fmt::format("no permitted rack has {} uncordoned hosts to keep copies of its image",
+                      drain_.gang().copies()));
     } else if (crowded_by_group) {
       step.move.set_refused(fmt::format("every host with room for it has a guest of its group, {}",
                                         groups_.name(mover.group)));

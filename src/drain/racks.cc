@@ -19,7 +19,8 @@ constexpr size_t kMostPokes = 4096;
 
 bool same(const Wishes& a, const Wishes& b) {
   const auto same_id = [](const auto& x, const auto& y) { return x.id() == y.id(); };
-  return a.cap == b.cap && std::ranges::equal(a.gangs, b.gangs, same_id) &&
+  return a.cap == b.cap && a.cordoned == b.cordoned &&
+         std::ranges::equal(a.gangs, b.gangs, same_id) &&
          std::ranges::equal(a.orders, b.orders, same_id);
 }
 
@@ -136,6 +137,7 @@ proto::Direct Racks::compose(Link& link) const {
   direct.set_cap_bits_per_second(link.wishes.cap);
   direct.mutable_gangs()->Add(link.wishes.gangs.begin(), link.wishes.gangs.end());
   direct.mutable_orders()->Add(link.wishes.orders.begin(), link.wishes.orders.end());
+  direct.mutable_cordoned()->Add(link.wishes.cordoned.begin(), link.wishes.cordoned.end());
   for (size_t n = 0; n < kPokesPerDirect && !link.pokes.empty(); ++n) {
     const auto [host, guest] = link.pokes.extract(link.pokes.begin()).value();
     auto* reconcile = direct.add_reconcile();
@@ -155,6 +157,7 @@ void Racks::absorb(const std::string& rack, const proto::Direct& sent,
     tenure_.wake();
   }
   link.gangs = std::move(gangs);
+  link.cordoned = {sent.cordoned().begin(), sent.cordoned().end()};
   link.cap = sent.cap_bits_per_second();
   link.reachable = true;
   if (!std::exchange(link.tried, true)) last_first_answer_ = now();

@@ -16,6 +16,7 @@ struct Wishes {
   uint64_t cap = 0;
   std::vector<proto::Gang> gangs;
   std::vector<proto::MoveOrder> orders;
+  Names cordoned;  // as in proto::Direct
 };
 
 // The coordinator's line to every rack's lead: it keeps each told of its Wishes, and remembers
@@ -53,6 +54,7 @@ class Racks {
   bool reachable(const std::string& rack) const { return link(rack).reachable; }
   // Whether the present lead has acknowledged the gang, and a cap no higher than this one.
   bool expects(const std::string& rack, const std::string& gang, uint64_t cap) const;
+  const Names& knows_cordoned(const std::string& rack) const { return link(rack).cordoned; }
   bool started(const std::string& rack, uint64_t move) const;
   Time last_upset(const std::string& rack) const {
     return link(rack).upset;
@@ -87,7 +89,8 @@ class Racks {
     bool news = false;  // in either of those
     Signal stirred;
 
-    Names gangs;  // these two as last acknowledged
+    Names gangs;  // these three as last acknowledged
+    Names cordoned;
     uint64_t cap = 0;
     absl::flat_hash_set<uint64_t> started;
     std::vector<proto::HostHealth> heard_hosts;

@@ -162,6 +162,7 @@ proto::RackReport Lead::direct(const proto::Direct& request, net::Connection& co
   proto::RackView next = view_;
   next.set_cap_bits_per_second(request.cap_bits_per_second());
   *next.mutable_gangs() = request.gangs();
+  *next.mutable_cordoned() = request.cordoned();
   if (!same(next, view_)) {
     view_ = next;
     publish();

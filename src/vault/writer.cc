@@ -22,6 +22,7 @@ std::shared_ptr<Writer> Writer::start(Vault& vault, rack::Member& member, const 
   for (Mirror& mirror : writer->mirrors_) {
     spawn("mirroring the vault", [writer, &mirror] { return writer->keep_mirror(mirror); });
   }
+  spawn("following cordons", [writer] { return writer->leave_cordoned_mirrors(); });
   return writer;
 }
 
@@ -65,7 +66,7 @@ Task<> Writer::room() {
 
 Task<> Writer::mirrors_reach(uint64_t offset) {
   const auto there = [&](const Mirror& mirror) {
-    return mirror.is_up() && offset_of(mirror.received) >= offset;
+    return mirror.is_up() && !is_cordoned(mirror.host) && offset_of(mirror.received) >= offset;
   };
   // A mirror that is catching up is waited for as long as it makes progress.
   Time deadline = now() + 3 * member_.network().patience();
@@ -135,12 +136,25 @@ const proto::RackView::Host* Writer::choose_host() const {
   for (int i = 0; i < hosts.size(); ++i) {
     const proto::RackView::Host& host = hosts[(after + i) % hosts.size()];
     const auto shunned = shunned_.find(host.name());
-    if (host.name() != member_.name() && (shunned == shunned_.end() || shunned->second <= now()) &&
+    if (host.name() != member_.name() && !is_cordoned(host.name()) &&
+        (shunned == shunned_.end() || shunned->second <= now()) &&
         std::ranges::count(mirrors_, host.name(), &Mirror::host) == 0) {
       return &host;
     }
   }
   return nullptr;
+}
+
+bool Writer::is_cordoned(const std::string& host) const {
+  return std::ranges::count(member_.view().cordoned(), host) != 0;
+}
+
+Task<> Writer::leave_cordoned_mirrors() {
+  for (; !stopped_; co_await member_.changed().wait(now() + 500ms)) {
+    for (const Mirror& mirror : mirrors_) {
+      if (mirror.is_up() && is_cordoned(mirror.host)) mirror.connection->close("it is cordoned");
+    }
+  }
 }
 
 // Throws once the connection has closed.

@@ -8,8 +8,8 @@
 namespace gangway::vault {
 
 // Appends to a new log of this host's, and streams it to mirrors as it grows. A mirror is the next
-// live host of the rack by name; when one is lost, the one after gets the log from its start. Loop
-// only.
+// live, uncordoned host of the rack by name; when one is lost or cordoned, the one after gets the
+// log from its start. Loop only.
 class Writer : public std::enable_shared_from_this<Writer> {
  public:
   static std::shared_ptr<Writer> start(Vault& vault, rack::Member& member, const proto::Gang& gang);
@@ -41,6 +41,8 @@ class Writer : public std::enable_shared_from_this<Writer> {
 
   Task<> keep_mirror(Mirror& mirror);
   const proto::RackView::Host* choose_host() const;
+  bool is_cordoned(const std::string& host) const;
+  Task<> leave_cordoned_mirrors();
   Task<> stream(Mirror& mirror);
   Task<> send(Mirror& mirror, net::ConnectionPtr connection, size_t index, Frame frame);
   void note_received(Mirror& mirror, size_t index);

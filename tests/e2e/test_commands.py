@@ -121,7 +121,7 @@ def test_the_command_outlasts_its_coordinator_and_the_stores_majority(lab):
 
 
 def test_hosts_cordons_groups_and_a_racks_own_cap(lab):
-    lab.up(scenario(vms(count=4)))
+    lab.up(scenario(vms(count=6)))
     lab.gangway("vm", "delete", "web-0001", "nobody", status=2)
     lab.gangway("vm", "delete", *lab.vms())
     assert lab.vms() == {}
@@ -130,11 +130,11 @@ def test_hosts_cordons_groups_and_a_racks_own_cap(lab):
         lab.layout.definitions.read_text().replace("\nmemory", '\ngroup = "web"\nmemory')
     )
     for _ in range(2):
-        assert lab.gangway("vm", "create", grouped).stdout == "4 guests running.\n"
+        assert lab.gangway("vm", "create", grouped).stdout == "6 guests running.\n"
 
     lab.gangway("group", "set", "web", "--separate-hosts", "--most-moving", "1")
     assert ask(lab, "group", "list") == [{"name": "web", "separate_hosts": True, "most_moving": 1}]
-    lab.gangway("cordon", "r02-h01", "r02-h02")
+    lab.gangway("cordon", "r02-h01")
     lab.gangway("rack", "set-cap", "r02", "40Mbps")
     assert "40 Mbps" in lab.gangway("rack", "list").stdout
     output = lab.gangway("drain", "r01-h01", "--to", "r02", *PATIENT, status=3).stdout
@@ -143,7 +143,17 @@ def test_hosts_cordons_groups_and_a_racks_own_cap(lab):
     lab.gangway("group", "delete", "web")
     lab.gangway("drain", "r01-h01", "--to", "r02", *PATIENT)
     guests = {host["name"]: host["guests"] for host in ask(lab, "host", "list") if host["guests"]}
-    assert guests == {"r01-h02": 2, "r02-h03": 2}
+    assert guests.pop("r01-h02") == 3 and sorted(guests) == ["r02-h02", "r02-h03"]
+
+
+def test_a_drained_host_is_no_longer_a_mirror(lab):
+    lab.up(scenario(vms(count=12), cap="40Mbps"))
+    rack = ask(lab, "drain", "r01", "--detach", "--cap", "40Mbps", *PATIENT)["id"]
+    wait_for(lambda: any(vm["image_hosts"] for vm in ask(lab, "vm", "list")))
+    lab.gangway("drain", "r02-h03", "--cap", "40Mbps", *PATIENT)
+    lab.gangway("drains", "watch", rack)
+    for vm in ask(lab, "vm", "list"):
+        assert sorted(vm["image_hosts"]) == ["r02-h01", "r02-h02"]
 
 
 def test_images_are_exported_and_pruned(lab):

@@ -236,6 +236,7 @@ Task<> SimulatedRacks::move(Rack& from, proto::MoveOrder order) {
   record = co_await change(order.source(), order.guest(), request);
   if (!record || record->move().id() != order.id()) co_return;
 
+  const auto cordoned = to.direct.cordoned();  // at the worst, the image is synced at once
   most_moving_ = std::max(most_moving_, ++moving_);
   co_await transfer(from, to, order);
   --moving_;
@@ -255,7 +256,7 @@ Task<> SimulatedRacks::move(Rack& from, proto::MoveOrder order) {
     image.add_hosts(order.destination());
     auto mirror = std::ranges::find(to.hosts, order.destination());
     do mirror = ++mirror == to.hosts.end() ? to.hosts.begin() : mirror;
-    while (hosts_.at(*mirror).away);
+    while (hosts_.at(*mirror).away || has(cordoned, *mirror));
     image.add_hosts(*mirror);
     co_await change(order.destination(), order.guest(), request);
   }

@@ -49,6 +49,24 @@ TEST_F(DrainTest, LeavesNoImageBehindInADrainedHost) {
   });
 }
 
+TEST_F(DrainTest, AHostIsNotSafeWhileAnotherDrainMayMirrorOnIt) {
+  test([&]() -> Task<> {
+    api::Cordon cordon;
+    cordon.add_places("r2-h03");
+    cordon.set_cordoned(true);
+    co_await coordinator().cordon(cordon, "ada");
+    const api::Drain rack = co_await start_held(request("r1", "r2"));
+    co_await eventually([&] { return racks_->moving() == 4; });
+    const api::Drain host = co_await start(request("r2-h03"));
+    co_await sleep(300ms);
+    EXPECT_THAT(coordinator().report(host.id()).drain().waiting_for(), HasSubstr("mirrored"));
+    racks_->hold_moves = false;
+    EXPECT_TRUE((co_await finish(host)).safe_to_switch_off());
+    co_await finish(rack);
+    EXPECT_TRUE(control_->ledger.guests_of("r2-h03").empty());
+  });
+}
+
 TEST_F(DrainTest, RefusesBadInput) {
   test([&]() -> Task<> {
     EXPECT_EQ(co_await failure_of(start(request("r9"))), Error::kNotFound);
@@ -86,9 +104,11 @@ TEST_F(DrainTest, ADeadlineIsJudgedBeforeAnythingMoves) {
 
 TEST_F(DrainTest, MovesWhatFitsAndSaysWhyNotTheRest) {
   test([&]() -> Task<> {
+    co_await racks_->add_guests("r2", 3, kGuest);
+    co_await control_->ledger.replica.catch_up();
     api::Cordon cordon;
     cordon.add_places("r2-h01");
-    cordon.add_places("r2-h02");
+
     cordon.set_cordoned(true);
     co_await coordinator().cordon(cordon, "ada");
     const api::Drain done = co_await drain("r1", "r2");

@@ -1,4 +1,3 @@
-#include <malloc.h>
 #include <spdlog/cfg/env.h>
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
@@ -11,6 +10,11 @@
 #include "daemon/roles.h"
 
 #include <boost/asio/signal_set.hpp>
+
+// jemalloc's settings. Buffers of up to a megabyte are made on one thread and freed on another,
+// thousands a second, and what a drain used should go back to the guests soon after.
+extern "C" const char* const malloc_conf =
+    "narenas:2,background_thread:true,max_background_threads:1,dirty_decay_ms:1000";
 
 namespace gangway::daemon {
 namespace {
@@ -29,14 +33,6 @@ void raise_descriptor_limit() {
   getrlimit(RLIMIT_NOFILE, &limit);
   limit.rlim_cur = limit.rlim_max;
   setrlimit(RLIMIT_NOFILE, &limit);
-}
-
-// Buffers of up to a megabyte are made on one thread and freed on another, thousands a second. Left
-// alone, the allocator keeps an arena of them for each thread, or gives each back to the kernel.
-void tune_allocator() {
-  mallopt(M_ARENA_MAX, 2);
-  mallopt(M_MMAP_THRESHOLD, 2 * kMiB);
-  mallopt(M_TRIM_THRESHOLD, 32 * kMiB);
 }
 
 // There is no orderly shutdown to get wrong. Guests are processes of their own, and all that a
@@ -65,7 +61,6 @@ void serve(const Options& options) {
   start_logging(config.log, config.name);
   spdlog::cfg::load_env_levels();
   raise_descriptor_limit();
-  tune_allocator();
   std::signal(SIGPIPE, SIG_IGN);
   std::signal(SIGHUP, SIG_IGN);
   spawn("waiting for signals", exit_when_asked());

@@ -1,7 +1,5 @@
 #include "dedup/service.h"
 
-#include <malloc.h>
-
 #include <algorithm>
 
 #include "dedup/tally.h"
@@ -105,15 +103,10 @@ Task<> Service::close_finished_gangs() {
     co_await member_.changed().wait();
     const proto::RackView& view = member_.view();
     if (view.cap_bits_per_second() == 0) continue;
-    const size_t closed = std::erase_if(entries_, [&](const auto& entry) {
+    std::erase_if(entries_, [&](const auto& entry) {
       const bool open = std::ranges::count(view.gangs(), entry.first, &proto::Gang::id) != 0;
       if (!open) entry.second->supply->stop();
       return !open;
-    });
-    if (closed == 0) continue;
-    spawn("returning memory", []() -> Task<> {
-      co_await sleep(1s);
-      co_await blocking().run([] { malloc_trim(0); });
     });
   }
 }

@@ -181,9 +181,8 @@ Task<> Stock::read_frame(Reading& reading, vault::Log* log, vault::Extent extent
                          std::vector<size_t> slots) {
   Pages pages;
   try {
-    const vault::Frame frame = co_await log->read(extent);
+    const Buffer stored = co_await cache_.pages_of(*log, extent, reading.priority);
     const auto pick_and_hash = [&] {
-      const Buffer stored = frame.unpack(vault::Kind::kPages);
       const Buffer bytes(slots.size() * kPageSize);
       for (size_t k = 0; k < slots.size(); ++k) {
         if (slots[k] >= stored.size() / kPageSize) throw Error(Error::kCorrupt, "a frame is short");

@@ -4,7 +4,7 @@
 #include "dedup/pages.h"
 #include "guest/copy.h"
 #include "proto/dedup.pb.h"
-#include "vault/log.h"
+#include "vault/frame_cache.h"
 
 namespace gangway::dedup {
 
@@ -72,6 +72,7 @@ class Stock {
   ByName<Own> own_;
   std::deque<OtherLog> other_logs_;
   std::deque<Crossing> crossings_;
+  vault::FrameCache cache_;
 };
 
 }  // namespace gangway::dedup

@@ -113,6 +113,7 @@ Task<> Agent::obey(GuestRecord record) {
   } else if (own) {
     co_await blocking().run([&] { own->process().resume(); }, Priority::kUrgent);
     own->hash_ahead();
+    if (record.starting() != GuestRecord::RUNNING) co_await report(record, Report::RESUMED);
   } else {
     spdlog::error("its process has died: guest={}", record.definition().name());
     co_await report(record, Report::DIED, "its process died");

@@ -92,12 +92,17 @@ const proto::GuestRecord& existing(const ledger::Ledger& ledger, const std::stri
   throw Error(Error::kNotFound, "there is no guest {}; `gangway vm list` lists them", name);
 }
 
+// To an administrator a guest runs only once it really does, not when it has leave to.
+State::State seen_state(const proto::GuestRecord& guest) {
+  return guest.state() == State::RUNNING ? guest.starting() : guest.state();
+}
+
 void describe_guest(const Records& records, const proto::GuestRecord& guest, api::Vm& vm) {
   const proto::GuestDefinition& definition = guest.definition();
   vm.set_name(definition.name());
   vm.set_rack(records.rack_of(guest.owner()));
   vm.set_host(guest.owner());
-  vm.set_state(state_name(guest.state()));
+  vm.set_state(state_name(seen_state(guest)));
   vm.set_epoch(guest.epoch());
   vm.set_destination(guest.move().destination());
   vm.set_memory_bytes(definition.memory_bytes());
@@ -202,7 +207,7 @@ Task<api::VmList> Coordinator::settled(Office& office, Names guests) const {
   const auto at_rest = [&] {
     next = std::find_if(next, guests.end(), [&](const std::string& name) {
       const auto* guest = ledger_.guests.find(name);
-      return guest && guest->state() != State::RUNNING && guest->state() != State::STRANDED;
+      return guest && seen_state(*guest) != State::RUNNING && guest->state() != State::STRANDED;
     });
     return next == guests.end();
   };

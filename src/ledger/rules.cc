@@ -79,6 +79,7 @@ void hand_over(GuestRecord& guest, const std::string& owner, const std::string& 
   guest.set_instance(instance);
   guest.set_epoch(guest.epoch() + 1);
   guest.clear_trouble();
+  guest.clear_starting();
 }
 
 Effect open(const GuestRecord& guest, const ChangeGuest::OpenMove& open, const Circumstances& in) {
@@ -146,9 +147,18 @@ Effect report(const GuestRecord& guest, const ChangeGuest::Report& report,
   require_caller(guest.owner(), guest, in);
   const bool same_boot = report.boot_id() == guest.boot_id();
   switch (report.what()) {
-    case Report::STARTED:
+    case Report::STARTED: {
       if (!is_starting(guest) || !same_boot) return {};
-      return enter(guest, GuestRecord::RUNNING, MoveRecord::FAULT, "", in.unix_ms);
+      Effect effect = enter(guest, GuestRecord::RUNNING, MoveRecord::FAULT, "", in.unix_ms);
+      effect.guest->set_starting(guest.state());
+      return effect;
+    }
+    case Report::RESUMED: {
+      if (guest.starting() == GuestRecord::RUNNING) return {};
+      Effect effect{.guest = guest};
+      effect.guest->clear_starting();
+      return effect;
+    }
     case Report::DIED:
       if (!is_starting(guest) && guest.state() != GuestRecord::RUNNING) return {};
       return enter(guest, GuestRecord::STOPPED, MoveRecord::FAULT, "the guest died", in.unix_ms);

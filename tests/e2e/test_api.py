@@ -10,7 +10,7 @@ from pathlib import Path
 
 import jsonschema
 import pytest
-from harness import scenario, vms, wait_for
+from harness import execute, scenario, vms, wait_for
 from https import Api, api_addresses, coordinator_address, issue
 
 ROOT = Path(__file__).parents[2]
@@ -137,3 +137,28 @@ def test_bad_requests_and_idle_connections_do_not_shut_administrators_out(lab):
                 held.callback(greedy.connection.close)
                 greedy.status("GET /healthz")
         assert len(lab.vms()) == 1
+
+
+def test_a_guest_host_serves_its_own_metrics_and_logs_json(lab):
+    file = lab.write(scenario(vms(count=1)))
+    execute("gangway-lab", "up", file, "--dir", lab.layout.root, "--witness", "--loopback")
+    port = json.loads(lab.layout.description.read_text())["ports"]["api"]
+    address, files = f"{lab.hosts()['r01-h01']['address']}:{port}", lab.layout.host("r01-h01")
+    config = files.config.read_text().replace("[log]\n", '[log]\nformat = "json"\n')
+    files.config.write_text(f'metrics = "{address}"\n{config}')
+    lab.command("strike", "kill", "r01-h01")
+    lab.command("undo")
+    lab.drain("r01")
+
+    scrape = Api(lab, issue(lab, "viewer", "prometheus"), address).send("GET /metrics").body
+    subprocess.run(["promtool", "check", "metrics"], input=scrape, check=True)
+    assert b"gangway_private_memory_bytes" in scrape
+
+    drain = Api(lab).json("GET /v1/drains")["drains"][0]["id"]
+    move = Api(lab).json(f"GET /v1/drains/{drain}/report")["moves"][-1]
+    ids = {"drain": drain, "move": f"{int(move['id']):016x}", "guest": "web-0001"}
+
+    def entries():
+        return [json.loads(line) for line in re.findall(r"^{.*\n", files.log.read_text(), re.M)]
+
+    wait_for(lambda: any(ids.items() <= entry.items() for entry in entries()))

@@ -123,7 +123,8 @@ def test_the_command_outlasts_its_coordinator_and_the_stores_majority(lab):
 def test_hosts_cordons_groups_and_a_racks_own_cap(lab):
     lab.up(scenario(vms(count=6)))
     lab.gangway("vm", "delete", "web-0001", "nobody", status=2)
-    lab.gangway("vm", "delete", *lab.vms())
+    guests = list(lab.vms())
+    lab.gangway("vm", "delete", *guests)
     assert lab.vms() == {}
     grouped = lab.folder / "grouped.toml"
     grouped.write_text(
@@ -131,6 +132,7 @@ def test_hosts_cordons_groups_and_a_racks_own_cap(lab):
     )
     for _ in range(2):
         assert lab.gangway("vm", "create", grouped).stdout == "6 guests running.\n"
+        assert [line["event"] for name in guests for line in lab.log(name)] == ["start"] * 12
 
     lab.gangway("group", "set", "web", "--separate-hosts", "--most-moving", "1")
     assert ask(lab, "group", "list") == [{"name": "web", "separate_hosts": True, "most_moving": 1}]

@@ -315,6 +315,8 @@ Task<> SimulatedRacks::reconcile(std::string host, std::string guest) {
   request.mutable_report()->set_instance(record->instance());
   request.mutable_report()->set_boot_id(hosts_.at(host).boot_id);
   co_await change(host, guest, request);
+  request.mutable_report()->set_what(ChangeGuest::Report::RESUMED);
+  if (!deleting) co_await change(host, guest, request);
 }
 
 Task<std::optional<GuestRecord>> SimulatedRacks::change(std::string host, std::string guest,

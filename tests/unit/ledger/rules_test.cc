@@ -81,6 +81,15 @@ TEST(Rules, AGuestStartsOnlyInTheBootThatItWasGivenTo) {
             GuestRecord::RUNNING);
 }
 
+TEST(Rules, AGuestIsStartingUntilItsOwnerHasResumedIt) {
+  const GuestRecord started =
+      *by("a", guest_with("state: RESTORING"), "report { instance: 1 boot_id: 'boot' }").guest;
+  EXPECT_EQ(started.starting(), GuestRecord::RESTORING);
+  EXPECT_TRUE(by("a", started, "report { what: RESUMED instance: 2 }").empty());
+  EXPECT_EQ(by("a", started, "report { what: RESUMED instance: 1 }").guest->starting(),
+            GuestRecord::RUNNING);
+}
+
 TEST(Rules, KeepsTrackOfAnImagesCopies) {
   const GuestRecord guest = guest_with("image { log: 7 hosts: 'a' wanted: 'b' }");
   EXPECT_TRUE(by("b", guest, "copy { log: 7 held: true boot_id: 'before the wipe' }").empty());

@@ -1,0 +1,46 @@
+# What a host's certificate is worth
+
+**The problem.** Every call already checked the caller's role and rack. The question was what a host
+with a *valid* certificate could still do. We read each handler as such a host would, and wrote a peer
+in Python that shares no code with the daemon (`tests/e2e/peer.py`).
+
+## What that found
+
+| hole | found by | fix |
+|---|---|---|
+| Any host could `Confirm` any guest, and the reply held the id of its image's log: the only thing that `GetFrame` asks for. So any host could read any moved guest's memory | a test that expected `Confirm` to be refused. Reading the vault's handler had missed it, since its comment said that the ledger keeps the id secret | a caller that the record does not name gets it without the image and the definition |
+| Any host can make itself its rack's lead, and the lead announces gangs. With an invented gang it could list and `Fetch` the pages of every guest in the rack | reading | before it serves pages a host asks the ledger whether that drain is moving guests into its rack |
+| The same lead could use *any* running drain to order a neighbour's guest to itself | reading | the ledger opens a move only for a host that the drain is emptying |
+| 30 MB of empty submessages parse to far more, before any handler can refuse them | reading | fields are counted before a large message is parsed |
+| Limits were for each connection, and connections were not counted. The index, debts and logs grow with what a neighbour says | reading | `daemon_memory`, and a few small bounds |
+
+Random messages of every type, sent to every daemon during a drain, crashed nothing at the first try.
+
+## Choices
+
+**`Confirm` stays open to all.** A former owner must be able to learn that its copy is no longer the
+guest, and by then the record does not name it.
+
+**Asking the ledger about a gang** costs one small call for each host and minute. Signing gangs at the
+coordinator would cost none, but a signature cannot say that the drain has since closed. The check is on
+`Fetch` alone, and waits if the store is away: a refusal there would make the asker claim the pages
+again, and they would cross twice.
+
+**One limit on the daemon's memory, not one on each structure.** A bound on the index would have to know
+the size of the rack's other hosts, and one that was too low would stall honest drains. The process's own
+resident size covers whatever we have not thought of. The price: while it is over the limit, honest hosts
+may be hung up on too. With a limit of 64 MiB, three attacks of about a gigabyte each leave the peak under
+256 MiB, and the drain then finishes.
+
+**Not closed.** Within a rack that guests are entering, a host can read its neighbours' pages. A holder
+could demand proof that the asker was offered the page, but the source knows only digests, which is just
+what the attacker has. `docs/security.md` says so.
+
+## Also
+
+etcd cannot be told to accept only some certificates of an authority: 3.4's
+`--client-cert-allowed-hostname` breaks its own JSON gateway. Our first certificates carried a reserved DNS
+name for that flag. Control hosts now have an intermediate of their own instead.
+
+Metrics were first written with prometheus-cpp. Debian's package depends on the civetweb server and on
+libcurl, and we used only its text printer, which twenty lines replace. `promtool` checks them.

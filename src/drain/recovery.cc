@@ -146,8 +146,12 @@ Recovery::Again Recovery::restart(const std::string& name, const proto::GuestRec
         Event{.kind = "stranded", .subject = name, .drain = drain_of_(name), .text = trouble});
     return {};
   }
-  if (restore &&
-      std::ranges::none_of(holders, [&](auto& host) { return cluster_.racks.live(host); })) {
+  // While a rack is between leads none of its hosts can be chosen, and to choose one elsewhere
+  // would send the whole image across the core for the sake of a moment.
+  const auto can_serve = [&](const std::string& host) {
+    return cluster_.racks.live(host) && cluster_.racks.reachable(cluster_.records.rack_of(host));
+  };
+  if (restore && std::ranges::none_of(holders, can_serve)) {
     return wait_for(name, fmt::format("a host that has its image ({})", fmt::join(holders, ", ")));
   }
   const auto start = restore ? ledger::Start::kRestore : ledger::Start::kReboot;

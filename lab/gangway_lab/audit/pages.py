@@ -15,6 +15,7 @@ _HEADERS = 0.03  # of those: TLS, TCP, IP and Ethernet, and acknowledgements
 _FOR_EACH_OFFER = 12
 _FOR_EACH_REPEATED_OFFER = 64  # the outline of the old page, against which a delta is made
 _FOR_EACH_MOVE = 48_000  # connections, control messages and device state
+_FOR_EACH_BYTE_RESTORED = 2  # in another rack: whole frames cross, with other guests' pages in them
 _FOR_EACH_GUEST = 4_000  # surveys, orders and records
 _FOR_EACH_RACK_SECOND = 4_000  # directions and heartbeats
 _FOR_EACH_BUSY_RACK_SECOND = 40_000  # grants
@@ -131,6 +132,7 @@ def reconcile(record, batches, core_bytes):
         _HEADERS * logged
         + _offer_bytes(record)
         + _FOR_EACH_MOVE * moves
+        + _FOR_EACH_BYTE_RESTORED * _restored_elsewhere(record)
         + _FOR_EACH_GUEST * len(scenario.guests)
         + each_second * (1 + (end - begin) / SECOND_NS)
         + _CAP_SECONDS_FOR_EACH_FAULT * record.cap() / 8 * len(record.faults())
@@ -152,6 +154,23 @@ def _offer_bytes(record):
         offers = min(offers, record.claimed("pages", "offered"))
         again = min(again, record.claimed("pages", "offered_again"))
     return _FOR_EACH_OFFER * offers + _FOR_EACH_REPEATED_OFFER * again
+
+
+def _restored_elsewhere(record):
+    """The memory of guests whose images had to leave the rack that they were committed to."""
+    rack_of = record.scenario.rack_of
+    moves = [move for drain in record.drains for move in drain.get("moves", [])]
+    committed = {
+        (m["guest"], rack_of(m["destination"])) for m in moves if m["outcome"] == "COMMITTED"
+    }
+    return sum(
+        guest.family.memory
+        for guest in record.scenario.guests
+        for rack in {
+            rack_of(line["host"]) for line in record.logs.get(guest.name, []) if line.get("loaded")
+        }
+        if (guest.name, rack) not in committed
+    )
 
 
 def check_accounting(record, accounting):

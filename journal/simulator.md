@@ -1,7 +1,7 @@
 # Simulating the daemons, not their state machines
 
 **The problem.** The plan was a simulator that drives the state machines without I/O: the handover, the
-index, the budget. When they were written they came to under 200 lines together. The protocols are in the
+index, the budget. When they were written they came to about 200 lines together. The protocols are in the
 coroutines around them: who waits for whom, what a restarted daemon does, when a lead may grant. A
 simulator of the state machines alone would have had to rewrite those, and would have tested the rewrite.
 

@@ -85,6 +85,15 @@ def test_a_guest_that_writes_faster_than_the_cap_is_slowed_and_moved(lab):
     assert report["worst_slowdown"] > 0
 
 
+def test_the_cap_holds_in_a_final_round_of_several_seconds(lab):
+    heavy = vms(
+        count=1, memory="16MiB", dirty="40MB/s", hot=1.0, compress=1.0, writes={"fresh": 1.0}
+    )
+    document = scenario(heavy, cap="40Mbps")
+    document["limits"]["max_pause"] = "30s"
+    assert_clean(lab.run(document))
+
+
 def test_memory_from_files(lab):
     shared = random.Random(1).randbytes(100 * 4096)
     for number in (1, 2):

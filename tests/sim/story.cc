@@ -77,6 +77,7 @@ void drain(const std::string& rack, const std::string& to, uint64_t cap, Faults*
   request.add_places(rack);
   if (!to.empty()) request.add_to(to);
   request.set_cap_bits_per_second(cap);
+  if (world().one_in(4)) request.set_max_pause_us(5'000'000);  // so that final rounds are large
   spdlog::info("draining {} at {}", rack, format_bit_rate(cap));
   const Time began = now();
   const auto drain = std::make_shared<api::Drain>();

@@ -88,7 +88,7 @@ void Receiver::cancel(std::string reason) {
 // ---- Pages
 
 Task<proto::Accepted> Receiver::accept(const proto::Offer& offer) {
-  if (handover_.has_given_up()) throw Error(Error::kConflict, "the move is over");
+  if (handover_.has_given_up() || broken_) throw Error(Error::kConflict, "the move is over");
   const auto named = read_runs(offer.pages(), copy_->pages(), vault::kMostPagesInFrame);
   const auto zeros = read_runs(offer.zero_pages(), copy_->pages(), kMostZerosInOffer);
   const auto is_open = [&](PageNumber page) -> bool { return open_[page]; };
@@ -98,8 +98,8 @@ Task<proto::Accepted> Receiver::accept(const proto::Offer& offer) {
   }
   if (pausing_) {
     // The sweep may already have passed them.
-    suspect_.insert(suspect_.end(), named.begin(), named.end());
-    suspect_.insert(suspect_.end(), zeros.begin(), zeros.end());
+    for (const PageNumber page : named) copy_->mark_stale(page);
+    for (const PageNumber page : zeros) copy_->mark_stale(page);
   }
   for (const PageNumber page : zeros) {
     copy_->place(page, kZeros, {});
@@ -121,6 +121,7 @@ Task<proto::Accepted> Receiver::accept(const proto::Offer& offer) {
 }
 
 Task<proto::Accepted> Receiver::gather(const proto::Offer& offer, std::vector<PageNumber> pages) {
+  if (pages.empty()) co_await writer_->room();  // zeros too add to the image's maps
   const page::Namer namer = supply_->namer(*copy_, offer.attempt());
   dedup::Errand errand{
       .copy = copy_,
@@ -179,12 +180,12 @@ Task<> Receiver::prepare() {
 void Receiver::start_sweep() {
   if (std::exchange(pausing_, true)) return;
   for (PageNumber page = 0; open_offers_ > 0 && page < open_.size(); ++page) {
-    if (open_[page]) suspect_.push_back(page);
+    if (open_[page]) copy_->mark_stale(page);
   }
   sweeping_.start([self = shared_from_this()]() -> Task<> {
     const auto differing =
         co_await self->copy_->table().sweep(self->copy_->memory(), Priority::kUrgent);
-    self->suspect_.insert(self->suspect_.end(), differing.begin(), differing.end());
+    for (const PageNumber page : differing) self->copy_->mark_stale(page);
   });
 }
 
@@ -218,7 +219,6 @@ Task<> Receiver::verify(const proto::Seal& seal, const std::string& device_state
                           Priority::kUrgent);
   co_await copy_->scan(Priority::kUrgent);
   co_await sweeping_.join();
-  for (const PageNumber page : suspect_) copy_->mark_stale(page);
 
   const std::vector<PageNumber> wrong = co_await copy_->check_stale();
   if (!wrong.empty()) {

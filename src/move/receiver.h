@@ -46,8 +46,7 @@ class Receiver : public std::enable_shared_from_this<Receiver> {
   bool broken_ = false;
   bool pausing_ = false;
   bool sealing_ = false;
-  Group sweeping_;
-  std::vector<PageNumber> suspect_;  // to be checked again at the seal
+  Group sweeping_;  // what it finds, or may miss, is marked stale and checked at the seal
   bool settled_ = false;
 };
 

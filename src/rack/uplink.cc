@@ -195,7 +195,6 @@ Uplink::Debts& Uplink::debts_of(const net::ConnectionPtr& asker) {
     spawn("settling grants", [self = shared_from_this(), asker]() -> Task<> {
       co_await sleep(0s);  // it may have closed already, and the caller has a debt to add
       co_await asker->watch();
-      co_await sleep(0s);  // if it was closed already, our caller is yet to note its last debt
       for (auto& [rack, debt] : self->debts_[asker]) {
         proto::SettleGrant all;
         all.set_to_rack(rack);

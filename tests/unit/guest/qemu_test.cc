@@ -111,6 +111,30 @@ TEST_F(Qemu, AnEmptyCopyIsZeroAndRefusesToRunOrToLoadHalfAState) {
   EXPECT_THROW(copy->load_device_state(state.substr(0, state.size() / 2)), Error);
 }
 
+TEST_F(Qemu, BootsFromADiskOnAnotherMachineAndMoves) {
+  // A boot sector that sends a dot to the serial port at each tick of the timer.
+  std::string sector = "\xba\xf8\x03\xb0.\xfb\xee\xf4\xeb\xfc";
+  sector.resize(510);
+  sector += "\x55\xaa";
+  sector.resize(kMiB);
+  replace_file(root_ / "boot.raw", sector);
+  qemu().Clear();
+  qemu().set_accelerator("tcg");
+  qemu().set_machine("pc-q35-7.2");
+  qemu().set_cpus(2);
+  qemu().set_console_log(root_ / "console");
+  add_disk(root_ / "boot.raw", "raw", false);
+
+  auto guest = start_copy(Start::kBoot);
+  for (int move = 0; move < 2; ++move) {
+    const auto dots = [&] { return std::ranges::count(read_file(root_ / "console"), '.'); };
+    const auto before = dots();
+    guest->resume();
+    ASSERT_TRUE(eventually([&] { return dots() > before + 10; }));
+    guest = copy_of(*guest);
+  }
+}
+
 TEST_F(Qemu, RunsAsAnotherUser) {
   if (::geteuid() != 0) GTEST_SKIP() << "changing user needs root";
   if (std::system(fmt::format("setpriv --reuid=nobody test -r {}", qemu().kernel()).c_str()) != 0) {

@@ -1,0 +1,56 @@
+# Stock QEMU
+
+The route is a shared memory file, a preloaded library and `x-ignore-shared`; `docs/qemu.md`
+describes it. For a busy guest of 256 MiB, over six moves: starting an empty copy took 43 to 75 ms,
+pausing 1 to 2, saving 5 to 7, loading 5 to 6 and resuming 3 to 5. The device state was 410 KB, or
+137 KB compressed. Loading it wrote no page of RAM, with `vapic` off.
+
+## Slowing
+
+QMP has no way to slow a guest outside a migration. Stopping and continuing it from the daemon, by
+signal or by QMP, would leave it stopped if the daemon died in between, so neither was built. QEMU
+exports `cpu_throttle_set` for its modules, so a thread of the preloaded library calls that, and lifts
+it unless it is asked again. At a share of 0.75 a web guest reported 37% as many checks, and all of them
+again after the lapse.
+
+## A guest's session cost the daemon its CPU
+
+Guests first had sessions of their own. Linux's autogroup scheduling gives each session an equal
+share, so each busy guest weighed as much as all daemons together. We found that while looking into a
+drain of 24 guests that never finished. The machine was overloaded by other work too, so how much this
+explained was not measured. Guests now get only a process group.
+
+## Provoking a missed write
+
+Tracking misses a direct read only if a scan, and the hashing after it, both fall while the read is in
+flight. The first version of the test passed without that ever being checked, and in drains like its
+own the sweep had found nothing.
+
+| the guest's reads | moves in which the sweep found pages |
+|---|---|
+| 4 MiB, back to back | 1 of 45 |
+| 4 MiB, 10 ms apart, into 20 buffers | 2 of 50 |
+| 24 MiB, 50 ms apart, into 3 buffers | 4 of 12, with up to 6,948 pages |
+
+The test now moves the guest until the sweep has found something, and says that it skipped otherwise.
+
+## QEMU's own migration at its best
+
+The same 24 guests, one run of each setting, moved to and fro without rebooting:
+
+| cap | at once × channels | drain | longest pause |
+|---|---|---|---|
+| 500 Mbps | **3 × 2** | 18.3 s | 261 ms |
+| | 4 × 2 | 18.5 s | 317 ms |
+| | 6 × 1 | 19.3 s | 334 ms |
+| | 12 × 1 | 19.6 s | 569 ms |
+| 2 Gbps | 2 × 4 | 8.3 s | 181 ms |
+| | 4 × 2 | 6.6 s and 9.7 s | 237 ms |
+| | 4 × 4 | 5.0 s | 336 ms |
+| | **8 × 2** | 4.9 s | 156 ms |
+| | 8 × 1 | 5.0 s | 184 ms |
+| | 12 × 1 | 5.9 s | 317 ms |
+| | 24 × 1 | 5.0 s | 631 ms |
+
+It sends 1,136 MB, which takes 18.2 s and 4.5 s at these caps, so little is left to tune.
+`multifd-zstd-level` of 3 and 6 changed neither the bytes nor the CPU time: this QEMU seems to ignore it.

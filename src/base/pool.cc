@@ -72,7 +72,7 @@ void Pool::submit(std::function<void()> job, Priority priority) {
 }
 
 void Pool::serve(Priority priority) {
-  if (priority == Priority::kNormal && nice_ != 0) std::ignore = nice(nice_);  // this thread alone
+  std::ignore = nice(priority == Priority::kNormal ? nice_ : nice_ / 3);  // this thread alone
   Crew& crew = crews_[static_cast<int>(priority)];
   std::condition_variable woken;
   std::unique_lock lock(mutex_);

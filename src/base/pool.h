@@ -18,8 +18,8 @@ enum class Priority { kUrgent, kNormal };  // kUrgent: a guest is paused, or abo
 // from the loop only. The caller waits, so the work may refer to the caller's locals.
 class Pool {
  public:
-  // Each priority has threads of its own. Those for kNormal run at `nice`, so that the kernel too
-  // puts guests and pauses first.
+  // Each priority has threads of its own. Those for kNormal run at `nice` and the others at a
+  // third of it, so that the kernel too puts guests and the loop first, and then pauses.
   Pool(size_t most_threads, int nice) : most_threads_(most_threads), nice_(nice) {}
 
   // Returns what the work returns, or throws what it throws.

@@ -113,9 +113,7 @@ Task<> Sender::transfer() {
 
 // Scans often enough to tell hot pages from cold, and keeps up any slowing.
 Task<Duration> Sender::mind_guest() {
-  if (slowing_ > 0) {
-    co_await blocking().run([&, share = slowing_] { copy_->process().slow_down(share); });
-  }
+  co_await slow_to(slowing_);
   if (const Duration age = now() - copy_->scanned_at(); age < kScanEvery)
     co_return kScanEvery - age;
   const Time began = now();
@@ -169,7 +167,7 @@ Task<> Sender::converge() {
     spdlog::debug("round of {} pages in {}, {} left: {}", sent, format_duration(took), left,
                   label_);
     const Convergence::Step step = convergence.after_round({sent, took, left, written_per_second_});
-    slow_to(convergence.slowing());
+    co_await slow_to(convergence.slowing());
     if (step == Convergence::Step::kPause && began < preparation_->lasts_until) co_return;
     if (step == Convergence::Step::kGiveUp) {
       fail(MoveRecord::PAUSE,
@@ -196,13 +194,15 @@ void Sender::keep_prepared() {
         });
 }
 
-void Sender::slow_to(double share) {
-  if (account_.slowed() == 0 && share > 0) {
+Task<> Sender::slow_to(double share) {
+  if (share == 0) co_return;
+  if (account_.slowed() == 0) {
     account_.set_slowed_reason(fmt::format("it wrote {}/s, faster than its move could send",
                                            format_bytes(copy_->dirty_bytes_per_second())));
   }
   account_.set_slowed(std::max(account_.slowed(), share));
   slowing_ = share;
+  co_await blocking().run([&] { copy_->process().slow_down(share); });
 }
 
 Task<> Sender::pause_and_seal() {

@@ -34,7 +34,7 @@ class Sender {
   Task<> send_cold_pages();
   Task<> converge();
   void keep_prepared();
-  void slow_to(double share);
+  Task<> slow_to(double share);
   Task<> pause_and_seal();
   Task<> send_last_pages();
   Task<> resume();

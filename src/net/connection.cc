@@ -8,7 +8,7 @@ namespace {
 
 constexpr uint32_t kPing = 0xffff'ffff;
 constexpr uint32_t kPong = 0xffff'fffe;
-constexpr size_t kLargestChunk = 256 * kKiB;
+constexpr size_t kLargestChunk = kMiB;
 
 // A peer with more calls open is hostile. One with more bytes waiting is made to wait.
 constexpr size_t kMostCalls = 2048;
@@ -255,8 +255,7 @@ Task<> Connection::write_messages() {
     if (backlog_ == 0) {
       co_await outbox_filled_.wait();
     } else if (!pacer_) {
-      write_chunk(std::min(backlog_, kLargestChunk));
-      co_await stream_->drain();
+      co_await stream_->send(take_chunk(std::min(backlog_, kLargestChunk)));
       if (backlog_ > 0) co_await sleep(0s);  // lets the other connections have their turn
     } else if (in_flight_.size() >= kMostGrantsInFlight) {
       co_await in_flight_changed_.wait();
@@ -272,28 +271,27 @@ Task<> Connection::write_granted() {
   wire_bytes_ += granted;
   for (size_t left = std::min(backlog_, cost.covered_by(granted)); left > 0 && is_open();) {
     const size_t size = std::min(left, kLargestChunk - sizeof(uint32_t));
-    write_chunk(size);
+    co_await stream_->send(take_chunk(size));
     left -= size;
-    co_await stream_->drain();
   }
   in_flight_.push_back({stream_->bytes_encrypted(), granted});
   note_delivery();
   in_flight_changed_.notify();
 }
 
-void Connection::write_chunk(size_t size) {
+std::vector<Buffer> Connection::take_chunk(size_t size) {
   uint32_t length = size;
-  stream_->reserve(size);
-  stream_->write(bytes_of(length));
+  std::vector<Buffer> pieces{Buffer::copy_of(bytes_of(length))};
   backlog_ -= size;
   while (size > 0) {
     Buffer& next = outbox_.front();
     const size_t count = std::min(size, next.size());
-    stream_->write(next.span().first(count));
+    pieces.push_back(next.slice(0, count));
     size -= count;
     next = next.slice(count, next.size() - count);
     if (next.empty()) outbox_.pop_front();
   }
+  return pieces;
 }
 
 void Connection::write_signal(uint32_t signal) {

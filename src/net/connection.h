@@ -97,7 +97,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void send(const proto::Envelope& envelope, Buffer payload);
   Task<> write_messages();
   Task<> write_granted();
-  void write_chunk(size_t size);
+  std::vector<Buffer> take_chunk(size_t size);
   void write_signal(uint32_t signal);
   Task<> follow_delivery();
   void note_delivery();

@@ -6,6 +6,8 @@
 #include <boost/asio/post.hpp>
 #include <boost/asio/redirect_error.hpp>
 
+#include "base/pool.h"
+
 namespace gangway::net {
 namespace {
 
@@ -64,14 +66,52 @@ Task<> TlsStream::read(MutableBytes into) {
     co_await asio::post(loop(), asio::use_awaitable);
   }
   while (!into.empty()) {
-    if (!socket_.is_open()) throw Error(Error::kUnknown, "the connection was closed");
+    if (lent_) co_await returned();
     size_t count = 0;
-    if (ERR_peek_error() != 0) ERR_clear_error();  // another connection's would pass for ours
-    const int result = SSL_read_ex(session_, into.data(), into.size(), &count);
-    if (result != 1) co_await recover_from(result);
+    if (is_worth_lending(into.size())) {
+      co_await lend([&] {
+        for (size_t more = 0; count < into.size(); count += more) {
+          if (SSL_read_ex(session_, &into[count], into.size() - count, &more) != 1) break;
+        }
+        ERR_clear_error();  // whatever went wrong will do so again below
+      });
+    }
+    if (closed_) throw Error(Error::kUnknown, "the connection was closed");
+    if (count == 0) {
+      if (ERR_peek_error() != 0) ERR_clear_error();  // another connection's would pass for ours
+      const int result = SSL_read_ex(session_, into.data(), into.size(), &count);
+      if (result != 1) co_await recover_from(result);
+    }
     into = into.subspan(count);
     bytes_read_ += count;
   }
+}
+
+bool TlsStream::is_worth_lending(size_t bytes) {
+  constexpr size_t kSmallest = 64 * kKiB;
+  constexpr double kBusyBytesPerSecond = 120e6;
+  if (bytes < kSmallest || closed_) return false;
+  if (const Duration period = now() - period_began_; period > 100ms) {
+    const uint64_t total = bytes_read_ + bytes_encrypted_;
+    busy_ = total - std::exchange(bytes_before_period_, total) > kBusyBytesPerSecond * to_seconds(period);
+    period_began_ += period;
+  }
+  return busy_;
+}
+
+Task<> TlsStream::lend(std::function<void()> work) {
+  lent_ = true;
+  const auto error = co_await attempt(blocking().run(std::move(work), Priority::kUrgent));
+  lent_ = false;
+  returned_.notify();
+  if (closed_) close();
+  if (error) throw Error(*error);
+  co_await sleep(0s);  // the other direction may have been waiting
+  if (lent_) co_await returned();
+}
+
+Task<> TlsStream::returned() {
+  co_await returned_.until([&] { return !lent_; });
 }
 
 // Returns once the call that gave `result` is worth repeating.
@@ -96,8 +136,21 @@ Task<> TlsStream::wait_for(asio::socket_base::wait_type readiness) {
   if (failure || !socket_.is_open()) throw Error(Error::kUnknown, "the connection was closed");
 }
 
-void TlsStream::reserve(size_t bytes) {
-  ciphertext_.reserve(ciphertext_.size() + bytes + (bytes / kRecordSize + 2) * kRecordOverhead);
+Task<> TlsStream::send(std::vector<Buffer> pieces) {
+  size_t size = 0;
+  for (const Buffer& piece : pieces) size += piece.size();
+  const auto encrypt_and_flush = [&] {
+    ciphertext_.reserve(ciphertext_.size() + size + (size / kRecordSize + 2) * kRecordOverhead);
+    for (const Buffer& piece : pieces) write(piece.span());
+    flush();
+  };
+  if (lent_) co_await returned();
+  if (is_worth_lending(size)) {
+    co_await lend(encrypt_and_flush);
+  } else {
+    encrypt_and_flush();
+  }
+  if (congested()) co_await drain();
 }
 
 void TlsStream::write(Bytes bytes) {
@@ -124,10 +177,11 @@ bool TlsStream::flush() {
   encrypt(as_bytes(plaintext_));
   plaintext_.clear();
   while (ciphertext_sent_ < ciphertext_.size()) {
-    boost::system::error_code failure;
-    ciphertext_sent_ += socket_.send(asio::buffer(ciphertext_) + ciphertext_sent_, 0, failure);
-    if (failure == asio::error::would_block) return false;
-    if (failure) throw Error(Error::kUnknown, "{}", failure.message());
+    const ssize_t count = ::send(socket_.native_handle(), &ciphertext_[ciphertext_sent_],
+                                 ciphertext_.size() - ciphertext_sent_, MSG_NOSIGNAL);
+    if (count < 0 && errno == EAGAIN) return false;
+    if (count < 0) throw Error(Error::kUnknown, "{}", system_error("sending").what());
+    ciphertext_sent_ += count;
   }
   ciphertext_sent_ = 0;
   ciphertext_.clear();
@@ -136,7 +190,11 @@ bool TlsStream::flush() {
 }
 
 Task<> TlsStream::drain() {
-  while (!flush()) co_await wait_for(asio::socket_base::wait_write);
+  for (;;) {
+    if (lent_) co_await returned();
+    if (flush()) co_return;
+    co_await wait_for(asio::socket_base::wait_write);
+  }
 }
 
 TcpInfo TlsStream::tcp_info() { return tcp_info_of(socket_.native_handle()); }
@@ -147,6 +205,8 @@ void TlsStream::reset_on_close() {
 }
 
 void TlsStream::close() {
+  closed_ = true;
+  if (lent_) return;  // until it is back
   boost::system::error_code already_closed;
   std::ignore = socket_.close(already_closed);
 }

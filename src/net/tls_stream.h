@@ -11,7 +11,10 @@ namespace gangway::net {
 
 // TLS over a socket. Unlike asio::ssl::stream it encrypts ahead of sending, so that many records
 // go in one system call and their size on the wire is known. Failures are Error::kUnknown, or
-// Error::kDenied for a certificate. One reader at a time; loop only.
+// Error::kDenied for a certificate. One reader and one sender at a time; loop only.
+//
+// A stream that carries a great deal is lent to a pool thread for each large piece, or one heavy
+// writer's pages would take all of the loop.
 class TlsStream {
  public:
   enum class Side { kClient, kServer };
@@ -27,11 +30,12 @@ class TlsStream {
   Task<> read(MutableBytes into);  // fills it
   uint64_t bytes_read() const { return bytes_read_; }
 
-  void reserve(size_t bytes);  // that are about to be written
+  Task<> send(std::vector<Buffer> pieces);  // returns once the kernel has them
+  // For a few bytes, and only if it is not congested.
   void write(Bytes bytes);     // only gathers them
   bool flush();                // whether the kernel has taken all that was written
   Task<> drain();              // waits until it has
-  bool congested() const { return !ciphertext_.empty(); }
+  bool congested() const { return lent_ || !ciphertext_.empty(); }
   uint64_t bytes_encrypted() const { return bytes_encrypted_; }
 
   TcpInfo tcp_info();
@@ -41,6 +45,9 @@ class TlsStream {
 
  private:
   static BIO* ciphertext_sink(TlsStream* stream);
+  bool is_worth_lending(size_t bytes);
+  Task<> lend(std::function<void()> work);
+  Task<> returned();
   void encrypt(Bytes bytes);
   Task<> wait_for(asio::socket_base::wait_type readiness);
   Task<> recover_from(int result);
@@ -53,6 +60,13 @@ class TlsStream {
   uint64_t bytes_encrypted_ = 0;
   uint64_t bytes_read_ = 0;
   uint64_t last_yield_ = 0;
+
+  bool lent_ = false;
+  bool closed_ = false;
+  Signal returned_;
+  Time period_began_{};
+  uint64_t bytes_before_period_ = 0;
+  bool busy_ = false;  // in the last period
 };
 
 }  // namespace gangway::net

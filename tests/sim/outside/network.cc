@@ -58,7 +58,11 @@ Task<> TlsStream::read(MutableBytes into) {
   }
 }
 
-void TlsStream::reserve(size_t) {}
+Task<> TlsStream::send(std::vector<Buffer> pieces) {
+  for (const Buffer& piece : pieces) write(piece.span());
+  return drain();
+}
+
 void TlsStream::write(Bytes bytes) { plaintext_ += as_text(bytes); }
 
 bool TlsStream::flush() {

@@ -35,6 +35,7 @@ class VaultRack : public testing::Test {
 
   VaultRack() {
     gang_.set_id("gang");
+    gang_.set_name_bytes(8);
     gang_.set_copies(2);
     for (const std::string name : {"b1", "b2", "b3"}) {
       const Path directory = members_.scratch / name;

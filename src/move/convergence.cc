@@ -20,7 +20,8 @@ Convergence::Step Convergence::after_round(const Round& round) {
   estimate_ = from_seconds(to_seconds(took) * left / std::max(sent, kHandful));
   if (sent < kHandful && left > kHandful) return Step::kAgain;  // it says nothing of the speed
   // The rest of the pause is for the sweep, the handover, and bad luck.
-  const Duration allowed = std::clamp<Duration>(max_pause_ * 3 / 4 - sweep_, max_pause_ / 6, max_pause_ * 2 / 5);
+  const Duration allowed =
+      std::clamp<Duration>(max_pause_ * 3 / 4 - sweep_, max_pause_ / 6, max_pause_ * 2 / 5);
   if (left <= kHandful || estimate_ <= std::min(allowed, std::max(kUnnoticed, sweep_ / 2))) {
     return Step::kPause;
   }
@@ -43,7 +44,8 @@ Convergence::Step Convergence::after_round(const Round& round) {
   if (slowing_ >= kMostSlowing)
     return idle_rounds_ > 2 * kPatientRounds ? Step::kGiveUp : Step::kAgain;
   // Near the end one hard round costs the guest less than many gentle ones.
-  const double to_fit = estimate_ < max_pause_ ? 0.6 * to_seconds(allowed) / to_seconds(estimate_) : 1;
+  const double to_fit =
+      estimate_ < max_pause_ ? 0.6 * to_seconds(allowed) / to_seconds(estimate_) : 1;
   slowing_ = std::min(1 - (1 - slowing_) * std::min({0.7, 0.6 * keeping_up, to_fit}), kMostSlowing);
   idle_rounds_ = 0;
   return Step::kAgain;

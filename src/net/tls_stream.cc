@@ -93,7 +93,8 @@ bool TlsStream::is_worth_lending(size_t bytes) {
   if (bytes < kSmallest || closed_) return false;
   if (const Duration period = now() - period_began_; period > 100ms) {
     const uint64_t total = bytes_read_ + bytes_encrypted_;
-    busy_ = total - std::exchange(bytes_before_period_, total) > kBusyBytesPerSecond * to_seconds(period);
+    busy_ = total - std::exchange(bytes_before_period_, total) >
+            kBusyBytesPerSecond * to_seconds(period);
     period_began_ += period;
   }
   return busy_;

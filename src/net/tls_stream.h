@@ -32,9 +32,9 @@ class TlsStream {
 
   Task<> send(std::vector<Buffer> pieces);  // returns once the kernel has them
   // For a few bytes, and only if it is not congested.
-  void write(Bytes bytes);     // only gathers them
-  bool flush();                // whether the kernel has taken all that was written
-  Task<> drain();              // waits until it has
+  void write(Bytes bytes);  // only gathers them
+  bool flush();             // whether the kernel has taken all that was written
+  Task<> drain();           // waits until it has
   bool congested() const { return lent_ || !ciphertext_.empty(); }
   uint64_t bytes_encrypted() const { return bytes_encrypted_; }
 

@@ -104,6 +104,12 @@ def call(record, verb, at, *arguments):
     record.calls.append(Call(verb, list(arguments), at, at + 0.1, 0))
 
 
+def split(record):
+    """Both racks have hosts to spare, and yet an image has a copy in each."""
+    record.racks.update({"r2-h3": "r2", "r3-h1": "r3", "r3-h2": "r3"})
+    record.rests[1]["vms"][0]["image_hosts"] = ["r2-h2", "r3-h1"]
+
+
 def trickle(record):
     for sample in record.uplinks["r2 in"][0]:
         sample[2] += 90_000 * sample[0]
@@ -140,6 +146,7 @@ DOCTORINGS = {
     "rebooted despite an image": (13, reboot),
     "wrong export": (14, lambda r: change(last(r, "vm export-image").reply, sha256="boot")),
     "one copy": (15, lambda r: r.rests[1]["vms"][0]["image_hosts"].pop()),
+    "copies in two racks": (15, split),
     "copy left behind": (16, lambda r: r.calls[4].reply[0]["image_hosts"].append("r1-h2")),
     "guest comes back": (16, lambda r: change(line(r, 3), host="r1-h2")),
     "image out of reach": (16, lambda r: change(last(r, "vm export-image"), status=1)),
@@ -174,6 +181,7 @@ ALLOWED = {
     "nothing changed": lambda r: None,
     "reboot after a prune": lambda r: (reboot(r), call(r, "image prune", 30, GUEST)),
     "batch never kept": lambda r: (disturb(r), send_again(r, kept=False)),
+    "no room for a copy in the rack": lambda r: (split(r), r.racks.pop("r2-h3")),
     "exactly the cap": lambda r: send(r, "out", 12, 1_000_000),
     "another tenant's page": lambda r: r.batches.append(Batch(13, "r2-h1", 7, 0, 9, ["a"], True)),
 }

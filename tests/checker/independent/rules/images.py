@@ -61,12 +61,30 @@ def pruned(record, guest, begin, end):
     return any(begin < call.begin and call.end < end for call in prunes)
 
 
+def lacked_hosts(record, story, rack, begin, end):
+    """Whether it may have had no two hosts for an image: only then may a copy go to another rack."""
+    struck = {host for fault in record.faults_in(begin, end) for host in fault.hosts}
+    drains = [drain for drain in story.drains.values() if drain.begin <= end]
+    cordoned = [
+        place
+        for drain in drains
+        for place in drain.last["places"]
+        if story.next_call("uncordon", place, drain.begin) >= begin
+    ]
+    hosts = {host for host, its in record.racks.items() if its == rack} - struck
+    return sum(not record.within(host, cordoned) for host in hosts) < 2
+
+
 def images_have_two_copies(record, story):
     for rest in record.rests:
         for vm in rest["vms"]:
             move, holders = story.last_commit(vm["name"], rest["at"]), set(vm["image_hosts"])
             if move and not may_be_gone(record, story, move, rest["at"]):
-                if len(holders) < 2 or len({record.racks[host] for host in holders}) != 1:
+                racks = {record.racks[host] for host in holders}
+                excused = any(
+                    lacked_hosts(record, story, r, move.opened, rest["at"]) for r in racks
+                )
+                if len(holders) < 2 or (len(racks) > 1 and not excused):
                     yield 15, rest["at"], f"the image of {vm['name']} is on {sorted(holders)}"
 
 

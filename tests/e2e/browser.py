@@ -1,47 +1,49 @@
 """Headless Chromium on the coordinator's web page."""
 
 import contextlib
-import select
+import http.server
 import shutil
-import socket
 import threading
 
-from gangway_lab import relay
-from https import coordinator_address, issue, tls_context
+from https import Api, issue
 from selenium import webdriver
 from selenium.webdriver.chrome.service import Service
 
 
-def _tunnel(listener, address, context):
+def _proxy(lab, viewer):
     """Chromium takes client certificates only from the desktop's store, so this shows it instead."""
 
-    def carry(outer):
-        host, port = address.split(":")
-        with contextlib.suppress(OSError), outer:
-            with context.wrap_socket(socket.create_connection((host, port))) as inner:
-                while True:
-                    for source in select.select([outer, inner], [], [])[0]:
-                        if not (data := source.recv(1 << 16)):
-                            return
-                        (inner if source is outer else outer).sendall(data)
+    class Handler(http.server.BaseHTTPRequestHandler):
+        protocol_version = "HTTP/1.1"
 
-    with contextlib.suppress(OSError):
-        while True:
-            threading.Thread(target=carry, args=[listener.accept()[0]], daemon=True).start()
+        def setup(self):
+            super().setup()
+            self.api = Api(lab, viewer)
+
+        def do_GET(self):
+            reply = self.api.send(f"GET {self.path}", **self.headers)
+            self.send_response_only(reply.status)
+            for header in reply.getheaders():
+                self.send_header(*header)
+            self.end_headers()
+            self.wfile.write(reply.body)
+
+    server = http.server.ThreadingHTTPServer(("127.0.0.1", 0), Handler)
+    threading.Thread(target=server.serve_forever, daemon=True).start()
+    return server
 
 
 @contextlib.contextmanager
 def open_page(lab):
     """As a viewer."""
-    context = tls_context(lab, issue(lab, "viewer", "browser"))
+    proxy = _proxy(lab, issue(lab, "viewer", "browser"))
     options = webdriver.ChromeOptions()
     options.set_capability("goog:loggingPrefs", {"browser": "ALL"})
     for flag in ("headless", "no-sandbox", "disable-dev-shm-usage", "window-size=1400,1200"):
         options.add_argument(f"--{flag}")
     options.add_argument("--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1")
     service = Service(shutil.which("chromedriver"))
-    with relay.listen() as listener, webdriver.Chrome(service=service, options=options) as page:
-        arguments = (listener, coordinator_address(lab), context)
-        threading.Thread(target=_tunnel, args=arguments, daemon=True).start()
-        page.get(f"http://127.0.0.1:{listener.getsockname()[1]}/")
+    with webdriver.Chrome(service=service, options=options) as page:
+        page.get(f"http://127.0.0.1:{proxy.server_port}/")
         yield page
+    proxy.shutdown()

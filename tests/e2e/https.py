@@ -33,21 +33,26 @@ def coordinator_address(lab):
 
 
 class Api:
-    """One connection, with the certificate of `name`; by default to the coordinator."""
+    """One connection, with the certificate of `name`. Without an address it follows the coordinator."""
 
     def __init__(self, lab, name="lab", address=None):
-        self.connection = http.client.HTTPSConnection(
-            address or coordinator_address(lab), context=tls_context(lab, name), timeout=120
-        )
+        self._lab, self._context, self._follows = lab, tls_context(lab, name), address is None
+        self._connect(address or coordinator_address(lab))
+
+    def _connect(self, address):
+        self.connection = http.client.HTTPSConnection(address, context=self._context, timeout=120)
 
     def send(self, route, body=None, **headers):
         body = json.dumps(body) if isinstance(body, dict) else body
-        self.connection.request(
-            *route.split(), body, {"Content-Type": "application/json"} | headers
-        )
-        reply = self.connection.getresponse()
-        reply.body = reply.read()
-        return reply
+        while True:
+            self.connection.request(
+                *route.split(), body, {"Content-Type": "application/json"} | headers
+            )
+            reply = self.connection.getresponse()
+            reply.body = reply.read()
+            if not (self._follows and reply.status in (307, 503)):
+                return reply
+            self._connect(coordinator_address(self._lab))
 
     def status(self, route, body=None, **headers):
         return self.send(route, body, **headers).status

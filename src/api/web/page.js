@@ -1,4 +1,4 @@
-// Asks the API once a second, and draws what it says. The page changes nothing.
+// Asks the API about once a second, and draws what it says. The page changes nothing.
 import {drawPauses, drawSavings, drawUplinks} from './charts.js';
 import {drawMap} from './map.js';
 import {byId, bytes, count, element, rate, share, time} from './parts.js';
@@ -120,7 +120,9 @@ async function refresh() {
   drawMoves();
 }
 
+// Large replies take the coordinator's time, so the slower it answers, the less often it is asked.
 async function keepFresh() {
+  const began = performance.now();
   try {
     if (!document.hidden) await refresh();
     byId('trouble').hidden = true;
@@ -128,7 +130,7 @@ async function keepFresh() {
     byId('trouble').hidden = false;
     byId('trouble').textContent = `What you see may be out of date: ${error.message}`;
   }
-  setTimeout(keepFresh, 1000);
+  setTimeout(keepFresh, Math.min(5000, Math.max(1000, 10 * (performance.now() - began))));
 }
 
 byId('choice').onchange = event => {

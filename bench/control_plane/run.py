@@ -156,6 +156,7 @@ def main():
     parser.add_argument("--cap", default="200Gbps")
     parser.add_argument("--dir", type=Path, help="keep the logs and the store here")
     options = parser.parse_args()
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
     hosts = 32 * options.racks
     racks = [f"r{i:03}" for i in range(1, options.racks + 1)]
     with contextlib.ExitStack() as stack:

@@ -191,7 +191,7 @@ std::string describe_outcome(const api::Drain& drain) {
     text += fmt::format("  {} resent: {}\n", counted(pages, "page"), cause);
   }
   if (!drain.uncounted_racks().empty()) {
-    text += fmt::format("  resends into {} could not be counted\n",
+    text += fmt::format("  the count of resends may be too low for {}\n",
                         fmt::join(drain.uncounted_racks(), ", "));
   }
   for (const api::Straggler& guest : drain.refusals()) {

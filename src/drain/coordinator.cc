@@ -84,6 +84,7 @@ Task<api::Drain> Coordinator::start_drain(api::DrainRequest request, std::string
   }
   drain.set_started_by(actor);
   drain.set_started_unix_ms(unix_ms());
+  drain.set_started_after(ledger_.replica.revision());
   drain.set_coordinator_term(tenure.term());
 
   const auto pass = co_await office->one_change.enter();

@@ -68,6 +68,7 @@ class Drain : public std::enable_shared_from_this<Drain> {
   void consider_closing();
   bool has_all_accounts() const;  // that may still be expected
   bool may_have_resent() const;
+  bool may_have_lost_record(const std::string& rack) const;
   Task<> close();
   Task<> count_resends(std::string rack, api::Drain& summary);
   void add_leavers(api::Drain& progress) const;

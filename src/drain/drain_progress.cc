@@ -172,10 +172,23 @@ bool Drain::may_have_resent() const {
     return move.outcome() != proto::MoveRecord::COMMITTED || !move.has_account() ||
            move.account().disturbed();
   };
-  const auto upset = [&](const auto& rack) { return cluster_.racks.last_upset(rack) > began_; };
+  const auto upset = [&](const auto& rack) {
+    return cluster_.racks.last_upset(rack) > began_ || may_have_lost_record(rack);
+  };
   return record_.coordinator_term() != cluster_.tenure.term() ||
          std::ranges::any_of(entered_, upset) ||
          std::ranges::any_of(cluster_.records.moves_of(id()), troubled);
+}
+
+// A crossing is recorded in `copies` logs, and a host that is out may lose its log or the end of
+// it.
+bool Drain::may_have_lost_record(const std::string& rack) const {
+  const auto has_been_out = [&](const std::string& host) {
+    return cluster_.racks.health(host).left > began_ ||
+           cluster_.ledger.hosts.revision(host) > record_.started_after();
+  };
+  return std::ranges::count_if(cluster_.records.hosts_in(rack), has_been_out) >=
+         record_.gang().copies();
 }
 
 Task<> Drain::close() {
@@ -231,6 +244,7 @@ Task<> Drain::count_resends(std::string rack, api::Drain& summary) {
         (*summary.mutable_resent_by_cause())[cause] += pages;
         summary.set_resent(summary.resent() + pages);
       }
+      if (may_have_lost_record(rack)) summary.add_uncounted_racks(rack);
       co_return;
     } catch (const Error& error) {
       if (now() >= give_up) {

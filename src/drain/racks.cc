@@ -192,6 +192,7 @@ void Racks::mark(const std::string& host, Health::Presence presence) {
   const auto before = std::exchange(health.presence, presence);
   if (before == presence) return;
   health.since = now();
+  if (presence == Health::kAway) health.left = now();
   changed_.insert(host);
   tenure_.wake();
   if (before == Health::kUnknown) return;

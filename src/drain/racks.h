@@ -43,6 +43,7 @@ class Racks {
     enum Presence { kUnknown, kLive, kAway };
     Presence presence = kUnknown;
     Time since;
+    Time left;  // when it last went away
     uint64_t disk_free = 0;
     std::string boot_id;
   };

@@ -90,6 +90,20 @@ TEST_F(RecoveryTest, AGuestLostDuringADrainIsRestartedOutsideIt) {
   });
 }
 
+TEST_F(RecoveryTest, TheCountOfResendsIsALowerBoundOnceTwoHostsOfARackWereOut) {
+  test([&]() -> Task<> {
+    for (const int reboots : {1, 2}) {
+      racks_->hold_moves = true;
+      const api::Drain started = co_await start(request(fmt::format("r1-h0{}", reboots), "r2"));
+      co_await eventually([&] { return racks_->moving() > 0; });
+      for (int i = 1; i <= reboots; ++i) co_await racks_->reboot(fmt::format("r2-h0{}", i));
+
+      racks_->hold_moves = false;
+      EXPECT_EQ((co_await finish(started)).uncounted_racks_size(), reboots - 1);
+    }
+  });
+}
+
 TEST_F(RecoveryTest, CreatesDeletesAndPrunes) {
   test([&]() -> Task<> {
     api::CreateVms create;

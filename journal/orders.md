@@ -3,7 +3,7 @@
 **Problem.** The coordinator lists a few moves for each source rack, and that rack's lead decides how
 many to run by watching its own uplink. That fails when several racks send into fewer. On
 `scenarios/funnel.toml` (five uneven racks into two) every lead saw an uplink with room and started more:
-40 moves ran at once, and their pauses overran. The sources also got equal shares, so the smallest
+40 moves ran at once, and on an overloaded machine 18 attempts aborted. The sources also got equal shares, so the smallest
 finished after 18 s and the largest was left to finish on its one uplink.
 
 **Options.** Only the coordinator knows what each source has left, so the limit is there.
@@ -33,7 +33,7 @@ not been tried where the limit is latency and processors are idle, which is wher
 A plan of 5,120 guests takes 0.7 s, and orders go on meanwhile from the old one. They take room that the
 new plan counted on. At first a guest whose place was taken caused another plan, which had the same
 race: in the second half of a drain of eight racks the coordinator planned without pause, 21 times in
-all. Now such a guest waits until there is nothing else to order, and that drain takes 5 plans.
+all. Now such a guest waits until there is nothing else to order, which about halved the plans.
 
 ## Taking office
 

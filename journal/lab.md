@@ -36,6 +36,15 @@ outside it.
 - **Guests given up on for others' faults.** On an overloaded machine, with up to 32 moves at once,
   guests used up their five overruns of the pause while hosts were failing, and two of six such drains
   ended incomplete. Overruns now count only since the drain's last fault.
+- **Resends that no log recorded.** Of 21 random schedules of faults, three cut the power of a whole
+  destination rack and had 250 to 2,934 pages cross again with none reported. A log and its mirror were
+  synced only before a pause, so both lost up to 3 s of frames that were logged as kept. They are now
+  synced every 250 ms, and a batch is logged as kept only then. That narrows the gap and does not close
+  it: the last unsynced pages can still cross again uncounted, and the audit shows them as `in_doubt`.
+  To count them, sources would have to keep the names of what they had sent.
+- **Restores across the core for no reason.** In two more, the kernel counted 49 and 67 MB beside the
+  logged pages. The host that had failed was its rack's lead, so for a moment no host there could be
+  chosen, and guests were restored in other racks. Recovery now waits for the rack's next lead.
 - **An allowance that was missing from the audit.** A guest that rewrote all its memory nine times put
   13.3 MB on the core beside 297 MB of logged pages, where 12.7 MB was allowed. The rest was the 64-byte
   outlines that a destination sends back for deltas, which now have an allowance of their own.

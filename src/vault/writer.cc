@@ -14,6 +14,7 @@ constexpr uint64_t kMostInMemory = 2 * kMostUnmirrored;
 constexpr uint64_t kMostBytesInFlight = 8 * kMiB;
 constexpr size_t kMostFramesInFlight = 256;
 constexpr Duration kShunned = 3s;
+constexpr Duration kLongestUnsynced = 250ms;
 
 }  // namespace
 
@@ -23,6 +24,7 @@ std::shared_ptr<Writer> Writer::start(Vault& vault, rack::Member& member, const 
     spawn("mirroring the vault", [writer, &mirror] { return writer->keep_mirror(mirror); });
   }
   spawn("following cordons", [writer] { return writer->leave_cordoned_mirrors(); });
+  spawn("syncing the vault", [writer] { return writer->sync_as_it_grows(); });
   return writer;
 }
 
@@ -33,7 +35,9 @@ Writer::Writer(Vault& vault, rack::Member& member, const proto::Gang& gang)
 
 void Writer::stop() {
   stopped_ = true;
+  if (mirrors_.empty()) note_kept(extents_.size());
   for (Mirror& mirror : mirrors_) {
+    note_kept(mirror.received);  // nothing more will be asked for, so a sync would add nothing
     if (mirror.connection) mirror.connection->close("the gang is over");
   }
   appended_.notify();
@@ -53,7 +57,6 @@ Extent Writer::append(Frame frame, std::function<void()> kept) {
   while (extent.end() - offset_of(extents_.size() - latest_.size()) > kMostInMemory) {
     latest_.pop_front();
   }
-  if (std::ranges::none_of(mirrors_, &Mirror::is_up)) note_kept(extents_.size());
   appended_.notify();
   return extent;
 }
@@ -82,7 +85,8 @@ Task<> Writer::mirrors_reach(uint64_t offset) {
 
 Task<std::vector<std::string>> Writer::sync() {
   std::vector<std::string> hosts{member_.name()};
-  const uint64_t end = offset_of(extents_.size());
+  const size_t frames = extents_.size();
+  const uint64_t end = offset_of(frames);
   proto::SyncLog request;
   request.set_gang(log_->gang());
   request.set_key(key_);
@@ -103,7 +107,30 @@ Task<std::vector<std::string>> Writer::sync() {
     }
   });
   co_await all.join();
+  note_kept(frames);
   co_return hosts;
+}
+
+// A rack can lose power as a whole. What was unsynced must then cross again, and no log would show
+// that it had crossed before.
+Task<> Writer::sync_as_it_grows() {
+  const auto sync_now = [&]() -> Task<> {
+    const size_t frames = extents_.size();
+    if (std::ranges::all_of(mirrors_, &Mirror::is_up)) {
+      co_await sync();
+    } else {
+      co_await log_->sync();
+      // A host that is cut off from its mirrors is cut off from the rack, and keeps nothing for it.
+      if (member_.view().hosts_size() == 1) note_kept(frames);
+    }
+  };
+  for (;;) {
+    co_await appended_.until([&] { return stopped_ || kept_ < extents_.size(); });
+    const size_t waiting = extents_.size();
+    co_await sleep(kLongestUnsynced);
+    if (stopped_) co_return;
+    if (kept_ < waiting) co_await attempt(sync_now());  // a move's own sync reports any failure
+  }
 }
 
 Task<> Writer::keep_mirror(Mirror& mirror) {
@@ -205,7 +232,6 @@ Task<> Writer::send(Mirror& mirror, net::ConnectionPtr connection, size_t index,
 void Writer::note_received(Mirror& mirror, size_t index) {
   mirror.received_early.insert(index);
   while (mirror.received_early.erase(mirror.received) != 0) ++mirror.received;
-  note_kept(mirror.received);
   const size_t slowest = std::ranges::min_element(mirrors_, {}, &Mirror::received)->received;
   while (latest_.size() > extents_.size() - slowest) latest_.pop_front();
   appended_.notify();
@@ -213,6 +239,7 @@ void Writer::note_received(Mirror& mirror, size_t index) {
 }
 
 void Writer::note_kept(size_t frames) {
+  kept_ = std::max(kept_, frames);
   for (; !unkept_.empty() && unkept_.front().first < frames; unkept_.pop_front()) {
     unkept_.front().second();
   }

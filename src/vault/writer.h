@@ -18,7 +18,8 @@ class Writer : public std::enable_shared_from_this<Writer> {
 
   const std::shared_ptr<Log>& log() const { return log_; }
 
-  // `kept` is called once a mirror has the frame, or this host's disk if no mirror can be reached.
+  // `kept` is called once the frame is synced, here and on the mirrors if the rack has any.
+  // That is soon, whether or not anybody asks.
   Extent append(Frame frame, std::function<void()> kept = {});
   // Waits until the disk and the mirrors have nearly caught up. Throws if one of them cannot.
   Task<> room();
@@ -46,6 +47,7 @@ class Writer : public std::enable_shared_from_this<Writer> {
   Task<> stream(Mirror& mirror);
   Task<> send(Mirror& mirror, net::ConnectionPtr connection, size_t index, Frame frame);
   void note_received(Mirror& mirror, size_t index);
+  Task<> sync_as_it_grows();
   void note_kept(size_t frames);
   uint64_t offset_of(size_t frame) const;
   Task<> mirrors_reach(uint64_t offset);
@@ -57,6 +59,7 @@ class Writer : public std::enable_shared_from_this<Writer> {
 
   std::vector<Extent> extents_;
   std::deque<Frame> latest_;  // the last few, which the mirrors may still need
+  size_t kept_ = 0;           // frames
   std::deque<std::pair<size_t, std::function<void()>>> unkept_;
   std::set<Extent> lost_;
   std::list<Mirror> mirrors_;

@@ -30,7 +30,7 @@ class Network {
                            std::optional<Duration> timeout = {});
   // The same, but shared by all who ask, and dialled again once it has closed.
   Task<ConnectionPtr> shared(std::string name, std::string address);
-  // Closes that shared connection, if there is one.
+  // Closes that shared connection, or fails those who are waiting for it to be made.
   void hang_up(const std::string& name, const std::string& address, std::string reason);
 
   Credentials& credentials() { return credentials_; }

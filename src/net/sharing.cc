@@ -5,23 +5,30 @@ namespace gangway::net {
 
 Task<ConnectionPtr> Network::shared(std::string name, std::string address) {
   Shared& shared = shared_[{name, address}];
-  if (shared.dialling) {
-    co_await shared.dialled.wait();
-  } else if (!shared.connection || !shared.connection->is_open()) {
-    const auto redial = [&]() -> Task<> { shared.connection = co_await dial(name, address); };
+  if (!shared.dialling && (!shared.connection || !shared.connection->is_open())) {
     shared.dialling = true;
-    shared.failure = co_await attempt(redial());
-    shared.dialling = false;
-    shared.dialled.notify();
+    // In the background, so that hang_up() can release the first caller too.
+    spawn("dialling", [this, &shared, name, address]() -> Task<> {
+      const auto redial = [&]() -> Task<> { shared.connection = co_await dial(name, address); };
+      shared.failure = co_await attempt(redial());
+      shared.dialling = false;
+      shared.dialled.notify();
+    });
   }
+  if (shared.dialling) co_await shared.dialled.wait();
   if (shared.failure) throw Error(*shared.failure);
   co_return shared.connection;
 }
 
 void Network::hang_up(const std::string& name, const std::string& address, std::string reason) {
-  const auto shared = shared_.find({name, address});
-  if (shared != shared_.end() && shared->second.connection) {
-    shared->second.connection->close(std::move(reason));
+  const auto found = shared_.find({name, address});
+  if (found == shared_.end()) return;
+  Shared& shared = found->second;
+  if (shared.dialling) {
+    shared.failure = Error(Error::kUnknown, "connecting to {} at {}: {}", name, address, reason);
+    shared.dialled.notify();
+  } else if (shared.connection) {
+    shared.connection->close(std::move(reason));
   }
 }
 

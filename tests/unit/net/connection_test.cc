@@ -98,6 +98,22 @@ TEST_F(Connections, HandCallsOverInOrder) {
   EXPECT_TRUE(std::ranges::is_sorted(heard_));
 }
 
+TEST_F(Connections, HangingUpReleasesThoseWhoWaitForASilentPeer) {
+  const asio::ip::tcp::acceptor silent(loop(), parse_address("127.0.0.1:0"));
+  const std::string address = fmt::format("127.0.0.1:{}", silent.local_endpoint().port());
+  std::vector<std::string> failures;
+  for (int caller = 0; caller < 2; ++caller) {
+    spawn("connecting", [&]() -> Task<> {
+      const auto connect = [&]() -> Task<> { co_await client_.shared("silent", address); };
+      failures.emplace_back((co_await attempt(connect())).value().what());
+    });
+  }
+  result_of(sleep(1ms));
+  client_.hang_up("silent", address, "the lead has lost it");
+  run_until([&] { return failures.size() == 2; });
+  EXPECT_THAT(failures, testing::Each(HasSubstr("the lead has lost it")));
+}
+
 TEST_F(Connections, CarryErrorsAcrossAndStayOpen) {
   const ConnectionPtr connection = dial(client_);
   EXPECT_THAT([&] { result_of(connection->call<Done>(proto::Pausing())); },

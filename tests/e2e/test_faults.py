@@ -1,7 +1,7 @@
 """One fault at a time. Each must strike, the drain must end by itself, and the audit must pass."""
 
 import pytest
-from harness import needs_namespaces, needs_root, scenario, vms
+from harness import PAGES, needs_namespaces, needs_root, scenario, vms, wait_for
 
 
 def case(at, do, target, lasts="3s"):
@@ -53,6 +53,27 @@ def test_one_fault(lab, fault):
     report = lab.run(document, "--witness")
     assert report["faults"][0]["struck_at_seconds"] is not None
     assert report["result"] == "drained"
+
+
+def test_pages_outlive_their_only_holder(lab):
+    """scenarios/wide-holder.toml in small. The heirs cannot leave until the holder is gone."""
+    elder = vms("elder", 1, zero=0.0, pools={"os": 0.5}, dirty="0kB/s")
+    heirs = vms("heir", 4, rack="r02", zero=0.45, pools={"os": 0.5}, dirty="0kB/s")
+    lab.up(scenario(elder, heirs, hosts=(1, 1, 4)) | {"pools": {"os": {"size": "4MiB"}}})
+    lab.command("strike", "kill", "r02")
+    drain = lab.start_drain("r01", "r02")
+    wait_for(lambda: lab.log("elder-0001")[-1]["host"].startswith("r03"))
+    (holder,) = lab.command("strike", "wipe", "elder-0001")
+    assert holder.startswith("r03")
+    lab.command("undo", "kill")
+    assert drain.wait(300) == 0
+    lab.audit()
+    crossed = [
+        move["account"]["pages"]["crossed"]
+        for move in lab.layout.load_drain_reports()[0]["moves"]
+        if move["guest"].startswith("heir") and move["outcome"] == "COMMITTED"
+    ]
+    assert len(crossed) == 4 and max(crossed) < PAGES / 10
 
 
 def test_committed_guests_survive_a_blackout_and_a_wiped_disk(lab):

@@ -34,7 +34,8 @@ void check_store_survives(const Records& records, const Settings& settings,
   }
 }
 
-// The fewest bytes with which less than one pair of pages in a rack is expected to share a name.
+// The fewest bytes with which two pages of a rack share a name in under one drain in a hundred. A
+// collision is harmless, but the tally of resends goes by names.
 uint32_t name_bytes(const Records& records, const proto::DrainRecord& drain) {
   double leaving = 0;
   double resident = 0;
@@ -46,7 +47,7 @@ uint32_t name_bytes(const Records& records, const proto::DrainRecord& drain) {
     resident = std::max(resident, staying);
   }
   const double pages = (leaving + resident) / kPageSize + 1;
-  return std::clamp(std::ceil(std::log2(pages * pages / 2) / 8), 4.0, 8.0);
+  return std::clamp(std::ceil(std::log2(100 * pages * pages / 2) / 8), 4.0, 8.0);
 }
 
 proto::Gang draft_gang(const Settings& settings, const api::DrainRequest& request) {

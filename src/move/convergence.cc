@@ -6,22 +6,31 @@ namespace gangway::move {
 namespace {
 
 constexpr Duration kUnnoticed = 10ms;
-constexpr size_t kHandful = 16;  // pages: one offer, whatever the cap
+constexpr size_t kHandful = 16;      // pages: one offer, whatever the cap
+constexpr size_t kOneWindow = 1024;  // pages: about as many as travel together
 constexpr double kMostSlowing = 0.99;
 
 // Rivals come and go, so a guest is slowed only once it has got no nearer for a while.
 constexpr int kPatientRounds = 3;
 constexpr Duration kPatientTime = 2s;
+constexpr Duration kLongestWaitForCalm = 10s;
 
 }  // namespace
 
 Convergence::Step Convergence::after_round(const Round& round) {
-  const auto [sent, took, left, written_per_second] = round;
+  const auto [sent, took, left, written_per_second, left_at_cap] = round;
   estimate_ = from_seconds(to_seconds(took) * left / std::max(sent, kHandful));
   if (sent < kHandful && left > kHandful) return Step::kAgain;  // it says nothing of the speed
   // The rest of the pause is for the sweep, the handover, and bad luck.
   const Duration allowed =
       std::clamp<Duration>(max_pause_ * 3 / 4 - sweep_, max_pause_ / 6, max_pause_ * 2 / 5);
+  // If so few pages take long, a host is busy. That is no time to pause, and no fault of the
+  // guest's.
+  const bool few = left <= kHandful || (left <= kOneWindow && left_at_cap <= allowed / 4);
+  if (few && took > allowed) {
+    if (sent <= kOneWindow) waited_for_calm_ += took;
+    return waited_for_calm_ < kLongestWaitForCalm ? Step::kAgain : Step::kPause;
+  }
   if (left <= kHandful || estimate_ <= std::min(allowed, std::max(kUnnoticed, sweep_ / 2))) {
     return Step::kPause;
   }
@@ -31,7 +40,7 @@ Convergence::Step Convergence::after_round(const Round& round) {
     idle_time_ = {};
     return Step::kAgain;
   }
-  if (estimate_ <= allowed) return Step::kPause;
+  if (estimate_ <= allowed || few) return Step::kPause;
 
   ++idle_rounds_;
   idle_time_ += took;

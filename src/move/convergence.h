@@ -20,6 +20,7 @@ class Convergence {
     size_t left;  // pages that were written meanwhile
     // Over a short time. A long round hides it, as the same pages are written many times.
     double written_per_second;
+    Duration left_at_cap = Duration::max();  // if the uplink were all that they waited for
   };
   Step after_round(const Round& round);
 
@@ -33,6 +34,7 @@ class Convergence {
   size_t fewest_left_ = SIZE_MAX;
   int idle_rounds_ = 0;  // since it last got nearer
   Duration idle_time_{};
+  Duration waited_for_calm_{};
   double slowing_ = 0;
 };
 

@@ -9,7 +9,10 @@ namespace {
 // may be waiting on, and its pages grow stale as it waits. In time of the uplink at the cap:
 constexpr Duration kOfferLength = 12ms;  // if nothing in it were shared or compressed
 constexpr Duration kWindowLength = 20ms;
-constexpr size_t kFewestOpen = 3;
+// And in real time. If answers take longer, more offers would only fill queues, on the uplink or
+// at the destination's disk, that a paused guest's pages must then wait in.
+constexpr Duration kGoodAnswerTime = 100ms;
+constexpr size_t kFewestOpen = 2;
 constexpr size_t kMostOpen = 32;
 constexpr size_t kFewestPagesInOffer = 32;
 
@@ -43,7 +46,14 @@ size_t Offers::pages_in_offer() const {
 
 bool Offers::has_room() const {
   const double window = member_.view().cap_bits_per_second() / 8.0 * to_seconds(kWindowLength);
-  return running_ < kFewestOpen || (running_ < kMostOpen && running_ * bytes_per_offer_ < window);
+  if (priority_ == Priority::kUrgent && running_ < kMostOpen / 4) return true;
+  return running_ < kFewestOpen ||
+         (running_ < most_running_ && running_ * bytes_per_offer_ < window);
+}
+
+Duration Offers::time_at_cap(size_t pages) const {
+  return from_seconds(8.0 * pages * kPageSize /
+                      std::max<uint64_t>(member_.view().cap_bits_per_second(), 1'000'000));
 }
 
 Task<size_t> Offers::send(Filter chosen) {
@@ -120,8 +130,11 @@ Task<> Offers::offer_hashed(std::vector<PageNumber> named, std::vector<PageNumbe
     counts_.set_offer_bytes(counts_.offer_bytes() + offer.ByteSizeLong());
 
     const auto open = open_[offer.id()] = std::make_shared<Open>(named);
+    const Time offered = now();
     const auto accepted = co_await connection_->call<proto::Accepted>(offer, 10min);
     open_.erase(offer.id());
+    most_running_ = std::clamp<double>(
+        most_running_ + (now() - offered < kGoodAnswerTime ? 0.5 : -0.5), kFewestOpen, kMostOpen);
     bytes_per_offer_ += (open->bytes + offer.ByteSizeLong() - bytes_per_offer_) / 8;
     counts_.set_found_on_host(counts_.found_on_host() + accepted.found_on_host());
     counts_.set_found_in_rack(counts_.found_in_rack() + accepted.found_in_rack());

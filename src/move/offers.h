@@ -23,6 +23,7 @@ class Offers : public std::enable_shared_from_this<Offers> {
   Task<size_t> send(Filter chosen);
   Task<> all_accepted();
   size_t count_due() const;
+  Duration time_at_cap(size_t pages) const;  // uncompressed
 
   // From now on send() and all_accepted() throw this. What has been offered can still be pulled.
   void fail(Error error);
@@ -65,6 +66,7 @@ class Offers : public std::enable_shared_from_this<Offers> {
   uint64_t last_id_ = 0;
   std::map<uint64_t, std::shared_ptr<Open>> open_;
   size_t running_ = 0;
+  double most_running_ = 4;
   double bytes_per_offer_;  // lately
   std::optional<Error> failure_;
   Signal changed_;

@@ -9,6 +9,7 @@ using proto::AskGrant;
 using proto::MoveRecord;
 
 constexpr Duration kPreparationLasts = 300ms;
+constexpr int kMostSlowPreparations = 10;
 constexpr Duration kSlowingRenewed = 1s;
 constexpr Duration kScanEvery = 150ms;
 constexpr Duration kShortestRound = 15ms;
@@ -166,7 +167,8 @@ Task<> Sender::converge() {
     const size_t left = offers_->count_due();
     spdlog::debug("round of {} pages in {}, {} left: {}", sent, format_duration(took), left,
                   label_);
-    const Convergence::Step step = convergence.after_round({sent, took, left, written_per_second_});
+    const Convergence::Step step = convergence.after_round(
+        {sent, took, left, written_per_second_, offers_->time_at_cap(left)});
     co_await slow_to(convergence.slowing());
     if (step == Convergence::Step::kPause && began < preparation_->lasts_until) co_return;
     if (step == Convergence::Step::kGiveUp) {
@@ -182,10 +184,16 @@ void Sender::keep_prepared() {
   if (preparation_->running || now() + kPreparationLasts / 2 < preparation_->lasts_until) return;
   preparation_->running = true;
   spawn("preparing a move",
-        [state = preparation_, connection = connection_, offers = offers_]() -> Task<> {
+        [state = preparation_, connection = connection_, offers = offers_,
+         quick = max_pause_ / 3]() -> Task<> {
           try {
+            const Time began = now();
             co_await connection->call<proto::Done>(proto::Prepare(), 10min);
-            state->lasts_until = now() + kPreparationLasts;
+            // The pause has a sync and a transaction too, so it had better wait until those are
+            // quick.
+            if (now() - began <= quick || ++state->slow_ones > kMostSlowPreparations) {
+              state->lasts_until = now() + kPreparationLasts;
+            }
           } catch (const Error& error) {
             offers->fail(error);
           }

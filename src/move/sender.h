@@ -24,6 +24,7 @@ class Sender {
  private:
   struct Preparation {
     bool running = false;
+    int slow_ones = 0;
     Time lasts_until{};
     Signal changed;
   };

@@ -8,6 +8,7 @@ namespace {
 constexpr size_t kMost = 32;
 constexpr size_t kMostForOtherRacks = 2;  // beyond the limit
 constexpr int kMostFromOneHost = 6;
+constexpr int kMostToOneHost = 2;
 constexpr double kFull = 0.96;
 constexpr int kTrialTicks = 3;
 constexpr int kLongestBackoff = 25;
@@ -23,6 +24,7 @@ void Admission::set_orders(std::vector<proto::MoveOrder> orders) {
 
 void Admission::observe(double waiting, double used) {
   held_up_elsewhere_ = used < kFull && waiting >= 1;
+  lately_used_ = std::max(used, 0.9 * lately_used_);
   if (trial_) return judge_trial(used);
 
   crowded_ticks_ = waiting > limit_ * 0.6 ? crowded_ticks_ + 1 : 0;
@@ -31,17 +33,20 @@ void Admission::observe(double waiting, double used) {
     crowded_ticks_ = 0;
   }
   if (--ticks_to_next_trial_ < 0 && used < kFull && waiting < 1.5 && running_.size() >= limit_) {
-    trial_ = {limit_, used, kTrialTicks};
+    trial_ = Trial{limit_, lately_used_, 0, 0};
     limit_ = std::min(kMost, limit_ + (used < 0.6 ? std::max<size_t>(limit_ / 2, 1) : 1));
   }
 }
 
 void Admission::judge_trial(double used) {
-  // A third of what the new moves would add if nothing else were in their way is enough.
+  // The first tick goes in starting the new moves. After that, a third of what they would add if
+  // nothing else were in their way is enough.
+  if (trial_->ticks++ > 0) trial_->used_since += used;
+  if (trial_->ticks < kTrialTicks && used < kFull) return;
   const double growth = 1.0 * limit_ / trial_->limit_before - 1;
-  const bool helped = used >= std::min(kFull, trial_->used_before * (1 + growth / 3));
-  if (!helped && --trial_->ticks_left > 0) return;
-  if (!helped) limit_ = trial_->limit_before;
+  const bool helped = used >= kFull || trial_->used_since / (kTrialTicks - 1) >=
+                                           trial_->used_before * (1 + growth / 3);
+  if (!helped) limit_ = trial_->limit_before - (trial_->limit_before > kUsual);
   backoff_ticks_ = helped ? 0 : std::min(2 * backoff_ticks_ + 2, kLongestBackoff);
   ticks_to_next_trial_ = backoff_ticks_;
   trial_.reset();
@@ -66,6 +71,8 @@ const proto::MoveOrder* Admission::admit(Time now) {
       same_host += other.destination() == order.destination();
     }
     if (same_source >= kMostFromOneHost || (full && same_rack > 0)) continue;
+    // Left alone, moves would gather on the slowest host, since that is where they last longest.
+    if (same_host >= kMostToOneHost && running_.size() >= kUsual) continue;
     // Its place in the list counts too, or an order that always has rivals would be left to the
     // end.
     const int rivalry = 8 * same_rack + 3 * same_host + 2 * same_source + (&order - orders_.data());

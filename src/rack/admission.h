@@ -38,7 +38,8 @@ class Admission {
   struct Trial {
     size_t limit_before;
     double used_before;
-    int ticks_left;
+    int ticks;
+    double used_since;  // summed
   };
 
   void judge_trial(double used);
@@ -49,6 +50,7 @@ class Admission {
   size_t limit_ = kUsual;
   std::optional<Trial> trial_;
   int ticks_to_next_trial_ = 1;
+  double lately_used_ = 0;  // the best of the last few ticks
   int backoff_ticks_ = 0;
   int crowded_ticks_ = 0;
   bool held_up_elsewhere_ = false;  // by the uplinks of the racks that are being sent to

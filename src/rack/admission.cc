@@ -19,7 +19,10 @@ constexpr Duration kRest = 1s;
 
 void Admission::set_orders(std::vector<proto::MoveOrder> orders) {
   orders_ = std::move(orders);
-  if (idle() && resting_.empty()) *this = {};
+  if (!idle()) return;
+  Admission afresh;  // the next drain may be nothing like this one
+  afresh.resting_ = std::move(resting_);
+  *this = std::move(afresh);
 }
 
 void Admission::observe(double waiting, double used) {

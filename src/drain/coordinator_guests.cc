@@ -254,8 +254,9 @@ api::ImageSource Coordinator::locate_image(const std::string& name) {
 Task<api::Pruned> Coordinator::prune_images(api::PruneImages request, std::string actor) {
   const auto office = this->office();
   Names names(request.guests().begin(), request.guests().end());
+  const bool all = names.empty();
   for (const auto& name : names) existing(ledger_, name);
-  if (names.empty()) {
+  if (all) {
     for (const auto& [name, guest] : ledger_.guests.all()) {
       if (guest.record.has_image()) names.insert(name);
     }
@@ -270,17 +271,23 @@ Task<api::Pruned> Coordinator::prune_images(api::PruneImages request, std::strin
     }
   }
   Names pruned;
-  co_await change_each(office->cluster, names, {.actor = actor, .kind = "prune"},
-                       [&](const std::string& name, const proto::GuestRecord* guest) {
-                         // The image of a guest that is down is about to be needed.
-                         if (guest == nullptr || !guest->has_image() || young.contains(name) ||
-                             guest->state() != State::RUNNING ||
-                             office->cluster.racks.away(guest->owner())) {
-                           return ledger::Effect();
-                         }
-                         pruned.insert(name);
-                         return ledger::prune_image(*guest);
-                       });
+  co_await change_each(
+      office->cluster, names, {.actor = actor, .kind = "prune"},
+      [&](const std::string& name, const proto::GuestRecord* guest) {
+        if (guest == nullptr || !guest->has_image() || young.contains(name))
+          return ledger::Effect();
+        // The image of a guest that may be down is about to be needed, so it goes only if it is
+        // named.
+        if (all &&
+            (guest->state() != State::RUNNING || office->cluster.racks.away(guest->owner()))) {
+          return ledger::Effect();
+        }
+        if (guest->state() == State::RESTORING) {
+          throw Error(Error::kConflict, "{} is being restored from its image", name);
+        }
+        pruned.insert(name);
+        return ledger::prune_image(*guest);
+      });
   api::Pruned reply;
   reply.set_images(pruned.size());
   co_return reply;

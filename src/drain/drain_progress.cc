@@ -244,6 +244,7 @@ Task<> Drain::count_resends(std::string rack, api::Drain& summary) {
         (*summary.mutable_resent_by_cause())[cause] += pages;
         summary.set_resent(summary.resent() + pages);
       }
+      co_await cluster_.racks.refresh(rack);  // the lead may have lost a host just before
       if (may_have_lost_record(rack)) summary.add_uncounted_racks(rack);
       co_return;
     } catch (const Error& error) {

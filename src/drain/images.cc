@@ -112,7 +112,8 @@ std::string Images::choose_another(const proto::GuestRecord& guest,
   const auto suits = [&](const std::string& host) {
     return cluster_.racks.live(host) && !has(keepers, host) &&
            cluster_.has_disk_for(guest.definition(), host) && !is_leaving(guest, host) &&
-           (!records.cordoned(host) || records.cordoned(guest.owner()));
+           (!records.cordoned(host) ||
+            (records.cordoned(guest.owner()) && !records.may_be_switched_off(host)));
   };
   const auto next_to = [&](const std::string& neighbour) -> std::string {
     const Names& hosts = records.hosts_in(records.rack_of(neighbour));

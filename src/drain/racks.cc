@@ -123,6 +123,7 @@ Task<> Racks::converse(std::string rack, store::Revision lead, proto::LeadRecord
     }
     if (dropped()) break;
     absorb(rack, direct, report);
+    link.asked = sent;
     const bool busy = !direct.gangs().empty() || !report.settled() ||
                       link.heard_hosts.size() < records_.hosts_in(rack).size();
     co_await link.stirred.until([&] { return dropped() || link.news; },
@@ -228,6 +229,14 @@ void Racks::poke(const std::string& host, const std::string& guest) {
   link.pokes.emplace(host, link.pokes.size() < kMostPokes ? guest : "");
   link.news = true;
   link.stirred.notify();
+}
+
+Task<> Racks::refresh(std::string rack) {
+  Link& link = open_link(rack);
+  const Time called = now();
+  link.news = true;
+  link.stirred.notify();
+  while (link.asked < called && now() < called + 2 * kIdleBeat) co_await sleep(5ms);
 }
 
 bool Racks::expects(const std::string& rack, const std::string& gang, uint64_t cap) const {

@@ -62,6 +62,9 @@ class Racks {
   }  // a host or lead lost
   api::Uplink uplink(const std::string& rack) const;  // with totals since this term began
 
+  // Waits briefly for a report that was asked for after this call.
+  Task<> refresh(std::string rack);
+
   // A call to the rack's lead. Throws Error::kUnknown if there is none within reach.
   template <typename Reply>
   Task<Reply> ask(std::string rack, const google::protobuf::MessageLite& request,
@@ -82,6 +85,7 @@ class Racks {
     bool reachable = false;
     bool tried = false;
     Time heard;  // or when the wait for it began
+    Time asked;  // for the last report
     bool given_up = false;
     Time upset;
 

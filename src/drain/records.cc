@@ -154,6 +154,10 @@ bool Records::cordoned(std::string_view host) const {
   return place(host).cordoned() || place(rack_of(host)).cordoned() || drain_of(host) != nullptr;
 }
 
+bool Records::may_be_switched_off(std::string_view host) const {
+  return cordoned(host) && ledger.guests_of(host).empty();
+}
+
 uint64_t Records::cap_within(std::string_view rack, uint64_t cap) const {
   const uint64_t own = place(rack).cap_bits_per_second();
   return own == 0 ? cap : std::min(cap, own);

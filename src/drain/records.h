@@ -52,7 +52,9 @@ class Records {
   const proto::DrainRecord* drain_of(std::string_view host) const;  // the open one that empties it
   const proto::PlaceRecord& place(std::string_view name) const;     // empty if absent
   bool cordoned(std::string_view host) const;                       // or being drained
-  uint64_t cap_within(std::string_view rack, uint64_t cap) const;   // lowered to the rack's own
+  // Cordoned and not needed for anything, as a drain leaves it. Nothing may be put there.
+  bool may_be_switched_off(std::string_view host) const;
+  uint64_t cap_within(std::string_view rack, uint64_t cap) const;  // lowered to the rack's own
 
   const Names& moving() const { return moving_; }  // guests with an open move
   uint32_t moving_in(std::string_view group) const;

@@ -157,7 +157,7 @@ Recovery::Again Recovery::restart(const std::string& name, const proto::GuestRec
   const auto start = restore ? ledger::Start::kRestore : ledger::Start::kReboot;
 
   const std::string host = choose_host(guest, start, desperate);
-  if (host.empty()) return wait_for(name, "a host with room for it");
+  if (host.empty()) return wait_for(name, "an uncordoned host with room for it");
 
   known = {.restarts = known.restarts + 1, .restarted = now()};
   chores_.write(
@@ -193,6 +193,7 @@ std::string Recovery::choose_host(const proto::GuestRecord& guest, ledger::Start
   const auto suits = [&](const std::string& host) {
     const std::string& rack = records.rack_of(host);
     if (!cluster_.racks.live(host) || !cluster_.racks.reachable(rack)) return false;
+    if (records.may_be_switched_off(host)) return false;
     if (!even_cordoned) {
       if (records.cordoned(host)) return false;
       if (drain != nullptr && !drain->to().empty() && !has(drain->to(), rack)) return false;

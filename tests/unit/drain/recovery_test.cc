@@ -104,6 +104,33 @@ TEST_F(RecoveryTest, TheCountOfResendsIsALowerBoundOnceTwoHostsOfARackWereOut) {
   });
 }
 
+TEST_F(RecoveryTest, NoCopyIsMadeOnAHostThatWasDeclaredSafe) {
+  test([&]() -> Task<> {
+    co_await drain("r1", "r2");
+    EXPECT_TRUE((co_await drain("r2-h03")).safe_to_switch_off());
+    api::Cordon cordon;
+    cordon.add_places("r2");
+    cordon.set_cordoned(true);
+    co_await coordinator().cordon(cordon, "ada");
+    co_await go_away("r2-h01");
+    co_await sleep(2s);
+    EXPECT_TRUE(control_->ledger.guests_of("r2-h03").empty());
+    EXPECT_GT((co_await coordinator().status()).images().short_of_copies(), 0);
+  });
+}
+
+TEST_F(RecoveryTest, PruningSparesAGuestThatMayBeDownUnlessItIsNamed) {
+  test([&]() -> Task<> {
+    co_await drain("r1");
+    const std::string host = guest("r1-h01-g01").owner();
+    co_await go_away(host);
+    api::PruneImages prune;
+    EXPECT_EQ((co_await coordinator().prune_images(prune, "ada")).images(), 12 - guests_in(host));
+    prune.add_guests("r1-h01-g01");
+    EXPECT_EQ((co_await coordinator().prune_images(prune, "ada")).images(), 1);
+  });
+}
+
 TEST_F(RecoveryTest, CreatesDeletesAndPrunes) {
   test([&]() -> Task<> {
     api::CreateVms create;

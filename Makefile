@@ -2,7 +2,7 @@
 BUILD ?= build
 PYTHON := /usr/bin/python3
 SOURCES = $(shell find src lab tests bench proto -name '*.cc' -o -name '*.h' -o -name '*.proto')
-SCRIPTS := lab tests tests/checker/check bench bench/qemu/compare tools/check-layers tools/openapi tools/tidy packaging/make-manuals
+SCRIPTS := lab tests tests/checker/check bench bench/regenerate bench/qemu/compare tools/check-layers tools/openapi tools/tidy packaging/make-manuals
 
 .PHONY: build demo demo-qemu linux-guest package test unit end-to-end fuzz sanitize lint format configure clean
 

@@ -6,3 +6,6 @@ add_executable(bench-index ${index_sources})
 target_link_libraries(bench-index gangway_dedup CLI11::CLI11)
 add_dependencies(tests bench-index)
 add_test(NAME index_grants_each_name_once COMMAND bench-index --size 16GiB --racks 2 --hosts 5)
+
+add_executable(bench-hash-and-compress limits/hash_and_compress.cc)
+target_link_libraries(bench-hash-and-compress gangway_page gangway_lab_guest)

@@ -4,7 +4,7 @@ import math
 
 from .. import arrivals, errors
 from ..units import SECOND_NS
-from . import cap, history, outcome, pages, replay
+from . import breakdown, cap, history, outcome, pages, replay
 from .record import Record
 
 _RESULTS = {errors.DRAINED: "drained", errors.INCOMPLETE: "incomplete"}
@@ -60,6 +60,7 @@ def weigh(layout, record, batches, uplinks):
         **network,
         "drain": record.drains[-1] if record.drains else None,
     }
+    report["breakdown"] = breakdown.explain(record, uplinks, report)
     return report, status if status in (*_RESULTS, errors.BAD_INPUT) else errors.ERROR
 
 

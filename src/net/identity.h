@@ -41,12 +41,11 @@ class Credentials {
   SSL_CTX* context();  // for new connections; SSL_new keeps it alive
   bool is_revoked(const Identity& peer);
   int64_t expiry_unix_seconds();
+  void follow_files();  // those three do this by themselves
   const Identity& identity() const { return identity_; }
   const TlsFiles& files() const { return files_; }
 
  private:
-  void follow_files();
-
   TlsFiles files_;
   Time last_look_ = now();
   std::string context_stamp_;  // tells one version of the files from the next

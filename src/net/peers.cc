@@ -66,6 +66,7 @@ void Peers::check_memory(Connection& latest) {
 Task<> Peers::expel_revoked(Credentials& credentials) {
   for (;;) {
     co_await sleep(kRevocationCheck);
+    credentials.follow_files();  // even with no connection, so that a bad file is reported at once
     for (const ConnectionPtr& connection : open_connections()) {
       if (credentials.is_revoked(connection->peer())) {
         connection->close("its certificate was revoked");

@@ -41,3 +41,22 @@ The last two were found by other tests at about the same time.
 
 **A wrong guess.** The simulated disk never wrote back unasked, so a frame that had been rewritten but not
 synced looked damaged for ever. It now writes back every 30 s, as a kernel does.
+
+## Planted bugs
+
+`tests/planted/run`, with 300 seeds of the simulator and a few chosen tests of the lab for each bug.
+
+| bug | simulator | lab |
+|---|---|---|
+| resume on a timeout | caught; so does the exploration | caught: it ran after a later copy had |
+| trust a stale digest | caught: the image is not the guest's memory | the drain never ends, so the test fails, but with no violation |
+| skip the sweep | caught: likewise | caught: the guest's hashes differ |
+| skip a sync | caught at the commit | **missed**, probably because the log's direct writes reach the lab's disk anyway |
+| grant a claim twice | caught | caught: 2,048 pages crossed again |
+| ignore the cap in the final round | caught | caught: 3.8 times the cap |
+| restart without fencing | caught | caught: restarted though its host kept its power |
+| hide a resend | caught in one run of two | caught in one run of two |
+
+On the first run the bug in the cap **got past both**: no test had a final round larger than the reserve.
+A quarter of the simulator's drains now allow a pause of 5 s, and the lab has a final round of several
+seconds. Resends are rare, so the script now gives the simulator the thousand seeds of `make test`.

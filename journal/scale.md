@@ -1,0 +1,41 @@
+# A rack of 32 hosts, and the whole index
+
+Until `wide` was run, no rack had had more than a few hosts. Figures marked *busy* are single runs beside
+other work; they compare CPU time fairly, and rates only roughly. The others are in `docs/scaling.md`.
+
+**The first run collapsed.** A fifth of `wide` took 156 s where its floor was 9, with 394 aborts (busy).
+The uplink was not full, so admission added moves up to its limit of 64 in all; they shared the processors,
+overran their pauses, and began again. Since 0f83192 admission keeps more moves only if they help. All of
+`wide` then took 1.57 times its floor on the busy machine, and 1.09 on an idle one.
+
+**Handshakes were the largest cost.** The guess had been the claims' small messages. In a profile of a
+short drain, libcrypto had 42% of the daemons' time: the 32 hosts of a rack all greet each other, 992
+handshakes, and that machine's OpenSSL was set to prefer P-384, for which version 3.0 has no fast code.
+Naming X25519 first cut the CPU time of one rack's greetings from 6.3 s to 1.9 s (busy). The profile is
+flat now.
+
+**Claims go together.** An offer of 256 pages has six names for each of 32 servers.
+
+| client, with 32 offers open (busy) | names in a message | CPU for each claim | million claims a second |
+|---|---|---|---|
+| each offer by itself (0a8039c) | 5.9 | 3.7 µs | 1.4 |
+| two rounds in flight; claims that wait join the next | 64 | 1.3 µs | 4.9 |
+
+At 3.7 µs, 32 cores could not have reached 10 million. Rounds need no timer, and a claim waits only when
+two rounds are already out. A queue for each server was not built: nearly every offer needs every server,
+so it would wait for the slowest all the same. Nor were fewer servers, although 8 do the same work for half
+the CPU of 32 (0.69 against 1.48 µs, idle): each would hold four times the entries, and lose as many.
+
+**A stall of two timeouts.** The first timed run of `wide-holder` had a stall of 4.0 s. By reading: a host
+that gives up on the dead one just before the lead does dials it again, and the new view closed connections
+but did not release those who waited for a dial. Now it does, and a unit test holds it to that. The next three
+runs had 1.6 to 2.2 s. The logs of the first were not kept, so that this was its cause is likely, not proved.
+
+**Scrubbing shares one disk in the lab.** In `wide` 128 hosts scrub their young images, and read up to
+1 GB/s together. At 1 MB/s each instead of 16, the daemons' CPU fell from 795 to 670 s and the p99 pause from
+36 to 28 ms, and the drain was no shorter (50.6 against 50.9 s; one run each). Real hosts have a disk each, so
+it was left alone.
+
+**Making one host the only holder is not easy**, since whoever fetches a page holds it too. `wide-holder`
+relies on the order of moves, and `bench/wide.py` reports whether that came true. A small test that relied
+on it too did not get that order on a busy machine; it now holds the later guests back by stopping their daemon.

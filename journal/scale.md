@@ -1,7 +1,7 @@
 # A rack of 32 hosts, and the whole index
 
-Until `wide` was run, no rack had had more than a few hosts. Figures marked *busy* are single runs beside
-other work; they compare CPU time fairly, and rates only roughly. The others are in `docs/scaling.md`.
+Figures marked *busy* are single runs beside other work, and compare only roughly. The others are from an
+idle machine, as in `docs/scaling.md`.
 
 **The first run collapsed.** A fifth of `wide` took 156 s where its floor was 9, with 394 aborts (busy).
 The uplink was not full, so admission added moves up to its limit of 64 in all; they shared the processors,
@@ -29,7 +29,8 @@ the CPU of 32 (0.69 against 1.48 µs, idle): each would hold four times the entr
 **A stall of two timeouts.** The first timed run of `wide-holder` had a stall of 4.0 s. By reading: a host
 that gives up on the dead one just before the lead does dials it again, and the new view closed connections
 but did not release those who waited for a dial. Now it does, and a unit test holds it to that. The next three
-runs had 1.6 to 2.2 s. The logs of the first were not kept, so that this was its cause is likely, not proved.
+runs had 1.6 to 2.2 s. The logs of the first were not kept, so this is not proved to have been its cause.
+The other candidate is the host that lost its mirror, whose moves are still the longest (3.4 to 4.3 s in all).
 
 **Scrubbing shares one disk in the lab.** In `wide` 128 hosts scrub their young images, and read up to
 1 GB/s together. At 1 MB/s each instead of 16, the daemons' CPU fell from 795 to 670 s and the p99 pause from

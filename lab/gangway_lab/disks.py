@@ -15,6 +15,8 @@ from .units import GIB, PAGE
 
 _LOOP_GET_FREE = 0x4C82
 _LOOP_CONFIGURE = 0x4C0A
+_LOOP_SET_STATUS = 0x4C04
+_LOOP_GET_STATUS = 0x4C05
 _LOOP_AUTOCLEAR_AND_DIRECT_IO = 4 | 16
 _EXT4_SHUTDOWN = 0x8004587D
 _NO_LOG_FLUSH = 2
@@ -148,6 +150,7 @@ class LoopDisk(PlainDisk):
                         return False
                     raise
             linux.mount(device, self._files.data_dir, "ext4", "noinit_itable")
+            self._device = device
         return True
 
     def lose_power(self):
@@ -155,8 +158,18 @@ class LoopDisk(PlainDisk):
             fcntl.ioctl(directory, _EXT4_SHUTDOWN, struct.pack("I", _NO_LOG_FLUSH))
 
     def recover(self):
-        linux.unmount(self._files.data_dir)
+        with _opened(self._device, os.O_RDWR) as device:
+            linux.unmount(self._files.data_dir)
+            self._unplug(device)
         self._mount()
+
+    def _unplug(self, device):
+        """The old mount lives on in any mount namespace that was made meanwhile, and would write
+        stale metadata over the new one's. So its device is moved to beyond the end of the file."""
+        status = bytearray(232)  # struct loop_info64
+        fcntl.ioctl(device, _LOOP_GET_STATUS, status)
+        struct.pack_into("Q", status, 24, self._files.disk_image.stat().st_size)
+        fcntl.ioctl(device, _LOOP_SET_STATUS, status)
 
     def _sync(self):
         linux.tool("sync", "--file-system", self._files.data_dir)

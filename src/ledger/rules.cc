@@ -209,6 +209,14 @@ Effect apply(const GuestRecord& guest, const ChangeGuest& change,
   }
 }
 
+std::optional<GuestRecord> remains(const ChangeGuest& change, const Circumstances& circumstances) {
+  if (!change.has_abort() || !circumstances.move_decided) return std::nullopt;
+  GuestRecord deleted;
+  deleted.mutable_definition()->set_name(change.guest());
+  deleted.set_state(GuestRecord::DELETING);
+  return deleted;
+}
+
 Effect create(const proto::GuestDefinition& definition, const proto::HostRecord& owner,
               uint64_t instance) {
   Effect effect{.guest = GuestRecord()};

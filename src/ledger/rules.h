@@ -40,6 +40,12 @@ struct Circumstances {
 Effect apply(const proto::GuestRecord& guest, const proto::ChangeGuest& change,
              const Circumstances& circumstances);
 
+// What a host is told of a guest that has no record. A store that knows the outcome of the move in
+// question has not been wiped, so the guest was deleted, and is shown as DELETING. Otherwise
+// nothing.
+std::optional<proto::GuestRecord> remains(const proto::ChangeGuest& change,
+                                          const Circumstances& circumstances);
+
 // ---- The coordinator's changes. Every `instance` is a fresh random_id().
 
 // A new guest, BOOTING on `owner`.

@@ -78,7 +78,10 @@ Task<proto::GuestReply> Service::change(const proto::ChangeGuest& request,
     reply.Clear();
     const auto guest = attempt.read(ledger_.guests, request.guest());
     const Circumstances circumstances = read_circumstances(attempt, ledger_, request, caller);
-    if (guest.revision == 0) return;
+    if (guest.revision == 0) {
+      if (const auto deleted = remains(request, circumstances)) *reply.mutable_record() = *deleted;
+      return;
+    }
     const Effect effect = apply(guest.record, request, circumstances);
     ledger_.stage(attempt.transaction, request.guest(), guest.revision, effect);
     if (!effect.remove) *reply.mutable_record() = effect.guest.value_or(guest.record);

@@ -54,10 +54,17 @@ Task<std::optional<proto::GuestRecord>> Clerk::insist(proto::ChangeGuest change)
 }
 
 Task<Verdict> Clerk::settle(const Handover& handover) {
-  for (;;) {
-    const Verdict verdict = handover.on_answer(co_await insist(handover.request()));
+  for (int blanks = 0;;) {
+    const auto record = co_await insist(handover.request());
+    const Verdict verdict = handover.on_answer(record);
     if (verdict != Verdict::kWait) co_return verdict;
-    co_await sleep(50ms);
+    if (!record && blanks++ % 60 == 0) {
+      spdlog::error(
+          "the store has lost the record of a guest in the middle of its handover, so it stays "
+          "paused here; see docs/operations.md: guest={}",
+          handover.request().guest());
+    }
+    co_await sleep(record ? 50ms : 1s);
   }
 }
 

@@ -58,8 +58,10 @@ proto::ChangeGuest Handover::request() const {
 }
 
 Verdict Handover::on_answer(const std::optional<proto::GuestRecord>& record) const {
-  // A deletion waits for the owner, so a store that has no record of its guest has lost it.
-  if (!record) return is_source() && !sealed_ ? Verdict::kRun : Verdict::kEnd;
+  // A deletion shows as a DELETING record, so a store that has none has lost it. If the root has
+  // been sent, the source's copy may be the only one or a second one, and nobody can say which.
+  if (!record && !is_source()) return Verdict::kEnd;
+  if (!record) return sealed_ ? Verdict::kWait : Verdict::kRun;
   if (record->has_move() && record->move().id() == move_) return Verdict::kWait;
   // Any other open move is a stray of this host's own, which has sent no root and never will.
   proto::GuestRecord decided = *record;

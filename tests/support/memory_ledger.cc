@@ -31,13 +31,16 @@ void MemoryLedger::write(const std::string& guest, const ledger::Effect& effect)
 proto::GuestReply MemoryLedger::change(const proto::ChangeGuest& request, const Identity& caller) {
   if (before_change) before_change(request);
   proto::GuestReply reply;
-  if (!guests.contains(request.guest())) return reply;
   const ledger::Circumstances circumstances{
       .caller = caller.name,
       .caller_boot_id = hosts[caller.name].boot_id(),
       .move_decided =
           moves.contains(request.has_open() ? request.open().id() : request.abort().id()),
       .drain_running = open_gangs.contains(request.open().gang())};
+  if (!guests.contains(request.guest())) {
+    if (const auto left = ledger::remains(request, circumstances)) *reply.mutable_record() = *left;
+    return reply;
+  }
   const ledger::Effect effect = ledger::apply(guests[request.guest()], request, circumstances);
   write(request.guest(), effect);
   if (!effect.remove) *reply.mutable_record() = guests[request.guest()];

@@ -103,6 +103,31 @@ TEST_F(Trouble, StoreThatForgetsAGuestDuringPreCopyDoesNotEndIt) {
   EXPECT_TRUE(guest.runs_on("a1"));
 }
 
+TEST_F(Trouble, SourceStaysPausedWhileTheStoreHasForgottenAHandover) {
+  auto& guest = cluster_.boot("a1", kContent);
+  std::optional<proto::GuestRecord> forgotten;
+  cluster_.ledger.before_change = [&](const ChangeGuest& change) {
+    if (!change.has_commit() || forgotten) return;
+    forgotten = cluster_.ledger.guests.extract(guest.name).mapped();
+  };
+  const proto::MoveOrder order = cluster_.order(guest, "b1");
+  run_until([&] { return cluster_.log().find("stays paused here") != std::string::npos; });
+  run_until([&] { return guest.on("b1").state == ScriptedCopy::State::kDestroyed; });
+  EXPECT_FALSE(guest.runs_on("a1"));
+
+  cluster_.ledger.guests[guest.name] = forgotten.value_or(proto::GuestRecord());
+  EXPECT_EQ(cluster_.outcome(guest, order).outcome(), MoveRecord::ABORTED);
+}
+
+TEST_F(Trouble, SourceEndsAGuestThatWasDeletedBeforeItHeardOfTheCommit) {
+  auto& guest = cluster_.boot("a1", kContent);
+  cluster_.ledger.before_change = [&](const ChangeGuest& change) {
+    if (change.has_abort()) cluster_.ledger.guests.clear();
+  };
+  cluster_.order(guest, "b1");
+  run_until([&] { return guest.on("a1").state == ScriptedCopy::State::kDestroyed; });
+}
+
 TEST_F(Trouble, NamesOfDifferentTenantsDoNotPassForDamageOrResends) {
   cluster_.gang.set_name_bytes(2);
   for (const std::string tenant : {"bank", "clinic"}) bring("b1", pages_from(1, 1000), tenant);

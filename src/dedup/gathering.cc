@@ -1,5 +1,7 @@
 #include "dedup/gathering.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <map>
 #include <numeric>
@@ -210,14 +212,20 @@ Task<proto::Fetched> Gathering::fetch(std::string host, Which which, bool only_a
   }
   if (only_ask || reply.body.which().empty()) co_return reply.body;
 
-  Which sent;
-  for (const uint32_t k : reply.body.which()) sent.push_back(which.at(k));
-  if (sent.size() > which.size()) throw Error(Error::kInvalid, "{} sent too many pages", host);
-  Pages pages = co_await compute().run(
-      [&] { return Pages::unpack(reply.payload, sent, errand_.names, errand_.namer); },
+  const Which listed(reply.body.which().begin(), reply.body.which().end());
+  std::optional<Pages> pages = co_await compute().run(
+      [&] {
+        return Pages::unpack_listed(reply.payload, listed, which, errand_.names, errand_.namer);
+      },
       errand_.priority);
-  result_.found_in_rack += pages.size();
-  if (pages.size() > 0) co_await place(std::move(pages), Origin::kRack);
+  if (!pages) {
+    spdlog::warn("{} sent pages that cannot be read; asking others: guest={}", host,
+                 errand_.copy->name());
+    reply.body.set_damaged(true);
+  } else if (pages->size() > 0) {
+    result_.found_in_rack += pages->size();
+    co_await place(std::move(*pages), Origin::kRack);
+  }
   co_return reply.body;
 }
 

@@ -1,5 +1,6 @@
 #include "dedup/pages.h"
 
+#include "base/error.h"
 #include "page/compression.h"
 
 namespace gangway::dedup {
@@ -29,6 +30,23 @@ Pages Pages::unpack(Buffer packed, Which which, std::span<const page::Name> name
   Pages pages = verify(page::decompress(packed, count * kPageSize), std::move(which), names, namer);
   if (pages.size() == count) pages.packed = std::move(packed);
   return pages;
+}
+
+std::optional<Pages> Pages::unpack_listed(Buffer packed, const Which& listed, const Which& asked,
+                                          std::span<const page::Name> names,
+                                          const page::Namer& namer) {
+  Which sent;
+  std::vector<bool> seen(asked.size());
+  for (const uint32_t k : listed) {
+    if (k >= asked.size() || seen[k]) return std::nullopt;
+    seen[k] = true;
+    sent.push_back(asked[k]);
+  }
+  try {
+    return unpack(std::move(packed), std::move(sent), names, namer);
+  } catch (const Error&) {
+    return std::nullopt;
+  }
 }
 
 }  // namespace gangway::dedup

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "page/digest.h"
@@ -22,6 +23,11 @@ struct Pages {
   // The same for pages that came compressed. Throws Error::kCorrupt.
   static Pages unpack(Buffer packed, Which which, std::span<const page::Name> names,
                       const page::Namer& namer);
+
+  // The same for a neighbour's reply, which lists indexes in `asked`. Nothing if it is garbled.
+  static std::optional<Pages> unpack_listed(Buffer packed, const Which& listed, const Which& asked,
+                                            std::span<const page::Name> names,
+                                            const page::Namer& namer);
 
   size_t size() const { return which.size(); }
   Bytes operator[](size_t i) const { return page::page_at(bytes.span(), i); }

@@ -37,5 +37,17 @@ TEST(ArrivingPages, AreDroppedUnlessTheyAreWhatWasWanted) {
   EXPECT_TRUE(pages.packed.empty()) << "or the wrong ones would be stored";
 }
 
+TEST(ArrivingPages, InAGarbledReplyAreNoPagesRatherThanAnError) {
+  const std::string two = pages_from(2, 2);
+  const auto listed = [](const std::string& sent, const Which& list) {
+    return Pages::unpack_listed(Buffer::copy_of(as_bytes(sent)), list, {1, 2},
+                                names_of(pages_from(1, 3)), kNamer);
+  };
+  EXPECT_THAT(listed(two, {0, 1}).value_or(Pages()).which, testing::ElementsAre(1, 2));
+  EXPECT_FALSE(listed("not a zstd frame", {0, 1}));
+  EXPECT_FALSE(listed(two, {0, 2})) << "one was not asked for";
+  EXPECT_FALSE(listed(two, {0, 0}));
+}
+
 }  // namespace
 }  // namespace gangway::dedup

@@ -39,12 +39,19 @@ outside it.
 - **Resends that no log recorded.** Of 21 random schedules of faults, three cut the power of a whole
   destination rack and had 250 to 2,934 pages cross again with none reported. A log and its mirror were
   synced only before a pause, so both lost up to 3 s of frames that were logged as kept. They are now
-  synced every 250 ms, and a batch is logged as kept only then. That narrows the gap and does not close
-  it: the last unsynced pages can still cross again uncounted, and the audit shows them as `in_doubt`.
-  To count them, sources would have to keep the names of what they had sent.
+  synced every 250 ms. That narrows the gap and does not close it: the last unsynced pages can still
+  cross again uncounted. To count them, sources would have to keep the names of what they had sent.
+  At first a batch was also logged as kept only once synced. An independent review undid that, since it
+  relaxed all three checkers for every fault, where only this one needs it. The log now has both
+  moments, and the audit shows the gap as `uncounted`, and fails it unless the report owns up.
 - **Restores across the core for no reason.** In two more, the kernel counted 49 and 67 MB beside the
   logged pages. The host that had failed was its rack's lead, so for a moment no host there could be
-  chosen, and guests were restored in other racks. Recovery now waits for the rack's next lead.
+  chosen, and guests were restored in other racks. Recovery now waits for the rack's next lead. The
+  audit allows for such a restore only if the image's rack may have had no well host with room.
+- **A file system that the lab itself corrupted.** A host's disk once needed cleaning, 35 s after a loss
+  of power. The old mount can live on in another lab's mount namespace, with a loop device of its own on
+  the same file, and write its stale metadata back later. Holding it open corrupted the disk in three
+  tries of three. The old device is now cut off from the file.
 - **An allowance that was missing from the audit.** A guest that rewrote all its memory nine times put
   13.3 MB on the core beside 297 MB of logged pages, where 12.7 MB was allowed. The rest was the 64-byte
   outlines that a destination sends back for deltas, which now have an allowance of their own.

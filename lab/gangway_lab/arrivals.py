@@ -7,7 +7,7 @@ from dataclasses import dataclass
 from .units import PAGE
 
 HEADER = struct.Struct("<IIQQQQQ")
-ARRIVED, KEPT = 1, 2
+ARRIVED, KEPT, SYNCED = 1, 2, 3
 DIGEST = 32
 ZERO_PAGE = hashlib.sha256(bytes(PAGE)).digest()[:8]
 
@@ -22,6 +22,7 @@ class Batch:
     pages: int
     names: bytes  # the first 8 bytes of each page's SHA-256, which is enough to count by
     kept: bool = False
+    synced: bool = False
 
 
 def read(file, host):
@@ -37,4 +38,6 @@ def read(file, host):
             batches.append(by_id[number])
         elif kind == KEPT and number in by_id:
             by_id[number].kept = True
+        elif kind == SYNCED and number in by_id:
+            by_id[number].synced = True
     return batches

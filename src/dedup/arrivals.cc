@@ -9,7 +9,7 @@ namespace gangway::dedup {
 namespace {
 
 struct Record {
-  enum Kind : uint32_t { kArrived = 1, kKept = 2 } kind;
+  enum Kind : uint32_t { kArrived = 1, kKept = 2, kSynced = 3 } kind;
   uint32_t pages;
   uint64_t batch;
   uint64_t wire_bytes;
@@ -36,8 +36,8 @@ Arrivals::Arrivals(const Path& path) {
   if (!path.empty()) file_ = File::open(path, O_WRONLY | O_CREAT | O_APPEND);
 }
 
-std::function<void()> Arrivals::note(const std::string& gang, std::string_view isolated_tenant,
-                                     const Pages& pages, size_t wire_bytes) {
+vault::Receipts Arrivals::note(const std::string& gang, std::string_view isolated_tenant,
+                               const Pages& pages, size_t wire_bytes) {
   if (!file_) return {};
   Record record{.kind = Record::kArrived,
                 .batch = random_id(),
@@ -45,8 +45,11 @@ std::function<void()> Arrivals::note(const std::string& gang, std::string_view i
                 .gang = page::hash_text(gang),
                 .tenant = isolated_tenant.empty() ? 0 : page::hash_text(isolated_tenant)};
   append(file_, record, pages.hashes);
-  record.kind = Record::kKept;
-  return [this, record] { append(file_, record, {}); };
+  const auto receipt = [&](Record::Kind kind) {
+    record.kind = kind;
+    return [this, record] { append(file_, record, {}); };
+  };
+  return {.kept = receipt(Record::kKept), .synced = receipt(Record::kSynced)};
 }
 
 }  // namespace gangway::dedup

@@ -1,9 +1,8 @@
 #pragma once
 
-#include <functional>
-
 #include "base/file.h"
 #include "dedup/pages.h"
+#include "vault/writer.h"
 
 namespace gangway::dedup {
 
@@ -13,9 +12,9 @@ class Arrivals {
  public:
   explicit Arrivals(const Path& path);  // an empty path turns it off
 
-  // Returns what to call once the batch is in the rack's keeping, if anything.
-  std::function<void()> note(const std::string& gang, std::string_view isolated_tenant,
-                             const Pages& pages, size_t wire_bytes);
+  // The receipts log the batch's further progress.
+  vault::Receipts note(const std::string& gang, std::string_view isolated_tenant,
+                       const Pages& pages, size_t wire_bytes);
 
  private:
   File file_;

@@ -138,11 +138,12 @@ Task<> Gathering::pull(Which which, Origin origin) {
   const auto get = [&]() -> Task<> {
     for (Crossed& crossed : co_await errand_.pull(which)) {
       if (crossed.pages.size() == 0) continue;
-      auto kept = errand_.within_rack ? nullptr
-                                      : supply_.arrivals().note(supply_.gang().id(),
-                                                                errand_.copy->isolated_tenant(),
-                                                                crossed.pages, crossed.wire_bytes);
-      co_await place(std::move(crossed.pages), origin, std::move(kept));
+      auto receipts =
+          errand_.within_rack
+              ? vault::Receipts()
+              : supply_.arrivals().note(supply_.gang().id(), errand_.copy->isolated_tenant(),
+                                        crossed.pages, crossed.wire_bytes);
+      co_await place(std::move(crossed.pages), origin, std::move(receipts));
     }
   };
   const auto error = co_await attempt(get());
@@ -229,7 +230,7 @@ Task<proto::Fetched> Gathering::fetch(std::string host, Which which, bool only_a
   co_return reply.body;
 }
 
-Task<> Gathering::place(Pages pages, std::optional<Origin> store_as, std::function<void()> kept) {
+Task<> Gathering::place(Pages pages, std::optional<Origin> store_as, vault::Receipts receipts) {
   const std::shared_ptr<vault::Writer> writer = supply_.writer();
   vault::Frame::Label label{.origin = store_as.value_or(Origin::kRack)};
   for (const uint32_t i : pages.which) label.names.push_back(errand_.names[i]);
@@ -245,7 +246,8 @@ Task<> Gathering::place(Pages pages, std::optional<Origin> store_as, std::functi
   co_await compute().run(copy_and_frame, errand_.priority);
 
   Stock& stock = supply_.stock();
-  const vault::Extent extent = frame ? writer->append(*frame, std::move(kept)) : vault::Extent();
+  const vault::Extent extent =
+      frame ? writer->append(*frame, std::move(receipts)) : vault::Extent();
   if (frame && sharing_) stock.add_own(writer->log(), extent, label, pages.hashes);
   for (size_t k = 0; k < pages.size(); ++k) {
     const uint32_t i = pages.which[k];

@@ -52,7 +52,7 @@ class Gathering {
   Task<> fetch_named(Which which, Disappointment named);
   Task<> fetch_from_anyone(Which which, const std::string& except);
   Task<proto::Fetched> fetch(std::string host, Which which, bool only_ask);
-  Task<> place(Pages pages, std::optional<vault::Origin> store_as, std::function<void()> kept = {});
+  Task<> place(Pages pages, std::optional<vault::Origin> store_as, vault::Receipts receipts = {});
 
   void expect(const Which& which, Supply::Stage stage);
   void settle(uint32_t i, State state);

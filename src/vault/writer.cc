@@ -35,9 +35,8 @@ Writer::Writer(Vault& vault, rack::Member& member, const proto::Gang& gang)
 
 void Writer::stop() {
   stopped_ = true;
-  if (mirrors_.empty()) note_kept(extents_.size());
+  if (mirrors_.empty()) kept_.reach(extents_.size());
   for (Mirror& mirror : mirrors_) {
-    note_kept(mirror.received);  // nothing more will be asked for, so a sync would add nothing
     if (mirror.connection) mirror.connection->close("the gang is over");
   }
   appended_.notify();
@@ -48,9 +47,10 @@ uint64_t Writer::offset_of(size_t frame) const {
   return frame == 0 ? 0 : extents_[frame - 1].end();
 }
 
-Extent Writer::append(Frame frame, std::function<void()> kept) {
+Extent Writer::append(Frame frame, Receipts receipts) {
   const Extent extent = Extent::at(offset_of(extents_.size()), frame.bytes().size());
-  if (kept) unkept_.emplace_back(extents_.size(), std::move(kept));
+  if (receipts.kept) kept_.waiting.emplace_back(extents_.size(), std::move(receipts.kept));
+  if (receipts.synced) synced_.waiting.emplace_back(extents_.size(), std::move(receipts.synced));
   extents_.push_back(extent);
   log_->put(extent, frame);
   latest_.push_back(std::move(frame));
@@ -107,7 +107,7 @@ Task<std::vector<std::string>> Writer::sync() {
     }
   });
   co_await all.join();
-  note_kept(frames);
+  note_synced(frames);
   co_return hosts;
 }
 
@@ -121,15 +121,16 @@ Task<> Writer::sync_as_it_grows() {
     } else {
       co_await log_->sync();
       // A host that is cut off from its mirrors is cut off from the rack, and keeps nothing for it.
-      if (member_.view().hosts_size() == 1) note_kept(frames);
+      if (member_.view().hosts_size() == 1) note_synced(frames);
     }
   };
   for (;;) {
-    co_await appended_.until([&] { return stopped_ || kept_ < extents_.size(); });
+    co_await appended_.until([&] { return stopped_ || synced_.frames < extents_.size(); });
     const size_t waiting = extents_.size();
     co_await sleep(kLongestUnsynced);
     if (stopped_) co_return;
-    if (kept_ < waiting) co_await attempt(sync_now());  // a move's own sync reports any failure
+    if (synced_.frames < waiting)
+      co_await attempt(sync_now());  // a move's own sync reports any failure
   }
 }
 
@@ -232,16 +233,22 @@ Task<> Writer::send(Mirror& mirror, net::ConnectionPtr connection, size_t index,
 void Writer::note_received(Mirror& mirror, size_t index) {
   mirror.received_early.insert(index);
   while (mirror.received_early.erase(mirror.received) != 0) ++mirror.received;
+  kept_.reach(mirror.received);
   const size_t slowest = std::ranges::min_element(mirrors_, {}, &Mirror::received)->received;
   while (latest_.size() > extents_.size() - slowest) latest_.pop_front();
   appended_.notify();
   progress_.notify();
 }
 
-void Writer::note_kept(size_t frames) {
-  kept_ = std::max(kept_, frames);
-  for (; !unkept_.empty() && unkept_.front().first < frames; unkept_.pop_front()) {
-    unkept_.front().second();
+void Writer::note_synced(size_t frames) {
+  kept_.reach(frames);
+  synced_.reach(frames);
+}
+
+void Writer::Milestone::reach(size_t count) {
+  frames = std::max(frames, count);
+  for (; !waiting.empty() && waiting.front().first < frames; waiting.pop_front()) {
+    waiting.front().second();
   }
 }
 

@@ -7,6 +7,12 @@
 
 namespace gangway::vault {
 
+// What to call as a frame gets safer. Both come soon, whether or not anybody asks for a sync.
+struct Receipts {
+  std::function<void()> kept;    // a mirror has it; or this host's disk, if there can be no mirror
+  std::function<void()> synced;  // here and on the mirrors
+};
+
 // Appends to a new log of this host's, and streams it to mirrors as it grows. A mirror is the next
 // live, uncordoned host of the rack by name; when one is lost or cordoned, the one after gets the
 // log from its start. Loop only.
@@ -18,9 +24,7 @@ class Writer : public std::enable_shared_from_this<Writer> {
 
   const std::shared_ptr<Log>& log() const { return log_; }
 
-  // `kept` is called once the frame is synced, here and on the mirrors if the rack has any.
-  // That is soon, whether or not anybody asks.
-  Extent append(Frame frame, std::function<void()> kept = {});
+  Extent append(Frame frame, Receipts receipts = {});
   // Waits until the disk and the mirrors have nearly caught up. Throws if one of them cannot.
   Task<> room();
   // Syncs all that has been appended, here and on the mirrors, and returns those hosts.
@@ -40,6 +44,14 @@ class Writer : public std::enable_shared_from_this<Writer> {
     bool is_up() const { return connection && connection->is_open(); }
   };
 
+  // How many frames, from the first, have got so far, and who waits for later ones.
+  struct Milestone {
+    size_t frames = 0;
+    std::deque<std::pair<size_t, std::function<void()>>> waiting;
+
+    void reach(size_t count);
+  };
+
   Task<> keep_mirror(Mirror& mirror);
   const proto::RackView::Host* choose_host() const;
   bool is_cordoned(const std::string& host) const;
@@ -48,7 +60,7 @@ class Writer : public std::enable_shared_from_this<Writer> {
   Task<> send(Mirror& mirror, net::ConnectionPtr connection, size_t index, Frame frame);
   void note_received(Mirror& mirror, size_t index);
   Task<> sync_as_it_grows();
-  void note_kept(size_t frames);
+  void note_synced(size_t frames);
   uint64_t offset_of(size_t frame) const;
   Task<> mirrors_reach(uint64_t offset);
 
@@ -59,8 +71,8 @@ class Writer : public std::enable_shared_from_this<Writer> {
 
   std::vector<Extent> extents_;
   std::deque<Frame> latest_;  // the last few, which the mirrors may still need
-  size_t kept_ = 0;           // frames
-  std::deque<std::pair<size_t, std::function<void()>>> unkept_;
+  Milestone kept_;
+  Milestone synced_;
   std::set<Extent> lost_;
   std::list<Mirror> mirrors_;
   std::map<std::string, Time> shunned_;  // until then

@@ -108,18 +108,21 @@ def test_slowdown_is_the_worst_five_seconds():
     assert history.worst_slowdown(record, GUEST) == pytest.approx((4 * 0.2 + 0.4) / 5)
 
 
-def batch(tmp_path, host, contents, kept=True, tenant=0, seconds=2):
+def batch(tmp_path, host, contents, kept=True, tenant=0, seconds=2, synced=False):
     """Through the log's own format."""
     digests = b"".join(hashlib.sha256(content).digest() for content in contents)
     data = arrivals.HEADER.pack(1, len(contents), 9, 1000, seconds * S, 1, tenant) + digests
     data += arrivals.HEADER.pack(2, 0, 9, 1000, seconds * S, 1, tenant) * kept
+    data += arrivals.HEADER.pack(3, 0, 9, 1000, seconds * S, 1, tenant) * synced
     (tmp_path / "arrivals").write_bytes(data)
     return arrivals.read(tmp_path / "arrivals", host)[0]
 
 
-def check_pages(batches, *faults, resent=0, dedup="rack"):
+def check_pages(batches, *faults, resent=0, dedup="rack", uncounted=()):
     events = [event("command", 1, dedup=dedup), *faults]
-    record = Record(DEMO, events, drains=[{"drain": {"resent": str(resent)}}])
+    record = Record(
+        DEMO, events, drains=[{"drain": {"resent": str(resent), "uncounted_racks": uncounted}}]
+    )
     return " ".join(pages.check(record, batches, pages.tally(record, batches)))
 
 
@@ -141,6 +144,28 @@ def test_planted_in_the_arrivals(tmp_path):
     assert "never kept" in check_pages([unkept], struck("kill", SECOND, 2))
     assert "zero pages" in check_pages([batch(tmp_path, FIRST, [bytes(4096)])])
     assert "before the command" in check_pages([batch(tmp_path, FIRST, [b"a"], seconds=0)])
+
+
+def test_a_short_count_needs_two_hosts_out_an_unsynced_batch_and_an_admission(tmp_path):
+    unsynced, synced = batch(tmp_path, FIRST, [b"a"]), batch(tmp_path, FIRST, [b"a"], synced=True)
+    both = [struck("power-loss", host, 2) for host in (FIRST, SECOND)]
+    assert check_pages([unsynced, synced], *both, uncounted=["r02"]) == ""
+    assert "unexplained" in check_pages([unsynced, synced], *both)
+    assert "unexplained" in check_pages([unsynced, synced], both[0], uncounted=["r02"])
+    assert "unexplained" in check_pages([synced, synced], *both, uncounted=["r02"])
+
+
+def test_a_restore_may_cross_the_core_only_if_its_rack_had_no_room():
+    def allowed(host, *lost):
+        faults = [struck("power-loss", name, 3) for name in lost]
+        logs = {GUEST: [*MOVED, line("resume", host, 9, 50, loaded=True)]}
+        drain = {"moves": [{"guest": GUEST, "destination": FIRST, "outcome": "COMMITTED"}]}
+        events = [event("command", 1), *faults, event("returned", 10)]
+        return pages.reconcile(Record(DEMO, events, logs, drains=[drain]), [], 0)["allowed_bytes"]
+
+    rack = DEMO.racks["r02"].hosts
+    assert allowed("r03-h01", FIRST) == allowed(SECOND, FIRST)
+    assert allowed("r03-h01", *rack) > allowed(SECOND, *rack)
 
 
 @pytest.mark.parametrize("kernel, complaint", [(999, "more than"), (10**8, "outside the logs")])

@@ -111,7 +111,7 @@ std::pair<uint64_t, uint64_t> count_duplicates(const std::string& gang) {
       std::string& digests = batches[record.batch];
       digests += log.substr(at, record.pages * sizeof(page::Digest));
       at += record.pages * sizeof(page::Digest);
-      if (record.gang != page::hash_text(gang)) continue;
+      if (record.gang != page::hash_text(gang) || record.kind > 2) continue;
       for (size_t i = 0; i < digests.size(); i += sizeof(page::Digest)) {
         auto& [arrived, kept] =
             crossings[{machine.rack, record.tenant, digests.substr(i, sizeof(page::Digest))}];

@@ -21,6 +21,7 @@ _FOR_EACH_RACK_SECOND = 4_000  # directions and heartbeats
 _FOR_EACH_BUSY_RACK_SECOND = 40_000  # grants
 _FOR_EACH_HOST_SECOND = 200
 _CAP_SECONDS_FOR_EACH_FAULT = 0.5  # what was on its way to a host that failed, and retransmissions
+_RETURN_NS = 10 * SECOND_NS  # until a host that was struck is surely believed in again
 
 
 @dataclass
@@ -29,6 +30,7 @@ class Tally:
     zero: int = 0
     resent: int = 0  # among the batches that were kept
     resent_at_most: int = 0  # among all
+    excused: int = 0  # of `resent`: those that a rack may have lost all record of
     in_doubt: int = 0  # pages of batches that arrived, but were not logged as kept
 
 
@@ -41,13 +43,28 @@ def tally(record, batches):
         groups[batch.gang, scope, batch.tenant].append(batch)
         result.crossed += batch.pages
         result.in_doubt += 0 if batch.kept else batch.pages
+    uncounted = _uncounted_racks(record)
     for group in groups.values():
         names = _sorted_names(group)
         kept = [batch for batch in group if batch.kept]
         result.zero += int((names == _ZERO_PAGE).sum())
         result.resent_at_most += _repeats(names)
-        result.resent += _repeats(names if len(kept) == len(group) else _sorted_names(kept))
+        resent = _repeats(names if len(kept) == len(group) else _sorted_names(kept))
+        result.resent += resent
+        if record.scenario.rack_of(group[0].host) in uncounted:
+            result.excused += resent - _repeats(_sorted_names(b for b in kept if b.synced))
     return result
+
+
+def _uncounted_racks(record):
+    """Those whose count a report says may be short, if two of their hosts were really struck."""
+    struck = {host for fault in record.faults() for host in fault["hosts"]}
+    return {
+        rack
+        for report in record.drains
+        for rack in report.get("drain", {}).get("uncounted_racks", [])
+        if len(struck.intersection(record.scenario.racks[rack].hosts)) >= 2
+    }
 
 
 def _sorted_names(batches):
@@ -66,6 +83,7 @@ def summarize(record, counted):
         "crossed": counted.crossed,
         "resent": counted.resent if dedup == "rack" or record.faults() and dedup == "host" else 0,
         "unexplained_duplicates": _unexplained(record, counted, dedup, explained),
+        "uncounted": min(counted.excused, counted.resent - explained),
         "in_doubt": counted.in_doubt,
         "duplicates": counted.resent,
         "counted_one_in": record.one_in,
@@ -75,7 +93,7 @@ def summarize(record, counted):
 def _unexplained(record, counted, dedup, explained):
     if dedup == "off" or (dedup == "host" and record.faults()):
         return 0  # only a rack's duplicates are promised to be counted
-    return counted.resent - explained
+    return max(0, counted.resent - counted.excused - explained)
 
 
 def check(record, batches, counted):
@@ -158,18 +176,35 @@ def _offer_bytes(record):
 
 def _restored_elsewhere(record):
     """The memory of guests whose images had to leave the rack that they were committed to."""
-    rack_of = record.scenario.rack_of
+    rack_of, total = record.scenario.rack_of, 0
     moves = [move for drain in record.drains for move in drain.get("moves", [])]
-    committed = {
-        (m["guest"], rack_of(m["destination"])) for m in moves if m["outcome"] == "COMMITTED"
-    }
-    return sum(
-        guest.family.memory
-        for guest in record.scenario.guests
-        for rack in {
-            rack_of(line["host"]) for line in record.logs.get(guest.name, []) if line.get("loaded")
-        }
-        if (guest.name, rack) not in committed
+    for guest in record.scenario.guests:
+        commits = [m for m in moves if (m["guest"], m["outcome"]) == (guest.name, "COMMITTED")]
+        homes = {rack_of(move["destination"]) for move in commits}
+        lines = record.logs.get(guest.name, [])
+        for last, line in zip(lines, lines[1:]):
+            rack, left = rack_of(line["host"]), rack_of(last["host"])
+            if line.get("loaded") and rack != left and rack not in homes:
+                span = last["monotonic_ns"], line["monotonic_ns"]
+                if not _surely_had_room(record, moves, left, guest, *span):
+                    total += guest.family.memory
+    return total
+
+
+def _surely_had_room(record, moves, rack, guest, begin, end):
+    """Whether the rack had a well host with room beside all that was ever on it or bound for it."""
+    scenario = record.scenario
+    if rack in scenario.drained or not record.last("command"):
+        return False  # it is cordoned, or may be
+    faults = [f for f in record.faults() if f["ns"] <= end and f["until"] >= begin - _RETURN_NS]
+    well = set(scenario.racks[rack].hosts) - {host for f in faults for host in f["hosts"]}
+    visits = {(move["destination"], move["guest"]) for move in moves}
+    visits |= {(line["host"], name) for name, lines in record.logs.items() for line in lines}
+    memory = {each.name: each.family.memory for each in scenario.guests}
+    return any(
+        sum(memory.get(name, 0) for name in {n for h, n in visits if h == host} | {guest.name})
+        <= scenario.racks[rack].host_memory
+        for host in well
     )
 
 

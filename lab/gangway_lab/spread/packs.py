@@ -105,8 +105,9 @@ def _arrivals(batches, common, one_in):
     """Each with the time of its first batch."""
     sums = {}
     for batch in batches:
-        key = batch.ns // SECOND_NS, batch.gang, batch.tenant, batch.kept
-        fields = dict(ns=common(batch.ns), gang=batch.gang, tenant=batch.tenant, kept=batch.kept)
+        fields = {name: getattr(batch, name) for name in ("gang", "tenant", "kept", "synced")}
+        key = batch.ns // SECOND_NS, *fields.values()
+        fields["ns"] = common(batch.ns)
         total = sums.setdefault(key, dict(fields, wire_bytes=0, pages=0, names=bytearray()))
         total["wire_bytes"] += batch.wire_bytes
         total["pages"] += batch.pages

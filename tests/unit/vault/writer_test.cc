@@ -24,9 +24,12 @@ TEST_F(Writers, SyncOnAsManyHostsAsTheGangWants) {
   gang_.set_copies(3);
   start_writer();
   int kept = 0;
-  for (int i = 0; i < 5; ++i) writer_->append(frame_of(log(), 1 + i, 1), [&] { ++kept; });
+  int synced = 0;
+  const Receipts receipts{.kept = [&] { ++kept; }, .synced = [&] { EXPECT_LT(synced++, kept); }};
+  for (int i = 0; i < 5; ++i) writer_->append(frame_of(log(), 1 + i, 1), receipts);
   EXPECT_THAT(result_of(writer_->sync()), ElementsAre("b1", "b2", "b3"));
   EXPECT_EQ(kept, 5);
+  EXPECT_EQ(synced, 5);
   for (const size_t host : {0, 1, 2}) EXPECT_EQ(frames_on(host), 5);
 }
 

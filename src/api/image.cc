@@ -21,7 +21,11 @@ class ImageReader {
       const std::optional<Error> failure = co_await attempt(ask_holder());
       if (!failure) break;
       if (connection_) std::exchange(connection_, nullptr)->close(failure->what());
-      if (++holder_ == source_.holders_size()) throw Error(*failure);
+      if (++holder_ < source_.holders_size()) continue;
+      // Not the holder's own kind of error: that it has no such log does not mean that there is no
+      // image, which may have been copied elsewhere since this began.
+      throw Error(Error::kConflict, "no host that had the image would give it ({}); try again",
+                  failure->what());
     }
   }
 

@@ -26,7 +26,8 @@ of the cap. `spread` was tried on one drain with no fault, with a network namesp
 | nearly all | `vm create` returned a few milliseconds before the guest ran | fixed in 89bb60a |
 | 7 | One resend was reported after corruption, though no page had crossed twice | seen once; that seed was not run again |
 | 10, 24 | An image's copies ended up in two racks when its own had no host left | meant; now in docs/guarantees.md |
-| 27 | In the lab: after a cut of power a host's ext4 was corrupt, and `stale-disk` failed half way | seen once; open |
+| 27 | In the lab: after a cut of power a host's ext4 was corrupt, and `stale-disk` failed half way | fixed: see [lab.md](lab.md) |
+| 1 | An export answered as if there were no image. It had been copied to other hosts meanwhile, and its old holder's "no log" was passed on | fixed; the export now says to try again |
 
 Both findings about "safe" hosts need one host to be drained while its rack is busy with another drain.
 No scenario file can say that, since each has a single drain.

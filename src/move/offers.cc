@@ -13,6 +13,7 @@ constexpr Duration kWindowLength = 20ms;
 // at the destination's disk, that a paused guest's pages must then wait in.
 constexpr Duration kGoodAnswerTime = 100ms;
 constexpr size_t kFewestOpen = 2;
+constexpr size_t kFewestOpenWhenSlow = 8;  // the delay may be a busy host's scheduler, and no queue
 constexpr size_t kMostOpen = 32;
 constexpr size_t kFewestPagesInOffer = 32;
 
@@ -133,8 +134,9 @@ Task<> Offers::offer_hashed(std::vector<PageNumber> named, std::vector<PageNumbe
     const Time offered = now();
     const auto accepted = co_await connection_->call<proto::Accepted>(offer, 10min);
     open_.erase(offer.id());
-    most_running_ = std::clamp<double>(
-        most_running_ + (now() - offered < kGoodAnswerTime ? 0.5 : -0.5), kFewestOpen, kMostOpen);
+    most_running_ =
+        std::clamp<double>(most_running_ + (now() - offered < kGoodAnswerTime ? 0.5 : -0.5),
+                           kFewestOpenWhenSlow, kMostOpen);
     bytes_per_offer_ += (open->bytes + offer.ByteSizeLong() - bytes_per_offer_) / 8;
     counts_.set_found_on_host(counts_.found_on_host() + accepted.found_on_host());
     counts_.set_found_in_rack(counts_.found_in_rack() + accepted.found_in_rack());

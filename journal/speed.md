@@ -1,0 +1,78 @@
+# From the baseline towards the floor
+
+Figures here are single runs, made to choose between options. Those that are claimed are in
+[docs/benchmarks.md](../docs/benchmarks.md). Unless it says otherwise, the machine had 8 cores and ran
+nothing else, and the scenario was a quarter-size `standard`: 18 guests, one rack into one, floor 10.3 s.
+
+| change | drain over the floor | core bytes over the floor's | largest daemon |
+|---|---|---|---|
+| baseline | 1.129 | 1.041 | 134 MiB |
+| 5-byte matches, admission by trial, bulk work at low priority | 1.075 | 1.019 | 122 MiB |
+| one thread to fault in a small guest, jemalloc | 1.044 | 1.019 | 123 MiB |
+
+## Compression
+
+The baseline's pages took 0.9% more bytes each than the floor's, although both were "zstd -1" and ours
+had the larger batches. The guess was that batches were too ragged. In fact level 1 is a different
+setting above 256 KiB: it then ignores matches under 7 bytes. Sizes against level 1 in batches of
+256 KiB, and one core's speed:
+
+| batches of 448 KiB | emulated pages | a real library | MB/s |
+|---|---|---|---|
+| level 1 | 1.020 | 1.025 | 342 |
+| level 1, matches of 6, 2^14 slots | 1.000 | 0.993 | 323 |
+| level 1, matches of 5, 2^13 slots | 0.996 | 0.994 | 334 |
+| level 1, matches of 5, 2^15 slots | 0.997 | 0.954 | 286 |
+| level 1, matches of 4, 2^15 slots | 1.039 | 0.948 | 262 |
+| level 3 | 0.994 | 0.925 | 187 |
+| level 5 | 0.983 | 0.893 | 125 |
+
+Matches of 5 with 2^14 slots were chosen. zstd is already 40 to 50% of the daemons' CPU, and level 3
+would nearly double that to save 0.2% here and 3 to 6% on real memory. So the level does not adapt to
+spare CPU: CPU may not get worse to buy time. Pages that do not shrink are sent as they are.
+
+## How many moves at once
+
+The baseline added a move whenever the uplink had room. At the start of a drain it has room because
+the first moves are still faulting in memory, so it ran up to 24, which slowed that further: 0.9 s
+lost. On an overloaded machine it ran 12 moves at 2% of the cap, with 36 to 50 aborts. Now more moves
+are a trial that is undone unless the uplink fills, an overrun pause cuts the number by a third, and no
+more than two go from one rack to one host, because moves gather on the slowest host: on 27 machines
+the last seven were all bound for one.
+
+## A heavy writer
+
+One guest of 2 GiB writing 500 MB/s. The destination's event loop was the limit, at 4.3 s of CPU in a
+drain of 5.9 s, three fifths of it TLS and the kernel's copying. Lending a busy stream to a pool thread
+for each large piece brought the loop to 1.7 and 2.0 s, the drain to 4.5 and 4.8 s, and the pause from
+216 ms to 143 and 195. Several loops would do it too, at the price of locks around all state.
+
+A second attempt at such a guest took 25 to 30 s, longer than the first, although everything was in the
+vault. A frame of a later round holds pages from all over the guest, and each was being decompressed
+again for every offer: 180 s of zstd in one run. The last 96 frames are now kept.
+
+glibc's allocator was a sixth of the loop's time. jemalloc also took a source daemon from 122 to 55 MiB,
+and the largest daemon of `nothing-shared` from 330 to 154 MiB.
+
+## What the pause waits for
+
+On 27 machines of 2 cores each, where CPU and not the cap is the limit (floor 18.6 s):
+
+| version | drain | aborts | worst slowdown | p99 pause |
+|---|---|---|---|---|
+| pause as soon as few pages are left | 34.3 s | 16 | 36% | 281 ms |
+| wait until a small round and a sync are quick; offers bounded by a 40 ms answer time | 38.5 s, 30.6 s | 0, 2 | 0 | 156, 279 ms |
+
+Rounds of nine pages were taking 400 ms because the destination was busy. The first version read that
+as a guest that would not converge, and slowed it for nothing.
+
+**A step too far.** Bounding offers by their answer time, down to two, together with workers at nice 8,
+made `deep` crawl at 1% of its cap on a machine with other work: there the delay is the scheduler's, and
+fewer offers only mean less done in each turn. The bound now stops at eight offers and 100 ms, and the
+workers run at nice 3.
+
+## Not tried
+
+Storing deltas in the vault as deltas, which would halve what a heavy writer's rounds cost its mirror,
+but makes an image a chain. Resuming after an overrun pause without aborting the move, which would save
+a second pass over the guest but hide the event from the count of aborts.

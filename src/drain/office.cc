@@ -1,7 +1,7 @@
 #include "drain/office.h"
 
 #include "drain/report.h"
-#include "drain/tidy.h"
+#include "drain/upkeep/tidy.h"
 
 namespace gangway::drain {
 namespace {

@@ -1,8 +1,8 @@
 #pragma once
 
 #include "drain/drain.h"
-#include "drain/images.h"
-#include "drain/recovery.h"
+#include "drain/upkeep/images.h"
+#include "drain/upkeep/recovery.h"
 
 namespace gangway::drain {
 

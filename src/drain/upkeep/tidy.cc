@@ -1,4 +1,4 @@
-#include "drain/tidy.h"
+#include "drain/upkeep/tidy.h"
 
 namespace gangway::drain {
 namespace {

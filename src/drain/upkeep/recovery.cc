@@ -1,4 +1,4 @@
-#include "drain/recovery.h"
+#include "drain/upkeep/recovery.h"
 
 #include <ranges>
 

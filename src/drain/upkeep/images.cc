@@ -1,4 +1,4 @@
-#include "drain/images.h"
+#include "drain/upkeep/images.h"
 
 namespace gangway::drain {
 namespace {

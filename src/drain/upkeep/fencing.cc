@@ -1,4 +1,4 @@
-#include "drain/fencing.h"
+#include "drain/upkeep/fencing.h"
 
 #include <poll.h>
 #include <spawn.h>

@@ -1,4 +1,4 @@
-#include "drain/chores.h"
+#include "drain/upkeep/chores.h"
 
 namespace gangway::drain {
 namespace {

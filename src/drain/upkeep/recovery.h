@@ -1,7 +1,7 @@
 #pragma once
 
-#include "drain/chores.h"
-#include "drain/fencing.h"
+#include "drain/upkeep/chores.h"
+#include "drain/upkeep/fencing.h"
 
 namespace gangway::drain {
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "drain/chores.h"
+#include "drain/upkeep/chores.h"
 #include "proto/api.pb.h"
 
 namespace gangway::drain {

@@ -18,11 +18,9 @@ Task<std::string> Router::dispatch(const std::string& method, std::string body, 
 
   const Identity& caller = call.caller();
   const bool host = caller.role == Identity::Role::kHost;
-  const bool control = caller.role == Identity::Role::kControl;
   const bool allowed = allow == Allow::kHosts     ? host
                        : allow == Allow::kOwnRack ? host && caller.rack == own_rack_
-                       : allow == Allow::kControl ? control
-                                                  : host || control;
+                                                  : caller.role == Identity::Role::kControl;
   if (!allowed) throw Error(Error::kDenied, "{} may not call {}", caller.name, method);
   return handler(std::move(body), call);
 }

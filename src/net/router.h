@@ -17,7 +17,7 @@ struct Call {
 };
 
 // Who may make a call. Handlers check whatever is finer than this.
-enum class Allow { kHosts, kOwnRack, kControl, kHostsAndControl };
+enum class Allow { kHosts, kOwnRack, kControl };
 
 // The calls that a daemon answers, by the type of their request.
 class Router {

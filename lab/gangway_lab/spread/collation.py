@@ -13,8 +13,7 @@ from ..audit.record import Record
 from ..errors import BadInput
 from ..scenario import FAULTS
 from ..uplinks import DIRECTIONS
-from .machine import SAMPLE_PERIOD_NS
-from .packs import QUIET_BYTES
+from .machine import QUIET_BYTES, SAMPLE_PERIOD_NS
 
 
 def examine(plan, layout, packs, declared, skew_ns):

@@ -18,6 +18,7 @@ from . import clock, counters
 from .plan import Plan
 
 SAMPLE_PERIOD_NS = 49_750_000  # twenty are under a second, with room for the error of the clocks
+QUIET_BYTES = 2000  # between samples that are not worth keeping
 _RESTART_AFTER = 3  # seconds, for a daemon that has ended
 
 

@@ -16,9 +16,9 @@ from ..events import Events
 from ..layout import Layout, read_lines
 from ..units import SECOND_NS
 from . import clock, driver, machine
+from .machine import QUIET_BYTES
 from .plan import Plan
 
-QUIET_BYTES = 2000
 _LOG_TAIL_BYTES = 40_000
 
 

@@ -1,0 +1,22 @@
+# The journal
+
+Why Gangway is built as it is: each problem, the options that were tried with their numbers, and the
+wrong guesses. [docs/](../docs/) says how it works now.
+
+| entry | about |
+|---|---|
+| [names.md](names.md) | Offers carry a few keyed bytes for each page, not its digest |
+| [claims.md](claims.md) | A claim is never released; whoever is disappointed takes it over |
+| [deltas.md](deltas.md) | Deltas without a cache of old pages |
+| [budget.md](budget.md) | The cap: a grant counts until a second after it is acknowledged |
+| [placement.md](placement.md) | Placing guests by their content, and how many samples that takes |
+| [orders.md](orders.md) | How many orders a rack is given, and how a coordinator takes office |
+| [ledger-calls.md](ledger-calls.md) | A commit in one round trip, whatever arrives late |
+| [store-rejoin.md](store-rejoin.md) | Letting a member of the store vote again without losing writes |
+| [hostile-hosts.md](hostile-hosts.md) | What a host's certificate is worth to an attacker |
+| [guest-processes.md](guest-processes.md) | A guest's process, its memory and the tracking of its writes |
+| [qemu.md](qemu.md) | Fitting stock QEMU, and tuning its own migration for the comparison |
+| [scale.md](scale.md) | A rack of 32 hosts, and the whole index |
+| [lab.md](lab.md) | Measuring the cap, striking inside a pause, and what the lab found |
+| [simulator.md](simulator.md) | Simulating the daemons rather than their state machines |
+| [independent-check.md](independent-check.md) | What a checker written from the documents alone found |

@@ -96,7 +96,7 @@ class Lab:
                 words = (entry / "cmdline").read_bytes().decode(errors="replace").split("\0")
             except OSError:
                 continue
-            if words[0].endswith("gangway-guest") and "--host" in words:
+            if words[0].endswith("gangway-guest") and {"--host", "--spec"} <= set(words):
                 spec = Path(words[words.index("--spec") + 1])
                 if spec.parent == self.folder / "guests":
                     copy = [words[words.index("--host") + 1], int(entry.name)]

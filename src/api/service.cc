@@ -48,6 +48,11 @@ Task<> Service::keep_history() {
 
 Task<Response> Service::answer(const Request& request) {
   const bool needs_coordinator = request.path() == "/" || request.path().starts_with("/v1/");
+  // The status is most needed when the store cannot answer.
+  if (request.method == "GET" && request.path().starts_with("/v1/") &&
+      request.path() != "/v1/status" && coordinator_.leading()) {
+    co_await coordinator_.catch_up();
+  }
   if (needs_coordinator && !coordinator_.leading()) {
     const proto::CoordinatorRecord* leader = election_.coordinator();
     if (leader == nullptr || leader->name() == network_.identity().name) {

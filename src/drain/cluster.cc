@@ -3,7 +3,6 @@
 namespace gangway::drain {
 namespace {
 
-constexpr Duration kWithdrawalTakes = 2s;
 constexpr double kTypicalImageShare = 0.3;  // of a guest's memory
 
 }  // namespace
@@ -62,12 +61,6 @@ bool Cluster::may_move_more(const std::string& group) const {
   const auto* record = records.groups.find(group);
   return record == nullptr || record->most_moving() == 0 ||
          records.moving_in(group) + value_at(ordered_in_group_, group) < record->most_moving();
-}
-
-bool Cluster::may_receive_guest(const std::string& host) const {
-  const auto withdrawn = withdrawn_.find(host);
-  return booked_.contains(host) ||
-         (withdrawn != withdrawn_.end() && now() < withdrawn->second + kWithdrawalTakes);
 }
 
 }  // namespace gangway::drain

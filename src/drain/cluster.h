@@ -38,14 +38,11 @@ class Cluster {
   bool is_exclusive(const std::string& group) const;
   bool may_move_more(const std::string& group) const;
 
-  // An order that has been withdrawn may have been started just before.
-  void note_withdrawal(const std::string& destination) { withdrawn_[destination] = now(); }
-  bool may_receive_guest(const std::string& host) const;
+  bool may_receive_guest(const std::string& host) const { return booked_.contains(host); }
 
  private:
   absl::flat_hash_map<std::string, Records::Load> booked_;
   absl::flat_hash_map<std::string, uint32_t> ordered_in_group_;
-  absl::flat_hash_map<std::string, Time> withdrawn_;
 };
 
 // Of the hosts that `suits` accepts, the one with the most free memory. Empty if there is none.

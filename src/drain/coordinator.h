@@ -29,8 +29,11 @@ class Coordinator {
   // Before the replica starts. It lives as long as the loop runs.
   Coordinator(net::Network& network, ledger::Ledger& ledger, ledger::Election& election,
               Settings settings);
-  Task<> run();  // serves each term that this host wins; never returns
-  bool leading() const;
+  Task<> run();          // serves each term that this host wins; never returns
+  bool leading() const;  // as far as this host knows
+  // A coordinator that was cut off may not know yet that it has been replaced. After this, reads
+  // are no older than the call. Throws Error::kUnknown if the store does not answer.
+  Task<> catch_up() { return ledger_.replica.catch_up(); }
 
   // Throws kConflict if the request's deadline cannot be met, and says what cap would meet it.
   Task<api::Drain> start_drain(api::DrainRequest request, std::string actor);

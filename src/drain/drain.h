@@ -98,6 +98,7 @@ class Drain : public std::enable_shared_from_this<Drain> {
   size_t waiting_when_planned_ = 0;
   std::vector<uint64_t> destination_caps_;  // of the racks that the last plan fills
   bool unplaced_ = false;                   // the last plan left somebody out
+  size_t withdrawing_ = 0;                  // orders that may still be opened
   bool closing_ = false;
   Time next_closing_;
 };

@@ -18,6 +18,26 @@ constexpr Duration kInheritedOrders = 2s;
 
 constexpr size_t kFewestPerDestination = 6;  // moves, where destinations are the bottleneck
 
+// Afterwards the move is open, is decided, or can never be opened.
+Task<> bury(Cluster& cluster, proto::MoveOrder order) {
+  const ledger::Ledger& ledger = cluster.ledger;
+  const std::string name = ledger::move_name(order.id());
+  co_await cluster.tenure.change([&](store::Transaction& transaction) -> std::optional<Event> {
+    const auto* guest = ledger.guests.find(order.guest());
+    if (guest == nullptr || guest->move().id() == order.id() || ledger.moves.find(name)) return {};
+    proto::MoveRecord tombstone;
+    tombstone.set_id(order.id());
+    tombstone.set_guest(order.guest());
+    tombstone.set_source(order.source());
+    tombstone.set_outcome(proto::MoveRecord::NEVER_OPENED);
+    tombstone.set_reason("its order was withdrawn");
+    tombstone.set_decided_unix_ms(unix_ms());
+    ledger.guests.expect(transaction, order.guest(), ledger.guests.revision(order.guest()));
+    ledger.moves.put(transaction, name, 0, tombstone);
+    return {};
+  });
+}
+
 }  // namespace
 
 // Where sources can send more than destinations can take, their leads cannot tell how many moves
@@ -126,8 +146,20 @@ void Drain::order(Leaver& leaver) {
   leaver.booking = cluster_.book(destination.name(), leaver.definition, Cluster::Purpose::kMove);
 }
 
+// The source may have the order already, and open it at any later time. So its room, and its
+// group's turn, stay booked until a tombstone rules that out.
 void Drain::withdraw(Leaver& leaver) {
-  cluster_.note_withdrawal(leaver.destination);
+  ++withdrawing_;
+  cluster_.tenure.start("withdrawing an order",
+                        [this, self = shared_from_this(), order = leaver.order,
+                         booking = leaver.booking]() mutable -> Task<> {
+                          while (co_await attempt(bury(cluster_, order)) && !cluster_.tenure.over())
+                            co_await sleep(100ms);
+                          booking.reset();
+                          --withdrawing_;
+                          stale_plan_ |= unplaced_ || planning_;
+                          cluster_.tenure.wake();
+                        });
   set_stage(leaver, Leaver::kWaiting);
 }
 

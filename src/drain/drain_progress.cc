@@ -115,7 +115,7 @@ bool Drain::may_mirror_image(const std::string& rack) const {
 
 // What stands between the drain and its end, or nothing.
 std::string Drain::obstacle() const {
-  if (!moving_.empty()) return "open moves";
+  if (!moving_.empty() || withdrawing_ > 0) return "open moves";
   if (record_.state() == proto::DrainRecord::CANCELLING) return "";
   if (record_.state() == proto::DrainRecord::PAUSED) return "an administrator to resume it";
   bool refusing = false;

@@ -190,6 +190,12 @@ TEST_F(DrainTest, PausesResumesAndCancels) {
       const auto moves = coordinator().report(started.id()).drain().moves();
       return moves.aborted() > 0 && moves.moving() == 0;
     });
+    // Orders that were listed but not started can never be opened.
+    co_await eventually([&] {
+      return std::ranges::any_of(control_->ledger.moves.all(), [](const auto& move) {
+        return move.second.record.outcome() == MoveRecord::NEVER_OPENED;
+      });
+    });
     EXPECT_EQ((co_await steer(started, api::SteerDrain::RESUME)).state(), DrainRecord::RUNNING);
     co_await steer(started, api::SteerDrain::CANCEL);
     EXPECT_EQ((co_await finish(started)).result(), DrainRecord::CANCELLED);

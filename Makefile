@@ -2,9 +2,14 @@
 BUILD ?= build
 PYTHON := /usr/bin/python3
 SOURCES = $(shell find src lab tests bench proto -name '*.cc' -o -name '*.h' -o -name '*.proto')
-SCRIPTS := lab tests tests/checker/check bench bench/regenerate bench/qemu/compare tools/check-layers tools/openapi tools/tidy packaging/make-manuals
+SCRIPTS := lab tests tests/checker/check bench bench/regenerate bench/qemu/compare tools/check-layers tools/count-tests tools/openapi tools/tidy packaging/make-manuals
+REPORTS = $(BUILD)/unit.xml $(BUILD)/end-to-end.xml
+# How many end-to-end tests run at once: one for each 4 cores, if it can have 3 GiB.
+LABS ?= $(shell awk -v cores=$$(nproc) '/^MemAvailable/ { labs = int($$2 / 3 / 2^20); \
+          if (labs > cores / 4) labs = int(cores / 4); print labs ? labs : 1 }' /proc/meminfo)
+MAKEFLAGS += --no-print-directory
 
-.PHONY: build demo demo-qemu linux-guest package test unit end-to-end fuzz sanitize lint format configure clean
+.PHONY: build demo demo-qemu linux-guest package test test-programs unit end-to-end fuzz sanitize lint format configure clean
 
 build: configure
 	cmake --build $(BUILD)
@@ -27,16 +32,24 @@ package: build
 	@tools/install-packages package
 	cpack --config $(BUILD)/CPackConfig.cmake
 
+# Goes on after a failure, so that one run shows them all.
 test:
-	@tools/install-packages build test
-	$(MAKE) lint unit end-to-end
+	@tools/install-packages build test qemu
+	@$(MAKE) test-programs
+	@rm -f $(REPORTS)
+	@$(MAKE) --keep-going lint unit end-to-end; status=$$?; tools/count-tests $(REPORTS); exit $$status
 
-unit: linux-guest
-	cmake --build $(BUILD) --target tests
-	ctest --test-dir $(BUILD) --output-on-failure -j $$(nproc)
+test-programs: configure
+	@tools/install-packages test qemu
+	cmake --build $(BUILD) --target all linux-guest tests
+
+unit: test-programs
+	ctest --test-dir $(BUILD) --output-on-failure --output-junit unit.xml -j $$(nproc)
 
 end-to-end: linux-guest
-	GANGWAY_BIN=$(abspath $(BUILD))/bin $(PYTHON) -m pytest -q -n $$(( ($$(nproc) + 3) / 4 )) tests
+	@tools/install-packages test
+	GANGWAY_BIN=$(abspath $(BUILD))/bin $(PYTHON) -m pytest -q -n $(LABS) \
+	  --junitxml $(BUILD)/end-to-end.xml tests
 
 # Each fuzzer for five minutes.
 fuzz: configure
@@ -49,7 +62,8 @@ sanitize:
 	tools/sanitize thread $(BUILD)/tsan
 
 lint: build
-	clang-format-19 --dry-run --Werror $(SOURCES)
+	@tools/install-packages test
+	@echo clang-format-19 --dry-run ...; clang-format-19 --dry-run --Werror $(SOURCES)
 	tools/check-layers
 	black --quiet --check --diff $(SCRIPTS)
 	pyflakes3 $(SCRIPTS)

@@ -39,9 +39,10 @@ The last two were found by other tests at about the same time.
 - *No abort without a fault.* At caps of 2 to 3 Mbps, 5 of 3,000 seeds had a pause overrun behind other
   moves' bytes. That costs a retry and breaks no promise. Only aborts blamed on a fault are forbidden.
 
-**Still open.** Of 3,000 seeds at commit 14a4baf, seed 2654 put 379,087 bytes on an uplink in a second, with
+**The cap, once.** Of 3,000 seeds at commit 14a4baf, seed 2654 put 379,087 bytes on an uplink in a second, with
 a cap of 375,000. Pages alone made 360,000 of those, where the budget grants 337,500, so the likely cause
-is retransmission. The longest run so far was 8,000 seeds; 100,000 have not been run.
+is retransmission. A sender now charges its overdue bytes again before TCP resends them. That seed then
+passed at that commit, which proves little, since any change reshuffles what a seed does.
 
 **A wrong guess.** The simulated disk never wrote back unasked, so a frame that had been rewritten but not
 synced looked damaged for ever. It now writes back every 30 s, as a kernel does.

@@ -111,6 +111,7 @@ Effect commit(const GuestRecord& guest, const ChangeGuest::CommitMove& commit,
   Effect effect = close_move(guest, MoveRecord::COMMITTED, in.unix_ms);
   hand_over(*effect.guest, in.caller, commit.boot_id(), commit.id());
   *effect.guest->mutable_image() = commit.image();
+  effect.guest->mutable_image()->set_memory_bytes(guest.definition().memory_bytes());
   return effect;
 }
 

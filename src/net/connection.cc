@@ -20,6 +20,8 @@ constexpr size_t kLoadBetweenChecks = 4 * kMiB;
 // Grants that may sit in the kernel unacknowledged. After a stall they all go at once.
 constexpr size_t kMostGrantsInFlight = 12;
 constexpr Duration kDeliveryCheck = 2ms;
+constexpr Duration kOverdue = 100ms;  // half of TCP's shortest timeout
+constexpr Duration kOverdueAgain = 900ms;
 
 constexpr int kChecksInPatience = 8;
 
@@ -274,6 +276,7 @@ Task<> Connection::write_granted() {
     co_await stream_->send(take_chunk(size));
     left -= size;
   }
+  if (in_flight_.empty()) overdue_at_ = now() + kOverdue;
   in_flight_.push_back({stream_->bytes_encrypted(), granted});
   note_delivery();
   in_flight_changed_.notify();
@@ -318,8 +321,15 @@ void Connection::note_delivery() {
        in_flight_.pop_front()) {
     delivered += in_flight_.front().granted;
   }
-  const size_t extra = kernel.wire_bytes > wire_bytes_ ? kernel.wire_bytes - wire_bytes_ : 0;
+  size_t extra = kernel.wire_bytes > wire_bytes_ ? kernel.wire_bytes - wire_bytes_ : 0;
   wire_bytes_ += extra;
+  // What is overdue is about to be sent again, and by then it would be too late to make room.
+  if (delivered > 0 || in_flight_.empty()) {
+    overdue_at_ = now() + kOverdue;
+  } else if (now() >= overdue_at_) {
+    overdue_at_ = now() + kOverdueAgain;
+    for (const InFlight& grant : in_flight_) extra += grant.granted;
+  }
   if (delivered + extra == 0) return;
   pacer_->delivered(delivered, extra, kernel.wire_bytes_received - wire_bytes_received_);
   wire_bytes_received_ = kernel.wire_bytes_received;

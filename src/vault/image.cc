@@ -10,7 +10,6 @@ namespace {
 
 constexpr size_t kEntrySize = sizeof(PageNumber) + sizeof(Location);
 constexpr size_t kEntriesInMap = 16384;
-constexpr uint64_t kMostPages = uint64_t{1} << 30;
 
 }  // namespace
 
@@ -51,6 +50,7 @@ Task<proto::Image> ImageDraft::finish(std::string device_state) {
   manifest_.set_device_state(std::move(device_state));
   proto::Image image;
   image.set_gang(writer_->log()->gang());
+  image.set_memory_bytes(locations_.size() * kPageSize);
   image.set_log(writer_->log()->id());
   image.set_manifest(append(Kind::kManifest, manifest_.SerializeAsString()).bits);
   for (std::string& host : co_await writer_->sync()) image.add_hosts(std::move(host));
@@ -77,7 +77,7 @@ Task<Image> Image::open(proto::Image image, FrameSource source) {
   Image opened;
   const Buffer manifest = (co_await source({image.manifest()})).unpack(Kind::kManifest);
   if (!opened.manifest_.ParseFromArray(manifest.data(), manifest.size()) ||
-      opened.manifest_.pages() > kMostPages) {
+      opened.manifest_.pages() > image.memory_bytes() / kPageSize) {
     throw Error(Error::kCorrupt, "an image's manifest is malformed");
   }
   opened.frames_.insert({image.manifest()});

@@ -48,8 +48,6 @@ void try_input(Bytes input) {
   const std::string manifest = parts.ConsumeRandomLengthString();
   const std::string map = parts.ConsumeRandomLengthString();
   const std::string pages = parts.ConsumeRemainingBytesAsString();
-  if (proto::Manifest parsed; parsed.ParseFromString(manifest) && parsed.pages() > kMostPages)
-    return;
   const auto frames = [&](Extent extent) -> Task<Frame> {
     if (extent == kPages)
       co_return Frame::make(kLog, {.names = {1, 2}}, as_bytes(pages), 2 * kPageSize);
@@ -60,6 +58,7 @@ void try_input(Bytes input) {
   run([&]() -> Task<> {
     proto::Image record;
     record.set_manifest(kManifest.bits);
+    record.set_memory_bytes(kMostPages * kPageSize);
     const vault::Image image = co_await vault::Image::open(record, frames);
     const Buffer memory(image.pages() * kPageSize);
     co_await image.read(0, memory.span());

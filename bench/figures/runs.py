@@ -55,6 +55,9 @@ def build(names, folder):
             subprocess.run(["git", "-C", tree, "checkout", "--quiet", commit], check=True)
     for tree in trees:
         subprocess.run(["make", "-C", tree, "build"], check=True, stdout=subprocess.DEVNULL)
+    if any(RUNS[name].limits for name in names):
+        command = ["cmake", "--build", ROOT / "build", "--target", "bench-hash-and-compress"]
+        subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
 
 
 def make(name, seed, folder):

@@ -1,6 +1,7 @@
 #include "store/gateway.h"
 
 #include <absl/strings/numbers.h>
+#include <poll.h>
 
 #include <boost/asio/redirect_error.hpp>
 #include <boost/asio/ssl/stream.hpp>
@@ -35,6 +36,11 @@ asio::ssl::context share(SSL_CTX* context) {
 struct Gateway::Link {
   explicit Link(SSL_CTX* settings) : context(share(settings)), tls(loop(), context) {}
   beast::tcp_stream& tcp() { return tls.next_layer(); }
+  // A member says nothing between calls, unless it is hanging up.
+  bool hung_up() {
+    pollfd socket{.fd = tcp().socket().native_handle(), .events = POLLIN};
+    return poll(&socket, 1, 0) != 0;
+  }
 
   asio::ssl::context context;
   asio::ssl::stream<beast::tcp_stream> tls;
@@ -80,6 +86,7 @@ Task<Json> Gateway::call(std::string path, std::string request, Time deadline) {
   http::response_parser<http::string_body> parser;
   parser.body_limit(kLargestReply);
   try {
+    while (!idle_.empty() && idle_.back()->hung_up()) idle_.pop_back();
     std::unique_ptr<Link> link;
     if (idle_.empty()) {
       link = co_await connect(deadline);

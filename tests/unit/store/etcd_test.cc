@@ -91,6 +91,19 @@ TEST(Etcd, AdmitsOnlyControlHosts) {
   });
 }
 
+TEST(Etcd, DoesNotBlameARestartedMemberForItsOldConnections) {
+  StoreCluster cluster(1);
+  run([&]() -> Task<> {
+    Etcd& seldom = cluster.connect(0);
+    co_await cluster.healthy(1);
+    co_await seldom.health();
+    cluster.kill(0);
+    cluster.start(0);
+    co_await cluster.healthy(1);
+    EXPECT_EQ((co_await seldom.health()).at(0).trouble, "");
+  });
+}
+
 TEST(Etcd, GoesOnWhileAnyOneMemberIsStopped) {
   StoreCluster cluster(3);
   run([&]() -> Task<> {

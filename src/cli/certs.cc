@@ -27,9 +27,11 @@ const std::map<std::string, Role> kRoles = {{"host", Role::kHost},
 
 void init(const Invocation& invocation, const Options& options) {
   Authority::create(options.directory);
-  invocation.show({{"authority", Path(options.directory) / "ca.pem"}},
-                  fmt::format("Made an authority in {}. Keep ca.key off the cluster's hosts.",
-                              options.directory));
+  invocation.show(
+      {{"authority", Path(options.directory) / "ca.pem"}},
+      fmt::format(
+          "Made an authority in {}. Keep ca.key and control-ca.key off the cluster's hosts.",
+          options.directory));
 }
 
 void issue(const Invocation& invocation, const Options& options) {

@@ -47,6 +47,9 @@ void show_started(Invocation& invocation, const api::VmList& list) {
       continue;
     }
     words += fmt::format("{} is {} on {}: {}\n", vm.name(), vm.state(), vm.host(), vm.trouble());
+    if (vm.state() == "stranded") {
+      words += fmt::format("  Once that is mended, run `gangway vm reboot {}`.\n", vm.name());
+    }
     invocation.status = kError;
   }
   invocation.show(to_json(list)["vms"], words + counted(running, "guest") + " running.");

@@ -9,6 +9,7 @@ wrong guesses. [docs/](../docs/) says how it works now.
 | [claims.md](claims.md) | A claim is never released; whoever is disappointed takes it over |
 | [deltas.md](deltas.md) | Deltas without a cache of old pages |
 | [budget.md](budget.md) | The cap: a grant counts until a second after it is acknowledged |
+| [speed.md](speed.md) | From the baseline towards the floor |
 | [placement.md](placement.md) | Placing guests by their content, and how many samples that takes |
 | [orders.md](orders.md) | How many orders a rack is given, and how a coordinator takes office |
 | [ledger-calls.md](ledger-calls.md) | A commit in one round trip, whatever arrives late |

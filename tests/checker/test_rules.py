@@ -110,6 +110,32 @@ def split(record):
     record.rests[1]["vms"][0]["image_hosts"] = ["r2-h2", "r3-h1"]
 
 
+def split_after_losses(record, at):
+    split(record)
+    record.faults.append(Fault("kill", ["r2-h2"], at, at + 1))
+
+
+def hide_a_resend(record, racks, *struck):
+    record.faults.append(Fault("kill", list(struck), 12.5, 13))
+    send_again(record)
+    tell(record, uncounted_racks=racks)
+
+
+def cancel_with_an_error(record):
+    tell(record, safe_to_switch_off=False, result="CANCELLED")
+    change(record.calls[2], status=1)
+
+
+def drain_twice(record):
+    record.calls.append(Call("drains list", [], 21, 22, 0, [dict(record.calls[2].reply, id="e")]))
+
+
+def mirror_in_a_cordon(record):
+    for at, hosts in ((10.2, []), (10.5, ["r1-h1", "r1-h2"])):
+        vm = dict(name=GUEST, host="r1-h1", epoch=1, image_hosts=hosts)
+        record.calls.append(Call("vm list", [], at, at + 0.1, 0, [vm]))
+
+
 def trickle(record):
     for sample in record.uplinks["r2 in"][0]:
         sample[2] += 90_000 * sample[0]
@@ -147,6 +173,7 @@ DOCTORINGS = {
     "wrong export": (14, lambda r: change(last(r, "vm export-image").reply, sha256="boot")),
     "one copy": (15, lambda r: r.rests[1]["vms"][0]["image_hosts"].pop()),
     "copies in two racks": (15, split),
+    "two racks, though never short of hosts": (15, lambda r: split_after_losses(r, 25)),
     "copy left behind": (16, lambda r: r.calls[4].reply[0]["image_hosts"].append("r1-h2")),
     "guest comes back": (16, lambda r: change(line(r, 3), host="r1-h2")),
     "image out of reach": (16, lambda r: change(last(r, "vm export-image"), status=1)),
@@ -155,6 +182,8 @@ DOCTORINGS = {
     "crosses twice": (18, send_again),
     "zero page": (19, lambda r: r.batches[0].pages.append(ZERO)),
     "resend hidden": (20, lambda r: (disturb(r), send_again(r))),
+    "resend hidden behind one failure": (20, lambda r: hide_a_resend(r, ["r2"], "r2-h1")),
+    "resend hidden behind another rack": (20, lambda r: hide_a_resend(r, ["r1"], *r.racks)),
     "resend invented": (20, lambda r: (disturb(r), tell(r, resent=1, resent_by_cause={"x": 1}))),
     "resend with no cause": (20, lambda r: (disturb(r), send_again(r), tell(r, resent=1))),
     "isolation broken": (21, lambda r: change(r.batches[0], tenant=0)),
@@ -165,6 +194,7 @@ DOCTORINGS = {
     "over the cap with no drain": (23, lambda r: send(r, "in", 50, 1_000_001)),
     "over the rack's cap": (23, lambda r: call(r, "rack set-cap", 3, "r2", "4Mbps")),
     "success when unsafe": (25, lambda r: tell(r, safe_to_switch_off=False)),
+    "wrong status": (25, cancel_with_an_error),
     "gives up": (26, lambda r: tell(r, result="INCOMPLETE")),
     "cancels itself": (26, lambda r: tell(r, result="CANCELLED")),
     "finished drain changes": (27, lambda r: change(r.calls[7].reply["drain"], resent=1)),
@@ -175,6 +205,8 @@ DOCTORINGS = {
     "daemon crashes": (31, lambda r: change(r.rests[1], daemons={})),
     "create returns early": (32, lambda r: change(r.calls[0], end=0.5)),
     "delete ignored": (32, lambda r: call(r, "vm delete", 57, GUEST)),
+    "a repeat starts another drain": (33, drain_twice),
+    "mirror in a cordon": (34, mirror_in_a_cordon),
 }
 
 ALLOWED = {
@@ -182,6 +214,8 @@ ALLOWED = {
     "reboot after a prune": lambda r: (reboot(r), call(r, "image prune", 30, GUEST)),
     "batch never kept": lambda r: (disturb(r), send_again(r, kept=False)),
     "no room for a copy in the rack": lambda r: (split(r), r.racks.pop("r2-h3")),
+    "two hosts away at once": lambda r: split_after_losses(r, 45),
+    "a count that says it is short": lambda r: hide_a_resend(r, ["r2"], "r2-h1", "r2-h2"),
     "exactly the cap": lambda r: send(r, "out", 12, 1_000_000),
     "another tenant's page": lambda r: r.batches.append(Batch(13, "r2-h1", 7, 0, 9, ["a"], True)),
 }

@@ -120,6 +120,10 @@ def test_the_command_outlasts_its_coordinator_and_the_stores_majority(lab):
     assert len(ask(lab, "drains", "list")) == 1
 
 
+def placement(lab):
+    return {host["name"]: host["guests"] for host in ask(lab, "host", "list") if host["guests"]}
+
+
 def test_hosts_cordons_groups_and_a_racks_own_cap(lab):
     lab.up(scenario(vms(count=6)))
     lab.gangway("vm", "delete", "web-0001", "nobody", status=2)
@@ -136,16 +140,24 @@ def test_hosts_cordons_groups_and_a_racks_own_cap(lab):
 
     lab.gangway("group", "set", "web", "--separate-hosts", "--most-moving", "1")
     assert ask(lab, "group", "list") == [{"name": "web", "separate_hosts": True, "most_moving": 1}]
-    lab.gangway("cordon", "r02-h01")
+    # One host is not enough, since a cordoned one may not be its mirror.
+    lab.gangway("cordon", "r02-h01", "r02-h02")
+    lab.gangway("drain", "r01-h01", "--to", "r02", *PATIENT, status=3)
+    assert placement(lab) == {"r01-h01": 3, "r01-h02": 3}
+
+    lab.gangway("uncordon", "r02-h02")
     lab.gangway("rack", "set-cap", "r02", "40Mbps")
     assert "40 Mbps" in lab.gangway("rack", "list").stdout
     output = lab.gangway("drain", "r01-h01", "--to", "r02", *PATIENT, status=3).stdout
     assert "stays on r01-h01" in output and "NOT safe" in output
+    assert placement(lab) == {"r01-h01": 1, "r01-h02": 3, "r02-h02": 1, "r02-h03": 1}
 
     lab.gangway("group", "delete", "web")
     lab.gangway("drain", "r01-h01", "--to", "r02", *PATIENT)
-    guests = {host["name"]: host["guests"] for host in ask(lab, "host", "list") if host["guests"]}
+    guests = placement(lab)
     assert guests.pop("r01-h02") == 3 and sorted(guests) == ["r02-h02", "r02-h03"]
+    holders = [sorted(vm["image_hosts"]) for vm in lab.vms().values() if vm["rack"] == "r02"]
+    assert holders == 3 * [["r02-h02", "r02-h03"]]
 
 
 def test_a_drained_host_is_no_longer_a_mirror(lab):

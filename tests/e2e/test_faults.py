@@ -65,9 +65,11 @@ def test_pages_outlive_their_only_holder(lab):
     wait_for(lambda: lab.log("elder-0001")[-1]["host"].startswith("r03"))
     (holder,) = lab.command("strike", "wipe", "elder-0001")
     assert holder.startswith("r03")
+    assert all(len(lab.log(f"heir-{number:04}")) == 1 for number in range(1, 5))
     lab.command("undo", "kill")
     assert drain.wait(300) == 0
-    lab.audit()
+    pages = lab.audit()["pages"]
+    assert (pages["duplicates"], pages["resent"]) == (0, 0)
     crossed = [
         move["account"]["pages"]["crossed"]
         for move in lab.layout.load_drain_reports()[0]["moves"]

@@ -49,9 +49,10 @@ def test_large_direct_reads_arrive_byte_for_byte(lab):
         pause, resume = lab.log(GUEST)[-2:]
         assert resume["loaded"] and resume["sha256"] == pause["sha256"]
         report = json.loads((lab.layout.drain_reports / f"{number}.json").read_text())
-        if missed := sum(move["account"]["pages"]["found_by_sweep"] for move in report["moves"]):
+        (move,) = (move for move in report["moves"] if move["outcome"] == "COMMITTED")
+        if missed := move["account"]["pages"]["found_by_sweep"]:
             break
-    lab.audit()
+    assert lab.audit()["moves"]["committed"] == number + 1
     assert proof(lab, GUEST)["ok"]
     if not missed:
         pytest.skip("all else passed, but tracking missed nothing on this machine's disk")

@@ -166,8 +166,8 @@ void audit_drained(const api::Drain& drain) {
   };
   for (const auto& [name, record] : the_store().all<GuestRecord>("guests")) {
     require(!is_drained(record.owner()), "promise 4: {} is still in a drained rack", name);
-    require(!record.has_image() || !std::ranges::all_of(record.image().hosts(), is_drained),
-            "promise 4: the image of {} is only in a drained rack", name);
+    require(std::ranges::none_of(record.image().hosts(), is_drained),
+            "promise 4: a copy of the image of {} is in a drained rack", name);
   }
 }
 
@@ -178,11 +178,13 @@ void audit_resends(const api::Drain& drain, Time began, bool undisturbed) {
   require(drain.resent() <= arrived, "promise 5: {} resends reported, but only {} happened",
           drain.resent(), arrived);
   // A crossing is recorded on two hosts of its rack, and goes uncounted only if both have been out.
+  // The report must then name that rack.
   std::map<std::string, int> hosts_out;
-  bool is_exact = drain.uncounted_racks().empty();
   for (const Machine& machine : world().machines) {
-    is_exact &= machine.rack.empty() || machine.out_until < began || ++hosts_out[machine.rack] < 2;
+    if (machine.out_until >= began) ++hosts_out[machine.rack];
   }
+  const bool is_exact = std::ranges::none_of(
+      drain.uncounted_racks(), [&](const std::string& rack) { return hosts_out[rack] >= 2; });
   require(drain.resent() >= kept || !is_exact, "promise 5: {} resends reported, but {} happened",
           drain.resent(), kept);
   if (drain.resent() > 0) note("a page was resent, and counted");

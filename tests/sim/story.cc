@@ -100,6 +100,7 @@ void drain(const std::string& rack, const std::string& to, uint64_t cap, Faults*
   if (*done && faults != nullptr && !drain->refusals().empty() &&
       std::ranges::all_of(drain->refusals(), overran)) {
     note("a guest was refused for its pauses, and moved later");
+    audit_resends(*drain, began, false);
     await_calm();
     return sim::drain(rack, to, cap, nullptr);
   }

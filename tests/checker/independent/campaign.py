@@ -36,7 +36,7 @@ def await_true(what, condition):
     return result
 
 
-def run(folder, seed, rounds):
+def run(folder, seed, rounds, exports=2):
     """Leaves the record in `folder`. The first round, and every fifth, has no fault."""
     if os.geteuid():
         raise Unsupported("reading the uplinks' counters needs root")
@@ -50,14 +50,14 @@ def run(folder, seed, rounds):
         lab.ours.mkdir()
         offset = time.time() - time.monotonic()
         lab.note("facts", {"default_cap": plans.DEFAULT_CAP, "unix_offset": offset})
-        Campaign(lab, seed).run(rounds)
+        Campaign(lab, seed, exports).run(rounds)
     finally:
         lab.command("down")
 
 
 class Campaign:
-    def __init__(self, lab, seed):
-        self.lab, self.seed = lab, seed
+    def __init__(self, lab, seed, exports):
+        self.lab, self.seed, self.exports = lab, seed, exports
         self.racks = {}
         for host in lab.layout()["hosts"]:
             self.racks.setdefault(host["rack"], []).append(host["name"])
@@ -135,7 +135,10 @@ class Campaign:
         vms = await_true("a list", lambda: lab.call("vm list")[1])
         saved = [vm for vm in vms if vm["image_hosts"]]
         begin = time.monotonic()
-        for vm in random.sample(saved, min(2, len(saved))):  # only a few: they go at the cap
+        # Only a few, since they go at the cap: first those of guests that ran in those places.
+        random.shuffle(saved)
+        saved.sort(key=lambda vm: not self.has_left(vm["name"], safe))
+        for vm in saved[: self.exports]:
             lab.export(vm)
         exports = [begin, time.monotonic()]
         lab.command("undo", check=True)
@@ -143,6 +146,12 @@ class Campaign:
         places = [place for _, places, _ in plan.drains for place in places]
         await_true("uncordon", lambda: lab.call("uncordon", *places)[0] == 0)
         return vms
+
+    def has_left(self, guest, places):
+        """Whether its last pause was in one of them."""
+        log = json_lines(self.lab.folder / "guests" / f"{guest}.jsonl")
+        hosts = [line["host"] for line in log if line["event"] == "pause"]
+        return bool(hosts) and any(hosts[-1] in self.racks.get(p, [p]) for p in places)
 
     def drain(self, delay, places, options):
         """Gives the command, detaches, and then repeats it until it says how the drain ended."""

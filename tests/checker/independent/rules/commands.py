@@ -10,7 +10,8 @@ def exit_status_tells(record, story):
             continue
         drain = call.reply
         # A drain that is cancelled when nothing is left is safe too.
-        if call.ok != drain["safe_to_switch_off"] or (drain["result"] == "DRAINED" and not call.ok):
+        due = 0 if drain["safe_to_switch_off"] else 3
+        if call.status != due or (drain["result"] == "DRAINED" and not call.ok):
             yield 25, call.end, f"{drain['id']} ended {drain['result']}, with status {call.status}"
     for name, drain in story.drains.items():
         result = drain.last["result"]
@@ -99,6 +100,34 @@ def guests_come_and_go(record, story):
                 yield 32, rest["at"], f"{guest} is there after it was deleted"
 
 
+def repeating_attaches(record, story):
+    for (name, one), (second, other) in combinations(story.drains.items(), 2):
+        since = max(one.begin, other.begin)
+        same = sorted(one.last["places"]) == sorted(other.last["places"])
+        if same and since + record.skew < min(one.end, other.end):
+            yield 33, since, f"{name} and {second} were emptying the same places at once"
+
+
+def cordoned_hosts_mirror_nothing_new(record, story):
+    lists = [call for call in record.said("vm list") if call.ok]
+    for drain in story.drains.values():
+        told = drain.sightings[0][0].end
+        for place in drain.last["places"]:
+            until = reopened(record, story, place, drain.begin)
+            held = None  # the guests whose images were there, or on their way, at the first look
+            for call in (call for call in lists if told < call.begin and call.end < until):
+                there = {
+                    vm["name"]
+                    for vm in call.reply
+                    if any(record.within(host, [place]) for host in vm["image_hosts"])
+                }
+                if held is None:
+                    moves = story.moves.values()
+                    held = there | {m.guest for m in moves if m.opened < call.end < m.decided + 1}
+                for guest in there - held:
+                    yield 34, told, f"the image of {guest} was put in cordoned {place}"
+
+
 RULES = (
     exit_status_tells,
     drained_places_are_empty,
@@ -106,4 +135,6 @@ RULES = (
     steering_is_obeyed,
     groups_are_respected,
     guests_come_and_go,
+    repeating_attaches,
+    cordoned_hosts_mirror_nothing_new,
 )

@@ -1,10 +1,12 @@
 """Committed is saved."""
 
+import math
 from itertools import combinations
 
 from ..record import DISK_FAULTS
 
 REPAIR = 15  # seconds in which a lost or damaged copy is to be made again
+RETURN = 5  # seconds after a fault has been undone in which its host may still seem away
 
 
 def may_be_gone(record, story, move, at):
@@ -62,29 +64,32 @@ def pruned(record, guest, begin, end):
 
 
 def lacked_hosts(record, story, rack, begin, end):
-    """Whether it may have had no two hosts for an image: only then may a copy go to another rack."""
-    struck = {host for fault in record.faults_in(begin, end) for host in fault.hosts}
-    drains = [drain for drain in story.drains.values() if drain.begin <= end]
-    cordoned = [
-        place
-        for drain in drains
-        for place in drain.last["places"]
-        if story.next_call("uncordon", place, drain.begin) >= begin
-    ]
-    hosts = {host for host, its in record.racks.items() if its == rack} - struck
-    return sum(not record.within(host, cordoned) for host in hosts) < 2
+    """Whether at some instant it may have had no two hosts for an image."""
+    hosts = {host for host, its in record.racks.items() if its == rack}
+    away = [(fault.begin, fault.end + RETURN, set(fault.hosts)) for fault in record.faults]
+    for drain in story.drains.values():
+        for place in drain.last["places"]:
+            lifts = (c for c in record.said("uncordon") if c.ok and place in c.arguments)
+            until = min((c.end for c in lifts if c.begin > drain.begin), default=math.inf)
+            away.append((drain.begin, until, {h for h in hosts if record.within(h, [place])}))
+
+    def usable(at):
+        return hosts.difference(*(those for since, until, those in away if since <= at <= until))
+
+    return any(len(usable(max(begin, since))) < 2 for since, _, _ in away if since <= end)
 
 
 def images_have_two_copies(record, story):
+    """A copy may leave the rack of its commit only if that rack had no host for it."""
     for rest in record.rests:
         for vm in rest["vms"]:
             move, holders = story.last_commit(vm["name"], rest["at"]), set(vm["image_hosts"])
             if move and not may_be_gone(record, story, move, rest["at"]):
-                racks = {record.racks[host] for host in holders}
-                excused = any(
-                    lacked_hosts(record, story, r, move.opened, rest["at"]) for r in racks
-                )
-                if len(holders) < 2 or (len(racks) > 1 and not excused):
+                home = record.racks[move.destination]
+                strayed = any(record.racks[host] != home for host in holders)
+                if len(holders) < 2 or (
+                    strayed and not lacked_hosts(record, story, home, move.opened, rest["at"])
+                ):
                     yield 15, rest["at"], f"the image of {vm['name']} is on {sorted(holders)}"
 
 

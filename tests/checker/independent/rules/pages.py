@@ -18,9 +18,17 @@ def undisturbed(record, drain):
     return not record.faults_in(drain.begin - AFTERMATH, drain.end)
 
 
+def may_be_uncounted(record, drain, rack):
+    """Only if the report says so, and a holder and its mirror may both have failed."""
+    faults = record.faults_in(drain.begin - AFTERMATH, drain.end)
+    struck = {host for fault in faults for host in fault.hosts if record.racks.get(host) == rack}
+    return rack in drain.last.get("uncounted_racks", []) and len(struck) >= 2
+
+
 def objection(record, drain, batches):
     told, most = drain.last, repeats(record, batches)
-    least = repeats(record, [batch for batch in batches if batch.kept])
+    excused = {rack for rack in record.racks.values() if may_be_uncounted(record, drain, rack)}
+    least = repeats(record, [b for b in batches if b.kept and record.racks[b.host] not in excused])
     if told["dedup"] != "RACK":
         return None
     if undisturbed(record, drain) and (most or told["resent"]):
@@ -30,8 +38,7 @@ def objection(record, drain, batches):
     if told["resent"] != sum(told["resent_by_cause"].values()):
         return 20, f"{told['resent']} resends have the causes {told['resent_by_cause']}"
     # A batch that came but was never kept may be counted either way (docs/lab.md).
-    too_few = told["resent"] < least and not told.get("uncounted_racks")
-    if too_few or (told["resent"] > most and not record.sampled):
+    if told["resent"] < least or (told["resent"] > most and not record.sampled):
         return 20, f"{least} to {most} pages crossed again, and {told['resent']} were reported"
     return None
 

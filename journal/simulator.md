@@ -65,3 +65,8 @@ synced looked damaged for ever. It now writes back every 30 s, as a kernel does.
 On the first run the bug in the cap **got past both**: no test had a final round larger than the reserve.
 A quarter of the simulator's drains now allow a pause of 5 s, and the lab has a final round of several
 seconds. Resends are rare, so the script now gives the simulator the thousand seeds of `make test`.
+
+**The cap, again.** Seed 2158 at commit 7f45a02 put 250,650 bytes into a rack in a second, with a cap of
+250,000: four moves opened, with their handshakes and calls to the ledger, while restores filled the cap.
+Those ask for no grant, and a tenth of 2 Mbps was too small a reserve. It is now a quarter of caps
+below 4 Mbps.

@@ -76,3 +76,9 @@ workers run at nice 3.
 Storing deltas in the vault as deltas, which would halve what a heavy writer's rounds cost its mirror,
 but makes an image a chain. Resuming after an overrun pause without aborting the move, which would save
 a second pass over the guest but hide the event from the count of aborts.
+
+## `deep` on one machine
+
+On an idle 32-core machine `deep` had not drained after 90 s at 78e8a1c. Quiet guests with a dozen pages
+left were aborted, because their sweeps of 8 GiB shared the processors with the two heavy writers'
+rounds, which ran at the same priority. Now only a paused guest's work is urgent.

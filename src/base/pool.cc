@@ -94,7 +94,7 @@ void Pool::serve(Priority priority) {
 
 // The pools are never destroyed, since their threads are detached.
 Pool& compute() {
-  static auto* pool = new Pool(std::min<size_t>(cores(), 16), 3);
+  static auto* pool = new Pool(std::min<size_t>(cores(), 16), 5);
   return *pool;
 }
 

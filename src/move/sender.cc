@@ -296,7 +296,8 @@ Task<> Sender::resume() {
 
 void Sender::set_urgency(AskGrant::Urgency urgency) {
   pacer_->set_urgency(urgency);
-  offers_->set_priority(urgency == AskGrant::BULK ? Priority::kNormal : Priority::kUrgent);
+  // A heavy writer's rounds can fill the processors, and must not delay another guest's pause.
+  offers_->set_priority(urgency == AskGrant::PAUSED ? Priority::kUrgent : Priority::kNormal);
 }
 
 Task<> Sender::account(Verdict verdict) {

@@ -12,7 +12,7 @@ constexpr Duration kBurst = 12ms;
 constexpr uint64_t kGrantOnThinCaps = 8 * kKiB;
 
 // For what nobody asks leave for: handshakes, pings, and hosts' calls to the ledger.
-double reserve(double cap) { return std::max(0.003 * cap, std::min(0.1 * cap, 128e3)); }
+double reserve(double cap) { return std::max(0.003 * cap, std::min(0.25 * cap, 128e3)); }
 
 // The urgent go first, but only by so much: a neighbour may be waiting for a bulk sender's pages.
 Duration head_start(proto::AskGrant::Urgency urgency) {

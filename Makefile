@@ -49,7 +49,7 @@ unit: test-programs
 end-to-end: linux-guest
 	@tools/install-packages test
 	GANGWAY_BIN=$(abspath $(BUILD))/bin $(PYTHON) -m pytest -q -n $(LABS) \
-	  --junitxml $(BUILD)/end-to-end.xml tests
+	  --basetemp $(BUILD)/pytest --junitxml $(BUILD)/end-to-end.xml tests
 
 # Each fuzzer for five minutes.
 fuzz: configure

@@ -2,7 +2,9 @@
 
 import contextlib
 import http.server
+import os
 import shutil
+import tempfile
 import threading
 
 from https import Api, issue
@@ -42,8 +44,11 @@ def open_page(lab):
     for flag in ("headless", "no-sandbox", "disable-dev-shm-usage", "window-size=1400,1200"):
         options.add_argument(f"--{flag}")
     options.add_argument("--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1")
-    service = Service(shutil.which("chromedriver"))
-    with webdriver.Chrome(service=service, options=options) as page:
-        page.get(f"http://127.0.0.1:{proxy.server_port}/")
-        yield page
+    with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as home:
+        # Chromium leaves files in both places.
+        environment = os.environ | {"HOME": home, "TMPDIR": home}
+        service = Service(shutil.which("chromedriver"), env=environment)
+        with webdriver.Chrome(service=service, options=options) as page:
+            page.get(f"http://127.0.0.1:{proxy.server_port}/")
+            yield page
     proxy.shutdown()

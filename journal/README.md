@@ -21,3 +21,4 @@ wrong guesses. [docs/](../docs/) says how it works now.
 | [lab.md](lab.md) | Measuring the cap, striking inside a pause, and what the lab found |
 | [simulator.md](simulator.md) | Simulating the daemons rather than their state machines |
 | [independent-check.md](independent-check.md) | What a checker written from the documents alone found |
+| [first-impression.md](first-impression.md) | The README and the operations guide, followed in a clean Debian 12 |

@@ -29,6 +29,7 @@ def test_without_root_it_uses_a_user_namespace(lab):
     file, report = lab.write(scenario(vms(count=2))), lab.folder / "report.json"
     os.chown(lab.folder, 65534, 65534)
     nobody = {"user": 65534, "group": 65534, "extra_groups": [], "cwd": lab.folder}
+    nobody["env"] = os.environ | {"GANGWAY_LAB_SCRATCH": str(lab.folder)}
     if subprocess.run(["unshare", "-Urn", "true"], **nobody).returncode:
         pytest.skip("user namespaces are refused here")
     output = execute(

@@ -1,0 +1,39 @@
+# As a new user would
+
+The root was `debootstrap --variant=minbase` of Debian 12 with `git`, `make` and `sudo`, and the user was
+an ordinary one. The machine's 32 cores were busy with other work throughout (load 60 to 175), so the
+times are not benchmarks.
+
+## The README's commands
+
+| run | commit | result |
+|---|---|---|
+| `make demo`, built on all cores and run on 2 | f9f1121, with 21cccc4's installer | 104 s to install, 184 s to build; `drain 18.3 s, 1.39x floor, p99 pause 132 ms`, audit passed |
+| `make demo` again, on 2 cores | c086dc2 | 1.12x floor, audit passed; 2.6 GB at the peak (PSS, sampled each second) |
+| `make demo-qemu`, on 2 cores | c086dc2 | audit passed, but 3 aborts and a p99 pause of 342 ms |
+| `make test` | c086dc2 | 620 s; 474 passed, and 10 skipped for want of root or tap devices |
+| the unit tests, as root on 2 cores, outside that root | 8f7b0c4 | 227 s; all 274 passed |
+| the end-to-end tests, likewise, in two halves | 8f7b0c4 | 531 s and 541 s; 211 passed, and one failed (the last point below) |
+
+No package was missing from `tools/packages.txt`. The largest compiler took 0.6 GB and the largest
+clang-tidy 0.8 GB, so Ninja's four jobs on 2 cores fit 8 GiB. A whole build on 2 cores was not timed.
+
+- Nothing kept Debian from starting etcd and Prometheus as services. They now stay stopped and disabled,
+  as seen under systemd.
+- `make test` stopped at the first part that failed, and gave no total.
+- Chromium and pytest left folders in `/tmp` and `~/.config`.
+- The one test that runs the lab as `nobody` failed if `GANGWAY_LAB_SCRATCH` was root's own folder.
+
+## docs/operations.md
+
+Followed under systemd in one container, with three control hosts and three hosts for guests, on the
+examples' own addresses. One of each kind ran under the package's units.
+
+- **The first `gangway status` after a control host's restart called its member of the store
+  unhealthy**, 8 s after it had rejoined: the question went down an idle connection that the old etcd had
+  closed. That is the very check that a rolling upgrade waits on. Closed connections are now dropped before use.
+- Nothing said to install QEMU, so the first guest was stranded. Installing it and repeating `vm create`
+  gave the old reason again, with no hint of `vm reboot`. The guide and the command now say both. No
+  guest was moved in this run; `tests/package/check` does that.
+- The guide did not say which files go beside `client.toml`, where `guests.toml` is described, or that
+  `openssl` has to be installed.

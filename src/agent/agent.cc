@@ -120,6 +120,7 @@ Task<proto::MoveEnded> Agent::send(proto::MoveOrder order) {
     reconcile_soon(order.guest());
     throw Error(Error::kNotFound, "it is not running here");
   }
+  copies_.note_move(*copies[0], order.id());
   move::Sender sender(clerk_, member_, copies[0], order);
   slot->move = {order.id(), [&](std::string reason) { sender.cancel(std::move(reason)); },
                 [&] { return sender.has_opened(); }};

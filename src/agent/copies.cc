@@ -11,6 +11,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr const char* kDefinition = "definition";
+constexpr const char* kLastMove = "last-move";
 constexpr const char* kUnfinished = "unfinished";
 
 }  // namespace
@@ -108,6 +109,15 @@ Task<> Copies::destroy(std::shared_ptr<guest::Copy> copy) {
     fs::remove_all(directory_of(copy->instance()));
   });
   if (copies_.erase(copy->instance()) != 0) used_bytes_ -= copy->definition().memory_bytes();
+}
+
+void Copies::note_move(const guest::Copy& copy, uint64_t move) const {
+  replace_file(directory_of(copy.instance()) / kLastMove, std::to_string(move));
+}
+
+uint64_t Copies::last_move(const guest::Copy& copy) const {
+  const Path file = directory_of(copy.instance()) / kLastMove;
+  return fs::exists(file) ? std::stoull(read_file(file)) : copy.instance();
 }
 
 std::vector<std::shared_ptr<guest::Copy>> Copies::all() const {

@@ -21,6 +21,10 @@ class Copies {
                                             guest::Start how, Fill fill = {});
   Task<> destroy(std::shared_ptr<guest::Copy> copy);
 
+  // The last move that the copy was an end of, or else its instance. It outlives this daemon.
+  void note_move(const guest::Copy& copy, uint64_t move) const;
+  uint64_t last_move(const guest::Copy& copy) const;
+
   std::vector<std::shared_ptr<guest::Copy>> all() const;
   std::vector<std::shared_ptr<guest::Copy>> of(const std::string& guest) const;
   std::vector<std::shared_ptr<guest::Copy>> running() const;

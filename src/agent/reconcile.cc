@@ -70,6 +70,15 @@ Task<> Agent::reconcile(std::string guest) {
       record = co_await clerk_.ask(abort);
     }
   }
+  // A copy that a move left behind may outlast its guest. If the store knows how that move ended,
+  // it has not been wiped, and says that the guest was deleted.
+  for (const auto& copy : copies_.of(guest)) {
+    if (record) break;
+    proto::ChangeGuest abort;
+    abort.set_guest(guest);
+    abort.mutable_abort()->set_id(copies_.last_move(*copy));
+    record = co_await clerk_.ask(abort);
+  }
   if (!record) {
     // A deletion asks the owner first, so this may be a store that has lost everything.
     if (!copies_.of(guest).empty()) {

@@ -70,3 +70,8 @@ seconds. Resends are rare, so the script now gives the simulator the thousand se
 250,000: four moves opened, with their handshakes and calls to the ledger, while restores filled the cap.
 Those ask for no grant, and a tenth of 2 Mbps was too small a reserve. It is now a quarter of caps
 below 4 Mbps.
+
+**A drain that never ended** (seed 10317 at 18ff023, 2 Mbps). The likely cause: a host was answering a
+restore across the core when its peer died. It owed replies and awaited none, so it never pinged, and its
+bytes stayed overdue, and charged every second, for good. A connection with granted bytes in flight now
+expects its peer to be alive.

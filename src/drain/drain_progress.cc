@@ -245,7 +245,9 @@ Task<> Drain::count_resends(std::string rack, api::Drain& summary) {
         summary.set_resent(summary.resent() + pages);
       }
       co_await cluster_.racks.refresh(rack);  // the lead may have lost a host just before
-      if (may_have_lost_record(rack)) summary.add_uncounted_racks(rack);
+      // An earlier coordinator's knowledge of who was away has gone with it.
+      const bool inherited = record_.coordinator_term() != cluster_.tenure.term();
+      if (inherited || may_have_lost_record(rack)) summary.add_uncounted_racks(rack);
       co_return;
     } catch (const Error& error) {
       if (now() >= give_up) {

@@ -104,7 +104,7 @@ Task<std::string> Connection::watch() {
 
 // Counts checks rather than time, so that a daemon that was itself stopped blames nobody.
 Task<> Connection::mind_peer() {
-  const auto expecting = [&] { return watchers_ > 0 || !pending_.empty(); };
+  const auto expecting = [&] { return watchers_ > 0 || !pending_.empty() || !in_flight_.empty(); };
   for (int silent = 0; is_open();) {
     if (!expecting()) silent = 0;
     co_await expecting_.until([&] { return expecting() || !is_open(); });
@@ -277,6 +277,7 @@ Task<> Connection::write_granted() {
     left -= size;
   }
   if (in_flight_.empty()) overdue_at_ = now() + kOverdue;
+  expecting_.notify();  // or a dead peer would hold its grants until TCP gives up
   in_flight_.push_back({stream_->bytes_encrypted(), granted});
   note_delivery();
   in_flight_changed_.notify();

@@ -12,6 +12,8 @@ using move::Verdict;
 using proto::GuestRecord;
 using Report = proto::ChangeGuest::Report;
 
+constexpr int kMostStarts = 3;
+
 void Agent::reconcile_soon(const std::string& guest) {
   const SlotPtr slot = slot_of(guest);
   if (slot->move && slot->move->is_open()) {
@@ -111,7 +113,11 @@ Task<> Agent::obey(GuestRecord record) {
   if (verdict == Verdict::kEnd) co_return;  // from an earlier boot, say: the coordinator's business
   if (record.has_move()) throw Error(Error::kConflict, "a move is still open");
   if (verdict == Verdict::kWait) {
-    const auto error = own ? std::nullopt : co_await attempt(start(record));
+    auto error = own ? std::nullopt : co_await attempt(start(record));
+    // A process that dies as it starts may not do so again, and to give up takes an administrator.
+    for (int tries = 1; error && error->kind() == Error::kFailed && tries < kMostStarts; ++tries) {
+      error = co_await attempt(start(record));
+    }
     if (error && (error->kind() == Error::kUnknown || error->kind() == Error::kNoRoom))
       throw Error(*error);
     if (error)

@@ -187,8 +187,13 @@ bool Drain::may_have_lost_record(const std::string& rack) const {
     return cluster_.racks.health(host).left > began_ ||
            cluster_.ledger.hosts.revision(host) > record_.started_after();
   };
-  return std::ranges::count_if(cluster_.records.hosts_in(rack), has_been_out) >=
-         record_.gang().copies();
+  // One that is still out may have been cut off from its mirror first.
+  const auto is_still_out = [&](const std::string& host) {
+    return has_been_out(host) && !cluster_.racks.live(host);
+  };
+  const auto& hosts = cluster_.records.hosts_in(rack);
+  return std::ranges::any_of(hosts, is_still_out) ||
+         std::ranges::count_if(hosts, has_been_out) >= record_.gang().copies();
 }
 
 Task<> Drain::close() {

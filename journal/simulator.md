@@ -75,3 +75,16 @@ below 4 Mbps.
 restore across the core when its peer died. It owed replies and awaited none, so it never pinged, and its
 bytes stayed overdue, and charged every second, for good. A connection with granted bytes in flight now
 expects its peer to be alive.
+
+## 100,000 seeds
+
+Seeds 1 to 100,940 at 067b451, on 98 machines: **5 fail**. No guest was corrupted, lost or doubled in any,
+and the cap held in all. Nine failed in a run just before, which led to two fixes: a guest whose process
+died while it was being restored was given up at once, and the report did not warn of a low count of
+resends while a host was still away.
+
+- 18065, 48742, 64819, 70659: one to six resends are not counted. A host that was cut off from its mirror
+  kept pages alone, and was away at the tally, or two hosts were mute in turn. This breaks promise 5's
+  "each one is counted", and in 18065 the report does not warn of it.
+- 84934: a coordinator that had been cut off and replaced answered with an old view of a drain that had
+  finished. The simulator calls it directly; the API in front of it asks the store first.

@@ -82,3 +82,7 @@ a second pass over the guest but hide the event from the count of aborts.
 On an idle 32-core machine `deep` had not drained after 90 s at 78e8a1c. Quiet guests with a dozen pages
 left were aborted, because their sweeps of 8 GiB shared the processors with the two heavy writers'
 rounds, which ran at the same priority. Now only a paused guest's work is urgent.
+
+A second attempt takes its pages from the vault and sends nothing, so a trial of more moves found the
+uplink no emptier than before and counted that as help. The number of moves was back up within seconds
+of each overrun. Now a trial must do better, and none begins until some move has ended without one.

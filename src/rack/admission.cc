@@ -35,7 +35,8 @@ void Admission::observe(double waiting, double used) {
     --limit_;
     crowded_ticks_ = 0;
   }
-  if (--ticks_to_next_trial_ < 0 && used < kFull && waiting < 1.5 && running_.size() >= limit_) {
+  if (--ticks_to_next_trial_ < 0 && !overran_ && used < kFull && waiting < 1.5 &&
+      running_.size() >= limit_) {
     trial_ = Trial{limit_, lately_used_, 0, 0};
     limit_ = std::min(kMost, limit_ + (used < 0.6 ? std::max<size_t>(limit_ / 2, 1) : 1));
   }
@@ -47,7 +48,7 @@ void Admission::judge_trial(double used) {
   if (trial_->ticks++ > 0) trial_->used_since += used;
   if (trial_->ticks < kTrialTicks && used < kFull) return;
   const double growth = 1.0 * limit_ / trial_->limit_before - 1;
-  const bool helped = used >= kFull || trial_->used_since / (kTrialTicks - 1) >=
+  const bool helped = used >= kFull || trial_->used_since / (kTrialTicks - 1) >
                                            trial_->used_before * (1 + growth / 3);
   if (!helped) limit_ = trial_->limit_before - (trial_->limit_before > kUsual);
   backoff_ticks_ = helped ? 0 : std::min(2 * backoff_ticks_ + 2, kLongestBackoff);
@@ -90,6 +91,7 @@ const proto::MoveOrder* Admission::admit(Time now) {
 void Admission::finished(uint64_t id, bool overran_its_pause, Time now) {
   running_.erase(id);
   resting_[id] = now + kRest;
+  overran_ = overran_its_pause;
   if (!overran_its_pause) return;
   limit_ = std::max<size_t>((trial_ ? trial_->limit_before : limit_) * 2 / 3, 1);
   trial_.reset();

@@ -53,6 +53,7 @@ class Admission {
   double lately_used_ = 0;  // the best of the last few ticks
   int backoff_ticks_ = 0;
   int crowded_ticks_ = 0;
+  bool overran_ = false;            // the last move to end: there are no trials until one has not
   bool held_up_elsewhere_ = false;  // by the uplinks of the racks that are being sent to
 };
 

@@ -88,6 +88,8 @@ void add_cluster(Metrics& metrics, const Status& status) {
               status.images().short_of_copies());
   metrics.add("gangway_images_unreachable", "Images with no copy on a live host.",
               status.images().unreachable());
+  metrics.add("gangway_images_astray", "Images with a copy outside their rack.",
+              status.images().astray());
 }
 
 void add_drain(Metrics& metrics, const Drain& drain) {

@@ -59,6 +59,9 @@ void status(Invocation& invocation, const Options&) {
   Columns columns;
   const auto leaders = names_where(status.store(), std::mem_fn(&api::StoreMember::leader));
   columns.add({"Coordinator", status.coordinator()});
+  if (status.unconfirmed()) {
+    columns.add({"", "the store has not confirmed that, so what follows may be out of date"});
+  }
   columns.add(
       {"Store", census(status.store(), "healthy", "not", std::mem_fn(&api::StoreMember::healthy)) +
                     aside("catching up", learners) + aside("leader", leaders)});
@@ -75,6 +78,9 @@ void status(Invocation& invocation, const Options&) {
   columns.add(
       {"Images", fmt::format("{} saved, {} short of copies, {} unreachable", images.images(),
                              images.short_of_copies(), images.unreachable())});
+  if (images.astray() > 0) {
+    columns.add({"", fmt::format("{} with a copy outside their rack", images.astray())});
+  }
   columns.add({"Drains", status.open_drains().empty()
                              ? "none open"
                              : fmt::format("{}", fmt::join(status.open_drains(), ", "))});

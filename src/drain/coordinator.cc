@@ -3,6 +3,7 @@
 #include "drain/office.h"
 #include "drain/report.h"
 #include "drain/request.h"
+#include "drain/understudy.h"
 
 namespace gangway::drain {
 namespace {
@@ -51,6 +52,7 @@ Coordinator::Coordinator(net::Network& network, ledger::Ledger& ledger, ledger::
       records_(ledger) {}
 
 Task<> Coordinator::run() {
+  spawn("standing by", understudy(network_, records_, election_));
   for (;;) {
     const ledger::Term term = co_await election_.win();
     const auto office = std::make_shared<Office>(settings_, records_, election_, term, network_);
@@ -68,8 +70,20 @@ std::shared_ptr<Office> Coordinator::office() const {
   return office_;
 }
 
+Task<std::shared_ptr<Office>> Coordinator::confirmed_office() {
+  if (leading()) co_await catch_up();
+  co_return office();
+}
+
+Task<api::Drain> Coordinator::confirmed_progress(std::string drain) {
+  // What a finished drain says never changes.
+  const auto* record = ledger_.drains.find(drain);
+  if (record == nullptr || record->state() != State::FINISHED) co_await catch_up();
+  co_return office()->progress(drain);
+}
+
 Task<api::Drain> Coordinator::start_drain(api::DrainRequest request, std::string actor) {
-  const auto office = this->office();
+  const auto office = co_await confirmed_office();
   Tenure& tenure = office->cluster.tenure;
   proto::DrainRecord drain = draft_drain(records_, settings_, request);
   if (request.deadline_seconds() > 0 && same_drain(records_, drain) == nullptr) {
@@ -99,17 +113,17 @@ Task<api::Drain> Coordinator::start_drain(api::DrainRequest request, std::string
     for (const auto& place : drain.places()) {
       proto::PlaceRecord record = records_.place(place);
       record.set_cordoned(true);
-      records_.places.put(transaction, place, records_.places.revision(place), record);
+      ledger_.places.put(transaction, place, ledger_.places.revision(place), record);
     }
     return Event{actor, "drain", listed(drain.places()), id,
                  "started, with a cap of " + format_bit_rate(drain.cap_bits_per_second())};
   });
   co_await tenure.until([&] { return office->has_taken_up(id); }, 1s);
-  co_return office->progress(id);
+  co_return co_await confirmed_progress(id);
 }
 
 Task<api::Plan> Coordinator::plan_drain(api::DrainRequest request) {
-  const auto office = this->office();
+  const auto office = co_await confirmed_office();
   Cluster& cluster = office->cluster;
   const proto::DrainRecord drain = draft_drain(records_, settings_, request);
   co_await cluster.tenure.until([&] { return cluster.racks.roll_called(); }, Racks::kPatience);
@@ -123,11 +137,11 @@ Task<api::Drain> Coordinator::watch_drain(api::WatchDrain request) {
   co_await office->cluster.tenure.until(
       [&] { return !records_.open_drains().contains(request.id()); },
       std::min<Duration>(request.wait_ms() * 1ms, kLongestWatch));
-  co_return office->progress(request.id());
+  co_return co_await confirmed_progress(request.id());
 }
 
 Task<api::Drain> Coordinator::steer_drain(api::SteerDrain request, std::string actor) {
-  const auto office = this->office();
+  const auto office = co_await confirmed_office();
   co_await office->cluster.tenure.change([&](store::Transaction& transaction) {
     proto::DrainRecord drain = office->record_of(request.id());
     const std::string done = steer(drain, request);
@@ -140,7 +154,7 @@ Task<api::Drain> Coordinator::steer_drain(api::SteerDrain request, std::string a
   const bool cancelling = request.action() == api::SteerDrain::CANCEL;
   co_await office->cluster.tenure.until(
       [&] { return !cancelling || !records_.open_drains().contains(request.id()); }, 5s);
-  co_return office->progress(request.id());
+  co_return co_await confirmed_progress(request.id());
 }
 
 api::DrainList Coordinator::list_drains() {

@@ -20,10 +20,15 @@ class Office;
 // Every call throws Error::kUnknown unless this control host is the coordinator, or if it stops
 // being so meanwhile; all are safe to repeat at the next one. Bad input is kInvalid or kNotFound.
 //
+// A coordinator that was cut off may not know yet that it has been replaced. So every call that is
+// a Task asks the store before it believes its records, even if it then has nothing to write, and
+// again if it has waited before it tells of a drain. Before any other call, use catch_up().
+//
 //   coordinator.cc         terms of office, and drains
 //   coordinator_places.cc  racks, hosts, groups, status and events
 //   coordinator_guests.cc  guests and their images
 //   office.h               the loop that carries all of it out
+//   understudy.h           what a control host does while another is the coordinator
 class Coordinator {
  public:
   // Before the replica starts. It lives as long as the loop runs.
@@ -31,8 +36,8 @@ class Coordinator {
               Settings settings);
   Task<> run();          // serves each term that this host wins; never returns
   bool leading() const;  // as far as this host knows
-  // A coordinator that was cut off may not know yet that it has been replaced. After this, reads
-  // are no older than the call. Throws Error::kUnknown if the store does not answer.
+  // After this, leading() and all reads are no older than the call. Throws Error::kUnknown if the
+  // store does not answer.
   Task<> catch_up() { return ledger_.replica.catch_up(); }
 
   // Throws kConflict if the request's deadline cannot be met, and says what cap would meet it.
@@ -59,12 +64,14 @@ class Coordinator {
   api::ImageSource locate_image(const std::string& name);
   Task<api::Pruned> prune_images(api::PruneImages request, std::string actor);
 
-  Task<api::Status> status();
+  Task<api::Status> status();  // answers without the store too, and then says so
   api::EventList list_events(const api::ListEvents& request);
 
  private:
-  std::shared_ptr<Office> office() const;  // throws unless leading
-  Task<api::VmList> settled(Office& office, Names guests) const;
+  std::shared_ptr<Office> office() const;            // throws unless leading
+  Task<std::shared_ptr<Office>> confirmed_office();  // the same, on the store's word
+  Task<api::Drain> confirmed_progress(std::string drain);
+  Task<api::VmList> settled(Office& office, Names guests);
 
   net::Network& network_;
   ledger::Ledger& ledger_;

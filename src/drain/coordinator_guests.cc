@@ -13,7 +13,7 @@ namespace {
 using State = proto::GuestRecord;
 
 constexpr Duration kSettling = 60s;
-constexpr size_t kGuestsPerTransaction = 50;  // each may write two keys
+constexpr size_t kGuestsPerTransaction = 30;  // each may take four keys
 constexpr size_t kLargestDefinition = 16 * kKiB;
 constexpr uint64_t kMostPages = std::numeric_limits<PageNumber>::max();
 
@@ -76,8 +76,8 @@ Task<> change_each(
       for (size_t i = first; i < std::min(first + kGuestsPerTransaction, names.size()); ++i) {
         const ledger::Effect change = effect(names[i], cluster.ledger.guests.find(names[i]));
         if (change.empty()) continue;
-        cluster.ledger.stage(transaction, names[i], cluster.ledger.guests.revision(names[i]),
-                             change);
+        cluster.records.stage(transaction, names[i], cluster.ledger.guests.revision(names[i]),
+                              change);
         changed.push_back(names[i]);
       }
       event.subject = changed.size() == 1 ? changed[0] : fmt::format("{} guests", changed.size());
@@ -116,7 +116,7 @@ void describe_guest(const Records& records, const proto::GuestRecord& guest, api
 }  // namespace
 
 Task<api::VmList> Coordinator::create_vms(api::CreateVms request, std::string actor) {
-  const auto office = this->office();
+  const auto office = co_await confirmed_office();
   Cluster& cluster = office->cluster;
   co_await cluster.tenure.until([&] { return cluster.racks.roll_called(); }, Racks::kPatience);
   auto pass = co_await office->one_change.enter();
@@ -161,7 +161,7 @@ Task<api::VmList> Coordinator::create_vms(api::CreateVms request, std::string ac
 }
 
 Task<api::VmList> Coordinator::delete_vms(api::VmNames request, std::string actor) {
-  const auto office = this->office();
+  const auto office = co_await confirmed_office();
   const Names names(request.names().begin(), request.names().end());
   co_await change_each(office->cluster, names, {.actor = actor, .kind = "delete"},
                        [](const std::string&, const proto::GuestRecord* guest) {
@@ -171,7 +171,7 @@ Task<api::VmList> Coordinator::delete_vms(api::VmNames request, std::string acto
 }
 
 Task<api::VmList> Coordinator::reboot_vms(api::VmNames request, std::string actor) {
-  const auto office = this->office();
+  const auto office = co_await confirmed_office();
   const Names names(request.names().begin(), request.names().end());
   for (const auto& name : names) {
     const auto state = existing(ledger_, name).state();
@@ -194,7 +194,7 @@ Task<api::VmList> Coordinator::reboot_vms(api::VmNames request, std::string acto
           auto effect = ledger::recover(guest, *ledger_.hosts.find(host), random_id(),
                                         ledger::Start::kReboot, unix_ms());
           effect.guest->clear_image();  // it belongs to a life that has been given up
-          ledger_.stage(transaction, name, ledger_.guests.revision(name), effect);
+          records_.stage(transaction, name, ledger_.guests.revision(name), effect);
           return Event{actor, std::string(kRebooted), name, office->drain_of(name),
                        fmt::format("on {}, because it was stranded: {}", host, guest.trouble())};
         });
@@ -202,7 +202,7 @@ Task<api::VmList> Coordinator::reboot_vms(api::VmNames request, std::string acto
   co_return co_await settled(*office, names);
 }
 
-Task<api::VmList> Coordinator::settled(Office& office, Names guests) const {
+Task<api::VmList> Coordinator::settled(Office& office, Names guests) {
   auto next = guests.begin();
   const auto at_rest = [&] {
     next = std::find_if(next, guests.end(), [&](const std::string& name) {
@@ -212,6 +212,7 @@ Task<api::VmList> Coordinator::settled(Office& office, Names guests) const {
     return next == guests.end();
   };
   co_await office.cluster.tenure.until(at_rest, kSettling);
+  co_await confirmed_office();
   api::VmList list;
   for (const auto& name : guests) {
     if (const auto* guest = ledger_.guests.find(name))
@@ -252,7 +253,7 @@ api::ImageSource Coordinator::locate_image(const std::string& name) {
 }
 
 Task<api::Pruned> Coordinator::prune_images(api::PruneImages request, std::string actor) {
-  const auto office = this->office();
+  const auto office = co_await confirmed_office();
   Names names(request.guests().begin(), request.guests().end());
   const bool all = names.empty();
   for (const auto& name : names) existing(ledger_, name);

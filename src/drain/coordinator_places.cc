@@ -9,6 +9,7 @@ namespace {
 
 constexpr uint32_t kDefaultEvents = 100;
 constexpr Duration kRecoveryWait = 5s;
+constexpr Duration kConfirmationWait = 1s;  // the status is most needed when the store is silent
 
 void check_not_draining(const Records& records, const std::string& place) {
   for (const auto& id : records.open_drains()) {
@@ -49,7 +50,7 @@ void add_rack(const Cluster& cluster, const std::string& name, api::Status& stat
 }  // namespace
 
 Task<> Coordinator::cordon(api::Cordon request, std::string actor) {
-  const auto office = this->office();
+  const auto office = co_await confirmed_office();
   const auto pass = co_await office->one_change.enter();
   if (request.places().empty()) throw Error(Error::kInvalid, "name at least one rack or host");
   for (const auto& place : request.places()) {
@@ -66,7 +67,7 @@ Task<> Coordinator::cordon(api::Cordon request, std::string actor) {
       proto::PlaceRecord record = records_.place(place);
       if (record.cordoned() != request.cordoned()) {
         record.set_cordoned(request.cordoned());
-        records_.places.put(transaction, place, records_.places.revision(place), record);
+        ledger_.places.put(transaction, place, ledger_.places.revision(place), record);
       }
       return request.cordoned() ? Event{actor, "cordon", place, "", "takes no more guests"}
                                 : Event{actor, "uncordon", place, "", "takes guests again"};
@@ -75,7 +76,7 @@ Task<> Coordinator::cordon(api::Cordon request, std::string actor) {
 }
 
 Task<> Coordinator::set_rack_cap(api::SetRackCap request, std::string actor) {
-  const auto office = this->office();
+  const auto office = co_await confirmed_office();
   const std::string& rack = request.rack();
   const uint64_t cap = request.cap_bits_per_second();
   check_rack(records_, rack);
@@ -84,14 +85,14 @@ Task<> Coordinator::set_rack_cap(api::SetRackCap request, std::string actor) {
     proto::PlaceRecord record = records_.place(rack);
     if (record.cap_bits_per_second() != cap) {
       record.set_cap_bits_per_second(cap);
-      records_.places.put(transaction, rack, records_.places.revision(rack), record);
+      ledger_.places.put(transaction, rack, ledger_.places.revision(rack), record);
     }
     return Event{actor, "cap", rack, "", cap > 0 ? "set to " + format_bit_rate(cap) : "removed"};
   });
 }
 
 Task<> Coordinator::confirm_off(api::ConfirmOff request, std::string actor) {
-  const auto office = this->office();
+  const auto office = co_await confirmed_office();
   Cluster& cluster = office->cluster;
   const std::string& host = request.host();
   const auto* record = ledger_.hosts.find(host);
@@ -109,7 +110,7 @@ Task<> Coordinator::confirm_off(api::ConfirmOff request, std::string actor) {
 }
 
 Task<> Coordinator::set_group(proto::GroupRecord group, std::string actor) {
-  const auto office = this->office();
+  const auto office = co_await confirmed_office();
   check_name("a group", group.name());
   co_await office->cluster.tenure.change([&](store::Transaction& transaction) {
     records_.groups.put(transaction, group.name(), records_.groups.revision(group.name()), group);
@@ -122,7 +123,7 @@ Task<> Coordinator::set_group(proto::GroupRecord group, std::string actor) {
 }
 
 Task<> Coordinator::delete_group(std::string name, std::string actor) {
-  const auto office = this->office();
+  const auto office = co_await confirmed_office();
   co_await office->cluster.tenure.change([&](store::Transaction& transaction) {
     if (const auto revision = records_.groups.revision(name)) {
       records_.groups.erase(transaction, name, revision);
@@ -140,6 +141,13 @@ api::GroupList Coordinator::list_groups() {
 
 Task<api::Status> Coordinator::status() {
   const auto office = this->office();
+  Tenure& tenure = office->cluster.tenure;
+  const auto confirmed = std::make_shared<bool>(false);
+  const Time asked = now();
+  tenure.start("confirming the term", [this, confirmed, &tenure]() -> Task<> {
+    *confirmed = !co_await attempt(catch_up());
+    tenure.wake();
+  });
   api::Status status;
   for (const auto& health : co_await ledger_.etcd.health()) {
     api::StoreMember& member = *status.add_store();
@@ -150,8 +158,10 @@ Task<api::Status> Coordinator::status() {
     member.set_learner(health.learner);
     member.set_trouble(health.trouble);
   }
+  co_await tenure.until([&] { return *confirmed; }, asked + kConfirmationWait - now());
+  status.set_unconfirmed(!*confirmed);
   status.set_coordinator(network_.identity().name);
-  status.set_term(office->cluster.tenure.term());
+  status.set_term(tenure.term());
   for (const auto& [rack, hosts] : records_.racks()) add_rack(office->cluster, rack, status);
   for (const auto& [state, guests] : records_.states()) {
     if (guests > 0) (*status.mutable_guests())[state_name(state)] = guests;

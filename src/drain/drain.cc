@@ -34,7 +34,6 @@ void Drain::step(const Changes& changes) {
     consider_planning();
   }
   give_orders();
-  note_known_cordons();
   consider_closing();
 }
 
@@ -92,13 +91,34 @@ void Drain::note_move(const proto::MoveRecord& move) {
   if (move.outcome() == proto::MoveRecord::COMMITTED) {
     survey_.note_arrival(move.guest(), rack);
   } else {
-    leaver.note_abort(move);
+    leaver.note_abort(move, is_undisturbed(move, leaver));
     // Pauses overrun while hosts fail, which says nothing of what a guest can do afterwards.
     if (move.blame() == proto::MoveRecord::FAULT) {
-      for (auto& [name, other] : leavers_) other.overruns = 0;
+      for (auto& [name, other] : leavers_) other.forgive_overruns();
     }
     stale_plan_ = true;
   }
+}
+
+// A slow store excuses only the attempt that it slowed: some are slow every now and then for ever.
+bool Drain::is_undisturbed(const proto::MoveRecord& move, const Leaver& leaver) const {
+  const auto is_calm = [&](const std::string& host) {
+    const std::string& rack = cluster_.records.rack_of(host);
+    return cluster_.racks.live(host) && cluster_.racks.reachable(rack) &&
+           cluster_.racks.last_upset(rack) < leaver.failed && !is_busy(rack);
+  };
+  return cluster_.tenure.last_slow_store() < leaver.not_before && is_calm(move.source()) &&
+         is_calm(move.destination());
+}
+
+// With the moves of any drain.
+bool Drain::is_busy(const std::string& rack) const {
+  const Records& records = cluster_.records;
+  return std::ranges::any_of(records.moving(), [&](const std::string& name) {
+    const proto::GuestRecord& guest = *records.ledger.guests.find(name);
+    return records.rack_of(guest.owner()) == rack ||
+           records.rack_of(guest.move().destination()) == rack;
+  });
 }
 
 void Drain::set_stage(Leaver& leaver, Leaver::Stage stage) {

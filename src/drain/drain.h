@@ -32,9 +32,6 @@ class Drain : public std::enable_shared_from_this<Drain> {
   struct Source {
     std::list<Leaver*> queue;  // those ordered or waiting with a destination, in order
     size_t guests = 0;
-    // If only some of its hosts are drained: the moves into it that were open when it learned of
-    // their cordons, and so may have synced an image there. Nothing, until it has learned.
-    std::optional<std::set<uint64_t>> early_moves;
     // As of the last step.
     std::vector<const Leaver*> ordered;
     size_t moving = 0;
@@ -45,6 +42,8 @@ class Drain : public std::enable_shared_from_this<Drain> {
   const std::string& id() const { return record_.gang().id(); }
   void note_guest(const std::string& name);
   void note_move(const proto::MoveRecord& move);
+  bool is_undisturbed(const proto::MoveRecord& move, const Leaver& leaver) const;
+  bool is_busy(const std::string& rack) const;
   void set_stage(Leaver& leaver, Leaver::Stage stage);
   void withdraw(Leaver& leaver);
   void touch(const std::string& rack);
@@ -58,12 +57,11 @@ class Drain : public std::enable_shared_from_this<Drain> {
   void give_orders();
   void take_stock(const std::string& rack, Source& source);
   void give_orders(Source& source, size_t most);
+  void consider_trial();
   bool is_due(const Leaver& leaver) const;
   bool is_possible(const Leaver& leaver) const;
   void order(Leaver& leaver);
 
-  void note_known_cordons();
-  bool may_mirror_image(const std::string& rack) const;
   std::string obstacle() const;
   void consider_closing();
   bool has_all_accounts() const;  // that may still be expected
@@ -86,6 +84,7 @@ class Drain : public std::enable_shared_from_this<Drain> {
   std::map<std::string, api::Uplink> touched_;  // the racks it uses, with their counters at first
   Names entered_;                               // those of them that a move was opened into
   Time last_decision_;
+  const Leaver* last_tried_ = nullptr;  // alone
 
   Survey survey_;
   bool surveying_ = false;

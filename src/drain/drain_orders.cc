@@ -13,9 +13,6 @@ constexpr size_t kMostOrders = 24;
 constexpr size_t kGuestsPerOrder = 6;
 constexpr uint64_t kThinCap = 20'000'000;
 
-// Orders of the previous coordinator may be opening into any permitted rack for this long.
-constexpr Duration kInheritedOrders = 2s;
-
 constexpr size_t kFewestPerDestination = 6;  // moves, where destinations are the bottleneck
 
 // Afterwards the move is open, is decided, or can never be opened.
@@ -52,6 +49,10 @@ void Drain::give_orders() {
     if (source.bytes_left > 0)
       sending += cluster_.records.cap_within(rack, record_.cap_bits_per_second());
   }
+  if (last_tried_ != nullptr && last_tried_->on_trial &&
+      (last_tried_->stage == Leaver::kOrdered || last_tried_->stage == Leaver::kMoving)) {
+    return;
+  }
   const size_t destinations = destination_caps_.size();
   const bool funnel =
       destinations > 0 && sending > std::reduce(destination_caps_.begin(), destination_caps_.end());
@@ -66,6 +67,24 @@ void Drain::give_orders() {
       most = std::min(most, share - std::min(share, source.moving));
     }
     give_orders(source, most);
+  }
+  if (in_stage_[Leaver::kOrdered] == 0 && moving_.empty() && withdrawing_ == 0) consider_trial();
+}
+
+void Drain::consider_trial() {
+  for (auto& [rack, source] : sources_) {
+    for (Leaver* leaver : source.queue) {
+      if (!leaver->is_suspect() || !is_due(*leaver)) continue;
+      if (is_busy(rack) || is_busy(cluster_.records.rack_of(leaver->destination))) continue;
+      if (!cluster_.fits(leaver->definition, leaver->destination)) {
+        stale_plan_ = true;
+        continue;
+      }
+      order(*leaver);
+      source.ordered.push_back(leaver);
+      last_tried_ = leaver;
+      return;
+    }
   }
 }
 
@@ -103,7 +122,8 @@ void Drain::give_orders(Source& source, size_t most) {
   const auto add_orders = [&](size_t up_to, bool despite_heavy) {
     for (Leaver* leaver : source.queue) {
       if (source.ordered.size() >= up_to) break;
-      if ((leaver->heavy && source.has_heavy && !despite_heavy) || !is_due(*leaver)) continue;
+      if (leaver->is_suspect() || (leaver->heavy && source.has_heavy && !despite_heavy)) continue;
+      if (!is_due(*leaver)) continue;
       if (!cluster_.fits(leaver->definition, leaver->destination)) {
         crowded_out = true;
         continue;
@@ -142,6 +162,8 @@ void Drain::order(Leaver& leaver) {
   leaver.order.set_destination(destination.name());
   leaver.order.set_destination_rack(destination.rack());
   leaver.order.set_destination_address(destination.address());
+  leaver.order.set_term(cluster_.tenure.term());
+  leaver.on_trial = leaver.is_suspect();
   set_stage(leaver, Leaver::kOrdered);
   leaver.booking = cluster_.book(destination.name(), leaver.definition, Cluster::Purpose::kMove);
 }
@@ -164,18 +186,11 @@ void Drain::withdraw(Leaver& leaver) {
 }
 
 void Drain::add_wishes(std::map<std::string, Wishes>& wishes) const {
-  const auto limit = [&](const std::string& rack) -> Wishes& {
+  for (const auto& [rack, counters] : touched_) {
     Wishes& wish = wishes[rack];
     const uint64_t cap = record_.cap_bits_per_second();
     wish.cap = wish.cap == 0 ? cap : std::min(wish.cap, cap);
-    return wish;
-  };
-  for (const auto& [rack, counters] : touched_) limit(rack).gangs.push_back(record_.gang());
-  if (record_.coordinator_term() != cluster_.tenure.term() && now() < began_ + kInheritedOrders) {
-    for (const auto& [rack, hosts] : cluster_.records.racks()) {
-      if (touched_.contains(rack) || (!record_.to().empty() && !has(record_.to(), rack))) continue;
-      limit(rack).gangs.push_back(record_.gang());
-    }
+    wish.gangs.push_back(record_.gang());
   }
   // Drains that leave the same rack take turns in its list.
   for (const auto& [rack, source] : sources_) {

@@ -83,34 +83,10 @@ api::Straggler Drain::describe(const Leaver& leaver) const {
     straggler.set_reason("it is not running");
   } else if (!leaver.no_place.empty()) {
     straggler.set_reason(leaver.no_place);
+  } else if (leaver.is_suspect()) {
+    straggler.set_reason("it will be tried alone, after a rest: " + leaver.last_failure);
   }
   return straggler;
-}
-
-void Drain::note_known_cordons() {
-  for (auto& [rack, source] : sources_) {
-    if (source.early_moves || has(record_.places(), rack)) continue;
-    const bool known = std::ranges::all_of(record_.places(), [&](const std::string& place) {
-      return cluster_.records.rack_of(place) != rack ||
-             cluster_.racks.knows_cordoned(rack).contains(place);
-    });
-    if (!known) continue;
-    source.early_moves.emplace();
-    for (const auto& guest : cluster_.records.moving()) {
-      source.early_moves->insert(cluster_.ledger.guests.find(guest)->move().id());
-    }
-  }
-}
-
-// Whether a move to another host of the rack may yet commit with a drained host as its mirror.
-bool Drain::may_mirror_image(const std::string& rack) const {
-  if (has(record_.places(), rack)) return false;
-  const auto& early = value_at(sources_, rack).early_moves;
-  if (!early) return cluster_.records.open_drains().size() > 1;
-  return std::ranges::any_of(cluster_.records.moving(), [&](const std::string& guest) {
-    const proto::OpenedMove& move = cluster_.ledger.guests.find(guest)->move();
-    return early->contains(move.id()) && cluster_.records.rack_of(move.destination()) == rack;
-  });
 }
 
 // What stands between the drain and its end, or nothing.
@@ -133,10 +109,6 @@ std::string Drain::obstacle() const {
       return fmt::format("the image of {} to be copied away from {}", *guests.begin(), host);
     }
     if (cluster_.may_receive_guest(host)) return "guests that were bound for " + host;
-  }
-  for (const auto& [rack, source] : sources_) {
-    if (may_mirror_image(rack))
-      return "moves into " + rack + " that may be mirrored on a drained host";
   }
   return "";
 }

@@ -7,12 +7,13 @@ constexpr uint32_t kMostOverruns = 5;
 constexpr uint32_t kMostAttempts = 50;
 constexpr Duration kFirstBackoff = 50ms;
 constexpr Duration kLongestBackoff = 4s;
+constexpr std::array<Duration, 3> kRestBeforeTrial = {2s, 8s, 30s};
 constexpr Duration kAvoidance = 10s;
 constexpr Duration kHope = 2min;  // for a host that is away, or a disk that is full
 
 }  // namespace
 
-void Leaver::note_abort(const proto::MoveRecord& move) {
+void Leaver::note_abort(const proto::MoveRecord& move, bool undisturbed) {
   const bool same_host = std::exchange(tried, move.destination()) == move.destination();
   if (move.blame() == proto::MoveRecord::CANCELLED) return;
   last_failure = move.reason();
@@ -24,6 +25,21 @@ void Leaver::note_abort(const proto::MoveRecord& move) {
     avoid_until[move.destination()] = now() + kAvoidance;
     if (stage == kWaiting) destination.clear();
   }
+  failed = now();
+  if (on_trial && move.id() == order.id()) {
+    ++trials;
+    const bool telling = move.blame() == proto::MoveRecord::PAUSE || attempts > kMostAttempts;
+    strikes = undisturbed && telling ? strikes + 1 : 0;
+  }
+  if (is_suspect()) {
+    not_before = now() + kRestBeforeTrial[std::min<size_t>(trials, kRestBeforeTrial.size() - 1)];
+  }
+}
+
+void Leaver::forgive_overruns() {
+  if (attempts >= kMostAttempts) return;
+  overruns = trials = strikes = 0;
+  not_before = std::min(not_before, now() + kLongestBackoff);
 }
 
 void Leaver::note_no_place(const std::string& reason, bool may_fit_later) {
@@ -43,18 +59,21 @@ Names Leaver::hosts_to_avoid() const {
   return hosts;
 }
 
-bool Leaver::given_up() const { return overruns >= kMostOverruns || attempts >= kMostAttempts; }
+bool Leaver::is_suspect() const { return overruns >= kMostOverruns || attempts >= kMostAttempts; }
+
+bool Leaver::given_up() const { return strikes >= kRestBeforeTrial.size(); }
 
 std::string Leaver::refusal() const {
   if (stage == kDown && !stranded.empty()) return "it is stranded: " + stranded;
   if (stage != kWaiting) return "";
-  if (overruns >= kMostOverruns) {
-    return fmt::format("{} attempts would have overrun the pause; try a longer --max-pause ({})",
-                       overruns, last_failure);
+  if (!given_up()) return now() >= hope_until ? no_place : "";
+  if (overruns < kMostOverruns) {
+    return fmt::format("{} attempts failed, the last {} alone ({})", attempts, strikes,
+                       last_failure);
   }
-  if (attempts >= kMostAttempts)
-    return fmt::format("{} attempts failed ({})", attempts, last_failure);
-  return now() >= hope_until ? no_place : "";
+  return fmt::format(
+      "{} attempts would have overrun the pause, the last {} alone; try a longer --max-pause ({})",
+      overruns, strikes, last_failure);
 }
 
 }  // namespace gangway::drain

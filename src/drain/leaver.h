@@ -5,6 +5,11 @@
 namespace gangway::drain {
 
 // One guest's way through a drain.
+//
+// Failed attempts do not show that a guest cannot be moved: other moves, a fault or a passing
+// overload may be to blame. So a guest that keeps failing is only *suspect*. It waits for the
+// others, and is then given *trials*: alone, after ever longer rests. It is refused when it has
+// failed three in a row, with no sign of trouble during them or between them.
 struct Leaver {
   enum Stage {
     kGone,     // moved, restarted elsewhere, or deleted
@@ -29,6 +34,7 @@ struct Leaver {
   // While it is ordered.
   proto::MoveOrder order;
   Cluster::Booking booking;
+  bool on_trial = false;  // that order is one
 
   // From its aborted attempts.
   uint32_t attempts = 0;
@@ -37,13 +43,19 @@ struct Leaver {
   std::string tried;  // the last destination
   std::map<std::string, Time> avoid_until;
   Time not_before;
+  Time failed;           // when the last one did
+  uint32_t trials = 0;   // since it became suspect
+  uint32_t strikes = 0;  // the last so many of those had no excuse
 
   std::string stranded;  // why, if it is
 
-  void note_abort(const proto::MoveRecord& move);
+  // `undisturbed`: nothing but the guest is known to have been in the way since it last failed.
+  void note_abort(const proto::MoveRecord& move, bool undisturbed);
+  void forgive_overruns();
   void note_no_place(const std::string& reason, bool may_fit_later);
   double bytes_left() const { return stage == kMoving ? core_bytes / 2 : core_bytes; }
   Names hosts_to_avoid() const;
+  bool is_suspect() const;
   bool given_up() const;        // whatever a plan might say
   std::string refusal() const;  // why the drain would leave it behind if it ended now, or empty
 };

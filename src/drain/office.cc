@@ -41,6 +41,7 @@ void Office::step(Changes changes) {
   fencing.step(changes);
   step_drains(changes);
   direct_racks();
+  tell_of_silence();
 
   const auto affected = affected_guests(changes);
   recovery.step(changes, affected);
@@ -98,7 +99,7 @@ void Office::step_drains(const Changes& changes) {
 void Office::direct_racks() {
   std::map<std::string, Wishes> wishes;
   for (const auto& [id, drain] : drains_) drain->add_wishes(wishes);
-  for (const auto& [place, stored] : cluster.records.places.all()) {
+  for (const auto& [place, stored] : cluster.ledger.places.all()) {
     const std::string& rack = cluster.records.rack_of(place);
     if (stored.record.cordoned() && !rack.empty()) wishes[rack].cordoned.insert(place);
   }
@@ -109,6 +110,25 @@ void Office::direct_racks() {
         cluster.records.cap_within(rack, wish.cap > 0 ? wish.cap : cluster.settings.default_cap);
     cluster.racks.wish(rack, std::move(wish));
   }
+}
+
+// For the other control hosts: see understudy.h.
+void Office::tell_of_silence() {
+  const Names racks = cluster.racks.silent();
+  const auto& [told, revision] = value_at(cluster.records.silences.all(), kSilentRacks);
+  const bool is_ours = told.term() == cluster.tenure.term();
+  if (telling_ || (is_ours ? std::ranges::equal(racks, told.racks()) : racks.empty())) return;
+  proto::SilenceRecord silence;
+  silence.set_term(cluster.tenure.term());
+  silence.mutable_racks()->Add(racks.begin(), racks.end());
+  store::Transaction transaction;
+  cluster.records.silences.put(transaction, kSilentRacks, revision, silence);
+  telling_ = true;
+  cluster.tenure.start("telling of silent racks", [this, transaction]() -> Task<> {
+    const auto tell = [&]() -> Task<> { co_await cluster.tenure.write(transaction); };
+    co_await attempt(tell());  // the next step sees whether it must be told again
+    telling_ = false;
+  });
 }
 
 Rivals Office::rivals_of(const std::string& drain) const {

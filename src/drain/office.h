@@ -33,10 +33,12 @@ class Office {
   void step(Changes changes);
   void step_drains(const Changes& changes);
   void direct_racks();
+  void tell_of_silence();
   std::vector<const std::string*> affected_guests(const Changes& changes);
 
   std::map<std::string, std::shared_ptr<Drain>> drains_;  // the open ones
   std::deque<std::string> unexamined_;                    // hosts that have changed
+  bool telling_ = false;
   bool tidying_ = false;
   Time next_tidying_;
 };

@@ -158,7 +158,6 @@ void Racks::absorb(const std::string& rack, const proto::Direct& sent,
     tenure_.wake();
   }
   link.gangs = std::move(gangs);
-  link.cordoned = {sent.cordoned().begin(), sent.cordoned().end()};
   link.cap = sent.cap_bits_per_second();
   link.reachable = true;
   if (!std::exchange(link.tried, true)) last_first_answer_ = now();
@@ -237,6 +236,14 @@ Task<> Racks::refresh(std::string rack) {
   link.news = true;
   link.stirred.notify();
   while (link.asked < called && now() < called + 2 * kIdleBeat) co_await sleep(5ms);
+}
+
+Names Racks::silent() const {
+  Names racks;
+  for (const auto& [rack, link] : links_) {
+    if (link.given_up && link.lead != 0) racks.insert(rack);
+  }
+  return racks;
 }
 
 bool Racks::expects(const std::string& rack, const std::string& gang, uint64_t cap) const {

@@ -53,9 +53,9 @@ class Racks {
   bool roll_called() const { return roll_called_; }  // all that will answer promptly have
 
   bool reachable(const std::string& rack) const { return link(rack).reachable; }
+  Names silent() const;  // the racks that have a lead, and have been given up on
   // Whether the present lead has acknowledged the gang, and a cap no higher than this one.
   bool expects(const std::string& rack, const std::string& gang, uint64_t cap) const;
-  const Names& knows_cordoned(const std::string& rack) const { return link(rack).cordoned; }
   bool started(const std::string& rack, uint64_t move) const;
   Time last_upset(const std::string& rack) const {
     return link(rack).upset;
@@ -94,8 +94,7 @@ class Racks {
     bool news = false;  // in either of those
     Signal stirred;
 
-    Names gangs;  // these three as last acknowledged
-    Names cordoned;
+    Names gangs;  // these two as last acknowledged
     uint64_t cap = 0;
     absl::flat_hash_set<uint64_t> started;
     std::vector<proto::HostHealth> heard_hosts;

@@ -70,7 +70,7 @@ void Records::observe_others() {
     return [this, flag](auto&&...) { note([&](Changes& changes) { changes.*flag = true; }); };
   };
   ledger.leads.observe(sets(&Changes::leads));
-  places.observe(sets(&Changes::places));
+  ledger.places.observe(sets(&Changes::places));
   groups.observe(sets(&Changes::places));
 }
 
@@ -92,6 +92,22 @@ void Records::count(const std::string& name, const proto::GuestRecord& guest, in
     moving_.insert(name);
   } else {
     moving_.erase(name);
+  }
+}
+
+void Records::stage(store::Transaction& to, const std::string& guest, store::Revision revision,
+                    const ledger::Effect& effect) const {
+  ledger.stage(to, guest, revision, effect);
+  if (!effect.guest) return;
+  for (const std::string& host : ledger::parties(*effect.guest)) {
+    if (ledger.guests_of(host).contains(guest)) continue;
+    // A drain writes to its places as it starts, and expects its own record as it ends.
+    for (const std::string& place : {host, rack_of(host)}) {
+      ledger.places.expect(to, place, ledger.places.revision(place));
+    }
+    if (const proto::DrainRecord* drain = drain_of(host)) {
+      ledger.drains.put(to, drain->gang().id(), ledger.drains.revision(drain->gang().id()), *drain);
+    }
   }
 }
 
@@ -147,7 +163,7 @@ const proto::DrainRecord* Records::drain_of(std::string_view host) const {
 }
 
 const proto::PlaceRecord& Records::place(std::string_view name) const {
-  return value_at(places.all(), name).record;
+  return value_at(ledger.places.all(), name).record;
 }
 
 bool Records::cordoned(std::string_view host) const {

@@ -11,6 +11,8 @@ namespace gangway::drain {
 
 using Names = std::set<std::string>;
 
+constexpr std::string_view kSilentRacks = "racks";
+
 // What to look at again.
 struct Changes {
   Names guests;
@@ -29,9 +31,14 @@ class Records {
   explicit Records(ledger::Ledger& ledger);  // before the replica starts
 
   ledger::Ledger& ledger;
-  ledger::Table<proto::PlaceRecord> places{ledger.replica, "places"};
+  ledger::Table<proto::SilenceRecord> silences{ledger.replica, "silences"};  // only kSilentRacks
   ledger::Table<proto::GroupRecord> groups{ledger.replica, "groups"};
   ledger::Table<proto::EventRecord> events{ledger.replica, "events"};  // by event_name()
+
+  // As Ledger::stage(), and safe however late the transaction arrives: it cannot give work to a
+  // host that a drain has since found empty. Takes up to three more keys for each such host.
+  void stage(store::Transaction& to, const std::string& guest, store::Revision revision,
+             const ledger::Effect& effect) const;
 
   struct Load {
     uint32_t guests = 0;

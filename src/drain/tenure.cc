@@ -46,7 +46,7 @@ Task<bool> Tenure::write(std::string guest, store::Revision revision, ledger::Ef
                          std::optional<Event> event) {
   if (effect.empty()) co_return false;
   store::Transaction transaction;
-  records_.ledger.stage(transaction, guest, revision, effect);
+  records_.stage(transaction, guest, revision, effect);
   co_return co_await write(std::move(transaction), std::move(event));
 }
 

@@ -18,6 +18,8 @@ class Tenure {
   int64_t term() const { return static_cast<int64_t>(term_); }
   bool over() const { return election_.term() != term_; }
 
+  Time last_slow_store() const { return election_.last_stumble(); }
+
   // As Ledger::write(), but the end of the term is Error::kUnknown: ask the next coordinator. The
   // event is logged if and only if the transaction succeeds.
   Task<bool> write(store::Transaction transaction, std::optional<Event> event = {});

@@ -26,6 +26,10 @@ std::optional<Term> Election::term() const {
   return Term{ledger_.offices.revision(Ledger::kCoordinator)};
 }
 
+Time Election::last_stumble() const {
+  return beating_since_ && now() > *beating_since_ + kPulse ? now() : last_stumble_;
+}
+
 Task<Term> Election::win() {
   co_await ledger_.replica.changed().until([&] { return term().has_value(); });
   co_return *term();
@@ -35,7 +39,10 @@ Task<> Election::take_part() {
   co_await ledger_.replica.changed().until([&] { return ledger_.replica.revision() > 0; });
   for (;;) {
     const std::optional<Term> ours = term();
+    if (ours) beating_since_ = now();
     const auto failure = co_await attempt(ours ? beat(*ours) : stand());
+    last_stumble_ = ours && failure ? now() : last_stumble();
+    beating_since_.reset();
     if (failure) spdlog::warn("electing a coordinator: {}", failure->what());
     if (ours && !term()) spdlog::warn("{} is the coordinator now", coordinator()->name());
     if (ours || failure) co_await sleep(kPulse);
@@ -53,8 +60,8 @@ Task<> Election::stand() {
   const Table<proto::CoordinatorRecord>& offices = ledger_.offices;
   const Revision pulse = offices.revision(kPulseName);
   store::Transaction transaction;
-  offices.put(transaction, Ledger::kCoordinator, offices.revision(Ledger::kCoordinator), self_);
-  offices.put(transaction, kPulseName, pulse, {});
+  offices.expect(transaction, kPulseName, pulse);
+  const Term term{offices.revision(Ledger::kCoordinator)};
 
   // An earlier process of this very host is dead, for this one listens on its port.
   if (coordinator() != nullptr && coordinator()->name() != self_.name()) {
@@ -69,9 +76,17 @@ Task<> Election::stand() {
       co_return;
     }
   }
-  const store::Outcome outcome = co_await ledger_.etcd.transact(std::move(transaction));
+  co_await take_over(term, std::move(transaction));
+}
+
+Task<> Election::take_over(Term term, store::Transaction grounds) {
+  ledger_.offices.put(grounds, Ledger::kCoordinator, static_cast<Revision>(term), self_);
+  grounds.writes[ledger_.offices.key(kPulseName)] = "";
+  const store::Outcome outcome = co_await ledger_.etcd.transact(std::move(grounds));
   co_await ledger_.replica.reach(outcome.revision);
-  if (term()) spdlog::info("elected coordinator, term {}", static_cast<Revision>(*term()));
+  if (const auto won = this->term()) {
+    spdlog::info("elected coordinator, term {}", static_cast<Revision>(*won));
+  }
 }
 
 }  // namespace gangway::ledger

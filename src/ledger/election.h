@@ -23,6 +23,12 @@ class Election {
   // Whoever is, as far as this host knows; null if nobody. Lasts until the next co_await.
   const proto::CoordinatorRecord* coordinator() const;
 
+  // One try to end `term` although its pulse beats, if what `grounds` expects still holds.
+  Task<> take_over(Term term, store::Transaction grounds);
+
+  // When the store was last slow to take this host's pulse, or did not.
+  Time last_stumble() const;
+
  private:
   Task<> take_part();
   Task<> beat(Term term);
@@ -30,6 +36,8 @@ class Election {
 
   Ledger& ledger_;
   proto::CoordinatorRecord self_;
+  std::optional<Time> beating_since_;
+  Time last_stumble_;
 };
 
 }  // namespace gangway::ledger

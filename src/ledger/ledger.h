@@ -35,6 +35,7 @@ class Ledger {
   Table<proto::HostRecord> hosts{replica, "hosts"};
   Table<proto::LeadRecord> leads{replica, "leads"};  // by rack
   Table<proto::DrainRecord> drains{replica, "drains"};
+  Table<proto::PlaceRecord> places{replica, "places"};
   Table<proto::CoordinatorRecord> offices{replica, "offices"};  // see Election
 
   // The guests whose records name a host in any way (see parties()).

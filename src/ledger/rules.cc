@@ -90,7 +90,7 @@ Effect open(const GuestRecord& guest, const ChangeGuest::OpenMove& open, const C
   if (guest.instance() != open.instance()) return {};
   require_caller(guest.owner(), guest, in);
   if (guest.state() != GuestRecord::RUNNING || guest.has_move()) return {};
-  if (in.move_decided || !in.drain_running) return {};
+  if (in.move_decided || !in.drain_running || open.term() != in.term) return {};
   Effect effect{.guest = guest};
   proto::OpenedMove& move = *effect.guest->mutable_move();
   move.set_id(open.id());
@@ -108,10 +108,15 @@ Effect commit(const GuestRecord& guest, const ChangeGuest::CommitMove& commit,
     return abort_move(guest, commit.id(), MoveRecord::FAULT,
                       in.caller + " rebooted before its commit arrived", in.unix_ms);
   }
+  if (!in.cordoned.empty()) {
+    return abort_move(guest, commit.id(), MoveRecord::CANCELLED, in.cordoned + " was cordoned",
+                      in.unix_ms);
+  }
   Effect effect = close_move(guest, MoveRecord::COMMITTED, in.unix_ms);
   hand_over(*effect.guest, in.caller, commit.boot_id(), commit.id());
   *effect.guest->mutable_image() = commit.image();
   effect.guest->mutable_image()->set_memory_bytes(guest.definition().memory_bytes());
+  effect.guest->mutable_image()->set_rack(in.caller_rack);
   return effect;
 }
 

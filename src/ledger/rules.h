@@ -32,6 +32,9 @@ struct Circumstances {
   std::string caller_boot_id;  // by its HostRecord
   bool move_decided = false;   // the change's move id has a MoveRecord
   bool drain_running = false;  // the drain that an OpenMove names
+  int64_t term = 0;            // the present coordinator's
+  std::string cordoned;        // a place that a CommitMove would make use of, if there is one
+  std::string caller_rack;     // by its certificate
   int64_t unix_ms = 0;
 };
 

@@ -7,23 +7,47 @@ namespace gangway::ledger {
 namespace {
 
 constexpr size_t kLargestRecord = 4 * kKiB;
+constexpr int kMostKeepers = 16;  // of one image; each is a key in the commit's transaction
 
 void check_size(const google::protobuf::MessageLite& request) {
   if (request.ByteSizeLong() <= kLargestRecord) return;
   throw Error(Error::kInvalid, "a record may take at most {} bytes", kLargestRecord);
 }
 
+// A rack hears of a cordon late, or from a coordinator that has been replaced. The ledger is where
+// nothing can slip in after a drain has found its places empty.
+std::string cordoned_place(Attempt& attempt, const Ledger& ledger, const proto::Image& image,
+                           const net::Identity& caller) {
+  if (image.hosts_size() + image.wanted_size() > kMostKeepers) {
+    throw Error(Error::kInvalid, "an image may be on at most {} hosts", kMostKeepers);
+  }
+  std::set<std::string> places{caller.name, caller.rack};
+  places.insert(image.hosts().begin(), image.hosts().end());
+  places.insert(image.wanted().begin(), image.wanted().end());
+  std::string cordoned;
+  for (const std::string& place : places) {
+    check_name("a host", place);
+    if (attempt.read(ledger.places, place).record.cordoned()) cordoned = place;
+  }
+  return cordoned;
+}
+
 // Reads no more than this kind of change depends on, so that nothing else can make it fail.
 Circumstances read_circumstances(Attempt& attempt, const Ledger& ledger,
                                  const proto::ChangeGuest& change, const net::Identity& caller) {
-  Circumstances circumstances{.caller = caller.name, .unix_ms = unix_ms()};
+  Circumstances circumstances{
+      .caller = caller.name, .caller_rack = caller.rack, .unix_ms = unix_ms()};
   if (change.has_commit() || change.has_copy()) {
     circumstances.caller_boot_id = attempt.read(ledger.hosts, caller.name).record.boot_id();
   }
   if (const uint64_t move = change.has_open() ? change.open().id() : change.abort().id()) {
     circumstances.move_decided = attempt.read(ledger.moves, move_name(move)).revision != 0;
   }
+  if (change.has_commit()) {
+    circumstances.cordoned = cordoned_place(attempt, ledger, change.commit().image(), caller);
+  }
   if (change.has_open()) {
+    circumstances.term = attempt.read(ledger.offices, Ledger::kCoordinator).revision;
     check_name("a drain", change.open().gang());
     const auto drain = attempt.read(ledger.drains, change.open().gang());
     // Or a hostile lead could use any drain to order its neighbours' guests to itself.
@@ -167,9 +191,11 @@ Task<proto::Lead> Service::contest(const proto::ContestLead& request, const net:
   check_size(request);
   Stored<proto::LeadRecord> lead;
   Revision written = 0;
+  proto::Lead reply;
   if (request.action() == proto::ContestLead::TAKE) {
     written = co_await Attempt::run(ledger_.etcd, [&](Attempt& attempt) {
       lead = attempt.read(ledger_.leads, caller.rack);
+      reply.set_coordinator_term(attempt.read(ledger_.offices, Ledger::kCoordinator).revision);
       if (lead.revision != request.term()) return;
       lead.record.set_host(caller.name);
       lead.record.set_address(request.address());
@@ -184,7 +210,6 @@ Task<proto::Lead> Service::contest(const proto::ContestLead& request, const net:
       lead = {*record, ledger_.leads.revision(rack)};
     }
   }
-  proto::Lead reply;
   if (written != 0 || lead.revision != 0) *reply.mutable_record() = lead.record;
   reply.set_term(std::max(written, lead.revision));
   co_return reply;

@@ -66,6 +66,7 @@ Task<Verdict> Sender::run() {
   open.mutable_open()->set_instance(copy_->instance());
   open.mutable_open()->set_gang(order_.gang());
   open.mutable_open()->set_destination(order_.destination());
+  open.mutable_open()->set_term(order_.term());
   const auto record = co_await clerk_.insist(open);
   if (!record || record->move().id() != order_.id()) {
     throw Error(Error::kConflict, "the ledger would not open the move");

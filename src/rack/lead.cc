@@ -29,11 +29,12 @@ bool same(const google::protobuf::MessageLite& a, const google::protobuf::Messag
 
 }  // namespace
 
-Lead::Lead(net::Network& network, ledger::Client& ledger, int64_t term, bool has_predecessor,
-           proto::RackView inherited)
-    : term_(term),
-      uplink_(std::make_shared<Uplink>(network, ledger, term, has_predecessor)),
-      view_(std::move(inherited)) {
+Lead::Lead(net::Network& network, ledger::Client& ledger, const proto::Lead& office,
+           bool has_predecessor, proto::RackView inherited)
+    : term_(office.term()),
+      uplink_(std::make_shared<Uplink>(network, ledger, term_, has_predecessor)),
+      view_(std::move(inherited)),
+      coordinator_term_(office.coordinator_term()) {
   view_.clear_cap_bits_per_second();
   view_.clear_gangs();
 }
@@ -55,6 +56,10 @@ void Lead::route(net::Router& router, std::function<Task<std::shared_ptr<Lead>>(
                            [=](auto& request, Call& call) -> Task<proto::RackReport> {
                              co_return (co_await current())->direct(request, *call.connection);
                            });
+  router.on<proto::Hail>(Allow::kControl, [=](auto&, Call&) -> Task<proto::Done> {
+    co_await current();
+    co_return proto::Done();
+  });
   router.on<proto::Survey>(Allow::kControl, [=](auto& request, Call&) -> Task<proto::SurveyReply> {
     const auto lead = co_await current();
     co_return co_await lead->survey(request);

@@ -10,8 +10,8 @@ namespace gangway::rack {
 class Lead : public std::enable_shared_from_this<Lead> {
  public:
   // `inherited` is the last view that this host saw, whose hosts are given time to join.
-  Lead(net::Network& network, ledger::Client& ledger, int64_t term, bool has_predecessor,
-       proto::RackView inherited);
+  Lead(net::Network& network, ledger::Client& ledger, const proto::Lead& office,
+       bool has_predecessor, proto::RackView inherited);
 
   // Routes a lead's calls to whichever `current` returns. It throws if this host is not the lead.
   static void route(net::Router& router, std::function<Task<std::shared_ptr<Lead>>()> current);
@@ -47,7 +47,7 @@ class Lead : public std::enable_shared_from_this<Lead> {
   proto::RackView view_;
   Signal changed_;
 
-  int64_t coordinator_term_ = 0;
+  int64_t coordinator_term_;  // the latest that it knows of
   Admission admission_;
   Signal orders_changed_;
   Duration idle_{};

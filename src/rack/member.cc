@@ -116,7 +116,7 @@ Task<proto::Lead> Member::take_lead(int64_t term) {
   if (error) throw Error(*error);
   if (lead.record().host() == name() && (!own_lead_ || own_lead_->term() < lead.term())) {
     if (own_lead_) own_lead_->stop();
-    own_lead_ = std::make_shared<Lead>(network_, ledger_, lead.term(), term != 0, view_);
+    own_lead_ = std::make_shared<Lead>(network_, ledger_, lead, term != 0, view_);
     own_lead_->start();
   }
   co_return lead;

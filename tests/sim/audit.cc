@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "ledger/rules.h"
 #include "proto/vault.pb.h"
 #include "sim/outside/disk.h"
 #include "sim/outside/guests.h"
@@ -13,6 +14,10 @@ namespace {
 
 using proto::GuestRecord;
 using proto::MoveRecord;
+
+// By drain.
+auto& committed_at = *new std::map<std::string, std::vector<Time>>;
+auto& finished_at = *new std::map<std::string, Time>;
 
 template <typename Record>
 Record parse(const std::string& bytes) {
@@ -56,6 +61,26 @@ std::optional<GuestState> saved_image(const Machine& machine, const proto::Image
   }
 }
 
+auto& switched_off = *new std::set<std::string>;  // racks that have been called safe
+
+void check_placement(const GuestRecord& after) {
+  const std::string& name = after.definition().name();
+  for (const std::string& host : ledger::parties(after)) {
+    require(!switched_off.contains(machine_named(host).rack),
+            "promise 4: {} needs {}, which was called safe to switch off", name, host);
+  }
+  const auto groups = the_store().all<proto::GroupRecord>("groups");
+  const auto group = groups.find(after.definition().group());
+  if (group == groups.end()) return;
+  uint32_t moving = after.has_move();
+  for (const auto& [other_name, other] : the_store().all<GuestRecord>("guests")) {
+    if (other_name == name || other.definition().group() != group->first) continue;
+    moving += other.has_move();
+    require(other.owner() != after.owner(), "{} and {} share a host", name, other_name);
+  }
+  require(moving <= group->second.most_moving(), "{} guests of a group move at once", moving);
+}
+
 void check_guest(const GuestRecord& before, const GuestRecord& after) {
   const std::string& name = after.definition().name();
   Tenant& tenant = tenants().at(name);
@@ -89,6 +114,7 @@ void check_move(const std::string& before, const MoveRecord& after) {
     note("a move was aborted: " + MoveRecord::Blame_Name(after.blame()));
     if (after.reason().ends_with("before its commit arrived")) note("a commit outlived its boot");
   } else {
+    if (after.outcome() == MoveRecord::COMMITTED) committed_at[after.gang()].push_back(now());
     note("a move was " + MoveRecord::Outcome_Name(after.outcome()));
   }
 }
@@ -133,6 +159,15 @@ void audit_the_ledger() {
   the_store().observer = [](const std::string& key, const auto& before, const auto& after) {
     if (key.starts_with("/gangway/guests/")) {
       check_guest(parse<GuestRecord>(before), parse<GuestRecord>(after));
+      check_placement(parse<GuestRecord>(after));
+    } else if (key.starts_with("/gangway/drains/")) {
+      const auto drain = parse<proto::DrainRecord>(after);
+      if (drain.state() == proto::DrainRecord::FINISHED) {
+        finished_at.try_emplace(drain.gang().id(), now());
+      }
+      if (drain.result() == proto::DrainRecord::DRAINED) {
+        switched_off.insert(drain.places().begin(), drain.places().end());
+      }
     } else if (key.starts_with("/gangway/moves/")) {
       check_move(before, parse<MoveRecord>(after));
     } else if (key.starts_with("/gangway/leads/") && !before.empty()) {
@@ -169,6 +204,18 @@ void audit_drained(const api::Drain& drain) {
     require(std::ranges::none_of(record.image().hosts(), is_drained),
             "promise 4: a copy of the image of {} is in a drained rack", name);
   }
+}
+
+void audit_freshness(const api::Drain& answer, Time since) {
+  if (answer.state() == proto::DrainRecord::FINISHED) return;
+  const auto finished = finished_at.find(answer.id());
+  require(finished == finished_at.end() || finished->second >= since,
+          "a client is told that a drain is open, {} after it finished",
+          format_duration(finished == finished_at.end() ? 0s : now() - finished->second));
+  const auto committed =
+      std::ranges::count_if(committed_at[answer.id()], [&](Time time) { return time < since; });
+  require(answer.moves().committed() >= committed, "a client is told of {} commits, after {}",
+          answer.moves().committed(), committed);
 }
 
 void audit_resends(const api::Drain& drain, Time began, bool undisturbed) {

@@ -118,6 +118,21 @@ void restore_power(Machine& machine) {
   std::filesystem::remove(off_marker(machine));
 }
 
+void ask_all_who_think_they_lead(const Order& order) {
+  for (const Machine& machine : world().machines) {
+    const auto known = coordinators.find(machine.daemon);
+    if (known == coordinators.end() || machine.daemon->stopped) continue;
+    world().at(now(), machine.daemon, [order, &coordinator = *known->second] {
+      if (!coordinator.leading()) return;
+      if (&world().current->machine != coordinator_machine()) {
+        note("a coordinator was asked after it had been replaced");
+      }
+      spawn("a question",
+            [order, &coordinator]() -> Task<> { co_await attempt(order(coordinator)); });
+    });
+  }
+}
+
 Machine* coordinator_machine() {
   const auto offices = the_store().all<proto::CoordinatorRecord>("offices");
   const auto office = offices.find("coordinator");

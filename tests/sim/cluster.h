@@ -20,5 +20,7 @@ Machine* coordinator_machine();  // as the store has it; null if there is none
 // one has carried it out, and then sets the flag.
 using Order = std::function<Task<>(drain::Coordinator&)>;
 std::shared_ptr<const bool> give_order(Order order);
+// Once, and whether or not they are right.
+void ask_all_who_think_they_lead(const Order& order);
 
 }  // namespace gangway::sim

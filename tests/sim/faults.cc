@@ -176,6 +176,15 @@ void Faults::cut_off(Machine& target, Duration length) {
   }
 }
 
+void Faults::strand_the_coordinator() {
+  Machine& machine = *coordinator_machine();
+  machine.lost_racks = {"r1"};
+  if (world().one_in(2)) machine.lost_racks = {"r1", "r2", "r3"};
+  spdlog::info("FAULT: {} loses its way to {} for good", machine.name,
+               fmt::join(machine.lost_racks, " "));
+  note("fault: a coordinator without racks");
+}
+
 void Faults::resume_drains() { steer_drains(api::SteerDrain::RESUME); }
 
 void Faults::blackout() {

@@ -15,6 +15,9 @@ class Faults {
   // Strikes no more, and returns once all has been undone.
   void end();
   void resume_drains();
+  // The present coordinator's machine loses its way to one rack or to all, but not to the store.
+  // This alone is never undone, since another control host can do its work.
+  void strand_the_coordinator();
   // The whole cluster loses power, and one disk comes back empty.
   void blackout();
 

@@ -21,6 +21,7 @@ namespace {
 // A thousand seeds that miss one of these have not tested what they are thought to.
 constexpr std::array kRarePaths = {
     "a copy of an image was made again",
+    "a coordinator was asked after it had been replaced",
     "a guest resumed at its source",
     "a guest was rebooted",
     "a guest was restored",
@@ -36,6 +37,7 @@ constexpr std::array kRarePaths = {
     "a replica was loaded again after a compaction",
     "a transaction took effect after its caller had gone",
     "an uplink was over 80% full",
+    "fault: a coordinator without racks",
     "pages were lost in flight",
     "the coordinator was replaced",
     "the sweep found a missed write",

@@ -37,6 +37,7 @@ void await_calm() {
 }
 
 void create_guests(bool large) {
+  const bool grouped = world().one_in(3);
   api::CreateVms request;
   for (uint64_t guest = 0, guests = 2 + world().below(7); guest < guests; ++guest) {
     const std::string name = fmt::format("g{}", guest);
@@ -50,8 +51,14 @@ void create_guests(bool large) {
     vm.mutable_definition()->set_tenant("tenant");
     vm.mutable_definition()->set_isolated(world().one_in(8));
     vm.mutable_definition()->mutable_emulated();
+    if (guest < 2 && grouped) vm.mutable_definition()->set_group("pair");
   }
   await(give_order([request](drain::Coordinator& coordinator) -> Task<> {
+          proto::GroupRecord group;
+          group.set_name("pair");
+          group.set_separate_hosts(true);
+          group.set_most_moving(1);
+          co_await coordinator.set_group(group, "sim");
           co_await coordinator.create_vms(request, "sim");
         }),
         "creating the guests");
@@ -72,6 +79,31 @@ Task<> drain_rack(drain::Coordinator& coordinator, api::DrainRequest request, ap
   }
 }
 
+// Another client, who does not know which control host to believe. Setting the cap that the drain
+// already has changes nothing, so the store need not be written to.
+void look_on(const std::shared_ptr<const api::Drain>& drain,
+             const std::shared_ptr<const bool>& done) {
+  if (*done) return;
+  world().after(world().between(0s, 1s), nullptr, [=] { look_on(drain, done); });
+  if (drain->id().empty()) return;
+  ask_all_who_think_they_lead([drain](drain::Coordinator& coordinator) -> Task<> {
+    const Time asked = now();
+    if (world().one_in(2)) {
+      api::WatchDrain watch;
+      watch.set_id(drain->id());
+      watch.set_wait_ms(world().below(2000));
+      const api::Drain answer = co_await coordinator.watch_drain(watch);
+      audit_freshness(answer, asked + watch.wait_ms() * 1ms);
+    } else {
+      api::SteerDrain steer;
+      steer.set_id(drain->id());
+      steer.set_action(api::SteerDrain::SET_CAP);
+      steer.set_cap_bits_per_second(drain->cap_bits_per_second());
+      audit_freshness(co_await coordinator.steer_drain(steer, "sim"), asked);
+    }
+  });
+}
+
 void drain(const std::string& rack, const std::string& to, uint64_t cap, Faults* faults) {
   api::DrainRequest request;
   request.add_places(rack);
@@ -83,6 +115,7 @@ void drain(const std::string& rack, const std::string& to, uint64_t cap, Faults*
   const auto drain = std::make_shared<api::Drain>();
   const auto done = give_order(
       [=](drain::Coordinator& coordinator) { return drain_rack(coordinator, request, *drain); });
+  look_on(drain, done);
   if (faults != nullptr) {
     faults->begin();
     world().run_until([&] { return *done; }, world().between(2s, 15s));
@@ -92,18 +125,6 @@ void drain(const std::string& rack, const std::string& to, uint64_t cap, Faults*
     faults->resume_drains();
   }
   world().run_until([&] { return *done; }, kLongestRecovery);
-  // Faults can make a guest overrun its pause so often that it is refused, with that reason. Asked
-  // again when they are over, the drain must finish.
-  const auto overran = [](auto& refusal) {
-    return refusal.reason().find("--max-pause") != std::string::npos;
-  };
-  if (*done && faults != nullptr && !drain->refusals().empty() &&
-      std::ranges::all_of(drain->refusals(), overran)) {
-    note("a guest was refused for its pauses, and moved later");
-    audit_resends(*drain, began, false);
-    await_calm();
-    return sim::drain(rack, to, cap, nullptr);
-  }
   require(*done && drain->result() == proto::DrainRecord::DRAINED, "no progress: {}",
           drain->ShortDebugString());
   audit_resends(*drain, began, faults == nullptr);
@@ -125,6 +146,7 @@ void run_story(uint64_t seed) {
 
   Faults faults(cap);
   const bool calm = world().one_in(8);
+  if (!calm && world().one_in(10)) faults.strand_the_coordinator();
   drain("r1", world().one_in(2) ? "r2" : "", cap, calm ? nullptr : &faults);
   if (world().one_in(3)) drain("r2", "", cap, calm ? nullptr : &faults);
   require(!calm || !world().seen.contains("a move was aborted: FAULT"),

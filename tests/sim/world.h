@@ -4,6 +4,7 @@
 #include <deque>
 #include <map>
 #include <random>
+#include <set>
 
 #include "base/async.h"
 #include "base/file.h"
@@ -19,16 +20,18 @@ struct Machine {
   bool powered = true;
   int boots = 0;
   bool disk_full = false;
-  bool disk_damaged = false;  // at some time it has lost or spoiled what it had synced
-  Time out_until;             // it was last off, or out of reach, until then
-  int side = 0;               // of a partition; 0 is with the store
-  bool mute = false;          // what it sends is lost
+  bool disk_damaged = false;         // at some time it has lost or spoiled what it had synced
+  Time out_until;                    // it was last off, or out of reach, until then
+  int side = 0;                      // of a partition; 0 is with the store
+  bool mute = false;                 // what it sends is lost
+  std::set<std::string> lost_racks;  // it has no route to these, though it has to all else
 
   std::string boot_id() const { return fmt::format("{}-boot-{}", name, boots); }
   Path data_dir() const { return Path(name) / "data"; }
   Path run_dir() const { return Path(name) / "run"; }
   Path arrivals_log() const { return Path(name) / "arrivals"; }
   bool reaches(const Machine& other) const {
+    if (lost_racks.contains(other.rack) || other.lost_racks.contains(rack)) return false;
     return powered && other.powered && (this == &other || (!mute && side == other.side));
   }
 };

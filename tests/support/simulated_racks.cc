@@ -226,6 +226,8 @@ Task<> SimulatedRacks::move(Rack& from, proto::MoveOrder order) {
   Rack& to = racks_.at(order.destination_rack());
   const auto is_ours = [&](const proto::Gang& gang) { return gang.id() == order.gang(); };
   unexpected_ += std::ranges::none_of(to.direct.gangs(), is_ours);
+  if (hold_orders) held_orders.push_back(order);
+  while (hold_orders) co_await sleep(kSlice);
   auto record = co_await change(order.source(), order.guest(), confirm());
   if (!record || record->owner() != order.source()) co_return;
   ChangeGuest request;
@@ -233,6 +235,7 @@ Task<> SimulatedRacks::move(Rack& from, proto::MoveOrder order) {
   request.mutable_open()->set_instance(record->instance());
   request.mutable_open()->set_gang(order.gang());
   request.mutable_open()->set_destination(order.destination());
+  request.mutable_open()->set_term(order.term());
   record = co_await change(order.source(), order.guest(), request);
   if (!record || record->move().id() != order.id()) co_return;
 

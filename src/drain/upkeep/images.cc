@@ -5,6 +5,8 @@ namespace {
 
 // After its lead has given a host up. A daemon that is only being restarted is back by then.
 constexpr Duration kGrace = 1s;
+// A host that has only just come back may not have checked its disk yet.
+constexpr Duration kSettling = 3s;
 constexpr Duration kLookAgain = 500ms;
 constexpr Duration kPokeAgain = 2s;
 constexpr Duration kReclaimEvery = 1s;
@@ -47,10 +49,31 @@ bool Images::can_keep(const proto::GuestRecord& guest, const std::string& host) 
   return !lost && !is_leaving(guest, host);
 }
 
+// Once a guest has been restored in another rack and all its copies have followed it, they stay.
+const std::string& Images::home_of(const proto::GuestRecord& guest) const {
+  const std::string& rack = cluster_.records.rack_of(guest.owner());
+  const auto is_there = [&](const auto& host) { return cluster_.records.rack_of(host) == rack; };
+  return std::ranges::all_of(guest.image().hosts(), is_there) ? rack : guest.image().rack();
+}
+
+bool Images::is_astray(const proto::GuestRecord& guest, const std::string& host) const {
+  return cluster_.records.rack_of(host) != home_of(guest);
+}
+
+bool Images::has_copy_astray(const proto::GuestRecord& guest) const {
+  return std::ranges::any_of(guest.image().hosts(),
+                             [&](const std::string& host) { return is_astray(guest, host); });
+}
+
+bool Images::is_settled(const std::string& host) const {
+  return now() >= cluster_.racks.health(host).since + kSettling;
+}
+
 bool Images::is_well(const proto::GuestRecord& guest) const {
   if (!guest.has_image() || guest.state() == proto::GuestRecord::DELETING) return true;
   const proto::Image& image = guest.image();
   return image.wanted().empty() && std::cmp_equal(image.hosts_size(), cluster_.settings.copies) &&
+         !has_copy_astray(guest) &&
          std::ranges::none_of(image.hosts(), [&](const std::string& host) {
            return cluster_.racks.away(host) || is_leaving(guest, host);
          });
@@ -67,11 +90,11 @@ std::optional<Duration> Images::look(const std::string& name) {
   Names before(image.hosts().begin(), image.hosts().end());
   before.insert(image.wanted().begin(), image.wanted().end());
   if (before != Names(keepers.begin(), keepers.end())) {
-    chores_.write(name, ledger::place_image(*guest, keepers));
+    chores_.write(name, ledger::place_image(*guest, keepers), report_straying(*guest, keepers));
     return {};
   }
   for (const auto& host : image.wanted()) cluster_.racks.poke(host, name);
-  return image.wanted().empty() ? kLookAgain : kPokeAgain;
+  return image.wanted().empty() && !has_copy_astray(*guest) ? kLookAgain : kPokeAgain;
 }
 
 // No copy is forgotten until enough others are whole and within reach.
@@ -83,10 +106,12 @@ std::vector<std::string> Images::choose_keepers(const proto::GuestRecord& guest)
     if (cluster_.racks.live(host) && !is_leaving(guest, host)) keepers.push_back(host);
   }
   if (keepers.size() >= copies) {
-    // A host that has only just come back may not have checked its disk yet.
-    std::ranges::stable_sort(keepers, {},
-                             [&](auto& host) { return cluster_.racks.health(host).since; });
+    std::ranges::stable_sort(keepers, {}, [&](auto& host) {
+      return std::pair(is_astray(guest, host) || !is_settled(host),
+                       cluster_.racks.health(host).since);
+    });
     keepers.resize(copies);
+    bring_home(guest, keepers);
     return keepers;
   }
   keepers.assign(image.hosts().begin(), image.hosts().end());
@@ -104,37 +129,79 @@ std::vector<std::string> Images::choose_keepers(const proto::GuestRecord& guest)
   return keepers;
 }
 
-// In a holder's rack, and next to it by name, so that images which share pages stay together.
-// A copy crosses the core only to get out of a rack that is being drained.
+// Adds a host at home for one copy that is astray, which is dropped once that host has the image.
+void Images::bring_home(const proto::GuestRecord& guest, std::vector<std::string>& keepers) const {
+  if (std::ranges::none_of(keepers, [&](auto& host) { return is_astray(guest, host); })) return;
+  const auto& wanted = guest.image().wanted();
+  const auto under_way = std::ranges::find_if(wanted, [&](const std::string& host) {
+    return !is_astray(guest, host) && can_keep(guest, host) &&
+           cluster_.has_disk_for(guest.definition(), host);
+  });
+  std::string host =
+      under_way != wanted.end() ? *under_way : choose_in(home_of(guest), guest, keepers);
+  if (!host.empty() && is_settled(host)) keepers.push_back(std::move(host));
+}
+
+// At home, or else where it need not cross the core. It leaves for another rack only to get off a
+// host that is being drained.
 std::string Images::choose_another(const proto::GuestRecord& guest,
                                    const std::vector<std::string>& keepers) const {
   const Records& records = cluster_.records;
-  const auto suits = [&](const std::string& host) {
-    return cluster_.racks.live(host) && !has(keepers, host) &&
-           cluster_.has_disk_for(guest.definition(), host) && !is_leaving(guest, host) &&
-           (!records.cordoned(host) ||
-            (records.cordoned(guest.owner()) && !records.may_be_switched_off(host)));
-  };
-  const auto next_to = [&](const std::string& neighbour) -> std::string {
-    const Names& hosts = records.hosts_in(records.rack_of(neighbour));
-    if (records.rack_of(guest.owner()) == records.rack_of(neighbour) && suits(guest.owner())) {
-      return guest.owner();
-    }
-    auto found = std::find_if(hosts.upper_bound(neighbour), hosts.end(), suits);
-    if (found == hosts.end()) found = std::ranges::find_if(hosts, suits);
-    return found == hosts.end() ? "" : *found;
-  };
+  std::vector<std::string> racks{home_of(guest)};
   bool must_leave = false;
   for (const auto& holder : guest.image().hosts()) {
     must_leave |= is_leaving(guest, holder);
-    if (!cluster_.racks.live(holder)) continue;
-    if (auto host = next_to(holder); !host.empty()) return host;
+    if (cluster_.racks.live(holder)) racks.push_back(records.rack_of(holder));
   }
-  if (!must_leave) return "";
-  if (auto host = next_to(guest.owner()); !host.empty()) return host;
-  const auto& all = cluster_.ledger.hosts.all();
-  const auto found = std::ranges::find_if(all, [&](const auto& host) { return suits(host.first); });
-  return found == all.end() ? "" : found->first;
+  if (must_leave) {
+    racks.push_back(records.rack_of(guest.owner()));
+    for (const auto& [rack, hosts] : records.racks()) racks.push_back(rack);
+  }
+  for (const std::string& rack : racks) {
+    if (auto host = choose_in(rack, guest, keepers); !host.empty()) return host;
+  }
+  return "";
+}
+
+// The owner, or else the next host by name after a holder, so that images which share pages stay
+// together.
+std::string Images::choose_in(const std::string& rack, const proto::GuestRecord& guest,
+                              const std::vector<std::string>& keepers) const {
+  const Records& records = cluster_.records;
+  const bool owner_is_there = records.rack_of(guest.owner()) == rack;
+  const auto suits = [&](const std::string& host) {
+    return cluster_.racks.live(host) && !has(keepers, host) &&
+           cluster_.has_disk_for(guest.definition(), host) && !is_leaving(guest, host) &&
+           (!records.cordoned(host) || (owner_is_there && records.cordoned(guest.owner()) &&
+                                        !records.may_be_switched_off(host)));
+  };
+  if (owner_is_there && suits(guest.owner())) return guest.owner();
+  const Names& hosts = records.hosts_in(rack);
+  const auto& holders = guest.image().hosts();
+  const auto holder = std::ranges::find_if(holders, [&](const std::string& host) {
+    return hosts.contains(host) && cluster_.racks.live(host);
+  });
+  auto found = std::find_if(hosts.upper_bound(holder != holders.end() ? *holder : guest.owner()),
+                            hosts.end(), suits);
+  if (found == hosts.end()) found = std::ranges::find_if(hosts, suits);
+  return found == hosts.end() ? "" : *found;
+}
+
+std::optional<Event> Images::report_straying(const proto::GuestRecord& guest,
+                                             const std::vector<std::string>& keepers) const {
+  const proto::Image& image = guest.image();
+  const auto stray = std::ranges::find_if(keepers, [&](const std::string& host) {
+    return is_astray(guest, host) && !has(image.hosts(), host) && !has(image.wanted(), host);
+  });
+  if (stray == keepers.end()) return {};
+  Event event{.kind = "astray",
+              .subject = guest.definition().name(),
+              .text = fmt::format("a copy of its image goes to {}, until {} has a host for it",
+                                  *stray, home_of(guest))};
+  for (const std::string& holder : image.hosts()) {
+    if (is_leaving(guest, holder)) event.drain = cluster_.records.drain_of(holder)->gang().id();
+  }
+  return event;
 }
 
 api::ImageHealth Images::health() const {
@@ -146,6 +213,7 @@ api::ImageHealth Images::health() const {
     const size_t live = std::ranges::count_if(
         guest->image().hosts(), [&](const std::string& host) { return cluster_.racks.live(host); });
     if (live < cluster_.settings.copies) health.set_short_of_copies(health.short_of_copies() + 1);
+    if (has_copy_astray(*guest)) health.set_astray(health.astray() + 1);
     if (live == 0) health.set_unreachable(health.unreachable() + 1);
   }
   return health;

@@ -49,21 +49,26 @@ TEST_F(DrainTest, LeavesNoImageBehindInADrainedHost) {
   });
 }
 
-TEST_F(DrainTest, AHostIsNotSafeWhileAnotherDrainMayMirrorOnIt) {
+TEST_F(DrainTest, AMoveThatChoseItsMirrorEarlierCannotCommitOntoASafeHost) {
   test([&]() -> Task<> {
-    api::Cordon cordon;
-    cordon.add_places("r2-h03");
-    cordon.set_cordoned(true);
-    co_await coordinator().cordon(cordon, "ada");
-    const api::Drain rack = co_await start_held(request("r1", "r2"));
+    api::CreateVms filler;  // so that r2-h01 is a mirror, but no destination
+    filler.add_vms()->set_host("r2-h01");
+    proto::GuestDefinition& definition = *filler.mutable_vms(0)->mutable_definition();
+    definition.set_name("filler");
+    definition.set_memory_bytes(kHost);
+    definition.mutable_emulated();
+    co_await coordinator().create_vms(filler, "ada");
+    const api::Drain rack = co_await start_held(request("r1-h01", "r2"));
     co_await eventually([&] { return racks_->moving() == 4; });
-    const api::Drain host = co_await start(request("r2-h03"));
-    co_await sleep(300ms);
-    EXPECT_THAT(coordinator().report(host.id()).drain().waiting_for(), HasSubstr("mirrored"));
+    api::VmNames names;
+    names.add_names("filler");
+    co_await coordinator().delete_vms(names, "ada");
+    EXPECT_TRUE((co_await drain("r2-h01")).safe_to_switch_off());
     racks_->hold_moves = false;
-    EXPECT_TRUE((co_await finish(host)).safe_to_switch_off());
-    co_await finish(rack);
-    EXPECT_TRUE(control_->ledger.guests_of("r2-h03").empty());
+    const api::Drain done = co_await finish(rack);
+    EXPECT_EQ(done.result(), DrainRecord::DRAINED);
+    EXPECT_GT(done.moves().aborted(), 0);
+    EXPECT_TRUE(control_->ledger.guests_of("r2-h01").empty());
   });
 }
 
@@ -120,7 +125,7 @@ TEST_F(DrainTest, MovesWhatFitsAndSaysWhyNotTheRest) {
   });
 }
 
-TEST_F(DrainTest, RetriesElsewhereAndGivesUpOnlyAfterFiveOverruns) {
+TEST_F(DrainTest, RetriesElsewhereAndGivesUpOnlyAfterThreeTrialsAlone) {
   test([&]() -> Task<> {
     racks_->objection = [](const proto::MoveOrder& order) -> std::optional<MoveRecord::Blame> {
       if (order.guest() == "r1-h01-g01") return MoveRecord::PAUSE;
@@ -129,7 +134,8 @@ TEST_F(DrainTest, RetriesElsewhereAndGivesUpOnlyAfterFiveOverruns) {
     };
     const api::Drain done = co_await drain("r1");
     EXPECT_EQ(done.moves().committed(), 11);
-    EXPECT_EQ(done.refusals(0).attempts(), 5);
+    EXPECT_GE(done.refusals(0).attempts(), 5 + 3);  // more if the store was slow meanwhile
+    EXPECT_THAT(done.refusals(0).reason(), HasSubstr("the last 3 alone"));
     EXPECT_THAT(done.refusals(0).reason(), HasSubstr("--max-pause"));
     EXPECT_GT(racks_->tallies(), 0);
   });
@@ -217,6 +223,59 @@ TEST_F(DrainTest, KeepsToAGroupsRules) {
         EXPECT_EQ(racks_->most_moving(), 1);
       },
       "replicas");
+}
+
+TEST_F(DrainTest, AnOrderLapsesWithItsCoordinator) {
+  test([&]() -> Task<> {
+    racks_->hold_orders = true;
+    const api::Drain started = co_await start(request("r1"));
+    co_await eventually([&] { return !racks_->held_orders.empty(); });
+    const std::vector<proto::MoveOrder> late = racks_->held_orders;
+    co_await depose();
+    EXPECT_TRUE((co_await drain(late[0].destination())).safe_to_switch_off());
+    racks_->hold_orders = false;
+    EXPECT_EQ((co_await finish(started)).moves().committed(), 12);
+    for (const auto& order : late) {
+      EXPECT_EQ(control_->ledger.moves.find(ledger::move_name(order.id())), nullptr);
+    }
+    EXPECT_TRUE(control_->ledger.guests_of(late[0].destination()).empty());
+  });
+}
+
+TEST_F(DrainTest, ARackThatHasNotHeardOfACordonCannotCommitOntoIt) {
+  test([&]() -> Task<> {
+    const api::Drain started = co_await start_held(request("r1", "r2"));
+    co_await eventually([&] { return racks_->moving() == 4; });
+    co_await cordon("r2-h03");  // the open moves have chosen their mirrors
+    racks_->hold_moves = false;
+    EXPECT_EQ((co_await finish(started)).result(), DrainRecord::DRAINED);
+    EXPECT_TRUE(control_->ledger.guests_of("r2-h03").empty());
+  });
+}
+
+TEST_F(DrainTest, AGuestThatOverrunsOnlyInCompanyIsMovedAlone) {
+  test([&]() -> Task<> {
+    std::map<std::string, int> overruns;
+    racks_->objection = [&](const proto::MoveOrder& order) -> std::optional<MoveRecord::Blame> {
+      if (!order.guest().ends_with("g01")) return std::nullopt;
+      if (++overruns[order.guest()] <= 5) return MoveRecord::PAUSE;
+      EXPECT_EQ(racks_->moving(), 0);
+      return std::nullopt;
+    };
+    EXPECT_EQ((co_await drain("r1")).result(), DrainRecord::DRAINED);
+  });
+}
+
+TEST_F(DrainTest, OverrunsWhileHostsComeAndGoAreNotHeldAgainstAGuest) {
+  test([&]() -> Task<> {
+    int overruns = 0;
+    racks_->objection = [&](const proto::MoveOrder& order) -> std::optional<MoveRecord::Blame> {
+      if (order.guest() != "r1-h01-g01" || overruns == 5 + 3) return std::nullopt;
+      racks_->set_away("r1-h03", ++overruns == 6);
+      return MoveRecord::PAUSE;
+    };
+    EXPECT_EQ((co_await drain("r1-h01")).result(), DrainRecord::DRAINED);
+  });
 }
 
 TEST_F(DrainTest, ASuccessorCarriesOnFromTheLedger) {

@@ -97,6 +97,13 @@ class CoordinatorTest : public testing::Test {
     co_return co_await finish(co_await start(request(place, to)));
   }
 
+  Task<> cordon(const std::string& place, bool cordoned = true) {
+    api::Cordon request;
+    request.add_places(place);
+    request.set_cordoned(cordoned);
+    return coordinator().cordon(request, "ada");
+  }
+
   Coordinator& coordinator() { return control_->coordinator; }
   const proto::GuestRecord& guest(const std::string& name) {
     return *control_->ledger.guests.find(name);

@@ -119,6 +119,31 @@ TEST_F(RecoveryTest, NoCopyIsMadeOnAHostThatWasDeclaredSafe) {
   });
 }
 
+TEST_F(RecoveryTest, ACopyThatHadToLeaveItsRackIsReportedAndBroughtBack) {
+  test([&]() -> Task<> {
+    co_await cordon("r2-h03");
+    co_await drain("r1-h01", "r2");
+    co_await drain("r1");
+    co_await cordon("r3-h01");
+    const auto& image_hosts = [&](const std::string& name) {
+      const auto& hosts = guest(name).image().hosts();
+      return Names(hosts.begin(), hosts.end());
+    };
+    std::string stays;
+    for (const auto& name : control_->ledger.guests_of("r2-h01")) {
+      if (guest(name).owner() == "r2-h01") stays = name;
+    }
+    const api::Drain done = co_await drain("r2-h02");
+    EXPECT_TRUE(done.safe_to_switch_off());
+    EXPECT_EQ(image_hosts(stays), Names({"r2-h01", "r3-h02"}));
+    EXPECT_EQ(events("astray"), guests_in("r2"));
+    EXPECT_EQ((co_await coordinator().status()).images().astray(), guests_in("r2"));
+
+    co_await cordon("r2-h03", false);
+    co_await eventually([&] { return image_hosts(stays) == Names({"r2-h01", "r2-h03"}); });
+  });
+}
+
 TEST_F(RecoveryTest, PruningSparesAGuestThatMayBeDownUnlessItIsNamed) {
   test([&]() -> Task<> {
     co_await drain("r1");

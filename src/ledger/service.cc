@@ -113,7 +113,11 @@ Task<proto::GuestReply> Service::change(const proto::ChangeGuest& request,
   if (reply.has_record() && std::ranges::count(parties(reply.record()), caller.name) == 0) {
     // Any host may ask where a guest is, as a former owner must. But the id of a log opens it.
     proto::GuestRecord& record = *reply.mutable_record();
-    if (record.has_image()) record.mutable_image()->Clear();
+    if (record.has_image()) {
+      const std::string rack = record.image().rack();
+      record.mutable_image()->Clear();
+      record.mutable_image()->set_rack(rack);
+    }
     record.clear_definition();
     record.mutable_definition()->set_name(request.guest());
   }

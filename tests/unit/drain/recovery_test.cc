@@ -144,6 +144,23 @@ TEST_F(RecoveryTest, ACopyThatHadToLeaveItsRackIsReportedAndBroughtBack) {
   });
 }
 
+TEST_F(RecoveryTest, ACoordinatorsOwnLateWriteCannotPutACopyOnASafeHost) {
+  test([&]() -> Task<> {
+    auto& ledger = StoreCluster::forever<ledger::Ledger>(store_.connect(0));
+    const auto& records = StoreCluster::forever<Records>(ledger);
+    ledger.replica.start();
+    co_await drain("r1", "r2");
+    const std::string name = "r1-h01-g01";
+    co_await eventually(
+        [&] { return ledger.replica.revision() >= control_->ledger.guests.revision(name); });
+    store::Transaction late;
+    records.stage(late, name, ledger.guests.revision(name),
+                  ledger::place_image(guest(name), {guest(name).owner(), "r3-h01"}));
+    EXPECT_TRUE((co_await drain("r3-h01")).safe_to_switch_off());
+    EXPECT_FALSE((co_await ledger.etcd.transact(late, kPatience)).succeeded);
+  });
+}
+
 TEST_F(RecoveryTest, PruningSparesAGuestThatMayBeDownUnlessItIsNamed) {
   test([&]() -> Task<> {
     co_await drain("r1");

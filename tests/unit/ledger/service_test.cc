@@ -158,6 +158,38 @@ TEST_F(ServiceTest, AControlHostThatIsBehindStillAnswersRightly) {
   });
 }
 
+TEST_F(ServiceTest, AControlHostThatIsBehindStillHeedsTermsAndCordons) {
+  run([&]() -> Task<> {
+    co_await prepare();
+    Client* source = co_await host("source", {2});
+    Client* destination = co_await host("destination", {2});
+    proto::PlaceRecord cordon;
+    cordon.set_cordoned(true);
+    store::Transaction transaction;
+    ledger().places.put(transaction, "mirror", 0, cordon);
+    ledger().offices.put(transaction, Ledger::kCoordinator, 0, {});
+    co_await cluster_.etcd().transact(transaction, 60s);
+    co_await catch_up();
+    const Revision term = ledger().offices.revision(Ledger::kCoordinator);
+
+    ChangeGuest order = open(1);
+    order.mutable_open()->set_term(term - 1);
+    EXPECT_FALSE((co_await change(source, order)).has_move());
+    order.mutable_open()->set_term(term);
+    EXPECT_TRUE((co_await change(source, order)).has_move());
+    ChangeGuest mirrored = commit(1);
+    mirrored.mutable_commit()->mutable_image()->add_hosts("mirror");
+    const GuestRecord record = co_await change(destination, mirrored);
+    EXPECT_EQ(record.owner(), "source");
+    EXPECT_FALSE(record.has_move());
+
+    ContestLead take;
+    take.set_action(ContestLead::TAKE);
+    EXPECT_EQ((co_await settle([&] { return source->contest_lead(take); })).coordinator_term(),
+              term);
+  });
+}
+
 TEST_F(ServiceTest, OneHostCannotActAsAnother) {
   run([&]() -> Task<> {
     co_await prepare();

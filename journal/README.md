@@ -7,6 +7,7 @@ wrong guesses. [docs/](../docs/) says how it works now.
 |---|---|
 | [names.md](names.md) | Offers carry a few keyed bytes for each page, not its digest |
 | [claims.md](claims.md) | A claim is never released; whoever is disappointed takes it over |
+| [resends.md](resends.md) | Counting resends: three hosts know of each crossing |
 | [deltas.md](deltas.md) | Deltas without a cache of old pages |
 | [budget.md](budget.md) | The cap: a grant counts until a second after it is acknowledged |
 | [speed.md](speed.md) | From the baseline towards the floor |

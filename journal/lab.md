@@ -40,7 +40,8 @@ outside it.
   destination rack and had 250 to 2,934 pages cross again with none reported. A log and its mirror were
   synced only before a pause, so both lost up to 3 s of frames that were logged as kept. They are now
   synced every 250 ms. That narrows the gap and does not close it: the last unsynced pages can still
-  cross again uncounted. To count them, sources would have to keep the names of what they had sent.
+  cross again uncounted. To count them, sources would have to keep the names of what they had sent, as they
+  now do ([resends.md](resends.md)).
   At first a batch was also logged as kept only once synced. An independent review undid that, since it
   relaxed all three checkers for every fault, where only this one needs it. The log now has both
   moments, and the audit shows the gap as `uncounted`, and fails it unless the report owns up.

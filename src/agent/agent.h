@@ -63,6 +63,7 @@ class Agent {
   rack::Member member_;
   Copies copies_;
   dedup::Service dedup_;
+  dedup::Departures departures_{member_};
   Curator curator_;
   std::map<std::string, std::weak_ptr<Slot>> slots_;
   bool started_ = false;

@@ -138,11 +138,12 @@ Task<> Gathering::pull(Which which, Origin origin) {
   const auto get = [&]() -> Task<> {
     for (Crossed& crossed : co_await errand_.pull(which)) {
       if (crossed.pages.size() == 0) continue;
-      auto receipts =
-          errand_.within_rack
-              ? vault::Receipts()
-              : supply_.arrivals().note(supply_.gang().id(), errand_.copy->isolated_tenant(),
-                                        crossed.pages, crossed.wire_bytes);
+      if (errand_.within_rack) {
+        co_await place(std::move(crossed.pages), Origin::kRack);
+        continue;
+      }
+      auto receipts = supply_.arrivals().note(supply_.gang().id(), errand_.copy->isolated_tenant(),
+                                              crossed.pages, crossed.wire_bytes);
       co_await place(std::move(crossed.pages), origin, std::move(receipts));
     }
   };
@@ -248,6 +249,9 @@ Task<> Gathering::place(Pages pages, std::optional<Origin> store_as, vault::Rece
   Stock& stock = supply_.stock();
   const vault::Extent extent =
       frame ? writer->append(*frame, std::move(receipts)) : vault::Extent();
+  if (label.origin != Origin::kRack) {
+    errand_.landed(pages.which, Crossing::id_of(writer->log()->id(), extent), label.origin);
+  }
   if (frame && sharing_) stock.add_own(writer->log(), extent, label, pages.hashes);
   for (size_t k = 0; k < pages.size(); ++k) {
     const uint32_t i = pages.which[k];

@@ -24,6 +24,8 @@ struct Errand {
 
   // Asks the move's source for some of them. It leaves out those that have changed since.
   std::function<Task<std::vector<Crossed>>(Which)> pull;
+  // Tells the source which of them now lie in a frame, so that it can vouch for their crossing.
+  std::function<void(const Which&, uint64_t frame, vault::Origin)> landed;
   std::function<bool()> abandoned;
 };
 

@@ -42,12 +42,15 @@ void Service::route(net::Router& router) {
                           });
   router.on<proto::ListCrossings>(
       Allow::kOwnRack, [this](auto& request, Call&) -> Task<proto::Crossings> {
-        co_return (co_await supply(request.gang()))->stock().crossings(request);
+        co_return (co_await supply(request.gang()))->stock().crossings().list(request);
       });
   router.on<proto::TallyHost>(
       Allow::kOwnRack, [this](auto& request, Call& call) -> Task<proto::TallyReply> {
         member_.require_lead(call);
-        co_return co_await tally(neighbours_, request.tally().gang(), request.view());
+        co_await neighbours_.agree_on(request.view());
+        if (!request.recall()) co_return co_await tally(neighbours_, request.tally().gang());
+        const auto held = co_await supply(request.tally().gang());
+        co_return co_await recall(member_, neighbours_, held->stock().crossings(), request.tally());
       });
 }
 

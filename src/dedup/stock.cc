@@ -56,7 +56,7 @@ uint32_t Stock::lender_number(const std::shared_ptr<guest::Copy>& copy) {
 void Stock::note_crossing(const vault::Log& log, vault::Extent extent,
                           const vault::Frame::Label& label) {
   if (label.origin == vault::Origin::kRack) return;
-  crossings_.push_back({log.id() + extent.bits, label.origin, label.names});
+  crossings_.add({Crossing::id_of(log.id(), extent), label.origin, label.names});
 }
 
 void Stock::add_own(const std::shared_ptr<vault::Log>& log, vault::Extent extent,
@@ -208,22 +208,6 @@ void Stock::list(size_t share, proto::Collected& into) {
   for (const auto& [name, loan] : lent_.share(share)) {
     if (loan.lender != 0) into.add_lent(name);
   }
-}
-
-proto::Crossings Stock::crossings(const proto::ListCrossings& request) const {
-  constexpr size_t kFramesInReply = 2048;
-  proto::Crossings reply;
-  size_t next = request.cursor();
-  for (; next < crossings_.size() && reply.frames_size() < int{kFramesInReply}; ++next) {
-    proto::Crossings::Frame& frame = *reply.add_frames();
-    frame.set_id(crossings_[next].frame);
-    frame.set_origin(static_cast<uint32_t>(crossings_[next].origin));
-    for (const page::Name name : crossings_[next].names) {
-      if (name % std::max(request.parts(), 1U) == request.part()) frame.add_names(name);
-    }
-  }
-  reply.set_cursor(next < crossings_.size() ? next : 0);
-  return reply;
 }
 
 }  // namespace gangway::dedup

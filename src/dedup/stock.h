@@ -1,5 +1,6 @@
 #pragma once
 
+#include "dedup/crossings.h"
 #include "dedup/index.h"
 #include "dedup/pages.h"
 #include "guest/copy.h"
@@ -34,7 +35,7 @@ class Stock {
                                 const page::Namer& namer, Priority priority, bool& damaged);
 
   void list(size_t share, proto::Collected& into);
-  proto::Crossings crossings(const proto::ListCrossings& request) const;
+  Crossings& crossings() { return crossings_; }
 
  private:
   struct Loan {
@@ -49,11 +50,6 @@ class Stock {
   struct OtherLog {
     std::shared_ptr<vault::Log> log;
     ByName<vault::Location> pages;
-  };
-  struct Crossing {
-    uint64_t frame;
-    vault::Origin origin;
-    std::vector<page::Name> names;
   };
   struct Reading;
 
@@ -71,7 +67,7 @@ class Stock {
   std::shared_ptr<vault::Log> own_log_;
   ByName<Own> own_;
   std::deque<OtherLog> other_logs_;
-  std::deque<Crossing> crossings_;
+  Crossings crossings_;
   vault::FrameCache cache_;
 };
 

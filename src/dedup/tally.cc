@@ -1,15 +1,20 @@
 #include "dedup/tally.h"
 
+#include <absl/container/flat_hash_set.h>
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "base/pool.h"
-#include "proto/dedup.pb.h"
-#include "vault/frame.h"
+#include "rack/pacer.h"
 
 namespace gangway::dedup {
 namespace {
 
-using Crossing = std::pair<page::Name, vault::Origin>;
+using Frame = proto::Crossings::Frame;
+using FrameIds = absl::flat_hash_set<uint64_t>;
+
+constexpr size_t kSourcesAtOnce = 4;  // their handshakes ask no grant
 
 const char* cause(vault::Origin origin) {
   switch (origin) {
@@ -22,34 +27,94 @@ const char* cause(vault::Origin origin) {
   }
 }
 
-}  // namespace
-
-Task<proto::TallyReply> tally(Neighbours& neighbours, std::string gang, uint64_t view) {
-  co_await neighbours.agree_on(view);
-  const std::vector<std::string> hosts = neighbours.names();
-  proto::ListCrossings request;
-  request.set_gang(gang);
-  request.set_parts(hosts.size());
-  request.set_part(std::ranges::find(hosts, neighbours.own_name()) - hosts.begin());
-
-  absl::flat_hash_map<uint64_t, bool> frames_seen;
-  std::vector<Crossing> crossings;
+// Visits each frame that the live hosts know of, once, and returns them all.
+Task<FrameIds> read_record(Neighbours& neighbours, const proto::ListCrossings& request,
+                           const std::function<void(const Frame&)>& visit) {
+  FrameIds seen;
   Group all;
-  for (const std::string& host : hosts) {
-    all.start([&, host, request]() mutable -> Task<> {
+  for (const std::string& host : neighbours.names()) {
+    all.start([&, host, request = request]() mutable -> Task<> {
       do {
         const auto reply = (co_await neighbours.call<proto::Crossings>(host, request)).body;
-        for (const auto& frame : reply.frames()) {
-          if (std::exchange(frames_seen[frame.id()], true)) continue;
-          for (const page::Name name : frame.names()) {
-            crossings.emplace_back(name, static_cast<vault::Origin>(frame.origin()));
-          }
+        for (const Frame& frame : reply.frames()) {
+          if (seen.insert(frame.id()).second) visit(frame);
         }
         request.set_cursor(reply.cursor());
       } while (request.cursor() != 0);
     });
   }
   co_await all.join();
+  co_return seen;
+}
+
+// Names cross the core only for the frames that the rack has forgotten, which are mostly none.
+Task<> recall_from(net::Connection& source, const std::string& gang, const FrameIds& known,
+                   Crossings& record, proto::TallyReply& result) {
+  for (uint64_t cursor = 0;;) {
+    proto::ListDepartures request;
+    request.mutable_list()->set_gang(gang);
+    request.mutable_list()->set_cursor(cursor);
+    const auto listed = co_await source.call<proto::Crossings>(request);
+    for (const Frame& frame : listed.frames()) {
+      if (!known.contains(frame.id())) request.mutable_list()->add_only(frame.id());
+    }
+    if (!request.list().only().empty()) {
+      request.mutable_list()->set_parts(1);
+      const auto forgotten = co_await source.call<proto::Crossings>(request);
+      for (const Frame& frame : forgotten.frames()) {
+        record.add({frame.id(),
+                    static_cast<vault::Origin>(frame.origin()),
+                    {frame.names().begin(), frame.names().end()}});
+      }
+    }
+    result.mutable_witnessed()->MergeFrom(listed.moves());
+    if ((cursor = listed.cursor()) == 0) co_return;
+  }
+}
+
+}  // namespace
+
+Task<proto::TallyReply> recall(rack::Member& member, Neighbours& neighbours, Crossings& record,
+                               proto::Tally request) {
+  proto::ListCrossings ids;
+  ids.set_gang(request.gang());
+  const FrameIds known = co_await read_record(neighbours, ids, [](const Frame&) {});
+
+  proto::TallyReply result;
+  Gate asking(kSourcesAtOnce);
+  Group all;
+  for (const proto::Tally::Source& source : request.sources()) {
+    all.start([&]() -> Task<> {
+      const Gate::Pass pass = co_await asking.enter();
+      net::ConnectionPtr connection;
+      try {
+        connection = co_await member.network().dial(source.name(), source.address());
+        rack::Pacer::attach(member, *connection);
+        co_await recall_from(*connection, request.gang(), known, record, result);
+      } catch (const Error& error) {
+        spdlog::warn("asking {} what it sent: {} (drain={})", source.name(), error.what(),
+                     request.gang());
+      }
+      if (connection) connection->close("it has been asked");
+    });
+  }
+  co_await all.join();
+  co_return result;
+}
+
+Task<proto::TallyReply> tally(Neighbours& neighbours, std::string gang) {
+  const std::vector<std::string> hosts = neighbours.names();
+  proto::ListCrossings request;
+  request.set_gang(gang);
+  request.set_parts(hosts.size());
+  request.set_part(std::ranges::find(hosts, neighbours.own_name()) - hosts.begin());
+
+  std::vector<std::pair<page::Name, vault::Origin>> crossings;
+  co_await read_record(neighbours, request, [&](const Frame& frame) {
+    for (const page::Name name : frame.names()) {
+      crossings.emplace_back(name, static_cast<vault::Origin>(frame.origin()));
+    }
+  });
 
   co_return co_await compute().run([&] {
     std::ranges::sort(crossings);

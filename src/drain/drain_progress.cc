@@ -144,28 +144,57 @@ bool Drain::may_have_resent() const {
     return move.outcome() != proto::MoveRecord::COMMITTED || !move.has_account() ||
            move.account().disturbed();
   };
-  const auto upset = [&](const auto& rack) {
-    return cluster_.racks.last_upset(rack) > began_ || may_have_lost_record(rack);
-  };
-  return record_.coordinator_term() != cluster_.tenure.term() ||
-         std::ranges::any_of(entered_, upset) ||
+  return std::ranges::any_of(entered_, [&](const auto& rack) { return has_been_upset(rack); }) ||
          std::ranges::any_of(cluster_.records.moves_of(id()), troubled);
 }
 
-// A crossing is recorded in `copies` logs, and a host that is out may lose its log or the end of
-// it.
-bool Drain::may_have_lost_record(const std::string& rack) const {
+// Whether a host of that rack may have lost its log, or the end of it, or be away with it.
+bool Drain::has_been_upset(const std::string& rack) const {
   const auto has_been_out = [&](const std::string& host) {
     return cluster_.racks.health(host).left > began_ ||
            cluster_.ledger.hosts.revision(host) > record_.started_after();
   };
-  // One that is still out may have been cut off from its mirror first.
-  const auto is_still_out = [&](const std::string& host) {
-    return has_been_out(host) && !cluster_.racks.live(host);
+  // An earlier coordinator's knowledge of who was away has gone with it.
+  return record_.coordinator_term() != cluster_.tenure.term() ||
+         cluster_.racks.last_upset(rack) > began_ ||
+         std::ranges::any_of(cluster_.records.hosts_in(rack), has_been_out);
+}
+
+std::vector<const proto::MoveRecord*> Drain::moves_into(const std::string& rack) const {
+  std::vector<const proto::MoveRecord*> moves;
+  for (const std::string& name : cluster_.records.moves_of(id())) {
+    const proto::MoveRecord* move = cluster_.ledger.moves.find(name);
+    if (std::ranges::count(cluster_.records.hosts_in(rack), move->destination()) != 0) {
+      moves.push_back(move);
+    }
+  }
+  return moves;
+}
+
+// Of the sources, those that are live: nobody waits for a dead host.
+proto::Tally Drain::tally_of(const std::string& rack) const {
+  Names sources;
+  for (const proto::MoveRecord* move : moves_into(rack)) sources.insert(move->source());
+  proto::Tally request;
+  request.set_gang(id());
+  for (const std::string& name : sources) {
+    const proto::HostRecord* host = cluster_.ledger.hosts.find(name);
+    if (host == nullptr || !cluster_.racks.live(name)) continue;
+    proto::Tally::Source& source = *request.add_sources();
+    source.set_name(name);
+    source.set_address(host->address());
+  }
+  return request;
+}
+
+// The count is exact if the rack has forgotten nothing, or if the sources know all that arrived.
+bool Drain::is_exact(const std::string& rack, const proto::TallyReply& tally) const {
+  const std::set<uint64_t> witnessed(tally.witnessed().begin(), tally.witnessed().end());
+  const auto is_known = [&](const proto::MoveRecord* move) {
+    return witnessed.contains(move->id()) && move->has_account() &&
+           move->account().pages().lost_in_flight() == 0;
   };
-  const auto& hosts = cluster_.records.hosts_in(rack);
-  return std::ranges::any_of(hosts, is_still_out) ||
-         std::ranges::count_if(hosts, has_been_out) >= record_.gang().copies();
+  return !has_been_upset(rack) || std::ranges::all_of(moves_into(rack), is_known);
 }
 
 Task<> Drain::close() {
@@ -211,20 +240,16 @@ Task<> Drain::close() {
 }
 
 Task<> Drain::count_resends(std::string rack, api::Drain& summary) {
-  proto::Tally request;
-  request.set_gang(id());
   for (const Time give_up = now() + kTallyPatience; !cluster_.tenure.over();) {
     try {
       const auto reply =
-          co_await cluster_.racks.ask<proto::TallyReply>(rack, request, kTallyTimeout);
+          co_await cluster_.racks.ask<proto::TallyReply>(rack, tally_of(rack), kTallyTimeout);
       for (const auto& [cause, pages] : reply.resent()) {
         (*summary.mutable_resent_by_cause())[cause] += pages;
         summary.set_resent(summary.resent() + pages);
       }
       co_await cluster_.racks.refresh(rack);  // the lead may have lost a host just before
-      // An earlier coordinator's knowledge of who was away has gone with it.
-      const bool inherited = record_.coordinator_term() != cluster_.tenure.term();
-      if (inherited || may_have_lost_record(rack)) summary.add_uncounted_racks(rack);
+      if (!is_exact(rack, reply)) summary.add_uncounted_racks(rack);
       co_return;
     } catch (const Error& error) {
       if (now() >= give_up) {

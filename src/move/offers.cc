@@ -22,11 +22,12 @@ constexpr uint32_t kMostNamings = 16;
 }  // namespace
 
 Offers::Offers(std::shared_ptr<guest::Copy> copy, proto::Gang gang, const rack::Member& member,
-               net::ConnectionPtr connection)
+               net::ConnectionPtr connection, std::shared_ptr<dedup::Crossings> record)
     : copy_(std::move(copy)),
       gang_(std::move(gang)),
       member_(member),
       connection_(std::move(connection)),
+      record_(std::move(record)),
       flags_(copy_->pages(), kUnsent),
       bytes_per_offer_(pages_in_offer() * kPageSize / 2.0) {}
 
@@ -130,7 +131,7 @@ Task<> Offers::offer_hashed(std::vector<PageNumber> named, std::vector<PageNumbe
     offer.set_urgent(priority_ == Priority::kUrgent);
     counts_.set_offer_bytes(counts_.offer_bytes() + offer.ByteSizeLong());
 
-    const auto open = open_[offer.id()] = std::make_shared<Open>(named);
+    const auto open = open_[offer.id()] = std::make_shared<Open>(named, std::move(names));
     const Time offered = now();
     const auto accepted = co_await connection_->call<proto::Accepted>(offer, 10min);
     open_.erase(offer.id());
@@ -154,10 +155,14 @@ Task<> Offers::offer_hashed(std::vector<PageNumber> named, std::vector<PageNumbe
   throw Error(Error::kCorrupt, "the destination keeps placing other pages than were offered");
 }
 
-Task<proto::Pulled> Offers::answer(const proto::Pull& pull, net::Call& call) {
-  const auto found = open_.find(pull.offer());
+std::shared_ptr<Offers::Open> Offers::find_open(uint64_t offer) const {
+  const auto found = open_.find(offer);
   if (found == open_.end()) throw Error(Error::kInvalid, "that offer is not open");
-  const std::shared_ptr<Open> open = found->second;
+  return found->second;
+}
+
+Task<proto::Pulled> Offers::answer(const proto::Pull& pull, net::Call& call) {
+  const std::shared_ptr<Open> open = find_open(pull.offer());
   dedup::Which no_delta;
   for (size_t i = 0; i < open->pages.size(); ++i) {
     if ((flags_[open->pages[i]] & kNoDelta) != 0) no_delta.push_back(i);
@@ -182,6 +187,19 @@ Task<proto::Pulled> Offers::answer(const proto::Pull& pull, net::Call& call) {
   co_return std::move(reply.body);
 }
 
+void Offers::note(const proto::Landed& landed) {
+  const std::shared_ptr<Open> open = find_open(landed.offer());
+  dedup::Crossing crossing{landed.frame(), static_cast<vault::Origin>(landed.origin())};
+  const dedup::Which which = read_bitmap(landed.which(), open->names.size());
+  if (which.empty() || open->pages_landed + which.size() > open->pages_pulled) {
+    throw Error(Error::kInvalid, "other pages landed than were pulled");
+  }
+  open->pages_landed += which.size();
+  crossing.names.reserve(which.size());
+  for (const uint32_t i : which) crossing.names.push_back(open->names[i]);
+  record_->add(std::move(crossing));
+}
+
 Task<> Offers::all_accepted() {
   co_await changed_.until([&] { return running_ == 0 || failure_; });
   if (failure_) throw Error(*failure_);
@@ -201,7 +219,7 @@ Task<> Offers::finish() {
   connection_->close("the move is over");
   co_await changed_.until([&] { return running_ == 0; });
   for (const auto& [id, open] : open_) {
-    counts_.set_lost_in_flight(counts_.lost_in_flight() + open->pages_pulled);
+    counts_.set_lost_in_flight(counts_.lost_in_flight() + open->pages_pulled - open->pages_landed);
   }
 }
 

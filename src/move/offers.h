@@ -14,7 +14,7 @@ class Offers : public std::enable_shared_from_this<Offers> {
   using Filter = std::function<bool(PageNumber)>;
 
   Offers(std::shared_ptr<guest::Copy> copy, proto::Gang gang, const rack::Member& member,
-         net::ConnectionPtr connection);
+         net::ConnectionPtr connection, std::shared_ptr<dedup::Crossings> record);
 
   void set_priority(Priority priority) { priority_ = priority; }
 
@@ -31,6 +31,7 @@ class Offers : public std::enable_shared_from_this<Offers> {
   Task<> finish();  // closes the connection; once
 
   Task<proto::Pulled> answer(const proto::Pull& pull, net::Call& call);
+  void note(const proto::Landed& landed);
 
   const proto::PageCounts& counts() const { return counts_; }
   proto::PageCounts& counts() { return counts_; }
@@ -45,14 +46,17 @@ class Offers : public std::enable_shared_from_this<Offers> {
   };
   struct Open {
     std::vector<PageNumber> pages;
+    std::vector<page::Name> names;
     dedup::Which deltas;
     size_t pages_pulled = 0;
+    size_t pages_landed = 0;
     size_t bytes = 0;
   };
 
   bool is_due(PageNumber page) const;
   size_t pages_in_offer() const;
   bool has_room() const;
+  std::shared_ptr<Open> find_open(uint64_t offer) const;
   Task<> offer(std::vector<PageNumber> batch);
   Task<> offer_hashed(std::vector<PageNumber> named, std::vector<PageNumber> zeros);
 
@@ -60,6 +64,7 @@ class Offers : public std::enable_shared_from_this<Offers> {
   const proto::Gang gang_;
   const rack::Member& member_;
   const net::ConnectionPtr connection_;
+  const std::shared_ptr<dedup::Crossings> record_;
   Priority priority_ = Priority::kNormal;
 
   std::vector<uint8_t> flags_;

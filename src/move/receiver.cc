@@ -14,13 +14,6 @@ constexpr size_t kMostOpenOffers = 64;
 constexpr size_t kLargestDeviceState = 128 * kMiB;
 constexpr std::array<uint8_t, kPageSize> kZeros{};
 
-std::shared_ptr<Receiver> receiver_of(const Call& call) {
-  const auto* session = std::any_cast<std::weak_ptr<Receiver>>(&call.connection->session);
-  auto receiver = session != nullptr ? session->lock() : nullptr;
-  if (!receiver) throw Error(Error::kConflict, "no move is using this connection");
-  return receiver;
-}
-
 }  // namespace
 
 Receiver::Receiver(Clerk& clerk, std::shared_ptr<dedup::Supply> supply,
@@ -36,20 +29,20 @@ Receiver::Receiver(Clerk& clerk, std::shared_ptr<dedup::Supply> supply,
 
 void Receiver::route(net::Router& router) {
   router.on<proto::Offer>(Allow::kHosts, [](auto& offer, Call& call) -> Task<proto::Accepted> {
-    const auto receiver = receiver_of(call);
+    const auto receiver = move_of<Receiver>(call);
     co_return co_await receiver->accept(offer);
   });
   router.on<proto::Prepare>(Allow::kHosts, [](auto&, Call& call) -> Task<proto::Done> {
-    const auto receiver = receiver_of(call);
+    const auto receiver = move_of<Receiver>(call);
     co_await receiver->prepare();
     co_return proto::Done();
   });
   router.on<proto::Pausing>(Allow::kHosts, [](auto&, Call& call) -> Task<proto::Done> {
-    receiver_of(call)->start_sweep();
+    move_of<Receiver>(call)->start_sweep();
     co_return proto::Done();
   });
   router.on<proto::Seal>(Allow::kHosts, [](auto& seal, Call& call) -> Task<proto::Done> {
-    const auto receiver = receiver_of(call);
+    const auto receiver = move_of<Receiver>(call);
     co_await receiver->seal(seal, call.payload);
     co_return proto::Done();
   });
@@ -134,6 +127,14 @@ Task<proto::Accepted> Receiver::gather(const proto::Offer& offer, std::vector<Pa
       .within_rack = source_->peer().rack == supply_->rack(),
       .abandoned = [this] { return handover_.has_given_up() || supply_->stopped(); }};
   errand.pull = [&](dedup::Which which) { return pull(offer.id(), errand, std::move(which)); };
+  errand.landed = [&](const dedup::Which& which, uint64_t frame, vault::Origin origin) {
+    proto::Landed landed;
+    landed.set_offer(offer.id());
+    landed.set_which(write_bitmap(which));
+    landed.set_frame(frame);
+    landed.set_origin(static_cast<uint32_t>(origin));
+    source_->tell(landed);
+  };
   dedup::Gathering gathering(*supply_, errand);
   const dedup::Gathering::Result result = co_await gathering.run();
 

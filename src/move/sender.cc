@@ -5,6 +5,8 @@
 namespace gangway::move {
 namespace {
 
+using net::Allow;
+using net::Call;
 using proto::AskGrant;
 using proto::MoveRecord;
 
@@ -38,9 +40,10 @@ Task<> with_chore(Task<> work, std::function<Task<Duration>()> chore) {
 }  // namespace
 
 Sender::Sender(Clerk& clerk, rack::Member& member, std::shared_ptr<guest::Copy> copy,
-               proto::MoveOrder order)
+               proto::MoveOrder order, dedup::Departures& departures)
     : clerk_(clerk),
       member_(member),
+      departures_(departures),
       copy_(std::move(copy)),
       order_(std::move(order)),
       label_(fmt::format("guest={} drain={} move={:016x}", order_.guest(), order_.gang(),
@@ -48,13 +51,14 @@ Sender::Sender(Clerk& clerk, rack::Member& member, std::shared_ptr<guest::Copy> 
       handover_(clerk.self(), order_.guest(), order_.id(), copy_->instance()) {}
 
 void Sender::route(net::Router& router) {
-  router.on<proto::Pull>(
-      net::Allow::kHosts, [](auto& pull, net::Call& call) -> Task<proto::Pulled> {
-        const auto* session = std::any_cast<std::weak_ptr<Offers>>(&call.connection->session);
-        const std::shared_ptr<Offers> offers = session != nullptr ? session->lock() : nullptr;
-        if (!offers) throw Error(Error::kDenied, "no move is using this connection");
-        co_return co_await offers->answer(pull, call);
-      });
+  router.on<proto::Pull>(Allow::kHosts, [](auto& pull, Call& call) -> Task<proto::Pulled> {
+    const auto offers = move_of<Offers>(call);
+    co_return co_await offers->answer(pull, call);
+  });
+  router.on<proto::Landed>(Allow::kHosts, [](auto& landed, Call& call) -> Task<proto::Done> {
+    move_of<Offers>(call)->note(landed);
+    co_return proto::Done();
+  });
 }
 
 Task<Verdict> Sender::run() {
@@ -73,6 +77,7 @@ Task<Verdict> Sender::run() {
   }
 
   opened_ = true;
+  crossings_ = departures_.witness(order_);
   spdlog::debug("opened: {}", label_);
   copy_->leaving = true;
   const Gate::Pass pass = co_await copy_->lock();
@@ -127,7 +132,7 @@ Task<Duration> Sender::mind_guest() {
 Task<> Sender::connect() {
   connection_ = co_await member_.network().dial(order_.destination(), order_.destination_address());
   pacer_ = rack::Pacer::attach(member_, *connection_);
-  offers_ = std::make_shared<Offers>(copy_, gang_, member_, connection_);
+  offers_ = std::make_shared<Offers>(copy_, gang_, member_, connection_, crossings_);
   connection_->session = std::weak_ptr(offers_);
   if (failure_) throw Error(*failure_);
 

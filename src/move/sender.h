@@ -11,7 +11,7 @@ namespace gangway::move {
 class Sender {
  public:
   Sender(Clerk& clerk, rack::Member& member, std::shared_ptr<guest::Copy> copy,
-         proto::MoveOrder order);
+         proto::MoveOrder order, dedup::Departures& departures);
   static void route(net::Router& router);
 
   // With kRun the guest is running here. With kEnd it is the caller's to destroy. It does not
@@ -45,6 +45,7 @@ class Sender {
 
   Clerk& clerk_;
   rack::Member& member_;
+  dedup::Departures& departures_;
   const std::shared_ptr<guest::Copy> copy_;
   const proto::MoveOrder order_;
   const std::string label_;  // for logs
@@ -56,6 +57,7 @@ class Sender {
 
   net::ConnectionPtr connection_;
   std::shared_ptr<rack::Pacer> pacer_;
+  std::shared_ptr<dedup::Crossings> crossings_;
   std::shared_ptr<Offers> offers_;
   std::optional<Error> failure_;
 

@@ -266,6 +266,13 @@ Task<proto::TallyReply> Lead::tally(proto::Tally request) {
   *question.mutable_tally() = request;
   question.set_view(view_.id());
   proto::TallyReply all;
+  if (!request.sources().empty() && !hosts_.empty()) {
+    const net::ConnectionPtr first = hosts_.begin()->second.connection;
+    question.set_recall(true);
+    all = co_await first->call<proto::TallyReply>(question, kTallyTimeout);
+    question.set_recall(false);
+  }
+  if (view_.id() != question.view()) throw Error(Error::kConflict, "the rack's hosts have changed");
   Group hosts;
   for (const auto& [name, host] : hosts_) {
     hosts.start([&, connection = host.connection]() -> Task<> {

@@ -32,6 +32,7 @@ constexpr std::array kRarePaths = {
     "a move was aborted: PAUSE",
     "a page crossed as a delta",
     "a page was resent, and counted",
+    "the sources vouched for a count",
     "a paused guest was adopted",
     "a rack's lead was replaced",
     "a replica was loaded again after a compaction",

@@ -169,6 +169,11 @@ size_t SmallCluster::distinct_arrivals(char rack) const {
 uint64_t SmallCluster::resends(char rack) {
   proto::Tally request;
   request.set_gang(gang.id());
+  for (const auto& [name, host] : ledger.hosts) {
+    proto::Tally::Source& source = *request.add_sources();
+    source.set_name(name);
+    source.set_address(host.address());
+  }
   const auto reply = result_of(lead_of(rack)->call<proto::TallyReply>(request));
   uint64_t total = 0;
   for (const auto& [cause, pages] : reply.resent()) total += pages;

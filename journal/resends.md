@@ -1,0 +1,29 @@
+# Counting resends: three hosts know of each crossing
+
+**The problem.** A host that pulls a page after a failure often cannot know whether it had crossed
+before, so resends are counted afterwards, from a record of crossings. That record was the vault: a
+frame's label on its holder and its mirror. Both are in one rack, and fail together. In 100,940 simulated
+runs four reported one to six resends too few, one of them without a warning, and a rack that lost power
+always forgot its last quarter of a second.
+
+**What was tried first, and was no fix.** Syncing the vault every 250 ms shrank the loss. Widening the
+warning (`uncounted_racks`) twice made the report honest more often, and the count no better.
+
+**Options.**
+
+| | why not |
+|---|---|
+| sync a note of each pull before making it | a disk's latency in every offer, and it counts pages that never arrived |
+| wait at the end for hosts that are away | nobody waits for a dead host |
+| count at the sources alone | one source's loss of power would lose the count, which is worse than before |
+| send all the sources' names to the rack | 8 bytes a page across the core, after any fault |
+| **ask the sources only for frames that the rack has forgotten** | chosen |
+
+The destination tells the source which frame each pull landed in. At the tally one host compares the
+sources' lists of frames (8 bytes for up to 256 pages) with the rack's, and fetches names for the rest.
+The source keeps 8 bytes for each page that it sent, in memory: less than the table of a guest that has left.
+
+**What remains.** A page that has left its source, and whose arrival nobody lives to tell of, can be
+counted only as sent: it is in `lost_in_flight`. No protocol can do better, since that is the same state
+as a page that never arrived. The warning no longer guesses from how many hosts were away. It is given
+when a rack had any failure and some source cannot vouch for all of its moves.

@@ -128,6 +128,21 @@ TEST_F(Trouble, SourceEndsAGuestThatWasDeletedBeforeItHeardOfTheCommit) {
   run_until([&] { return guest.on("a1").state == ScriptedCopy::State::kDestroyed; });
 }
 
+TEST_F(Trouble, CopyThatOutlastsItsGuestIsEndedOnlyIfTheStoreRemembersItsLastMove) {
+  auto& guest = cluster_.boot("a1", kContent);
+  guest.cues.on_load = [] { throw Error(Error::kFailed, "no such device"); };
+  const MoveRecord move = cluster_.move(guest, "b1");
+  cluster_.ledger.guests.clear();
+  cluster_.ledger.moves.clear();
+  cluster_.poke("a1", guest.name);
+  run_until([&] { return cluster_.log().find("leaving it as it is") != std::string::npos; });
+  EXPECT_TRUE(guest.runs_on("a1"));
+
+  cluster_.ledger.moves[move.id()] = move;
+  cluster_.poke("a1", guest.name);
+  run_until([&] { return guest.on("a1").state == ScriptedCopy::State::kDestroyed; });
+}
+
 TEST_F(Trouble, NamesOfDifferentTenantsDoNotPassForDamageOrResends) {
   cluster_.gang.set_name_bytes(2);
   for (const std::string tenant : {"bank", "clinic"}) bring("b1", pages_from(1, 1000), tenant);
@@ -196,6 +211,22 @@ TEST_F(Trouble, GuestThatDiedIsRestoredOnAHostWithoutItsImage) {
   cluster_.poke("b3", guest.name);
   run_until([&] { return guest.runs_on("b3"); });
   EXPECT_THAT(cluster_.log(), HasSubstr("restoring"));
+}
+
+TEST_F(Trouble, GuestWhoseProcessDiesAsItIsRestoredIsStartedAgain) {
+  auto& guest = cluster_.boot("a1", kContent);
+  cluster_.move(guest, "b1");
+  guest.on("b1").state = ScriptedCopy::State::kDestroyed;
+  guest.cues.on_load = [deaths = 2]() mutable {
+    if (deaths-- > 0) throw Error(Error::kFailed, "its process died");
+  };
+  const proto::GuestRecord& record = cluster_.ledger.guests[guest.name];
+  cluster_.ledger.write(guest.name, ledger::recover(record, cluster_.ledger.hosts["b2"],
+                                                    random_id(), ledger::Start::kRestore, 0));
+  cluster_.poke("b2", guest.name);
+  run_until([&] { return record.state() != proto::GuestRecord::RESTORING; });
+  ASSERT_EQ(record.state(), proto::GuestRecord::RUNNING) << record.trouble();
+  run_until([&] { return guest.runs_on("b2"); });
 }
 
 }  // namespace

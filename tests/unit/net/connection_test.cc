@@ -51,6 +51,20 @@ class Connections : public testing::Test {
 
   ConnectionPtr dial(Network& from) { return result_of(from.dial("server", server_.address())); }
 
+  // It greets, and then neither reads nor writes.
+  ConnectionPtr dial_mute_peer(Network& from) {
+    const std::string address = loopback_.next_address();
+    asio::ip::tcp::acceptor acceptor(loop(), parse_address(address));
+    spawn("greeting", [&]() -> Task<> {
+      mute_.emplace(co_await acceptor.async_accept(asio::use_awaitable),
+                    server_.credentials().context(), TlsStream::Side::kServer);
+      co_await mute_->handshake();
+      mute_->write(as_bytes(greeting()));
+      co_await mute_->drain();
+    });
+    return result_of(from.dial("server", address, 20s));
+  }
+
   // A peer that can send anything at all.
   std::unique_ptr<TlsStream> raw_peer(SSL_CTX* context) {
     asio::ip::tcp::socket socket(loop());
@@ -76,6 +90,7 @@ class Connections : public testing::Test {
   Network& server_ = loopback_.join({"server", Role::kHost, "r1"});
   Network& client_ = loopback_.join({"client", Role::kHost, "r1"});
   std::vector<uint64_t> heard_;
+  std::optional<TlsStream> mute_;
 };
 
 TEST_F(Connections, CarryPayloadsOfEverySizeAroundTheirBoundaries) {
@@ -188,17 +203,7 @@ TEST_F(Connections, GiveUpOnASilentPeerButNotOnASlowOne) {
   EXPECT_THAT([&] { result_of(slow->call<Done>(proto::Prepare(), 3 * kPatience)); },
               Fails(Error::kUnknown, "waited"));
 
-  const std::string address = loopback_.next_address();
-  asio::ip::tcp::acceptor acceptor(loop(), parse_address(address));
-  std::optional<TlsStream> mute;
-  spawn("greeting", [&]() -> Task<> {
-    mute.emplace(co_await acceptor.async_accept(asio::use_awaitable),
-                 server_.credentials().context(), TlsStream::Side::kServer);
-    co_await mute->handshake();
-    mute->write(as_bytes(greeting()));
-    co_await mute->drain();
-  });
-  const ConnectionPtr silent = result_of(impatient.dial("server", address, 20s));
+  const ConnectionPtr silent = dial_mute_peer(impatient);
   EXPECT_THAT([&] { result_of(silent->call<Done>(proto::Prepare())); },
               Fails(Error::kUnknown, "it was silent for 500 ms"));
 }
@@ -243,6 +248,17 @@ TEST_F(Connections, SendNoMoreThanTheirPacerGrantsAndAccountForEveryByte) {
   EXPECT_LT(pacer->granted, kMiB + kMiB / 20);
   connection->close("done");
   EXPECT_TRUE(pacer->closed);
+}
+
+TEST_F(Connections, GiveUpOnASilentPeerThatHoldsGrantsEvenIfNoReplyIsAwaited) {
+  const ConnectionPtr connection =
+      dial_mute_peer(loopback_.join({"impatient", Role::kHost, "r1"}, 500ms));
+  const auto pacer = std::make_shared<Allowance>();
+  pacer->allowed = 32 * kMiB;
+  connection->pace_with(pacer);
+  for (int i = 0; i < 16; ++i) connection->tell(numbered(i), patterned(kMiB));
+  run_until([&] { return pacer->closed; });
+  EXPECT_THAT(result_of(connection->watch()), HasSubstr("silent"));
 }
 
 }  // namespace

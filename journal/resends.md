@@ -25,5 +25,6 @@ The source keeps 8 bytes for each page that it sent, in memory: less than the ta
 
 **What remains.** A page that has left its source, and whose arrival nobody lives to tell of, can be
 counted only as sent: it is in `lost_in_flight`. No protocol can do better, since that is the same state
-as a page that never arrived. The warning no longer guesses from how many hosts were away. It is given
-when a rack had any failure and some source cannot vouch for all of its moves.
+as a page that never arrived. The warning is now given only if the rack may have forgotten something
+and some source cannot vouch for all of its moves. A lead that was replaced counts as having been away,
+since it can be back before anybody has missed it.

@@ -66,7 +66,7 @@ class Drain : public std::enable_shared_from_this<Drain> {
   void consider_closing();
   bool has_all_accounts() const;  // that may still be expected
   bool may_have_resent() const;
-  bool has_been_upset(const std::string& rack) const;
+  bool may_have_lost_record(const std::string& rack) const;
   std::vector<const proto::MoveRecord*> moves_into(const std::string& rack) const;
   proto::Tally tally_of(const std::string& rack) const;
   bool is_exact(const std::string& rack, const proto::TallyReply& tally) const;

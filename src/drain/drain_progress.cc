@@ -144,20 +144,29 @@ bool Drain::may_have_resent() const {
     return move.outcome() != proto::MoveRecord::COMMITTED || !move.has_account() ||
            move.account().disturbed();
   };
-  return std::ranges::any_of(entered_, [&](const auto& rack) { return has_been_upset(rack); }) ||
+  const auto upset = [&](const auto& rack) {
+    return cluster_.racks.last_upset(rack) > began_ || may_have_lost_record(rack);
+  };
+  return std::ranges::any_of(entered_, upset) ||
          std::ranges::any_of(cluster_.records.moves_of(id()), troubled);
 }
 
-// Whether a host of that rack may have lost its log, or the end of it, or be away with it.
-bool Drain::has_been_upset(const std::string& rack) const {
+// A crossing is recorded in `copies` logs, and a host that is out may lose its log or the end of
+// it.
+bool Drain::may_have_lost_record(const std::string& rack) const {
   const auto has_been_out = [&](const std::string& host) {
     return cluster_.racks.health(host).left > began_ ||
            cluster_.ledger.hosts.revision(host) > record_.started_after();
   };
+  // One that is still out may have been cut off from its mirror first.
+  const auto is_still_out = [&](const std::string& host) {
+    return has_been_out(host) && !cluster_.racks.live(host);
+  };
+  const auto& hosts = cluster_.records.hosts_in(rack);
   // An earlier coordinator's knowledge of who was away has gone with it.
   return record_.coordinator_term() != cluster_.tenure.term() ||
-         cluster_.racks.last_upset(rack) > began_ ||
-         std::ranges::any_of(cluster_.records.hosts_in(rack), has_been_out);
+         std::ranges::any_of(hosts, is_still_out) ||
+         std::ranges::count_if(hosts, has_been_out) >= record_.gang().copies();
 }
 
 std::vector<const proto::MoveRecord*> Drain::moves_into(const std::string& rack) const {
@@ -194,7 +203,7 @@ bool Drain::is_exact(const std::string& rack, const proto::TallyReply& tally) co
     return witnessed.contains(move->id()) && move->has_account() &&
            move->account().pages().lost_in_flight() == 0;
   };
-  return !has_been_upset(rack) || std::ranges::all_of(moves_into(rack), is_known);
+  return !may_have_lost_record(rack) || std::ranges::all_of(moves_into(rack), is_known);
 }
 
 Task<> Drain::close() {

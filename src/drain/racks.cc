@@ -69,8 +69,10 @@ void Racks::follow_leads() {
     if (link.lead == lead.revision) continue;
     if (std::exchange(link.lead, lead.revision) != 0) {
       link.upset = link.heard = now();
+      hosts_[link.lead_host].left = now();  // even if it is back before the next roll call
       disconnect(link);
     }
+    link.lead_host = lead.record.host();
     tenure_.start("following rack " + rack,
                   [this, rack, lead] { return follow(rack, lead.revision, lead.record); });
   }

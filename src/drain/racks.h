@@ -80,6 +80,7 @@ class Racks {
     uint64_t out = 0, in = 0, idle_us = 0;
   };
   struct Link {
+    std::string lead_host;
     store::Revision lead = 0;  // the revision of the LeadRecord that is being followed
     net::ConnectionPtr connection;
     bool reachable = false;

@@ -164,7 +164,7 @@ Task<> Agent::receive(proto::BeginMove request, net::ConnectionPtr source) {
     reconcile_soon(request.guest());
     throw;
   }
-  receiver->begin();
+  receiver->begin(request.blank());
   slot->move = {request.id(),
                 [receiver](std::string reason) { receiver->cancel(std::move(reason)); }};
   spawn("receiving " + request.guest(), [this, slot, turn, copy, receiver]() -> Task<> {

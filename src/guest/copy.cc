@@ -40,7 +40,7 @@ Task<> Copy::scan(Priority priority) {
   auto dirty = co_await blocking().run([&] { return process_->take_dirty(); }, priority);
   if (!dirty) {
     dirty.emplace();
-    for (const PageNumber page : co_await table_.sweep(memory_, priority)) {
+    for (const PageNumber page : co_await sweep(priority)) {
       dirty->push_back({page, page + 1});
     }
   }
@@ -56,6 +56,12 @@ Task<> Copy::scan(Priority priority) {
   if (scanned_) dirty_rate_ = count * kPageSize / to_seconds(now() - *scanned_);
   scan_cost_ = scanned_ ? now() - began + static_cast<int64_t>(count) * kFaultCost : Duration();
   scanned_ = began;
+}
+
+Task<std::vector<PageNumber>> Copy::sweep(Priority priority) {
+  return table_.sweep(memory_, priority, [this](PageNumber begin, PageNumber end) {
+    return process_->is_hole({begin, end});
+  });
 }
 
 Task<std::vector<PageNumber>> Copy::rehash(std::span<const PageNumber> pages, Pool& pool,
@@ -110,23 +116,42 @@ void Copy::place(PageNumber page, Bytes content, const page::Hashes& hashes) {
   table_.set(page, hashes);
 }
 
-Task<> Copy::fault_in() {
-  constexpr size_t kSlice = 8 * kMiB;
+std::vector<uint32_t> Copy::blank_stretches() const {
+  std::vector<uint32_t> blank;
+  for (uint32_t stretch = 0; stretch < stretches(); ++stretch) {
+    const size_t begin = stretch * page::Table::kPagesInStretch;
+    const size_t end = std::min(begin + page::Table::kPagesInStretch, pages());
+    const auto stale = std::ranges::subrange(stale_.begin() + begin, stale_.begin() + end);
+    if (table_.is_zero(begin, end) && std::ranges::count(stale, true) == 0)
+      blank.push_back(stretch);
+  }
+  return blank;
+}
+
+Task<> Copy::fault_in(std::vector<uint32_t> blank) {
+  constexpr size_t kStretch = page::Table::kPagesInStretch * kPageSize;
+  constexpr size_t kStretchesInJob = 4;
   // Enough to stay ahead of the pages that are arriving. More would crowd them out.
   const size_t lane_count = std::clamp<size_t>(memory_.size() / kGiB, 1, 4);
   const auto self = shared_from_this();
+  const auto provide = [&](size_t begin, size_t end) {
+    for (size_t stretch = begin; stretch < end; ++stretch) {
+      if (std::ranges::binary_search(blank, stretch)) continue;
+      const MutableBytes rest = memory_.subspan(stretch * kStretch);
+      if (madvise(rest.data(), std::min(kStretch, rest.size()), MADV_POPULATE_WRITE) != 0 &&
+          errno != EINVAL) {
+        throw Error(Error::kNoRoom, "this host has no memory left for {}", name());
+      }
+    }
+  };
   size_t next = 0;
   Group lanes;
   for (size_t lane = 0; lane < lane_count; ++lane) {
     lanes.start([&]() -> Task<> {
-      while (next < memory_.size() && !retired_) {
-        const MutableBytes slice = memory_.subspan(next, std::min(kSlice, memory_.size() - next));
-        next += slice.size();
-        co_await compute().run([&] {
-          if (madvise(slice.data(), slice.size(), MADV_POPULATE_WRITE) != 0 && errno != EINVAL) {
-            throw Error(Error::kNoRoom, "this host has no memory left for {}", name());
-          }
-        });
+      while (next < stretches() && !retired_) {
+        const size_t begin = next;
+        const size_t end = next = std::min(begin + kStretchesInJob, stretches());
+        co_await compute().run([&] { provide(begin, end); });
       }
     });
   }

@@ -20,6 +20,7 @@ class Copy : public std::enable_shared_from_this<Copy> {
   Guest& process() { return *process_; }
   MutableBytes memory() const { return memory_; }
   size_t pages() const { return table_.size(); }
+  size_t stretches() const { return (pages() - 1) / page::Table::kPagesInStretch + 1; }
 
   // Whoever uses the table, or anything below, holds this while the guest runs here.
   Task<Gate::Pass> lock() { return lock_.enter(); }
@@ -35,6 +36,8 @@ class Copy : public std::enable_shared_from_this<Copy> {
 
   // Marks as stale the pages that have been written since the last scan.
   Task<> scan(Priority priority);
+  // The pages that are not what the table says, whatever tracking has seen.
+  Task<std::vector<PageNumber>> sweep(Priority priority);
   // Hashes these pages again, and returns those whose content has changed.
   Task<std::vector<PageNumber>> rehash(std::span<const PageNumber> pages, Pool& pool,
                                        Priority priority);
@@ -42,8 +45,10 @@ class Copy : public std::enable_shared_from_this<Copy> {
   Task<std::vector<PageNumber>> check_stale();
   // Writes pages that have been hashed into the guest. Any thread, for different pages.
   void place(PageNumber page, Bytes content, const page::Hashes& hashes);
-  // Has the kernel provide all of the memory, so that neither a move nor its pause waits for it.
-  Task<> fault_in();
+  // The stretches that held only zeros when they were last hashed, in order.
+  std::vector<uint32_t> blank_stretches() const;
+  // Has the kernel provide all but those, so that neither a move nor its pause waits for memory.
+  Task<> fault_in(std::vector<uint32_t> blank = {});
 
   // Keeps the table nearly up to date, at little cost to the guest, until retire().
   void hash_ahead();

@@ -28,6 +28,10 @@ class Guest {
   // All of its memory, mapped shared. Valid while this object lives, even if the process has died.
   virtual MutableBytes memory() = 0;
 
+  // Whether the kernel has yet to provide any of these pages. That proves them zero, and to read
+  // them would make it provide them.
+  virtual bool is_hole(PageRange) { return false; }
+
   // The pages that the process may have written since the last call, in order. The first call
   // starts the tracking, and may report anything. It is only a hint: it misses a device's writes,
   // and does not see writes through memory(). Nothing if the kernel cannot track at all.

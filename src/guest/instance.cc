@@ -77,6 +77,15 @@ Instance::Instance(Path directory, File memory, uint64_t memory_bytes, Process p
 
 Instance::~Instance() { ::munmap(memory_.data(), memory_.size()); }
 
+// Unlike mincore, this counts a page that has been swapped out as data.
+bool Instance::is_hole(PageRange pages) const {
+  const auto offset = [](PageNumber page) {
+    return static_cast<off_t>(uint64_t{page} * kPageSize);
+  };
+  const off_t data = ::lseek(file_.descriptor(), offset(pages.begin), SEEK_DATA);
+  return data < 0 ? errno == ENXIO : data >= offset(pages.end);
+}
+
 std::string Instance::last_words() const {
   std::string text(2048, 0);
   text.resize(std::max<ssize_t>(0, ::read(output_.descriptor(), text.data(), text.size())));

@@ -35,6 +35,7 @@ class Instance {
 
   const Path& directory() const { return directory_; }
   MutableBytes memory() const { return memory_; }
+  bool is_hole(PageRange pages) const;
   const Process& process() const { return process_; }
   Tracker& tracker() { return tracker_; }
   // To follow an error's text: what the process has printed since the last call, if anything.
@@ -55,6 +56,7 @@ class InstanceGuest : public Guest {
   explicit InstanceGuest(std::unique_ptr<Instance> instance) : instance_(std::move(instance)) {}
 
   MutableBytes memory() final { return instance_->memory(); }
+  bool is_hole(PageRange pages) final { return instance_->is_hole(pages); }
   std::optional<std::vector<PageRange>> take_dirty() final {
     return instance_->tracker().take_dirty();
   }

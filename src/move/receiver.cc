@@ -48,10 +48,10 @@ void Receiver::route(net::Router& router) {
   });
 }
 
-void Receiver::begin() {
+void Receiver::begin(std::string blank) {
   source_->session = weak_from_this();
-  setting_up_.start([copy = copy_]() -> Task<> {
-    co_await copy->fault_in();
+  setting_up_.start([copy = copy_, blank = std::move(blank)]() -> Task<> {
+    co_await copy->fault_in(read_bitmap(blank, copy->stretches()));
     co_await copy->scan(Priority::kNormal);  // the first is slow
   });
   spawn("watching a move's source", [source = source_, weak = weak_from_this()]() -> Task<> {
@@ -184,8 +184,7 @@ void Receiver::start_sweep() {
     if (open_[page]) copy_->mark_stale(page);
   }
   sweeping_.start([self = shared_from_this()]() -> Task<> {
-    const auto differing =
-        co_await self->copy_->table().sweep(self->copy_->memory(), Priority::kUrgent);
+    const auto differing = co_await self->copy_->sweep(Priority::kUrgent);
     for (const PageNumber page : differing) self->copy_->mark_stale(page);
   });
 }

@@ -14,7 +14,7 @@ class Receiver : public std::enable_shared_from_this<Receiver> {
   static void route(net::Router& router);
 
   // Takes the source's calls from now on.
-  void begin();
+  void begin(std::string blank);  // as in BeginMove
   // With kRun the guest is running here. With kEnd it is the caller's to destroy. It does not
   // return while the outcome is unknown.
   Task<Verdict> run();

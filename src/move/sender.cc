@@ -139,6 +139,7 @@ Task<> Sender::connect() {
   proto::BeginMove begin;
   begin.set_id(order_.id());
   begin.set_guest(order_.guest());
+  begin.set_blank(write_bitmap(co_await compute().run([&] { return copy_->blank_stretches(); })));
   set_urgency(AskGrant::CATCHING_UP);
   co_await connection_->call<proto::Done>(begin);
   set_urgency(AskGrant::BULK);
@@ -266,9 +267,7 @@ Task<> Sender::pause_and_seal() {
 Task<> Sender::send_last_pages() {
   std::vector<PageNumber> differing;
   Group both;
-  both.start([&]() -> Task<> {
-    differing = co_await copy_->table().sweep(copy_->memory(), Priority::kUrgent);
-  });
+  both.start([&]() -> Task<> { differing = co_await copy_->sweep(Priority::kUrgent); });
   both.start([&]() -> Task<> {
     co_await copy_->scan(Priority::kUrgent);
     co_await offers_->send(any_page);

@@ -23,6 +23,11 @@ Tag Table::tag(PageNumber page) const {
   return {tags_[page][0].load(kRelaxed), tags_[page][1].load(kRelaxed)};
 }
 
+bool Table::is_zero(PageNumber begin, PageNumber end) const {
+  while (begin < end && tag(begin) == Tag{}) ++begin;
+  return begin == end;
+}
+
 void Table::set(PageNumber page, const Hashes& hashes) {
   digests_[page] = hashes.digest;
   tags_[page][0].store(hashes.tag.low, kRelaxed);
@@ -51,17 +56,19 @@ Task<Digest> Table::root(Bytes device_state, Priority priority) {
       [&] { return hash_of(std::array{hash_of(branches_), sha256(device_state)}); }, priority);
 }
 
-Task<std::vector<PageNumber>> Table::sweep(MutableBytes memory, Priority priority) const {
+Task<std::vector<PageNumber>> Table::sweep(MutableBytes memory, Priority priority,
+                                           HoleTest is_hole) const {
   std::mutex mutex;
   std::vector<PageNumber> different;
   const auto compare = [&](size_t begin, size_t end) {
+    if (is_hole && is_zero(begin, end) && is_hole(begin, end)) return;
     for (PageNumber page = begin; page < end; ++page) {
       if (tag_of(page_at(memory, page).data()) == tag(page)) continue;
       const std::lock_guard lock(mutex);
       different.push_back(page);
     }
   };
-  co_await compute().for_slices(size(), 1024, compare, priority);
+  co_await compute().for_slices(size(), kPagesInStretch, compare, priority);
   std::ranges::sort(different);
   co_return different;
 }

@@ -14,11 +14,14 @@ namespace gangway::page {
 // half-written matches no page.
 class Table {
  public:
+  static constexpr size_t kPagesInStretch = 512;  // a huge page
+
   explicit Table(size_t pages);
 
   size_t size() const { return digests_.size(); }
   const Digest& digest(PageNumber page) const { return digests_[page]; }
   Tag tag(PageNumber page) const;
+  bool is_zero(PageNumber begin, PageNumber end) const;
   void set(PageNumber page, const Hashes& hashes);
 
   // SHA-256 over those pages' digests, by which two hosts see whether they agree on them.
@@ -28,8 +31,11 @@ class Table {
   // the last call. Nothing may be set meanwhile.
   Task<Digest> root(Bytes device_state, Priority priority);
 
-  // Reads all of `memory`, and returns the pages whose tags differ from the table's, in order.
-  Task<std::vector<PageNumber>> sweep(MutableBytes memory, Priority priority) const;
+  // Reads all of `memory`, and returns the pages whose tags differ from the table's, in order. A
+  // stretch that should be zero is not read if `is_hole` vouches for it.
+  using HoleTest = std::function<bool(PageNumber begin, PageNumber end)>;
+  Task<std::vector<PageNumber>> sweep(MutableBytes memory, Priority priority,
+                                      HoleTest is_hole = nullptr) const;
 
  private:
   static constexpr size_t kPagesInBranch = 64;

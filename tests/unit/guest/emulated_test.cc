@@ -7,7 +7,9 @@
 #include <nlohmann/json.hpp>
 #include <set>
 
+#include "guest/copy.h"
 #include "guest/process.h"
+#include "support/waiting.h"
 #include "unit/guest/fixture.h"
 
 namespace gangway::guest {
@@ -107,6 +109,22 @@ TEST_F(Emulated, MovesFromAToBToC) {
   EXPECT_EQ(log[1]["sha256"], log[2]["sha256"]);
   EXPECT_EQ(log[1]["writes"], log[2]["writes"]);
   EXPECT_EQ(log[2]["loaded"], true);
+}
+
+TEST_F(Emulated, IsSweptWithoutFillingItsHolesOrMissingAWriteToOne) {
+  constexpr PageNumber kStretch = page::Table::kPagesInStretch;
+  const auto copy = std::make_shared<Copy>(definition_, 1, start_copy(Start::kEmpty), true);
+  ASSERT_EQ(copy->blank_stretches().size(), 8);
+  result_of(copy->fault_in({1, 2, 3, 4, 5, 6, 7}));
+  const PageNumber written = 3 * kStretch - 1;
+  page::page_at(copy->memory(), written).back() = 1;
+  const PageNumber lost = 5 * kStretch;
+  copy->table().set(lost, page::hash_pages(page::page_at(copy->memory(), written))[0]);
+
+  EXPECT_THAT(result_of(copy->sweep(Priority::kUrgent)), ElementsAre(written, lost));
+  EXPECT_FALSE(copy->process().is_hole({0, kStretch}));
+  EXPECT_TRUE(copy->process().is_hole({3 * kStretch, 5 * kStretch}));
+  EXPECT_TRUE(copy->process().is_hole({6 * kStretch, 8 * kStretch}));
 }
 
 TEST_F(Emulated, ProofFindsAFlippedBitEvenOnceItIsOverwritten) {

@@ -13,6 +13,9 @@ constexpr size_t kMostOrders = 24;
 constexpr size_t kGuestsPerOrder = 6;
 constexpr uint64_t kThinCap = 20'000'000;
 
+// By then, a rack that has not heard of the drain is in trouble, and is not waited for.
+constexpr Duration kNewsTravels = 2s;
+
 constexpr size_t kFewestPerDestination = 6;  // moves, where destinations are the bottleneck
 
 // Afterwards the move is open, is decided, or can never be opened.
@@ -120,10 +123,17 @@ void Drain::take_stock(const std::string& rack, Source& source) {
 void Drain::give_orders(Source& source, size_t most) {
   bool crowded_out = false;
   const auto add_orders = [&](size_t up_to, bool despite_heavy) {
+    // Or the first rack to hear of the drain would get every order, and the others would be idle.
+    size_t places_kept = 0;
     for (Leaver* leaver : source.queue) {
-      if (source.ordered.size() >= up_to) break;
+      if (source.ordered.size() + places_kept >= up_to) break;
       if (leaver->is_suspect() || (leaver->heavy && source.has_heavy && !despite_heavy)) continue;
       if (!is_due(*leaver)) continue;
+      if (!cluster_.racks.expects(cluster_.records.rack_of(leaver->destination), id(),
+                                  record_.cap_bits_per_second())) {
+        places_kept += now() < began_ + kNewsTravels;
+        continue;
+      }
       if (!cluster_.fits(leaver->definition, leaver->destination)) {
         crowded_out = true;
         continue;
@@ -148,9 +158,7 @@ bool Drain::is_possible(const Leaver& leaver) const {
 
 bool Drain::is_due(const Leaver& leaver) const {
   return leaver.stage == Leaver::kWaiting && !leaver.given_up() && now() >= leaver.not_before &&
-         is_possible(leaver) && cluster_.may_move_more(leaver.definition.group()) &&
-         cluster_.racks.expects(cluster_.records.rack_of(leaver.destination), id(),
-                                record_.cap_bits_per_second());
+         is_possible(leaver) && cluster_.may_move_more(leaver.definition.group());
 }
 
 void Drain::order(Leaver& leaver) {
@@ -164,6 +172,7 @@ void Drain::order(Leaver& leaver) {
   leaver.order.set_destination_address(destination.address());
   leaver.order.set_term(cluster_.tenure.term());
   leaver.on_trial = leaver.is_suspect();
+  leaver.order.set_core_bytes(leaver.core_bytes);
   set_stage(leaver, Leaver::kOrdered);
   leaver.booking = cluster_.book(destination.name(), leaver.definition, Cluster::Purpose::kMove);
 }

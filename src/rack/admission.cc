@@ -1,6 +1,7 @@
 #include "rack/admission.h"
 
 #include <algorithm>
+#include <set>
 
 namespace gangway::rack {
 namespace {
@@ -8,16 +9,34 @@ namespace {
 constexpr size_t kMost = 32;
 constexpr size_t kMostForOtherRacks = 2;  // beyond the limit
 constexpr int kMostFromOneHost = 6;
-constexpr int kMostToOneHost = 2;
+constexpr int kUsualToOneHost = 2;
+constexpr int kMostToOneHost = 4;
+constexpr size_t kMostForShortMoves = 8;  // beyond the usual number
+// For about this long a move sends next to nothing: while its destination starts, in its last
+// rounds and its pause, and while its old copy is ended.
+constexpr double kQuietSeconds = 0.5;
 constexpr double kFull = 0.96;
 constexpr int kTrialTicks = 3;
 constexpr int kLongestBackoff = 25;
 constexpr int kCrowdedTicks = 10;
 constexpr Duration kRest = 1s;
 
+// How many such moves are quiet at any moment, if together they fill the uplink (Little's law).
+size_t quiet_moves(const std::vector<proto::MoveOrder>& orders, uint64_t cap_bits_per_second) {
+  double bits = 0;
+  for (const proto::MoveOrder& order : orders) {
+    if (order.core_bytes() == 0) return 0;
+    bits += 8.0 * order.core_bytes();
+  }
+  const double moves_a_second = 1.0 * cap_bits_per_second * orders.size() / bits;
+  return std::min<double>(moves_a_second * kQuietSeconds, kMostForShortMoves);
+}
+
 }  // namespace
 
-void Admission::set_orders(std::vector<proto::MoveOrder> orders) {
+void Admission::set_orders(std::vector<proto::MoveOrder> orders, uint64_t cap_bits_per_second) {
+  if (idle() && !orders.empty())
+    limit_ = usual_ = kUsual + quiet_moves(orders, cap_bits_per_second);
   orders_ = std::move(orders);
   if (!idle()) return;
   Admission afresh;  // the next drain may be nothing like this one
@@ -32,7 +51,7 @@ void Admission::observe(double waiting, double used) {
 
   crowded_ticks_ = waiting > limit_ * 0.6 ? crowded_ticks_ + 1 : 0;
   if (crowded_ticks_ >= kCrowdedTicks && limit_ > kUsual) {
-    --limit_;
+    usual_ = std::min(usual_, --limit_);
     crowded_ticks_ = 0;
   }
   if (--ticks_to_next_trial_ < 0 && !overran_ && used < kFull && waiting < 1.5 &&
@@ -50,10 +69,20 @@ void Admission::judge_trial(double used) {
   const double growth = 1.0 * limit_ / trial_->limit_before - 1;
   const bool helped = used >= kFull || trial_->used_since / (kTrialTicks - 1) >
                                            trial_->used_before * (1 + growth / 3);
-  if (!helped) limit_ = trial_->limit_before - (trial_->limit_before > kUsual);
+  if (!helped) limit_ = trial_->limit_before - (trial_->limit_before > usual_);
   backoff_ticks_ = helped ? 0 : std::min(2 * backoff_ticks_ + 2, kLongestBackoff);
   ticks_to_next_trial_ = backoff_ticks_;
   trial_.reset();
+}
+
+// Left alone, moves would gather on the slowest host, since that is where they last longest.
+int Admission::most_to_one_host() const {
+  if (running_.size() < kUsual) return kMostToOneHost;
+  std::set<std::string_view> hosts;
+  for (const proto::MoveOrder& order : orders_) hosts.insert(order.destination());
+  for (const auto& [id, order] : running_) hosts.insert(order.destination());
+  const int even_share = (usual_ + hosts.size() - 1) / hosts.size();
+  return std::clamp(even_share, kUsualToOneHost, kMostToOneHost);
 }
 
 const proto::MoveOrder* Admission::admit(Time now) {
@@ -62,6 +91,7 @@ const proto::MoveOrder* Admission::admit(Time now) {
   if (full && (!held_up_elsewhere_ || running_.size() >= limit_ + kMostForOtherRacks))
     return nullptr;
 
+  const int most_to_host = most_to_one_host();
   const proto::MoveOrder* best = nullptr;
   int least_rivalry = 0;
   for (const proto::MoveOrder& order : orders_) {
@@ -74,9 +104,8 @@ const proto::MoveOrder* Admission::admit(Time now) {
       same_rack += other.destination_rack() == order.destination_rack();
       same_host += other.destination() == order.destination();
     }
-    if (same_source >= kMostFromOneHost || (full && same_rack > 0)) continue;
-    // Left alone, moves would gather on the slowest host, since that is where they last longest.
-    if (same_host >= kMostToOneHost && running_.size() >= kUsual) continue;
+    if (same_source >= kMostFromOneHost || same_host >= most_to_host) continue;
+    if (full && same_rack > 0) continue;
     // Its place in the list counts too, or an order that always has rivals would be left to the
     // end.
     const int rivalry = 8 * same_rack + 3 * same_host + 2 * same_source + (&order - orders_.data());
@@ -94,6 +123,7 @@ void Admission::finished(uint64_t id, bool overran_its_pause, Time now) {
   overran_ = overran_its_pause;
   if (!overran_its_pause) return;
   limit_ = std::max<size_t>((trial_ ? trial_->limit_before : limit_) * 2 / 3, 1);
+  usual_ = kUsual;
   trial_.reset();
   ticks_to_next_trial_ = kCrowdedTicks;
 }

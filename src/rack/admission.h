@@ -14,12 +14,13 @@ namespace gangway::rack {
 // It runs as few as keep somebody always waiting for the uplink: the fewer, the sooner each is
 // over, and the less its guest dirties meanwhile. If the uplink has room it tries more, and keeps
 // them only if that helps, because when processors or disks are the limit more moves only lengthen
-// pauses.
+// pauses. A drain of short moves would be over before trials had found their number, so that is
+// worked out from the plan's estimates at the start.
 class Admission {
  public:
   static constexpr Duration kTick = 200ms;
 
-  void set_orders(std::vector<proto::MoveOrder> orders);
+  void set_orders(std::vector<proto::MoveOrder> orders, uint64_t cap_bits_per_second);
   // Once a tick: how many senders were waiting for room on the average, and the share of the cap
   // that was granted.
   void observe(double waiting, double used);
@@ -43,11 +44,13 @@ class Admission {
   };
 
   void judge_trial(double used);
+  int most_to_one_host() const;
 
   std::vector<proto::MoveOrder> orders_;
   std::map<uint64_t, proto::MoveOrder> running_;
   std::map<uint64_t, Time> resting_;  // just run: the coordinator may not know yet
   size_t limit_ = kUsual;
+  size_t usual_ = kUsual;  // a failed trial leaves no fewer
   std::optional<Trial> trial_;
   int ticks_to_next_trial_ = 1;
   double lately_used_ = 0;  // the best of the last few ticks

@@ -172,7 +172,8 @@ proto::RackReport Lead::direct(const proto::Direct& request, net::Connection& co
     view_ = next;
     publish();
   }
-  admission_.set_orders({request.orders().begin(), request.orders().end()});
+  admission_.set_orders({request.orders().begin(), request.orders().end()},
+                        request.cap_bits_per_second());
   orders_changed_.notify();
   for (const proto::Reconcile& poke : request.reconcile()) {
     if (const auto host = hosts_.find(poke.host()); host != hosts_.end()) {

@@ -10,15 +10,16 @@ namespace {
 class Admissions : public testing::Test {
  protected:
   // Each order is from a host of its own to a host of its own, and in one of `racks` by halves.
-  void order(int count, int racks = 1) {
+  void order(int count, int racks = 1, uint64_t core_bytes = kGiB) {
     std::vector<proto::MoveOrder> orders(count);
     for (int i = 0; i < count; ++i) {
       orders[i].set_id(1 + i);
+      orders[i].set_core_bytes(core_bytes);
       orders[i].set_source(std::to_string(i));
       orders[i].set_destination(std::to_string(i));
       orders[i].set_destination_rack(std::to_string(i * racks / count));
     }
-    admission_.set_orders(orders);
+    admission_.set_orders(orders, 2'000'000'000);
   }
   size_t admit_all() {
     while (admission_.admit(now_) != nullptr) continue;
@@ -49,6 +50,18 @@ TEST_F(Admissions, StartAFewAtFirstAndSpreadThemOverRacks) {
   std::set<std::string> racks;
   for (const auto& [id, order] : admission_.running()) racks.insert(order.destination_rack());
   EXPECT_EQ(racks.size(), 2);
+}
+
+TEST_F(Admissions, StartMoreAtFirstIfEachIsShort) {
+  order(100, 1, 25'000'000);
+  EXPECT_EQ(admit_all(), 9);
+  EXPECT_GE(limit_after_a_while(0.2, 0.5), 9);
+}
+
+TEST_F(Admissions, GiveUpTheHeadStartIfSendersOnlyWait) {
+  order(100, 1, 1000);
+  EXPECT_EQ(admit_all(), 12);
+  EXPECT_LE(limit_after_a_while(1, 1), 4);
 }
 
 TEST_F(Admissions, GrowUntilTheUplinkIsFullAndNoFurther) {

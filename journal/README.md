@@ -13,6 +13,7 @@ wrong guesses. [docs/](../docs/) says how it works now.
 | [speed.md](speed.md) | From the baseline towards the floor |
 | [placement.md](placement.md) | Placing guests by their content, and how many samples that takes |
 | [orders.md](orders.md) | How many orders a rack is given, and how a coordinator takes office |
+| [coordinators.md](coordinators.md) | A coordinator that is late, stale or cut off; when a guest is refused |
 | [ledger-calls.md](ledger-calls.md) | A commit in one round trip, whatever arrives late |
 | [store-rejoin.md](store-rejoin.md) | Letting a member of the store vote again without losing writes |
 | [hostile-hosts.md](hostile-hosts.md) | What a host's certificate is worth to an attacker |

@@ -40,3 +40,21 @@ it was left alone.
 **Making one host the only holder is not easy**, since whoever fetches a page holds it too. `wide-holder`
 relies on the order of moves, and `bench/wide.py` reports whether that came true. A small test that relied
 on it too did not get that order on a busy machine; it now holds the later guests back by stopping their daemon.
+
+## An idle daemon's resident memory
+
+Only 2 MiB of it is its own. The rest is code that all daemons share, which the kernel maps 64 KiB at a
+time, so one initialiser in each file brought in the coordinator's code on hosts that never run it.
+
+| `VmRSS` of three hosts without guests | MiB |
+|---|---|
+| before | 17.8 to 18.1 |
+| unused and identical sections dropped | 17.7 to 17.9 |
+| and initialisers gathered in one place | 17.1 to 17.2 |
+| and protobuf linked statically | 15.9 to 16.2 |
+| and jemalloc too, which is what ships | 15.7 to 15.9 |
+
+In a rack of 32, twice, the median was 15.8 MiB and the largest 17.0 and 17.1. The price is that a fix to
+either library needs Gangway to be built again. OpenSSL is 4.6 MiB, and stays shared for that reason.
+Building the start-up code for size gained little, and might have put slow copies of shared templates on
+the data path.

@@ -35,7 +35,8 @@ The last two were found by other tests at about the same time.
   unless two hosts of one rack were out, and never too high. Comparing the sources' own counts with the
   vaults' would let the report say when it is incomplete; that is not built.
 - *Every drain ends drained.* In 1 of 8,000 seeds, faults made one guest overrun its pause five times, and it
-  was refused. The simulator now asks again once the faults are over, and then requires success.
+  was refused. For a while the simulator asked again once the faults were over. That limit has since
+  [been removed](coordinators.md), and the first drain must succeed.
 - *No abort without a fault.* At caps of 2 to 3 Mbps, 5 of 3,000 seeds had a pause overrun behind other
   moves' bytes. That costs a retry and breaks no promise. Only aborts blamed on a fault are forbidden.
 
@@ -87,4 +88,4 @@ resends while a host was still away.
   kept pages alone, and was away at the tally, or two hosts were mute in turn. This breaks promise 5's
   "each one is counted", and in 18065 the report does not warn of it.
 - 84934: a coordinator that had been cut off and replaced answered with an old view of a drain that had
-  finished. The simulator calls it directly; the API in front of it asks the store first.
+  finished. [Fixed since](coordinators.md).

@@ -47,8 +47,11 @@ file(CONFIGURE OUTPUT ${CMAKE_BINARY_DIR}/generated/web_files.inc CONTENT "@web_
 
 add_executable(gangwayd daemon/main.cc)
 target_link_libraries(gangwayd gangway_daemon CLI11::CLI11)
+# The kernel maps code 64 KiB at a time. So that an idle guest host holds little of it, unused code
+# is dropped, and each file's initialisers are gathered away from the rest, which may never run.
+target_link_options(gangwayd PRIVATE LINKER:--gc-sections,--icf=safe,-z,keep-text-section-prefix)
 if(NOT GANGWAY_SANITIZE)
-  target_link_libraries(gangwayd jemalloc)
+  target_link_libraries(gangwayd -l:libjemalloc_pic.a)
 endif()
 add_executable(gangway cli/main.cc)
 target_link_libraries(gangway gangway_cli)

@@ -45,6 +45,11 @@ fault. They now only earn it trials alone (`drain/leaver.h`). A drain in which n
 runs as before. The price is that a guest that cannot be moved is refused after 40 s at the least, and many
 such guests are tried one at a time. The rests of 2, 8 and 30 s are a judgement, not a measurement.
 
+With groups in the simulator, 1 seed of 22,000 (86108 at 6acda8f) found another refusal without evidence.
+A guest was given the only place for its group and was then restored elsewhere; the drain closed on the old
+plan, which had no place for its partner. A guest is now left out only by a plan that has seen the last
+change to any of the others.
+
 ## Copies astray
 
 The documents said that a lost copy might be made in another rack. It never was: that happened only to

@@ -44,6 +44,7 @@ void Drain::touch(const std::string& rack) {
 void Drain::note_guest(const std::string& name) {
   const auto* guest = cluster_.ledger.guests.find(name);
   const auto known = leavers_.find(name);
+  leavers_changed_ |= known != leavers_.end();
   if (guest == nullptr || !cluster_.records.covers(record_, guest->owner())) {
     if (known != leavers_.end()) set_stage(known->second, Leaver::kGone);
     return;
@@ -163,6 +164,9 @@ void Drain::consider_planning() {
   stale_plan_ |= waiting >= kWorthCorrecting * destination_caps_.size() &&
                  waiting <= waiting_when_planned_ / 2;
   stale_plan_ |= unplaced_ && now() >= next_plan_ + kLookForRoomAgain;
+  // A guest that was deleted, or restarted elsewhere, has not taken the place that it was given.
+  stale_plan_ |=
+      unplaced_ && leavers_changed_ && in_stage_[Leaver::kOrdered] == 0 && moving_.empty();
   if (!stale_plan_ || planning_ || waiting == 0 || now() < next_plan_) return;
   if (surveying_ && waiting_when_planned_ == 0 && now() < surveyed_ + kSurveyWait) return;
   planning_ = true;
@@ -178,7 +182,7 @@ void Drain::consider_planning() {
 
 Task<> Drain::plan() {
   const Time start = now();
-  stale_plan_ = false;
+  stale_plan_ = leavers_changed_ = false;
   waiting_when_planned_ = in_stage_[Leaver::kWaiting];
   const Plan plan = co_await make_plan(cluster_, survey_, plan_request());
   adopt(plan);

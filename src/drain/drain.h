@@ -96,6 +96,7 @@ class Drain : public std::enable_shared_from_this<Drain> {
 
   bool planning_ = false;
   bool stale_plan_ = true;
+  bool leavers_changed_ = false;  // since the last plan began
   Time next_plan_;
   size_t waiting_when_planned_ = 0;
   std::vector<uint64_t> destination_caps_;  // of the racks that the last plan fills

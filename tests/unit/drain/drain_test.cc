@@ -225,6 +225,25 @@ TEST_F(DrainTest, KeepsToAGroupsRules) {
       "replicas");
 }
 
+TEST_F(DrainTest, ARefusedGuestGetsThePlaceOfOneThatLeftAnotherWay) {
+  test(
+      [&]() -> Task<> {
+        proto::GroupRecord group;
+        group.set_name("replicas");
+        group.set_separate_hosts(true);
+        co_await coordinator().set_group(group, "ada");
+        racks_->hold_orders = true;
+        const api::Drain started = co_await start(request("r1-h01", "r2"));
+        co_await eventually([&] { return racks_->held_orders.size() == 3; });
+        api::VmNames names;
+        names.add_names(racks_->held_orders[0].guest());
+        co_await coordinator().delete_vms(names, "ada");
+        racks_->hold_orders = false;
+        EXPECT_EQ((co_await finish(started)).result(), DrainRecord::DRAINED);
+      },
+      "replicas");
+}
+
 TEST_F(DrainTest, AnOrderLapsesWithItsCoordinator) {
   test([&]() -> Task<> {
     racks_->hold_orders = true;

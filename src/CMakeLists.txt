@@ -16,7 +16,10 @@ layer(base gangway_proto Boost::headers fmt::fmt spdlog::spdlog absl::flat_hash_
       absl::flat_hash_set absl::strings OpenSSL::SSL Threads::Threads tomlplusplus::tomlplusplus
       nlohmann_json::nlohmann_json)
 target_include_directories(gangway_base PUBLIC ${CMAKE_CURRENT_SOURCE_DIR})
+# Asio's own ways of allocating miss the allocator's fast path.
 target_compile_definitions(gangway_base PUBLIC BOOST_ASIO_SEPARATE_COMPILATION
+                           BOOST_ASIO_DISABLE_AWAITABLE_FRAME_RECYCLING
+                           BOOST_ASIO_DISABLE_STD_ALIGNED_ALLOC
                            GANGWAY_VERSION="${PROJECT_VERSION}")
 layer(page gangway_base IPSec_MB zstd xxhash)
 layer(net gangway_base)

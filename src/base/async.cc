@@ -74,4 +74,21 @@ Task<> Group::join() {
   if (state_->failure) std::rethrow_exception(std::exchange(state_->failure, nullptr));
 }
 
+Task<> with_chore(Task<> work, std::function<Task<Duration>()> chore) {
+  bool done = false;
+  Signal finished;
+  Group beside;
+  beside.start([&]() -> Task<> {
+    while (!done) {
+      const Duration rest = co_await chore();
+      co_await finished.until([&] { return done; }, now() + rest);
+    }
+  });
+  const auto error = co_await attempt(std::move(work));
+  done = true;
+  finished.notify();
+  co_await beside.join();
+  if (error) throw Error(*error);
+}
+
 }  // namespace gangway

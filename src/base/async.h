@@ -44,6 +44,9 @@ Task<> sleep(Duration duration);
 // Runs a task and returns what it threw, if anything: C++ allows no co_await in a catch block.
 Task<std::optional<Error>> attempt(Task<> task);
 
+// Runs `work`, and `chore` beside it again and again, each time after the rest that it returns.
+Task<> with_chore(Task<> work, std::function<Task<Duration>()> chore);
+
 // A condition variable for coroutines.
 class Signal {
  public:

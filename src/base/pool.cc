@@ -1,6 +1,7 @@
 #include "base/pool.h"
 
 #include <sched.h>
+#include <sys/resource.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -12,6 +13,11 @@ namespace gangway {
 namespace {
 
 constexpr Duration kIdleThreadLife = 5s;
+constexpr int kLoopNice = -8;
+
+const int nice_at_start = getpriority(PRIO_PROCESS, 0);
+
+void set_nice_of_thread(int nice) { setpriority(PRIO_PROCESS, gettid(), nice_at_start + nice); }
 
 size_t cores() {
   cpu_set_t allowed;
@@ -72,7 +78,7 @@ void Pool::submit(std::function<void()> job, Priority priority) {
 }
 
 void Pool::serve(Priority priority) {
-  std::ignore = nice(priority == Priority::kNormal ? nice_ : nice_ / 3);  // this thread alone
+  set_nice_of_thread(nice_[static_cast<int>(priority)]);
   Crew& crew = crews_[static_cast<int>(priority)];
   std::condition_variable woken;
   std::unique_lock lock(mutex_);
@@ -92,19 +98,21 @@ void Pool::serve(Priority priority) {
   --crew.threads;
 }
 
+void favour_the_loop() { set_nice_of_thread(kLoopNice); }
+
 // The pools are never destroyed, since their threads are detached.
 Pool& compute() {
-  static auto* pool = new Pool(std::min<size_t>(cores(), 16), 5);
+  static auto* pool = new Pool(std::min<size_t>(cores(), 16), -4, 5);
   return *pool;
 }
 
 Pool& background() {
-  static auto* pool = new Pool(std::clamp<size_t>(cores() / 4, 1, 4), 19);
+  static auto* pool = new Pool(std::clamp<size_t>(cores() / 4, 1, 4), 19, 19);
   return *pool;
 }
 
 Pool& blocking() {
-  static auto* pool = new Pool(32, 0);
+  static auto* pool = new Pool(32, kLoopNice, 0);
   return *pool;
 }
 

@@ -18,9 +18,9 @@ enum class Priority { kUrgent, kNormal };  // kUrgent: a guest is paused, or abo
 // from the loop only. The caller waits, so the work may refer to the caller's locals.
 class Pool {
  public:
-  // Each priority has threads of its own. Those for kNormal run at `nice` and the others at a
-  // third of it, so that the kernel too puts guests and the loop first, and then pauses.
-  Pool(size_t most_threads, int nice) : most_threads_(most_threads), nice_(nice) {}
+  // Each priority has threads of its own, which the kernel schedules at these nice values.
+  Pool(size_t most_threads, int urgent_nice, int normal_nice)
+      : most_threads_(most_threads), nice_{urgent_nice, normal_nice} {}
 
   // Returns what the work returns, or throws what it throws.
   template <typename Work, typename Result = std::invoke_result_t<Work>>
@@ -51,10 +51,14 @@ class Pool {
   void serve(Priority priority);
 
   const size_t most_threads_;
-  const int nice_;
+  const std::array<int, 2> nice_;  // by Priority
   std::mutex mutex_;
   std::array<Crew, 2> crews_;  // by Priority
 };
+
+// The kernel serves the loop first, then a paused guest's work, then running guests, and then the
+// rest. Without the right to go below 0, the first three are equal. For the loop's thread, once.
+void favour_the_loop();
 
 Pool& compute();     // hashing and compression
 Pool& background();  // the same, when nobody is waiting: it yields to guests

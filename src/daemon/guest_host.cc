@@ -2,11 +2,13 @@
 
 #include "agent/agent.h"
 #include "api/metrics.h"
+#include "base/pool.h"
 #include "daemon/roles.h"
 
 namespace gangway::daemon {
 
 Task<> run_guest_host(const Config& config, const GuestHostConfig& host) {
+  favour_the_loop();
   net::Credentials credentials(config.tls);
   net::Network network(credentials, config.address, config.failure_timeout);
   network.peers().limit_memory(config.daemon_memory);

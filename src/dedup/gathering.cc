@@ -235,14 +235,21 @@ Task<> Gathering::place(Pages pages, std::optional<Origin> store_as, vault::Rece
   const std::shared_ptr<vault::Writer> writer = supply_.writer();
   vault::Frame::Label label{.origin = store_as.value_or(Origin::kRack)};
   for (const uint32_t i : pages.which) label.names.push_back(errand_.names[i]);
+  std::vector<vault::Patch> patches;
+  for (size_t k = 0; k < pages.changes.size(); ++k) {
+    patches.push_back(errand_.image.patch_for(errand_.pages[pages.which[k]], pages.changes[k]));
+    label.kind = vault::Kind::kPatches;
+  }
   std::optional<vault::Frame> frame;
   const auto copy_and_frame = [&] {
     for (size_t k = 0; k < pages.size(); ++k) {
       errand_.copy->place(errand_.pages[pages.which[k]], pages[k], pages.hashes[k]);
     }
     if (!store_as) return;
-    if (pages.packed.empty()) pages.packed = page::compress(pages.bytes, page::Effort::kQuick);
-    frame = vault::Frame::make(writer->log()->id(), label, pages.packed.span(), pages.bytes.size());
+    const Buffer plain =
+        patches.empty() ? pages.bytes : vault::write_patches(patches, pages.bytes.span());
+    if (pages.packed.empty()) pages.packed = page::compress(plain, page::Effort::kQuick);
+    frame = vault::Frame::make(writer->log()->id(), label, pages.packed.span(), plain.size());
   };
   co_await compute().run(copy_and_frame, errand_.priority);
 
@@ -257,7 +264,7 @@ Task<> Gathering::place(Pages pages, std::optional<Origin> store_as, vault::Rece
     const uint32_t i = pages.which[k];
     const page::Name name = errand_.names[i];
     const vault::Location location = frame ? vault::Location::in(extent, k) : stored_at_[i];
-    errand_.image.set(errand_.pages[i], location);
+    errand_.image.set(errand_.pages[i], location, patches.empty() ? vault::Patch() : patches[k]);
     if (sharing_) stock.note_placed(name, errand_.copy, errand_.pages[i]);
     settle(i, State::kPlaced);
   }

@@ -3,6 +3,7 @@
 #include <optional>
 #include <vector>
 
+#include "page/delta.h"
 #include "page/digest.h"
 
 namespace gangway::dedup {
@@ -14,7 +15,8 @@ struct Pages {
   Buffer bytes;
   std::vector<page::Hashes> hashes;
   Which which;
-  Buffer packed;  // `bytes` compressed, if they came that way
+  Buffer packed;                         // `bytes` compressed, if they came that way
+  std::vector<page::BlockMask> changes;  // if they came as deltas: against what the table says
 
   // Keeps those of `bytes` that are what `which` says, and have the low half of a tag where one
   // other than 0 is given. Any thread.

@@ -5,8 +5,6 @@
 #include <algorithm>
 #include <map>
 
-#include "vault/image.h"
-
 namespace gangway::dedup {
 
 struct Stock::Reading {
@@ -63,6 +61,7 @@ void Stock::add_own(const std::shared_ptr<vault::Log>& log, vault::Extent extent
                     const vault::Frame::Label& label, std::span<const page::Hashes> hashes) {
   note_crossing(*log, extent, label);
   own_log_ = log;
+  if (label.kind == vault::Kind::kPatches) own_patches_.insert(extent.bits);
   for (const page::Name name : label.names) own_.prefetch(name);
   for (size_t slot = 0; slot < label.names.size(); ++slot) {
     own_[label.names[slot]] = {vault::Location::in(extent, slot), {}, hashes[slot].tag.low};
@@ -95,7 +94,8 @@ bool Stock::has(page::Name name) { return find_stored(name).first != nullptr || 
 
 vault::Location Stock::own_location(page::Name name) {
   const Own* own = own_.find(name);
-  return own != nullptr ? own->location : vault::Location();
+  const bool whole = own != nullptr && !own_patches_.contains(own->location.frame().bits);
+  return whole ? own->location : vault::Location();
 }
 
 void Stock::disown(page::Name name) { forget_stored(name, own_log_.get()); }
@@ -107,7 +107,7 @@ Stock::Loan* Stock::find_loan(page::Name name) {
 }
 
 std::pair<vault::Log*, vault::Location> Stock::find_stored(page::Name name) {
-  if (const vault::Location location = own_location(name)) return {own_log_.get(), location};
+  if (const Own* own = own_.find(name)) return {own_log_.get(), own->location};
   for (OtherLog& other : other_logs_) {
     if (const vault::Location* location = other.pages.find(name))
       return {other.log.get(), *location};
@@ -129,14 +129,14 @@ Task<std::vector<Pages>> Stock::read(std::span<const page::Name> names, Which wh
   while (!reading.unresolved.empty()) {
     std::ranges::sort(reading.unresolved);
     Which on_loan;
-    std::map<std::pair<vault::Log*, vault::Extent>, std::pair<Which, std::vector<size_t>>> frames;
+    std::map<std::pair<vault::Log*, vault::Extent>, std::pair<Which, Locations>> frames;
     for (const uint32_t i : std::exchange(reading.unresolved, {})) {
       if (find_loan(names[i]) != nullptr) {
         on_loan.push_back(i);
       } else if (const auto [log, location] = find_stored(names[i]); log != nullptr) {
-        auto& [wanted, slots] = frames[{log, location.frame()}];
+        auto& [wanted, locations] = frames[{log, location.frame()}];
         wanted.push_back(i);
-        slots.push_back(location.slot());
+        locations.push_back(location);
       }
     }
     if (!on_loan.empty()) co_await read_loans(reading, std::move(on_loan));
@@ -144,7 +144,7 @@ Task<std::vector<Pages>> Stock::read(std::span<const page::Name> names, Which wh
     auto next = frames.begin();
     co_await vault::for_each_frame(frames.size(), [&](size_t) {
       auto& [place, wanted] = *next++;
-      return read_frame(reading, place.first, place.second, wanted.first, wanted.second);
+      return read_frame(reading, place.first, wanted.first, wanted.second);
     });
   }
   co_return std::move(reading.found);
@@ -177,20 +177,15 @@ Task<> Stock::read_loans(Reading& reading, Which which) {
   }
 }
 
-Task<> Stock::read_frame(Reading& reading, vault::Log* log, vault::Extent extent, Which which,
-                         std::vector<size_t> slots) {
+Task<> Stock::read_frame(Reading& reading, vault::Log* log, Which which, Locations locations) {
   Pages pages;
   try {
-    const Buffer stored = co_await cache_.pages_of(*log, extent, reading.priority);
-    const auto pick_and_hash = [&] {
-      const Buffer bytes(slots.size() * kPageSize);
-      for (size_t k = 0; k < slots.size(); ++k) {
-        if (slots[k] >= stored.size() / kPageSize) throw Error(Error::kCorrupt, "a frame is short");
-        page::copy_page(page::page_at(stored.span(), slots[k]), page::page_at(bytes.span(), k));
-      }
-      return Pages::verify(bytes, which, reading.names, reading.namer);
-    };
-    pages = co_await compute().run(pick_and_hash, reading.priority);
+    const Buffer bytes(which.size() * kPageSize);
+    co_await vault::read_pages(locations, bytes.span(), cache_.frames_of(*log, reading.priority),
+                               reading.priority);
+    pages = co_await compute().run(
+        [&] { return Pages::verify(bytes, which, reading.names, reading.namer); },
+        reading.priority);
   } catch (const Error& error) {
     spdlog::warn("reading {} stored pages: {}", which.size(), error.what());
   }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include "dedup/crossings.h"
 #include "dedup/index.h"
 #include "dedup/pages.h"
@@ -26,7 +28,7 @@ class Stock {
 
   void prefetch(page::Name name) const;
   bool has(page::Name name);
-  vault::Location own_location(page::Name name);  // nowhere, if the own log lacks it
+  vault::Location own_location(page::Name name);  // nowhere, unless the own log has it whole
   void disown(page::Name name);                   // the own log's copy is damaged
 
   // Those of `which` that it really has. It forgets the others, and sets `damaged` if a log failed.
@@ -52,6 +54,7 @@ class Stock {
     ByName<vault::Location> pages;
   };
   struct Reading;
+  using Locations = std::vector<vault::Location>;
 
   uint32_t lender_number(const std::shared_ptr<guest::Copy>& copy);
   void note_crossing(const vault::Log& log, vault::Extent extent, const vault::Frame::Label& label);
@@ -59,13 +62,13 @@ class Stock {
   std::pair<vault::Log*, vault::Location> find_stored(page::Name name);
   void forget_stored(page::Name name, const vault::Log* log);
   Task<> read_loans(Reading& reading, Which which);
-  Task<> read_frame(Reading& reading, vault::Log* log, vault::Extent extent, Which which,
-                    std::vector<size_t> slots);
+  Task<> read_frame(Reading& reading, vault::Log* log, Which which, Locations locations);
 
   std::vector<std::weak_ptr<guest::Copy>> lenders_;
   ByName<Loan> lent_;
   std::shared_ptr<vault::Log> own_log_;
   ByName<Own> own_;
+  absl::flat_hash_set<uint64_t> own_patches_;  // frames
   std::deque<OtherLog> other_logs_;
   Crossings crossings_;
   vault::FrameCache cache_;

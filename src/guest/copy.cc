@@ -8,6 +8,7 @@ namespace gangway::guest {
 namespace {
 
 constexpr size_t kPagesInBatch = 128;
+constexpr size_t kPagesInScan = kGiB / kPageSize;  // on one thread
 
 // A scan costs the host its own time, and the guest a fault for each page that it then writes.
 constexpr Duration kFaultCost = 2us;
@@ -25,8 +26,9 @@ Copy::Copy(proto::GuestDefinition definition, uint64_t instance, std::unique_ptr
       process_(std::move(process)),
       memory_(process_->memory()),
       table_(memory_.size() / kPageSize),
-      stale_(pages(), !empty),
-      heat_(pages()) {}
+      heat_(pages()) {
+  stale_.resize(pages(), !empty);
+}
 
 Copy::~Copy() {
   // Unmapping gigabytes would stop the loop for as long as a pause.
@@ -37,31 +39,52 @@ Copy::~Copy() {
 
 Task<> Copy::scan(Priority priority) {
   const Time began = now();
-  auto dirty = co_await blocking().run([&] { return process_->take_dirty(); }, priority);
-  if (!dirty) {
-    dirty.emplace();
-    for (const PageNumber page : co_await sweep(priority)) {
-      dirty->push_back({page, page + 1});
-    }
-  }
+  std::vector<std::optional<std::vector<PageRange>>> parts((pages() - 1) / kPagesInScan + 1);
+  const auto take = [&](size_t part) -> Task<> {
+    const PageRange within{static_cast<PageNumber>(part * kPagesInScan),
+                           static_cast<PageNumber>(std::min((part + 1) * kPagesInScan, pages()))};
+    parts[part] = co_await blocking().run([&] { return process_->take_dirty(within); }, priority);
+  };
+  Group all;
+  for (size_t part = 0; part < parts.size(); ++part) all.start(take(part));
+  co_await all.join();
+
   size_t count = 0;
-  for (const PageRange& range : *dirty) {
-    if (!scanned_) break;  // the first scan only starts the tracking
-    for (PageNumber page = range.begin; page < std::min<size_t>(range.end, pages()); ++page) {
-      stale_[page] = true;
-      heat_[page] += heat_[page] < 255;
-      ++count;
+  const auto note_written = [&](PageNumber page) {
+    if (!scanned_) return;  // the first scan only starts the tracking
+    stale_[page] = true;
+    heat_[page] += heat_[page] < 255;
+    ++count;
+  };
+  if (std::ranges::all_of(parts, [](const auto& part) { return part.has_value(); })) {
+    for (const auto& part : parts) {
+      for (const PageRange& range : *part) {
+        for (PageNumber page = range.begin; page < range.end; ++page) note_written(page);
+      }
     }
+  } else {
+    for (const PageNumber page : co_await sweep(priority)) note_written(page);
   }
   if (scanned_) dirty_rate_ = count * kPageSize / to_seconds(now() - *scanned_);
-  scan_cost_ = scanned_ ? now() - began + static_cast<int64_t>(count) * kFaultCost : Duration();
+  const Duration cost = (now() - began) * std::ssize(parts) + static_cast<int64_t>(count) * kFaultCost;
+  scan_cost_ = scanned_ ? cost : Duration();
   scanned_ = began;
 }
 
-Task<std::vector<PageNumber>> Copy::sweep(Priority priority) {
-  return table_.sweep(memory_, priority, [this](PageNumber begin, PageNumber end) {
+Task<std::vector<PageNumber>> Copy::sweep(Priority priority, page::Table::Sweep how) {
+  how.is_hole = [this](PageNumber begin, PageNumber end) {
     return process_->is_hole({begin, end});
-  });
+  };
+  return table_.sweep(memory_, priority, std::move(how));
+}
+
+Task<Duration> Copy::time_sweep() {
+  constexpr size_t kParts = 16;
+  const size_t part = stretches() / kParts;
+  const Time began = now();
+  // Another part each time, since the last may still be in a cache.
+  co_await sweep(Priority::kUrgent, {sweeps_timed_++ % kParts * part, part});
+  co_return (now() - began) * kParts;
 }
 
 Task<std::vector<PageNumber>> Copy::rehash(std::span<const PageNumber> pages, Pool& pool,
@@ -93,11 +116,8 @@ Task<std::vector<PageNumber>> Copy::rehash(std::span<const PageNumber> pages, Po
 }
 
 Task<std::vector<PageNumber>> Copy::check_stale() {
-  std::vector<PageNumber> stale;
-  for (PageNumber page = 0; page < pages(); ++page) {
-    if (stale_[page]) stale.push_back(page);
-  }
-  stale_.assign(pages(), false);
+  const std::vector<PageNumber> stale = page::members_of(stale_);
+  stale_.reset();
   std::mutex mutex;
   std::vector<PageNumber> wrong;
   const auto compare = [&](size_t begin, size_t end) {
@@ -121,8 +141,9 @@ std::vector<uint32_t> Copy::blank_stretches() const {
   for (uint32_t stretch = 0; stretch < stretches(); ++stretch) {
     const size_t begin = stretch * page::Table::kPagesInStretch;
     const size_t end = std::min(begin + page::Table::kPagesInStretch, pages());
-    const auto stale = std::ranges::subrange(stale_.begin() + begin, stale_.begin() + end);
-    if (table_.is_zero(begin, end) && std::ranges::count(stale, true) == 0)
+    bool known = table_.is_zero(begin, end);
+    for (size_t page = begin; known && page < end; ++page) known = !is_stale(page);
+    if (known)
       blank.push_back(stretch);
   }
   return blank;

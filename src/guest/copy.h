@@ -29,6 +29,7 @@ class Copy : public std::enable_shared_from_this<Copy> {
 
   // A stale page may have been written since it was hashed. A hot one is written again and again.
   bool is_stale(PageNumber page) const { return stale_[page]; }
+  const page::PageSet& stale() const { return stale_; }
   bool is_hot(PageNumber page) const { return heat_[page] >= 2; }
   void mark_stale(PageNumber page) { stale_[page] = true; }
   Time scanned_at() const { return scanned_.value_or(Time()); }
@@ -37,7 +38,9 @@ class Copy : public std::enable_shared_from_this<Copy> {
   // Marks as stale the pages that have been written since the last scan.
   Task<> scan(Priority priority);
   // The pages that are not what the table says, whatever tracking has seen.
-  Task<std::vector<PageNumber>> sweep(Priority priority);
+  Task<std::vector<PageNumber>> sweep(Priority priority, page::Table::Sweep how = {});
+  // How long that would take just now, judging by a small part of it.
+  Task<Duration> time_sweep();
   // Hashes these pages again, and returns those whose content has changed.
   Task<std::vector<PageNumber>> rehash(std::span<const PageNumber> pages, Pool& pool,
                                        Priority priority);
@@ -67,11 +70,12 @@ class Copy : public std::enable_shared_from_this<Copy> {
   const MutableBytes memory_;
   Gate lock_;
   page::Table table_;
-  std::vector<bool> stale_;
+  page::PageSet stale_;
   std::vector<uint8_t> heat_;  // scans that found it written, halved with time
   std::optional<Time> scanned_;
   Duration scan_cost_{};
   double dirty_rate_ = 0;
+  size_t sweeps_timed_ = 0;
   bool hashing_ahead_ = false;
   bool retired_ = false;
   Signal retiring_;

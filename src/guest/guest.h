@@ -20,7 +20,7 @@ struct PageRange {
 // all that the engine knows of emulated guests and QEMU alike.
 //
 // Every call but memory() may block, for a bounded time, and throws Error. Any thread may call;
-// take_dirty() may overlap the others and never waits for them.
+// take_dirty() may overlap itself and the others, and never waits for them.
 class Guest {
  public:
   virtual ~Guest() = default;
@@ -32,10 +32,10 @@ class Guest {
   // them would make it provide them.
   virtual bool is_hole(PageRange) { return false; }
 
-  // The pages that the process may have written since the last call, in order. The first call
+  // Those of these pages that the process may have written since the last call, in order. The first call
   // starts the tracking, and may report anything. It is only a hint: it misses a device's writes,
   // and does not see writes through memory(). Nothing if the kernel cannot track at all.
-  virtual std::optional<std::vector<PageRange>> take_dirty() = 0;
+  virtual std::optional<std::vector<PageRange>> take_dirty(PageRange within) = 0;
 
   // When it returns, nothing writes to the memory until resume(). Both are safe to repeat.
   virtual void pause() = 0;

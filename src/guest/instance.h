@@ -57,8 +57,8 @@ class InstanceGuest : public Guest {
 
   MutableBytes memory() final { return instance_->memory(); }
   bool is_hole(PageRange pages) final { return instance_->is_hole(pages); }
-  std::optional<std::vector<PageRange>> take_dirty() final {
-    return instance_->tracker().take_dirty();
+  std::optional<std::vector<PageRange>> take_dirty(PageRange within) final {
+    return instance_->tracker().take_dirty(within);
   }
   bool is_alive() final { return instance_->process().is_alive(); }
   void destroy() final { instance_->process().kill(); }

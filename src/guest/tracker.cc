@@ -72,25 +72,28 @@ void Tracker::attach() {
     uint64_t start = address;
     if (scan(pagemap, start, address + kPageSize, {&region, 1}) < 0) continue;
     begin_ = address;
-    end_ = address + size_;
+    tracking_ = true;
     pagemap_ = std::move(pagemap);
     return;
   }
 }
 
-std::optional<std::vector<PageRange>> Tracker::take_dirty() {
-  const std::lock_guard lock(mutex_);
-  if (!attached_) attach();
-  attached_ = true;
+std::optional<std::vector<PageRange>> Tracker::take_dirty(PageRange within) {
+  {
+    const std::lock_guard lock(attaching_);
+    if (!attached_) attach();
+    attached_ = true;
+  }
+  const uint64_t end = begin_ + uint64_t{within.end} * kPageSize;
 
   std::vector<PageRange> dirty;
   std::vector<Region> regions(kRegionsPerScan);
   // A scan may stop early with room left, so only its position tells that it is done.
-  for (uint64_t next = begin_; pagemap_ && next < end_ && process_.is_alive();) {
+  for (uint64_t next = begin_ + uint64_t{within.begin} * kPageSize; tracking_ && next < end && process_.is_alive();) {
     const uint64_t from = next;
-    const int count = scan(pagemap_, next, end_, regions);
+    const int count = scan(pagemap_, next, end, regions);
     if (count < 0 && errno == EINTR) continue;
-    if (count < 0 || next <= from) pagemap_ = {};  // the process has undone its registration
+    if (count < 0 || next <= from) tracking_ = false;  // the process has undone its registration
     for (const Region& region : std::span(regions).first(std::max(count, 0))) {
       const auto page = [&](uint64_t at) {
         return static_cast<PageNumber>((at - begin_) / kPageSize);
@@ -105,7 +108,7 @@ std::optional<std::vector<PageRange>> Tracker::take_dirty() {
     }
   }
   if (!process_.is_alive()) throw Error(Error::kFailed, "the guest's process has ended");
-  if (!pagemap_) return std::nullopt;
+  if (!tracking_) return std::nullopt;
   return dirty;
 }
 

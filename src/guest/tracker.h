@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <mutex>
 
 #include "guest/guest.h"
@@ -14,7 +15,7 @@ class Tracker {
   Tracker(const Process& process, const File& memory, uint64_t size)
       : process_(process), memory_(memory), size_(size) {}
 
-  std::optional<std::vector<PageRange>> take_dirty();  // as Guest::take_dirty
+  std::optional<std::vector<PageRange>> take_dirty(PageRange within);  // as Guest::take_dirty
 
  private:
   void attach();
@@ -22,11 +23,11 @@ class Tracker {
   const Process& process_;
   const File& memory_;
   const uint64_t size_;
-  std::mutex mutex_;
+  std::mutex attaching_;
   bool attached_ = false;
-  File pagemap_;  // closed if the kernel cannot track
+  std::atomic<bool> tracking_ = false;
+  File pagemap_;
   uint64_t begin_ = 0;
-  uint64_t end_ = 0;
 };
 
 }  // namespace gangway::guest

@@ -21,9 +21,8 @@ Convergence::Step Convergence::after_round(const Round& round) {
   const auto [sent, took, left, written_per_second, left_at_cap] = round;
   estimate_ = from_seconds(to_seconds(took) * left / std::max(sent, kHandful));
   if (sent < kHandful && left > kHandful) return Step::kAgain;  // it says nothing of the speed
-  // The rest of the pause is for the sweep, the handover, and bad luck.
-  const Duration allowed =
-      std::clamp<Duration>(max_pause_ * 3 / 4 - sweep_, max_pause_ / 6, max_pause_ * 2 / 5);
+  // The rest of the pause is for the handover, for bad luck, and for the sweep's being in the way.
+  const Duration allowed = max_pause_ * 2 / 5;
   // If so few pages take long, a host is busy. That is no time to pause, and no fault of the
   // guest's.
   const bool few = left <= kHandful || (left <= kOneWindow && left_at_cap <= allowed / 4);
@@ -58,6 +57,16 @@ Convergence::Step Convergence::after_round(const Round& round) {
   slowing_ = std::min(1 - (1 - slowing_) * std::min({0.7, 0.6 * keeping_up, to_fit}), kMostSlowing);
   idle_rounds_ = 0;
   return Step::kAgain;
+}
+
+bool Convergence::accepts_pause(Duration rehearsed, Time now) {
+  if (!first_rehearsal_) first_rehearsal_ = now;
+  const Duration waited = now - *first_rehearsal_;
+  // A rehearsal errs on the slow side, since its threads have to be woken for so little.
+  const Duration allowed = from_seconds(std::min(0.85 + 0.05 * to_seconds(waited), 1.0) * to_seconds(max_pause_));
+  if (rehearsed <= allowed || waited >= kLongestWaitForCalm) return true;
+  next_rehearsal_ = now + std::min(2 * (rehearsed - allowed), max_pause_);
+  return false;
 }
 
 }  // namespace gangway::move

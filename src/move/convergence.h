@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <optional>
 
 #include "base/units.h"
 
@@ -23,6 +24,10 @@ class Convergence {
     Duration left_at_cap = Duration::max();  // if the uplink were all that they waited for
   };
   Step after_round(const Round& round);
+  // After kPause, given how long a rehearsal says that it would take. It asks less the longer it has
+  // waited. A rehearsal is work too, so one that fails is followed by a rest.
+  bool accepts_pause(Duration rehearsed, Time now);
+  bool may_rehearse(Time now) const { return now >= next_rehearsal_; }
 
   double slowing() const { return slowing_; }  // the share of its time to hold the guest back for
   Duration last_estimate() const { return estimate_; }
@@ -35,6 +40,8 @@ class Convergence {
   int idle_rounds_ = 0;  // since it last got nearer
   Duration idle_time_{};
   Duration waited_for_calm_{};
+  std::optional<Time> first_rehearsal_;
+  Time next_rehearsal_{};
   double slowing_ = 0;
 };
 

@@ -28,18 +28,13 @@ Offers::Offers(std::shared_ptr<guest::Copy> copy, proto::Gang gang, const rack::
       member_(member),
       connection_(std::move(connection)),
       record_(std::move(record)),
-      flags_(copy_->pages(), kUnsent),
+      unsent_(~page::PageSet(copy_->pages())),
+      in_offer_(copy_->pages()),
+      offered_(copy_->pages()),
+      no_delta_(copy_->pages()),
       bytes_per_offer_(pages_in_offer() * kPageSize / 2.0) {}
 
-bool Offers::is_due(PageNumber page) const {
-  return (flags_[page] & kOpen) == 0 && ((flags_[page] & kUnsent) != 0 || copy_->is_stale(page));
-}
-
-size_t Offers::count_due() const {
-  size_t count = 0;
-  for (PageNumber page = 0; page < flags_.size(); ++page) count += is_due(page);
-  return count;
-}
+page::PageSet Offers::due() const { return (unsent_ | copy_->stale()) - in_offer_; }
 
 size_t Offers::pages_in_offer() const {
   const double bytes = member_.view().cap_bits_per_second() / 8.0 * to_seconds(kOfferLength);
@@ -60,20 +55,20 @@ Duration Offers::time_at_cap(size_t pages) const {
 
 Task<size_t> Offers::send(Filter chosen) {
   size_t count = 0;
-  for (PageNumber next = 0; next < flags_.size();) {
+  const page::PageSet pages = due();
+  for (size_t next = pages.find_first(); next != page::PageSet::npos;) {
     co_await changed_.until([&] { return has_room() || failure_; });
     if (failure_) throw Error(*failure_);
     std::vector<PageNumber> batch;
-    for (const size_t most = pages_in_offer(); next < flags_.size() && batch.size() < most;
-         ++next) {
-      if (!is_due(next) || !chosen(next)) continue;
-      if ((flags_[next] & kOffered) == 0 && !copy_->is_stale(next) &&
-          copy_->table().digest(next).is_zero()) {
-        flags_[next] &= ~kUnsent;  // the destination starts with zeros
+    for (const size_t most = pages_in_offer(); next != page::PageSet::npos && batch.size() < most;
+         next = pages.find_next(next)) {
+      if (!chosen(next)) continue;
+      if (!offered_[next] && !copy_->is_stale(next) && copy_->table().digest(next).is_zero()) {
+        unsent_.reset(next);  // the destination starts with zeros
         counts_.set_zero(counts_.zero() + 1);
         continue;
       }
-      flags_[next] |= kOpen;
+      in_offer_.set(next);
       batch.push_back(next);
     }
     if (batch.empty()) break;
@@ -81,7 +76,7 @@ Task<size_t> Offers::send(Filter chosen) {
     ++running_;
     spawn("offering pages", [self = shared_from_this(), batch = std::move(batch)]() -> Task<> {
       if (auto error = co_await attempt(self->offer(batch))) self->fail(std::move(*error));
-      for (const PageNumber page : batch) self->flags_[page] &= ~kOpen;
+      for (const PageNumber page : batch) self->in_offer_.reset(page);
       --self->running_;
       self->changed_.notify();
     });
@@ -94,22 +89,21 @@ Task<> Offers::offer(std::vector<PageNumber> batch) {
   std::ranges::copy_if(batch, std::back_inserter(stale),
                        [&](PageNumber page) { return copy_->is_stale(page); });
   for (const PageNumber page : co_await copy_->rehash(stale, compute(), priority_)) {
-    flags_[page] |= kUnsent;
+    unsent_.set(page);
   }
 
   std::vector<PageNumber> named;
   std::vector<PageNumber> zeros;
   for (const PageNumber page : batch) {
-    if ((flags_[page] & kUnsent) == 0) continue;
-    flags_[page] &= ~kUnsent;
-    const bool again = (flags_[page] & kOffered) != 0;
+    if (!unsent_.test_set(page, false)) continue;
+    const bool again = offered_[page];
     if (copy_->table().digest(page).is_zero()) {
       counts_.set_zero(counts_.zero() + 1);
       if (again) zeros.push_back(page);
     } else {
       counts_.set_offered(counts_.offered() + 1);
       counts_.set_offered_again(counts_.offered_again() + again);
-      flags_[page] |= kOffered;
+      offered_.set(page);
       named.push_back(page);
     }
   }
@@ -145,7 +139,8 @@ Task<> Offers::offer_hashed(std::vector<PageNumber> named, std::vector<PageNumbe
 
     const dedup::Which changed = read_bitmap(accepted.changed(), named.size());
     for (const uint32_t i : changed) {
-      flags_[named[i]] |= kUnsent | (std::ranges::count(open->deltas, i) != 0 ? kNoDelta : 0);
+      unsent_.set(named[i]);
+      if (std::ranges::count(open->deltas, i) != 0) no_delta_.set(named[i]);
       copy_->mark_stale(named[i]);
     }
     named = all_but(named, changed);
@@ -165,7 +160,7 @@ Task<proto::Pulled> Offers::answer(const proto::Pull& pull, net::Call& call) {
   const std::shared_ptr<Open> open = find_open(pull.offer());
   dedup::Which no_delta;
   for (size_t i = 0; i < open->pages.size(); ++i) {
-    if ((flags_[open->pages[i]] & kNoDelta) != 0) no_delta.push_back(i);
+    if (no_delta_[open->pages[i]]) no_delta.push_back(i);
   }
   const page::Effort effort = gang_.compress() ? page::Effort::kCore : page::Effort::kNone;
   const Gate::Pass pass = co_await packing_.enter();

@@ -18,11 +18,11 @@ class Offers : public std::enable_shared_from_this<Offers> {
 
   void set_priority(Priority priority) { priority_ = priority; }
 
-  // Offers, in order, each page that is due and that `chosen` accepts when its turn comes. Returns
-  // how many that was, while the last are still on their way.
+  // Offers, in order, each page that is due now and that `chosen` accepts when its turn comes.
+  // Returns how many that was, while the last are still on their way.
   Task<size_t> send(Filter chosen);
   Task<> all_accepted();
-  size_t count_due() const;
+  size_t count_due() const { return due().count(); }
   Duration time_at_cap(size_t pages) const;  // uncompressed
 
   // From now on send() and all_accepted() throw this. What has been offered can still be pulled.
@@ -38,12 +38,6 @@ class Offers : public std::enable_shared_from_this<Offers> {
   bool disturbed() const { return disturbed_; }
 
  private:
-  enum Flag : uint8_t {
-    kUnsent = 1,   // the destination lacks what the table says
-    kOpen = 2,     // in an offer that has not been accepted yet
-    kOffered = 4,  // ever: so the destination's page may not be zero
-    kNoDelta = 8,  // a delta of it went wrong
-  };
   struct Open {
     std::vector<PageNumber> pages;
     std::vector<page::Name> names;
@@ -53,7 +47,7 @@ class Offers : public std::enable_shared_from_this<Offers> {
     size_t bytes = 0;
   };
 
-  bool is_due(PageNumber page) const;
+  page::PageSet due() const;
   size_t pages_in_offer() const;
   bool has_room() const;
   std::shared_ptr<Open> find_open(uint64_t offer) const;
@@ -67,7 +61,10 @@ class Offers : public std::enable_shared_from_this<Offers> {
   const std::shared_ptr<dedup::Crossings> record_;
   Priority priority_ = Priority::kNormal;
 
-  std::vector<uint8_t> flags_;
+  page::PageSet unsent_;    // the destination lacks what the table says
+  page::PageSet in_offer_;  // which has not been accepted yet
+  page::PageSet offered_;   // ever: so the destination's page may not be zero
+  page::PageSet no_delta_;  // a delta of it went wrong
   uint64_t last_id_ = 0;
   std::map<uint64_t, std::shared_ptr<Open>> open_;
   size_t running_ = 0;

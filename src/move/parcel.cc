@@ -100,15 +100,21 @@ std::vector<dedup::Crossed> unpack_pages(const dedup::Errand& errand, const Whic
   const Buffer blocks = page::decompress(packed, size);
   const Buffer pages(deltas.size() * kPageSize);
   Bytes rest = blocks.span();
+  std::vector<page::BlockMask> changes(errand.pages.size());
   for (size_t k = 0; k < deltas.size(); ++k) {
     const MutableBytes content = page::page_at(pages.span(), k);
     const page::BlockMask mask = reply.body.blocks(k);
-    page::copy_page(page::page_at(errand.copy->memory(), errand.pages[deltas[k]]), content);
+    const PageNumber page = errand.pages[deltas[k]];
+    page::copy_page(page::page_at(errand.copy->memory(), page), content);
+    // If the old page has gone bad in memory, the vault's differs from the new one in other blocks.
+    const bool sound = page::tag_of(content.data()) == errand.copy->table().tag(page);
+    changes[deltas[k]] = sound ? mask : page::kAllBlocks;
     page::apply_blocks(rest, mask, content);
     rest = rest.subspan(page::size_of(mask));
   }
-  crossed.push_back(
-      {dedup::Pages::verify(pages, deltas, errand.names, errand.namer), packed.size()});
+  dedup::Pages rebuilt = dedup::Pages::verify(pages, deltas, errand.names, errand.namer);
+  for (const uint32_t i : rebuilt.which) rebuilt.changes.push_back(changes[i]);
+  crossed.push_back({std::move(rebuilt), packed.size()});
   return crossed;
 }
 

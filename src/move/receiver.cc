@@ -37,6 +37,12 @@ void Receiver::route(net::Router& router) {
     co_await receiver->prepare();
     co_return proto::Done();
   });
+  router.on<proto::Rehearse>(Allow::kHosts, [](auto&, Call& call) -> Task<proto::Rehearsed> {
+    const auto copy = move_of<Receiver>(call)->copy_;
+    proto::Rehearsed reply;
+    reply.set_sweep_us(to_microseconds(co_await copy->time_sweep()));
+    co_return reply;
+  });
   router.on<proto::Pausing>(Allow::kHosts, [](auto&, Call& call) -> Task<proto::Done> {
     move_of<Receiver>(call)->start_sweep();
     co_return proto::Done();
@@ -180,9 +186,7 @@ Task<> Receiver::prepare() {
 
 void Receiver::start_sweep() {
   if (std::exchange(pausing_, true)) return;
-  for (PageNumber page = 0; open_offers_ > 0 && page < open_.size(); ++page) {
-    if (open_[page]) copy_->mark_stale(page);
-  }
+  for (const PageNumber page : page::members_of(open_)) copy_->mark_stale(page);
   sweeping_.start([self = shared_from_this()]() -> Task<> {
     const auto differing = co_await self->copy_->sweep(Priority::kUrgent);
     for (const PageNumber page : differing) self->copy_->mark_stale(page);
@@ -230,14 +234,8 @@ Task<> Receiver::verify(const proto::Seal& seal, const std::string& device_state
 
 Task<> Receiver::repair(PageNumber page) {
   const MutableBytes memory = page::page_at(copy_->memory(), page);
-  if (const vault::Location location = image_.location(page)) {
-    const vault::Frame frame = co_await writer_->log()->read(location.frame());
-    const Buffer stored = co_await compute().run([&] { return frame.unpack(vault::Kind::kPages); },
-                                                 Priority::kUrgent);
-    page::copy_page(page::page_at(stored.span(), location.slot()), memory);
-  } else {
-    page::copy_page(kZeros, memory);
-  }
+  page::copy_page(kZeros, memory);
+  co_await image_.read(page, memory);
   if (page::tag_of(memory.data()) != copy_->table().tag(page)) {
     throw Error(Error::kCorrupt, "page {} is wrong in memory and in the vault", page);
   }

@@ -41,7 +41,7 @@ class Receiver : public std::enable_shared_from_this<Receiver> {
   Signal changed_;
 
   Group setting_up_;
-  std::vector<bool> open_;  // pages in offers that are being gathered
+  page::PageSet open_;  // pages in offers that are being gathered
   size_t open_offers_ = 0;
   bool broken_ = false;
   bool pausing_ = false;

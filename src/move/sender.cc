@@ -15,27 +15,12 @@ constexpr int kMostSlowPreparations = 10;
 constexpr Duration kSlowingRenewed = 1s;
 constexpr Duration kScanEvery = 150ms;
 constexpr Duration kShortestRound = 15ms;
+constexpr Duration kIdleRound = 60ms;
+constexpr size_t kFewPages = 256;
 constexpr double kSweepBytesPerSecond = 50e9;  // only a guess at what is worth another round
+constexpr double kSlowestSweepBytesPerSecond = 4e9;
 
 bool any_page(PageNumber) { return true; }
-
-// Runs `work`, and `chore` beside it again and again, each time after the rest that it returns.
-Task<> with_chore(Task<> work, std::function<Task<Duration>()> chore) {
-  bool done = false;
-  Signal finished;
-  Group beside;
-  beside.start([&]() -> Task<> {
-    while (!done) {
-      const Duration rest = co_await chore();
-      co_await finished.until([&] { return done; }, now() + rest);
-    }
-  });
-  const auto error = co_await attempt(std::move(work));
-  done = true;
-  finished.notify();
-  co_await beside.join();
-  if (error) throw Error(*error);
-}
 
 }  // namespace
 
@@ -104,6 +89,7 @@ void Sender::fail(MoveRecord::Blame blame, const Error& error) {
   handover_.give_up(blame, error.what());
   overran_ |= !failure_ && blame == MoveRecord::PAUSE;
   if (!failure_) failure_ = error;
+  failed_ = true;
   if (offers_) offers_->fail(error);
 }
 
@@ -167,7 +153,8 @@ Task<> Sender::converge() {
     const Duration took = now() - began;
     // With next to nothing to send, it is the destination that is being waited for.
     co_await preparation_->changed.until([&] { return !preparation_->running; },
-                                         began + kShortestRound);
+                                         began + (sent < kFewPages ? kIdleRound : kShortestRound));
+    if (sent < kFewPages && !convergence.may_rehearse(now())) co_await sleep(kIdleRound);
     co_await copy_->scan(Priority::kUrgent);
     account_.set_rounds(account_.rounds() + 1);
 
@@ -177,13 +164,36 @@ Task<> Sender::converge() {
     const Convergence::Step step = convergence.after_round(
         {sent, took, left, written_per_second_, offers_->time_at_cap(left)});
     co_await slow_to(convergence.slowing());
-    if (step == Convergence::Step::kPause && began < preparation_->lasts_until) co_return;
+    if (step == Convergence::Step::kPause && began < preparation_->lasts_until &&
+        co_await is_good_moment(convergence)) {
+      co_return;
+    }
     if (step == Convergence::Step::kGiveUp) {
       fail(MoveRecord::PAUSE,
            Error(Error::kFailed, "even at a standstill its last pages would take {}",
                  format_duration(convergence.last_estimate())));
     }
   }
+}
+
+// Most of a large guest's pause is the sweeps, whose speed depends on what else its hosts are
+// doing: another guest's pause, above all.
+Task<bool> Sender::is_good_moment(Convergence& convergence) {
+  if (from_seconds(copy_->memory().size() / kSlowestSweepBytesPerSecond) < max_pause_ / 3) {
+    co_return true;
+  }
+  if (!convergence.may_rehearse(now())) co_return false;
+  Duration here{};
+  proto::Rehearsed there;
+  Group both;
+  both.start(
+      [&]() -> Task<> { there = co_await connection_->call<proto::Rehearsed>(proto::Rehearse()); });
+  both.start([&]() -> Task<> { here = co_await copy_->time_sweep(); });
+  co_await both.join();
+  const Duration sweep = std::max<Duration>(here, std::chrono::microseconds(there.sweep_us()));
+  spdlog::debug("the sweeps would take {} and a sync {}: {}", format_duration(sweep),
+                format_duration(preparation_->took), label_);
+  co_return convergence.accepts_pause(sweep + preparation_->took, now());
 }
 
 // The destination gets ready while the rounds go on, or the guest would run ahead meanwhile.
@@ -196,9 +206,10 @@ void Sender::keep_prepared() {
           try {
             const Time began = now();
             co_await connection->call<proto::Done>(proto::Prepare(), 10min);
+            state->took = now() - began;
             // The pause has a sync and a transaction too, so it had better wait until those are
             // quick.
-            if (now() - began <= quick || ++state->slow_ones > kMostSlowPreparations) {
+            if (state->took <= quick || ++state->slow_ones > kMostSlowPreparations) {
               state->lasts_until = now() + kPreparationLasts;
             }
           } catch (const Error& error) {
@@ -267,13 +278,16 @@ Task<> Sender::pause_and_seal() {
 Task<> Sender::send_last_pages() {
   std::vector<PageNumber> differing;
   Group both;
-  both.start([&]() -> Task<> { differing = co_await copy_->sweep(Priority::kUrgent); });
+  both.start([&]() -> Task<> { differing = co_await copy_->sweep(Priority::kUrgent, {.stop = &failed_}); });
   both.start([&]() -> Task<> {
     co_await copy_->scan(Priority::kUrgent);
-    co_await offers_->send(any_page);
+    const size_t sent = co_await offers_->send(any_page);
     co_await offers_->all_accepted();
+    spdlog::debug("sent the last {} pages after {}: {}", sent, format_duration(now() - *paused_at_),
+                  label_);
   });
   co_await both.join();
+  spdlog::debug("swept after {}: {}", format_duration(now() - *paused_at_), label_);
 
   size_t surprises = 0;
   for (const PageNumber page : differing) {

@@ -25,6 +25,7 @@ class Sender {
   struct Preparation {
     bool running = false;
     int slow_ones = 0;
+    Duration took{};
     Time lasts_until{};
     Signal changed;
   };
@@ -35,6 +36,7 @@ class Sender {
   Task<> send_cold_pages();
   Task<> converge();
   void keep_prepared();
+  Task<bool> is_good_moment(Convergence& convergence);
   Task<> slow_to(double share);
   Task<> pause_and_seal();
   Task<> send_last_pages();
@@ -60,6 +62,7 @@ class Sender {
   std::shared_ptr<dedup::Crossings> crossings_;
   std::shared_ptr<Offers> offers_;
   std::optional<Error> failure_;
+  std::atomic<bool> failed_ = false;  // the same, for the sweep
 
   const std::shared_ptr<Preparation> preparation_ = std::make_shared<Preparation>();
   double written_per_second_ = 0;

@@ -29,9 +29,10 @@ void append_blocks(Bytes page, BlockMask blocks, std::string& to) {
   }
 }
 
-void apply_blocks(Bytes from, BlockMask blocks, MutableBytes page) {
+void apply_blocks(Bytes from, BlockMask blocks, MutableBytes page, BlockMask only) {
   for (; blocks != 0; blocks &= blocks - 1, from = from.subspan(kDeltaBlock)) {
-    std::memcpy(&page[std::countr_zero(blocks) * kDeltaBlock], from.data(), kDeltaBlock);
+    const int block = std::countr_zero(blocks);
+    if ((only >> block & 1) != 0) std::memcpy(&page[block * kDeltaBlock], from.data(), kDeltaBlock);
   }
 }
 

@@ -14,13 +14,14 @@ namespace gangway::page {
 constexpr size_t kDeltaBlock = 256;
 using Outline = std::array<uint32_t, kPageSize / kDeltaBlock>;  // a checksum of each block
 using BlockMask = uint16_t;
+constexpr BlockMask kAllBlocks = 0xffff;
 
 Outline outline_of(Bytes page);
 BlockMask blocks_that_differ(Bytes page, const Outline& old);
 size_t size_of(BlockMask blocks);
 
 void append_blocks(Bytes page, BlockMask blocks, std::string& to);
-// `from` holds size_of(blocks) bytes.
-void apply_blocks(Bytes from, BlockMask blocks, MutableBytes page);
+// `from` holds size_of(blocks) bytes. Blocks that are not in `only` are passed over.
+void apply_blocks(Bytes from, BlockMask blocks, MutableBytes page, BlockMask only = kAllBlocks);
 
 }  // namespace gangway::page

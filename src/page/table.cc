@@ -13,6 +13,14 @@ Digest hash_of(std::span<const Digest> digests) {
 
 }  // namespace
 
+std::vector<PageNumber> members_of(const PageSet& set) {
+  std::vector<PageNumber> pages;
+  for (size_t at = set.find_first(); at != PageSet::npos; at = set.find_next(at)) {
+    pages.push_back(at);
+  }
+  return pages;
+}
+
 Table::Table(size_t pages)
     : digests_(pages),
       tags_(pages),
@@ -56,19 +64,23 @@ Task<Digest> Table::root(Bytes device_state, Priority priority) {
       [&] { return hash_of(std::array{hash_of(branches_), sha256(device_state)}); }, priority);
 }
 
-Task<std::vector<PageNumber>> Table::sweep(MutableBytes memory, Priority priority,
-                                           HoleTest is_hole) const {
+Task<std::vector<PageNumber>> Table::sweep(MutableBytes memory, Priority priority, Sweep how) const {
+  const size_t first = std::min(how.first_stretch * kPagesInStretch, size());
+  const size_t count = std::min(std::min(how.stretches, size()) * kPagesInStretch, size() - first);
   std::mutex mutex;
   std::vector<PageNumber> different;
-  const auto compare = [&](size_t begin, size_t end) {
-    if (is_hole && is_zero(begin, end) && is_hole(begin, end)) return;
+  const auto compare = [&](size_t from, size_t to) {
+    const size_t begin = first + from;
+    const size_t end = first + to;
+    if (how.stop != nullptr && *how.stop) throw Error(Error::kFailed, "the sweep was called off");
+    if (how.is_hole && is_zero(begin, end) && how.is_hole(begin, end)) return;
     for (PageNumber page = begin; page < end; ++page) {
       if (tag_of(page_at(memory, page).data()) == tag(page)) continue;
       const std::lock_guard lock(mutex);
       different.push_back(page);
     }
   };
-  co_await compute().for_slices(size(), kPagesInStretch, compare, priority);
+  co_await compute().for_slices(count, kPagesInStretch, compare, priority);
   std::ranges::sort(different);
   co_return different;
 }

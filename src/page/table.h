@@ -1,12 +1,17 @@
 #pragma once
 
 #include <atomic>
+#include <boost/dynamic_bitset.hpp>
 #include <vector>
 
 #include "base/pool.h"
 #include "page/digest.h"
 
 namespace gangway::page {
+
+// A set of one guest's pages, in which the next member is found a word at a time.
+using PageSet = boost::dynamic_bitset<uint64_t>;
+std::vector<PageNumber> members_of(const PageSet& set);
 
 // The hashes of every page of one guest, as last taken. It starts as that of a guest of zeros.
 //
@@ -31,11 +36,15 @@ class Table {
   // the last call. Nothing may be set meanwhile.
   Task<Digest> root(Bytes device_state, Priority priority);
 
-  // Reads all of `memory`, and returns the pages whose tags differ from the table's, in order. A
-  // stretch that should be zero is not read if `is_hole` vouches for it.
-  using HoleTest = std::function<bool(PageNumber begin, PageNumber end)>;
-  Task<std::vector<PageNumber>> sweep(MutableBytes memory, Priority priority,
-                                      HoleTest is_hole = nullptr) const;
+  // Reads those stretches of `memory`, and returns the pages whose tags differ from the table's, in
+  // order. One that should be zero is not read if `is_hole` vouches for it.
+  struct Sweep {
+    size_t first_stretch = 0;
+    size_t stretches = SIZE_MAX;
+    std::function<bool(PageNumber begin, PageNumber end)> is_hole;
+    const std::atomic<bool>* stop = nullptr;  // once that is set, the sweep throws
+  };
+  Task<std::vector<PageNumber>> sweep(MutableBytes memory, Priority priority, Sweep how) const;
 
  private:
   static constexpr size_t kPagesInBranch = 64;

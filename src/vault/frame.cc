@@ -93,10 +93,17 @@ Frame Frame::check(LogId log, Buffer bytes) {
   throw Error(Error::kCorrupt, "a frame of log {:016x} is missing or damaged", log);
 }
 
-Buffer Frame::unpack(Kind expected) const {
+Frame::Contents Frame::unpack() const {
   const auto header = load<Header>(bytes_.data());
-  if (header.kind != expected) throw Error(Error::kCorrupt, "a frame is of the wrong kind");
-  return page::decompress(bytes_.slice(header.label_size(), header.packed_size), header.plain_size);
+  const Buffer packed = bytes_.slice(header.label_size(), header.packed_size);
+  return {header.kind, header.names, page::decompress(packed, header.plain_size)};
+}
+
+Buffer Frame::unpack(Kind expected) const {
+  if (load<Header>(bytes_.data()).kind != expected) {
+    throw Error(Error::kCorrupt, "a frame is of the wrong kind");
+  }
+  return unpack().plain;
 }
 
 }  // namespace gangway::vault

@@ -37,7 +37,7 @@ struct Location {
   auto operator<=>(const Location&) const = default;
 };
 
-enum class Kind : uint8_t { kPages, kMap, kManifest };
+enum class Kind : uint8_t { kPages, kMap, kManifest, kPatches };
 
 // How a frame's pages came to this host.
 enum class Origin : uint8_t {
@@ -58,13 +58,21 @@ class Frame {
     size_t size = 0;                // of the whole frame; set by Frame
   };
 
+  struct Contents {
+    Kind kind = Kind::kPages;
+    size_t pages = 0;
+    Buffer plain;
+  };
+
   static Frame make(LogId log, const Label& label, Bytes packed, size_t plain_size);
   static Frame check(LogId log, Buffer bytes);  // throws Error::kCorrupt
   // From a frame's first block alone; nothing if that is not what it is.
   static std::optional<Label> read_label(LogId log, Bytes first_block);
 
   const Buffer& bytes() const { return bytes_; }
-  Buffer unpack(Kind expected) const;  // throws Error::kCorrupt
+  // Both throw Error::kCorrupt.
+  Contents unpack() const;
+  Buffer unpack(Kind expected) const;
 
  private:
   explicit Frame(Buffer bytes) : bytes_(std::move(bytes)) {}

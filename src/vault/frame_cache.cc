@@ -4,8 +4,11 @@
 
 namespace gangway::vault {
 
-Task<Buffer> FrameCache::pages_of(Log& log, Extent extent, Priority priority) {
-  constexpr size_t kMostFrames = 96;  // about half a megabyte each
+ContentsSource FrameCache::frames_of(Log& log, Priority priority) {
+  return [this, &log, priority](Extent extent) { return contents_of(log, extent, priority); };
+}
+
+Task<Frame::Contents> FrameCache::contents_of(Log& log, Extent extent, Priority priority) {
   const std::pair place{log.id(), extent};
   const auto known =
       std::ranges::find_if(entries_, [&](const auto& entry) { return entry->place == place; });
@@ -13,15 +16,26 @@ Task<Buffer> FrameCache::pages_of(Log& log, Extent extent, Priority priority) {
     entries_.splice(entries_.begin(), entries_, known);
   } else {
     entries_.emplace_front(std::make_shared<Entry>())->place = place;
-    if (entries_.size() > kMostFrames) entries_.pop_back();
+    trim();
   }
   const std::shared_ptr<Entry> entry = entries_.front();
   const Gate::Pass pass = co_await entry->reading.enter();
-  if (entry->pages.empty()) {
+  if (entry->contents.plain.empty()) {
     const Frame frame = co_await log.read(extent);
-    entry->pages = co_await compute().run([&] { return frame.unpack(Kind::kPages); }, priority);
+    entry->contents = co_await compute().run([&] { return frame.unpack(); }, priority);
   }
-  co_return entry->pages;
+  co_return entry->contents;
+}
+
+void FrameCache::trim() {
+  constexpr size_t kMostFrames = 128;
+  constexpr size_t kMostBytes = 32 * kMiB;
+  size_t frames = 0;
+  size_t bytes = 0;
+  std::erase_if(entries_, [&](const auto& entry) {
+    bytes += entry->contents.plain.size();
+    return ++frames > kMostFrames || bytes > kMostBytes;
+  });
 }
 
 }  // namespace gangway::vault

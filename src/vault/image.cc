@@ -10,21 +10,50 @@ namespace {
 
 constexpr size_t kEntrySize = sizeof(PageNumber) + sizeof(Location);
 constexpr size_t kEntriesInMap = 16384;
+constexpr uint8_t kMostPatchesOnPage = 8;  // each is one more frame to read
+
+ContentsSource unpacking(Image::FrameSource source, Priority priority) {
+  return [source = std::move(source), priority](Extent extent) -> Task<Frame::Contents> {
+    const Frame frame = co_await source(extent);
+    co_return co_await compute().run([&] { return frame.unpack(); }, priority);
+  };
+}
 
 }  // namespace
 
 ImageDraft::ImageDraft(std::shared_ptr<Writer> writer, size_t pages)
-    : writer_(std::move(writer)), locations_(pages) {
+    : writer_(std::move(writer)), locations_(pages), depths_(pages) {
   manifest_.set_pages(pages);
 }
 
 void ImageDraft::set(PageNumber page, Location location) {
   locations_[page] = location;
+  depths_[page] = 0;
   std::array<uint8_t, kEntrySize> entry{};
   store_at(entry.data(), page);
   store_at(entry.data() + sizeof page, location);
   unwritten_ += as_text(entry);
   if (unwritten_.size() >= kEntriesInMap * kEntrySize) write_map();
+}
+
+Patch ImageDraft::patch_for(PageNumber page, page::BlockMask blocks) const {
+  const Location base = locations_[page];
+  if (!base || blocks == page::kAllBlocks || depths_[page] >= kMostPatchesOnPage) return {};
+  return {base, blocks};
+}
+
+void ImageDraft::set(PageNumber page, Location location, const Patch& patch) {
+  const uint8_t depth = depths_[page];
+  set(page, location);
+  if (!patch.base) return;
+  depths_[page] = depth + 1;
+  if (bases_.insert(patch.base.frame().bits).second) manifest_.add_bases(patch.base.frame().bits);
+}
+
+Task<> ImageDraft::read(PageNumber page, MutableBytes into) const {
+  co_await read_pages(std::span(locations_).subspan(page, 1), into,
+                      unpacking(Image::frames_of(writer_->log()), Priority::kUrgent),
+                      Priority::kUrgent);
 }
 
 void ImageDraft::write_map() {
@@ -63,8 +92,10 @@ Task<proto::Image> ImageDraft::finish(std::string device_state) {
 void ImageDraft::check_nothing_lost() const {
   const std::set<Extent>& lost = writer_->lost();
   if (lost.empty()) return;
+  const auto is_lost = [&](uint64_t extent) { return lost.contains({extent}); };
   if (std::ranges::any_of(locations_, [&](Location at) { return lost.contains(at.frame()); }) ||
-      std::ranges::any_of(manifest_.maps(), [&](uint64_t map) { return lost.contains({map}); })) {
+      std::ranges::any_of(manifest_.maps(), is_lost) ||
+      std::ranges::any_of(manifest_.bases(), is_lost)) {
     throw Error(Error::kCorrupt, "stored pages were damaged while the vault had no mirror");
   }
 }
@@ -81,6 +112,7 @@ Task<Image> Image::open(proto::Image image, FrameSource source) {
     throw Error(Error::kCorrupt, "an image's manifest is malformed");
   }
   opened.frames_.insert({image.manifest()});
+  for (const uint64_t extent : opened.manifest_.bases()) opened.frames_.insert({extent});
   opened.locations_.resize(opened.manifest_.pages());
   for (const uint64_t extent : opened.manifest_.maps()) {
     opened.frames_.insert({extent});
@@ -103,37 +135,8 @@ Task<Image> Image::open(proto::Image image, FrameSource source) {
 
 Task<> Image::read(PageNumber first, MutableBytes into) const {
   GANGWAY_CHECK(first + into.size() / kPageSize <= pages());
-  std::vector<std::pair<Extent, std::vector<PageNumber>>> frames;
-  co_await compute().run([&] {
-    std::map<Extent, std::vector<PageNumber>> users;
-    for (PageNumber i = 0; i < into.size() / kPageSize; ++i) {
-      if (const Location location = locations_[first + i]) users[location.frame()].push_back(i);
-    }
-    frames.assign(std::make_move_iterator(users.begin()), std::make_move_iterator(users.end()));
-  });
-  co_await for_each_frame(frames.size(), [&](size_t index) -> Task<> {
-    const Frame frame = co_await source_(frames[index].first);
-    co_await compute().run([&] {
-      const Buffer stored = frame.unpack(Kind::kPages);
-      for (const PageNumber i : frames[index].second) {
-        const size_t slot = locations_[first + i].slot();
-        if (slot >= stored.size() / kPageSize) throw Error(Error::kCorrupt, "a map is malformed");
-        page::copy_page(page::page_at(stored.span(), slot), page::page_at(into, i));
-      }
-    });
-  });
-}
-
-Task<> for_each_frame(size_t count, std::function<Task<>(size_t)> visit) {
-  constexpr int kAtOnce = 8;
-  size_t next = 0;
-  Group lanes;
-  for (int lane = 0; lane < kAtOnce; ++lane) {
-    lanes.start([&]() -> Task<> {
-      while (next < count && !lanes.failed()) co_await visit(next++);
-    });
-  }
-  co_await lanes.join();
+  co_await read_pages(std::span(locations_).subspan(first, into.size() / kPageSize), into,
+                      unpacking(source_, Priority::kNormal), Priority::kNormal);
 }
 
 }  // namespace gangway::vault

@@ -1,7 +1,10 @@
 // A committed image is a manifest, which names maps, which say where in the same log each page is.
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include "proto/vault.pb.h"
+#include "vault/reader.h"
 #include "vault/writer.h"
 
 namespace gangway::vault {
@@ -13,7 +16,12 @@ class ImageDraft {
   ImageDraft(std::shared_ptr<Writer> writer, size_t pages);
 
   void set(PageNumber page, Location location);
-  Location location(PageNumber page) const { return locations_[page]; }
+  // How to store a page that differs from the one that is set now in these blocks; and that it has
+  // been stored so.
+  Patch patch_for(PageNumber page, page::BlockMask blocks) const;
+  void set(PageNumber page, Location location, const Patch& patch);
+  // Reads a page back into one of zeros. Throws Error::kCorrupt.
+  Task<> read(PageNumber page, MutableBytes into) const;
 
   // Syncs the pages and maps so far on all copies.
   Task<> sync();
@@ -27,6 +35,8 @@ class ImageDraft {
 
   const std::shared_ptr<Writer> writer_;
   std::vector<Location> locations_;
+  std::vector<uint8_t> depths_;  // how many patches lie on each page's base
+  absl::flat_hash_set<uint64_t> bases_;
   std::string unwritten_;  // entries of the next map
   proto::Manifest manifest_;
 };
@@ -53,8 +63,5 @@ class Image {
   std::vector<Location> locations_;
   std::set<Extent> frames_;
 };
-
-// Calls `visit` for each of 0 to `count`, a few at a time, as suits reading frames.
-Task<> for_each_frame(size_t count, std::function<Task<>(size_t)> visit);
 
 }  // namespace gangway::vault

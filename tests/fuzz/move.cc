@@ -18,7 +18,7 @@ class StillGuest : public guest::Guest {
     for (size_t page = 0; page < kPages; ++page) memory_.data()[page * kPageSize] = version;
   }
   MutableBytes memory() override { return memory_.span(); }
-  std::optional<std::vector<guest::PageRange>> take_dirty() override { return {}; }
+  std::optional<std::vector<guest::PageRange>> take_dirty(guest::PageRange /*all*/) override { return {}; }
   void pause() override {}
   void resume() override {}
   void slow_down(double) override {}

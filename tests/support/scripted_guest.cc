@@ -65,7 +65,7 @@ class ScriptedProcess : public guest::Guest {
 
   MutableBytes memory() override { return copy_->memory_.span(); }
 
-  std::optional<std::vector<guest::PageRange>> take_dirty() override {
+  std::optional<std::vector<guest::PageRange>> take_dirty(guest::PageRange /*all*/) override {
     std::vector<guest::PageRange> dirty;
     int scan = 0;
     {

@@ -63,7 +63,7 @@ Task<> Pool::for_slices(size_t count, size_t grain, std::function<void(size_t, s
 }
 
 Pool& compute() {
-  static auto* pool = new Pool(1, 0);
+  static auto* pool = new Pool(1, 0, 0);
   return *pool;
 }
 Pool& background() { return compute(); }

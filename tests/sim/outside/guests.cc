@@ -131,7 +131,7 @@ class Handle : public guest::Guest {
   explicit Handle(GuestProcess& process) : process_(process) {}
 
   MutableBytes memory() override { return process_.memory; }
-  std::optional<std::vector<guest::PageRange>> take_dirty() override {
+  std::optional<std::vector<guest::PageRange>> take_dirty(guest::PageRange /*all*/) override {
     std::vector<guest::PageRange> ranges;
     for (const PageNumber page : std::exchange(live().dirty, {}))
       ranges.push_back({page, page + 1});

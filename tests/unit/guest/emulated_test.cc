@@ -66,7 +66,7 @@ class Emulated : public GuestFixture {
   // The pages that a short run changes, and those that tracking reports.
   std::pair<std::set<PageNumber>, std::set<PageNumber>> changed_and_reported(Guest& guest) const {
     const std::string before(as_text(guest.memory()));
-    guest.take_dirty();
+    take_dirty(guest);
     run_a_little(guest);
     guest.pause();
     std::set<PageNumber> changed, reported;
@@ -75,7 +75,7 @@ class Emulated : public GuestFixture {
         changed.insert(at / kPageSize);
       }
     }
-    for (const PageRange& range : guest.take_dirty().value_or(std::vector<PageRange>{})) {
+    for (const PageRange& range : take_dirty(guest).value_or(std::vector<PageRange>{})) {
       for (PageNumber page = range.begin; page < range.end; ++page) reported.insert(page);
     }
     return {changed, reported};
@@ -138,12 +138,12 @@ TEST_F(Emulated, ProofFindsAFlippedBitEvenOnceItIsOverwritten) {
 TEST_F(Emulated, TracksExactlyTheWrittenPages) {
   define({{"writes", {{"fresh", 1}}}});
   auto guest = start_copy(Start::kBoot);
-  if (!guest->take_dirty()) GTEST_SKIP() << "this kernel cannot track writes";
+  if (!take_dirty(*guest)) GTEST_SKIP() << "this kernel cannot track writes";
   const auto [changed, reported] = changed_and_reported(*guest);
   EXPECT_FALSE(changed.empty());
   EXPECT_EQ(changed, reported);
   guest->memory()[0] ^= 1;
-  EXPECT_TRUE(guest->take_dirty()->empty());
+  EXPECT_TRUE(take_dirty(*guest)->empty());
 }
 
 TEST_F(Emulated, TrackingMissesUntrackedWrites) {
@@ -179,7 +179,7 @@ TEST_F(Emulated, IsAdoptedAsItIs) {
   EXPECT_EQ(lines("log").size(), 2);
   guest->destroy();
   EXPECT_THROW(guest->resume(), Error);
-  EXPECT_THROW(guest->take_dirty(), Error);
+  EXPECT_THROW(take_dirty(*guest), Error);
   EXPECT_FALSE(adopt(settings_, definition_, directory(0)));
   EXPECT_FALSE(adopt(settings_, definition_, next_directory()));
 }

@@ -11,6 +11,10 @@
 
 namespace gangway::guest {
 
+inline std::optional<std::vector<PageRange>> take_dirty(Guest& guest) {
+  return guest.take_dirty({0, static_cast<PageNumber>(guest.memory().size() / kPageSize)});
+}
+
 inline bool eventually(const std::function<bool()>& condition, Duration limit = 60s) {
   for (const Time deadline = now() + limit; now() < deadline; std::this_thread::sleep_for(5ms)) {
     if (condition()) return true;

@@ -45,7 +45,7 @@ class Qemu : public GuestFixture {
 
   static size_t count_dirty(Guest& guest) {
     size_t count = 0;
-    for (const PageRange& range : guest.take_dirty().value_or(std::vector<PageRange>{})) {
+    for (const PageRange& range : take_dirty(guest).value_or(std::vector<PageRange>{})) {
       count += range.end - range.begin;
     }
     return count;
@@ -78,7 +78,7 @@ TEST_F(Qemu, LinuxMovesWithItsDiskAndSurvivesAnAbort) {
 TEST_F(Qemu, IsTrackedSlowedAndAdoptedInTheMiddleOfASave) {
   auto guest = start_copy(Start::kBoot);
   expect_a_good_check(*guest);
-  if (guest->take_dirty()) {
+  if (take_dirty(*guest)) {
     guest->slow_down(0.5);
     expect_a_good_check(*guest);
     guest->pause();

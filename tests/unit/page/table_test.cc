@@ -62,7 +62,7 @@ TEST(Tables, SweepOutExactlyThePagesThatDiffer) {
   for (PageNumber page = 0; page < kPages; ++page) set(table, page, page);
   const std::vector<PageNumber> flipped{0, 1023, 1024, kPages - 1};
   for (const PageNumber page : flipped) page_at(memory.span(), page).back() ^= 0x80;
-  EXPECT_EQ(result_of(table.sweep(memory.span(), Priority::kUrgent)), flipped);
+  EXPECT_EQ(result_of(table.sweep(memory.span(), Priority::kUrgent, {})), flipped);
 }
 
 }  // namespace

@@ -1,0 +1,115 @@
+#include "vault/reader.h"
+
+#include <map>
+
+namespace gangway::vault {
+namespace {
+
+constexpr size_t kFramesAtOnce = 8;
+constexpr size_t kPatchHeader = sizeof(Location) + sizeof(page::BlockMask);
+
+// Blocks of one page that have yet to be found.
+struct Want {
+  Location at;
+  uint32_t index;  // of the page, among those being read
+  page::BlockMask blocks;
+};
+
+struct StoredPatch : Patch {
+  Bytes bytes;
+};
+
+std::vector<StoredPatch> read_patches(const Frame::Contents& frame) {
+  const Error malformed(Error::kCorrupt, "a frame of patches is malformed");
+  if (frame.plain.size() < frame.pages * kPatchHeader) throw Error(malformed);
+  std::vector<StoredPatch> patches(frame.pages);
+  Bytes rest = frame.plain.span().subspan(frame.pages * kPatchHeader);
+  for (size_t i = 0; i < patches.size(); ++i) {
+    const uint8_t* header = frame.plain.data() + i * kPatchHeader;
+    patches[i].base = load<Location>(header);
+    patches[i].blocks = load<page::BlockMask>(header + sizeof(Location));
+    const size_t size = page::size_of(patches[i].blocks);
+    if (size > rest.size()) throw Error(malformed);
+    patches[i].bytes = rest.first(size);
+    rest = rest.subspan(size);
+  }
+  return patches;
+}
+
+// Copies what this frame has, and returns what is still wanted from earlier ones.
+std::vector<Want> serve(const Frame::Contents& frame, std::span<const Want> wants,
+                        MutableBytes into) {
+  const bool whole = frame.kind == Kind::kPages;
+  const auto patches =
+      frame.kind == Kind::kPatches ? read_patches(frame) : std::vector<StoredPatch>();
+  std::vector<Want> left;
+  for (const auto [at, index, blocks] : wants) {
+    if (at.slot() >= (whole ? frame.pages : patches.size())) {
+      throw Error(Error::kCorrupt, "a frame lacks a page that should be in it");
+    }
+    const StoredPatch stored =
+        whole ? StoredPatch{{}, page::page_at(frame.plain.span(), at.slot())} : patches[at.slot()];
+    page::apply_blocks(stored.bytes, stored.blocks, page::page_at(into, index), blocks);
+    const page::BlockMask missing = blocks & ~stored.blocks;
+    if (missing == 0) continue;
+    if (!stored.base || stored.base.frame().offset() >= at.frame().offset()) {
+      throw Error(Error::kCorrupt, "a patch has no earlier page to go on");
+    }
+    left.push_back({stored.base, index, missing});
+  }
+  return left;
+}
+
+}  // namespace
+
+Buffer write_patches(std::span<const Patch> patches, Bytes pages) {
+  std::string plain(patches.size() * kPatchHeader, '\0');
+  for (size_t i = 0; i < patches.size(); ++i) {
+    auto* header = reinterpret_cast<uint8_t*>(&plain[i * kPatchHeader]);
+    store_at(header, patches[i].base);
+    store_at(header + sizeof(Location), patches[i].blocks);
+    page::append_blocks(pages.subspan(i * kPageSize, kPageSize), patches[i].blocks, plain);
+  }
+  return Buffer::copy_of(as_bytes(plain));
+}
+
+Task<> read_pages(std::span<const Location> locations, MutableBytes into, ContentsSource source,
+                  Priority priority) {
+  std::map<Extent, std::vector<Want>, std::greater<>> wanted;
+  const auto sort_by_frame = [&] {
+    for (uint32_t i = 0; i < locations.size(); ++i) {
+      if (locations[i]) wanted[locations[i].frame()].push_back({locations[i], i, page::kAllBlocks});
+    }
+  };
+  if (locations.size() > kMostPagesInFrame) {
+    co_await compute().run(sort_by_frame, priority);
+  } else {
+    sort_by_frame();
+  }
+
+  Group lanes;
+  const auto lane = [&]() -> Task<> {
+    while (!wanted.empty() && !lanes.failed()) {
+      const auto last = wanted.extract(wanted.begin());
+      const Frame::Contents frame = co_await source(last.key());
+      const auto copy = [&] { return serve(frame, last.mapped(), into); };
+      for (const Want& want : co_await compute().run(copy, priority)) {
+        wanted[want.at.frame()].push_back(want);
+      }
+    }
+  };
+  for (size_t i = 0; i < kFramesAtOnce && !wanted.empty(); ++i) lanes.start(lane());
+  co_await lanes.join();
+}
+
+Task<> for_each_frame(size_t count, std::function<Task<>(size_t)> visit) {
+  size_t next = 0;
+  Group lanes;
+  const auto lane = [&]() -> Task<> {
+    while (next < count && !lanes.failed()) co_await visit(next++);
+  };
+  for (size_t i = 0; i < std::min(kFramesAtOnce, count); ++i) lanes.start(lane());
+  co_await lanes.join();
+}
+
+}  // namespace gangway::vault

@@ -1,0 +1,30 @@
+// Pages from their locations in a log, whether they lie there whole or as patches.
+#pragma once
+
+#include "base/pool.h"
+#include "page/delta.h"
+#include "vault/frame.h"
+
+namespace gangway::vault {
+
+// A page that is stored as the blocks in which it differs from an earlier page of the same log.
+struct Patch {
+  Location base;  // nowhere, if it has all the blocks
+  page::BlockMask blocks = page::kAllBlocks;
+};
+
+// What a frame of Kind::kPatches holds for these pages. Any thread.
+Buffer write_patches(std::span<const Patch> patches, Bytes pages);
+
+using ContentsSource = std::function<Task<Frame::Contents>(Extent)>;
+
+// Fills `into` with a page for each location, and leaves alone those that are nowhere. It goes from
+// the end of the log to its start, so a frame is seldom read twice. Throws Error::kCorrupt, or what
+// the source throws. Loop only.
+Task<> read_pages(std::span<const Location> locations, MutableBytes into, ContentsSource source,
+                  Priority priority);
+
+// Calls `visit` for each of 0 to `count`, a few at a time, as suits reading frames.
+Task<> for_each_frame(size_t count, std::function<Task<>(size_t)> visit);
+
+}  // namespace gangway::vault

@@ -27,74 +27,92 @@ size_t cores() {
 }  // namespace
 
 Task<> Pool::execute(std::function<void()> work, Priority priority) {
-  std::exception_ptr failure;
-  Signal finished;
-  submit(
-      [&] {
-        try {
-          work();
-        } catch (...) {
-          failure = std::current_exception();
-        }
-        asio::post(loop(), [&] { finished.notify(); });
-      },
-      priority);
-  co_await finished.wait();
-  if (failure) std::rethrow_exception(failure);
+  const auto once = [&] {
+    work();
+    return false;
+  };
+  co_await repeat(once, priority);
+}
+
+Task<> Pool::repeat(Job step, Priority priority) {
+  const auto begin = [&](auto handler) {
+    const auto resume = std::make_shared<decltype(handler)>(std::move(handler));
+    const auto job = [&step, resume] {
+      std::exception_ptr failure;
+      try {
+        if (step()) return true;
+      } catch (...) {
+        failure = std::current_exception();
+      }
+      asio::post(loop(), [resume = std::move(*resume), failure = std::move(failure)]() mutable {
+        resume(failure);
+      });
+      return false;
+    };
+    submit(job, priority);
+  };
+  co_await asio::async_initiate<decltype(asio::use_awaitable), void(std::exception_ptr)>(
+      begin, asio::use_awaitable);
 }
 
 Task<> Pool::for_slices(size_t count, size_t grain, std::function<void(size_t, size_t)> work,
                         Priority priority) {
-  // Each job ends after a few slices, so that more urgent work never waits long for a thread.
-  constexpr int kSlicesPerJob = 4;
   std::atomic<size_t> next = 0;
-  const auto job = [&] {
-    for (int i = 0; i < kSlicesPerJob; ++i) {
-      const size_t begin = next.fetch_add(grain);
-      if (begin >= count) return;
-      work(begin, std::min(count, begin + grain));
-    }
+  const auto one_slice = [&] {
+    const size_t begin = next.fetch_add(grain);
+    if (begin < count) work(begin, std::min(count, begin + grain));
+    return next < count;
   };
   Group lanes;
   for (size_t lane = 0; lane < most_threads_ && lane * grain < count; ++lane) {
-    lanes.start([&]() -> Task<> {
-      while (next < count && !lanes.failed()) co_await execute(job, priority);
-    });
+    lanes.start(repeat(one_slice, priority));
   }
   co_await lanes.join();
 }
 
-void Pool::submit(std::function<void()> job, Priority priority) {
+void Pool::submit(Job job, Priority priority) {
+  std::unique_lock lock(mutex_);
+  crews_[static_cast<int>(priority)].queue.push_back(std::move(job));
+  call_one_more(priority, std::move(lock));
+}
+
+// Waking a thread costs as much as a small job. So one is woken at a time, and it wakes the next if
+// work is left by then.
+void Pool::call_one_more(Priority priority, std::unique_lock<std::mutex> lock) {
   Crew& crew = crews_[static_cast<int>(priority)];
-  const std::lock_guard lock(mutex_);
+  if (crew.queue.empty() || crew.one_is_coming) return;
   if (!crew.resting.empty()) {
-    crew.resting.back()->notify_one();
+    const auto bell = std::move(crew.resting.back());
     crew.resting.pop_back();
+    crew.one_is_coming = true;
+    lock.unlock();
+    bell->notify_one();
   } else if (crew.threads < most_threads_) {
     std::thread([this, priority] { serve(priority); }).detach();
     ++crew.threads;
+    crew.one_is_coming = true;
   }
-  crew.queue.push_back(std::move(job));
 }
 
 void Pool::serve(Priority priority) {
   set_nice_of_thread(nice_[static_cast<int>(priority)]);
   Crew& crew = crews_[static_cast<int>(priority)];
-  std::condition_variable woken;
+  const auto bell = std::make_shared<std::condition_variable>();
+  const auto called = [&] { return std::ranges::count(crew.resting, bell) == 0; };
   std::unique_lock lock(mutex_);
-  for (;;) {
+  do {
+    crew.one_is_coming = false;
     while (!crew.queue.empty()) {
-      const std::function<void()> job = std::move(crew.queue.front());
+      Job job = std::move(crew.queue.front());
       crew.queue.pop_front();
-      lock.unlock();
-      job();
-      lock.lock();
+      call_one_more(priority, std::move(lock));
+      const bool again = job();
+      lock = std::unique_lock(mutex_);
+      if (again) crew.queue.push_back(std::move(job));
     }
-    crew.resting.push_back(&woken);
-    const auto called = [&] { return std::ranges::count(crew.resting, &woken) == 0; };
-    if (!woken.wait_for(lock, kIdleThreadLife, called)) break;
-  }
-  std::erase(crew.resting, &woken);
+    crew.resting.push_back(bell);
+  } while (bell->wait_for(lock, kIdleThreadLife, called));
+  std::erase(crew.resting, bell);
   --crew.threads;
 }
 

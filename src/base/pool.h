@@ -39,15 +39,20 @@ class Pool {
                     Priority priority = Priority::kNormal);
 
  private:
+  using Job = std::function<bool()>;  // true: it goes to the back of the queue, and runs again
+
   struct Crew {
-    std::deque<std::function<void()>> queue;
+    std::deque<Job> queue;
     size_t threads = 0;
     // The last to rest is the first to be woken: its caches are warm, and the others can end.
-    std::vector<std::condition_variable*> resting;
+    std::vector<std::shared_ptr<std::condition_variable>> resting;
+    bool one_is_coming = false;
   };
 
   Task<> execute(std::function<void()> work, Priority priority);
-  void submit(std::function<void()> job, Priority priority);
+  Task<> repeat(Job step, Priority priority);
+  void submit(Job job, Priority priority);
+  void call_one_more(Priority priority, std::unique_lock<std::mutex> lock);
   void serve(Priority priority);
 
   const size_t most_threads_;

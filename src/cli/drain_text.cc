@@ -181,6 +181,10 @@ std::string describe_outcome(const api::Drain& drain) {
     text +=
         fmt::format("{}Pauses: {}.\n", describe_savings(drain.savings()), pauses(drain.pause()));
   }
+  if (moves.pauses_called_off() > 0) {
+    text += fmt::format("Called off and tried again: {}.\n",
+                        counted(moves.pauses_called_off(), "pause"));
+  }
   if (drain.worst_slowdown() > 0) {
     text += fmt::format("Worst slowdown of a guest: {}.\n", percent(drain.worst_slowdown(), 1));
   }

@@ -129,23 +129,19 @@ Task<std::vector<Pages>> Stock::read(std::span<const page::Name> names, Which wh
   while (!reading.unresolved.empty()) {
     std::ranges::sort(reading.unresolved);
     Which on_loan;
-    std::map<std::pair<vault::Log*, vault::Extent>, std::pair<Which, Locations>> frames;
+    std::map<vault::Log*, std::pair<Which, Locations>> in_logs;
     for (const uint32_t i : std::exchange(reading.unresolved, {})) {
       if (find_loan(names[i]) != nullptr) {
         on_loan.push_back(i);
       } else if (const auto [log, location] = find_stored(names[i]); log != nullptr) {
-        auto& [wanted, locations] = frames[{log, location.frame()}];
-        wanted.push_back(i);
-        locations.push_back(location);
+        in_logs[log].first.push_back(i);
+        in_logs[log].second.push_back(location);
       }
     }
     if (!on_loan.empty()) co_await read_loans(reading, std::move(on_loan));
-    if (frames.empty()) continue;
-    auto next = frames.begin();
-    co_await vault::for_each_frame(frames.size(), [&](size_t) {
-      auto& [place, wanted] = *next++;
-      return read_frame(reading, place.first, wanted.first, wanted.second);
-    });
+    for (const auto& [log, wanted] : in_logs) {
+      co_await read_stored(reading, log, wanted.first, wanted.second);
+    }
   }
   co_return std::move(reading.found);
 }
@@ -177,18 +173,16 @@ Task<> Stock::read_loans(Reading& reading, Which which) {
   }
 }
 
-Task<> Stock::read_frame(Reading& reading, vault::Log* log, Which which, Locations locations) {
-  Pages pages;
-  try {
-    const Buffer bytes(which.size() * kPageSize);
-    co_await vault::read_pages(locations, bytes.span(), cache_.frames_of(*log, reading.priority),
-                               reading.priority);
-    pages = co_await compute().run(
-        [&] { return Pages::verify(bytes, which, reading.names, reading.namer); },
-        reading.priority);
-  } catch (const Error& error) {
-    spdlog::warn("reading {} stored pages: {}", which.size(), error.what());
+// A page that cannot be read fails to have its name.
+Task<> Stock::read_stored(Reading& reading, vault::Log* log, Which which, Locations locations) {
+  const Buffer bytes(which.size() * kPageSize);
+  std::ranges::fill(bytes.span(), 0);
+  if (const auto error = co_await attempt(vault::read_pages(
+          locations, bytes.span(), cache_.frames_of(*log, reading.priority), reading.priority))) {
+    spdlog::warn("reading {} stored pages: {}", which.size(), error->what());
   }
+  Pages pages = co_await compute().run(
+      [&] { return Pages::verify(bytes, which, reading.names, reading.namer); }, reading.priority);
   for (const uint32_t i : reading.keep(std::move(pages), which)) {
     forget_stored(reading.names[i], log);
     reading.damaged = true;

@@ -62,7 +62,7 @@ class Stock {
   std::pair<vault::Log*, vault::Location> find_stored(page::Name name);
   void forget_stored(page::Name name, const vault::Log* log);
   Task<> read_loans(Reading& reading, Which which);
-  Task<> read_frame(Reading& reading, vault::Log* log, Which which, Locations locations);
+  Task<> read_stored(Reading& reading, vault::Log* log, Which which, Locations locations);
 
   std::vector<std::weak_ptr<guest::Copy>> lenders_;
   ByName<Loan> lent_;

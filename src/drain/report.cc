@@ -54,6 +54,8 @@ void add_moves(const Records& records, api::Drain& progress) {
     const proto::MoveAccount& account = move.account();
     add(*progress.mutable_pages(), account.pages());
     if (account.pause_us() > 0) pauses.push_back(account.pause_us());
+    pauses.insert(pauses.end(), account.called_off_us().begin(), account.called_off_us().end());
+    totals.set_pauses_called_off(totals.pauses_called_off() + account.called_off_us_size());
     progress.set_worst_slowdown(std::max(progress.worst_slowdown(), account.slowed()));
     if (move.outcome() != proto::MoveRecord::COMMITTED) {
       totals.set_aborted(totals.aborted() + 1);

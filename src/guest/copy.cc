@@ -38,6 +38,7 @@ Copy::~Copy() {
 }
 
 Task<> Copy::scan(Priority priority) {
+  const Gate::Pass pass = co_await scanning_.enter();  // or one could miss what the other has taken
   const Time began = now();
   std::vector<std::optional<std::vector<PageRange>>> parts((pages() - 1) / kPagesInScan + 1);
   const auto take = [&](size_t part) -> Task<> {
@@ -66,7 +67,8 @@ Task<> Copy::scan(Priority priority) {
     for (const PageNumber page : co_await sweep(priority)) note_written(page);
   }
   if (scanned_) dirty_rate_ = count * kPageSize / to_seconds(now() - *scanned_);
-  const Duration cost = (now() - began) * std::ssize(parts) + static_cast<int64_t>(count) * kFaultCost;
+  const Duration cost =
+      (now() - began) * std::ssize(parts) + static_cast<int64_t>(count) * kFaultCost;
   scan_cost_ = scanned_ ? cost : Duration();
   scanned_ = began;
 }
@@ -143,8 +145,7 @@ std::vector<uint32_t> Copy::blank_stretches() const {
     const size_t end = std::min(begin + page::Table::kPagesInStretch, pages());
     bool known = table_.is_zero(begin, end);
     for (size_t page = begin; known && page < end; ++page) known = !is_stale(page);
-    if (known)
-      blank.push_back(stretch);
+    if (known) blank.push_back(stretch);
   }
   return blank;
 }

@@ -69,6 +69,7 @@ class Copy : public std::enable_shared_from_this<Copy> {
   std::unique_ptr<Guest> process_;
   const MutableBytes memory_;
   Gate lock_;
+  Gate scanning_;
   page::Table table_;
   page::PageSet stale_;
   std::vector<uint8_t> heat_;  // scans that found it written, halved with time

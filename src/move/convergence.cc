@@ -1,6 +1,7 @@
 #include "move/convergence.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace gangway::move {
 namespace {
@@ -21,16 +22,14 @@ Convergence::Step Convergence::after_round(const Round& round) {
   const auto [sent, took, left, written_per_second, left_at_cap] = round;
   estimate_ = from_seconds(to_seconds(took) * left / std::max(sent, kHandful));
   if (sent < kHandful && left > kHandful) return Step::kAgain;  // it says nothing of the speed
-  // The rest of the pause is for the handover, for bad luck, and for the sweep's being in the way.
-  const Duration allowed = max_pause_ * 2 / 5;
   // If so few pages take long, a host is busy. That is no time to pause, and no fault of the
   // guest's.
-  const bool few = left <= kHandful || (left <= kOneWindow && left_at_cap <= allowed / 4);
-  if (few && took > allowed) {
+  const bool few = left <= kHandful || (left <= kOneWindow && left_at_cap <= allowed_ / 4);
+  if (few && took > allowed_) {
     if (sent <= kOneWindow) waited_for_calm_ += took;
     return waited_for_calm_ < kLongestWaitForCalm ? Step::kAgain : Step::kPause;
   }
-  if (left <= kHandful || estimate_ <= std::min(allowed, std::max(kUnnoticed, sweep_ / 2))) {
+  if (left <= kHandful || estimate_ <= std::min(allowed_, std::max(kUnnoticed, sweep_ / 2))) {
     return Step::kPause;
   }
   if (left < fewest_left_ - fewest_left_ / 5) {
@@ -39,7 +38,7 @@ Convergence::Step Convergence::after_round(const Round& round) {
     idle_time_ = {};
     return Step::kAgain;
   }
-  if (estimate_ <= allowed || few) return Step::kPause;
+  if (estimate_ <= allowed_ || few) return Step::kPause;
 
   ++idle_rounds_;
   idle_time_ += took;
@@ -53,20 +52,40 @@ Convergence::Step Convergence::after_round(const Round& round) {
     return idle_rounds_ > 2 * kPatientRounds ? Step::kGiveUp : Step::kAgain;
   // Near the end one hard round costs the guest less than many gentle ones.
   const double to_fit =
-      estimate_ < max_pause_ ? 0.6 * to_seconds(allowed) / to_seconds(estimate_) : 1;
+      estimate_ < max_pause_ ? 0.6 * to_seconds(allowed_) / to_seconds(estimate_) : 1;
+  slowing_is_brief_ = estimate_ < max_pause_ && (slowing_ == 0 || slowing_is_brief_);
   slowing_ = std::min(1 - (1 - slowing_) * std::min({0.7, 0.6 * keeping_up, to_fit}), kMostSlowing);
   idle_rounds_ = 0;
   return Step::kAgain;
 }
 
+void Convergence::after_overrun() {
+  allowed_ = allowed_ * 5 / 6;
+  waited_for_calm_ = {};
+  first_rehearsal_.reset();
+  good_rehearsals_ = 0;
+  end_brief_slowing();
+}
+
 bool Convergence::accepts_pause(Duration rehearsed, Time now) {
   if (!first_rehearsal_) first_rehearsal_ = now;
   const Duration waited = now - *first_rehearsal_;
-  // A rehearsal errs on the slow side, since its threads have to be woken for so little.
-  const Duration allowed = from_seconds(std::min(0.85 + 0.05 * to_seconds(waited), 1.0) * to_seconds(max_pause_));
-  if (rehearsed <= allowed || waited >= kLongestWaitForCalm) return true;
-  next_rehearsal_ = now + std::min(2 * (rehearsed - allowed), max_pause_);
+  const double share = std::min(0.8 + 0.03 * to_seconds(waited), 0.95);
+  const Duration allowed = from_seconds(share * to_seconds(max_pause_));
+  if (rehearsed <= max_pause_ / 2 || waited >= kLongestWaitForCalm) return true;
+  // Near the limit, one good rehearsal among many may be luck.
+  if (rehearsed <= allowed) return ++good_rehearsals_ >= 2;
+  good_rehearsals_ = 0;
+  next_rehearsal_ = now + std::min(3 * (rehearsed - allowed), 2 * max_pause_);
+  end_brief_slowing();
   return false;
+}
+
+// A guest that was slowed only for the sake of its last round need not stay so while it waits.
+void Convergence::end_brief_slowing() {
+  if (!std::exchange(slowing_is_brief_, false)) return;
+  slowing_ = 0;
+  idle_time_ = kPatientTime / 2;
 }
 
 }  // namespace gangway::move

@@ -24,17 +24,21 @@ class Convergence {
     Duration left_at_cap = Duration::max();  // if the uplink were all that they waited for
   };
   Step after_round(const Round& round);
-  // After kPause, given how long a rehearsal says that it would take. It asks less the longer it has
-  // waited. A rehearsal is work too, so one that fails is followed by a rest.
+  // After kPause, given how long a rehearsal says that it would take. It asks less the longer it
+  // has waited. A rehearsal is work too, so one that fails is followed by a rest.
   bool accepts_pause(Duration rehearsed, Time now);
   bool may_rehearse(Time now) const { return now >= next_rehearsal_; }
+  void after_overrun();  // the next pause must begin with less left
 
   double slowing() const { return slowing_; }  // the share of its time to hold the guest back for
   Duration last_estimate() const { return estimate_; }
 
  private:
+  void end_brief_slowing();
+
   const Duration max_pause_;
   const Duration sweep_;
+  Duration allowed_ = max_pause_ * 2 / 5;  // for the last round, with the sweeps in its way
   Duration estimate_{};
   size_t fewest_left_ = SIZE_MAX;
   int idle_rounds_ = 0;  // since it last got nearer
@@ -42,7 +46,9 @@ class Convergence {
   Duration waited_for_calm_{};
   std::optional<Time> first_rehearsal_;
   Time next_rehearsal_{};
+  int good_rehearsals_ = 0;  // in a row
   double slowing_ = 0;
+  bool slowing_is_brief_ = false;
 };
 
 }  // namespace gangway::move

@@ -20,7 +20,7 @@ class Offers : public std::enable_shared_from_this<Offers> {
 
   // Offers, in order, each page that is due now and that `chosen` accepts when its turn comes.
   // Returns how many that was, while the last are still on their way.
-  Task<size_t> send(Filter chosen);
+  Task<size_t> send(Filter chosen = [](PageNumber) { return true; });
   Task<> all_accepted();
   size_t count_due() const { return due().count(); }
   Duration time_at_cap(size_t pages) const;  // uncompressed

@@ -39,12 +39,18 @@ void Receiver::route(net::Router& router) {
   });
   router.on<proto::Rehearse>(Allow::kHosts, [](auto&, Call& call) -> Task<proto::Rehearsed> {
     const auto copy = move_of<Receiver>(call)->copy_;
+    co_await copy->table().root({}, Priority::kUrgent);  // so that little is left to do
     proto::Rehearsed reply;
     reply.set_sweep_us(to_microseconds(co_await copy->time_sweep()));
     co_return reply;
   });
   router.on<proto::Pausing>(Allow::kHosts, [](auto&, Call& call) -> Task<proto::Done> {
-    move_of<Receiver>(call)->start_sweep();
+    const auto receiver = move_of<Receiver>(call);
+    co_await receiver->sweep();
+    co_return proto::Done();
+  });
+  router.on<proto::CallOff>(Allow::kHosts, [](auto&, Call& call) -> Task<proto::Done> {
+    move_of<Receiver>(call)->call_off();
     co_return proto::Done();
   });
   router.on<proto::Seal>(Allow::kHosts, [](auto& seal, Call& call) -> Task<proto::Done> {
@@ -95,7 +101,7 @@ Task<proto::Accepted> Receiver::accept(const proto::Offer& offer) {
       std::ranges::any_of(zeros, is_open)) {
     throw Error(Error::kInvalid, "an offer came out of turn");
   }
-  if (pausing_) {
+  if (pause_) {
     // The sweep may already have passed them.
     for (const PageNumber page : named) copy_->mark_stale(page);
     for (const PageNumber page : zeros) copy_->mark_stale(page);
@@ -184,17 +190,23 @@ Task<> Receiver::prepare() {
   co_await all.join();
 }
 
-void Receiver::start_sweep() {
-  if (std::exchange(pausing_, true)) return;
+// What it finds, or may miss, is marked stale and checked at the seal.
+Task<> Receiver::sweep() {
+  if (pause_ || sealing_) throw Error(Error::kInvalid, "a pause came out of turn");
+  const auto pause = pause_ = std::make_shared<PauseState>();
   for (const PageNumber page : page::members_of(open_)) copy_->mark_stale(page);
-  sweeping_.start([self = shared_from_this()]() -> Task<> {
-    const auto differing = co_await self->copy_->sweep(Priority::kUrgent);
-    for (const PageNumber page : differing) self->copy_->mark_stale(page);
-  });
+  const auto differing = co_await copy_->sweep(Priority::kUrgent, {.stop = &pause->called_off});
+  for (const PageNumber page : differing) copy_->mark_stale(page);
+  pause->swept = true;
+}
+
+void Receiver::call_off() {
+  if (!pause_ || sealing_) throw Error(Error::kInvalid, "there is no pause to call off");
+  std::exchange(pause_, nullptr)->called_off = true;
 }
 
 Task<> Receiver::seal(const proto::Seal& seal, Buffer packed_state) {
-  if (!pausing_ || open_offers_ > 0 || broken_ || std::exchange(sealing_, true) ||
+  if (!pause_ || !pause_->swept || open_offers_ > 0 || broken_ || std::exchange(sealing_, true) ||
       seal.device_state_bytes() > kLargestDeviceState) {
     throw Error(Error::kInvalid, "the seal came out of turn");
   }
@@ -218,11 +230,10 @@ Task<> Receiver::verify(const proto::Seal& seal, const std::string& device_state
   if (as_text(root.bytes) != seal.root()) {
     throw Error(Error::kCorrupt, "its root differs from the source's");
   }
-  // Loading the device state may write to memory, and the sweep may be past the place by then.
+  // Loading the device state may write to memory.
   co_await blocking().run([&] { copy_->process().load_device_state(device_state); },
                           Priority::kUrgent);
   co_await copy_->scan(Priority::kUrgent);
-  co_await sweeping_.join();
 
   const std::vector<PageNumber> wrong = co_await copy_->check_stale();
   if (!wrong.empty()) {

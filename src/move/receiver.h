@@ -21,12 +21,18 @@ class Receiver : public std::enable_shared_from_this<Receiver> {
   void cancel(std::string reason);
 
  private:
+  struct PauseState {
+    std::atomic<bool> called_off = false;
+    bool swept = false;
+  };
+
   Task<proto::Accepted> accept(const proto::Offer& offer);
   Task<proto::Accepted> gather(const proto::Offer& offer, std::vector<PageNumber> pages);
   Task<std::vector<dedup::Crossed>> pull(uint64_t offer, const dedup::Errand& errand,
                                          dedup::Which which);
   Task<> prepare();
-  void start_sweep();
+  Task<> sweep();
+  void call_off();
   Task<> seal(const proto::Seal& seal, Buffer packed_state);
   Task<> verify(const proto::Seal& seal, const std::string& device_state);
   Task<> repair(PageNumber page);
@@ -44,9 +50,8 @@ class Receiver : public std::enable_shared_from_this<Receiver> {
   page::PageSet open_;  // pages in offers that are being gathered
   size_t open_offers_ = 0;
   bool broken_ = false;
-  bool pausing_ = false;
+  std::shared_ptr<PauseState> pause_;
   bool sealing_ = false;
-  Group sweeping_;  // what it finds, or may miss, is marked stale and checked at the seal
   bool settled_ = false;
 };
 

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "move/pause.h"
+
 namespace gangway::move {
 namespace {
 
@@ -20,7 +22,10 @@ constexpr size_t kFewPages = 256;
 constexpr double kSweepBytesPerSecond = 50e9;  // only a guess at what is worth another round
 constexpr double kSlowestSweepBytesPerSecond = 4e9;
 
-bool any_page(PageNumber) { return true; }
+// A move that has taken this long is not aborted at its first late pause, since the next attempt
+// would take as long again.
+constexpr Duration kWorthKeeping = 3s;
+constexpr int kMostPausesCalledOff = 3;
 
 }  // namespace
 
@@ -89,19 +94,23 @@ void Sender::fail(MoveRecord::Blame blame, const Error& error) {
   handover_.give_up(blame, error.what());
   overran_ |= !failure_ && blame == MoveRecord::PAUSE;
   if (!failure_) failure_ = error;
-  failed_ = true;
   if (offers_) offers_->fail(error);
 }
 
 Task<> Sender::transfer() {
+  const Time began = now();
   co_await connect();
   co_await copy_->scan(Priority::kNormal);
-  const auto pre_copy = [&]() -> Task<> {
-    co_await send_cold_pages();
-    co_await converge();
-  };
-  co_await with_chore(pre_copy(), [&] { return mind_guest(); });
-  co_await pause_and_seal();
+  co_await with_chore(send_cold_pages(), [&] { return mind_guest(); });
+
+  Convergence convergence(max_pause_, from_seconds(copy_->memory().size() / kSweepBytesPerSecond));
+  for (;;) {
+    co_await with_chore(converge(convergence), [&] { return mind_guest(); });
+    const bool worth_keeping =
+        now() - began >= kWorthKeeping && account_.called_off_us_size() < kMostPausesCalledOff;
+    if (co_await pause_and_seal(worth_keeping)) co_return;
+    convergence.after_overrun();
+  }
 }
 
 // Scans often enough to tell hot pages from cold, and keeps up any slowing.
@@ -111,7 +120,6 @@ Task<Duration> Sender::mind_guest() {
     co_return kScanEvery - age;
   const Time began = now();
   co_await copy_->scan(Priority::kNormal);
-  written_per_second_ = copy_->dirty_bytes_per_second() / kPageSize;
   co_return std::clamp<Duration>(20 * (now() - began), kScanEvery, kSlowingRenewed);
 }
 
@@ -141,14 +149,13 @@ Task<> Sender::send_cold_pages() {
   spdlog::debug("sent the cold pages: {}", label_);
 }
 
-Task<> Sender::converge() {
+Task<> Sender::converge(Convergence& convergence) {
   set_urgency(AskGrant::CATCHING_UP);
-  Convergence convergence(max_pause_, from_seconds(copy_->memory().size() / kSweepBytesPerSecond));
   co_await copy_->scan(Priority::kUrgent);
   for (;;) {
     keep_prepared();
     const Time began = now();
-    const size_t sent = co_await offers_->send(any_page);
+    const size_t sent = co_await offers_->send();
     co_await offers_->all_accepted();
     const Duration took = now() - began;
     // With next to nothing to send, it is the destination that is being waited for.
@@ -161,13 +168,14 @@ Task<> Sender::converge() {
     const size_t left = offers_->count_due();
     spdlog::debug("round of {} pages in {}, {} left: {}", sent, format_duration(took), left,
                   label_);
-    const Convergence::Step step = convergence.after_round(
-        {sent, took, left, written_per_second_, offers_->time_at_cap(left)});
-    co_await slow_to(convergence.slowing());
+    const double written = copy_->dirty_bytes_per_second() / kPageSize;
+    const Convergence::Step step =
+        convergence.after_round({sent, took, left, written, offers_->time_at_cap(left)});
     if (step == Convergence::Step::kPause && began < preparation_->lasts_until &&
         co_await is_good_moment(convergence)) {
       co_return;
     }
+    if (convergence.slowing() != slowing_) co_await slow_to(convergence.slowing());
     if (step == Convergence::Step::kGiveUp) {
       fail(MoveRecord::PAUSE,
            Error(Error::kFailed, "even at a standstill its last pages would take {}",
@@ -179,10 +187,11 @@ Task<> Sender::converge() {
 // Most of a large guest's pause is the sweeps, whose speed depends on what else its hosts are
 // doing: another guest's pause, above all.
 Task<bool> Sender::is_good_moment(Convergence& convergence) {
+  if (!convergence.may_rehearse(now())) co_return false;
+  co_await copy_->table().root({}, Priority::kUrgent);  // so that little is left to do
   if (from_seconds(copy_->memory().size() / kSlowestSweepBytesPerSecond) < max_pause_ / 3) {
     co_return true;
   }
-  if (!convergence.may_rehearse(now())) co_return false;
   Duration here{};
   proto::Rehearsed there;
   Group both;
@@ -221,7 +230,7 @@ void Sender::keep_prepared() {
 }
 
 Task<> Sender::slow_to(double share) {
-  if (share == 0) co_return;
+  if (share == 0 && slowing_ == 0) co_return;
   if (account_.slowed() == 0) {
     account_.set_slowed_reason(fmt::format("it wrote {}/s, faster than its move could send",
                                            format_bytes(copy_->dirty_bytes_per_second())));
@@ -231,40 +240,35 @@ Task<> Sender::slow_to(double share) {
   co_await blocking().run([&] { copy_->process().slow_down(share); });
 }
 
-Task<> Sender::pause_and_seal() {
+// Returns false if the pause would have been too long, and the guest runs again.
+Task<bool> Sender::pause_and_seal(bool keep_move_if_late) {
   if (failure_) throw Error(*failure_);
-  co_await copy_->table().root({}, Priority::kUrgent);  // so that little is left to do
   set_urgency(AskGrant::PAUSED);
   paused_at_ = now();
-  const Time deadline = *paused_at_ + max_pause_ * 9 / 10;
+  const Time deadline = *paused_at_ + max_pause_ * 19 / 20;
+  const Duration to_commit =
+      std::clamp<Duration>(preparation_->took * 3 / 2, max_pause_ / 10, max_pause_ / 4);
   const Error overrun(Error::kFailed, "its pause would have been longer than {}",
                       format_duration(max_pause_));
-  co_await blocking().run([&] { copy_->process().pause(); }, Priority::kUrgent);
-  connection_->tell(proto::Pausing());
 
-  std::string device_state;
-  Buffer packed;
-  Group both;
-  both.start(send_last_pages());
-  both.start(blocking().run(
-      [&] {
-        device_state = copy_->process().save_device_state();
-        packed = page::compress(Buffer::copy_of(as_bytes(device_state)), page::Effort::kCore);
-      },
-      Priority::kUrgent));
-  co_await with_chore(both.join(), [&]() -> Task<Duration> {
-    if (now() >= deadline) fail(MoveRecord::PAUSE, overrun);
-    co_return now() < deadline ? deadline - now() : 1h;
-  });
+  Pause pause(*copy_, *offers_, *connection_);
+  if (!co_await pause.catch_up(deadline - to_commit)) {
+    if (!keep_move_if_late) fail(MoveRecord::PAUSE, overrun);
+    co_await resume();
+    co_await pause.wind_down();
+    if (paused_at_) fail(MoveRecord::FAULT, Error(Error::kFailed, "it would not resume"));
+    if (failure_) throw Error(*failure_);
+    spdlog::warn("called off a pause: {}: {}", overrun.what(), label_);
+    account_.add_called_off_us(account_.pause_us());
+    account_.clear_pause_us();
+    co_return false;
+  }
 
-  const page::Digest root = co_await copy_->table().root(as_bytes(device_state), Priority::kUrgent);
-  proto::Seal seal;
-  seal.set_root(std::string(as_text(root.bytes)));
-  seal.set_device_state_bytes(device_state.size());
+  const auto seal = co_await pause.make_seal();
   if (!handover_.seal()) throw Error(*failure_);
   const Time sealed = now();
   try {
-    co_await connection_->call_with<proto::Done>(seal, packed, deadline - now());
+    co_await connection_->call_with<proto::Done>(seal.body, seal.payload, deadline - now());
     account_.set_pause_us(to_microseconds(now() - *paused_at_));
   } catch (const Error&) {
     if (now() >= deadline) fail(MoveRecord::PAUSE, overrun);
@@ -272,32 +276,7 @@ Task<> Sender::pause_and_seal() {
   }
   spdlog::debug("sealed after {}, decided {} later: {}", format_duration(sealed - *paused_at_),
                 format_duration(now() - sealed), label_);
-}
-
-// Tracking says where to start. Only the sweep says that nothing is left.
-Task<> Sender::send_last_pages() {
-  std::vector<PageNumber> differing;
-  Group both;
-  both.start([&]() -> Task<> { differing = co_await copy_->sweep(Priority::kUrgent, {.stop = &failed_}); });
-  both.start([&]() -> Task<> {
-    co_await copy_->scan(Priority::kUrgent);
-    const size_t sent = co_await offers_->send(any_page);
-    co_await offers_->all_accepted();
-    spdlog::debug("sent the last {} pages after {}: {}", sent, format_duration(now() - *paused_at_),
-                  label_);
-  });
-  co_await both.join();
-  spdlog::debug("swept after {}: {}", format_duration(now() - *paused_at_), label_);
-
-  size_t surprises = 0;
-  for (const PageNumber page : differing) {
-    if (page::tag_of(page::page_at(copy_->memory(), page).data()) == copy_->table().tag(page))
-      continue;
-    copy_->mark_stale(page);
-    ++surprises;
-  }
-  offers_->counts().set_found_by_sweep(surprises);
-  while (co_await offers_->send(any_page) > 0) co_await offers_->all_accepted();
+  co_return true;
 }
 
 Task<> Sender::resume() {

@@ -34,12 +34,11 @@ class Sender {
   Task<Duration> mind_guest();
   Task<> connect();
   Task<> send_cold_pages();
-  Task<> converge();
+  Task<> converge(Convergence& convergence);
   void keep_prepared();
   Task<bool> is_good_moment(Convergence& convergence);
   Task<> slow_to(double share);
-  Task<> pause_and_seal();
-  Task<> send_last_pages();
+  Task<bool> pause_and_seal(bool keep_move_if_late);
   Task<> resume();
   void fail(proto::MoveRecord::Blame blame, const Error& error);
   void set_urgency(proto::AskGrant::Urgency urgency);
@@ -62,10 +61,8 @@ class Sender {
   std::shared_ptr<dedup::Crossings> crossings_;
   std::shared_ptr<Offers> offers_;
   std::optional<Error> failure_;
-  std::atomic<bool> failed_ = false;  // the same, for the sweep
 
   const std::shared_ptr<Preparation> preparation_ = std::make_shared<Preparation>();
-  double written_per_second_ = 0;
   double slowing_ = 0;
   std::optional<Time> paused_at_;
   proto::MoveAccount account_;

@@ -20,10 +20,7 @@ Task<Frame::Contents> FrameCache::contents_of(Log& log, Extent extent, Priority 
   }
   const std::shared_ptr<Entry> entry = entries_.front();
   const Gate::Pass pass = co_await entry->reading.enter();
-  if (entry->contents.plain.empty()) {
-    const Frame frame = co_await log.read(extent);
-    entry->contents = co_await compute().run([&] { return frame.unpack(); }, priority);
-  }
+  if (entry->contents.plain.empty()) entry->contents = co_await log.unpack(extent, priority);
   co_return entry->contents;
 }
 

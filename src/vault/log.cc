@@ -109,18 +109,29 @@ Task<> Log::sync() {
   if (broken_) throw Error(*failure_);
 }
 
-Task<Frame> Log::read(Extent extent) {
-  const auto queued = std::ranges::find(queue_, extent, &Write::first);
-  if (queued != queue_.end()) co_return queued->second;
+Frame Log::read_now(Extent extent) const {
   try {
-    co_await open(false);
-    co_return co_await blocking().run([&] {
-      const Buffer bytes(std::min(extent.size(), kLargestFrame));
-      return Frame::check(id_, bytes.slice(0, file_.read_at(extent.offset(), bytes.span())));
-    });
+    const Buffer bytes(std::min(extent.size(), kLargestFrame));
+    return Frame::check(id_, bytes.slice(0, file_.read_at(extent.offset(), bytes.span())));
   } catch (const Error& error) {
     throw Error(Error::kCorrupt, "{}", error.what());
   }
+}
+
+Task<Frame> Log::read(Extent extent) {
+  const auto queued = std::ranges::find(queue_, extent, &Write::first);
+  if (queued != queue_.end()) co_return queued->second;
+  if (const auto error = co_await attempt(open(false)))
+    throw Error(Error::kCorrupt, "{}", error->what());
+  co_return co_await blocking().run([&] { return read_now(extent); });
+}
+
+Task<Frame::Contents> Log::unpack(Extent extent, Priority priority) {
+  if (file_ && std::ranges::count(queue_, extent, &Write::first) == 0) {
+    co_return co_await blocking().run([&] { return read_now(extent).unpack(); }, priority);
+  }
+  const Frame frame = co_await read(extent);
+  co_return co_await compute().run([&] { return frame.unpack(); }, priority);
 }
 
 Task<std::vector<std::pair<Extent, Frame::Label>>> Log::list() {

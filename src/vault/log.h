@@ -5,6 +5,7 @@
 
 #include "base/async.h"
 #include "base/file.h"
+#include "base/pool.h"
 #include "net/connection.h"
 #include "vault/frame.h"
 
@@ -26,7 +27,9 @@ class Log : public std::enable_shared_from_this<Log> {
   Task<> room();  // waits while much is queued
   Task<> sync();  // all that has been put
 
-  Task<Frame> read(Extent extent);  // throws Error::kCorrupt
+  // Both throw Error::kCorrupt.
+  Task<Frame> read(Extent extent);
+  Task<Frame::Contents> unpack(Extent extent, Priority priority);
   // The label of every frame, by a search of the whole file.
   Task<std::vector<std::pair<Extent, Frame::Label>>> list();
 
@@ -45,6 +48,7 @@ class Log : public std::enable_shared_from_this<Log> {
 
   Task<> open(bool create);
   Task<> write_queue();
+  Frame read_now(Extent extent) const;
   void write(const std::vector<Write>& writes);
   Task<> flushed(uint64_t frames);
   std::vector<net::ConnectionPtr> open_twins() const;

@@ -6,6 +6,7 @@ namespace gangway::vault {
 namespace {
 
 constexpr size_t kFramesAtOnce = 8;
+constexpr size_t kFewPages = 32;  // quicker to copy than to hand to another thread
 constexpr size_t kPatchHeader = sizeof(Location) + sizeof(page::BlockMask);
 
 // Blocks of one page that have yet to be found.
@@ -87,19 +88,25 @@ Task<> read_pages(std::span<const Location> locations, MutableBytes into, Conten
     sort_by_frame();
   }
 
-  Group lanes;
+  const auto read_last = [&]() -> Task<> {
+    const auto last = wanted.extract(wanted.begin());
+    const Frame::Contents frame = co_await source(last.key());
+    const auto copy = [&] { return serve(frame, last.mapped(), into); };
+    const auto left =
+        last.mapped().size() <= kFewPages ? copy() : co_await compute().run(copy, priority);
+    for (const Want& want : left) wanted[want.at.frame()].push_back(want);
+  };
+  std::optional<Error> failure;
   const auto lane = [&]() -> Task<> {
-    while (!wanted.empty() && !lanes.failed()) {
-      const auto last = wanted.extract(wanted.begin());
-      const Frame::Contents frame = co_await source(last.key());
-      const auto copy = [&] { return serve(frame, last.mapped(), into); };
-      for (const Want& want : co_await compute().run(copy, priority)) {
-        wanted[want.at.frame()].push_back(want);
-      }
+    while (!wanted.empty()) {
+      auto error = co_await attempt(read_last());
+      if (!failure) failure = std::move(error);
     }
   };
+  Group lanes;
   for (size_t i = 0; i < kFramesAtOnce && !wanted.empty(); ++i) lanes.start(lane());
   co_await lanes.join();
+  if (failure) throw Error(*failure);
 }
 
 Task<> for_each_frame(size_t count, std::function<Task<>(size_t)> visit) {

@@ -19,8 +19,8 @@ Buffer write_patches(std::span<const Patch> patches, Bytes pages);
 using ContentsSource = std::function<Task<Frame::Contents>(Extent)>;
 
 // Fills `into` with a page for each location, and leaves alone those that are nowhere. It goes from
-// the end of the log to its start, so a frame is seldom read twice. Throws Error::kCorrupt, or what
-// the source throws. Loop only.
+// the end of the log to its start, so a frame is seldom read twice. It reads all that it can before
+// it throws Error::kCorrupt, or what the source threw. Loop only.
 Task<> read_pages(std::span<const Location> locations, MutableBytes into, ContentsSource source,
                   Priority priority);
 

@@ -30,14 +30,40 @@ Record parse(const std::string& bytes) {
 std::optional<GuestState> saved_image(const Machine& machine, const proto::Image& image) {
   const std::string log = synced_content(machine.data_dir() / "vault" /
                                          fmt::format("{}.{:016x}.log", image.gang(), image.log()));
-  std::map<vault::Extent, Buffer> frames;
-  const auto read = [&](vault::Extent extent, vault::Kind kind) {
+  std::map<vault::Extent, vault::Frame::Contents> frames;
+  const auto contents = [&](vault::Extent extent) -> const vault::Frame::Contents& {
     if (extent.end() > log.size()) throw Error(Error::kCorrupt, "the log is too short");
     if (!frames.contains(extent)) {
       const Buffer bytes = Buffer::copy_of(as_bytes(log).subspan(extent.offset(), extent.size()));
-      frames[extent] = vault::Frame::check(image.log(), bytes).unpack(kind);
+      frames[extent] = vault::Frame::check(image.log(), bytes).unpack();
     }
-    return as_text(frames[extent].span());
+    return frames[extent];
+  };
+  const auto read = [&](vault::Extent extent, vault::Kind kind) {
+    if (contents(extent).kind != kind) throw Error(Error::kCorrupt, "the wrong kind of frame");
+    return as_text(contents(extent).plain.span());
+  };
+  // As docs/vault.md has it, and not by the code that ships.
+  const std::function<std::string(vault::Location)> page_at = [&](vault::Location at) {
+    const vault::Frame::Contents& frame = contents(at.frame());
+    if (frame.kind != vault::Kind::kPatches) {
+      return std::string(
+          read(at.frame(), vault::Kind::kPages).substr(at.slot() * kPageSize, kPageSize));
+    }
+    note("an image had a patch");
+    const auto mask_of = [&](size_t slot) {
+      return load<uint16_t>(frame.plain.data() + 10 * slot + 8);
+    };
+    size_t next = 10 * frame.pages;
+    for (size_t slot = 0; slot < at.slot(); ++slot) next += 256 * std::popcount(mask_of(slot));
+    const auto base = load<vault::Location>(frame.plain.data() + 10 * at.slot());
+    std::string page = base ? page_at(base) : std::string(kPageSize, '?');
+    for (size_t block = 0; block < 16; ++block) {
+      if ((mask_of(at.slot()) >> block & 1) == 0) continue;
+      page.replace(256 * block, 256, as_text(frame.plain.span()).substr(next, 256));
+      next += 256;
+    }
+    return page;
   };
   try {
     const auto manifest =
@@ -51,9 +77,7 @@ std::optional<GuestState> saved_image(const Machine& machine, const proto::Image
     }
     GuestState state{std::string(manifest.pages() * kPageSize, 0), manifest.device_state()};
     for (const auto [page, at] : locations) {
-      if (!at) continue;
-      read(at.frame(), vault::Kind::kPages)
-          .copy(&state.memory.at(page * kPageSize), kPageSize, at.slot() * kPageSize);
+      if (at) state.memory.replace(page * kPageSize, kPageSize, page_at(at));
     }
     return state;
   } catch (const Error&) {
@@ -107,6 +131,7 @@ void check_move(const std::string& before, const MoveRecord& after) {
   if (!before.empty()) {
     require(parse<MoveRecord>(before).outcome() == after.outcome(),
             "promise 2: a move of {} has two outcomes", after.guest());
+    if (after.account().called_off_us_size() > 0) note("a pause was called off");
     if (after.account().pages().found_by_sweep() > 0) note("the sweep found a missed write");
     if (after.account().pages().crossed_as_delta() > 0) note("a page crossed as a delta");
     if (after.account().pages().lost_in_flight() > 0) note("pages were lost in flight");

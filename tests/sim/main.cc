@@ -32,6 +32,8 @@ constexpr std::array kRarePaths = {
     "a move was aborted: PAUSE",
     "a page crossed as a delta",
     "a page was resent, and counted",
+    "a pause was called off",
+    "an image had a patch",
     "the sources vouched for a count",
     "a paused guest was adopted",
     "a rack's lead was replaced",

@@ -88,7 +88,7 @@ TEST(Pools, ReturnOrThrowWhatTheWorkDoes) {
 
 TEST(Pools, RunAsManyJobsAtOnceAsTheyHaveThreads) {
   std::latch all_running(4);
-  auto& pool = forever<Pool>(4, 0);
+  auto& pool = forever<Pool>(4, 0, 0);
   result_of(pool.for_slices(1, 1, [](size_t, size_t) {}));  // leaves one thread idle
   Group jobs;
   for (int i = 0; i < 4; ++i) jobs.start(pool.run([&] { all_running.arrive_and_wait(); }));
@@ -96,7 +96,7 @@ TEST(Pools, RunAsManyJobsAtOnceAsTheyHaveThreads) {
 }
 
 TEST(Pools, PutUrgentWorkFirst) {
-  auto& pool = forever<Pool>(1, 0);
+  auto& pool = forever<Pool>(1, 0, 0);
   std::latch urgent_has_run(1);
   std::latch all_queued(1);
   Group jobs;

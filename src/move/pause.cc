@@ -1,0 +1,70 @@
+#include "move/pause.h"
+
+namespace gangway::move {
+
+Task<bool> Pause::catch_up(Time deadline) {
+  co_await blocking().run([&] { copy_.process().pause(); }, Priority::kUrgent);
+  work_.start([this, deadline]() -> Task<> {
+    Group both;
+    both.start([&]() -> Task<> {
+      co_await destination_.call<proto::Done>(proto::Pausing(), deadline - now());
+    });
+    both.start(send_last_pages());
+    failure_ = co_await attempt(both.join());
+    done_ = true;
+    ended_.notify();
+  });
+  const auto save = [&] {
+    device_state_ = copy_.process().save_device_state();
+    packed_state_ = page::compress(Buffer::copy_of(as_bytes(device_state_)), page::Effort::kCore);
+  };
+  const auto unsaved = co_await attempt(blocking().run(save, Priority::kUrgent));
+  if (unsaved) offers_.fail(*unsaved);
+  co_await ended_.until([&] { return done_; }, deadline);
+
+  if (!done_ || now() >= deadline) {
+    called_off_ = true;
+    destination_.tell(proto::CallOff());
+    co_return false;
+  }
+  if (const auto& error = unsaved ? unsaved : failure_) throw Error(*error);
+  co_return true;
+}
+
+// Tracking says where to start. Only the sweep says that nothing is left.
+Task<> Pause::send_last_pages() {
+  std::vector<PageNumber> differing;
+  Group both;
+  both.start([&]() -> Task<> {
+    differing = co_await copy_.sweep(Priority::kUrgent, {.stop = &called_off_});
+  });
+  both.start([&]() -> Task<> {
+    co_await copy_.scan(Priority::kUrgent);
+    co_await send_due_pages();
+  });
+  co_await both.join();
+  if (called_off_) co_return;
+
+  proto::PageCounts& counts = offers_.counts();
+  for (const PageNumber page : differing) {
+    if (page::tag_of(page::page_at(copy_.memory(), page).data()) != copy_.table().tag(page)) {
+      copy_.mark_stale(page);
+      counts.set_found_by_sweep(counts.found_by_sweep() + 1);
+    }
+  }
+  co_await send_due_pages();
+}
+
+Task<> Pause::send_due_pages() {
+  while (!called_off_ && co_await offers_.send() > 0) co_await offers_.all_accepted();
+}
+
+Task<net::WithPayload<proto::Seal>> Pause::make_seal() {
+  const page::Digest root = co_await copy_.table().root(as_bytes(device_state_), Priority::kUrgent);
+  net::WithPayload<proto::Seal> seal{.payload = packed_state_};
+  seal.body.set_root(std::string(as_text(root.bytes)));
+  seal.body.set_device_state_bytes(device_state_.size());
+  co_return seal;
+}
+
+}  // namespace gangway::move

@@ -1,13 +1,17 @@
 #include "move/pause.h"
 
+#include <spdlog/spdlog.h>
+
 namespace gangway::move {
 
 Task<bool> Pause::catch_up(Time deadline) {
+  began_ = now();
   co_await blocking().run([&] { copy_.process().pause(); }, Priority::kUrgent);
   work_.start([this, deadline]() -> Task<> {
     Group both;
     both.start([&]() -> Task<> {
       co_await destination_.call<proto::Done>(proto::Pausing(), deadline - now());
+      note("the destination had swept");
     });
     both.start(send_last_pages());
     failure_ = co_await attempt(both.join());
@@ -37,10 +41,12 @@ Task<> Pause::send_last_pages() {
   Group both;
   both.start([&]() -> Task<> {
     differing = co_await copy_.sweep(Priority::kUrgent, {.stop = &called_off_});
+    note("the source had swept");
   });
   both.start([&]() -> Task<> {
     co_await copy_.scan(Priority::kUrgent);
     co_await send_due_pages();
+    note("the dirty pages had gone");
   });
   co_await both.join();
   if (called_off_) co_return;
@@ -57,6 +63,10 @@ Task<> Pause::send_last_pages() {
 
 Task<> Pause::send_due_pages() {
   while (!called_off_ && co_await offers_.send() > 0) co_await offers_.all_accepted();
+}
+
+void Pause::note(std::string_view what) const {
+  spdlog::debug("{} after {}: guest={}", what, format_duration(now() - began_), copy_.name());
 }
 
 Task<net::WithPayload<proto::Seal>> Pause::make_seal() {

@@ -21,10 +21,12 @@ class Pause {
  private:
   Task<> send_last_pages();
   Task<> send_due_pages();
+  void note(std::string_view what) const;
 
   guest::Copy& copy_;
   Offers& offers_;
   net::Connection& destination_;
+  Time began_;
   Group work_;
   std::optional<Error> failure_;
   bool done_ = false;

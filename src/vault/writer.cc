@@ -120,8 +120,11 @@ Task<> Writer::sync_as_it_grows() {
       co_await sync();
     } else {
       co_await log_->sync();
-      // A host that is cut off from its mirrors is cut off from the rack, and keeps nothing for it.
-      if (member_.view().hosts_size() == 1) note_synced(frames);
+      // A host that is cut off keeps nothing for its rack. If it led the rack, its own view will
+      // say that the others have gone, so only an answer from outside shows that they have.
+      if (member_.view().hosts_size() != 1) co_return;
+      co_await member_.ledger().is_entering(log_->gang());
+      note_synced(frames);
     }
   };
   for (;;) {

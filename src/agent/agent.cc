@@ -2,10 +2,12 @@
 
 #include <spdlog/spdlog.h>
 
+#include "agent/console.h"
 #include "agent/survey.h"
 #include "base/names.h"
 #include "move/receiver.h"
 #include "move/sender.h"
+#include "rack/pacer.h"
 #include "vault/service.h"
 
 namespace gangway::agent {
@@ -64,6 +66,10 @@ void Agent::route(net::Router& router) {
       reconcile_soon(poke.guest());
     }
     co_return proto::Done();
+  });
+  router.on<proto::ReadConsole>(Allow::kControl, [this](auto& request, Call& call) {
+    rack::Pacer::attach(member_, *call.connection);
+    return read_console(request);
   });
   router.on<proto::SurveyHost>(Allow::kOwnRack,
                                [this](auto& request, Call& call) -> Task<proto::SurveyReply> {

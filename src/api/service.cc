@@ -3,6 +3,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "api/console.h"
 #include "api/image.h"
 #include "api/metrics.h"
 #include "api/web.h"
@@ -152,6 +153,13 @@ void Service::add_guest_routes() {
     ImageSource source = coordinator_.locate_image(guest);
     spdlog::info("{} exports the image of guest={}", request.caller.name, guest);
     return stream_image(network_, std::move(source));
+  });
+  // Gives a piece of what a guest has written to its serial console. For administrators only.
+  routes_.add<ReadConsole, Console>("GET /v1/vms/{name}/console", [this](auto in, auto& request) {
+    if (request.caller.role != net::Identity::Role::kAdmin) {
+      throw Error(Error::kDenied, "only an administrator may read a guest's console");
+    }
+    return read_console(network_, coordinator_.locate_console(in.name()), in);
   });
   // Forgets committed images, so that the vaults can reclaim their space.
   routes_.add<PruneImages, Pruned>("POST /v1/images/prune", [this](auto in, auto& request) {

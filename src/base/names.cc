@@ -30,6 +30,10 @@ std::string printable(std::string_view text, Newlines newlines) {
     return c == '\n' ? newlines == Newlines::kReplace : std::iscntrl(c) != 0;
   };
   std::ranges::replace_if(result, is_control, '?');
+  // Terminals obey U+0080 to U+009F too.
+  for (size_t at = 0; (at = result.find('\xc2', at)) < result.size(); ++at) {
+    if (at + 1 < result.size() && (result[at + 1] & 0xe0) == 0x80) result.replace(at, 2, "??");
+  }
   return result;
 }
 

@@ -62,6 +62,7 @@ class Coordinator {
   Task<api::VmList> reboot_vms(api::VmNames request, std::string actor);  // stranded ones only
   api::VmList list_vms();
   api::ImageSource locate_image(const std::string& name);
+  api::ConsoleSource locate_console(const std::string& name);
   Task<api::Pruned> prune_images(api::PruneImages request, std::string actor);
 
   Task<api::Status> status();  // answers without the store too, and then says so

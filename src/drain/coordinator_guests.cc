@@ -252,6 +252,19 @@ api::ImageSource Coordinator::locate_image(const std::string& name) {
   return source;
 }
 
+api::ConsoleSource Coordinator::locate_console(const std::string& name) {
+  const auto office = this->office();
+  const proto::GuestRecord& guest = existing(ledger_, name);
+  if (!office->cluster.racks.live(guest.owner())) {
+    throw Error(Error::kConflict, "{} is on no live host, so none can read its console", name);
+  }
+  api::ConsoleSource source;
+  source.set_host(guest.owner());
+  source.set_address(ledger_.hosts.find(guest.owner())->address());
+  source.set_path(guest.definition().qemu().console_log());
+  return source;
+}
+
 Task<api::Pruned> Coordinator::prune_images(api::PruneImages request, std::string actor) {
   const auto office = co_await confirmed_office();
   Names names(request.guests().begin(), request.guests().end());

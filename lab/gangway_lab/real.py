@@ -57,7 +57,8 @@ def definition(layout, scenario, guest, street):
     shared = {"format": "raw", "read_only": True}
     disks = [{"path": folder() / "root.raw", "cache": "writeback", **shared}]
     if role == "disk":
-        disks.append({"path": folder() / "pattern.raw", "cache": "none", **shared})
+        pattern = guest.family.pattern or folder() / "pattern.raw"
+        disks.append({"path": pattern, "cache": "none", **shared})
     if guest.family.own_disk:
         with open(layout.guest_disk(guest.name), "wb") as disk:
             disk.truncate(1 << 20)

@@ -72,6 +72,7 @@ class Family:
     image: str | None  # absolute, with {n} still in it
     qemu: str | None = None  # the role of a real guest
     own_disk: bool = False
+    pattern: str | None = None  # what the role "disk" reads, in place of the lab's own copy
 
 
 @dataclass(frozen=True)
@@ -274,6 +275,7 @@ def _read_qemu(table):
     keys = {
         "qemu": qemu.take("role", one_of(QEMU_ROLES)),
         "own_disk": qemu.take("own_disk", boolean, False),
+        "pattern": qemu.take("pattern", text, None),
     }
     qemu.finish()
     return keys

@@ -23,6 +23,7 @@ class Diary {
 
   void started();
   void resumed(bool loaded);
+  void stopping() const { wait_at_gate(".hold-stop"); }
   void paused();
   void wrote();
   void held(double share);

@@ -5,6 +5,7 @@
 // GANGWAY_LAB_GUESTS is the folder of the specs, and GANGWAY_LAB_HOST this host's name.
 #include <algorithm>
 #include <atomic>
+#include <climits>
 #include <csignal>
 #include <mutex>
 #include <thread>
@@ -43,6 +44,7 @@ class Witness final : public Subject {
     pthread_sigmask(SIG_SETMASK, &before, nullptr);
   }
 
+  void stopping() const { diary_.stopping(); }
   void changed(bool running) {
     running_ = running;
     note_throttle();
@@ -87,11 +89,17 @@ void on_change(void*, bool running, int) {
   }
 }
 
+void on_stop(void*, bool running, int) {
+  if (witness != nullptr && !running) witness->stopping();
+}
+
 [[gnu::constructor]] void install(int argc, char** argv) {
   if (qemu_add_vm_change_state_handler_prio == nullptr) return;
   incoming = std::find(argv, argv + argc, std::string_view("-incoming")) != argv + argc;
   // Below every device's priority: last at a pause, and first at a resume.
   qemu_add_vm_change_state_handler_prio(on_change, nullptr, -1);
+  // And above: the processors have stopped, but nothing has waited for a disk yet.
+  qemu_add_vm_change_state_handler_prio(on_stop, nullptr, INT_MAX);
 }
 
 }  // namespace

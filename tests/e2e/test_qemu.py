@@ -2,10 +2,13 @@
 each pause and resume, so an audit that passes has seen them arrive byte for byte."""
 
 import json
+import subprocess
 
 import pytest
+import slow_disk
+from gangway_lab.holds import Holds
 from gangway_lab.layout import read_lines
-from harness import needs_root, paused_in_a_drain, scenario, vms, wait_for
+from harness import BIN, needs_root, paused_in_a_drain, scenario, vms, wait_for
 
 GUEST = "linux-0001"
 
@@ -21,6 +24,12 @@ def cluster(*families, hosts=(1, 2)):
 
 def proof(lab, guest):
     return read_lines(lab.layout.guest_side_log(guest))[-1]
+
+
+def found_by_sweep(lab, drain):
+    report = json.loads((lab.layout.drain_reports / f"{drain}.json").read_text())
+    (move,) = (move for move in report["moves"] if move["outcome"] == "COMMITTED")
+    return move["account"]["pages"]["found_by_sweep"]
 
 
 def test_linux_moves_from_a_to_b_to_c_and_survives_an_abort_with_its_connection_open(lab):
@@ -41,21 +50,71 @@ def test_linux_moves_from_a_to_b_to_c_and_survives_an_abort_with_its_connection_
 
 
 def test_large_direct_reads_arrive_byte_for_byte(lab):
-    """Whether tracking misses a read is a race, so the guest goes to and fro until it has."""
+    """On this machine's own disk. Whether tracking misses a read there is a race, so the guest goes
+    to and fro until it has, or 20 times. The next test leaves nothing to chance."""
     lab.up(cluster(linux("disk"), hosts=(2, 2)))
     for number, (source, destination) in enumerate(10 * [("r01", "r02"), ("r02", "r01")]):
         lab.drain(source, "--to", destination)
         lab.gangway("uncordon", source)
         pause, resume = lab.log(GUEST)[-2:]
         assert resume["loaded"] and resume["sha256"] == pause["sha256"]
-        report = json.loads((lab.layout.drain_reports / f"{number}.json").read_text())
-        (move,) = (move for move in report["moves"] if move["outcome"] == "COMMITTED")
-        if missed := move["account"]["pages"]["found_by_sweep"]:
+        if found_by_sweep(lab, number):
             break
     assert lab.audit()["moves"]["committed"] == number + 1
     assert proof(lab, GUEST)["ok"]
-    if not missed:
-        pytest.skip("all else passed, but tracking missed nothing on this machine's disk")
+
+
+@needs_root
+@pytest.mark.skipif(not slow_disk.available(), reason="needs /dev/fuse")
+def test_a_direct_read_that_tracking_misses_arrives_byte_for_byte(lab):
+    """The read begins before the move, and its bytes come only once the guest has stopped."""
+    pattern = BIN.parent / "lib/gangway-lab/pattern.raw"
+    disk = slow_disk.SlowDisk(lab.folder / "pattern", pattern.read_bytes())
+    try:
+        lab.up(cluster(linux("disk", pattern=str(lab.folder / "pattern"))))
+        disk.hold_a_read()
+        wait_for(lambda: disk.held)
+        holds = Holds(lab.layout)
+        holds.set(GUEST, "stopping", None)
+        drain = lab.start_drain("r01")
+        try:
+            wait_for(lambda: holds.caught_on(GUEST, "stopping"))
+            disk.release()
+        finally:
+            holds.release(GUEST, "stopping", None)
+        assert drain.wait(300) == 0
+
+        assert found_by_sweep(lab, 0) > 0
+        pause, resume = lab.log(GUEST)[-2:]
+        assert resume["loaded"] and resume["sha256"] == pause["sha256"]
+        assert lab.audit()["moves"]["committed"] == 1
+        assert proof(lab, GUEST)["ok"]
+    finally:
+        disk.remove()
+
+
+def test_the_console_is_read_before_during_and_after_a_move(lab):
+    lab.up(cluster(linux("memory"), vms(count=1)))
+    assert "console_log" in lab.gangway("vm", "console", "web-0001", status=2).stderr
+    before = lab.gangway("vm", "console", GUEST).stdout
+    assert "check memory ok\n" in before
+
+    seen = lab.folder / "seen"
+    command = [BIN / "gangway", "--config", lab.layout.client_config, "vm", "console", GUEST]
+    with open(seen, "w") as output:
+        follower = subprocess.Popen([*command, "--follow"], stdout=output)
+    try:
+        wait_for(seen.read_text)
+        lab.drain("r01")
+        lab.command("strike", "kill", "r01-h01")
+        after = lab.gangway("vm", "console", GUEST).stdout
+        assert after.startswith(before)
+        wait_for(lambda: len(seen.read_text()) > len(after))
+    finally:
+        follower.kill()
+        follower.wait()
+    followed = seen.read_text()
+    assert lab.gangway("vm", "console", GUEST).stdout.startswith(followed)
 
 
 def test_a_daemon_killed_in_the_pause_adopts_its_guest(lab):

@@ -59,12 +59,12 @@ Convergence::Step Convergence::after_round(const Round& round) {
   return Step::kAgain;
 }
 
-void Convergence::after_overrun() {
-  allowed_ = allowed_ * 5 / 6;
+void Convergence::after_overrun(bool pages_were_late) {
+  if (pages_were_late) allowed_ = allowed_ * 2 / 3;
   waited_for_calm_ = {};
   first_rehearsal_.reset();
   good_rehearsals_ = 0;
-  end_brief_slowing();
+  ease_slowing();
 }
 
 bool Convergence::accepts_pause(Duration rehearsed, Time now) {
@@ -77,14 +77,14 @@ bool Convergence::accepts_pause(Duration rehearsed, Time now) {
   if (rehearsed <= allowed) return ++good_rehearsals_ >= 2;
   good_rehearsals_ = 0;
   next_rehearsal_ = now + std::min(3 * (rehearsed - allowed), 2 * max_pause_);
-  end_brief_slowing();
+  ease_slowing();
   return false;
 }
 
-// A guest that was slowed only for the sake of its last round need not stay so while it waits.
-void Convergence::end_brief_slowing() {
-  if (!std::exchange(slowing_is_brief_, false)) return;
-  slowing_ = 0;
+// It is not the guest that is being waited for. If it was slowed only for the sake of its last
+// round, that can be done again.
+void Convergence::ease_slowing() {
+  slowing_ = std::exchange(slowing_is_brief_, false) ? 0 : std::max(0.0, 2 * slowing_ - 1);
   idle_time_ = kPatientTime / 2;
 }
 

@@ -28,13 +28,13 @@ class Convergence {
   // has waited. A rehearsal is work too, so one that fails is followed by a rest.
   bool accepts_pause(Duration rehearsed, Time now);
   bool may_rehearse(Time now) const { return now >= next_rehearsal_; }
-  void after_overrun();  // the next pause must begin with less left
+  void after_overrun(bool pages_were_late);  // or else the sweeps were
 
   double slowing() const { return slowing_; }  // the share of its time to hold the guest back for
   Duration last_estimate() const { return estimate_; }
 
  private:
-  void end_brief_slowing();
+  void ease_slowing();
 
   const Duration max_pause_;
   const Duration sweep_;

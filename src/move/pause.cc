@@ -46,6 +46,7 @@ Task<> Pause::send_last_pages() {
   both.start([&]() -> Task<> {
     co_await copy_.scan(Priority::kUrgent);
     co_await send_due_pages();
+    pages_were_late_ = called_off_;
     note("the dirty pages had gone");
   });
   co_await both.join();

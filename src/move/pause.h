@@ -15,6 +15,7 @@ class Pause {
   // is not over by the deadline it returns false, and the caller must wait for wind_down().
   Task<bool> catch_up(Time deadline);
   Task<> wind_down() { return work_.join(); }
+  bool pages_were_late() const { return pages_were_late_; }
 
   Task<net::WithPayload<proto::Seal>> make_seal();
 
@@ -29,6 +30,7 @@ class Pause {
   Time began_;
   Group work_;
   std::optional<Error> failure_;
+  bool pages_were_late_ = true;
   bool done_ = false;
   Signal ended_;
   std::atomic<bool> called_off_ = false;

@@ -108,8 +108,7 @@ Task<> Sender::transfer() {
     co_await with_chore(converge(convergence), [&] { return mind_guest(); });
     const bool worth_keeping =
         now() - began >= kWorthKeeping && account_.called_off_us_size() < kMostPausesCalledOff;
-    if (co_await pause_and_seal(worth_keeping)) co_return;
-    convergence.after_overrun();
+    if (co_await pause_and_seal(convergence, worth_keeping)) co_return;
   }
 }
 
@@ -241,11 +240,11 @@ Task<> Sender::slow_to(double share) {
 }
 
 // Returns false if the pause would have been too long, and the guest runs again.
-Task<bool> Sender::pause_and_seal(bool keep_move_if_late) {
+Task<bool> Sender::pause_and_seal(Convergence& convergence, bool keep_move_if_late) {
   if (failure_) throw Error(*failure_);
   set_urgency(AskGrant::PAUSED);
   paused_at_ = now();
-  const Time deadline = *paused_at_ + max_pause_ * 19 / 20;
+  const Time deadline = *paused_at_ + max_pause_ * 24 / 25;
   const Duration to_commit =
       std::clamp<Duration>(preparation_->took * 3 / 2, max_pause_ / 10, max_pause_ / 4);
   const Error overrun(Error::kFailed, "its pause would have been longer than {}",
@@ -261,6 +260,7 @@ Task<bool> Sender::pause_and_seal(bool keep_move_if_late) {
     spdlog::warn("called off a pause: {}: {}", overrun.what(), label_);
     account_.add_called_off_us(account_.pause_us());
     account_.clear_pause_us();
+    convergence.after_overrun(pause.pages_were_late());
     co_return false;
   }
 

@@ -38,7 +38,7 @@ class Sender {
   void keep_prepared();
   Task<bool> is_good_moment(Convergence& convergence);
   Task<> slow_to(double share);
-  Task<bool> pause_and_seal(bool keep_move_if_late);
+  Task<bool> pause_and_seal(Convergence& convergence, bool keep_move_if_late);
   Task<> resume();
   void fail(proto::MoveRecord::Blame blame, const Error& error);
   void set_urgency(proto::AskGrant::Urgency urgency);

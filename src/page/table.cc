@@ -11,6 +11,20 @@ Digest hash_of(std::span<const Digest> digests) {
   return sha256({reinterpret_cast<const uint8_t*>(digests.data()), digests.size_bytes()});
 }
 
+// A core reads several pages side by side much faster than one after another, since the processor
+// looks ahead only within a page. So each page of one group fetches a strip of all of the next.
+void read_ahead(Bytes memory, size_t page) {
+  constexpr size_t kGroup = 8;
+  constexpr size_t kStrip = kPageSize / kGroup;
+  constexpr size_t kLine = 64;
+  const size_t next_group = (page / kGroup + 1) * kGroup * kPageSize;
+  if (next_group + kGroup * kPageSize > memory.size()) return;
+  const uint8_t* strip = &memory[next_group + page % kGroup * kStrip];
+  for (size_t line = 0; line < kStrip; line += kLine) {
+    for (size_t i = 0; i < kGroup; ++i) __builtin_prefetch(strip + i * kPageSize + line, 0, 2);
+  }
+}
+
 }  // namespace
 
 std::vector<PageNumber> members_of(const PageSet& set) {
@@ -64,7 +78,8 @@ Task<Digest> Table::root(Bytes device_state, Priority priority) {
       [&] { return hash_of(std::array{hash_of(branches_), sha256(device_state)}); }, priority);
 }
 
-Task<std::vector<PageNumber>> Table::sweep(MutableBytes memory, Priority priority, Sweep how) const {
+Task<std::vector<PageNumber>> Table::sweep(MutableBytes memory, Priority priority,
+                                           Sweep how) const {
   const size_t first = std::min(how.first_stretch * kPagesInStretch, size());
   const size_t count = std::min(std::min(how.stretches, size()) * kPagesInStretch, size() - first);
   std::mutex mutex;
@@ -75,6 +90,7 @@ Task<std::vector<PageNumber>> Table::sweep(MutableBytes memory, Priority priorit
     if (how.stop != nullptr && *how.stop) throw Error(Error::kFailed, "the sweep was called off");
     if (how.is_hole && is_zero(begin, end) && how.is_hole(begin, end)) return;
     for (PageNumber page = begin; page < end; ++page) {
+      read_ahead(memory.first(end * kPageSize), page);
       if (tag_of(page_at(memory, page).data()) == tag(page)) continue;
       const std::lock_guard lock(mutex);
       different.push_back(page);

@@ -20,7 +20,7 @@ proto::Crossings Crossings::list(const proto::ListCrossings& request) const {
     frame.set_id(known_[i].frame);
     frame.set_origin(static_cast<uint32_t>(known_[i].origin));
     if (request.parts() == 0) continue;
-    for (const page::Name name : known_[i].names) {
+    for (const page::Name name : *known_[i].names) {
       if (name % request.parts() == request.part()) frame.add_names(name);
     }
   }

@@ -10,11 +10,16 @@
 
 namespace gangway::dedup {
 
+using SharedNames = std::shared_ptr<const std::vector<page::Name>>;
+inline SharedNames share_names(std::vector<page::Name> names) {
+  return std::make_shared<const std::vector<page::Name>>(std::move(names));
+}
+
 // The pages of one frame that came across the core.
 struct Crossing {
   uint64_t frame;  // the same in a log and its mirror
   vault::Origin origin;
-  std::vector<page::Name> names;
+  SharedNames names;
 
   static uint64_t id_of(vault::LogId log, vault::Extent frame) { return log + frame.bits; }
 };

@@ -51,75 +51,69 @@ uint32_t Stock::lender_number(const std::shared_ptr<guest::Copy>& copy) {
   return lenders_.size();
 }
 
-void Stock::note_crossing(const vault::Log& log, vault::Extent extent,
-                          const vault::Frame::Label& label) {
+void Stock::add(Catalogue& catalogue, vault::Extent extent, const vault::Frame::Label& label) {
+  const SharedNames names = share_names(label.names);
+  catalogue.add(extent, label.kind, names);
   if (label.origin == vault::Origin::kRack) return;
-  crossings_.add({Crossing::id_of(log.id(), extent), label.origin, label.names});
+  crossings_.add({Crossing::id_of(catalogue.log().id(), extent), label.origin, names});
 }
 
 void Stock::add_own(const std::shared_ptr<vault::Log>& log, vault::Extent extent,
                     const vault::Frame::Label& label, std::span<const page::Hashes> hashes) {
-  note_crossing(*log, extent, label);
-  own_log_ = log;
-  if (label.kind == vault::Kind::kPatches) own_patches_.insert(extent.bits);
-  for (const page::Name name : label.names) own_.prefetch(name);
-  for (size_t slot = 0; slot < label.names.size(); ++slot) {
-    own_[label.names[slot]] = {vault::Location::in(extent, slot), {}, hashes[slot].tag.low};
-  }
+  if (!own_log_) own_log_.emplace(log);
+  add(*own_log_, extent, label);
+  std::vector<Own>& pages = own_.emplace_back(hashes.size());
+  for (size_t slot = 0; slot < pages.size(); ++slot) pages[slot].tag = hashes[slot].tag.low;
 }
 
 void Stock::add_other(const std::shared_ptr<vault::Log>& log, vault::Extent extent,
                       const vault::Frame::Label& label) {
-  note_crossing(*log, extent, label);
-  const auto known = std::ranges::find(other_logs_, log, &OtherLog::log);
-  OtherLog& other = known != other_logs_.end() ? *known : other_logs_.emplace_back(OtherLog{log});
-  for (const page::Name name : label.names) other.pages.prefetch(name);
-  for (size_t slot = 0; slot < label.names.size(); ++slot) {
-    other.pages[label.names[slot]] = vault::Location::in(extent, slot);
-  }
+  const auto known = std::ranges::find_if(
+      other_logs_, [&](const Catalogue& other) { return &other.log() == log.get(); });
+  add(known != other_logs_.end() ? *known : other_logs_.emplace_back(log), extent, label);
 }
 
 void Stock::note_placed(page::Name name, const std::shared_ptr<guest::Copy>& copy,
                         PageNumber page) {
-  if (Own* own = own_.find(name)) own->loan = {lender_number(copy), page};
+  if (Own* own = find_own(name)) own->loan = {lender_number(copy), page};
 }
 
 void Stock::prefetch(page::Name name) const {
-  own_.prefetch(name);
+  if (own_log_) own_log_->prefetch(name);
   lent_.prefetch(name);
-  for (const OtherLog& other : other_logs_) other.pages.prefetch(name);
+  for (const Catalogue& other : other_logs_) other.prefetch(name);
 }
 
 bool Stock::has(page::Name name) { return find_stored(name).first != nullptr || find_loan(name); }
 
 vault::Location Stock::own_location(page::Name name) {
-  const Own* own = own_.find(name);
-  const bool whole = own != nullptr && !own_patches_.contains(own->location.frame().bits);
-  return whole ? own->location : vault::Location();
+  const auto entry = own_log_ ? own_log_->find(name) : std::nullopt;
+  return entry && own_log_->is_whole(*entry) ? own_log_->location(*entry) : vault::Location();
 }
 
-void Stock::disown(page::Name name) { forget_stored(name, own_log_.get()); }
+void Stock::disown(page::Name name) {
+  if (own_log_) own_log_->erase(name);
+}
+
+Stock::Own* Stock::find_own(page::Name name) {
+  const auto entry = own_log_ ? own_log_->find(name) : std::nullopt;
+  return entry ? &own_[entry->frame][entry->slot] : nullptr;
+}
 
 Stock::Loan* Stock::find_loan(page::Name name) {
-  if (Own* own = own_.find(name); own != nullptr && own->loan.lender != 0) return &own->loan;
+  if (Own* own = find_own(name); own != nullptr && own->loan.lender != 0) return &own->loan;
   Loan* loan = lent_.find(name);
   return loan != nullptr && loan->lender != 0 ? loan : nullptr;
 }
 
-std::pair<vault::Log*, vault::Location> Stock::find_stored(page::Name name) {
-  if (const Own* own = own_.find(name)) return {own_log_.get(), own->location};
-  for (OtherLog& other : other_logs_) {
-    if (const vault::Location* location = other.pages.find(name))
-      return {other.log.get(), *location};
+std::pair<Catalogue*, vault::Location> Stock::find_stored(page::Name name) {
+  if (const auto entry = own_log_ ? own_log_->find(name) : std::nullopt) {
+    return {&*own_log_, own_log_->location(*entry)};
+  }
+  for (Catalogue& other : other_logs_) {
+    if (const auto entry = other.find(name)) return {&other, other.location(*entry)};
   }
   return {};
-}
-
-void Stock::forget_stored(page::Name name, const vault::Log* log) {
-  if (log == own_log_.get()) own_.erase(name);
-  for (OtherLog& other : other_logs_) {
-    if (log == other.log.get()) other.pages.erase(name);
-  }
 }
 
 Task<std::vector<Pages>> Stock::read(std::span<const page::Name> names, Which which,
@@ -129,7 +123,7 @@ Task<std::vector<Pages>> Stock::read(std::span<const page::Name> names, Which wh
   while (!reading.unresolved.empty()) {
     std::ranges::sort(reading.unresolved);
     Which on_loan;
-    std::map<vault::Log*, std::pair<Which, Locations>> in_logs;
+    std::map<Catalogue*, std::pair<Which, Locations>> in_logs;
     for (const uint32_t i : std::exchange(reading.unresolved, {})) {
       if (find_loan(names[i]) != nullptr) {
         on_loan.push_back(i);
@@ -140,7 +134,7 @@ Task<std::vector<Pages>> Stock::read(std::span<const page::Name> names, Which wh
     }
     if (!on_loan.empty()) co_await read_loans(reading, std::move(on_loan));
     for (const auto& [log, wanted] : in_logs) {
-      co_await read_stored(reading, log, wanted.first, wanted.second);
+      co_await read_stored(reading, *log, wanted.first, wanted.second);
     }
   }
   co_return std::move(reading.found);
@@ -157,7 +151,7 @@ Task<> Stock::read_loans(Reading& reading, Which which) {
     if (!lender) lender = lenders_[loan.lender - 1].lock();
     if (!lender || lender->retired()) continue;
     sources.emplace_back(page::page_at(lender->memory(), loan.page));
-    const Own* own = own_.find(reading.names[i]);
+    const Own* own = find_own(reading.names[i]);
     stored_tags.push_back(own != nullptr ? own->tag : 0);
     copied.push_back(i);
   }
@@ -174,26 +168,25 @@ Task<> Stock::read_loans(Reading& reading, Which which) {
 }
 
 // A page that cannot be read fails to have its name.
-Task<> Stock::read_stored(Reading& reading, vault::Log* log, Which which, Locations locations) {
+Task<> Stock::read_stored(Reading& reading, Catalogue& stored, Which which, Locations locations) {
   const Buffer bytes(which.size() * kPageSize);
   std::ranges::fill(bytes.span(), 0);
-  if (const auto error = co_await attempt(vault::read_pages(
-          locations, bytes.span(), cache_.frames_of(*log, reading.priority), reading.priority))) {
+  if (const auto error = co_await attempt(
+          vault::read_pages(locations, bytes.span(),
+                            cache_.frames_of(stored.log(), reading.priority), reading.priority))) {
     spdlog::warn("reading {} stored pages: {}", which.size(), error->what());
   }
   Pages pages = co_await compute().run(
       [&] { return Pages::verify(bytes, which, reading.names, reading.namer); }, reading.priority);
   for (const uint32_t i : reading.keep(std::move(pages), which)) {
-    forget_stored(reading.names[i], log);
+    stored.erase(reading.names[i]);
     reading.damaged = true;
   }
 }
 
 void Stock::list(size_t share, proto::Collected& into) {
-  for (const auto& [name, own] : own_.share(share)) into.add_stored(name);
-  for (OtherLog& other : other_logs_) {
-    for (const auto& [name, location] : other.pages.share(share)) into.add_stored(name);
-  }
+  if (own_log_) own_log_->list(share, into);
+  for (const Catalogue& other : other_logs_) other.list(share, into);
   for (const auto& [name, loan] : lent_.share(share)) {
     if (loan.lender != 0) into.add_lent(name);
   }

@@ -1,9 +1,6 @@
 #pragma once
 
-#include <absl/container/flat_hash_set.h>
-
-#include "dedup/crossings.h"
-#include "dedup/index.h"
+#include "dedup/catalogue.h"
 #include "dedup/pages.h"
 #include "guest/copy.h"
 #include "proto/dedup.pb.h"
@@ -45,31 +42,25 @@ class Stock {
     PageNumber page = 0;
   };
   struct Own {
-    vault::Location location;
     Loan loan;
     uint64_t tag = 0;  // half of it: images will say that what is borrowed is what is stored
-  };
-  struct OtherLog {
-    std::shared_ptr<vault::Log> log;
-    ByName<vault::Location> pages;
   };
   struct Reading;
   using Locations = std::vector<vault::Location>;
 
   uint32_t lender_number(const std::shared_ptr<guest::Copy>& copy);
-  void note_crossing(const vault::Log& log, vault::Extent extent, const vault::Frame::Label& label);
+  void add(Catalogue& catalogue, vault::Extent extent, const vault::Frame::Label& label);
+  Own* find_own(page::Name name);
   Loan* find_loan(page::Name name);
-  std::pair<vault::Log*, vault::Location> find_stored(page::Name name);
-  void forget_stored(page::Name name, const vault::Log* log);
+  std::pair<Catalogue*, vault::Location> find_stored(page::Name name);
   Task<> read_loans(Reading& reading, Which which);
-  Task<> read_stored(Reading& reading, vault::Log* log, Which which, Locations locations);
+  Task<> read_stored(Reading& reading, Catalogue& stored, Which which, Locations locations);
 
   std::vector<std::weak_ptr<guest::Copy>> lenders_;
   ByName<Loan> lent_;
-  std::shared_ptr<vault::Log> own_log_;
-  ByName<Own> own_;
-  absl::flat_hash_set<uint64_t> own_patches_;  // frames
-  std::deque<OtherLog> other_logs_;
+  std::optional<Catalogue> own_log_;
+  std::vector<std::vector<Own>> own_;  // by its frames and their slots
+  std::deque<Catalogue> other_logs_;
   Crossings crossings_;
   vault::FrameCache cache_;
 };

@@ -62,9 +62,8 @@ Task<> recall_from(net::Connection& source, const std::string& gang, const Frame
       request.mutable_list()->set_parts(1);
       const auto forgotten = co_await source.call<proto::Crossings>(request);
       for (const Frame& frame : forgotten.frames()) {
-        record.add({frame.id(),
-                    static_cast<vault::Origin>(frame.origin()),
-                    {frame.names().begin(), frame.names().end()}});
+        record.add({frame.id(), static_cast<vault::Origin>(frame.origin()),
+                    share_names({frame.names().begin(), frame.names().end()})});
       }
     }
     result.mutable_witnessed()->MergeFrom(listed.moves());

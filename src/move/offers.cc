@@ -7,7 +7,8 @@ namespace {
 
 // Enough offers are open to keep a grant always wanted, and no more: each holds claims that others
 // may be waiting on, and its pages grow stale as it waits. In time of the uplink at the cap:
-constexpr Duration kOfferLength = 12ms;  // if nothing in it were shared or compressed
+constexpr Duration kOfferLength = 12ms;    // if its pages cost what the last ones did
+constexpr Duration kLongestOffer = 200ms;  // if nothing in it were shared or compressed
 constexpr Duration kWindowLength = 20ms;
 // And in real time. If answers take longer, more offers would only fill queues, on the uplink or
 // at the destination's disk, that a paused guest's pages must then wait in.
@@ -31,21 +32,23 @@ Offers::Offers(std::shared_ptr<guest::Copy> copy, proto::Gang gang, const rack::
       unsent_(~page::PageSet(copy_->pages())),
       in_offer_(copy_->pages()),
       offered_(copy_->pages()),
-      no_delta_(copy_->pages()),
-      bytes_per_offer_(pages_in_offer() * kPageSize / 2.0) {}
+      no_delta_(copy_->pages()) {}
 
 page::PageSet Offers::due() const { return (unsent_ | copy_->stale()) - in_offer_; }
 
+// Where the destination has most pages already, short offers would be mostly headers and grants.
 size_t Offers::pages_in_offer() const {
-  const double bytes = member_.view().cap_bits_per_second() / 8.0 * to_seconds(kOfferLength);
-  return std::clamp<size_t>(bytes / kPageSize, kFewestPagesInOffer, vault::kMostPagesInFrame);
+  const double cap = member_.view().cap_bits_per_second() / 8.0;
+  const double pages = std::min(cap * to_seconds(kOfferLength) / bytes_per_page_,
+                                cap * to_seconds(kLongestOffer) / kPageSize);
+  return std::clamp<size_t>(pages, kFewestPagesInOffer, vault::kMostPagesInFrame);
 }
 
 bool Offers::has_room() const {
   const double window = member_.view().cap_bits_per_second() / 8.0 * to_seconds(kWindowLength);
   if (priority_ == Priority::kUrgent && running_ < kMostOpen / 4) return true;
   return running_ < kFewestOpen ||
-         (running_ < most_running_ && running_ * bytes_per_offer_ < window);
+         (running_ < most_running_ && running_ * pages_in_offer() * bytes_per_page_ < window);
 }
 
 Duration Offers::time_at_cap(size_t pages) const {
@@ -132,7 +135,10 @@ Task<> Offers::offer_hashed(std::vector<PageNumber> named, std::vector<PageNumbe
     most_running_ =
         std::clamp<double>(most_running_ + (now() - offered < kGoodAnswerTime ? 0.5 : -0.5),
                            kFewestOpenWhenSlow, kMostOpen);
-    bytes_per_offer_ += (open->bytes + offer.ByteSizeLong() - bytes_per_offer_) / 8;
+    const double weight = std::min(1.0, 1.0 * named.size() / pages_in_offer()) / 8;
+    const double cost =
+        1.0 * (open->bytes + offer.ByteSizeLong()) / std::max<size_t>(named.size(), 1);
+    bytes_per_page_ += (cost - bytes_per_page_) * weight;
     counts_.set_found_on_host(counts_.found_on_host() + accepted.found_on_host());
     counts_.set_found_in_rack(counts_.found_in_rack() + accepted.found_in_rack());
     disturbed_ |= accepted.disturbed();
@@ -184,15 +190,16 @@ Task<proto::Pulled> Offers::answer(const proto::Pull& pull, net::Call& call) {
 
 void Offers::note(const proto::Landed& landed) {
   const std::shared_ptr<Open> open = find_open(landed.offer());
-  dedup::Crossing crossing{landed.frame(), static_cast<vault::Origin>(landed.origin())};
   const dedup::Which which = read_bitmap(landed.which(), open->names.size());
   if (which.empty() || open->pages_landed + which.size() > open->pages_pulled) {
     throw Error(Error::kInvalid, "other pages landed than were pulled");
   }
   open->pages_landed += which.size();
-  crossing.names.reserve(which.size());
-  for (const uint32_t i : which) crossing.names.push_back(open->names[i]);
-  record_->add(std::move(crossing));
+  std::vector<page::Name> names;
+  names.reserve(which.size());
+  for (const uint32_t i : which) names.push_back(open->names[i]);
+  record_->add({landed.frame(), static_cast<vault::Origin>(landed.origin()),
+                dedup::share_names(std::move(names))});
 }
 
 Task<> Offers::all_accepted() {

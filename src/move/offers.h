@@ -69,7 +69,7 @@ class Offers : public std::enable_shared_from_this<Offers> {
   std::map<uint64_t, std::shared_ptr<Open>> open_;
   size_t running_ = 0;
   double most_running_ = 8;
-  double bytes_per_offer_;  // lately
+  double bytes_per_page_ = kPageSize / 2.0;  // that was offered, lately
   std::optional<Error> failure_;
   Signal changed_;
   Gate packing_{32};

@@ -19,6 +19,7 @@ constexpr Duration kScanEvery = 150ms;
 constexpr Duration kShortestRound = 15ms;
 constexpr Duration kIdleRound = 60ms;
 constexpr size_t kFewPages = 256;
+constexpr size_t kSmallRound = 1024;           // pages
 constexpr double kSweepBytesPerSecond = 50e9;  // only a guess at what is worth another round
 constexpr double kSlowestSweepBytesPerSecond = 4e9;
 
@@ -143,6 +144,9 @@ Task<> Sender::connect() {
 Task<> Sender::send_cold_pages() {
   co_await offers_->send([&](PageNumber page) { return !copy_->is_stale(page); });
   co_await offers_->send([&](PageNumber page) { return !copy_->is_hot(page); });
+  proto::MoveWaning waning;
+  waning.set_id(order_.id());
+  if (const net::ConnectionPtr lead = member_.lead()) lead->tell(waning);
   co_await offers_->all_accepted();
   account_.set_rounds(1);
   spdlog::debug("sent the cold pages: {}", label_);
@@ -153,6 +157,9 @@ Task<> Sender::converge(Convergence& convergence) {
   co_await copy_->scan(Priority::kUrgent);
   for (;;) {
     keep_prepared();
+    // A round that might be the last must not queue behind other moves, since the pause will not.
+    offers_->set_priority(offers_->count_due() <= kSmallRound ? Priority::kUrgent
+                                                              : Priority::kNormal);
     const Time began = now();
     const size_t sent = co_await offers_->send();
     co_await offers_->all_accepted();

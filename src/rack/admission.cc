@@ -1,7 +1,6 @@
 #include "rack/admission.h"
 
 #include <algorithm>
-#include <set>
 
 namespace gangway::rack {
 namespace {
@@ -11,32 +10,36 @@ constexpr size_t kMostForOtherRacks = 2;  // beyond the limit
 constexpr int kMostFromOneHost = 6;
 constexpr int kUsualToOneHost = 2;
 constexpr int kMostToOneHost = 4;
-constexpr size_t kMostForShortMoves = 8;  // beyond the usual number
-// For about this long a move sends next to nothing: while its destination starts, in its last
-// rounds and its pause, and while its old copy is ended.
-constexpr double kQuietSeconds = 0.5;
 constexpr double kFull = 0.96;
 constexpr int kTrialTicks = 3;
 constexpr int kLongestBackoff = 25;
 constexpr int kCrowdedTicks = 10;
 constexpr Duration kRest = 1s;
 
-// How many such moves are quiet at any moment, if together they fill the uplink (Little's law).
-size_t quiet_moves(const std::vector<proto::MoveOrder>& orders, uint64_t cap_bits_per_second) {
+// A move sends little while its destination starts, and from its last cold page until its old copy
+// has been ended. That takes about this long on busy hosts, whatever the guest's size.
+constexpr double kStartingSeconds = 0.3;
+constexpr double kWaningSeconds = 1;
+constexpr double kMostMovesASecond = 8;
+
+// At which such moves would fill the uplink.
+double moves_a_second(const std::vector<proto::MoveOrder>& orders, uint64_t cap_bits_per_second) {
   double bits = 0;
   for (const proto::MoveOrder& order : orders) {
     if (order.core_bytes() == 0) return 0;
     bits += 8.0 * order.core_bytes();
   }
-  const double moves_a_second = 1.0 * cap_bits_per_second * orders.size() / bits;
-  return std::min<double>(moves_a_second * kQuietSeconds, kMostForShortMoves);
+  return std::min(1.0 * cap_bits_per_second * orders.size() / bits, kMostMovesASecond);
 }
 
 }  // namespace
 
 void Admission::set_orders(std::vector<proto::MoveOrder> orders, uint64_t cap_bits_per_second) {
-  if (idle() && !orders.empty())
-    limit_ = usual_ = kUsual + quiet_moves(orders, cap_bits_per_second);
+  if (idle() && !orders.empty()) {
+    const double rate = moves_a_second(orders, cap_bits_per_second);
+    limit_ = usual_ = kUsual + static_cast<size_t>(rate * kStartingSeconds);  // Little's law
+    most_waning_ = static_cast<size_t>(rate * kWaningSeconds);
+  }
   orders_ = std::move(orders);
   if (!idle()) return;
   Admission afresh;  // the next drain may be nothing like this one
@@ -55,7 +58,7 @@ void Admission::observe(double waiting, double used) {
     crowded_ticks_ = 0;
   }
   if (--ticks_to_next_trial_ < 0 && !overran_ && used < kFull && waiting < 1.5 &&
-      running_.size() >= limit_) {
+      counted() >= limit_) {
     trial_ = Trial{limit_, lately_used_, 0, 0};
     limit_ = std::min(kMost, limit_ + (used < 0.6 ? std::max<size_t>(limit_ / 2, 1) : 1));
   }
@@ -77,7 +80,7 @@ void Admission::judge_trial(double used) {
 
 // Left alone, moves would gather on the slowest host, since that is where they last longest.
 int Admission::most_to_one_host() const {
-  if (running_.size() < kUsual) return kMostToOneHost;
+  if (counted() < kUsual) return kMostToOneHost;
   std::set<std::string_view> hosts;
   for (const proto::MoveOrder& order : orders_) hosts.insert(order.destination());
   for (const auto& [id, order] : running_) hosts.insert(order.destination());
@@ -87,9 +90,8 @@ int Admission::most_to_one_host() const {
 
 const proto::MoveOrder* Admission::admit(Time now) {
   std::erase_if(resting_, [&](const auto& rest) { return rest.second <= now; });
-  const bool full = running_.size() >= limit_;
-  if (full && (!held_up_elsewhere_ || running_.size() >= limit_ + kMostForOtherRacks))
-    return nullptr;
+  const bool full = counted() >= limit_;
+  if (full && (!held_up_elsewhere_ || counted() >= limit_ + kMostForOtherRacks)) return nullptr;
 
   const int most_to_host = most_to_one_host();
   const proto::MoveOrder* best = nullptr;
@@ -100,6 +102,7 @@ const proto::MoveOrder* Admission::admit(Time now) {
     int same_rack = 0;
     int same_host = 0;
     for (const auto& [id, other] : running_) {
+      if (waning_.contains(id)) continue;
       same_source += other.source() == order.source();
       same_rack += other.destination_rack() == order.destination_rack();
       same_host += other.destination() == order.destination();
@@ -117,13 +120,21 @@ const proto::MoveOrder* Admission::admit(Time now) {
   return best == nullptr ? nullptr : &running_.emplace(best->id(), *best).first->second;
 }
 
+void Admission::waning(uint64_t id, std::string_view source) {
+  const auto move = running_.find(id);
+  if (move == running_.end() || move->second.source() != source) return;
+  if (waning_.size() < most_waning_) waning_.insert(id);
+}
+
 void Admission::finished(uint64_t id, bool overran_its_pause, Time now) {
+  waning_.erase(id);
   running_.erase(id);
   resting_[id] = now + kRest;
   overran_ = overran_its_pause;
   if (!overran_its_pause) return;
   limit_ = std::max<size_t>((trial_ ? trial_->limit_before : limit_) * 2 / 3, 1);
   usual_ = kUsual;
+  most_waning_ = 0;
   trial_.reset();
   ticks_to_next_trial_ = kCrowdedTicks;
 }

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "base/units.h"
@@ -14,8 +15,9 @@ namespace gangway::rack {
 // It runs as few as keep somebody always waiting for the uplink: the fewer, the sooner each is
 // over, and the less its guest dirties meanwhile. If the uplink has room it tries more, and keeps
 // them only if that helps, because when processors or disks are the limit more moves only lengthen
-// pauses. A drain of short moves would be over before trials had found their number, so that is
-// worked out from the plan's estimates at the start.
+// pauses. Short moves spend most of their time sending little, and their drain would be over before
+// trials had found that out. So if the plan's estimates say that they are short, more begin at
+// first, and one that is waning makes way for the next.
 class Admission {
  public:
   static constexpr Duration kTick = 200ms;
@@ -27,6 +29,8 @@ class Admission {
 
   // The next order to start, if there is room for one. It then counts as running.
   const proto::MoveOrder* admit(Time now);
+  // It has offered its cold pages, says `source`.
+  void waning(uint64_t id, std::string_view source);
   void finished(uint64_t id, bool overran_its_pause, Time now);
 
   const std::map<uint64_t, proto::MoveOrder>& running() const { return running_; }
@@ -45,10 +49,13 @@ class Admission {
 
   void judge_trial(double used);
   int most_to_one_host() const;
+  size_t counted() const { return running_.size() - waning_.size(); }
 
   std::vector<proto::MoveOrder> orders_;
   std::map<uint64_t, proto::MoveOrder> running_;
   std::map<uint64_t, Time> resting_;  // just run: the coordinator may not know yet
+  std::set<uint64_t> waning_;         // of those running: they count against no limit
+  size_t most_waning_ = 0;
   size_t limit_ = kUsual;
   size_t usual_ = kUsual;  // a failed trial leaves no fewer
   std::optional<Trial> trial_;

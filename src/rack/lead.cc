@@ -52,6 +52,12 @@ void Lead::route(net::Router& router, std::function<Task<std::shared_ptr<Lead>>(
     (co_await current())->uplink_->settle(request, call.connection);
     co_return proto::Done();
   });
+  router.on<proto::MoveWaning>(Allow::kOwnRack, [=](auto& move, Call& call) -> Task<proto::Done> {
+    const auto lead = co_await current();
+    lead->admission_.waning(move.id(), call.caller().name);
+    lead->orders_changed_.notify();
+    co_return proto::Done();
+  });
   router.on<proto::Direct>(Allow::kControl,
                            [=](auto& request, Call& call) -> Task<proto::RackReport> {
                              co_return (co_await current())->direct(request, *call.connection);

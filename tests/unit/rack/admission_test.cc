@@ -25,6 +25,10 @@ class Admissions : public testing::Test {
     while (admission_.admit(now_) != nullptr) continue;
     return admission_.running().size();
   }
+  size_t wane_all() {
+    for (const auto& [id, order] : admission_.running()) admission_.waning(id, order.source());
+    return admit_all();
+  }
   // Each move could use `share` of the uplink, and all together no more than `bottleneck`.
   size_t limit_after_a_while(double share, double bottleneck) {
     size_t least = SIZE_MAX;
@@ -52,16 +56,30 @@ TEST_F(Admissions, StartAFewAtFirstAndSpreadThemOverRacks) {
   EXPECT_EQ(racks.size(), 2);
 }
 
-TEST_F(Admissions, StartMoreAtFirstIfEachIsShort) {
+TEST_F(Admissions, StartMoreAtFirstIfEachIsShortButNotIfSendersOnlyWait) {
   order(100, 1, 25'000'000);
-  EXPECT_EQ(admit_all(), 9);
-  EXPECT_GE(limit_after_a_while(0.2, 0.5), 9);
+  EXPECT_EQ(admit_all(), 6);
+  EXPECT_GE(limit_after_a_while(0.2, 0.5), 6);
+  EXPECT_LE(limit_after_a_while(1, 1), 4);
 }
 
-TEST_F(Admissions, GiveUpTheHeadStartIfSendersOnlyWait) {
-  order(100, 1, 1000);
-  EXPECT_EQ(admit_all(), 12);
-  EXPECT_LE(limit_after_a_while(1, 1), 4);
+TEST_F(Admissions, LetAFewShortMovesMakeWayAsTheyWaneUntilAPauseOverruns) {
+  order(100, 1, 25'000'000);
+  admit_all();
+  admission_.waning(1, "another host");
+  EXPECT_EQ(admit_all(), 6);
+  EXPECT_EQ(wane_all(), 12);
+  EXPECT_EQ(wane_all(), 14);
+  EXPECT_EQ(wane_all(), 14);
+  for (uint64_t id = 1; id <= 14; ++id) admission_.finished(id, id == 1, now_);
+  EXPECT_EQ(admit_all(), 4);
+  EXPECT_EQ(wane_all(), 4);
+}
+
+TEST_F(Admissions, CountALongMoveUntilItEnds) {
+  order(100);
+  const size_t at_first = admit_all();
+  EXPECT_EQ(wane_all(), at_first);
 }
 
 TEST_F(Admissions, GrowUntilTheUplinkIsFullAndNoFurther) {

@@ -23,6 +23,7 @@ from gangway_lab.street import Street
 class Settings:
     at_once: int
     channels: int = 0  # of multifd, with zstd and TLS; 0 leaves QEMU as it comes
+    level: int = 1  # of zstd
 
 
 class Qemu:
@@ -49,6 +50,8 @@ class Qemu:
             *("-drive", f"if=virtio,format=raw,readonly=on,file={vm['disks'][0]['path']}"),
             *("-netdev", f"tap,id=net,ifname={tap},script=no,downscript=no"),
             *("-device", f"virtio-net-pci,netdev=net,romfile=,mac=52:54:00:00:00:{number:02x}"),
+            # QEMU 7.2 accepts this as a parameter too, but then ignores it.
+            *("-global", f"migration.multifd-zstd-level={fleet.settings.level}"),
             *(("-incoming", "defer") if incoming else ()),
         ]
         with site.entered(), theirs:
@@ -95,8 +98,8 @@ class Qemu:
 class Fleet:
     """The guests of a scenario with two racks. The caller must be in namespaces of its own."""
 
-    def __init__(self, layout, scenario, cap):
-        self.layout, self.scenario = layout, scenario
+    def __init__(self, layout, scenario, cap, settings):
+        self.layout, self.scenario, self.settings = layout, scenario, settings
         self.network = network.Network(dataclasses.replace(scenario, link=cap))
         self.street = Street(self.network, scenario.racks, [g.name for g in scenario.guests])
         self._counters = uplinks.open_counters(self.network)[1::2]  # into each rack
@@ -112,9 +115,9 @@ class Fleet:
         self.street.call_everyone()
         time.sleep(scenario.after)
 
-    def drain(self, settings):
+    def drain(self):
         """Moves every guest to the other rack, and returns figures as the lab's report has them."""
-        guests = self.scenario.guests
+        guests, settings = self.scenario.guests, self.settings
         hosts = self.scenario.racks[self.scenario.destinations()[0]].hosts
         moves = linux.in_parallel(
             lambda i: self._prepare(guests[i], hosts[i % len(hosts)], 5000 + i, settings),

@@ -80,13 +80,31 @@ Task<std::vector<PageNumber>> Copy::sweep(Priority priority, page::Table::Sweep 
   return table_.sweep(memory_, priority, std::move(how));
 }
 
+Task<std::vector<PageNumber>> Copy::sweep_in_pause(const std::atomic<bool>& called_off) {
+  const auto check = [&called_off] {
+    if (called_off) throw Error(Error::kFailed, "the pause was called off");
+  };
+  return sweep(Priority::kUrgent, {.before_stretch = check});
+}
+
+// Only the middle half of the part is timed. The rest is spent waking threads and waiting for the
+// last, which a whole sweep does only once.
 Task<Duration> Copy::time_sweep() {
-  constexpr size_t kParts = 16;
+  constexpr size_t kParts = 12;
   const size_t part = stretches() / kParts;
-  const Time began = now();
+  std::atomic<size_t> begun = 0;
+  Time from;
+  Time to;
+  const auto mark = [&] {
+    const size_t count = begun++;
+    if (count == part / 4) from = now();
+    if (count == part * 3 / 4) to = now();
+  };
   // Another part each time, since the last may still be in a cache.
-  co_await sweep(Priority::kUrgent, {sweeps_timed_++ % kParts * part, part});
-  co_return (now() - began) * kParts;
+  co_await sweep(Priority::kUrgent, {.first_stretch = sweeps_timed_++ % kParts * part,
+                                     .stretches = part,
+                                     .before_stretch = mark});
+  co_return std::max(to - from, Duration()) * 2 * kParts;
 }
 
 Task<std::vector<PageNumber>> Copy::rehash(std::span<const PageNumber> pages, Pool& pool,

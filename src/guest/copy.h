@@ -33,12 +33,14 @@ class Copy : public std::enable_shared_from_this<Copy> {
   bool is_hot(PageNumber page) const { return heat_[page] >= 2; }
   void mark_stale(PageNumber page) { stale_[page] = true; }
   Time scanned_at() const { return scanned_.value_or(Time()); }
+  Duration scan_cost() const { return scan_cost_; }  // of the last, to the host and the guest
   double dirty_bytes_per_second() const { return dirty_rate_; }
 
   // Marks as stale the pages that have been written since the last scan.
   Task<> scan(Priority priority);
   // The pages that are not what the table says, whatever tracking has seen.
   Task<std::vector<PageNumber>> sweep(Priority priority, page::Table::Sweep how = {});
+  Task<std::vector<PageNumber>> sweep_in_pause(const std::atomic<bool>& called_off);  // then throws
   // How long that would take just now, judging by a small part of it.
   Task<Duration> time_sweep();
   // Hashes these pages again, and returns those whose content has changed.

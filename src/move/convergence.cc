@@ -19,7 +19,7 @@ constexpr Duration kLongestWaitForCalm = 10s;
 }  // namespace
 
 Convergence::Step Convergence::after_round(const Round& round) {
-  const auto [sent, took, left, written_per_second, left_at_cap] = round;
+  const auto [sent, took, left, written_per_second, left_at_cap, pause_is_possible] = round;
   estimate_ = from_seconds(to_seconds(took) * left / std::max(sent, kHandful));
   if (sent < kHandful && left > kHandful) return Step::kAgain;  // it says nothing of the speed
   // If so few pages take long, a host is busy. That is no time to pause, and no fault of the
@@ -44,16 +44,17 @@ Convergence::Step Convergence::after_round(const Round& round) {
   idle_time_ += took;
   const double keeping_up = sent / to_seconds(took) / std::max(written_per_second, 1.0);
   const bool hopeless = keeping_up < 0.5;
-  if (slowing_ == 0 &&
-      ((idle_rounds_ < kPatientRounds && !hopeless) || idle_time_ < kPatientTime)) {
+  const bool near = estimate_ < max_pause_;
+  const Duration patience = near ? kPatientTime / 2 : kPatientTime;
+  if (slowing_ == 0 && ((idle_rounds_ < kPatientRounds && !hopeless) || idle_time_ < patience)) {
     return Step::kAgain;
   }
+  if (near && !pause_is_possible) return Step::kNearly;
   if (slowing_ >= kMostSlowing)
     return idle_rounds_ > 2 * kPatientRounds ? Step::kGiveUp : Step::kAgain;
   // Near the end one hard round costs the guest less than many gentle ones.
-  const double to_fit =
-      estimate_ < max_pause_ ? 0.6 * to_seconds(allowed_) / to_seconds(estimate_) : 1;
-  slowing_is_brief_ = estimate_ < max_pause_ && (slowing_ == 0 || slowing_is_brief_);
+  const double to_fit = near ? 0.6 * to_seconds(allowed_) / to_seconds(estimate_) : 1;
+  slowing_is_brief_ = near && (slowing_ == 0 || slowing_is_brief_);
   slowing_ = std::min(1 - (1 - slowing_) * std::min({0.7, 0.6 * keeping_up, to_fit}), kMostSlowing);
   idle_rounds_ = 0;
   return Step::kAgain;
@@ -62,30 +63,11 @@ Convergence::Step Convergence::after_round(const Round& round) {
 void Convergence::after_overrun(bool pages_were_late) {
   if (pages_were_late) allowed_ = allowed_ * 2 / 3;
   waited_for_calm_ = {};
-  first_rehearsal_.reset();
-  good_rehearsals_ = 0;
   ease_slowing();
 }
 
-bool Convergence::accepts_pause(Duration rehearsed, Time now) {
-  if (!first_rehearsal_) first_rehearsal_ = now;
-  const Duration waited = now - *first_rehearsal_;
-  const double share = std::min(0.8 + 0.03 * to_seconds(waited), 0.95);
-  const Duration allowed = from_seconds(share * to_seconds(max_pause_));
-  if (rehearsed <= max_pause_ / 2 || waited >= kLongestWaitForCalm) return true;
-  // Near the limit, one good rehearsal among many may be luck.
-  if (rehearsed <= allowed) return ++good_rehearsals_ >= 2;
-  good_rehearsals_ = 0;
-  next_rehearsal_ = now + std::min(3 * (rehearsed - allowed), 2 * max_pause_);
-  ease_slowing();
-  return false;
-}
-
-// It is not the guest that is being waited for. If it was slowed only for the sake of its last
-// round, that can be done again.
 void Convergence::ease_slowing() {
   slowing_ = std::exchange(slowing_is_brief_, false) ? 0 : std::max(0.0, 2 * slowing_ - 1);
-  idle_time_ = kPatientTime / 2;
 }
 
 }  // namespace gangway::move

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <cstddef>
-#include <optional>
 
 #include "base/units.h"
 
@@ -10,7 +9,12 @@ namespace gangway::move {
 // After each round of pre-copy: go again, pause, or slow the guest. A state machine without I/O.
 class Convergence {
  public:
-  enum class Step { kAgain, kPause, kGiveUp };
+  enum class Step {
+    kAgain,
+    kNearly,  // again; a moment's slowing will do the rest, once a pause is possible
+    kPause,
+    kGiveUp,
+  };
 
   // The last round costs nothing while it is shorter than the sweep that runs beside it.
   Convergence(Duration max_pause, Duration sweep) : max_pause_(max_pause), sweep_(sweep) {}
@@ -22,20 +26,17 @@ class Convergence {
     // Over a short time. A long round hides it, as the same pages are written many times.
     double written_per_second;
     Duration left_at_cap = Duration::max();  // if the uplink were all that they waited for
+    bool pause_is_possible = true;
   };
   Step after_round(const Round& round);
-  // After kPause, given how long a rehearsal says that it would take. It asks less the longer it
-  // has waited. A rehearsal is work too, so one that fails is followed by a rest.
-  bool accepts_pause(Duration rehearsed, Time now);
-  bool may_rehearse(Time now) const { return now >= next_rehearsal_; }
+  // It is not the guest that is being waited for, so it need not be slowed as much meanwhile.
+  void ease_slowing();
   void after_overrun(bool pages_were_late);  // or else the sweeps were
 
   double slowing() const { return slowing_; }  // the share of its time to hold the guest back for
   Duration last_estimate() const { return estimate_; }
 
  private:
-  void ease_slowing();
-
   const Duration max_pause_;
   const Duration sweep_;
   Duration allowed_ = max_pause_ * 2 / 5;  // for the last round, with the sweeps in its way
@@ -44,11 +45,8 @@ class Convergence {
   int idle_rounds_ = 0;  // since it last got nearer
   Duration idle_time_{};
   Duration waited_for_calm_{};
-  std::optional<Time> first_rehearsal_;
-  Time next_rehearsal_{};
-  int good_rehearsals_ = 0;  // in a row
   double slowing_ = 0;
-  bool slowing_is_brief_ = false;
+  bool slowing_is_brief_ = false;  // only for the sake of the last round
 };
 
 }  // namespace gangway::move

@@ -40,7 +40,7 @@ Task<> Pause::send_last_pages() {
   std::vector<PageNumber> differing;
   Group both;
   both.start([&]() -> Task<> {
-    differing = co_await copy_.sweep(Priority::kUrgent, {.stop = &called_off_});
+    differing = co_await copy_.sweep_in_pause(called_off_);
     note("the source had swept");
   });
   both.start([&]() -> Task<> {

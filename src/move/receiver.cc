@@ -195,7 +195,7 @@ Task<> Receiver::sweep() {
   if (pause_ || sealing_) throw Error(Error::kInvalid, "a pause came out of turn");
   const auto pause = pause_ = std::make_shared<PauseState>();
   for (const PageNumber page : page::members_of(open_)) copy_->mark_stale(page);
-  const auto differing = co_await copy_->sweep(Priority::kUrgent, {.stop = &pause->called_off});
+  const auto differing = co_await copy_->sweep_in_pause(pause->called_off);
   for (const PageNumber page : differing) copy_->mark_stale(page);
   pause->swept = true;
 }

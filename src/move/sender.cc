@@ -11,6 +11,7 @@ using net::Allow;
 using net::Call;
 using proto::AskGrant;
 using proto::MoveRecord;
+using Step = Convergence::Step;
 
 constexpr Duration kPreparationLasts = 300ms;
 constexpr int kMostSlowPreparations = 10;
@@ -21,7 +22,6 @@ constexpr Duration kIdleRound = 60ms;
 constexpr size_t kFewPages = 256;
 constexpr size_t kSmallRound = 1024;           // pages
 constexpr double kSweepBytesPerSecond = 50e9;  // only a guess at what is worth another round
-constexpr double kSlowestSweepBytesPerSecond = 4e9;
 
 // A move that has taken this long is not aborted at its first late pause, since the next attempt
 // would take as long again.
@@ -105,8 +105,9 @@ Task<> Sender::transfer() {
   co_await with_chore(send_cold_pages(), [&] { return mind_guest(); });
 
   Convergence convergence(max_pause_, from_seconds(copy_->memory().size() / kSweepBytesPerSecond));
-  for (;;) {
-    co_await with_chore(converge(convergence), [&] { return mind_guest(); });
+  Rehearsals rehearsals(max_pause_, copy_->memory().size());
+  for (;; rehearsals.after_overrun()) {
+    co_await with_chore(converge(convergence, rehearsals), [&] { return mind_guest(); });
     const bool worth_keeping =
         now() - began >= kWorthKeeping && account_.called_off_us_size() < kMostPausesCalledOff;
     if (co_await pause_and_seal(convergence, worth_keeping)) co_return;
@@ -118,9 +119,8 @@ Task<Duration> Sender::mind_guest() {
   co_await slow_to(slowing_);
   if (const Duration age = now() - copy_->scanned_at(); age < kScanEvery)
     co_return kScanEvery - age;
-  const Time began = now();
   co_await copy_->scan(Priority::kNormal);
-  co_return std::clamp<Duration>(20 * (now() - began), kScanEvery, kSlowingRenewed);
+  co_return std::clamp<Duration>(20 * copy_->scan_cost(), kScanEvery, kSlowingRenewed);
 }
 
 Task<> Sender::connect() {
@@ -152,7 +152,7 @@ Task<> Sender::send_cold_pages() {
   spdlog::debug("sent the cold pages: {}", label_);
 }
 
-Task<> Sender::converge(Convergence& convergence) {
+Task<> Sender::converge(Convergence& convergence, Rehearsals& rehearsals) {
   set_urgency(AskGrant::CATCHING_UP);
   co_await copy_->scan(Priority::kUrgent);
   for (;;) {
@@ -167,7 +167,7 @@ Task<> Sender::converge(Convergence& convergence) {
     // With next to nothing to send, it is the destination that is being waited for.
     co_await preparation_->changed.until([&] { return !preparation_->running; },
                                          began + (sent < kFewPages ? kIdleRound : kShortestRound));
-    if (sent < kFewPages && !convergence.may_rehearse(now())) co_await sleep(kIdleRound);
+    if (sent < kFewPages && !rehearsals.may_begin(now())) co_await sleep(kIdleRound);
     co_await copy_->scan(Priority::kUrgent);
     account_.set_rounds(account_.rounds() + 1);
 
@@ -175,14 +175,18 @@ Task<> Sender::converge(Convergence& convergence) {
     spdlog::debug("round of {} pages in {}, {} left: {}", sent, format_duration(took), left,
                   label_);
     const double written = copy_->dirty_bytes_per_second() / kPageSize;
-    const Convergence::Step step =
-        convergence.after_round({sent, took, left, written, offers_->time_at_cap(left)});
-    if (step == Convergence::Step::kPause && began < preparation_->lasts_until &&
-        co_await is_good_moment(convergence)) {
-      co_return;
+    const bool prepared = began < preparation_->lasts_until;
+    const Step step =
+        convergence.after_round({sent, took, left, written, offers_->time_at_cap(left),
+                                 prepared && rehearsals.look_promising()});
+    if ((step == Step::kPause || step == Step::kNearly) && prepared &&
+        rehearsals.may_begin(now())) {
+      co_await rehearse(rehearsals);
+      if (step == Step::kPause && rehearsals.allow_pause()) co_return;
+      if (!rehearsals.look_promising()) convergence.ease_slowing();
     }
     if (convergence.slowing() != slowing_) co_await slow_to(convergence.slowing());
-    if (step == Convergence::Step::kGiveUp) {
+    if (step == Step::kGiveUp) {
       fail(MoveRecord::PAUSE,
            Error(Error::kFailed, "even at a standstill its last pages would take {}",
                  format_duration(convergence.last_estimate())));
@@ -190,14 +194,9 @@ Task<> Sender::converge(Convergence& convergence) {
   }
 }
 
-// Most of a large guest's pause is the sweeps, whose speed depends on what else its hosts are
-// doing: another guest's pause, above all.
-Task<bool> Sender::is_good_moment(Convergence& convergence) {
-  if (!convergence.may_rehearse(now())) co_return false;
+Task<> Sender::rehearse(Rehearsals& rehearsals) {
   co_await copy_->table().root({}, Priority::kUrgent);  // so that little is left to do
-  if (from_seconds(copy_->memory().size() / kSlowestSweepBytesPerSecond) < max_pause_ / 3) {
-    co_return true;
-  }
+  if (!rehearsals.are_needed()) co_return;
   Duration here{};
   proto::Rehearsed there;
   Group both;
@@ -208,7 +207,7 @@ Task<bool> Sender::is_good_moment(Convergence& convergence) {
   const Duration sweep = std::max<Duration>(here, std::chrono::microseconds(there.sweep_us()));
   spdlog::debug("the sweeps would take {} and a sync {}: {}", format_duration(sweep),
                 format_duration(preparation_->took), label_);
-  co_return convergence.accepts_pause(sweep + preparation_->took, now());
+  rehearsals.note(sweep + preparation_->took, now());
 }
 
 // The destination gets ready while the rounds go on, or the guest would run ahead meanwhile.

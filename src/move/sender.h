@@ -3,6 +3,7 @@
 #include "move/clerk.h"
 #include "move/convergence.h"
 #include "move/offers.h"
+#include "move/rehearsals.h"
 #include "rack/pacer.h"
 
 namespace gangway::move {
@@ -34,9 +35,9 @@ class Sender {
   Task<Duration> mind_guest();
   Task<> connect();
   Task<> send_cold_pages();
-  Task<> converge(Convergence& convergence);
+  Task<> converge(Convergence& convergence, Rehearsals& rehearsals);
   void keep_prepared();
-  Task<bool> is_good_moment(Convergence& convergence);
+  Task<> rehearse(Rehearsals& rehearsals);
   Task<> slow_to(double share);
   Task<bool> pause_and_seal(Convergence& convergence, bool keep_move_if_late);
   Task<> resume();

@@ -87,7 +87,7 @@ Task<std::vector<PageNumber>> Table::sweep(MutableBytes memory, Priority priorit
   const auto compare = [&](size_t from, size_t to) {
     const size_t begin = first + from;
     const size_t end = first + to;
-    if (how.stop != nullptr && *how.stop) throw Error(Error::kFailed, "the sweep was called off");
+    if (how.before_stretch) how.before_stretch();
     if (how.is_hole && is_zero(begin, end) && how.is_hole(begin, end)) return;
     for (PageNumber page = begin; page < end; ++page) {
       read_ahead(memory.first(end * kPageSize), page);

@@ -42,7 +42,7 @@ class Table {
     size_t first_stretch = 0;
     size_t stretches = SIZE_MAX;
     std::function<bool(PageNumber begin, PageNumber end)> is_hole;
-    const std::atomic<bool>* stop = nullptr;  // once that is set, the sweep throws
+    std::function<void()> before_stretch;  // on any thread; it may throw, to end the sweep
   };
   Task<std::vector<PageNumber>> sweep(MutableBytes memory, Priority priority, Sweep how) const;
 

@@ -34,7 +34,6 @@ constexpr std::array kRarePaths = {
     "a page was resent, and counted",
     "a pause was called off",
     "an image had a patch",
-    "the sources vouched for a count",
     "a paused guest was adopted",
     "a rack's lead was replaced",
     "a replica was loaded again after a compaction",

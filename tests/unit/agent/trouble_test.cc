@@ -180,6 +180,18 @@ TEST_F(Trouble, PageWhoseCopiesAreAllDamagedIsResentAndCounted) {
   EXPECT_EQ(cluster_.resends('b'), kPages);
 }
 
+TEST_F(Trouble, ResendIsCountedThoughTheRackHasLostAllRecordOfTheFirstCrossing) {
+  bring("b1");
+  const proto::Gang gang = cluster_.gang;
+  for (const std::string host : {"b1", "b2"}) {
+    for (const Path& log : cluster_.logs_on(host)) std::filesystem::resize_file(log, 0);
+  }
+  cluster_.close_gang();  // so the hosts forget what they had in memory
+  cluster_.gang = gang;
+  EXPECT_EQ(bring("b3").crossed(), kPages);
+  EXPECT_EQ(cluster_.resends('b'), kPages);
+}
+
 TEST_F(Trouble, DamagedImageIsMendedFromItsMirrorAndReclaimedOncePruned) {
   auto& guest = cluster_.boot("a1", kContent);
   cluster_.move(guest, "b1");

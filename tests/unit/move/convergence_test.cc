@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "move/rehearsals.h"
+
 namespace gangway::move {
 namespace {
 
@@ -61,6 +63,35 @@ TEST(Converging, DoesNotSlowAGuestForOneBadRound) {
   convergence.after_round({50'000, 1s, 20'000, 20e3});
   convergence.after_round({20'000, 1s, 20'000, 20e3});
   EXPECT_EQ(convergence.slowing(), 0);
+}
+
+TEST(Converging, SlowsAGuestForItsLastRoundOnlyWhileAPauseIsPossible) {
+  Convergence convergence(kMaxPause, 80ms);
+  Convergence::Round round{20'000, 200ms, 20'000, 100e3, 1s, /*pause_is_possible=*/false};
+  for (int i = 0; i < 50; ++i) convergence.after_round(round);
+  EXPECT_EQ(convergence.after_round(round), Step::kNearly);
+  EXPECT_EQ(convergence.slowing(), 0);
+
+  round.pause_is_possible = true;
+  convergence.after_round(round);
+  EXPECT_GT(convergence.slowing(), 0.5);
+  convergence.ease_slowing();
+  EXPECT_EQ(convergence.slowing(), 0);
+}
+
+TEST(Rehearsing, IsForLargeGuestsAndWaitsForTwoGoodOnesButNotForEver) {
+  EXPECT_TRUE(Rehearsals(kMaxPause, 256 * kMiB).allow_pause());
+  Rehearsals rehearsals(kMaxPause, 8 * kGiB);
+  const Time start = Time() + 1h;
+  for (const Duration pause : {200ms, 400ms, 200ms}) rehearsals.note(pause, start);
+  EXPECT_FALSE(rehearsals.allow_pause());
+  rehearsals.note(200ms, start);
+  EXPECT_TRUE(rehearsals.allow_pause());
+
+  rehearsals.note(400ms, start + 5s);
+  EXPECT_FALSE(rehearsals.may_begin(start + 5s));
+  rehearsals.note(400ms, start + 10s);
+  EXPECT_TRUE(rehearsals.allow_pause());
 }
 
 }  // namespace

@@ -57,6 +57,31 @@ TEST_F(Images, AreWholeOnBothHostsAndNeedOnlyTheLatestPages) {
   EXPECT_THAT(wrong_pages(open_on(0)), IsEmpty());
 }
 
+TEST_F(Images, KeepTheFramesThatTheirPatchesGoOn) {
+  ImageDraft draft(writer_, 1);
+  const Extent base = append(1, 1);
+  draft.set(0, Location::in(base, 0));
+  std::string page = pages_from(1, 1);
+  for (int i = 0; i < 5; ++i) {
+    const int block = i * 7 % 3;
+    page[block * page::kDeltaBlock + i] ^= 1;
+    const Patch patch = draft.patch_for(0, 1 << block);
+    const Buffer plain = write_patches({&patch, 1}, as_bytes(page));
+    const Frame frame = Frame::make(writer_->log()->id(), {.kind = Kind::kPatches, .names = {1}},
+                                    plain.span(), plain.size());
+    draft.set(0, Location::in(writer_->append(frame), 0), patch);
+  }
+  record_ = result_of(draft.finish(""));
+  result_of(writer_->log()->keep_only(open_on(0).frames()));
+
+  const Buffer memory(kPageSize);
+  result_of(open_on(0).read(0, memory.span()));
+  EXPECT_EQ(as_text(memory.span()), page);
+  damage(hosts_[0].path_of(log()), base);
+  EXPECT_THAT([&] { result_of(open_on(0).read(0, memory.span())); },
+              Fails(Error::kCorrupt, "damaged"));
+}
+
 TEST_F(Images, AreReadInParts) {
   const Buffer part = Buffer::copy_of(as_bytes(zero_pages(2)));
   result_of(open_on(0).read(3, part.span()));

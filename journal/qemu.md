@@ -11,7 +11,8 @@ QMP has no way to slow a guest outside a migration. Stopping and continuing it f
 signal or by QMP, would leave it stopped if the daemon died in between, so neither was built. QEMU
 exports `cpu_throttle_set` for its modules, so a thread of the preloaded library calls that, and lifts
 it unless it is asked again. At a share of 0.75 a web guest reported 37% as many checks, and all of them
-again after the lapse.
+again after the lapse. In one drain at 10 Mbps, beside two emulated guests, a guest writing 8 MB/s was
+slowed by up to 99%, and arrived intact after a pause of 148 ms.
 
 ## A guest's session cost the daemon its CPU
 
@@ -32,7 +33,16 @@ own the sweep had found nothing.
 | 4 MiB, 10 ms apart, into 20 buffers | 2 of 50 |
 | 24 MiB, 50 ms apart, into 3 buffers | 4 of 12, with up to 6,948 pages |
 
-The test now moves the guest until the sweep has found something, and says that it skipped otherwise.
+So the test moved the guest until the sweep had found something, and skipped if it never did. A second
+test now leaves nothing to chance. Its disk is a file served through FUSE, which pins and fills a direct
+read's pages as a real disk does, and one read is held from before the move until QEMU has stopped its
+processors. The sweep must find pages, and the two ends' hashes must agree. The first test stays, for the
+real disk.
+
+## The console
+
+`gangway vm console` has the guest's host read `console_log`, which every copy appends to. A ring buffer
+in QEMU would need no shared file, but would be left behind by each move, and reading it empties it.
 
 ## QEMU's own migration at its best
 

@@ -6,6 +6,17 @@
 #include <map>
 
 namespace gangway::dedup {
+namespace {
+
+// Their guests may be writing to them, so the copies must be hashed. Named in tests/races.supp.
+Buffer copy_live_pages(std::span<const Bytes> sources) {
+  Buffer bytes(sources.size() * kPageSize);
+  for (size_t k = 0; k < sources.size(); ++k)
+    page::copy_page(sources[k], page::page_at(bytes.span(), k));
+  return bytes;
+}
+
+}  // namespace
 
 struct Stock::Reading {
   std::span<const page::Name> names;
@@ -156,10 +167,8 @@ Task<> Stock::read_loans(Reading& reading, Which which) {
     copied.push_back(i);
   }
   const auto copy_and_hash = [&] {
-    const Buffer bytes(sources.size() * kPageSize);
-    for (size_t k = 0; k < sources.size(); ++k)
-      page::copy_page(sources[k], page::page_at(bytes.span(), k));
-    return Pages::verify(bytes, copied, reading.names, reading.namer, stored_tags);
+    return Pages::verify(copy_live_pages(sources), copied, reading.names, reading.namer,
+                         stored_tags);
   };
   for (const uint32_t i :
        reading.keep(co_await compute().run(copy_and_hash, reading.priority), which)) {

@@ -52,8 +52,9 @@ add_executable(gangwayd daemon/main.cc)
 target_link_libraries(gangwayd gangway_daemon CLI11::CLI11)
 # The kernel maps code 64 KiB at a time. So that an idle guest host holds little of it, unused code
 # is dropped, and each file's initialisers are gathered away from the rest, which may never run.
-target_link_options(gangwayd PRIVATE LINKER:--gc-sections,--icf=safe,-z,keep-text-section-prefix)
+# Not with a sanitizer, whose objects make mold crash at that.
 if(NOT GANGWAY_SANITIZE)
+  target_link_options(gangwayd PRIVATE LINKER:--gc-sections,--icf=safe,-z,keep-text-section-prefix)
   target_link_libraries(gangwayd -l:libjemalloc_pic.a)
 endif()
 add_executable(gangway cli/main.cc)

@@ -12,7 +12,7 @@ install(DIRECTORY examples/ DESTINATION share/gangway)
 install(FILES alerts.yml DESTINATION share/gangway)
 install(DIRECTORY DESTINATION /etc/gangway)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs/ DESTINATION share/doc/gangway)
-install(FILES ${PROJECT_SOURCE_DIR}/LICENSE DESTINATION share/doc/gangway RENAME copyright)
+install(FILES debian/copyright DESTINATION share/doc/gangway)
 
 set(CPACK_GENERATOR DEB)
 set(CPACK_PACKAGE_DIRECTORY ${CMAKE_BINARY_DIR})

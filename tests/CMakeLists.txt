@@ -40,8 +40,9 @@ foreach(program rack_test vault_test agent_test)
   target_link_libraries(${program} memory_ledger)
 endforeach()
 
-
-add_subdirectory(sim)
+if(NOT GANGWAY_SANITIZE MATCHES thread)  # it has one thread, and an allocator of its own
+  add_subdirectory(sim)
+endif()
 if(NOT GANGWAY_SANITIZE)
   add_subdirectory(fuzz)
 endif()

@@ -10,6 +10,6 @@ add_dependencies(tests gangway-sim)
 
 if(GANGWAY_SANITIZE MATCHES address)
   add_test(NAME Simulator COMMAND gangway-sim --seeds 200)
-elseif(NOT GANGWAY_SANITIZE)
+else()
   add_test(NAME Simulator COMMAND gangway-sim --seeds 1000)
 endif()

@@ -24,6 +24,15 @@ size_t cores() {
   return sched_getaffinity(0, sizeof allowed, &allowed) == 0 ? CPU_COUNT(&allowed) : 1;
 }
 
+bool start_thread(std::function<void()> body) {
+  try {
+    std::thread(std::move(body)).detach();
+    return true;
+  } catch (const std::system_error&) {
+    return false;
+  }
+}
+
 }  // namespace
 
 Task<> Pool::execute(std::function<void()> work, Priority priority) {
@@ -88,9 +97,16 @@ void Pool::call_one_more(Priority priority, std::unique_lock<std::mutex> lock) {
     lock.unlock();
     bell->notify_one();
   } else if (crew.threads < most_threads_) {
-    std::thread([this, priority] { serve(priority); }).detach();
-    ++crew.threads;
-    crew.one_is_coming = true;
+    if (start_thread([this, priority] { serve(priority); })) {
+      ++crew.threads;
+      crew.one_is_coming = true;
+    } else if (crew.threads == 0) {
+      // Better a slow loop than a guest left paused. With no thread, this is the only job.
+      const Job job = std::move(crew.queue.back());
+      crew.queue.pop_back();
+      lock.unlock();
+      while (job()) continue;
+    }
   }
 }
 

@@ -1,5 +1,7 @@
 #include "base/async.h"
 
+#include <pthread.h>
+
 #include <latch>
 #include <thread>
 
@@ -93,6 +95,27 @@ TEST(Pools, RunAsManyJobsAtOnceAsTheyHaveThreads) {
   Group jobs;
   for (int i = 0; i < 4; ++i) jobs.start(pool.run([&] { all_running.arrive_and_wait(); }));
   result_of(jobs.join());
+}
+
+// As when the daemon has reached its limit of tasks, or the host is out of memory.
+TEST(Pools, DoTheirWorkWhenNoThreadCanBeStarted) {
+  auto& with_one = forever<Pool>(4, 0, 0);
+  auto& with_none = forever<Pool>(4, 0, 0);
+  result_of(with_one.run([] {}));
+  pthread_attr_t usual;
+  pthread_attr_t impossible;
+  pthread_getattr_default_np(&usual);
+  pthread_attr_init(&impossible);
+  pthread_attr_setstacksize(&impossible, size_t{1} << 60);
+  pthread_setattr_default_np(&impossible);
+  for (Pool* pool : {&with_one, &with_none}) {
+    std::atomic<size_t> done = 0;
+    result_of(pool->for_slices(100, 1, [&](size_t, size_t) { ++done; }));
+    EXPECT_EQ(done, 100);
+  }
+  pthread_setattr_default_np(&usual);
+  pthread_attr_destroy(&usual);
+  pthread_attr_destroy(&impossible);
 }
 
 TEST(Pools, PutUrgentWorkFirst) {

@@ -10,7 +10,6 @@ namespace {
 
 constexpr size_t kEntrySize = sizeof(PageNumber) + sizeof(Location);
 constexpr size_t kEntriesInMap = 16384;
-constexpr uint8_t kMostPatchesOnPage = 8;  // each is one more frame to read
 
 ContentsSource unpacking(Image::FrameSource source, Priority priority) {
   return [source = std::move(source), priority](Extent extent) -> Task<Frame::Contents> {

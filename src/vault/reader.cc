@@ -14,6 +14,7 @@ struct Want {
   Location at;
   uint32_t index;  // of the page, among those being read
   page::BlockMask blocks;
+  uint8_t depth = 0;  // how many patches have been gone through
 };
 
 struct StoredPatch : Patch {
@@ -44,7 +45,7 @@ std::vector<Want> serve(const Frame::Contents& frame, std::span<const Want> want
   const auto patches =
       frame.kind == Kind::kPatches ? read_patches(frame) : std::vector<StoredPatch>();
   std::vector<Want> left;
-  for (const auto [at, index, blocks] : wants) {
+  for (const auto [at, index, blocks, depth] : wants) {
     if (at.slot() >= (whole ? frame.pages : patches.size())) {
       throw Error(Error::kCorrupt, "a frame lacks a page that should be in it");
     }
@@ -56,7 +57,8 @@ std::vector<Want> serve(const Frame::Contents& frame, std::span<const Want> want
     if (!stored.base || stored.base.frame().offset() >= at.frame().offset()) {
       throw Error(Error::kCorrupt, "a patch has no earlier page to go on");
     }
-    left.push_back({stored.base, index, missing});
+    if (depth == kMostPatchesOnPage) throw Error(Error::kCorrupt, "a page has too many patches");
+    left.push_back({stored.base, index, missing, static_cast<uint8_t>(depth + 1)});
   }
   return left;
 }

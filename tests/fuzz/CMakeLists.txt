@@ -21,5 +21,7 @@ endfunction()
 fuzzer(wire 1500 net net/connection.cc net/router.cc)
 fuzzer(configuration 20000 "daemon;cli" base/table.cc base/units.cc daemon/config.cc
        net/config.cc cli/definitions.cc)
-fuzzer(vault 20000 vault vault/frame.cc vault/image.cc page/compression.cc)
-fuzzer(move 50000 move move/wire.cc move/parcel.cc dedup/pages.cc page/delta.cc page/compression.cc)
+fuzzer(vault 20000 vault vault/frame.cc vault/image.cc vault/reader.cc page/delta.cc
+       page/compression.cc)
+fuzzer(move 50000 move move/wire.cc move/parcel.cc dedup/pages.cc dedup/crossings.cc
+       vault/reader.cc page/delta.cc page/compression.cc)

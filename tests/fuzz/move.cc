@@ -1,6 +1,9 @@
-// What one end of a move may send the other: offers, pulls, and pages whole or as deltas.
+// What one end of a move may send the other: offers, pulls, pages whole or as deltas, blank
+// stretches, and questions about what has crossed. HostileSource in tests/unit/agent has their
+// order.
 #include <numeric>
 
+#include "dedup/crossings.h"
 #include "fuzz/fuzzer.h"
 #include "move/parcel.h"
 
@@ -18,7 +21,9 @@ class StillGuest : public guest::Guest {
     for (size_t page = 0; page < kPages; ++page) memory_.data()[page * kPageSize] = version;
   }
   MutableBytes memory() override { return memory_.span(); }
-  std::optional<std::vector<guest::PageRange>> take_dirty(guest::PageRange /*all*/) override { return {}; }
+  std::optional<std::vector<guest::PageRange>> take_dirty(guest::PageRange /*all*/) override {
+    return {};
+  }
   void pause() override {}
   void resume() override {}
   void slow_down(double) override {}
@@ -45,7 +50,10 @@ struct Ends {
     errand.pages = all;
     for (const PageNumber page : all)
       errand.names.push_back(errand.namer(source->table().digest(page)));
+    for (uint64_t frame = 0; frame < 3; ++frame)
+      crossings.add({frame, vault::Origin::kCore, dedup::share_names(errand.names)});
   }
+  dedup::Crossings crossings;
   dedup::Which all = dedup::Which(kPages);
   std::shared_ptr<guest::Copy> source = hashed_copy(2);
   vault::ImageDraft image{nullptr, kPages};
@@ -63,6 +71,32 @@ std::string input_of(char kind, const google::protobuf::MessageLite& body, const
                      body.SerializeAsString(), as_text(payload.span()));
 }
 
+// Whatever blocks the source claims to have sent, the vault must give back the page that was
+// placed.
+void check_as_patches(const dedup::Pages& pages) {
+  const vault::Extent bases = vault::Extent::at(0, vault::kBlockSize);
+  const vault::Extent stored = vault::Extent::at(bases.end(), vault::kBlockSize);
+  std::vector<vault::Patch> patches;
+  std::vector<vault::Location> locations;
+  for (size_t k = 0; k < pages.changes.size(); ++k) {
+    patches.push_back({vault::Location::in(bases, pages.which[k]), pages.changes[k]});
+    locations.push_back(vault::Location::in(stored, k));
+  }
+  const auto frames = [&](vault::Extent extent) -> Task<vault::Frame::Contents> {
+    if (extent == bases)
+      co_return vault::Frame::Contents{vault::Kind::kPages, kPages,
+                                       Buffer::copy_of(ends().errand.copy->memory())};
+    co_return vault::Frame::Contents{vault::Kind::kPatches, patches.size(),
+                                     vault::write_patches(patches, pages.bytes.span())};
+  };
+  const Buffer read(pages.bytes.size());
+  run([&]() -> Task<> {
+    GANGWAY_CHECK(
+        !co_await attempt(vault::read_pages(locations, read.span(), frames, Priority::kNormal)));
+  });
+  GANGWAY_CHECK(std::ranges::equal(read.span(), pages.bytes.span()));
+}
+
 }  // namespace
 
 std::vector<std::string> seeds() {
@@ -72,8 +106,20 @@ std::vector<std::string> seeds() {
   const auto pull = move::request_pages(ends().errand, ends().all, /*allow_deltas=*/true);
   const auto pulled = move::pack_pages(*ends().source, ends().all, pull.body, pull.payload.span(),
                                        /*no_delta=*/{0, 1}, page::Effort::kCore);
-  return {input_of('o', offer, {}), input_of('p', pull.body, pull.payload),
-          input_of('r', pulled.body, pulled.payload)};
+  proto::BeginMove begin;
+  begin.set_blank(move::write_bitmap({0}));
+  proto::Landed landed;
+  landed.set_which(move::write_bitmap(ends().all));
+  proto::ListCrossings list;
+  list.set_parts(2);
+  list.set_cursor(1);
+  list.add_only(2);
+  return {input_of('o', offer, {}),
+          input_of('p', pull.body, pull.payload),
+          input_of('r', pulled.body, pulled.payload),
+          input_of('b', begin, {}),
+          input_of('l', landed, {}),
+          input_of('c', list, {})};
 }
 
 void try_input(Bytes input) {
@@ -94,7 +140,18 @@ void try_input(Bytes input) {
         const Bytes original = page::page_at(ends().source->memory(), crossed.pages.which[i]);
         GANGWAY_CHECK(std::ranges::equal(crossed.pages[i], original));
       }
+      if (!crossed.pages.changes.empty()) check_as_patches(crossed.pages);
     }
+  }
+  if (proto::BeginMove begin; input[0] == 'b' && begin.ParseFromString(body)) {
+    guest::Copy& copy = *ends().errand.copy;
+    run([&] { return copy.fault_in(move::read_bitmap(begin.blank(), copy.stretches())); });
+  }
+  if (proto::Landed landed; input[0] == 'l' && landed.ParseFromString(body)) {
+    for (const uint32_t i : move::read_bitmap(landed.which(), kPages)) GANGWAY_CHECK(i < kPages);
+  }
+  if (proto::ListCrossings list; input[0] == 'c' && list.ParseFromString(body)) {
+    GANGWAY_CHECK(ends().crossings.list(list).cursor() == 0);
   }
 }
 

@@ -59,17 +59,19 @@ TEST_F(Images, AreWholeOnBothHostsAndNeedOnlyTheLatestPages) {
 
 TEST_F(Images, KeepTheFramesThatTheirPatchesGoOn) {
   ImageDraft draft(writer_, 1);
-  const Extent base = append(1, 1);
+  Extent base = append(1, 1);
   draft.set(0, Location::in(base, 0));
   std::string page = pages_from(1, 1);
-  for (int i = 0; i < 5; ++i) {
+  for (int i = 0; i < 17; ++i) {  // the last is as deep as a patch can be
     const int block = i * 7 % 3;
     page[block * page::kDeltaBlock + i] ^= 1;
     const Patch patch = draft.patch_for(0, 1 << block);
     const Buffer plain = write_patches({&patch, 1}, as_bytes(page));
     const Frame frame = Frame::make(writer_->log()->id(), {.kind = Kind::kPatches, .names = {1}},
                                     plain.span(), plain.size());
-    draft.set(0, Location::in(writer_->append(frame), 0), patch);
+    const Extent extent = writer_->append(frame);
+    draft.set(0, Location::in(extent, 0), patch);
+    if (!patch.base) base = extent;
   }
   record_ = result_of(draft.finish(""));
   result_of(writer_->log()->keep_only(open_on(0).frames()));
@@ -80,6 +82,21 @@ TEST_F(Images, KeepTheFramesThatTheirPatchesGoOn) {
   damage(hosts_[0].path_of(log()), base);
   EXPECT_THAT([&] { result_of(open_on(0).read(0, memory.span())); },
               Fails(Error::kCorrupt, "damaged"));
+}
+
+TEST(Patches, AreNotFollowedFurtherThanAnyWriterStacksThem) {
+  // As a hostile holder would make them up: each goes on the block before it.
+  size_t frames_read = 0;
+  const auto endless = [&](Extent extent) -> Task<Frame::Contents> {
+    if (++frames_read > 1000) throw Error(Error::kFailed, "it would have gone on for years");
+    const Patch patch{Location::in(Extent::at(extent.offset() - kBlockSize, kBlockSize), 0), 1};
+    co_return Frame::Contents{Kind::kPatches, 1,
+                              write_patches({&patch, 1}, as_bytes(page_numbered(1)))};
+  };
+  const Location last = Location::in(Extent::at(kBlockSize << 39, kBlockSize), 0);
+  const Buffer page(kPageSize);
+  EXPECT_THAT([&] { result_of(read_pages({&last, 1}, page.span(), endless, Priority::kNormal)); },
+              Fails(Error::kCorrupt, "patch"));
 }
 
 TEST_F(Images, AreReadInParts) {

@@ -15,6 +15,10 @@ using Frame = proto::Crossings::Frame;
 using FrameIds = absl::flat_hash_set<uint64_t>;
 
 constexpr size_t kSourcesAtOnce = 4;  // their handshakes ask no grant
+// From one source: enough for the names of some 50 GiB of pages that the rack has forgotten.
+constexpr size_t kMostRecalled = 128 * kMiB;
+constexpr size_t kLeastCostOfReply = 16 * kKiB;
+constexpr size_t kCostOfFrame = 100;
 
 const char* cause(vault::Origin origin) {
   switch (origin) {
@@ -47,28 +51,37 @@ Task<FrameIds> read_record(Neighbours& neighbours, const proto::ListCrossings& r
   co_return seen;
 }
 
-// Names cross the core only for the frames that the rack has forgotten, which are mostly none.
+// Names cross the core only for the frames that the rack has forgotten, which are mostly none. A
+// source that has more to say than can be kept is not believed, and so vouches for nothing.
 Task<> recall_from(net::Connection& source, const std::string& gang, const FrameIds& known,
                    Crossings& record, proto::TallyReply& result) {
-  for (uint64_t cursor = 0;;) {
+  size_t heard = 0;
+  const auto ask = [&](const proto::ListDepartures& request) -> Task<proto::Crossings> {
+    proto::Crossings reply = co_await source.call<proto::Crossings>(request);
+    heard += kLeastCostOfReply + reply.ByteSizeLong() + kCostOfFrame * reply.frames_size();
+    if (heard > kMostRecalled) throw Error(Error::kInvalid, "its list is too long");
+    co_return reply;
+  };
+  std::vector<Crossing> forgotten;
+  proto::Crossings listed;
+  do {
     proto::ListDepartures request;
     request.mutable_list()->set_gang(gang);
-    request.mutable_list()->set_cursor(cursor);
-    const auto listed = co_await source.call<proto::Crossings>(request);
+    request.mutable_list()->set_cursor(listed.cursor());
+    listed = co_await ask(request);
     for (const Frame& frame : listed.frames()) {
       if (!known.contains(frame.id())) request.mutable_list()->add_only(frame.id());
     }
-    if (!request.list().only().empty()) {
-      request.mutable_list()->set_parts(1);
-      const auto forgotten = co_await source.call<proto::Crossings>(request);
-      for (const Frame& frame : forgotten.frames()) {
-        record.add({frame.id(), static_cast<vault::Origin>(frame.origin()),
-                    share_names({frame.names().begin(), frame.names().end()})});
-      }
+    if (request.list().only().empty()) continue;
+    request.mutable_list()->set_parts(1);
+    const proto::Crossings named = co_await ask(request);
+    for (const Frame& frame : named.frames()) {
+      forgotten.push_back({frame.id(), static_cast<vault::Origin>(frame.origin()),
+                           share_names({frame.names().begin(), frame.names().end()})});
     }
-    result.mutable_witnessed()->MergeFrom(listed.moves());
-    if ((cursor = listed.cursor()) == 0) co_return;
-  }
+  } while (listed.cursor() != 0);
+  for (Crossing& crossing : forgotten) record.add(std::move(crossing));
+  result.mutable_witnessed()->MergeFrom(listed.moves());
 }
 
 }  // namespace

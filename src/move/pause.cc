@@ -63,7 +63,9 @@ Task<> Pause::send_last_pages() {
 }
 
 Task<> Pause::send_due_pages() {
-  while (!called_off_ && co_await offers_.send() > 0) co_await offers_.all_accepted();
+  // What is left once the guest runs again has no right to go before other moves' pages.
+  const auto still_paused = [&](PageNumber) { return !called_off_; };
+  while (co_await offers_.send(still_paused) > 0) co_await offers_.all_accepted();
 }
 
 void Pause::note(std::string_view what) const {

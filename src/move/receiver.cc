@@ -38,11 +38,8 @@ void Receiver::route(net::Router& router) {
     co_return proto::Done();
   });
   router.on<proto::Rehearse>(Allow::kHosts, [](auto&, Call& call) -> Task<proto::Rehearsed> {
-    const auto copy = move_of<Receiver>(call)->copy_;
-    co_await copy->table().root({}, Priority::kUrgent);  // so that little is left to do
-    proto::Rehearsed reply;
-    reply.set_sweep_us(to_microseconds(co_await copy->time_sweep()));
-    co_return reply;
+    const auto receiver = move_of<Receiver>(call);
+    co_return co_await receiver->rehearse();
   });
   router.on<proto::Pausing>(Allow::kHosts, [](auto&, Call& call) -> Task<proto::Done> {
     const auto receiver = move_of<Receiver>(call);
@@ -97,8 +94,8 @@ Task<proto::Accepted> Receiver::accept(const proto::Offer& offer) {
   const auto named = read_runs(offer.pages(), copy_->pages(), vault::kMostPagesInFrame);
   const auto zeros = read_runs(offer.zero_pages(), copy_->pages(), kMostZerosInOffer);
   const auto is_open = [&](PageNumber page) -> bool { return open_[page]; };
-  if (sealing_ || open_offers_ >= kMostOpenOffers || std::ranges::any_of(named, is_open) ||
-      std::ranges::any_of(zeros, is_open)) {
+  if (sealing_ || rehearsing_ || open_offers_ >= kMostOpenOffers ||
+      std::ranges::any_of(named, is_open) || std::ranges::any_of(zeros, is_open)) {
     throw Error(Error::kInvalid, "an offer came out of turn");
   }
   if (pause_) {
@@ -190,9 +187,21 @@ Task<> Receiver::prepare() {
   co_await all.join();
 }
 
+// It has the table to itself, since nothing may be set while a root is taken.
+Task<proto::Rehearsed> Receiver::rehearse() {
+  if (pause_ || open_offers_ > 0 || std::exchange(rehearsing_, true)) {
+    throw Error(Error::kInvalid, "a rehearsal came out of turn");
+  }
+  co_await copy_->table().root({}, Priority::kUrgent);  // so that little is left to do
+  proto::Rehearsed reply;
+  reply.set_sweep_us(to_microseconds(co_await copy_->time_sweep()));
+  rehearsing_ = false;
+  co_return reply;
+}
+
 // What it finds, or may miss, is marked stale and checked at the seal.
 Task<> Receiver::sweep() {
-  if (pause_ || sealing_) throw Error(Error::kInvalid, "a pause came out of turn");
+  if (pause_ || rehearsing_) throw Error(Error::kInvalid, "a pause came out of turn");
   const auto pause = pause_ = std::make_shared<PauseState>();
   for (const PageNumber page : page::members_of(open_)) copy_->mark_stale(page);
   const auto differing = co_await copy_->sweep_in_pause(pause->called_off);

@@ -31,6 +31,7 @@ class Receiver : public std::enable_shared_from_this<Receiver> {
   Task<std::vector<dedup::Crossed>> pull(uint64_t offer, const dedup::Errand& errand,
                                          dedup::Which which);
   Task<> prepare();
+  Task<proto::Rehearsed> rehearse();
   Task<> sweep();
   void call_off();
   Task<> seal(const proto::Seal& seal, Buffer packed_state);
@@ -50,7 +51,8 @@ class Receiver : public std::enable_shared_from_this<Receiver> {
   page::PageSet open_;  // pages in offers that are being gathered
   size_t open_offers_ = 0;
   bool broken_ = false;
-  std::shared_ptr<PauseState> pause_;
+  bool rehearsing_ = false;
+  std::shared_ptr<PauseState> pause_;  // it stays once sealing has begun
   bool sealing_ = false;
   bool settled_ = false;
 };

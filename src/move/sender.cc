@@ -260,6 +260,7 @@ Task<bool> Sender::pause_and_seal(Convergence& convergence, bool keep_move_if_la
   if (!co_await pause.catch_up(deadline - to_commit)) {
     if (!keep_move_if_late) fail(MoveRecord::PAUSE, overrun);
     co_await resume();
+    set_urgency(AskGrant::CATCHING_UP);
     co_await pause.wind_down();
     if (paused_at_) fail(MoveRecord::FAULT, Error(Error::kFailed, "it would not resume"));
     if (failure_) throw Error(*failure_);

@@ -116,10 +116,11 @@ class Lab:
     def gangway(self, *arguments, status=0):
         return execute("gangway", "--config", self.layout.client_config, *arguments, status=status)
 
-    def start_drain(self, *arguments):
+    def start_drain(self, *arguments, max_pause="60s"):
         report = self.layout.drain_reports / f"{len(self._drains)}.json"
         command = [BIN / "gangway", "--config", self.layout.client_config, "drain", *arguments]
-        self._drains.append(subprocess.Popen([*command, "--max-pause", "60s", "--report", report]))
+        command += ["--max-pause", max_pause, "--report", report]
+        self._drains.append(subprocess.Popen(command))
         return self._drains[-1]
 
     def drain(self, *arguments):

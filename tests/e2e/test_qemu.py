@@ -3,6 +3,7 @@ each pause and resume, so an audit that passes has seen them arrive byte for byt
 
 import json
 import subprocess
+import time
 
 import pytest
 import slow_disk
@@ -47,6 +48,27 @@ def test_linux_moves_from_a_to_b_to_c_and_survives_an_abort_with_its_connection_
     if proof(lab, GUEST)["connection_kept"] is None:
         pytest.skip("all else passed, but there are no tap devices here to test a connection")
     assert proof(lab, GUEST)["connection_kept"]
+
+
+def test_linux_runs_on_from_a_pause_that_is_called_off_and_moves_at_a_later_one(lab):
+    """QEMU's device state is saved in each pause, and the move goes on with the same copy."""
+    lab.up(scenario(linux("memory"), hosts=(1, 2), host_memory="512MiB", cap="40Mbps"))
+    holds = Holds(lab.layout)
+    holds.set(GUEST, "paused", None)
+    drain = lab.start_drain("r01", max_pause="4s")  # at this cap, a move worth keeping
+    try:
+        wait_for(lambda: holds.caught_on(GUEST, "paused"))
+        time.sleep(4)
+    finally:
+        holds.release(GUEST, "paused", None)
+    assert drain.wait(300) == 0
+
+    (move,) = json.loads((lab.layout.drain_reports / "0.json").read_text())["moves"]
+    assert move["account"]["called_off_us"]
+    pause, resume = lab.log(GUEST)[-2:]
+    assert resume["loaded"] and resume["sha256"] == pause["sha256"]
+    assert lab.audit()["moves"]["committed"] == 1
+    assert proof(lab, GUEST)["ok"]
 
 
 def test_large_direct_reads_arrive_byte_for_byte(lab):

@@ -105,11 +105,13 @@ class ScriptedProcess : public guest::Guest {
     copy_->state = State::kRunning;
     lock.unlock();
     if (arrived && guest_.cues.on_arrival) guest_.cues.on_arrival();
+    if (copy_->pauses > 0 && guest_.cues.on_return) guest_.cues.on_return();
   }
 
   void slow_down(double) override {}
 
   std::string save_device_state() override {
+    if (guest_.cues.on_save) guest_.cues.on_save();
     const std::lock_guard lock(guest_.mutex_);
     EXPECT_EQ(copy_->state, State::kPaused);
     return guest_.saved_state_ = fmt::format("registers {}", random_id());

@@ -45,6 +45,8 @@ class ScriptedGuest {
   struct Cues {
     std::function<void(int scan)> after_scan;  // of the source; the first of each move is 1
     std::function<void()> before_pause;
+    std::function<void()> on_save;     // of the source's device state
+    std::function<void()> on_return;   // the source has resumed after a pause
     std::function<void()> on_load;     // of the destination's device state
     std::function<void()> on_arrival;  // the destination has resumed
   };

@@ -38,6 +38,13 @@ SmallCluster::SmallCluster(const std::vector<std::string>& hosts) {
   }
 }
 
+net::Network& SmallCluster::add_bare_host(const std::string& host) {
+  net::Network& network = loopback_.join({host, net::Identity::Role::kHost, host.substr(0, 1)});
+  ledger.hosts[host].set_name(host);
+  ledger.hosts[host].set_address(network.address());
+  return network;
+}
+
 net::ConnectionPtr SmallCluster::lead_of(char rack) {
   const proto::LeadRecord lead = ledger.leads[{rack}].record();
   return result_of(control_.shared(lead.host(), lead.address()));

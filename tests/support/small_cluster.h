@@ -21,6 +21,9 @@ class SmallCluster {
   explicit SmallCluster(const std::vector<std::string>& hosts);
   ~SmallCluster() { ledger.before_change = {}; }
 
+  // A registered host with no agent, for the test to play.
+  net::Network& add_bare_host(const std::string& host);
+
   // Its pages have been hashed by the time that anything else can look at them.
   ScriptedGuest& boot(const std::string& host, std::string content,
                       const std::string& isolated_tenant = "");

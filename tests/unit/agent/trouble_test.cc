@@ -1,4 +1,6 @@
 // Moves that meet a slow guest, a short pause, an administrator, a damaged disk or a lost store.
+#include <fcntl.h>
+
 #include <thread>
 
 #include "support/small_cluster.h"
@@ -190,6 +192,36 @@ TEST_F(Trouble, ResendIsCountedThoughTheRackHasLostAllRecordOfTheFirstCrossing) 
   cluster_.gang = gang;
   EXPECT_EQ(bring("b3").crossed(), kPages);
   EXPECT_EQ(cluster_.resends('b'), kPages);
+}
+
+TEST_F(Trouble, PatchOutlivesItsGuestsImageAndDamageToOneCopyOfItsBase) {
+  auto& guest = cluster_.boot("a1", kContent);
+  guest.cues.before_pause = [&] {
+    for (PageNumber page = 0; page < kPages; ++page) guest.on("a1").write(page, "patched");
+  };
+  EXPECT_EQ(cluster_.move(guest, "b1").account().pages().crossed_as_delta(), kPages);
+  guest.on("b1").write(0, zero_pages(kPages));
+  cluster_.ledger.write(guest.name, ledger::prune_image(cluster_.ledger.guests[guest.name]));
+  for (const std::string host : {"b1", "b2"}) cluster_.poke(host);
+  const File log = File::open(cluster_.logs_on("b1").at(0), O_WRONLY);
+  log.write_at(40, as_bytes("damage"));
+  for (const std::string host : {"b3", "b1"}) {
+    EXPECT_EQ(bring(host, guest.memory_at_pause()).crossed(), 0);
+  }
+}
+
+TEST_F(Trouble, PatchesGoOnTheRightBasesAmongNamesakes) {
+  constexpr size_t kMany = 2000;  // about 30 pairs of them share a name
+  cluster_.gang.set_name_bytes(2);
+  for (const std::string host : {"b1", "b1", "b2"}) {
+    auto& guest = cluster_.boot("a1", pages_from(1, kMany));
+    guest.cues.before_pause = [&] {
+      for (PageNumber page = 0; page < kMany; ++page) guest.on("a1").write(page, host);
+    };
+    const MoveRecord move = cluster_.move(guest, host);
+    EXPECT_EQ(move.outcome(), MoveRecord::COMMITTED) << move.reason();
+    guest.on(host).write(0, zero_pages(kMany));
+  }
 }
 
 TEST_F(Trouble, DamagedImageIsMendedFromItsMirrorAndReclaimedOncePruned) {

@@ -11,6 +11,7 @@ wrong guesses. [docs/](../docs/) says how it works now.
 | [deltas.md](deltas.md) | Deltas without a cache of old pages |
 | [budget.md](budget.md) | The cap: a grant counts until a second after it is acknowledged |
 | [speed.md](speed.md) | From the baseline towards the floor |
+| [large-guests.md](large-guests.md) | Pausing 8 GiB within 300 ms while others write 500 MB/s |
 | [placement.md](placement.md) | Placing guests by their content, and how many samples that takes |
 | [orders.md](orders.md) | How many orders a rack is given, and how a coordinator takes office |
 | [coordinators.md](coordinators.md) | A coordinator that is late, stale or cut off; when a guest is refused |

@@ -18,3 +18,10 @@ block of 256, about 120 bytes compressed, where XOR with the old page would send
 
 A guest could forge its own block's checksum. The rebuilt page then has the wrong name, is dropped, and
 is sent whole.
+
+**What they are worth.** `writers`, one run each:
+
+| | drain over the floor | core bytes over the floor's | worst slowdown |
+|---|---|---|---|
+| with deltas | 1.27 | 1.26 | 14% |
+| [without](../bench/variants/no-deltas.patch) | 1.83 | 1.81 | 41% |

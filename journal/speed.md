@@ -71,11 +71,30 @@ made `deep` crawl at 1% of its cap on a machine with other work: there the delay
 fewer offers only mean less done in each turn. The bound now stops at eight offers and 100 ms, and the
 workers run at nice 3.
 
-## Not tried
+## Where the rest of the CPU goes
 
-Storing deltas in the vault as deltas, which would halve what a heavy writer's rounds cost its mirror,
-but makes an image a chain. Resuming after an overrun pause without aborting the move, which would save
-a second pass over the guest but hide the event from the count of aborts.
+`standard`, sampled on 32 Intel cores, 305 s in all against an aim of 258: zstd 97, SHA-256 24, tags 20,
+TLS 21, the kernel's sockets 22, copying 16, first touch of memory 15, and about 65 in the event loops,
+their allocations and wake-ups. Each offer of 256 pages costs some 35 messages: grants from two leads,
+claims at every server, the mirror. Offers twice as long might save 5%, but need a new format of frame and
+hold claims for longer. That was not built. It would not reach the aim.
+
+On memory made of real files (`real-files`, single runs):
+
+| | drain over the floor | CPU s for each GB |
+|---|---|---|
+| level 1, as shipped | 1.041 | 13.8 |
+| [level 3](../bench/variants/level-3.patch) | 0.997 | 14.4 |
+
+Alone on a core, level 3 made those pages 4% smaller at 150 MB/s against 227, and 2^16 slots at level 1
+made them 1.4% smaller at 199. Every step is time bought with CPU, so none was taken.
+
+## Offers among clones
+
+The guess was that `clones` (1.39 times its floor) lost its time to the headers of short offers, so their
+length now follows what their pages lately cost. Core bytes fell by 1.4% and CPU by 9%, and the time not at
+all: the names themselves are 7 bytes for each of two million pages. They are that long because their
+length is chosen before anybody knows that only 60,000 pages are distinct.
 
 ## `deep` on one machine
 
@@ -86,3 +105,4 @@ rounds, which ran at the same priority. Now only a paused guest's work is urgent
 A second attempt takes its pages from the vault and sends nothing, so a trial of more moves found the
 uplink no emptier than before and counted that as help. The number of moves was back up within seconds
 of each overrun. Now a trial must do better, and none begins until some move has ended without one.
+The story goes on in [large-guests.md](large-guests.md).

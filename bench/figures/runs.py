@@ -14,7 +14,7 @@ class Run:
     scenario: str
     options: str = ""  # of `gangway-lab run`
     fault: str = ""  # added to the scenario
-    baseline: bool = False
+    tree: str = ""  # "baseline", or this tree with a patch of bench/variants; or this tree
     limits: bool = False  # measure the machine's beside it
 
 
@@ -25,7 +25,7 @@ def _with_fault(do, target, lasts=None):
 
 COMPARED = ("baseline", "standard")  # timed alternately, several times; the others run once
 RUNS = {
-    "baseline": Run("standard", baseline=True),
+    "baseline": Run("standard", tree="baseline"),
     "standard": Run("standard"),
     "incompressible": Run("incompressible"),
     "nothing-shared": Run("nothing-shared"),
@@ -41,20 +41,32 @@ RUNS = {
     "tight": Run("tight"),
     "funnel": Run("funnel"),
     "clones": Run("clones"),
+    "writers": Run("writers"),
+    "no-deltas": Run("writers", tree="no-deltas"),
+    "real-files": Run("real-files"),
+    "level-3": Run("real-files", tree="level-3"),
 }
 
 
+def _check_out(name, tree):
+    commit = (ROOT / "bench/BASELINE").read_text().strip() if name == "baseline" else "HEAD"
+    subprocess.run(["git", "clone", "--quiet", ROOT, tree], check=True)
+    subprocess.run(["git", "-C", tree, "checkout", "--quiet", commit], check=True)
+    if name != "baseline":
+        patch = ROOT / f"bench/variants/{name}.patch"
+        subprocess.run(["git", "-C", tree, "apply", patch], check=True)
+
+
 def build(names, folder):
-    """This tree, and the baseline's if it is wanted. All before any run, which they would slow."""
-    trees = [ROOT]
-    if "baseline" in names:
-        trees.append(tree := folder / "baseline")
-        if not tree.exists():
-            commit = (ROOT / "bench/BASELINE").read_text().strip()
-            subprocess.run(["git", "clone", "--quiet", "--no-checkout", ROOT, tree], check=True)
-            subprocess.run(["git", "-C", tree, "checkout", "--quiet", commit], check=True)
-    for tree in trees:
+    """This tree, and the others that are wanted. All before any run, which they would slow."""
+    others = sorted({RUNS[name].tree for name in names} - {""})
+    for name in others:
+        if not (folder / name).exists():
+            _check_out(name, folder / name)
+    for tree in [ROOT, *(folder / name for name in others)]:
         subprocess.run(["make", "-C", tree, "build"], check=True, stdout=subprocess.DEVNULL)
+    if any(RUNS[name].scenario == "real-files" for name in names):
+        subprocess.run([ROOT / "tools/make-images"], check=True)
     if any(RUNS[name].limits for name in names):
         command = ["cmake", "--build", ROOT / "build", "--target", "bench-hash-and-compress"]
         subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
@@ -64,9 +76,10 @@ def make(name, seed, folder):
     """Leaves the report in `folder` and returns it. None if the lab made none."""
     run, stem = RUNS[name], folder / f"{name}.{seed}"
     scenario, file, log = (Path(f"{stem}.{kind}") for kind in ("toml", "json", "log"))
-    scenario.write_text((ROOT / f"scenarios/{run.scenario}.toml").read_text() + run.fault)
+    text = (ROOT / f"scenarios/{run.scenario}.toml").read_text()
+    scenario.write_text(text.replace('"../', f'"{ROOT}/') + run.fault)
     file.unlink(missing_ok=True)
-    lab = (folder / "baseline" if run.baseline else ROOT) / "build/bin/gangway-lab"
+    lab = (folder / run.tree if run.tree else ROOT) / "build/bin/gangway-lab"
     with open(log, "w") as output:
         command = [lab, "run", scenario, "--seed", str(seed), "--report", file]
         subprocess.run(command + run.options.split(), stdout=output, stderr=output)

@@ -32,9 +32,9 @@ class Guest {
   // them would make it provide them.
   virtual bool is_hole(PageRange) { return false; }
 
-  // Those of these pages that the process may have written since the last call, in order. The first call
-  // starts the tracking, and may report anything. It is only a hint: it misses a device's writes,
-  // and does not see writes through memory(). Nothing if the kernel cannot track at all.
+  // Those of these pages that the process may have written since the last call, in order. The first
+  // call starts the tracking, and may report anything. It is only a hint: it misses a device's
+  // writes, and does not see writes through memory(). Nothing if the kernel cannot track at all.
   virtual std::optional<std::vector<PageRange>> take_dirty(PageRange within) = 0;
 
   // When it returns, nothing writes to the memory until resume(). Both are safe to repeat.

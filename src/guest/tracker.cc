@@ -89,7 +89,8 @@ std::optional<std::vector<PageRange>> Tracker::take_dirty(PageRange within) {
   std::vector<PageRange> dirty;
   std::vector<Region> regions(kRegionsPerScan);
   // A scan may stop early with room left, so only its position tells that it is done.
-  for (uint64_t next = begin_ + uint64_t{within.begin} * kPageSize; tracking_ && next < end && process_.is_alive();) {
+  for (uint64_t next = begin_ + uint64_t{within.begin} * kPageSize;
+       tracking_ && next < end && process_.is_alive();) {
     const uint64_t from = next;
     const int count = scan(pagemap_, next, end, regions);
     if (count < 0 && errno == EINTR) continue;

@@ -31,9 +31,10 @@ def honest():
     drain = dict(id="d", state="FINISHED", result="DRAINED", places=["r1"], to=[], dedup="RACK")
     drain.update(started_unix_ms=10_000, elapsed_seconds=10, safe_to_switch_off=True, refusals=[])
     drain.update(cap_bits_per_second=CAP, max_pause_us=300_000, resent=0, resent_by_cause={})
-    drain.update(moves=dict(committed=1, aborted=0, moving=0))
+    drain.update(moves=dict(committed=1, aborted=0, moving=0), pages=dict(lost_in_flight=0))
     move = dict(id="1", gang="d", guest=GUEST, source="r1-h1", destination="r2-h1")
     move.update(outcome="COMMITTED", opened_unix_ms=11_000, decided_unix_ms=15_100)
+    move.update(account=dict(pause_us=200_000, called_off_us=[]))
     vm = dict(name=GUEST, host="r2-h1", epoch=2, image_hosts=["r2-h1", "r2-h2"], group="pair")
     calls = [
         Call("vm create", ["file"], 0, 2, 0, [{"name": GUEST}]),
@@ -146,6 +147,61 @@ def stall(record):
     add_line(record, 9, "resume", "r1-h1", 100, 5, "early")
 
 
+def lose_in_flight(record, reported):
+    disturb(record)
+    send_again(record, kept=False)
+    tell(record, pages=dict(lost_in_flight=reported))
+
+
+def call_off(record, listed, counted):
+    add_line(record, 13, "pause", "r1-h1", 100, 40, "early")
+    add_line(record, 13.3, "resume", "r1-h1", 100, 40, "early")
+    tell_of_move(record, account=dict(pause_us=200_000, called_off_us=[300_000] * listed))
+    tell(record, moves=dict(committed=1, aborted=0, moving=0, pauses_called_off=counted))
+
+
+def refuse(record, *starts, beside=None):
+    """A later drain tries the guest for a second from each of those times, and gives up."""
+    drain = dict(record.calls[2].reply, id="e", places=["r2"], result="INCOMPLETE")
+    drain.update(started_unix_ms=100_000, elapsed_seconds=60, safe_to_switch_off=False)
+    tries = [(GUEST, at) for at in starts] + ([("other", beside)] if beside else [])
+    drain.update(refusals=[{"guest": GUEST}], moves=dict(committed=0, aborted=len(tries), moving=0))
+    facts = dict(gang="e", source="r2-h2", destination="r1-h1", outcome="ABORTED", blame="PAUSE")
+    moves = [
+        dict(facts, id=at, guest=guest, opened_unix_ms=at * 1000, decided_unix_ms=at * 1000 + 1000)
+        for guest, at in tries
+    ]
+    record.calls.append(Call("drains report", ["e"], 161, 162, 0, {"drain": drain, "moves": moves}))
+
+
+def send_astray(record):
+    split(record)
+    event = dict(kind="astray", subject=GUEST, drain="d", unix_ms=19_000)
+    last(record, "events").reply.append(event)
+
+
+def stay_astray(record):
+    record.homecomings.append(
+        [70, [dict(name=GUEST, host="r2-h2", image_hosts=["r2-h2", "r1-h1"])]]
+    )
+
+
+def ask_status(record, unconfirmed):
+    record.calls.append(Call("status", [], 70, 71, 0, dict(term=9, unconfirmed=False)))
+    record.calls.append(Call("status", [], 72, 73, 0, dict(term=8, unconfirmed=unconfirmed)))
+
+
+def give_a_disk(record):
+    record.guests["linux-writable-1"] = record.guests[GUEST][:1] + record.guests[GUEST][3:]
+
+
+def commit_behind_a_cordon(record):
+    drain = dict(record.calls[1].reply, id="e", places=["r2-h1"], started_unix_ms=12_000)
+    record.calls.append(Call("drain", ["r2-h1", "--detach"], 12, 12.1, 0, drain))
+
+
+OVERRUNS = (100, 101, 102, 103, 104)
+
 DOCTORINGS = {
     "other memory": (1, lambda r: change(line(r, 2), sha256="other")),
     "other device state": (1, lambda r: change(line(r, 2), writes=49)),
@@ -184,6 +240,12 @@ DOCTORINGS = {
     "resend hidden": (20, lambda r: (disturb(r), send_again(r))),
     "resend hidden behind one failure": (20, lambda r: hide_a_resend(r, ["r2"], "r2-h1")),
     "resend hidden behind another rack": (20, lambda r: hide_a_resend(r, ["r1"], *r.racks)),
+    "resend hidden though its source lives": (
+        20,
+        lambda r: hide_a_resend(r, ["r2"], "r2-h1", "r2-h2"),
+    ),
+    "neither resent nor lost in flight": (20, lambda r: lose_in_flight(r, 0)),
+    "uncounted with no fault": (20, lambda r: tell(r, uncounted_racks=["r2"])),
     "resend invented": (20, lambda r: (disturb(r), tell(r, resent=1, resent_by_cause={"x": 1}))),
     "resend with no cause": (20, lambda r: (disturb(r), send_again(r), tell(r, resent=1))),
     "isolation broken": (21, lambda r: change(r.batches[0], tenant=0)),
@@ -200,6 +262,7 @@ DOCTORINGS = {
     "finished drain changes": (27, lambda r: change(r.calls[7].reply["drain"], resent=1)),
     "wrong rack": (28, lambda r: tell(r, to=["r3"])),
     "into a cordon": (28, lambda r: tell(r, places=["r1", "r2-h1"])),
+    "commit behind a cordon": (28, commit_behind_a_cordon),
     "pause ignored": (29, lambda r: call(r, "drains pause", 10.2, "d")),
     "group on one host": (30, lambda r: r.rests[1]["vms"].append(dict(r.rests[1]["vms"][0]))),
     "daemon crashes": (31, lambda r: change(r.rests[1], daemons={})),
@@ -207,15 +270,29 @@ DOCTORINGS = {
     "delete ignored": (32, lambda r: call(r, "vm delete", 57, GUEST)),
     "a repeat starts another drain": (33, drain_twice),
     "mirror in a cordon": (34, mirror_in_a_cordon),
+    "drain forgotten": (35, lambda r: r.calls.append(Call("drains list", [], 70, 71, 0, []))),
+    "guest forgotten": (35, lambda r: r.calls[4].reply.clear()),
+    "earlier term": (35, lambda r: ask_status(r, unconfirmed=False)),
+    "pause not owned up to": (36, lambda r: call_off(r, 0, 0)),
+    "pause listed but not counted": (36, lambda r: call_off(r, 1, 0)),
+    "refused too soon": (37, lambda r: refuse(r, *OVERRUNS[1:], 107, 116, 147)),
+    "refused with no rest": (37, lambda r: refuse(r, *OVERRUNS, 107, 116, 140)),
+    "refused in company": (37, lambda r: refuse(r, *OVERRUNS, 107, 116, 147, beside=116.5)),
+    "restored over a disk": (38, give_a_disk),
+    "astray in silence": (39, lambda r: (split(r), r.racks.pop("r2-h3"))),
+    "astray for good": (39, stay_astray),
 }
 
 ALLOWED = {
     "nothing changed": lambda r: None,
     "reboot after a prune": lambda r: (reboot(r), call(r, "image prune", 30, GUEST)),
-    "batch never kept": lambda r: (disturb(r), send_again(r, kept=False)),
-    "no room for a copy in the rack": lambda r: (split(r), r.racks.pop("r2-h3")),
-    "two hosts away at once": lambda r: split_after_losses(r, 45),
-    "a count that says it is short": lambda r: hide_a_resend(r, ["r2"], "r2-h1", "r2-h2"),
+    "batch never kept": lambda r: lose_in_flight(r, 1),
+    "no room for a copy in the rack": lambda r: (send_astray(r), r.racks.pop("r2-h3")),
+    "two hosts away at once": lambda r: (split_after_losses(r, 45), send_astray(r)),
+    "a count that says it is short": lambda r: hide_a_resend(r, ["r2"], "r1-h1", "r2-h1", "r2-h2"),
+    "a status that says it may be old": lambda r: ask_status(r, unconfirmed=True),
+    "a pause called off": lambda r: call_off(r, 1, 1),
+    "a refusal on evidence": lambda r: refuse(r, *OVERRUNS, 107, 116, 147),
     "exactly the cap": lambda r: send(r, "out", 12, 1_000_000),
     "another tenant's page": lambda r: r.batches.append(Batch(13, "r2-h1", 7, 0, 9, ["a"], True)),
 }

@@ -10,7 +10,9 @@ import os
 import signal
 import threading
 import time
+from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
 from dataclasses import asdict
 from pathlib import Path
 from random import Random
@@ -36,12 +38,12 @@ def await_true(what, condition):
     return result
 
 
-def run(folder, seed, rounds, exports=2):
+def run(folder, seed, rounds, exports=2, kind=plans.KINDS["small"]):
     """Leaves the record in `folder`. The first round, and every fifth, has no fault."""
     if os.geteuid():
         raise Unsupported("reading the uplinks' counters needs root")
     lab = Lab(folder)
-    scenario = Path(__file__).with_name("cluster.toml")
+    scenario = Path(__file__).with_name("clusters") / f"{kind.name}.toml"
     try:
         lab.command("up", scenario, "--seed", str(seed), "--witness", check=True)
         layout = lab.layout()
@@ -49,15 +51,16 @@ def run(folder, seed, rounds, exports=2):
             raise Unsupported(f"the lab lacks its namespaces or disks: {layout['unmeasured']}")
         lab.ours.mkdir()
         offset = time.time() - time.monotonic()
-        lab.note("facts", {"default_cap": plans.DEFAULT_CAP, "unix_offset": offset})
-        Campaign(lab, seed, exports).run(rounds)
+        lab.note("facts", {"default_cap": kind.mbps * 1e6, "unix_offset": offset})
+        Campaign(lab, kind, seed, exports).run(rounds)
     finally:
         lab.command("down")
 
 
 class Campaign:
-    def __init__(self, lab, seed, exports):
-        self.lab, self.seed, self.exports = lab, seed, exports
+    def __init__(self, lab, kind, seed, exports):
+        self.lab, self.kind, self.seed, self.exports = lab, kind, seed, exports
+        self.hard = bool(kind.tight_pauses)
         self.racks = {}
         for host in lab.layout()["hosts"]:
             self.racks.setdefault(host["rack"], []).append(host["name"])
@@ -73,8 +76,11 @@ class Campaign:
                     self.lab.call("vm create", self.define(name, 'rack = "r01"\ngroup = "pair"'))
                 vms = self.rest()
                 for number in range(rounds):
-                    random = Random(f"{self.seed}/{number}")
-                    plan = plans.draw(random, self.racks, vms, calm=number % 5 == 0)
+                    random = Random(f"{self.seed}/{number}" + self.hard * self.kind.name)
+                    calm = number % 5 == 0
+                    plan = plans.draw(random, self.kind, self.racks, vms, calm)
+                    if self.hard:
+                        plans.harden(random, self.kind, self.racks, vms, plan, calm)
                     self.lab.note("plans", [time.monotonic(), asdict(plan)])
                     vms = self.play(plan, random)
             except Stuck as stuck:
@@ -105,6 +111,8 @@ class Campaign:
         with ThreadPoolExecutor(32) as pool:
             chores = (self.look, self.look, self.churn)
             clients = [pool.submit(chore, Random(random.random()), stop) for chore in chores]
+            if self.hard:
+                clients += [pool.submit(self.pester, number, stop) for number in range(3)]
             try:
                 drains = [pool.submit(self.drain, *drain) for drain in plan.drains]
                 others = [pool.submit(self.strike, strike, drained) for strike in plan.strikes]
@@ -122,7 +130,9 @@ class Campaign:
         safe = {
             place for drain in ended if drain["safe_to_switch_off"] for place in drain["places"]
         }
-        lab.call("vm list")
+        vms = lab.call("vm list")[1]
+        if plan.restore and vms:
+            lab.strike("power-loss", Counter(vm["rack"] for vm in vms).most_common(1)[0][0])
         if plan.blackout:
             with ThreadPoolExecutor(8) as pool:
                 everything = [*self.racks, *plans.CONTROL_HOSTS]
@@ -138,6 +148,8 @@ class Campaign:
         # Only a few, since they go at the cap: first those of guests that ran in those places.
         random.shuffle(saved)
         saved.sort(key=lambda vm: not self.has_left(vm["name"], safe))
+        if self.hard:
+            saved.sort(key=lambda vm: vm["memory_bytes"] <= 16 << 20)
         for vm in saved[: self.exports]:
             lab.export(vm)
         exports = [begin, time.monotonic()]
@@ -145,7 +157,13 @@ class Campaign:
         vms = self.rest(exports)
         places = [place for _, places, _ in plan.drains for place in places]
         await_true("uncordon", lambda: lab.call("uncordon", *places)[0] == 0)
+        await_true("copies astray to come home", self.none_astray)
+        lab.note("homecomings", [time.monotonic(), await_true("a list", self.running)])
         return vms
+
+    def none_astray(self):
+        status = self.lab.call("status")[1]
+        return status and not status["images"]["astray"]
 
     def has_left(self, guest, places):
         """Whether its last pause was in one of them."""
@@ -158,9 +176,9 @@ class Campaign:
         time.sleep(delay)
         command = ("drain", *places, *options)
         started = await_true("a drain to start", lambda: self.lab.call(*command, "--detach")[1])
-        status, reply = self.lab.call(*command, patience=PATIENCE + 30)
+        status, reply = self.lab.call(*command, patience=self.kind.patience)
         if status is None:
-            raise Stuck(f"the drain of {places} has not ended after {PATIENCE + 30} s")
+            raise Stuck(f"the drain of {places} has not ended after {self.kind.patience} s")
         if reply is None:  # it found no coordinator for a minute
 
             def end():
@@ -193,7 +211,7 @@ class Campaign:
             elif action == "set-cap":
                 lab.call("drains set-cap", drain, argument)
             elif action == "rack-cap":
-                lab.call("rack set-cap", argument, "15Mbps")
+                lab.call("rack set-cap", argument, f"{self.kind.mbps // 2}Mbps")
                 time.sleep(5)
                 await_true("set-cap", lambda: lab.call("rack set-cap", argument, "none")[0] == 0)
             else:
@@ -204,19 +222,30 @@ class Campaign:
             if not drained.wait(strike.when):
                 self.lab.strike(strike.do, strike.target, strike.seconds)
             return
-        # The guest waits at a gate (lab/guest/README.md) until the fault has struck.
-        log = self.lab.folder / "guests" / f"{strike.guest}.jsonl"
-        gate = Path(f"{log}.hold-{'pause' if strike.when == 'paused' else 'resume'}")
+        for seconds in strike.late:
+            with self.held(strike.guest, "pause", drained) as caught:
+                time.sleep(seconds if caught else 0)
+        if not strike.do:
+            return
+        moment = "pause" if strike.when == "paused" else "resume"
+        with self.held(strike.guest, moment, drained) as caught:
+            if caught:
+                log = self.lab.folder / "guests" / f"{strike.guest}.jsonl"
+                hosts = {"source": json_lines(log)[-1]["host"]}
+                copies = self.lab.guest_processes().get(strike.guest, [])
+                hosts.update({"destination": h for h, _ in copies if h != hosts["source"]})
+                self.lab.strike(strike.do, hosts.get(strike.target, strike.target), strike.seconds)
+
+    @contextmanager
+    def held(self, guest, moment, drained):
+        """Keeps the guest at a gate (lab/guest/README.md). False if the drains ended first."""
+        gate = self.lab.folder / "guests" / f"{guest}.jsonl.hold-{moment}"
         with open(self.lab.ours / gate.name, "w") as lock:
             fcntl.flock(lock, fcntl.LOCK_EX)
             os.rename(lock.name, gate)
             while not gate.stat().st_size and not drained.wait(0.01):
                 pass
-            if gate.stat().st_size:
-                hosts = {"source": json_lines(log)[-1]["host"]}
-                copies = self.lab.guest_processes().get(strike.guest, [])
-                hosts.update({"destination": h for h, _ in copies if h != hosts["source"]})
-                self.lab.strike(strike.do, hosts.get(strike.target, strike.target), strike.seconds)
+            yield bool(gate.stat().st_size)
             gate.unlink()
 
     def look(self, random, stop):
@@ -226,6 +255,14 @@ class Campaign:
                 self.lab.call("drains report", drain, patience=15)
             if vms and random.random() < 0.1:
                 self.lab.export(random.choice(vms), patience=15)
+
+    def pester(self, number, stop):
+        """Asks one control host first, so that a coordinator is still asked once it is replaced."""
+        config = self.lab.config_beginning_with(number)
+        while not stop.is_set():
+            for verb in ("drains list", "vm list", "status"):
+                self.lab.call(verb, patience=1.5, config=config)
+                stop.wait(0.2)
 
     def churn(self, random, stop):
         """Creates guests, deletes them, and prunes images."""
@@ -277,9 +314,14 @@ class Campaign:
             lines = json_lines(lab.folder / "guests" / f"{name}.side")
             return any(n["event"] == "proof" and n["monotonic_ns"] / 1e9 > begin for n in lines)
 
-        for copies in processes.values():
-            os.kill(copies[0][1], signal.SIGUSR1)
-        await_true("the guests' proofs", lambda: all(map(proved, processes)))
+        real = {name: len(lab.verdicts(name)) for name in processes if name.startswith("linux")}
+        emulated = processes.keys() - real.keys()
+        for name in emulated:
+            os.kill(processes[name][0][1], signal.SIGUSR1)
+        await_true("the guests' proofs", lambda: all(map(proved, emulated)))
+        for name, before in real.items():
+            await_true(f"{name} to check its work", lambda: len(lab.verdicts(name)) > before + 1)
+            lab.note("proofs", [name, time.monotonic(), "FAILED" not in lab.verdicts(name)])
         self.ask_for_history()
         layout = lab.layout()
         daemons = {host["name"]: host["pid"] for host in layout["hosts"] + layout["control_hosts"]}

@@ -3,10 +3,12 @@
 import hashlib
 import json
 import os
+import re
 import signal
 import subprocess
 import threading
 import time
+import tomllib
 from pathlib import Path
 
 from .record import NAME_BYTES
@@ -46,10 +48,11 @@ class Lab:
         if "went down" in done.stderr:  # half struck, and not in its events: nothing can be judged
             raise RuntimeError(f"{do} {target} broke the lab: see {self.folder}/keeper.log")
 
-    def call(self, verb, *arguments, patience=90, digest=None):
+    def call(self, verb, *arguments, patience=90, digest=None, config=None):
         """Returns (status, reply). After `patience` seconds the client gets Ctrl-C."""
         arguments = [str(argument) for argument in arguments]
-        line = [BIN / "gangway", "--config", self.folder / "client.toml", *verb.split(), "--json"]
+        config = config or self.folder / "client.toml"
+        line = [BIN / "gangway", "--config", config, *verb.split(), "--json"]
         begin = time.monotonic()
         pipes = dict(stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, stderr=subprocess.PIPE)
         with subprocess.Popen(line + arguments, text=True, **pipes) as client:
@@ -72,6 +75,20 @@ class Lab:
         call = dict(verb=verb, arguments=arguments, begin=begin, end=end, status=status)
         self.note("calls", dict(call, reply=reply, error=error[-500:]))
         return status, reply
+
+    def config_beginning_with(self, number):
+        """A client's configuration that tries that control host first."""
+        text = (self.folder / "client.toml").read_text()
+        api = tomllib.loads(text)["api"]
+        line = f"api = {json.dumps(api[number:] + api[:number])}"
+        path = self.folder / f"client-{number}.toml"
+        path.write_text(re.sub(r"(?m)^api = .*$", line, text))
+        return path
+
+    def verdicts(self, guest):
+        """Of a real guest's checks of its own work, in all its lives."""
+        console = (self.folder / "guests" / f"{guest}.console").read_text(errors="replace")
+        return re.findall(r"check \w+ (ok|FAILED)", console)
 
     def export(self, vm, patience=90):
         """Records an image's hash as the reply, and for an isolated guest its pages' too."""
@@ -101,4 +118,9 @@ class Lab:
                 if spec.parent == self.folder / "guests":
                     copy = [words[words.index("--host") + 1], int(entry.name)]
                     found.setdefault(spec.name.split(".")[0], []).append(copy)
+            elif words[0].endswith("qemu-system-x86_64") and words[1:2] == ["-D"]:
+                home = Path(words[2]).parent
+                if home.parent == self.folder / "hosts":
+                    guest = words[words.index("-name") + 1].removeprefix("guest=")
+                    found.setdefault(guest, []).append([home.name, int(entry.name)])
         return found

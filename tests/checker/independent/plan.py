@@ -4,8 +4,6 @@ from dataclasses import dataclass, field
 
 from .record import DISK_FAULTS
 
-DEFAULT_CAP = 30e6  # cluster.toml's. No drain's is lower, so recovery never raises the cap
-CAPS = ("30Mbps", "45Mbps", "60Mbps")
 CONTROL_HOSTS = ("control-1", "control-2", "control-3")
 FAULTS = ("kill", "pause", "partition", "one-way", "power-loss") * 2 + ("disk-full", *DISK_FAULTS)
 HOST_ROLES = ("source", "destination", "holder", "dedup-server", "rack-lead")
@@ -13,12 +11,35 @@ CONTROL_ROLES = ("coordinator", "store-leader", "store-quorum")
 
 
 @dataclass
+class Kind:
+    """A kind of campaign. Its cluster is clusters/NAME.toml."""
+
+    name: str
+    rounds: int
+    mbps: int  # the cluster's cap. No drain's is lower, so recovery never raises the cap
+    patience: int  # seconds, for a drain to end
+    tight_pauses: tuple = ()  # in milliseconds. With any, its rounds are hardened
+
+    @property
+    def caps(self):
+        return [f"{self.mbps * halves // 2}Mbps" for halves in (2, 3, 4)]
+
+
+KINDS = {
+    "small": Kind("small", rounds=8, mbps=30, patience=150),
+    "heavy": Kind("heavy", rounds=6, mbps=60, patience=300, tight_pauses=(120, 200, 300)),
+    "real": Kind("real", rounds=4, mbps=200, patience=300, tight_pauses=(1200, 1500)),
+}
+
+
+@dataclass
 class Strike:
     when: float | str  # seconds into the round, or "paused" or "committed"
-    do: str
+    do: str  # or "", for none but the late pauses
     target: str
     seconds: float
     guest: str = ""  # in whose move the moment is
+    late: tuple = ()  # first, that guest takes so many seconds to answer each of its pauses
 
 
 @dataclass
@@ -27,9 +48,10 @@ class Round:
     steering: list = field(default_factory=list)  # (delay, action, argument), in order
     strikes: list = field(default_factory=list)
     blackout: bool = False  # afterwards, every host loses power
+    restore: bool = False  # afterwards, the rack with the most guests does
 
 
-def draw(random, racks, vms, calm):
+def draw(random, kind, racks, vms, calm):
     """`racks` is {rack: hosts}, and `vms` the guests as listed. A calm round has no fault."""
     plan = Round()
     first, second, spare = sorted(
@@ -44,14 +66,14 @@ def draw(random, racks, vms, calm):
         [[random.choice(racks[first])], [first]],
     ]
     for number, places in enumerate(random.choice(shapes)):
-        options = ["--cap", random.choice(CAPS), "--max-pause", "2s"]
+        options = ["--cap", random.choice(kind.caps), "--max-pause", "2s"]
         options += ["--to", spare] if random.random() < 0.3 else []
         options += ["--compress", "off"] if random.random() < 0.1 else []
         plan.drains.append((number * random.uniform(0, 3), places, options))
 
     actions = [
         ("pause", random.uniform(0.2, 3)),
-        ("set-cap", random.choice(CAPS)),
+        ("set-cap", random.choice(kind.caps)),
         ("rack-cap", random.choice(sorted(racks))),
         ("cancel", None),
     ]
@@ -79,3 +101,39 @@ def draw(random, racks, vms, calm):
         plan.strikes.append(strike)
     plan.blackout = random.random() < 0.3
     return plan
+
+
+def harden(random, kind, racks, vms, plan, calm):
+    """Adds tight and late pauses, the loss of a destination rack, and copies that must go astray."""
+    places = [place for _, its, _ in plan.drains for place in its]
+    first = next(place for place in places if place in racks)
+    spare = next(r for r in sorted(racks) if not {r, *racks[r]} & set(places))
+    theme = random.choice(("rack", "rack alone", "astray", "refusal", "as drawn"))
+    if theme == "astray" and any(vm["image_hosts"] for vm in vms):
+        plan.drains = [(0, random.sample(racks[first], 2), plan.drains[0][2])]
+    pause = random.choice(kind.tight_pauses)
+    for _, _, options in plan.drains:
+        options[options.index("--max-pause") + 1] = f"{pause}ms"
+    for strike in plan.strikes:
+        if not strike.guest:
+            strike.when *= 1.5  # these drains are longer
+    if theme == "rack alone":
+        plan.strikes = []
+    if theme.startswith("rack") and not calm:
+        for _, _, options in plan.drains:
+            options += [] if "--to" in options else ["--to", spare]
+        plan.strikes.append(
+            Strike(random.uniform(2, 8), "power-loss", spare, random.uniform(0.3, 7))
+        )
+
+    def late(times):
+        return tuple(pause / 1000 + random.uniform(0, 0.3) for _ in range(times))
+
+    for strike in plan.strikes:
+        strike.late = late(random.randrange(3)) if strike.guest else ()
+    taken = {strike.guest for strike in plan.strikes}
+    large = [vm["name"] for vm in vms if vm["memory_bytes"] > 16 << 20 and vm["name"] not in taken]
+    for number, guest in enumerate(random.sample(large, min(2, len(large)))):
+        times = 40 if theme == "refusal" and not number else random.randint(1, 4)
+        plan.strikes.append(Strike("paused", "", "", 0, guest, late(times)))
+    plan.restore = not plan.blackout and random.random() < 0.7

@@ -93,6 +93,7 @@ class Record:
     uplinks: dict = field(default_factory=dict)
     sampled: bool = False  # the batches name only some of their pages
     rests: list = field(default_factory=list)  # the state once all faults were over: see campaign
+    homecomings: list = field(default_factory=list)  # (at, guests as listed): no copy was astray
     troubles: list = field(default_factory=list)  # what the campaign waited for in vain
 
     def time(self, unix_ms):
@@ -169,6 +170,8 @@ def load(lab):
     record.troubles = json_lines(ours / "troubles")
     for uplink, *sample in json_lines(ours / "uplinks"):
         record.uplinks.setdefault(uplink, [[]])[0].append(sample)
+    record.proofs = [tuple(proof) for proof in json_lines(ours / "proofs")]
+    record.homecomings = json_lines(ours / "homecomings")
     read_guests(record, lab / "guests")
     read_faults(record, lab / "events.jsonl")
     for path in lab.glob("hosts/*/arrivals"):

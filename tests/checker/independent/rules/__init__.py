@@ -3,7 +3,7 @@
 from collections import Counter
 from typing import NamedTuple
 
-from . import cap, commands, guests, images, outcomes, pages
+from . import answers, cap, commands, guests, images, outcomes, pages, pauses
 from .story import Story
 
 
@@ -18,7 +18,7 @@ class Violation(NamedTuple):
 
 def check(record):
     story = Story(record)
-    modules = (guests, outcomes, images, pages, cap, commands)
+    modules = (guests, outcomes, images, pages, cap, commands, answers, pauses)
     found = {Violation(*seen) for m in modules for rule in m.RULES for seen in rule(record, story)}
     return sorted(found, key=lambda violation: violation.at)
 
@@ -27,15 +27,20 @@ def summary(record):
     """How much there was to check, so that an empty record does not pass for a clean one."""
     story = Story(record)
     outcomes = Counter(move.outcome for move in story.moves.values())
+    drains = [drain.last for drain in story.drains.values()]
     counts = {
         "calls": len(record.calls),
         "guests": len(record.guests),
         "drains": len(story.drains),
         "committed": outcomes["COMMITTED"],
         "aborted": outcomes["ABORTED"],
+        "pauses called off": sum(d["moves"].get("pauses_called_off", 0) for d in drains),
+        "refused": sum(len(drain["refusals"]) for drain in drains),
         "faults": len(record.faults),
         "restarts": len(story.restarts),
+        "exports": sum(call.ok for call in record.said("vm export-image")),
+        "astray": sum(event["kind"] == "astray" for event in story.events),
         "pages": sum(len(batch.pages) for batch in record.batches),
-        "resent": sum(drain.last["resent"] for drain in story.drains.values()),
+        "resent": sum(drain["resent"] for drain in drains),
     }
     return ", ".join(f"{count} {name}" for name, count in counts.items())

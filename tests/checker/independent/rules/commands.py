@@ -3,6 +3,8 @@
 import math
 from itertools import combinations
 
+ROOMY = 2_000_000  # microseconds: a pause that every guest of a campaign fits. For less, see 37
+
 
 def exit_status_tells(record, story):
     for call in record.said("drain"):
@@ -18,7 +20,8 @@ def exit_status_tells(record, story):
         if result == "CANCELLED" and not story.may_have("drains cancel", name, 0, drain.end):
             yield 26, drain.end, f"{name} was cancelled by nobody"
         # A campaign always leaves room for every guest, and undoes every fault.
-        if result == "INCOMPLETE" and (record.rests or not drain.last["refusals"]):
+        roomy = record.rests and drain.last["max_pause_us"] >= ROOMY
+        if result == "INCOMPLETE" and (roomy or not drain.last["refusals"]):
             yield 26, drain.end, f"{name} left guests behind: {drain.last['refusals'][:2]}"
 
 
@@ -60,7 +63,8 @@ def moves_go_where_allowed(record, story):
                 yield 28, move.opened, f"{name} moved {move.guest} to {move.destination}, not {to}"
             for place in drain.last["places"]:
                 if record.within(move.destination, [place]):
-                    if told < move.opened < reopened(record, story, place, drain.begin):
+                    until = reopened(record, story, place, drain.begin)
+                    if told < move.opened < until or told + record.skew < move.decided < until:
                         yield 28, move.opened, f"{move.guest} was moved into cordoned {place}"
 
 

@@ -27,6 +27,10 @@ def restarts_use_the_image(record, story):
     for restart in story.restarts:
         guest, line = restart.guest, restart.line
         move = story.last_commit(guest, line.at)
+        if guest.startswith("linux-writable"):
+            if line.loaded:
+                yield 38, line.at, f"{guest} was restored, though it can write to a disk"
+            continue
         if line.loaded and not (move and move.pause and move.pause.memory == line.memory):
             yield 13, line.at, f"{guest} was restored as {line.memory}: not its last committed move"
         if not line.loaded and move and not may_be_gone(record, story, move, line.at):
@@ -93,4 +97,38 @@ def images_have_two_copies(record, story):
                     yield 15, rest["at"], f"the image of {vm['name']} is on {sorted(holders)}"
 
 
-RULES = (restarts_use_the_image, exports_are_the_image, images_have_two_copies)
+def strays(record, story, at, vms):
+    """Yields each guest with a copy outside the rack of its commit, that commit, and their racks."""
+    for vm in vms:
+        move = story.last_commit(vm["name"], at)
+        racks = {record.racks[host] for host in vm["image_hosts"]}
+        if move and racks - {record.racks[move.destination]}:
+            yield vm, move, racks
+
+
+def strays_are_reported(record, story):
+    for rest in record.rests:
+        for vm, move, _ in strays(record, story, rest["at"], rest["vms"]):
+            if not any(
+                (event["kind"], event["subject"]) == ("astray", vm["name"])
+                and event["drain"] in story.drains
+                and record.time(event["unix_ms"]) > move.opened
+                for event in story.events
+            ):
+                yield 39, rest["at"], f"no drain says that it sent {vm['name']}'s image astray"
+
+
+def strays_come_home(record, story):
+    for at, vms in record.homecomings:
+        for vm, _, racks in strays(record, story, at, vms):
+            if racks != {record.racks[vm["host"]]}:
+                yield 39, at, f"none is astray, yet {vm['name']}'s image is on {vm['image_hosts']}"
+
+
+RULES = (
+    restarts_use_the_image,
+    exports_are_the_image,
+    images_have_two_copies,
+    strays_are_reported,
+    strays_come_home,
+)

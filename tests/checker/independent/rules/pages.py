@@ -18,16 +18,27 @@ def undisturbed(record, drain):
     return not record.faults_in(drain.begin - AFTERMATH, drain.end)
 
 
-def may_be_uncounted(record, drain, rack):
-    """Only if the report says so, and a holder and its mirror may both have failed."""
+def struck_in(record, drain):
     faults = record.faults_in(drain.begin - AFTERMATH, drain.end)
-    struck = {host for fault in faults for host in fault.hosts if record.racks.get(host) == rack}
-    return rack in drain.last.get("uncounted_racks", []) and len(struck) >= 2
+    return {host for fault in faults for host in fault.hosts}
 
 
-def objection(record, drain, batches):
-    told, most = drain.last, repeats(record, batches)
-    excused = {rack for rack in record.racks.values() if may_be_uncounted(record, drain, rack)}
+def lost_a_source(record, story, drain, rack):
+    moves = (move for move in story.moves.values() if move.gang == drain.last["id"])
+    sources = {move.source for move in moves if record.racks[move.destination] == rack}
+    return bool(sources & struck_in(record, drain))
+
+
+def may_be_uncounted(record, story, drain, rack):
+    """Only if the report says so, and a holder, its mirror and the source may all have failed."""
+    struck = [host for host in struck_in(record, drain) if record.racks.get(host) == rack]
+    named = rack in drain.last.get("uncounted_racks", [])
+    return named and len(struck) >= 2 and lost_a_source(record, story, drain, rack)
+
+
+def objection(record, story, drain, batches):
+    told, most, racks = drain.last, repeats(record, batches), set(record.racks.values())
+    excused = {rack for rack in racks if may_be_uncounted(record, story, drain, rack)}
     least = repeats(record, [b for b in batches if b.kept and record.racks[b.host] not in excused])
     if told["dedup"] != "RACK":
         return None
@@ -40,6 +51,14 @@ def objection(record, drain, batches):
     # A batch that came but was never kept may be counted either way (docs/lab.md).
     if told["resent"] < least or (told["resent"] > most and not record.sampled):
         return 20, f"{least} to {most} pages crossed again, and {told['resent']} were reported"
+    if undisturbed(record, drain) and told.get("uncounted_racks"):
+        return 20, f"with no fault, it could not count in {told['uncounted_racks']}"
+    # But then it was on its way when a move broke, and a source that lives says so.
+    lost = told["pages"]["lost_in_flight"]
+    if told["resent"] + lost < most and not any(
+        lost_a_source(record, story, drain, rack) for rack in racks
+    ):
+        return 20, f"{most} pages crossed again: {told['resent']} resent and {lost} lost in flight"
     return None
 
 
@@ -65,7 +84,7 @@ def each_page_crosses_once(record, story):
         # The log gives only a hash of the gang's id, so a gang is known by when and where it went.
         first, hosts = min(b.at for b in batches), {b.host for b in batches}
         candidates = [
-            (name, objection(record, drain, batches))
+            (name, objection(record, story, drain, batches))
             for name, drain in story.drains.items()
             if drain.begin - record.skew <= first <= drain.end + record.skew
             and (

@@ -16,6 +16,7 @@ class Move:
     outcome: str
     opened: float
     decided: float
+    blame: str = ""
     pause: Line | None = None  # the source's last, while the move was open
 
 
@@ -67,6 +68,7 @@ class Story:
             for move in call.reply["moves"]:
                 if move["id"] not in self.moves:
                     self.moves[move["id"]] = self._move(move)
+        self.events = next((call.reply for call in record.said("events")[::-1] if call.ok), [])
         self.commits = {}
         for move in sorted(self.moves.values(), key=lambda move: move.decided):
             if move.outcome == "COMMITTED":
@@ -78,7 +80,7 @@ class Story:
         record = self.record
         names = ("id", "gang", "guest", "source", "destination", "outcome")
         times = (record.time(told[key]) for key in ("opened_unix_ms", "decided_unix_ms"))
-        move = Move(*(told[name] for name in names), *times)
+        move = Move(*(told[name] for name in names), *times, told.get("blame", ""))
         for line in record.guests.get(move.guest, []):
             during = move.opened - record.skew <= line.at <= move.decided + record.skew
             if during and line.event == "pause" and line.host == move.source:

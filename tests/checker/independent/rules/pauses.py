@@ -1,0 +1,60 @@
+"""Pauses that are called off are owned up to, and a guest is refused only on evidence."""
+
+import math
+
+from .pages import undisturbed
+
+OVERRUNS, FAILURES, RESTS = 5, 50, (2, 8, 30)  # docs/guarantees.md
+
+
+def pauses_are_reported(record, story):
+    latest = {call.reply["drain"]["id"]: call.reply for call in story.reports}
+    for name, report in latest.items():
+        drain = story.drains[name]
+        if report["drain"]["state"] != "FINISHED" or not undisturbed(record, drain):
+            continue
+        called_off = 0
+        for told in report["moves"]:
+            move, account = story.moves[told["id"]], told.get("account")
+            if not account:
+                continue
+            called_off += len(account["called_off_us"])
+            reported = len(account["called_off_us"]) + bool(account["pause_us"])
+            later = (m for m in story.moves.values() if m.guest == move.guest and m is not move)
+            until = min((m.opened for m in later if m.opened > move.opened), default=math.inf)
+            lines = record.guests.get(move.guest, [])
+            seen = sum(line.event == "pause" and move.opened < line.at < until for line in lines)
+            if seen != reported:
+                yield 36, move.decided, f"{move.guest} paused {seen} times; {move.id} has {reported}"
+        total = report["drain"]["moves"].get("pauses_called_off", 0)
+        if total != called_off:
+            yield 36, drain.end, f"{name} lists {called_off} pauses called off, and counts {total}"
+
+
+def refusals_have_evidence(record, story):
+    for name, drain in story.drains.items():
+        for refusal in drain.last["refusals"] if drain.last["state"] == "FINISHED" else []:
+            guest = refusal["guest"]
+            tries = [m for m in story.moves.values() if m.gang == name and m.guest == guest]
+            tries.sort(key=lambda move: move.opened)
+            earlier = tries[: -len(RESTS)]
+            if sum(m.blame == "PAUSE" for m in earlier) < OVERRUNS and len(earlier) < FAILURES:
+                yield 37, drain.end, f"{guest} was refused after {len(tries)} tries: {refusal}"
+                continue
+            for rest, before, trial in zip(RESTS, tries[-4:], tries[-3:]):
+                if trial.opened - before.decided < rest - record.skew:
+                    yield 37, trial.opened, f"{guest} was refused on a trial with no {rest} s rest"
+                for other in story.moves.values():
+                    since, until = max(trial.opened, other.opened), min(
+                        trial.decided, other.decided
+                    )
+                    shared = racks_of(record, trial) & racks_of(record, other)
+                    if other is not trial and shared and since + record.skew < until:
+                        yield 37, since, f"{guest} was refused on a trial beside {other.guest}"
+
+
+def racks_of(record, move):
+    return {record.racks[move.source], record.racks[move.destination]}
+
+
+RULES = (pauses_are_reported, refusals_have_evidence)

@@ -269,6 +269,8 @@ class Campaign:
         while not stop.wait(random.uniform(1, 3)):
             vms = [vm["name"] for vm in self.lab.call("vm list")[1] or []]
             extras = [name for name in vms if name.startswith("extra")]
+            if self.hard:  # the large guests' images are to be exported and restored
+                vms = [name for name in vms if not name.startswith(("heavy", "linux"))]
             if vms and random.random() < 0.2:
                 self.lab.call("image prune", random.choice(vms))
             elif len(extras) > random.randrange(5):

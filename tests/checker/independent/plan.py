@@ -28,7 +28,7 @@ class Kind:
 KINDS = {
     "small": Kind("small", rounds=8, mbps=30, patience=150),
     "heavy": Kind("heavy", rounds=6, mbps=60, patience=300, tight_pauses=(120, 200, 300)),
-    "real": Kind("real", rounds=4, mbps=200, patience=300, tight_pauses=(1200, 1500)),
+    "real": Kind("real", rounds=4, mbps=80, patience=300, tight_pauses=(1200, 1500)),
 }
 
 
@@ -114,9 +114,15 @@ def harden(random, kind, racks, vms, plan, calm):
     pause = random.choice(kind.tight_pauses)
     for _, _, options in plan.drains:
         options[options.index("--max-pause") + 1] = f"{pause}ms"
+    # These drains are longer, and most must be let reach their pauses.
     for strike in plan.strikes:
         if not strike.guest:
-            strike.when *= 1.5  # these drains are longer
+            strike.when *= 1.5
+    plan.steering = [
+        (2 * delay, action, argument)
+        for delay, action, argument in plan.steering
+        if action != "cancel" or random.random() < 0.4
+    ]
     if theme == "rack alone":
         plan.strikes = []
     if theme.startswith("rack") and not calm:

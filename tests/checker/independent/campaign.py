@@ -157,8 +157,9 @@ class Campaign:
         vms = self.rest(exports)
         places = [place for _, places, _ in plan.drains for place in places]
         await_true("uncordon", lambda: lab.call("uncordon", *places)[0] == 0)
-        await_true("copies astray to come home", self.none_astray)
-        lab.note("homecomings", [time.monotonic(), await_true("a list", self.running)])
+        if self.hard:  # otherwise the next round begins while they are on their way
+            await_true("copies astray to come home", self.none_astray)
+            lab.note("homecomings", [time.monotonic(), await_true("a list", self.running)])
         return vms
 
     def none_astray(self):

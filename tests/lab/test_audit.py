@@ -118,11 +118,10 @@ def batch(tmp_path, host, contents, kept=True, tenant=0, seconds=2, synced=False
     return arrivals.read(tmp_path / "arrivals", host)[0]
 
 
-def check_pages(batches, *faults, resent=0, dedup="rack", uncounted=()):
+def check_pages(batches, *faults, resent=0, lost=0, dedup="rack", uncounted=()):
     events = [event("command", 1, dedup=dedup), *faults]
-    record = Record(
-        DEMO, events, drains=[{"drain": {"resent": str(resent), "uncounted_racks": uncounted}}]
-    )
+    drain = {"resent": resent, "uncounted_racks": uncounted, "pages": {"lost_in_flight": lost}}
+    record = Record(DEMO, events, drains=[{"drain": drain}])
     return " ".join(pages.check(record, batches, pages.tally(record, batches)))
 
 
@@ -138,34 +137,42 @@ def test_planted_in_the_arrivals(tmp_path):
     assert check_pages([first, again], fault, resent=1) == ""
     assert "only 0 are reported" in check_pages([first, again], fault)
     assert "2 resends are reported" in check_pages([first, again], fault, resent=2)
-    assert (
-        check_pages([unkept, again], fault) == check_pages([unkept, again], fault, resent=1) == ""
-    )
+    assert check_pages([unkept, again], fault, resent=1) == ""
+    assert check_pages([unkept, again], fault, lost=1) == ""
+    assert check_pages([unkept, again], fault, struck("kill", SOURCE, 2)) == ""
+    assert "no source was struck" in check_pages([unkept, again], fault)
     assert "never kept" in check_pages([unkept], struck("kill", SECOND, 2))
     assert "zero pages" in check_pages([batch(tmp_path, FIRST, [bytes(4096)])])
     assert "before the command" in check_pages([batch(tmp_path, FIRST, [b"a"], seconds=0)])
 
 
-def test_a_short_count_needs_two_hosts_out_an_unsynced_batch_and_an_admission(tmp_path):
+def test_a_short_count_needs_all_three_witnesses_out_an_unsynced_batch_and_an_admission(tmp_path):
     unsynced, synced = batch(tmp_path, FIRST, [b"a"]), batch(tmp_path, FIRST, [b"a"], synced=True)
-    both = [struck("power-loss", host, 2) for host in (FIRST, SECOND)]
-    assert check_pages([unsynced, synced], *both, uncounted=["r02"]) == ""
-    assert "unexplained" in check_pages([unsynced, synced], *both)
-    assert "unexplained" in check_pages([unsynced, synced], both[0], uncounted=["r02"])
-    assert "unexplained" in check_pages([synced, synced], *both, uncounted=["r02"])
+    three = [struck("power-loss", host, 2) for host in (SOURCE, FIRST, SECOND)]
+    assert check_pages([unsynced, synced], *three, uncounted=["r02"]) == ""
+    assert "unexplained" in check_pages([unsynced, synced], *three)
+    assert "unexplained" in check_pages([unsynced, synced], *three[:2], uncounted=["r02"])
+    assert "unexplained" in check_pages([synced, synced], *three, uncounted=["r02"])
+    # A source that stays up knows at least that the page was on its way.
+    assert "unexplained" in check_pages([unsynced, synced], *three[1:], uncounted=["r02"])
+    assert check_pages([unsynced, synced], *three[1:], uncounted=["r02"], lost=1) == ""
 
 
 def test_a_restore_may_cross_the_core_only_if_its_rack_had_no_room():
-    def allowed(host, *lost):
+    def allowed(host, *lost, before=MOVED):
         faults = [struck("power-loss", name, 3) for name in lost]
-        logs = {GUEST: [*MOVED, line("resume", host, 9, 50, loaded=True)]}
-        drain = {"moves": [{"guest": GUEST, "destination": FIRST, "outcome": "COMMITTED"}]}
+        logs = {GUEST: [*before, line("resume", host, 9, 50, loaded=True)]}
+        move = {"guest": GUEST, "source": SOURCE, "destination": FIRST, "outcome": "COMMITTED"}
+        drain = {"moves": [move]}
         events = [event("command", 1), *faults, event("returned", 10)]
         return pages.reconcile(Record(DEMO, events, logs, drains=[drain]), [], 0)["allowed_bytes"]
 
     rack = DEMO.racks["r02"].hosts
     assert allowed("r03-h01", FIRST) == allowed(SECOND, FIRST)
     assert allowed("r03-h01", *rack) > allowed(SECOND, *rack)
+    never_resumed = [each for each in MOVED if each["host"] == SOURCE]
+    assert allowed("r03-h01", FIRST, before=never_resumed) == allowed(SECOND, FIRST)
+    assert allowed("r03-h01", *rack, before=never_resumed) > allowed(SECOND, *rack)
 
 
 @pytest.mark.parametrize("kernel, complaint", [(999, "more than"), (10**8, "outside the logs")])

@@ -259,12 +259,13 @@ void audit_resends(const api::Drain& drain, Time began, bool undisturbed) {
       drain.uncounted_racks(), [&](const std::string& rack) { return hosts_out[rack] >= 2; });
   require(drain.resent() >= kept || !is_exact, "promise 5: {} resends reported, but {} happened",
           drain.resent(), kept);
-  // Whatever befalls the destination, the sources know what they sent.
+  // Whatever befalls the destination, and whether or not it says that it kept them, the sources
+  // know what they sent.
   const bool sources_stayed = std::ranges::all_of(
       drain.places(), [&](const std::string& rack) { return hosts_out[rack] == 0; });
-  require(drain.resent() + drain.pages().lost_in_flight() >= kept || !sources_stayed,
+  require(drain.resent() + drain.pages().lost_in_flight() >= arrived || !sources_stayed,
           "promise 5: {} resends and {} lost pages reported, but {} resends happened",
-          drain.resent(), drain.pages().lost_in_flight(), kept);
+          drain.resent(), drain.pages().lost_in_flight(), arrived);
   if (!is_exact && sources_stayed && drain.resent() > 0) note("the sources vouched for a count");
   if (drain.resent() > 0) note("a page was resent, and counted");
 }

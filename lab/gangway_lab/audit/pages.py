@@ -53,7 +53,18 @@ def tally(record, batches):
         result.resent += resent
         if record.scenario.rack_of(group[0].host) in uncounted:
             result.excused += resent - _repeats(_sorted_names(b for b in kept if b.synced))
+    if _sources_stayed(record):
+        result.excused = min(result.excused, record.claimed("pages", "lost_in_flight"))
     return result
+
+
+def _sources_stayed(record):
+    """If so they know all that they sent, whatever befell the destinations."""
+    scenario = record.scenario
+    sources = {move["source"] for drain in record.drains for move in drain.get("moves", [])}
+    racks = {scenario.rack_of(host) for host in sources} | set(scenario.drained)
+    struck = {host for fault in record.faults() for host in fault["hosts"]}
+    return not any(struck.intersection(scenario.racks[rack].hosts) for rack in racks)
 
 
 def _uncounted_racks(record):
@@ -104,6 +115,8 @@ def check(record, batches, counted):
             f"only {record.claimed('resent')} are reported" if record.faults() else "nothing failed"
         )
         yield f"{counted.resent} pages crossed into a rack again, and {why} ({unexplained} unexplained)"
+    else:
+        yield from _check_sources_account(record, counted)
     if (
         record.claimed("resent") > _scaled_up(record, counted.resent_at_most)
         and not record.unlogged
@@ -113,6 +126,18 @@ def check(record, batches, counted):
         if early := sum(b.pages for b in batches if b.ns + record.skew_ns < command["ns"]):
             yield f"{early} pages crossed before the command was given"
     yield from _check_kept(record, batches)
+
+
+def _check_sources_account(record, counted):
+    """This rests on no host's word that it kept or synced a batch."""
+    shared = record.last("command").get("dedup", "rack") == "rack"
+    gave_up = record.last("returned").get("status", 0) is None
+    admitted = record.claimed("resent") + record.claimed("pages", "lost_in_flight")
+    if shared and not gave_up and _sources_stayed(record) and admitted < counted.resent_at_most:
+        yield (
+            f"{counted.resent_at_most} pages reached a rack again, and no source was struck, "
+            f"but only {admitted} are reported as resent or lost in flight"
+        )
 
 
 def _scaled_up(record, sampled):
@@ -186,7 +211,9 @@ def _restored_elsewhere(record):
             rack, left = rack_of(line["host"]), rack_of(last["host"])
             if line.get("loaded") and rack != left and rack not in homes:
                 span = last["monotonic_ns"], line["monotonic_ns"]
-                if not _surely_had_room(record, moves, left, guest, *span):
+                # It last ran at its source, if its destination failed before resuming it.
+                holders = homes & {left} or homes
+                if not all(_surely_had_room(record, moves, r, guest, *span) for r in holders):
                     total += guest.family.memory
     return total
 

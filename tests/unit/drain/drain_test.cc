@@ -127,14 +127,28 @@ TEST_F(DrainTest, MovesWhatFitsAndSaysWhyNotTheRest) {
 
 TEST_F(DrainTest, RetriesElsewhereAndGivesUpOnlyAfterThreeTrialsAlone) {
   test([&]() -> Task<> {
-    racks_->objection = [](const proto::MoveOrder& order) -> std::optional<MoveRecord::Blame> {
-      if (order.guest() == "r1-h01-g01") return MoveRecord::PAUSE;
+    // It is owed five attempts and three trials, and three more after each that the store slowed.
+    uint32_t attempts = 0;
+    uint32_t owed = 5 + 3;
+    Time last_attempt;
+    const auto note_slow_store = [&] {
+      if (attempts > 5 && control_->election.last_stumble() >= last_attempt) owed = attempts + 3;
+    };
+    Time this_attempt;
+    racks_->objection = [&](const proto::MoveOrder& order) -> std::optional<MoveRecord::Blame> {
+      if (order.guest() == "r1-h01-g01") {
+        note_slow_store();
+        last_attempt = std::exchange(this_attempt, now());
+        EXPECT_TRUE(++attempts <= 5 || racks_->moving() == 0);
+        return MoveRecord::PAUSE;
+      }
       if (order.destination().ends_with("h02")) return MoveRecord::NO_ROOM;
       return std::nullopt;
     };
     const api::Drain done = co_await drain("r1");
     EXPECT_EQ(done.moves().committed(), 11);
-    EXPECT_GE(done.refusals(0).attempts(), 5 + 3);  // more if the store was slow meanwhile
+    EXPECT_EQ(done.refusals(0).attempts(), attempts);
+    EXPECT_THAT(attempts, testing::AllOf(testing::Ge(5 + 3), testing::Le(owed)));
     EXPECT_THAT(done.refusals(0).reason(), HasSubstr("the last 3 alone"));
     EXPECT_THAT(done.refusals(0).reason(), HasSubstr("--max-pause"));
     EXPECT_GT(racks_->tallies(), 0);

@@ -98,7 +98,7 @@ void Stock::prefetch(page::Name name) const {
 bool Stock::has(page::Name name) { return find_stored(name).first != nullptr || find_loan(name); }
 
 vault::Location Stock::own_location(page::Name name) {
-  const auto entry = own_log_ ? own_log_->find(name) : std::nullopt;
+  const auto entry = own_entry(name);
   return entry && own_log_->is_whole(*entry) ? own_log_->location(*entry) : vault::Location();
 }
 
@@ -106,8 +106,12 @@ void Stock::disown(page::Name name) {
   if (own_log_) own_log_->erase(name);
 }
 
+std::optional<Catalogue::Entry> Stock::own_entry(page::Name name) const {
+  return own_log_ ? own_log_->find(name) : std::nullopt;
+}
+
 Stock::Own* Stock::find_own(page::Name name) {
-  const auto entry = own_log_ ? own_log_->find(name) : std::nullopt;
+  const auto entry = own_entry(name);
   return entry ? &own_[entry->frame][entry->slot] : nullptr;
 }
 
@@ -118,7 +122,7 @@ Stock::Loan* Stock::find_loan(page::Name name) {
 }
 
 std::pair<Catalogue*, vault::Location> Stock::find_stored(page::Name name) {
-  if (const auto entry = own_log_ ? own_log_->find(name) : std::nullopt) {
+  if (const auto entry = own_entry(name)) {
     return {&*own_log_, own_log_->location(*entry)};
   }
   for (Catalogue& other : other_logs_) {
@@ -176,7 +180,7 @@ Task<> Stock::read_loans(Reading& reading, Which which) {
   }
 }
 
-// A page that cannot be read fails to have its name.
+// A page that cannot be read stays incomplete, so it fails its check as a damaged one does.
 Task<> Stock::read_stored(Reading& reading, Catalogue& stored, Which which, Locations locations) {
   const Buffer bytes(which.size() * kPageSize);
   std::ranges::fill(bytes.span(), 0);

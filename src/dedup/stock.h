@@ -50,6 +50,7 @@ class Stock {
 
   uint32_t lender_number(const std::shared_ptr<guest::Copy>& copy);
   void add(Catalogue& catalogue, vault::Extent extent, const vault::Frame::Label& label);
+  std::optional<Catalogue::Entry> own_entry(page::Name name) const;
   Own* find_own(page::Name name);
   Loan* find_loan(page::Name name);
   std::pair<Catalogue*, vault::Location> find_stored(page::Name name);

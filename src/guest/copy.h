@@ -40,7 +40,8 @@ class Copy : public std::enable_shared_from_this<Copy> {
   Task<> scan(Priority priority);
   // The pages that are not what the table says, whatever tracking has seen.
   Task<std::vector<PageNumber>> sweep(Priority priority, page::Table::Sweep how = {});
-  Task<std::vector<PageNumber>> sweep_in_pause(const std::atomic<bool>& called_off);  // then throws
+  // The same, urgently. It throws soon after `called_off` is set.
+  Task<std::vector<PageNumber>> sweep_in_pause(const std::atomic<bool>& called_off);
   // How long that would take just now, judging by a small part of it.
   Task<Duration> time_sweep();
   // Hashes these pages again, and returns those whose content has changed.

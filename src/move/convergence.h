@@ -31,7 +31,8 @@ class Convergence {
   Step after_round(const Round& round);
   // It is not the guest that is being waited for, so it need not be slowed as much meanwhile.
   void ease_slowing();
-  void after_overrun(bool pages_were_late);  // or else the sweeps were
+  // A pause was called off. If its pages were late, and not just its sweeps, fewer go in the next.
+  void after_overrun(bool pages_were_late);
 
   double slowing() const { return slowing_; }  // the share of its time to hold the guest back for
   Duration last_estimate() const { return estimate_; }

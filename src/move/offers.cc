@@ -212,7 +212,7 @@ void Offers::fail(Error error) {
   changed_.notify();
 }
 
-Task<> Offers::land() {
+Task<> Offers::wind_down() {
   co_await changed_.until([&] { return running_ == 0; }, now() + 3s);
 }
 

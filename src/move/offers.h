@@ -13,6 +13,7 @@ class Offers : public std::enable_shared_from_this<Offers> {
  public:
   using Filter = std::function<bool(PageNumber)>;
 
+  // It adds to `record` each page that the destination says has landed.
   Offers(std::shared_ptr<guest::Copy> copy, proto::Gang gang, const rack::Member& member,
          net::ConnectionPtr connection, std::shared_ptr<dedup::Crossings> record);
 
@@ -27,13 +28,13 @@ class Offers : public std::enable_shared_from_this<Offers> {
 
   // From now on send() and all_accepted() throw this. What has been offered can still be pulled.
   void fail(Error error);
-  Task<> land();    // lets the open offers end, for a while
-  Task<> finish();  // closes the connection; once
+  Task<> wind_down();  // lets the open offers end, for a while
+  Task<> finish();     // closes the connection; once
 
+  // The destination's calls. They throw Error::kInvalid if it strays from what is on offer.
   Task<proto::Pulled> answer(const proto::Pull& pull, net::Call& call);
   void note(const proto::Landed& landed);
 
-  const proto::PageCounts& counts() const { return counts_; }
   proto::PageCounts& counts() { return counts_; }
   bool disturbed() const { return disturbed_; }
 
@@ -69,7 +70,7 @@ class Offers : public std::enable_shared_from_this<Offers> {
   std::map<uint64_t, std::shared_ptr<Open>> open_;
   size_t running_ = 0;
   double most_running_ = 8;
-  double bytes_per_page_ = kPageSize / 2.0;  // that was offered, lately
+  double bytes_per_page_ = kPageSize / 2.0;  // on the wire, for each that was offered lately
   std::optional<Error> failure_;
   Signal changed_;
   Gate packing_{32};

@@ -17,7 +17,7 @@ class Pause {
   Task<> wind_down() { return work_.join(); }
   bool pages_were_late() const { return pages_were_late_; }
 
-  Task<net::WithPayload<proto::Seal>> make_seal();
+  Task<net::WithPayload<proto::Seal>> make_seal();  // once catch_up() has returned true
 
  private:
   Task<> send_last_pages();

@@ -13,8 +13,8 @@ class Receiver : public std::enable_shared_from_this<Receiver> {
            net::ConnectionPtr source);
   static void route(net::Router& router);
 
-  // Takes the source's calls from now on.
-  void begin(std::string blank);  // as in BeginMove
+  // Takes the source's calls from now on. `blank` is BeginMove's: no memory is provided for those.
+  void begin(std::string blank);
   // With kRun the guest is running here. With kEnd it is the caller's to destroy. It does not
   // return while the outcome is unknown.
   Task<Verdict> run();

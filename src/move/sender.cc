@@ -76,7 +76,7 @@ Task<Verdict> Sender::run() {
     fail(error->kind() == Error::kNoRoom ? MoveRecord::NO_ROOM : MoveRecord::FAULT, *error);
   }
   if (handover_.alone() == Verdict::kRun) co_await resume();
-  if (offers_ && !handover_.is_sealed()) co_await offers_->land();
+  if (offers_ && !handover_.is_sealed()) co_await offers_->wind_down();
   // The connection stays open meanwhile, or the destination might abort first, for a wrong reason.
   const Verdict verdict = co_await clerk_.settle(handover_);
   if (verdict == Verdict::kRun) co_await resume();

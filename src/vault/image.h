@@ -16,11 +16,11 @@ class ImageDraft {
   ImageDraft(std::shared_ptr<Writer> writer, size_t pages);
 
   void set(PageNumber page, Location location);
-  // How to store a page that differs from the one that is set now in these blocks; and that it has
-  // been stored so.
+  // How to store new content for a page, which differs in these blocks from what is set now.
   Patch patch_for(PageNumber page, page::BlockMask blocks) const;
+  // As set(), for content that has been stored as patch_for() said.
   void set(PageNumber page, Location location, const Patch& patch);
-  // Reads a page back into one of zeros. Throws Error::kCorrupt.
+  // Reads a page back. `into` must be all zeros. Throws Error::kCorrupt.
   Task<> read(PageNumber page, MutableBytes into) const;
 
   // Syncs the pages and maps so far on all copies.
@@ -35,9 +35,9 @@ class ImageDraft {
 
   const std::shared_ptr<Writer> writer_;
   std::vector<Location> locations_;
-  std::vector<uint8_t> depths_;  // how many patches lie on each page's base
-  absl::flat_hash_set<uint64_t> bases_;
-  std::string unwritten_;  // entries of the next map
+  std::vector<uint8_t> depths_;          // how many patches lie on each page's base
+  absl::flat_hash_set<uint64_t> bases_;  // the extents in the manifest's list
+  std::string unwritten_;                // entries of the next map
   proto::Manifest manifest_;
 };
 

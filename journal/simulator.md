@@ -89,3 +89,15 @@ resends while a host was still away.
   "each one is counted", and in 18065 the report does not warn of it.
 - 84934: a coordinator that had been cut off and replaced answered with an old view of a drain that had
   finished. [Fixed since](coordinators.md).
+
+## A second 100,000
+
+Seeds 100,001 to 200,000 at `749e643`, after sources had begun to keep a record of crossings: two failed.
+
+- 110987: 25 pages reached a host whose sending was cut, and were sent again. The drain counted them as
+  `lost_in_flight` and named the rack. The host came back after the count, and mirrored them, while the
+  store's outage held up the record of the drain's end; so the audit demanded them as resends. No system
+  could meet that: to every live host the run was the same as one in which the pages never arrived, where
+  the audit forbids counting them. The audit now does not demand what a named rack kept only after the
+  count. The coordinator also counts again if a host comes back during the count.
+- 156291: the simulator's own client let a late answer to `start_drain` overwrite the finished drain.

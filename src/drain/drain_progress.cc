@@ -251,13 +251,16 @@ Task<> Drain::close() {
 Task<> Drain::count_resends(std::string rack, api::Drain& summary) {
   for (const Time give_up = now() + kTallyPatience; !cluster_.tenure.over();) {
     try {
+      const Time asked = now();
       const auto reply =
           co_await cluster_.racks.ask<proto::TallyReply>(rack, tally_of(rack), kTallyTimeout);
+      co_await cluster_.racks.refresh(rack);  // the lead may have lost a host just before
+      // A host that has come back meanwhile may know of more.
+      if (cluster_.racks.last_upset(rack) > asked && now() < give_up) continue;
       for (const auto& [cause, pages] : reply.resent()) {
         (*summary.mutable_resent_by_cause())[cause] += pages;
         summary.set_resent(summary.resent() + pages);
       }
-      co_await cluster_.racks.refresh(rack);  // the lead may have lost a host just before
       if (!is_exact(rack, reply)) summary.add_uncounted_racks(rack);
       co_return;
     } catch (const Error& error) {

@@ -146,10 +146,20 @@ void check_move(const std::string& before, const MoveRecord& after) {
 
 // The pages of a gang that crossed into a rack again: of all that arrived, and of those that were
 // then in the rack's keeping. The format is in docs/configuration.md.
-std::pair<uint64_t, uint64_t> count_duplicates(const std::string& gang) {
+std::pair<uint64_t, uint64_t> count_duplicates(const api::Drain& drain) {
+  const std::string& gang = drain.id();
+  // A host that comes back after the count may only then hand over what nobody knew that it had.
+  const auto counted_at =
+      (drain.started_unix_ms() + std::llround(drain.elapsed_seconds() * 1000) + 1) * 1ms -
+      std::chrono::years(50);
+  const auto is_uncounted = [&](const std::string& rack) {
+    return std::ranges::count(drain.uncounted_racks(), rack) != 0;
+  };
   struct Record {
     uint32_t kind, pages;
-    uint64_t batch, wire_bytes, time, gang, tenant;
+    uint64_t batch, wire_bytes;
+    int64_t time;
+    uint64_t gang, tenant;
   };
   std::map<std::tuple<std::string, uint64_t, std::string>, std::pair<uint64_t, uint64_t>> crossings;
   for (const Machine& machine : world().machines) {
@@ -163,6 +173,8 @@ std::pair<uint64_t, uint64_t> count_duplicates(const std::string& gang) {
       digests += log.substr(at, record.pages * sizeof(page::Digest));
       at += record.pages * sizeof(page::Digest);
       if (record.gang != page::hash_text(gang) || record.kind > 2) continue;
+      if (record.kind == 2 && record.time * 1ns > counted_at && is_uncounted(machine.rack))
+        continue;
       for (size_t i = 0; i < digests.size(); i += sizeof(page::Digest)) {
         auto& [arrived, kept] =
             crossings[{machine.rack, record.tenant, digests.substr(i, sizeof(page::Digest))}];
@@ -244,7 +256,7 @@ void audit_freshness(const api::Drain& answer, Time since) {
 }
 
 void audit_resends(const api::Drain& drain, Time began, bool undisturbed) {
-  const auto [arrived, kept] = count_duplicates(drain.id());
+  const auto [arrived, kept] = count_duplicates(drain);
   require(!undisturbed || arrived == 0, "promise 5: {} pages crossed again, with no fault",
           arrived);
   require(drain.resent() <= arrived, "promise 5: {} resends reported, but only {} happened",

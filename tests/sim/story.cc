@@ -67,7 +67,10 @@ void create_guests(bool large) {
 
 // Whatever an administrator does again is safe, so this may be begun many times.
 Task<> drain_rack(drain::Coordinator& coordinator, api::DrainRequest request, api::Drain& drain) {
-  if (drain.id().empty()) drain = co_await coordinator.start_drain(request, "sim");
+  if (drain.id().empty()) {
+    const api::Drain started = co_await coordinator.start_drain(request, "sim");
+    if (drain.id().empty()) drain = started;  // a later attempt may have been answered first
+  }
   api::WatchDrain watch;
   watch.set_id(drain.id());
   watch.set_wait_ms(1000);

@@ -78,6 +78,28 @@ def test_pages_outlive_their_only_holder(lab):
     assert len(crossed) == 4 and max(crossed) < PAGES / 10
 
 
+def test_resends_are_counted_though_their_rack_has_lost_every_disk(lab):
+    """Only the elder's source still knows what crossed first."""
+    elder = vms("elder", 1, zero=0.0, pools={"os": 0.5}, dirty="0kB/s")
+    heirs = vms("heir", 2, rack="r02", zero=0.45, pools={"os": 0.5}, dirty="0kB/s")
+    lab.up(scenario(elder, heirs, hosts=(1, 1, 2, 2)) | {"pools": {"os": {"size": "4MiB"}}})
+    lab.command("strike", "kill", "r02")
+    lab.gangway("cordon", "r04")
+    drain = lab.start_drain("r01", "r02")
+    wait_for(lambda: lab.log("elder-0001")[-1]["host"].startswith("r03"))
+    lab.gangway("uncordon", "r04")
+    lab.drain("r03")  # or the elder would be rebooted there, and lend its pages
+    lab.gangway("uncordon", "r03")
+    lab.gangway("cordon", "r04")
+    lab.command("strike", "wipe", "r03")
+    lab.command("undo", "wipe")
+    lab.command("undo", "kill")
+    assert drain.wait(300) == 0
+    pages = lab.audit()["pages"]
+    assert pages["resent"] > PAGES / 10
+    assert pages["uncounted"] == 0
+
+
 def test_committed_guests_survive_a_blackout_and_a_wiped_disk(lab):
     lab.up(scenario(vms(count=8, dirty="500kB/s"), hosts=(2, 4)))
     lab.drain("r01")

@@ -278,7 +278,6 @@ void audit_resends(const api::Drain& drain, Time began, bool undisturbed) {
   require(drain.resent() + drain.pages().lost_in_flight() >= arrived || !sources_stayed,
           "promise 5: {} resends and {} lost pages reported, but {} resends happened",
           drain.resent(), drain.pages().lost_in_flight(), arrived);
-  if (!is_exact && sources_stayed && drain.resent() > 0) note("the sources vouched for a count");
   if (drain.resent() > 0) note("a page was resent, and counted");
 }
 

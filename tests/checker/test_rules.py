@@ -137,6 +137,18 @@ def mirror_in_a_cordon(record):
         record.calls.append(Call("vm list", [], at, at + 0.1, 0, [vm]))
 
 
+def copy_in_a_cordon(record, *cordoned, struck="r2-h1"):
+    """The guest runs on r2-h1, and a copy of its image appears on r2-h3."""
+    record.racks["r2-h3"] = "r2"
+    record.faults.append(Fault("kill", [struck], 31, 32))
+    drain = dict(record.calls[1].reply, id="e", places=list(cordoned), started_unix_ms=30_000)
+    record.calls.append(Call("drain", ["--detach"], 30, 30.1, 0, drain))
+    for at, holder in ((30.5, "r2-h1"), (33, "r2-h3")):
+        vm = dict(name=GUEST, host="r2-h1", epoch=2, image_hosts=["r2-h2", holder])
+        record.calls.append(Call("vm list", [], at, at + 0.1, 0, [vm]))
+    record.calls.sort(key=lambda call: call.begin)
+
+
 def trickle(record):
     for sample in record.uplinks["r2 in"][0]:
         sample[2] += 90_000 * sample[0]
@@ -153,7 +165,8 @@ def lose_in_flight(record, reported):
     tell(record, pages=dict(lost_in_flight=reported))
 
 
-def call_off(record, listed, counted):
+def call_off(record, listed, counted, longest=300):
+    tell(record, pause=dict(max_ms=longest))
     add_line(record, 13, "pause", "r1-h1", 100, 40, "early")
     add_line(record, 13.3, "resume", "r1-h1", 100, 40, "early")
     tell_of_move(record, account=dict(pause_us=200_000, called_off_us=[300_000] * listed))
@@ -270,11 +283,17 @@ DOCTORINGS = {
     "delete ignored": (32, lambda r: call(r, "vm delete", 57, GUEST)),
     "a repeat starts another drain": (33, drain_twice),
     "mirror in a cordon": (34, mirror_in_a_cordon),
+    "copy in a cordon, though its guest is not": (34, lambda r: copy_in_a_cordon(r, "r2-h3")),
+    "copy in a cordon, though none was lost": (
+        34,
+        lambda r: copy_in_a_cordon(r, "r2-h1", "r2-h3", struck="r1-h1"),
+    ),
     "drain forgotten": (35, lambda r: r.calls.append(Call("drains list", [], 70, 71, 0, []))),
     "guest forgotten": (35, lambda r: r.calls[4].reply.clear()),
     "earlier term": (35, lambda r: ask_status(r, unconfirmed=False)),
     "pause not owned up to": (36, lambda r: call_off(r, 0, 0)),
     "pause listed but not counted": (36, lambda r: call_off(r, 1, 0)),
+    "pause left out of the figures": (36, lambda r: call_off(r, 1, 1, longest=200)),
     "refused too soon": (37, lambda r: refuse(r, *OVERRUNS[1:], 107, 116, 147)),
     "refused with no rest": (37, lambda r: refuse(r, *OVERRUNS, 107, 116, 140)),
     "refused in company": (37, lambda r: refuse(r, *OVERRUNS, 107, 116, 147, beside=116.5)),
@@ -291,6 +310,7 @@ ALLOWED = {
     "two hosts away at once": lambda r: (split_after_losses(r, 45), send_astray(r)),
     "a count that says it is short": lambda r: hide_a_resend(r, ["r2"], "r1-h1", "r2-h1", "r2-h2"),
     "a status that says it may be old": lambda r: ask_status(r, unconfirmed=True),
+    "a lost copy in its guest's cordon": lambda r: copy_in_a_cordon(r, "r2-h1", "r2-h3"),
     "a pause called off": lambda r: call_off(r, 1, 1),
     "a refusal on evidence": lambda r: refuse(r, *OVERRUNS, 107, 116, 147),
     "exactly the cap": lambda r: send(r, "out", 12, 1_000_000),

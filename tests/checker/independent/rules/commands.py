@@ -112,6 +112,21 @@ def repeating_attaches(record, story):
             yield 33, since, f"{name} and {second} were emptying the same places at once"
 
 
+def may_replace_a_lost_copy(record, story, vm, place, call):
+    """The one exception: the guest's host is cordoned too, in that rack, which has had a fault."""
+    rack, move = record.racks[vm["host"]], story.last_commit(vm["name"], call.end)
+    if not move or rack != record.racks.get(place, place):
+        return False
+    struck = (host for fault in record.faults_in(move.opened, call.end) for host in fault.hosts)
+    return any(record.racks.get(host) == rack for host in struck) and any(
+        record.within(vm["host"], [other])
+        and drain.begin < call.end
+        and call.begin < reopened(record, story, other, drain.begin)
+        for drain in story.drains.values()
+        for other in drain.last["places"]
+    )
+
+
 def cordoned_hosts_mirror_nothing_new(record, story):
     lists = [call for call in record.said("vm list") if call.ok]
     for drain in story.drains.values():
@@ -128,8 +143,10 @@ def cordoned_hosts_mirror_nothing_new(record, story):
                 if held is None:
                     moves = story.moves.values()
                     held = there | {m.guest for m in moves if m.opened < call.end < m.decided + 1}
-                for guest in there - held:
-                    yield 34, told, f"the image of {guest} was put in cordoned {place}"
+                for vm in (vm for vm in call.reply if vm["name"] in there - held):
+                    held.add(vm["name"])
+                    if not may_replace_a_lost_copy(record, story, vm, place, call):
+                        yield 34, told, f"the image of {vm['name']} was put in cordoned {place}"
 
 
 RULES = (

@@ -19,6 +19,11 @@ def pauses_are_reported(record, story):
             if not account:
                 continue
             called_off += len(account["called_off_us"])
+            longest = max(account["called_off_us"], default=0) / 1000
+            if len(account["called_off_us"]) > 3:
+                yield 36, move.decided, f"{move.id} went on after more than three pauses"
+            if longest and report["drain"]["pause"]["max_ms"] < longest - 0.001:
+                yield 36, move.decided, f"{name} leaves a pause of {longest} ms out of its figures"
             reported = len(account["called_off_us"]) + bool(account["pause_us"])
             later = (m for m in story.moves.values() if m.guest == move.guest and m is not move)
             until = min((m.opened for m in later if m.opened > move.opened), default=math.inf)

@@ -189,7 +189,7 @@ def refuse(record, *starts, beside=None):
 
 def send_astray(record):
     split(record)
-    event = dict(kind="astray", subject=GUEST, drain="d", unix_ms=19_000)
+    event = dict(kind="astray", subject=GUEST, drain="d", unix_ms=19_000, text="goes to r3-h1")
     last(record, "events").reply.append(event)
 
 

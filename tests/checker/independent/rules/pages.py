@@ -127,6 +127,20 @@ def isolated_tenants_bring_their_own(record, story):
                 yield 21, move.decided, f"{guest} got {len(taken)} pages in {rack} from others"
 
 
+def sent_astray(record, story, rack, drain):
+    """The memory of the guests whose images were said to be copied into that rack meanwhile."""
+    lists = (call.reply for call in record.said("vm list") if call.ok)
+    guests = {
+        event["subject"]
+        for event in story.events
+        if event["kind"] == "astray"
+        and f"goes to {rack}-" in event["text"]
+        and drain.begin - record.skew <= record.time(event["unix_ms"]) <= drain.end
+    }
+    sizes = {vm["name"]: vm["memory_bytes"] for vms in lists for vm in vms if vm["name"] in guests}
+    return sum(sizes.values())
+
+
 def nothing_crosses_unlogged(record, story):
     """In a stretch with no fault, the kernel counts little more than the logs of arrivals have."""
     for name, drain in story.drains.items():
@@ -146,7 +160,7 @@ def nothing_crosses_unlogged(record, story):
             # Headers and names of pages; and acknowledgements and heartbeats, 5% of the highest cap.
             caps = [other.last["cap_bits_per_second"] for other in story.drains.values()]
             allowed = 1.1 * logged + 0.05 * max(caps) / 8 * (drain.end - drain.begin + 2)
-            if entered > allowed:
+            if entered > allowed + sent_astray(record, story, rack, drain):
                 yield 22, drain.end, f"{entered} bytes entered {rack} in {name}; {logged} are logged"
 
 

@@ -101,3 +101,8 @@ Seeds 100,001 to 200,000 at `749e643`, after sources had begun to keep a record 
   the audit forbids counting them. The audit now does not demand what a named rack kept only after the
   count. The coordinator also counts again if a host comes back during the count.
 - 156291: the simulator's own client let a late answer to `start_drain` overwrite the finished drain.
+
+The same seeds at `a4270cd`: one failed, and it was a real bug. In 110610 a guest was being restored while
+its image moved to other hosts. The new holder was asked for a frame before it had it, and the old one after
+it had given it up, so the image was declared lost. Three earlier crashes had used up the guest's restarts,
+and it was stranded with a whole image. That verdict now counts only if the holders did not change meanwhile.

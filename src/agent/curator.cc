@@ -33,6 +33,16 @@ std::vector<proto::HostRecord> holders_of(const proto::Image& image, const proto
   return holders;
 }
 
+// The same image, with its holders as they are now.
+proto::Image latest(const proto::Image& image, const proto::Duties& duties) {
+  for (const proto::GuestRecord& guest : duties.guests()) {
+    if (guest.image().root() == image.root() && guest.image().log() == image.log()) {
+      return guest.image();
+    }
+  }
+  return image;
+}
+
 Task<> check(std::shared_ptr<vault::Log> log, vault::Extent extent) { co_await log->read(extent); }
 
 Task<> mend_while_growing(std::shared_ptr<vault::Log> log) {
@@ -61,20 +71,24 @@ void Curator::wake(bool distrust) {
 }
 
 Task<> Curator::restore(guest::Copy& copy, proto::Image image) {
+  const proto::Duties duties = co_await clerk_.ledger().duties();
+  image = latest(image, duties);
   ++restoring_;
-  const auto error = co_await attempt(fill(copy, image));
+  const auto error = co_await attempt(fill(copy, image, duties));
   --restoring_;
   suspect_.insert({image.log(), image.manifest()});  // what was mended on the way is not synced yet
   wake();
-  if (error) throw Error(*error);
+  if (!error) co_return;
+  // A new holder may have been asked too early, and the old one too late.
+  if (error->kind() == Error::kCorrupt &&
+      latest(image, co_await clerk_.ledger().duties()).SerializeAsString() !=
+          image.SerializeAsString()) {
+    throw Error(Error::kUnknown, "its image changed hands while it was being read");
+  }
+  throw Error(*error);
 }
 
-Task<> Curator::fill(guest::Copy& copy, proto::Image record) {
-  const proto::Duties duties = co_await clerk_.ledger().duties();
-  for (const proto::GuestRecord& guest : duties.guests()) {
-    if (guest.image().root() == record.root() && guest.image().log() == record.log())
-      record = guest.image();
-  }
+Task<> Curator::fill(guest::Copy& copy, const proto::Image& record, const proto::Duties& duties) {
   vault::Mender mender(vault_, member_, record, holders_of(record, duties));
   const vault::Image image = co_await mender.open();
   if (image.pages() != copy.pages()) throw Error(Error::kCorrupt, "the image is of another size");

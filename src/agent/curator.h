@@ -24,7 +24,7 @@ class Curator {
  private:
   using Key = std::pair<vault::LogId, uint64_t>;  // and the manifest
 
-  Task<> fill(guest::Copy& copy, proto::Image image);
+  Task<> fill(guest::Copy& copy, const proto::Image& record, const proto::Duties& duties);
   Task<> attend_to_duties();
   Task<> attend_once();
   Task<> keep(const proto::GuestRecord& record, const proto::Duties& duties);

@@ -100,3 +100,42 @@ at the end. All struck. 14 moves committed, 7 aborted, 4 guests were restored, a
 | `test_large_direct_reads_arrive_byte_for_byte` | The skip is honest: hashes are compared first, and it did not skip here. A miss now counts only in a committed move, and the count of commits is back |
 
 The simulator also let one of an image's copies stay in a drained rack. It now allows none.
+
+## A review of the code since d6208a0
+
+A reviewer who wrote none of it read the patches in the vault, the pause that is called off, the pool,
+the sweep's holes, the record of crossings, the catalogue and the ledger's fences. Nothing was found that
+corrupts, loses or doubles a guest, or stores a wrong image. Each row has a test that failed before its fix.
+
+| what was found | fix |
+|---|---|
+| After a pause was called off, all the pages that were due still went with a paused guest's urgency, ahead of other guests' pauses: 3,000 of 3,000 | it stops offering, and the rest go in an ordinary round |
+| A hostile source could feed the count of resends for ever, and all of it was kept: 67 million names, until the test stopped | 128 MiB from one source, beyond which it vouches for nothing |
+| A hostile source could have a thousand rehearsals run at once, in a pause too, or set pages while a root was taken | one at a time, with the table to itself |
+| A hostile holder could make a restore follow a chain of patches without end | eight, as many as a writer stacks |
+| A pool that could not start a thread threw into the loop, with its job still queued | it makes do with those that it has, or the loop does the work |
+
+`make sanitize` had never run whole, and neither of its builds linked. Once they did, no sanitizer
+reported anything, with the exception for `dedup/stock.cc` narrowed to the copying of lent pages.
+
+Left as it is: an image keeps every frame that was ever a patch's base in its move, even once no page
+needs it. That costs a heavy writer's image disk, and time when a lost copy is made again.
+
+### Changed checks
+
+| check | verdict |
+|---|---|
+| `AMoveThatChoseItsMirrorEarlierCannotCommitOntoASafeHost` | As strict. The old test demanded a wait, the new an abort, and both that nothing names the safe host. It fails without the ledger's fence |
+| `…GivesUpOnlyAfterThreeTrialsAlone` | Too loose: "exactly 5" had become "at least 8". It is now exactly 8 unless the store was seen to be slow, and each trial must be alone |
+| the simulator's story: groups, an onlooker, a coordinator without racks | Stricter, and it no longer asks again after a refusal. It draws other numbers, so an old seed such as 18065 tells another story now, and its passing shows nothing |
+| the simulator reads patches | Sound: from the synced bytes, with a reader of its own |
+| the rare path "the sources vouched for a count" | Rightly dropped: 4 of 1,500 seeds took it, and it marked the racks for which some source had *not* vouched. The unit test in its place fails if `recall()` does nothing |
+| 3b6dead: a host alone in its view says "kept" only after the ledger has answered | **Both.** The claim was false: the rack had other hosts, so a mirror was possible. But in seed 82939 a page did cross twice (reported: 0 resends, 2 lost in flight, the rack named), and the audits demanded nothing of a batch that was not kept. Now, if no source's rack was struck, resends and `lost_in_flight` must cover every page that *arrived* again, in the simulator and the lab. That seed also struck sources, and there the count does rest on the word "kept" |
+| kinds 2 and 3 in the log of arrivals | Sound, but both are the daemon's own word: one that never said "synced" was excused in any named rack. The rule above bounds that by `lost_in_flight`, unless a source's rack was struck |
+| the allowance of core bytes for restores | Too loose: it asked about room where the guest had last *run*. If its destination failed before resuming it, that was the drained rack, which always counts as full. It now asks of the rack of the commit, and gives nothing without one. Twice the guest's memory is generous, and could hide unlogged pages in such a run |
+| QEMU's direct read, held in flight through FUSE | Stricter: the miss is forced and required, where it was a race and a skip. It fails if the sweep is ignored. Without root or `/dev/fuse` it is skipped |
+
+With the stricter audits 9,500 seeds of the simulator passed, as did the lab's fault tests, two seeds of
+`scenarios/chaos.toml`, and two of a variant that spares the sources and cuts a destination rack's power
+(415 and 2,122 resends, each equal to the audit's count). The lab missed the planted bug that hides a
+resend, since no test forced one. `test_resends_are_counted_though_their_rack_has_lost_every_disk` does.

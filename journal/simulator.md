@@ -61,7 +61,7 @@ synced looked damaged for ever. It now writes back every 30 s, as a kernel does.
 | grant a claim twice | caught | caught: 2,048 pages crossed again |
 | ignore the cap in the final round | caught | caught: 3.8 times the cap |
 | restart without fencing | caught | caught: restarted though its host kept its power |
-| hide a resend | caught in one run of two | caught in one run of two |
+| hide a resend | caught in one run of two | caught in one run of two; since then a test forces a resend, and catches it |
 
 On the first run the bug in the cap **got past both**: no test had a final round larger than the reserve.
 A quarter of the simulator's drains now allow a pause of 5 s, and the lab has a final round of several

@@ -106,3 +106,5 @@ The same seeds at `a4270cd`: one failed, and it was a real bug. In 110610 a gues
 its image moved to other hosts. The new holder was asked for a frame before it had it, and the old one after
 it had given it up, so the image was declared lost. Three earlier crashes had used up the guest's restarts,
 and it was stranded with a whole image. That verdict now counts only if the holders did not change meanwhile.
+Any change to the program gives a seed another story, so a unit test shows the fix, and not that seed. For
+the same reason it proves nothing that the two seeds above pass now.

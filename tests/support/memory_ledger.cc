@@ -66,6 +66,7 @@ proto::Duties MemoryLedger::duties(const proto::ListDuties&, const Identity& cal
   }
   for (const auto& [name, host] : hosts) *reply.add_hosts() = host;
   for (const std::string& gang : open_gangs) reply.add_open_gangs(gang);
+  if (alter_duties) alter_duties(reply);
   return reply;
 }
 

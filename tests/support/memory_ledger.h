@@ -23,6 +23,7 @@ class MemoryLedger {
 
   // Called before each change is applied. If it throws, so does the call.
   std::function<void(const proto::ChangeGuest&)> before_change;
+  std::function<void(proto::Duties&)> alter_duties;
 
  private:
   proto::GuestReply change(const proto::ChangeGuest& request, const net::Identity& caller);

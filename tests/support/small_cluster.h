@@ -19,7 +19,10 @@ class SmallCluster {
   };
 
   explicit SmallCluster(const std::vector<std::string>& hosts);
-  ~SmallCluster() { ledger.before_change = {}; }
+  ~SmallCluster() {
+    ledger.before_change = {};
+    ledger.alter_duties = {};
+  }
 
   // A registered host with no agent, for the test to play.
   net::Network& add_bare_host(const std::string& host);

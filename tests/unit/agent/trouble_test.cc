@@ -257,6 +257,27 @@ TEST_F(Trouble, GuestThatDiedIsRestoredOnAHostWithoutItsImage) {
   EXPECT_THAT(cluster_.log(), HasSubstr("restoring"));
 }
 
+TEST_F(Trouble, ImageThatChangesHandsDuringARestoreIsNotLost) {
+  auto& guest = cluster_.boot("a1", kContent);
+  cluster_.move(guest, "b1");
+  guest.on("b1").state = ScriptedCopy::State::kDestroyed;
+  // Until one try has failed, each answer names other holders, which have nothing.
+  cluster_.ledger.alter_duties = [&, answers = 0](proto::Duties& duties) mutable {
+    if (cluster_.log().find("changed hands") != std::string::npos) return;
+    for (proto::GuestRecord& listed : *duties.mutable_guests()) {
+      listed.mutable_image()->clear_hosts();
+      listed.mutable_image()->add_hosts(fmt::format("gone-{}", ++answers));
+    }
+  };
+  const proto::GuestRecord& record = cluster_.ledger.guests[guest.name];
+  cluster_.ledger.write(guest.name, ledger::recover(record, cluster_.ledger.hosts["b3"],
+                                                    random_id(), ledger::Start::kRestore, 0));
+  cluster_.poke("b3", guest.name);
+  run_until([&] { return record.state() != proto::GuestRecord::RESTORING; });
+  ASSERT_EQ(record.state(), proto::GuestRecord::RUNNING) << record.trouble();
+  EXPECT_THAT(cluster_.log(), HasSubstr("changed hands"));
+}
+
 TEST_F(Trouble, GuestWhoseProcessDiesAsItIsRestoredIsStartedAgain) {
   auto& guest = cluster_.boot("a1", kContent);
   cluster_.move(guest, "b1");

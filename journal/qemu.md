@@ -62,5 +62,23 @@ The same 24 guests, one run of each setting, moved to and fro without rebooting:
 | | 12 × 1 | 5.9 s | 317 ms |
 | | 24 × 1 | 5.0 s | 631 ms |
 
-It sends 1,136 MB, which takes 18.2 s and 4.5 s at these caps, so little is left to tune.
-`multifd-zstd-level` of 3 and 6 changed neither the bytes nor the CPU time: this QEMU seems to ignore it.
+It sends 1,136 MB, which takes 18.2 s and 4.5 s at these caps. `multifd-zstd-level` changed neither the
+bytes nor the CPU time, so we thought that little was left to tune, and first compared against that.
+
+That was unfair. QEMU 7.2 ignores the level as a parameter, but obeys `-global migration.multifd-zstd-level`.
+One run of each, on fresh guests and an idle machine, but for those marked *:
+
+| cap | at once × channels | level | drain | core | CPU |
+|---|---|---|---|---|---|
+| 500 Mbps | 4 × 3 | 5 | 17.5 s | 1,053 MB | 88 s |
+| | 3 × 4 * | 6 | 17.1 s | 1,040 MB | 95 s |
+| | **4 × 4** | **6** | 17.0 s | 1,042 MB | 100 s |
+| | 6 × 2 | 7 | 17.5 s | 1,035 MB | 124 s |
+| | 4 × 4 * | 9 | 22.1 s | 1,031 MB | 136 s |
+| 2 Gbps | 8 × 2 | 1 | 4.84 s, 4.90 s | 1,136 MB | 42 s |
+| | 12 × 2 | 1 | 4.80 s | 1,137 MB | 51 s |
+| | 8 × 2 | 2 | 4.86 s | 1,096 MB | 42 s |
+| | **12 × 2** | **2** | 4.63 s | 1,095 MB | 52 s |
+| | 12 × 2 | 3 | 5.14 s | 1,073 MB | 59 s |
+
+The settings in bold are those compared, and made QEMU about 6% faster.

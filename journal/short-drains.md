@@ -49,9 +49,19 @@ that it predicts will be. On a machine with some other work:
 The spread is as large as the differences; the slow runs were those that had to wait for fresh memory.
 Pauses now overlap other moves' bulk, and are longer for it: in waves their median was about 80 ms.
 
+## The result, which misses
+
+At `cd7dfc8`, timed alternately on an idle machine, Gangway took 3.19, 3.28 and 4.22 s, and QEMU at its
+best 4.56, 4.59 and 4.64: 1.40 times by medians, where 1.5 was wanted. At 500 Mbps it was 2.18 times. The
+machine that chose between the options had other processors (Intel, against AMD), and its 2.4 to 2.7 s for
+nearly the same code did not carry over. The uplink still dips after the first wave, and in the slow run it
+was seldom more than half full. Whether that is the processors or the one disk was not found out.
+
 ## `funnel` had another cause
 
 Its 5.7 s of idle start were blamed on admission too. In fact a guest may be ordered only once its
 destination's lead has heard of the drain. Whichever lead answered first got all eleven orders, and the
 other rack got nothing until one of those ended. A guest whose rack has yet to answer now keeps its place
 in the list, for the first two seconds.
+At `7edeb8c`, in one run on an idle machine, the idle start was 0.08 s, and the drain 26.6 s or 1.06 times
+its floor, from 32.3 s and 1.29.

@@ -129,7 +129,7 @@ Task<api::Plan> Coordinator::plan_drain(api::DrainRequest request) {
   co_await cluster.tenure.until([&] { return cluster.racks.roll_called(); }, Racks::kPatience);
   const auto* same = same_drain(records_, drain);
   Rivals rivals = office->rivals_of(same != nullptr ? same->gang().id() : "");
-  co_return co_await rehearse(cluster, drain, std::move(rivals), request.deadline_seconds());
+  co_return co_await dry_run(cluster, drain, std::move(rivals), request.deadline_seconds());
 }
 
 Task<api::Drain> Coordinator::watch_drain(api::WatchDrain request) {

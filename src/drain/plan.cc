@@ -268,8 +268,8 @@ Task<Plan> make_plan(const Cluster& cluster, const Survey& survey, PlanRequest r
   co_return co_await compute().run([&] { return planner.interpret(place(planner.problem())); });
 }
 
-Task<api::Plan> rehearse(Cluster& cluster, proto::DrainRecord drain, Rivals rivals,
-                         double deadline_seconds) {
+Task<api::Plan> dry_run(Cluster& cluster, proto::DrainRecord drain, Rivals rivals,
+                        double deadline_seconds) {
   Survey survey(cluster);
   co_await survey.take(drain, cluster.records.guests_in(drain));
 

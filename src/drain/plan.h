@@ -42,7 +42,7 @@ struct Plan {
 Task<Plan> make_plan(const Cluster& cluster, const Survey& survey, PlanRequest request);
 
 // A survey and a plan, for a drain that has not been started.
-Task<api::Plan> rehearse(Cluster& cluster, proto::DrainRecord drain, Rivals rivals,
-                         double deadline_seconds);
+Task<api::Plan> dry_run(Cluster& cluster, proto::DrainRecord drain, Rivals rivals,
+                        double deadline_seconds);
 
 }  // namespace gangway::drain

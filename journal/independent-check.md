@@ -134,6 +134,8 @@ needs it. That costs a heavy writer's image disk, and time when a lost copy is m
 | kinds 2 and 3 in the log of arrivals | Sound, but both are the daemon's own word: one that never said "synced" was excused in any named rack. The rule above bounds that by `lost_in_flight`, unless a source's rack was struck |
 | the allowance of core bytes for restores | Too loose: it asked about room where the guest had last *run*. If its destination failed before resuming it, that was the drained rack, which always counts as full. It now asks of the rack of the commit, and gives nothing without one. Twice the guest's memory is generous, and could hide unlogged pages in such a run |
 | QEMU's direct read, held in flight through FUSE | Stricter: the miss is forced and required, where it was a race and a skip. It fails if the sweep is ignored. Without root or `/dev/fuse` it is skipped |
+| a4270cd: what a named rack kept only after the count is not demanded as a resend | The old check was wrong: a host can always come back between the last count and the record of it. The arithmetic is right to 1 ms, but the excuse was too wide. It covered any host of the rack, took the drain's word for when it counted, and left the pages to `lost_in_flight` only if no host of a source's rack was struck (in 110987 one was, though not the sender). Now the host must have been out, the time must lie between the last commit and the record, and `lost_in_flight` must cover the pages unless a host that sent to that one was out. 3,000 seeds pass, but the case is one in 100,000, and 110987 fails only on the unchanged `749e643`: even a change to the audit gives it another story. So the narrower excuse rests on reading that log, not on a replay |
+| a4270cd: a late answer to `start_drain` does not overwrite the drain | The old client was wrong: in 156291 it replaced a finished drain by an earlier answer, and then reported no progress. But the answer was dropped unchecked. Every answer to this client's `start_drain` and `watch_drain` must now be fresh, like the onlooker's, and a `start_drain` that says "safe" is audited too. 3,000 seeds pass |
 
 With the stricter audits 9,500 seeds of the simulator passed, as did the lab's fault tests, two seeds of
 `scenarios/chaos.toml`, and two of a variant that spares the sources and cuts a destination rack's power

@@ -144,17 +144,30 @@ void check_move(const std::string& before, const MoveRecord& after) {
   }
 }
 
+// When a finished drain says that it counted its resends, rounded up. That is its own word, so it
+// is held to what the store saw.
+Time time_of_count(const api::Drain& drain) {
+  const auto unix_ms = drain.started_unix_ms() + std::llround(drain.elapsed_seconds() * 1000);
+  const Time said(unix_ms * 1ms - std::chrono::years(50));  // as in outside/clock.cc
+  require(said <= finished_at.at(drain.id()), "a drain says that it ended after it was recorded");
+  require(std::ranges::all_of(committed_at[drain.id()], [&](Time at) { return at < said + 1ms; }),
+          "a drain says that it ended before its last commit");
+  return said + 1ms;
+}
+
+// Whether no host that sent to this one in a gang has been out, so that each knows what it sent.
+bool senders_stayed(const Machine& receiver, const std::string& gang, Time began) {
+  return std::ranges::none_of(the_store().all<MoveRecord>("moves"), [&](const auto& entry) {
+    const MoveRecord& move = entry.second;
+    return move.gang() == gang && move.destination() == receiver.name &&
+           machine_named(move.source()).out_until >= began;
+  });
+}
+
 // The pages of a gang that crossed into a rack again: of all that arrived, and of those that were
-// then in the rack's keeping. The format is in docs/configuration.md.
-std::pair<uint64_t, uint64_t> count_duplicates(const api::Drain& drain) {
-  const std::string& gang = drain.id();
-  // A host that comes back after the count may only then hand over what nobody knew that it had.
-  const auto counted_at =
-      (drain.started_unix_ms() + std::llround(drain.elapsed_seconds() * 1000) + 1) * 1ms -
-      std::chrono::years(50);
-  const auto is_uncounted = [&](const std::string& rack) {
-    return std::ranges::count(drain.uncounted_racks(), rack) != 0;
-  };
+// then in the rack's keeping, unless excused. The format is in docs/configuration.md.
+std::pair<uint64_t, uint64_t> count_duplicates(
+    const std::string& gang, const std::function<bool(const Machine&, Time kept_at)>& is_excused) {
   struct Record {
     uint32_t kind, pages;
     uint64_t batch, wire_bytes;
@@ -173,8 +186,7 @@ std::pair<uint64_t, uint64_t> count_duplicates(const api::Drain& drain) {
       digests += log.substr(at, record.pages * sizeof(page::Digest));
       at += record.pages * sizeof(page::Digest);
       if (record.gang != page::hash_text(gang) || record.kind > 2) continue;
-      if (record.kind == 2 && record.time * 1ns > counted_at && is_uncounted(machine.rack))
-        continue;
+      if (record.kind == 2 && is_excused(machine, Time(record.time * 1ns))) continue;
       for (size_t i = 0; i < digests.size(); i += sizeof(page::Digest)) {
         auto& [arrived, kept] =
             crossings[{machine.rack, record.tenant, digests.substr(i, sizeof(page::Digest))}];
@@ -256,7 +268,13 @@ void audit_freshness(const api::Drain& answer, Time since) {
 }
 
 void audit_resends(const api::Drain& drain, Time began, bool undisturbed) {
-  const auto [arrived, kept] = count_duplicates(drain);
+  // A host that comes back after the count may only then hand over what nobody knew that it had.
+  const Time counted_at = time_of_count(drain);
+  const auto came_back_late = [&](const Machine& machine, Time kept_at) {
+    return kept_at > counted_at && machine.out_until >= began &&
+           std::ranges::count(drain.uncounted_racks(), machine.rack) != 0;
+  };
+  const auto [arrived, kept] = count_duplicates(drain.id(), came_back_late);
   require(!undisturbed || arrived == 0, "promise 5: {} pages crossed again, with no fault",
           arrived);
   require(drain.resent() <= arrived, "promise 5: {} resends reported, but only {} happened",
@@ -271,6 +289,14 @@ void audit_resends(const api::Drain& drain, Time began, bool undisturbed) {
       drain.uncounted_racks(), [&](const std::string& rack) { return hosts_out[rack] >= 2; });
   require(drain.resent() >= kept || !is_exact, "promise 5: {} resends reported, but {} happened",
           drain.resent(), kept);
+  // What was kept too late for the count was in flight, and its source must say so if it can.
+  const auto nobody_knew = [&](const Machine& machine, Time kept_at) {
+    return came_back_late(machine, kept_at) && !senders_stayed(machine, drain.id(), began);
+  };
+  const uint64_t kept_or_late = count_duplicates(drain.id(), nobody_knew).second;
+  require(drain.resent() + drain.pages().lost_in_flight() >= kept_or_late || !is_exact,
+          "promise 5: {} resends and {} lost pages reported, but {} resends were kept",
+          drain.resent(), drain.pages().lost_in_flight(), kept_or_late);
   // Whatever befalls the destination, and whether or not it says that it kept them, the sources
   // know what they sent.
   const bool sources_stayed = std::ranges::all_of(

@@ -68,14 +68,19 @@ void create_guests(bool large) {
 // Whatever an administrator does again is safe, so this may be begun many times.
 Task<> drain_rack(drain::Coordinator& coordinator, api::DrainRequest request, api::Drain& drain) {
   if (drain.id().empty()) {
+    const Time asked = now();
     const api::Drain started = co_await coordinator.start_drain(request, "sim");
+    audit_freshness(started, asked);
+    if (started.safe_to_switch_off()) audit_drained(started);
     if (drain.id().empty()) drain = started;  // a later attempt may have been answered first
   }
   api::WatchDrain watch;
   watch.set_id(drain.id());
   watch.set_wait_ms(1000);
   for (api::Drain latest; drain.state() != proto::DrainRecord::FINISHED;) {
+    const Time asked = now();
     latest = co_await coordinator.watch_drain(watch);
+    audit_freshness(latest, asked + watch.wait_ms() * 1ms);
     if (drain.state() == proto::DrainRecord::FINISHED) co_return;
     drain = latest;
     if (drain.safe_to_switch_off()) audit_drained(drain);

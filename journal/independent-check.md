@@ -141,3 +141,46 @@ With the stricter audits 9,500 seeds of the simulator passed, as did the lab's f
 `scenarios/chaos.toml`, and two of a variant that spares the sources and cuts a destination rack's power
 (415 and 2,122 resends, each equal to the audit's count). The lab missed the planted bug that hides a
 resend, since no test forced one. `test_resends_are_counted_though_their_rack_has_lost_every_disk` does.
+
+## The third check
+
+The promises were listed afresh once more, after the documents had changed. That added 35 to 39, tightened
+20 and 28, and brought the campaigns `heavy` and `real`. `tests/checker/check run SEED` now runs all
+three kinds, in 16 minutes or so when several share 12 cores of a loaded machine.
+
+38 campaigns (8 small, 19 heavy, 11 real): 108,699 calls, 337 drains, 2,187 committed moves and 1,287
+aborted, 437 pauses called off, 25 refusals, 1,026 faults, 2,012 restarts and 9.5 million pages. In 32
+drains a destination rack lost power under open moves. Heavy writers' images were exported over 340 times
+and restored over 250; real guests' 78 and 53 times. No guest was corrupted or doubled, no outcome changed,
+no count of resends was short beyond what the documents allow (25 drains had that excuse), and the cap held.
+
+| commit | small | heavy | real |
+|---|---|---|---|
+| 295cc5d | 2001 to 2004 | 2001, 2002 | 2001 |
+| 7edeb8c | | 2003 to 2008, 2014 to 2016 | 2002 to 2004, 2011 to 2013 |
+| 749e643 | 2021, 2022 | 2021, 2022 | 2021, 2022 |
+| cd7dfc8 | 2023 | 2023 | 2023 |
+| 3bdf24b | 2031 | 2003, 2025, 2026, 2031 | 2031 |
+| a8fd7d9 | | 2041, three rounds | |
+
+The first runs of heavy and real seeds below 2011 had an earlier draw, with more cancellations, and for real guests a cap
+so high that few pauses were called off.
+
+### What it found
+
+| where | what was seen | state at a8fd7d9 |
+|---|---|---|
+| heavy 2041 | A host came back from a wipe while its disk was full. The daemon could not make the vault's folder, and exited. The lab does not start it again, as systemd would, so two guests stayed down and the drain did not end | **open** |
+| heavy 2026, real 2022 | `status` counted no copy astray while the lists still had one. It seems to pass over an image while that is being attended to, and may then miss those short of copies too | **open** |
+| heavy 2003 | A lost copy was made again on a cordoned host, which the documents ruled out | meant; they now say when (9808edb) |
+| the documents | The README promised less of the count of resends than the guarantees did, and none spoke of pauses that are called off | fixed in 9808edb |
+
+### Checks that were replaced
+
+No other reviewer has looked at these yet.
+
+| check | change |
+|---|---|
+| 34 | Allows the one copy in a cordon that the documents now do, and only after a fault in that rack |
+| 22 | Took copies sent astray for unlogged pages (heavy 2021 and 2026). It allows those guests' size, given an `astray` event for that rack |
+| 26 | Lets a drain with pauses under 2 s end incomplete, if each refusal passes 37. `small` has no such drain |

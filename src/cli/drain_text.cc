@@ -116,7 +116,8 @@ std::string describe_plan(const api::Plan& plan) {
     text += counted(plan.unsurveyed(), "guest") + " gave no samples, and may cost less.\n";
   }
   if (plan.deadline_seconds() > 0) {
-    text += fmt::format("That {} the deadline of {}, which takes a cap of {}.\n",
+    text += fmt::format("{} {} the deadline of {}, which takes a cap of {}.\n",
+                        refused > 0 ? "Moving the others" : "That",
                         plan.meets_deadline() ? "meets" : "misses",
                         seconds(plan.deadline_seconds()), format_bit_rate(plan.cap_for_deadline()));
   }

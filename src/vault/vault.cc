@@ -1,5 +1,7 @@
 #include "vault/vault.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <charconv>
 
@@ -11,10 +13,25 @@ bool is_gang_id(const std::string& gang) {
   return !gang.empty() && gang.size() <= 64 && std::ranges::all_of(gang, plain);
 }
 
+bool make_directory(const Path& directory) {
+  std::error_code failure;
+  if (std::filesystem::create_directories(directory, failure)) {
+    sync_directory(directory.parent_path());
+  }
+  return !failure;
+}
+
 }  // namespace
 
 Vault::Vault(Path directory) : directory_(std::move(directory)) {
-  if (std::filesystem::create_directories(directory_)) sync_directory(directory_.parent_path());
+  // A host whose disk is empty and full must still say that it has booted, and run guests.
+  if (!make_directory(directory_)) {
+    spdlog::warn("cannot make {}; until then this host stores nothing", directory_.string());
+    spawn("making the vault", [directory = directory_]() -> Task<> {
+      while (!make_directory(directory)) co_await sleep(500ms);
+    });
+    return;
+  }
   for (const auto& entry : std::filesystem::directory_iterator(directory_)) {
     const Path name = entry.path().stem();
     const std::string id_text = name.extension();

@@ -55,6 +55,16 @@ def test_one_fault(lab, fault):
     assert report["result"] == "drained"
 
 
+@needs_root
+def test_a_host_comes_back_with_a_disk_that_is_both_empty_and_full(lab):
+    faults = [
+        {"at": "1s", "do": "wipe", "target": "r01-h01", "for": "1s"},
+        {"at": "1200ms", "do": "disk-full", "target": "r01-h01", "for": "6s"},
+    ]
+    report = lab.run(scenario(vms(count=12), hosts=(3, 4), cap="24Mbps", faults=faults))
+    assert report["result"] == "drained"
+
+
 def test_pages_outlive_their_only_holder(lab):
     """scenarios/wide-holder.toml in small. The heirs cannot leave until the holder is gone."""
     elder = vms("elder", 1, zero=0.0, pools={"os": 0.5}, dirty="0kB/s")

@@ -19,6 +19,12 @@ void Chores::add(const std::string& guest, Duration after) {
   by_time_.emplace(when, guest);
 }
 
+Names Chores::pending() const {
+  Names guests = writing_;
+  for (const auto& [guest, when] : due_) guests.insert(guest);
+  return guests;
+}
+
 void Chores::step() {
   const Time start = now();
   while (!by_time_.empty() && by_time_.begin()->first <= start && writing_.size() < kMostWrites) {

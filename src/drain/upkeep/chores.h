@@ -20,8 +20,7 @@ class Chores {
   void write(const std::string& guest, ledger::Effect effect, std::optional<Event> event = {},
              Cluster::Booking held = {});
 
-  // Every guest that is to be looked at, and when.
-  const std::map<std::string, Time>& pending() const { return due_; }
+  Names pending() const;  // every guest that is to be looked at, or is being written
 
  private:
   Cluster& cluster_;

@@ -207,7 +207,7 @@ std::optional<Event> Images::report_straying(const proto::GuestRecord& guest,
 api::ImageHealth Images::health() const {
   api::ImageHealth health;
   health.set_images(cluster_.records.images());
-  for (const auto& [name, due] : chores_.pending()) {
+  for (const std::string& name : chores_.pending()) {
     const auto* guest = cluster_.ledger.guests.find(name);
     if (guest == nullptr || !guest->has_image()) continue;
     const size_t live = std::ranges::count_if(

@@ -140,6 +140,10 @@ TEST_F(RecoveryTest, ACopyThatHadToLeaveItsRackIsReportedAndBroughtBack) {
     EXPECT_EQ((co_await coordinator().status()).images().astray(), guests_in("r2"));
 
     co_await cordon("r2-h03", false);
+    for (const Time end = now() + 1min; image_hosts(stays).contains("r3-h02") && now() < end;) {
+      const api::Status status = co_await coordinator().status();
+      EXPECT_TRUE(status.images().astray() > 0 || !image_hosts(stays).contains("r3-h02"));
+    }
     co_await eventually([&] { return image_hosts(stays) == Names({"r2-h01", "r2-h03"}); });
   });
 }

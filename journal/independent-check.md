@@ -136,6 +136,12 @@ needs it. That costs a heavy writer's image disk, and time when a lost copy is m
 | QEMU's direct read, held in flight through FUSE | Stricter: the miss is forced and required, where it was a race and a skip. It fails if the sweep is ignored. Without root or `/dev/fuse` it is skipped |
 | a4270cd: what a named rack kept only after the count is not demanded as a resend | The old check was wrong: a host can always come back between the last count and the record of it. The arithmetic is right to 1 ms, but the excuse was too wide. It covered any host of the rack, took the drain's word for when it counted, and left the pages to `lost_in_flight` only if no host of a source's rack was struck (in 110987 one was, though not the sender). Now the host must have been out, the time must lie between the last commit and the record, and `lost_in_flight` must cover the pages unless a host that sent to that one was out. 3,000 seeds pass, but the case is one in 100,000, and 110987 fails only on the unchanged `749e643`: even a change to the audit gives it another story. So the narrower excuse rests on reading that log, not on a replay |
 | a4270cd: a late answer to `start_drain` does not overwrite the drain | The old client was wrong: in 156291 it replaced a finished drain by an earlier answer, and then reported no progress. But the answer was dropped unchecked. Every answer to this client's `start_drain` and `watch_drain` must now be fresh, like the onlooker's, and a `start_drain` that says "safe" is audited too. 3,000 seeds pass |
+| 34: a copy on a cordoned host | The old check was wrong, and the exception is no excuse: promise 4 wants a lost copy made again at once in its rack, the code did so on purpose before the check failed (b245345), and 16 still forbids a "safe" host. But a fault on any host of the rack excused it. It must now have struck a holder of that image. The code seems to allow more than the documents: `choose_in` does not ask whether the copy was lost, or is leaving or coming home. No record shows that, and 34 would fail it if no holder was struck |
+| 22: the bytes of copies astray | The old check was wrong: such a copy is no move, and is in no log of arrivals. But the event was taken on trust. Its drain must now be open, and a list must show the image in that drain's places. The amount is still generous, since no stored size is told: 75 MB in heavy 2026, where 5 were needed and 41 logged |
+| 26: a drain with short pauses may end incomplete | Right, by promise 6: those campaigns make a guest late on purpose. But one good refusal excused all else that was left, and 37 did not ask why the trials failed. Each guest that is left must now be refused, and its three trials must have overrun. That they did is still the daemon's word |
+| `…GivesUpOnlyAfterThreeTrialsAlone`, read a second time | Sound, by reading: a slow store adds three trials from the one that it slowed, and no more. It also excuses slowness in the rest before a trial, and sees "alone" only at the trial's end. 37 checks the whole trial, and the rests |
+| the lab's resends and `lost_in_flight`, read a second time | Sound, but a fault that struck after the drain had ended switched the rule off, or excused a named rack. It no longer does. Nothing bounds `lost_in_flight` from above, so too high a figure would pass |
+| the lab's allowance for restores, read a second time | Sound: nothing without a commit, and only if the rack of the commit may have been full. For a guest that is restored in a second foreign rack it still asks of the commit's rack, though the copies may have followed the guest |
 
 With the stricter audits 9,500 seeds of the simulator passed, as did the lab's fault tests, two seeds of
 `scenarios/chaos.toml`, and two of a variant that spares the sources and cuts a destination rack's power
@@ -177,7 +183,8 @@ so high that few pauses were called off.
 
 ### Checks that were replaced
 
-No other reviewer has looked at these yet.
+Another reviewer has since tightened all three: see [Changed checks](#changed-checks). The tighter forms
+were tried on made-up records and on four saved campaigns, not on new ones.
 
 | check | change |
 |---|---|

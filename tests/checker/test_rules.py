@@ -193,6 +193,28 @@ def send_astray(record):
     last(record, "events").reply.append(event)
 
 
+def copy_across(record, holder):
+    """Bytes that no log has, and a report that they are a copy of an image on that host."""
+    trickle(record)
+    vm = dict(name=GUEST, host="r1-h1", epoch=1, image_hosts=[holder])
+    record.calls.append(Call("vm list", [], 8, 9, 0, [vm]))
+    for listed in record.said("vm list"):
+        listed.reply[0].update(memory_bytes=1 << 20)
+    event = dict(kind="astray", subject=GUEST, drain="d", unix_ms=11_000, text="goes to r2-h1")
+    last(record, "events").reply.append(event)
+
+
+def leave_another(record):
+    refuse(record, *OVERRUNS, 107, 116, 147)
+    vm = dict(name="other", host="r2-h1", epoch=1, image_hosts=[])
+    record.calls.append(Call("vm list", [], 163, 164, 0, [*last(record, "vm list").reply, vm]))
+
+
+def refuse_on_a_crash(record):
+    refuse(record, *OVERRUNS, 107, 116, 147)
+    last(record, "drains report").reply["moves"][-1].update(blame="NO_ROOM")
+
+
 def stay_astray(record):
     record.homecomings.append(
         [70, [dict(name=GUEST, host="r2-h2", image_hosts=["r2-h2", "r1-h1"])]]
@@ -265,12 +287,14 @@ DOCTORINGS = {
     "pages for no drain": (22, lambda r: r.batches.append(Batch(30, "r2-h1", 8, 0, 9, ["c"]))),
     "one gang as two": (22, lambda r: r.batches.append(Batch(13, "r2-h1", 8, 9, 9, ["a"]))),
     "unlogged bytes": (22, trickle),
+    "unlogged bytes, blamed on a copy that could stay": (22, lambda r: copy_across(r, "r2-h2")),
     "over the cap": (23, lambda r: send(r, "out", 12, 1_000_001)),
     "over the cap with no drain": (23, lambda r: send(r, "in", 50, 1_000_001)),
     "over the rack's cap": (23, lambda r: call(r, "rack set-cap", 3, "r2", "4Mbps")),
     "success when unsafe": (25, lambda r: tell(r, safe_to_switch_off=False)),
     "wrong status": (25, cancel_with_an_error),
     "gives up": (26, lambda r: tell(r, result="INCOMPLETE")),
+    "leaves a guest that it did not refuse": (26, leave_another),
     "cancels itself": (26, lambda r: tell(r, result="CANCELLED")),
     "finished drain changes": (27, lambda r: change(r.calls[7].reply["drain"], resent=1)),
     "wrong rack": (28, lambda r: tell(r, to=["r3"])),
@@ -288,6 +312,10 @@ DOCTORINGS = {
         34,
         lambda r: copy_in_a_cordon(r, "r2-h1", "r2-h3", struck="r1-h1"),
     ),
+    "copy in a cordon, though no holder was struck": (
+        34,
+        lambda r: copy_in_a_cordon(r, "r2-h1", "r2-h3", struck="r2-h3"),
+    ),
     "drain forgotten": (35, lambda r: r.calls.append(Call("drains list", [], 70, 71, 0, []))),
     "guest forgotten": (35, lambda r: r.calls[4].reply.clear()),
     "earlier term": (35, lambda r: ask_status(r, unconfirmed=False)),
@@ -297,6 +325,7 @@ DOCTORINGS = {
     "refused too soon": (37, lambda r: refuse(r, *OVERRUNS[1:], 107, 116, 147)),
     "refused with no rest": (37, lambda r: refuse(r, *OVERRUNS, 107, 116, 140)),
     "refused in company": (37, lambda r: refuse(r, *OVERRUNS, 107, 116, 147, beside=116.5)),
+    "refused on a trial that did not overrun": (37, refuse_on_a_crash),
     "restored over a disk": (38, give_a_disk),
     "astray in silence": (39, lambda r: (split(r), r.racks.pop("r2-h3"))),
     "astray for good": (39, stay_astray),
@@ -311,6 +340,7 @@ ALLOWED = {
     "a count that says it is short": lambda r: hide_a_resend(r, ["r2"], "r1-h1", "r2-h1", "r2-h2"),
     "a status that says it may be old": lambda r: ask_status(r, unconfirmed=True),
     "a lost copy in its guest's cordon": lambda r: copy_in_a_cordon(r, "r2-h1", "r2-h3"),
+    "a copy that crosses to empty a host": lambda r: copy_across(r, "r1-h2"),
     "a pause called off": lambda r: call_off(r, 1, 1),
     "a refusal on evidence": lambda r: refuse(r, *OVERRUNS, 107, 116, 147),
     "exactly the cap": lambda r: send(r, "out", 12, 1_000_000),

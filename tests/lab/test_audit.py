@@ -141,6 +141,8 @@ def test_planted_in_the_arrivals(tmp_path):
     assert check_pages([unkept, again], fault, lost=1) == ""
     assert check_pages([unkept, again], fault, struck("kill", SOURCE, 2)) == ""
     assert "no source was struck" in check_pages([unkept, again], fault)
+    too_late = [event("returned", 5, status=0), struck("kill", SOURCE, 6)]
+    assert "no source was struck" in check_pages([unkept, again], fault, *too_late)
     assert "never kept" in check_pages([unkept], struck("kill", SECOND, 2))
     assert "zero pages" in check_pages([batch(tmp_path, FIRST, [bytes(4096)])])
     assert "before the command" in check_pages([batch(tmp_path, FIRST, [b"a"], seconds=0)])

@@ -58,18 +58,26 @@ def tally(record, batches):
     return result
 
 
+def _struck_before_the_count(record):
+    """What strikes after the only drain has ended cannot have made its count short."""
+    returned, faults = record.last("returned"), record.faults()
+    if returned.get("status") == 0 and len(record.drains) == 1:
+        faults = [fault for fault in faults if fault["ns"] <= returned["ns"] + record.skew_ns]
+    return {host for fault in faults for host in fault["hosts"]}
+
+
 def _sources_stayed(record):
     """If so they know all that they sent, whatever befell the destinations."""
     scenario = record.scenario
     sources = {move["source"] for drain in record.drains for move in drain.get("moves", [])}
     racks = {scenario.rack_of(host) for host in sources} | set(scenario.drained)
-    struck = {host for fault in record.faults() for host in fault["hosts"]}
+    struck = _struck_before_the_count(record)
     return not any(struck.intersection(scenario.racks[rack].hosts) for rack in racks)
 
 
 def _uncounted_racks(record):
     """Those whose count a report says may be short, if two of their hosts were really struck."""
-    struck = {host for fault in record.faults() for host in fault["hosts"]}
+    struck = _struck_before_the_count(record)
     return {
         rack
         for report in record.drains

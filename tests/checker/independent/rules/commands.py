@@ -25,6 +25,26 @@ def exit_status_tells(record, story):
             yield 26, drain.end, f"{name} left guests behind: {drain.last['refusals'][:2]}"
 
 
+def only_the_refused_are_left(record, story):
+    lists = [call for call in record.said("vm list") if call.ok]
+    for name, drain in story.drains.items():
+        if drain.last["result"] != "INCOMPLETE":
+            continue
+        refused = {refusal["guest"] for refusal in drain.last["refusals"]}
+        for place in drain.last["places"]:
+            until = reopened(record, story, place, drain.begin)
+            left = {
+                vm["name"]
+                for call in lists
+                if drain.end + record.skew < call.begin and call.end < until
+                for vm in call.reply
+                if record.within(vm["host"], [place])
+            }
+            for guest in left - refused:
+                if not story.may_have("vm delete", guest, 0, drain.end):
+                    yield 26, drain.end, f"{name} left {guest} in {place}, and did not refuse it"
+
+
 def drained_places_are_empty(record, story):
     for name, drain in story.drains.items():
         if not drain.last["safe_to_switch_off"]:
@@ -112,13 +132,31 @@ def repeating_attaches(record, story):
             yield 33, since, f"{name} and {second} were emptying the same places at once"
 
 
+def may_have_lost_a_copy(record, move, seen):
+    """Whether a holder was struck. Until a list names them, any host of the rack may be one."""
+    sightings = [
+        (call.end, vm["image_hosts"])
+        for call in record.said("vm list")
+        if call.ok and move.decided + record.skew < call.begin and call.end < seen.end
+        for vm in call.reply
+        if vm["name"] == move.guest
+    ]
+    holders = {host for _, hosts in sightings for host in hosts}
+    named = min((at for at, _ in sightings), default=math.inf)
+    home = [record.racks[move.destination]]
+    return any(
+        host in holders or (fault.begin < named and record.within(host, home))
+        for fault in record.faults_in(move.opened, seen.end)
+        for host in fault.hosts
+    )
+
+
 def may_replace_a_lost_copy(record, story, vm, place, call):
-    """The one exception: the guest's host is cordoned too, in that rack, which has had a fault."""
+    """The one exception: a copy was lost, and the guest's host is cordoned too, in that rack."""
     rack, move = record.racks[vm["host"]], story.last_commit(vm["name"], call.end)
     if not move or rack != record.racks.get(place, place):
         return False
-    struck = (host for fault in record.faults_in(move.opened, call.end) for host in fault.hosts)
-    return any(record.racks.get(host) == rack for host in struck) and any(
+    return may_have_lost_a_copy(record, move, call) and any(
         record.within(vm["host"], [other])
         and drain.begin < call.end
         and call.begin < reopened(record, story, other, drain.begin)
@@ -151,6 +189,7 @@ def cordoned_hosts_mirror_nothing_new(record, story):
 
 RULES = (
     exit_status_tells,
+    only_the_refused_are_left,
     drained_places_are_empty,
     moves_go_where_allowed,
     steering_is_obeyed,

@@ -127,6 +127,21 @@ def isolated_tenants_bring_their_own(record, story):
                 yield 21, move.decided, f"{guest} got {len(taken)} pages in {rack} from others"
 
 
+def had_to_leave(record, story, event):
+    """Whether a list bears the event out: the image was in a place that its drain was emptying."""
+    drain, at = story.drains.get(event["drain"]), record.time(event["unix_ms"])
+    if not drain or not drain.begin - record.skew <= at <= drain.end + record.skew:
+        return False
+    return any(
+        record.within(host, drain.last["places"])
+        for call in record.said("vm list")
+        if call.ok and call.begin < drain.end
+        for vm in call.reply
+        if vm["name"] == event["subject"]
+        for host in vm["image_hosts"]
+    )
+
+
 def sent_astray(record, story, rack, drain):
     """The memory of the guests whose images were said to be copied into that rack meanwhile."""
     lists = (call.reply for call in record.said("vm list") if call.ok)
@@ -136,6 +151,7 @@ def sent_astray(record, story, rack, drain):
         if event["kind"] == "astray"
         and f"goes to {rack}-" in event["text"]
         and drain.begin - record.skew <= record.time(event["unix_ms"]) <= drain.end
+        and had_to_leave(record, story, event)
     }
     sizes = {vm["name"]: vm["memory_bytes"] for vms in lists for vm in vms if vm["name"] in guests}
     return sum(sizes.values())

@@ -46,6 +46,9 @@ def refusals_have_evidence(record, story):
             if sum(m.blame == "PAUSE" for m in earlier) < OVERRUNS and len(earlier) < FAILURES:
                 yield 37, drain.end, f"{guest} was refused after {len(tries)} tries: {refusal}"
                 continue
+            blames = [move.blame for move in tries if move.blame != "CANCELLED"]
+            if len(blames) <= FAILURES and set(blames[-len(RESTS) :]) != {"PAUSE"}:
+                yield 37, drain.end, f"{guest} was refused on a trial that did not overrun"
             for rest, before, trial in zip(RESTS, tries[-4:], tries[-3:]):
                 if trial.opened - before.decided < rest - record.skew:
                     yield 37, trial.opened, f"{guest} was refused on a trial with no {rest} s rest"

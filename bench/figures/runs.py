@@ -15,6 +15,7 @@ class Run:
     options: str = ""  # of `gangway-lab run`
     fault: str = ""  # added to the scenario
     tree: str = ""  # "baseline", or this tree with a patch of bench/variants; or this tree
+    folder: str = "scenarios"
     limits: bool = False  # measure the machine's beside it
 
 
@@ -43,8 +44,8 @@ RUNS = {
     "clones": Run("clones"),
     "writers": Run("writers"),
     "no-deltas": Run("writers", tree="no-deltas"),
-    "real-files": Run("real-files"),
-    "level-3": Run("real-files", tree="level-3"),
+    "real-files": Run("real-files", folder="bench"),
+    "level-3": Run("real-files", folder="bench", tree="level-3"),
 }
 
 
@@ -66,7 +67,7 @@ def build(names, folder):
     for tree in [ROOT, *(folder / name for name in others)]:
         subprocess.run(["make", "-C", tree, "build"], check=True, stdout=subprocess.DEVNULL)
     if any(RUNS[name].scenario == "real-files" for name in names):
-        subprocess.run([ROOT / "tools/make-images"], check=True)
+        subprocess.run([ROOT / "bench/make-images"], check=True)
     if any(RUNS[name].limits for name in names):
         command = ["cmake", "--build", ROOT / "build", "--target", "bench-hash-and-compress"]
         subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
@@ -76,7 +77,7 @@ def make(name, seed, folder):
     """Leaves the report in `folder` and returns it. None if the lab made none."""
     run, stem = RUNS[name], folder / f"{name}.{seed}"
     scenario, file, log = (Path(f"{stem}.{kind}") for kind in ("toml", "json", "log"))
-    text = (ROOT / f"scenarios/{run.scenario}.toml").read_text()
+    text = (ROOT / run.folder / f"{run.scenario}.toml").read_text()
     scenario.write_text(text.replace('"../', f'"{ROOT}/') + run.fault)
     file.unlink(missing_ok=True)
     lab = (folder / run.tree if run.tree else ROOT) / "build/bin/gangway-lab"

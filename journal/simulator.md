@@ -108,3 +108,13 @@ it had given it up, so the image was declared lost. Three earlier crashes had us
 and it was stranded with a whole image. That verdict now counts only if the holders did not change meanwhile.
 Any change to the program gives a seed another story, so a unit test shows the fix, and not that seed. For
 the same reason it proves nothing that the two seeds above pass now.
+
+Seeds 200,001 to 300,800 at `f572f83`: three failed.
+
+- 222295: a mirror synced an image, came back with an old disk, and checked its duties, all before the commit
+  landed. The image then had one copy, and nobody knew. A host now checks any image that it is named for and
+  did not itself write.
+- 227337: as 110987, but the host handed its page to its mirror within milliseconds of the count, before it had
+  joined the rack again. A mirror now takes frames only from a host in the lead's view.
+- 240109: a new coordinator refused two guests of a group, and closed the drain, 5 ms after it had begun to
+  reboot them elsewhere. A refusal must now stand for a second.

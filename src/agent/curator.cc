@@ -134,7 +134,16 @@ Task<> Curator::attend_once() {
   const proto::Duties duties = co_await clerk_.ledger().duties();
   if (distrust) distrust_ = false;
 
-  held_.clear();
+  // A commit may land after this host has lost what it synced for it, and has checked its duties.
+  std::set<Key> vouched_for;
+  for (const proto::Image& image : std::exchange(held_, {}))
+    vouched_for.insert({image.log(), image.manifest()});
+  const auto is_known = [&](const Key& key) {
+    const auto has_manifest = [&](const auto& log) {
+      return log->id() == key.first && log->was_put({key.second});
+    };
+    return vouched_for.contains(key) || std::ranges::any_of(vault_.logs(), has_manifest);
+  };
   const auto finished_before = std::exchange(finished_gangs_, {});
   for (const auto& log : logs) {
     if (!finished_before.contains(log->gang())) last_gang_ = now();
@@ -146,7 +155,8 @@ Task<> Curator::attend_once() {
     const Key key{image.log(), image.manifest()};
     const bool held = names(image.hosts(), member_.name());
     if (held) held_.push_back(image);
-    if (names(image.wanted(), member_.name()) || (held && (distrust || suspect_.contains(key)))) {
+    if (names(image.wanted(), member_.name()) ||
+        (held && (distrust || suspect_.contains(key) || !is_known(key)))) {
       still_suspect.insert(key);
     }
   }

@@ -104,6 +104,7 @@ class Drain : public std::enable_shared_from_this<Drain> {
   size_t withdrawing_ = 0;                  // orders that may still be opened
   bool closing_ = false;
   Time next_closing_;
+  std::optional<Time> refusing_since_;  // with nothing else left to wait for
 };
 
 }  // namespace gangway::drain

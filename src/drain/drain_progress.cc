@@ -7,6 +7,7 @@ namespace {
 constexpr size_t kMostStragglers = 8;
 constexpr size_t kMostRefusals = 2000;  // the summary must fit in one record of the store
 constexpr Duration kAccountWait = 1s;
+constexpr Duration kRefusalStands = 1s;
 constexpr Duration kTallyTimeout = 60s;
 constexpr Duration kTallyPatience = 30s;
 
@@ -118,7 +119,16 @@ void Drain::consider_closing() {
   // A refusal stands only if it is the verdict of a plan that knew of every change.
   const bool planning_due = record_.state() == proto::DrainRecord::RUNNING && stale_plan_ &&
                             in_stage_[Leaver::kWaiting] > 0;
-  if (planning_due || !obstacle().empty()) return;
+  if (planning_due || !obstacle().empty()) {
+    refusing_since_.reset();
+    return;
+  }
+  // Recoveries that are under way may have booked the very room that the plan found lacking.
+  if (record_.state() == proto::DrainRecord::RUNNING &&
+      in_stage_[Leaver::kGone] < leavers_.size()) {
+    if (!refusing_since_) refusing_since_ = now();
+    if (now() < *refusing_since_ + kRefusalStands) return;
+  }
   if (now() < last_decision_ + kAccountWait && !has_all_accounts()) return;
   closing_ = true;
   cluster_.tenure.start("closing drain " + id(), [this, self = shared_from_this()]() -> Task<> {

@@ -24,8 +24,9 @@ class Log : public std::enable_shared_from_this<Log> {
   // Queues a frame for the disk. If the disk refuses it, it stays in memory and is tried again;
   // meanwhile room() and sync() throw the reason.
   void put(Extent extent, Frame frame);
-  Task<> room();  // waits while much is queued
-  Task<> sync();  // all that has been put
+  Task<> room();                                                       // waits while much is queued
+  Task<> sync();                                                       // all that has been put
+  bool was_put(Extent extent) const { return put_.contains(extent); }  // by this process
 
   // Both throw Error::kCorrupt.
   Task<Frame> read(Extent extent);

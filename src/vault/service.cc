@@ -25,6 +25,15 @@ std::shared_ptr<Log> mirror_log(Vault& vault, const std::string& gang, uint64_t 
   return vault.log(gang, Vault::id_for(key));
 }
 
+// A host that was given up adds to the rack's pages only once it has joined again, so that a count
+// of resends cannot miss them unawares.
+Task<> require_live(rack::Member& member, const std::string& host) {
+  const auto is_live = [&] { return member.find_host(host) != nullptr; };
+  if (!co_await member.changed().until(is_live, now() + member.network().patience())) {
+    throw Error(Error::kConflict, "the rack's lead has lost {}", host);
+  }
+}
+
 Task<std::shared_ptr<const Image>> open_for(net::Connection& reader, Vault& vault,
                                             const proto::Image& wanted) {
   const std::string identity = fmt::format("{}/{}", wanted.log(), wanted.manifest());
@@ -45,6 +54,7 @@ void serve(Vault& vault, rack::Member& member, FrameListener listener) {
   router.on<proto::PutFrame>(
       Allow::kOwnRack, [&, listener](auto& request, Call& call) -> Task<proto::Done> {
         co_await member.gang(request.gang());
+        co_await require_live(member, call.caller().name);
         const auto log = mirror_log(vault, request.gang(), request.key());
         const Extent extent{request.extent()};
         const Frame frame = Frame::check(log->id(), call.payload);

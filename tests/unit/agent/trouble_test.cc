@@ -257,6 +257,16 @@ TEST_F(Trouble, GuestThatDiedIsRestoredOnAHostWithoutItsImage) {
   EXPECT_THAT(cluster_.log(), HasSubstr("restoring"));
 }
 
+TEST_F(Trouble, HostThatIsNamedForAnImageWhichItNeverSawGetsIt) {
+  auto& guest = cluster_.boot("a1", kContent);
+  cluster_.move(guest, "b1");
+  // As if b3 had mirrored it, and come back with an old disk before the commit landed.
+  cluster_.ledger.guests[guest.name].mutable_image()->set_hosts(1, "b3");
+  cluster_.poke("b3");
+  run_until([&] { return cluster_.log().find("frames of an image here") != std::string::npos; });
+  EXPECT_EQ(cluster_.read_image(guest, "b3"), kContent);
+}
+
 TEST_F(Trouble, ImageThatChangesHandsDuringARestoreIsNotLost) {
   auto& guest = cluster_.boot("a1", kContent);
   cluster_.move(guest, "b1");

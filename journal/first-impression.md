@@ -37,3 +37,26 @@ examples' own addresses. One of each kind ran under the package's units.
   guest was moved in this run; `tests/package/check` does that.
 - The guide did not say which files go beside `client.toml`, where `guests.toml` is described, or that
   `openssl` has to be installed.
+
+## Again, at the end
+
+A new root, an ordinary user, 2 cores of a busy machine, commit cd7dfc8.
+
+| run | result |
+|---|---|
+| `make demo` | 10 min 39 s with the installing and the build; 1.10x floor, audit passed. The README shows this run |
+| `make test` | 35 min; 541 passed, 11 skipped, 1 failed. Two other cores did most of clang-tidy's files, so it would take about 20 minutes more without them (an estimate) |
+| `make package`, and the operations guide | under systemd in another clean root: three control hosts, four hosts, two QEMU guests drained there and back, a rolling restart and a rotated certificate |
+
+- **The failure** was a scenario in `scenarios/` that names images which only its maker had built. 91f5005
+  had moved it by then.
+- The progress line said "146% of its cap" as a slow drain followed a fast one, and 121% after `set-cap`:
+  it divides the last second's traffic by the present cap. A dry run that refused every guest still "meets
+  the deadline". `drains pause` aborts the open moves. The guide now says all three; the first two would
+  be better mended in the program.
+
+An independent reading of what had changed since d6208a0 found no file over 340 lines, and no repetition
+worth a helper but one lookup. It found two words with two meanings ("land" and "rehearse"), one unused
+accessor, and comments too terse to state a contract. The architecture lacked patches, the record of
+crossings, and the words scan, sweep and seal. "Trial" still means one thing in `rack/admission.h` and
+another in `drain/leaver.h`.

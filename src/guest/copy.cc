@@ -88,7 +88,8 @@ Task<std::vector<PageNumber>> Copy::sweep_in_pause(const std::atomic<bool>& call
 }
 
 // Only the middle half of the part is timed. The rest is spent waking threads and waiting for the
-// last, which a whole sweep does only once.
+// last, which a whole sweep does only once. Whole sweeps have taken a quarter longer than that
+// says.
 Task<Duration> Copy::time_sweep() {
   constexpr size_t kParts = 12;
   const size_t part = stretches() / kParts;
@@ -104,7 +105,7 @@ Task<Duration> Copy::time_sweep() {
   co_await sweep(Priority::kUrgent, {.first_stretch = sweeps_timed_++ % kParts * part,
                                      .stretches = part,
                                      .before_stretch = mark});
-  co_return std::max(to - from, Duration()) * 2 * kParts;
+  co_return std::max(to - from, Duration()) * 2 * kParts * 5 / 4;
 }
 
 Task<std::vector<PageNumber>> Copy::rehash(std::span<const PageNumber> pages, Pool& pool,

@@ -1,6 +1,7 @@
 #include "move/rehearsals.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace gangway::move {
 namespace {
@@ -17,8 +18,10 @@ Rehearsals::Rehearsals(Duration max_pause, uint64_t memory_bytes)
 void Rehearsals::note(Duration pause, Time now) {
   if (!first_) first_ = now;
   const Duration waited = now - *first_;
-  const double share = std::min(0.75 + 0.02 * to_seconds(waited), 0.9);
-  const Duration allowed = from_seconds(share * to_seconds(max_pause_));
+  const double share = std::min(0.8 + 0.03 * to_seconds(waited), 0.95);
+  const Duration allowed =
+      std::min(from_seconds(share * to_seconds(max_pause_)), misleading_ - misleading_ / 16);
+  last_ = pause;
   if (pause <= max_pause_ / 3 || waited >= kLongestWait) {
     good_ += 2;
   } else if (pause <= allowed) {
@@ -29,7 +32,10 @@ void Rehearsals::note(Duration pause, Time now) {
   }
 }
 
-void Rehearsals::after_overrun() {
+void Rehearsals::after_overrun(Time now) {
+  if (!needed_) return;
+  misleading_ = std::max(last_, max_pause_ * 3 / 4);
+  next_ = now + std::exchange(rest_after_overrun_, 2 * rest_after_overrun_);
   first_.reset();
   good_ = 0;
 }

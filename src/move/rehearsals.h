@@ -19,7 +19,8 @@ class Rehearsals {
   bool may_begin(Time now) const { return now >= next_; }
   // How long the pause would have taken. Less is asked the longer the guest has waited.
   void note(Duration pause, Time now);
-  void after_overrun();
+  // The last rehearsal was too hopeful. The next must do better, and after a rest.
+  void after_overrun(Time now);
 
   bool look_promising() const { return !needed_ || good_ > 0; }
   bool allow_pause() const { return !needed_ || good_ > 1; }  // one good one may be luck
@@ -29,7 +30,10 @@ class Rehearsals {
   const bool needed_;
   std::optional<Time> first_;
   Time next_{};
-  int good_ = 0;  // in a row
+  Duration rest_after_overrun_ = 1s;
+  Duration last_{};
+  Duration misleading_ = Duration::max();  // it was followed by an overrun
+  int good_ = 0;                           // in a row
 };
 
 }  // namespace gangway::move

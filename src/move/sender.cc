@@ -106,7 +106,7 @@ Task<> Sender::transfer() {
 
   Convergence convergence(max_pause_, from_seconds(copy_->memory().size() / kSweepBytesPerSecond));
   Rehearsals rehearsals(max_pause_, copy_->memory().size());
-  for (;; rehearsals.after_overrun()) {
+  for (;; rehearsals.after_overrun(now())) {
     co_await with_chore(converge(convergence, rehearsals), [&] { return mind_guest(); });
     const bool worth_keeping =
         now() - began >= kWorthKeeping && account_.called_off_us_size() < kMostPausesCalledOff;

@@ -120,7 +120,7 @@ void Drain::consider_closing() {
   const bool planning_due = record_.state() == proto::DrainRecord::RUNNING && stale_plan_ &&
                             in_stage_[Leaver::kWaiting] > 0;
   if (planning_due || !obstacle().empty()) {
-    refusing_since_.reset();
+    if (!planning_due && !planning_) refusing_since_.reset();  // plans recur while room is lacking
     return;
   }
   // Recoveries that are under way may have booked the very room that the plan found lacking.

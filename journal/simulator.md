@@ -118,3 +118,7 @@ Seeds 200,001 to 300,800 at `f572f83`: three failed.
   joined the rack again. A mirror now takes frames only from a host in the lead's view.
 - 240109: a new coordinator refused two guests of a group, and closed the drain, 5 ms after it had begun to
   reboot them elsewhere. A refusal must now stand for a second.
+
+The same seeds at `003023c`: one failed. In 266166 a host made a copy and said so, was told to drop it and
+did, and was then wanted again. Its first report arrived only now, and made it a holder of nothing. A report
+now names the image's `placement`, which grows whenever a copy is taken from a host.

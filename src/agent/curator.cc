@@ -187,6 +187,7 @@ Task<> Curator::keep(const proto::GuestRecord& record, const proto::Duties& duti
     change.set_guest(guest);
     change.mutable_copy()->set_log(image.log());
     change.mutable_copy()->set_manifest(image.manifest());
+    change.mutable_copy()->set_placement(image.placement());
     change.mutable_copy()->set_held(!error);
     change.mutable_copy()->set_boot_id(clerk_.self().boot_id);
     co_await clerk_.ask(change);

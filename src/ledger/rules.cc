@@ -181,8 +181,10 @@ Effect copy(const GuestRecord& guest, const ChangeGuest::Copy& copy, const Circu
   const proto::Image& image = guest.image();
   if (image.log() != copy.log() || image.manifest() != copy.manifest()) return {};
   if (!contains(copy.held() ? image.wanted() : image.hosts(), in.caller)) return {};
-  if (copy.held() && copy.boot_id() != in.caller_boot_id) return {};
+  if (copy.held() && (copy.boot_id() != in.caller_boot_id || copy.placement() != image.placement()))
+    return {};
   Effect effect{.guest = guest};
+  if (!copy.held()) effect.guest->mutable_image()->set_placement(image.placement() + 1);
   Names& hosts = *effect.guest->mutable_image()->mutable_hosts();
   Names& wanted = *effect.guest->mutable_image()->mutable_wanted();
   copy.held() ? transfer(in.caller, wanted, hosts) : transfer(in.caller, hosts, wanted);
@@ -285,6 +287,13 @@ Effect place_image(const GuestRecord& guest, const std::vector<std::string>& kee
   if (std::ranges::is_permutation(image.hosts(), guest.image().hosts()) &&
       std::ranges::is_permutation(image.wanted(), guest.image().wanted())) {
     return {};
+  }
+  const auto is_kept = [&](const std::string& host) {
+    return std::ranges::count(keepers, host) != 0;
+  };
+  if (!std::ranges::all_of(guest.image().hosts(), is_kept) ||
+      !std::ranges::all_of(guest.image().wanted(), is_kept)) {
+    image.set_placement(image.placement() + 1);
   }
   return effect;
 }

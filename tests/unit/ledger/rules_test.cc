@@ -103,6 +103,13 @@ TEST(Rules, KeepsTrackOfAnImagesCopies) {
   EXPECT_TRUE(prune_image(guest_with("state: RESTORING image {}")).empty());
 }
 
+TEST(Rules, IgnoresALateReportOfACopyThatHasBeenGivenUpSince) {
+  GuestRecord guest = guest_with("image { log: 7 hosts: 'a' wanted: 'b' }");
+  for (const std::string other : {"c", "b"}) guest = *place_image(guest, {"a", other}).guest;
+  EXPECT_TRUE(by("b", guest, "copy { log: 7 held: true boot_id: 'boot' }").empty());
+  EXPECT_FALSE(by("b", guest, "copy { log: 7 held: true boot_id: 'boot' placement: 2 }").empty());
+}
+
 TEST(Rules, CutsALongReasonBetweenCharacters) {
   std::string reason = "x";
   while (reason.size() < 10000) reason += "é";

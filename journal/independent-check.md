@@ -191,3 +191,14 @@ were tried on made-up records and on four saved campaigns, not on new ones.
 | 34 | Allows the one copy in a cordon that the documents now do, and only after a fault in that rack |
 | 22 | Took copies sent astray for unlogged pages (heavy 2021 and 2026). It allows those guests' size, given an `astray` event for that rack |
 | 26 | Lets a drain with pauses under 2 s end incomplete, if each refusal passes 37. `small` has no such drain |
+
+## The check again, after those fixes
+
+At `f572f83`, seeds 3001 to 3004 of all three kinds (12 campaigns, 117 drains, 403 faults) found nothing. The
+status that left out an image astray, and the daemon that would not start on an empty, full disk, were mended
+in that commit.
+
+At `a5ae9ad`, `small` 3011 found that 8 pages had crossed again where a cancelled drain reported 3, and none
+lost in flight. It had closed a second after its moves were aborted, while their sources were still letting
+open offers end: the summary had 1,665 pages where the later accounts had 2,302. A drain now waits up to 6 s
+for the account of an aborted move whose source is live.

@@ -7,6 +7,9 @@ namespace {
 constexpr size_t kMostStragglers = 8;
 constexpr size_t kMostRefusals = 2000;  // the summary must fit in one record of the store
 constexpr Duration kAccountWait = 1s;
+// Pages that were being pulled go on crossing for a while, and the count of resends must follow
+// them.
+constexpr Duration kAccountWaitAfterAbort = 6s;
 constexpr Duration kRefusalStands = 1s;
 constexpr Duration kTallyTimeout = 60s;
 constexpr Duration kTallyPatience = 30s;
@@ -129,7 +132,7 @@ void Drain::consider_closing() {
     if (!refusing_since_) refusing_since_ = now();
     if (now() < *refusing_since_ + kRefusalStands) return;
   }
-  if (now() < last_decision_ + kAccountWait && !has_all_accounts()) return;
+  if (now() < last_decision_ + kAccountWaitAfterAbort && !has_all_accounts()) return;
   closing_ = true;
   cluster_.tenure.start("closing drain " + id(), [this, self = shared_from_this()]() -> Task<> {
     const auto error = co_await attempt(close());
@@ -142,7 +145,10 @@ void Drain::consider_closing() {
 bool Drain::has_all_accounts() const {
   return std::ranges::all_of(cluster_.records.moves_of(id()), [&](const std::string& name) {
     const proto::MoveRecord& move = *cluster_.ledger.moves.find(name);
-    return move.has_account() || unix_ms() > move.decided_unix_ms() + kAccountWait / 1ms;
+    const bool winding_down =
+        move.outcome() == proto::MoveRecord::ABORTED && cluster_.racks.live(move.source());
+    const Duration wait = winding_down ? kAccountWaitAfterAbort : kAccountWait;
+    return move.has_account() || unix_ms() > move.decided_unix_ms() + wait / 1ms;
   });
 }
 

@@ -41,6 +41,14 @@ A heavy writer dirties 122,000 pages a second, and rounds moved 80,000 to 200,00
 | the same, but call the pause off and keep the move | 37 s | 6 | 9% |
 | two good rehearsals in a row; on an idle EPYC machine | 31, 45 and 35 s | 0, 1 and 0 | 56%, 81%, 41% |
 | time only the middle of a rehearsal; slow a guest only after a good one | 40 s | 0 | 3% |
+| the same, on another idle EPYC machine | 87, 58 and 55 s | 8, 7 and 2 | 41%, 24%, 5% |
+| trust a rehearsal less, and rest after an overrun; on a third | 51 s, and twice not in 70 | 3, 6 and 4 | 40%, 29%, 35% |
+| the same without reading ahead, alternately | 66 s, and twice not in 70 | 5, 8 and 4 | 45%, 79%, 56% |
+
+**This is not solved.** The one good run above was chosen on, and did not carry over. On the third machine
+four runs of six lost much time to other tenants, and even in the others no pair of sweeps ended before 213 ms. The
+next things to try: to hold the other moves' rounds still during a large pause, to pass over holes of any
+length, and to time the designs against each other on one machine. On separate hosts `deep` has not been run.
 
 A token for pauses, held by the rack's lead, was the obvious way to take turns. It was not built: on real
 hosts it would serialise pauses that have nothing to do with each other, and it knows nothing of other

@@ -122,3 +122,6 @@ Seeds 200,001 to 300,800 at `f572f83`: three failed.
 The same seeds at `003023c`: one failed. In 266166 a host made a copy and said so, was told to drop it and
 did, and was then wanted again. Its first report arrived only now, and made it a holder of nothing. A report
 now names the image's `placement`, which grows whenever a copy is taken from a host.
+
+The same seeds at `83d4baf`, and again at `197f956`: none of 100,800 failed. Each of the four runs before had
+found one to three failures, most of them new, so more faults of that rarity probably remain.

@@ -202,3 +202,6 @@ At `a5ae9ad`, `small` 3011 found that 8 pages had crossed again where a cancelle
 lost in flight. It had closed a second after its moves were aborted, while their sources were still letting
 open offers end: the summary had 1,665 pages where the later accounts had 2,302. A drain now waits up to 6 s
 for the account of an aborted move whose source is live.
+
+At `197f956`, `small` 3011 and seed 3021 of all three kinds (40 drains, 116 faults) found nothing, and
+`scenarios/chaos.toml` passed with seeds 1 to 10.

@@ -40,11 +40,13 @@ void History::record(const Drain& drain) {
       average_pairs(*series.mutable_out_bits_per_second());
       average_pairs(*series.mutable_in_bits_per_second());
       average_pairs(*series.mutable_cap_bits_per_second());
+      average_pairs(*series.mutable_share_of_cap());
     }
     series.add_seconds(drain.elapsed_seconds());
     series.add_out_bits_per_second(uplink.out_bits_per_second());
     series.add_in_bits_per_second(uplink.in_bits_per_second());
     series.add_cap_bits_per_second(uplink.cap_bits_per_second());
+    series.add_share_of_cap(uplink.share_of_cap());
   }
 }
 

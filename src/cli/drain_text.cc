@@ -140,8 +140,7 @@ std::string headline(const api::Drain& drain) {
 std::string progress_line(const api::Drain& drain) {
   std::string text = fmt::format("{:6.1f} s  {}", drain.elapsed_seconds(), tally(drain.moves()));
   for (const api::Uplink& uplink : busiest_uplinks(drain, 1)) {
-    text += fmt::format("; {} at {} of its cap", uplink.rack(),
-                        percent(rate_of(uplink), uplink.cap_bits_per_second()));
+    text += fmt::format("; {} at {} of its cap", uplink.rack(), percent(uplink.share_of_cap(), 1));
   }
   return fmt::format("{}; {} saved; {}\n", text, format_bytes(saved_bytes(drain.savings())),
                      outlook(drain));
@@ -153,9 +152,8 @@ std::string progress_screen(const api::Drain& drain) {
       {"guests", bar(drain.moves().committed(), drain.moves().guests(), 24), tally(drain.moves())});
   for (const api::Uplink& uplink : busiest_uplinks(drain, kMostUplinksShown)) {
     const bool leaving = uplink.bytes_out() >= uplink.bytes_in();
-    gauges.add({uplink.rack() + (leaving ? " out" : " in"),
-                bar(rate_of(uplink), uplink.cap_bits_per_second(), 24),
-                fmt::format("{} of {}", format_bit_rate(rate_of(uplink)),
+    gauges.add({uplink.rack() + (leaving ? " out" : " in"), bar(uplink.share_of_cap(), 1, 24),
+                fmt::format("{}, cap {}", format_bit_rate(rate_of(uplink)),
                             format_bit_rate(uplink.cap_bits_per_second()))});
   }
   Columns stragglers;

@@ -160,13 +160,13 @@ void Racks::absorb(const std::string& rack, const proto::Direct& sent,
     tenure_.wake();
   }
   link.gangs = std::move(gangs);
-  link.cap = sent.cap_bits_per_second();
+  // The lead takes up a new cap at the instant of its report.
+  link.meter.note(report, std::exchange(link.cap, sent.cap_bits_per_second()), now());
   link.reachable = true;
   if (!std::exchange(link.tried, true)) last_first_answer_ = now();
   const bool was_given_up = std::exchange(link.given_up, false);
   link.heard = now();
   link.started = {report.started().begin(), report.started().end()};
-  count(link, report);
 
   const bool was_settled = std::exchange(link.settled, report.settled());
   if (!report.hosts_unchanged()) link.heard_hosts = {report.hosts().begin(), report.hosts().end()};
@@ -201,19 +201,6 @@ void Racks::mark(const std::string& host, Health::Presence presence) {
   links_[records_.rack_of(host)].upset = now();
   spdlog::info("host {} is {}", host, presence == Health::kLive ? "live" : "away");
   poke(host);
-}
-
-void Racks::count(Link& link, const proto::RackReport& report) {
-  const Totals counted{now(), report.bytes_out(), report.bytes_in(), report.idle_us()};
-  Totals last = std::exchange(link.counted, counted);
-  if (std::exchange(link.counted_term, report.term()) != report.term()) {
-    last = link.history.empty() ? counted : Totals();
-  }
-  const Totals sum = link.history.empty() ? Totals() : link.history.back();
-  link.history.push_back({counted.at, sum.out + counted.out - last.out,
-                          sum.in + counted.in - last.in,
-                          sum.idle_us + counted.idle_us - last.idle_us});
-  while (link.history.size() > 2 && link.history[1].at <= counted.at - 1s) link.history.pop_front();
 }
 
 void Racks::wish(const std::string& rack, Wishes wishes) {
@@ -262,16 +249,8 @@ api::Uplink Racks::uplink(const std::string& rack) const {
   api::Uplink uplink;
   uplink.set_rack(rack);
   uplink.set_cap_bits_per_second(known.wishes.cap);
-  if (known.history.empty()) return uplink;
-  const Totals& first = known.history.front();
-  const Totals& last = known.history.back();
-  uplink.set_bytes_out(last.out);
-  uplink.set_bytes_in(last.in);
-  uplink.set_idle_seconds(last.idle_us / 1e6);
-  if (const double seconds = to_seconds(last.at - first.at); known.reachable && seconds > 0) {
-    uplink.set_out_bits_per_second(8 * (last.out - first.out) / seconds);
-    uplink.set_in_bits_per_second(8 * (last.in - first.in) / seconds);
-  }
+  known.meter.add_totals(uplink);
+  if (known.reachable) known.meter.add_rates(uplink);
   return uplink;
 }
 

@@ -2,8 +2,7 @@
 
 #include <absl/container/flat_hash_set.h>
 
-#include <deque>
-
+#include "drain/meter.h"
 #include "drain/tenure.h"
 #include "net/network.h"
 #include "proto/api.pb.h"
@@ -75,10 +74,6 @@ class Racks {
   }
 
  private:
-  struct Totals {
-    Time at;
-    uint64_t out = 0, in = 0, idle_us = 0;
-  };
   struct Link {
     std::string lead_host;
     store::Revision lead = 0;  // the revision of the LeadRecord that is being followed
@@ -100,10 +95,7 @@ class Racks {
     absl::flat_hash_set<uint64_t> started;
     std::vector<proto::HostHealth> heard_hosts;
     bool settled = false;
-
-    int64_t counted_term = 0;
-    Totals counted;              // the lead's counters at its last report
-    std::deque<Totals> history;  // sums across leads, for about the last second
+    Meter meter;
   };
 
   const Link& link(const std::string& rack) const { return value_at(links_, rack); }
@@ -115,7 +107,6 @@ class Racks {
   void absorb(const std::string& rack, const proto::Direct& sent, const proto::RackReport& report);
   void call_roll(const std::string& rack);
   void mark(const std::string& host, Health::Presence presence);
-  static void count(Link& link, const proto::RackReport& report);
   static void disconnect(Link& link);
 
   Records& records_;

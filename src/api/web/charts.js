@@ -31,9 +31,7 @@ export function drawUplinks(drain, history) {
   for (const link of history.uplinks) {
     const sum = values => values.reduce((a, b) => a + b, 0);
     const leaving = sum(link.out_bits_per_second) >= sum(link.in_bits_per_second);
-    const rates = leaving ? link.out_bits_per_second : link.in_bits_per_second;
-    const points = link.seconds.map((seconds, i) =>
-      `${x(seconds)},${y(100 * rates[i] / (link.cap_bits_per_second[i] || 1))}`);
+    const points = link.seconds.map((seconds, i) => `${x(seconds)},${y(100 * link.share_of_cap[i])}`);
     chart.append(shape('polyline', {class: leaving ? 'leaving' : 'entering', points: points.join(' ')},
                        shape('title', {}, link.rack)));
   }

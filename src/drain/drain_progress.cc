@@ -86,7 +86,7 @@ api::Straggler Drain::describe(const Leaver& leaver) const {
   } else if (leaver.stage == Leaver::kDown) {
     straggler.set_reason("it is not running");
   } else if (!leaver.no_place.empty()) {
-    straggler.set_reason(leaver.no_place);
+    straggler.set_reason(leaver.why_no_place());
   } else if (leaver.is_suspect()) {
     straggler.set_reason("it will be tried alone, after a rest: " + leaver.last_failure);
   }

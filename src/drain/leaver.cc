@@ -9,7 +9,7 @@ constexpr Duration kFirstBackoff = 50ms;
 constexpr Duration kLongestBackoff = 4s;
 constexpr std::array<Duration, 3> kRestBeforeTrial = {2s, 8s, 30s};
 constexpr Duration kAvoidance = 10s;
-constexpr Duration kHope = 2min;  // for a host that is away, or a disk that is full
+constexpr std::chrono::minutes kHope = 2min;  // for a host that is away, or a disk that is full
 
 }  // namespace
 
@@ -42,13 +42,23 @@ void Leaver::forgive_overruns() {
   not_before = std::min(not_before, now() + kLongestBackoff);
 }
 
-void Leaver::note_no_place(const std::string& reason, bool may_fit_later) {
+void Leaver::note_no_place(const std::string& reason, bool may_pass) {
+  may_fit_later = may_pass;
   if (!may_fit_later) {
     hope_until = now();
   } else if (no_place != reason) {
     hope_until = now() + kHope;
   }
   no_place = reason;
+}
+
+std::string Leaver::why_no_place() const {
+  if (!may_fit_later) return no_place;
+  return fmt::format(
+      "{} ({} {} min); see `gangway status`, and bring a host back, free a disk with `gangway "
+      "image prune`, or allow another rack",
+      no_place, now() < hope_until ? "the drain waits up to" : "the drain has waited",
+      kHope.count());
 }
 
 Names Leaver::hosts_to_avoid() const {
@@ -66,7 +76,7 @@ bool Leaver::given_up() const { return strikes >= kRestBeforeTrial.size(); }
 std::string Leaver::refusal() const {
   if (stage == kDown && !stranded.empty()) return "it is stranded: " + stranded;
   if (stage != kWaiting) return "";
-  if (!given_up()) return now() >= hope_until ? no_place : "";
+  if (!given_up()) return now() >= hope_until ? why_no_place() : "";
   if (overruns < kMostOverruns) {
     return fmt::format("{} attempts failed, the last {} alone ({})", attempts, strikes,
                        last_failure);

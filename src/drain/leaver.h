@@ -28,8 +28,9 @@ struct Leaver {
   std::string destination;  // empty if it has none
   double core_bytes = 0;
   bool heavy = false;
-  std::string no_place;  // why it has none
-  Time hope_until;       // of finding one
+  std::string no_place;        // why it has none
+  bool may_fit_later = false;  // a host is only away, or a disk full
+  Time hope_until;             // of finding one
 
   // While it is ordered.
   proto::MoveOrder order;
@@ -52,7 +53,8 @@ struct Leaver {
   // `undisturbed`: nothing but the guest is known to have been in the way since it last failed.
   void note_abort(const proto::MoveRecord& move, bool undisturbed);
   void forgive_overruns();
-  void note_no_place(const std::string& reason, bool may_fit_later);
+  void note_no_place(const std::string& reason, bool may_pass);
+  std::string why_no_place() const;  // and what an administrator can do about it
   double bytes_left() const { return stage == kMoving ? core_bytes / 2 : core_bytes; }
   Names hosts_to_avoid() const;
   bool is_suspect() const;

@@ -263,6 +263,7 @@ Task<> SimulatedRacks::move(Rack& from, proto::MoveOrder order) {
     image.add_hosts(*mirror);
     co_await change(order.destination(), order.guest(), request);
   }
+  while (hold_accounts) co_await sleep(kSlice);
   proto::AccountForMove account;
   account.set_id(order.id());
   account.mutable_account()->set_rounds(1);

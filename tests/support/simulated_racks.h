@@ -33,8 +33,9 @@ class SimulatedRacks {
   Task<> reboot(std::string host);
   // Asked before each commit: a reason to abort the move instead, if there is one.
   std::function<std::optional<proto::MoveRecord::Blame>(const proto::MoveOrder&)> objection;
-  bool hold_moves = false;   // open ones make no progress
-  bool hold_orders = false;  // those that a lead has started do not reach their sources
+  bool hold_moves = false;     // open ones make no progress
+  bool hold_orders = false;    // those that a lead has started do not reach their sources
+  bool hold_accounts = false;  // sources do not account for their decided moves
   std::vector<proto::MoveOrder> held_orders;
 
   uint64_t cap(const std::string& rack) const {

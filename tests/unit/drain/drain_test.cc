@@ -223,6 +223,40 @@ TEST_F(DrainTest, PausesResumesAndCancels) {
   });
 }
 
+TEST_F(DrainTest, ResendsAreCountedOnlyOnceAbortedMovesHaveWoundDown) {
+  test([&]() -> Task<> {
+    const api::Drain started = co_await start_held(request("r1"));
+    racks_->hold_accounts = true;
+    const Time patience_ends = now() + 6s;
+    co_await steer(started, api::SteerDrain::CANCEL);
+    racks_->hold_moves = false;
+    co_await sleep(2500ms);
+    EXPECT_TRUE(racks_->tallies() == 0 || now() > patience_ends);
+    racks_->hold_accounts = false;
+    EXPECT_EQ((co_await finish(started)).result(), DrainRecord::CANCELLED);
+    EXPECT_GT(racks_->tallies(), 0);
+  });
+}
+
+TEST_F(DrainTest, ARefusalMustStandForASecondHoweverOftenThePlanIsMadeAgain) {
+  test([&]() -> Task<> {
+    co_await racks_->add_guests("r2", 6, kGuest);
+    co_await control_->ledger.replica.catch_up();
+    const api::Drain started = co_await start(request("r1", "r2"));
+    const auto is_open = [&] {
+      return coordinator().report(started.id()).drain().state() != DrainRecord::FINISHED;
+    };
+    bool cordoned = false;
+    for (const Time end = now() + 30s; is_open() && now() < end; co_await sleep(200ms)) {
+      co_await cordon("r3", cordoned = !cordoned);  // any change to a place calls for a plan
+    }
+    EXPECT_FALSE(is_open());
+    const api::Drain done = co_await finish(started);
+    EXPECT_EQ(done.moves().refused(), 12);
+    EXPECT_GE(done.elapsed_seconds(), 0.99);
+  });
+}
+
 TEST_F(DrainTest, KeepsToAGroupsRules) {
   test(
       [&]() -> Task<> {

@@ -1,0 +1,28 @@
+#include "fixture.h"
+
+namespace gangway::vault {
+namespace {
+
+using MirrorTest = VaultRack;
+
+TEST_F(MirrorTest, TakesAFrameFromAHostOnlyOnceThatHasJoinedTheRack) {
+  constexpr uint64_t kKey = 7;
+  rack::Member& outsider = members_.member("b4");
+  const Host& mirror = hosts_[1];
+  const auto connection =
+      result_of(outsider.network().dial("b2", mirror.member.network().address()));
+  const Frame frame = frame_of(Vault::id_for(kKey), 1, 1);
+  proto::PutFrame put;
+  put.set_gang("gang");
+  put.set_key(kKey);
+  put.set_extent(Extent::at(0, frame.bytes().size()).bits);
+  connection->tell(put, frame.bytes());
+  result_of(sleep(500ms));
+  EXPECT_EQ(mirror.vault.size(), 0);
+
+  spawn("b4", outsider.run());
+  run_until([&] { return mirror.vault.size() == 1; });
+}
+
+}  // namespace
+}  // namespace gangway::vault

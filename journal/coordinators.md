@@ -55,4 +55,4 @@ change to any of the others.
 The documents said that a lost copy might be made in another rack. It never was: that happened only to
 empty a drained host, silently and for good. The image now names its rack, and the copy is reported and
 brought back. Its pages are not compared with what the other rack has received, so if some had crossed
-there before, that is in no count.
+there before, they are not known as resends: see [resends.md](resends.md#copies-astray).

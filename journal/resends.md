@@ -28,3 +28,20 @@ counted only as sent: it is in `lost_in_flight`. No protocol can do better, sinc
 as a page that never arrived. The warning is now given only if the rack may have forgotten something
 and some source cannot vouch for all of its moves. A lead that was replaced counts as having been away,
 since it can be back before anybody has missed it.
+
+## Copies astray
+
+**They could inflate a count.** A frame's label says that it crossed the core, but not into which rack. A host
+that read its logs again took another rack's crossings for its own: in a unit test, 100 resends where no move had
+sent a page twice. It was found by reading, and never seen in a run. A frame that is stored outside its image's rack
+now loses that mark. A mark on the whole log would have needed a second kind of file name.
+
+**Their own pages were in no count.** They are now `pages_astray`, and not part of `resent`:
+
+| | why not |
+|---|---|
+| call them all resends | most have never been in that rack, and a drain with no failure would report thousands |
+| count those that had crossed there in this drain | they are named under an earlier gang's secret, so each would be unpacked and hashed again, only to be counted |
+| deduplicate them | an image is frames at fixed places in one log; this would be a second kind of move |
+
+So promise 5 does not hold for these copies. The guarantees say so, and the figure bounds by how much.

@@ -161,6 +161,7 @@ Task<> Curator::attend_once() {
     }
   }
   suspect_ = still_suspect;
+  std::erase_if(from_afar_, [&](const auto& entry) { return !suspect_.contains(entry.first); });
   std::optional<Error> failure;
   for (const proto::GuestRecord& record : duties.guests()) {
     if (!still_suspect.contains({record.image().log(), record.image().manifest()})) continue;
@@ -175,8 +176,10 @@ Task<> Curator::keep(const proto::GuestRecord& record, const proto::Duties& duti
   const std::string& guest = record.definition().name();
   vault::Mender mender(vault_, member_, image, holders_of(image, duties));
   const auto error = co_await attempt(mender.make_whole());
+  const Key key{image.log(), image.manifest()};
+  from_afar_[key] += mender.pages_from_afar();
   if (!error) {
-    suspect_.erase({image.log(), image.manifest()});
+    suspect_.erase(key);
     trimmed_for_.erase(image.log());
   }
   if (mender.frames_fetched() > 0) {
@@ -190,6 +193,7 @@ Task<> Curator::keep(const proto::GuestRecord& record, const proto::Duties& duti
     change.mutable_copy()->set_placement(image.placement());
     change.mutable_copy()->set_held(!error);
     change.mutable_copy()->set_boot_id(clerk_.self().boot_id);
+    change.mutable_copy()->set_pages_from_afar(from_afar_[key]);
     co_await clerk_.ask(change);
     woken_ |= !error;
   }

@@ -43,6 +43,7 @@ class Curator {
   std::vector<proto::Image> held_;
   std::set<std::string> finished_gangs_;  // of the logs here: held_ has all their images
   std::set<Key> suspect_;
+  std::map<Key, uint32_t> from_afar_;  // pages fetched for those, and not yet reported
   std::map<vault::LogId, std::set<uint64_t>> trimmed_for_;  // those manifests
   uint64_t reclaimed_ = 0;  // times that frames have been given back
   Time last_gang_{};

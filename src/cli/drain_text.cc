@@ -197,6 +197,10 @@ std::string describe_outcome(const api::Drain& drain) {
     text += fmt::format("  the count of resends may be too low for {}\n",
                         fmt::join(drain.uncounted_racks(), ", "));
   }
+  if (drain.pages_astray() > 0) {
+    text += fmt::format("  {} crossed besides, in copies of images that had to leave their rack\n",
+                        counted(drain.pages_astray(), "page"));
+  }
   for (const api::Straggler& guest : drain.refusals()) {
     text += fmt::format("  {} stays on {}: {}\n", guest.guest(), guest.source(), guest.reason());
   }

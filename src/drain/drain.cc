@@ -1,5 +1,7 @@
 #include "drain/drain.h"
 
+#include "drain/report.h"
+
 namespace gangway::drain {
 namespace {
 
@@ -19,6 +21,9 @@ Drain::Drain(Cluster& cluster, const proto::DrainRecord& record, std::function<R
   for (const auto& guest : cluster.records.guests_in(record)) note_guest(guest);
   for (const auto& move : cluster.records.moves_of(id()))
     note_move(*cluster.ledger.moves.find(move));
+  for (const auto& [name, event] : cluster.records.events.all()) {
+    if (event.record.kind() == kAstray) note_guest(event.record.subject());
+  }
 }
 
 void Drain::step(const Changes& changes) {
@@ -43,6 +48,9 @@ void Drain::touch(const std::string& rack) {
 
 void Drain::note_guest(const std::string& name) {
   const auto* guest = cluster_.ledger.guests.find(name);
+  if (guest != nullptr && guest->image().astray().drain() == id()) {
+    pages_astray_[name] = guest->image().astray().pages();
+  }
   const auto known = leavers_.find(name);
   leavers_changed_ |= known != leavers_.end();
   if (guest == nullptr || !cluster_.records.covers(record_, guest->owner())) {

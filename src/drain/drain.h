@@ -84,8 +84,9 @@ class Drain : public std::enable_shared_from_this<Drain> {
   std::array<size_t, Leaver::kDown + 1> in_stage_{};
   std::set<const Leaver*> moving_;
   std::map<std::string, Source> sources_;
-  std::map<std::string, api::Uplink> touched_;  // the racks it uses, with their counters at first
-  Names entered_;                               // those of them that a move was opened into
+  std::map<std::string, api::Uplink> touched_;    // the racks it uses, with their counters at first
+  Names entered_;                                 // those of them that a move was opened into
+  std::map<std::string, uint64_t> pages_astray_;  // by guest
   Time last_decision_;
   const Leaver* last_tried_ = nullptr;  // alone
 

@@ -20,6 +20,9 @@ api::Drain Drain::progress(const proto::DrainRecord& current) const {
   api::Drain progress = summarise(cluster_.records, current);
   if (closing_) progress.set_state(proto::DrainRecord::CLOSING);
   add_leavers(progress);
+  for (const auto& [name, pages] : pages_astray_) {
+    progress.set_pages_astray(progress.pages_astray() + pages);
+  }
 
   std::map<std::string, std::pair<double, double>> left;  // out of and into each rack
   for (const auto& [name, leaver] : leavers_) {

@@ -117,6 +117,7 @@ Effect commit(const GuestRecord& guest, const ChangeGuest::CommitMove& commit,
   *effect.guest->mutable_image() = commit.image();
   effect.guest->mutable_image()->set_memory_bytes(guest.definition().memory_bytes());
   effect.guest->mutable_image()->set_rack(in.caller_rack);
+  effect.guest->mutable_image()->clear_astray();
   return effect;
 }
 
@@ -185,6 +186,10 @@ Effect copy(const GuestRecord& guest, const ChangeGuest::Copy& copy, const Circu
     return {};
   Effect effect{.guest = guest};
   if (!copy.held()) effect.guest->mutable_image()->set_placement(image.placement() + 1);
+  if (copy.held() && image.has_astray()) {
+    effect.guest->mutable_image()->mutable_astray()->set_pages(image.astray().pages() +
+                                                               copy.pages_from_afar());
+  }
   Names& hosts = *effect.guest->mutable_image()->mutable_hosts();
   Names& wanted = *effect.guest->mutable_image()->mutable_wanted();
   copy.held() ? transfer(in.caller, wanted, hosts) : transfer(in.caller, hosts, wanted);

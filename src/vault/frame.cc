@@ -3,6 +3,7 @@
 #include <xxhash.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "base/error.h"
 #include "page/compression.h"
@@ -91,6 +92,17 @@ Frame Frame::check(LogId log, Buffer bytes) {
     }
   }
   throw Error(Error::kCorrupt, "a frame of log {:016x} is missing or damaged", log);
+}
+
+size_t Frame::pages() const { return load<Header>(bytes_.data()).names; }
+
+Frame Frame::with_origin(LogId log, Origin origin) const {
+  auto header = load<Header>(bytes_.data());
+  if (std::exchange(header.origin, origin) == origin) return *this;
+  const Buffer bytes = Buffer::copy_of(bytes_.span());
+  store_at(bytes.data(), header);
+  store_at(bytes.data(), label_sum(log, header, bytes.span()));
+  return Frame(bytes);
 }
 
 Frame::Contents Frame::unpack() const {

@@ -41,7 +41,7 @@ enum class Kind : uint8_t { kPages, kMap, kManifest, kPatches };
 
 // How a frame's pages came to this host.
 enum class Origin : uint8_t {
-  kRack,               // from inside the rack
+  kRack,               // from inside the rack, or in a copy of another rack's image
   kCore,               // across the core
   kCoreAfterLostHost,  // across the core, in the place of a host that was lost
   kCoreAfterDamage,    // across the core, because a stored copy was damaged
@@ -70,6 +70,8 @@ class Frame {
   static std::optional<Label> read_label(LogId log, Bytes first_block);
 
   const Buffer& bytes() const { return bytes_; }
+  size_t pages() const;
+  Frame with_origin(LogId log, Origin origin) const;
   // Both throw Error::kCorrupt.
   Contents unpack() const;
   Buffer unpack(Kind expected) const;

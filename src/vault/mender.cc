@@ -32,6 +32,9 @@ Task<Frame> Mender::read(Extent extent) {
     try {
       Frame frame = co_await fetch(holder, extent);
       ++fetched_;
+      if (holder.connection->peer().rack != member_.rack()) from_afar_ += frame.pages();
+      // Its label tells of a crossing into the image's rack, which another must not count.
+      if (image_.rack() != member_.rack()) frame = frame.with_origin(image_.log(), Origin::kRack);
       // A guest can be restored even if this disk takes nothing.
       if (!co_await attempt(log_->room())) {
         log_->put(extent, frame);

@@ -20,6 +20,7 @@ class Mender {
   Task<> make_whole();
 
   size_t frames_fetched() const { return fetched_; }
+  size_t pages_from_afar() const { return from_afar_; }  // in those from another rack
 
  private:
   struct Holder {
@@ -35,6 +36,7 @@ class Mender {
   std::vector<Holder> holders_;
   Gate dialling_;
   size_t fetched_ = 0;
+  size_t from_afar_ = 0;
   bool unstored_ = false;
 };
 

@@ -36,7 +36,8 @@ proto::GuestReply MemoryLedger::change(const proto::ChangeGuest& request, const 
       .caller_boot_id = hosts[caller.name].boot_id(),
       .move_decided =
           moves.contains(request.has_open() ? request.open().id() : request.abort().id()),
-      .drain_running = open_gangs.contains(request.open().gang())};
+      .drain_running = open_gangs.contains(request.open().gang()),
+      .caller_rack = caller.rack};
   if (!guests.contains(request.guest())) {
     if (const auto left = ledger::remains(request, circumstances)) *reply.mutable_record() = *left;
     return reply;

@@ -309,6 +309,9 @@ Task<> SimulatedRacks::reconcile(std::string host, std::string guest) {
   if (has(record->image().wanted(), host)) {
     request.mutable_copy()->set_log(record->image().log());
     request.mutable_copy()->set_held(true);
+    if (record->image().rack() != hosts_.at(host).rack) {
+      request.mutable_copy()->set_pages_from_afar(memory_[guest] / kPageSize);
+    }
     request.mutable_copy()->set_placement(record->image().placement());
     request.mutable_copy()->set_boot_id(hosts_.at(host).boot_id);
     co_await change(host, guest, request);

@@ -1,5 +1,7 @@
 #include "drain/upkeep/images.h"
 
+#include "drain/report.h"
+
 namespace gangway::drain {
 namespace {
 
@@ -90,7 +92,14 @@ std::optional<Duration> Images::look(const std::string& name) {
   Names before(image.hosts().begin(), image.hosts().end());
   before.insert(image.wanted().begin(), image.wanted().end());
   if (before != Names(keepers.begin(), keepers.end())) {
-    chores_.write(name, ledger::place_image(*guest, keepers), report_straying(*guest, keepers));
+    ledger::Effect effect = ledger::place_image(*guest, keepers);
+    const std::optional<Event> straying = report_straying(*guest, keepers);
+    if (effect.guest && straying && straying->drain != image.astray().drain()) {
+      proto::Image::Astray& astray = *effect.guest->mutable_image()->mutable_astray();
+      astray.set_drain(straying->drain);
+      astray.set_pages(0);
+    }
+    chores_.write(name, std::move(effect), straying);
     return {};
   }
   for (const auto& host : image.wanted()) cluster_.racks.poke(host, name);
@@ -194,7 +203,7 @@ std::optional<Event> Images::report_straying(const proto::GuestRecord& guest,
     return is_astray(guest, host) && !has(image.hosts(), host) && !has(image.wanted(), host);
   });
   if (stray == keepers.end()) return {};
-  Event event{.kind = "astray",
+  Event event{.kind = std::string(kAstray),
               .subject = guest.definition().name(),
               .text = fmt::format("a copy of its image goes to {}, until {} has a host for it",
                                   *stray, home_of(guest))};

@@ -137,6 +137,7 @@ TEST_F(RecoveryTest, ACopyThatHadToLeaveItsRackIsReportedAndBroughtBack) {
     EXPECT_TRUE(done.safe_to_switch_off());
     EXPECT_EQ(image_hosts(stays), Names({"r2-h01", "r3-h02"}));
     EXPECT_EQ(events("astray"), guests_in("r2"));
+    EXPECT_EQ(done.pages_astray(), guests_in("r2") * kGuest / kPageSize);
     EXPECT_EQ((co_await coordinator().status()).images().astray(), guests_in("r2"));
 
     co_await cordon("r2-h03", false);

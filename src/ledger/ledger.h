@@ -33,7 +33,8 @@ class Ledger {
   Table<proto::GuestRecord> guests{replica, "guests"};
   Table<proto::MoveRecord> moves{replica, "moves"};  // by move_name()
   Table<proto::HostRecord> hosts{replica, "hosts"};
-  Table<proto::LeadRecord> leads{replica, "leads"};  // by rack
+  Table<proto::LeadRecord> leads{replica, "leads"};                 // by rack
+  Table<proto::ChallengeRecord> challenges{replica, "challenges"};  // likewise
   Table<proto::DrainRecord> drains{replica, "drains"};
   Table<proto::PlaceRecord> places{replica, "places"};
   Table<proto::CoordinatorRecord> offices{replica, "offices"};  // see Election

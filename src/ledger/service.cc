@@ -76,6 +76,35 @@ bool is_entering(const Ledger& ledger, const std::string& gang, const std::strin
   return false;
 }
 
+// The reply, but for the revision of what this writes.
+proto::Lead decide_contest(Attempt& attempt, const Ledger& ledger,
+                           const proto::ContestLead& request, const net::Identity& caller) {
+  const auto lead = attempt.read(ledger.leads, caller.rack);
+  const auto challenge = attempt.read(ledger.challenges, caller.rack);
+  proto::Lead reply;
+  if (lead.revision != 0) *reply.mutable_record() = lead.record;
+  reply.set_term(lead.revision);
+  const bool taking = request.action() == proto::ContestLead::TAKE;
+  if (taking)
+    reply.set_coordinator_term(attempt.read(ledger.offices, Ledger::kCoordinator).revision);
+  if (lead.revision != request.term()) return reply;
+
+  reply.set_challenge(challenge.revision);
+  if (request.action() == proto::ContestLead::CHALLENGE) {
+    proto::ChallengeRecord record;
+    record.set_host(caller.name);
+    if (challenge.revision == 0) ledger.challenges.put(attempt.transaction, caller.rack, 0, record);
+  } else if (challenge.revision != 0) {
+    ledger.challenges.erase(attempt.transaction, caller.rack, challenge.revision);
+  }
+  if (taking) {
+    reply.mutable_record()->set_host(caller.name);
+    reply.mutable_record()->set_address(request.address());
+    ledger.leads.put(attempt.transaction, caller.rack, lead.revision, reply.record());
+  }
+  return reply;
+}
+
 }  // namespace
 
 Service::Service(Ledger& ledger, net::Router& router) : ledger_(ledger) {
@@ -192,30 +221,23 @@ Task<proto::Entering> Service::entering(const proto::CheckEntering& request,
 }
 
 Task<proto::Lead> Service::contest(const proto::ContestLead& request, const net::Identity& caller) {
+  using proto::ContestLead;
   check_size(request);
-  Stored<proto::LeadRecord> lead;
-  Revision written = 0;
+  const bool may_be_stale = request.action() == ContestLead::LOOK;
+  const std::string& rack = may_be_stale && !request.rack().empty() ? request.rack() : caller.rack;
   proto::Lead reply;
-  if (request.action() == proto::ContestLead::TAKE) {
-    written = co_await Attempt::run(ledger_.etcd, [&](Attempt& attempt) {
-      lead = attempt.read(ledger_.leads, caller.rack);
-      reply.set_coordinator_term(attempt.read(ledger_.offices, Ledger::kCoordinator).revision);
-      if (lead.revision != request.term()) return;
-      lead.record.set_host(caller.name);
-      lead.record.set_address(request.address());
-      ledger_.leads.put(attempt.transaction, caller.rack, lead.revision, lead.record);
-    });
-  } else {
-    const bool may_be_stale = request.action() == proto::ContestLead::LOOK;
+  if (may_be_stale || request.action() == ContestLead::CONFIRM) {
     co_await (may_be_stale ? ledger_.replica.reach(1) : ledger_.replica.catch_up());
-    const std::string& rack =
-        may_be_stale && !request.rack().empty() ? request.rack() : caller.rack;
-    if (const proto::LeadRecord* record = ledger_.leads.find(rack)) {
-      lead = {*record, ledger_.leads.revision(rack)};
-    }
+    if (const proto::LeadRecord* record = ledger_.leads.find(rack))
+      *reply.mutable_record() = *record;
+    reply.set_term(ledger_.leads.revision(rack));
+    if (may_be_stale || ledger_.challenges.find(rack) == nullptr) co_return reply;
   }
-  if (written != 0 || lead.revision != 0) *reply.mutable_record() = lead.record;
-  reply.set_term(std::max(written, lead.revision));
+  const Revision written = co_await Attempt::run(ledger_.etcd, [&](Attempt& attempt) {
+    reply = decide_contest(attempt, ledger_, request, caller);
+  });
+  if (written != 0 && request.action() == ContestLead::TAKE) reply.set_term(written);
+  if (written != 0 && request.action() == ContestLead::CHALLENGE) reply.set_challenge(written);
   co_return reply;
 }
 

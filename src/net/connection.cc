@@ -113,6 +113,7 @@ Task<> Connection::mind_peer() {
     const bool listening = answering_bytes_ <= kMostBytes;
     silent = stream_->bytes_read() == heard && listening ? silent + 1 : 0;
     if (silent >= kChecksInPatience) close("it was silent for " + format_duration(patience_));
+    if (silent == kChecksInPatience / 2 && on_lull) on_lull();
     if (silent >= 2) write_signal(kPing);
   }
 }

@@ -85,6 +85,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   // Called at the peer's first message, and then each time that its messages and our replies may
   // have taken a few more megabytes. It may close the connection.
   std::function<void(Connection&)> on_load;
+  // Called when the peer has been silent for half of the patience.
+  std::function<void()> on_lull;
   size_t held_bytes() const { return reading_bytes_ + answering_bytes_ + backlog_; }
 
   std::any session;  // for handlers: what they know of this connection; cleared when it closes

@@ -30,9 +30,9 @@ bool same(const google::protobuf::MessageLite& a, const google::protobuf::Messag
 }  // namespace
 
 Lead::Lead(net::Network& network, ledger::Client& ledger, const proto::Lead& office,
-           bool has_predecessor, proto::RackView inherited)
+           std::optional<Time> vacant_since, proto::RackView inherited)
     : term_(office.term()),
-      uplink_(std::make_shared<Uplink>(network, ledger, term_, has_predecessor)),
+      uplink_(std::make_shared<Uplink>(network, ledger, term_, vacant_since)),
       view_(std::move(inherited)),
       coordinator_term_(office.coordinator_term()) {
   view_.clear_cap_bits_per_second();

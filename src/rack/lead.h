@@ -10,8 +10,9 @@ namespace gangway::rack {
 class Lead : public std::enable_shared_from_this<Lead> {
  public:
   // `inherited` is the last view that this host saw, whose hosts are given time to join.
+  // `vacant_since` is as for Uplink.
   Lead(net::Network& network, ledger::Client& ledger, const proto::Lead& office,
-       bool has_predecessor, proto::RackView inherited);
+       std::optional<Time> vacant_since, proto::RackView inherited);
 
   // Routes a lead's calls to whichever `current` returns. It throws if this host is not the lead.
   static void route(net::Router& router, std::function<Task<std::shared_ptr<Lead>>()> current);

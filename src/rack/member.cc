@@ -81,6 +81,9 @@ Task<> Member::follow(const proto::Lead& lead, bool in_haste) {
   join.set_address(network_.address());
   join.set_incarnation(incarnation_);
   connection_ = connection;
+  connection->on_lull = [this, term = lead.term()] {
+    if (!view_.gangs().empty()) spawn("challenging the lead", challenge(term));
+  };
   try {
     co_await connection->call<proto::Done>(join);
   } catch (const Error& error) {
@@ -102,6 +105,19 @@ Task<> Member::follow(const proto::Lead& lead, bool in_haste) {
   spdlog::warn("lost the rack's lead {}: {}", lead.record().host(), reason);
 }
 
+// This deposes nobody. But if the lead is replaced later, and has not answered, its successor has
+// that much less to wait before it grants.
+Task<> Member::challenge(int64_t term) {
+  proto::ContestLead request;
+  request.set_action(proto::ContestLead::CHALLENGE);
+  request.set_term(term);
+  const int64_t standing =
+      (co_await ledger_.contest_lead(request, network_.patience())).challenge();
+  if (standing <= challenge_) co_return;
+  challenge_ = standing;
+  challenged_ = now();
+}
+
 Task<proto::Lead> Member::take_lead(int64_t term) {
   proto::ContestLead take;
   take.set_action(proto::ContestLead::TAKE);
@@ -116,7 +132,10 @@ Task<proto::Lead> Member::take_lead(int64_t term) {
   if (error) throw Error(*error);
   if (lead.record().host() == name() && (!own_lead_ || own_lead_->term() < lead.term())) {
     if (own_lead_) own_lead_->stop();
-    own_lead_ = std::make_shared<Lead>(network_, ledger_, lead, term != 0, view_);
+    const bool unanswered = challenge_ != 0 && lead.challenge() == challenge_;
+    std::optional<Time> vacant_since;
+    if (term != 0) vacant_since = unanswered ? challenged_ : now();
+    own_lead_ = std::make_shared<Lead>(network_, ledger_, lead, vacant_since, view_);
     own_lead_->start();
   }
   co_return lead;

@@ -29,6 +29,7 @@ class Member {
  private:
   Task<int64_t> serve_one_lead(int64_t lost_term);
   Task<> follow(const proto::Lead& lead, bool in_haste);
+  Task<> challenge(int64_t term);
   Task<proto::Lead> take_lead(int64_t term);
   Task<std::shared_ptr<Lead>> own_lead();
   void adopt(const proto::RackView& view);
@@ -42,6 +43,8 @@ class Member {
   net::ConnectionPtr connection_;
   std::shared_ptr<Lead> own_lead_;
   bool contesting_ = false;
+  int64_t challenge_ = 0;  // the last that this host has seen standing
+  Time challenged_;        // by when that had been written
 };
 
 }  // namespace gangway::rack

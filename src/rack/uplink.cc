@@ -19,11 +19,12 @@ constexpr uint64_t kLargestCharge = kGiB;  // more can only be a lie
 
 }  // namespace
 
-Uplink::Uplink(net::Network& network, ledger::Client& ledger, int64_t term, bool has_predecessor)
+Uplink::Uplink(net::Network& network, ledger::Client& ledger, int64_t term,
+               std::optional<Time> vacant_since)
     : network_(network),
       ledger_(ledger),
       term_(term),
-      begins_(has_predecessor ? now() + kConfirmationLasts + kGapBetweenLeads : now()) {}
+      begins_(vacant_since ? *vacant_since + kConfirmationLasts + kGapBetweenLeads : now()) {}
 
 Task<> Uplink::run() {
   spawn("granting", [self = shared_from_this()] { return self->serve_budgets(); });

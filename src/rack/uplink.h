@@ -14,7 +14,9 @@ class Uplink : public std::enable_shared_from_this<Uplink> {
  public:
   enum Direction { kOut, kIn };
 
-  Uplink(net::Network& network, ledger::Client& ledger, int64_t term, bool has_predecessor);
+  // No earlier lead, if there was one, has been confirmed since `vacant_since`.
+  Uplink(net::Network& network, ledger::Client& ledger, int64_t term,
+         std::optional<Time> vacant_since);
   // Returns once another host has been made lead.
   Task<> run();
   void stop();

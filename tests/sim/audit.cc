@@ -221,6 +221,8 @@ void audit_the_ledger() {
       check_move(before, parse<MoveRecord>(after));
     } else if (key.starts_with("/gangway/leads/") && !before.empty()) {
       note("a rack's lead was replaced");
+    } else if (key.starts_with("/gangway/challenges/")) {
+      note("a rack's lead was challenged");
     } else if (key == "/gangway/offices/coordinator" && !before.empty()) {
       note("the coordinator was replaced");
     }

@@ -35,6 +35,7 @@ constexpr std::array kRarePaths = {
     "a pause was called off",
     "an image had a patch",
     "a paused guest was adopted",
+    "a rack's lead was challenged",
     "a rack's lead was replaced",
     "a replica was loaded again after a compaction",
     "a transaction took effect after its caller had gone",

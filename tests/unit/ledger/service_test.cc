@@ -234,6 +234,34 @@ TEST_F(ServiceTest, OneHostTakesEachTermOfARack) {
   });
 }
 
+TEST_F(ServiceTest, AChallengeStandsOnlyUntilTheLeadIsConfirmed) {
+  run([&]() -> Task<> {
+    co_await prepare();
+    const auto contest = [&](Client* client, ContestLead::Action action, int64_t term) {
+      ContestLead request;
+      request.set_action(action);
+      request.set_term(term);
+      return settle([=] { return client->contest_lead(request); });
+    };
+    const auto challenge = [&](int64_t term) -> Task<int64_t> {
+      co_return (co_await contest(destination_, ContestLead::CHALLENGE, term)).challenge();
+    };
+    const int64_t first = (co_await contest(source_, ContestLead::TAKE, 0)).term();
+    const int64_t answered = co_await challenge(first);
+    EXPECT_NE(answered, 0);
+    EXPECT_EQ(co_await challenge(first), answered);
+    EXPECT_EQ((co_await contest(source_, ContestLead::CONFIRM, first)).term(), first);
+    const proto::Lead second = co_await contest(destination_, ContestLead::TAKE, first);
+    EXPECT_EQ(second.challenge(), 0);
+
+    EXPECT_EQ(co_await challenge(first), 0);
+    const int64_t standing = co_await challenge(second.term());
+    EXPECT_GT(standing, answered);
+    co_await contest(source_, ContestLead::CONFIRM, first);  // not its to answer
+    EXPECT_EQ(co_await challenge(second.term()), standing);
+  });
+}
+
 TEST_F(ServiceTest, ADeposedCoordinatorCannotWrite) {
   run([&]() -> Task<> {
     co_await prepare();

@@ -14,7 +14,8 @@ class UplinkTest : public testing::Test {
 
   void start(int64_t term = 1) {
     members_.ledger.leads["a"].set_term(term);
-    uplink_ = std::make_shared<Uplink>(lead_, members_.client_of(lead_), term, term > 1);
+    uplink_ = std::make_shared<Uplink>(lead_, members_.client_of(lead_), term,
+                                       term > 1 ? std::optional(now()) : std::nullopt);
     spawn("leading", [uplink = uplink_] { return uplink->run(); });
   }
   net::ConnectionPtr connect(const std::string& host) {

@@ -1,8 +1,8 @@
-# One library for each folder, from every .cc file in it but main.cc. A folder may use only those
-# listed before it.
+# One library for each folder, from every .cc file in it but main.cc and built_in.cc. A folder may
+# use only those listed before it.
 function(layer name)
   file(GLOB_RECURSE sources CONFIGURE_DEPENDS ${name}/*.cc)
-  list(FILTER sources EXCLUDE REGEX "/main\\.cc$")
+  list(FILTER sources EXCLUDE REGEX "/(main|built_in)\\.cc$")
   if(sources)
     add_library(gangway_${name} STATIC ${sources})
     target_link_libraries(gangway_${name} PUBLIC ${ARGN})
@@ -56,6 +56,13 @@ target_link_libraries(gangwayd gangway_daemon CLI11::CLI11)
 if(NOT GANGWAY_SANITIZE)
   target_link_options(gangwayd PRIVATE LINKER:--gc-sections,--icf=safe,-z,keep-text-section-prefix)
   target_link_libraries(gangwayd -l:libjemalloc_pic.a)
+  # The C++ libraries go in too: shared, their symbol tables and unused code take another 2 MiB.
+  target_sources(gangwayd PRIVATE daemon/built_in.cc)
+  target_link_options(gangwayd PRIVATE -static-libstdc++ -static-libgcc)
+  foreach(part hash city low_level_hash raw_hash_set strings strings_internal int128 throw_delegate
+          raw_logging_internal)
+    target_link_libraries(gangwayd -l:libabsl_${part}.a)
+  endforeach()
 endif()
 add_executable(gangway cli/main.cc)
 target_link_libraries(gangway gangway_cli)

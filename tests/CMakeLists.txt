@@ -46,3 +46,9 @@ endif()
 if(NOT GANGWAY_SANITIZE)
   add_subdirectory(fuzz)
 endif()
+
+# A call that daemon/built_in.cc does not provide for would silently bring a shared library back.
+if(NOT GANGWAY_SANITIZE)
+  add_test(NAME DaemonUsesNoSharedCxxLibrary COMMAND ldd $<TARGET_FILE:gangwayd>)
+  set_tests_properties(DaemonUsesNoSharedCxxLibrary PROPERTIES FAIL_REGULAR_EXPRESSION "libstdc")
+endif()

@@ -21,3 +21,40 @@ it, which a paused guest would meet. A token bucket with 12 ms of burst spreads 
 A sender asks only its own lead, which asks the other rack's. Asking both directly would need a
 connection from every sender to every lead, and the source's lead would not know whether its uplink is
 idle for want of moves or because the other end is full, which is what admission needs to know.
+
+## A frozen lead
+
+A lead that is stopped is given up after 2 to 2.25 s. Its hosts dial it once more, for 0.5 s, so that one broken
+connection deposes nobody. Its successor then waited 1.35 s more, in case it had been confirmed a moment before.
+
+| | why not |
+|---|---|
+| give up sooner, or do not dial again | leads that are only busy would be replaced |
+| shorter confirmations | every hiccup of the store would stop all grants |
+| record each confirmation in the store | grants would wait for its disks all the time |
+| **a challenge** | chosen |
+
+During a drain, a host whose lead has been silent for 1 s writes a challenge to the ledger. A lead cannot be
+confirmed without removing it. So if the same challenge still stands when the lead is replaced, the 1.35 s count from
+the challenge, and have passed. No timeout changed, and a needless challenge costs two writes.
+
+24 guests of 48 MiB from six hosts to six at 400 Mbps, with `pause` of a `rack-lead` at 40%; the two programs
+alternately, on a busy machine. Every audit passed, and no second held more than 0.997 of the cap.
+
+| longest time in which no page arrived | before | after |
+|---|---|---|
+| the source's lead, five runs each | 3.7 to 4.0 s | 2.6 to 2.9 s |
+| the destination's, six and twelve runs | 3.5 to 3.8 s | 2.2 to 3.3 s; once 5.2 |
+| the whole drain, in the last five pairs | 16.0 to 16.5 s | 15.1 to 15.3 s |
+
+At a load average over 40, two drains with the challenge took about 40 s. The one whose logs were kept, which is the one
+with 5.2 s, had slowed before its fault. The figures near 2.2 s are too good: no lead can have granted by then, so
+a batch that was already on its way must have cut the stall in two.
+
+**A destination's lead still costs over 3 s.** By reading: the source's lead dials the frozen one for a second before
+it asks the ledger again, which ends at 3.1 to 3.35 s. Cutting that dial short would gain little. The frozen host
+also had a share of the index, and the new lead gives its hosts 0.3 s to join before it divides that again, which ends
+at 2.85 to 3.1 s. Only a shorter `failure_timeout` would bring it well under.
+
+**What checks it.** Some 700 of 3,000 simulated runs had a challenge, and none passed a cap. But neither did 2,000
+in which a lead was let ignore challenges, so for that rule the check is `ServiceTest`, on real etcd.

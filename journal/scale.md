@@ -58,3 +58,18 @@ In a rack of 32, twice, the median was 15.8 MiB and the largest 17.0 and 17.1. T
 either library needs Gangway to be built again. OpenSSL is 4.6 MiB, and stays shared for that reason.
 Building the start-up code for size gained little, and might have put slow copies of shared templates on
 the data path.
+
+**The largest are the leads.** A lead has 1.2 MiB more of its own, for 32 connections, and the same code. The rest
+could only come from code: the shared libstdc++ took 1.7 MiB, nearly half of it symbol tables, and spdlog,
+toml++, fmt and Abseil, which need it, about 1 more. All are now linked in (`daemon/built_in.cc`).
+
+| `VmRSS`, median and largest, MiB | 2 racks of 32 | 39 racks of 32 |
+|---|---|---|
+| before | 15.8, 17.1 | 16.3, 17.7 |
+| Abseil linked in | 15.7, 17.2 | |
+| all five, which is what ships | 13.8, 15.0 | 14.4, 15.7 |
+
+The same program takes half a MiB more when it is run from a fresh copy of its file, as in the second column;
+presumably the page cache then holds it in larger pieces. A daemon's own memory is unchanged, and a host that has
+those libraries loaded anyway gains nothing. Dropping the pages of start-up code with `madvise` would have lowered the
+figure and freed nothing, so it was not done. Packed relocations would save 0.3 MiB, but this glibc refuses mold's.

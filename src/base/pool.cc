@@ -2,6 +2,7 @@
 
 #include <sched.h>
 #include <sys/resource.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -13,11 +14,28 @@ namespace gangway {
 namespace {
 
 constexpr Duration kIdleThreadLife = 5s;
-constexpr int kLoopNice = -8;
+constexpr int kLoopNice = -10;
+constexpr int kUrgentNice = -8;
+constexpr Duration kShortTurn = 500us;
 
 const int nice_at_start = getpriority(PRIO_PROCESS, 0);
 
-void set_nice_of_thread(int nice) { setpriority(PRIO_PROCESS, gettid(), nice_at_start + nice); }
+// A paused guest's pages pass from thread to thread a dozen times, while sweeps fill every core. A
+// good nice value wins a thread its share, but not at once. One that asks for short turns takes the
+// core as it wakes (since Linux 6.12; earlier ones ignore that).
+void schedule_thread(int nice) {
+  struct {  // the kernel's sched_attr, which Debian 12's C library lacks
+    uint32_t size = 48, policy = SCHED_OTHER;
+    uint64_t flags = 0;
+    int32_t nice = 0;
+    uint32_t priority = 0;
+    uint64_t turn_ns = 0, deadline_ns = 0, period_ns = 0;
+  } manner;
+  setpriority(PRIO_PROCESS, gettid(), nice_at_start + nice);
+  manner.nice = getpriority(PRIO_PROCESS, gettid());
+  manner.turn_ns = nice <= kUrgentNice ? kShortTurn / 1ns : 0;
+  if (sched_getscheduler(0) == SCHED_OTHER) syscall(SYS_sched_setattr, 0, &manner, 0);
+}
 
 size_t cores() {
   cpu_set_t allowed;
@@ -111,7 +129,7 @@ void Pool::call_one_more(Priority priority, std::unique_lock<std::mutex> lock) {
 }
 
 void Pool::serve(Priority priority) {
-  set_nice_of_thread(nice_[static_cast<int>(priority)]);
+  schedule_thread(nice_[static_cast<int>(priority)]);
   Crew& crew = crews_[static_cast<int>(priority)];
   const auto bell = std::make_shared<std::condition_variable>();
   const auto called = [&] { return std::ranges::count(crew.resting, bell) == 0; };
@@ -132,10 +150,15 @@ void Pool::serve(Priority priority) {
   --crew.threads;
 }
 
-void favour_the_loop() { set_nice_of_thread(kLoopNice); }
+void favour_the_loop() { schedule_thread(kLoopNice); }
 
 // The pools are never destroyed, since their threads are detached.
 Pool& compute() {
+  static auto* pool = new Pool(std::min<size_t>(cores(), 16), kUrgentNice, 5);
+  return *pool;
+}
+
+Pool& sweeping() {
   static auto* pool = new Pool(std::min<size_t>(cores(), 16), -4, 5);
   return *pool;
 }

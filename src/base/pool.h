@@ -61,12 +61,14 @@ class Pool {
   std::array<Crew, 2> crews_;  // by Priority
 };
 
-// The kernel serves the loop first, then a paused guest's work, then running guests, and then the
-// rest. Without the right to go below 0, the first three are equal. For the loop's thread, once.
+// The kernel serves the loop first, then a paused guest's last pages, then its sweeps, then running
+// guests, and then the rest. Without the right to go below 0, the first four have equal shares.
+// For the loop's thread, once.
 void favour_the_loop();
 
 Pool& compute();     // hashing and compression
 Pool& background();  // the same, when nobody is waiting: it yields to guests
+Pool& sweeping();    // reading all of a guest's memory, which must not hold up short urgent work
 Pool& blocking();    // disks and child processes
 
 }  // namespace gangway

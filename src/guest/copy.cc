@@ -137,18 +137,22 @@ Task<std::vector<PageNumber>> Copy::rehash(std::span<const PageNumber> pages, Po
 }
 
 Task<std::vector<PageNumber>> Copy::check_stale() {
-  const std::vector<PageNumber> stale = page::members_of(stale_);
+  std::vector<PageNumber> stale = page::members_of(stale_);
   stale_.reset();
+  return check(std::move(stale));
+}
+
+Task<std::vector<PageNumber>> Copy::check(std::vector<PageNumber> pages) {
   std::mutex mutex;
   std::vector<PageNumber> wrong;
   const auto compare = [&](size_t begin, size_t end) {
-    for (const PageNumber page : std::span(stale).subspan(begin, end - begin)) {
+    for (const PageNumber page : std::span(pages).subspan(begin, end - begin)) {
       if (page::tag_of(page::page_at(memory_, page).data()) == table_.tag(page)) continue;
       const std::lock_guard lock(mutex);
       wrong.push_back(page);
     }
   };
-  co_await compute().for_slices(stale.size(), 1024, compare, Priority::kUrgent);
+  co_await compute().for_slices(pages.size(), 512, compare, Priority::kUrgent);
   co_return wrong;
 }
 

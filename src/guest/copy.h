@@ -47,7 +47,9 @@ class Copy : public std::enable_shared_from_this<Copy> {
   // Hashes these pages again, and returns those whose content has changed.
   Task<std::vector<PageNumber>> rehash(std::span<const PageNumber> pages, Pool& pool,
                                        Priority priority);
-  // The stale pages that are not what the table says. No page is stale afterwards.
+  // Those of these pages that are not what the table says, urgently.
+  Task<std::vector<PageNumber>> check(std::vector<PageNumber> pages);
+  // The same for the stale pages. No page is stale afterwards.
   Task<std::vector<PageNumber>> check_stale();
   // Writes pages that have been hashed into the guest. Any thread, for different pages.
   void place(PageNumber page, Bytes content, const page::Hashes& hashes);

@@ -46,9 +46,10 @@ size_t Offers::pages_in_offer() const {
 
 bool Offers::has_room() const {
   const double window = member_.view().cap_bits_per_second() / 8.0 * to_seconds(kWindowLength);
-  if (priority_ == Priority::kUrgent && running_ < kMostOpen / 4) return true;
-  return running_ < kFewestOpen ||
-         (running_ < most_running_ && running_ * pages_in_offer() * bytes_per_page_ < window);
+  const bool urgent = priority_ == Priority::kUrgent;
+  return running_ < (urgent ? kMostOpen / 4 : kFewestOpen) ||
+         (running_ < (urgent ? kMostOpen : most_running_) &&
+          running_ * pages_in_offer() * bytes_per_page_ < window);
 }
 
 Duration Offers::time_at_cap(size_t pages) const {

@@ -53,13 +53,12 @@ Task<> Pause::send_last_pages() {
   if (called_off_) co_return;
 
   proto::PageCounts& counts = offers_.counts();
-  for (const PageNumber page : differing) {
-    if (page::tag_of(page::page_at(copy_.memory(), page).data()) != copy_.table().tag(page)) {
-      copy_.mark_stale(page);
-      counts.set_found_by_sweep(counts.found_by_sweep() + 1);
-    }
+  for (const PageNumber page : co_await copy_.check(std::move(differing))) {
+    copy_.mark_stale(page);
+    counts.set_found_by_sweep(counts.found_by_sweep() + 1);
   }
   co_await send_due_pages();
+  note("the missed pages had gone");
 }
 
 Task<> Pause::send_due_pages() {

@@ -96,7 +96,7 @@ Task<std::vector<PageNumber>> Table::sweep(MutableBytes memory, Priority priorit
       different.push_back(page);
     }
   };
-  co_await compute().for_slices(count, kPagesInStretch, compare, priority);
+  co_await sweeping().for_slices(count, kPagesInStretch, compare, priority);
   std::ranges::sort(different);
   co_return different;
 }

@@ -67,6 +67,7 @@ Pool& compute() {
   return *pool;
 }
 Pool& background() { return compute(); }
+Pool& sweeping() { return compute(); }
 Pool& blocking() { return compute(); }
 
 }  // namespace gangway

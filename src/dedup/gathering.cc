@@ -66,7 +66,9 @@ Task<> Gathering::take_turn() {
       stock.disown(name);
       result_.disturbed = true;
     }
-    const bool here = stock.has(name);
+    // What lies only in a mirrored log costs a whole frame from the disk, often for one page. Its
+    // holder is likely to have it in memory.
+    const bool here = rack_wide ? stock.has_at_hand(name) : stock.has(name);
     (here ? stocked : absent).push_back(i);
     stored_at_[i] = here ? stock.own_location(name) : vault::Location();
     if (!stored_at_[i]) {
@@ -122,7 +124,7 @@ Task<> Gathering::claim_and_get(Which which, std::optional<Disappointment> disap
 
   Group all;
   expect(mine, Stage::kPulling);
-  if (!mine.empty()) all.start(pull(std::move(mine), origin));
+  if (!mine.empty()) all.start(bring(std::move(mine), origin));
   for (auto& [holder, entry] : theirs) {
     auto& [wanted, named] = entry;
     named.holder = holder;
@@ -132,6 +134,20 @@ Task<> Gathering::claim_and_get(Which which, std::optional<Disappointment> disap
   }
   if (!theirs.empty()) supply_.expected_changed().notify();
   co_await all.join();
+}
+
+// Returns the others.
+Task<Which> Gathering::take_any_in_stock(Which which) {
+  Which stocked;
+  std::ranges::copy_if(which, std::back_inserter(stocked),
+                       [&](uint32_t i) { return supply_.stock().has(errand_.names[i]); });
+  if (!stocked.empty()) co_await take_from_stock(std::move(stocked));
+  co_return those(which, State::kExpected);
+}
+
+Task<> Gathering::bring(Which which, Origin origin) {
+  which = co_await take_any_in_stock(std::move(which));
+  if (!which.empty()) co_await pull(std::move(which), origin);
 }
 
 Task<> Gathering::pull(Which which, Origin origin) {
@@ -158,8 +174,9 @@ Task<> Gathering::pull(Which which, Origin origin) {
 
 Task<> Gathering::fetch_named(Which which, Disappointment named) {
   const bool damaged = (co_await fetch(named.holder, which, false)).damaged();
-  if (those(which, State::kExpected).empty()) co_return;
-  co_await fetch_from_anyone(those(which, State::kExpected), named.holder);
+  Which rest = co_await take_any_in_stock(those(which, State::kExpected));
+  if (rest.empty()) co_return;
+  co_await fetch_from_anyone(std::move(rest), named.holder);
 
   Which missing;
   Disappointment again{named.holder, named.view};

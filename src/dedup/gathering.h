@@ -50,6 +50,8 @@ class Gathering {
   Task<> take_from_stock(Which which);
   Task<> claim_and_get(Which which, std::optional<Disappointment> disappointment,
                        vault::Origin origin);
+  Task<Which> take_any_in_stock(Which which);
+  Task<> bring(Which which, vault::Origin origin);
   Task<> pull(Which which, vault::Origin origin);
   Task<> fetch_named(Which which, Disappointment named);
   Task<> fetch_from_anyone(Which which, const std::string& except);

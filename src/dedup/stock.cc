@@ -86,7 +86,9 @@ void Stock::add_other(const std::shared_ptr<vault::Log>& log, vault::Extent exte
 
 void Stock::note_placed(page::Name name, const std::shared_ptr<guest::Copy>& copy,
                         PageNumber page) {
-  if (Own* own = find_own(name)) own->loan = {lender_number(copy), page};
+  // A loan that has held so far is likely to be of a cold page, and a new one of a hot page.
+  Own* own = find_own(name);
+  if (own != nullptr && own->loan.lender == 0) own->loan = {lender_number(copy), page};
 }
 
 void Stock::prefetch(page::Name name) const {
@@ -96,6 +98,8 @@ void Stock::prefetch(page::Name name) const {
 }
 
 bool Stock::has(page::Name name) { return find_stored(name).first != nullptr || find_loan(name); }
+
+bool Stock::has_at_hand(page::Name name) { return own_entry(name) || find_loan(name); }
 
 vault::Location Stock::own_location(page::Name name) {
   const auto entry = own_entry(name);

@@ -1,43 +1,49 @@
 #include "move/rehearsals.h"
 
 #include <algorithm>
-#include <utility>
 
 namespace gangway::move {
 namespace {
 
 constexpr double kSlowestSweepBytesPerSecond = 4e9;  // one core's
-constexpr Duration kLongestWait = 10s;
+constexpr Duration kShortestRest = 300ms;
+constexpr Duration kLongestRest = 1s;
+constexpr Duration kLongWait = 10s;  // then it settles for as calm a moment as it has seen
+constexpr Duration kLongestWait = 30s;
 
 }  // namespace
 
-Rehearsals::Rehearsals(Duration max_pause, uint64_t memory_bytes)
+Rehearsals::Rehearsals(Duration max_pause, uint64_t memory_bytes, uint64_t seed)
     : max_pause_(max_pause),
-      needed_(from_seconds(memory_bytes / kSlowestSweepBytesPerSecond) > max_pause / 3) {}
+      needed_(from_seconds(memory_bytes / kSlowestSweepBytesPerSecond) > max_pause / 3),
+      random_(seed) {}
 
 void Rehearsals::note(Duration pause, Time now) {
   if (!first_) first_ = now;
+  best_ = std::min(best_, pause);
   const Duration waited = now - *first_;
-  const double share = std::min(0.8 + 0.03 * to_seconds(waited), 0.95);
-  const Duration allowed =
-      std::min(from_seconds(share * to_seconds(max_pause_)), misleading_ - misleading_ / 16);
-  last_ = pause;
-  if (pause <= max_pause_ / 3 || waited >= kLongestWait) {
+  const double share = std::min(0.85 + 0.03 * to_seconds(waited), 1.0);
+  const bool tired = waited >= (pause <= best_ * 5 / 4 ? kLongWait : kLongestWait);
+  if (pause <= max_pause_ * 3 / 5 || tired) {
     good_ += 2;
-  } else if (pause <= allowed) {
+  } else if (to_seconds(pause) <= share * to_seconds(max_pause_)) {
     ++good_;
   } else {
-    good_ = 0;
-    next_ = now + std::min(2 * (pause - allowed), max_pause_);
+    back_off(now);
   }
 }
 
 void Rehearsals::after_overrun(Time now) {
   if (!needed_) return;
-  misleading_ = std::max(last_, max_pause_ * 3 / 4);
-  next_ = now + std::exchange(rest_after_overrun_, 2 * rest_after_overrun_);
   first_.reset();
+  rest_ = kLongestRest;
+  back_off(now);
+}
+
+void Rehearsals::back_off(Time now) {
   good_ = 0;
+  rest_ = std::clamp(rest_ * 3 / 2, kShortestRest, kLongestRest);
+  next_ = now + rest_ * (50 + static_cast<int>(random_() % 101)) / 100;
 }
 
 }  // namespace gangway::move

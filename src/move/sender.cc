@@ -105,7 +105,7 @@ Task<> Sender::transfer() {
   co_await with_chore(send_cold_pages(), [&] { return mind_guest(); });
 
   Convergence convergence(max_pause_, from_seconds(copy_->memory().size() / kSweepBytesPerSecond));
-  Rehearsals rehearsals(max_pause_, copy_->memory().size());
+  Rehearsals rehearsals(max_pause_, copy_->memory().size(), order_.id());
   for (;; rehearsals.after_overrun(now())) {
     co_await with_chore(converge(convergence, rehearsals), [&] { return mind_guest(); });
     const bool worth_keeping =
@@ -156,7 +156,7 @@ Task<> Sender::converge(Convergence& convergence, Rehearsals& rehearsals) {
   set_urgency(AskGrant::CATCHING_UP);
   co_await copy_->scan(Priority::kUrgent);
   for (;;) {
-    keep_prepared();
+    if (now() + kPreparationLasts > rehearsals.next()) keep_prepared();
     // A round that might be the last must not queue behind other moves, since the pause will not.
     offers_->set_priority(offers_->count_due() <= kSmallRound ? Priority::kUrgent
                                                               : Priority::kNormal);
@@ -167,7 +167,7 @@ Task<> Sender::converge(Convergence& convergence, Rehearsals& rehearsals) {
     // With next to nothing to send, it is the destination that is being waited for.
     co_await preparation_->changed.until([&] { return !preparation_->running; },
                                          began + (sent < kFewPages ? kIdleRound : kShortestRound));
-    if (sent < kFewPages && !rehearsals.may_begin(now())) co_await sleep(kIdleRound);
+    if (sent <= kSmallRound) co_await sit_out(rehearsals.next() - kIdleRound);
     co_await copy_->scan(Priority::kUrgent);
     account_.set_rounds(account_.rounds() + 1);
 
@@ -180,7 +180,7 @@ Task<> Sender::converge(Convergence& convergence, Rehearsals& rehearsals) {
         convergence.after_round({sent, took, left, written, offers_->time_at_cap(left),
                                  prepared && rehearsals.look_promising()});
     if ((step == Step::kPause || step == Step::kNearly) && prepared &&
-        rehearsals.may_begin(now())) {
+        now() >= rehearsals.next()) {
       co_await rehearse(rehearsals);
       if (step == Step::kPause && rehearsals.allow_pause()) co_return;
       if (!rehearsals.look_promising()) convergence.ease_slowing();
@@ -192,6 +192,13 @@ Task<> Sender::converge(Convergence& convergence, Rehearsals& rehearsals) {
                  format_duration(convergence.last_estimate())));
     }
   }
+}
+
+// A guest that is only waiting for its turn needs few rounds.
+Task<> Sender::sit_out(Time until) {
+  const double written = std::max(copy_->dirty_bytes_per_second() / kPageSize, 1.0);
+  const Duration rest = std::min(until - now(), from_seconds(kSmallRound / 2.0 / written));
+  if (rest > 0s) co_await sleep(rest);
 }
 
 Task<> Sender::rehearse(Rehearsals& rehearsals) {
@@ -220,10 +227,11 @@ void Sender::keep_prepared() {
           try {
             const Time began = now();
             co_await connection->call<proto::Done>(proto::Prepare(), 10min);
-            state->took = now() - began;
+            const Duration took = now() - began;
+            state->took = std::min(took, std::exchange(state->last_took, took));
             // The pause has a sync and a transaction too, so it had better wait until those are
             // quick.
-            if (state->took <= quick || ++state->slow_ones > kMostSlowPreparations) {
+            if (took <= quick || ++state->slow_ones > kMostSlowPreparations) {
               state->lasts_until = now() + kPreparationLasts;
             }
           } catch (const Error& error) {
@@ -252,7 +260,7 @@ Task<bool> Sender::pause_and_seal(Convergence& convergence, bool keep_move_if_la
   paused_at_ = now();
   const Time deadline = *paused_at_ + max_pause_ * 24 / 25;
   const Duration to_commit =
-      std::clamp<Duration>(preparation_->took * 3 / 2, max_pause_ / 10, max_pause_ / 4);
+      std::clamp<Duration>(preparation_->took, max_pause_ / 12, max_pause_ / 4);
   const Error overrun(Error::kFailed, "its pause would have been longer than {}",
                       format_duration(max_pause_));
 

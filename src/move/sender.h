@@ -26,7 +26,8 @@ class Sender {
   struct Preparation {
     bool running = false;
     int slow_ones = 0;
-    Duration took{};
+    Duration took{};  // the quicker of the last two, since a round in full flow delays one
+    Duration last_took = Duration::max();
     Time lasts_until{};
     Signal changed;
   };
@@ -37,6 +38,7 @@ class Sender {
   Task<> send_cold_pages();
   Task<> converge(Convergence& convergence, Rehearsals& rehearsals);
   void keep_prepared();
+  Task<> sit_out(Time until);
   Task<> rehearse(Rehearsals& rehearsals);
   Task<> slow_to(double share);
   Task<bool> pause_and_seal(Convergence& convergence, bool keep_move_if_late);

@@ -13,6 +13,25 @@ namespace gangway::dedup {
 using Stage = Supply::Stage;
 using vault::Origin;
 
+namespace {
+
+// What is got in one piece is stored as one frame. So this calls `get` for even parts of `count`
+// pages that each fit one, side by side.
+Task<> in_frames(size_t count, std::function<Task<>(size_t begin, size_t end)> get) {
+  const size_t parts = (count + vault::kMostPagesInFrame - 1) / vault::kMostPagesInFrame;
+  if (parts == 1) co_return co_await get(0, count);
+  Group all;
+  for (size_t k = 0; k < parts; ++k) all.start(get(k * count / parts, (k + 1) * count / parts));
+  co_await all.join();
+}
+
+template <typename T>
+std::vector<T> part_of(const std::vector<T>& whole, size_t begin, size_t end) {
+  return {whole.begin() + begin, whole.begin() + end};
+}
+
+}  // namespace
+
 Gathering::Gathering(Supply& supply, const Errand& errand)
     : supply_(supply),
       errand_(errand),
@@ -94,12 +113,14 @@ Task<> Gathering::take_from_stock(Which which) {
   const auto is_stored = [&](uint32_t i) {
     return stored_at_[i] && stored_at_[i] == stock.own_location(errand_.names[i]);
   };
-  for (Pages& pages : co_await stock.read(errand_.names, std::move(which), errand_.namer,
-                                          errand_.priority, result_.disturbed)) {
-    result_.found_on_host += pages.size();
-    const bool stored = std::ranges::all_of(pages.which, is_stored);
-    co_await place(std::move(pages), stored ? std::nullopt : std::optional(Origin::kRack));
-  }
+  co_await in_frames(which.size(), [&](size_t begin, size_t end) -> Task<> {
+    for (Pages& pages : co_await stock.read(errand_.names, part_of(which, begin, end),
+                                            errand_.namer, errand_.priority, result_.disturbed)) {
+      result_.found_on_host += pages.size();
+      const bool stored = std::ranges::all_of(pages.which, is_stored);
+      co_await place(std::move(pages), stored ? std::nullopt : std::optional(Origin::kRack));
+    }
+  });
 }
 
 Task<> Gathering::claim_and_get(Which which, std::optional<Disappointment> disappointment,
@@ -110,27 +131,28 @@ Task<> Gathering::claim_and_get(Which which, std::optional<Disappointment> disap
   const Claimed claimed = co_await supply_.client().claim(
       names, disappointment ? &*disappointment : nullptr, errand_.abandoned);
   Which mine;
-  std::map<std::string_view, std::pair<Which, Disappointment>> theirs;
+  std::map<std::string_view, std::pair<Which, decltype(Disappointment::generations)>> theirs;
   for (size_t k = 0; k < which.size(); ++k) {
     const Answer& answer = claimed.answers[k];
     if (answer.holder.empty()) {
       mine.push_back(which[k]);
       continue;
     }
-    auto& [wanted, named] = theirs[answer.holder];
+    auto& [wanted, generations] = theirs[answer.holder];
     wanted.push_back(which[k]);
-    named.generations.push_back(answer.generation);
+    generations.push_back(answer.generation);
   }
 
   Group all;
   expect(mine, Stage::kPulling);
   if (!mine.empty()) all.start(bring(std::move(mine), origin));
   for (auto& [holder, entry] : theirs) {
-    auto& [wanted, named] = entry;
-    named.holder = holder;
-    named.view = claimed.view;
+    const auto& [wanted, generations] = entry;
     expect(wanted, Stage::kCopying);
-    all.start(fetch_named(std::move(wanted), std::move(named)));
+    all.start(in_frames(wanted.size(), [&](size_t begin, size_t end) {
+      return fetch_named(part_of(wanted, begin, end),
+                         {std::string(holder), claimed.view, part_of(generations, begin, end)});
+    }));
   }
   if (!theirs.empty()) supply_.expected_changed().notify();
   co_await all.join();
@@ -151,6 +173,12 @@ Task<> Gathering::bring(Which which, Origin origin) {
 }
 
 Task<> Gathering::pull(Which which, Origin origin) {
+  co_await in_frames(which.size(), [&](size_t begin, size_t end) {
+    return pull_frame(part_of(which, begin, end), origin);
+  });
+}
+
+Task<> Gathering::pull_frame(Which which, Origin origin) {
   const auto get = [&]() -> Task<> {
     for (Crossed& crossed : co_await errand_.pull(which)) {
       if (crossed.pages.size() == 0) continue;

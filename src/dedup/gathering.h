@@ -53,6 +53,7 @@ class Gathering {
   Task<Which> take_any_in_stock(Which which);
   Task<> bring(Which which, vault::Origin origin);
   Task<> pull(Which which, vault::Origin origin);
+  Task<> pull_frame(Which which, vault::Origin origin);
   Task<> fetch_named(Which which, Disappointment named);
   Task<> fetch_from_anyone(Which which, const std::string& except);
   Task<proto::Fetched> fetch(std::string host, Which which, bool only_ask);

@@ -18,6 +18,11 @@ constexpr Duration kLongestWaitForCalm = 10s;
 
 }  // namespace
 
+Convergence::Convergence(Duration max_pause, Duration sweep, Duration first_pass)
+    : max_pause_(max_pause),
+      sweep_(sweep),
+      patience_(std::clamp(first_pass / 4, kPatientTime, kLongestWaitForCalm)) {}
+
 Convergence::Step Convergence::after_round(const Round& round) {
   const auto [sent, took, left, written_per_second, left_at_cap, pause_is_possible] = round;
   estimate_ = from_seconds(to_seconds(took) * left / std::max(sent, kHandful));
@@ -45,7 +50,9 @@ Convergence::Step Convergence::after_round(const Round& round) {
   const double keeping_up = sent / to_seconds(took) / std::max(written_per_second, 1.0);
   const bool hopeless = keeping_up < 0.5;
   const bool near = estimate_ < max_pause_;
-  const Duration patience = near ? kPatientTime / 2 : kPatientTime;
+  // If the uplink is not what holds it up, other moves' work on the hosts may be, and will pass.
+  const bool may_pass = !hopeless && left_at_cap < estimate_ / 2;
+  const Duration patience = near ? kPatientTime / 2 : may_pass ? patience_ : kPatientTime;
   if (slowing_ == 0 && ((idle_rounds_ < kPatientRounds && !hopeless) || idle_time_ < patience)) {
     return Step::kAgain;
   }

@@ -17,7 +17,8 @@ class Convergence {
   };
 
   // The last round costs nothing while it is shorter than the sweep that runs beside it.
-  Convergence(Duration max_pause, Duration sweep) : max_pause_(max_pause), sweep_(sweep) {}
+  // A move whose first pass was long can afford to wait longer before it slows its guest.
+  Convergence(Duration max_pause, Duration sweep, Duration first_pass = {});
 
   struct Round {
     size_t sent;  // pages
@@ -40,6 +41,7 @@ class Convergence {
  private:
   const Duration max_pause_;
   const Duration sweep_;
+  const Duration patience_;
   Duration allowed_ = max_pause_ * 2 / 5;  // for the last round, with the sweeps in its way
   Duration estimate_{};
   size_t fewest_left_ = SIZE_MAX;

@@ -7,15 +7,17 @@ namespace {
 
 // Enough offers are open to keep a grant always wanted, and no more: each holds claims that others
 // may be waiting on, and its pages grow stale as it waits. In time of the uplink at the cap:
-constexpr Duration kOfferLength = 12ms;    // if its pages cost what the last ones did
+constexpr Duration kOfferLength = 10ms;    // if its pages cost what the last ones did
 constexpr Duration kLongestOffer = 200ms;  // if nothing in it were shared or compressed
 constexpr Duration kWindowLength = 20ms;
 // And in real time. If answers take longer, more offers would only fill queues, on the uplink or
 // at the destination's disk, that a paused guest's pages must then wait in.
 constexpr Duration kGoodAnswerTime = 100ms;
 constexpr size_t kFewestOpen = 2;
-constexpr size_t kFewestOpenWhenSlow = 8;  // the delay may be a busy host's scheduler, and no queue
+constexpr size_t kFewestOpenWhenUrgent = 8;
 constexpr size_t kMostOpen = 32;
+constexpr size_t kFewestPagesWhenSlow = 2048;  // the delay may be a busy scheduler's, and no queue
+constexpr size_t kMostPagesOpen = 8192;
 constexpr size_t kFewestPagesInOffer = 32;
 
 constexpr uint32_t kMostNamings = 16;
@@ -41,15 +43,16 @@ size_t Offers::pages_in_offer() const {
   const double cap = member_.view().cap_bits_per_second() / 8.0;
   const double pages = std::min(cap * to_seconds(kOfferLength) / bytes_per_page_,
                                 cap * to_seconds(kLongestOffer) / kPageSize);
-  return std::clamp<size_t>(pages, kFewestPagesInOffer, vault::kMostPagesInFrame);
+  return std::clamp<size_t>(pages, kFewestPagesInOffer, kMostPagesInOffer);
 }
 
 bool Offers::has_room() const {
   const double window = member_.view().cap_bits_per_second() / 8.0 * to_seconds(kWindowLength);
   const bool urgent = priority_ == Priority::kUrgent;
-  return running_ < (urgent ? kMostOpen / 4 : kFewestOpen) ||
-         (running_ < (urgent ? kMostOpen : most_running_) &&
-          running_ * pages_in_offer() * bytes_per_page_ < window);
+  const size_t pages = running_ * pages_in_offer();
+  return running_ < (urgent ? kFewestOpenWhenUrgent : kFewestOpen) ||
+         (running_ < kMostOpen && pages < (urgent ? kMostPagesOpen : most_pages_open_) &&
+          pages * bytes_per_page_ < window);
 }
 
 Duration Offers::time_at_cap(size_t pages) const {
@@ -133,9 +136,9 @@ Task<> Offers::offer_hashed(std::vector<PageNumber> named, std::vector<PageNumbe
     const Time offered = now();
     const auto accepted = co_await connection_->call<proto::Accepted>(offer, 10min);
     open_.erase(offer.id());
-    most_running_ =
-        std::clamp<double>(most_running_ + (now() - offered < kGoodAnswerTime ? 0.5 : -0.5),
-                           kFewestOpenWhenSlow, kMostOpen);
+    const double step = (now() - offered < kGoodAnswerTime ? 0.5 : -0.5) * pages_in_offer();
+    most_pages_open_ =
+        std::clamp<double>(most_pages_open_ + step, kFewestPagesWhenSlow, kMostPagesOpen);
     const double weight = std::min(1.0, 1.0 * named.size() / pages_in_offer()) / 8;
     const double cost =
         1.0 * (open->bytes + offer.ByteSizeLong()) / std::max<size_t>(named.size(), 1);

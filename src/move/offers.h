@@ -69,7 +69,7 @@ class Offers : public std::enable_shared_from_this<Offers> {
   uint64_t last_id_ = 0;
   std::map<uint64_t, std::shared_ptr<Open>> open_;
   size_t running_ = 0;
-  double most_running_ = 8;
+  double most_pages_open_ = 2048;
   double bytes_per_page_ = kPageSize / 2.0;  // on the wire, for each that was offered lately
   std::optional<Error> failure_;
   Signal changed_;

@@ -91,7 +91,7 @@ void Receiver::cancel(std::string reason) {
 
 Task<proto::Accepted> Receiver::accept(const proto::Offer& offer) {
   if (handover_.has_given_up() || broken_) throw Error(Error::kConflict, "the move is over");
-  const auto named = read_runs(offer.pages(), copy_->pages(), vault::kMostPagesInFrame);
+  const auto named = read_runs(offer.pages(), copy_->pages(), kMostPagesInOffer);
   const auto zeros = read_runs(offer.zero_pages(), copy_->pages(), kMostZerosInOffer);
   const auto is_open = [&](PageNumber page) -> bool { return open_[page]; };
   if (sealing_ || rehearsing_ || open_offers_ >= kMostOpenOffers ||

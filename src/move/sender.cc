@@ -104,7 +104,7 @@ Task<> Sender::transfer() {
   co_await copy_->scan(Priority::kNormal);
   co_await with_chore(send_cold_pages(), [&] { return mind_guest(); });
 
-  Convergence convergence(max_pause_, from_seconds(copy_->memory().size() / kSweepBytesPerSecond));
+  Convergence convergence(max_pause_, from_seconds(copy_->memory().size() / kSweepBytesPerSecond), now() - began);
   Rehearsals rehearsals(max_pause_, copy_->memory().size(), order_.id());
   for (;; rehearsals.after_overrun(now())) {
     co_await with_chore(converge(convergence, rehearsals), [&] { return mind_guest(); });

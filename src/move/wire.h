@@ -8,6 +8,7 @@
 namespace gangway::move {
 
 using Runs = google::protobuf::RepeatedField<uint32_t>;
+constexpr size_t kMostPagesInOffer = 1024;
 constexpr size_t kMostZerosInOffer = 4096;
 constexpr size_t kCheckBytes = 12;
 

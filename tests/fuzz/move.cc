@@ -127,7 +127,7 @@ void try_input(Bytes input) {
   const std::string body(as_text(input.subspan(2, input[1])));
   const Buffer payload = Buffer::copy_of(input.subspan(2 + input[1]));
   if (proto::Offer offer; input[0] == 'o' && offer.ParseFromString(body)) {
-    const auto pages = move::read_runs(offer.pages(), kPages, vault::kMostPagesInFrame);
+    const auto pages = move::read_runs(offer.pages(), kPages, move::kMostPagesInOffer);
     for (const PageNumber page : pages) GANGWAY_CHECK(page < kPages);
     move::read_names(offer.names(), kNameBytes, pages.size(), ends().errand.namer);
   }

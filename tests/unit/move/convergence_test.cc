@@ -80,8 +80,8 @@ TEST(Converging, SlowsAGuestForItsLastRoundOnlyWhileAPauseIsPossible) {
 }
 
 TEST(Rehearsing, IsForLargeGuestsAndWaitsForTwoGoodOnesButNotForEver) {
-  EXPECT_TRUE(Rehearsals(kMaxPause, 256 * kMiB).allow_pause());
-  Rehearsals rehearsals(kMaxPause, 8 * kGiB);
+  EXPECT_TRUE(Rehearsals(kMaxPause, 256 * kMiB, 1).allow_pause());
+  Rehearsals rehearsals(kMaxPause, 8 * kGiB, 1);
   const Time start = Time() + 1h;
   for (const Duration pause : {200ms, 400ms, 200ms}) rehearsals.note(pause, start);
   EXPECT_FALSE(rehearsals.allow_pause());
@@ -89,9 +89,35 @@ TEST(Rehearsing, IsForLargeGuestsAndWaitsForTwoGoodOnesButNotForEver) {
   EXPECT_TRUE(rehearsals.allow_pause());
 
   rehearsals.note(400ms, start + 5s);
-  EXPECT_FALSE(rehearsals.may_begin(start + 5s));
+  EXPECT_GT(rehearsals.next(), start + 5s);
   rehearsals.note(400ms, start + 10s);
+  EXPECT_FALSE(rehearsals.allow_pause()) << "it has seen much calmer moments";
+  rehearsals.note(400ms, start + 30s);
   EXPECT_TRUE(rehearsals.allow_pause());
+}
+
+TEST(Rehearsals, GiveWayToAHostThatIsNeverCalm) {
+  Rehearsals rehearsals(kMaxPause, 8 * kGiB, 1);
+  const Time start = Time() + 1h;
+  rehearsals.note(400ms, start);
+  rehearsals.note(420ms, start + 10s);
+  EXPECT_TRUE(rehearsals.allow_pause());
+}
+
+TEST(Rehearsals, OfGuestsThatCollidedAreFewAndApart) {
+  const Time start = Time() + 1h;
+  std::set<Time> moments;
+  size_t count = 0;
+  for (const uint64_t seed : {11, 12}) {
+    Rehearsals rehearsals(kMaxPause, 8 * kGiB, seed);
+    rehearsals.note(500ms, start);
+    for (; rehearsals.next() < start + 9s; ++count) {
+      moments.insert(rehearsals.next());
+      rehearsals.note(500ms, rehearsals.next());
+    }
+  }
+  EXPECT_EQ(moments.size(), count);
+  EXPECT_LT(count, 30);
 }
 
 }  // namespace

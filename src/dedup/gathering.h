@@ -17,8 +17,8 @@ struct Errand {
   vault::ImageDraft& image;
   page::Namer namer;
   Priority priority;
-  bool repeated;                  // under new names, because the old ones collided
-  std::vector<page::Name> names;  // at most vault::kMostPagesInFrame
+  bool repeated;  // under new names, because the old ones collided
+  std::vector<page::Name> names;
   std::vector<PageNumber> pages;  // one for each name
   bool within_rack = false;       // the source is a neighbour: nothing crosses the core
 

@@ -113,6 +113,12 @@ Task<std::vector<PageNumber>> Copy::rehash(std::span<const PageNumber> pages, Po
   for (const PageNumber page : pages) stale_[page] = false;
   std::vector<uint8_t> differs(pages.size());
   const auto hash = [&](size_t begin, size_t end) {
+    // To read memory that the guest has never touched would make the kernel provide it.
+    const PageRange span{pages[begin], pages[end - 1] + 1};
+    if (span.end - span.begin == end - begin && table_.is_zero(span.begin, span.end) &&
+        process_->is_hole(span)) {
+      return;
+    }
     // The digest and the tag must come from the same bytes, which the guest cannot touch.
     const Buffer copies((end - begin) * kPageSize);
     std::vector<size_t> copied;

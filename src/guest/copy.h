@@ -44,7 +44,7 @@ class Copy : public std::enable_shared_from_this<Copy> {
   Task<std::vector<PageNumber>> sweep_in_pause(const std::atomic<bool>& called_off);
   // How long that would take just now, judging by a small part of it.
   Task<Duration> time_sweep();
-  // Hashes these pages again, and returns those whose content has changed.
+  // Hashes these pages (ascending) again, and returns those whose content has changed.
   Task<std::vector<PageNumber>> rehash(std::span<const PageNumber> pages, Pool& pool,
                                        Priority priority);
   // Those of these pages that are not what the table says, urgently.

@@ -159,7 +159,7 @@ TEST_F(HardCases, PageIsNeededAfterItsFirstGuestHasResumedAndOverwrittenIt) {
     guest.cues.on_arrival = [&guest, host] { guest.on(host).write(0, pages_from(5000, kPages)); };
     const auto pages = committed(cluster_.move(guest, host));
     EXPECT_EQ(pages.crossed() + pages.found_on_host() + pages.found_in_rack(), kPages);
-    EXPECT_EQ(pages.found_in_rack(), host == "b3" ? kPages : 0);
+    EXPECT_EQ(pages.found_in_rack(), host == "b1" ? 0 : kPages);
   }
   EXPECT_EQ(cluster_.arrivals('b'), kPages);
   EXPECT_EQ(cluster_.resends('b'), 0);

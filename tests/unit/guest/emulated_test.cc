@@ -127,6 +127,18 @@ TEST_F(Emulated, IsSweptWithoutFillingItsHolesOrMissingAWriteToOne) {
   EXPECT_TRUE(copy->process().is_hole({6 * kStretch, 8 * kStretch}));
 }
 
+TEST_F(Emulated, IsHashedWithoutFillingItsHoles) {
+  constexpr PageNumber kStretch = page::Table::kPagesInStretch;
+  const auto copy = std::make_shared<Copy>(definition_, 1, start_copy(Start::kEmpty), false);
+  const PageNumber written = 3 * kStretch - 1;
+  page::page_at(copy->memory(), written).back() = 1;
+
+  const std::vector<PageNumber> all = page::members_of(copy->stale());
+  EXPECT_THAT(result_of(copy->rehash(all, compute(), Priority::kNormal)), ElementsAre(written));
+  EXPECT_TRUE(copy->stale().none());
+  EXPECT_TRUE(copy->process().is_hole({3 * kStretch, 8 * kStretch}));
+}
+
 TEST_F(Emulated, ProofFindsAFlippedBitEvenOnceItIsOverwritten) {
   define({{"memory", 4 * kPageSize}, {"writes", {{"fresh", 1}}}});
   auto guest = start_copy(Start::kBoot);

@@ -4,6 +4,8 @@
 
 #include "move/rehearsals.h"
 
+#include <set>
+
 namespace gangway::move {
 namespace {
 

@@ -36,6 +36,13 @@ auto settle(Call call) -> decltype(call()) {
   }
 }
 
+Task<proto::Lead> contest(Client* client, ContestLead::Action action, int64_t term) {
+  ContestLead request;
+  request.set_action(action);
+  request.set_term(term);
+  return settle([=] { return client->contest_lead(request); });
+}
+
 class ServiceTest : public testing::Test {
  protected:
   static constexpr uint64_t kInstance = 100;
@@ -220,12 +227,6 @@ TEST_F(ServiceTest, ListsDutiesAsFreshAsTheCall) {
 TEST_F(ServiceTest, OneHostTakesEachTermOfARack) {
   run([&]() -> Task<> {
     co_await prepare();
-    const auto contest = [&](Client* client, ContestLead::Action action, int64_t term) {
-      ContestLead request;
-      request.set_action(action);
-      request.set_term(term);
-      return settle([=] { return client->contest_lead(request); });
-    };
     const proto::Lead first = co_await contest(source_, ContestLead::TAKE, 0);
     EXPECT_EQ((co_await contest(destination_, ContestLead::TAKE, 0)).record().host(), "source");
     const proto::Lead second = co_await contest(destination_, ContestLead::TAKE, first.term());
@@ -237,12 +238,6 @@ TEST_F(ServiceTest, OneHostTakesEachTermOfARack) {
 TEST_F(ServiceTest, AChallengeStandsOnlyUntilTheLeadIsConfirmed) {
   run([&]() -> Task<> {
     co_await prepare();
-    const auto contest = [&](Client* client, ContestLead::Action action, int64_t term) {
-      ContestLead request;
-      request.set_action(action);
-      request.set_term(term);
-      return settle([=] { return client->contest_lead(request); });
-    };
     const auto challenge = [&](int64_t term) -> Task<int64_t> {
       co_return (co_await contest(destination_, ContestLead::CHALLENGE, term)).challenge();
     };

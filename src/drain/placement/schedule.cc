@@ -4,7 +4,9 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
+#include <cmath>
 #include <map>
+#include <numbers>
 
 #include "base/units.h"
 #include "drain/placement/placement.h"
@@ -20,6 +22,7 @@ constexpr double kSlowedShare = 0.8;
 // second attempt.
 constexpr double kFirstHeavy = 0.1;
 constexpr double kLastHeavy = 0.7;
+constexpr double kRoomAtEnd = 2;  // for any move, in lengths of it
 
 // For estimates; see journal/placement.md.
 constexpr double kNameBytes = 8;         // to offer one page
@@ -73,6 +76,11 @@ class Scheduler {
   }
 
  private:
+  struct Load {
+    double weight = 0;
+    double nonzero_bytes = 0;
+  };
+
   const Problem::Mover& guest(const Placement::Move& move) const {
     return problem_.movers[move.mover];
   }
@@ -96,15 +104,37 @@ class Scheduler {
             content.bytes_per_sample / (problem_.dedup == proto::Gang::RACK ? times[sample] : 1);
       }
       weight_[move.mover] = std::max(0.0, bytes) * content.compressed_share + kMoveBytes;
+      leaving_[guest(move).source_rack].weight += weight_[move.mover];
+      leaving_[guest(move).source_rack].nonzero_bytes += content.nonzero_bytes;
     }
   }
 
-  // Source hosts take turns, and each goes from its large and busy guests to its small and quiet.
+  // The share of its source rack's drain for which a move may last, as hosts or uplink allow.
+  double length_of(const Placement::Move& move) const {
+    const Load& all = leaving_.at(guest(move).source_rack);
+    const Content& content = *guest(move).content;
+    const double share = std::max(weight_[move.mover] / all.weight,
+                                  content.nonzero_bytes / std::max(all.nonzero_bytes, 1.0));
+    return kMovesAtOnce * share * (1 + 20 * content.dirty_bytes_per_second / rate(move));
+  }
+
+  // A guest whose pages are mostly at the destination keeps hosts busy and the uplink idle, so it
+  // should move beside one that does the opposite. Steps of the golden ratio spread each kind
+  // evenly. Long moves are drawn forward, so that none is left to finish alone.
+  void mix(Moves& moves) {
+    std::ranges::stable_sort(moves, std::greater(),
+                             [&](const auto* move) { return weight_[move->mover]; });
+    for (size_t rank = 0; rank < moves.size(); ++rank) {
+      const double room = 1 - kRoomAtEnd * length_of(*moves[rank]);
+      const double place = std::fmod(static_cast<double>(rank) * std::numbers::phi, 1);
+      position_[moves[rank]->mover] = room > 0 ? place * room : room;
+    }
+    std::ranges::stable_sort(moves, {}, [&](const auto* move) { return position_[move->mover]; });
+  }
+
+  // Source hosts take turns.
   void stretch(Moves& moves, double from, double to) {
-    std::ranges::stable_sort(moves, std::greater(), [&](const auto* move) {
-      return weight_[move->mover] *
-             (1 + 20 * guest(*move).content->dirty_bytes_per_second / rate(*move));
-    });
+    mix(moves);
     absl::flat_hash_map<int, int> total, taken;
     for (const auto* move : moves) ++total[guest(*move).source_host];
     double all = 0;
@@ -160,6 +190,7 @@ class Scheduler {
   const Problem& problem_;
   Placement placement_;
   std::vector<double> position_, weight_;  // by mover
+  std::map<int, Load> leaving_;            // by rack
 };
 
 }  // namespace

@@ -158,6 +158,12 @@ TEST_F(Trouble, HolderWithADamagedDiskIsReplacedByItsMirror) {
   EXPECT_EQ(bring("b3").crossed(), 0);
 }
 
+TEST_F(Trouble, MirrorReadsItsOwnCopyWhenTheHolderHasNone) {
+  bring("b1");
+  cluster_.damage_vault("b1");
+  EXPECT_EQ(bring("b2").found_on_host(), kPages);
+}
+
 TEST_F(Trouble, HostWithADamagedDiskGetsItsOwnPagesBackFromItsMirror) {
   bring("b1");
   cluster_.damage_vault("b1");

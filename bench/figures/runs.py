@@ -42,6 +42,7 @@ RUNS = {
     "tight": Run("tight"),
     "funnel": Run("funnel"),
     "clones": Run("clones"),
+    "mixed": Run("mixed"),
     "writers": Run("writers"),
     "no-deltas": Run("writers", tree="no-deltas"),
     "real-files": Run("real-files", folder="bench"),

@@ -120,7 +120,8 @@ class Scheduler {
 
   // A guest whose pages are mostly at the destination keeps hosts busy and the uplink idle, so it
   // should move beside one that does the opposite. Steps of the golden ratio spread each kind
-  // evenly. Long moves are drawn forward, so that none is left to finish alone.
+  // evenly. Long moves are drawn forward, so that none is left to finish alone, and the shortest
+  // comes last.
   void mix(Moves& moves) {
     std::ranges::stable_sort(moves, std::greater(),
                              [&](const auto* move) { return weight_[move->mover]; });
@@ -129,6 +130,9 @@ class Scheduler {
       const double place = std::fmod(static_cast<double>(rank) * std::numbers::phi, 1);
       position_[moves[rank]->mover] = room > 0 ? place * room : room;
     }
+    position_[std::ranges::min(moves, {}, [&](const auto* move) {
+                return length_of(*move);
+              })->mover] = 1;
     std::ranges::stable_sort(moves, {}, [&](const auto* move) { return position_[move->mover]; });
   }
 

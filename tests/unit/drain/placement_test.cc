@@ -229,6 +229,19 @@ TEST_F(PlacementTest, HeavyWritersAreNeitherFirstNorLastNorTogether) {
   EXPECT_EQ(problem_.movers[placement.moves.back().mover].memory, kGuest / 8);
 }
 
+TEST_F(PlacementTest, GuestsThatSendLittleMoveAmongThoseThatSendMuch) {
+  const int source = add_rack();
+  add_movers(source, 30, kLoner);
+  add_movers(source, 30, kBuilder);
+  add_rack(4, 4 * kGiB);
+  const Placement placement = solve();
+  for (size_t first = 0; first < 60; first += 15) {
+    const auto loners = std::ranges::count_if(std::span(placement.moves).subspan(first, 15),
+                                              [](const auto& move) { return move.mover < 30; });
+    EXPECT_NEAR(loners, 7.5, 5) << "from move " << first;
+  }
+}
+
 TEST_F(PlacementTest, EverySourceHasAChoiceOfRacksUntilTheEnd) {
   for (int i = 0; i < 2; ++i) add_movers(add_rack(), 40, kLoner);
   for (int i = 0; i < 2; ++i) add_rack(4, 4 * kGiB);

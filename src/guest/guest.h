@@ -69,7 +69,8 @@ enum class Start {
 };
 
 // Starts a copy, paused. It keeps its memory and sockets in `directory`, which the caller has made
-// on a tmpfs and removes after destroy().
+// on a tmpfs and removes after destroy(). An empty copy's process may still be coming up: its
+// memory can be filled meanwhile, and the calls that need the process wait, and throw if it failed.
 std::unique_ptr<Guest> start(const Settings& settings, const proto::GuestDefinition& definition,
                              const Path& directory, Start how);
 

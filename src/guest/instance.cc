@@ -19,8 +19,7 @@ File open_output(const Path& directory) {
 }  // namespace
 
 std::unique_ptr<Instance> Instance::start(const Path& directory, uint64_t memory_bytes,
-                                          Launch launch, std::vector<File> descriptors,
-                                          const std::function<void()>& greet) {
+                                          Launch launch, std::vector<File> descriptors) {
   if (memory_bytes == 0 || memory_bytes % kPageSize != 0 || memory_bytes / kPageSize > UINT32_MAX) {
     throw Error(Error::kInvalid, "a guest's memory must be a whole number of 4 KiB pages");
   }
@@ -34,20 +33,24 @@ std::unique_ptr<Instance> Instance::start(const Path& directory, uint64_t memory
   launch.descriptors = {memory.descriptor()};
   for (const File& file : descriptors) launch.descriptors.push_back(file.descriptor());
 
-  std::unique_ptr<Instance> instance;
   try {
     Process process = Process::launch(launch, directory / "process");
     descriptors.clear();  // so that its sockets refuse us if it dies
-    instance =
-        std::make_unique<Instance>(directory, std::move(memory), memory_bytes, std::move(process));
-    greet();
-    File::open(directory / "ready", O_WRONLY | O_CREAT);
-    return instance;
-  } catch (const Error& error) {
+    return std::make_unique<Instance>(directory, std::move(memory), memory_bytes,
+                                      std::move(process));
+  } catch (const Error&) {
     if (const auto process = Process::find(directory / "process")) process->kill();
-    if (!instance) throw;
-    throw Error(error.kind(), "starting {}: {}{}", launch.command[0], error.what(),
-                instance->last_words());
+    throw;
+  }
+}
+
+void Instance::greet(const std::function<void()>& talk) const {
+  try {
+    talk();
+    File::open(directory_ / "ready", O_WRONLY | O_CREAT);
+  } catch (const Error& error) {
+    process_.kill();
+    throw Error(error.kind(), "starting its process: {}{}", error.what(), last_words());
   }
 }
 

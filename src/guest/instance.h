@@ -15,16 +15,14 @@ namespace gangway::guest {
 //   memory    its RAM. Only the daemon's user may open it; the process inherits a descriptor
 //   process   who the process is: see Process
 //   output    a FIFO with the first 64 KiB that the process has printed
-//   ready     exists once start() has succeeded
+//   ready     exists once greet() has succeeded
 class Instance {
  public:
   static constexpr int kMemoryDescriptor = 3;  // in the process; the others follow it
 
-  // `greet` returns once the process is ready for use. If it throws, the process is ended and the
-  // error includes what that had printed. The process inherits `descriptors`.
+  // Does not wait for the process to come up. It inherits `descriptors`.
   static std::unique_ptr<Instance> start(const Path& directory, uint64_t memory_bytes,
-                                         Launch launch, std::vector<File> descriptors,
-                                         const std::function<void()>& greet);
+                                         Launch launch, std::vector<File> descriptors);
   // As guest::adopt.
   static std::unique_ptr<Instance> adopt(const Path& directory, uint64_t memory_bytes);
 
@@ -32,6 +30,10 @@ class Instance {
   Instance(const Instance&) = delete;
   Instance& operator=(const Instance&) = delete;
   ~Instance();
+
+  // Once, after start(). `talk` returns when the process is ready for use. If it throws, the
+  // process is ended and the error includes what that had printed.
+  void greet(const std::function<void()>& talk) const;
 
   const Path& directory() const { return directory_; }
   MutableBytes memory() const { return memory_; }
@@ -57,7 +59,7 @@ class InstanceGuest : public Guest {
 
   MutableBytes memory() final { return instance_->memory(); }
   bool is_hole(PageRange pages) final { return instance_->is_hole(pages); }
-  std::optional<std::vector<PageRange>> take_dirty(PageRange within) final {
+  std::optional<std::vector<PageRange>> take_dirty(PageRange within) override {
     return instance_->tracker().take_dirty(within);
   }
   bool is_alive() final { return instance_->process().is_alive(); }

@@ -61,7 +61,13 @@ void Receiver::begin(std::string blank) {
   source_->session = weak_from_this();
   setting_up_.start([copy = copy_, blank = std::move(blank)]() -> Task<> {
     co_await copy->fault_in(read_bitmap(blank, copy->stretches()));
-    co_await copy->scan(Priority::kNormal);  // the first is slow
+  });
+  // The first scan is slow, and waits for the process. If that fails, no more pages should cross.
+  setting_up_.start([copy = copy_, weak = weak_from_this()]() -> Task<> {
+    const auto error = co_await attempt(copy->scan(Priority::kNormal));
+    if (!error) co_return;
+    if (const auto self = weak.lock()) self->cancel(error->what());
+    throw Error(*error);
   });
   spawn("watching a move's source", [source = source_, weak = weak_from_this()]() -> Task<> {
     const std::string reason = co_await source->watch();

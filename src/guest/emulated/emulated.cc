@@ -52,9 +52,9 @@ std::unique_ptr<Guest> start(const Settings& settings, const proto::GuestDefinit
   std::vector<File> descriptors;
   descriptors.push_back(Socket::listen(directory / "control", SOCK_SEQPACKET));
   const uint64_t size = definition.memory_bytes();
-  return std::make_unique<EmulatedGuest>(
-      Instance::start(directory, size, std::move(launch), std::move(descriptors),
-                      [&] { call(directory, "hello", 4 * patience(size)); }));
+  auto instance = Instance::start(directory, size, std::move(launch), std::move(descriptors));
+  instance->greet([&] { call(directory, "hello", 4 * patience(size)); });
+  return std::make_unique<EmulatedGuest>(std::move(instance));
 }
 
 std::unique_ptr<Guest> adopt(const proto::GuestDefinition& definition, const Path& directory) {

@@ -71,7 +71,30 @@ void wait_until(Condition holds) {
 
 class QemuGuest final : public InstanceGuest {
  public:
-  using InstanceGuest::InstanceGuest;
+  QemuGuest(std::unique_ptr<Instance> instance, bool is_up)
+      : InstanceGuest(std::move(instance)), greeted_(is_up) {}
+
+  // QEMU takes a tenth of a second to come up, and does not touch an empty copy's memory meanwhile.
+  // So pages may be placed at once, and it is the first call that needs the process that waits.
+  void wait_until_up() {
+    const std::lock_guard lock(greeting_);
+    if (failure_to_start_) throw Error(*failure_to_start_);
+    if (std::exchange(greeted_, true)) return;
+    try {
+      instance().greet([&] {
+        Monitor monitor(instance().directory() / "monitor", now() + kPatience);
+        configure(monitor);
+      });
+    } catch (const Error& error) {
+      failure_to_start_ = error;
+      throw;
+    }
+  }
+
+  std::optional<std::vector<PageRange>> take_dirty(PageRange within) override {
+    wait_until_up();
+    return InstanceGuest::take_dirty(within);
+  }
 
   void pause() override {
     converse([](Monitor& monitor) { monitor.execute("stop"); });
@@ -141,6 +164,7 @@ class QemuGuest final : public InstanceGuest {
  private:
   // Each call has a connection of its own, so none inherits the confusion of one that failed.
   void converse(const std::function<void(Monitor&)>& talk) {
+    wait_until_up();
     const std::lock_guard lock(mutex_);
     try {
       Monitor monitor(instance().directory() / "monitor", now() + kPatience);
@@ -150,7 +174,10 @@ class QemuGuest final : public InstanceGuest {
     }
   }
 
-  std::mutex mutex_;
+  std::mutex mutex_;  // for the monitor
+  std::mutex greeting_;
+  bool greeted_;
+  std::optional<Error> failure_to_start_;
 };
 
 }  // namespace
@@ -171,21 +198,21 @@ std::unique_ptr<Guest> start(const Settings& settings, const proto::GuestDefinit
   for (const auto& network : definition.qemu().networks()) {
     descriptors.push_back(open_tap(network.bridge()));
   }
-  auto instance = Instance::start(directory, definition.memory_bytes(), std::move(launch),
-                                  std::move(descriptors), [&] {
-                                    Monitor monitor(directory / "monitor", now() + kPatience);
-                                    configure(monitor);
-                                  });
+  auto guest =
+      std::make_unique<QemuGuest>(Instance::start(directory, definition.memory_bytes(),
+                                                  std::move(launch), std::move(descriptors)),
+                                  /*is_up=*/false);
   if (how == Start::kBoot) {
+    guest->wait_until_up();
     // Touched first through our mapping, the memory comes in huge pages, which we read faster.
-    ::madvise(instance->memory().data(), instance->memory().size(), MADV_POPULATE_WRITE);
+    ::madvise(guest->memory().data(), guest->memory().size(), MADV_POPULATE_WRITE);
   }
-  return std::make_unique<QemuGuest>(std::move(instance));
+  return guest;
 }
 
 std::unique_ptr<Guest> adopt(const proto::GuestDefinition& definition, const Path& directory) {
   auto instance = Instance::adopt(directory, definition.memory_bytes());
-  return instance ? std::make_unique<QemuGuest>(std::move(instance)) : nullptr;
+  return instance ? std::make_unique<QemuGuest>(std::move(instance), /*is_up=*/true) : nullptr;
 }
 
 }  // namespace gangway::guest::qemu

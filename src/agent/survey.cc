@@ -33,13 +33,16 @@ proto::GuestSurvey sample(guest::Copy& copy, uint64_t one_in) {
   return found;
 }
 
-double compressed_share(const guest::Copy& copy) {
+double compressed_share(guest::Copy& copy) {
   constexpr size_t kPlaces = 128;
   const Buffer pages(kPlaces * kPageSize);
   size_t count = 0;
   for (size_t place = 0; place < kPlaces; ++place) {
+    const PageNumber page = page::hash_text("", place) % copy.pages();
+    // In a guest that has moved before, such a page may be a hole, which reading would fill.
+    if (!copy.is_stale(page) && copy.table().digest(page).is_zero()) continue;
     const MutableBytes to = page::page_at(pages.span(), count);
-    page::copy_page(page::page_at(copy.memory(), page::hash_text("", place) % copy.pages()), to);
+    page::copy_page(page::page_at(copy.memory(), page), to);
     count += page::tag_of(to.data()) != page::Tag{};
   }
   const Buffer some = pages.slice(0, count * kPageSize);

@@ -35,6 +35,17 @@ class Qemu : public GuestFixture {
     qemu::add_defaults(definition_);
   }
 
+  // In place of Linux.
+  void boot_from_sector(std::string sector) {
+    sector.resize(510);
+    sector += "\x55\xaa";
+    sector.resize(kMiB);
+    replace_file(root_ / "boot.raw", sector);
+    qemu().Clear();
+    qemu().set_accelerator("tcg");
+    add_disk(root_ / "boot.raw", "raw", false);
+  }
+
   void expect_a_good_check(Guest& guest) {
     const size_t before = read_file(qemu().console_log()).size();
     guest.resume();
@@ -103,27 +114,76 @@ TEST_F(Qemu, IsTrackedSlowedAndAdoptedInTheMiddleOfASave) {
   expect_a_good_check(*copy_of(*guest));
 }
 
+TEST_F(Qemu, IsSlowedWhileThatIsAskedForAndRunsAtFullSpeedAfterwards) {
+  // It counts for ever: cli; xor ax, ax; mov ds, ax; again: inc dword [0x9004]; jmp again
+  using namespace std::string_literals;
+  boot_from_sector("\xfa\x31\xc0\x8e\xd8\x66\xff\x06\x04\x90\xeb\xf9"s);
+  const auto guest = start_copy(Start::kBoot);
+  const auto count = [&] {
+    return *reinterpret_cast<volatile uint32_t*>(&guest->memory()[0x9004]);
+  };
+  const int processor = qemu::Monitor(directory(0) / "monitor", now() + 60s)
+                            .execute("query-cpus-fast")[0]["thread-id"];
+  guest->resume();
+  ASSERT_TRUE(eventually([&] { return count() > 1'000'000; }, 120s));
+
+  // A thread that is waiting for a core counts as awake, so a busy machine cannot pass for slowing.
+  struct Second {
+    double awake;
+    uint32_t work;
+  };
+  const auto watch = [&](const std::function<void()>& meanwhile = [] {}) {
+    constexpr int kSamples = 200;
+    const uint32_t before = count();
+    int awake = 0;
+    for (int i = 0; i < kSamples; ++i, std::this_thread::sleep_for(5ms)) {
+      if (i % 20 == 0) meanwhile();
+      const std::string stat = read_file(fmt::format("/proc/{0}/task/{0}/stat", processor));
+      awake += stat[stat.rfind(')') + 2] == 'R';
+    }
+    return Second{1.0 * awake / kSamples, count() - before};
+  };
+
+  Second slowed{};
+  const auto is_slowed = [&] {
+    slowed = watch([&] { guest->slow_down(0.9); });
+    return slowed.awake < 0.3 && slowed.work > 0;
+  };
+  const auto is_at_full_speed = [&] {
+    const Second second = watch();
+    return second.awake > 0.9 && second.work / 3 > slowed.work;
+  };
+  ASSERT_TRUE(eventually(is_at_full_speed));
+  ASSERT_TRUE(eventually(is_slowed));
+  EXPECT_TRUE(eventually(is_at_full_speed)) << "slowing did not lapse";
+  ASSERT_TRUE(eventually(is_slowed));
+  guest->slow_down(0);
+  EXPECT_GT(watch().awake, 0.6) << "slowing was not lifted before it would have lapsed";
+  EXPECT_TRUE(eventually(is_at_full_speed));
+}
+
 TEST_F(Qemu, AnEmptyCopyIsZeroAndRefusesToRunOrToLoadHalfAState) {
   const std::string state = start_copy(Start::kBoot)->save_device_state();
   auto copy = start_copy(Start::kEmpty);
+  EXPECT_THROW(copy->resume(), Error);  // by when it has come up
   EXPECT_EQ(std::ranges::count(copy->memory(), 0), copy->memory().size());
-  EXPECT_THROW(copy->resume(), Error);
   EXPECT_THROW(copy->load_device_state(state.substr(0, state.size() / 2)), Error);
+}
+
+TEST_F(Qemu, AnEmptyCopyKeepsWhatIsPlacedWhileItComesUp) {
+  const auto copy = start_copy(Start::kEmpty);
+  const MutableBytes first = copy->memory().first(2 * kMiB);  // where its firmware would go
+  std::ranges::fill(first, 7);
+  copy->pause();
+  EXPECT_EQ(std::ranges::count(first, 7), first.size());
 }
 
 TEST_F(Qemu, BootsFromADiskOnAnotherMachineAndMoves) {
   // A boot sector that sends a dot to the serial port at each tick of the timer.
-  std::string sector = "\xba\xf8\x03\xb0.\xfb\xee\xf4\xeb\xfc";
-  sector.resize(510);
-  sector += "\x55\xaa";
-  sector.resize(kMiB);
-  replace_file(root_ / "boot.raw", sector);
-  qemu().Clear();
-  qemu().set_accelerator("tcg");
+  boot_from_sector("\xba\xf8\x03\xb0.\xfb\xee\xf4\xeb\xfc");
   qemu().set_machine("pc-q35-7.2");
   qemu().set_cpus(2);
   qemu().set_console_log(root_ / "console");
-  add_disk(root_ / "boot.raw", "raw", false);
 
   auto guest = start_copy(Start::kBoot);
   for (int move = 0; move < 2; ++move) {
@@ -151,6 +211,10 @@ TEST_F(Qemu, RunsAsAnotherUser) {
 TEST_F(Qemu, AFailureToStartSaysWhy) {
   qemu().set_kernel("/no/such/kernel");
   EXPECT_THAT([&] { start_copy(Start::kBoot); },
+              ThrowsMessage<Error>(HasSubstr("/no/such/kernel")));
+  const auto empty = start_copy(Start::kEmpty);
+  EXPECT_THAT([&] { take_dirty(*empty); }, ThrowsMessage<Error>(HasSubstr("/no/such/kernel")));
+  EXPECT_THAT([&] { empty->load_device_state(""); },
               ThrowsMessage<Error>(HasSubstr("/no/such/kernel")));
 }
 

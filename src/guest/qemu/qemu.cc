@@ -1,7 +1,9 @@
 #include "guest/qemu/qemu.h"
 
+#include <fcntl.h>
 #include <sys/mman.h>
 #include <sys/socket.h>
+#include <unistd.h>
 
 #include <cmath>
 #include <mutex>
@@ -44,16 +46,31 @@ void configure(Monitor& monitor) {
       {{"announce-rounds", 0}, {"max-bandwidth", 1024 * kGiB}, {"downtime-limit", 60000}});
 }
 
-// Begins "migrate" or "migrate-incoming", and returns our end of its stream.
-Socket open_stream(Monitor& monitor, const char* command) {
+// Begins "migrate" or "migrate-incoming".
+void begin_migration(Monitor& monitor, const char* command, const File& stream) {
+  monitor.execute("getfd", {{"fdname", "state"}}, stream.descriptor());
+  monitor.execute(command, {{"uri", "fd:state"}});
+}
+
+// Not a socket. QEMU may begin to write before it has answered "migrate", and holds the lock that
+// the answer needs while it does: with a socket full, each side would wait for the other.
+File make_room_for_state() {
+  File file(::memfd_create("device state", MFD_CLOEXEC | MFD_ALLOW_SEALING));
+  if (!file || ::ftruncate(file.descriptor(), kLargestDeviceState) != 0 ||
+      ::fcntl(file.descriptor(), F_ADD_SEALS, F_SEAL_GROW | F_SEAL_SHRINK) != 0) {
+    throw system_error("making room for QEMU's device state");
+  }
+  return file;
+}
+
+// Returns our end of it.
+Socket open_incoming_stream(Monitor& monitor) {
   int ends[2];
   if (::socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends) != 0) {
     throw system_error("making a socket for QEMU's device state");
   }
   Socket ours{File(ends[0]), now() + kPatience};
-  const File theirs(ends[1]);
-  monitor.execute("getfd", {{"fdname", "state"}}, theirs.descriptor());
-  monitor.execute(command, {{"uri", "fd:state"}});
+  begin_migration(monitor, "migrate-incoming", File(ends[1]));
   return ours;
 }
 
@@ -67,6 +84,22 @@ void wait_until(Condition holds) {
   for (const Time deadline = now() + kPatience; !holds(); std::this_thread::sleep_for(200us)) {
     if (now() > deadline) throw Error(Error::kUnknown, "QEMU is stuck on its device state");
   }
+}
+
+// From any state that this daemon or an earlier one has left. False if it is running already.
+bool get_ready_to_run(Monitor& monitor) {
+  const std::string status = monitor.query("query-status", "status");
+  if (status == "running") return false;
+  // QEMU would accept it, and run as soon as a state had been loaded.
+  if (status == "inmigrate") throw Error(Error::kConflict, "this copy has no device state");
+  // A save that an earlier daemon left unfinished would stop the guest again.
+  const auto is_idle = [&] { return is_over(monitor.query("query-migrate", "status")); };
+  if (!is_idle()) {
+    monitor.execute("migrate_cancel");
+    wait_until(is_idle);
+  }
+  wait_until([&] { return monitor.query("query-status", "status") != "finish-migrate"; });
+  return true;
 }
 
 class QemuGuest final : public InstanceGuest {
@@ -101,18 +134,8 @@ class QemuGuest final : public InstanceGuest {
   }
 
   void resume() override {
-    converse([](Monitor& monitor) {
-      const std::string status = monitor.query("query-status", "status");
-      if (status == "running") return;
-      // QEMU would accept it, and run as soon as a state had been loaded.
-      if (status == "inmigrate") throw Error(Error::kConflict, "this copy has no device state");
-      // A save that an earlier daemon left unfinished would stop the guest again.
-      const auto is_idle = [&] { return is_over(monitor.query("query-migrate", "status")); };
-      if (!is_idle()) {
-        monitor.execute("migrate_cancel");
-        wait_until(is_idle);
-      }
-      wait_until([&] { return monitor.query("query-status", "status") != "finish-migrate"; });
+    converse([&](Monitor& monitor) {
+      if (!std::exchange(just_loaded_, false) && !get_ready_to_run(monitor)) return;
       monitor.execute("cont");
       monitor.execute("announce-self",
                       {{"initial", 50}, {"max", 550}, {"rounds", 5}, {"step", 100}});
@@ -132,23 +155,22 @@ class QemuGuest final : public InstanceGuest {
   std::string save_device_state() override {
     std::string state;
     converse([&](Monitor& monitor) {
+      just_loaded_ = false;
       // Of a running guest, QEMU would choose the pause itself, and end it if we died.
       if (monitor.query("query-status", "status") == "running") {
         throw Error(Error::kConflict, "a running guest's device state cannot be saved");
       }
-      Socket stream = open_stream(monitor, "migrate");
-      while (stream.receive(state)) {
-        if (state.size() > kLargestDeviceState) {
-          throw Error(Error::kFailed, "QEMU's device state is too large");
-        }
-      }
-      // The stream has no end mark that we could check.
+      const File file = make_room_for_state();
+      begin_migration(monitor, "migrate", file);
       std::string outcome;
       wait_until([&] { return is_over(outcome = monitor.query("query-migrate", "status")); });
       if (outcome != "completed") {
         throw Error(Error::kFailed, "QEMU could not save its device state: {}",
                     monitor.query("query-migrate", "error-desc"));
       }
+      const off_t written = ::lseek(file.descriptor(), 0, SEEK_CUR);  // QEMU shares the offset
+      state.resize(std::clamp<off_t>(written, 0, kLargestDeviceState));
+      file.read_at(0, {reinterpret_cast<uint8_t*>(state.data()), state.size()});
     });
     return state;
   }
@@ -156,8 +178,9 @@ class QemuGuest final : public InstanceGuest {
   void load_device_state(std::string_view state) override {
     converse([&](Monitor& monitor) {
       // Closed at once, so that QEMU gives up on a state that is cut short. It exits if it does.
-      open_stream(monitor, "migrate-incoming").send(state);
+      open_incoming_stream(monitor).send(state);
       wait_until([&] { return monitor.query("query-status", "status") != "inmigrate"; });
+      just_loaded_ = true;
     });
   }
 
@@ -174,7 +197,9 @@ class QemuGuest final : public InstanceGuest {
     }
   }
 
-  std::mutex mutex_;  // for the monitor
+  std::mutex mutex_;  // for the monitor, and this:
+  bool just_loaded_ =
+      false;  // so nothing need be asked before it runs, which would lengthen a pause
   std::mutex greeting_;
   bool greeted_;
   std::optional<Error> failure_to_start_;

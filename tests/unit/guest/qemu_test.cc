@@ -162,6 +162,15 @@ TEST_F(Qemu, IsSlowedWhileThatIsAskedForAndRunsAtFullSpeedAfterwards) {
   EXPECT_TRUE(eventually(is_at_full_speed));
 }
 
+TEST_F(Qemu, SavesItsDeviceStateInPauseAfterPause) {
+  const auto guest = start_copy(Start::kBoot);
+  for (int pause = 0; pause < 300; ++pause) {
+    guest->resume();
+    guest->pause();
+    ASSERT_GT(guest->save_device_state().size(), 256 * kKiB);  // more than a socket holds
+  }
+}
+
 TEST_F(Qemu, AnEmptyCopyIsZeroAndRefusesToRunOrToLoadHalfAState) {
   const std::string state = start_copy(Start::kBoot)->save_device_state();
   auto copy = start_copy(Start::kEmpty);

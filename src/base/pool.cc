@@ -14,6 +14,7 @@ namespace gangway {
 namespace {
 
 constexpr Duration kIdleThreadLife = 5s;
+constexpr Duration kPromptWaking = 200us;
 constexpr int kLoopNice = -10;
 constexpr int kUrgentNice = -8;
 constexpr Duration kShortTurn = 500us;
@@ -104,20 +105,24 @@ void Pool::submit(Job job, Priority priority) {
 }
 
 // Waking a thread costs as much as a small job. So one is woken at a time, and it wakes the next if
-// work is left by then.
+// work is left by then. But on a busy host that one may be waiting for a core, while others are
+// free.
 void Pool::call_one_more(Priority priority, std::unique_lock<std::mutex> lock) {
   Crew& crew = crews_[static_cast<int>(priority)];
-  if (crew.queue.empty() || crew.one_is_coming) return;
+  if (crew.coming >= crew.queue.size()) return;
+  const Time instant = now();
+  if (crew.coming > 0 && instant < crew.last_called + kPromptWaking) return;
+  crew.last_called = instant;
   if (!crew.resting.empty()) {
     const auto bell = std::move(crew.resting.back());
     crew.resting.pop_back();
-    crew.one_is_coming = true;
+    ++crew.coming;
     lock.unlock();
     bell->notify_one();
   } else if (crew.threads < most_threads_) {
     if (start_thread([this, priority] { serve(priority); })) {
       ++crew.threads;
-      crew.one_is_coming = true;
+      ++crew.coming;
     } else if (crew.threads == 0) {
       // Better a slow loop than a guest left paused. With no thread, this is the only job.
       const Job job = std::move(crew.queue.back());
@@ -135,7 +140,7 @@ void Pool::serve(Priority priority) {
   const auto called = [&] { return std::ranges::count(crew.resting, bell) == 0; };
   std::unique_lock lock(mutex_);
   do {
-    crew.one_is_coming = false;
+    --crew.coming;
     while (!crew.queue.empty()) {
       Job job = std::move(crew.queue.front());
       crew.queue.pop_front();

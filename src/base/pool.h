@@ -46,7 +46,8 @@ class Pool {
     size_t threads = 0;
     // The last to rest is the first to be woken: its caches are warm, and the others can end.
     std::vector<std::shared_ptr<std::condition_variable>> resting;
-    bool one_is_coming = false;
+    size_t coming = 0;  // called, and not yet running
+    Time last_called;
   };
 
   Task<> execute(std::function<void()> work, Priority priority);

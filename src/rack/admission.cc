@@ -1,6 +1,7 @@
 #include "rack/admission.h"
 
 #include <algorithm>
+#include <set>
 
 namespace gangway::rack {
 namespace {
@@ -102,7 +103,7 @@ const proto::MoveOrder* Admission::admit(Time now) {
     int same_rack = 0;
     int same_host = 0;
     for (const auto& [id, other] : running_) {
-      if (waning_.contains(id)) continue;
+      if (std::ranges::count(making_way(), id) != 0) continue;
       same_source += other.source() == order.source();
       same_rack += other.destination_rack() == order.destination_rack();
       same_host += other.destination() == order.destination();
@@ -123,11 +124,11 @@ const proto::MoveOrder* Admission::admit(Time now) {
 void Admission::waning(uint64_t id, std::string_view source) {
   const auto move = running_.find(id);
   if (move == running_.end() || move->second.source() != source) return;
-  if (waning_.size() < most_waning_) waning_.insert(id);
+  if (std::ranges::count(waning_, id) == 0) waning_.push_back(id);
 }
 
 void Admission::finished(uint64_t id, bool overran_its_pause, Time now) {
-  waning_.erase(id);
+  std::erase(waning_, id);
   running_.erase(id);
   resting_[id] = now + kRest;
   overran_ = overran_its_pause;

@@ -2,7 +2,7 @@
 
 #include <map>
 #include <optional>
-#include <set>
+#include <span>
 #include <vector>
 
 #include "base/units.h"
@@ -49,12 +49,16 @@ class Admission {
 
   void judge_trial(double used);
   int most_to_one_host() const;
-  size_t counted() const { return running_.size() - waning_.size(); }
+  // These count against no limit.
+  std::span<const uint64_t> making_way() const {
+    return std::span(waning_).first(std::min(waning_.size(), most_waning_));
+  }
+  size_t counted() const { return running_.size() - making_way().size(); }
 
   std::vector<proto::MoveOrder> orders_;
   std::map<uint64_t, proto::MoveOrder> running_;
   std::map<uint64_t, Time> resting_;  // just run: the coordinator may not know yet
-  std::set<uint64_t> waning_;         // of those running: they count against no limit
+  std::vector<uint64_t> waning_;      // of those running, as they said so
   size_t most_waning_ = 0;
   size_t limit_ = kUsual;
   size_t usual_ = kUsual;  // a failed trial leaves no fewer

@@ -76,6 +76,15 @@ TEST_F(Admissions, LetAFewShortMovesMakeWayAsTheyWaneUntilAPauseOverruns) {
   EXPECT_EQ(wane_all(), 4);
 }
 
+TEST_F(Admissions, LetAMoveThatWanedAmongTooManyMakeWayOnceOneOfThoseEnds) {
+  order(100, 1, 25'000'000);
+  admit_all();
+  wane_all();
+  ASSERT_EQ(wane_all(), 14);
+  admission_.finished(1, false, now_);
+  EXPECT_EQ(admit_all(), 14);
+}
+
 TEST_F(Admissions, CountALongMoveUntilItEnds) {
   order(100);
   const size_t at_first = admit_all();

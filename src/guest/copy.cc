@@ -1,7 +1,5 @@
 #include "guest/copy.h"
 
-#include <sys/mman.h>
-
 #include <algorithm>
 
 namespace gangway::guest {
@@ -179,18 +177,18 @@ std::vector<uint32_t> Copy::blank_stretches() const {
   return blank;
 }
 
-Task<> Copy::fault_in(std::vector<uint32_t> blank) {
-  constexpr size_t kStretch = page::Table::kPagesInStretch * kPageSize;
+Task<> Copy::fault_in(std::vector<uint32_t> blank, size_t first) {
+  constexpr size_t kStretch = page::Table::kPagesInStretch;
   constexpr size_t kStretchesInJob = 4;
   // Enough to stay ahead of the pages that are arriving. More would crowd them out.
   const size_t lane_count = std::clamp<size_t>(memory_.size() / kGiB, 1, 4);
   const auto self = shared_from_this();
   const auto provide = [&](size_t begin, size_t end) {
-    for (size_t stretch = begin; stretch < end; ++stretch) {
+    for (size_t step = begin; step < end; ++step) {
+      const size_t stretch = (first + step) % stretches();
       if (std::ranges::binary_search(blank, stretch)) continue;
-      const MutableBytes rest = memory_.subspan(stretch * kStretch);
-      if (madvise(rest.data(), std::min(kStretch, rest.size()), MADV_POPULATE_WRITE) != 0 &&
-          errno != EINVAL) {
+      const PageNumber page = stretch * kStretch;
+      if (!process_->provide({page, static_cast<PageNumber>(std::min(page + kStretch, pages()))})) {
         throw Error(Error::kNoRoom, "this host has no memory left for {}", name());
       }
     }

@@ -55,8 +55,9 @@ class Copy : public std::enable_shared_from_this<Copy> {
   void place(PageNumber page, Bytes content, const page::Hashes& hashes);
   // The stretches that held only zeros when they were last hashed, in order.
   std::vector<uint32_t> blank_stretches() const;
-  // Has the kernel provide all but those, so that neither a move nor its pause waits for memory.
-  Task<> fault_in(std::vector<uint32_t> blank = {});
+  // Has the kernel provide all but those, so that neither a move nor its pause waits for memory. It
+  // goes from stretch `first` to the end, and then on from the beginning.
+  Task<> fault_in(std::vector<uint32_t> blank = {}, size_t first = 0);
 
   // Keeps the table nearly up to date, at little cost to the guest, until retire().
   void hash_ahead();

@@ -32,6 +32,9 @@ class Guest {
   // them would make it provide them.
   virtual bool is_hole(PageRange) { return false; }
 
+  // Has the kernel provide these pages, and leaves their content alone. False if it has no room.
+  virtual bool provide(PageRange) { return true; }
+
   // Those of these pages that the process may have written since the last call, in order. The first
   // call starts the tracking, and may report anything. It is only a hint: it misses a device's
   // writes, and does not see writes through memory(). Nothing if the kernel cannot track at all.

@@ -16,6 +16,11 @@ File open_output(const Path& directory) {
   return File::open(directory / "output", O_RDWR | O_NONBLOCK);
 }
 
+off_t offset(PageNumber page) { return static_cast<off_t>(uint64_t{page} * kPageSize); }
+
+// Others may be writing there, but what is read is not used.
+__attribute__((no_sanitize("thread"))) void touch(const volatile uint8_t* byte) { (void)*byte; }
+
 }  // namespace
 
 std::unique_ptr<Instance> Instance::start(const Path& directory, uint64_t memory_bytes,
@@ -82,11 +87,20 @@ Instance::~Instance() { ::munmap(memory_.data(), memory_.size()); }
 
 // Unlike mincore, this counts a page that has been swapped out as data.
 bool Instance::is_hole(PageRange pages) const {
-  const auto offset = [](PageNumber page) {
-    return static_cast<off_t>(uint64_t{page} * kPageSize);
-  };
   const off_t data = ::lseek(file_.descriptor(), offset(pages.begin), SEEK_DATA);
   return data < 0 ? errno == ENXIO : data >= offset(pages.end);
+}
+
+// MADV_POPULATE_WRITE would do both steps, but holds a lock on the daemon's whole address space, at
+// low priority, while the kernel clears memory. Whoever starts a thread for a pause then waits.
+bool Instance::provide(PageRange pages) const {
+  while (::fallocate(file_.descriptor(), 0, offset(pages.begin), offset(pages.end - pages.begin)) !=
+         0) {
+    if (errno == EOPNOTSUPP) break;
+    if (errno != EINTR) return false;
+  }
+  for (PageNumber page = pages.begin; page < pages.end; ++page) touch(&memory_[offset(page)]);
+  return true;
 }
 
 std::string Instance::last_words() const {

@@ -38,6 +38,7 @@ class Instance {
   const Path& directory() const { return directory_; }
   MutableBytes memory() const { return memory_; }
   bool is_hole(PageRange pages) const;
+  bool provide(PageRange pages) const;
   const Process& process() const { return process_; }
   Tracker& tracker() { return tracker_; }
   // To follow an error's text: what the process has printed since the last call, if anything.
@@ -59,6 +60,7 @@ class InstanceGuest : public Guest {
 
   MutableBytes memory() final { return instance_->memory(); }
   bool is_hole(PageRange pages) final { return instance_->is_hole(pages); }
+  bool provide(PageRange pages) final { return instance_->provide(pages); }
   std::optional<std::vector<PageRange>> take_dirty(PageRange within) override {
     return instance_->tracker().take_dirty(within);
   }

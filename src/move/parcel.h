@@ -7,6 +7,13 @@
 
 namespace gangway::move {
 
+// Where in its guest's memory a move begins. Similar guests have their shared pages in the same
+// places, so moves that began at one place would wait for the same pages, and leave the uplink
+// idle.
+inline size_t first_stretch(uint64_t move, const guest::Copy& copy) {
+  return move % copy.stretches();
+}
+
 // Destination: asks for some of an errand's pages, with outlines of what they replace.
 net::WithPayload<proto::Pull> request_pages(const dedup::Errand& errand, const dedup::Which& which,
                                             bool allow_deltas);

@@ -60,7 +60,8 @@ void Receiver::route(net::Router& router) {
 void Receiver::begin(std::string blank) {
   source_->session = weak_from_this();
   setting_up_.start([copy = copy_, blank = std::move(blank)]() -> Task<> {
-    co_await copy->fault_in(read_bitmap(blank, copy->stretches()));
+    co_await copy->fault_in(read_bitmap(blank, copy->stretches()),
+                            first_stretch(copy->instance(), *copy));
   });
   // The first scan is slow, and waits for the process. If that fails, no more pages should cross.
   setting_up_.start([copy = copy_, weak = weak_from_this()]() -> Task<> {

@@ -104,7 +104,8 @@ Task<> Sender::transfer() {
   co_await copy_->scan(Priority::kNormal);
   co_await with_chore(send_cold_pages(), [&] { return mind_guest(); });
 
-  Convergence convergence(max_pause_, from_seconds(copy_->memory().size() / kSweepBytesPerSecond), now() - began);
+  Convergence convergence(max_pause_, from_seconds(copy_->memory().size() / kSweepBytesPerSecond),
+                          now() - began);
   Rehearsals rehearsals(max_pause_, copy_->memory().size(), order_.id());
   for (;; rehearsals.after_overrun(now())) {
     co_await with_chore(converge(convergence, rehearsals), [&] { return mind_guest(); });
@@ -142,8 +143,13 @@ Task<> Sender::connect() {
 
 // First the pages that were hashed ahead of time, by when it is clear which of the others are hot.
 Task<> Sender::send_cold_pages() {
-  co_await offers_->send([&](PageNumber page) { return !copy_->is_stale(page); });
-  co_await offers_->send([&](PageNumber page) { return !copy_->is_hot(page); });
+  const size_t first = first_stretch(order_.id(), *copy_) * page::Table::kPagesInStretch;
+  const auto go_round = [&](Offers::Filter chosen) -> Task<> {
+    co_await offers_->send([&](PageNumber page) { return page >= first && chosen(page); });
+    co_await offers_->send([&](PageNumber page) { return page < first && chosen(page); });
+  };
+  co_await go_round([&](PageNumber page) { return !copy_->is_stale(page); });
+  co_await go_round([&](PageNumber page) { return !copy_->is_hot(page); });
   proto::MoveWaning waning;
   waning.set_id(order_.id());
   if (const net::ConnectionPtr lead = member_.lead()) lead->tell(waning);
@@ -179,8 +185,7 @@ Task<> Sender::converge(Convergence& convergence, Rehearsals& rehearsals) {
     const Step step =
         convergence.after_round({sent, took, left, written, offers_->time_at_cap(left),
                                  prepared && rehearsals.look_promising()});
-    if ((step == Step::kPause || step == Step::kNearly) && prepared &&
-        now() >= rehearsals.next()) {
+    if ((step == Step::kPause || step == Step::kNearly) && prepared && now() >= rehearsals.next()) {
       co_await rehearse(rehearsals);
       if (step == Step::kPause && rehearsals.allow_pause()) co_return;
       if (!rehearsals.look_promising()) convergence.ease_slowing();

@@ -14,6 +14,19 @@ it unless it is asked again. At a share of 0.75 a web guest reported 37% as many
 again after the lapse. In one drain at 10 Mbps, beside two emulated guests, a guest writing 8 MB/s was
 slowed by up to 99%, and arrived intact after a pause of 148 ms.
 
+A test checks it with a guest that only counts. Its speed depends on the machine, so the test looks at whether
+the processor's thread is asleep: one that is waiting for a core is not.
+
+## A save that hung
+
+Once, in over a thousand moves on a busy machine, a guest stayed paused, with the daemon waiting for QEMU, which it
+does for a minute. The first suspect was a change of that hour, which sent a command without waiting for the
+last one's answer. It was dropped, but without it twelve guests on eight cores, each paused, saved and resumed
+in a loop, still hung 3 times in 18,500, always on the answer to `migrate`. Our reading is that QEMU may begin to
+write the state before it answers, and holds its main lock while the socket is full. We read only after the answer.
+The state now goes into a sealed file in memory, which never blocks, and the same loop hung 0 times in
+18,800.
+
 ## A guest's session cost the daemon its CPU
 
 Guests first had sessions of their own. Linux's autogroup scheduling gives each session an equal

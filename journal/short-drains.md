@@ -49,13 +49,60 @@ that it predicts will be. On a machine with some other work:
 The spread is as large as the differences; the slow runs were those that had to wait for fresh memory.
 Pauses now overlap other moves' bulk, and are longer for it: in waves their median was about 80 ms.
 
-## The result, which misses
+## The first result, which missed
 
 At `cd7dfc8`, timed alternately on an idle machine, Gangway took 3.19, 3.28 and 4.22 s, and QEMU at its
 best 4.56, 4.59 and 4.64: 1.40 times by medians, where 1.5 was wanted. At 500 Mbps it was 2.18 times. The
 machine that chose between the options had other processors (Intel, against AMD), and its 2.4 to 2.7 s for
 nearly the same code did not carry over. The uplink still dips after the first wave, and in the slow run it
-was seldom more than half full. Whether that is the processors or the one disk was not found out.
+was seldom more than half full. Whether that is the processors or the one disk was found out later.
+
+## What the limit was
+
+It was processor time, and most of all the first touch of memory. It was not the disk, on which no offer
+waited for room. A drain costs the daemons 22 to 32 s, and starting 24 QEMUs 2 more, so a full uplink takes
+13 cores where the guests leave 8. By `perf`, of 23 s in one run: `zstd` 7.0, first touch 5.4, the rest of
+the kernel 3.0, hashing 1.8, copying 1.2, TLS 1.1, and our own code 3.3. First touch took 0.7 s if the memory
+had lately been used, and 8.5 if the virtual machine's host had taken it back. The destinations' loops were
+running or waiting for a core about 70% of the time, and no function of ours had over 4% of them.
+
+So there was no one cost to remove. But processors and uplink were each idle in turn, for these reasons:
+
+| cause | seen as | now |
+|---|---|---|
+| Every move began at address 0, where like guests have the same pages. The first six faulted in and copied six times what crossed once | the uplink under half full for the first 0.3 to 1.1 s | each move begins at a place given by its id, and goes round |
+| `MADV_POPULATE_WRITE` holds the lock of the whole address space, at nice 5, while the kernel clears memory. Starting a thread needs that lock | a destination's sweep of 20 ms took 157 to 235, so a pause overran, and admission fell back to four moves | `fallocate`, and then plain faults |
+| The pool woke one thread at a time, and that one could be waiting behind a guest | jobs waited 5.0 ms for a thread, and 1.0 to 1.4 with several called at once | another is called if the last has not come in 200 µs |
+| No page went until the destination's QEMU was up | 100 to 150 ms from opening a move to its beginning, against 20 to 50 | pages are placed meanwhile |
+| A move that waned while eight others did was counted until it ended | a dip before the third wave | it makes way when one of those ends |
+
+The lock was inferred, and not traced: the slow sweeps went with that change. Freshly booted guests at 2 Gbps,
+on a machine with other work and cold memory. "Other changes" are those made meanwhile for large guests.
+
+| | cores | drain, s | median pause | longest pause |
+|---|---|---|---|---|
+| before, `aa9e436` | 32 | 2.62, 3.84 | 87, 97 ms | 187, 286 ms |
+| other changes, and QEMU's start | 32 | 3.60, 3.29 | 67, 95 ms | 286 ms and an abort, 249 |
+| all but the lock | 32 | 4.74, 4.35 | 93, 77 ms | 295 ms, 296 and an abort |
+| all | 32 | 2.55, 2.39 | 92, 91 ms | 198, 140 ms |
+| before | 28 | 3.76, 4.52, 4.96 | 101, 112, 93 ms | 243, 225, 296 ms |
+| all | 28 | 3.09, 3.06 | 129, 128 ms | 201, 195 ms |
+
+A third run with all of them hung, which showed [an older fault](qemu.md#a-save-that-hung). On 28 cores the
+median pause is longer, since there is no longer a lull in which to pause.
+
+These were tried on guests drained to and fro, two runs of each. Runs of one setting differed by up to 0.5 s,
+so small gains would have been missed. None was kept:
+
+| option | result |
+|---|---|
+| workers at nice 0 | 2.98, 2.96 s against 2.84, 3.14. They got no more of the processors |
+| 24 offers open in each move | 3.24, 3.30 s against 3.00 at best; each offer only took longer |
+| four moves at a time, with 24 offers | 2.73 s, and 3.98 with an abort |
+| claiming a page again at once, if this host had been granted it and it then changed | two in three small offers meet such a page, and ask every neighbour for it. That fell from 171 times to 12, but a small offer took 70 ms against 71 |
+
+Draining to and fro found one more fault. The survey read 128 pages of each guest, and in one that had moved
+before, half of those were holes that it filled with 2 MiB each. That took up to 424 ms against 20.
 
 ## `funnel` had another cause
 

@@ -21,7 +21,8 @@ constexpr Duration kLongestWaitForCalm = 10s;
 Convergence::Convergence(Duration max_pause, Duration sweep, Duration first_pass)
     : max_pause_(max_pause),
       sweep_(sweep),
-      patience_(std::clamp(first_pass / 4, kPatientTime, kLongestWaitForCalm)) {}
+      patience_(std::clamp(first_pass / 4, kPatientTime, kLongestWaitForCalm)),
+      allowed_(std::max(max_pause * 2 / 5 - sweep / 8, max_pause / 4)) {}
 
 Convergence::Step Convergence::after_round(const Round& round) {
   const auto [sent, took, left, written_per_second, left_at_cap, pause_is_possible] = round;

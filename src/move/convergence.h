@@ -42,7 +42,7 @@ class Convergence {
   const Duration max_pause_;
   const Duration sweep_;
   const Duration patience_;
-  Duration allowed_ = max_pause_ * 2 / 5;  // for the last round, with the sweeps in its way
+  Duration allowed_;  // for the last round, which takes longer with the sweeps in its way
   Duration estimate_{};
   size_t fewest_left_ = SIZE_MAX;
   int idle_rounds_ = 0;  // since it last got nearer

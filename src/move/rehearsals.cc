@@ -7,7 +7,7 @@ namespace {
 
 constexpr double kSlowestSweepBytesPerSecond = 4e9;  // one core's
 constexpr Duration kShortestRest = 300ms;
-constexpr Duration kLongestRest = 1s;
+constexpr Duration kLongestRest = 700ms;
 constexpr Duration kLongWait = 10s;  // then it settles for as calm a moment as it has seen
 constexpr Duration kLongestWait = 30s;
 

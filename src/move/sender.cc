@@ -23,6 +23,10 @@ constexpr size_t kFewPages = 256;
 constexpr size_t kSmallRound = 1024;           // pages
 constexpr double kSweepBytesPerSecond = 50e9;  // only a guess at what is worth another round
 
+// Of the pace of the first pass: a guest that writes faster needs the rack's turn for its rounds.
+constexpr double kHeavyShare = 1.0 / 3;
+constexpr Duration kLongestWaitForTurn = 30s;
+
 // A move that has taken this long is not aborted at its first late pause, since the next attempt
 // would take as long again.
 constexpr Duration kWorthKeeping = 3s;
@@ -104,8 +108,14 @@ Task<> Sender::transfer() {
   co_await copy_->scan(Priority::kNormal);
   co_await with_chore(send_cold_pages(), [&] { return mind_guest(); });
 
+  const Duration first_pass = now() - began;
+  const double written = copy_->dirty_bytes_per_second() / kPageSize * to_seconds(first_pass);
+  if (written > kHeavyShare * offers_->counts().offered() && offers_->count_due() > kSmallRound) {
+    co_await wait_for_turn();
+  }
+
   Convergence convergence(max_pause_, from_seconds(copy_->memory().size() / kSweepBytesPerSecond),
-                          now() - began);
+                          first_pass);
   Rehearsals rehearsals(max_pause_, copy_->memory().size(), order_.id());
   for (;; rehearsals.after_overrun(now())) {
     co_await with_chore(converge(convergence, rehearsals), [&] { return mind_guest(); });
@@ -156,6 +166,23 @@ Task<> Sender::send_cold_pages() {
   co_await offers_->all_accepted();
   account_.set_rounds(1);
   spdlog::debug("sent the cold pages: {}", label_);
+}
+
+// It only saves time, so a lead that does not answer is not waited for.
+Task<> Sender::wait_for_turn() {
+  proto::AskTurn request;
+  request.set_id(order_.id());
+  for (const Time until = now() + kLongestWaitForTurn; now() < until && !failure_;) {
+    proto::Turn turn;
+    const auto ask = [&]() -> Task<> {
+      if (const net::ConnectionPtr lead = member_.lead())
+        turn = co_await lead->call<proto::Turn>(request);
+    };
+    co_await attempt(ask());
+    if (!turn.wait() || !connection_->is_open()) break;
+    co_await sleep(kIdleRound);
+  }
+  spdlog::debug("has its turn: {}", label_);
 }
 
 Task<> Sender::converge(Convergence& convergence, Rehearsals& rehearsals) {

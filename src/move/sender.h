@@ -36,6 +36,7 @@ class Sender {
   Task<Duration> mind_guest();
   Task<> connect();
   Task<> send_cold_pages();
+  Task<> wait_for_turn();
   Task<> converge(Convergence& convergence, Rehearsals& rehearsals);
   void keep_prepared();
   Task<> sit_out(Time until);

@@ -127,6 +127,13 @@ void Admission::waning(uint64_t id, std::string_view source) {
   if (std::ranges::count(waning_, id) == 0) waning_.push_back(id);
 }
 
+bool Admission::take_turn(uint64_t id, std::string_view source) {
+  const auto move = running_.find(id);
+  if (move == running_.end() || move->second.source() != source) return true;
+  if (!running_.contains(has_turn_)) has_turn_ = id;
+  return has_turn_ == id;
+}
+
 void Admission::finished(uint64_t id, bool overran_its_pause, Time now) {
   std::erase(waning_, id);
   running_.erase(id);

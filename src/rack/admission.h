@@ -31,6 +31,9 @@ class Admission {
   const proto::MoveOrder* admit(Time now);
   // It has offered its cold pages, says `source`.
   void waning(uint64_t id, std::string_view source);
+  // Two heavy writers that share a bottleneck may both fail to catch up where either would alone.
+  // So they take turns. Whether this one may go ahead; one that is not known here always may.
+  bool take_turn(uint64_t id, std::string_view source);
   void finished(uint64_t id, bool overran_its_pause, Time now);
 
   const std::map<uint64_t, proto::MoveOrder>& running() const { return running_; }
@@ -60,6 +63,7 @@ class Admission {
   std::map<uint64_t, Time> resting_;  // just run: the coordinator may not know yet
   std::vector<uint64_t> waning_;      // of those running, as they said so
   size_t most_waning_ = 0;
+  uint64_t has_turn_ = 0;  // for as long as it runs
   size_t limit_ = kUsual;
   size_t usual_ = kUsual;  // a failed trial leaves no fewer
   std::optional<Trial> trial_;

@@ -58,6 +58,11 @@ void Lead::route(net::Router& router, std::function<Task<std::shared_ptr<Lead>>(
     lead->orders_changed_.notify();
     co_return proto::Done();
   });
+  router.on<proto::AskTurn>(Allow::kOwnRack, [=](auto& move, Call& call) -> Task<proto::Turn> {
+    proto::Turn turn;
+    turn.set_wait(!(co_await current())->admission_.take_turn(move.id(), call.caller().name));
+    co_return turn;
+  });
   router.on<proto::Direct>(Allow::kControl,
                            [=](auto& request, Call& call) -> Task<proto::RackReport> {
                              co_return (co_await current())->direct(request, *call.connection);

@@ -119,7 +119,7 @@ TEST(Rehearsals, OfGuestsThatCollidedAreFewAndApart) {
     }
   }
   EXPECT_EQ(moments.size(), count);
-  EXPECT_LT(count, 30);
+  EXPECT_LT(count, 36);
 }
 
 }  // namespace

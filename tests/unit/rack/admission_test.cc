@@ -47,6 +47,18 @@ class Admissions : public testing::Test {
   Time now_ = Time() + 1h;
 };
 
+TEST_F(Admissions, GiveOneHeavyWriterTheTurnUntilItsMoveEnds) {
+  order(3);
+  admit_all();
+  EXPECT_TRUE(admission_.take_turn(1, "another host")) << "but it takes nothing";
+  EXPECT_TRUE(admission_.take_turn(2, "1"));
+  EXPECT_FALSE(admission_.take_turn(1, "0"));
+  EXPECT_TRUE(admission_.take_turn(2, "1"));
+  admission_.finished(2, false, now_);
+  EXPECT_TRUE(admission_.take_turn(1, "0"));
+  EXPECT_FALSE(admission_.take_turn(3, "2"));
+}
+
 TEST_F(Admissions, StartAFewAtFirstAndSpreadThemOverRacks) {
   order(8, 2);
   EXPECT_EQ(admit_all(), admission_.limit());

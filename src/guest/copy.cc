@@ -44,8 +44,11 @@ Task<> Copy::scan(Priority priority) {
                            static_cast<PageNumber>(std::min((part + 1) * kPagesInScan, pages()))};
     parts[part] = co_await blocking().run([&] { return process_->take_dirty(within); }, priority);
   };
+  // The first may wait for the process to come up, and must not take the disks' threads meanwhile.
+  size_t next = 0;
+  if (!scanned_) co_await take(next++);
   Group all;
-  for (size_t part = 0; part < parts.size(); ++part) all.start(take(part));
+  while (next < parts.size()) all.start(take(next++));
   co_await all.join();
 
   size_t count = 0;

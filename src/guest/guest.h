@@ -20,7 +20,7 @@ struct PageRange {
 // all that the engine knows of emulated guests and QEMU alike.
 //
 // Every call but memory() may block, for a bounded time, and throws Error. Any thread may call;
-// take_dirty() may overlap itself and the others, and never waits for them.
+// take_dirty() may overlap itself and the others, and waits only for the process to come up.
 class Guest {
  public:
   virtual ~Guest() = default;

@@ -82,7 +82,8 @@ void Lead::route(net::Router& router, std::function<Task<std::shared_ptr<Lead>>(
 }
 
 void Lead::start() {
-  spdlog::info("leading the rack, term={}", term_);
+  spdlog::info("leading the rack, and granting in {}, term={}",
+               format_duration(std::max(uplink_->begins() - now(), Duration())), term_);
   const auto self = shared_from_this();
   spawn("publishing views", [self] { return self->publish_views(); });
   spawn("admitting moves", [self] { return self->admit_moves(); });

@@ -35,6 +35,7 @@ class Uplink : public std::enable_shared_from_this<Uplink> {
   const Budget& budget(Direction direction) const { return budgets_[direction]; }
   // Summed over this rack's senders: the time that they have waited for room on either uplink.
   Duration waited() const { return waited_; }
+  Time begins() const { return begins_; }  // it grants nothing before
   bool is_stalled() const { return now() < begins_ || now() >= confirmed_until_; }
 
  private:

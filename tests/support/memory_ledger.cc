@@ -79,12 +79,18 @@ proto::Entering MemoryLedger::entering(const proto::CheckEntering& request, cons
 
 proto::Lead MemoryLedger::contest(const proto::ContestLead& request, const Identity& caller) {
   proto::Lead& lead = leads[request.rack().empty() ? caller.rack : request.rack()];
-  if (request.action() == proto::ContestLead::TAKE && request.term() == lead.term()) {
+  if (request.action() == proto::ContestLead::LOOK || request.term() != lead.term()) return lead;
+  if (request.action() == proto::ContestLead::TAKE) {
     lead.set_term(lead.term() + 1);
     lead.mutable_record()->set_host(caller.name);
     lead.mutable_record()->set_address(request.address());
   }
-  return lead;
+  int64_t& challenge = challenges[caller.rack];
+  const bool challenging = request.action() == proto::ContestLead::CHALLENGE;
+  if (challenging && challenge == 0) challenge = ++last_challenge_;
+  proto::Lead reply = lead;
+  reply.set_challenge(challenging ? challenge : std::exchange(challenge, 0));
+  return reply;
 }
 
 }  // namespace gangway

@@ -18,7 +18,8 @@ class MemoryLedger {
   std::map<std::string, proto::GuestRecord> guests;
   std::map<uint64_t, proto::MoveRecord> moves;
   std::map<std::string, proto::HostRecord> hosts;
-  std::map<std::string, proto::Lead> leads;  // by rack
+  std::map<std::string, proto::Lead> leads;   // by rack
+  std::map<std::string, int64_t> challenges;  // likewise; 0 if none stands
   std::set<std::string> open_gangs;
 
   // Called before each change is applied. If it throws, so does the call.
@@ -32,6 +33,8 @@ class MemoryLedger {
   proto::Duties duties(const proto::ListDuties& request, const net::Identity& caller);
   proto::Entering entering(const proto::CheckEntering& request, const net::Identity& caller);
   proto::Lead contest(const proto::ContestLead& request, const net::Identity& caller);
+
+  int64_t last_challenge_ = 0;
 };
 
 }  // namespace gangway

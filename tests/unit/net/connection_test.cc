@@ -208,6 +208,15 @@ TEST_F(Connections, GiveUpOnASilentPeerButNotOnASlowOne) {
               Fails(Error::kUnknown, "it was silent for 500 ms"));
 }
 
+TEST_F(Connections, TellOfALullOnceBeforeTheyGiveUp) {
+  const ConnectionPtr silent =
+      dial_mute_peer(loopback_.join({"impatient", Role::kHost, "r1"}, 200ms));
+  int lulls = 0;
+  silent->on_lull = [&] { lulls += silent->is_open(); };
+  result_of(silent->watch());
+  EXPECT_EQ(lulls, 1);
+}
+
 // Grants what the test has allowed, a little at a time.
 struct Allowance : Pacer {
   Task<size_t> acquire(size_t wanted) override {

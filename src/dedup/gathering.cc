@@ -158,7 +158,7 @@ Task<> Gathering::claim_and_get(Which which, std::optional<Disappointment> disap
   co_await all.join();
 }
 
-// Returns the others.
+// Mirrored logs included. Returns the pages that are still to be got.
 Task<Which> Gathering::take_any_in_stock(Which which) {
   Which stocked;
   std::ranges::copy_if(which, std::back_inserter(stocked),
@@ -167,6 +167,7 @@ Task<Which> Gathering::take_any_in_stock(Which which) {
   co_return those(which, State::kExpected);
 }
 
+// Gets pages whose claims this host has won.
 Task<> Gathering::bring(Which which, Origin origin) {
   which = co_await take_any_in_stock(std::move(which));
   if (!which.empty()) co_await pull(std::move(which), origin);

@@ -25,7 +25,7 @@ class Stock {
 
   void prefetch(page::Name name) const;
   bool has(page::Name name);
-  bool has_at_hand(page::Name name);  // in memory or in the own log
+  bool has_at_hand(page::Name name);              // in memory or in the own log
   vault::Location own_location(page::Name name);  // nowhere, unless the own log has it whole
   void disown(page::Name name);                   // the own log's copy is damaged
 

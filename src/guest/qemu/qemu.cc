@@ -197,10 +197,10 @@ class QemuGuest final : public InstanceGuest {
     }
   }
 
-  std::mutex mutex_;  // for the monitor, and this:
-  bool just_loaded_ =
-      false;  // so nothing need be asked before it runs, which would lengthen a pause
-  std::mutex greeting_;
+  std::mutex mutex_;  // for the monitor, and the next
+  // So nothing need be asked before it runs, which would lengthen a pause.
+  bool just_loaded_ = false;
+  std::mutex greeting_;  // for the next two
   bool greeted_;
   std::optional<Error> failure_to_start_;
 };

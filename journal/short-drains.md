@@ -91,6 +91,11 @@ on a machine with other work and cold memory. "Other changes" are those made mea
 A third run with all of them hung, which showed [an older fault](qemu.md#a-save-that-hung). On 28 cores the
 median pause is longer, since there is no longer a lull in which to pause.
 
+Timed alternately by `bench/qemu/compare` on that machine, still with other work, Gangway took 2.68, 2.80 and
+2.92 s with a p99 pause of 198 ms, and QEMU at its best 4.68, 4.71 and 5.97 with 261 ms: 1.68 times by medians.
+One run at 500 Mbps took 7.65 s. `standard` took 36.2 and 36.1 s with a p99 pause of 61 and 62 ms and 364 and 388 s
+of CPU, and without these changes 36.3 s, 128 ms and 373 s.
+
 These were tried on guests drained to and fro, two runs of each. Runs of one setting differed by up to 0.5 s,
 so small gains would have been missed. None was kept:
 

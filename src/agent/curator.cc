@@ -6,6 +6,7 @@
 #include <numeric>
 #include <random>
 
+#include "base/lists.h"
 #include "vault/mender.h"
 
 namespace gangway::agent {
@@ -18,16 +19,12 @@ constexpr Duration kYoung = 10min;
 constexpr Duration kRestWhileYoung = 3s;
 constexpr Duration kRestWhenOld = 6h;
 
-bool names(const google::protobuf::RepeatedPtrField<std::string>& hosts, const std::string& host) {
-  return std::ranges::count(hosts, host) != 0;
-}
-
 std::vector<proto::HostRecord> holders_of(const proto::Image& image, const proto::Duties& duties) {
   // One that is only wanted may have a part that the others have lost.
   std::vector<proto::HostRecord> holders;
   for (const auto* list : {&image.hosts(), &image.wanted()}) {
     for (const proto::HostRecord& host : duties.hosts()) {
-      if (names(*list, host.name())) holders.push_back(host);
+      if (has(*list, host.name())) holders.push_back(host);
     }
   }
   return holders;
@@ -147,15 +144,15 @@ Task<> Curator::attend_once() {
   const auto finished_before = std::exchange(finished_gangs_, {});
   for (const auto& log : logs) {
     if (!finished_before.contains(log->gang())) last_gang_ = now();
-    if (!names(duties.open_gangs(), log->gang())) finished_gangs_.insert(log->gang());
+    if (!has(duties.open_gangs(), log->gang())) finished_gangs_.insert(log->gang());
   }
   std::set<Key> still_suspect;
   for (const proto::GuestRecord& record : duties.guests()) {
     const proto::Image& image = record.image();
     const Key key{image.log(), image.manifest()};
-    const bool held = names(image.hosts(), member_.name());
+    const bool held = has(image.hosts(), member_.name());
     if (held) held_.push_back(image);
-    if (names(image.wanted(), member_.name()) ||
+    if (has(image.wanted(), member_.name()) ||
         (held && (distrust || suspect_.contains(key) || !is_known(key)))) {
       still_suspect.insert(key);
     }
@@ -185,7 +182,7 @@ Task<> Curator::keep(const proto::GuestRecord& record, const proto::Duties& duti
   if (mender.frames_fetched() > 0) {
     spdlog::info("copied {} frames of an image here: guest={}", mender.frames_fetched(), guest);
   }
-  if (!error != names(image.hosts(), member_.name())) {
+  if (!error != has(image.hosts(), member_.name())) {
     proto::ChangeGuest change;
     change.set_guest(guest);
     change.mutable_copy()->set_log(image.log());
@@ -203,7 +200,7 @@ Task<> Curator::keep(const proto::GuestRecord& record, const proto::Duties& duti
 Task<> Curator::reclaim(std::vector<std::shared_ptr<vault::Log>> logs,
                         const proto::Duties& duties) {
   for (const auto& log : logs) {
-    if (names(duties.open_gangs(), log->gang()) || restoring_ > 0) continue;
+    if (has(duties.open_gangs(), log->gang()) || restoring_ > 0) continue;
     std::map<uint64_t, proto::Image> images;
     std::set<uint64_t> manifests;
     for (const proto::GuestRecord& record : duties.guests()) {

@@ -5,6 +5,7 @@
 
 #include <set>
 
+#include "base/lists.h"
 #include "ledger/ledger.h"
 
 namespace gangway::drain {
@@ -96,10 +97,6 @@ class Records {
 std::string listed(const auto& names) { return fmt::format("{}", fmt::join(names, " ")); }
 
 std::string event_name(uint64_t sequence);
-
-bool has(const auto& range, const auto& value) {
-  return std::find(range.begin(), range.end(), value) != range.end();
-}
 
 // Adds to one count in a map, which keeps no zeros.
 void add_count(auto& counts, const std::string& key, int change) {

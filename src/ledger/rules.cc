@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/error.h"
+#include "base/lists.h"
 
 namespace gangway::ledger {
 namespace {
@@ -15,11 +16,6 @@ using Names = google::protobuf::RepeatedPtrField<std::string>;
 // Records are bounded, whatever a host sends.
 constexpr size_t kLongestReason = 500;
 constexpr size_t kLargestChange = 4096;
-
-template <typename List>
-bool contains(const List& names, const std::string& name) {
-  return std::find(names.begin(), names.end(), name) != names.end();
-}
 
 void transfer(const std::string& name, Names& from, Names& to) {
   from.erase(std::remove(from.begin(), from.end(), name), from.end());
@@ -181,7 +177,7 @@ Effect report(const GuestRecord& guest, const ChangeGuest::Report& report,
 Effect copy(const GuestRecord& guest, const ChangeGuest::Copy& copy, const Circumstances& in) {
   const proto::Image& image = guest.image();
   if (image.log() != copy.log() || image.manifest() != copy.manifest()) return {};
-  if (!contains(copy.held() ? image.wanted() : image.hosts(), in.caller)) return {};
+  if (!has(copy.held() ? image.wanted() : image.hosts(), in.caller)) return {};
   if (copy.held() && (copy.boot_id() != in.caller_boot_id || copy.placement() != image.placement()))
     return {};
   Effect effect{.guest = guest};
@@ -285,17 +281,15 @@ Effect place_image(const GuestRecord& guest, const std::vector<std::string>& kee
   image.clear_wanted();
   for (const std::string& keeper : keepers) {
     Names& list =
-        contains(guest.image().hosts(), keeper) ? *image.mutable_hosts() : *image.mutable_wanted();
-    if (!contains(list, keeper)) *list.Add() = keeper;
+        has(guest.image().hosts(), keeper) ? *image.mutable_hosts() : *image.mutable_wanted();
+    if (!has(list, keeper)) *list.Add() = keeper;
   }
   if (image.hosts().empty() && !guest.image().hosts().empty()) return {};
   if (std::ranges::is_permutation(image.hosts(), guest.image().hosts()) &&
       std::ranges::is_permutation(image.wanted(), guest.image().wanted())) {
     return {};
   }
-  const auto is_kept = [&](const std::string& host) {
-    return std::ranges::count(keepers, host) != 0;
-  };
+  const auto is_kept = [&](const std::string& host) { return has(keepers, host); };
   if (!std::ranges::all_of(guest.image().hosts(), is_kept) ||
       !std::ranges::all_of(guest.image().wanted(), is_kept)) {
     image.set_placement(image.placement() + 1);

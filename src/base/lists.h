@@ -1,0 +1,12 @@
+#pragma once
+
+#include <algorithm>
+
+namespace gangway {
+
+// For short lists, such as a record's hosts.
+bool has(const auto& list, const auto& value) {
+  return std::find(list.begin(), list.end(), value) != list.end();
+}
+
+}  // namespace gangway

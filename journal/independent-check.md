@@ -206,3 +206,22 @@ for the account of an aborted move whose source is live.
 
 At `197f956`, `small` 3011 and seed 3021 of all three kinds (40 drains, 116 faults) found nothing, and
 `scenarios/chaos.toml` passed with seeds 1 to 10.
+
+## A review of the code from 3bdf24b to 33e9365
+
+Another reviewer who wrote none of it read the challenge, the gathering of large offers, rehearsals and turns,
+holes, the pools, the count of copies astray, and QEMU's quicker start. Nothing was found that corrupts, loses or
+doubles a guest, makes a page cross twice, or passes the cap among daemons of one build.
+
+| what was found | fix |
+|---|---|
+| The first scan of an arriving QEMU guest waited for its process on one thread for each GiB. With 32 GiB arriving, a QEMU that was slow to start would hold every thread that writes the vault | one thread waits (2bc6389); its test failed before |
+| The protocol's version had not been raised. An older control host confirms a lead without removing its challenge, which would let two leads grant at once, and an older destination refuses large offers | version 3 (8e2472d) |
+| The planted bug that skips the sweep no longer applied, which ended `tests/planted/run` | mended, and `make lint` tries every patch (e0b6301) |
+| Nothing tested a host's side of the challenge | `Succession`. It caught each of five bugs that were planted in `rack/member.cc` |
+| No test aimed at offers larger than a frame | `LargeOffers`. Also, 1,000 simulated seeds passed with every offer cut into parts of 7 pages |
+| `docs/qemu.md` still said that a QEMU which cannot start costs no pages, and not that later releases refuse to save to a descriptor's file | said |
+
+Left as they are, both found by reading: `found_by_sweep` may count writes made just after a pause was called off;
+and a guest that rests between rehearsals gathers up to 512 dirty pages, which under a cap of some 50 Mbps could
+pass for a failure to converge.

@@ -55,6 +55,11 @@ bool Offers::has_room() const {
           pages * bytes_per_page_ < window);
 }
 
+uint64_t Offers::guess_bytes_left() const {
+  const double named = 1.0 * (counts_.offered() + 1) / (counts_.offered() + counts_.zero() + 1);
+  return static_cast<uint64_t>(count_due() * named * bytes_per_page_);
+}
+
 Duration Offers::time_at_cap(size_t pages) const {
   return from_seconds(8.0 * pages * kPageSize /
                       std::max<uint64_t>(member_.view().cap_bits_per_second(), 1'000'000));

@@ -128,6 +128,7 @@ Task<> Sender::transfer() {
 // Scans often enough to tell hot pages from cold, and keeps up any slowing.
 Task<Duration> Sender::mind_guest() {
   co_await slow_to(slowing_);
+  pacer_->set_bytes_left(offers_->guess_bytes_left());
   if (const Duration age = now() - copy_->scanned_at(); age < kScanEvery)
     co_return kScanEvery - age;
   co_await copy_->scan(Priority::kNormal);

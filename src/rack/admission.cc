@@ -89,16 +89,29 @@ int Admission::most_to_one_host() const {
   return std::clamp(even_share, kUsualToOneHost, kMostToOneHost);
 }
 
+// What waits for each destination rack, in moves of the average size.
+std::map<std::string_view, double> Admission::backlogs() const {
+  double all = 1;
+  for (const proto::MoveOrder& order : orders_) all += order.core_bytes();
+  std::map<std::string_view, double> racks;
+  for (const proto::MoveOrder& order : orders_) {
+    if (is_waiting(order))
+      racks[order.destination_rack()] += order.core_bytes() / all * orders_.size();
+  }
+  return racks;
+}
+
 const proto::MoveOrder* Admission::admit(Time now) {
   std::erase_if(resting_, [&](const auto& rest) { return rest.second <= now; });
   const bool full = counted() >= limit_;
   if (full && (!held_up_elsewhere_ || counted() >= limit_ + kMostForOtherRacks)) return nullptr;
 
+  std::map<std::string_view, double> backlog = backlogs();
   const int most_to_host = most_to_one_host();
   const proto::MoveOrder* best = nullptr;
-  int least_rivalry = 0;
+  double least_rivalry = 0;
   for (const proto::MoveOrder& order : orders_) {
-    if (running_.contains(order.id()) || resting_.contains(order.id())) continue;
+    if (!is_waiting(order)) continue;
     int same_source = 0;
     int same_rack = 0;
     int same_host = 0;
@@ -110,15 +123,24 @@ const proto::MoveOrder* Admission::admit(Time now) {
     }
     if (same_source >= kMostFromOneHost || same_host >= most_to_host) continue;
     if (full && same_rack > 0) continue;
-    // Its place in the list counts too, or an order that always has rivals would be left to the
-    // end.
-    const int rivalry = 8 * same_rack + 3 * same_host + 2 * same_source + (&order - orders_.data());
+    // Orders that always have rivals would be left to the end, where all racks' would then share
+    // one uplink. So their place in the list counts too, and how much is waiting.
+    const double rivalry = 8 * same_rack + 3 * same_host + 2 * same_source +
+                           (&order - orders_.data()) -
+                           4 * std::min(backlog[order.destination_rack()], 6.0);
     if (best == nullptr || rivalry < least_rivalry) {
       best = &order;
       least_rivalry = rivalry;
     }
   }
   return best == nullptr ? nullptr : &running_.emplace(best->id(), *best).first->second;
+}
+
+bool Admission::is_finishing() const {
+  std::set<std::string_view> racks;
+  for (const auto& [id, order] : running_) racks.insert(order.destination_rack());
+  return racks.size() > 1 &&
+         std::ranges::none_of(orders_, [&](const auto& order) { return is_waiting(order); });
 }
 
 void Admission::waning(uint64_t id, std::string_view source) {

@@ -38,6 +38,7 @@ class Admission {
 
   const std::map<uint64_t, proto::MoveOrder>& running() const { return running_; }
   bool idle() const { return orders_.empty() && running_.empty(); }
+  bool is_finishing() const;  // no order waits, and the last moves go to several racks
   size_t limit() const { return limit_; }
 
  private:
@@ -50,6 +51,10 @@ class Admission {
     double used_since;  // summed
   };
 
+  bool is_waiting(const proto::MoveOrder& order) const {
+    return !running_.contains(order.id()) && !resting_.contains(order.id());
+  }
+  std::map<std::string_view, double> backlogs() const;
   void judge_trial(double used);
   int most_to_one_host() const;
   // These count against no limit.

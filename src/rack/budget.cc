@@ -10,6 +10,8 @@ constexpr Duration kResolution = 1ms;
 constexpr Duration kGrantLength = 3ms;  // of the uplink's time
 constexpr Duration kBurst = 12ms;
 constexpr uint64_t kGrantOnThinCaps = 8 * kKiB;
+constexpr double kHeadStartForSecondLeft = 0.04;  // seconds
+constexpr double kMostSecondsLeft = 2.5;          // so that the urgent still go first
 
 // For what nobody asks leave for: handshakes, pings, and hosts' calls to the ledger.
 double reserve(double cap) { return std::max(0.003 * cap, std::min(0.25 * cap, 128e3)); }
@@ -39,8 +41,12 @@ uint64_t Budget::largest_grant() const {
   return std::max<uint64_t>(rate_ * to_seconds(kGrantLength), kGrantOnThinCaps);
 }
 
-Budget::Ticket Budget::ask(uint64_t bytes, proto::AskGrant::Urgency urgency, Time now) {
-  waiting_.emplace(now - head_start(urgency), Grant{++last_ticket_, bytes});
+Budget::Ticket Budget::ask(uint64_t bytes, proto::AskGrant::Urgency urgency, Time now,
+                           uint64_t bytes_left) {
+  const double seconds_left = std::min(bytes_left / std::max(rate_, 1.0), kMostSecondsLeft);
+  const Duration ahead =
+      std::max(head_start(urgency), from_seconds(seconds_left * kHeadStartForSecondLeft));
+  waiting_.emplace(now - ahead, Grant{++last_ticket_, bytes});
   return last_ticket_;
 }
 

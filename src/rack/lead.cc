@@ -225,6 +225,7 @@ Task<> Lead::admit_moves() {
         spawn("running a move",
               [self = shared_from_this(), order = *order] { return self->run_move(order); });
       }
+      uplink_->set_finishing(admission_.is_finishing());
       co_await orders_changed_.wait(began + Admission::kTick);
     }
     if (stopped_ || uplink_->is_stalled()) continue;  // more moves would not help

@@ -65,7 +65,7 @@ lint: build
 	@tools/install-packages test
 	@echo clang-format-19 --dry-run ...; clang-format-19 --dry-run --Werror $(SOURCES)
 	tools/check-layers
-	@for each in tests/planted/*.patch bench/variants/*.patch; do patch -sp1 --dry-run <$$each || exit; done
+	@for each in tests/planted/*.patch bench/variants/*.patch; do patch -sp1 -F0 --dry-run <$$each || exit; done
 	black --quiet --check --diff $(SCRIPTS)
 	pyflakes3 $(SCRIPTS)
 	tools/tidy $(BUILD)

@@ -50,10 +50,11 @@ Task<> Pause::send_last_pages() {
     note("the dirty pages had gone");
   });
   co_await both.join();
+  if (!called_off_) differing = co_await copy_.check(std::move(differing));
   if (called_off_) co_return;
 
   proto::PageCounts& counts = offers_.counts();
-  for (const PageNumber page : co_await copy_.check(std::move(differing))) {
+  for (const PageNumber page : differing) {
     copy_.mark_stale(page);
     counts.set_found_by_sweep(counts.found_by_sweep() + 1);
   }

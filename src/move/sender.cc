@@ -227,10 +227,12 @@ Task<> Sender::converge(Convergence& convergence, Rehearsals& rehearsals) {
   }
 }
 
-// A guest that is only waiting for its turn needs few rounds.
+// A guest that is only waiting for a calm moment needs few rounds, as long as each stays short.
 Task<> Sender::sit_out(Time until) {
   const double written = std::max(copy_->dirty_bytes_per_second() / kPageSize, 1.0);
-  const Duration rest = std::min(until - now(), from_seconds(kSmallRound / 2.0 / written));
+  const double harmless = std::min(
+      kSmallRound / 2.0, to_seconds(max_pause_ / 12) / to_seconds(offers_->time_at_cap(1)));
+  const Duration rest = std::min(until - now(), from_seconds(harmless / written));
   if (rest > 0s) co_await sleep(rest);
 }
 

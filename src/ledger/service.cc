@@ -126,6 +126,7 @@ Service::Service(Ledger& ledger, net::Router& router) : ledger_(ledger) {
 Task<proto::GuestReply> Service::change(const proto::ChangeGuest& request,
                                         const net::Identity& caller) {
   check_name("a guest", request.guest());
+  const Turnstile::Pass pass = co_await changes_.enter();
   proto::GuestReply reply;
   co_await Attempt::run(ledger_.etcd, [&](Attempt& attempt) {
     reply.Clear();

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "ledger/ledger.h"
+#include "ledger/turnstile.h"
 #include "net/router.h"
 
 namespace gangway::ledger {
@@ -20,6 +21,7 @@ class Service {
   Task<proto::Lead> contest(const proto::ContestLead& request, const net::Identity& caller);
 
   Ledger& ledger_;
+  Turnstile changes_{32, 500ms};  // elections and leads must not wait behind these
 };
 
 }  // namespace gangway::ledger

@@ -21,9 +21,8 @@ Rehearsals::Rehearsals(Duration max_pause, uint64_t memory_bytes, uint64_t seed)
 void Rehearsals::note(Duration pause, Time now) {
   if (!first_) first_ = now;
   best_ = std::min(best_, pause);
-  const Duration waited = now - *first_;
-  const double share = std::min(0.85 + 0.03 * to_seconds(waited), 1.0);
-  const bool tired = waited >= (pause <= best_ * 5 / 4 ? kLongWait : kLongestWait);
+  const double share = std::min(0.85 + 0.03 * to_seconds(waited(now)), 1.0);
+  const bool tired = waited(now) >= (pause <= best_ * 5 / 4 ? kLongWait : kLongestWait);
   if (pause <= max_pause_ * 3 / 5 || tired) {
     good_ += 2;
   } else if (to_seconds(pause) <= share * to_seconds(max_pause_)) {
@@ -36,6 +35,7 @@ void Rehearsals::note(Duration pause, Time now) {
 void Rehearsals::after_overrun(Time now) {
   if (!needed_) return;
   first_.reset();
+  best_ = Duration::max();
   rest_ = kLongestRest;
   back_off(now);
 }

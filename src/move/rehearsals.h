@@ -19,6 +19,7 @@ class Rehearsals {
 
   bool are_needed() const { return needed_; }
   Time next() const { return next_; }  // none may begin before
+  Duration waited(Time now) const { return now - first_.value_or(now); }
   // How long the pause would have taken. Less is asked the longer the guest has waited.
   void note(Duration pause, Time now);
   // The last rehearsal was too hopeful. The waiting begins anew.

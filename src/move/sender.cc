@@ -18,6 +18,7 @@ constexpr int kMostSlowPreparations = 10;
 constexpr Duration kSlowingRenewed = 1s;
 constexpr Duration kScanEvery = 150ms;
 constexpr Duration kShortestRound = 15ms;
+constexpr Duration kWorthTelling = 5s;
 constexpr Duration kIdleRound = 60ms;
 constexpr size_t kFewPages = 256;
 constexpr size_t kSmallRound = 1024;           // pages
@@ -250,6 +251,10 @@ Task<> Sender::rehearse(Rehearsals& rehearsals) {
   spdlog::debug("the sweeps would take {} and a sync {}: {}", format_duration(sweep),
                 format_duration(preparation_->took), label_);
   rehearsals.note(sweep + preparation_->took, now());
+  if (rehearsals.waited(now()) > kWorthTelling && !std::exchange(told_of_waiting_, true)) {
+    spdlog::info("waiting for a calm moment, since its pause would now take {}: {}",
+                 format_duration(sweep + preparation_->took), label_);
+  }
 }
 
 // The destination gets ready while the rounds go on, or the guest would run ahead meanwhile.

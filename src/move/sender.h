@@ -59,6 +59,7 @@ class Sender {
   Handover handover_;
   bool opened_ = false;
   bool overran_ = false;
+  bool told_of_waiting_ = false;
 
   net::ConnectionPtr connection_;
   std::shared_ptr<rack::Pacer> pacer_;

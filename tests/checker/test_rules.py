@@ -45,7 +45,7 @@ def honest():
         Call("vm export-image", [GUEST], 25, 26, 0, {"sha256": "moved", "pages": ["a", ZERO]}),
         Call("vm list", [], 55, 56, 0, [dict(vm, host="r2-h2", epoch=3)]),
         Call("drains report", ["d"], 61, 62, 0, {"drain": drain, "moves": [move]}),
-        Call("events", [], 63, 64, 0, [{"subject": GUEST, "kind": "restored"}]),
+        Call("events", [], 63, 64, 0, [dict(subject=GUEST, kind="restored", drain="", actor="")]),
     ]
     record.calls = [copy.deepcopy(call) for call in calls]
     record.calls[1].reply.update(result="UNDECIDED", safe_to_switch_off=False)
@@ -235,6 +235,17 @@ def commit_behind_a_cordon(record):
     record.calls.append(Call("drain", ["r2-h1", "--detach"], 12, 12.1, 0, drain))
 
 
+def slow(record, *shares, **account):
+    record.slowings = [(GUEST, at, pid, share) for at, pid, share in shares]
+    tell_of_move(record, account=dict(pause_us=200_000, called_off_us=[], **account))
+    tell(record, worst_slowdown=account.get("slowed", 0))
+
+
+def lift_a_cordon(record):
+    status = dict(term=1, unconfirmed=False, hosts=[dict(name="r1-h1", cordoned=False)])
+    record.calls.append(Call("status", [], 30, 31, 0, status))
+
+
 OVERRUNS = (100, 101, 102, 103, 104)
 
 DOCTORINGS = {
@@ -329,6 +340,13 @@ DOCTORINGS = {
     "restored over a disk": (38, give_a_disk),
     "astray in silence": (39, lambda r: (split(r), r.racks.pop("r2-h3"))),
     "astray for good": (39, stay_astray),
+    "committed to a dead copy": (40, lambda r: r.dead_copies.append((GUEST, "r2-h1", 12, True))),
+    "committed after an overrun": (41, lambda r: r.late_answers.append((GUEST, 15.01, 15.6))),
+    "slowed in silence": (42, lambda r: slow(r, (13, 100, 0.5), (15, 100, 0))),
+    "slowed for good": (42, lambda r: slow(r, (46, 300, 0.5))),
+    "cordon lifts itself": (43, lift_a_cordon),
+    "order not logged": (44, lambda r: tell(r, started_by="alice")),
+    "dry run cordons": (45, lambda r: r.dry_runs.append([8, {"cordons": []}, {"cordons": ["r1"]}])),
 }
 
 ALLOWED = {
@@ -343,6 +361,7 @@ ALLOWED = {
     "a copy that crosses to empty a host": lambda r: copy_across(r, "r1-h2"),
     "a pause called off": lambda r: call_off(r, 1, 1),
     "a refusal on evidence": lambda r: refuse(r, *OVERRUNS, 107, 116, 147),
+    "slowed, with a reason": lambda r: slow(r, (13, 100, 0.5), slowed=0.5, slowed_reason="writes"),
     "exactly the cap": lambda r: send(r, "out", 12, 1_000_000),
     "another tenant's page": lambda r: r.batches.append(Batch(13, "r2-h1", 7, 0, 9, ["a"], True)),
 }

@@ -38,12 +38,12 @@ def await_true(what, condition):
     return result
 
 
-def run(folder, seed, rounds, exports=2, kind=plans.KINDS["small"]):
+def run(folder, seed, rounds, exports=2, kind=plans.KINDS["small"], player=None):
     """Leaves the record in `folder`. The first round, and every fifth, has no fault."""
     if os.geteuid():
         raise Unsupported("reading the uplinks' counters needs root")
     lab = Lab(folder)
-    scenario = Path(__file__).with_name("clusters") / f"{kind.name}.toml"
+    scenario = Path(__file__).with_name("clusters") / f"{kind.cluster or kind.name}.toml"
     try:
         lab.command("up", scenario, "--seed", str(seed), "--witness", check=True)
         layout = lab.layout()
@@ -52,7 +52,7 @@ def run(folder, seed, rounds, exports=2, kind=plans.KINDS["small"]):
         lab.ours.mkdir()
         offset = time.time() - time.monotonic()
         lab.note("facts", {"default_cap": kind.mbps * 1e6, "unix_offset": offset})
-        Campaign(lab, kind, seed, exports).run(rounds)
+        (player or Campaign)(lab, kind, seed, exports).run(rounds)
     finally:
         lab.command("down")
 
@@ -77,10 +77,7 @@ class Campaign:
                 vms = self.rest()
                 for number in range(rounds):
                     random = Random(f"{self.seed}/{number}" + self.hard * self.kind.name)
-                    calm = number % 5 == 0
-                    plan = plans.draw(random, self.kind, self.racks, vms, calm)
-                    if self.hard:
-                        plans.harden(random, self.kind, self.racks, vms, plan, calm)
+                    plan = self.draw(random, vms, calm=number % 5 == 0)
                     self.lab.note("plans", [time.monotonic(), asdict(plan)])
                     vms = self.play(plan, random)
             except Stuck as stuck:
@@ -91,6 +88,12 @@ class Campaign:
                 stop.set()
             for watcher in watchers:
                 watcher.result()
+
+    def draw(self, random, vms, calm):
+        plan = plans.draw(random, self.kind, self.racks, vms, calm)
+        if self.hard:
+            plans.harden(random, self.kind, self.racks, vms, plan, calm)
+        return plan
 
     def define(self, name, keys=""):
         files = self.lab.folder / "guests" / name
@@ -194,38 +197,37 @@ class Campaign:
         return [drain["id"] for drain in drains if drain["state"] != "FINISHED"]
 
     def steer(self, steering, random):
-        lab = self.lab
         for delay, action, argument in steering:
             time.sleep(delay)
             drains = self.open_drains()
             if not drains:
                 return
-            drain = random.choice(drains)
-            if action == "pause":
-                lab.call("drains pause", drain)
-                time.sleep(argument)
-                await_true(
-                    f"{drain} to resume",
-                    lambda: lab.call("drains resume", drain)[0] == 0
-                    or drain not in self.open_drains(),
-                )
-            elif action == "set-cap":
-                lab.call("drains set-cap", drain, argument)
-            elif action == "rack-cap":
-                lab.call("rack set-cap", argument, f"{self.kind.mbps // 2}Mbps")
-                time.sleep(5)
-                await_true("set-cap", lambda: lab.call("rack set-cap", argument, "none")[0] == 0)
-            else:
-                lab.call("drains cancel", drain)
+            self.order(random.choice(drains), action, argument)
+
+    def order(self, drain, action, argument):
+        lab = self.lab
+        if action == "pause":
+            lab.call("drains pause", drain)
+            time.sleep(argument)
+            await_true(
+                f"{drain} to resume",
+                lambda: lab.call("drains resume", drain)[0] == 0 or drain not in self.open_drains(),
+            )
+        elif action == "set-cap":
+            lab.call("drains set-cap", drain, argument)
+        elif action == "rack-cap":
+            lab.call("rack set-cap", argument, f"{self.kind.mbps // 2}Mbps")
+            time.sleep(5)
+            await_true("set-cap", lambda: lab.call("rack set-cap", argument, "none")[0] == 0)
+        else:
+            lab.call("drains cancel", drain)
 
     def strike(self, strike, drained):
         if not strike.guest:
             if not drained.wait(strike.when):
                 self.lab.strike(strike.do, strike.target, strike.seconds)
             return
-        for seconds in strike.late:
-            with self.held(strike.guest, "pause", drained) as caught:
-                time.sleep(seconds if caught else 0)
+        self.answer_late(strike, drained)
         if not strike.do:
             return
         moment = "pause" if strike.when == "paused" else "resume"
@@ -236,6 +238,14 @@ class Campaign:
                 copies = self.lab.guest_processes().get(strike.guest, [])
                 hosts.update({"destination": h for h, _ in copies if h != hosts["source"]})
                 self.lab.strike(strike.do, hosts.get(strike.target, strike.target), strike.seconds)
+
+    def answer_late(self, strike, drained):
+        for seconds in strike.late:
+            with self.held(strike.guest, "pause", drained) as caught:
+                if caught:
+                    begin = time.monotonic()
+                    time.sleep(seconds)
+                    self.lab.note("late-answers", [strike.guest, begin, time.monotonic()])
 
     @contextmanager
     def held(self, guest, moment, drained):

@@ -12,13 +12,15 @@ CONTROL_ROLES = ("coordinator", "store-leader", "store-quorum")
 
 @dataclass
 class Kind:
-    """A kind of campaign. Its cluster is clusters/NAME.toml."""
+    """A kind of campaign. Its cluster is clusters/NAME.toml, unless it names another."""
 
     name: str
     rounds: int
     mbps: int  # the cluster's cap. No drain's is lower, so recovery never raises the cap
     patience: int  # seconds, for a drain to end
     tight_pauses: tuple = ()  # in milliseconds. With any, its rounds are hardened
+    aimed: bool = False  # its rounds are those of aims.py
+    cluster: str = ""
 
     @property
     def caps(self):
@@ -29,6 +31,11 @@ KINDS = {
     "small": Kind("small", rounds=8, mbps=30, patience=150),
     "heavy": Kind("heavy", rounds=6, mbps=60, patience=300, tight_pauses=(120, 200, 300)),
     "real": Kind("real", rounds=4, mbps=80, patience=300, tight_pauses=(1200, 1500)),
+    "leads": Kind("leads", 6, 80, 300, (2000,), aimed=True, cluster="sharing"),
+    "holders": Kind("holders", 6, 80, 300, (2000,), aimed=True, cluster="sharing"),
+    "writers": Kind("writers", 6, 300, 400, (400, 600), aimed=True),
+    "large": Kind("large", 4, 400, 400, (1900,), aimed=True),
+    "starts": Kind("starts", 4, 80, 300, (1500,), aimed=True, cluster="real"),
 }
 
 

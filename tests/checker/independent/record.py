@@ -94,6 +94,10 @@ class Record:
     sampled: bool = False  # the batches name only some of their pages
     rests: list = field(default_factory=list)  # the state once all faults were over: see campaign
     homecomings: list = field(default_factory=list)  # (at, guests as listed): no copy was astray
+    slowings: list = field(default_factory=list)  # (guest, at, pid, the share held back from then)
+    late_answers: list = field(default_factory=list)  # (guest, begin, end): held in a pause
+    dead_copies: list = field(default_factory=list)  # (guest, host, at, whether it had started)
+    dry_runs: list = field(default_factory=list)  # (at, the state before, the state after)
     troubles: list = field(default_factory=list)  # what the campaign waited for in vain
 
     def time(self, unix_ms):
@@ -128,6 +132,9 @@ def read_guests(record, folder):
         for line in json_lines(path):
             if line["event"] == "proof":
                 record.proofs.append((path.stem, line["monotonic_ns"] / 1e9, line["ok"]))
+            elif line["event"] == "held":
+                at = line["monotonic_ns"] / 1e9
+                record.slowings.append((path.stem, at, line["pid"], line["share"]))
 
 
 def read_arrivals(record, path):
@@ -158,6 +165,15 @@ def read_faults(record, path):
             in_force[event["do"], *event["hosts"]].pop(0).end = at
 
 
+def read_dead_copies(record, ours):
+    record.dead_copies = [(*death, True) for death in json_lines(ours / "dead-copies")]
+    starts = ours / "failed-starts"
+    for line in starts.read_text().splitlines() if starts.exists() else []:
+        unix, host, *words = line.split()
+        guest = words[words.index("-name") + 1].removeprefix("guest=")
+        record.dead_copies.append((guest, host, record.time(1000 * float(unix)), False))
+
+
 def load(lab):
     """Reads what a campaign left in a lab's directory."""
     lab = Path(lab)
@@ -172,6 +188,10 @@ def load(lab):
         record.uplinks.setdefault(uplink, [[]])[0].append(sample)
     record.proofs = [tuple(proof) for proof in json_lines(ours / "proofs")]
     record.homecomings = json_lines(ours / "homecomings")
+    record.late_answers = json_lines(ours / "late-answers")
+    record.dry_runs = json_lines(ours / "dry-runs")
+    record.faults = [Fault(*fault) for fault in json_lines(ours / "faults")]
+    read_dead_copies(record, ours)
     read_guests(record, lab / "guests")
     read_faults(record, lab / "events.jsonl")
     for path in lab.glob("hosts/*/arrivals"):

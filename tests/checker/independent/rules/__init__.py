@@ -3,7 +3,7 @@
 from collections import Counter
 from typing import NamedTuple
 
-from . import answers, cap, commands, guests, images, outcomes, pages, pauses
+from . import answers, cap, commands, conduct, guests, images, outcomes, pages, pauses
 from .story import Story
 
 
@@ -18,7 +18,7 @@ class Violation(NamedTuple):
 
 def check(record):
     story = Story(record)
-    modules = (guests, outcomes, images, pages, cap, commands, answers, pauses)
+    modules = (guests, outcomes, images, pages, cap, commands, answers, pauses, conduct)
     found = {Violation(*seen) for m in modules for rule in m.RULES for seen in rule(record, story)}
     return sorted(found, key=lambda violation: violation.at)
 

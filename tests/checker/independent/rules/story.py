@@ -50,6 +50,8 @@ class Restart:
 def drains_in(call):
     if call.reply is None or call.verb.split()[0] not in ("drain", "drains"):
         return []
+    if call.verb == "drain --dry-run":
+        return []
     if call.verb == "drains list":
         return call.reply
     return [call.reply.get("drain", call.reply)]

@@ -1,0 +1,130 @@
+"""A campaign that plays the rounds of aims.py, with moments and faults that the lab does not have."""
+
+import os
+import signal
+import time
+from contextlib import nullcontext, suppress
+from random import Random
+
+from . import aims
+from .campaign import Campaign, await_true
+from .record import json_lines
+
+# What a host's launcher does in the place of starting an empty QEMU.
+FAILURES = ("exit 1", "sleep 1; exit 1", 'set -- "$@" -device nonsense')
+
+
+class AimedCampaign(Campaign):
+    def draw(self, random, vms, calm):
+        plan = aims.draw(random, self.kind, self.racks, vms, calm)
+        self.dry_run(plan.drains[0][1])
+        return plan
+
+    def dry_run(self, places):
+        def state():
+            hosts = await_true("a status", lambda: self.lab.call("status")[1])["hosts"]
+            vms = await_true("a list", lambda: self.lab.call("vm list")[1])
+            return dict(
+                cordons=[host["name"] for host in hosts if host["cordoned"]],
+                guests=[(vm["name"], vm["host"], vm["destination"]) for vm in vms],
+                drains=self.open_drains(),
+            )
+
+        before = state()
+        self.lab.call("drain --dry-run", *places)
+        self.lab.note("dry-runs", [time.monotonic(), before, state()])
+
+    def strike(self, strike, drained):
+        random, begin = Random(f"{self.seed}{strike}"), time.monotonic()
+        if not strike.guest:
+            if not drained.wait(strike.when):
+                self.inflict(strike, random)
+            return
+        self.answer_late(strike, drained)
+        if not strike.do:
+            return
+        if strike.when in ("paused", "committed"):
+            gate = self.held(strike.guest, {"paused": "pause"}.get(strike.when, "resume"), drained)
+        else:
+            reached = {
+                "running": lambda: self.last_line(strike.guest)["event"] != "pause",
+                "copied": lambda: self.empty_copy(strike.guest),
+                "slowed": lambda: self.slowed_since(strike.guest, begin),
+            }[strike.when]
+            while not reached() and not drained.wait(0.05):
+                pass
+            gate = nullcontext(not drained.wait(random.uniform(0, 1) ** 2))
+        with gate as caught:
+            if caught:
+                self.inflict(strike, random)
+
+    def last_line(self, guest):
+        return json_lines(self.lab.folder / "guests" / f"{guest}.jsonl")[-1]
+
+    def slowed_since(self, guest, begin):
+        lines = json_lines(self.lab.folder / "guests" / f"{guest}.side")
+        return any(line.get("share") and line["monotonic_ns"] / 1e9 > begin for line in lines)
+
+    def empty_copy(self, guest):
+        """[host, pid] of its copy on another host than the one where it last ran."""
+        copies = self.lab.guest_processes().get(guest, [])
+        return next((copy for copy in copies if copy[0] != self.last_line(guest)["host"]), None)
+
+    def inflict(self, strike, random):
+        lab = self.lab
+        if strike.do in aims.ORDERS:
+            for drain in self.open_drains()[:1]:
+                action = {"suspend": "pause"}.get(strike.do, strike.do)
+                argument = random.choice(self.kind.caps) if action == "set-cap" else strike.seconds
+                self.order(drain, action, argument)
+        elif strike.do == "copy-dies":
+            self.kill_empty_copy(strike)
+        elif strike.do == "no-start":
+            self.break_launchers(strike, random)
+        else:
+            lab.strike(strike.do, self.find(strike), strike.seconds)
+
+    def find(self, strike):
+        if strike.target.startswith("lead of "):
+            racks = (self.lab.call("status", patience=3)[1] or {}).get("racks", [])
+            leads = (r["lead"] for r in racks if strike.target.endswith(r["name"]) and r["lead"])
+            return next(leads, "rack-lead")
+        if strike.guest and strike.target == "source":
+            return self.last_line(strike.guest)["host"]
+        if strike.guest and strike.target == "destination":
+            return (self.empty_copy(strike.guest) or ["destination"])[0]
+        return strike.target
+
+    def kill_empty_copy(self, strike):
+        """Only before the source has answered its pause: later, the copy may be the guest."""
+        copy, last = self.empty_copy(strike.guest), self.last_line(strike.guest)
+        undecided = strike.when == "paused" or last["event"] != "pause"
+        if copy and copy[0] != last["host"] and undecided and strike.when != "committed":
+            at = time.monotonic()
+            with suppress(ProcessLookupError):
+                os.kill(copy[1], signal.SIGKILL)
+                self.lab.note("faults", ["copy-dies", [copy[0]], at, time.monotonic()])
+                self.lab.note("dead-copies", [strike.guest, copy[0], at])
+
+    def break_launchers(self, strike, random):
+        hosts, begin = (
+            random.sample(self.racks[strike.target], random.randint(2, 3)),
+            time.monotonic(),
+        )
+        launchers = {host: self.lab.folder / "hosts" / host / "qemu" for host in hosts}
+        sound = {host: path.read_text() for host, path in launchers.items()}
+
+        def install(host, text):
+            draft = launchers[host].with_suffix(".new")
+            draft.write_text(text)
+            draft.chmod(0o755)
+            draft.rename(launchers[host])
+
+        for host in hosts:
+            note = f'echo "$(date +%s.%N) {host} $*" >>{self.lab.ours}/failed-starts'
+            case = f'case "$*" in *-incoming*) {note}; {random.choice(FAILURES)};; esac'
+            install(host, sound[host].replace("\n", f"\n{case}\n", 1))
+        time.sleep(strike.seconds)
+        for host in hosts:
+            install(host, sound[host])
+        self.lab.note("faults", ["no-start", hosts, begin, time.monotonic()])

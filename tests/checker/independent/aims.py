@@ -1,0 +1,90 @@
+"""Rounds whose faults are aimed at one part of a move. Each function fills in a Round."""
+
+from .plan import CONTROL_ROLES, Round, Strike
+
+SILENCES = ("pause", "pause", "partition", "one-way")
+LOSSES = ("kill", "power-loss", *SILENCES)
+ORDERS = ("cancel", "suspend", "set-cap")
+
+
+def draw(random, kind, racks, vms, calm):
+    """The fullest rack is drained into one other, and at times the third is too, at the same cap."""
+    source, third, destination = sorted(
+        racks, key=lambda rack: -sum(vm["rack"] == rack for vm in vms) - random.random()
+    )
+    options = ["--cap", random.choice(kind.caps), "--to", destination]
+    options += ["--max-pause", f"{random.choice(kind.tight_pauses)}ms"]
+    plan = Round(drains=[(0, [source], options)])
+    if random.random() < 0.5:
+        plan.drains.append((random.uniform(0, 3), [third], options))
+    leaving = [vm for vm in vms if vm["rack"] == source and vm["memory_bytes"] > 16 << 20]
+    guests = random.sample([vm["name"] for vm in leaving], len(leaving))
+    plan.restore = random.random() < 0.5
+    AIMS[kind.name](random, kind, plan, guests, source, destination)
+    if calm:
+        plan.strikes = [strike for strike in plan.strikes if strike.do in ("", *ORDERS[1:])]
+    return plan
+
+
+def leads(random, kind, plan, guests, source, destination):
+    """Leads fall silent while the uplink is full: for less than an election takes, and for more."""
+    at = random.uniform(2, 4)
+    for _ in range(random.randint(2, 4)):
+        seconds = random.choice((random.uniform(0.5, 2.5), random.uniform(2.5, 10)))
+        for rack in random.choice(([source], [destination], [source, destination])):
+            plan.strikes.append(Strike(at, random.choice(SILENCES), f"lead of {rack}", seconds))
+        at += random.uniform(0.5, 1.5) * seconds + random.uniform(0, 4)
+    if random.random() < 0.3:
+        plan.strikes.append(Strike(random.uniform(2, at), "pause", "coordinator", 4))
+    if random.random() < 0.4:
+        plan.steering.append((random.uniform(0.5, at), "set-cap", random.choice(kind.caps)))
+
+
+def holders(random, kind, plan, guests, source, destination):
+    """The holder stays away while later guests need its pages, and at times its successor goes too."""
+    at = random.uniform(1, 6)
+    do = random.choice(("wipe", "stale-disk", "power-loss", *LOSSES))
+    plan.strikes.append(Strike(at, do, "holder", random.uniform(8, 25)))
+    if random.random() < 0.7:
+        second = random.choice(("holder", "destination", "source"))
+        at += random.choice((0.2, random.uniform(2, 8)))
+        plan.strikes.append(Strike(at, random.choice(LOSSES), second, random.uniform(1, 8)))
+    if random.random() < 0.4:
+        plan.steering.append((random.uniform(1, at + 3), "pause", random.uniform(0.2, 3)))
+
+
+def trouble(random, when, guest, late=()):
+    do = random.choice((*ORDERS, *LOSSES, "copy-dies"))
+    target = random.choice(("source", "destination") * 2 + ("rack-lead", *CONTROL_ROLES[:2]))
+    return Strike(when, do, target, random.uniform(0.3, 6), guest, late)
+
+
+def writers(random, kind, plan, guests, source, destination):
+    """Faults and orders come while a guest is being slowed, or has just paused."""
+    for guest in guests[:5]:
+        plan.strikes.append(trouble(random, "slowed" if "fresh" in guest else "paused", guest))
+
+
+def large(random, kind, plan, guests, source, destination):
+    """Pauses are called off, and then trouble comes before the next, or in it."""
+    for guest in guests:
+        late = tuple(kind.tight_pauses[-1] / 1000 + 0.2 for _ in range(random.randint(1, 4)))
+        if random.random() < 0.35:
+            plan.strikes.append(Strike("paused", "", "", 0, guest, late))
+        else:
+            when = random.choice(("running", "running", "paused", "committed"))
+            plan.strikes.append(trouble(random, when, guest, late))
+
+
+def starts(random, kind, plan, guests, source, destination):
+    """The destination's QEMU fails to start, or dies before the move is decided."""
+    for guest in guests:
+        when = random.choice(("copied", "copied", "paused"))
+        plan.strikes.append(Strike(when, "copy-dies", "destination", 0, guest))
+    if random.random() < 0.8:
+        plan.strikes.append(Strike(0, "no-start", destination, random.uniform(3, 20)))
+    if random.random() < 0.4:
+        plan.steering.append((random.uniform(1, 8), "set-cap", random.choice(kind.caps)))
+
+
+AIMS = {aim.__name__: aim for aim in (leads, holders, writers, large, starts)}

@@ -45,10 +45,7 @@ A heavy writer dirties 122,000 pages a second, and rounds moved 80,000 to 200,00
 | trust a rehearsal less, and rest after an overrun; on a third | 51 s, and twice not in 70 | 3, 6 and 4 | 40%, 29%, 35% |
 | the same without reading ahead, alternately | 66 s, and twice not in 70 | 5, 8 and 4 | 45%, 79%, 56% |
 
-**This is not solved.** The one good run above was chosen on, and did not carry over. On the third machine
-four runs of six lost much time to other tenants, and even in the others no pair of sweeps ended before 213 ms. The
-next things to try: to hold the other moves' rounds still during a large pause, to pass over holes of any
-length, and to time the designs against each other on one machine. On separate hosts `deep` has not been run.
+The one good run above was chosen on, and did not carry over. [What was wrong](#why-it-still-failed) came out later.
 
 A token for pauses, held by the rack's lead, was the obvious way to take turns. It was not built: on real
 hosts it would serialise pauses that have nothing to do with each other, and it knows nothing of other
@@ -62,6 +59,35 @@ round, even when the sweep had been late, which once slowed a guest by 95% for n
 **Calling off** had been rejected because it would hide overruns from the count of aborts. It does not: the
 lab counts every pause from which a guest resumes at its source, and the report lists them. It is kept for
 moves of over 3 s only, since a short one is as quickly tried again from the start, perhaps elsewhere.
+
+## Why it still failed
+
+The memory bus had been blamed. A log from a machine with other work on it showed something else.
+
+**Rehearsals were crowding out what they waited for.** Each reads 1.4 GB at high priority, and two to four waiting
+guests made about seven a second each. They spoiled each other's, and halved the heavy writers' rounds, which were the
+noise that they were waiting out. Now a failed rehearsal is followed by a random rest of 150 to 1,050 ms.
+An idle machine counted 162 to 402 rehearsals in a drain before, and 45 to 58 after.
+
+| also found | how | change | effect |
+|---|---|---|---|
+| a third as much was read from disk as was written | counting frames read: most were of a *mirrored* log, 0.7 MB for one page or a dozen | ask the holder, who has it in memory; read the mirror only if that fails | 12.5 to 15.7 GB read, the audit's included, fell to 2.5 to 5.8 |
+| the destination's loop was 88% busy, half of it on messages | a profile of one guest's rounds | offers of up to 1,024 pages, got in parts of a frame each | rounds of 150,000 pages a second became 250,000 |
+| a pause was called off at 217 ms | a sync that had waited behind a round was taken for the time to commit | use the quicker of the last two | |
+| the last pages took as long as the sweeps | they queued with the sweeps' slices | sweeps have their own threads, a little lower in priority | not shown alone; on a full bus they are still 2 to 3 times slower than in a round |
+
+On an idle EPYC machine, alternately, `aa9e436` then took 80 and 67 s and once did not finish in 90, with 2 to 12 aborted
+pauses and 18 to 58% slowdown. `68f7f6b` took 56, 42 and 64 s, with one each and 4 to 11%. Cold pages were across after 32
+to 42 s, so up to 22 s still went on two heavy writers that shared a disk and both failed to catch up.
+
+**Heavy writers take turns.** One at a time in a rack makes its rounds, and the others send nothing meanwhile. On
+the Intel machine the time after the cold pages fell from 4 to 9 s to 3.2 s, with no slowing. Starting the second's
+whole move later was rejected on paper: its cold pages would take the disk from the first's rounds.
+
+**Wrong guesses.** Passing over holes page by page would save nothing in the lab, whose memory is in huge pages; that
+was found before it was built. Keeping the older loan of a page, on the theory that it is the colder, made no difference
+that could be seen; it is kept since it does less. And several runs were spoiled by compilers at nice 19: Linux weighs
+sessions against each other before it looks at nice values.
 
 ## Memory
 

@@ -33,3 +33,21 @@ wakes. Going through each call with that in mind changed four things.
 **The coordinator's election** uses no lease, since this etcd can renew or revoke one wrongly. The
 coordinator rewrites a key every 250 ms, and another swaps itself in when that has stood still for
 1.5 s. Its every write compares its term. The same pulse tells each watch that its member is alive.
+
+## A flood of calls
+
+On 195 separate machines, creating 1,536 guests at once stopped the store for 80 s, and the command gave up.
+Hosts race a slow call against the next control host after 100 ms, and each of those races its own against the next
+member after 250 ms. Once the store is behind, each call so becomes dozens. They waited for a connection in order of
+arrival, got one with no time left, and closed it as they failed, so the next had to shake hands again.
+
+Restarting every daemon at once did not show it, since a host goes through its guests one at a time. Creating 1,536
+guests of 1 MiB on 128 hosts did, on one machine, with all of etcd held to one core. One run each:
+
+| | all guests running | calls repeated after failing | elections disturbed |
+|---|---|---|---|
+| before | not within the command's 60 s | 2,213 | 37 |
+| 32 changes at a time, the newest first, none after 500 ms | 8.3 s | 0 | 0 |
+
+Refusing at once was not built: every refusal brings the next copy sooner. The price of the limit is that a paused
+guest's commit waits with the rest.

@@ -58,3 +58,32 @@ It is optimistic in two known ways. A host reports one compression ratio for a g
 crosses is mostly private pages, which may compress less than shared ones: on a mix with ratios of 2.0
 and 2.5 it said 21.6 s for 23.8 s. And it leaves out grants and the reserve, which count on a thin cap:
 27.0 s for 32.3 s on `clones`.
+
+## The order, and the end of a drain
+
+Moves went from those that send most to those that send least. On 27 separate machines that left nine guests that were
+nearly all shared pages for the end, all bound for one host, and the uplink idle for 4.7 s of 24.9. Such guests cost hosts
+as much as any, so they should move while others fill the uplink. Now the kinds are mixed evenly, and only long moves are
+drawn forward. On those machines it gained little (24.2 s, with three aborts), since there the hosts are the limit
+throughout. `mixed` was written to show it:
+
+| `mixed`, on a busy machine | over the floor | idle at the end |
+|---|---|---|
+| most first | 1.128, 1.138 | 0.84, 0.81 s |
+| mixed | 1.132, 1.074, 1.070 | 0.11, 0.05, 0.05 s |
+
+The first two versions of that scenario showed nothing: with two destination racks the clones got one to themselves, and
+every flow between two racks was already spread over the whole drain.
+
+**The second that `standard` sometimes lost at its end** was both sources' last moves going to one rack, and sharing its
+uplink. A lead prefers an order whose rack has no move from it yet, so the busiest rack's orders were put off. Single
+runs of seeds 503 and 504, in seconds of idle uplink, of which about 0.5 are always there:
+
+| | 503 | 504 |
+|---|---|---|
+| before | 1.18 | |
+| favour a rack by the number of orders that wait for it | 1.32 | 1.26 |
+| and among the last moves, grant most to the one with most left | 0.96 | 1.67 |
+| the same, but by the bytes that wait | 0.67 | 0.48 |
+
+Counting orders only put off the few large guests instead of the many small. The last two changes were not timed apart.

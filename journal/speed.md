@@ -76,8 +76,8 @@ workers run at nice 3.
 `standard`, sampled on 32 Intel cores, 305 s in all against an aim of 258: zstd 97, SHA-256 24, tags 20,
 TLS 21, the kernel's sockets 22, copying 16, first touch of memory 15, and about 65 in the event loops,
 their allocations and wake-ups. Each offer of 256 pages costs some 35 messages: grants from two leads,
-claims at every server, the mirror. Offers twice as long might save 5%, but need a new format of frame and
-hold claims for longer. That was not built. It would not reach the aim.
+claims at every server, the mirror. Offers are now up to four times as long, which needed no new format of frame
+after all. Timed alternately, with the other changes up to `68f7f6b`, 10.5 to 11.7 s for each GB became 9.8 to 10.8.
 
 On memory made of real files (`real-files`, single runs):
 
@@ -95,6 +95,9 @@ The guess was that `clones` (1.39 times its floor) lost its time to the headers 
 length now follows what their pages lately cost. Core bytes fell by 1.4% and CPU by 9%, and the time not at
 all: the names themselves are 7 bytes for each of two million pages. They are that long because their
 length is chosen before anybody knows that only 60,000 pages are distinct.
+
+[Longer grants and offers](../bench/variants/longer-grants.patch) on thin caps took `clones` from 1.381 to 1.359, and its
+median pause from 11 to 14 ms, in one run each. Pauses may not pay for time, so that was left out.
 
 ## `deep` on one machine
 

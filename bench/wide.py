@@ -86,7 +86,7 @@ def pages_in(batches):
 
 
 def describe_loss(layout, report):
-    (struck,) = [event for event in read_lines(layout.events) if event["event"] == "struck"]
+    (struck,) = [event for event in read_lines(layout.events) if event.get("do") == "wipe"]
     (holder,) = struck["hosts"]
     hosts = [home.name for home in layout.hosts.iterdir()]
     batches = {host: arrivals.read(layout.host(host).arrivals, host) for host in hosts}
@@ -95,6 +95,8 @@ def describe_loss(layout, report):
     moves = report["drain"]["moves"]
     heirs = [move for move in moves if move["guest"].startswith("heir")]
     late = sum(monotonic(move["opened_unix_ms"]) > struck["ns"] / 1e9 for move in heirs)
+    if late < len(heirs) or not holder.startswith("r03"):
+        sys.exit(f"loss: {holder} was not the only holder: {late} of {len(heirs)} heirs were later")
     since = [move for move in moves if monotonic(move["decided_unix_ms"]) > struck["ns"] / 1e9]
     return (
         f"loss: {holder}, before {late} of {len(heirs)} moves of heirs; "

@@ -17,6 +17,7 @@ Cluster::Booking Cluster::book(const std::string& host, const proto::GuestDefini
     add_count(load.groups, group, sign);
     if (load.guests == 0) booked_.erase(host);
     if (purpose == Purpose::kMove) add_count(ordered_in_group_, group, sign);
+    if (purpose == Purpose::kStart) starts_booked_ += sign;
   };
   add(+1);
   return {this, [add](void*) { add(-1); }};

@@ -39,10 +39,13 @@ class Cluster {
   bool may_move_more(const std::string& group) const;
 
   bool may_receive_guest(const std::string& host) const { return booked_.contains(host); }
+  // Until its restart is in the ledger, a guest takes room and its group's place on two hosts.
+  bool is_starting_guests() const { return starts_booked_ > 0; }
 
  private:
   absl::flat_hash_map<std::string, Records::Load> booked_;
   absl::flat_hash_map<std::string, uint32_t> ordered_in_group_;
+  int starts_booked_ = 0;
 };
 
 // Of the hosts that `suits` accepts, the one with the most free memory. Empty if there is none.

@@ -43,10 +43,10 @@ void Leaver::forgive_overruns() {
 }
 
 void Leaver::note_no_place(const std::string& reason, bool may_pass) {
-  may_fit_later = may_pass;
+  const bool had_hope = std::exchange(may_fit_later, may_pass);
   if (!may_fit_later) {
     hope_until = now();
-  } else if (no_place != reason) {
+  } else if (no_place != reason || !had_hope) {
     hope_until = now() + kHope;
   }
   no_place = reason;

@@ -29,7 +29,7 @@ struct Leaver {
   double core_bytes = 0;
   bool heavy = false;
   std::string no_place;        // why it has none
-  bool may_fit_later = false;  // a host is only away, or a disk full
+  bool may_fit_later = false;  // a host is only away, a disk full, or a restart under way
   Time hope_until;             // of finding one
 
   // While it is ordered.

@@ -187,6 +187,7 @@ class Planner {
   Plan::Step refuse(int number) const {
     const Problem::Mover& mover = problem_.movers[number];
     Plan::Step step{begin_move(number)};
+    step.may_fit_later = guests_are_starting_;
     bool crowded_by_group = false;
     for (const auto& [host, room] : candidates_) {
       if (room.free_memory < mover.memory) continue;
@@ -237,6 +238,7 @@ class Planner {
 
   const PlanRequest& request_;
   const proto::DrainRecord& drain_;
+  const bool guests_are_starting_ = cluster_.is_starting_guests();
   Problem problem_;
   Numbering racks_, hosts_, sources_, groups_;
   std::vector<uint64_t> caps_;  // by rack

@@ -20,6 +20,13 @@ TEST(Leaver, WaitsTwoMinutesForAHostAndThenSaysWhatToDo) {
                                       HasSubstr("gangway status")));
 }
 
+TEST(Leaver, HopesAgainIfTheSameObstacleMayPassAfterAll) {
+  Leaver leaver{.stage = Leaver::kWaiting};
+  leaver.note_no_place("its group is everywhere", /*may_pass=*/false);
+  leaver.note_no_place("its group is everywhere", /*may_pass=*/true);
+  EXPECT_EQ(leaver.refusal(), "");
+}
+
 TEST(Leaver, IsRefusedAtOnceIfWaitingCannotHelp) {
   Leaver leaver{.stage = Leaver::kWaiting};
   leaver.note_no_place("no host has the memory", /*may_pass=*/false);

@@ -85,7 +85,7 @@ def pages_in(batches):
     return {name for batch in batches for name in memoryview(batch.names).cast("Q")}
 
 
-def describe_loss(layout, report):
+def check_loss(layout, report):
     (struck,) = [event for event in read_lines(layout.events) if event.get("do") == "wipe"]
     (holder,) = struck["hosts"]
     hosts = [home.name for home in layout.hosts.iterdir()]
@@ -95,15 +95,27 @@ def describe_loss(layout, report):
     moves = report["drain"]["moves"]
     heirs = [move for move in moves if move["guest"].startswith("heir")]
     late = sum(monotonic(move["opened_unix_ms"]) > struck["ns"] / 1e9 for move in heirs)
-    if late < len(heirs) or not holder.startswith("r03"):
-        sys.exit(f"loss: {holder} was not the only holder: {late} of {len(heirs)} heirs were later")
     since = [move for move in moves if monotonic(move["decided_unix_ms"]) > struck["ns"] / 1e9]
-    return (
-        f"loss: {holder}, before {late} of {len(heirs)} moves of heirs; "
-        f"longest stall {max(longest_stall(move, batches) for move in since):.2f} s, "
-        f"longest move {max(map(seconds_of, since)):.2f} s; "
+    stall = max(longest_stall(move, batches) for move in since)
+    print(
+        f"loss: {holder}, before {late} of {len(heirs)} attempts of heirs; "
+        f"longest stall at least {stall:.2f} s, longest move {max(map(seconds_of, since)):.2f} s; "
         f"{again} of the {len(kept)} pages that it had kept crossed again"
     )
+    # The audit leaves this out once a source has been struck, as the heirs' rack is.
+    arrived = list(itertools.chain.from_iterable(batches.values()))
+    twice = sum(len(batch.names) // 8 for batch in arrived) - len(pages_in(arrived))
+    drain = report["drain"]["drain"]
+    admitted = int(drain.get("resent", 0)) + int(drain["pages"].get("lost_in_flight", 0))
+    demands = {
+        "it was the only holder": late == len(heirs) and holder.startswith("r03"),
+        "moves were open": any(monotonic(m["opened_unix_ms"]) < struck["ns"] / 1e9 for m in since),
+        "none stalled for over 3 s": stall <= 3,
+        "none of its pages crossed again": again == 0,
+        "every page that arrived twice is reported": twice <= admitted,
+    }
+    if unmet := [demand for demand, met in demands.items() if not met]:
+        sys.exit(f"not so: {'; '.join(unmet)}")
 
 
 def main():
@@ -121,7 +133,7 @@ def main():
             report = json.loads(layout.report.read_text())
             print(idle or "idle: no daemon", *describe_drain(report), sep="\n")
             if report["faults"]:
-                print(describe_loss(layout, report))
+                check_loss(layout, report)
     return lab.returncode
 
 

@@ -49,5 +49,5 @@ guests of 1 MiB on 128 hosts did, on one machine, with all of etcd held to one c
 | before | not within the command's 60 s | 2,213 | 37 |
 | 32 changes at a time, the newest first, none after 500 ms | 8.3 s | 0 | 0 |
 
-Refusing at once was not built: every refusal brings the next copy sooner. The price of the limit is that a paused
-guest's commit waits with the rest.
+Refusing at once was not built: every refusal brings the next copy sooner. An independent review saw that a paused
+guest's commit could be buried under the rest, so commits and aborts now have 32 places of their own.

@@ -38,8 +38,14 @@ The other candidate is the host that lost its mirror, whose moves are still the 
 it was left alone.
 
 **Making one host the only holder is not easy**, since whoever fetches a page holds it too. `wide-holder`
-relies on the order of moves, and `bench/wide.py` reports whether that came true. A small test that relied
-on it too did not get that order on a busy machine; it now holds the later guests back by stopping their daemon.
+relied on the order of moves, until kinds of guest were mixed in it and only 107 of its 320 heirs came late enough. It
+now holds them back by stopping their rack's daemons. An independent review found the first such version weaker in three
+ways: its loss came early, it turned off a check of the audit, and nothing showed that moves were open. Its three mends
+were made, and `bench/wide.py` now fails on a miss, which it never did.
+
+**On 195 machines** the drain itself held no surprise. [Creating the guests did](ledger-calls.md#a-flood-of-calls). And
+an audit failed with guests "in two places" because the logs had been packed while the drain still ran, each machine's at
+another moment. Packed again after the same drain had ended, they passed.
 
 ## An idle daemon's resident memory
 

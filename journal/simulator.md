@@ -125,3 +125,8 @@ now names the image's `placement`, which grows whenever a copy is taken from a h
 
 The same seeds at `83d4baf`, and again at `197f956`: none of 100,800 failed. Each of the four runs before had
 found one to three failures, most of them new, so more faults of that rarity probably remain.
+
+Seeds 1 to 100,800 at `2439965`: one failed. In 13829 the store had no majority for seven seconds, while restarts of a
+group's guests were booked on every host. So one of them was refused, for longer than the second that a refusal must
+stand, and its drain ended incomplete. Nothing is now refused for want of room while a restart is booked. The seed tells
+the same story up to that refusal, and then passes. At `0c5d39b` none of the 100,800 failed.

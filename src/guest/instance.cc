@@ -104,7 +104,7 @@ bool Instance::provide(PageRange pages) const {
 }
 
 std::string Instance::last_words() const {
-  std::string text(2048, 0);
+  std::string text(64 * kKiB, 0);  // all that the pipe can hold
   text.resize(std::max<ssize_t>(0, ::read(output_.descriptor(), text.data(), text.size())));
   constexpr size_t kKept = 300;  // a record's reason is short, and warnings come before the error
   if (text.size() > kKept) text = "..." + text.substr(text.size() - kKept);

@@ -126,7 +126,8 @@ Service::Service(Ledger& ledger, net::Router& router) : ledger_(ledger) {
 Task<proto::GuestReply> Service::change(const proto::ChangeGuest& request,
                                         const net::Identity& caller) {
   check_name("a guest", request.guest());
-  const Turnstile::Pass pass = co_await changes_.enter();
+  Turnstile& turnstile = request.has_commit() || request.has_abort() ? decisions_ : other_changes_;
+  const Turnstile::Pass pass = co_await turnstile.enter();
   proto::GuestReply reply;
   co_await Attempt::run(ledger_.etcd, [&](Attempt& attempt) {
     reply.Clear();

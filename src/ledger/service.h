@@ -21,7 +21,9 @@ class Service {
   Task<proto::Lead> contest(const proto::ContestLead& request, const net::Identity& caller);
 
   Ledger& ledger_;
-  Turnstile changes_{32, 500ms};  // elections and leads must not wait behind these
+  // Elections and leads wait at neither.
+  Turnstile decisions_{32, 500ms};  // of moves, for which a guest may be paused
+  Turnstile other_changes_{32, 500ms};
 };
 
 }  // namespace gangway::ledger

@@ -225,3 +225,28 @@ doubles a guest, makes a page cross twice, or passes the cap among daemons of on
 Left as they are, both found by reading: `found_by_sweep` may count writes made just after a pause was called off;
 and a guest that rests between rehearsals gathers up to 512 dirty pages, which under a cap of some 50 Mbps could
 pass for a failure to converge.
+
+## The last check
+
+A new checker listed the promises afresh from the brief and the documents. Six that can be seen from outside had no
+rule, and are now 40 to 45. Five new kinds of campaign aim at what had changed last. The three older kinds are as they were.
+
+| commit | campaigns |
+|---|---|
+| `6a72d56` | `leads` 4001, `holders` 4002, `large` 4003, `starts` 4005, `small` 4006 |
+| `3af29a7` | `writers` 4004 and 4008, `leads` 4007, `real` 4009, `large` 4011 |
+| `2439965`, `2594cf5` | `heavy` 4010, `holders` 4012; `writers` 4013, `small` 4014 |
+| `0c5d39b` | `starts` 4015, `large` 4016, `leads` 4017, `real` 4018, `heavy` 4020 |
+| `85468cd` | `writers` 4021; and, with fewer rounds, `small` 4022, `heavy` 4023, `holders` 4024 |
+
+No promise was broken in those 23: 203 drains, 504 faults, 1,714 commits, 488 aborts, 130 pauses called off, 1,082
+restarts and 1,927 resends. In `leads` 4001 the fullest second had 0.988 of the cap. In `holders` 4012 nine guests
+moved to the next host by name, the mirror, of one that was away. In `starts` 4015 each of 34 QEMUs that failed to start
+aborted its move within 1.1 s, and with no pause.
+
+- The first form of rule 44 was wrong, and objected twice each in 4006 and 4009. It looked for an event of the kind
+  `cancel`, where the kind is `drain` and the text `cancelled`. It now looks for that, and both records pass.
+- In `writers` 4004 no guest needed slowing, so the faults that wait for it never struck. Three guests now write faster
+  than the cap. `holders` has had more second faults since 4002, which caused no resend.
+- A destination's QEMU that is killed after it has started is noticed only in the pause. In 4015 three such moves went
+  on for 3.7 to 10.2 s, paused their guests, and aborted. Nothing promises otherwise, but it wastes a pause and the core.

@@ -60,3 +60,24 @@ worth a helper but one lookup. It found two words with two meanings ("land" and 
 accessor, and comments too terse to state a contract. The architecture lacked patches, the record of
 crossings, and the words scan, sweep and seal. "Trial" still means one thing in `rack/admission.h` and
 another in `drain/leaver.h`.
+
+## A third time
+
+Two new roots side by side, each on 2 cores of a busy machine, at 6de5ab6.
+
+| run | as root | as an ordinary user with `sudo` |
+|---|---|---|
+| `make demo`, with the installing and the build | 9 min 23 s; 1.08x floor, audit passed | 8 min 52 s; 1.09x floor, audit passed |
+| `make test` | 600 passed, 1 skipped; 37 min, with four other cores doing most of clang-tidy's files | 590 passed, 11 skipped; 47 min unaided, 19 of them in clang-tidy |
+
+`make package` and `tests/package/check` passed. The two guides were followed on three control hosts and four
+hosts, each a container under systemd. A Debian guest of 4 GiB, booted from disk, was moved three times and
+rebooted after `confirm-off`; the daemons were restarted in turn, and two certificates rotated and revoked.
+
+- The guests' user got whatever id was free on each host, which shared storage cannot bear. The example's
+  `cpu_model` does not start under software emulation, and nothing said how to change a definition. The guides now say.
+- With clang-tidy on the same four cores, that guest's first move waited 111 s for a calm moment, showing
+  "about 33 ms left" throughout. The next two took 1.0 and 1.8 s. The source now logs why it waits.
+- `make demo-qemu` on 2 cores passed its audit at 2.57x floor, but one pause lasted 403 ms against a limit of
+  300, with no fault. The part of a pause after the root has only an allowance, which is the likely cause. **Not mended.**
+- A stranded guest's reason is cut at 500 characters, so QEMU's warnings can crowd out its error. Not mended.

@@ -245,7 +245,9 @@ moved to the next host by name, the mirror, of one that was away. In `starts` 40
 aborted its move within 1.1 s, and with no pause.
 
 - The first form of rule 44 was wrong, and objected twice each in 4006 and 4009. It looked for an event of the kind
-  `cancel`, where the kind is `drain` and the text `cancelled`. It now looks for that, and both records pass.
+  `cancel`, where the kind is `drain` and the text `cancelled`. It now looks for that, and both records pass. A second
+  reader agreed that no document promised otherwise, and had the check of the kind put back. The rule still takes
+  Gangway's word for who started a drain.
 - In `writers` 4004 no guest needed slowing, so the faults that wait for it never struck. Three guests now write faster
   than the cap. `holders` has had more second faults since 4002, which caused no resend.
 - A destination's QEMU that is killed after it has started is noticed only in the pause. In 4015 three such moves went

@@ -84,7 +84,8 @@ def orders_are_logged(record, story):
         if drain.sightings[0][0].end > asked[-1].begin or "started_by" not in drain.last:
             continue
         actor = drain.last["started_by"]
-        texts = [e["text"] for e in story.events if (e["drain"], e["actor"]) == (name, actor)]
+        about = ("drain", name, actor)
+        texts = [e["text"] for e in story.events if (e["kind"], e["drain"], e["actor"]) == about]
         due = {"started", "cancelled"} if drain.last["result"] == "CANCELLED" else {"started"}
         for word in due if drain.end < asked[-1].begin else []:
             if not any(text.startswith(word) for text in texts):

@@ -84,6 +84,9 @@ to 42 s, so up to 22 s still went on two heavy writers that shared a disk and bo
 the Intel machine the time after the cold pages fell from 4 to 9 s to 3.2 s, with no slowing. Starting the second's
 whole move later was rejected on paper: its cold pages would take the disk from the first's rounds.
 
+On EPYC machines that ended the aborts and nearly all slowing, in five runs of six, but the drains still took 44 to 55 s.
+There each heavy writer's turn lasts 6 to 14 s with most processors idle, which is the next thing to look at.
+
 **Wrong guesses.** Passing over holes page by page would save nothing in the lab, whose memory is in huge pages; that
 was found before it was built. Keeping the older loan of a page, on the theory that it is the colder, made no difference
 that could be seen; it is kept since it does less. And several runs were spoiled by compilers at nice 19: Linux weighs

@@ -109,3 +109,10 @@ A second attempt takes its pages from the vault and sends nothing, so a trial of
 uplink no emptier than before and counted that as help. The number of moves was back up within seconds
 of each overrun. Now a trial must do better, and none begins until some move has ended without one.
 The story goes on in [large-guests.md](large-guests.md).
+
+## The pause that is sometimes half a second
+
+About every other run of `standard` on an idle machine had a few pauses of 300 to 900 ms. The first probe looked for moments
+when the disk completed nothing, or the machine stood still, and found none. The second synced one byte every 50 ms, and
+was slow whenever the pauses were: the disk goes on writing, but takes 100 to 400 ms over a flush. No design was tried
+against it. A move already waits for a quick sync before it pauses, and after the root it may not give up alone.

@@ -6,6 +6,7 @@
 #include "dedup/crossings.h"
 #include "fuzz/fuzzer.h"
 #include "move/parcel.h"
+#include "support/inert_guest.h"
 
 namespace gangway::fuzz {
 namespace {
@@ -14,7 +15,7 @@ constexpr size_t kPages = 8;
 constexpr size_t kNameBytes = 4;
 
 // Only its memory matters.
-class StillGuest : public guest::Guest {
+class StillGuest : public guest::InertGuest {
  public:
   explicit StillGuest(int version) {
     for (size_t i = 0; i < memory_.size(); ++i) memory_.data()[i] = 1 + i / kPageSize;
@@ -24,13 +25,6 @@ class StillGuest : public guest::Guest {
   std::optional<std::vector<guest::PageRange>> take_dirty(guest::PageRange /*all*/) override {
     return {};
   }
-  void pause() override {}
-  void resume() override {}
-  void slow_down(double) override {}
-  std::string save_device_state() override { return ""; }
-  void load_device_state(std::string_view) override {}
-  bool is_alive() override { return true; }
-  void destroy() override {}
 
  private:
   const Buffer memory_{kPages * kPageSize};

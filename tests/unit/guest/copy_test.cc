@@ -5,13 +5,14 @@
 
 #include <thread>
 
+#include "support/inert_guest.h"
 #include "support/waiting.h"
 
 namespace gangway::guest {
 namespace {
 
 // Its process takes a while to come up, and its memory is never touched.
-class SlowStarter final : public Guest {
+class SlowStarter final : public InertGuest {
  public:
   static constexpr size_t kBytes = 3 * kGiB;
 
@@ -27,13 +28,6 @@ class SlowStarter final : public Guest {
     }
     return std::vector<PageRange>();
   }
-  void pause() override {}
-  void resume() override {}
-  void slow_down(double) override {}
-  std::string save_device_state() override { return ""; }
-  void load_device_state(std::string_view) override {}
-  bool is_alive() override { return true; }
-  void destroy() override {}
 
   std::atomic<int> waiters = 0;
   std::atomic<size_t> pages_scanned = 0;

@@ -1,14 +1,12 @@
-# One library for each folder, from every .cc file in it but main.cc and built_in.cc. A folder may
-# use only those listed before it.
+# One library for each folder, from every .cc file in it but main.cc. A folder may use only those
+# listed before it.
 function(layer name)
   file(GLOB_RECURSE sources CONFIGURE_DEPENDS ${name}/*.cc)
-  list(FILTER sources EXCLUDE REGEX "/(main|built_in)\\.cc$")
-  if(sources)
-    add_library(gangway_${name} STATIC ${sources})
-    target_link_libraries(gangway_${name} PUBLIC ${ARGN})
-  else()
-    add_library(gangway_${name} INTERFACE)
-    target_link_libraries(gangway_${name} INTERFACE ${ARGN})
+  list(FILTER sources EXCLUDE REGEX "/main\\.cc$")
+  add_library(gangway_${name} STATIC ${sources})
+  target_link_libraries(gangway_${name} PUBLIC ${ARGN})
+  if(NOT name STREQUAL base)
+    target_precompile_headers(gangway_${name} REUSE_FROM gangway_base)
   endif()
 endfunction()
 
@@ -21,8 +19,11 @@ target_compile_definitions(gangway_base PUBLIC BOOST_ASIO_SEPARATE_COMPILATION
                            BOOST_ASIO_DISABLE_AWAITABLE_FRAME_RECYCLING
                            BOOST_ASIO_DISABLE_STD_ALIGNED_ALLOC
                            GANGWAY_VERSION="${PROJECT_VERSION}")
+target_precompile_headers(gangway_base PRIVATE base/precompiled.h)
 layer(page gangway_base IPSec_MB zstd xxhash)
 layer(net gangway_base)
+# The kernel's <linux/tcp.h> cannot be included beside the C library's, which Asio brings in.
+set_source_files_properties(net/tcp_info.cc PROPERTIES SKIP_PRECOMPILE_HEADERS ON)
 layer(guest gangway_page)
 layer(store gangway_net absl::strings)
 layer(ledger gangway_store)
@@ -50,19 +51,8 @@ file(CONFIGURE OUTPUT ${CMAKE_BINARY_DIR}/generated/web_files.inc CONTENT "@web_
 
 add_executable(gangwayd daemon/main.cc)
 target_link_libraries(gangwayd gangway_daemon CLI11::CLI11)
-# The kernel maps code 64 KiB at a time. So that an idle guest host holds little of it, unused code
-# is dropped, and each file's initialisers are gathered away from the rest, which may never run.
-# Not with a sanitizer, whose objects make mold crash at that.
-if(NOT GANGWAY_SANITIZE)
-  target_link_options(gangwayd PRIVATE LINKER:--gc-sections,--icf=safe,-z,keep-text-section-prefix)
-  target_link_libraries(gangwayd -l:libjemalloc_pic.a)
-  # The C++ libraries go in too: shared, their symbol tables and unused code take another 2 MiB.
-  target_sources(gangwayd PRIVATE daemon/built_in.cc)
-  target_link_options(gangwayd PRIVATE -static-libstdc++ -static-libgcc)
-  foreach(part hash city low_level_hash raw_hash_set strings strings_internal int128 throw_delegate
-          raw_logging_internal)
-    target_link_libraries(gangwayd -l:libabsl_${part}.a)
-  endforeach()
+if(NOT GANGWAY_SANITIZE)  # a sanitizer has an allocator of its own
+  target_link_libraries(gangwayd jemalloc)
 endif()
 add_executable(gangway cli/main.cc)
 target_link_libraries(gangway gangway_cli)

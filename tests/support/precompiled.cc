@@ -1,0 +1,1 @@
+// CMake needs one source file in the target that holds the tests' precompiled header.

@@ -96,7 +96,7 @@ length now follows what their pages lately cost. Core bytes fell by 1.4% and CPU
 all: the names themselves are 7 bytes for each of two million pages. They are that long because their
 length is chosen before anybody knows that only 60,000 pages are distinct.
 
-[Longer grants and offers](../bench/variants/longer-grants.patch) on thin caps took `clones` from 1.381 to 1.359, and its
+Longer grants and offers (`bench/variants/longer-grants.patch` at `f0f4536`) on thin caps took `clones` from 1.381 to 1.359, and its
 median pause from 11 to 14 ms, in one run each. Pauses may not pay for time, so that was left out.
 
 ## `deep` on one machine

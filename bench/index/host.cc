@@ -127,7 +127,7 @@ class Host {
     figures_.zero_pages += stream.zero_pages();
   }
 
-  // As dedup::Gathering does, it claims no page that the host has or expects.
+  // As transfer::OfferResolver does, it claims no page that the host has or expects.
   Task<> accept(std::vector<PageId> pages) {
     figures_.pages_on_host += std::erase_if(pages, [&](PageId page) {
       return page < has_.size() && std::exchange(has_[page], 1) != 0;

@@ -20,6 +20,12 @@ using net::Call;
 constexpr Duration kGuestCheck = 2s;
 constexpr uint64_t kLeastFreeDisk = 8 * kMiB;
 
+dedup::Residents as_residents(const std::vector<std::shared_ptr<guest::Copy>>& copies) {
+  dedup::Residents residents;
+  for (const auto& copy : copies) residents.push_back(move::as_resident(copy));
+  return residents;
+}
+
 }  // namespace
 
 Agent::Agent(net::Network& network, Settings settings)
@@ -36,7 +42,8 @@ Agent::Agent(net::Network& network, Settings settings)
                 return health;
               }),
       copies_(settings_.run_dir, settings_.guests, settings_.memory_bytes),
-      dedup_(vault_, member_, settings_.arrivals_log, [this] { return copies_.running(); }),
+      dedup_(vault_, member_, settings_.arrivals_log,
+             [this] { return as_residents(copies_.running()); }),
       curator_(vault_, member_, clerk_) {
   vault::serve(vault_, member_, [this](auto log, auto extent, auto label) {
     return dedup_.note_mirrored(std::move(log), extent, std::move(label));
@@ -45,7 +52,7 @@ Agent::Agent(net::Network& network, Settings settings)
 }
 
 void Agent::route(net::Router& router) {
-  move::Sender::route(router);
+  transfer::PageSender::route(router);
   move::Receiver::route(router);
   router.on<proto::MoveOrder>(Allow::kOwnRack,
                               [this](auto& order, Call& call) -> Task<proto::MoveEnded> {

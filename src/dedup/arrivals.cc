@@ -37,7 +37,7 @@ Arrivals::Arrivals(const Path& path) {
 }
 
 vault::Receipts Arrivals::note(const std::string& gang, std::string_view isolated_tenant,
-                               const Pages& pages, size_t wire_bytes) {
+                               const VerifiedPages& pages, size_t wire_bytes) {
   if (!file_) return {};
   Record record{.kind = Record::kArrived,
                 .batch = random_id(),

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "base/file.h"
-#include "dedup/pages.h"
+#include "dedup/verified_pages.h"
 #include "vault/writer.h"
 
 namespace gangway::dedup {
@@ -14,7 +14,7 @@ class Arrivals {
 
   // The receipts log the batch's further progress.
   vault::Receipts note(const std::string& gang, std::string_view isolated_tenant,
-                       const Pages& pages, size_t wire_bytes);
+                       const VerifiedPages& pages, size_t wire_bytes);
 
  private:
   File file_;

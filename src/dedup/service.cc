@@ -10,7 +10,7 @@ using net::Allow;
 using net::Call;
 
 Service::Service(vault::Vault& vault, rack::Member& member, const Path& arrivals_log,
-                 Residents residents)
+                 ListResidents residents)
     : vault_(vault),
       member_(member),
       neighbours_(member.network(), member.view(), member.changed()),

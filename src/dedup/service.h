@@ -8,9 +8,10 @@ namespace gangway::dedup {
 // proto/dedup.proto. It lives as long as the loop runs. Loop only.
 class Service {
  public:
-  using Residents = std::function<std::vector<std::shared_ptr<guest::Copy>>()>;
+  using ListResidents = std::function<Residents()>;
 
-  Service(vault::Vault& vault, rack::Member& member, const Path& arrivals_log, Residents residents);
+  Service(vault::Vault& vault, rack::Member& member, const Path& arrivals_log,
+          ListResidents residents);
 
   // Throws Error::kNotFound unless the gang is open.
   Task<std::shared_ptr<Supply>> supply(std::string gang);
@@ -34,7 +35,7 @@ class Service {
   rack::Member& member_;
   Neighbours neighbours_;
   Arrivals arrivals_;
-  const Residents residents_;
+  const ListResidents residents_;
   std::map<std::string, std::shared_ptr<Entry>> entries_;
   Signal started_;
 };

@@ -6,59 +6,46 @@
 #include <map>
 
 namespace gangway::dedup {
-namespace {
-
-// Their guests may be writing to them, so the copies must be hashed. Named in tests/races.supp.
-Buffer copy_live_pages(std::span<const Bytes> sources) {
-  Buffer bytes(sources.size() * kPageSize);
-  for (size_t k = 0; k < sources.size(); ++k)
-    page::copy_page(sources[k], page::page_at(bytes.span(), k));
-  return bytes;
-}
-
-}  // namespace
 
 struct Stock::Reading {
   std::span<const page::Name> names;
   const page::Namer& namer;
   Priority priority;
   bool& damaged;
-  std::vector<Pages> found;
-  Which unresolved;
+  std::vector<VerifiedPages> found;
+  IndexList unresolved;
 
   // Returns those of `tried` that are not among the pages.
-  Which keep(Pages pages, const Which& tried) {
-    Which missed;
-    std::ranges::set_difference(tried, pages.which, std::back_inserter(missed));
+  IndexList keep(VerifiedPages pages, const IndexList& tried) {
+    IndexList good = pages.which;
+    std::ranges::sort(good);
+    IndexList missed;
+    std::ranges::set_difference(tried, good, std::back_inserter(missed));
     unresolved.insert(unresolved.end(), missed.begin(), missed.end());
     if (pages.size() > 0) found.push_back(std::move(pages));
     return missed;
   }
 };
 
-Task<> Stock::borrow_from(std::shared_ptr<guest::Copy> copy, page::Namer namer) {
-  if (copy->leaving) co_return;
-  const Gate::Pass pass = co_await copy->lock();
-  const uint32_t lender = lender_number(copy);
-  // Each thread fills its own shares.
-  constexpr size_t kSharesInSlice = kShares / 4;
-  const auto note = [&](size_t first_share, size_t end_share) {
-    for (PageNumber page = 0; page < copy->pages(); ++page) {
-      const page::Digest& digest = copy->table().digest(page);
-      if (digest.is_zero() || copy->is_stale(page)) continue;
-      const page::Name name = namer(digest);
-      if (share_of(name) >= first_share && share_of(name) < end_share) lent_[name] = {lender, page};
-    }
-  };
-  co_await compute().for_slices(kShares, kSharesInSlice, note);
+Task<> Stock::borrow_from(std::shared_ptr<ResidentMemory> memory, page::Namer namer) {
+  const ResidentId lender = add_resident(memory);
+  co_await memory->visit_hashes([&](const page::Table& table, const page::PageSet& stale) {
+    // Each thread fills its own shares.
+    return compute().for_slices(kShares, kShares / 4, [&](size_t first_share, size_t end_share) {
+      for (PageNumber page = 0; page < table.size(); ++page) {
+        const page::Digest& digest = table.digest(page);
+        if (digest.is_zero() || stale[page]) continue;
+        const page::Name name = namer(digest);
+        if (share_of(name) >= first_share && share_of(name) < end_share)
+          lent_[name] = {lender, page};
+      }
+    });
+  });
 }
 
-uint32_t Stock::lender_number(const std::shared_ptr<guest::Copy>& copy) {
-  for (size_t number = lenders_.size(); number > 0; --number) {
-    const auto& known = lenders_[number - 1];
-    if (!known.owner_before(copy) && !copy.owner_before(known)) return number;
-  }
-  lenders_.push_back(copy);
+ResidentId Stock::add_resident(std::shared_ptr<ResidentMemory> memory) {
+  if (!memory) return 0;
+  lenders_.push_back(std::move(memory));
   return lenders_.size();
 }
 
@@ -84,11 +71,10 @@ void Stock::add_other(const std::shared_ptr<vault::Log>& log, vault::Extent exte
   add(known != other_logs_.end() ? *known : other_logs_.emplace_back(log), extent, label);
 }
 
-void Stock::note_placed(page::Name name, const std::shared_ptr<guest::Copy>& copy,
-                        PageNumber page) {
+void Stock::note_placed(page::Name name, ResidentId resident, PageNumber page) {
   // A loan that has held so far is likely to be of a cold page, and a new one of a hot page.
   Own* own = find_own(name);
-  if (own != nullptr && own->loan.lender == 0) own->loan = {lender_number(copy), page};
+  if (own != nullptr && own->loan.lender == 0) own->loan = {resident, page};
 }
 
 void Stock::prefetch(page::Name name) const {
@@ -135,14 +121,15 @@ std::pair<Catalogue*, vault::Location> Stock::find_stored(page::Name name) {
   return {};
 }
 
-Task<std::vector<Pages>> Stock::read(std::span<const page::Name> names, Which which,
-                                     const page::Namer& namer, Priority priority, bool& damaged) {
+Task<std::vector<VerifiedPages>> Stock::read(std::span<const page::Name> names, IndexList which,
+                                             const page::Namer& namer, Priority priority,
+                                             bool& damaged) {
   // Each turn tries the best place left for every page, and forgets the places that fail.
   Reading reading{names, namer, priority, damaged, {}, std::move(which)};
   while (!reading.unresolved.empty()) {
     std::ranges::sort(reading.unresolved);
-    Which on_loan;
-    std::map<Catalogue*, std::pair<Which, Locations>> in_logs;
+    IndexList on_loan;
+    std::map<Catalogue*, std::pair<IndexList, Locations>> in_logs;
     for (const uint32_t i : std::exchange(reading.unresolved, {})) {
       if (find_loan(names[i]) != nullptr) {
         on_loan.push_back(i);
@@ -159,24 +146,39 @@ Task<std::vector<Pages>> Stock::read(std::span<const page::Name> names, Which wh
   co_return std::move(reading.found);
 }
 
-Task<> Stock::read_loans(Reading& reading, Which which) {
-  std::map<uint32_t, std::shared_ptr<guest::Copy>> lenders;  // keeps their memory mapped
-  std::vector<Bytes> sources;
-  std::vector<uint64_t> stored_tags;
-  Which copied;
+Task<> Stock::read_loans(Reading& reading, IndexList which) {
+  struct Batch {
+    std::shared_ptr<ResidentMemory> memory;
+    std::shared_ptr<const void> pin;
+    std::vector<PageNumber> pages;
+    IndexList which;
+  };
+  std::map<ResidentId, Batch> batches;
   for (const uint32_t i : which) {
     const Loan loan = *find_loan(reading.names[i]);
-    auto& lender = lenders[loan.lender];
-    if (!lender) lender = lenders_[loan.lender - 1].lock();
-    if (!lender || lender->retired()) continue;
-    sources.emplace_back(page::page_at(lender->memory(), loan.page));
-    const Own* own = find_own(reading.names[i]);
-    stored_tags.push_back(own != nullptr ? own->tag : 0);
-    copied.push_back(i);
+    Batch& batch = batches[loan.lender];
+    if (!batch.memory) batch = {lenders_[loan.lender - 1], lenders_[loan.lender - 1]->pin()};
+    if (!batch.pin) continue;
+    batch.pages.push_back(loan.page);
+    batch.which.push_back(i);
+  }
+  std::vector<uint64_t> stored_tags;
+  IndexList copied;
+  for (const auto& [lender, batch] : batches) {
+    for (const uint32_t i : batch.which) {
+      const Own* own = find_own(reading.names[i]);
+      stored_tags.push_back(own != nullptr ? own->tag : 0);
+      copied.push_back(i);
+    }
   }
   const auto copy_and_hash = [&] {
-    return Pages::verify(copy_live_pages(sources), copied, reading.names, reading.namer,
-                         stored_tags);
+    const Buffer bytes(copied.size() * kPageSize);
+    MutableBytes rest = bytes.span();
+    for (const auto& [lender, batch] : batches) {
+      if (batch.pin) batch.memory->read(batch.pages, rest);
+      rest = rest.subspan(batch.pages.size() * kPageSize);
+    }
+    return VerifiedPages::verify(bytes, copied, reading.names, reading.namer, stored_tags);
   };
   for (const uint32_t i :
        reading.keep(co_await compute().run(copy_and_hash, reading.priority), which)) {
@@ -185,7 +187,8 @@ Task<> Stock::read_loans(Reading& reading, Which which) {
 }
 
 // A page that cannot be read stays incomplete, so it fails its check as a damaged one does.
-Task<> Stock::read_stored(Reading& reading, Catalogue& stored, Which which, Locations locations) {
+Task<> Stock::read_stored(Reading& reading, Catalogue& stored, IndexList which,
+                          Locations locations) {
   const Buffer bytes(which.size() * kPageSize);
   std::ranges::fill(bytes.span(), 0);
   if (const auto error = co_await attempt(
@@ -193,8 +196,9 @@ Task<> Stock::read_stored(Reading& reading, Catalogue& stored, Which which, Loca
                             cache_.frames_of(stored.log(), reading.priority), reading.priority))) {
     spdlog::warn("reading {} stored pages: {}", which.size(), error->what());
   }
-  Pages pages = co_await compute().run(
-      [&] { return Pages::verify(bytes, which, reading.names, reading.namer); }, reading.priority);
+  VerifiedPages pages = co_await compute().run(
+      [&] { return VerifiedPages::verify(bytes, which, reading.names, reading.namer); },
+      reading.priority);
   for (const uint32_t i : reading.keep(std::move(pages), which)) {
     stored.erase(reading.names[i]);
     reading.damaged = true;

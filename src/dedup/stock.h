@@ -1,8 +1,8 @@
 #pragma once
 
 #include "dedup/catalogue.h"
-#include "dedup/pages.h"
-#include "guest/copy.h"
+#include "dedup/resident_memory.h"
+#include "dedup/verified_pages.h"
 #include "proto/dedup.pb.h"
 #include "vault/frame_cache.h"
 
@@ -13,7 +13,9 @@ namespace gangway::dedup {
 class Stock {
  public:
   // Makes known the pages of a guest that runs here. Before anything else is called.
-  Task<> borrow_from(std::shared_ptr<guest::Copy> copy, page::Namer namer);
+  Task<> borrow_from(std::shared_ptr<ResidentMemory> memory, page::Namer namer);
+  // For note_placed(). Null gives 0.
+  ResidentId add_resident(std::shared_ptr<ResidentMemory> memory);
 
   // Makes known the pages of a frame of the log that this host is writing now, or of any other.
   void add_own(const std::shared_ptr<vault::Log>& log, vault::Extent extent,
@@ -21,7 +23,7 @@ class Stock {
   void add_other(const std::shared_ptr<vault::Log>& log, vault::Extent extent,
                  const vault::Frame::Label& label);
   // Notes that a page of the own log has been put in a guest.
-  void note_placed(page::Name name, const std::shared_ptr<guest::Copy>& copy, PageNumber page);
+  void note_placed(page::Name name, ResidentId resident, PageNumber page);
 
   void prefetch(page::Name name) const;
   bool has(page::Name name);
@@ -31,8 +33,8 @@ class Stock {
 
   // Those of `which` that it really has. It forgets the others, and sets `damaged` if a log failed.
   // Where the own log has a page of that name, it is that very page and not a namesake.
-  Task<std::vector<Pages>> read(std::span<const page::Name> names, Which which,
-                                const page::Namer& namer, Priority priority, bool& damaged);
+  Task<std::vector<VerifiedPages>> read(std::span<const page::Name> names, IndexList which,
+                                        const page::Namer& namer, Priority priority, bool& damaged);
 
   void list(size_t share, proto::Collected& into);
   Crossings& crossings() { return crossings_; }
@@ -49,16 +51,15 @@ class Stock {
   struct Reading;
   using Locations = std::vector<vault::Location>;
 
-  uint32_t lender_number(const std::shared_ptr<guest::Copy>& copy);
   void add(Catalogue& catalogue, vault::Extent extent, const vault::Frame::Label& label);
   std::optional<Catalogue::Entry> own_entry(page::Name name) const;
   Own* find_own(page::Name name);
   Loan* find_loan(page::Name name);
   std::pair<Catalogue*, vault::Location> find_stored(page::Name name);
-  Task<> read_loans(Reading& reading, Which which);
-  Task<> read_stored(Reading& reading, Catalogue& stored, Which which, Locations locations);
+  Task<> read_loans(Reading& reading, IndexList which);
+  Task<> read_stored(Reading& reading, Catalogue& stored, IndexList which, Locations locations);
 
-  std::vector<std::weak_ptr<guest::Copy>> lenders_;
+  Residents lenders_;
   ByName<Loan> lent_;
   std::optional<Catalogue> own_log_;
   std::vector<std::vector<Own>> own_;  // by its frames and their slots

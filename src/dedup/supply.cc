@@ -17,9 +17,11 @@ Supply::Supply(proto::Gang gang, vault::Vault& vault, rack::Member& member, Neig
       neighbours_(neighbours),
       arrivals_(arrivals) {}
 
-Task<> Supply::start(std::vector<std::shared_ptr<guest::Copy>> residents) {
+Task<> Supply::start(Residents residents) {
   if (gang_.dedup() == proto::Gang::OFF) co_return;
-  for (const auto& copy : residents) co_await stock_.borrow_from(copy, namer(*copy, 0));
+  for (const auto& memory : residents) {
+    co_await stock_.borrow_from(memory, namer(memory->isolated_tenant(), 0));
+  }
   for (const auto& log : vault_.logs()) {
     if (log->gang() != gang_.id()) continue;
     try {
@@ -38,8 +40,8 @@ void Supply::stop() {
   expected_changed_.notify();
 }
 
-page::Namer Supply::namer(const guest::Copy& copy, uint32_t attempt) const {
-  return {gang_.secret(), gang_.name_bytes(), copy.isolated_tenant(), attempt};
+page::Namer Supply::namer(std::string_view isolated_tenant, uint32_t attempt) const {
+  return {gang_.secret(), gang_.name_bytes(), isolated_tenant, attempt};
 }
 
 Server& Supply::server() {
@@ -80,7 +82,7 @@ Task<net::WithPayload<proto::Fetched>> Supply::fetch(const proto::Fetch& request
   }
   const std::span<const page::Name> names(request.names().data(), request.names_size());
   net::WithPayload<proto::Fetched> reply;
-  Which wanted(names.size());
+  IndexList wanted(names.size());
   std::iota(wanted.begin(), wanted.end(), 0);
   if (request.only_ask()) {
     for (const uint32_t i : wanted) {
@@ -100,14 +102,15 @@ Task<net::WithPayload<proto::Fetched>> Supply::fetch(const proto::Fetch& request
   const Priority priority = request.urgent() ? Priority::kUrgent : Priority::kNormal;
   const auto namer = page::Namer::with_seed(request.seed(), gang_.name_bytes());
   bool damaged = false;
-  const std::vector<Pages> found = co_await stock_.read(names, wanted, namer, priority, damaged);
+  const std::vector<VerifiedPages> found =
+      co_await stock_.read(names, wanted, namer, priority, damaged);
   reply.body.set_damaged(damaged);
-  for (const Pages& pages : found)
+  for (const VerifiedPages& pages : found)
     reply.body.mutable_which()->Add(pages.which.begin(), pages.which.end());
   const auto pack = [&] {
     if (found.size() == 1) return page::compress(found[0].bytes, page::Effort::kQuick);
     std::string together;
-    for (const Pages& pages : found) together += as_text(pages.bytes.span());
+    for (const VerifiedPages& pages : found) together += as_text(pages.bytes.span());
     return page::compress(Buffer::copy_of(as_bytes(together)), page::Effort::kQuick);
   };
   reply.payload = co_await compute().run(pack, priority);

@@ -20,12 +20,12 @@ class Supply {
   Supply(proto::Gang gang, vault::Vault& vault, rack::Member& member, Neighbours& neighbours,
          Arrivals& arrivals);
   // Takes stock of these guests, and of the logs that an earlier daemon left for this gang.
-  Task<> start(std::vector<std::shared_ptr<guest::Copy>> residents);
+  Task<> start(Residents residents);
   void stop();
   bool stopped() const { return stopped_; }
 
   const proto::Gang& gang() const { return gang_; }
-  page::Namer namer(const guest::Copy& copy, uint32_t attempt) const;
+  page::Namer namer(std::string_view isolated_tenant, uint32_t attempt) const;
   Neighbours& neighbours() { return neighbours_; }
   const std::string& rack() const { return member_.rack(); }
   Arrivals& arrivals() { return arrivals_; }

@@ -1,6 +1,7 @@
 #pragma once
 
-#include "move/offers.h"
+#include "guest/copy.h"
+#include "transfer/page_sender.h"
 
 namespace gangway::move {
 
@@ -8,7 +9,7 @@ namespace gangway::move {
 // binds it, and it may let the guest run on. Loop only.
 class Pause {
  public:
-  Pause(guest::Copy& copy, Offers& offers, net::Connection& destination)
+  Pause(guest::Copy& copy, transfer::PageSender& offers, net::Connection& destination)
       : copy_(copy), offers_(offers), destination_(destination) {}
 
   // Pauses the guest, saves its device state, sends its last pages and has both ends swept. If that
@@ -25,7 +26,7 @@ class Pause {
   void note(std::string_view what) const;
 
   guest::Copy& copy_;
-  Offers& offers_;
+  transfer::PageSender& offers_;
   net::Connection& destination_;
   Time began_;
   Group work_;

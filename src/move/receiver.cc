@@ -2,15 +2,16 @@
 
 #include <spdlog/spdlog.h>
 
-#include <algorithm>
+#include "page/compression.h"
+#include "transfer/wire.h"
 
 namespace gangway::move {
 namespace {
 
 using net::Allow;
 using net::Call;
+using transfer::move_of;
 
-constexpr size_t kMostOpenOffers = 64;
 constexpr size_t kLargestDeviceState = 128 * kMiB;
 constexpr std::array<uint8_t, kPageSize> kZeros{};
 
@@ -19,13 +20,11 @@ constexpr std::array<uint8_t, kPageSize> kZeros{};
 Receiver::Receiver(Clerk& clerk, std::shared_ptr<dedup::Supply> supply,
                    std::shared_ptr<guest::Copy> copy, net::ConnectionPtr source)
     : clerk_(clerk),
-      supply_(std::move(supply)),
       copy_(std::move(copy)),
       source_(std::move(source)),
-      writer_(supply_->writer()),
-      image_(writer_, copy_->pages()),
-      handover_(clerk.self(), copy_->name(), copy_->instance(), copy_->instance()),
-      open_(copy_->pages()) {}
+      sink_(copy_),
+      pages_(std::move(supply), sink_, source_, "guest=" + copy_->name()),
+      handover_(clerk.self(), copy_->name(), copy_->instance(), copy_->instance()) {}
 
 void Receiver::route(net::Router& router) {
   router.on<proto::Offer>(Allow::kHosts, [](auto& offer, Call& call) -> Task<proto::Accepted> {
@@ -60,7 +59,7 @@ void Receiver::route(net::Router& router) {
 void Receiver::begin(std::string blank) {
   source_->session = weak_from_this();
   setting_up_.start([copy = copy_, blank = std::move(blank)]() -> Task<> {
-    co_await copy->fault_in(read_bitmap(blank, copy->stretches()),
+    co_await copy->fault_in(transfer::read_bitmap(blank, copy->stretches()),
                             first_stretch(copy->instance(), *copy));
   });
   // The first scan is slow, and waits for the process. If that fails, no more pages should cross.
@@ -91,91 +90,14 @@ Task<Verdict> Receiver::run() {
 
 void Receiver::cancel(std::string reason) {
   handover_.give_up(proto::MoveRecord::FAULT, std::move(reason));
+  pages_.stop();
   changed_.notify();
 }
 
-// ---- Pages
-
 Task<proto::Accepted> Receiver::accept(const proto::Offer& offer) {
-  if (handover_.has_given_up() || broken_) throw Error(Error::kConflict, "the move is over");
-  const auto named = read_runs(offer.pages(), copy_->pages(), kMostPagesInOffer);
-  const auto zeros = read_runs(offer.zero_pages(), copy_->pages(), kMostZerosInOffer);
-  const auto is_open = [&](PageNumber page) -> bool { return open_[page]; };
-  if (sealing_ || rehearsing_ || open_offers_ >= kMostOpenOffers ||
-      std::ranges::any_of(named, is_open) || std::ranges::any_of(zeros, is_open)) {
-    throw Error(Error::kInvalid, "an offer came out of turn");
-  }
-  if (pause_) {
-    // The sweep may already have passed them.
-    for (const PageNumber page : named) copy_->mark_stale(page);
-    for (const PageNumber page : zeros) copy_->mark_stale(page);
-  }
-  for (const PageNumber page : zeros) {
-    copy_->place(page, kZeros, {});
-    image_.set(page, {});
-  }
-
-  proto::Accepted accepted;
-  const auto get = [&]() -> Task<> { accepted = co_await gather(offer, named); };
-  for (const PageNumber page : named) open_[page] = true;
-  ++open_offers_;
-  const auto error = co_await attempt(get());
-  --open_offers_;
-  for (const PageNumber page : named) open_[page] = false;
-  if (error) {
-    broken_ = true;  // the guest and its image may now disagree
-    throw Error(*error);
-  }
-  co_return accepted;
-}
-
-Task<proto::Accepted> Receiver::gather(const proto::Offer& offer, std::vector<PageNumber> pages) {
-  if (pages.empty()) co_await writer_->room();  // zeros too add to the image's maps
-  const page::Namer namer = supply_->namer(*copy_, offer.attempt());
-  dedup::Errand errand{
-      .copy = copy_,
-      .image = image_,
-      .namer = namer,
-      .priority = offer.urgent() ? Priority::kUrgent : Priority::kNormal,
-      .repeated = offer.attempt() > 0,
-      .names = read_names(offer.names(), supply_->gang().name_bytes(), pages.size(), namer),
-      .pages = std::move(pages),
-      .within_rack = source_->peer().rack == supply_->rack(),
-      .abandoned = [this] { return handover_.has_given_up() || supply_->stopped(); }};
-  errand.pull = [&](dedup::Which which) { return pull(offer.id(), errand, std::move(which)); };
-  errand.landed = [&](const dedup::Which& which, uint64_t frame, vault::Origin origin) {
-    proto::Landed landed;
-    landed.set_offer(offer.id());
-    landed.set_which(write_bitmap(which));
-    landed.set_frame(frame);
-    landed.set_origin(static_cast<uint32_t>(origin));
-    source_->tell(landed);
-  };
-  dedup::Gathering gathering(*supply_, errand);
-  const dedup::Gathering::Result result = co_await gathering.run();
-
-  proto::Accepted accepted;
-  accepted.set_changed(write_bitmap(result.changed));
-  const page::Digest check = copy_->table().check(all_but(errand.pages, result.changed));
-  accepted.set_check(check.bytes.data(), kCheckBytes);
-  accepted.set_found_on_host(result.found_on_host);
-  accepted.set_found_in_rack(result.found_in_rack);
-  accepted.set_disturbed(result.disturbed);
-  co_return accepted;
-}
-
-Task<std::vector<dedup::Crossed>> Receiver::pull(uint64_t offer, const dedup::Errand& errand,
-                                                 dedup::Which which) {
-  const bool deltas = supply_->gang().compress() && std::ranges::any_of(which, [&](uint32_t i) {
-                        return !copy_->table().digest(errand.pages[i]).is_zero();
-                      });
-  const auto make_request = [&] { return request_pages(errand, which, deltas); };
-  auto request = deltas ? co_await compute().run(make_request, errand.priority) : make_request();
-  request.body.set_offer(offer);
-  const auto reply =
-      co_await source_->call_with<proto::Pulled>(request.body, request.payload, 10min);
-  co_return co_await compute().run([&] { return unpack_pages(errand, which, reply); },
-                                   errand.priority);
+  if (sealing_ || rehearsing_) throw Error(Error::kInvalid, "an offer came out of turn");
+  sink_.mark_writes_stale(pause_ != nullptr);
+  return pages_.accept(offer);
 }
 
 // ---- The pause
@@ -196,7 +118,7 @@ Task<> Receiver::prepare() {
 
 // It has the table to itself, since nothing may be set while a root is taken.
 Task<proto::Rehearsed> Receiver::rehearse() {
-  if (pause_ || open_offers_ > 0 || std::exchange(rehearsing_, true)) {
+  if (pause_ || !pages_.is_idle() || std::exchange(rehearsing_, true)) {
     throw Error(Error::kInvalid, "a rehearsal came out of turn");
   }
   co_await copy_->table().root({}, Priority::kUrgent);  // so that little is left to do
@@ -210,7 +132,7 @@ Task<proto::Rehearsed> Receiver::rehearse() {
 Task<> Receiver::sweep() {
   if (pause_ || rehearsing_) throw Error(Error::kInvalid, "a pause came out of turn");
   const auto pause = pause_ = std::make_shared<PauseState>();
-  for (const PageNumber page : page::members_of(open_)) copy_->mark_stale(page);
+  for (const PageNumber page : page::members_of(pages_.open_pages())) copy_->mark_stale(page);
   const auto differing = co_await copy_->sweep_in_pause(pause->called_off);
   for (const PageNumber page : differing) copy_->mark_stale(page);
   pause->swept = true;
@@ -222,8 +144,8 @@ void Receiver::call_off() {
 }
 
 Task<> Receiver::seal(const proto::Seal& seal, Buffer packed_state) {
-  if (!pause_ || !pause_->swept || open_offers_ > 0 || broken_ || std::exchange(sealing_, true) ||
-      seal.device_state_bytes() > kLargestDeviceState) {
+  if (!pause_ || !pause_->swept || !pages_.is_idle() || pages_.is_broken() ||
+      std::exchange(sealing_, true) || seal.device_state_bytes() > kLargestDeviceState) {
     throw Error(Error::kInvalid, "the seal came out of turn");
   }
   const std::string device_state(

@@ -1,7 +1,8 @@
 #pragma once
 
 #include "move/clerk.h"
-#include "move/parcel.h"
+#include "move/guest_pages.h"
+#include "transfer/page_receiver.h"
 
 namespace gangway::move {
 
@@ -27,9 +28,6 @@ class Receiver : public std::enable_shared_from_this<Receiver> {
   };
 
   Task<proto::Accepted> accept(const proto::Offer& offer);
-  Task<proto::Accepted> gather(const proto::Offer& offer, std::vector<PageNumber> pages);
-  Task<std::vector<dedup::Crossed>> pull(uint64_t offer, const dedup::Errand& errand,
-                                         dedup::Which which);
   Task<> prepare();
   Task<proto::Rehearsed> rehearse();
   Task<> sweep();
@@ -39,18 +37,15 @@ class Receiver : public std::enable_shared_from_this<Receiver> {
   Task<> repair(PageNumber page);
 
   Clerk& clerk_;
-  const std::shared_ptr<dedup::Supply> supply_;
   const std::shared_ptr<guest::Copy> copy_;
   const net::ConnectionPtr source_;
-  const std::shared_ptr<vault::Writer> writer_;
-  vault::ImageDraft image_;
+  GuestSink sink_;
+  transfer::PageReceiver pages_;
+  vault::ImageDraft& image_ = pages_.image();
   Handover handover_;
   Signal changed_;
 
   Group setting_up_;
-  page::PageSet open_;  // pages in offers that are being gathered
-  size_t open_offers_ = 0;
-  bool broken_ = false;
   bool rehearsing_ = false;
   std::shared_ptr<PauseState> pause_;  // it stays once sealing has begun
   bool sealing_ = false;

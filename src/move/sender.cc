@@ -2,13 +2,12 @@
 
 #include <spdlog/spdlog.h>
 
+#include "move/guest_pages.h"
 #include "move/pause.h"
 
 namespace gangway::move {
 namespace {
 
-using net::Allow;
-using net::Call;
 using proto::AskGrant;
 using proto::MoveRecord;
 using Step = Convergence::Step;
@@ -45,17 +44,6 @@ Sender::Sender(Clerk& clerk, rack::Member& member, std::shared_ptr<guest::Copy> 
       label_(fmt::format("guest={} drain={} move={:016x}", order_.guest(), order_.gang(),
                          order_.id())),
       handover_(clerk.self(), order_.guest(), order_.id(), copy_->instance()) {}
-
-void Sender::route(net::Router& router) {
-  router.on<proto::Pull>(Allow::kHosts, [](auto& pull, Call& call) -> Task<proto::Pulled> {
-    const auto offers = move_of<Offers>(call);
-    co_return co_await offers->answer(pull, call);
-  });
-  router.on<proto::Landed>(Allow::kHosts, [](auto& landed, Call& call) -> Task<proto::Done> {
-    move_of<Offers>(call)->note(landed);
-    co_return proto::Done();
-  });
-}
 
 Task<Verdict> Sender::run() {
   gang_ = co_await member_.gang(order_.gang());
@@ -139,14 +127,16 @@ Task<Duration> Sender::mind_guest() {
 Task<> Sender::connect() {
   connection_ = co_await member_.network().dial(order_.destination(), order_.destination_address());
   pacer_ = rack::Pacer::attach(member_, *connection_);
-  offers_ = std::make_shared<Offers>(copy_, gang_, member_, connection_, crossings_);
+  offers_ = std::make_shared<transfer::PageSender>(as_source(copy_), gang_, member_, connection_,
+                                                   crossings_);
   connection_->session = std::weak_ptr(offers_);
   if (failure_) throw Error(*failure_);
 
   proto::BeginMove begin;
   begin.set_id(order_.id());
   begin.set_guest(order_.guest());
-  begin.set_blank(write_bitmap(co_await compute().run([&] { return copy_->blank_stretches(); })));
+  begin.set_blank(
+      transfer::write_bitmap(co_await compute().run([&] { return copy_->blank_stretches(); })));
   set_urgency(AskGrant::CATCHING_UP);
   co_await connection_->call<proto::Done>(begin);
   set_urgency(AskGrant::BULK);
@@ -156,7 +146,7 @@ Task<> Sender::connect() {
 // First the pages that were hashed ahead of time, by when it is clear which of the others are hot.
 Task<> Sender::send_cold_pages() {
   const size_t first = first_stretch(order_.id(), *copy_) * page::Table::kPagesInStretch;
-  const auto go_round = [&](Offers::Filter chosen) -> Task<> {
+  const auto go_round = [&](transfer::PageSender::Filter chosen) -> Task<> {
     co_await offers_->send([&](PageNumber page) { return page >= first && chosen(page); });
     co_await offers_->send([&](PageNumber page) { return page < first && chosen(page); });
   };

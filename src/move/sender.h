@@ -1,10 +1,11 @@
 #pragma once
 
+#include "guest/copy.h"
 #include "move/clerk.h"
 #include "move/convergence.h"
-#include "move/offers.h"
 #include "move/rehearsals.h"
 #include "rack/pacer.h"
+#include "transfer/page_sender.h"
 
 namespace gangway::move {
 
@@ -13,7 +14,6 @@ class Sender {
  public:
   Sender(Clerk& clerk, rack::Member& member, std::shared_ptr<guest::Copy> copy,
          proto::MoveOrder order, dedup::Departures& departures);
-  static void route(net::Router& router);
 
   // With kRun the guest is running here. With kEnd it is the caller's to destroy. It does not
   // return while the outcome is unknown.
@@ -64,7 +64,7 @@ class Sender {
   net::ConnectionPtr connection_;
   std::shared_ptr<rack::Pacer> pacer_;
   std::shared_ptr<dedup::Crossings> crossings_;
-  std::shared_ptr<Offers> offers_;
+  std::shared_ptr<transfer::PageSender> offers_;
   std::optional<Error> failure_;
 
   const std::shared_ptr<Preparation> preparation_ = std::make_shared<Preparation>();

@@ -5,8 +5,10 @@
 
 #include "dedup/crossings.h"
 #include "fuzz/fuzzer.h"
-#include "move/parcel.h"
+#include "move/guest_pages.h"
 #include "support/inert_guest.h"
+#include "transfer/page_codec.h"
+#include "vault/reader.h"
 
 namespace gangway::fuzz {
 namespace {
@@ -41,17 +43,18 @@ std::shared_ptr<guest::Copy> hashed_copy(int version) {
 struct Ends {
   Ends() {
     std::iota(all.begin(), all.end(), 0);
-    errand.pages = all;
+    offer.pages = all;
     for (const PageNumber page : all)
-      errand.names.push_back(errand.namer(source->table().digest(page)));
+      offer.names.push_back(offer.namer(source->table().digest(page)));
     for (uint64_t frame = 0; frame < 3; ++frame)
-      crossings.add({frame, vault::Origin::kCore, dedup::share_names(errand.names)});
+      crossings.add({frame, vault::Origin::kCore, dedup::share_names(offer.names)});
   }
   dedup::Crossings crossings;
-  dedup::Which all = dedup::Which(kPages);
+  dedup::IndexList all = dedup::IndexList(kPages);
   std::shared_ptr<guest::Copy> source = hashed_copy(2);
-  vault::ImageDraft image{nullptr, kPages};
-  dedup::Errand errand{.copy = hashed_copy(1), .image = image, .namer = {1, kNameBytes, ""}};
+  std::shared_ptr<guest::Copy> destination = hashed_copy(1);
+  move::GuestSink sink{destination};
+  transfer::OfferRequest offer{.namer = {1, kNameBytes, ""}};
 };
 
 Ends& ends() {
@@ -67,7 +70,7 @@ std::string input_of(char kind, const google::protobuf::MessageLite& body, const
 
 // Whatever blocks the source claims to have sent, the vault must give back the page that was
 // placed.
-void check_as_patches(const dedup::Pages& pages) {
+void check_as_patches(const dedup::VerifiedPages& pages) {
   const vault::Extent bases = vault::Extent::at(0, vault::kBlockSize);
   const vault::Extent stored = vault::Extent::at(bases.end(), vault::kBlockSize);
   std::vector<vault::Patch> patches;
@@ -79,7 +82,7 @@ void check_as_patches(const dedup::Pages& pages) {
   const auto frames = [&](vault::Extent extent) -> Task<vault::Frame::Contents> {
     if (extent == bases)
       co_return vault::Frame::Contents{vault::Kind::kPages, kPages,
-                                       Buffer::copy_of(ends().errand.copy->memory())};
+                                       Buffer::copy_of(ends().destination->memory())};
     co_return vault::Frame::Contents{vault::Kind::kPatches, patches.size(),
                                      vault::write_patches(patches, pages.bytes.span())};
   };
@@ -95,15 +98,17 @@ void check_as_patches(const dedup::Pages& pages) {
 
 std::vector<std::string> seeds() {
   proto::Offer offer;
-  move::write_runs(ends().all, *offer.mutable_pages());
-  offer.set_names(move::write_names(ends().errand.names, kNameBytes));
-  const auto pull = move::request_pages(ends().errand, ends().all, /*allow_deltas=*/true);
-  const auto pulled = move::pack_pages(*ends().source, ends().all, pull.body, pull.payload.span(),
-                                       /*no_delta=*/{0, 1}, page::Effort::kCore);
+  transfer::write_runs(ends().all, *offer.mutable_pages());
+  offer.set_names(transfer::write_names(ends().offer.names, kNameBytes));
+  const auto pull =
+      transfer::encode_pull(ends().sink, ends().offer, ends().all, /*allow_deltas=*/true);
+  const auto pulled = transfer::encode_pages(*move::as_source(ends().source), ends().all, pull.body,
+                                             pull.payload.span(),
+                                             /*no_delta=*/{0, 1}, page::Effort::kCore);
   proto::BeginMove begin;
-  begin.set_blank(move::write_bitmap({0}));
+  begin.set_blank(transfer::write_bitmap({0}));
   proto::Landed landed;
-  landed.set_which(move::write_bitmap(ends().all));
+  landed.set_which(transfer::write_bitmap(ends().all));
   proto::ListCrossings list;
   list.set_parts(2);
   list.set_cursor(1);
@@ -121,15 +126,17 @@ void try_input(Bytes input) {
   const std::string body(as_text(input.subspan(2, input[1])));
   const Buffer payload = Buffer::copy_of(input.subspan(2 + input[1]));
   if (proto::Offer offer; input[0] == 'o' && offer.ParseFromString(body)) {
-    const auto pages = move::read_runs(offer.pages(), kPages, move::kMostPagesInOffer);
+    const auto pages = transfer::read_runs(offer.pages(), kPages, transfer::kMaxPagesInOffer);
     for (const PageNumber page : pages) GANGWAY_CHECK(page < kPages);
-    move::read_names(offer.names(), kNameBytes, pages.size(), ends().errand.namer);
+    transfer::read_names(offer.names(), kNameBytes, pages.size(), ends().offer.namer);
   }
   if (proto::Pull pull; input[0] == 'p' && pull.ParseFromString(body)) {
-    move::pack_pages(*ends().source, ends().all, pull, payload.span(), {}, page::Effort::kNone);
+    transfer::encode_pages(*move::as_source(ends().source), ends().all, pull, payload.span(), {},
+                           page::Effort::kNone);
   }
   if (proto::Pulled pulled; input[0] == 'r' && pulled.ParseFromString(body)) {
-    for (const auto& crossed : move::unpack_pages(ends().errand, ends().all, {pulled, payload})) {
+    for (const auto& crossed :
+         transfer::decode_pages(ends().sink, ends().offer, ends().all, {pulled, payload})) {
       for (size_t i = 0; i < crossed.pages.size(); ++i) {
         const Bytes original = page::page_at(ends().source->memory(), crossed.pages.which[i]);
         GANGWAY_CHECK(std::ranges::equal(crossed.pages[i], original));
@@ -138,11 +145,12 @@ void try_input(Bytes input) {
     }
   }
   if (proto::BeginMove begin; input[0] == 'b' && begin.ParseFromString(body)) {
-    guest::Copy& copy = *ends().errand.copy;
-    run([&] { return copy.fault_in(move::read_bitmap(begin.blank(), copy.stretches())); });
+    guest::Copy& copy = *ends().destination;
+    run([&] { return copy.fault_in(transfer::read_bitmap(begin.blank(), copy.stretches())); });
   }
   if (proto::Landed landed; input[0] == 'l' && landed.ParseFromString(body)) {
-    for (const uint32_t i : move::read_bitmap(landed.which(), kPages)) GANGWAY_CHECK(i < kPages);
+    for (const uint32_t i : transfer::read_bitmap(landed.which(), kPages))
+      GANGWAY_CHECK(i < kPages);
   }
   if (proto::ListCrossings list; input[0] == 'c' && list.ParseFromString(body)) {
     GANGWAY_CHECK(ends().crossings.list(list).cursor() == 0);

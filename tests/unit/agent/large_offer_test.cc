@@ -1,13 +1,13 @@
 // Offers of more pages than a frame holds, whose pages lie in every kind of place.
-#include "move/wire.h"
 #include "support/small_cluster.h"
+#include "transfer/wire.h"
 #include "vault/frame.h"
 
 namespace gangway {
 namespace {
 
-constexpr size_t kPages = 3 * move::kMostPagesInOffer;
-static_assert(move::kMostPagesInOffer > 3 * vault::kMostPagesInFrame);
+constexpr size_t kPages = 3 * transfer::kMaxPagesInOffer;
+static_assert(transfer::kMaxPagesInOffer > 3 * vault::kMostPagesInFrame);
 
 // Each host's log is mirrored on the next of its rack, and the last's on the first.
 class LargeOffers : public testing::Test {

@@ -1,4 +1,4 @@
-#include "dedup/pages.h"
+#include "dedup/verified_pages.h"
 
 #include "support/pages.h"
 #include "support/scratch.h"
@@ -16,12 +16,13 @@ std::vector<page::Name> names_of(const std::string& pages) {
   return names;
 }
 
-Pages unpack(const std::string& sent, Which which, const std::string& wanted) {
-  return Pages::unpack(Buffer::copy_of(as_bytes(sent)), std::move(which), names_of(wanted), kNamer);
+VerifiedPages unpack(const std::string& sent, IndexList which, const std::string& wanted) {
+  return VerifiedPages::unpack(Buffer::copy_of(as_bytes(sent)), std::move(which), names_of(wanted),
+                               kNamer);
 }
 
 TEST(ArrivingPages, KeepTheirPackingIfAllAreRight) {
-  const Pages pages = unpack(pages_from(2, 2), {1, 2}, pages_from(1, 3));
+  const VerifiedPages pages = unpack(pages_from(2, 2), {1, 2}, pages_from(1, 3));
   EXPECT_THAT(pages.which, testing::ElementsAre(1, 2));
   EXPECT_FALSE(pages.packed.empty());
 }
@@ -30,7 +31,7 @@ TEST(ArrivingPages, AreDroppedUnlessTheyAreWhatWasWanted) {
   std::string sent = pages_from(1, 4) + page_numbered(1);
   sent[100] ^= 1;
   sent.replace(2 * kPageSize, kPageSize, zero_pages(1));
-  const Pages pages = unpack(sent, {0, 1, 2, 3, 99}, pages_from(1, 4));
+  const VerifiedPages pages = unpack(sent, {0, 1, 2, 3, 99}, pages_from(1, 4));
   EXPECT_THAT(pages.which, testing::ElementsAre(1, 3));
   EXPECT_EQ(as_text(pages.bytes.span()), page_numbered(2) + page_numbered(4));
   EXPECT_EQ(pages.hashes[1].digest, page::sha256(pages[1]));
@@ -39,11 +40,11 @@ TEST(ArrivingPages, AreDroppedUnlessTheyAreWhatWasWanted) {
 
 TEST(ArrivingPages, InAGarbledReplyAreNoPagesRatherThanAnError) {
   const std::string two = pages_from(2, 2);
-  const auto listed = [](const std::string& sent, const Which& list) {
-    return Pages::unpack_listed(Buffer::copy_of(as_bytes(sent)), list, {1, 2},
-                                names_of(pages_from(1, 3)), kNamer);
+  const auto listed = [](const std::string& sent, const IndexList& list) {
+    return VerifiedPages::unpack_listed(Buffer::copy_of(as_bytes(sent)), list, {1, 2},
+                                        names_of(pages_from(1, 3)), kNamer);
   };
-  EXPECT_THAT(listed(two, {0, 1}).value_or(Pages()).which, testing::ElementsAre(1, 2));
+  EXPECT_THAT(listed(two, {0, 1}).value_or(VerifiedPages()).which, testing::ElementsAre(1, 2));
   EXPECT_FALSE(listed("not a zstd frame", {0, 1}));
   EXPECT_FALSE(listed(two, {0, 2})) << "one was not asked for";
   EXPECT_FALSE(listed(two, {0, 0}));

@@ -1,4 +1,4 @@
-#include "dedup/gathering.h"
+#include "transfer/offer_resolver.h"
 
 #include <spdlog/spdlog.h>
 
@@ -8,9 +8,12 @@
 
 #include "page/compression.h"
 
-namespace gangway::dedup {
+namespace gangway::transfer {
 
-using Stage = Supply::Stage;
+using dedup::Disappointment;
+using dedup::Stock;
+using dedup::VerifiedPages;
+using Stage = dedup::Supply::Stage;
 using vault::Origin;
 
 namespace {
@@ -32,21 +35,22 @@ std::vector<T> part_of(const std::vector<T>& whole, size_t begin, size_t end) {
 
 }  // namespace
 
-Gathering::Gathering(Supply& supply, const Errand& errand)
-    : supply_(supply),
-      errand_(errand),
-      sharing_(supply.gang().dedup() != proto::Gang::OFF),
-      all_(errand.names.size()),
-      states_(errand.names.size(), State::kWanted),
-      stored_at_(errand.names.size()) {
+OfferResolver::OfferResolver(Destination& destination, const OfferRequest& offer)
+    : destination_(destination),
+      supply_(*destination.session),
+      offer_(offer),
+      sharing_(supply_.gang().dedup() != proto::Gang::OFF),
+      all_(offer.names.size()),
+      states_(offer.names.size(), State::kWanted),
+      stored_at_(offer.names.size()) {
   std::iota(all_.begin(), all_.end(), 0);
 }
 
-Task<Gathering::Result> Gathering::run() {
+Task<OfferResolver::Result> OfferResolver::run() {
   // A page that is already there needs nothing: so it is with most of an offer that is repeated.
   for (const uint32_t i : all_) {
-    const page::Digest& digest = errand_.copy->table().digest(errand_.pages[i]);
-    if (!digest.is_zero() && errand_.repeated && errand_.namer(digest) == errand_.names[i]) {
+    const page::Digest& digest = destination_.sink.table().digest(offer_.pages[i]);
+    if (!digest.is_zero() && offer_.repeated && offer_.namer(digest) == offer_.names[i]) {
       states_[i] = State::kPlaced;
     }
   }
@@ -58,7 +62,7 @@ Task<Gathering::Result> Gathering::run() {
 
     // Only now, with nobody waiting for us, is it safe to wait for other moves.
     for (const uint32_t i : those(all_, State::kWanted)) {
-      const auto arrived = [&] { return !supply_.expected().contains(errand_.names[i]); };
+      const auto arrived = [&] { return !supply_.expected().contains(offer_.names[i]); };
       if (!arrived()) co_await supply_.expected_changed().until(arrived);
     }
   }
@@ -66,20 +70,20 @@ Task<Gathering::Result> Gathering::run() {
   co_return std::move(result_);
 }
 
-Task<> Gathering::take_turn() {
+Task<> OfferResolver::take_turn() {
   co_await supply_.writer()->room();
-  if (errand_.abandoned()) throw Error(Error::kFailed, "the move is over");
-  const Which wanted = those(all_, State::kWanted);
+  if (destination_.is_abandoned()) throw Error(Error::kFailed, "the move is over");
+  const IndexList wanted = those(all_, State::kWanted);
   if (!sharing_) co_return co_await pull(wanted, Origin::kCore);
 
   const bool rack_wide = supply_.gang().dedup() == proto::Gang::RACK;
   Stock& stock = supply_.stock();
-  for (const uint32_t i : wanted) stock.prefetch(errand_.names[i]);
+  for (const uint32_t i : wanted) stock.prefetch(offer_.names[i]);
   const std::set<vault::Extent>& lost = supply_.writer()->lost();
-  Which stocked;
-  Which absent;
+  IndexList stocked;
+  IndexList absent;
   for (const uint32_t i : wanted) {
-    const page::Name name = errand_.names[i];
+    const page::Name name = offer_.names[i];
     if (supply_.expected().contains(name)) continue;
     if (!lost.empty() && lost.contains(stock.own_location(name).frame())) {
       stock.disown(name);
@@ -97,7 +101,7 @@ Task<> Gathering::take_turn() {
   }
   Group both;
   for (const State state : {State::kWanted, State::kExpected}) {
-    if (Which some = those(stocked, state); !some.empty())
+    if (IndexList some = those(stocked, state); !some.empty())
       both.start(take_from_stock(std::move(some)));
   }
   if (!absent.empty()) {
@@ -108,14 +112,15 @@ Task<> Gathering::take_turn() {
 }
 
 // An image lies in one log, so what comes from anywhere else is stored there too.
-Task<> Gathering::take_from_stock(Which which) {
+Task<> OfferResolver::take_from_stock(IndexList which) {
   Stock& stock = supply_.stock();
   const auto is_stored = [&](uint32_t i) {
-    return stored_at_[i] && stored_at_[i] == stock.own_location(errand_.names[i]);
+    return stored_at_[i] && stored_at_[i] == stock.own_location(offer_.names[i]);
   };
   co_await in_frames(which.size(), [&](size_t begin, size_t end) -> Task<> {
-    for (Pages& pages : co_await stock.read(errand_.names, part_of(which, begin, end),
-                                            errand_.namer, errand_.priority, result_.disturbed)) {
+    for (VerifiedPages& pages :
+         co_await stock.read(offer_.names, part_of(which, begin, end), offer_.namer,
+                             offer_.priority, result_.disturbed)) {
       result_.found_on_host += pages.size();
       const bool stored = std::ranges::all_of(pages.which, is_stored);
       co_await place(std::move(pages), stored ? std::nullopt : std::optional(Origin::kRack));
@@ -123,17 +128,18 @@ Task<> Gathering::take_from_stock(Which which) {
   });
 }
 
-Task<> Gathering::claim_and_get(Which which, std::optional<Disappointment> disappointment,
-                                Origin origin) {
+Task<> OfferResolver::claim_and_get(IndexList which, std::optional<Disappointment> disappointment,
+                                    Origin origin) {
   std::vector<page::Name> names;
-  for (const uint32_t i : which) names.push_back(errand_.names[i]);
+  for (const uint32_t i : which) names.push_back(offer_.names[i]);
   expect(which, Stage::kClaiming);
-  const Claimed claimed = co_await supply_.client().claim(
-      names, disappointment ? &*disappointment : nullptr, errand_.abandoned);
-  Which mine;
-  std::map<std::string_view, std::pair<Which, decltype(Disappointment::generations)>> theirs;
+  const dedup::Claimed claimed =
+      co_await supply_.client().claim(names, disappointment ? &*disappointment : nullptr,
+                                      [&] { return destination_.is_abandoned(); });
+  IndexList mine;
+  std::map<std::string_view, std::pair<IndexList, decltype(Disappointment::generations)>> theirs;
   for (size_t k = 0; k < which.size(); ++k) {
-    const Answer& answer = claimed.answers[k];
+    const dedup::Answer& answer = claimed.answers[k];
     if (answer.holder.empty()) {
       mine.push_back(which[k]);
       continue;
@@ -159,36 +165,37 @@ Task<> Gathering::claim_and_get(Which which, std::optional<Disappointment> disap
 }
 
 // Mirrored logs included. Returns the pages that are still to be got.
-Task<Which> Gathering::take_any_in_stock(Which which) {
-  Which stocked;
+Task<IndexList> OfferResolver::take_any_in_stock(IndexList which) {
+  IndexList stocked;
   std::ranges::copy_if(which, std::back_inserter(stocked),
-                       [&](uint32_t i) { return supply_.stock().has(errand_.names[i]); });
+                       [&](uint32_t i) { return supply_.stock().has(offer_.names[i]); });
   if (!stocked.empty()) co_await take_from_stock(std::move(stocked));
   co_return those(which, State::kExpected);
 }
 
 // Gets pages whose claims this host has won.
-Task<> Gathering::bring(Which which, Origin origin) {
+Task<> OfferResolver::bring(IndexList which, Origin origin) {
   which = co_await take_any_in_stock(std::move(which));
   if (!which.empty()) co_await pull(std::move(which), origin);
 }
 
-Task<> Gathering::pull(Which which, Origin origin) {
+Task<> OfferResolver::pull(IndexList which, Origin origin) {
   co_await in_frames(which.size(), [&](size_t begin, size_t end) {
     return pull_frame(part_of(which, begin, end), origin);
   });
 }
 
-Task<> Gathering::pull_frame(Which which, Origin origin) {
+Task<> OfferResolver::pull_frame(IndexList which, Origin origin) {
   const auto get = [&]() -> Task<> {
-    for (Crossed& crossed : co_await errand_.pull(which)) {
+    for (PulledPages& crossed : co_await ask_source(which)) {
       if (crossed.pages.size() == 0) continue;
-      if (errand_.within_rack) {
+      if (destination_.source->peer().rack == supply_.rack()) {
         co_await place(std::move(crossed.pages), Origin::kRack);
         continue;
       }
-      auto receipts = supply_.arrivals().note(supply_.gang().id(), errand_.copy->isolated_tenant(),
-                                              crossed.pages, crossed.wire_bytes);
+      auto receipts =
+          supply_.arrivals().note(supply_.gang().id(), destination_.sink.isolated_tenant(),
+                                  crossed.pages, crossed.wire_bytes);
       co_await place(std::move(crossed.pages), origin, std::move(receipts));
     }
   };
@@ -201,13 +208,27 @@ Task<> Gathering::pull_frame(Which which, Origin origin) {
   result_.disturbed |= origin != Origin::kCore;
 }
 
-Task<> Gathering::fetch_named(Which which, Disappointment named) {
+// The source leaves out the pages that have changed since they were offered.
+Task<std::vector<PulledPages>> OfferResolver::ask_source(const IndexList& which) {
+  const PageSink& sink = destination_.sink;
+  const bool deltas = supply_.gang().compress() && std::ranges::any_of(which, [&](uint32_t i) {
+                        return !sink.table().digest(offer_.pages[i]).is_zero();
+                      });
+  const auto encode = [&] { return encode_pull(sink, offer_, which, deltas); };
+  const auto request = deltas ? co_await compute().run(encode, offer_.priority) : encode();
+  const auto reply =
+      co_await destination_.source->call_with<proto::Pulled>(request.body, request.payload, 10min);
+  co_return co_await compute().run([&] { return decode_pages(sink, offer_, which, reply); },
+                                   offer_.priority);
+}
+
+Task<> OfferResolver::fetch_named(IndexList which, Disappointment named) {
   const bool damaged = (co_await fetch(named.holder, which, false)).damaged();
-  Which rest = co_await take_any_in_stock(those(which, State::kExpected));
+  IndexList rest = co_await take_any_in_stock(those(which, State::kExpected));
   if (rest.empty()) co_return;
   co_await fetch_from_anyone(std::move(rest), named.holder);
 
-  Which missing;
+  IndexList missing;
   Disappointment again{named.holder, named.view};
   for (size_t k = 0; k < which.size(); ++k) {
     if (states_[which[k]] != State::kExpected) continue;
@@ -222,7 +243,7 @@ Task<> Gathering::fetch_named(Which which, Disappointment named) {
   co_await claim_and_get(std::move(missing), std::move(again), origin);
 }
 
-Task<> Gathering::fetch_from_anyone(Which which, const std::string& except) {
+Task<> OfferResolver::fetch_from_anyone(IndexList which, const std::string& except) {
   std::map<std::string, proto::Fetched> offers;
   Group asking;
   for (const std::string& host : supply_.neighbours().names()) {
@@ -231,7 +252,7 @@ Task<> Gathering::fetch_from_anyone(Which which, const std::string& except) {
   }
   co_await asking.join();
   for (const auto& [host, offer] : offers) {
-    Which has;
+    IndexList has;
     for (const uint32_t k : offer.which()) {
       if (k < which.size() && states_[which[k]] == State::kExpected) has.push_back(which[k]);
     }
@@ -240,35 +261,35 @@ Task<> Gathering::fetch_from_anyone(Which which, const std::string& except) {
 }
 
 // A neighbour that is slow or unreachable has not failed until the rack's lead says so.
-Task<proto::Fetched> Gathering::fetch(std::string host, Which which, bool only_ask) {
+Task<proto::Fetched> OfferResolver::fetch(std::string host, IndexList which, bool only_ask) {
   proto::Fetch request;
   request.set_gang(supply_.gang().id());
-  request.set_seed(errand_.namer.seed());
+  request.set_seed(offer_.namer.seed());
   request.set_only_ask(only_ask);
-  request.set_urgent(errand_.priority == Priority::kUrgent);
-  for (const uint32_t i : which) request.add_names(errand_.names[i]);
+  request.set_urgent(offer_.priority == Priority::kUrgent);
+  for (const uint32_t i : which) request.add_names(offer_.names[i]);
 
   net::WithPayload<proto::Fetched> reply;
   const auto call = [&]() -> Task<> {
     reply = co_await supply_.neighbours().call<proto::Fetched>(host, request);
   };
   for (;;) {
-    if (errand_.abandoned()) throw Error(Error::kFailed, "the move is over");
+    if (destination_.is_abandoned()) throw Error(Error::kFailed, "the move is over");
     if (!supply_.neighbours().is_live(host)) co_return proto::Fetched();
     if (!co_await attempt(call())) break;
     if (supply_.neighbours().is_live(host)) co_await supply_.neighbours().pause();
   }
   if (only_ask || reply.body.which().empty()) co_return reply.body;
 
-  const Which listed(reply.body.which().begin(), reply.body.which().end());
-  std::optional<Pages> pages = co_await compute().run(
+  const IndexList listed(reply.body.which().begin(), reply.body.which().end());
+  std::optional<VerifiedPages> pages = co_await compute().run(
       [&] {
-        return Pages::unpack_listed(reply.payload, listed, which, errand_.names, errand_.namer);
+        return VerifiedPages::unpack_listed(reply.payload, listed, which, offer_.names,
+                                            offer_.namer);
       },
-      errand_.priority);
+      offer_.priority);
   if (!pages) {
-    spdlog::warn("{} sent pages that cannot be read; asking others: guest={}", host,
-                 errand_.copy->name());
+    spdlog::warn("{} sent pages that cannot be read; asking others: {}", host, destination_.label);
     reply.body.set_damaged(true);
   } else if (pages->size() > 0) {
     result_.found_in_rack += pages->size();
@@ -277,60 +298,65 @@ Task<proto::Fetched> Gathering::fetch(std::string host, Which which, bool only_a
   co_return reply.body;
 }
 
-Task<> Gathering::place(Pages pages, std::optional<Origin> store_as, vault::Receipts receipts) {
+Task<> OfferResolver::place(VerifiedPages pages, std::optional<Origin> store_as,
+                            vault::Receipts receipts) {
   const std::shared_ptr<vault::Writer> writer = supply_.writer();
   vault::Frame::Label label{.origin = store_as.value_or(Origin::kRack)};
-  for (const uint32_t i : pages.which) label.names.push_back(errand_.names[i]);
+  for (const uint32_t i : pages.which) label.names.push_back(offer_.names[i]);
   std::vector<vault::Patch> patches;
   for (size_t k = 0; k < pages.changes.size(); ++k) {
-    patches.push_back(errand_.image.patch_for(errand_.pages[pages.which[k]], pages.changes[k]));
+    patches.push_back(destination_.image.patch_for(offer_.pages[pages.which[k]], pages.changes[k]));
     label.kind = vault::Kind::kPatches;
   }
   std::optional<vault::Frame> frame;
   const auto copy_and_frame = [&] {
-    for (size_t k = 0; k < pages.size(); ++k) {
-      errand_.copy->place(errand_.pages[pages.which[k]], pages[k], pages.hashes[k]);
-    }
+    destination_.sink.write(select(offer_.pages, pages.which), pages.bytes.span(), pages.hashes);
     if (!store_as) return;
     const Buffer plain =
         patches.empty() ? pages.bytes : vault::write_patches(patches, pages.bytes.span());
     if (pages.packed.empty()) pages.packed = page::compress(plain, page::Effort::kQuick);
     frame = vault::Frame::make(writer->log()->id(), label, pages.packed.span(), plain.size());
   };
-  co_await compute().run(copy_and_frame, errand_.priority);
+  co_await compute().run(copy_and_frame, offer_.priority);
 
   Stock& stock = supply_.stock();
   const vault::Extent extent =
       frame ? writer->append(*frame, std::move(receipts)) : vault::Extent();
   if (label.origin != Origin::kRack) {
-    errand_.landed(pages.which, Crossing::id_of(writer->log()->id(), extent), label.origin);
+    proto::Landed landed;
+    landed.set_offer(offer_.id);
+    landed.set_which(write_bitmap(pages.which));
+    landed.set_frame(dedup::Crossing::id_of(writer->log()->id(), extent));
+    landed.set_origin(static_cast<uint32_t>(label.origin));
+    destination_.source->tell(landed);
   }
   if (frame && sharing_) stock.add_own(writer->log(), extent, label, pages.hashes);
   for (size_t k = 0; k < pages.size(); ++k) {
     const uint32_t i = pages.which[k];
-    const page::Name name = errand_.names[i];
+    const page::Name name = offer_.names[i];
     const vault::Location location = frame ? vault::Location::in(extent, k) : stored_at_[i];
-    errand_.image.set(errand_.pages[i], location, patches.empty() ? vault::Patch() : patches[k]);
-    if (sharing_) stock.note_placed(name, errand_.copy, errand_.pages[i]);
+    destination_.image.set(offer_.pages[i], location,
+                           patches.empty() ? vault::Patch() : patches[k]);
+    if (sharing_) stock.note_placed(name, destination_.resident, offer_.pages[i]);
     settle(i, State::kPlaced);
   }
   if (frame) supply_.expected_changed().notify();
 }
 
-void Gathering::expect(const Which& which, Stage stage) {
-  for (const uint32_t i : which) supply_.expected()[errand_.names[i]] = stage;
+void OfferResolver::expect(const IndexList& which, Stage stage) {
+  for (const uint32_t i : which) supply_.expected()[offer_.names[i]] = stage;
 }
 
-void Gathering::settle(uint32_t i, State state) {
-  if (states_[i] == State::kExpected) supply_.expected().erase(errand_.names[i]);
+void OfferResolver::settle(uint32_t i, State state) {
+  if (states_[i] == State::kExpected) supply_.expected().erase(offer_.names[i]);
   states_[i] = state;
 }
 
-Which Gathering::those(const Which& which, State state) const {
-  Which chosen;
+IndexList OfferResolver::those(const IndexList& which, State state) const {
+  IndexList chosen;
   std::ranges::copy_if(which, std::back_inserter(chosen),
                        [&](uint32_t i) { return states_[i] == state; });
   return chosen;
 }
 
-}  // namespace gangway::dedup
+}  // namespace gangway::transfer

@@ -1,23 +1,24 @@
-#include "move/wire.h"
+#include "transfer/wire.h"
 
 #include "support/scratch.h"
 
-namespace gangway::move {
+namespace gangway::transfer {
 namespace {
 
 using testing::ElementsAre;
-using Pages = std::vector<PageNumber>;
+using VerifiedPages = std::vector<PageNumber>;
 
 Runs runs_of(std::vector<uint32_t> values) { return {values.begin(), values.end()}; }
 
 TEST(Wire, WritesPagesAsRuns) {
-  for (const Pages& pages : {Pages{}, Pages{0}, Pages{5}, Pages{0, 1, 2, 9, 11, 12, 0xffff'fffe}}) {
+  for (const VerifiedPages& pages : {VerifiedPages{}, VerifiedPages{0}, VerifiedPages{5},
+                                     VerifiedPages{0, 1, 2, 9, 11, 12, 0xffff'fffe}}) {
     Runs runs;
     write_runs(pages, runs);
     EXPECT_EQ(read_runs(runs, 0xffff'ffff, pages.size()), pages);
   }
   Runs runs;
-  write_runs(Pages{3, 4, 5, 9}, runs);
+  write_runs(VerifiedPages{3, 4, 5, 9}, runs);
   EXPECT_THAT(runs, ElementsAre(3, 3, 3, 1));
 }
 
@@ -46,8 +47,8 @@ TEST(Wire, SendsOnlyTheBytesOfANameThatComeFromThePage) {
 }
 
 TEST(Wire, LeavesOutPagesByTheirIndexes) {
-  EXPECT_THAT(all_but(Pages{10, 11, 12, 13}, {0, 2}), ElementsAre(11, 13));
+  EXPECT_THAT(all_but(VerifiedPages{10, 11, 12, 13}, {0, 2}), ElementsAre(11, 13));
 }
 
 }  // namespace
-}  // namespace gangway::move
+}  // namespace gangway::transfer

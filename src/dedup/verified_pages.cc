@@ -1,12 +1,13 @@
-#include "dedup/pages.h"
+#include "dedup/verified_pages.h"
 
 #include "base/error.h"
 #include "page/compression.h"
 
 namespace gangway::dedup {
 
-Pages Pages::verify(Buffer bytes, Which which, std::span<const page::Name> names,
-                    const page::Namer& namer, std::span<const uint64_t> tags) {
+VerifiedPages VerifiedPages::verify(Buffer bytes, IndexList which,
+                                    std::span<const page::Name> names, const page::Namer& namer,
+                                    std::span<const uint64_t> tags) {
   std::vector<page::Hashes> hashes = page::hash_pages(bytes.span());
   size_t good = 0;
   for (size_t i = 0; i < which.size(); ++i) {
@@ -24,18 +25,20 @@ Pages Pages::verify(Buffer bytes, Which which, std::span<const page::Name> names
   return {bytes.slice(0, good * kPageSize), std::move(hashes), std::move(which)};
 }
 
-Pages Pages::unpack(Buffer packed, Which which, std::span<const page::Name> names,
-                    const page::Namer& namer) {
+VerifiedPages VerifiedPages::unpack(Buffer packed, IndexList which,
+                                    std::span<const page::Name> names, const page::Namer& namer) {
   const size_t count = which.size();
-  Pages pages = verify(page::decompress(packed, count * kPageSize), std::move(which), names, namer);
+  VerifiedPages pages =
+      verify(page::decompress(packed, count * kPageSize), std::move(which), names, namer);
   if (pages.size() == count) pages.packed = std::move(packed);
   return pages;
 }
 
-std::optional<Pages> Pages::unpack_listed(Buffer packed, const Which& listed, const Which& asked,
-                                          std::span<const page::Name> names,
-                                          const page::Namer& namer) {
-  Which sent;
+std::optional<VerifiedPages> VerifiedPages::unpack_listed(Buffer packed, const IndexList& listed,
+                                                          const IndexList& asked,
+                                                          std::span<const page::Name> names,
+                                                          const page::Namer& namer) {
+  IndexList sent;
   std::vector<bool> seen(asked.size());
   for (const uint32_t k : listed) {
     if (k >= asked.size() || seen[k]) return std::nullopt;

@@ -1,37 +1,38 @@
-#include "move/parcel.h"
+#include "transfer/page_codec.h"
 
 #include <algorithm>
 
 #include "page/delta.h"
 
-namespace gangway::move {
+namespace gangway::transfer {
 
-using dedup::Which;
-
-net::WithPayload<proto::Pull> request_pages(const dedup::Errand& errand, const Which& which,
-                                            bool allow_deltas) {
-  Which outlined;
+net::WithPayload<proto::Pull> encode_pull(const PageSink& sink, const OfferRequest& offer,
+                                          const IndexList& which, bool allow_deltas) {
+  IndexList outlined;
   for (const uint32_t i : which) {
-    if (allow_deltas && !errand.copy->table().digest(errand.pages[i]).is_zero())
-      outlined.push_back(i);
+    if (allow_deltas && !sink.table().digest(offer.pages[i]).is_zero()) outlined.push_back(i);
   }
   std::ranges::sort(outlined);
   net::WithPayload<proto::Pull> request{.payload = Buffer(outlined.size() * sizeof(page::Outline))};
+  const Buffer old(outlined.size() * kPageSize);
+  sink.read(select(offer.pages, outlined), old.span());
   for (size_t k = 0; k < outlined.size(); ++k) {
     store_at(request.payload.data() + k * sizeof(page::Outline),
-             page::outline_of(page::page_at(errand.copy->memory(), errand.pages[outlined[k]])));
+             page::outline_of(page::page_at(old.span(), k)));
   }
+  request.body.set_offer(offer.id);
   request.body.set_wanted(write_bitmap(which));
   request.body.set_outlined(write_bitmap(outlined));
   return request;
 }
 
-net::WithPayload<proto::Pulled> pack_pages(guest::Copy& copy, std::span<const PageNumber> offered,
-                                           const proto::Pull& pull, Bytes outlines,
-                                           const Which& no_delta, page::Effort effort) {
+net::WithPayload<proto::Pulled> encode_pages(const PageSource& source,
+                                             std::span<const PageNumber> offered,
+                                             const proto::Pull& pull, Bytes outlines,
+                                             const IndexList& no_delta, page::Effort effort) {
   constexpr size_t kLargestDelta = kPageSize * 3 / 4;
-  const Which wanted = read_bitmap(pull.wanted(), offered.size());
-  const Which outlined = read_bitmap(pull.outlined(), offered.size());
+  const IndexList wanted = read_bitmap(pull.wanted(), offered.size());
+  const IndexList outlined = read_bitmap(pull.outlined(), offered.size());
   if (outlines.size() != outlined.size() * sizeof(page::Outline)) {
     throw Error(Error::kInvalid, "a pull's outlines do not match its pages");
   }
@@ -39,12 +40,15 @@ net::WithPayload<proto::Pulled> pack_pages(guest::Copy& copy, std::span<const Pa
   net::WithPayload<proto::Pulled> reply;
   const Buffer pages(wanted.size() * kPageSize);
   std::string blocks;
-  Which whole;
-  Which deltas;
-  for (const uint32_t i : wanted) {
-    const MutableBytes content = page::page_at(pages.span(), whole.size());
-    page::copy_page(page::page_at(copy.memory(), offered[i]), content);
-    if (page::tag_of(content.data()) != copy.table().tag(offered[i])) continue;
+  IndexList whole;
+  IndexList deltas;
+  std::vector<PageNumber> numbers;
+  for (const uint32_t i : wanted) numbers.push_back(offered[i]);
+  source.read(numbers, pages.span());
+  for (size_t k = 0; k < wanted.size(); ++k) {
+    const uint32_t i = wanted[k];
+    const Bytes content = page::page_at(pages.span(), k);
+    if (page::tag_of(content.data()) != source.table().tag(offered[i])) continue;
 
     const auto outline = std::ranges::lower_bound(outlined, i);
     if (outline != outlined.end() && *outline == i && !std::ranges::binary_search(no_delta, i)) {
@@ -58,6 +62,7 @@ net::WithPayload<proto::Pulled> pack_pages(guest::Copy& copy, std::span<const Pa
         continue;
       }
     }
+    if (whole.size() != k) page::copy_page(content, page::page_at(pages.span(), whole.size()));
     whole.push_back(i);
   }
 
@@ -74,13 +79,14 @@ net::WithPayload<proto::Pulled> pack_pages(guest::Copy& copy, std::span<const Pa
   return reply;
 }
 
-std::vector<dedup::Crossed> unpack_pages(const dedup::Errand& errand, const Which& asked,
-                                         const net::WithPayload<proto::Pulled>& reply) {
-  const Which whole = read_bitmap(reply.body.whole(), errand.pages.size());
-  const Which deltas = read_bitmap(reply.body.deltas(), errand.pages.size());
-  Which sent;
+std::vector<PulledPages> decode_pages(const PageSink& sink, const OfferRequest& offer,
+                                      const IndexList& asked,
+                                      const net::WithPayload<proto::Pulled>& reply) {
+  const IndexList whole = read_bitmap(reply.body.whole(), offer.pages.size());
+  const IndexList deltas = read_bitmap(reply.body.deltas(), offer.pages.size());
+  IndexList sent;
   std::ranges::merge(whole, deltas, std::back_inserter(sent));
-  Which allowed = asked;
+  IndexList allowed = asked;
   std::ranges::sort(allowed);
   const size_t whole_bytes = reply.body.whole_bytes();
   if (!std::ranges::includes(allowed, sent) || whole_bytes > reply.payload.size() ||
@@ -88,10 +94,10 @@ std::vector<dedup::Crossed> unpack_pages(const dedup::Errand& errand, const Whic
     throw Error(Error::kInvalid, "the source sent other pages than were pulled");
   }
 
-  std::vector<dedup::Crossed> crossed;
-  crossed.push_back(
-      {dedup::Pages::unpack(reply.payload.slice(0, whole_bytes), whole, errand.names, errand.namer),
-       whole_bytes});
+  std::vector<PulledPages> crossed;
+  crossed.push_back({dedup::VerifiedPages::unpack(reply.payload.slice(0, whole_bytes), whole,
+                                                  offer.names, offer.namer),
+                     whole_bytes});
   if (deltas.empty()) return crossed;
 
   size_t size = 0;
@@ -99,23 +105,24 @@ std::vector<dedup::Crossed> unpack_pages(const dedup::Errand& errand, const Whic
   const Buffer packed = reply.payload.slice(whole_bytes, reply.payload.size() - whole_bytes);
   const Buffer blocks = page::decompress(packed, size);
   const Buffer pages(deltas.size() * kPageSize);
+  sink.read(select(offer.pages, deltas), pages.span());
   Bytes rest = blocks.span();
-  std::vector<page::BlockMask> changes(errand.pages.size());
+  std::vector<page::BlockMask> changes(offer.pages.size());
   for (size_t k = 0; k < deltas.size(); ++k) {
     const MutableBytes content = page::page_at(pages.span(), k);
     const page::BlockMask mask = reply.body.blocks(k);
-    const PageNumber page = errand.pages[deltas[k]];
-    page::copy_page(page::page_at(errand.copy->memory(), page), content);
+    const PageNumber page = offer.pages[deltas[k]];
     // If the old page has gone bad in memory, the vault's differs from the new one in other blocks.
-    const bool sound = page::tag_of(content.data()) == errand.copy->table().tag(page);
+    const bool sound = page::tag_of(content.data()) == sink.table().tag(page);
     changes[deltas[k]] = sound ? mask : page::kAllBlocks;
     page::apply_blocks(rest, mask, content);
     rest = rest.subspan(page::size_of(mask));
   }
-  dedup::Pages rebuilt = dedup::Pages::verify(pages, deltas, errand.names, errand.namer);
+  dedup::VerifiedPages rebuilt =
+      dedup::VerifiedPages::verify(pages, deltas, offer.names, offer.namer);
   for (const uint32_t i : rebuilt.which) rebuilt.changes.push_back(changes[i]);
   crossed.push_back({std::move(rebuilt), packed.size()});
   return crossed;
 }
 
-}  // namespace gangway::move
+}  // namespace gangway::transfer

@@ -8,28 +8,29 @@
 
 namespace gangway::dedup {
 
-using Which = std::vector<uint32_t>;  // indexes in some list of wanted names
+using IndexList = std::vector<uint32_t>;  // indexes in some list of wanted names
 
 // Pages that have been hashed on this host, and found to have the names that were wanted.
-struct Pages {
+struct VerifiedPages {
   Buffer bytes;
   std::vector<page::Hashes> hashes;
-  Which which;
+  IndexList which;
   Buffer packed;                         // `bytes` compressed, if they came that way
   std::vector<page::BlockMask> changes;  // if they came as deltas: against what the table says
 
   // Keeps those of `bytes` that are what `which` says, and have the low half of a tag where one
   // other than 0 is given. Any thread.
-  static Pages verify(Buffer bytes, Which which, std::span<const page::Name> names,
-                      const page::Namer& namer, std::span<const uint64_t> tags = {});
+  static VerifiedPages verify(Buffer bytes, IndexList which, std::span<const page::Name> names,
+                              const page::Namer& namer, std::span<const uint64_t> tags = {});
   // The same for pages that came compressed. Throws Error::kCorrupt.
-  static Pages unpack(Buffer packed, Which which, std::span<const page::Name> names,
-                      const page::Namer& namer);
+  static VerifiedPages unpack(Buffer packed, IndexList which, std::span<const page::Name> names,
+                              const page::Namer& namer);
 
   // The same for a neighbour's reply, which lists indexes in `asked`. Nothing if it is garbled.
-  static std::optional<Pages> unpack_listed(Buffer packed, const Which& listed, const Which& asked,
-                                            std::span<const page::Name> names,
-                                            const page::Namer& namer);
+  static std::optional<VerifiedPages> unpack_listed(Buffer packed, const IndexList& listed,
+                                                    const IndexList& asked,
+                                                    std::span<const page::Name> names,
+                                                    const page::Namer& namer);
 
   size_t size() const { return which.size(); }
   Bytes operator[](size_t i) const { return page::page_at(bytes.span(), i); }

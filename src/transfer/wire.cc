@@ -1,10 +1,10 @@
-#include "move/wire.h"
+#include "transfer/wire.h"
 
 #include <algorithm>
 
 #include "base/error.h"
 
-namespace gangway::move {
+namespace gangway::transfer {
 
 void write_runs(std::span<const PageNumber> ascending, Runs& runs) {
   PageNumber next = 0;
@@ -32,7 +32,7 @@ std::vector<PageNumber> read_runs(const Runs& runs, size_t pages_in_guest, size_
   return pages;
 }
 
-std::string write_bitmap(const dedup::Which& which) {
+std::string write_bitmap(const IndexList& which) {
   std::string bitmap;
   for (const uint32_t i : which) {
     bitmap.resize(std::max<size_t>(bitmap.size(), i / 8 + 1));
@@ -41,8 +41,8 @@ std::string write_bitmap(const dedup::Which& which) {
   return bitmap;
 }
 
-dedup::Which read_bitmap(std::string_view bitmap, size_t size) {
-  dedup::Which which;
+IndexList read_bitmap(std::string_view bitmap, size_t size) {
+  IndexList which;
   for (size_t i = 0; i < bitmap.size() * 8; ++i) {
     if ((bitmap[i / 8] >> i % 8 & 1) == 0) continue;
     if (i >= size) throw Error(Error::kInvalid, "a bitmap names a page that was not offered");
@@ -72,7 +72,7 @@ std::vector<page::Name> read_names(std::string_view bytes, size_t name_bytes, si
   return names;
 }
 
-std::vector<PageNumber> all_but(std::span<const PageNumber> pages, const dedup::Which& except) {
+std::vector<PageNumber> all_but(std::span<const PageNumber> pages, const IndexList& except) {
   std::vector<PageNumber> rest;
   for (size_t i = 0; i < pages.size(); ++i) {
     if (!std::ranges::binary_search(except, i)) rest.push_back(pages[i]);
@@ -80,4 +80,4 @@ std::vector<PageNumber> all_but(std::span<const PageNumber> pages, const dedup::
   return rest;
 }
 
-}  // namespace gangway::move
+}  // namespace gangway::transfer

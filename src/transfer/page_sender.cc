@@ -1,8 +1,8 @@
-#include "move/offers.h"
+#include "transfer/page_sender.h"
 
 #include <algorithm>
 
-namespace gangway::move {
+namespace gangway::transfer {
 namespace {
 
 // Enough offers are open to keep a grant always wanted, and no more: each holds claims that others
@@ -24,29 +24,43 @@ constexpr uint32_t kMostNamings = 16;
 
 }  // namespace
 
-Offers::Offers(std::shared_ptr<guest::Copy> copy, proto::Gang gang, const rack::Member& member,
-               net::ConnectionPtr connection, std::shared_ptr<dedup::Crossings> record)
-    : copy_(std::move(copy)),
+PageSender::PageSender(std::unique_ptr<PageSource> source, proto::Gang gang,
+                       const rack::Member& member, net::ConnectionPtr connection,
+                       std::shared_ptr<dedup::Crossings> record)
+    : source_(std::move(source)),
       gang_(std::move(gang)),
       member_(member),
       connection_(std::move(connection)),
       record_(std::move(record)),
-      unsent_(~page::PageSet(copy_->pages())),
-      in_offer_(copy_->pages()),
-      offered_(copy_->pages()),
-      no_delta_(copy_->pages()) {}
+      unsent_(~page::PageSet(source_->table().size())),
+      in_offer_(source_->table().size()),
+      offered_(source_->table().size()),
+      no_delta_(source_->table().size()) {}
 
-page::PageSet Offers::due() const { return (unsent_ | copy_->stale()) - in_offer_; }
+void PageSender::route(net::Router& router) {
+  router.on<proto::Pull>(net::Allow::kHosts,
+                         [](auto& pull, net::Call& call) -> Task<proto::Pulled> {
+                           const auto sender = move_of<PageSender>(call);
+                           co_return co_await sender->answer(pull, call);
+                         });
+  router.on<proto::Landed>(net::Allow::kHosts,
+                           [](auto& landed, net::Call& call) -> Task<proto::Done> {
+                             move_of<PageSender>(call)->note(landed);
+                             co_return proto::Done();
+                           });
+}
+
+page::PageSet PageSender::due() const { return (unsent_ | source_->stale()) - in_offer_; }
 
 // Where the destination has most pages already, short offers would be mostly headers and grants.
-size_t Offers::pages_in_offer() const {
+size_t PageSender::pages_in_offer() const {
   const double cap = member_.view().cap_bits_per_second() / 8.0;
   const double pages = std::min(cap * to_seconds(kOfferLength) / bytes_per_page_,
                                 cap * to_seconds(kLongestOffer) / kPageSize);
-  return std::clamp<size_t>(pages, kFewestPagesInOffer, kMostPagesInOffer);
+  return std::clamp<size_t>(pages, kFewestPagesInOffer, kMaxPagesInOffer);
 }
 
-bool Offers::has_room() const {
+bool PageSender::has_room() const {
   const double window = member_.view().cap_bits_per_second() / 8.0 * to_seconds(kWindowLength);
   const bool urgent = priority_ == Priority::kUrgent;
   const size_t pages = running_ * pages_in_offer();
@@ -55,17 +69,17 @@ bool Offers::has_room() const {
           pages * bytes_per_page_ < window);
 }
 
-uint64_t Offers::guess_bytes_left() const {
+uint64_t PageSender::guess_bytes_left() const {
   const double named = 1.0 * (counts_.offered() + 1) / (counts_.offered() + counts_.zero() + 1);
   return static_cast<uint64_t>(count_due() * named * bytes_per_page_);
 }
 
-Duration Offers::time_at_cap(size_t pages) const {
+Duration PageSender::time_at_cap(size_t pages) const {
   return from_seconds(8.0 * pages * kPageSize /
                       std::max<uint64_t>(member_.view().cap_bits_per_second(), 1'000'000));
 }
 
-Task<size_t> Offers::send(Filter chosen) {
+Task<size_t> PageSender::send(Filter chosen) {
   size_t count = 0;
   const page::PageSet pages = due();
   for (size_t next = pages.find_first(); next != page::PageSet::npos;) {
@@ -75,7 +89,7 @@ Task<size_t> Offers::send(Filter chosen) {
     for (const size_t most = pages_in_offer(); next != page::PageSet::npos && batch.size() < most;
          next = pages.find_next(next)) {
       if (!chosen(next)) continue;
-      if (!offered_[next] && !copy_->is_stale(next) && copy_->table().digest(next).is_zero()) {
+      if (!offered_[next] && !source_->stale()[next] && source_->table().digest(next).is_zero()) {
         unsent_.reset(next);  // the destination starts with zeros
         counts_.set_zero(counts_.zero() + 1);
         continue;
@@ -96,11 +110,11 @@ Task<size_t> Offers::send(Filter chosen) {
   co_return count;
 }
 
-Task<> Offers::offer(std::vector<PageNumber> batch) {
+Task<> PageSender::offer(std::vector<PageNumber> batch) {
   std::vector<PageNumber> stale;
   std::ranges::copy_if(batch, std::back_inserter(stale),
-                       [&](PageNumber page) { return copy_->is_stale(page); });
-  for (const PageNumber page : co_await copy_->rehash(stale, compute(), priority_)) {
+                       [&](PageNumber page) { return source_->stale()[page]; });
+  for (const PageNumber page : co_await source_->rehash(stale, priority_)) {
     unsent_.set(page);
   }
 
@@ -109,7 +123,7 @@ Task<> Offers::offer(std::vector<PageNumber> batch) {
   for (const PageNumber page : batch) {
     if (!unsent_.test_set(page, false)) continue;
     const bool again = offered_[page];
-    if (copy_->table().digest(page).is_zero()) {
+    if (source_->table().digest(page).is_zero()) {
       counts_.set_zero(counts_.zero() + 1);
       if (again) zeros.push_back(page);
     } else {
@@ -122,12 +136,12 @@ Task<> Offers::offer(std::vector<PageNumber> batch) {
   if (!named.empty() || !zeros.empty()) co_await offer_hashed(std::move(named), std::move(zeros));
 }
 
-Task<> Offers::offer_hashed(std::vector<PageNumber> named, std::vector<PageNumber> zeros) {
+Task<> PageSender::offer_hashed(std::vector<PageNumber> named, std::vector<PageNumber> zeros) {
   for (uint32_t naming = 0; naming < kMostNamings; ++naming) {
-    const page::Namer namer(gang_.secret(), gang_.name_bytes(), copy_->isolated_tenant(), naming);
+    const page::Namer namer(gang_.secret(), gang_.name_bytes(), source_->isolated_tenant(), naming);
     std::vector<page::Name> names;
     names.reserve(named.size());
-    for (const PageNumber page : named) names.push_back(namer(copy_->table().digest(page)));
+    for (const PageNumber page : named) names.push_back(namer(source_->table().digest(page)));
     proto::Offer offer;
     offer.set_id(++last_id_);
     write_runs(named, *offer.mutable_pages());
@@ -152,38 +166,40 @@ Task<> Offers::offer_hashed(std::vector<PageNumber> named, std::vector<PageNumbe
     counts_.set_found_in_rack(counts_.found_in_rack() + accepted.found_in_rack());
     disturbed_ |= accepted.disturbed();
 
-    const dedup::Which changed = read_bitmap(accepted.changed(), named.size());
+    const IndexList changed = read_bitmap(accepted.changed(), named.size());
     for (const uint32_t i : changed) {
       unsent_.set(named[i]);
       if (std::ranges::count(open->deltas, i) != 0) no_delta_.set(named[i]);
-      copy_->mark_stale(named[i]);
     }
+    source_->mark_stale(select(named, changed));
     named = all_but(named, changed);
-    if (accepted.check() == as_text(copy_->table().check(named).bytes).substr(0, kCheckBytes))
+    if (accepted.check() == as_text(source_->table().check(named).bytes).substr(0, kCheckBytes))
       co_return;
   }
   throw Error(Error::kCorrupt, "the destination keeps placing other pages than were offered");
 }
 
-std::shared_ptr<Offers::Open> Offers::find_open(uint64_t offer) const {
+std::shared_ptr<PageSender::Open> PageSender::find_open(uint64_t offer) const {
   const auto found = open_.find(offer);
   if (found == open_.end()) throw Error(Error::kInvalid, "that offer is not open");
   return found->second;
 }
 
-Task<proto::Pulled> Offers::answer(const proto::Pull& pull, net::Call& call) {
+Task<proto::Pulled> PageSender::answer(const proto::Pull& pull, net::Call& call) {
   const std::shared_ptr<Open> open = find_open(pull.offer());
-  dedup::Which no_delta;
+  IndexList no_delta;
   for (size_t i = 0; i < open->pages.size(); ++i) {
     if (no_delta_[open->pages[i]]) no_delta.push_back(i);
   }
   const page::Effort effort = gang_.compress() ? page::Effort::kCore : page::Effort::kNone;
   const Gate::Pass pass = co_await packing_.enter();
   auto reply = co_await compute().run(
-      [&] { return pack_pages(*copy_, open->pages, pull, call.payload.span(), no_delta, effort); },
+      [&] {
+        return encode_pages(*source_, open->pages, pull, call.payload.span(), no_delta, effort);
+      },
       priority_);
 
-  const dedup::Which deltas = read_bitmap(reply.body.deltas(), open->pages.size());
+  const IndexList deltas = read_bitmap(reply.body.deltas(), open->pages.size());
   const size_t pages = deltas.size() + read_bitmap(reply.body.whole(), open->pages.size()).size();
   open->pages_pulled += pages;
   if (open->pages_pulled > open->pages.size())
@@ -197,9 +213,9 @@ Task<proto::Pulled> Offers::answer(const proto::Pull& pull, net::Call& call) {
   co_return std::move(reply.body);
 }
 
-void Offers::note(const proto::Landed& landed) {
+void PageSender::note(const proto::Landed& landed) {
   const std::shared_ptr<Open> open = find_open(landed.offer());
-  const dedup::Which which = read_bitmap(landed.which(), open->names.size());
+  const IndexList which = read_bitmap(landed.which(), open->names.size());
   if (which.empty() || open->pages_landed + which.size() > open->pages_pulled) {
     throw Error(Error::kInvalid, "other pages landed than were pulled");
   }
@@ -211,21 +227,21 @@ void Offers::note(const proto::Landed& landed) {
                 dedup::share_names(std::move(names))});
 }
 
-Task<> Offers::all_accepted() {
+Task<> PageSender::all_accepted() {
   co_await changed_.until([&] { return running_ == 0 || failure_; });
   if (failure_) throw Error(*failure_);
 }
 
-void Offers::fail(Error error) {
+void PageSender::fail(Error error) {
   if (!failure_) failure_ = std::move(error);
   changed_.notify();
 }
 
-Task<> Offers::wind_down() {
+Task<> PageSender::wind_down() {
   co_await changed_.until([&] { return running_ == 0; }, now() + 3s);
 }
 
-Task<> Offers::finish() {
+Task<> PageSender::finish() {
   counts_.set_wire_bytes(connection_->wire_bytes());
   connection_->close("the move is over");
   co_await changed_.until([&] { return running_ == 0; });
@@ -234,4 +250,4 @@ Task<> Offers::finish() {
   }
 }
 
-}  // namespace gangway::move
+}  // namespace gangway::transfer

@@ -2,24 +2,27 @@
 
 #include <map>
 
-#include "move/parcel.h"
+#include "dedup/crossings.h"
+#include "transfer/page_codec.h"
 
-namespace gangway::move {
+namespace gangway::transfer {
 
-// The source's side of getting pages across: it offers them, answers pulls, and knows which pages
-// the destination does not have as the table has them. Its user holds the copy's lock until
+// The source's side of one transfer. It offers pages, answers pulls, and knows which pages the
+// destination does not have as the table has them. Nobody else may change the source's table until
 // finish() has returned. Loop only.
-class Offers : public std::enable_shared_from_this<Offers> {
+class PageSender : public std::enable_shared_from_this<PageSender> {
  public:
   using Filter = std::function<bool(PageNumber)>;
 
   // It adds to `record` each page that the destination says has landed.
-  Offers(std::shared_ptr<guest::Copy> copy, proto::Gang gang, const rack::Member& member,
-         net::ConnectionPtr connection, std::shared_ptr<dedup::Crossings> record);
+  PageSender(std::unique_ptr<PageSource> source, proto::Gang gang, const rack::Member& member,
+             net::ConnectionPtr connection, std::shared_ptr<dedup::Crossings> record);
+
+  static void route(net::Router& router);
 
   void set_priority(Priority priority) { priority_ = priority; }
 
-  // Offers, in order, each page that is due now and that `chosen` accepts when its turn comes.
+  // PageSender, in order, each page that is due now and that `chosen` accepts when its turn comes.
   // Returns how many that was, while the last are still on their way.
   Task<size_t> send(Filter chosen = [](PageNumber) { return true; });
   Task<> all_accepted();
@@ -32,10 +35,6 @@ class Offers : public std::enable_shared_from_this<Offers> {
   Task<> wind_down();  // lets the open offers end, for a while
   Task<> finish();     // closes the connection; once
 
-  // The destination's calls. They throw Error::kInvalid if it strays from what is on offer.
-  Task<proto::Pulled> answer(const proto::Pull& pull, net::Call& call);
-  void note(const proto::Landed& landed);
-
   proto::PageCounts& counts() { return counts_; }
   bool disturbed() const { return disturbed_; }
 
@@ -43,11 +42,15 @@ class Offers : public std::enable_shared_from_this<Offers> {
   struct Open {
     std::vector<PageNumber> pages;
     std::vector<page::Name> names;
-    dedup::Which deltas;
+    IndexList deltas;
     size_t pages_pulled = 0;
     size_t pages_landed = 0;
     size_t bytes = 0;
   };
+
+  // The destination's calls. They throw Error::kInvalid if it strays from what is on offer.
+  Task<proto::Pulled> answer(const proto::Pull& pull, net::Call& call);
+  void note(const proto::Landed& landed);
 
   page::PageSet due() const;
   size_t pages_in_offer() const;
@@ -56,7 +59,7 @@ class Offers : public std::enable_shared_from_this<Offers> {
   Task<> offer(std::vector<PageNumber> batch);
   Task<> offer_hashed(std::vector<PageNumber> named, std::vector<PageNumber> zeros);
 
-  const std::shared_ptr<guest::Copy> copy_;
+  const std::unique_ptr<PageSource> source_;
   const proto::Gang gang_;
   const rack::Member& member_;
   const net::ConnectionPtr connection_;
@@ -80,4 +83,4 @@ class Offers : public std::enable_shared_from_this<Offers> {
   bool disturbed_ = false;
 };
 
-}  // namespace gangway::move
+}  // namespace gangway::transfer

@@ -1,0 +1,81 @@
+#include "transfer/page_receiver.h"
+
+#include <algorithm>
+
+#include "transfer/offer_resolver.h"
+
+namespace gangway::transfer {
+
+PageReceiver::PageReceiver(std::shared_ptr<dedup::Supply> session, PageSink& sink,
+                           net::ConnectionPtr source, std::string label)
+    : destination_{.session = session,
+                   .sink = sink,
+                   .resident = session->stock().add_resident(sink.as_resident()),
+                   .image = {session->writer(), sink.table().size()},
+                   .source = std::move(source),
+                   .label = std::move(label)},
+      open_pages_(sink.table().size()) {}
+
+Task<proto::Accepted> PageReceiver::accept(const proto::Offer& offer) {
+  if (destination_.stopped || broken_) throw Error(Error::kConflict, "the move is over");
+  const auto named = read_runs(offer.pages(), open_pages_.size(), kMaxPagesInOffer);
+  const auto zeros = read_runs(offer.zero_pages(), open_pages_.size(), kMaxZerosInOffer);
+  const auto is_open = [&](PageNumber page) -> bool { return open_pages_[page]; };
+  if (open_offers_ >= kMaxOpenOffers || std::ranges::any_of(named, is_open) ||
+      std::ranges::any_of(zeros, is_open)) {
+    throw Error(Error::kInvalid, "an offer came out of turn");
+  }
+  destination_.sink.will_write(named);
+  write_zeros(zeros);
+
+  proto::Accepted accepted;
+  const auto get = [&]() -> Task<> { accepted = co_await resolve(offer, named); };
+  for (const PageNumber page : named) open_pages_[page] = true;
+  ++open_offers_;
+  const auto error = co_await attempt(get());
+  --open_offers_;
+  for (const PageNumber page : named) open_pages_[page] = false;
+  if (error) {
+    broken_ = true;
+    throw Error(*error);
+  }
+  co_return accepted;
+}
+
+void PageReceiver::write_zeros(std::span<const PageNumber> pages) {
+  static constexpr std::array<uint8_t, kPageSize> kZeros{};
+  const std::array<page::Hashes, 1> hashes{};
+  destination_.sink.will_write(pages);
+  for (const PageNumber& page : pages) {
+    destination_.sink.write({&page, 1}, kZeros, hashes);
+    destination_.image.set(page, {});
+  }
+}
+
+Task<proto::Accepted> PageReceiver::resolve(const proto::Offer& offer,
+                                            std::vector<PageNumber> pages) {
+  dedup::Supply& session = *destination_.session;
+  if (pages.empty()) co_await session.writer()->room();  // zeros too add to the image's maps
+  const page::Namer namer = session.namer(destination_.sink.isolated_tenant(), offer.attempt());
+  const OfferRequest request{
+      .id = offer.id(),
+      .namer = namer,
+      .names = read_names(offer.names(), session.gang().name_bytes(), pages.size(), namer),
+      .pages = std::move(pages),
+      .priority = offer.urgent() ? Priority::kUrgent : Priority::kNormal,
+      .repeated = offer.attempt() > 0};
+  OfferResolver resolver(destination_, request);
+  const OfferResolver::Result result = co_await resolver.run();
+
+  proto::Accepted accepted;
+  accepted.set_changed(write_bitmap(result.changed));
+  const page::Digest check =
+      destination_.sink.table().check(all_but(request.pages, result.changed));
+  accepted.set_check(check.bytes.data(), kCheckBytes);
+  accepted.set_found_on_host(result.found_on_host);
+  accepted.set_found_in_rack(result.found_in_rack);
+  accepted.set_disturbed(result.disturbed);
+  co_return accepted;
+}
+
+}  // namespace gangway::transfer

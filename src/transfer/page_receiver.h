@@ -1,0 +1,53 @@
+#pragma once
+
+#include "dedup/supply.h"
+#include "proto/move.pb.h"
+#include "transfer/page_sink.h"
+#include "vault/image.h"
+
+namespace gangway::transfer {
+
+// What all offers of one transfer share at its destination. Loop only.
+struct Destination {
+  const std::shared_ptr<dedup::Supply> session;
+  PageSink& sink;
+  const dedup::ResidentId resident;  // of the sink
+  vault::ImageDraft image;
+  const net::ConnectionPtr source;
+  const std::string label;  // for logs
+  bool stopped = false;
+
+  bool is_abandoned() const { return stopped || session->stopped(); }
+};
+
+// The destination's side of one transfer. It puts each page that is offered into the sink, and into
+// an image in the vault. Loop only.
+class PageReceiver {
+ public:
+  // The sink must outlive it, and it must outlive every accept().
+  PageReceiver(std::shared_ptr<dedup::Supply> session, PageSink& sink, net::ConnectionPtr source,
+               std::string label);
+
+  // Throws Error::kInvalid for an offer that breaks the rules of proto/move.proto.
+  Task<proto::Accepted> accept(const proto::Offer& offer);
+  // Makes the open offers fail soon, and refuses any more.
+  void stop() { destination_.stopped = true; }
+
+  vault::ImageDraft& image() { return destination_.image; }
+  bool is_idle() const { return open_offers_ == 0; }
+  // An offer has failed half way, so the sink and the image may disagree.
+  bool is_broken() const { return broken_; }
+  // The pages that may be written at any moment.
+  const page::PageSet& open_pages() const { return open_pages_; }
+
+ private:
+  void write_zeros(std::span<const PageNumber> pages);
+  Task<proto::Accepted> resolve(const proto::Offer& offer, std::vector<PageNumber> pages);
+
+  Destination destination_;
+  page::PageSet open_pages_;
+  size_t open_offers_ = 0;
+  bool broken_ = false;
+};
+
+}  // namespace gangway::transfer

@@ -1,0 +1,31 @@
+#pragma once
+
+#include "dedup/resident_memory.h"
+
+namespace gangway::transfer {
+
+// The memory that a PageReceiver fills. It starts as all zeros. Every call takes a batch, so the
+// memory may be another process's. Loop only, except where it says otherwise.
+class PageSink {
+ public:
+  virtual ~PageSink() = default;
+
+  // Empty if its pages may be shared with other tenants.
+  virtual std::string_view isolated_tenant() const = 0;
+  // The hashes of what has been written. Any thread may read those of pages that it alone writes.
+  virtual const page::Table& table() const = 0;
+
+  // Announces that these pages may be written from now until their offer has been accepted.
+  virtual void will_write(std::span<const PageNumber> pages) = 0;
+  // Writes consecutive pages of `bytes` to these places, and notes their hashes in the table. Any
+  // thread, for different pages.
+  virtual void write(std::span<const PageNumber> pages, Bytes bytes,
+                     std::span<const page::Hashes> hashes) = 0;
+  // Copies what was written before, as the base of deltas. It need not be right. Any thread.
+  virtual void read(std::span<const PageNumber> pages, MutableBytes into) const = 0;
+
+  // The same memory as a place from which other transfers may copy. Null if it cannot be read.
+  virtual std::shared_ptr<dedup::ResidentMemory> as_resident() const = 0;
+};
+
+}  // namespace gangway::transfer

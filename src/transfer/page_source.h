@@ -1,0 +1,30 @@
+#pragma once
+
+#include "page/table.h"
+
+namespace gangway::transfer {
+
+// The memory that a PageSender sends, with the hashes of its pages. The memory may be written at
+// any time. Every call takes a batch, so the memory may be another process's. Loop only, except
+// where it says otherwise.
+class PageSource {
+ public:
+  virtual ~PageSource() = default;
+
+  // Empty if its pages may be shared with other tenants.
+  virtual std::string_view isolated_tenant() const = 0;
+
+  // The hashes as they were last taken. Any thread may read a tag.
+  virtual const page::Table& table() const = 0;
+  // The pages that may have been written since they were hashed.
+  virtual const page::PageSet& stale() const = 0;
+  virtual void mark_stale(std::span<const PageNumber> pages) = 0;
+  // Hashes these pages (ascending) again, and returns those whose content has changed.
+  virtual Task<std::vector<PageNumber>> rehash(std::span<const PageNumber> pages,
+                                               Priority priority) = 0;
+
+  // Copies these pages, as they are now, into consecutive pages of `into`. Any thread.
+  virtual void read(std::span<const PageNumber> pages, MutableBytes into) const = 0;
+};
+
+}  // namespace gangway::transfer

@@ -2,6 +2,8 @@
 add_subdirectory(guest)
 add_subdirectory(linux)
 
+add_executable(gangway-slow-sync slow_sync.cc)
+
 # gangway-lab is the Python package gangway_lab, zipped into one file.
 file(GLOB_RECURSE lab_sources CONFIGURE_DEPENDS gangway_lab/*.py)
 set(staging ${CMAKE_CURRENT_BINARY_DIR}/zipapp)

@@ -12,7 +12,7 @@ from .client import Client
 from .disks import LoopDisk, PlainDisk
 from .errors import LabError
 from .events import Events
-from .host import Host
+from .host import Host, deal_cores
 from .scenario import CONTROL_HOSTS
 from .street import Street
 
@@ -29,7 +29,7 @@ class Cluster:
     Hold `lock` to start or end a host's processes.
     """
 
-    def __init__(self, layout, scenario, isolated, want_ext4):
+    def __init__(self, layout, scenario, isolated, want_ext4, want_slow_disks):
         self.layout = layout
         self.scenario = scenario
         self.events = Events(layout.events)
@@ -40,12 +40,12 @@ class Cluster:
         if want_ext4 and not self.loop_disks:
             self.unmeasured.append(_UNMEASURED_ON_PLAIN_DISKS)
         self.client = Client(layout.inner_client_config, self.network.core.entered)
-        self.hosts = {
-            name: Host(
-                name, scenario.rack_of(name), layout.host(name), self.network.site_of(name).entered
-            )
-            for name in (*CONTROL_HOSTS, *scenario.hosts())
-        }
+        self.hosts, cores = {}, deal_cores(scenario)
+        for name in (*CONTROL_HOSTS, *scenario.hosts()):
+            entered = self.network.site_of(name).entered
+            host = Host(name, scenario.rack_of(name), layout.host(name), entered, cores.get(name))
+            host.disk_can_be_slowed = want_slow_disks
+            self.hosts[name] = host
         self._keeper = os.getppid()
         if self.network.emulated:
             self._start_helpers()

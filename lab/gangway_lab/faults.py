@@ -34,6 +34,7 @@ class Striker:
         self._killed = collections.defaultdict(set)
         self._paused = collections.defaultdict(set)
         self._full = collections.defaultdict(set)
+        self._slow = collections.defaultdict(set)
 
     def has_power(self, host):
         return not self._off[host]
@@ -49,6 +50,7 @@ class Striker:
             "wipe": lambda hosts: self.cut_power(hosts, disks.PlainDisk.wipe),
             "stale-disk": lambda hosts: self.cut_power(hosts, disks.PlainDisk.go_back_to_snapshot),
             "disk-full": self._fill,
+            "slow-disk": self._slow_down,
             "corrupt": self._corrupt,
         }[do]
         with self._cluster.lock:
@@ -175,6 +177,15 @@ class Striker:
         top_up()
         threading.Thread(target=keep_full, daemon=True).start()
         return mend
+
+    def _slow_down(self, hosts):
+        def speed_up(freed):
+            for name in freed:
+                self._cluster.hosts[name].files.slow_disk.unlink()
+
+        for name in hosts:
+            self._cluster.hosts[name].files.slow_disk.touch()
+        return self._hold(self._slow, hosts, speed_up)
 
     def _corrupt(self, hosts):
         flips = [

@@ -1,14 +1,30 @@
 """One host's daemons: starting, signalling and measuring them."""
 
 import contextlib
+import itertools
+import os
 import subprocess
 
-from . import processes
+from . import linux, processes
 from .layout import program
 
 
+def deal_cores(scenario):
+    """The cores of each host that has `host_cores`. They are shared only if there are too few."""
+    available = sorted(os.sched_getaffinity(0))
+    in_turn = itertools.cycle(available)
+    return {
+        host: set(itertools.islice(in_turn, min(rack.host_cores, len(available))))
+        for rack in scenario.racks.values()
+        for host in rack.hosts
+        if rack.host_cores
+    }
+
+
 class Host:
-    def __init__(self, name, rack, files, entered=contextlib.nullcontext):
+    def __init__(self, name, rack, files, entered=contextlib.nullcontext, cores=None):
+        self.disk_can_be_slowed = False  # set it before start()
+        self._cores = cores
         self.name = name
         self.rack = rack  # None for a control host
         self.files = files
@@ -25,7 +41,9 @@ class Host:
         for command, log in logs.items():
             if command not in self._daemons:
                 words = [program("gangwayd"), *command.split()[1:], "--config", self.files.config]
-                with open(log, "ab") as output, self._entered():
+                if self.disk_can_be_slowed:
+                    words = [program("gangway-slow-sync"), self.files.slow_disk, *words]
+                with open(log, "ab") as output, self._entered(), linux.confined_to(self._cores):
                     self._daemons[command] = subprocess.Popen(
                         words, stdin=subprocess.DEVNULL, stdout=output, stderr=output
                     )

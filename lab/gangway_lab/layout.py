@@ -57,6 +57,7 @@ class HostFiles:
         self.arrivals = self.home / "arrivals"
         self.boot_id = self.home / "boot-id"
         self.off = self.home / "off"
+        self.slow_disk = self.home / "slow-disk"  # while it exists, syncs are slow
         self.data_dir = lab.disks / name
         self.disk_image = lab.disks / f"{name}.ext4"
         self.snapshot = lab.disks / f"{name}.snapshot"

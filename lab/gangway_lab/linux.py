@@ -1,6 +1,7 @@
 """The system calls that Python 3.11 lacks, and a way to run the system's tools."""
 
 import concurrent.futures
+import contextlib
 import ctypes
 import os
 import struct
@@ -85,6 +86,17 @@ def in_parallel(work, items, threads=None):
 
 def cores():
     return len(os.sched_getaffinity(0))
+
+
+@contextlib.contextmanager
+def confined_to(some_cores):
+    """Confines the calling thread for a while, and for good what it starts meanwhile."""
+    before = os.sched_getaffinity(0)
+    os.sched_setaffinity(0, some_cores or before)
+    try:
+        yield
+    finally:
+        os.sched_setaffinity(0, before)
 
 
 def netlink_attribute(message, at, wanted):

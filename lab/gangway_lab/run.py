@@ -60,10 +60,11 @@ def _start(layout, scenario, arguments):
     isolated = isolation.enter(private_mounts=True, allow_namespaces=not arguments.loopback)
     need_ext4 = (*scenarios.POWER_FAULTS, "disk-full")
     wanted = arguments.ext4 or any(fault.do in need_ext4 for fault in scenario.faults)
+    slow = any(fault.do == "slow-disk" for fault in scenario.faults)
     print(
         f"lab: starting {len(scenario.hosts())} hosts and {len(scenario.guests)} guests", flush=True
     )
-    cluster = Cluster(layout, scenario, isolated, want_ext4=wanted)
+    cluster = Cluster(layout, scenario, isolated, want_ext4=wanted, want_slow_disks=slow)
     cluster.start(arguments.witness)
     cluster.watch(restart=True)
     return cluster

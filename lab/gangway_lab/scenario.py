@@ -21,9 +21,11 @@ DEFAULT_WRITES = {
     "zero": 0.02,
     "revert": 0.02,
     "untracked": 0.0,
+    "direct": 0.0,
 }
 POWER_FAULTS = ("power-loss", "wipe", "stale-disk")
-FAULTS = ("kill", "pause", "partition", "one-way", *POWER_FAULTS, "disk-full", "corrupt")
+DISK_FAULTS = ("disk-full", "slow-disk", "corrupt")
+FAULTS = ("kill", "pause", "partition", "one-way", *POWER_FAULTS, *DISK_FAULTS)
 CONTROL_ROLES = ("coordinator", "store-leader", "store-quorum")
 ROLES = ("source", "destination", "holder", "dedup-server", "rack-lead", *CONTROL_ROLES)
 QEMU_ROLES = ("web", "database", "compiler", "memory", "disk")
@@ -35,6 +37,7 @@ class Rack:
     name: str
     hosts: tuple[str, ...]
     host_memory: int
+    host_cores: int | None = None
 
 
 @dataclass(frozen=True)
@@ -69,6 +72,7 @@ class Family:
     hot: float
     writes: dict[str, float]
     burst: Burst | None
+    busy: float  # cores
     image: str | None  # absolute, with {n} still in it
     qemu: str | None = None  # the role of a real guest
     own_disk: bool = False
@@ -194,7 +198,8 @@ def _read_racks(top):
             raise table.error("name", f"the lab has addresses for {MAX_RACKS} racks")
         count = table.take("hosts", between(integer, 1, 10_000))
         hosts = tuple(f"{name}-h{index:02}" for index in range(1, count + 1))
-        racks[name] = Rack(name, hosts, table.take("host_memory", positive(units.size)))
+        memory = table.take("host_memory", positive(units.size))
+        racks[name] = Rack(name, hosts, memory, table.take("host_cores", positive(integer), None))
         table.finish()
     return racks
 
@@ -254,6 +259,7 @@ def _read_family(table, racks, pools, images_in):
         hot=table.take("hot", _share, 0.05),
         writes=_read_writes(table),
         burst=_read_burst(table.table("burst")) if "burst" in table else None,
+        busy=table.take("busy", between(number, 0, 1024), 0.0),
         image=image and str(Path(images_in).absolute() / image),
         **qemu,
     )
@@ -268,7 +274,7 @@ def _read_family(table, racks, pools, images_in):
 def _read_qemu(table):
     if "qemu" not in table:
         return {}
-    for key in ("zero", "pools", "compress", "dirty", "hot", "writes", "burst", "image"):
+    for key in ("zero", "pools", "compress", "dirty", "hot", "writes", "burst", "busy", "image"):
         if key in table:
             raise table.error(key, "a QEMU guest's memory and writes are its own")
     qemu = table.table("qemu")

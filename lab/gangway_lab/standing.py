@@ -120,7 +120,7 @@ def _ask(layout, verb, **request):
 def _serve(layout, scenario, arguments):
     listeners = [relay.listen() for _ in scenarios.CONTROL_HOSTS]
     isolated = isolation.enter(private_mounts=False, allow_namespaces=not arguments.loopback)
-    cluster = Cluster(layout, scenario, isolated, want_ext4=True)
+    cluster = Cluster(layout, scenario, isolated, want_ext4=True, want_slow_disks=True)
     if isolated.root:
         cluster.network.publish(layout.network_names())
     for listener, endpoint in zip(listeners, cluster.api_endpoints()):

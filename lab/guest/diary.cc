@@ -42,8 +42,9 @@ void Diary::began(const char* event, Json line) {
   append(spec_.log, event, monotonic_ns(), std::move(line));
 }
 
-void Diary::paused() {
+void Diary::paused(const std::function<void()>& finish_io) {
   const int64_t last_instant = monotonic_ns();
+  finish_io();
   Json line = Json::object();
   if (spec_.witness) line["sha256"] = subject_.sha256();
   append(spec_.log, "pause", last_instant, std::move(line));

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <nlohmann/json_fwd.hpp>
 #include <string>
 
@@ -24,7 +25,7 @@ class Diary {
   void started();
   void resumed(bool loaded);
   void stopping() const { wait_at_gate(".hold-stop"); }
-  void paused();
+  void paused(const std::function<void()>& finish_io = [] {});  // the wait is part of the pause
   void wrote();
   void held(double share);
   void proved(bool intact, bool running);

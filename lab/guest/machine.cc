@@ -4,6 +4,8 @@
 
 #include <atomic>
 #include <cmath>
+#include <filesystem>
+#include <utility>
 
 #include "digest.h"
 
@@ -17,6 +19,7 @@ struct Saved {
   uint64_t guest;
   uint64_t writes;
   uint64_t echoes;
+  uint64_t direct_reads;
   uint64_t sum;
   double cycle;
   double accrued;
@@ -64,19 +67,45 @@ void Machine::boot() {
 }
 
 void Machine::write() {
-  script_.advance([this](const Edit& edit) {
+  const auto apply = [this](const Edit& edit) {
+    if (edit.page >= read_first_ && edit.page < read_first_ + read_pages_) finish_reads();
     const Page content = page_of(edit.untracked ? untracked_ : tracked_, edit.page);
     sum_ -= hash(edit.page, content);
     edit.apply(content);
     sum_ += hash(edit.page, content);
-  });
+  };
+  script_.advance(apply, [this](const DirectRead& read) { start_read(read); });
+}
+
+void Machine::prepare_reads() {
+  if (reader_ || spec_.writes[static_cast<size_t>(WriteKind::kDirect)] == 0) return;
+  const std::filesystem::path log = spec_.log;
+  reader_.emplace(script_, log.has_parent_path() ? log.parent_path() : "/var/tmp");
+  reader_->stage(script_.position().direct_reads);
+}
+
+void Machine::start_read(const DirectRead& read) {
+  finish_reads();
+  read_first_ = read.first_page;
+  read_pages_ = script_.pages_in_run(read.run);
+  for (uint32_t page = read_first_; page < read_first_ + read_pages_; ++page) {
+    sum_ -= hash(page, page_of(tracked_, page));
+  }
+  reader_->start(read.run, tracked_.subspan(read_first_ * kPageSize, read_pages_ * kPageSize));
+}
+
+void Machine::finish_reads() {
+  if (std::exchange(read_pages_, 0) == 0) return;
+  uint32_t page = read_first_;
+  for (const uint64_t content : reader_->finish()) sum_ += derive(content, page++);
 }
 
 Machine::Rate Machine::rate() const {
   const Spec::Burst& burst = spec_.burst;
-  if (burst.lasts == 0) return {spec_.dirty / kPageSize, INFINITY};
-  if (cycle_ < burst.lasts) return {(spec_.dirty + burst.dirty) / kPageSize, burst.lasts - cycle_};
-  return {spec_.dirty / kPageSize, burst.every - cycle_};
+  const double steps = script_.steps_for_each_write() / kPageSize;  // for each byte
+  if (burst.lasts == 0) return {spec_.dirty * steps, INFINITY};
+  if (cycle_ < burst.lasts) return {(spec_.dirty + burst.dirty) * steps, burst.lasts - cycle_};
+  return {spec_.dirty * steps, burst.every - cycle_};
 }
 
 uint64_t Machine::pass(double seconds) {
@@ -100,7 +129,13 @@ double Machine::seconds_to_next_write() const {
 
 std::string Machine::save() const {
   const Script::Position& at = script_.position();
-  const Saved saved{derive(spec_.seed, spec_.name), at.writes, at.echoes, sum_, cycle_, accrued_};
+  const Saved saved{derive(spec_.seed, spec_.name),
+                    at.writes,
+                    at.echoes,
+                    at.direct_reads,
+                    sum_,
+                    cycle_,
+                    accrued_};
   std::string state(reinterpret_cast<const char*>(&saved), sizeof saved);
   for (const Script::Revert& revert : at.reverts) {
     state.append(reinterpret_cast<const char*>(&revert), sizeof revert);
@@ -119,7 +154,7 @@ void Machine::load(std::string_view state) {
   if (saved.guest != derive(spec_.seed, spec_.name)) {
     throw std::runtime_error("the device state is another guest's");
   }
-  Script::Position at{saved.writes, saved.echoes};
+  Script::Position at{saved.writes, saved.echoes, saved.direct_reads};
   while (!state.empty()) {
     take(at.reverts.emplace_back());
     if (at.reverts.back().page >= spec_.pages) throw std::runtime_error("bad device state");

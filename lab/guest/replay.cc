@@ -22,7 +22,12 @@ Replay::Replay(const Spec& spec, uint64_t writes)
     }
   };
   Script script(spec);
-  for (uint64_t i = 0; i < writes; ++i) script.advance(note);
+  const std::function<void(const DirectRead&)> note_read = [&](const DirectRead& read) {
+    for (uint32_t i = 0; i < script.pages_in_run(read.run); ++i) {
+      note({Edit::kReplace, false, read.first_page + i, script.page_of_run(read.run, i)});
+    }
+  };
+  while (script.position().writes < writes) script.advance(note, note_read);
 }
 
 void Replay::fill(uint32_t page, Page into) const {

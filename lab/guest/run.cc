@@ -10,6 +10,7 @@
 #include <csignal>
 #include <utility>
 
+#include "busy_cores.h"
 #include "diary.h"
 #include "machine.h"
 
@@ -49,6 +50,7 @@ class Copy {
   Copy(const Spec& spec, const std::string& host, bool boot)
       : machine_(spec, map_tracked_memory(), map_for_writing(kMemoryDescriptor)),
         diary_(spec, host, machine_),
+        busy_(spec.busy),
         state_(boot ? State::kBooted : State::kEmpty),
         most_owed_(1 +
                    std::llround(kLongestBacklog * (spec.dirty + spec.burst.dirty) / kPageSize)) {
@@ -101,6 +103,7 @@ class Copy {
     keep_time();
     if (share != held_) diary_.held(share);
     held_ = share;
+    busy_.set_pace(1 - share);
     held_until_ = clock_ + kHoldLapses;
   }
 
@@ -109,7 +112,8 @@ class Copy {
     hold(0);
     state_ = State::kPaused;
     owed_ = 0;
-    diary_.paused();
+    busy_.set_pace(0);
+    diary_.paused([this] { machine_.finish_reads(); });
   }
 
   void resume() {
@@ -120,6 +124,8 @@ class Copy {
     } else {
       diary_.resumed(state_ == State::kLoaded);
     }
+    machine_.prepare_reads();
+    busy_.set_pace(1);
     state_ = State::kRunning;
     clock_ = seconds();
   }
@@ -128,6 +134,7 @@ class Copy {
     signalfd_siginfo signal{};
     if (read(signals_, &signal, sizeof signal) < 0) return;
     if (state_ == State::kRunning || state_ == State::kPaused) {
+      machine_.finish_reads();
       diary_.proved(machine_.is_intact(), state_ == State::kRunning);
     }
   }
@@ -175,6 +182,7 @@ class Copy {
   int connection_ = -1;
   Machine machine_;
   Diary diary_;
+  BusyCores busy_;
   State state_;
 
   double clock_ = 0;   // up to when the machine's time has been advanced

@@ -8,6 +8,7 @@ namespace lab {
 namespace {
 
 constexpr size_t kLongestPatch = 64;
+constexpr uint32_t kLongestRun = 4096;  // pages in one direct read
 constexpr double kHotWrites = 0.9;
 constexpr double kRevertSeconds = 0.1;
 constexpr double kEchoSpreadSeconds = 10;  // how far apart the guests of a table are in its series
@@ -50,11 +51,19 @@ Script::Script(const Spec& spec)
     : spec_(spec),
       seed_(derive(derive(spec.seed, "writes"), spec.name)),
       echo_seed_(derive(derive(spec.seed, "echo"), spec.table)),
+      direct_seed_(derive(derive(spec.seed, "direct"), spec.name)),
+      longest_run_(std::min(kLongestRun, spec.pages)),
+      step_shares_(spec.writes),
       texture_(Texture::with_ratio(spec.compress)),
       hot_pages_(static_cast<uint64_t>(std::ceil(spec.hot * spec.pages))),
       block_pages_(std::gcd(spec.pages, 8)),
       blocks_(spec.pages / block_pages_) {
   for (const Spec::Pool& pool : spec.pools) pools_.emplace_back(spec.seed, pool);
+
+  double& direct = step_shares_[static_cast<size_t>(WriteKind::kDirect)];
+  const double mean_run = (1 + longest_run_) / 2.0;
+  steps_for_each_write_ = 1 - direct + direct / mean_run;
+  direct /= mean_run;
 
   Random random(seed_);
   first_block_ = random.below(blocks_);
@@ -81,17 +90,34 @@ Origin Script::pick_pool_page(Random& random) const {
   return pool.page(pool.pick(random));
 }
 
-void Script::advance(const std::function<void(const Edit&)>& edit) {
+uint32_t Script::pages_in_run(uint64_t run) const {
+  return 1 + Random(derive(direct_seed_, run)).below(longest_run_);
+}
+
+Origin Script::page_of_run(uint64_t run, uint32_t index) const {
+  return {derive(derive(direct_seed_, run), index), texture_, Origin::kMade};
+}
+
+void Script::advance(const std::function<void(const Edit&)>& edit,
+                     const std::function<void(const DirectRead&)>& read) {
   Random random(derive(seed_, position_.writes));
   Edit next{Edit::kReplace, false, pick_page(random), {random.next(), texture_, Origin::kMade}};
+  const auto kind = static_cast<WriteKind>(draw(random, step_shares_));
+  const uint32_t pages = kind == WriteKind::kDirect ? pages_in_run(position_.direct_reads) : 1;
+  next.page = std::min(next.page, spec_.pages - pages);
 
   std::erase_if(position_.reverts, [&](const Revert& revert) {
-    if (revert.due > position_.writes && revert.page != next.page) return false;
+    const bool overwritten = revert.page >= next.page && revert.page < next.page + pages;
+    if (revert.due > position_.writes && !overwritten) return false;
     edit({Edit::kFlipBack, false, static_cast<uint32_t>(revert.page), {revert.key}});
     return true;
   });
 
-  switch (static_cast<WriteKind>(draw(random, spec_.writes))) {
+  switch (kind) {
+    case WriteKind::kDirect:
+      read({position_.direct_reads++, next.page});
+      position_.writes += pages;
+      return;
     case WriteKind::kUntracked:
       next.untracked = true;
       [[fallthrough]];

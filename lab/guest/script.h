@@ -24,6 +24,12 @@ struct Edit {
   void apply(Page content) const;
 };
 
+// A run of pages that one direct read fills.
+struct DirectRead {
+  uint64_t run;  // its number in the guest's life, which decides its length and its content
+  uint32_t first_page;
+};
+
 // The endless series of a guest's writes. It knows nothing of time or of memory, so that a running
 // guest and a replay follow the very same one.
 class Script {
@@ -36,6 +42,7 @@ class Script {
   struct Position {
     uint64_t writes = 0;
     uint64_t echoes = 0;
+    uint64_t direct_reads = 0;
     std::vector<Revert> reverts;  // at most kLongestRevert
   };
   // A revert puts the old bytes back within this many writes, and within about 100 ms, or else
@@ -44,8 +51,15 @@ class Script {
 
   explicit Script(const Spec& spec);
 
-  // Makes one write, after any reverts that are due.
-  void advance(const std::function<void(const Edit&)>& edit);
+  // Takes one step, after any reverts that are due. A step is one write, or one direct read, each
+  // of whose pages counts as a write.
+  void advance(const std::function<void(const Edit&)>& edit,
+               const std::function<void(const DirectRead&)>& read);
+  double steps_for_each_write() const { return steps_for_each_write_; }  // on average
+
+  // Any thread may call these two.
+  uint32_t pages_in_run(uint64_t run) const;
+  Origin page_of_run(uint64_t run, uint32_t index) const;
 
   const Position& position() const { return position_; }
   void seek(Position position) { position_ = std::move(position); }
@@ -57,6 +71,10 @@ class Script {
   Spec spec_;
   uint64_t seed_;
   uint64_t echo_seed_;
+  uint64_t direct_seed_;
+  uint32_t longest_run_;
+  std::array<double, kWriteKinds> step_shares_;  // by WriteKind
+  double steps_for_each_write_ = 1;
   Texture texture_;
   std::vector<Pool> pools_;
   uint64_t revert_writes_;

@@ -56,10 +56,11 @@ void parse_content(const Json& json, Spec& spec) {
 
 void parse_writes(const Json& vms, Spec& spec) {
   spec.dirty = rate(vms);
+  spec.busy = number(vms, "busy", 0, 0, 1024);
   spec.hot = share(vms, "hot", spec.hot);
   if (vms.contains("writes")) {
-    constexpr std::array<const char*, kWriteKinds> kNames = {"patch", "fresh",  "pool",     "echo",
-                                                             "zero",  "revert", "untracked"};
+    constexpr std::array<const char*, kWriteKinds> kNames = {
+        "patch", "fresh", "pool", "echo", "zero", "revert", "untracked", "direct"};
     for (size_t i = 0; i < kWriteKinds; ++i) spec.writes[i] = share(vms["writes"], kNames[i]);
     if (std::abs(std::reduce(spec.writes.begin(), spec.writes.end()) - 1) > 0.01) {
       throw std::runtime_error("the shares of writes do not add up to 1");

@@ -8,8 +8,8 @@
 
 namespace lab {
 
-enum class WriteKind { kPatch, kFresh, kPool, kEcho, kZero, kRevert, kUntracked };
-constexpr size_t kWriteKinds = 7;
+enum class WriteKind { kPatch, kFresh, kPool, kEcho, kZero, kRevert, kUntracked, kDirect };
+constexpr size_t kWriteKinds = 8;
 
 // One guest, as README.md describes it. Rates are in bytes a second, and times in seconds.
 struct Spec {
@@ -38,8 +38,9 @@ struct Spec {
 
   double dirty = 0;
   double hot = 0.05;
-  std::array<double, kWriteKinds> writes = {0.60, 0.30, 0.04, 0.02, 0.02, 0.02, 0};  // by WriteKind
+  std::array<double, kWriteKinds> writes = {0.60, 0.30, 0.04, 0.02, 0.02, 0.02};  // by WriteKind
   Burst burst;
+  double busy = 0;  // cores
 
   bool witness = false;
   std::string log;

@@ -10,7 +10,7 @@ add_library(witness MODULE witness.cc ../guest/diary.cc ../guest/spec.cc ../gues
 target_link_libraries(witness crypto)
 set_target_properties(witness PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${folder})
 
-add_executable(workload EXCLUDE_FROM_ALL workload.cc ../guest/content.cc ../guest/layout.cc
+add_executable(workload EXCLUDE_FROM_ALL workload.cc ../guest/content.cc ../guest/direct_reader.cc ../guest/layout.cc
                ../guest/machine.cc ../guest/script.cc ../guest/system.cc)
 target_link_libraries(workload crypto xxhash -static)
 set_target_properties(workload PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})

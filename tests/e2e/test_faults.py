@@ -45,6 +45,8 @@ def case(at, do, target, lasts="3s"):
         case("25%", "stale-disk", "store-leader"),
         case("25%", "disk-full", "destination", "6s"),
         case("25%", "disk-full", "store-leader", "6s"),
+        case("25%", "slow-disk", "destination", None),
+        case("25%", "slow-disk", "store-leader", "6s"),
         case("25%", "corrupt", "holder", None),
     ],
 )

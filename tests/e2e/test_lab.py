@@ -6,6 +6,7 @@ import re
 import shutil
 import signal
 import subprocess
+import time
 from pathlib import Path
 
 import pytest
@@ -21,6 +22,23 @@ def test_on_loopback_it_says_what_it_could_not_measure(lab):
         None,
     )
     assert report["unmeasured"]
+
+
+def test_hosts_are_confined_to_their_cores_and_guests_keep_them_busy(lab):
+    document = scenario(vms(count=1, busy=0.5), hosts=(1, 2))
+    document["racks"][0]["host_cores"] = 1
+    lab.up(document)
+    daemon, guest = lab.hosts()["r01-h01"]["pid"], lab.log("web-0001")[0]["pid"]
+    assert os.sched_getaffinity(daemon) == os.sched_getaffinity(guest)
+    assert len(os.sched_getaffinity(guest)) == 1
+    wait_for(lambda: processes.cpu_seconds(guest) > 0.5)
+
+
+def test_a_sync_takes_a_second_while_a_disk_is_slow(tmp_path):
+    (tmp_path / "slow").touch()
+    began = time.monotonic()
+    execute("gangway-slow-sync", tmp_path / "slow", "sync", "--data", tmp_path / "slow")
+    assert time.monotonic() - began >= 1
 
 
 @needs_root

@@ -11,7 +11,7 @@ from pathlib import Path
 from .. import configs, isolation, keeper, linux, network, processes, uplinks
 from ..errors import BadInput, LabError
 from ..events import Events
-from ..host import Host
+from ..host import Host, deal_cores
 from ..layout import Layout, program, write_json
 from ..scenario import CONTROL_HOSTS
 from . import clock, counters
@@ -53,7 +53,8 @@ def host(arguments):
 
 def _boot(plan, layout, name, data_dir):
     events = Events(layout.events)
-    own = Host(name, plan.scenario.rack_of(name), layout.host(name))
+    cores = deal_cores(plan.scenario).get(name)
+    own = Host(name, plan.scenario.rack_of(name), layout.host(name), cores=cores)
     if name == CONTROL_HOSTS[0]:
         processes.in_background(clock.tell_forever, plan.addresses)
     offset = memoryview(mmap.mmap(-1, 8)).cast("q")  # shared with the sampler

@@ -40,16 +40,45 @@ TEST(Writes, AReplayAndAMovedGuestFollowTheSameScript) {
   EXPECT_LT(destination.save().size(), 1024);
 }
 
+TEST(Writes, DirectReadsLeaveWhatAReplayDoes) {
+  const Spec spec = spec_of("a", {{"writes", {{"direct", 0.7}, {"patch", 0.2}, {"revert", 0.1}}}});
+  const size_t size = spec.pages * kPageSize;
+  const std::unique_ptr<void, void (*)(void*)> aligned(aligned_alloc(kPageSize, size), free);
+  const std::span memory(static_cast<uint8_t*>(memset(aligned.get(), 0, size)), size);
+  Machine machine(spec, memory, memory);
+  machine.boot();
+  machine.prepare_reads();
+  for (int i = 0; i < 10000; ++i) machine.write();
+  machine.finish_reads();
+  EXPECT_GT(machine.writes(), 12000);
+  EXPECT_TRUE(machine.is_intact());
+  EXPECT_TRUE(std::ranges::equal(memory, memory_of(spec, machine.writes())));
+}
+
+TEST(Writes, EachPageOfADirectReadCountsTowardsItsShare) {
+  Script script(spec_of("a", {{"writes", {{"direct", 0.2}, {"patch", 0.8}}}}));
+  constexpr double kSteps = 4e6;
+  double direct = 0;
+  for (int i = 0; i < kSteps; ++i) {
+    script.advance([](const Edit&) {},
+                   [&](const DirectRead& read) { direct += script.pages_in_run(read.run); });
+  }
+  EXPECT_NEAR(direct / script.position().writes, 0.2, 0.02);
+  EXPECT_NEAR(kSteps / script.position().writes, script.steps_for_each_write(), 0.02);
+}
+
 TEST(Writes, ComeInTheirSharesAndMostlyToTheHotPages) {
   constexpr double kWrites = 200000;
   Script script(spec_of("a", {{"hot", 0.125}}));
   std::vector<int> by_page(4096);
   std::map<Edit::Kind, int> by_kind;
   while (script.position().writes < kWrites) {
-    script.advance([&](const Edit& edit) {
-      ++by_kind[edit.kind];
-      if (edit.kind != Edit::kFlipBack) ++by_page[edit.page];
-    });
+    script.advance(
+        [&](const Edit& edit) {
+          ++by_kind[edit.kind];
+          if (edit.kind != Edit::kFlipBack) ++by_page[edit.page];
+        },
+        {});
   }
   EXPECT_NEAR(by_kind[Edit::kPatch] / kWrites, 0.60, 0.005);
   EXPECT_NEAR(by_kind[Edit::kReplace] / kWrites, 0.38, 0.005);

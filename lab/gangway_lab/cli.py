@@ -8,7 +8,7 @@ from pathlib import Path
 from . import run, standing, units
 from .errors import LabError
 from .scenario import FAULTS, ROLES
-from .spread import driver, machine, packs, plan
+from .spread import driver, machine, packs, plan, probe
 
 
 def _parser():
@@ -100,6 +100,11 @@ def _parser():
         metavar="N",
         help="name this sample of the pages (16; 1 is exact)",
     )
+
+    sub = command(probe.probe, "on separate machines: measure them with no migrator", directory)
+    sub.add_argument("--index", type=int, required=True, help="in the list of addresses, from 0")
+    sub.add_argument("--data", type=Path, required=True, help="a folder on the vault's disk")
+    sub.add_argument("--at", type=int, required=True, help="when all begin, in Unix seconds")
 
     sub = command(packs.collate, "on separate machines: audit their packs", directory, report)
     sub.add_argument("packs", type=Path, nargs="+", metavar="PACK")

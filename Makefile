@@ -9,7 +9,7 @@ LABS ?= $(shell awk -v cores=$$(nproc) '/^MemAvailable/ { labs = int($$2 / 3 / 2
           if (labs > cores / 4) labs = int(cores / 4); print labs ? labs : 1 }' /proc/meminfo)
 MAKEFLAGS += --no-print-directory
 
-.PHONY: build demo demo-qemu linux-guest package test test-programs unit end-to-end fuzz sanitize lint format configure clean
+.PHONY: build demo demo-qemu linux-guest package check test test-programs unit end-to-end fuzz sanitize lint tidy format configure clean
 
 build: configure
 	cmake --build $(BUILD)
@@ -31,6 +31,12 @@ demo-qemu: linux-guest
 package: build
 	@tools/install-packages package
 	cpack --config $(BUILD)/CPackConfig.cmake
+
+# The tests that need no etcd, no QEMU and no lab, for use while editing.
+check: configure
+	cmake --build $(BUILD) --target quick-tests
+	ctest --test-dir $(BUILD) --output-on-failure --progress --label-regex quick \
+	  --exclude-regex EveryInterleaving -j $$(nproc)
 
 # Goes on after a failure, so that one run shows them all.
 test:
@@ -68,6 +74,9 @@ lint: build
 	@for each in tests/planted/*.patch bench/variants/*.patch; do patch -sp1 -F0 --dry-run <$$each || exit; done
 	black --quiet --check --diff $(SCRIPTS)
 	pyflakes3 $(SCRIPTS)
+
+tidy: build
+	@tools/install-packages tidy
 	tools/tidy $(BUILD)
 
 format:

@@ -26,3 +26,4 @@ wrong guesses. [docs/](../docs/) says how it works now.
 | [simulator.md](simulator.md) | Simulating the daemons rather than their state machines |
 | [independent-check.md](independent-check.md) | What a checker written from the documents alone found |
 | [first-impression.md](first-impression.md) | The README and the operations guide, followed in a clean Debian 12 |
+| [building.md](building.md) | Making builds and tests quicker |

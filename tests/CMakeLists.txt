@@ -1,6 +1,8 @@
 find_package(GTest REQUIRED)
 include(GoogleTest)
 add_custom_target(tests)
+add_custom_target(quick-tests)  # `make check`
+set(slow_folders agent drain guest lab_guest ledger store)  # they start etcd, QEMU or whole clusters
 
 add_library(test_headers OBJECT support/precompiled.cc)
 target_link_libraries(test_headers gangway_base GTest::gmock)
@@ -18,7 +20,12 @@ foreach(folder ${folders})
       target_precompile_headers(${folder}_test REUSE_FROM test_headers)
     endif()
     set_target_properties(${folder}_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
-    gtest_discover_tests(${folder}_test DISCOVERY_MODE PRE_TEST)
+    if(folder IN_LIST slow_folders)
+      gtest_discover_tests(${folder}_test DISCOVERY_MODE PRE_TEST)
+    else()
+      gtest_discover_tests(${folder}_test DISCOVERY_MODE PRE_TEST PROPERTIES LABELS quick)
+      add_dependencies(quick-tests ${folder}_test)
+    endif()
     add_dependencies(tests ${folder}_test)
   endif()
 endforeach()

@@ -101,7 +101,7 @@ Task<> Agent::run() {
   started_ = true;
   for (const auto& copy : copies_.all()) reconcile_soon(copy->name());
   spawn("taking part in the rack", member_.run());
-  curator_.wake(/*distrust=*/true);
+  curator_.wake(/*verify_all=*/true);
   while (co_await attempt(reconcile_all())) co_await sleep(250ms);
   spdlog::info("ready, with {} guests", copies_.all().size());
 
@@ -167,6 +167,7 @@ Task<> Agent::receive(proto::BeginMove request, net::ConnectionPtr source) {
     co_await copies_.destroy(copy);
   }
   const auto supply = co_await dedup_.supply(record->move().gang());
+  co_await vault_.unlock(ledger_, record->move().gang());
   supply->writer();
   const auto copy =
       co_await copies_.create(record->definition(), request.id(), guest::Start::kEmpty);

@@ -3,32 +3,16 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <numeric>
-#include <random>
 
+#include "agent/restore_image.h"
 #include "base/lists.h"
-#include "vault/mender.h"
 
 namespace gangway::agent {
 namespace {
 
-// Scrubbing never stops while images are young, since that is when they are most likely to be
-// needed: the racks that the guests came from are about to be switched off.
-constexpr double kScrubBytesPerSecond = 16e6;
-constexpr Duration kYoung = 10min;
-constexpr Duration kRestWhileYoung = 3s;
-constexpr Duration kRestWhenOld = 6h;
-
-std::vector<proto::HostRecord> holders_of(const proto::Image& image, const proto::Duties& duties) {
-  // One that is only wanted may have a part that the others have lost.
-  std::vector<proto::HostRecord> holders;
-  for (const auto* list : {&image.hosts(), &image.wanted()}) {
-    for (const proto::HostRecord& host : duties.hosts()) {
-      if (has(*list, host.name())) holders.push_back(host);
-    }
-  }
-  return holders;
-}
+constexpr Duration kMinInterval = 100ms;  // between two readings of the duties
+constexpr Duration kRetryInterval = 2s;
+constexpr Duration kOpenGangPollInterval = 3s;
 
 // The same image, with its holders as they are now.
 proto::Image latest(const proto::Image& image, const proto::Duties& duties) {
@@ -40,40 +24,40 @@ proto::Image latest(const proto::Image& image, const proto::Duties& duties) {
   return image;
 }
 
-Task<> check(std::shared_ptr<vault::Log> log, vault::Extent extent) { co_await log->read(extent); }
-
-Task<> mend_while_growing(std::shared_ptr<vault::Log> log) {
-  const std::vector<vault::Extent> frames = log->shared_with_twins();
-  co_await vault::for_each_frame(frames.size(), [&](size_t i) -> Task<> {
-    if (!co_await attempt(check(log, frames[i]))) co_return;
-    if (const auto error = co_await attempt(log->mend_from_twins(frames[i]))) {
-      spdlog::warn("{}", error->what());
-    }
-  });
-  if (!frames.empty()) co_await attempt(log->sync());
+std::vector<proto::Image> images_in(const proto::Duties& duties) {
+  std::vector<proto::Image> images;
+  for (const proto::GuestRecord& guest : duties.guests()) {
+    if (guest.has_image()) images.push_back(guest.image());
+  }
+  return images;
 }
 
 }  // namespace
 
 Curator::Curator(vault::Vault& vault, rack::Member& member, move::Clerk& clerk)
     : vault_(vault), member_(member), clerk_(clerk) {
-  spawn("keeping images", attend_to_duties());
-  spawn("scrubbing images", scrub_forever());
+  spawn("keeping images", follow_duties());
+  spawn("watching open gangs", watch_open_gangs());
+  spawn("scrubbing images", scrubber_.run([this] { wake(/*verify_all=*/true); }));
 }
 
-void Curator::wake(bool distrust) {
+void Curator::wake(bool verify_all) {
   woken_ = true;
-  distrust_ |= distrust;
+  verify_all_ |= verify_all;
   waking_.notify();
 }
 
 Task<> Curator::restore(guest::Copy& copy, proto::Image image) {
   const proto::Duties duties = co_await clerk_.ledger().duties();
   image = latest(image, duties);
-  ++restoring_;
-  const auto error = co_await attempt(fill(copy, image, duties));
-  --restoring_;
-  suspect_.insert({image.log(), image.manifest()});  // what was mended on the way is not synced yet
+  std::optional<Error> error;
+  {
+    vault::Mender mender(vault_, member_, image, holders_of(image, duties));
+    ++restoring_;
+    error = co_await attempt(restore_image(mender, image.root(), copy));
+    --restoring_;
+  }
+  repairer_.mark_unverified(image);  // what was repaired on the way is not synced yet
   wake();
   if (!error) co_return;
   // A new holder may have been asked too early, and the old one too late.
@@ -85,197 +69,55 @@ Task<> Curator::restore(guest::Copy& copy, proto::Image image) {
   throw Error(*error);
 }
 
-Task<> Curator::fill(guest::Copy& copy, const proto::Image& record, const proto::Duties& duties) {
-  vault::Mender mender(vault_, member_, record, holders_of(record, duties));
-  const vault::Image image = co_await mender.open();
-  if (image.pages() != copy.pages()) throw Error(Error::kCorrupt, "the image is of another size");
-  co_await copy.fault_in();
-  co_await copy.scan(Priority::kNormal);
-  co_await image.read(0, copy.memory());
-  co_await blocking().run([&] { copy.process().load_device_state(image.device_state()); });
-
-  std::vector<PageNumber> pages(copy.pages());
-  std::iota(pages.begin(), pages.end(), 0);
-  const auto is_right = [&]() -> Task<bool> {
-    co_await copy.rehash(pages, compute(), Priority::kNormal);
-    const page::Digest root =
-        co_await copy.table().root(as_bytes(image.device_state()), Priority::kNormal);
-    co_return as_text(root.bytes) == record.root();
-  };
-  if (co_await is_right()) co_return;
-  // Loading the device state may have written to memory.
-  co_await compute().run([&] { std::ranges::fill(copy.memory(), 0); });
-  co_await image.read(0, copy.memory());
-  if (!co_await is_right()) throw Error(Error::kCorrupt, "the image does not match its root");
-}
-
-// ---- Duties
-
-Task<> Curator::attend_to_duties() {
+Task<> Curator::follow_duties() {
   for (;;) {
     co_await waking_.until([&] { return woken_; });
     woken_ = false;
-    if (const auto error = co_await attempt(attend_once())) {
+    if (const auto error = co_await attempt(reconcile())) {
       spdlog::warn("keeping images: {}", error->what());
-      co_await waking_.until([&] { return woken_; }, now() + 2s);
+      co_await waking_.until([&] { return woken_; }, now() + kRetryInterval);
       woken_ = true;
     }
-    co_await sleep(100ms);
+    co_await sleep(kMinInterval);
   }
 }
 
-Task<> Curator::attend_once() {
+// Nobody tells a host that an image has been committed in one of its logs, or that a gang is over.
+Task<> Curator::watch_open_gangs() {
+  for (;;) {
+    co_await sleep(kOpenGangPollInterval);
+    if (gc_.has_uncollected_logs()) wake();
+  }
+}
+
+Task<> Curator::reconcile() {
   // Listed first, since a log that is made after the duties are read may be of a newer gang.
-  const auto logs = vault_.logs();
-  const bool distrust = distrust_;
+  const Logs logs = vault_.logs();
+  const bool verify_all = verify_all_;
   const proto::Duties duties = co_await clerk_.ledger().duties();
-  if (distrust) distrust_ = false;
+  if (verify_all) verify_all_ = false;
 
-  // A commit may land after this host has lost what it synced for it, and has checked its duties.
-  std::set<Key> vouched_for;
-  for (const proto::Image& image : std::exchange(held_, {}))
-    vouched_for.insert({image.log(), image.manifest()});
-  const auto is_known = [&](const Key& key) {
-    const auto has_manifest = [&](const auto& log) {
-      return log->id() == key.first && log->was_put({key.second});
-    };
-    return vouched_for.contains(key) || std::ranges::any_of(vault_.logs(), has_manifest);
-  };
-  const auto finished_before = std::exchange(finished_gangs_, {});
-  for (const auto& log : logs) {
-    if (!finished_before.contains(log->gang())) last_gang_ = now();
-    if (!has(duties.open_gangs(), log->gang())) finished_gangs_.insert(log->gang());
+  repairer_.take_duties(duties, verify_all);
+  const auto is_open = [&](const auto& log) { return has(duties.open_gangs(), log->gang()); };
+  scrubber_.set_images(repairer_.held(), std::ranges::any_of(logs, is_open));
+  // Garbage goes first, since a repair may need its space.
+  const auto gc_failure = co_await attempt(collect_garbage(logs, duties));
+  if (repairer_.has_work()) {
+    co_await repairer_.repair(duties);
+    woken_ = true;  // the repairs have changed the duties, and may let a log be trimmed
   }
-  std::set<Key> still_suspect;
-  for (const proto::GuestRecord& record : duties.guests()) {
-    const proto::Image& image = record.image();
-    const Key key{image.log(), image.manifest()};
-    const bool held = has(image.hosts(), member_.name());
-    if (held) held_.push_back(image);
-    if (has(image.wanted(), member_.name()) ||
-        (held && (distrust || suspect_.contains(key) || !is_known(key)))) {
-      still_suspect.insert(key);
-    }
-  }
-  suspect_ = still_suspect;
-  std::erase_if(from_afar_, [&](const auto& entry) { return !suspect_.contains(entry.first); });
+  if (gc_failure) throw Error(*gc_failure);
+}
+
+Task<> Curator::collect_garbage(const Logs& logs, const proto::Duties& duties) {
+  const std::vector<proto::Image> images = images_in(duties);
   std::optional<Error> failure;
-  for (const proto::GuestRecord& record : duties.guests()) {
-    if (!still_suspect.contains({record.image().log(), record.image().manifest()})) continue;
-    if (auto error = co_await attempt(keep(record, duties))) failure = std::move(error);
-  }
-  co_await reclaim(logs, duties);
-  if (failure) throw Error(*failure);
-}
-
-Task<> Curator::keep(const proto::GuestRecord& record, const proto::Duties& duties) {
-  const proto::Image& image = record.image();
-  const std::string& guest = record.definition().name();
-  vault::Mender mender(vault_, member_, image, holders_of(image, duties));
-  const auto error = co_await attempt(mender.make_whole());
-  const Key key{image.log(), image.manifest()};
-  from_afar_[key] += mender.pages_from_afar();
-  if (!error) {
-    suspect_.erase(key);
-    trimmed_for_.erase(image.log());
-  }
-  if (mender.frames_fetched() > 0) {
-    spdlog::info("copied {} frames of an image here: guest={}", mender.frames_fetched(), guest);
-  }
-  if (!error != has(image.hosts(), member_.name())) {
-    proto::ChangeGuest change;
-    change.set_guest(guest);
-    change.mutable_copy()->set_log(image.log());
-    change.mutable_copy()->set_manifest(image.manifest());
-    change.mutable_copy()->set_placement(image.placement());
-    change.mutable_copy()->set_held(!error);
-    change.mutable_copy()->set_boot_id(clerk_.self().boot_id);
-    change.mutable_copy()->set_pages_from_afar(from_afar_[key]);
-    co_await clerk_.ask(change);
-    woken_ |= !error;
-  }
-  if (error) throw Error(error->kind(), "the image of {}: {}", guest, error->what());
-}
-
-Task<> Curator::reclaim(std::vector<std::shared_ptr<vault::Log>> logs,
-                        const proto::Duties& duties) {
   for (const auto& log : logs) {
+    // A restore may be storing the frames of an image that these duties do not name yet.
     if (has(duties.open_gangs(), log->gang()) || restoring_ > 0) continue;
-    std::map<uint64_t, proto::Image> images;
-    std::set<uint64_t> manifests;
-    for (const proto::GuestRecord& record : duties.guests()) {
-      if (!record.has_image() || record.image().log() != log->id()) continue;
-      images[record.image().manifest()] = record.image();
-      manifests.insert(record.image().manifest());
-    }
-    if (images.empty()) {
-      trimmed_for_.erase(log->id());
-      ++reclaimed_;
-      co_await vault_.remove(log);
-    } else if (trimmed_for_[log->id()] != manifests) {
-      const auto trim = [&]() -> Task<> {
-        std::set<vault::Extent> needed;
-        for (const auto& [manifest, image] : images) {
-          const vault::Image opened =
-              co_await vault::Image::open(image, vault::Image::frames_of(log));
-          needed.insert(opened.frames().begin(), opened.frames().end());
-        }
-        ++reclaimed_;
-        co_await log->keep_only(std::move(needed));
-        trimmed_for_[log->id()] = manifests;
-      };
-      co_await attempt(trim());  // if an image cannot be read, all of its log is kept
-    }
+    if (auto error = co_await attempt(gc_.collect(log, images))) failure = std::move(error);
   }
-}
-
-// ---- Scrubbing
-
-Task<> Curator::scrub_forever() {
-  for (Time scrubbed = now();;) {
-    co_await sleep(kRestWhileYoung);
-    const auto may_gain_images = [&](auto& log) { return !finished_gangs_.contains(log->gang()); };
-    if (std::ranges::any_of(vault_.logs(), may_gain_images)) {
-      wake();
-      co_await sleep(200ms);
-    }
-    if (now() > last_gang_ + kYoung && now() < scrubbed + kRestWhenOld) continue;
-
-    if (const auto error = co_await attempt(scrub())) {
-      // Damage seldom comes alone, and the other copy may be the next to go.
-      spdlog::warn("checking all of the vault at once, since {}", error->what());
-      wake(/*distrust=*/true);
-      for (const auto& log : vault_.logs()) co_await mend_while_growing(log);
-    }
-    scrubbed = now();
-  }
-}
-
-// In random order, so that scattered damage is found early in a pass. Throws at the first.
-Task<> Curator::scrub() {
-  std::map<std::shared_ptr<vault::Log>, std::set<vault::Extent>> needed;
-  for (const auto& log : vault_.logs()) {
-    const std::vector<vault::Extent> shared = log->shared_with_twins();
-    needed[log].insert(shared.begin(), shared.end());
-  }
-  for (const proto::Image& image : std::vector(held_)) {
-    const auto log = vault_.find(image.gang(), image.log());
-    const vault::Image opened = co_await vault::Image::open(image, vault::Image::frames_of(log));
-    needed[log].insert(opened.frames().begin(), opened.frames().end());
-  }
-  std::vector<std::pair<std::shared_ptr<vault::Log>, vault::Extent>> frames;
-  for (const auto& [log, extents] : std::exchange(needed, {})) {
-    for (const vault::Extent extent : extents) frames.emplace_back(log, extent);
-  }
-  std::ranges::shuffle(frames, std::mt19937_64(random_id()));
-
-  const uint64_t reclaimed = reclaimed_;
-  for (const auto& [log, extent] : frames) {
-    const auto error = co_await attempt(check(log, extent));
-    if (reclaimed != reclaimed_) break;  // the list may name frames that are rightly gone
-    if (error) throw Error(*error);
-    co_await sleep(from_seconds(extent.size() / kScrubBytesPerSecond));
-  }
+  if (failure) throw Error(*failure);
 }
 
 }  // namespace gangway::agent

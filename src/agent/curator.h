@@ -1,20 +1,21 @@
 #pragma once
 
+#include "agent/image_repairer.h"
 #include "guest/copy.h"
-#include "move/clerk.h"
-#include "vault/image.h"
+#include "vault/scrubber.h"
+#include "vault/vault_gc.h"
 
 namespace gangway::agent {
 
-// Looks after the committed images that the ledger says this host should hold: copies them here,
-// scrubs and mends them, restores guests from them, and reclaims the rest of the vault. It lives as
-// long as the loop runs. Loop only.
+// Keeps this host's vault as the ledger says. It reads the host's duties and hands them to the
+// garbage collector, the repairer and the scrubber, and it restores guests from their images. It
+// lives as long as the loop runs. Loop only.
 class Curator {
  public:
   Curator(vault::Vault& vault, rack::Member& member, move::Clerk& clerk);
 
-  // Has it read its duties again. `distrust` is for when the disk may have lost anything.
-  void wake(bool distrust = false);
+  // Has it read its duties again. `verify_all` is for when the disk may have lost anything.
+  void wake(bool verify_all = false);
 
   // Fills an empty copy, and proves it equal to the guest at its commit. Throws Error::kCorrupt if
   // every holder has been asked and no whole image can be had, and otherwise something that is
@@ -22,31 +23,24 @@ class Curator {
   Task<> restore(guest::Copy& copy, proto::Image image);
 
  private:
-  using Key = std::pair<vault::LogId, uint64_t>;  // and the manifest
+  using Logs = std::vector<std::shared_ptr<vault::Log>>;
 
-  Task<> fill(guest::Copy& copy, const proto::Image& record, const proto::Duties& duties);
-  Task<> attend_to_duties();
-  Task<> attend_once();
-  Task<> keep(const proto::GuestRecord& record, const proto::Duties& duties);
-  Task<> reclaim(std::vector<std::shared_ptr<vault::Log>> logs, const proto::Duties& duties);
-  Task<> scrub_forever();
-  Task<> scrub();
+  Task<> follow_duties();
+  Task<> watch_open_gangs();
+  Task<> reconcile();
+  Task<> collect_garbage(const Logs& logs, const proto::Duties& duties);
 
   vault::Vault& vault_;
   rack::Member& member_;
   move::Clerk& clerk_;
-  int restoring_ = 0;
+  ImageRepairer repairer_{vault_, member_, clerk_};
+  vault::VaultGc gc_{vault_};
+  vault::Scrubber scrubber_{vault_};
 
+  int restoring_ = 0;
   bool woken_ = false;
-  bool distrust_ = false;
+  bool verify_all_ = false;
   Signal waking_;
-  std::vector<proto::Image> held_;
-  std::set<std::string> finished_gangs_;  // of the logs here: held_ has all their images
-  std::set<Key> suspect_;
-  std::map<Key, uint32_t> from_afar_;  // pages fetched for those, and not yet reported
-  std::map<vault::LogId, std::set<uint64_t>> trimmed_for_;  // those manifests
-  uint64_t reclaimed_ = 0;  // times that frames have been given back
-  Time last_gang_{};
 };
 
 }  // namespace gangway::agent

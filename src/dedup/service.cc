@@ -40,10 +40,12 @@ void Service::route(net::Router& router) {
                             call.reply_payload = std::move(reply.payload);
                             co_return std::move(reply.body);
                           });
-  router.on<proto::ListCrossings>(
-      Allow::kOwnRack, [this](auto& request, Call&) -> Task<proto::Crossings> {
-        co_return (co_await supply(request.gang()))->stock().crossings().list(request);
-      });
+  router.on<proto::ListCrossings>(Allow::kOwnRack,
+                                  [this](auto& request, Call&) -> Task<proto::Crossings> {
+                                    const auto held = co_await supply(request.gang());
+                                    co_await held->logs_loaded();
+                                    co_return held->stock().crossings().list(request);
+                                  });
   router.on<proto::TallyHost>(
       Allow::kOwnRack, [this](auto& request, Call& call) -> Task<proto::TallyReply> {
         member_.require_lead(call);

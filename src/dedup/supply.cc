@@ -8,6 +8,13 @@
 #include "page/compression.h"
 
 namespace gangway::dedup {
+namespace {
+
+// The rack's index waits for start(), and so do all its moves. It can do without the rest of a
+// large log, because the log's other replica announces the same pages (journal/vault-care.md).
+constexpr Duration kMaxWaitForLogs = 1s;
+
+}  // namespace
 
 Supply::Supply(proto::Gang gang, vault::Vault& vault, rack::Member& member, Neighbours& neighbours,
                Arrivals& arrivals)
@@ -22,15 +29,35 @@ Task<> Supply::start(Residents residents) {
   for (const auto& memory : residents) {
     co_await stock_.borrow_from(memory, namer(memory->isolated_tenant(), 0));
   }
-  for (const auto& log : vault_.logs()) {
-    if (log->gang() != gang_.id()) continue;
-    try {
-      for (const auto& [extent, label] : co_await log->list()) stock_.add_other(log, extent, label);
-    } catch (const Error& error) {
-      spdlog::debug("listing a log: {}", error.what());  // as when it has no frame on disk yet
-    }
+  auto logs = vault_.logs();
+  std::erase_if(logs, [&](const auto& log) { return log->gang() != gang_.id(); });
+  if (!logs.empty()) {
+    loading_ = true;
+    spawn("loading logs", [self = shared_from_this(), logs] { return self->load_logs(logs); });
+    co_await loaded_.until([&] { return !loading_; }, now() + kMaxWaitForLogs);
   }
   if (gang_.dedup() == proto::Gang::RACK && !stopped_) server();
+}
+
+Task<> Supply::load_logs(std::vector<std::shared_ptr<vault::Log>> logs) {
+  while (!stopped_ && co_await attempt(vault_.unlock(member_.ledger(), gang_.id()))) {
+    co_await neighbours_.pause();
+  }
+  for (const auto& log : logs) {
+    if (stopped_) break;
+    const auto add = [&](vault::Extent extent, const vault::Frame::Label& label) {
+      stock_.add_other(log, extent, label);
+    };
+    if (const auto error = co_await attempt(log->list(add))) {
+      spdlog::debug("listing a log: {}", error->what());  // as when it has no frame on disk yet
+    }
+  }
+  loading_ = false;
+  loaded_.notify();
+}
+
+Task<> Supply::logs_loaded() {
+  co_await loaded_.until([&] { return !loading_; });
 }
 
 void Supply::stop() {

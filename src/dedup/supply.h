@@ -10,7 +10,7 @@ namespace gangway::dedup {
 
 // All that this host does for one gang as a member of a destination rack: what it has, what it is
 // getting, its log, and its shares of the index. Loop only.
-class Supply {
+class Supply : public std::enable_shared_from_this<Supply> {
  public:
   // A page that some move on this host has undertaken to get. Other moves here wait for it in any
   // stage. Neighbours wait only in the first two, which depend on no neighbour's pages, so that
@@ -19,8 +19,10 @@ class Supply {
 
   Supply(proto::Gang gang, vault::Vault& vault, rack::Member& member, Neighbours& neighbours,
          Arrivals& arrivals);
-  // Takes stock of these guests, and of the logs that an earlier daemon left for this gang.
+  // Takes stock of these guests, and of the logs that an earlier daemon left for this gang. Large
+  // logs go on loading after it has returned.
   Task<> start(Residents residents);
+  Task<> logs_loaded();
   void stop();
   bool stopped() const { return stopped_; }
 
@@ -42,12 +44,16 @@ class Supply {
   Task<net::WithPayload<proto::Fetched>> fetch(const proto::Fetch& request);
 
  private:
+  Task<> load_logs(std::vector<std::shared_ptr<vault::Log>> logs);
+
   const proto::Gang gang_;
   vault::Vault& vault_;
   rack::Member& member_;
   Neighbours& neighbours_;
   Arrivals& arrivals_;
   bool stopped_ = false;
+  bool loading_ = false;
+  Signal loaded_;
   Stock stock_;
   Client client_{neighbours_, gang_.id()};
   std::shared_ptr<Server> server_;

@@ -249,6 +249,7 @@ Task<> Drain::close() {
                     : empty   ? proto::DrainRecord::DRAINED
                               : proto::DrainRecord::INCOMPLETE);
   record.set_state(proto::DrainRecord::FINISHED);
+  record.clear_vault_key();  // from now on a log's key lasts only as long as an image in it
   summary.set_state(record.state());
   summary.set_result(record.result());
   summary.set_safe_to_switch_off(empty);

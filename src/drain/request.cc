@@ -2,6 +2,8 @@
 
 #include <cmath>
 
+#include "ledger/vault_keys.h"
+
 namespace gangway::drain {
 namespace {
 
@@ -96,6 +98,7 @@ proto::DrainRecord draft_drain(const Records& records, const Settings& settings,
   }
   if (!(request.deadline_seconds() >= 0)) throw Error(Error::kInvalid, "a deadline cannot be past");
   proto::DrainRecord drain;
+  drain.set_vault_key(ledger::new_drain_key());
   drain.mutable_places()->Add(places.begin(), places.end());
   check_store_survives(records, settings, drain);
   for (const auto& place : places) check_place(records, place);

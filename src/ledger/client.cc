@@ -60,6 +60,12 @@ Task<bool> Client::is_entering(std::string gang) {
   co_return (co_await call<proto::Entering>(request, kSlowForLead, kTimeout)).is_entering();
 }
 
+Task<std::string> Client::vault_key(std::string gang) {
+  proto::GetVaultKey request;
+  request.set_gang(std::move(gang));
+  co_return (co_await call<proto::VaultKey>(request, kSlowForLead, kTimeout)).rack_key();
+}
+
 Task<proto::Lead> Client::contest_lead(proto::ContestLead contest, Duration timeout) {
   return call<proto::Lead>(std::move(contest), kSlowForLead, timeout);
 }

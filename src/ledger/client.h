@@ -27,6 +27,7 @@ class Client {
   Task<> register_host(proto::HostRecord host);
   Task<proto::Duties> duties();
   Task<bool> is_entering(std::string gang);
+  Task<std::string> vault_key(std::string gang);
   Task<proto::Lead> contest_lead(proto::ContestLead contest, Duration timeout = kTimeout);
 
  private:

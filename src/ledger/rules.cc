@@ -4,6 +4,7 @@
 
 #include "base/error.h"
 #include "base/lists.h"
+#include "ledger/vault_keys.h"
 
 namespace gangway::ledger {
 namespace {
@@ -113,6 +114,7 @@ Effect commit(const GuestRecord& guest, const ChangeGuest::CommitMove& commit,
   *effect.guest->mutable_image() = commit.image();
   effect.guest->mutable_image()->set_memory_bytes(guest.definition().memory_bytes());
   effect.guest->mutable_image()->set_rack(in.caller_rack);
+  effect.guest->mutable_image()->set_key(derive_log_key(in.rack_key, commit.image().log()));
   effect.guest->mutable_image()->clear_astray();
   return effect;
 }

@@ -36,6 +36,7 @@ struct Circumstances {
   std::string cordoned;        // a place that a CommitMove would make use of, if there is one
   std::string caller_rack;     // by its certificate
   int64_t unix_ms = 0;
+  std::string rack_key;  // of the caller's rack, in the drain of the image that it commits
 };
 
 // Throws Error::kDenied if the change would have an effect but is not the caller's to make, and

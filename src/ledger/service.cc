@@ -2,6 +2,7 @@
 
 #include "base/names.h"
 #include "ledger/attempt.h"
+#include "ledger/vault_keys.h"
 
 namespace gangway::ledger {
 namespace {
@@ -32,6 +33,11 @@ std::string cordoned_place(Attempt& attempt, const Ledger& ledger, const proto::
   return cordoned;
 }
 
+std::string rack_key(Attempt& attempt, const Ledger& ledger, const std::string& gang,
+                     const net::Identity& caller) {
+  return derive_rack_key(attempt.read(ledger.drains, gang).record.vault_key(), caller.rack);
+}
+
 // Reads no more than this kind of change depends on, so that nothing else can make it fail.
 Circumstances read_circumstances(Attempt& attempt, const Ledger& ledger,
                                  const proto::ChangeGuest& change, const net::Identity& caller) {
@@ -45,6 +51,7 @@ Circumstances read_circumstances(Attempt& attempt, const Ledger& ledger,
   }
   if (change.has_commit()) {
     circumstances.cordoned = cordoned_place(attempt, ledger, change.commit().image(), caller);
+    circumstances.rack_key = rack_key(attempt, ledger, change.commit().image().gang(), caller);
   }
   if (change.has_open()) {
     circumstances.term = attempt.read(ledger.offices, Ledger::kCoordinator).revision;
@@ -120,6 +127,7 @@ Service::Service(Ledger& ledger, net::Router& router) : ledger_(ledger) {
   route(&Service::enrol);
   route(&Service::duties);
   route(&Service::entering);
+  route(&Service::vault_key);
   route(&Service::contest);
 }
 
@@ -219,6 +227,24 @@ Task<proto::Entering> Service::entering(const proto::CheckEntering& request,
     co_await ledger_.replica.catch_up();
     reply.set_is_entering(is_entering(ledger_, request.gang(), caller.rack));
   }
+  co_return reply;
+}
+
+// A drain's key never changes, so a replica that has it can answer while the store is away.
+Task<proto::VaultKey> Service::vault_key(const proto::GetVaultKey& request,
+                                         const net::Identity& caller) {
+  if (ledger_.drains.find(request.gang()) == nullptr) co_await ledger_.replica.catch_up();
+  const proto::DrainRecord* drain = ledger_.drains.find(request.gang());
+  if (drain == nullptr || drain->state() == proto::DrainRecord::FINISHED) {
+    throw Error(Error::kDenied, "drain {:.64} is not open", request.gang());
+  }
+  if (drain->vault_key().empty()) {
+    throw Error(Error::kDenied,
+                "drain {} was started before vaults were encrypted; cancel it and drain again",
+                request.gang());
+  }
+  proto::VaultKey reply;
+  reply.set_rack_key(derive_rack_key(drain->vault_key(), caller.rack));
   co_return reply;
 }
 

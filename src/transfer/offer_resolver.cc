@@ -315,7 +315,7 @@ Task<> OfferResolver::place(VerifiedPages pages, std::optional<Origin> store_as,
     const Buffer plain =
         patches.empty() ? pages.bytes : vault::write_patches(patches, pages.bytes.span());
     if (pages.packed.empty()) pages.packed = page::compress(plain, page::Effort::kQuick);
-    frame = vault::Frame::make(writer->log()->id(), label, pages.packed.span(), plain.size());
+    frame = vault::Frame::make(writer->log()->key(), label, pages.packed.span(), plain.size());
   };
   co_await compute().run(copy_and_frame, offer_.priority);
 

@@ -1,121 +1,163 @@
 #include "vault/frame.h"
 
-#include <xxhash.h>
+#include <openssl/rand.h>
 
 #include <algorithm>
 #include <utility>
 
 #include "base/error.h"
 #include "page/compression.h"
+#include "vault/unencrypted_frame.h"
 
 namespace gangway::vault {
 namespace {
 
-constexpr uint32_t kMagic = 0x31465747;  // "GWF1"
-constexpr size_t kLargestPlain = 256 * kMiB;
+constexpr uint32_t kMagic = 0x32465747;  // "GWF2"
+constexpr size_t kMaxPlainSize = 256 * kMiB;
 
-// Followed by the names, the packed bytes, and zeros. The sums are seeded with the log's id, which
-// no guest knows, so a page cannot pass for a frame.
+// A frame is a header in the clear and two encrypted parts. The label is a part of its own, so that
+// a log can be listed by reading one block of each frame.
+enum class Part : uint8_t { kLabel, kBody };
+
 struct Header {
-  uint64_t label_sum;  // of the rest of the header, and the names
-  uint64_t packed_sum;
   uint32_t magic;
-  uint32_t packed_size;
-  uint32_t plain_size;
-  uint16_t names;
-  Kind kind;
-  Origin origin;
+  uint32_t names;
+  Cipher::Nonce nonce;  // random, but for the last byte, which is 0
+  Cipher::Tag label_tag;
 
-  size_t label_size() const { return sizeof(Header) + names * sizeof(page::Name); }
-  size_t frame_size() const {
-    return (label_size() + packed_size + kBlockSize - 1) / kBlockSize * kBlockSize;
+  Cipher::Nonce nonce_of(Part part) const {
+    Cipher::Nonce result = nonce;
+    result.back() = static_cast<uint8_t>(part);
+    return result;
   }
 };
-static_assert(sizeof(Header) == 32);
-static_assert(sizeof(Header) + kMostPagesInFrame * sizeof(page::Name) <= kBlockSize);
+constexpr size_t kAuthenticatedSize = offsetof(Header, label_tag);
 
-uint64_t sum(LogId log, Bytes bytes) {
-  return XXH3_64bits_withSeed(bytes.data(), bytes.size(), log);
+// The label begins with this, and the names follow. The body is the packed bytes, and zeros.
+struct Fields {
+  Cipher::Tag body_tag;
+  uint32_t packed_size;
+  uint32_t plain_size;
+  Kind kind;
+  Origin origin;
+  std::array<uint8_t, 2> unused;
+};
+constexpr size_t kNamesOffset = sizeof(Header) + sizeof(Fields);
+static_assert(kNamesOffset == 64);
+static_assert(kNamesOffset + kMostPagesInFrame * sizeof(page::Name) <= kBlockSize);
+
+size_t body_offset(size_t names) { return kNamesOffset + names * sizeof(page::Name); }
+
+bool is_plausible(const Frame::Label& label, size_t plain_size) {
+  return label.names.size() <= kMostPagesInFrame && label.size <= kLargestFrame &&
+         plain_size <= kMaxPlainSize &&
+         (label.kind != Kind::kPages || plain_size == label.names.size() * kPageSize);
 }
 
-uint64_t label_sum(LogId log, const Header& header, Bytes frame) {
-  return sum(log, frame.first(header.label_size()).subspan(sizeof header.label_sum));
+std::optional<std::pair<Frame::Label, Fields>> decrypt_label(const Cipher& cipher, Bytes frame) {
+  if (frame.size() < kBlockSize) return std::nullopt;
+  const auto header = load<Header>(frame.data());
+  if (header.magic != kMagic || header.names > kMostPagesInFrame) return std::nullopt;
+  std::array<uint8_t, kBlockSize> plain{};
+  if (!cipher.decrypt(header.nonce_of(Part::kLabel), frame.first(kAuthenticatedSize),
+                      frame.first(body_offset(header.names)).subspan(sizeof header),
+                      header.label_tag, plain.data())) {
+    return std::nullopt;
+  }
+  const auto fields = load<Fields>(plain.data());
+  Frame::Label label{fields.kind, fields.origin, std::vector<page::Name>(header.names),
+                     whole_blocks(body_offset(header.names) + fields.packed_size)};
+  for (size_t i = 0; i < header.names; ++i) {
+    label.names[i] = load<page::Name>(&plain[sizeof fields + i * sizeof(page::Name)]);
+  }
+  if (!is_plausible(label, fields.plain_size)) return std::nullopt;
+  return std::pair(std::move(label), fields);
+}
+
+std::optional<Frame::Opened> decrypt_frame(const Cipher& cipher, Bytes frame) {
+  auto decrypted = decrypt_label(cipher, frame);
+  if (!decrypted || decrypted->first.size != frame.size()) return std::nullopt;
+  auto& [label, fields] = *decrypted;
+  const Bytes body = frame.subspan(body_offset(label.names.size()));
+  const Buffer packed(body.size());
+  if (!cipher.decrypt(load<Header>(frame.data()).nonce_of(Part::kBody),
+                      frame.first(kAuthenticatedSize), body, fields.body_tag, packed.data())) {
+    return std::nullopt;
+  }
+  return Frame::Opened{std::move(label), packed.slice(0, fields.packed_size), fields.plain_size};
+}
+
+Frame::Opened open(const LogKey& key, const Buffer& bytes) {
+  std::optional<Frame::Opened> opened = key.cipher ? decrypt_frame(*key.cipher, bytes.span())
+                                                   : open_unencrypted_frame(key.log, bytes);
+  if (opened && is_plausible(opened->label, opened->plain_size)) return std::move(*opened);
+  throw Error(Error::kCorrupt, "a frame of log {:016x} is missing or damaged", key.log);
 }
 
 }  // namespace
 
-Frame Frame::make(LogId log, const Label& label, Bytes packed, size_t plain_size) {
-  GANGWAY_CHECK(label.names.size() <= kMostPagesInFrame);
-  if (packed.size() > kLargestFrame - kBlockSize || plain_size > kLargestPlain) {
+Frame Frame::make(const LogKey& key, const Label& label, Bytes packed, size_t plain_size) {
+  GANGWAY_CHECK(key.cipher != nullptr && label.names.size() <= kMostPagesInFrame);
+  if (packed.size() > kLargestFrame - kBlockSize || plain_size > kMaxPlainSize) {
     throw Error(Error::kInvalid, "{} bytes are too many for one frame of the vault", packed.size());
   }
-  Header header{.packed_sum = sum(log, packed),
-                .magic = kMagic,
-                .packed_size = static_cast<uint32_t>(packed.size()),
-                .plain_size = static_cast<uint32_t>(plain_size),
-                .names = static_cast<uint16_t>(label.names.size()),
-                .kind = label.kind,
-                .origin = label.origin};
-  const Buffer bytes(header.frame_size());
+  Header header{.magic = kMagic, .names = static_cast<uint32_t>(label.names.size())};
+  GANGWAY_CHECK(RAND_bytes(header.nonce.data(), header.nonce.size() - 1) == 1);
+  const size_t label_end = body_offset(header.names);
+  const Buffer bytes(whole_blocks(label_end + packed.size()));
   store_at(bytes.data(), header);
-  std::ranges::copy(label.names, reinterpret_cast<page::Name*>(bytes.data() + sizeof header));
-  uint8_t* const end = std::ranges::copy(packed, bytes.data() + header.label_size()).out;
-  std::fill(end, bytes.data() + bytes.size(), 0);
-  store_at(bytes.data(), label_sum(log, header, bytes.span()));
-  return Frame(bytes);
-}
+  const Bytes authenticated = bytes.span().first(kAuthenticatedSize);
 
-std::optional<Frame::Label> Frame::read_label(LogId log, Bytes first_block) {
-  if (first_block.size() < kBlockSize) return std::nullopt;
-  const auto header = load<Header>(first_block.data());
-  if (header.magic != kMagic || header.names > kMostPagesInFrame ||
-      header.label_sum != label_sum(log, header, first_block) ||
-      header.frame_size() > kLargestFrame || header.plain_size > kLargestPlain ||
-      (header.kind == Kind::kPages && header.plain_size != header.names * kPageSize)) {
-    return std::nullopt;
-  }
-  Label label{header.kind, header.origin, std::vector<page::Name>(header.names),
-              header.frame_size()};
-  for (size_t i = 0; i < header.names; ++i) {
-    label.names[i] = load<page::Name>(&first_block[sizeof header + i * sizeof(page::Name)]);
-  }
-  return label;
-}
+  const MutableBytes body = bytes.span().subspan(label_end);
+  std::fill(std::ranges::copy(packed, body.begin()).out, body.end(), 0);
+  const Fields fields{
+      .body_tag = key.cipher->encrypt(header.nonce_of(Part::kBody), authenticated, body),
+      .packed_size = static_cast<uint32_t>(packed.size()),
+      .plain_size = static_cast<uint32_t>(plain_size),
+      .kind = label.kind,
+      .origin = label.origin};
 
-Frame Frame::check(LogId log, Buffer bytes) {
-  const std::optional<Label> label = read_label(log, bytes.span());
-  if (label && label->size == bytes.size()) {
-    const auto header = load<Header>(bytes.data());
-    if (sum(log, bytes.span().subspan(header.label_size(), header.packed_size)) ==
-        header.packed_sum) {
-      return Frame(std::move(bytes));
-    }
-  }
-  throw Error(Error::kCorrupt, "a frame of log {:016x} is missing or damaged", log);
-}
-
-size_t Frame::pages() const { return load<Header>(bytes_.data()).names; }
-
-Frame Frame::with_origin(LogId log, Origin origin) const {
-  auto header = load<Header>(bytes_.data());
-  if (std::exchange(header.origin, origin) == origin) return *this;
-  const Buffer bytes = Buffer::copy_of(bytes_.span());
+  store_at(bytes.data() + sizeof header, fields);
+  std::ranges::copy(label.names, reinterpret_cast<page::Name*>(bytes.data() + kNamesOffset));
+  header.label_tag = key.cipher->encrypt(header.nonce_of(Part::kLabel), authenticated,
+                                         bytes.span().first(label_end).subspan(sizeof header));
   store_at(bytes.data(), header);
-  store_at(bytes.data(), label_sum(log, header, bytes.span()));
-  return Frame(bytes);
+  return {key, bytes, header.names};
 }
 
-Frame::Contents Frame::unpack() const {
-  const auto header = load<Header>(bytes_.data());
-  const Buffer packed = bytes_.slice(header.label_size(), header.packed_size);
-  return {header.kind, header.names, page::decompress(packed, header.plain_size)};
+Frame Frame::check(const LogKey& key, Buffer bytes) {
+  const size_t pages = open(key, bytes).label.names.size();
+  return {key, std::move(bytes), pages};
+}
+
+Frame::Contents Frame::unpack(const LogKey& key, const Buffer& bytes) {
+  const Opened opened = open(key, bytes);
+  return {opened.label.kind, opened.label.names.size(),
+          page::decompress(opened.packed, opened.plain_size)};
+}
+
+std::optional<Frame::Label> Frame::read_label(const LogKey& key, Bytes first_block) {
+  auto decrypted = key.cipher ? decrypt_label(*key.cipher, first_block) : std::nullopt;
+  if (!decrypted) return std::nullopt;
+  return std::move(decrypted->first);
+}
+
+bool Frame::has_magic(Bytes bytes) {
+  return is_unencrypted_frame(bytes) ||
+         (bytes.size() >= kBlockSize && load<Header>(bytes.data()).magic == kMagic);
+}
+
+Frame Frame::with_origin(Origin origin) const {
+  if (!key_.cipher) return *this;  // its drain is over, so its origin no longer matters
+  Opened opened = open(key_, bytes_);
+  if (std::exchange(opened.label.origin, origin) == origin) return *this;
+  return make(key_, opened.label, opened.packed.span(), opened.plain_size);
 }
 
 Buffer Frame::unpack(Kind expected) const {
-  if (load<Header>(bytes_.data()).kind != expected) {
-    throw Error(Error::kCorrupt, "a frame is of the wrong kind");
-  }
-  return unpack().plain;
+  Contents contents = unpack();
+  if (contents.kind != expected) throw Error(Error::kCorrupt, "a frame is of the wrong kind");
+  return std::move(contents.plain);
 }
 
 }  // namespace gangway::vault

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "page/digest.h"
+#include "vault/cipher.h"
 
 namespace gangway::vault {
 
@@ -12,6 +13,16 @@ using LogId = uint64_t;
 constexpr size_t kBlockSize = 4096;
 constexpr size_t kMostPagesInFrame = 256;
 constexpr size_t kLargestFrame = 24 * kMiB;
+
+constexpr size_t whole_blocks(size_t bytes) {
+  return (bytes + kBlockSize - 1) / kBlockSize * kBlockSize;
+}
+
+// What it takes to make and read the frames of one log.
+struct LogKey {
+  LogId log = 0;
+  std::shared_ptr<const Cipher> cipher;  // without one, only unencrypted frames can be read
+};
 
 // Where a frame lies in its log.
 struct Extent {
@@ -47,8 +58,8 @@ enum class Origin : uint8_t {
   kCoreAfterDamage,    // across the core, because a stored copy was damaged
 };
 
-// The unit that a log stores, mirrors and checks: compressed bytes, padded to whole blocks. Cheap
-// to copy, and never changed. Any thread.
+// The unit that a log stores, mirrors and checks: compressed bytes, padded to whole blocks and
+// encrypted. Cheap to copy, and never changed. Any thread.
 class Frame {
  public:
   struct Label {
@@ -64,21 +75,36 @@ class Frame {
     Buffer plain;
   };
 
-  static Frame make(LogId log, const Label& label, Bytes packed, size_t plain_size);
-  static Frame check(LogId log, Buffer bytes);  // throws Error::kCorrupt
+  // A frame that has been decrypted, and is still compressed.
+  struct Opened {
+    Label label;
+    Buffer packed;
+    size_t plain_size = 0;
+  };
+
+  static Frame make(const LogKey& key, const Label& label, Bytes packed, size_t plain_size);
+  // Both throw Error::kCorrupt, for a wrong key too.
+  static Frame check(const LogKey& key, Buffer bytes);
+  static Contents unpack(const LogKey& key, const Buffer& bytes);
   // From a frame's first block alone; nothing if that is not what it is.
-  static std::optional<Label> read_label(LogId log, Bytes first_block);
+  static std::optional<Label> read_label(const LogKey& key, Bytes first_block);
+  // Whether the bytes begin as a frame does. That is all that can be told without the key.
+  static bool has_magic(Bytes bytes);
 
   const Buffer& bytes() const { return bytes_; }
-  size_t pages() const;
-  Frame with_origin(LogId log, Origin origin) const;
+  size_t pages() const { return pages_; }
+  Frame with_origin(Origin origin) const;
   // Both throw Error::kCorrupt.
-  Contents unpack() const;
+  Contents unpack() const { return unpack(key_, bytes_); }
   Buffer unpack(Kind expected) const;
 
  private:
-  explicit Frame(Buffer bytes) : bytes_(std::move(bytes)) {}
+  Frame(LogKey key, Buffer bytes, size_t pages)
+      : key_(std::move(key)), bytes_(std::move(bytes)), pages_(pages) {}
+
+  LogKey key_;
   Buffer bytes_;
+  size_t pages_;
 };
 
 }  // namespace gangway::vault

@@ -64,7 +64,7 @@ void ImageDraft::write_map() {
 Extent ImageDraft::append(Kind kind, std::string_view plain) {
   const Buffer packed = page::compress(Buffer::copy_of(as_bytes(plain)), page::Effort::kQuick);
   return writer_->append(
-      Frame::make(writer_->log()->id(), {.kind = kind}, packed.span(), plain.size()));
+      Frame::make(writer_->log()->key(), {.kind = kind}, packed.span(), plain.size()));
 }
 
 Task<> ImageDraft::sync() {

@@ -15,6 +15,10 @@ namespace {
 constexpr size_t kMostQueued = 16 * kMiB;
 constexpr size_t kLargestWrite = 8 * kMiB;
 constexpr size_t kMostFramesInWrite = 256;
+// A frame's size tells where the next begins, so one search has one read in flight. The file is
+// therefore cut into segments, and several are searched at once (journal/vault-care.md).
+constexpr uint64_t kListingSegment = 64 * kMiB;
+constexpr size_t kSegmentsAtOnce = 16;
 
 // Direct I/O keeps the log out of the memory that guests need, and leaves a sync little to do.
 File open_log(const Path& path, bool create) {
@@ -24,7 +28,32 @@ File open_log(const Path& path, bool create) {
   return file;
 }
 
+// The frames that begin in [begin, end). No other block can pass for a frame's first, since a
+// label is authenticated.
+std::vector<std::pair<Extent, Frame::Label>> find_frames(const File& file, const LogKey& key,
+                                                         off_t begin, off_t end) {
+  std::vector<std::pair<Extent, Frame::Label>> found;
+  const Buffer block(kBlockSize);
+  for (off_t offset = begin; offset >= 0 && offset < end;) {
+    const size_t size = file.read_at(offset, block.span());
+    if (auto label = Frame::read_label(key, block.span().first(size))) {
+      const Extent extent = Extent::at(offset, label->size);
+      found.emplace_back(extent, std::move(*label));
+      offset = extent.end();
+    } else if ((offset = lseek(file.descriptor(), offset + kBlockSize, SEEK_DATA)) >= 0) {
+      offset -= offset % kBlockSize;
+    }
+  }
+  return found;
+}
+
 }  // namespace
+
+void Log::set_key(const std::string& secret) {
+  if (secret == secret_) return;
+  key_.cipher = Cipher::fastest(secret);
+  secret_ = secret;
+}
 
 Task<> Log::open(bool create) {
   if (file_) co_return;
@@ -36,42 +65,49 @@ void Log::put(Extent extent, Frame frame) {
   if (broken_) return;
   put_.insert(extent);
   queued_bytes_ += frame.bytes().size();
-  queue_.emplace_back(extent, std::move(frame));
-  if (queue_.size() == 1) {
+  queue_.push_back({extent, std::move(frame), frames_put_++});
+  if (!std::exchange(writing_, true)) {
     spawn("writing the vault", [self = shared_from_this()] { return self->write_queue(); });
   }
 }
 
 Task<> Log::write_queue() {
   while (!queue_.empty() && !broken_) {
-    std::vector<Write> writes;
-    size_t bytes = 0;
-    for (const Write& next : queue_) {
-      if (!writes.empty() && (next.first.offset() != writes.back().first.end() ||
-                              bytes >= kLargestWrite || writes.size() == kMostFramesInWrite)) {
-        break;
-      }
-      writes.push_back(next);
-      bytes += next.first.size();
-    }
-    auto failure = co_await attempt(open(true));
-    if (!failure) failure = co_await attempt(blocking().run([&] { write(writes); }));
+    const std::optional<Error> failure = co_await write_some();
     if (broken_) break;
     failure_ = failure;
-    if (!failure) {
-      queue_.erase(queue_.begin(), queue_.begin() + writes.size());
-      queued_bytes_ -= bytes;
-      frames_written_ += writes.size();
-    }
     progress_.notify();
     if (failure) co_await sleep(500ms);
   }
   queue_.clear();
+  writing_ = false;
+}
+
+// Writes the frames at the front of the queue that lie end to end.
+Task<std::optional<Error>> Log::write_some() {
+  const Gate::Pass pass = co_await changing_.enter();
+  if (queue_.empty() || broken_) co_return std::nullopt;
+  std::vector<Write> writes;
+  size_t bytes = 0;
+  for (const Write& next : queue_) {
+    if (!writes.empty() && (next.extent.offset() != writes.back().extent.end() ||
+                            bytes >= kLargestWrite || writes.size() == kMostFramesInWrite)) {
+      break;
+    }
+    writes.push_back(next);
+    bytes += next.extent.size();
+  }
+  auto failure = co_await attempt(open(true));
+  if (!failure) failure = co_await attempt(blocking().run([&] { write(writes); }));
+  if (failure) co_return failure;
+  queue_.erase(queue_.begin(), queue_.begin() + writes.size());
+  queued_bytes_ -= bytes;
+  co_return std::nullopt;
 }
 
 void Log::write(const std::vector<Write>& writes) {
-  const uint64_t begin = writes.front().first.offset();
-  const uint64_t end = writes.back().first.end();
+  const uint64_t begin = writes.front().extent.offset();
+  const uint64_t end = writes.back().extent.end();
   if (end > allocated_ && begin <= allocated_) {
     // Appending to space that is already the file's spares each sync a change of its size.
     allocated_ = end + std::clamp(end / 4, kMiB, 64 * kMiB) / kBlockSize * kBlockSize;
@@ -79,12 +115,12 @@ void Log::write(const std::vector<Write>& writes) {
   }
   std::vector<iovec> parts;
   parts.reserve(writes.size());
-  for (const auto& [extent, frame] : writes) parts.push_back({frame.bytes().data(), extent.size()});
+  for (const Write& each : writes) parts.push_back({each.frame.bytes().data(), each.extent.size()});
   if (pwritev(file_.descriptor(), parts.data(), parts.size(), begin) ==
       static_cast<ssize_t>(end - begin)) {
     return;
   }
-  for (const auto& [extent, frame] : writes) file_.write_at(extent.offset(), frame.bytes().span());
+  for (const Write& each : writes) file_.write_at(each.extent.offset(), each.frame.bytes().span());
 }
 
 Task<> Log::room() {
@@ -92,13 +128,15 @@ Task<> Log::room() {
   if (failure_) throw Error(*failure_);
 }
 
-Task<> Log::flushed(uint64_t frames) {
-  co_await progress_.until([&] { return failure_ || frames_written_ >= frames; });
+Task<> Log::flushed() {
+  const uint64_t frames = frames_put_;
+  co_await progress_.until(
+      [&] { return failure_ || queue_.empty() || queue_.front().number >= frames; });
   if (failure_) throw Error(*failure_);
 }
 
 Task<> Log::sync() {
-  co_await flushed(frames_written_ + queue_.size());
+  co_await flushed();
   co_await open(true);
   // After a failed sync the kernel may have dropped what it held, and a second would succeed.
   if (auto failure = co_await attempt(blocking().run([&] { file_.sync(); }, Priority::kUrgent))) {
@@ -109,45 +147,67 @@ Task<> Log::sync() {
   if (broken_) throw Error(*failure_);
 }
 
-Frame Log::read_now(Extent extent) const {
+const Frame* Log::find_queued(Extent extent) const {
+  const auto queued = std::ranges::find(queue_, extent, &Write::extent);
+  return queued == queue_.end() ? nullptr : &queued->frame;
+}
+
+Task<> Log::open_to_read() {
+  if (const auto error = co_await attempt(open(false))) {
+    throw Error(Error::kCorrupt, "{}", error->what());
+  }
+}
+
+Buffer Log::read_now(Extent extent) const {
   try {
     const Buffer bytes(std::min(extent.size(), kLargestFrame));
-    return Frame::check(id_, bytes.slice(0, file_.read_at(extent.offset(), bytes.span())));
+    return bytes.slice(0, file_.read_at(extent.offset(), bytes.span()));
   } catch (const Error& error) {
     throw Error(Error::kCorrupt, "{}", error.what());
   }
 }
 
 Task<Frame> Log::read(Extent extent) {
-  const auto queued = std::ranges::find(queue_, extent, &Write::first);
-  if (queued != queue_.end()) co_return queued->second;
-  if (const auto error = co_await attempt(open(false)))
-    throw Error(Error::kCorrupt, "{}", error->what());
-  co_return co_await blocking().run([&] { return read_now(extent); });
+  if (const Frame* queued = find_queued(extent)) co_return *queued;
+  if (!file_) co_await open_to_read();
+  const LogKey key = key_;
+  co_return co_await blocking().run([&] { return Frame::check(key, read_now(extent)); });
 }
 
 Task<Frame::Contents> Log::unpack(Extent extent, Priority priority) {
-  if (file_ && std::ranges::count(queue_, extent, &Write::first) == 0) {
-    co_return co_await blocking().run([&] { return read_now(extent).unpack(); }, priority);
+  if (const Frame* queued = find_queued(extent)) {
+    const Frame frame = *queued;
+    co_return co_await compute().run([&] { return frame.unpack(); }, priority);
   }
-  const Frame frame = co_await read(extent);
-  co_return co_await compute().run([&] { return frame.unpack(); }, priority);
+  if (!file_) co_await open_to_read();
+  const LogKey key = key_;
+  co_return co_await blocking().run([&] { return Frame::unpack(key, read_now(extent)); }, priority);
 }
 
-Task<std::vector<std::pair<Extent, Frame::Label>>> Log::list() {
+Task<Buffer> Log::read_unchecked(Extent extent) {
+  if (const Frame* queued = find_queued(extent)) co_return queued->bytes();
+  if (!file_) co_await open_to_read();
+  Buffer bytes = co_await blocking().run([&] { return read_now(extent); });
+  if (Frame::has_magic(bytes.span())) co_return bytes;
+  throw Error(Error::kCorrupt, "a frame of log {:016x} is missing or damaged", id());
+}
+
+Task<> Log::list(std::function<void(Extent, const Frame::Label&)> visit) {
   co_await open(false);
-  co_return co_await blocking().run([&] {
-    std::vector<std::pair<Extent, Frame::Label>> found;
-    const Buffer block(kBlockSize);
-    for (off_t offset = 0; (offset = lseek(file_.descriptor(), offset, SEEK_DATA)) >= 0;) {
-      offset -= offset % kBlockSize;
-      const size_t size = file_.read_at(offset, block.span());
-      const auto label = Frame::read_label(id_, block.span().first(size));
-      if (label) found.emplace_back(Extent::at(offset, label->size), *label);
-      offset += label ? label->size : kBlockSize;
+  const LogKey key = key_;
+  const uint64_t size = file_.size();
+  uint64_t next = 0;
+  const auto search = [&]() -> Task<> {
+    while (next < size) {
+      const uint64_t begin = std::exchange(next, next + kListingSegment);
+      const auto found = co_await blocking().run(
+          [&] { return find_frames(file_, key, begin, begin + kListingSegment); });
+      for (const auto& [extent, label] : found) visit(extent, label);
     }
-    return found;
-  });
+  };
+  Group searches;
+  for (size_t i = 0; i < kSegmentsAtOnce && next < size; ++i) searches.start(search());
+  co_await searches.join();
 }
 
 void Log::add_twin(const net::ConnectionPtr& twin) {
@@ -171,46 +231,70 @@ std::vector<Extent> Log::shared_with_twins() const {
 Task<> Log::mend_from_twins(Extent extent) {
   proto::GetFrame request;
   request.set_gang(gang_);
-  request.set_log(id_);
+  request.set_log(id());
   request.set_extent(extent.bits);
   for (const net::ConnectionPtr& twin : open_twins()) {
     const auto fetch = [&]() -> Task<> {
       const auto reply = co_await twin->call_with<proto::Done>(request, {});
       if (reply.payload.size() != extent.size()) throw Error(Error::kCorrupt, "another frame");
       co_await room();
-      put(extent, Frame::check(id_, reply.payload));
+      put(extent, Frame::check(key_, reply.payload));
     };
     if (!co_await attempt(fetch())) co_return;
   }
   put_.erase(extent);
-  throw Error(Error::kCorrupt, "no other host could mend a frame of log {:016x}", id_);
+  throw Error(Error::kCorrupt, "no other host could mend a frame of log {:016x}", id());
 }
 
 Task<> Log::keep_only(std::set<Extent> needed) {
   put_.clear();
-  co_await flushed(frames_written_ + queue_.size());
-  co_await open(false);
-  co_await blocking().run([&] {
-    uint64_t kept_to = 0;
-    for (const Extent extent : needed) {
-      if (extent.offset() > kept_to) {
-        fallocate(file_.descriptor(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, kept_to,
-                  extent.offset() - kept_to);
-      }
-      kept_to = std::max(kept_to, extent.end());
-    }
-    if (kept_to < file_.size() && ftruncate(file_.descriptor(), kept_to) != 0) {
-      throw system_error("shortening " + path_.string());
-    }
+  const Gate::Pass pass = co_await changing_.enter();
+  std::erase_if(queue_, [&](const Write& write) {
+    if (needed.contains(write.extent)) return false;
+    queued_bytes_ -= write.extent.size();
+    return true;
   });
+  if (queue_.empty() && !broken_) failure_.reset();
+  progress_.notify();
+  co_await open(false);
+  co_await blocking().run([&] { punch_all_but(needed); });
+}
+
+void Log::punch_all_but(const std::set<Extent>& needed) const {
+  std::vector<std::pair<uint64_t, uint64_t>> gaps;
+  uint64_t kept_to = 0;
+  for (const Extent extent : needed) {
+    if (extent.offset() > kept_to) gaps.emplace_back(kept_to, extent.offset() - kept_to);
+    kept_to = std::max(kept_to, extent.end());
+  }
+  // The end goes first, since a file system may need a free block to record a hole.
+  if (kept_to < file_.size() && ftruncate(file_.descriptor(), kept_to) != 0) {
+    throw system_error("shortening " + path_.string());
+  }
+  std::optional<Error> failure;
+  for (const auto& [offset, size] : gaps) {
+    constexpr int kPunch = FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE;
+    if (fallocate(file_.descriptor(), kPunch, offset, size) != 0 && errno != EOPNOTSUPP) {
+      failure = system_error("punching a hole in " + path_.string());
+    }
+  }
+  if (failure) throw Error(*failure);
 }
 
 Task<> Log::remove() {
-  failure_ = Error(Error::kNotFound, "log {:016x} has been reclaimed", id_);
+  failure_ = Error(Error::kNotFound, "log {:016x} has been reclaimed", id());
   broken_ = true;
+  put_.clear();
   progress_.notify();
-  const Gate::Pass pass = co_await opening_.enter();
-  co_await blocking().run([&] { std::filesystem::remove(path_); });
+  const Gate::Pass changing = co_await changing_.enter();
+  const Gate::Pass opening = co_await opening_.enter();
+  co_await blocking().run([&] {
+    std::error_code failure;
+    // A removed file keeps its space for as long as some reader has this object.
+    if (file_) std::filesystem::resize_file(path_, 0, failure);
+    std::filesystem::remove(path_, failure);
+    if (failure) throw Error(Error::kFailed, "removing {}: {}", path_.string(), failure.message());
+  });
 }
 
 }  // namespace gangway::vault

@@ -16,10 +16,12 @@ namespace gangway::vault {
 class Log : public std::enable_shared_from_this<Log> {
  public:
   Log(Path path, std::string gang, LogId id)
-      : path_(std::move(path)), gang_(std::move(gang)), id_(id) {}
+      : path_(std::move(path)), gang_(std::move(gang)), key_{id} {}
 
   const std::string& gang() const { return gang_; }
-  LogId id() const { return id_; }
+  LogId id() const { return key_.log; }
+  const LogKey& key() const { return key_; }
+  void set_key(const std::string& secret);  // it is never written to the disk
 
   // Queues a frame for the disk. If the disk refuses it, it stays in memory and is tried again;
   // meanwhile room() and sync() throw the reason.
@@ -28,11 +30,12 @@ class Log : public std::enable_shared_from_this<Log> {
   Task<> sync();                                                       // all that has been put
   bool was_put(Extent extent) const { return put_.contains(extent); }  // by this process
 
-  // Both throw Error::kCorrupt.
+  // All three throw Error::kCorrupt. The last needs no key, and leaves the check to the caller.
   Task<Frame> read(Extent extent);
   Task<Frame::Contents> unpack(Extent extent, Priority priority);
-  // The label of every frame, by a search of the whole file.
-  Task<std::vector<std::pair<Extent, Frame::Label>>> list();
+  Task<Buffer> read_unchecked(Extent extent);
+  // Searches the whole file, and shows each frame to `visit`, in no certain order.
+  Task<> list(std::function<void(Extent, const Frame::Label&)> visit);
 
   // While a log grows, new images may come to use any of its frames. So until then its twins (its
   // mirrors, or its writer) make good whichever frames are damaged here, in an image or not.
@@ -40,30 +43,42 @@ class Log : public std::enable_shared_from_this<Log> {
   std::vector<Extent> shared_with_twins() const;  // none once they have all hung up
   Task<> mend_from_twins(Extent extent);          // throws Error::kCorrupt, and gives that frame up
 
-  // Give space back. A crash may leave either undone, and nothing worse.
+  // Give space back, even if the disk is full: neither waits for frames that it has refused. A
+  // crash may leave either undone, and nothing worse.
   Task<> keep_only(std::set<Extent> needed);
   Task<> remove();
 
  private:
-  using Write = std::pair<Extent, Frame>;
+  struct Write {
+    Extent extent;
+    Frame frame;
+    uint64_t number;  // of the call to put()
+  };
 
   Task<> open(bool create);
   Task<> write_queue();
-  Frame read_now(Extent extent) const;
+  Task<std::optional<Error>> write_some();
+  const Frame* find_queued(Extent extent) const;
+  Task<> open_to_read();
+  Buffer read_now(Extent extent) const;
   void write(const std::vector<Write>& writes);
-  Task<> flushed(uint64_t frames);
+  Task<> flushed();
+  void punch_all_but(const std::set<Extent>& needed) const;
   std::vector<net::ConnectionPtr> open_twins() const;
 
   const Path path_;
   const std::string gang_;
-  const LogId id_;
+  LogKey key_;
+  std::string secret_;
   Gate opening_;
+  Gate changing_;  // held while the file is written, trimmed or removed
   File file_;
   uint64_t allocated_ = 0;  // the writing thread's
 
   std::deque<Write> queue_;
   size_t queued_bytes_ = 0;
-  uint64_t frames_written_ = 0;
+  uint64_t frames_put_ = 0;
+  bool writing_ = false;  // write_queue() is running
   std::optional<Error> failure_;
   bool broken_ = false;  // for good: removed, or a sync has failed
   Signal progress_;

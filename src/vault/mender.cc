@@ -6,7 +6,7 @@ namespace gangway::vault {
 
 Mender::Mender(Vault& vault, rack::Member& member, proto::Image image,
                std::vector<proto::HostRecord> holders)
-    : member_(member), image_(std::move(image)), log_(vault.log(image_.gang(), image_.log())) {
+    : member_(member), image_(std::move(image)), log_(vault.log(image_)) {
   for (const bool near : {true, false}) {
     for (const proto::HostRecord& host : holders) {
       if (host.name() != member.name() && near == (member.find_host(host.name()) != nullptr)) {
@@ -34,7 +34,7 @@ Task<Frame> Mender::read(Extent extent) {
       ++fetched_;
       if (holder.connection->peer().rack != member_.rack()) from_afar_ += frame.pages();
       // Its label tells of a crossing into the image's rack, which another must not count.
-      if (image_.rack() != member_.rack()) frame = frame.with_origin(image_.log(), Origin::kRack);
+      if (image_.rack() != member_.rack()) frame = frame.with_origin(Origin::kRack);
       // A guest can be restored even if this disk takes nothing.
       if (!co_await attempt(log_->room())) {
         log_->put(extent, frame);
@@ -66,7 +66,7 @@ Task<Frame> Mender::fetch(Holder& holder, Extent extent) {
   request.set_extent(extent.bits);
   const auto reply = co_await holder.connection->call_with<proto::Done>(request, {}, 10min);
   if (reply.payload.size() != extent.size()) throw Error(Error::kCorrupt, "that is another frame");
-  co_return Frame::check(image_.log(), reply.payload);
+  co_return Frame::check(log_->key(), reply.payload);
 }
 
 Task<Image> Mender::open() {

@@ -40,7 +40,7 @@ Task<std::shared_ptr<const Image>> open_for(net::Connection& reader, Vault& vaul
   const auto* last = std::any_cast<OpenImage>(&reader.session);
   if (last != nullptr && last->identity == identity) co_return last->image;
   auto image = std::make_shared<const Image>(
-      co_await Image::open(wanted, Image::frames_of(vault.find(wanted.gang(), wanted.log()))));
+      co_await Image::open(wanted, Image::frames_of(vault.find(wanted))));
   reader.session = OpenImage{identity, image};
   co_return image;
 }
@@ -55,14 +55,15 @@ void serve(Vault& vault, rack::Member& member, FrameListener listener) {
       Allow::kOwnRack, [&, listener](auto& request, Call& call) -> Task<proto::Done> {
         co_await member.gang(request.gang());
         co_await require_live(member, call.caller().name);
+        co_await vault.unlock(member.ledger(), request.gang());
         const auto log = mirror_log(vault, request.gang(), request.key());
         const Extent extent{request.extent()};
-        const Frame frame = Frame::check(log->id(), call.payload);
+        const Frame frame = Frame::check(log->key(), call.payload);
         if (extent.size() != frame.bytes().size()) throw Error(Error::kInvalid, "malformed extent");
         log->add_twin(call.connection);
         co_await log->room();
         log->put(extent, frame);
-        co_await listener(log, extent, *Frame::read_label(log->id(), frame.bytes().span()));
+        co_await listener(log, extent, *Frame::read_label(log->key(), frame.bytes().span()));
         co_return proto::Done();
       });
 
@@ -78,7 +79,7 @@ void serve(Vault& vault, rack::Member& member, FrameListener listener) {
         const auto log = vault.find(request.gang(), request.log());
         rack::Pacer::attach(member, *call.connection);
         const Gate::Pass pass = co_await reading->enter();
-        call.reply_payload = (co_await log->read({request.extent()})).bytes();
+        call.reply_payload = co_await log->read_unchecked({request.extent()});
         co_return proto::Done();
       });
 

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <charconv>
 
+#include "ledger/vault_keys.h"
+
 namespace gangway::vault {
 namespace {
 
@@ -19,6 +21,11 @@ bool make_directory(const Path& directory) {
     sync_directory(directory.parent_path());
   }
   return !failure;
+}
+
+std::shared_ptr<Log> with_key_of(const proto::Image& image, std::shared_ptr<Log> log) {
+  if (!image.key().empty()) log->set_key(image.key());
+  return log;
 }
 
 }  // namespace
@@ -43,11 +50,29 @@ Vault::Vault(Path directory) : directory_(std::move(directory)) {
   }
 }
 
+Task<> Vault::unlock(ledger::Client& ledger, std::string gang) {
+  if (rack_keys_.contains(gang)) co_return;
+  const Gate::Pass pass = co_await unlocking_.enter();
+  if (rack_keys_.contains(gang)) co_return;
+  std::string key = co_await ledger.vault_key(gang);
+  rack_keys_[gang] = std::move(key);
+  for (const auto& [name, log] : logs_) derive_key(*log);
+}
+
+// A key that came with an image is kept: that log may have been written in another rack.
+void Vault::derive_key(Log& log) const {
+  const auto rack_key = rack_keys_.find(log.gang());
+  if (log.key().cipher || rack_key == rack_keys_.end()) return;
+  log.set_key(ledger::derive_log_key(rack_key->second, log.id()));
+}
+
 std::shared_ptr<Log> Vault::log(const std::string& gang, LogId id) {
   if (!is_gang_id(gang)) throw Error(Error::kInvalid, "\"{:.64}\" is not a drain's id", gang);
   std::shared_ptr<Log>& log = logs_[{gang, id}];
-  if (!log)
+  if (!log) {
     log = std::make_shared<Log>(directory_ / fmt::format("{}.{:016x}.log", gang, id), gang, id);
+    derive_key(*log);
+  }
   return log;
 }
 
@@ -55,6 +80,14 @@ std::shared_ptr<Log> Vault::find(const std::string& gang, LogId id) const {
   const auto log = logs_.find({gang, id});
   if (log == logs_.end()) throw Error(Error::kNotFound, "the vault has no log {:016x}", id);
   return log->second;
+}
+
+std::shared_ptr<Log> Vault::log(const proto::Image& image) {
+  return with_key_of(image, log(image.gang(), image.log()));
+}
+
+std::shared_ptr<Log> Vault::find(const proto::Image& image) const {
+  return with_key_of(image, find(image.gang(), image.log()));
 }
 
 std::vector<std::shared_ptr<Log>> Vault::logs() const {
@@ -67,6 +100,8 @@ std::vector<std::shared_ptr<Log>> Vault::logs() const {
 Task<> Vault::remove(std::shared_ptr<Log> log) {
   co_await log->remove();
   logs_.erase({log->gang(), log->id()});
+  const auto is_of_gang = [&](const auto& other) { return other.first.first == log->gang(); };
+  if (std::ranges::none_of(logs_, is_of_gang)) rack_keys_.erase(log->gang());
 }
 
 uint64_t Vault::free_bytes() const {

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "ledger/client.h"
 #include "vault/log.h"
 
 namespace gangway::vault {
@@ -12,9 +13,16 @@ class Vault {
  public:
   explicit Vault(Path directory);  // blocks
 
+  // Gets the key with which this rack's logs of an open gang are written and read. After the first
+  // success it returns at once. Throws if the ledger does not answer, or the gang is over.
+  Task<> unlock(ledger::Client& ledger, std::string gang);
+
   // Its file appears with its first frame. Throws Error::kInvalid if no gang can have that id.
   std::shared_ptr<Log> log(const std::string& gang, LogId id);
   std::shared_ptr<Log> find(const std::string& gang, LogId id) const;  // throws Error::kNotFound
+  // As those two, for the log of an image. The image's record has the key.
+  std::shared_ptr<Log> log(const proto::Image& image);
+  std::shared_ptr<Log> find(const proto::Image& image) const;
   std::vector<std::shared_ptr<Log>> logs() const;
   size_t size() const { return logs_.size(); }
   Task<> remove(std::shared_ptr<Log> log);
@@ -25,7 +33,11 @@ class Vault {
   static LogId id_for(uint64_t key);
 
  private:
+  void derive_key(Log& log) const;
+
   const Path directory_;
+  Gate unlocking_;
+  std::map<std::string, std::string> rack_keys_;  // by gang
   std::map<std::pair<std::string, LogId>, std::shared_ptr<Log>> logs_;
 };
 

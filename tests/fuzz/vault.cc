@@ -5,6 +5,7 @@
 #include "fuzz/fuzzer.h"
 #include "page/compression.h"
 #include "vault/image.h"
+#include "vault/unencrypted_frame.h"
 
 namespace gangway::fuzz {
 namespace {
@@ -13,7 +14,7 @@ using vault::Extent;
 using vault::Frame;
 using vault::Kind;
 
-constexpr vault::LogId kLog = 7;
+const vault::LogKey kLog{7, vault::Cipher::fastest(std::string(vault::Cipher::kKeySize, 'k'))};
 constexpr uint64_t kMostPages = 1024;  // a larger image is only slower
 const Extent kManifest = Extent::at(0, vault::kBlockSize);
 const Extent kMap = Extent::at(vault::kBlockSize, vault::kBlockSize);
@@ -50,8 +51,9 @@ std::vector<std::string> seeds() {
 
 void try_input(Bytes input) {
   if (Frame::read_label(kLog, input)) Frame::check(kLog, Buffer::copy_of(input)).unpack();
+  if (vault::is_unencrypted_frame(input)) Frame::unpack({kLog.log}, Buffer::copy_of(input));
 
-  // No mutation gets past a checksum, so the input is also taken as what sound frames hold.
+  // No mutation gets past a tag, so the input is also taken as what sound frames hold.
   FuzzedDataProvider parts(input.data(), input.size());
   const std::string manifest = parts.ConsumeRandomLengthString();
   const std::string map = parts.ConsumeRandomLengthString();

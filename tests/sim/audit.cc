@@ -30,12 +30,13 @@ Record parse(const std::string& bytes) {
 std::optional<GuestState> saved_image(const Machine& machine, const proto::Image& image) {
   const std::string log = synced_content(machine.data_dir() / "vault" /
                                          fmt::format("{}.{:016x}.log", image.gang(), image.log()));
+  const vault::LogKey key{image.log(), vault::Cipher::fastest(image.key())};
   std::map<vault::Extent, vault::Frame::Contents> frames;
   const auto contents = [&](vault::Extent extent) -> const vault::Frame::Contents& {
     if (extent.end() > log.size()) throw Error(Error::kCorrupt, "the log is too short");
     if (!frames.contains(extent)) {
       const Buffer bytes = Buffer::copy_of(as_bytes(log).subspan(extent.offset(), extent.size()));
-      frames[extent] = vault::Frame::check(image.log(), bytes).unpack();
+      frames[extent] = vault::Frame::unpack(key, bytes);
     }
     return frames[extent];
   };

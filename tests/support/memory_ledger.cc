@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "ledger/vault_keys.h"
+
 namespace gangway {
 
 using net::Identity;
@@ -19,6 +21,7 @@ MemoryLedger::MemoryLedger(net::Router& router) {
   route(&MemoryLedger::enrol);
   route(&MemoryLedger::duties);
   route(&MemoryLedger::entering);
+  route(&MemoryLedger::vault_key);
   route(&MemoryLedger::contest);
 }
 
@@ -37,7 +40,8 @@ proto::GuestReply MemoryLedger::change(const proto::ChangeGuest& request, const 
       .move_decided =
           moves.contains(request.has_open() ? request.open().id() : request.abort().id()),
       .drain_running = open_gangs.contains(request.open().gang()),
-      .caller_rack = caller.rack};
+      .caller_rack = caller.rack,
+      .rack_key = rack_key(request.commit().image().gang(), caller.rack)};
   if (!guests.contains(request.guest())) {
     if (const auto left = ledger::remains(request, circumstances)) *reply.mutable_record() = *left;
     return reply;
@@ -74,6 +78,16 @@ proto::Duties MemoryLedger::duties(const proto::ListDuties&, const Identity& cal
 proto::Entering MemoryLedger::entering(const proto::CheckEntering& request, const Identity&) {
   proto::Entering reply;
   reply.set_is_entering(open_gangs.contains(request.gang()));
+  return reply;
+}
+
+std::string MemoryLedger::rack_key(const std::string& gang, const std::string& rack) {
+  return ledger::derive_rack_key("the key of " + gang, rack);
+}
+
+proto::VaultKey MemoryLedger::vault_key(const proto::GetVaultKey& request, const Identity& caller) {
+  proto::VaultKey reply;
+  reply.set_rack_key(rack_key(request.gang(), caller.rack));
   return reply;
 }
 

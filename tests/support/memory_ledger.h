@@ -15,6 +15,8 @@ class MemoryLedger {
   explicit MemoryLedger(net::Router& router);
   void write(const std::string& guest, const ledger::Effect& effect);
 
+  static std::string rack_key(const std::string& gang, const std::string& rack);
+
   std::map<std::string, proto::GuestRecord> guests;
   std::map<uint64_t, proto::MoveRecord> moves;
   std::map<std::string, proto::HostRecord> hosts;
@@ -32,6 +34,7 @@ class MemoryLedger {
   proto::Registration enrol(const proto::RegisterHost& request, const net::Identity& caller);
   proto::Duties duties(const proto::ListDuties& request, const net::Identity& caller);
   proto::Entering entering(const proto::CheckEntering& request, const net::Identity& caller);
+  proto::VaultKey vault_key(const proto::GetVaultKey& request, const net::Identity& caller);
   proto::Lead contest(const proto::ContestLead& request, const net::Identity& caller);
 
   int64_t last_challenge_ = 0;

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 
+#include "ledger/vault_keys.h"
 #include "support/members.h"
 #include "support/pages.h"
 #include "vault/mender.h"
@@ -9,8 +10,13 @@
 
 namespace gangway::vault {
 
-inline Frame frame_of(LogId log, uint64_t first, size_t count) {
-  return Frame::make(log, {.names = std::vector<page::Name>(count, first)},
+inline std::string secret_of(LogId log) {
+  return ledger::derive_log_key(MemoryLedger::rack_key("gang", "b"), log);
+}
+inline LogKey key_of(LogId log) { return {log, Cipher::fastest(secret_of(log))}; }
+
+inline Frame frame_of(const LogKey& key, uint64_t first, size_t count) {
+  return Frame::make(key, {.names = std::vector<page::Name>(count, first)},
                      as_bytes(pages_from(first, count)), count * kPageSize);
 }
 
@@ -57,10 +63,19 @@ class VaultRack : public testing::Test {
     if (writer_) writer_->stop();
   }
 
-  void start_writer() { writer_ = Writer::start(hosts_[0].vault, hosts_[0].member, gang_); }
+  void start_writer() {
+    result_of(hosts_[0].vault.unlock(hosts_[0].member.ledger(), "gang"));
+    writer_ = Writer::start(hosts_[0].vault, hosts_[0].member, gang_);
+  }
+  // What the ledger would record for a finished draft.
+  proto::Image commit(ImageDraft& draft, std::string device_state) {
+    proto::Image image = result_of(draft.finish(std::move(device_state)));
+    image.set_key(secret_of(image.log()));
+    return image;
+  }
   LogId log() const { return writer_->log()->id(); }
   Extent append(uint64_t first, size_t count) {
-    return writer_->append(frame_of(log(), first, count));
+    return writer_->append(frame_of(key_of(log()), first, count));
   }
 
   Members members_;

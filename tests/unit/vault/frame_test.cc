@@ -1,5 +1,7 @@
 #include "vault/frame.h"
 
+#include <xxhash.h>
+
 #include "page/compression.h"
 #include "support/pages.h"
 #include "support/scratch.h"
@@ -7,7 +9,8 @@
 namespace gangway::vault {
 namespace {
 
-constexpr LogId kLog = 7;
+const std::string kSecret(Cipher::kKeySize, 'k');
+const LogKey kLog{7, Cipher::fastest(kSecret)};
 
 Frame two_pages() {
   return Frame::make(kLog, {.origin = Origin::kCore, .names = {11, 12}}, as_bytes(pages_from(1, 2)),
@@ -26,8 +29,7 @@ TEST(Frames, KeepTheirLabelAndContentInWholeBlocks) {
 
 TEST(Frames, FailTheirCheckWhicheverByteIsDamaged) {
   const Buffer bytes = Buffer::copy_of(two_pages().bytes().span());
-  const size_t before_padding = 32 + 2 * sizeof(page::Name) + 2 * kPageSize;
-  for (size_t at = 0; at < before_padding; ++at) {
+  for (size_t at = 0; at < bytes.size(); ++at) {
     bytes.data()[at] ^= 1 << at % 8;
     EXPECT_THROW(Frame::check(kLog, bytes), Error) << at;
     bytes.data()[at] ^= 1 << at % 8;
@@ -36,10 +38,57 @@ TEST(Frames, FailTheirCheckWhicheverByteIsDamaged) {
 
 TEST(Frames, DoNotPassInAnotherLogOrAtAnotherLength) {
   const Buffer bytes = two_pages().bytes();
-  EXPECT_THAT([&] { Frame::check(kLog + 1, bytes); }, Fails(Error::kCorrupt, "damaged"));
+  const LogKey other{8, Cipher::fastest(std::string(Cipher::kKeySize, 'o'))};
+  EXPECT_THAT([&] { Frame::check(other, bytes); }, Fails(Error::kCorrupt, "damaged"));
+  EXPECT_THROW(Frame::check({kLog.log}, bytes), Error);
   for (const size_t size : {size_t{0}, size_t{31}, kBlockSize, 2 * kBlockSize}) {
     EXPECT_THROW(Frame::check(kLog, bytes.slice(0, size)), Error);
   }
+}
+
+TEST(Frames, ShowNeitherPagesNorNamesAndNeverRepeat) {
+  const page::Name name = 0x1122334455667788;
+  const std::string page = pages_from(1, 1);
+  std::set<std::string> blocks;  // of the cipher
+  size_t count = 0;
+  for (int i = 0; i < 100; ++i) {
+    const Frame frame = Frame::make(kLog, {.names = {name}}, as_bytes(page), kPageSize);
+    const std::string_view text = as_text(frame.bytes().span());
+    EXPECT_EQ(text.find(page.substr(0, 16)), std::string::npos);
+    EXPECT_EQ(text.find({reinterpret_cast<const char*>(&name), sizeof name}), std::string::npos);
+    for (size_t at = 0; at < text.size(); at += 16, ++count) blocks.emplace(text.substr(at, 16));
+  }
+  EXPECT_EQ(blocks.size(), count);
+}
+
+TEST(Frames, AreTheSameOnAProcessorWithoutAesInstructions) {
+  const LogKey portable{kLog.log, Cipher::portable(kSecret)};
+  const std::string pages = pages_from(1, 2);
+  EXPECT_EQ(as_text(Frame::unpack(portable, two_pages().bytes()).plain.span()), pages);
+  const Buffer bytes =
+      Frame::make(portable, {.names = {1, 2}}, as_bytes(pages), pages.size()).bytes();
+  EXPECT_EQ(as_text(Frame::unpack(kLog, bytes).plain.span()), pages);
+  bytes.data()[kBlockSize] ^= 1;
+  EXPECT_THROW(Frame::check(portable, bytes), Error);
+}
+
+TEST(Frames, OfTheUnencryptedFormatAreReadOnlyInALogThatHasNoKey) {
+  const std::string content = "device state";
+  const Buffer bytes = Buffer::copy_of(as_bytes(zero_pages(1)));
+  const auto sum = [&](size_t at, size_t size) {
+    return XXH3_64bits_withSeed(bytes.data() + at, size, kLog.log);
+  };
+  std::ranges::copy(std::string_view("GWF1"), bytes.data() + 16);
+  for (const size_t at : {20, 24}) store_at<uint32_t>(bytes.data() + at, content.size());
+  store_at(bytes.data() + 30, Kind::kManifest);
+  std::ranges::copy(content, bytes.data() + 32);
+  store_at(bytes.data() + 8, sum(32, content.size()));
+  store_at(bytes.data(), sum(8, 24));
+
+  EXPECT_EQ(as_text(Frame::check({kLog.log}, bytes).unpack(Kind::kManifest).span()), content);
+  EXPECT_THROW(Frame::check(kLog, bytes), Error);
+  bytes.data()[33] ^= 1;
+  EXPECT_THROW(Frame::check({kLog.log}, bytes), Error);
 }
 
 TEST(Frames, RefuseMoreThanTheyCanHold) {

@@ -19,11 +19,11 @@ class Images : public VaultRack {
     for (PageNumber page = 0; page < 10; ++page) {
       draft.set(page, page < 8 ? Location::in(frames_[page / 4], page % 4) : Location());
     }
-    record_ = result_of(draft.finish("registers"));
+    record_ = commit(draft, "registers");
   }
 
   Image open_on(size_t host) {
-    const auto log = Vault(hosts_[host].directory).find("gang", record_.log());
+    const auto log = Vault(hosts_[host].directory).find(record_);
     return result_of(Image::open(record_, Image::frames_of(log)));
   }
   static std::vector<PageNumber> wrong_pages(const Image& image) {
@@ -67,13 +67,13 @@ TEST_F(Images, KeepTheFramesThatTheirPatchesGoOn) {
     page[block * page::kDeltaBlock + i] ^= 1;
     const Patch patch = draft.patch_for(0, 1 << block);
     const Buffer plain = write_patches({&patch, 1}, as_bytes(page));
-    const Frame frame = Frame::make(writer_->log()->id(), {.kind = Kind::kPatches, .names = {1}},
+    const Frame frame = Frame::make(writer_->log()->key(), {.kind = Kind::kPatches, .names = {1}},
                                     plain.span(), plain.size());
     const Extent extent = writer_->append(frame);
     draft.set(0, Location::in(extent, 0), patch);
     if (!patch.base) base = extent;
   }
-  record_ = result_of(draft.finish(""));
+  record_ = commit(draft, "");
   result_of(writer_->log()->keep_only(open_on(0).frames()));
 
   const Buffer memory(kPageSize);

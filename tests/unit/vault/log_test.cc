@@ -16,21 +16,27 @@ constexpr LogId kLog = 7;
 
 class Logs : public testing::Test {
  protected:
+  Logs() { log_->set_key(secret_of(kLog)); }
+
   // Frame `number` has a place of its own, whichever others the log holds.
   static Extent extent(size_t number) { return Extent::at(number * kSize, kSize); }
-  void put(size_t number) { log_->put(extent(number), frame_of(kLog, 1 + 100 * number, kPages)); }
+  void put(size_t number) {
+    log_->put(extent(number), frame_of(key_of(kLog), 1 + 100 * number, kPages));
+  }
   void expect_frame(size_t number) {
     const Buffer pages = result_of(log_->read(extent(number))).unpack(Kind::kPages);
     EXPECT_TRUE(as_text(pages.span()) == pages_from(1 + 100 * number, kPages)) << number;
   }
   std::vector<size_t> listed() {
     std::vector<size_t> numbers;
-    for (const auto& [at, label] : result_of(log_->list())) numbers.push_back(at.offset() / kSize);
+    result_of(log_->list([&](Extent at, auto&) { numbers.push_back(at.offset() / kSize); }));
+    std::ranges::sort(numbers);
     return numbers;
   }
   void restart() {
     result_of(log_->sync());
     log_ = Vault(scratch_ / "vault").find("gang", kLog);
+    log_->set_key(secret_of(kLog));
   }
 
   static constexpr size_t kPages = 63;
@@ -61,12 +67,26 @@ TEST_F(Logs, AreListedPastDamageAndATornEnd) {
   expect_frame(2);
 }
 
+TEST_F(Logs, AreListedOnceThoughFramesLieAcrossTheSegmentsThatAreSearchedAtOnce) {
+  std::multiset<Extent> expected;
+  for (uint64_t boundary = 32 * kMiB; boundary < 2 * kGiB; boundary += 64 * kMiB / 2 * 3) {
+    for (const uint64_t offset : {boundary - kBlockSize, boundary - kBlockSize + kSize}) {
+      log_->put(*expected.insert(Extent::at(offset, kSize)), frame_of(key_of(kLog), 1, kPages));
+    }
+  }
+  restart();
+  std::multiset<Extent> found;
+  result_of(log_->list([&](Extent at, auto&) { found.insert(at); }));
+  EXPECT_EQ(found, expected);
+}
+
 TEST_F(Logs, DoNotTakeAPageForAFrame) {
-  const Frame forged = frame_of(kLog + 1, 1, 1);
+  const Frame forged = frame_of(key_of(kLog + 1), 1, 1);
   std::string pages(as_text(forged.bytes().span()));
-  pages.insert(0, kBlockSize - 32 - 3 * sizeof(page::Name), 'x');  // so that it starts a block
+  pages.insert(0, kBlockSize - 64 - 3 * sizeof(page::Name), 'x');  // so that it starts a block
   pages.resize(3 * kPageSize);
-  const Frame frame = Frame::make(kLog, {.names = {1, 2, 3}}, as_bytes(pages), pages.size());
+  const Frame frame =
+      Frame::make(key_of(kLog), {.names = {1, 2, 3}}, as_bytes(pages), pages.size());
   log_->put(Extent::at(0, frame.bytes().size()), frame);
   restart();
   damage(path_, {});
@@ -107,6 +127,35 @@ TEST_F(Logs, LoseNothingIfTheDiskTakesItLater) {
   while (result_of(attempt(log_->room()))) result_of(sleep(10ms));
   restart();
   for (size_t number = 0; number < 3; ++number) expect_frame(number);
+}
+
+TEST_F(Logs, GiveBackSpaceWhileTheDiskRefusesFrames) {
+  for (size_t number = 0; number < 4; ++number) put(number);
+  result_of(log_->sync());
+  rlimit before{};
+  getrlimit(RLIMIT_FSIZE, &before);
+  const rlimit full{4 * kSize, before.rlim_max};
+  std::signal(SIGXFSZ, SIG_IGN);
+  setrlimit(RLIMIT_FSIZE, &full);
+  for (size_t number = 4; number < 8; ++number) put(number);
+  const auto refusal = result_of(attempt(log_->sync()));
+  const auto trimming = result_of(attempt(log_->keep_only({extent(1)})));
+  const auto room = result_of(attempt(log_->room()));
+  setrlimit(RLIMIT_FSIZE, &before);
+
+  EXPECT_TRUE(refusal);
+  EXPECT_FALSE(trimming);
+  EXPECT_FALSE(room);
+  restart();
+  EXPECT_THAT(listed(), ElementsAre(1));
+}
+
+TEST_F(Logs, GiveBackTheirSpaceThoughAReaderOutlivesThem) {
+  put(0);
+  result_of(log_->sync());
+  const File reader = File::open(path_, O_RDONLY);
+  result_of(vault_.remove(log_));
+  EXPECT_EQ(reader.size(), 0);
 }
 
 TEST_F(Logs, AreNeverTrustedAgainAfterAFailedSync) {

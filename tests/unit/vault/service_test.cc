@@ -11,7 +11,7 @@ TEST_F(MirrorTest, TakesAFrameFromAHostOnlyOnceThatHasJoinedTheRack) {
   const Host& mirror = hosts_[1];
   const auto connection =
       result_of(outsider.network().dial("b2", mirror.member.network().address()));
-  const Frame frame = frame_of(Vault::id_for(kKey), 1, 1);
+  const Frame frame = frame_of(key_of(Vault::id_for(kKey)), 1, 1);
   proto::PutFrame put;
   put.set_gang("gang");
   put.set_key(kKey);

@@ -10,7 +10,11 @@ using testing::ElementsAre;
 class Writers : public VaultRack {
  protected:
   size_t frames_on(size_t host) {
-    return result_of(Vault(hosts_[host].directory).find("gang", log())->list()).size();
+    const auto copy = Vault(hosts_[host].directory).find("gang", log());
+    copy->set_key(secret_of(log()));
+    size_t frames = 0;
+    result_of(copy->list([&](Extent, auto&) { ++frames; }));
+    return frames;
   }
   // The writer finds out with the next frame.
   void lose_mirror() {
@@ -26,7 +30,7 @@ TEST_F(Writers, SyncOnAsManyHostsAsTheGangWants) {
   int kept = 0;
   int synced = 0;
   const Receipts receipts{.kept = [&] { ++kept; }, .synced = [&] { EXPECT_LT(synced++, kept); }};
-  for (int i = 0; i < 5; ++i) writer_->append(frame_of(log(), 1 + i, 1), receipts);
+  for (int i = 0; i < 5; ++i) writer_->append(frame_of(key_of(log()), 1 + i, 1), receipts);
   EXPECT_THAT(result_of(writer_->sync()), ElementsAre("b1", "b2", "b3"));
   EXPECT_EQ(kept, 5);
   EXPECT_EQ(synced, 5);

@@ -1,0 +1,83 @@
+#include "agent/image_repairer.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/lists.h"
+#include "vault/mender.h"
+
+namespace gangway::agent {
+
+std::vector<proto::HostRecord> holders_of(const proto::Image& image, const proto::Duties& duties) {
+  // One that is only wanted may have a part that the others have lost.
+  std::vector<proto::HostRecord> holders;
+  for (const auto* list : {&image.hosts(), &image.wanted()}) {
+    for (const proto::HostRecord& host : duties.hosts()) {
+      if (has(*list, host.name())) holders.push_back(host);
+    }
+  }
+  return holders;
+}
+
+void ImageRepairer::take_duties(const proto::Duties& duties, bool verify_all) {
+  std::set<ImageId> held_before;
+  for (const proto::Image& image : std::exchange(held_, {})) held_before.insert(id_of(image));
+  const std::set<ImageId> unverified_before = std::exchange(unverified_, {});
+  for (const proto::GuestRecord& record : duties.guests()) {
+    const proto::Image& image = record.image();
+    if (has(image.wanted(), member_.name())) mark_unverified(image);
+    if (!has(image.hosts(), member_.name())) continue;
+    held_.push_back(image);
+    // A commit may land after this host has lost what it synced for it, and has checked its duties.
+    const bool known = held_before.contains(id_of(image)) || was_written_here(image);
+    if (verify_all || !known || unverified_before.contains(id_of(image))) mark_unverified(image);
+  }
+  std::erase_if(off_rack_pages_,
+                [&](const auto& each) { return !unverified_.contains(each.first); });
+}
+
+bool ImageRepairer::was_written_here(const proto::Image& image) const {
+  return std::ranges::any_of(vault_.logs(), [&](const auto& log) {
+    return log->id() == image.log() && log->was_put({image.manifest()});
+  });
+}
+
+Task<> ImageRepairer::repair(const proto::Duties& duties) {
+  const std::set<ImageId> due = unverified_;
+  std::optional<Error> failure;
+  for (const proto::GuestRecord& record : duties.guests()) {
+    const proto::Image& image = record.image();
+    const bool assigned = has(image.hosts(), member_.name()) || has(image.wanted(), member_.name());
+    if (!assigned || !due.contains(id_of(image))) continue;
+    if (auto error = co_await attempt(repair_one(record, duties))) failure = std::move(error);
+  }
+  if (failure) throw Error(*failure);
+}
+
+Task<> ImageRepairer::repair_one(const proto::GuestRecord& record, const proto::Duties& duties) {
+  const proto::Image& image = record.image();
+  const std::string& guest = record.definition().name();
+  vault::Mender mender(vault_, member_, image, holders_of(image, duties));
+  const auto error = co_await attempt(mender.make_whole());
+  const bool whole = !error;
+  off_rack_pages_[id_of(image)] += mender.pages_from_afar();
+  if (whole) unverified_.erase(id_of(image));
+  if (mender.frames_fetched() > 0) {
+    spdlog::info("copied {} frames of an image here: guest={}", mender.frames_fetched(), guest);
+  }
+  if (whole != has(image.hosts(), member_.name())) {
+    proto::ChangeGuest change;
+    change.set_guest(guest);
+    change.mutable_copy()->set_log(image.log());
+    change.mutable_copy()->set_manifest(image.manifest());
+    change.mutable_copy()->set_placement(image.placement());
+    change.mutable_copy()->set_held(whole);
+    change.mutable_copy()->set_boot_id(clerk_.self().boot_id);
+    change.mutable_copy()->set_pages_from_afar(off_rack_pages_[id_of(image)]);
+    co_await clerk_.ask(change);
+  }
+  if (error) throw Error(error->kind(), "the image of {}: {}", guest, error->what());
+}
+
+}  // namespace gangway::agent

@@ -1,0 +1,42 @@
+#pragma once
+
+#include "move/clerk.h"
+#include "vault/image.h"
+
+namespace gangway::agent {
+
+// The hosts that may have frames of an image: first those that hold it, then those told to.
+std::vector<proto::HostRecord> holders_of(const proto::Image& image, const proto::Duties& duties);
+
+// Makes this host's replicas of images whole, from the other holders, and tells the ledger which it
+// has and which it has lost. It reads only replicas that are missing or unverified. Loop only.
+class ImageRepairer {
+ public:
+  ImageRepairer(vault::Vault& vault, rack::Member& member, move::Clerk& clerk)
+      : vault_(vault), member_(member), clerk_(clerk) {}
+
+  void mark_unverified(const proto::Image& image) { unverified_.insert(id_of(image)); }
+  // Works out which replicas need repair(). With `verify_all`, that is every one.
+  void take_duties(const proto::Duties& duties, bool verify_all);
+  const std::vector<proto::Image>& held() const { return held_; }  // as the ledger says
+  bool has_work() const { return !unverified_.empty(); }
+
+  // Tries each of those replicas, and then throws if one is still not whole.
+  Task<> repair(const proto::Duties& duties);
+
+ private:
+  using ImageId = std::pair<vault::LogId, uint64_t>;  // and the manifest
+  static ImageId id_of(const proto::Image& image) { return {image.log(), image.manifest()}; }
+
+  bool was_written_here(const proto::Image& image) const;
+  Task<> repair_one(const proto::GuestRecord& record, const proto::Duties& duties);
+
+  vault::Vault& vault_;
+  rack::Member& member_;
+  move::Clerk& clerk_;
+  std::vector<proto::Image> held_;
+  std::set<ImageId> unverified_;
+  std::map<ImageId, uint32_t> off_rack_pages_;  // fetched for those, and not yet reported
+};
+
+}  // namespace gangway::agent

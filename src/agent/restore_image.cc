@@ -1,0 +1,31 @@
+#include "agent/restore_image.h"
+
+#include <algorithm>
+#include <numeric>
+
+namespace gangway::agent {
+
+Task<> restore_image(vault::Mender& mender, std::string root, guest::Copy& copy) {
+  const vault::Image image = co_await mender.open();
+  if (image.pages() != copy.pages()) throw Error(Error::kCorrupt, "the image is of another size");
+  co_await copy.fault_in();
+  co_await copy.scan(Priority::kNormal);
+  co_await image.read(0, copy.memory());
+  co_await blocking().run([&] { copy.process().load_device_state(image.device_state()); });
+
+  std::vector<PageNumber> pages(copy.pages());
+  std::iota(pages.begin(), pages.end(), 0);
+  const auto is_right = [&]() -> Task<bool> {
+    co_await copy.rehash(pages, compute(), Priority::kNormal);
+    const page::Digest found =
+        co_await copy.table().root(as_bytes(image.device_state()), Priority::kNormal);
+    co_return as_text(found.bytes) == root;
+  };
+  if (co_await is_right()) co_return;
+  // Loading the device state may have written to memory.
+  co_await compute().run([&] { std::ranges::fill(copy.memory(), 0); });
+  co_await image.read(0, copy.memory());
+  if (!co_await is_right()) throw Error(Error::kCorrupt, "the image does not match its root");
+}
+
+}  // namespace gangway::agent

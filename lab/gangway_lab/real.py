@@ -108,7 +108,11 @@ def take_snapshots(layout, guests):
 
     def take(guest):
         pid = read_lines(layout.guest_log(guest.name))[-1]["pid"]
-        shutil.copyfile(f"/proc/{pid}/fd/3", layout.guest_snapshot(guest.name))
+        with open(f"/proc/{pid}/maps") as maps:
+            (path,) = {
+                line.split(maxsplit=5)[5][:-1] for line in maps if line.endswith("/memory\n")
+            }
+        shutil.copyfile(f"/proc/{pid}/root{path}", layout.guest_snapshot(guest.name))
 
     linux.in_parallel(take, guests)
 

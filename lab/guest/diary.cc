@@ -29,9 +29,11 @@ uint64_t* map_counter(const std::string& path) {
 
 void Diary::started() { began("start", Json::object()); }
 
-void Diary::resumed(bool loaded) {
+void Diary::resumed(bool loaded, Stop after) {
   if (loaded) wait_at_gate(".hold-resume");
-  began("resume", {{"loaded", loaded}});
+  Json line = {{"loaded", loaded}};
+  if (after == Stop::kQuiet) line["quiet"] = true;
+  began("resume", std::move(line));
 }
 
 void Diary::began(const char* event, Json line) {
@@ -42,13 +44,13 @@ void Diary::began(const char* event, Json line) {
   append(spec_.log, event, monotonic_ns(), std::move(line));
 }
 
-void Diary::paused(const std::function<void()>& finish_io) {
+void Diary::paused(Stop stop, const std::function<void()>& finish_io) {
   const int64_t last_instant = monotonic_ns();
   finish_io();
   Json line = Json::object();
   if (spec_.witness) line["sha256"] = subject_.sha256();
   append(spec_.log, "pause", last_instant, std::move(line));
-  wait_at_gate(".hold-pause");
+  if (stop == Stop::kPause) wait_if_held_paused();
 }
 
 void Diary::wait_at_gate(const char* suffix) const {

@@ -16,6 +16,8 @@ class Subject {
   virtual std::string sha256() const = 0;  // of all its memory
 };
 
+enum class Stop { kPause, kQuiet };  // kQuiet: only to let its I/O finish
+
 // What a copy tells the lab: its log, its side log and its counter, as README.md describes them.
 class Diary {
  public:
@@ -23,9 +25,11 @@ class Diary {
       : spec_(spec), host_(std::move(host)), subject_(subject) {}
 
   void started();
-  void resumed(bool loaded);
+  void resumed(bool loaded, Stop after = Stop::kPause);
   void stopping() const { wait_at_gate(".hold-stop"); }
-  void paused(const std::function<void()>& finish_io = [] {});  // the wait is part of the pause
+  void wait_if_held_paused() const { wait_at_gate(".hold-pause"); }
+  void paused(
+      Stop stop, const std::function<void()>& finish_io = [] {});  // the wait is part of the pause
   void wrote();
   void held(double share);
   void proved(bool intact, bool running);

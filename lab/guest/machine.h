@@ -3,6 +3,7 @@
 #include <optional>
 #include <span>
 #include <string>
+#include <utility>
 
 #include "diary.h"
 #include "direct_reader.h"
@@ -14,10 +15,12 @@ namespace lab {
 class Machine final : public Subject {
  public:
   // Two mappings of the same memory, at first all zero. The guest's processor writes through the
-  // first. Its devices and its loader use the second.
+  // first. Its loader and its `untracked` writes use the second.
   Machine(const Spec& spec, std::span<uint8_t> tracked, std::span<uint8_t> untracked);
 
   void boot();
+  // Returns the second mapping, for which the first is used from now on.
+  std::span<uint8_t> give_up_untracked_mapping() { return std::exchange(untracked_, tracked_); }
   void write();  // one step of the script; a direct read is only begun
   // A guest calls the first when it begins to run. It calls the second before it counts as paused,
   // and before save(), is_intact() or sha256().

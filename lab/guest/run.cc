@@ -45,6 +45,10 @@ std::span<uint8_t> map_tracked_memory() {
   return memory;
 }
 
+bool has_untracked_writes(const Spec& spec) {
+  return spec.writes[static_cast<size_t>(WriteKind::kUntracked)] > 0;
+}
+
 class Copy {
  public:
   Copy(const Spec& spec, const std::string& host, bool boot)
@@ -55,6 +59,8 @@ class Copy {
         most_owed_(1 +
                    std::llround(kLongestBacklog * (spec.dirty + spec.burst.dirty) / kPageSize)) {
     if (boot) machine_.boot();
+    if (!has_untracked_writes(spec)) unmap(machine_.give_up_untracked_mapping());
+    close(kMemoryDescriptor);
   }
 
   [[noreturn]] void run() {
@@ -107,27 +113,35 @@ class Copy {
     held_until_ = clock_ + kHoldLapses;
   }
 
-  void pause() {
+  void pause(Stop stop = Stop::kPause) {
     if (state_ != State::kRunning) return;
     hold(0);
     state_ = State::kPaused;
     owed_ = 0;
     busy_.set_pace(0);
-    diary_.paused([this] { machine_.finish_reads(); });
+    diary_.paused(stop, [this] { machine_.finish_reads(); });
   }
 
-  void resume() {
+  void resume(Stop after = Stop::kPause) {
     if (state_ == State::kRunning) return;
     if (state_ == State::kEmpty) throw std::runtime_error("it has no device state");
     if (state_ == State::kBooted) {
       diary_.started();
     } else {
-      diary_.resumed(state_ == State::kLoaded);
+      diary_.resumed(state_ == State::kLoaded, after);
     }
     machine_.prepare_reads();
     busy_.set_pace(1);
     state_ = State::kRunning;
     clock_ = seconds();
+  }
+
+  void quiesce() {
+    if (state_ != State::kRunning) return;
+    const double held = held_;
+    pause(Stop::kQuiet);
+    resume(Stop::kQuiet);
+    hold(held);
   }
 
   void prove() {
@@ -144,6 +158,8 @@ class Copy {
       pause();
     } else if (request == "resume") {
       resume();
+    } else if (request == "quiesce") {
+      quiesce();
     } else if (request.starts_with("slow ")) {
       hold(std::clamp(std::stod(std::string(request.substr(5))), 0.0, 0.999));
     } else if (request == "save") {

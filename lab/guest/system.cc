@@ -59,6 +59,8 @@ std::span<uint8_t> map_for_writing(int descriptor) {
   return map(descriptor, PROT_READ | PROT_WRITE);
 }
 
+void unmap(std::span<uint8_t> mapping) { munmap(mapping.data(), mapping.size()); }
+
 void allow_tracking(std::span<uint8_t> mapping) {
   // Through a huge mapping, one write would dirty 512 pages.
   madvise(mapping.data(), mapping.size(), MADV_NOHUGEPAGE);

@@ -14,8 +14,9 @@ int64_t monotonic_ns();
 // Calls work(0) to work(count - 1) on all cores, and throws what one of them throws.
 void in_parallel(size_t count, const std::function<void(size_t)>& work);
 
-// Maps a whole file, shared, for as long as the process lives.
+// Maps a whole file, shared.
 std::span<uint8_t> map_for_writing(int descriptor);
+void unmap(std::span<uint8_t> mapping);
 
 // Lets the kernel note which pages of a mapping are written, for whoever may inspect this process.
 // Does nothing on a kernel that cannot.

@@ -9,18 +9,24 @@
 #include <csignal>
 #include <mutex>
 #include <thread>
+#include <utility>
 
 #include "guest/diary.h"
 #include "guest/digest.h"
 
 // What QEMU exports for its own modules. Weak, since the library may pass through other programs.
 extern "C" {
+struct Notifier {
+  void (*notify)(Notifier*, void*);
+  void* list[2];
+};
 #pragma GCC visibility push(default)
 [[gnu::weak]] extern const char* qemu_name;
 [[gnu::weak]] void* qemu_add_vm_change_state_handler_prio(void (*)(void*, bool, int), void*, int);
 [[gnu::weak]] void* qemu_ram_block_by_name(const char*);
 [[gnu::weak]] uint8_t* qemu_ram_get_host_addr(void*);
 [[gnu::weak]] size_t qemu_ram_get_used_length(void*);
+[[gnu::weak]] void add_migration_state_change_notifier(Notifier*);
 [[gnu::weak]] void bdrv_drain_all();
 [[gnu::weak]] int cpu_throttle_get_percentage();
 #pragma GCC visibility pop
@@ -48,7 +54,13 @@ class Witness final : public Subject {
   void changed(bool running) {
     running_ = running;
     note_throttle();
-    running ? diary_.resumed(false) : diary_.paused();
+    running ? diary_.resumed(false, stop_) : diary_.paused(Stop::kQuiet);
+    stop_ = Stop::kQuiet;
+  }
+  // QEMU does not say why it stops. A stop is a move's pause once the device state is being saved.
+  void migrating() {
+    if (!running_ && std::exchange(stop_, Stop::kPause) == Stop::kQuiet)
+      diary_.wait_if_held_paused();
   }
 
   uint64_t writes() const override { return 0; }
@@ -74,6 +86,7 @@ class Witness final : public Subject {
   Spec spec_;
   Diary diary_;
   std::atomic<bool> running_ = true;
+  Stop stop_ = Stop::kQuiet;
   std::mutex mutex_;
   int held_ = 0;
 };
@@ -93,9 +106,14 @@ void on_stop(void*, bool running, int) {
   if (witness != nullptr && !running) witness->stopping();
 }
 
+Notifier on_migration{[](Notifier*, void*) {
+  if (witness != nullptr) witness->migrating();
+}};
+
 [[gnu::constructor]] void install(int argc, char** argv) {
   if (qemu_add_vm_change_state_handler_prio == nullptr) return;
   incoming = std::find(argv, argv + argc, std::string_view("-incoming")) != argv + argc;
+  add_migration_state_change_notifier(&on_migration);
   // Below every device's priority: last at a pause, and first at a resume.
   qemu_add_vm_change_state_handler_prio(on_change, nullptr, -1);
   // And above: the processors have stopped, but nothing has waited for a disk yet.

@@ -5,8 +5,8 @@
 #include "agent/console.h"
 #include "agent/survey.h"
 #include "base/names.h"
-#include "move/receiver.h"
-#include "move/sender.h"
+#include "move/destination_move.h"
+#include "move/source_move.h"
 #include "rack/pacer.h"
 #include "vault/service.h"
 
@@ -53,7 +53,7 @@ Agent::Agent(net::Network& network, Settings settings)
 
 void Agent::route(net::Router& router) {
   transfer::PageSender::route(router);
-  move::Receiver::route(router);
+  move::DestinationMove::route(router);
   router.on<proto::MoveOrder>(Allow::kOwnRack,
                               [this](auto& order, Call& call) -> Task<proto::MoveEnded> {
                                 member_.require_lead(call);
@@ -134,7 +134,7 @@ Task<proto::MoveEnded> Agent::send(proto::MoveOrder order) {
     throw Error(Error::kNotFound, "it is not running here");
   }
   copies_.note_move(*copies[0], order.id());
-  move::Sender sender(clerk_, member_, copies[0], order, departures_);
+  move::SourceMove sender(clerk_, member_, copies[0], order, departures_);
   slot->move = {order.id(), [&](std::string reason) { sender.cancel(std::move(reason)); },
                 [&] { return sender.has_opened(); }};
   co_await conclude(copies[0], sender.run());
@@ -171,9 +171,10 @@ Task<> Agent::receive(proto::BeginMove request, net::ConnectionPtr source) {
   supply->writer();
   const auto copy =
       co_await copies_.create(record->definition(), request.id(), guest::Start::kEmpty);
-  std::shared_ptr<move::Receiver> receiver;
+  std::shared_ptr<move::DestinationMove> receiver;
   try {
-    receiver = std::make_shared<move::Receiver>(clerk_, supply, copy, source);
+    receiver =
+        std::make_shared<move::DestinationMove>(clerk_, supply, copy, source, record->move());
   } catch (const Error&) {
     reconcile_soon(request.guest());
     throw;

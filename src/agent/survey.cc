@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "move/downtime_budget.h"
+#include "move/pause_forecast.h"
 #include "page/compression.h"
 
 namespace gangway::agent {
@@ -49,6 +51,13 @@ double compressed_share(guest::Copy& copy) {
   return some.empty() ? 1 : 1.0 * page::compress(some, page::Effort::kCore).size() / some.size();
 }
 
+Task<> forecast_pause(guest::Copy& copy, bool verify_full, proto::GuestSurvey& found) {
+  guest::MemoryVerifier verifier(copy, verify_full ? guest::Doubt("--verify full") : std::nullopt);
+  const Duration shortest = (co_await move::PauseForecast::make(copy, verifier)).shortest;
+  found.set_min_pause_us(to_microseconds(shortest));
+  found.set_suggested_pause_us(to_microseconds(move::DowntimeBudget::suggest_limit(shortest)));
+}
+
 }  // namespace
 
 Task<proto::SurveyReply> survey(std::vector<std::shared_ptr<guest::Copy>> copies,
@@ -71,6 +80,7 @@ Task<proto::SurveyReply> survey(std::vector<std::shared_ptr<guest::Copy>> copies
         if (wanted.contains(value)) reply.add_held(value);
       }
       found.set_dirty_bytes_per_second(copy->dirty_bytes_per_second());
+      if (describe) co_await attempt(forecast_pause(*copy, request.verify_full(), found));
       if (describe) *reply.add_guests() = std::move(found);
     });
   }

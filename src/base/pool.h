@@ -38,6 +38,8 @@ class Pool {
   Task<> for_slices(size_t count, size_t grain, std::function<void(size_t, size_t)> work,
                     Priority priority = Priority::kNormal);
 
+  size_t max_threads() const { return most_threads_; }
+
  private:
   using Job = std::function<bool()>;  // true: it goes to the back of the queue, and runs again
 

@@ -21,6 +21,7 @@ struct Options {
   std::optional<std::string> deadline;
   std::string dedup = "rack";
   std::string compress = "auto";
+  std::string verify = "auto";
   std::string report;
   bool dry_run = false;
   bool detach = false;
@@ -45,6 +46,7 @@ api::DrainRequest request_for(const Options& options) {
   }
   request.set_dedup(kDedup.at(options.dedup));
   request.set_compress(options.compress == "auto");
+  request.set_verify_full(options.verify == "full");
   return request;
 }
 
@@ -169,6 +171,12 @@ void add_start_command(CLI::App& app, Invocation& invocation, std::shared_ptr<Op
   auto* dry_run = command->add_flag("--dry-run", options->dry_run, "Only show what would be done");
   command->add_flag("--detach", options->detach, "Return as soon as the drain has started")
       ->excludes(report, dry_run);
+  command
+      ->add_option("--verify", options->verify,
+                   "full: read all of each guest's memory in its pause, even if the kernel shows "
+                   "what was written")
+      ->check(CLI::IsMember({"auto", "full"}))
+      ->capture_default_str();
   command->add_option("--dedup", options->dedup, "Where to look for a page before sending it")
       ->check(CLI::IsMember(kDedup))
       ->capture_default_str()

@@ -65,6 +65,7 @@ proto::Gang draft_gang(const Settings& settings, const api::DrainRequest& reques
   gang.set_id(fmt::format("d-{:010x}", random_id() >> 24));
   gang.set_secret(random_id());
   gang.set_dedup(request.dedup());
+  gang.set_verify_full(request.verify_full());
   gang.set_compress(!request.has_compress() || request.compress());
   gang.set_max_pause_us(pause);
   gang.set_copies(settings.copies);

@@ -43,6 +43,7 @@ Task<> Survey::take(proto::DrainRecord drain, std::vector<std::string> guests) {
   Group describing;
   for (auto& [rack, request] : requests) {
     request.set_one_in(sampling_.one_in);
+    request.set_verify_full(drain.gang().verify_full());
     describing.start(describe(rack, std::move(request), surveyed));
   }
   co_await describing.join();

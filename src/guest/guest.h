@@ -16,6 +16,16 @@ struct PageRange {
   PageNumber end;
 };
 
+// A reason why a guest's memory may be written without tracking seeing it, if there is one.
+using Doubt = std::optional<std::string>;
+
+// Notices other processes that have had a way into a guest's memory at any time since it was made.
+class AccessWatch {
+ public:
+  virtual ~AccessWatch() = default;
+  virtual Doubt doubt() const = 0;  // does not block
+};
+
 // One copy of a guest: a process of its own, which outlives the daemon and this object. This is
 // all that the engine knows of emulated guests and QEMU alike.
 //
@@ -36,9 +46,20 @@ class Guest {
   virtual bool provide(PageRange) { return true; }
 
   // Those of these pages that the process may have written since the last call, in order. The first
-  // call starts the tracking, and may report anything. It is only a hint: it misses a device's
-  // writes, and does not see writes through memory(). Nothing if the kernel cannot track at all.
+  // call starts the tracking, and may report anything. It reports a direct read when that starts,
+  // and does not see writes through memory(). Nothing if the kernel cannot track at all.
   virtual std::optional<std::vector<PageRange>> take_dirty(PageRange within) = 0;
+
+  // The evidence that take_dirty() misses nothing else, which MemoryVerifier puts together. It must
+  // come from the kernel, and never from the guest. Tracking must have started.
+  //
+  // Whether the process has a second way into its memory, or could make one without a watch
+  // noticing.
+  virtual Doubt inspect() { return "its hypervisor offers no evidence"; }
+  virtual std::unique_ptr<AccessWatch> watch_access() { return nullptr; }
+  // Stops the guest until its I/O in flight has ended, and lets it run on. False if that cannot be
+  // done. If it throws, the guest may have been left paused.
+  virtual bool quiesce() { return false; }
 
   // When it returns, nothing writes to the memory until resume(). Both are safe to repeat.
   virtual void pause() = 0;

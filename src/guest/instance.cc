@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include "base/error.h"
+#include "guest/evidence.h"
 #include "guest/socket.h"
 
 namespace gangway::guest {
@@ -33,6 +34,7 @@ std::unique_ptr<Instance> Instance::start(const Path& directory, uint64_t memory
       ::mkfifo((directory / "output").c_str(), 0600) != 0) {
     throw system_error("preparing " + directory.string());
   }
+  File::open(directory / "confined", O_WRONLY | O_CREAT);
   const File output = open_output(directory);
   launch.output = output.descriptor();
   launch.descriptors = {memory.descriptor()};
@@ -101,6 +103,20 @@ bool Instance::provide(PageRange pages) const {
   }
   for (PageNumber page = pages.begin; page < pages.end; ++page) touch(&memory_[offset(page)]);
   return true;
+}
+
+Doubt Instance::inspect() const {
+  const auto tracked = tracker_.mapping();
+  if (!tracked) return "the kernel does not track its writes";
+  if (::access((directory_ / "confined").c_str(), F_OK) != 0) {
+    return "it was started by an earlier version of Gangway";
+  }
+  const Doubt doubt = inspect_process(process_.pid(), procfs::FileId::of(file_), *tracked);
+  return process_.is_alive() ? doubt : "its process has ended";
+}
+
+std::unique_ptr<AccessWatch> Instance::watch_access() const {
+  return watch_other_processes(process_.pid(), file_);
 }
 
 std::string Instance::last_words() const {

@@ -15,6 +15,7 @@ namespace gangway::guest {
 //   memory    its RAM. Only the daemon's user may open it; the process inherits a descriptor
 //   process   who the process is: see Process
 //   output    a FIFO with the first 64 KiB that the process has printed
+//   confined  exists if the process runs under this version's confinement_filter()
 //   ready     exists once greet() has succeeded
 class Instance {
  public:
@@ -39,6 +40,8 @@ class Instance {
   MutableBytes memory() const { return memory_; }
   bool is_hole(PageRange pages) const;
   bool provide(PageRange pages) const;
+  Doubt inspect() const;
+  std::unique_ptr<AccessWatch> watch_access() const;
   const Process& process() const { return process_; }
   Tracker& tracker() { return tracker_; }
   // To follow an error's text: what the process has printed since the last call, if anything.
@@ -64,6 +67,8 @@ class InstanceGuest : public Guest {
   std::optional<std::vector<PageRange>> take_dirty(PageRange within) override {
     return instance_->tracker().take_dirty(within);
   }
+  Doubt inspect() final { return instance_->inspect(); }
+  std::unique_ptr<AccessWatch> watch_access() final { return instance_->watch_access(); }
   bool is_alive() final { return instance_->process().is_alive(); }
   void destroy() final { instance_->process().kill(); }
 

@@ -20,8 +20,7 @@ struct Launch {
 };
 
 // A guest's process. It is not our child, and has its own process group and no terminal, so nothing
-// that befalls the daemon reaches it, and init reaps it. It may not call ftruncate: a memory file
-// that shrank would kill the daemon with SIGBUS.
+// that befalls the daemon reaches it, and init reaps it. It runs under confinement_filter().
 //
 // Before it runs its program, the process writes who it is to a record. So whenever the daemon
 // dies, the next one finds either that record or no process. Any thread may call.

@@ -1,8 +1,6 @@
 #include "guest/spawn.h"
 
 #include <fcntl.h>
-#include <linux/audit.h>
-#include <linux/filter.h>
 #include <linux/seccomp.h>
 #include <pwd.h>
 #include <sched.h>
@@ -17,6 +15,7 @@
 #include <sstream>
 
 #include "base/error.h"
+#include "guest/confinement.h"
 
 // What runs between clone and exec borrows the daemon's memory, so it may only make system calls.
 // Not even through the C library's wrappers, which the sanitizers replace.
@@ -31,18 +30,6 @@ namespace {
 constexpr size_t kStackSize = 64 * kKiB;
 constexpr size_t kMostDescriptors = 16;
 
-// ftruncate is refused, and so are the other ways to it: io_uring, and the 32-bit system calls.
-constexpr sock_filter kFilter[] = {
-    BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, arch)),
-    BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, AUDIT_ARCH_X86_64, 0, 5),
-    BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
-    BPF_JUMP(BPF_JMP | BPF_JGE | BPF_K, __X32_SYSCALL_BIT, 3, 0),
-    BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_ftruncate, 2, 0),
-    BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_io_uring_setup, 1, 0),
-    BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW),
-    BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ERRNO | EPERM),
-};
-
 // All that the two clones need, prepared beforehand, and what they report back.
 struct Plan {
   char** arguments;
@@ -51,6 +38,7 @@ struct Plan {
   int descriptors[kMostDescriptors];  // by the number that each is to have
   int descriptor_count;
   uint8_t* stack;
+  sock_fprog filter;
 
   pid_t pid = -1;
   int handle = -1;
@@ -89,9 +77,8 @@ GANGWAY_BEFORE_EXEC int become_guest(void* argument) {
     return give_up(plan, "closing descriptors");
   }
 
-  const sock_fprog filter{sizeof kFilter / sizeof *kFilter, const_cast<sock_filter*>(kFilter)};
   if (syscall(SYS_prctl, PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) != 0 ||
-      syscall(SYS_seccomp, SECCOMP_SET_MODE_FILTER, 0, &filter) != 0) {
+      syscall(SYS_seccomp, SECCOMP_SET_MODE_FILTER, 0, &plan.filter) != 0) {
     return give_up(plan, "confining it");
   }
 
@@ -162,12 +149,14 @@ Spawned spawn(const Launch& launch, const File& record) {
   std::vector<char*> variables = pointers_to(environment);
   const File nothing = File::open("/dev/null", O_RDONLY);
   const Buffer stacks(2 * kStackSize);
+  const std::span filter = confinement_filter();
   Plan plan{arguments.data(),
             variables.data(),
             record.descriptor(),
             {nothing.descriptor(), launch.output, launch.output},
             3,
-            stacks.data()};
+            stacks.data(),
+            {static_cast<uint16_t>(filter.size()), const_cast<sock_filter*>(filter.data())}};
   GANGWAY_CHECK(3 + launch.descriptors.size() <= kMostDescriptors);
   for (const int each : launch.descriptors) plan.descriptors[plan.descriptor_count++] = each;
 

@@ -1,73 +1,42 @@
 #include "guest/tracker.h"
 
 #include <fcntl.h>
-#include <sys/ioctl.h>
-#include <sys/stat.h>
-
-#include <fstream>
-#include <sstream>
 
 #include "base/error.h"
+#include "guest/pagemap_scan.h"
 
 namespace gangway::guest {
 namespace {
 
-// PAGEMAP_SCAN, from Linux 6.7. Debian 12's headers predate it.
-struct Region {
-  uint64_t start, end, categories;
-};
-struct Scan {
-  uint64_t size, flags, start, end, walk_end, vec, vec_len, max_pages;
-  uint64_t category_inverted, category_mask, category_anyof_mask, return_mask;
-};
-constexpr auto kPagemapScan = _IOWR('f', 16, Scan);
-constexpr uint64_t kProtectMatching = 1 << 0;
-constexpr uint64_t kFailUnlessRegistered = 1 << 1;
-constexpr uint64_t kWritten = 1 << 1;
+using pagemap::Region;
 
 constexpr size_t kRegionsPerScan = 4096;
 
 // Reports the written pages and protects them again. Returns how many regions it filled, or -1.
-int scan(const File& pagemap, uint64_t& start, uint64_t end, std::span<Region> regions) {
-  Scan request{.size = sizeof(Scan),
-               .flags = kProtectMatching | kFailUnlessRegistered,
-               .start = start,
-               .end = end,
-               .vec = reinterpret_cast<uintptr_t>(regions.data()),
-               .vec_len = regions.size(),
-               .category_mask = kWritten,
-               .return_mask = kWritten};
-  const int count = ::ioctl(pagemap.descriptor(), kPagemapScan, &request);
+int scan(const File& file, uint64_t& start, uint64_t end, std::span<Region> regions) {
+  pagemap::Scan request{.size = sizeof(request),
+                        .flags = pagemap::kProtectMatching | pagemap::kFailUnlessRegistered,
+                        .start = start,
+                        .end = end,
+                        .vec = reinterpret_cast<uintptr_t>(regions.data()),
+                        .vec_len = regions.size(),
+                        .category_mask = pagemap::kWritten,
+                        .return_mask = pagemap::kWritten};
+  const int count = ::ioctl(file.descriptor(), pagemap::kScan, &request);
   if (count >= 0) start = request.walk_end;
   return count;
-}
-
-// The addresses at which a process has mapped all of a file.
-std::vector<uint64_t> mappings_of(const File& file, uint64_t size, pid_t pid) {
-  struct stat status{};
-  if (::fstat(file.descriptor(), &status) != 0) throw system_error("examining a guest's memory");
-  std::vector<uint64_t> addresses;
-  std::ifstream maps(fmt::format("/proc/{}/maps", pid));
-  if (!maps) throw system_error(fmt::format("reading the mappings of process {}", pid));
-  for (std::string line; std::getline(maps, line);) {
-    uint64_t begin = 0, end = 0, offset = 0, inode = 0;
-    char dash = 0;
-    std::string access, device;
-    std::istringstream(line) >> std::hex >> begin >> dash >> end >> access >> offset >> device >>
-        std::dec >> inode;
-    if (inode == status.st_ino && offset == 0 && end - begin == size) {
-      addresses.push_back(begin);
-    }
-  }
-  return addresses;
 }
 
 }  // namespace
 
 void Tracker::attach() {
   File pagemap = File::open(fmt::format("/proc/{}/pagemap", process_.pid()), O_RDONLY);
-  for (const uint64_t address : mappings_of(memory_, size_, process_.pid())) {
+  const auto maps = procfs::read(process_.pid(), "maps");
+  if (!maps) throw system_error(fmt::format("reading the mappings of process {}", process_.pid()));
+  for (const auto& [address, end, offset] :
+       procfs::mappings_of(procfs::FileId::of(memory_), *maps)) {
     if (!process_.is_alive()) return;
+    if (offset != 0 || end - address != size_) continue;
     Region region{};
     uint64_t start = address;
     if (scan(pagemap, start, address + kPageSize, {&region, 1}) < 0) continue;
@@ -76,6 +45,11 @@ void Tracker::attach() {
     pagemap_ = std::move(pagemap);
     return;
   }
+}
+
+std::optional<procfs::Mapping> Tracker::mapping() const {
+  if (!tracking_) return std::nullopt;
+  return procfs::Mapping{begin_, begin_ + size_};
 }
 
 std::optional<std::vector<PageRange>> Tracker::take_dirty(PageRange within) {

@@ -5,6 +5,7 @@
 
 #include "guest/guest.h"
 #include "guest/process.h"
+#include "guest/procfs.h"
 
 namespace gangway::guest {
 
@@ -16,6 +17,7 @@ class Tracker {
       : process_(process), memory_(memory), size_(size) {}
 
   std::optional<std::vector<PageRange>> take_dirty(PageRange within);  // as Guest::take_dirty
+  std::optional<procfs::Mapping> mapping() const;  // the one that is being tracked
 
  private:
   void attach();

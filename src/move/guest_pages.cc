@@ -68,11 +68,6 @@ std::shared_ptr<dedup::ResidentMemory> as_resident(const std::shared_ptr<guest::
   return std::make_shared<ResidentGuest>(copy);
 }
 
-void GuestSink::will_write(std::span<const PageNumber> pages) {
-  if (!mark_writes_stale_) return;
-  for (const PageNumber page : pages) copy_->mark_stale(page);
-}
-
 void GuestSink::write(std::span<const PageNumber> pages, Bytes bytes,
                       std::span<const page::Hashes> hashes) {
   for (size_t i = 0; i < pages.size(); ++i) {

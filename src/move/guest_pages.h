@@ -25,12 +25,8 @@ class GuestSink : public transfer::PageSink {
  public:
   explicit GuestSink(std::shared_ptr<guest::Copy> copy) : copy_(std::move(copy)) {}
 
-  // While this is set, pages that are offered are marked stale: a sweep may have passed them.
-  void mark_writes_stale(bool mark) { mark_writes_stale_ = mark; }
-
   std::string_view isolated_tenant() const override { return copy_->isolated_tenant(); }
   const page::Table& table() const override { return copy_->table(); }
-  void will_write(std::span<const PageNumber> pages) override;
   void write(std::span<const PageNumber> pages, Bytes bytes,
              std::span<const page::Hashes> hashes) override;
   void read(std::span<const PageNumber> pages, MutableBytes into) const override;
@@ -38,7 +34,6 @@ class GuestSink : public transfer::PageSink {
 
  private:
   const std::shared_ptr<guest::Copy> copy_;
-  bool mark_writes_stale_ = false;
 };
 
 }  // namespace gangway::move

@@ -1,6 +1,7 @@
 #include "page/table.h"
 
 #include <algorithm>
+#include <bit>
 
 namespace gangway::page {
 namespace {
@@ -39,7 +40,8 @@ Table::Table(size_t pages)
     : digests_(pages),
       tags_(pages),
       branches_((pages + kPagesInBranch - 1) / kPagesInBranch),
-      branch_current_(branches_.size()) {}
+      branch_current_(branches_.size()),
+      changed_(branches_.size()) {}
 
 Tag Table::tag(PageNumber page) const {
   return {tags_[page][0].load(kRelaxed), tags_[page][1].load(kRelaxed)};
@@ -54,7 +56,18 @@ void Table::set(PageNumber page, const Hashes& hashes) {
   digests_[page] = hashes.digest;
   tags_[page][0].store(hashes.tag.low, kRelaxed);
   tags_[page][1].store(hashes.tag.high, kRelaxed);
-  branch_current_[page / kPagesInBranch].store(false, kRelaxed);
+  branch_current_[page / kPagesInBranch].store(false, std::memory_order_release);
+  changed_[page / kPagesInBranch] |= uint64_t{1} << page % kPagesInBranch;
+}
+
+void Table::take_changed(PageSet& pages) {
+  static_assert(kPagesInBranch == 64);
+  for (size_t branch = 0; branch < changed_.size(); ++branch) {
+    if (changed_[branch].load(kRelaxed) == 0) continue;
+    for (uint64_t bits = changed_[branch].exchange(0); bits != 0; bits &= bits - 1) {
+      pages.set(branch * kPagesInBranch + std::countr_zero(bits));
+    }
+  }
 }
 
 Digest Table::check(std::span<const PageNumber> pages) const {
@@ -64,30 +77,36 @@ Digest Table::check(std::span<const PageNumber> pages) const {
   return hash_of(chosen);
 }
 
-Task<Digest> Table::root(Bytes device_state, Priority priority) {
+// A branch whose pages are set while it is hashed is marked again afterwards.
+Task<> Table::prepare_root(Priority priority) {
+  constexpr size_t kBranchesInJob = 256;
+  std::vector<size_t> outdated;
+  for (size_t branch = 0; branch < branches_.size(); ++branch) {
+    if (!branch_current_[branch].load(kRelaxed)) outdated.push_back(branch);
+  }
   const auto refresh = [&](size_t begin, size_t end) {
-    for (size_t branch = begin; branch < end; ++branch) {
-      if (branch_current_[branch].exchange(true, kRelaxed)) continue;
+    for (const size_t branch : std::span(outdated).subspan(begin, end - begin)) {
+      branch_current_[branch].exchange(true);
       const size_t first = branch * kPagesInBranch;
       branches_[branch] =
           hash_of(std::span(digests_).subspan(first, std::min(kPagesInBranch, size() - first)));
     }
   };
-  co_await compute().for_slices(branches_.size(), 1024, refresh, priority);
+  co_await compute().for_slices(outdated.size(), kBranchesInJob, refresh, priority);
+}
+
+Task<Digest> Table::root(Bytes device_state, Priority priority) {
+  co_await prepare_root(priority);
   co_return co_await compute().run(
       [&] { return hash_of(std::array{hash_of(branches_), sha256(device_state)}); }, priority);
 }
 
 Task<std::vector<PageNumber>> Table::sweep(MutableBytes memory, Priority priority,
                                            Sweep how) const {
-  const size_t first = std::min(how.first_stretch * kPagesInStretch, size());
-  const size_t count = std::min(std::min(how.stretches, size()) * kPagesInStretch, size() - first);
   std::mutex mutex;
   std::vector<PageNumber> different;
-  const auto compare = [&](size_t from, size_t to) {
-    const size_t begin = first + from;
-    const size_t end = first + to;
-    if (how.before_stretch) how.before_stretch();
+  const auto compare = [&](size_t begin, size_t end) {
+    if (how.checkpoint) how.checkpoint();
     if (how.is_hole && is_zero(begin, end) && how.is_hole(begin, end)) return;
     for (PageNumber page = begin; page < end; ++page) {
       read_ahead(memory.first(end * kPageSize), page);
@@ -96,7 +115,24 @@ Task<std::vector<PageNumber>> Table::sweep(MutableBytes memory, Priority priorit
       different.push_back(page);
     }
   };
-  co_await sweeping().for_slices(count, kPagesInStretch, compare, priority);
+  co_await sweeping().for_slices(size(), kPagesInStretch, compare, priority);
+  std::ranges::sort(different);
+  co_return different;
+}
+
+Task<std::vector<PageNumber>> Table::compare(MutableBytes memory, std::vector<PageNumber> pages,
+                                             Priority priority, Checkpoint checkpoint) const {
+  std::mutex mutex;
+  std::vector<PageNumber> different;
+  const auto compare_some = [&](size_t begin, size_t end) {
+    if (checkpoint) checkpoint();
+    for (const PageNumber page : std::span(pages).subspan(begin, end - begin)) {
+      if (tag_of(page_at(memory, page).data()) == tag(page)) continue;
+      const std::lock_guard lock(mutex);
+      different.push_back(page);
+    }
+  };
+  co_await sweeping().for_slices(pages.size(), kPagesInStretch, compare_some, priority);
   std::ranges::sort(different);
   co_return different;
 }

@@ -28,6 +28,8 @@ class Table {
   Tag tag(PageNumber page) const;
   bool is_zero(PageNumber begin, PageNumber end) const;
   void set(PageNumber page, const Hashes& hashes);
+  // Adds to `pages` those that have been set since the last call.
+  void take_changed(PageSet& pages);
 
   // SHA-256 over those pages' digests, by which two hosts see whether they agree on them.
   Digest check(std::span<const PageNumber> pages) const;
@@ -36,15 +38,20 @@ class Table {
   // the last call. Nothing may be set meanwhile.
   Task<Digest> root(Bytes device_state, Priority priority);
 
-  // Reads those stretches of `memory`, and returns the pages whose tags differ from the table's, in
-  // order. One that should be zero is not read if `is_hole` vouches for it.
+  // Does most of root()'s work ahead of time. Pages may be set meanwhile, but no root be taken.
+  Task<> prepare_root(Priority priority);
+
+  // Reads all of `memory`, and returns the pages whose tags differ from the table's, in order. A
+  // stretch that should be zero is not read if `is_hole` vouches for it.
+  using Checkpoint = std::function<void()>;  // called often, on any thread; it may throw, to stop
   struct Sweep {
-    size_t first_stretch = 0;
-    size_t stretches = SIZE_MAX;
     std::function<bool(PageNumber begin, PageNumber end)> is_hole;
-    std::function<void()> before_stretch;  // on any thread; it may throw, to end the sweep
+    Checkpoint checkpoint;
   };
   Task<std::vector<PageNumber>> sweep(MutableBytes memory, Priority priority, Sweep how) const;
+  // The same for some pages.
+  Task<std::vector<PageNumber>> compare(MutableBytes memory, std::vector<PageNumber> pages,
+                                        Priority priority, Checkpoint checkpoint = {}) const;
 
  private:
   static constexpr size_t kPagesInBranch = 64;
@@ -53,6 +60,7 @@ class Table {
   std::vector<std::array<std::atomic<uint64_t>, 2>> tags_;
   std::vector<Digest> branches_;
   std::vector<std::atomic<bool>> branch_current_;
+  std::vector<std::atomic<uint64_t>> changed_;  // a bit for each page of each branch
 };
 
 }  // namespace gangway::page

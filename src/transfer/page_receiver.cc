@@ -25,7 +25,6 @@ Task<proto::Accepted> PageReceiver::accept(const proto::Offer& offer) {
       std::ranges::any_of(zeros, is_open)) {
     throw Error(Error::kInvalid, "an offer came out of turn");
   }
-  destination_.sink.will_write(named);
   write_zeros(zeros);
 
   proto::Accepted accepted;
@@ -45,7 +44,6 @@ Task<proto::Accepted> PageReceiver::accept(const proto::Offer& offer) {
 void PageReceiver::write_zeros(std::span<const PageNumber> pages) {
   static constexpr std::array<uint8_t, kPageSize> kZeros{};
   const std::array<page::Hashes, 1> hashes{};
-  destination_.sink.will_write(pages);
   for (const PageNumber& page : pages) {
     destination_.sink.write({&page, 1}, kZeros, hashes);
     destination_.image.set(page, {});

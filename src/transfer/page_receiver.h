@@ -37,8 +37,6 @@ class PageReceiver {
   bool is_idle() const { return open_offers_ == 0; }
   // An offer has failed half way, so the sink and the image may disagree.
   bool is_broken() const { return broken_; }
-  // The pages that may be written at any moment.
-  const page::PageSet& open_pages() const { return open_pages_; }
 
  private:
   void write_zeros(std::span<const PageNumber> pages);

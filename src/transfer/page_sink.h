@@ -15,8 +15,6 @@ class PageSink {
   // The hashes of what has been written. Any thread may read those of pages that it alone writes.
   virtual const page::Table& table() const = 0;
 
-  // Announces that these pages may be written from now until their offer has been accepted.
-  virtual void will_write(std::span<const PageNumber> pages) = 0;
   // Writes consecutive pages of `bytes` to these places, and notes their hashes in the table. Any
   // thread, for different pages.
   virtual void write(std::span<const PageNumber> pages, Bytes bytes,

@@ -133,6 +133,12 @@ void check_move(const std::string& before, const MoveRecord& after) {
     require(parse<MoveRecord>(before).outcome() == after.outcome(),
             "promise 2: a move of {} has two outcomes", after.guest());
     if (after.account().called_off_us_size() > 0) note("a pause was called off");
+    const proto::PauseAccount& pause = after.account().pause();
+    require(pause.pages_wrongly_unread() == 0, "promise 1: {} had unread changes", after.guest());
+    if (after.outcome() == MoveRecord::COMMITTED && pause.has_source()) {
+      note(pause.source().read_all() ? "a pause read all memory"
+                                     : "a pause read only what was written");
+    }
     if (after.account().pages().found_by_sweep() > 0) note("the sweep found a missed write");
     if (after.account().pages().crossed_as_delta() > 0) note("a page crossed as a delta");
     if (after.account().pages().lost_in_flight() > 0) note("pages were lost in flight");

@@ -65,8 +65,9 @@ class ScriptedProcess : public guest::Guest {
 
   MutableBytes memory() override { return copy_->memory_.span(); }
 
-  std::optional<std::vector<guest::PageRange>> take_dirty(guest::PageRange /*all*/) override {
+  std::optional<std::vector<guest::PageRange>> take_dirty(guest::PageRange within) override {
     std::vector<guest::PageRange> dirty;
+    if (within.end == 0) return dirty;
     int scan = 0;
     {
       const std::scoped_lock lock(guest_.mutex_, copy_->mutex_);
@@ -80,6 +81,26 @@ class ScriptedProcess : public guest::Guest {
     if (scan > 0 && guest_.cues.after_scan) guest_.cues.after_scan(scan);
     ++copy_->scans;
     return guest_.tracked ? std::optional(dirty) : std::nullopt;
+  }
+
+  guest::Doubt inspect() override {
+    return guest_.has_second_mapping ? "it has a second mapping" : guest::Doubt();
+  }
+
+  std::unique_ptr<guest::AccessWatch> watch_access() override {
+    struct Watch : guest::AccessWatch {
+      explicit Watch(const ScriptedCopy& watched) : copy(watched) {}
+      guest::Doubt doubt() const override { return copy.opened ? "it was opened" : guest::Doubt(); }
+      const ScriptedCopy& copy;
+    };
+    copy_->opened = false;
+    return std::make_unique<Watch>(*copy_);
+  }
+
+  bool quiesce() override {
+    ++copy_->quiet_stops;
+    if (guest_.cues.on_quiesce) guest_.cues.on_quiesce();
+    return true;
   }
 
   void pause() override {

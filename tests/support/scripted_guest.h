@@ -26,6 +26,9 @@ class ScriptedCopy {
   std::atomic<State> state = State::kPaused;
   std::atomic<int> scans = 0;
   std::atomic<int> pauses = 0;
+  std::atomic<int> quiet_stops = 0;
+  std::atomic<bool> opened =
+      false;  // its memory, by another process, since the move began to watch
 
  private:
   friend class ScriptedProcess;
@@ -44,6 +47,7 @@ class ScriptedGuest {
   // them between moves.
   struct Cues {
     std::function<void(int scan)> after_scan;  // of the source; the first of each move is 1
+    std::function<void()> on_quiesce;
     std::function<void()> before_pause;
     std::function<void()> on_save;     // of the source's device state
     std::function<void()> on_return;   // the source has resumed after a pause
@@ -60,7 +64,8 @@ class ScriptedGuest {
 
   std::string name;
   Cues cues;
-  bool tracked = true;  // false: as on a kernel that cannot track writes
+  bool tracked = true;                          // false: as on a kernel that cannot track writes
+  std::atomic<bool> has_second_mapping = true;  // so all its memory is read in each pause
 
  private:
   friend class ScriptedProcess;

@@ -30,6 +30,7 @@ class _Follower:
         self._record = record
         self._name = name
         self._image = None  # the pause of the last move, and the rack that it went to
+        self._quiet_ms = 0  # of the stops since the last pause
         self.history = History()
         lines = record.logs[name]
         if not (lines and lines[0]["event"] == "start") and not record.unlogged:
@@ -54,6 +55,9 @@ class _Follower:
     def _same_copy(self, last, line):
         if (last["event"] == "pause") == (line["event"] == "pause") or line["event"] == "start":
             self._violation(f"logged {line['event']} after {last['event']} on {line['host']}")
+        elif line.get("quiet"):
+            self._compare(last, line)
+            self._quiet_ms += (line["monotonic_ns"] - last["monotonic_ns"]) / 1e6
         elif line["event"] == "resume":
             self._end_of_pause(last, line, "aborted")
         elif line["writes"] < last["writes"]:
@@ -75,11 +79,13 @@ class _Follower:
         self.history.pauses.append({
             "guest": self._name,
             "ns": pause["monotonic_ns"],
-            "ms": (line["monotonic_ns"] - pause["monotonic_ns"]) / 1e6,
+            "ms": (line["monotonic_ns"] - pause["monotonic_ns"]) / 1e6 + self._quiet_ms,
+            "quiet_ms": self._quiet_ms,
             "source": pause["host"],
             "destination": line["host"],
             "outcome": outcome,
         })  # fmt: skip
+        self._quiet_ms = 0
 
     def _compare(self, pause, line):
         for key in ("writes", "sha256"):

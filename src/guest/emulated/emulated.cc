@@ -30,6 +30,7 @@ class EmulatedGuest final : public InstanceGuest {
 
   void pause() override { ask("pause"); }
   void resume() override { ask("resume"); }
+  bool quiesce() override { return ask("quiesce").empty(); }
   void slow_down(double share) override { ask(fmt::format("slow {}", share)); }
   std::string save_device_state() override { return ask("save"); }
   void load_device_state(std::string_view state) override { ask("load " + std::string(state)); }

@@ -2,12 +2,14 @@
 //
 // It is run as `PROGRAM ARGUMENTS... --host NAME --start boot|empty`, and begins paused.
 // Descriptor 3 is its memory, which it maps shared and registers for userfaultfd's asynchronous
-// write-protection. Descriptor 4 is a listening SOCK_SEQPACKET socket. It serves the connections
+// write-protection. Unless it then closes the descriptor, all of its memory is read in each pause.
+// Descriptor 4 is a listening SOCK_SEQPACKET socket. It serves the connections
 // in order; each carries one request and one reply, "+RESULT" or "-REASON", of at most 64 KiB.
 //
 //   hello         is answered once it has booted
-//   pause
+//   pause         is answered once no I/O is in flight
 //   resume
+//   quiesce       pauses, and resumes at once if it was running
 //   slow SHARE    for two seconds, or until it pauses
 //   save          the result is its device state
 //   load STATE

@@ -1,10 +1,11 @@
-// Loaded into stock QEMU with LD_PRELOAD, to do three things that its options cannot:
+// Loaded into stock QEMU with LD_PRELOAD, to do four things that its options cannot:
 //
 // - use the inherited descriptor of the memory file, which QEMU's user may not open by name;
 // - register the mapping of it, so that the kernel can tell the daemon which pages were written;
+// - close that descriptor once it is mapped, so that there is no other way into the memory;
 // - slow the guest on request, with the throttle that QEMU has for its own migration.
 //
-// The proof of a move rests on none of them.
+// The proof of a move rests on none of them: the daemon asks the kernel what has been done.
 #include <dlfcn.h>
 #include <fcntl.h>
 #include <linux/userfaultfd.h>
@@ -76,6 +77,16 @@ static void allow_tracking(void* address, size_t size) {
   }
 }
 
+// QEMU keeps the numbers, so they are made to name nothing. It would use them only for devices that
+// Gangway does not offer: a balloon, or vhost-user.
+static void close_memory(void) {
+  const int nothing = openat(AT_FDCWD, "/dev/null", O_RDONLY | O_CLOEXEC);
+  if (nothing < 0) return;
+  dup3(nothing, ram_descriptor, O_CLOEXEC);
+  dup3(nothing, kMemory, O_CLOEXEC);
+  close(nothing);
+}
+
 static int open_file(const char* path, int flags, int mode) {
   if (strcmp(path, "/proc/self/fd/3") != 0) return openat(AT_FDCWD, path, flags, mode);
   return ram_descriptor = fcntl(kMemory, F_DUPFD_CLOEXEC, 0);
@@ -98,6 +109,7 @@ void* mmap64(void* hint, size_t size, int protection, int flags, int descriptor,
   if (address != MAP_FAILED && !ram && descriptor == ram_descriptor && (flags & MAP_SHARED)) {
     ram = address;
     allow_tracking(address, size);
+    close_memory();
     start_throttle();
   }
   return address;

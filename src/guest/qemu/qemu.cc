@@ -142,6 +142,18 @@ class QemuGuest final : public InstanceGuest {
     });
   }
 
+  // QEMU answers "stop" once it has drained its disks' requests.
+  bool quiesce() override {
+    bool was_running = false;
+    converse([&](Monitor& monitor) {
+      was_running = monitor.query("query-status", "status") == "running";
+      if (!was_running) return;
+      monitor.execute("stop");
+      monitor.execute("cont");
+    });
+    return was_running;
+  }
+
   void slow_down(double share) override {
     Socket socket =
         Socket::connect(instance().directory() / "throttle", SOCK_SEQPACKET, now() + kPatience);

@@ -39,12 +39,17 @@ class Line:
     writes: int
     sha256: str | None = None
     loaded: bool = False
+    quiet: bool = False  # the end of a stop that only let I/O finish
 
     @classmethod
     def of(cls, line):
         facts = [line[key] for key in ("event", "host", "pid", "writes")]
         return cls(
-            line["monotonic_ns"] / 1e9, *facts, line.get("sha256"), line.get("loaded", False)
+            line["monotonic_ns"] / 1e9,
+            *facts,
+            line.get("sha256"),
+            line.get("loaded", False),
+            line.get("quiet", False),
         )
 
     @property

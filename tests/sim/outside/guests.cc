@@ -51,6 +51,10 @@ struct GuestProcess {
   double slowing = 0;
   Time slowed_until;
   std::optional<std::pair<PageNumber, std::string>> to_revert;
+  std::optional<PageNumber> reading;  // the page that a direct read in flight will fill
+  uint64_t reads = 0;
+  uint64_t opens = 0;  // of its memory, by others
+  int watches = 0;
 
   Tenant& tenant() const { return tenants().at(name); }
   GuestState state() const { return {std::string(as_text(memory)), devices}; }
@@ -67,6 +71,7 @@ struct GuestProcess {
     const size_t pages = tenant().pages;
     PageNumber number = world().below(world().one_in(4) ? pages : pages / 8);
     const uint64_t kind = world().below(10);
+    if (kind >= 8 && tenant().devices != Tenant::Devices::kSecondMapping) return start_read(number);
     if (kind == 0 && to_revert) number = to_revert->first;
     const MutableBytes page = page::page_at(memory, number);
     const MutableBytes truth(reinterpret_cast<uint8_t*>(&tenant().truth.memory[number * kPageSize]),
@@ -83,6 +88,38 @@ struct GuestProcess {
     if (kind != 9) dirty.insert(number);  // as a device's writes are missed
     std::ranges::copy(page, truth.begin());
     tenant().truth.devices = devices = fmt::format("wrote at {}", now().time_since_epoch().count());
+  }
+
+  // A device fills a page.
+  void write_unseen(PageNumber number) {
+    const MutableBytes page = page::page_at(memory, number);
+    fill_at_random(page);
+    std::ranges::copy(page, &tenant().truth.memory[number * kPageSize]);
+  }
+
+  void start_read(PageNumber number) {
+    if (reading) return;
+    reading = number;
+    dirty.insert(number);
+    const Duration takes = world().between(100us, world().one_in(2) ? 10ms : 2s);
+    world().after(takes, nullptr, [this, read = ++reads] {
+      if (read == reads) finish_read();
+    });
+  }
+
+  void finish_read() {
+    if (!alive || !reading) return;
+    if (!dirty.contains(*reading)) note("a direct read landed after the scan that reported it");
+    write_unseen(*std::exchange(reading, {}));
+  }
+
+  void maybe_write_through_a_late_mapping() {
+    if (!running || tenant().devices != Tenant::Devices::kLateSecondMapping || !world().one_in(3)) {
+      return;
+    }
+    ++opens;
+    write_unseen(world().below(tenant().pages));
+    if (watches > 0) note("a second mapping came and went during a move");
   }
 
   void resume() {
@@ -126,19 +163,48 @@ struct GuestProcess {
 
 namespace {
 
+class Watch : public guest::AccessWatch {
+ public:
+  explicit Watch(GuestProcess& process) : process_(process) { ++process_.watches; }
+  ~Watch() override { --process_.watches; }
+
+  guest::Doubt doubt() const override {
+    return process_.opens == opens_before_ ? guest::Doubt() : "its memory was opened";
+  }
+
+ private:
+  GuestProcess& process_;
+  const uint64_t opens_before_ = process_.opens;
+};
+
 class Handle : public guest::Guest {
  public:
   explicit Handle(GuestProcess& process) : process_(process) {}
 
   MutableBytes memory() override { return process_.memory; }
-  std::optional<std::vector<guest::PageRange>> take_dirty(guest::PageRange /*all*/) override {
+  std::optional<std::vector<guest::PageRange>> take_dirty(guest::PageRange within) override {
     std::vector<guest::PageRange> ranges;
+    if (within.end == 0) return ranges;
     for (const PageNumber page : std::exchange(live().dirty, {}))
       ranges.push_back({page, page + 1});
     return ranges;
   }
+  guest::Doubt inspect() override {
+    const bool has_one = process_.tenant().devices == Tenant::Devices::kSecondMapping;
+    return has_one ? "it has a second mapping" : guest::Doubt();
+  }
+  std::unique_ptr<guest::AccessWatch> watch_access() override {
+    return std::make_unique<Watch>(process_);
+  }
+  bool quiesce() override {
+    require(live().running, "{} was quieted while it was paused", process_.name);
+    process_.finish_read();
+    return true;
+  }
   void pause() override {
-    live().running = false;
+    live().maybe_write_through_a_late_mapping();
+    process_.finish_read();
+    process_.running = false;
     world().on_handover(process_.name);
   }
   void resume() override { live().resume(); }
@@ -200,9 +266,11 @@ void crash_a_guest() {
 }
 
 // Only before its source is paused. No check can see a flip that comes after the last check.
+// Once both ends have begun to check their memory ahead, it takes a process that opens the memory.
 void flip_a_bit_in_an_arriving_guest() {
   const auto is_arriving = [](auto& copy) { return !copy.has_run && copy.tenant().is_running(); };
   if (GuestProcess* process = any_process(is_arriving)) {
+    if (process->tenant().runner->watches > 0) ++process->opens;
     process->memory[world().below(process->memory.size())] ^= 1;
     note("a bit flipped in an arriving guest");
   }

@@ -17,6 +17,13 @@ struct GuestProcess;
 struct Tenant {
   size_t pages = 0;
   Duration between_writes{};
+  // How its memory is written, besides by its processor.
+  enum class Devices {
+    kSecondMapping,      // that it always has, and that tracking does not see
+    kDirectReads,        // which tracking reports when they start, and which land later
+    kLateSecondMapping,  // direct reads, and now and then a second mapping that is soon removed
+  };
+  Devices devices = Devices::kSecondMapping;
 
   GuestState truth;                 // as the copy that ran last has left it
   GuestProcess* runner = nullptr;   // that copy

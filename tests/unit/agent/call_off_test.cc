@@ -12,7 +12,7 @@ using State = ScriptedCopy::State;
 
 constexpr size_t kPages = 100;
 constexpr Duration kMaxPause = 3s;
-constexpr Duration kLongMove = 3s;  // what Sender finds worth keeping
+constexpr Duration kLongMove = 3s;  // what SourceMove finds worth keeping
 
 class CallOff : public testing::Test {
  protected:

@@ -55,25 +55,29 @@ TEST_F(HostileSource, CannotMakeTheCountOfResendsTakeMemoryWithoutEnd) {
   EXPECT_LT(names, kTooManyNames);
 }
 
-// Each takes every processor, ahead of the guests that run there.
-TEST_F(HostileSource, CannotRehearseManyTimesAtOnceOrInAPause) {
+// Each takes every processor.
+TEST_F(HostileSource, CannotHaveMemoryCheckedManyTimesAtOnceOrInAPause) {
   const net::ConnectionPtr destination = begin_a_move();
-  const auto rehearse = [&]() -> Task<> {
-    co_await destination->call<proto::Rehearsed>(proto::Rehearse());
+  const auto prepare = [&]() -> Task<> {
+    co_await destination->call<proto::Prepared>(proto::Prepare());
   };
-  result_of(rehearse());
+  const auto pause = [&]() -> Task<> {
+    co_await destination->call<proto::Verification>(proto::Pausing());
+  };
+  result_of(prepare());
   Group many;
-  for (int i = 0; i < 1000; ++i) many.start(rehearse());
+  for (int i = 0; i < 1000; ++i) many.start(prepare());
   EXPECT_THAT([&] { result_of(many.join()); }, Fails(Error::kInvalid, "out of turn"));
-  result_of(destination->call<proto::Done>(proto::Pausing()));
-  EXPECT_THAT([&] { result_of(rehearse()); }, Fails(Error::kInvalid, "out of turn"));
+  result_of(pause());
+  EXPECT_THAT([&] { result_of(prepare()); }, Fails(Error::kInvalid, "out of turn"));
+  EXPECT_THAT([&] { result_of(pause()); }, Fails(Error::kInvalid, "out of turn"));
   destination->tell(proto::CallOff());
-  result_of(rehearse());
+  result_of(prepare());
 }
 
 TEST_F(HostileSource, CannotSealAPauseThatItHasCalledOff) {
   const net::ConnectionPtr destination = begin_a_move();
-  result_of(destination->call<proto::Done>(proto::Pausing()));
+  result_of(destination->call<proto::Verification>(proto::Pausing()));
   destination->tell(proto::CallOff());
   EXPECT_THAT([&] { result_of(destination->call<proto::Done>(proto::Seal())); },
               Fails(Error::kInvalid, "out of turn"));
@@ -87,9 +91,11 @@ TEST_F(HostileSource, HarmsNothingByMessagesInAnyOrder) {
   named.add_pages(0);
   named.add_pages(1);
   named.set_names("12345678");
+  proto::Prepare check_only;
+  check_only.set_check_only(true);
   const std::vector<std::shared_ptr<google::protobuf::MessageLite>> messages{
       std::make_shared<proto::Offer>(zeros), std::make_shared<proto::Offer>(named),
-      std::make_shared<proto::Prepare>(),    std::make_shared<proto::Rehearse>(),
+      std::make_shared<proto::Prepare>(),    std::make_shared<proto::Prepare>(check_only),
       std::make_shared<proto::Pausing>(),    std::make_shared<proto::CallOff>(),
       std::make_shared<proto::Landed>(),     std::make_shared<proto::Seal>()};
   std::mt19937 random(1);

@@ -254,8 +254,9 @@ TEST_F(Emulated, AHostileGuestCannotShrinkItsMemory) {
   if (::geteuid() != 0) GTEST_SKIP() << "changing user needs root";
   std::filesystem::permissions(root_, std::filesystem::perms::all);
   settings_.user = "nobody";
-  use_script(R"(id -un; /usr/bin/python3 -c '
-import os
+  use_script(R"(exec /usr/bin/python3 -c '
+import os, pwd
+print(pwd.getpwuid(os.getuid()).pw_name)
 for attempt in lambda: os.ftruncate(3, 0), lambda: os.truncate("/proc/self/fd/3", 0):
     try: attempt()
     except PermissionError: print("refused")')");

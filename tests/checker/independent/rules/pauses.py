@@ -29,6 +29,10 @@ def pauses_are_reported(record, story):
             until = min((m.opened for m in later if m.opened > move.opened), default=math.inf)
             lines = record.guests.get(move.guest, [])
             seen = sum(line.event == "pause" and move.opened < line.at < until for line in lines)
+            quiet = sum(line.quiet and move.opened < line.at < until for line in lines)
+            if quiet > 2 + len(account["called_off_us"]):
+                yield 36, move.decided, f"{move.guest} made {quiet} quiet stops in {move.id}"
+            seen -= quiet
             if seen != reported:
                 yield 36, move.decided, f"{move.guest} paused {seen} times; {move.id} has {reported}"
         total = report["drain"]["moves"].get("pauses_called_off", 0)

@@ -2,16 +2,18 @@
 
 #include "move/clerk.h"
 #include "move/guest_pages.h"
+#include "move/verification.h"
 #include "transfer/page_receiver.h"
 
 namespace gangway::move {
 
 // The destination's end of one move. Loop only.
-class Receiver : public std::enable_shared_from_this<Receiver> {
+class DestinationMove : public std::enable_shared_from_this<DestinationMove> {
  public:
   // `copy` was started empty, and its instance id is the move's.
-  Receiver(Clerk& clerk, std::shared_ptr<dedup::Supply> supply, std::shared_ptr<guest::Copy> copy,
-           net::ConnectionPtr source);
+  DestinationMove(Clerk& clerk, std::shared_ptr<dedup::Supply> supply,
+                  std::shared_ptr<guest::Copy> copy, net::ConnectionPtr source,
+                  const proto::OpenedMove& move);
   static void route(net::Router& router);
 
   // Takes the source's calls from now on. `blank` is BeginMove's: no memory is provided for those.
@@ -22,33 +24,37 @@ class Receiver : public std::enable_shared_from_this<Receiver> {
   void cancel(std::string reason);
 
  private:
-  struct PauseState {
-    std::atomic<bool> called_off = false;
-    bool swept = false;
+  enum class Phase {
+    kPrecopy,
+    kChecking,  // the source's guest is paused, and the memory here is being read
+    kChecked,
+    kCancelling,  // the guest runs on, but that reading has yet to stop
+    kFinalizing,  // the root has arrived
   };
 
   Task<proto::Accepted> accept(const proto::Offer& offer);
-  Task<> prepare();
-  Task<proto::Rehearsed> rehearse();
-  Task<> sweep();
-  void call_off();
-  Task<> seal(const proto::Seal& seal, Buffer packed_state);
+  Task<proto::Prepared> prepare(const proto::Prepare& request);
+  Task<> check_ahead();
+  Task<proto::Verification> check_in_pause();
+  void cancel_switchover();
+  Task<proto::Sealed> seal(const proto::Seal& seal, Buffer packed_state);
   Task<> verify(const proto::Seal& seal, const std::string& device_state);
   Task<> repair(PageNumber page);
 
   Clerk& clerk_;
   const std::shared_ptr<guest::Copy> copy_;
   const net::ConnectionPtr source_;
+  guest::MemoryVerifier verifier_;
   GuestSink sink_;
   transfer::PageReceiver pages_;
   vault::ImageDraft& image_ = pages_.image();
   Handover handover_;
   Signal changed_;
 
-  Group setting_up_;
-  bool rehearsing_ = false;
-  std::shared_ptr<PauseState> pause_;  // it stays once sealing has begun
-  bool sealing_ = false;
+  Group starting_;    // the guest's process, and the tracking of it
+  Group populating_;  // its memory
+  Phase phase_ = Phase::kPrecopy;
+  bool preparing_ = false;
   bool settled_ = false;
 };
 

@@ -2,18 +2,20 @@
 
 #include "guest/copy.h"
 #include "move/clerk.h"
-#include "move/convergence.h"
-#include "move/rehearsals.h"
+#include "move/pause_forecast.h"
+#include "move/precopy_policy.h"
+#include "move/preparer.h"
+#include "move/switchover.h"
 #include "rack/pacer.h"
 #include "transfer/page_sender.h"
 
 namespace gangway::move {
 
 // The source's end of one move, from opening it to knowing its outcome. Loop only.
-class Sender {
+class SourceMove {
  public:
-  Sender(Clerk& clerk, rack::Member& member, std::shared_ptr<guest::Copy> copy,
-         proto::MoveOrder order, dedup::Departures& departures);
+  SourceMove(Clerk& clerk, rack::Member& member, std::shared_ptr<guest::Copy> copy,
+             proto::MoveOrder order, dedup::Departures& departures);
 
   // With kRun the guest is running here. With kEnd it is the caller's to destroy. It does not
   // return while the outcome is unknown.
@@ -23,26 +25,18 @@ class Sender {
   void cancel(std::string reason);
 
  private:
-  struct Preparation {
-    bool running = false;
-    int slow_ones = 0;
-    Duration took{};  // the quicker of the last two, since a round in full flow delays one
-    Duration last_took = Duration::max();
-    Time lasts_until{};
-    Signal changed;
-  };
-
   Task<> transfer();
-  Task<Duration> mind_guest();
+  Task<> refuse_if_pause_cannot_fit();
   Task<> connect();
   Task<> send_cold_pages();
-  Task<> wait_for_turn();
-  Task<> converge(Convergence& convergence, Rehearsals& rehearsals);
-  void keep_prepared();
-  Task<> sit_out(Time until);
-  Task<> rehearse(Rehearsals& rehearsals);
-  Task<> slow_to(double share);
-  Task<bool> pause_and_seal(Convergence& convergence, bool keep_move_if_late);
+  Task<Duration> poll_guest();
+  Task<> converge();
+  Task<PrecopyPolicy::Round> send_round();
+  Task<> set_throttle(double share);
+  Task<bool> switch_over(bool keep_move_if_late);
+  Task<> finalize(Switchover& switchover, const Error& overrun);
+  uint64_t pause_so_far_us() const;
+  Task<> check_paused_copy();
   Task<> resume();
   void fail(proto::MoveRecord::Blame blame, const Error& error);
   void set_urgency(proto::AskGrant::Urgency urgency);
@@ -55,11 +49,9 @@ class Sender {
   const proto::MoveOrder order_;
   const std::string label_;  // for logs
   proto::Gang gang_;
-  Duration max_pause_{};
   Handover handover_;
   bool opened_ = false;
   bool overran_ = false;
-  bool told_of_waiting_ = false;
 
   net::ConnectionPtr connection_;
   std::shared_ptr<rack::Pacer> pacer_;
@@ -67,8 +59,13 @@ class Sender {
   std::shared_ptr<transfer::PageSender> offers_;
   std::optional<Error> failure_;
 
-  const std::shared_ptr<Preparation> preparation_ = std::make_shared<Preparation>();
-  double slowing_ = 0;
+  std::optional<DowntimeBudget> budget_;
+  std::optional<PrecopyPolicy> policy_;
+  std::optional<guest::MemoryVerifier> verifier_;
+  std::optional<Preparer> preparer_;
+  PauseForecast forecast_;
+  Time began_;
+  double throttle_ = 0;
   std::optional<Time> paused_at_;
   proto::MoveAccount account_;
 };

@@ -1,0 +1,41 @@
+#include "guest/background_hasher.h"
+
+#include <algorithm>
+
+namespace gangway::guest {
+namespace {
+
+constexpr int kRestPerScanCost = 200;  // so scans take half a percent of one core
+constexpr Duration kMinRest = 2s;
+constexpr Duration kMaxRest = 20s;     // which it grows to while nothing costly forces more
+constexpr size_t kPagesInTurn = 2048;  // for which a move may have to wait
+
+Task<> hash_cold_pages(LocalGuest& guest) {
+  Gate::Pass pass = co_await guest.lock();
+  if (guest.retired()) co_return;
+  PageTracker& tracker = guest.tracker();
+  tracker.age_write_counts();
+  co_await tracker.scan(Priority::kNormal);
+  for (PageNumber next = 0; next < guest.pages() && !guest.retired();) {
+    std::vector<PageNumber> cold;
+    for (; next < guest.pages() && cold.size() < kPagesInTurn; ++next) {
+      if (guest.is_stale(next) && !tracker.is_hot(next)) cold.push_back(next);
+    }
+    co_await guest.rehash(cold, background(), Priority::kNormal);
+    pass.reset();
+    pass = co_await guest.lock();
+  }
+}
+
+}  // namespace
+
+Task<> hash_in_background(std::shared_ptr<LocalGuest> guest) {
+  for (Duration rest = kMinRest; !guest->retired(); rest = std::min(rest + rest / 4, kMaxRest)) {
+    // A guest that has died is the agent's business.
+    if (co_await attempt(hash_cold_pages(*guest)) && !guest->process().is_alive()) break;
+    co_await guest->wait_until_retired(
+        now() + std::max(rest, kRestPerScanCost * guest->tracker().scan_cost()));
+  }
+}
+
+}  // namespace gangway::guest

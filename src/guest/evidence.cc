@@ -1,0 +1,148 @@
+#include "guest/evidence.h"
+
+#include <linux/kcmp.h>
+#include <linux/major.h>
+#include <poll.h>
+#include <sys/inotify.h>
+#include <sys/syscall.h>
+#include <sys/xattr.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <sstream>
+
+#include "base/error.h"
+#include "guest/socket.h"
+
+namespace gangway::guest {
+namespace {
+
+using procfs::FileId;
+
+bool is_one_of(std::string_view name, std::initializer_list<std::string_view> names) {
+  return std::ranges::find(names, name) != names.end();
+}
+
+bool is_harmless_device(uint32_t major, uint32_t minor) {
+  constexpr uint32_t kTunMinor = 200;
+  constexpr uint32_t kNullMinor = 3;  // those below it are /dev/mem and /dev/kmem
+  return (major == MEM_MAJOR && minor >= kNullMinor) || major == TTY_MAJOR ||
+         major == TTYAUX_MAJOR || major == UNIX98_PTY_SLAVE_MAJOR ||
+         (major == MISC_MAJOR && minor == kTunMinor);
+}
+
+// Returns what a descriptor is, unless it is of a kind that is known to pin no page beyond a read
+// or write. So VFIO, vhost, RDMA, io_uring, XDP and KVM are all reported, and so is whatever the
+// kernel gains next.
+std::optional<std::string> describe_if_it_may_pin(const std::string& path,
+                                                  const struct statx& status) {
+  std::array<char, 256> text{};
+  if (S_ISSOCK(status.stx_mode)) {
+    if (::getxattr(path.c_str(), "system.sockprotoname", text.data(), text.size() - 1) < 0) {
+      return errno == ENOENT ? std::nullopt : std::optional("a socket of an unknown kind");
+    }
+    if (is_one_of(text.data(),
+                  {"UNIX", "UNIX-STREAM", "TCP", "TCPv6", "UDP", "UDPv6", "NETLINK"})) {
+      return std::nullopt;
+    }
+    return fmt::format("a socket of the kind {}", text.data());
+  }
+  if (::readlink(path.c_str(), text.data(), text.size() - 1) < 0) return std::nullopt;  // closed
+  const std::string_view name = text.data();
+  const bool harmless =
+      S_ISCHR(status.stx_mode)
+          ? is_harmless_device(status.stx_rdev_major, status.stx_rdev_minor)
+          : name.starts_with('/') || name.starts_with("pipe:") ||
+                is_one_of(name, {"anon_inode:[eventfd]", "anon_inode:[eventpoll]",
+                                 "anon_inode:[signalfd]", "anon_inode:[timerfd]",
+                                 "anon_inode:[userfaultfd]", "anon_inode:inotify"});
+  return harmless ? std::nullopt : std::optional(printable(std::string(name)));
+}
+
+bool has_pinned_pages(const std::string& status) {
+  constexpr std::string_view kField = "\nVmPin:";
+  const size_t at = status.find(kField);
+  uint64_t kibibytes = 1;
+  if (at != std::string::npos) std::istringstream(status.substr(at + kField.size())) >> kibibytes;
+  return kibibytes != 0;
+}
+
+// Descriptors come first, since a process may map the file and close it meanwhile.
+bool holds(pid_t pid, const FileId& memory) {
+  bool found = false;
+  procfs::visit_descriptors(pid, [&](const std::string&, const struct statx& status) {
+    found |= FileId::of(status) == memory;
+  });
+  return found || !procfs::mappings_of(memory, procfs::read(pid, "maps").value_or("")).empty();
+}
+
+// True of this process, and of a guest that it is starting, until that has executed its program.
+bool shares_our_memory(pid_t pid) {
+  return pid == ::getpid() || ::syscall(SYS_kcmp, ::getpid(), pid, KCMP_VM, 0, 0) == 0;
+}
+
+class OtherProcessWatch final : public AccessWatch {
+ public:
+  // The watch is set first, so that a process is seen either by it or by the search.
+  OtherProcessWatch(pid_t guest, const File& memory) : events_(::inotify_init1(IN_CLOEXEC)) {
+    const std::string path = fmt::format("/proc/self/fd/{}", memory.descriptor());
+    if (!events_ || ::inotify_add_watch(events_.descriptor(), path.c_str(), IN_OPEN) < 0) {
+      doubt_ = system_error("watching who opens its memory").what();
+      return;
+    }
+    const FileId id = FileId::of(memory);
+    for (const pid_t pid : procfs::all_processes()) {
+      if (pid == guest || pid == ::getpid() || !holds(pid, id)) continue;
+      if (shares_our_memory(pid) || !holds(pid, id)) continue;
+      doubt_ = fmt::format("process {} shares its memory", pid);
+      return;
+    }
+  }
+
+  // The events are never read, so the first of them stays.
+  Doubt doubt() const override {
+    if (doubt_) return doubt_;
+    pollfd event{events_.descriptor(), POLLIN};
+    return ::poll(&event, 1, 0) == 0 ? Doubt() : "its memory file was opened during the move";
+  }
+
+ private:
+  const File events_;
+  Doubt doubt_;
+};
+
+}  // namespace
+
+Doubt inspect_process(pid_t pid, const FileId& memory, const procfs::Mapping& tracked) {
+  Doubt doubt;
+  const auto examine = [&](const std::string& path, const struct statx& status) {
+    if (FileId::of(status) == memory) {
+      doubt = "its process keeps a descriptor of its memory";
+    } else if (const auto what = describe_if_it_may_pin(path, status)) {
+      doubt = fmt::format("its process has {} open, which may pin pages", *what);
+    }
+  };
+  const bool saw_descriptors = procfs::visit_descriptors(pid, examine);
+  const auto maps = procfs::read(pid, "maps");
+  const auto status = procfs::read(pid, "status");
+  if (!saw_descriptors || !maps || !status) return "its process cannot be inspected";
+
+  const std::vector<procfs::Mapping> mappings = procfs::mappings_of(memory, *maps);
+  if (mappings.size() > 1) return "its process has a second mapping of its memory";
+  if (mappings.empty() || mappings[0].begin != tracked.begin || mappings[0].end != tracked.end ||
+      mappings[0].offset != 0) {
+    return "its process has changed the mapping that was tracked";
+  }
+  if (doubt) return doubt;
+  // A ring lives on without its descriptor while it is mapped.
+  if (maps->find("[io_uring]") != std::string::npos) return "its process has an io_uring";
+  if (has_pinned_pages(*status)) return "its process has pinned pages";
+  return std::nullopt;
+}
+
+std::unique_ptr<AccessWatch> watch_other_processes(pid_t guest, const File& memory) {
+  return std::make_unique<OtherProcessWatch>(guest, memory);
+}
+
+}  // namespace gangway::guest

@@ -1,0 +1,170 @@
+#include "guest/local_guest.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "guest/background_hasher.h"
+
+namespace gangway::guest {
+namespace {
+
+constexpr size_t kPagesInBatch = 128;
+
+}  // namespace
+
+LocalGuest::LocalGuest(proto::GuestDefinition definition, uint64_t instance,
+                       std::unique_ptr<Guest> process, bool empty)
+    : definition_(std::move(definition)),
+      isolated_tenant_(definition_.isolated() ? "tenant " + definition_.tenant() : ""),
+      instance_(instance),
+      process_(std::move(process)),
+      memory_(process_->memory()),
+      table_(memory_.size() / kPageSize),
+      tracker_(*process_, table_, /*all_stale=*/!empty) {}
+
+LocalGuest::~LocalGuest() {
+  // Unmapping gigabytes would stop the loop for as long as a pause.
+  spawn("unmapping a guest", [](std::unique_ptr<Guest> process) -> Task<> {
+    co_await blocking().run([&] { process.reset(); });
+  }(std::move(process_)));
+}
+
+Task<std::vector<PageNumber>> LocalGuest::sweep(Priority priority,
+                                                page::Table::Checkpoint checkpoint) {
+  const auto is_hole = [this](PageNumber begin, PageNumber end) {
+    return process_->is_hole({begin, end});
+  };
+  return table_.sweep(memory_, priority, {is_hole, std::move(checkpoint)});
+}
+
+Task<double> LocalGuest::measure_read_bytes_per_second() {
+  constexpr size_t kSamples = 8;
+  // Threads share the memory bus: 8 of them read 4.0 times as fast as one, and 16 of them 7.6
+  // times.
+  constexpr double kParallelEfficiency = 0.5;
+  const auto fastest_sample = [&] {
+    double fastest = 0;
+    for (size_t stretch = 0; stretch < stretches(); stretch += (stretches() - 1) / kSamples + 1) {
+      const PageNumber begin = stretch * page::Table::kPagesInStretch;
+      const PageNumber end = std::min(begin + page::Table::kPagesInStretch, pages());
+      if (process_->is_hole({begin, end})) continue;
+      const Time began = now();
+      for (PageNumber page = begin; page < end; ++page) {
+        page::tag_of(page::page_at(memory_, page).data());
+      }
+      const Duration took = std::max<Duration>(now() - began, 1ns);
+      fastest = std::max(fastest, (end - begin) * kPageSize / to_seconds(took));
+    }
+    return fastest > 0 ? fastest : INFINITY;  // holes are not read
+  };
+  co_return co_await compute().run(fastest_sample, Priority::kUrgent) *
+      std::max(1.0, sweeping().max_threads() * kParallelEfficiency);
+}
+
+Task<size_t> LocalGuest::count_pages_in_use() {
+  co_return co_await compute().run([&] {
+    size_t count = 0;
+    for (size_t begin = 0; begin < pages(); begin += page::Table::kPagesInStretch) {
+      const PageNumber end = std::min(begin + page::Table::kPagesInStretch, pages());
+      if (!process_->is_hole({static_cast<PageNumber>(begin), end})) count += end - begin;
+    }
+    return count;
+  });
+}
+
+Task<std::vector<PageNumber>> LocalGuest::rehash(std::span<const PageNumber> pages, Pool& pool,
+                                                 Priority priority) {
+  for (const PageNumber page : pages) tracker_.set_stale(page, false);
+  std::vector<uint8_t> differs(pages.size());
+  const auto hash = [&](size_t begin, size_t end) {
+    // To read memory that the guest has never touched would make the kernel provide it.
+    const PageRange span{pages[begin], pages[end - 1] + 1};
+    if (span.end - span.begin == end - begin && table_.is_zero(span.begin, span.end) &&
+        process_->is_hole(span)) {
+      return;
+    }
+    // The digest and the tag must come from the same bytes, which the guest cannot touch.
+    const Buffer copies((end - begin) * kPageSize);
+    std::vector<size_t> copied;
+    for (size_t i = begin; i < end; ++i) {
+      const Bytes live = page::page_at(memory_, pages[i]);
+      if (page::tag_of(live.data()) == table_.tag(pages[i])) continue;
+      page::copy_page(live, page::page_at(copies.span(), copied.size()));
+      copied.push_back(i);
+    }
+    const auto hashes = page::hash_pages(copies.span().first(copied.size() * kPageSize));
+    for (size_t k = 0; k < copied.size(); ++k) {
+      table_.set(pages[copied[k]], hashes[k]);
+      differs[copied[k]] = true;
+    }
+  };
+  co_await pool.for_slices(pages.size(), kPagesInBatch, hash, priority);
+  std::vector<PageNumber> changed;
+  for (size_t i = 0; i < pages.size(); ++i) {
+    if (differs[i]) changed.push_back(pages[i]);
+  }
+  co_return changed;
+}
+
+void LocalGuest::place(PageNumber page, Bytes content, const page::Hashes& hashes) {
+  page::copy_page(content, page::page_at(memory_, page));
+  table_.set(page, hashes);
+}
+
+std::vector<uint32_t> LocalGuest::blank_stretches() const {
+  std::vector<uint32_t> blank;
+  for (uint32_t stretch = 0; stretch < stretches(); ++stretch) {
+    const size_t begin = stretch * page::Table::kPagesInStretch;
+    const size_t end = std::min(begin + page::Table::kPagesInStretch, pages());
+    bool known = table_.is_zero(begin, end);
+    for (size_t page = begin; known && page < end; ++page) known = !is_stale(page);
+    if (known) blank.push_back(stretch);
+  }
+  return blank;
+}
+
+Task<> LocalGuest::fault_in(std::vector<uint32_t> blank, size_t first) {
+  constexpr size_t kStretch = page::Table::kPagesInStretch;
+  constexpr size_t kStretchesInJob = 4;
+  // Enough to stay ahead of the pages that are arriving. More would crowd them out.
+  const size_t lane_count = std::clamp<size_t>(memory_.size() / kGiB, 1, 4);
+  const auto self = shared_from_this();
+  const auto provide = [&](size_t begin, size_t end) {
+    for (size_t step = begin; step < end; ++step) {
+      const size_t stretch = (first + step) % stretches();
+      if (std::ranges::binary_search(blank, stretch)) continue;
+      const PageNumber page = stretch * kStretch;
+      if (!process_->provide({page, static_cast<PageNumber>(std::min(page + kStretch, pages()))})) {
+        throw Error(Error::kNoRoom, "this host has no memory left for {}", name());
+      }
+    }
+  };
+  size_t next = 0;
+  Group lanes;
+  for (size_t lane = 0; lane < lane_count; ++lane) {
+    lanes.start([&]() -> Task<> {
+      while (next < stretches() && !retired_) {
+        const size_t begin = next;
+        const size_t end = next = std::min(begin + kStretchesInJob, stretches());
+        co_await compute().run([&] { provide(begin, end); });
+      }
+    });
+  }
+  co_await lanes.join();
+}
+
+void LocalGuest::hash_ahead() {
+  if (std::exchange(hashing_ahead_, true)) return;
+  spawn("hashing " + name(), hash_in_background(shared_from_this()));
+}
+
+void LocalGuest::retire() {
+  retired_ = true;
+  retiring_.notify();
+}
+
+Task<bool> LocalGuest::wait_until_retired(Time deadline) {
+  return retiring_.until([this] { return retired_; }, deadline);
+}
+
+}  // namespace gangway::guest

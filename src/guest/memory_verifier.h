@@ -1,0 +1,70 @@
+#pragma once
+
+#include "guest/local_guest.h"
+
+namespace gangway::guest {
+
+// Finds the pages of one end of a move that differ from their hashes in the table. In the pause it
+// reads only what could have changed, if it has evidence of that, and otherwise all memory.
+//
+// The evidence begins at a quiet moment, when no I/O is in flight and the memory has no way into it
+// but the tracked mapping. From then on, whatever writes a page either breaks its protection or
+// finds it broken, so some later scan reports the page. It need not be the last scan: a direct read
+// is reported when it starts, and lands later. A page may therefore go unread in the pause if it
+// was read after the quiet moment, no scan has reported it since, and its hashes have not been set
+// again.
+//
+// Loop only, one call at a time. Its user is the only user of the guest's table.
+class MemoryVerifier {
+ public:
+  using Pages = std::vector<PageNumber>;
+
+  // With a `doubt` it always reads all memory, for that reason. The guest must outlive it.
+  MemoryVerifier(LocalGuest& guest, Doubt doubt);
+  ~MemoryVerifier();
+
+  // Why all memory must be read in the pause, as far as is known yet. A doubt never goes away.
+  const Doubt& doubt() const { return doubt_; }
+  // Looks at the guest's own process for a doubt. It is quick.
+  Task<> inspect(Priority priority);
+
+  // Makes a quiet moment, and returns how long the guest stood still for it. The first scan must
+  // be over. Repeating it spares the pause the pages that were written only before.
+  enum class Io { kMayBeInFlight, kNeverStarted };
+  Task<Duration> quiesce(Io io);
+  bool has_quiesced() const { return watch_ != nullptr; }
+
+  // Reads what the pause would otherwise have to, at an ordinary priority, while the guest runs.
+  Task<Pages> check_ahead();
+  size_t pages_to_read_in_pause() const;
+
+  // At a source, whose guest is paused: scans, calls `after_scan`, and reads what could have
+  // changed.
+  Task<Pages> check_in_pause(const std::function<void()>& after_scan);
+  // At a destination: the first does what it can while the final pages are still arriving.
+  Task<> check_before_loading();
+  Task<Pages> check_after_loading();
+  // Reads all of a paused guest, at an ordinary priority.
+  Task<Pages> check_all();
+  // While this is set, the calls above throw soon.
+  void set_cancelled(bool cancelled) { cancelled_ = cancelled; }
+
+  size_t pages_read_in_pause() const { return pages_read_in_pause_; }
+
+ private:
+  void note_doubt(Doubt doubt);
+  Task<Pages> read_all(Priority priority);
+  Task<Pages> read(const page::PageSet& pages, Priority priority);
+  Task<Pages> read_unchecked_in_pause();
+  Task<Pages> read_all_in_pause();
+  void throw_if_cancelled() const;
+
+  LocalGuest& guest_;
+  Doubt doubt_;
+  std::unique_ptr<AccessWatch> watch_;
+  page::PageSet unchecked_;  // not read since the quiet moment, set again since, or found to differ
+  std::atomic<bool> cancelled_ = false;
+  size_t pages_read_in_pause_ = 0;
+};
+
+}  // namespace gangway::guest

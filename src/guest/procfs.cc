@@ -1,0 +1,89 @@
+#include "guest/procfs.h"
+
+#include <dirent.h>
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <array>
+#include <cctype>
+#include <memory>
+#include <sstream>
+
+#include "base/error.h"
+
+namespace gangway::guest::procfs {
+namespace {
+
+using Directory = std::unique_ptr<DIR, decltype([](DIR* each) { ::closedir(each); })>;
+
+// Skips the entries that are not numbers. Null at the end.
+const char* next_number(const Directory& directory) {
+  while (const dirent* entry = ::readdir(directory.get())) {
+    if (std::isdigit(entry->d_name[0]) != 0) return entry->d_name;
+  }
+  return nullptr;
+}
+
+}  // namespace
+
+FileId FileId::of(const File& file) {
+  struct statx status{};
+  if (::statx(file.descriptor(), "", AT_EMPTY_PATH, STATX_INO, &status) != 0) {
+    throw system_error("examining a guest's memory");
+  }
+  return of(status);
+}
+
+std::optional<std::string> read(pid_t pid, const char* name) {
+  const File file(::open(fmt::format("/proc/{}/{}", pid, name).c_str(), O_RDONLY | O_CLOEXEC));
+  std::string text;
+  std::array<char, 4096> part;  // the kernel gives no more at a time
+  for (;;) {
+    const ssize_t size = ::read(file.descriptor(), part.data(), part.size());
+    if (size == 0) return text;
+    if (size < 0 && errno != EINTR) return std::nullopt;
+    if (size > 0) text.append(part.data(), size);
+  }
+}
+
+std::vector<Mapping> mappings_of(const FileId& file, std::string_view maps) {
+  const std::string mark =
+      fmt::format(" {:02x}:{:02x} {} ", file.device_major, file.device_minor, file.inode);
+  std::vector<Mapping> mappings;
+  for (size_t at = maps.find(mark); at != std::string_view::npos; at = maps.find(mark, at + 1)) {
+    const size_t line = maps.rfind('\n', at) + 1;
+    Mapping& mapping = mappings.emplace_back();
+    char dash = 0;
+    std::string access;
+    std::istringstream(std::string(maps.substr(line, at - line))) >> std::hex >> mapping.begin >>
+        dash >> mapping.end >> access >> mapping.offset;
+  }
+  return mappings;
+}
+
+bool visit_descriptors(pid_t pid, const DescriptorVisitor& visit) {
+  const std::string folder = fmt::format("/proc/{}/fd/", pid);
+  const Directory directory(::opendir(folder.c_str()));
+  if (!directory) return false;
+  while (const char* number = next_number(directory)) {
+    // Without AT_STATX_DONT_SYNC, a network file system that is down would block the call.
+    struct statx status{};
+    if (::statx(::dirfd(directory.get()), number, AT_STATX_DONT_SYNC, STATX_TYPE | STATX_INO,
+                &status) == 0) {
+      visit(folder + number, status);
+    } else if (errno == EACCES) {
+      return false;
+    }
+  }
+  return true;
+}
+
+std::vector<pid_t> all_processes() {
+  const Directory directory(::opendir("/proc"));
+  if (!directory) throw system_error("listing /proc");
+  std::vector<pid_t> pids;
+  while (const char* number = next_number(directory)) pids.push_back(std::stoi(number));
+  return pids;
+}
+
+}  // namespace gangway::guest::procfs

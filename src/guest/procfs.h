@@ -1,0 +1,47 @@
+// What /proc says of a process. Any thread may call; every call blocks.
+#pragma once
+
+#include <sys/stat.h>
+
+#include <functional>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/file.h"
+
+namespace gangway::guest::procfs {
+
+// Names a file in every mount namespace.
+struct FileId {
+  uint32_t device_major = 0;
+  uint32_t device_minor = 0;
+  uint64_t inode = 0;
+
+  static FileId of(const File& file);
+  static FileId of(const struct statx& status) {
+    return {status.stx_dev_major, status.stx_dev_minor, status.stx_ino};
+  }
+  bool operator==(const FileId&) const = default;
+};
+
+struct Mapping {
+  uint64_t begin = 0;
+  uint64_t end = 0;
+  uint64_t offset = 0;
+};
+
+// The text of /proc/PID/NAME. Nothing if the process is gone, or may not be inspected.
+std::optional<std::string> read(pid_t pid, const char* name);
+
+// The mappings of one file, in the text of /proc/PID/maps.
+std::vector<Mapping> mappings_of(const FileId& file, std::string_view maps);
+
+// Calls `visit` with the path under /proc and the status of each descriptor of a process. Returns
+// false if it could not see them all.
+using DescriptorVisitor = std::function<void(const std::string& path, const struct statx&)>;
+bool visit_descriptors(pid_t pid, const DescriptorVisitor& visit);
+
+std::vector<pid_t> all_processes();
+
+}  // namespace gangway::guest::procfs

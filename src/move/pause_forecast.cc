@@ -1,0 +1,16 @@
+#include "move/pause_forecast.h"
+
+namespace gangway::move {
+
+Task<PauseForecast> PauseForecast::make(guest::LocalGuest& guest, guest::MemoryVerifier& verifier) {
+  constexpr Duration kFastestHandover = 2ms;  // three round trips and a transaction
+  if (guest.tracker().scanned_at() == Time()) co_await guest.scan(Priority::kNormal);
+  co_await verifier.inspect(Priority::kNormal);
+  PauseForecast forecast{co_await guest.measure_read_bytes_per_second()};
+  forecast.shortest = kFastestHandover;
+  if (verifier.doubt())
+    forecast.shortest += forecast.time_to_read(co_await guest.count_pages_in_use());
+  co_return forecast;
+}
+
+}  // namespace gangway::move

@@ -1,0 +1,21 @@
+#pragma once
+
+#include "guest/memory_verifier.h"
+
+namespace gangway::move {
+
+// How long a guest's pause on this host would be at best, if it had no pages left to send. A guest
+// whose limit is shorter cannot be moved.
+struct PauseForecast {
+  // The caller holds the guest's lock.
+  static Task<PauseForecast> make(guest::LocalGuest& guest, guest::MemoryVerifier& verifier);
+
+  Duration time_to_read(size_t pages) const {
+    return from_seconds(pages * kPageSize / read_bytes_per_second);
+  }
+
+  double read_bytes_per_second = 1;
+  Duration shortest{};
+};
+
+}  // namespace gangway::move

@@ -1,0 +1,118 @@
+#include "move/precopy_policy.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace gangway::move {
+namespace {
+
+// A check of all memory at an ordinary priority, on hosts that are busy: a start, and then a rate.
+constexpr Duration kCheckStartTime = 250ms;
+constexpr double kCheckBytesPerSecond = 2e9;
+
+constexpr size_t kPagesInSmallOffer = 16;    // fewer are no faster, whatever the cap
+constexpr size_t kPagesInWindow = 1024;      // about as many as travel together
+constexpr Duration kNegligiblePause = 10ms;  // final pages that take less are not worth a round
+constexpr double kProgress = 0.8;            // of the fewest pages that any round has left
+
+// Other moves come and go, so a guest is throttled only once it has got no nearer for a while.
+constexpr int kMinStalledRounds = 3;
+constexpr Duration kMinStall = 2s;
+constexpr Duration kMaxWaitForHosts = 10s;
+
+// A throttled guest writes at most this share of what its move sends. One hard round costs a guest
+// no more of its time than many gentle ones.
+constexpr double kThrottledWriteShare = 1.0 / 3;
+constexpr double kMaxThrottle = 0.99;
+
+// After a late pause. It is random, since two pauses that have made each other late must part.
+constexpr Duration kMaxBackOff = 1s;
+
+}  // namespace
+
+bool PrecopyPolicy::should_check_ahead(size_t pages_sent, size_t pages_left,
+                                       Duration elapsed) const {
+  const double check_seconds = to_seconds(kCheckStartTime) + memory_bytes_ / kCheckBytesPerSecond;
+  return pages_sent > 0 && to_seconds(elapsed) * pages_left / pages_sent <= check_seconds;
+}
+
+PrecopyPolicy::Step PrecopyPolicy::after_round(const Round& round) {
+  const Duration allowed = budget_.final_allowance();
+  final_pages_time_ =
+      from_seconds(to_seconds(round.took) * round.left / std::max(round.sent, kPagesInSmallOffer));
+  // An empty round says nothing of the speed.
+  if (round.sent < kPagesInSmallOffer && round.left > kPagesInSmallOffer) return Step::kSendAgain;
+
+  // If so few pages take long, a host is busy. That is no time to pause, and no fault of the
+  // guest's.
+  const bool few = round.left <= kPagesInSmallOffer ||
+                   (round.left <= kPagesInWindow && round.left_at_cap <= allowed / 4);
+  if (few && round.took > allowed) {
+    if (round.sent <= kPagesInWindow) waited_for_hosts_ += round.took;
+    return waited_for_hosts_ < kMaxWaitForHosts ? Step::kSendAgain : when_pages_fit(round);
+  }
+  // The final pages cost nothing while they take less than the reading that runs beside them.
+  const Duration negligible = std::max(kNegligiblePause, round.read_time / 2);
+  if (round.left <= kPagesInSmallOffer || final_pages_time_ <= std::min(allowed, negligible)) {
+    return when_pages_fit(round);
+  }
+  if (round.left < kProgress * fewest_left_) {
+    fewest_left_ = round.left;
+    stalled_rounds_ = 0;
+    stalled_for_ = {};
+    return Step::kSendAgain;
+  }
+  return final_pages_time_ <= allowed || few ? when_pages_fit(round) : when_stalled(round);
+}
+
+PrecopyPolicy::Step PrecopyPolicy::when_pages_fit(const Round& round) {
+  if (!round.prepared || round.now < back_off_until_) return Step::kWait;
+  if (!round.reads_all && round.read_time > budget_.final_allowance() &&
+      !std::exchange(has_quiesced_again_, true)) {
+    return Step::kQuiesce;
+  }
+  return Step::kSwitchOver;
+}
+
+PrecopyPolicy::Step PrecopyPolicy::when_stalled(const Round& round) {
+  ++stalled_rounds_;
+  stalled_for_ += round.took;
+  const double sent_per_written =
+      round.sent / to_seconds(round.took) / std::max(round.written_per_second, 1.0);
+  const bool hopeless = sent_per_written < 0.5;
+  // If the uplink is not what holds it up, other moves' work on the hosts may be, and will pass. A
+  // move whose first pass was long can afford to wait for that.
+  const bool may_pass = !hopeless && round.left_at_cap < final_pages_time_ / 2;
+  const Duration patience =
+      may_pass ? std::clamp(first_pass_ / 4, kMinStall, kMaxWaitForHosts) : kMinStall;
+  if (throttle_ == 0 &&
+      ((stalled_rounds_ < kMinStalledRounds && !hopeless) || stalled_for_ < patience)) {
+    return Step::kSendAgain;
+  }
+  if (throttle_ >= kMaxThrottle) {
+    return stalled_rounds_ > 2 * kMinStalledRounds ? Step::kGiveUp : Step::kSendAgain;
+  }
+  const double speed = (1 - throttle_) * kThrottledWriteShare * std::min(sent_per_written, 1.0);
+  throttle_ = std::min(1 - speed, kMaxThrottle);
+  stalled_rounds_ = 0;
+  return Step::kSendAgain;
+}
+
+Duration PrecopyPolicy::rest(const Round& round) const {
+  const double seconds_a_page = to_seconds(round.left_at_cap) / std::max<size_t>(round.left, 1);
+  const double pages = std::min(kPagesInWindow / 2.0, to_seconds(budget_.final_allowance() / 4) /
+                                                          std::max(seconds_a_page, 1e-9));
+  return from_seconds(pages / std::max(round.written_per_second, 1.0));
+}
+
+void PrecopyPolicy::after_cancellation(Time now) {
+  back_off_until_ = now + kMaxBackOff * static_cast<int>(random_() % 101) / 100;
+  waited_for_hosts_ = {};
+  has_quiesced_again_ = false;
+  // The guest has stood still for a whole pause, and need not be throttled while the move backs
+  // off.
+  throttle_ = 0;
+  fewest_left_ = SIZE_MAX;
+}
+
+}  // namespace gangway::move

@@ -1,0 +1,68 @@
+#pragma once
+
+#include <cstddef>
+#include <random>
+
+#include "move/downtime_budget.h"
+
+namespace gangway::move {
+
+// Decides when a move quiets its guest's I/O, how many rounds it makes, how hard it throttles the
+// guest, and when it pauses it. A state machine without I/O.
+class PrecopyPolicy {
+ public:
+  // The budget must outlive it.
+  PrecopyPolicy(const DowntimeBudget& budget, uint64_t memory_bytes, uint64_t seed)
+      : budget_(budget), memory_bytes_(memory_bytes), random_(seed) {}
+
+  // During the first pass: whether to check all memory now, so that both end at about the same
+  // time.
+  bool should_check_ahead(size_t pages_sent, size_t pages_left, Duration elapsed) const;
+  void after_first_pass(Duration took) { first_pass_ = took; }
+
+  struct Round {
+    size_t sent;  // pages
+    Duration took;
+    size_t left;  // pages that were written meanwhile
+    // Over a short time. A long round hides it, as the same pages are written many times.
+    double written_per_second;
+    Duration left_at_cap = Duration::max();  // if the uplink were all that those pages waited for
+    Duration read_time{};                    // predicted, for the memory that the pause must read
+    bool reads_all = false;                  // so another quiet moment would not shorten that
+    bool prepared = true;                    // both ends are ready for a switchover
+    Time now{};
+  };
+  enum class Step {
+    kSendAgain,
+    kWait,     // the pages left would fit, but something else does not yet: rest, and send again
+    kQuiesce,  // make another quiet moment, and send again
+    kSwitchOver,
+    kGiveUp,
+  };
+  Step after_round(const Round& round);
+  // After kWait: how long to rest, so that the next round is still a short one.
+  Duration rest(const Round& round) const;
+  void after_cancellation(Time now);
+
+  double throttle() const { return throttle_; }  // the share of its time to hold the guest back for
+  Duration final_pages_time() const { return final_pages_time_; }  // as last predicted
+
+ private:
+  Step when_pages_fit(const Round& round);
+  Step when_stalled(const Round& round);
+
+  const DowntimeBudget& budget_;
+  const uint64_t memory_bytes_;
+  std::minstd_rand random_;
+  Duration first_pass_{};
+  Duration final_pages_time_{};
+  size_t fewest_left_ = SIZE_MAX;
+  int stalled_rounds_ = 0;  // since it last got nearer
+  Duration stalled_for_{};
+  Duration waited_for_hosts_{};
+  Time back_off_until_{};
+  bool has_quiesced_again_ = false;
+  double throttle_ = 0;
+};
+
+}  // namespace gangway::move

@@ -1,0 +1,89 @@
+#include "move/preparer.h"
+
+namespace gangway::move {
+namespace {
+
+// After this long, too many pages may have arrived unchecked, or the store may have failed.
+constexpr Duration kReadyFor = 300ms;
+// A store that is slow for so many passes is not going to be faster.
+constexpr int kMaxSlowHandovers = 10;
+
+}  // namespace
+
+void Preparer::check_ahead() {
+  if (!has_begun_) start(Pass::kCheckOnly);
+}
+
+void Preparer::refresh() {
+  if (!running_ && now() + kReadyFor / 2 >= ready_until_) start(Pass::kFinal);
+}
+
+void Preparer::quiesce_again() {
+  GANGWAY_CHECK(!running_);
+  quiet_ = Quiet::kWanted;
+  ready_until_ = {};
+}
+
+void Preparer::start(Pass pass) {
+  has_begun_ = running_ = true;
+  if (quiet_ == Quiet::kWanted) quiet_ = Quiet::kUnderWay;
+  spawn("preparing a switchover", [this, pass]() -> Task<> {
+    if (const auto error = co_await attempt(run_pass(pass))) {
+      pages_.fail(*error);
+    } else if (pass == Pass::kFinal &&
+               (budget_.handover_fits() || ++slow_handovers_ > kMaxSlowHandovers)) {
+      ready_until_ = now() + kReadyFor;
+    }
+    running_ = false;
+    changed_.notify();
+  });
+}
+
+Task<> Preparer::run_pass(Pass pass) {
+  if (quiet_ == Quiet::kUnderWay) {
+    const auto error = co_await attempt(quiesce());
+    quiet_ = error ? Quiet::kFailed : Quiet::kDone;
+    changed_.notify();
+    if (error) throw Error(*error);
+  }
+  if (quiet_ != Quiet::kDone) throw Error(Error::kFailed, "its I/O could not be quieted");
+  Group both;
+  both.start(prepare_source());
+  both.start(prepare_destination(pass));
+  co_await both.join();
+}
+
+Task<> Preparer::quiesce() {
+  budget_.charge_quiet_stop(co_await verifier_.quiesce(guest::MemoryVerifier::Io::kMayBeInFlight));
+}
+
+Task<> Preparer::prepare_source() {
+  for (const PageNumber page : co_await verifier_.check_ahead()) guest_.mark_stale(page);
+  co_await guest_.table().prepare_root(Priority::kNormal);
+}
+
+Task<> Preparer::prepare_destination(Pass pass) {
+  proto::Prepare request;
+  request.set_check_only(pass == Pass::kCheckOnly);
+  const auto prepared = co_await destination_.call<proto::Prepared>(request, 10min);
+  // The destination scans its page tables in the handover, which takes about as long as here.
+  budget_.expect_handover(std::chrono::microseconds(prepared.transaction_us()) +
+                          guest_.tracker().fastest_scan());
+}
+
+Task<> Preparer::wait_for_pass(Time deadline) {
+  co_await changed_.until([&] { return !running_; }, deadline);
+}
+
+Task<bool> Preparer::wait_for_quiet_stop() {
+  co_await changed_.until([&] { return quiet_ != Quiet::kUnderWay; });
+  co_return quiet_ == Quiet::kFailed;
+}
+
+Task<> Preparer::finish() {
+  verifier_.set_cancelled(true);
+  co_await wait_for_pass(Time::max());
+  verifier_.set_cancelled(false);
+}
+
+}  // namespace gangway::move

@@ -1,0 +1,64 @@
+#pragma once
+
+#include "guest/memory_verifier.h"
+#include "move/downtime_budget.h"
+#include "transfer/page_sender.h"
+
+namespace gangway::move {
+
+// Has both ends of a move do ahead of time all that its pause would otherwise have to: the quiet
+// moment, checking memory, and hashing the Merkle tree. It works in passes, beside the transfer. An
+// error fails the transfer. Loop only.
+class Preparer {
+ public:
+  // They must all outlive it.
+  Preparer(guest::LocalGuest& guest, guest::MemoryVerifier& verifier, DowntimeBudget& budget,
+           transfer::PageSender& pages, net::Connection& destination)
+      : guest_(guest),
+        verifier_(verifier),
+        budget_(budget),
+        pages_(pages),
+        destination_(destination) {}
+
+  // Starts the first pass, which reads all memory. Only the first call does anything.
+  void check_ahead();
+  // Starts a pass towards is_ready(), unless one is running or the last is recent.
+  void refresh();
+  void start_over() { ready_until_ = {}; }  // after a cancelled switchover
+  void quiesce_again();                     // in the next pass
+
+  // No pass is running, and one had just ended when the last round began, or has since. Only then
+  // may the guest be paused.
+  bool is_ready(Time round_began) const { return !running_ && round_began < ready_until_; }
+  bool is_running() const { return running_; }
+  Task<> wait_for_pass(Time deadline);
+  // Its user must wait for this, and close the connection first if it is in a hurry.
+  Task<> finish();
+  // Waits until no quiet stop is under way. True if one may have left the guest paused.
+  Task<bool> wait_for_quiet_stop();
+
+ private:
+  enum class Pass { kCheckOnly, kFinal };
+
+  void start(Pass pass);
+  Task<> run_pass(Pass pass);
+  Task<> quiesce();
+  Task<> prepare_source();
+  Task<> prepare_destination(Pass pass);
+
+  guest::LocalGuest& guest_;
+  guest::MemoryVerifier& verifier_;
+  DowntimeBudget& budget_;
+  transfer::PageSender& pages_;
+  net::Connection& destination_;
+
+  enum class Quiet { kWanted, kUnderWay, kDone, kFailed };
+  Quiet quiet_ = Quiet::kWanted;
+  bool has_begun_ = false;
+  bool running_ = false;
+  int slow_handovers_ = 0;
+  Time ready_until_{};
+  Signal changed_;
+};
+
+}  // namespace gangway::move

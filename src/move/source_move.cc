@@ -1,0 +1,341 @@
+#include "move/source_move.h"
+
+#include <spdlog/spdlog.h>
+
+#include "move/guest_pages.h"
+
+namespace gangway::move {
+namespace {
+
+using proto::AskGrant;
+using proto::MoveRecord;
+using Step = PrecopyPolicy::Step;
+
+// A moving guest is scanned often, to tell hot pages from cold, but for at most 5% of one core.
+constexpr Duration kMinPollInterval = 150ms;
+constexpr Duration kMaxPollInterval = 1s;  // a throttle lapses after two
+constexpr int kPollIntervalPerScanCost = 20;
+// A round that might be the last must not queue behind other moves, since the pause will not.
+constexpr size_t kMaxPagesInUrgentRound = 1024;
+
+// A move that has taken this long is not aborted at its first late pause, since the next attempt
+// would take as long again.
+constexpr Duration kWorthKeeping = 3s;
+constexpr int kMaxCancellations = 3;
+
+}  // namespace
+
+SourceMove::SourceMove(Clerk& clerk, rack::Member& member, std::shared_ptr<guest::Copy> copy,
+                       proto::MoveOrder order, dedup::Departures& departures)
+    : clerk_(clerk),
+      member_(member),
+      departures_(departures),
+      copy_(std::move(copy)),
+      order_(std::move(order)),
+      label_(fmt::format("guest={} drain={} move={:016x}", order_.guest(), order_.gang(),
+                         order_.id())),
+      handover_(clerk.self(), order_.guest(), order_.id(), copy_->instance()) {}
+
+Task<Verdict> SourceMove::run() {
+  gang_ = co_await member_.gang(order_.gang());
+  budget_.emplace(std::chrono::microseconds(gang_.max_pause_us()));
+  policy_.emplace(*budget_, copy_->memory().size(), order_.id());
+  proto::ChangeGuest open;
+  open.set_guest(order_.guest());
+  open.mutable_open()->set_id(order_.id());
+  open.mutable_open()->set_instance(copy_->instance());
+  open.mutable_open()->set_gang(order_.gang());
+  open.mutable_open()->set_destination(order_.destination());
+  open.mutable_open()->set_term(order_.term());
+  const auto record = co_await clerk_.insist(open);
+  if (!record || record->move().id() != order_.id()) {
+    throw Error(Error::kConflict, "the ledger would not open the move");
+  }
+
+  opened_ = true;
+  crossings_ = departures_.witness(order_);
+  spdlog::debug("opened: {}", label_);
+  copy_->leaving = true;
+  const Gate::Pass pass = co_await copy_->lock();
+  verifier_.emplace(*copy_, ordered_doubt(gang_, record->move()));
+  if (const auto error = co_await attempt(transfer())) {
+    fail(error->kind() == Error::kNoRoom ? MoveRecord::NO_ROOM : MoveRecord::FAULT, *error);
+  }
+  if (preparer_ && co_await preparer_->wait_for_quiet_stop()) paused_at_ = now();
+  if (handover_.alone() == Verdict::kRun) co_await resume();
+  if (offers_ && !handover_.is_sealed()) co_await offers_->wind_down();
+  // The connection stays open meanwhile, or the destination might abort first, for a wrong reason.
+  const Verdict verdict = co_await clerk_.settle(handover_);
+  if (verdict == Verdict::kRun) co_await resume();
+  if (offers_) co_await offers_->finish();
+  if (preparer_) co_await preparer_->finish();
+  if (verdict != Verdict::kRun && handover_.is_sealed()) co_await check_paused_copy();
+  copy_->leaving = false;
+  co_await attempt(account(verdict));
+  if (verdict == Verdict::kRun && paused_at_) throw Error(Error::kFailed, "it would not resume");
+  co_return verdict;
+}
+
+void SourceMove::cancel(std::string reason) {
+  fail(MoveRecord::CANCELLED, Error(Error::kConflict, "{}", reason));
+}
+
+void SourceMove::fail(MoveRecord::Blame blame, const Error& error) {
+  handover_.give_up(blame, error.what());
+  overran_ |= !failure_ && blame == MoveRecord::PAUSE;
+  if (!failure_) failure_ = error;
+  if (offers_) offers_->fail(error);
+}
+
+Task<> SourceMove::transfer() {
+  began_ = now();
+  co_await refuse_if_pause_cannot_fit();
+  co_await connect();
+  co_await copy_->scan(Priority::kNormal);
+  co_await with_chore(send_cold_pages(), [&] { return poll_guest(); });
+  policy_->after_first_pass(now() - began_);
+  for (;;) {
+    co_await with_chore(converge(), [&] { return poll_guest(); });
+    const bool worth_keeping =
+        now() - began_ >= kWorthKeeping && account_.called_off_us_size() < kMaxCancellations;
+    if (co_await switch_over(worth_keeping)) co_return;
+  }
+}
+
+Task<> SourceMove::refuse_if_pause_cannot_fit() {
+  forecast_ = co_await PauseForecast::make(*copy_, *verifier_);
+  if (forecast_.shortest <= budget_->limit()) co_return;
+  const Duration suggested = DowntimeBudget::suggest_limit(forecast_.shortest);
+  account_.set_suggested_pause_us(to_microseconds(suggested));
+  const std::string cause =
+      verifier_->doubt() ? ", since all its memory must be read (" + *verifier_->doubt() + ")" : "";
+  const Error error(
+      Error::kFailed,
+      "its pause would have been longer than {}: at least {}{}; --max-pause {}ms would do",
+      format_duration(budget_->limit()), format_duration(forecast_.shortest), cause,
+      suggested / 1ms);
+  fail(MoveRecord::PAUSE, error);
+  throw Error(error);
+}
+
+Task<Duration> SourceMove::poll_guest() {
+  co_await set_throttle(throttle_);
+  pacer_->set_bytes_left(offers_->guess_bytes_left());
+  const size_t left = offers_->count_due();
+  if (policy_->should_check_ahead(copy_->pages() - left, left, now() - began_)) {
+    preparer_->check_ahead();
+  }
+  const guest::PageTracker& tracker = copy_->tracker();
+  const Duration interval = std::clamp(kPollIntervalPerScanCost * tracker.scan_cost(),
+                                       kMinPollInterval, kMaxPollInterval);
+  if (const Duration age = now() - tracker.scanned_at(); age < interval) co_return interval - age;
+  co_await copy_->scan(Priority::kNormal);
+  co_return kMinPollInterval;
+}
+
+Task<> SourceMove::connect() {
+  connection_ = co_await member_.network().dial(order_.destination(), order_.destination_address());
+  pacer_ = rack::Pacer::attach(member_, *connection_);
+  offers_ = std::make_shared<transfer::PageSender>(as_source(copy_), gang_, member_, connection_,
+                                                   crossings_);
+  connection_->session = std::weak_ptr(offers_);
+  preparer_.emplace(*copy_, *verifier_, *budget_, *offers_, *connection_);
+  if (failure_) throw Error(*failure_);
+
+  proto::BeginMove begin;
+  begin.set_id(order_.id());
+  begin.set_guest(order_.guest());
+  begin.set_blank(
+      transfer::write_bitmap(co_await compute().run([&] { return copy_->blank_stretches(); })));
+  set_urgency(AskGrant::CATCHING_UP);
+  co_await connection_->call<proto::Done>(begin);
+  set_urgency(AskGrant::BULK);
+  spdlog::debug("began: {}", label_);
+}
+
+// First the pages that were hashed ahead of time, by when it is clear which of the others are hot.
+Task<> SourceMove::send_cold_pages() {
+  const size_t first = first_stretch(order_.id(), *copy_) * page::Table::kPagesInStretch;
+  const auto go_round = [&](transfer::PageSender::Filter chosen) -> Task<> {
+    co_await offers_->send([&](PageNumber page) { return page >= first && chosen(page); });
+    co_await offers_->send([&](PageNumber page) { return page < first && chosen(page); });
+  };
+  co_await go_round([&](PageNumber page) { return !copy_->is_stale(page); });
+  co_await go_round([&](PageNumber page) { return !copy_->tracker().is_hot(page); });
+  preparer_->check_ahead();
+  proto::MoveWaning waning;
+  waning.set_id(order_.id());
+  if (const net::ConnectionPtr lead = member_.lead()) lead->tell(waning);
+  co_await offers_->all_accepted();
+  account_.set_rounds(1);
+  spdlog::debug("sent the cold pages: {}", label_);
+}
+
+Task<> SourceMove::converge() {
+  set_urgency(AskGrant::CATCHING_UP);
+  co_await copy_->scan(Priority::kUrgent);
+  for (;;) {
+    preparer_->refresh();
+    const PrecopyPolicy::Round round = co_await send_round();
+    const Step step = policy_->after_round(round);
+    if (step == Step::kSwitchOver) co_return;
+    if (step == Step::kQuiesce) preparer_->quiesce_again();
+    if (step == Step::kGiveUp) {
+      const Duration needed = policy_->final_pages_time();
+      fail(
+          MoveRecord::PAUSE,
+          Error(Error::kFailed,
+                "even at a standstill its last pages would take {}; --max-pause {}ms would do",
+                format_duration(needed), DowntimeBudget::suggest_limit(needed + needed / 2) / 1ms));
+      throw Error(*failure_);
+    }
+    if (policy_->throttle() != throttle_) co_await set_throttle(policy_->throttle());
+    if (step != Step::kWait) continue;
+
+    const Duration rest = std::min(policy_->rest(round), kMinPollInterval);
+    preparer_->refresh();
+    co_await (preparer_->is_running() ? preparer_->wait_for_pass(now() + rest) : sleep(rest));
+  }
+}
+
+Task<PrecopyPolicy::Round> SourceMove::send_round() {
+  const bool urgent = offers_->count_due() <= kMaxPagesInUrgentRound;
+  offers_->set_priority(urgent ? Priority::kUrgent : Priority::kNormal);
+  const Time began = now();
+  const size_t sent = co_await offers_->send();
+  co_await offers_->all_accepted();
+  const Duration took = now() - began;
+  co_await copy_->scan(Priority::kUrgent);
+  account_.set_rounds(account_.rounds() + 1);
+
+  const size_t left = offers_->count_due();
+  spdlog::debug("round of {} pages in {}, {} left: {}", sent, format_duration(took), left, label_);
+  const bool prepared = preparer_->is_ready(began);
+  co_return PrecopyPolicy::Round{
+      .sent = sent,
+      .took = took,
+      .left = left,
+      .written_per_second = copy_->dirty_bytes_per_second() / kPageSize,
+      .left_at_cap = offers_->time_at_cap(left),
+      .read_time = forecast_.time_to_read(prepared ? verifier_->pages_to_read_in_pause() : 0),
+      .reads_all = verifier_->doubt().has_value(),
+      .prepared = prepared,
+      .now = now()};
+}
+
+Task<> SourceMove::set_throttle(double share) {
+  if (share == 0 && throttle_ == 0) co_return;
+  if (account_.slowed() == 0) {
+    account_.set_slowed_reason(fmt::format("it wrote {}/s, faster than its move could send",
+                                           format_bytes(copy_->dirty_bytes_per_second())));
+  }
+  account_.set_slowed(std::max(account_.slowed(), share));
+  throttle_ = share;
+  co_await blocking().run([&] { copy_->process().slow_down(share); });
+}
+
+// Returns false if the pause would have been too long, and the guest runs again.
+Task<bool> SourceMove::switch_over(bool keep_move_if_late) {
+  if (failure_) throw Error(*failure_);
+  GANGWAY_CHECK(!preparer_->is_running());  // a quiet stop would resume the guest
+  set_urgency(AskGrant::PAUSED);
+  paused_at_ = now();
+  const Error overrun(Error::kFailed, "its pause would have been longer than {}",
+                      format_duration(budget_->limit()));
+
+  Switchover switchover(*copy_, *verifier_, *offers_, *connection_);
+  if (co_await switchover.stop_and_copy(budget_->cancel_at(*paused_at_))) {
+    co_await finalize(switchover, overrun);
+    co_return true;
+  }
+
+  if (!keep_move_if_late) fail(MoveRecord::PAUSE, overrun);
+  co_await resume();
+  set_urgency(AskGrant::CATCHING_UP);
+  co_await switchover.wind_down();
+  *account_.mutable_pause() = switchover.account();
+  if (paused_at_) fail(MoveRecord::FAULT, Error(Error::kFailed, "it would not resume"));
+  if (failure_) throw Error(*failure_);
+  spdlog::warn("called off a pause: {}: {}", overrun.what(), label_);
+  spdlog::debug("its times were {}: {}", account_.pause().ShortDebugString(), label_);
+  account_.add_called_off_us(account_.pause_us());
+  account_.clear_pause_us();
+  budget_->after_cancellation(switchover.pages_were_late());
+  policy_->after_cancellation(now());
+  preparer_->start_over();
+  co_return false;
+}
+
+// Sends the root, after which only the ledger may let the guest run here again.
+Task<> SourceMove::finalize(Switchover& switchover, const Error& overrun) {
+  const auto seal = co_await switchover.make_seal();
+  proto::PauseAccount& times = *account_.mutable_pause() = switchover.account();
+  times.set_quiet_stop_us(to_microseconds(budget_->quiet_stops()));
+  if (!handover_.seal()) throw Error(*failure_);
+  const Time deadline = budget_->abort_at(*paused_at_);
+  try {
+    const auto sealed =
+        co_await connection_->call_with<proto::Sealed>(seal.body, seal.payload, deadline - now());
+    account_.set_pause_us(pause_so_far_us());
+    times.set_resumed_us(to_microseconds(now() - *paused_at_));
+    times.set_destination_verified_us(times.root_sent_us() + sealed.body.verified_us());
+    *times.mutable_destination() = bounded(sealed.body.verification());
+  } catch (const Error&) {
+    if (now() >= deadline) fail(MoveRecord::PAUSE, overrun);
+    throw;
+  }
+}
+
+uint64_t SourceMove::pause_so_far_us() const {
+  return to_microseconds(now() - *paused_at_ + budget_->quiet_stops());
+}
+
+// The guest runs at the destination. If this copy differs from what was sent, the evidence was
+// wrong.
+Task<> SourceMove::check_paused_copy() {
+  if (verifier_->doubt()) co_return;
+  const size_t differing = (co_await verifier_->check_all()).size();
+  account_.mutable_pause()->set_pages_wrongly_unread(differing);
+  if (differing == 0) co_return;
+  spdlog::error("a broken promise: {} pages that its pause did not read had changed: {}", differing,
+                label_);
+}
+
+Task<> SourceMove::resume() {
+  const auto error = co_await attempt(blocking().run(
+      [&] {
+        if (throttle_ > 0) copy_->process().slow_down(0);
+        if (paused_at_) copy_->process().resume();
+      },
+      Priority::kUrgent));
+  if (error) co_return spdlog::error("resuming {}: {}", label_, error->what());
+  if (paused_at_) account_.set_pause_us(pause_so_far_us());
+  paused_at_.reset();
+  throttle_ = 0;
+}
+
+void SourceMove::set_urgency(AskGrant::Urgency urgency) {
+  pacer_->set_urgency(urgency);
+  // A heavy writer's rounds can fill the processors, and must not delay another guest's pause.
+  offers_->set_priority(urgency == AskGrant::PAUSED ? Priority::kUrgent : Priority::kNormal);
+}
+
+Task<> SourceMove::account(Verdict verdict) {
+  if (paused_at_ && account_.pause_us() == 0) account_.set_pause_us(pause_so_far_us());
+  if (offers_) {
+    *account_.mutable_pages() = offers_->counts();
+    account_.set_disturbed(offers_->disturbed());
+  }
+  if (verdict == Verdict::kRun || (failure_ && !handover_.is_sealed())) {
+    spdlog::warn("aborted: {}: {}", failure_ ? failure_->what() : "by another", label_);
+  } else {
+    spdlog::info("moved to {} in {} rounds, paused for {} ms: {}", order_.destination(),
+                 account_.rounds(), account_.pause_us() / 1000, label_);
+  }
+  proto::AccountForMove entry;
+  entry.set_id(order_.id());
+  *entry.mutable_account() = account_;
+  co_await clerk_.ledger().account_for(entry);
+}
+
+}  // namespace gangway::move

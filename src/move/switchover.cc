@@ -1,0 +1,100 @@
+#include "move/switchover.h"
+
+#include "page/compression.h"
+
+namespace gangway::move {
+
+Task<bool> Switchover::stop_and_copy(Time deadline) {
+  began_ = now();
+  co_await blocking().run([&] { guest_.process().pause(); }, Priority::kUrgent);
+  account_.set_stopped_us(elapsed_us());
+  work_.start([this, deadline]() -> Task<> {
+    Group both;
+    both.start(check_destination(deadline));
+    both.start(send_final_pages());
+    failure_ = co_await attempt(both.join());
+    if (phase_ == Phase::kCopying) phase_ = Phase::kCopied;
+    changed_.notify();
+  });
+  const auto unsaved = co_await attempt(save_device_state());
+  if (unsaved) pages_.fail(*unsaved);
+  co_await changed_.until([&] { return phase_ == Phase::kCopied; }, deadline);
+
+  if (phase_ != Phase::kCopied || now() >= deadline) {
+    phase_ = Phase::kCancelled;
+    verifier_.set_cancelled(true);
+    destination_.tell(proto::CallOff());
+    co_return false;
+  }
+  if (const auto& error = unsaved ? unsaved : failure_) throw Error(*error);
+  co_return true;
+}
+
+Task<> Switchover::wind_down() {
+  co_await work_.join();
+  verifier_.set_cancelled(false);
+}
+
+Task<> Switchover::check_destination(Time deadline) {
+  *account_.mutable_destination() =
+      bounded(co_await destination_.call<proto::Verification>(proto::Pausing(), deadline - now()));
+  account_.set_destination_read_us(elapsed_us());
+}
+
+Task<> Switchover::save_device_state() {
+  const auto save = [&] {
+    device_state_ = guest_.process().save_device_state();
+    packed_state_ = page::compress(Buffer::copy_of(as_bytes(device_state_)), page::Effort::kCore);
+  };
+  co_await blocking().run(save, Priority::kUrgent);
+  account_.set_state_saved_us(elapsed_us());
+}
+
+// The last scan says which pages to send first. Only the verifier says that none is left.
+Task<> Switchover::send_final_pages() {
+  Group sending;
+  const auto send_dirty_pages = [&]() -> Task<> {
+    account_.set_scanned_us(elapsed_us());
+    account_.set_final_pages(pages_.count_due());
+    co_await send_due_pages();
+    pages_were_late_ = phase_ == Phase::kCancelled;
+    account_.set_pages_sent_us(elapsed_us());
+  };
+  std::vector<PageNumber> differing;
+  const auto check = [&]() -> Task<> {
+    differing = co_await verifier_.check_in_pause([&] { sending.start(send_dirty_pages()); });
+    account_.set_source_read_us(elapsed_us());
+  };
+  const auto error = co_await attempt(check());
+  *account_.mutable_source() = describe(verifier_);
+  co_await sending.join();
+  if (error) throw Error(*error);
+
+  // Most of them were dirty, and have been hashed again meanwhile.
+  if (phase_ == Phase::kCancelled) co_return;
+  differing =
+      co_await guest_.table().compare(guest_.memory(), std::move(differing), Priority::kUrgent);
+  if (phase_ == Phase::kCancelled) co_return;
+  for (const PageNumber page : differing) guest_.mark_stale(page);
+  pages_.counts().set_found_by_sweep(pages_.counts().found_by_sweep() + differing.size());
+  co_await send_due_pages();
+}
+
+Task<> Switchover::send_due_pages() {
+  // What is left once the guest runs again has no right to go before other moves' pages.
+  const auto still_paused = [&](PageNumber) { return phase_ != Phase::kCancelled; };
+  while (co_await pages_.send(still_paused) > 0) co_await pages_.all_accepted();
+}
+
+Task<net::WithPayload<proto::Seal>> Switchover::make_seal() {
+  GANGWAY_CHECK(phase_ == Phase::kCopied && !failure_);
+  const page::Digest root =
+      co_await guest_.table().root(as_bytes(device_state_), Priority::kUrgent);
+  net::WithPayload<proto::Seal> seal{.payload = packed_state_};
+  seal.body.set_root(std::string(as_text(root.bytes)));
+  seal.body.set_device_state_bytes(device_state_.size());
+  account_.set_root_sent_us(elapsed_us());
+  co_return seal;
+}
+
+}  // namespace gangway::move

@@ -1,0 +1,52 @@
+#pragma once
+
+#include "move/verification.h"
+#include "transfer/page_sender.h"
+
+namespace gangway::move {
+
+// The source's work in one pause, up to the point where it can send its root. Until then nothing
+// binds it, and it may cancel the switchover and let the guest run on. Loop only.
+class Switchover {
+ public:
+  // They must all outlive it. No offer may be open, and nobody else may be using the verifier.
+  Switchover(guest::LocalGuest& guest, guest::MemoryVerifier& verifier, transfer::PageSender& pages,
+             net::Connection& destination)
+      : guest_(guest), verifier_(verifier), pages_(pages), destination_(destination) {}
+
+  // Pauses the guest, saves its device state, sends its final pages, and has both ends check their
+  // memory. If that is not over by the deadline it returns false, and the caller must wait for
+  // wind_down().
+  Task<bool> stop_and_copy(Time deadline);
+  Task<> wind_down();
+  bool pages_were_late() const { return pages_were_late_; }
+
+  Task<net::WithPayload<proto::Seal>> make_seal();  // once stop_and_copy() has returned true
+
+  const proto::PauseAccount& account() const { return account_; }  // as far as it has come
+
+ private:
+  enum class Phase { kCopying, kCopied, kCancelled };
+
+  Task<> check_destination(Time deadline);
+  Task<> send_final_pages();
+  Task<> send_due_pages();
+  Task<> save_device_state();
+  uint64_t elapsed_us() const { return to_microseconds(now() - began_); }
+
+  guest::LocalGuest& guest_;
+  guest::MemoryVerifier& verifier_;
+  transfer::PageSender& pages_;
+  net::Connection& destination_;
+  Time began_;
+  Phase phase_ = Phase::kCopying;
+  Signal changed_;
+  Group work_;
+  std::optional<Error> failure_;
+  bool pages_were_late_ = true;
+  std::string device_state_;
+  Buffer packed_state_;
+  proto::PauseAccount account_;
+};
+
+}  // namespace gangway::move

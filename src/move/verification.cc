@@ -1,0 +1,31 @@
+#include "move/verification.h"
+
+#include "guest/socket.h"
+
+namespace gangway::move {
+
+guest::Doubt ordered_doubt(const proto::Gang& gang, const proto::OpenedMove& move) {
+  if (gang.verify_full()) return "the drain has --verify full";
+  if (move.verify_full()) return "an earlier move left a changed page unread";
+  return std::nullopt;
+}
+
+proto::Verification describe(const guest::MemoryVerifier& verifier) {
+  proto::Verification verification;
+  verification.set_read_all(verifier.doubt().has_value());
+  verification.set_reason(
+      verifier.doubt().value_or("the kernel showed no other way into its memory"));
+  verification.set_pages_read(verifier.pages_read_in_pause());
+  return bounded(verification);
+}
+
+proto::Verification bounded(const proto::Verification& verification) {
+  constexpr size_t kMaxReason = 200;
+  proto::Verification cut;
+  cut.set_read_all(verification.read_all());
+  cut.set_reason(guest::printable(verification.reason().substr(0, kMaxReason)));
+  cut.set_pages_read(verification.pages_read());
+  return cut;
+}
+
+}  // namespace gangway::move

@@ -1,0 +1,15 @@
+// Which way one end of a move checks its memory, as the ledger orders and records that.
+#pragma once
+
+#include "guest/memory_verifier.h"
+
+namespace gangway::move {
+
+// Why a move must read all memory in its pause, whatever the evidence.
+guest::Doubt ordered_doubt(const proto::Gang& gang, const proto::OpenedMove& move);
+
+proto::Verification describe(const guest::MemoryVerifier& verifier);
+// Another host's description, cut to a size that fits in a record.
+proto::Verification bounded(const proto::Verification& verification);
+
+}  // namespace gangway::move

@@ -1,0 +1,142 @@
+#include "move/precopy_policy.h"
+
+#include <gmock/gmock.h>
+
+#include <cmath>
+#include <set>
+
+namespace gangway::move {
+namespace {
+
+using Step = PrecopyPolicy::Step;
+
+constexpr Duration kMaxPause = 300ms;
+const DowntimeBudget kBudget(kMaxPause);
+
+PrecopyPolicy make_policy(uint64_t seed = 1) { return {kBudget, 8 * kGiB, seed}; }
+
+struct Outcome {
+  Step step = Step::kSendAgain;
+  int rounds = 0;
+  double throttle = 0;
+  Duration last_round{};
+};
+
+// A guest that writes evenly to `hot` pages. Rates are in pages a second.
+Outcome pre_copy(double hot, double writes, double link, bool can_be_slowed = true) {
+  PrecopyPolicy policy = make_policy();
+  Outcome outcome;
+  for (size_t due = hot; outcome.step == Step::kSendAgain && outcome.rounds < 1000;
+       ++outcome.rounds) {
+    const double rate = writes * (can_be_slowed ? 1 - policy.throttle() : 1);
+    const size_t left = std::min(hot, rate * due / link);
+    outcome.step = policy.after_round({due, from_seconds(due / link), left, rate});
+    outcome.throttle = policy.throttle();
+    outcome.last_round = from_seconds(left / link);
+    due = left;
+  }
+  return outcome;
+}
+
+TEST(PrecopyPolicy, EndsWithinThePauseAndSlowsOnlyAGuestThatWouldNeverGetThere) {
+  for (const double link : {2e3, 50e3, 700e3}) {
+    for (const double hot : {10.0, 5e3, 500e3}) {
+      for (const double load : {0.0, 0.1, 0.5, 0.7, 1.0, 3.0, 50.0}) {
+        SCOPED_TRACE(testing::Message() << link << " " << hot << " " << load);
+        const Outcome outcome = pre_copy(hot, load * link, link);
+        EXPECT_EQ(outcome.step, Step::kSwitchOver);
+        EXPECT_LT(outcome.last_round, kMaxPause / 2);
+        const bool fits_anyway = from_seconds(hot / link) <= kBudget.final_allowance();
+        EXPECT_EQ(outcome.throttle > 0, load >= 1 && !fits_anyway);
+      }
+    }
+  }
+}
+
+TEST(PrecopyPolicy, GivesUpOnAGuestThatSlowingDoesNotHelp) {
+  const Outcome outcome = pre_copy(100e3, 100e3, 50e3, /*can_be_slowed=*/false);
+  EXPECT_EQ(outcome.step, Step::kGiveUp);
+  EXPECT_LT(outcome.throttle, 1);
+}
+
+TEST(PrecopyPolicy, DoesNotPauseForABurstOnTheStrengthOfAnEmptyRound) {
+  EXPECT_EQ(make_policy().after_round({0, 1us, 100'000, 0}), Step::kSendAgain);
+}
+
+TEST(PrecopyPolicy, DoesNotSlowAGuestForOneBadRound) {
+  PrecopyPolicy policy = make_policy();
+  policy.after_round({50'000, 1s, 20'000, 20e3});
+  policy.after_round({20'000, 1s, 20'000, 20e3});
+  EXPECT_EQ(policy.throttle(), 0);
+}
+
+// A guest that writes a fifth faster than its move sends loses about one round's time, and no more.
+TEST(PrecopyPolicy, ThrottlesAHeavyWriterBriefly) {
+  constexpr double kHot = 100e3, kWrites = 120e3, kLink = 100e3;
+  PrecopyPolicy policy = make_policy();
+  double seconds_lost = 0;
+  Step step = Step::kSendAgain;
+  for (size_t due = kHot; step == Step::kSendAgain;) {
+    const double rate = kWrites * (1 - policy.throttle());
+    const size_t left = kHot * -std::expm1(-rate * due / kLink / kHot);
+    seconds_lost += policy.throttle() * due / kLink;
+    step = policy.after_round(
+        {due, from_seconds(due / kLink), left, rate, from_seconds(left / kLink)});
+    due = left;
+  }
+  EXPECT_EQ(step, Step::kSwitchOver);
+  EXPECT_LT(seconds_lost, 0.5);
+}
+
+TEST(PrecopyPolicy, PausesOnlyWhenBothEndsArePrepared) {
+  PrecopyPolicy policy = make_policy();
+  EXPECT_EQ(policy.after_round({.sent = 1, .took = 1ms, .left = 1, .prepared = false}),
+            Step::kWait);
+  EXPECT_EQ(policy.after_round({.sent = 1, .took = 1ms, .left = 1}), Step::kSwitchOver);
+}
+
+TEST(PrecopyPolicy, QuietsOnceMoreIfTooMuchHasBeenWrittenSince) {
+  PrecopyPolicy::Round round{.sent = 1, .took = 1ms, .left = 1, .read_time = 200ms};
+  PrecopyPolicy policy = make_policy();
+  EXPECT_EQ(policy.after_round(round), Step::kQuiesce);
+  EXPECT_EQ(policy.after_round(round), Step::kSwitchOver);
+  round.reads_all = true;
+  EXPECT_EQ(make_policy().after_round(round), Step::kSwitchOver);
+}
+
+TEST(PrecopyPolicy, ChecksAheadTowardsTheEndOfTheFirstPass) {
+  EXPECT_FALSE(make_policy().should_check_ahead(0, 2'000'000, 0s));
+  EXPECT_FALSE(make_policy().should_check_ahead(1'000'000, 1'000'000, 20s));
+  EXPECT_TRUE(make_policy().should_check_ahead(1'900'000, 100'000, 38s));
+}
+
+TEST(PrecopyPolicy, PartsGuestsWhosePausesMadeEachOtherLate) {
+  std::set<Time> pauses;
+  for (const uint64_t seed : {11, 12}) {
+    PrecopyPolicy policy = make_policy(seed);
+    PrecopyPolicy::Round round{.sent = 1, .took = 1ms, .left = 1, .now = Time() + 1h};
+    policy.after_cancellation(round.now);
+    while (policy.after_round(round) == Step::kWait) round.now += 10ms;
+    pauses.insert(round.now);
+  }
+  EXPECT_EQ(pauses.size(), 2);
+}
+
+TEST(DowntimeBudget, ItsPartsAddUpToLessThanTheLimit) {
+  for (const Duration quiet : {0ms, 5ms, 100ms}) {
+    for (const Duration handover : {1ms, 50ms, 1000ms}) {
+      DowntimeBudget budget(kMaxPause);
+      budget.charge_quiet_stop(quiet);
+      budget.expect_handover(handover);
+      const Time paused = Time() + 1h;
+      EXPECT_GT(budget.final_allowance(), 0s);
+      EXPECT_LT(paused + budget.final_allowance(), budget.cancel_at(paused));
+      EXPECT_LT(budget.cancel_at(paused), budget.abort_at(paused));
+      EXPECT_LT(budget.abort_at(paused) + quiet, paused + kMaxPause);
+      EXPECT_EQ(budget.handover_fits(), handover < 100ms);
+    }
+  }
+}
+
+}  // namespace
+}  // namespace gangway::move

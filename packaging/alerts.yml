@@ -14,6 +14,17 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.member }} does not vote in the store."
+      - alert: GangwayWrongStore
+        expr: gangway_store_disputes > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} hosts find the store empty, older or another cluster's, and do not obey it."
+      - alert: GangwayGuestsUnmanaged
+        expr: gangway_host_unmanaged_guests > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.host }} runs guests that Gangway does not control. See its log."
       - alert: GangwayHostSilent
         expr: gangway_host_up == 0 and gangway_host_guests > 0
         for: 2m

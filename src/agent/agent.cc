@@ -26,12 +26,23 @@ dedup::Residents as_residents(const std::vector<std::shared_ptr<guest::Copy>>& c
   return residents;
 }
 
+proto::HostRecord record_of(net::Network& network, const Settings& settings) {
+  proto::HostRecord host;
+  host.set_name(network.identity().name);
+  host.set_rack(network.identity().rack);
+  host.set_address(network.address());
+  host.set_memory_bytes(settings.memory_bytes);
+  host.set_boot_id(settings.boot_id);
+  return host;
+}
+
 }  // namespace
 
 Agent::Agent(net::Network& network, Settings settings)
     : network_(network),
       settings_(std::move(settings)),
-      ledger_(network, settings_.control_hosts),
+      ledger_(network, settings_.control_hosts, settings_.data_dir / "store-mark"),
+      registration_(ledger_, record_of(network, settings_)),
       vault_(settings_.data_dir / "vault"),
       clerk_(ledger_, {network.identity().name, settings_.boot_id}, settings_.data_dir / "epochs"),
       member_(network, ledger_,
@@ -49,6 +60,15 @@ Agent::Agent(net::Network& network, Settings settings)
     return dedup_.note_mirrored(std::move(log), extent, std::move(label));
   });
   route(network.router());
+  ledger_.stored_gangs = [this] {
+    std::set<std::string> gangs;
+    for (const auto& log : vault_.logs()) gangs.insert(log->gang());
+    return gangs;
+  };
+  ledger_.on_store_changed = [this] {
+    member_.leave();
+    registration_.renew_soon();
+  };
 }
 
 void Agent::route(net::Router& router) {
@@ -87,20 +107,14 @@ void Agent::route(net::Router& router) {
 
 Task<> Agent::run() {
   co_await copies_.adopt_all();
-  proto::HostRecord host;
-  host.set_name(network_.identity().name);
-  host.set_rack(network_.identity().rack);
-  host.set_address(network_.address());
-  host.set_memory_bytes(settings_.memory_bytes);
-  host.set_boot_id(settings_.boot_id);
-  for (int failures = 0; const auto error = co_await attempt(ledger_.register_host(host));
-       ++failures) {
-    if (failures % 20 == 4) spdlog::warn("registering this host: {}", error->what());
-    co_await sleep(250ms);
-  }
+  co_await registration_.make();
   started_ = true;
   for (const auto& copy : copies_.all()) reconcile_soon(copy->name());
   spawn("taking part in the rack", member_.run());
+  spawn("staying registered", registration_.keep([this] {
+    curator_.wake();
+    return reconcile_all();
+  }));
   curator_.wake(/*verify_all=*/true);
   while (co_await attempt(reconcile_all())) co_await sleep(250ms);
   spdlog::info("ready, with {} guests", copies_.all().size());

@@ -2,6 +2,7 @@
 
 #include "agent/copies.h"
 #include "agent/curator.h"
+#include "agent/registration.h"
 #include "dedup/service.h"
 #include "proto/move.pb.h"
 
@@ -50,6 +51,7 @@ class Agent {
   Task<> reconcile_all();
   Task<> reconcile(std::string guest);
   Task<> obey(proto::GuestRecord record);
+  Task<> check_is_gone(const proto::GuestRecord& record);
   Task<> start(const proto::GuestRecord& record);
   Task<std::optional<proto::GuestRecord>> report(const proto::GuestRecord& record,
                                                  proto::ChangeGuest::Report::What what,
@@ -58,6 +60,7 @@ class Agent {
   net::Network& network_;
   const Settings settings_;
   ledger::Client ledger_;
+  Registration registration_;
   vault::Vault vault_;
   move::Clerk clerk_;
   rack::Member member_;

@@ -29,8 +29,9 @@ class Copies {
   std::vector<std::shared_ptr<guest::Copy>> of(const std::string& guest) const;
   std::vector<std::shared_ptr<guest::Copy>> running() const;
 
- private:
   Path directory_of(uint64_t instance) const;
+
+ private:
   std::shared_ptr<guest::Copy> adopt(const Path& directory) const;
 
   const Path run_dir_;

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "agent/agent.h"
+#include "guest/orphans.h"
 
 namespace gangway::agent {
 
@@ -13,6 +14,7 @@ using proto::GuestRecord;
 using Report = proto::ChangeGuest::Report;
 
 constexpr int kMostStarts = 3;
+constexpr Duration kRestWhileUnmanaged = 5s;  // only an administrator can end that
 
 void Agent::reconcile_soon(const std::string& guest) {
   const SlotPtr slot = slot_of(guest);
@@ -33,9 +35,16 @@ void Agent::reconcile_soon(const std::string& guest) {
       slot->reconcile_wanted = false;
       error = co_await attempt(reconcile(guest));
     }
+    // With no answer from the ledger, nothing new is known.
+    const bool unmanaged = error && error->kind() == Error::kCorrupt;
+    if (!error || unmanaged) registration_.set_unmanaged(guest, unmanaged);
     if (!error) co_return;
-    spdlog::warn("will try again: {}: guest={}", error->what(), guest);
-    co_await sleep(1s);
+    if (unmanaged) {
+      spdlog::error("{}; leaving it as it is: guest={}", error->what(), guest);
+    } else {
+      spdlog::warn("will try again: {}: guest={}", error->what(), guest);
+    }
+    co_await sleep(unmanaged ? kRestWhileUnmanaged : 1s);
     reconcile_soon(guest);
   });
 }
@@ -57,6 +66,7 @@ Task<> Agent::reconcile_all() {
   for (const std::string& guest : unsettled) reconcile_soon(guest);
 }
 
+// Throws Error::kCorrupt if the ledger and this host contradict each other.
 Task<> Agent::reconcile(std::string guest) {
   auto record = co_await clerk_.confirm(guest);
   if (record && record->has_move()) {
@@ -83,19 +93,38 @@ Task<> Agent::reconcile(std::string guest) {
   }
   if (!record) {
     // A deletion asks the owner first, so this may be a store that has lost everything.
-    if (!copies_.of(guest).empty()) {
-      spdlog::error("the ledger does not know a guest that is here; leaving it as it is: guest={}",
-                    guest);
+    for (const auto& copy : copies_.of(guest)) {
+      if (!copy->process().is_alive()) co_await copies_.destroy(copy);
     }
-    co_return;
+    if (copies_.of(guest).empty()) co_return;
+    throw Error(Error::kCorrupt, "the ledger does not know a guest that is here");
   }
   if (std::ranges::count(record->image().wanted(), member_.name()) != 0) curator_.wake();
   co_await obey(*record);
 }
 
+// That this daemon has no copy of a guest does not show that its process has ended.
+Task<> Agent::check_is_gone(const GuestRecord& record) {
+  const Path directory = copies_.directory_of(record.instance());
+  const auto process = co_await blocking().run([&] { return guest::find_orphan(directory); });
+  if (!process) co_return;
+  throw Error(Error::kCorrupt,
+              "it still runs as process {}, but {} has gone. Put run_dir back and restart this "
+              "daemon, or end that process to have the guest started again",
+              *process, directory.string());
+}
+
 Task<> Agent::obey(GuestRecord record) {
+  const auto copies = copies_.of(record.definition().name());
+  const bool may_have_run =
+      record.state() == GuestRecord::RUNNING || record.state() == GuestRecord::DELETING;
+  if (may_have_run && record.owner() == member_.name() && record.boot_id() == settings_.boot_id &&
+      std::ranges::count(copies, record.instance(), &guest::Copy::instance) == 0) {
+    co_await check_is_gone(record);
+  }
+
   std::shared_ptr<guest::Copy> own;
-  for (const auto& copy : copies_.of(record.definition().name())) {
+  for (const auto& copy : copies) {
     if (move::judge(record, clerk_.self(), copy->instance()) == Verdict::kEnd ||
         !copy->process().is_alive()) {
       co_await copies_.destroy(copy);

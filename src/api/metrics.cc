@@ -68,6 +68,8 @@ void add_host(Metrics& metrics, const HostStatus& host) {
   metrics.add("gangway_host_memory_bytes", "Memory for guests.", host.memory_bytes(), labels);
   metrics.add("gangway_host_used_memory_bytes", "Memory held by guests and by moves to the host.",
               host.used_bytes(), labels);
+  metrics.add("gangway_host_unmanaged_guests", "Guests there that Gangway does not control.",
+              host.unmanaged_guests_size(), labels);
   if (!host.live()) return;
   metrics.add("gangway_host_disk_free_bytes", "Room for the vault.", host.disk_free_bytes(),
               labels);
@@ -78,6 +80,8 @@ void add_cluster(Metrics& metrics, const Status& status) {
     metrics.add("gangway_store_member_up", "Whether the store's member answers and votes.",
                 member.healthy(), {{"member", member.name()}});
   }
+  metrics.add("gangway_store_disputes", "Hosts that have seen more than the store holds.",
+              status.disputes_size());
   for (const RackStatus& rack : status.racks()) add_rack(metrics, rack);
   for (const HostStatus& host : status.hosts()) add_host(metrics, host);
   for (const auto& [state, count] : status.guests()) {

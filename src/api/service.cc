@@ -176,6 +176,10 @@ void Service::add_health_routes() {
   // Gives the health of the store, the racks, the hosts and the images.
   routes_.add<Empty, Status>("GET /v1/status",
                              [this](auto, auto&) { return coordinator_.status(); });
+  // Tells the hosts that dispute the store to follow it, although it lacks what they have seen.
+  routes_.add<AcceptStore, AcceptedStore>("POST /v1/store/accept", [this](auto in, auto& request) {
+    return coordinator_.accept_store(in, request.caller.name);
+  });
   // Says who did what.
   routes_.add<ListEvents, EventList>(
       "GET /v1/events", [this](auto in, auto&) { return at_once(coordinator_.list_events(in)); });

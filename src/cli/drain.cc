@@ -65,14 +65,23 @@ api::Report fetch_report(Client& client, const std::string& id) {
                                   {.for_ever = true});
 }
 
+// Whoever asks how a drain has ended gets status 0 only if its places may be switched off now.
+void set_status(Invocation& invocation, const api::Drain& drain) {
+  if (!drain.safe_to_switch_off()) invocation.status = kGuestsLeftBehind;
+}
+
 void see_through(Invocation& invocation, api::Drain drain, const File& report) {
   const Progress progress = invocation.json              ? Progress::kNone
                             : isatty(STDOUT_FILENO) != 0 ? Progress::kScreen
                                                          : Progress::kLines;
   drain = watch(invocation.client(), drain, progress);
-  if (report) write_report(report, fetch_report(invocation.client(), drain.id()));
+  if (report) {
+    const api::Report latest = fetch_report(invocation.client(), drain.id());
+    write_report(report, latest);
+    drain = latest.drain();
+  }
   invocation.show(to_json(drain), describe_outcome(drain));
-  if (!drain.safe_to_switch_off()) invocation.status = kGuestsLeftBehind;
+  set_status(invocation, drain);
 }
 
 void dry_run(Invocation& invocation, const api::DrainRequest& request, const File& report) {
@@ -152,6 +161,7 @@ void attach(Invocation& invocation, const Options& options) {
 void report(Invocation& invocation, const Options& options) {
   const auto report = fetch_report(invocation.client(), choose(invocation.client(), options).id());
   invocation.show(to_json(report), describe_report(report));
+  set_status(invocation, report.drain());
 }
 
 void add_start_command(CLI::App& app, Invocation& invocation, std::shared_ptr<Options> options) {

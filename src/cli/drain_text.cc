@@ -79,11 +79,11 @@ std::string verdict(const api::Drain& drain) {
                        places(drain));
   }
   if (drain.safe_to_switch_off()) return fmt::format("Safe to switch off: {}.\n", places(drain));
-  return fmt::format("NOT safe to switch off: {}. {} still there; {}.\n", places(drain),
-                     counted(drain.moves().guests() - drain.moves().committed(), "guest"),
+  return fmt::format("NOT safe to switch off: {}, because {}. {}.\n", places(drain),
+                     drain.not_safe_because(),
                      drain.result() == DrainRecord::CANCELLED
                          ? "`gangway uncordon` lets guests be placed there again"
-                         : "remove the cause and repeat the command");
+                         : "Remove the cause, and drain it again");
 }
 
 }  // namespace

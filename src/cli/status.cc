@@ -10,6 +10,7 @@ constexpr size_t kMostNamesShown = 8;
 struct Options {
   uint32_t limit = 50;
   std::string drain;
+  std::string store_id;
 };
 
 // " (silent: a, b)", or nothing if there are no names.
@@ -47,6 +48,29 @@ std::string describe_guests(const api::Status& status) {
   return counts.empty() ? "none" : fmt::format("{}", fmt::join(counts, ", "));
 }
 
+void add_disputes(Columns& columns, const api::Status& status) {
+  if (status.disputes().empty()) return;
+  std::map<std::string, std::vector<std::string>> hosts;  // by the store that they know
+  for (const auto& dispute : status.disputes()) hosts[dispute.store_id()].push_back(dispute.host());
+  for (const auto& [known, names] : hosts) {
+    const std::string fault = known == status.store_id() ? "older than what some hosts have seen"
+                                                         : "not the one that some hosts know";
+    columns.add({"WRONG STORE",
+                 fmt::format("store {} is {}{}", status.store_id(), fault, aside("hosts", names))});
+  }
+  columns.add({"", "they start, end and delete nothing, and what follows may be false"});
+  columns.add({"", "bring the right store back, or see `gangway store accept --help`"});
+}
+
+void accept_store(Invocation& invocation, const Options& options) {
+  api::AcceptStore request;
+  request.set_store_id(options.store_id);
+  const auto reply = invocation.client().call<api::AcceptedStore>("POST /v1/store/accept", request);
+  invocation.show(to_json(reply),
+                  fmt::format("Told {} to follow store {}.", counted(reply.hosts_size(), "host"),
+                              options.store_id));
+}
+
 void status(Invocation& invocation, const Options&) {
   const auto status = invocation.client().call<api::Status>("GET /v1/status");
   const auto cordoned_racks = names_where(status.racks(), std::mem_fn(&api::RackStatus::cordoned));
@@ -58,6 +82,7 @@ void status(Invocation& invocation, const Options&) {
 
   Columns columns;
   const auto leaders = names_where(status.store(), std::mem_fn(&api::StoreMember::leader));
+  add_disputes(columns, status);
   columns.add({"Coordinator", status.coordinator()});
   if (status.unconfirmed()) {
     columns.add({"", "the store has not confirmed that, so what follows may be out of date"});
@@ -75,6 +100,11 @@ void status(Invocation& invocation, const Options&) {
       {"Hosts", census(status.hosts(), "live", "silent", std::mem_fn(&api::HostStatus::live)) +
                     aside("cordoned", cordoned_hosts)});
   columns.add({"Guests", describe_guests(status)});
+  for (const api::HostStatus& host : status.hosts()) {
+    if (host.unmanaged_guests().empty()) continue;
+    columns.add({"", fmt::format("UNMANAGED on {}: {}; see its log", host.name(),
+                                 fmt::join(host.unmanaged_guests(), ", "))});
+  }
   columns.add(
       {"Images", fmt::format("{} saved, {} short of copies, {} unreachable", images.images(),
                              images.short_of_copies(), images.unreachable())});
@@ -111,6 +141,15 @@ void add_status_commands(CLI::App& app, Invocation& invocation) {
       ->capture_default_str()
       ->check(CLI::Range(1, 10'000));
   command->add_option("--drain", options->drain, "Only this drain's")->type_name("DRAIN");
+
+  CLI::App& store = add_family(app, "store", "Settle a dispute about the store");
+  command = add_command(store, "accept", "Make hosts follow a store that lacks what they have seen",
+                        invocation, options, accept_store);
+  command->add_option("STORE", options->store_id, "Its id, from `gangway status`")->required();
+  command->footer(
+      "Use it only if the right store is lost for good. Guests that have moved since this store's\n"
+      "time may then run in two places, and later images may be deleted: read docs/store.md "
+      "first.");
 }
 
 }  // namespace gangway::cli

@@ -76,9 +76,7 @@ Task<std::shared_ptr<Office>> Coordinator::confirmed_office() {
 }
 
 Task<api::Drain> Coordinator::confirmed_progress(std::string drain) {
-  // What a finished drain says never changes.
-  const auto* record = ledger_.drains.find(drain);
-  if (record == nullptr || record->state() != State::FINISHED) co_await catch_up();
+  co_await catch_up();
   co_return office()->progress(drain);
 }
 

@@ -51,6 +51,7 @@ class Coordinator {
   Task<> cordon(api::Cordon request, std::string actor);
   Task<> set_rack_cap(api::SetRackCap request, std::string actor);
   Task<> confirm_off(api::ConfirmOff request, std::string actor);
+  Task<api::AcceptedStore> accept_store(api::AcceptStore request, std::string actor);
   Task<> set_group(proto::GroupRecord group, std::string actor);
   Task<> delete_group(std::string name, std::string actor);
   api::GroupList list_groups();

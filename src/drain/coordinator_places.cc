@@ -11,6 +11,8 @@ constexpr uint32_t kDefaultEvents = 100;
 constexpr Duration kRecoveryWait = 5s;
 constexpr Duration kConfirmationWait = 1s;  // the status is most needed when the store is silent
 
+std::string store_name(uint64_t id) { return fmt::format("{:016x}", id); }
+
 void check_not_draining(const Records& records, const std::string& place) {
   for (const auto& id : records.open_drains()) {
     const auto& drain = *records.ledger.drains.find(id);
@@ -41,6 +43,7 @@ void add_rack(const Cluster& cluster, const std::string& name, api::Status& stat
     host.set_memory_bytes(record.memory_bytes());
     host.set_used_bytes(records.load(host_name).memory);
     host.set_disk_free_bytes(cluster.racks.health(host_name).disk_free);
+    *host.mutable_unmanaged_guests() = record.unmanaged_guests();
     rack.set_hosts(rack.hosts() + 1);
     rack.set_live_hosts(rack.live_hosts() + host.live());
     rack.set_guests(rack.guests() + host.guests());
@@ -109,6 +112,28 @@ Task<> Coordinator::confirm_off(api::ConfirmOff request, std::string actor) {
   co_await cluster.tenure.until([&] { return records_.load(host).guests == 0; }, kRecoveryWait);
 }
 
+Task<api::AcceptedStore> Coordinator::accept_store(api::AcceptStore request, std::string actor) {
+  const auto office = co_await confirmed_office();
+  const std::string id = store_name(ledger_.lineage.latest().store());
+  if (request.store_id() != id) {
+    throw Error(Error::kConflict, "this is store {}, not {:.64}; see `gangway status`", id,
+                request.store_id());
+  }
+  api::AcceptedStore reply;
+  for (const auto& [host, dispute] : ledger_.disputes.all()) reply.add_hosts(host);
+  for (const std::string& host : reply.hosts()) {
+    co_await office->cluster.tenure.change([&](store::Transaction& transaction) {
+      auto [dispute, revision] = value_at(ledger_.disputes.all(), host);
+      if (revision != 0 && !dispute.accepted()) {
+        dispute.set_accepted(true);
+        ledger_.disputes.put(transaction, host, revision, dispute);
+      }
+      return Event{actor, "accept-store", host, "", "is to follow store " + id};
+    });
+  }
+  co_return reply;
+}
+
 Task<> Coordinator::set_group(proto::GroupRecord group, std::string actor) {
   const auto office = co_await confirmed_office();
   check_name("a group", group.name());
@@ -162,6 +187,13 @@ Task<api::Status> Coordinator::status() {
   status.set_unconfirmed(!*confirmed);
   status.set_coordinator(network_.identity().name);
   status.set_term(tenure.term());
+  status.set_store_id(store_name(ledger_.lineage.latest().store()));
+  for (const auto& [host, stored] : ledger_.disputes.all()) {
+    if (stored.record.accepted()) continue;
+    api::StoreDispute& dispute = *status.add_disputes();
+    dispute.set_host(host);
+    dispute.set_store_id(store_name(stored.record.mark().store()));
+  }
   for (const auto& [rack, hosts] : records_.racks()) add_rack(office->cluster, rack, status);
   for (const auto& [state, guests] : records_.states()) {
     if (guests > 0) (*status.mutable_guests())[state_name(state)] = guests;

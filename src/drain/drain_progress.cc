@@ -1,5 +1,6 @@
 #include "drain/drain.h"
 #include "drain/report.h"
+#include "drain/safety.h"
 
 namespace gangway::drain {
 namespace {
@@ -252,7 +253,8 @@ Task<> Drain::close() {
   record.clear_vault_key();  // from now on a log's key lasts only as long as an image in it
   summary.set_state(record.state());
   summary.set_result(record.result());
-  summary.set_safe_to_switch_off(empty);
+  const bool safe = why_not_safe(cluster_.records, record).empty();
+  summary.set_safe_to_switch_off(safe);
   summary.set_seconds_left(0);
   summary.clear_stragglers();
   record.set_summary(summary.SerializeAsString());
@@ -264,7 +266,7 @@ Task<> Drain::close() {
                     .drain = id(),
                     .text = fmt::format("{} of {} guests moved in {:.1f} s; {} to switch off",
                                         summary.moves().committed(), summary.moves().guests(),
-                                        summary.elapsed_seconds(), empty ? "safe" : "NOT safe")};
+                                        summary.elapsed_seconds(), safe ? "safe" : "NOT safe")};
   co_await cluster_.tenure.write(std::move(transaction), event);
 }
 

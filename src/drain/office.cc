@@ -157,7 +157,8 @@ const proto::DrainRecord& Office::record_of(const std::string& drain) const {
 
 api::Drain Office::progress(const std::string& drain) const {
   const proto::DrainRecord& record = record_of(drain);
-  if (record.state() == proto::DrainRecord::FINISHED) return final_progress(record);
+  if (record.state() == proto::DrainRecord::FINISHED)
+    return final_progress(cluster.records, record);
   const auto& known = value_at(drains_, drain);
   return known ? known->progress(record) : summarise(cluster.records, record);
 }

@@ -2,6 +2,8 @@
 
 #include <cmath>
 
+#include "drain/safety.h"
+
 namespace gangway::drain {
 namespace {
 
@@ -111,11 +113,16 @@ std::string state_name(proto::GuestRecord::State state) {
   return name;
 }
 
-api::Drain final_progress(const proto::DrainRecord& drain) {
+api::Drain final_progress(const Records& records, const proto::DrainRecord& drain) {
   api::Drain progress;
   if (!progress.ParseFromString(drain.summary())) {
     throw Error(Error::kCorrupt, "the summary of drain {} is unreadable", drain.gang().id());
   }
+  std::string reason = why_not_safe(records, drain);
+  // Only the transaction that closes a drain shuts out the writes that are still on their way.
+  if (reason.empty() && !progress.safe_to_switch_off()) reason = "this drain did not empty it";
+  progress.set_safe_to_switch_off(reason.empty());
+  progress.set_not_safe_because(std::move(reason));
   return progress;
 }
 

@@ -8,8 +8,8 @@ namespace gangway::drain {
 // What the ledger alone says of an open drain: its settings, and sums over its decided moves.
 api::Drain summarise(const Records& records, const proto::DrainRecord& drain);
 
-// The progress that was stored when it finished.
-api::Drain final_progress(const proto::DrainRecord& drain);
+// The progress that was stored when it finished, and whether its places are still safe.
+api::Drain final_progress(const Records& records, const proto::DrainRecord& drain);
 
 api::Report make_report(const Records& records, api::Drain progress);
 

@@ -17,6 +17,7 @@ Tenure::Tenure(Records& records, ledger::Election& election, ledger::Term term)
 }
 
 Task<bool> Tenure::write(store::Transaction transaction, std::optional<Event> event) {
+  if (over()) throw deposed();  // a store from a backup may still hold this term
   if (event) {
     proto::EventRecord record;
     record.set_sequence(++last_event_);

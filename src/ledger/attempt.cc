@@ -8,14 +8,14 @@ constexpr int kMostTries = 16;
 
 }  // namespace
 
-Task<Revision> Attempt::run(store::Etcd& etcd, std::function<void(Attempt&)> decide) {
+Task<Revision> Attempt::run(Lineage& lineage, std::function<void(Attempt&)> decide) {
   Attempt attempt;
   for (int tries = 0; tries < kMostTries; ++tries) {
     attempt.guessed_ = false;
     decide(attempt);
     const bool writes = !attempt.transaction.writes.empty();
     if (!writes && !attempt.guessed_) co_return 0;
-    store::Outcome outcome = co_await etcd.transact(std::exchange(attempt.transaction, {}));
+    store::Outcome outcome = co_await lineage.transact(std::exchange(attempt.transaction, {}));
     if (outcome.succeeded) co_return writes ? outcome.revision : 0;
     attempt.found_ = std::move(outcome.found);
   }

@@ -12,7 +12,7 @@ class Attempt {
   // Calls `decide`, which reads with read() and adds to `transaction`, until its writes have been
   // made, or it has made none on seeing records that were current after the call began.
   // Returns the revision of the writes, or 0 if there were none.
-  static Task<Revision> run(store::Etcd& etcd, std::function<void(Attempt&)> decide);
+  static Task<Revision> run(Lineage& lineage, std::function<void(Attempt&)> decide);
 
   // The transaction will succeed only if the record is still as returned. Revision 0: absent.
   template <typename Record>

@@ -1,5 +1,7 @@
 #include "ledger/client.h"
 
+#include <spdlog/spdlog.h>
+
 namespace gangway::ledger {
 namespace {
 
@@ -7,26 +9,69 @@ namespace {
 constexpr Duration kSlowForGuest = 100ms;
 constexpr Duration kSlowForLead = 200ms;
 constexpr Duration kSlowOtherwise = 1s;
+// A dispute lasts until an administrator acts, and callers repeat a call that got no answer at
+// once.
+constexpr Duration kRestInDispute = 1s;
+
+std::string describe_dispute(const proto::StoreMark& found, const proto::StoreMark& seen) {
+  return fmt::format(
+      "WRONG STORE: store {:016x} is {}. This host starts, ends and deletes nothing until the "
+      "right "
+      "one is back; see docs/store.md",
+      found.store(),
+      found.store() == seen.store() ? "older than what this host has seen"
+                                    : fmt::format("not this host's, {:016x}", seen.store()));
+}
 
 }  // namespace
 
 // Hosts spread themselves over the control hosts by name.
-Client::Client(net::Network& network, std::vector<std::string> control_addresses)
+Client::Client(net::Network& network, std::vector<std::string> control_addresses, Path mark_file)
     : network_(network),
       addresses_(std::move(control_addresses)),
       hedge_(addresses_.size(),
-             std::hash<std::string>()(network.identity().name) % addresses_.size()) {}
+             std::hash<std::string>()(network.identity().name) % addresses_.size()),
+      mark_(std::move(mark_file)) {}
 
 template <typename Reply, typename Request>
 Task<Reply> Client::call(Request request, Duration slow, Duration timeout) {
-  return hedge_.ask<Reply>(slow, timeout,
-                           [this, request](size_t control_host, Time deadline) -> Task<Reply> {
-                             const net::ConnectionPtr connection =
-                                 co_await network_.shared("", addresses_[control_host]);
-                             if (now() >= deadline)
-                               throw Error(Error::kUnknown, "connecting took too long");
-                             co_return co_await connection->call<Reply>(request, deadline - now());
-                           });
+  using Answer = net::WithPayload<Reply>;
+  const proto::StoreMark mark = mark_.get();
+  const Buffer payload = Buffer::copy_of(as_bytes(mark.SerializeAsString()));
+  const auto ask = [this, request, payload](size_t control_host, Time deadline) -> Task<Answer> {
+    const net::ConnectionPtr connection = co_await network_.shared("", addresses_[control_host]);
+    if (now() >= deadline) throw Error(Error::kUnknown, "connecting took too long");
+    co_return co_await connection->call_with<Reply>(request, payload, deadline - now());
+  };
+  Answer answer = co_await hedge_.ask<Answer>(slow, timeout, ask);
+  proto::StoreStamp stamp;
+  if (!stamp.ParseFromArray(answer.payload.data(), static_cast<int>(answer.payload.size()))) {
+    throw Error(Error::kUnknown, "a control host sent a malformed stamp");
+  }
+  note(stamp, mark);
+  if (!stamp.disputed()) co_return std::move(answer.body);
+  co_await sleep(std::min(timeout, kRestInDispute));
+  throw Error(Error::kUnknown, "{}", describe_dispute(stamp.latest(), mark));
+}
+
+void Client::note(const proto::StoreStamp& stamp, const proto::StoreMark& sent) {
+  const proto::StoreMark& latest = stamp.latest();
+  const proto::StoreMark& kept = mark_.get();
+  // Replies overtake each other. Only a store that an administrator accepted may lower the mark.
+  const bool is_unchanged = sent.SerializeAsString() == kept.SerializeAsString();
+  if (stamp.disputed() && !is_unchanged) return;
+  if (stamp.keep() && !stamp.disputed() && (is_unchanged || latest.revision() > kept.revision())) {
+    mark_.set(latest);
+  }
+  const uint64_t last_store = std::exchange(store_, latest.store());
+  if (std::exchange(disputed_, stamp.disputed()) == disputed_) {
+    if (last_store == 0 || last_store == store_) return;
+  } else if (disputed_) {
+    spdlog::critical("{}", describe_dispute(latest, sent));
+  } else {
+    spdlog::info("this host follows the store again");
+  }
+  on_store_changed();
 }
 
 Task<std::optional<proto::GuestRecord>> Client::change(proto::ChangeGuest change,
@@ -50,8 +95,14 @@ Task<> Client::register_host(proto::HostRecord host) {
   }
 }
 
+Task<proto::HostRecord> Client::check_in() {
+  co_return (co_await call<proto::Registration>(proto::CheckIn(), kSlowOtherwise, kTimeout)).host();
+}
+
 Task<proto::Duties> Client::duties() {
-  return call<proto::Duties>(proto::ListDuties(), kSlowOtherwise, kTimeout);
+  proto::ListDuties request;
+  for (const std::string& gang : stored_gangs()) request.add_gangs(gang);
+  return call<proto::Duties>(std::move(request), kSlowOtherwise, kTimeout);
 }
 
 Task<bool> Client::is_entering(std::string gang) {

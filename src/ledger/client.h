@@ -1,8 +1,10 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <vector>
 
+#include "ledger/mark_file.h"
 #include "net/network.h"
 #include "proto/ledger.pb.h"
 #include "store/hedge.h"
@@ -14,29 +16,43 @@ namespace gangway::ledger {
 //
 // A control host that is slow is raced against the next, since a guest may be paused meanwhile.
 // If none has answered within `timeout`, a call throws Error::kUnknown: it may still take effect.
+//
+// Every call carries the host's mark. A store that does not include it is empty, older or another
+// cluster's, and counts as one that does not answer. So no caller needs a check of its own.
 class Client {
  public:
   static constexpr Duration kTimeout = 3s;
 
-  Client(net::Network& network, std::vector<std::string> control_addresses);
+  Client(net::Network& network, std::vector<std::string> control_addresses, Path mark_file = {});
 
   // The guest's record afterwards, or nothing if there is no such guest.
   Task<std::optional<proto::GuestRecord>> change(proto::ChangeGuest change,
                                                  Duration timeout = kTimeout);
   Task<> account_for(proto::AccountForMove account);
   Task<> register_host(proto::HostRecord host);
+  Task<proto::HostRecord> check_in();  // this host's record, perhaps stale; empty if it has none
   Task<proto::Duties> duties();
   Task<bool> is_entering(std::string gang);
   Task<std::string> vault_key(std::string gang);
   Task<proto::Lead> contest_lead(proto::ContestLead contest, Duration timeout = kTimeout);
 
+  // Called when another store answers than before, and when a dispute begins or ends.
+  std::function<void()> on_store_changed = [] {};
+  // The gangs of which this host has logs. duties() lists as open those that the store never knew.
+  std::function<std::set<std::string>()> stored_gangs = [] { return std::set<std::string>(); };
+
  private:
+  void note(const proto::StoreStamp& stamp, const proto::StoreMark& sent);
+
   template <typename Reply, typename Request>
   Task<Reply> call(Request request, Duration slow, Duration timeout);
 
   net::Network& network_;
   std::vector<std::string> addresses_;
   store::Hedge hedge_;
+  MarkFile mark_;
+  uint64_t store_ = 0;  // that answered last
+  bool disputed_ = false;
 };
 
 }  // namespace gangway::ledger

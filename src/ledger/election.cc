@@ -1,7 +1,5 @@
 #include "ledger/election.h"
 
-#include "base/bytes.h"
-
 namespace gangway::ledger {
 namespace {
 
@@ -10,9 +8,7 @@ constexpr std::string_view kPulseName = "pulse";  // in Ledger::offices; only it
 }  // namespace
 
 Election::Election(Ledger& ledger, proto::CoordinatorRecord self)
-    : ledger_(ledger), self_(std::move(self)) {
-  self_.set_process(random_id());
-}
+    : ledger_(ledger), self_(std::move(self)) {}
 
 void Election::start() { spawn("electing a coordinator", take_part()); }
 
@@ -22,7 +18,7 @@ const proto::CoordinatorRecord* Election::coordinator() const {
 
 std::optional<Term> Election::term() const {
   const proto::CoordinatorRecord* holder = coordinator();
-  if (holder == nullptr || holder->process() != self_.process()) return std::nullopt;
+  if (holder == nullptr || holder->process() != ledger_.lineage.own_era()) return std::nullopt;
   return Term{ledger_.offices.revision(Ledger::kCoordinator)};
 }
 
@@ -36,15 +32,15 @@ Task<Term> Election::win() {
 }
 
 Task<> Election::take_part() {
-  co_await ledger_.replica.changed().until([&] { return ledger_.replica.revision() > 0; });
   for (;;) {
+    co_await ledger_.replica.changed().until([&] { return ledger_.replica.revision() > 0; });
     const std::optional<Term> ours = term();
     if (ours) beating_since_ = now();
     const auto failure = co_await attempt(ours ? beat(*ours) : stand());
     last_stumble_ = ours && failure ? now() : last_stumble();
     beating_since_.reset();
     if (failure) spdlog::warn("electing a coordinator: {}", failure->what());
-    if (ours && !term()) spdlog::warn("{} is the coordinator now", coordinator()->name());
+    if (ours && !term()) spdlog::warn("this control host is no longer the coordinator");
     if (ours || failure) co_await sleep(kPulse);
   }
 }
@@ -80,9 +76,11 @@ Task<> Election::stand() {
 }
 
 Task<> Election::take_over(Term term, store::Transaction grounds) {
+  // So no term outlives this process, nor the store in which it was won.
+  self_.set_process(ledger_.lineage.own_era());
   ledger_.offices.put(grounds, Ledger::kCoordinator, static_cast<Revision>(term), self_);
   grounds.writes[ledger_.offices.key(kPulseName)] = "";
-  const store::Outcome outcome = co_await ledger_.etcd.transact(std::move(grounds));
+  const store::Outcome outcome = co_await ledger_.lineage.transact(std::move(grounds));
   co_await ledger_.replica.reach(outcome.revision);
   if (const auto won = this->term()) {
     spdlog::info("elected coordinator, term {}", static_cast<Revision>(*won));

@@ -4,7 +4,7 @@ namespace gangway::ledger {
 
 std::string move_name(uint64_t id) { return fmt::format("{:016x}", id); }
 
-Ledger::Ledger(store::Etcd& etcd) : etcd(etcd), replica(etcd) {
+Ledger::Ledger(store::Etcd& etcd) : etcd(etcd) {
   guests.observe([this](const std::string& name, const proto::GuestRecord* before,
                         const proto::GuestRecord* after) {
     for (const std::string& host : before ? parties(*before) : std::vector<std::string>()) {
@@ -37,7 +37,7 @@ void Ledger::stage(store::Transaction& to, std::string_view guest, Revision revi
 
 Task<bool> Ledger::write(Term term, store::Transaction transaction) {
   offices.expect(transaction, kCoordinator, static_cast<Revision>(term));
-  const store::Outcome outcome = co_await etcd.transact(std::move(transaction));
+  const store::Outcome outcome = co_await lineage.transact(std::move(transaction));
   co_await replica.reach(outcome.revision);
   if (!outcome.succeeded && Term{offices.revision(kCoordinator)} != term) {
     throw Error(Error::kConflict, "this control host is no longer the coordinator");

@@ -28,14 +28,17 @@ class Ledger {
  public:
   explicit Ledger(store::Etcd& etcd);
 
-  store::Etcd& etcd;
-  Replica replica;
+  store::Etcd& etcd;  // transactions go through `lineage`
+  Lineage lineage{etcd};
+  Replica replica{etcd, lineage};
   Table<proto::GuestRecord> guests{replica, "guests"};
   Table<proto::MoveRecord> moves{replica, "moves"};  // by move_name()
   Table<proto::HostRecord> hosts{replica, "hosts"};
   Table<proto::LeadRecord> leads{replica, "leads"};                 // by rack
   Table<proto::ChallengeRecord> challenges{replica, "challenges"};  // likewise
   Table<proto::DrainRecord> drains{replica, "drains"};
+  Table<proto::RetiredDrain> retired{replica, "retired"};
+  Table<proto::DisputeRecord> disputes{replica, "disputes"};  // by host
   Table<proto::PlaceRecord> places{replica, "places"};
   Table<proto::CoordinatorRecord> offices{replica, "offices"};  // see Election
 
@@ -48,7 +51,7 @@ class Ledger {
              const Effect& effect) const;
 
   // The coordinator's way to write. Takes effect only while `term` is the current one, and uses
-  // one expected key for that. Afterwards the replica is at least as new as the transaction.
+  // three expected keys for that. Afterwards the replica is at least as new as the transaction.
   //
   // False means that a record had changed, perhaps by an earlier try of this very transaction:
   // look again and decide again. Throws Error::kConflict if the term is over, and Error::kUnknown

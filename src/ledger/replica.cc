@@ -26,35 +26,59 @@ struct Replica::Barrier {
   Signal passed;
 };
 
+Replica::Replica(store::Etcd& etcd, Lineage& lineage) : etcd_(etcd), lineage_(lineage) {
+  lineage.on_replaced = [this] { clear(); };
+}
+
 void Replica::start() {
   started_ = true;
   spawn("following the store", follow());
 }
 
 Task<> Replica::follow() {
-  const auto take = [&](const std::vector<store::Etcd::Change>& changes) {
-    for (const store::Etcd::Change& change : changes) apply(change);
-    revision_ = changes.back().entry.revision;
-    changed_.notify();
-  };
-  for (bool loaded = false;; co_await sleep(kRest)) {
-    if (!loaded) {
+  for (bool compacted = false;; co_await sleep(kRest)) {
+    if (compacted || revision_ == 0) {
       const auto failure = co_await attempt(load());
       if (failure) spdlog::warn("loading the ledger: {}", failure->what());
       if (failure) continue;
     }
-    const auto failure = co_await attempt(etcd_.watch(revision_, kSilence, take));
+    const auto failure = co_await attempt(watch());
     spdlog::debug("watching the ledger: {}", failure->what());
-    loaded = failure->kind() != Error::kNotFound;
+    compacted = failure->kind() == Error::kNotFound;
   }
+}
+
+// Ends only by throwing. Another store may have come since the last watch ended, and etcd would
+// hand over its changes without a word, so the lineage checks first.
+Task<> Replica::watch() {
+  const uint64_t own_era = lineage_.own_era();
+  co_await lineage_.transact({});
+  co_await etcd_.watch(revision_, kSilence, [&](const std::vector<store::Etcd::Change>& changes) {
+    if (lineage_.own_era() != own_era) throw Error(Error::kUnknown, "the store was replaced");
+    for (const store::Etcd::Change& change : changes) apply(change);
+    revision_ = changes.back().entry.revision;
+    changed_.notify();
+  });
+}
+
+void Replica::clear() {
+  for (const auto& [prefix, folder] : folders_) {
+    for (const std::string& name : folder->names()) folder->unset(name);
+  }
+  revision_ = 0;
+  changed_.notify();
 }
 
 // Gathers it all before it changes anything, so that no reader sees a mixture of revisions.
 Task<> Replica::load() {
+  co_await lineage_.open();
+  const uint64_t own_era = lineage_.own_era();
   std::vector<store::Etcd::Change> entries;
   const Revision revision = co_await etcd_.read_all([&](std::vector<store::Entry> page) {
     for (store::Entry& entry : page) entries.push_back({std::move(entry)});
   });
+  co_await lineage_.transact({});
+  if (lineage_.own_era() != own_era) throw Error(Error::kUnknown, "the store was replaced");
   absl::flat_hash_set<std::string_view> present;
   for (const store::Etcd::Change& change : entries) {
     apply(change);
@@ -70,6 +94,7 @@ Task<> Replica::load() {
 }
 
 void Replica::apply(const store::Etcd::Change& change) {
+  lineage_.observe(change.entry);
   const std::string& key = change.entry.key;
   const size_t length = key.find('/', kRoot.size()) + 1;
   const auto folder = folders_.find(std::string_view(key).substr(0, length));
@@ -91,7 +116,7 @@ Task<> Replica::catch_up() {
     const Gate::Pass pass = co_await one_barrier_.enter();
     next_barrier_.reset();
     const auto pass_barrier = [&]() -> Task<> {
-      barrier->revision = (co_await etcd_.transact({})).revision;
+      barrier->revision = (co_await lineage_.transact({})).revision;
     };
     barrier->failure = co_await attempt(pass_barrier());
     barrier->passed.notify();

@@ -6,7 +6,7 @@
 #include <map>
 #include <vector>
 
-#include "store/etcd.h"
+#include "ledger/lineage.h"
 
 namespace gangway::ledger {
 
@@ -34,13 +34,14 @@ class Folder {
 };
 
 // A control host's copy of the store, in memory, kept up by a watch. Between two co_awaits it is
-// the store as it was at one revision, which may be long past. Loop only.
+// the store as it was at one revision, which may be long past. If the store is replaced, the copy
+// is emptied and loaded again. Loop only.
 class Replica {
  public:
-  explicit Replica(store::Etcd& etcd) : etcd_(etcd) {}
+  Replica(store::Etcd& etcd, Lineage& lineage);
   void start();  // once, after every Table has been made
 
-  Revision revision() const { return revision_; }  // 0 until the first load
+  Revision revision() const { return revision_; }  // 0 until it is loaded
   Signal& changed() { return changed_; }           // after every advance of the revision
 
   // Returns once the copy is no older than the moment of the call. Those who call at the same
@@ -54,10 +55,13 @@ class Replica {
   struct Barrier;
 
   Task<> follow();
+  Task<> watch();
   Task<> load();
+  void clear();
   void apply(const store::Etcd::Change& change);
 
   store::Etcd& etcd_;
+  Lineage& lineage_;
   std::map<std::string, Folder*, std::less<>> folders_;  // by prefix
   bool started_ = false;
   Revision revision_ = 0;

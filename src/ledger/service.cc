@@ -2,6 +2,7 @@
 
 #include "base/names.h"
 #include "ledger/attempt.h"
+#include "ledger/disputes.h"
 #include "ledger/vault_keys.h"
 
 namespace gangway::ledger {
@@ -114,17 +115,40 @@ proto::Lead decide_contest(Attempt& attempt, const Ledger& ledger,
 
 }  // namespace
 
+// Every call passes through here, so a store that lacks what the caller has seen neither answers it
+// nor is changed by it.
+template <typename Request, typename Reply>
+Task<Reply> Service::answer(Task<Reply> (Service::*handler)(const Request&, const net::Identity&),
+                            const Request& request, net::Call& call) {
+  proto::StoreMark mark;
+  if (!net::parse_from_peer(std::string(as_text(call.payload.span())), mark)) {
+    throw Error(Error::kInvalid, "malformed mark");
+  }
+  mark.DiscardUnknownFields();
+  co_await ledger_.lineage.open();
+  const uint64_t own_era = ledger_.lineage.own_era();
+  const bool trusted = co_await check_mark(ledger_, call.caller(), mark);
+  Reply reply;
+  if (trusted) reply = co_await (this->*handler)(request, call.caller());
+  if (ledger_.lineage.own_era() != own_era) throw Error(Error::kUnknown, "the store was replaced");
+  proto::StoreStamp stamp = stamp_for(ledger_, call.caller().name, mark);
+  stamp.set_disputed(!trusted);
+  call.reply_payload = Buffer::copy_of(as_bytes(stamp.SerializeAsString()));
+  co_return reply;
+}
+
 Service::Service(Ledger& ledger, net::Router& router) : ledger_(ledger) {
   const auto route = [&]<typename Request, typename Reply>(
                          Task<Reply> (Service::*handler)(const Request&, const net::Identity&)) {
     router.on<Request>(net::Allow::kHosts,
                        [this, handler](const Request& request, net::Call& call) {
-                         return (this->*handler)(request, call.caller());
+                         return answer(handler, request, call);
                        });
   };
   route(&Service::change);
   route(&Service::account);
   route(&Service::enrol);
+  route(&Service::check_in);
   route(&Service::duties);
   route(&Service::entering);
   route(&Service::vault_key);
@@ -137,7 +161,7 @@ Task<proto::GuestReply> Service::change(const proto::ChangeGuest& request,
   Turnstile& turnstile = request.has_commit() || request.has_abort() ? decisions_ : other_changes_;
   const Turnstile::Pass pass = co_await turnstile.enter();
   proto::GuestReply reply;
-  co_await Attempt::run(ledger_.etcd, [&](Attempt& attempt) {
+  co_await Attempt::run(ledger_.lineage, [&](Attempt& attempt) {
     reply.Clear();
     const auto guest = attempt.read(ledger_.guests, request.guest());
     const Circumstances circumstances = read_circumstances(attempt, ledger_, request, caller);
@@ -167,7 +191,7 @@ Task<proto::Done> Service::account(const proto::AccountForMove& request,
                                    const net::Identity& caller) {
   check_size(request);
   const std::string name = move_name(request.id());
-  co_await Attempt::run(ledger_.etcd, [&](Attempt& attempt) {
+  co_await Attempt::run(ledger_.lineage, [&](Attempt& attempt) {
     auto move = attempt.read(ledger_.moves, name);
     if (move.revision == 0 || move.record.has_account()) return;
     if (move.record.source() != caller.name) {
@@ -187,7 +211,7 @@ Task<proto::Registration> Service::enrol(const proto::RegisterHost& request,
                 caller.rack, request.host().name(), request.host().rack());
   }
   Stored<proto::HostRecord> host;
-  const Revision written = co_await Attempt::run(ledger_.etcd, [&](Attempt& attempt) {
+  const Revision written = co_await Attempt::run(ledger_.lineage, [&](Attempt& attempt) {
     host = attempt.read(ledger_.hosts, caller.name);
     if (host.revision != request.revision()) return;
     host.record = request.host();
@@ -199,7 +223,16 @@ Task<proto::Registration> Service::enrol(const proto::RegisterHost& request,
   co_return reply;
 }
 
-Task<proto::Duties> Service::duties(const proto::ListDuties&, const net::Identity& caller) {
+Task<proto::Registration> Service::check_in(const proto::CheckIn&, const net::Identity& caller) {
+  co_await ledger_.replica.reach(1);
+  proto::Registration reply;
+  if (const proto::HostRecord* host = ledger_.hosts.find(caller.name))
+    *reply.mutable_host() = *host;
+  reply.set_revision(ledger_.hosts.revision(caller.name));
+  co_return reply;
+}
+
+Task<proto::Duties> Service::duties(const proto::ListDuties& request, const net::Identity& caller) {
   co_await ledger_.replica.catch_up();
   proto::Duties reply;
   std::set<std::string> keepers;
@@ -215,6 +248,12 @@ Task<proto::Duties> Service::duties(const proto::ListDuties&, const net::Identit
   }
   for (const auto& [id, drain] : ledger_.drains.all()) {
     if (drain.record.state() != proto::DrainRecord::FINISHED) reply.add_open_gangs(id);
+  }
+  // A host deletes logs only on the store's word that their drain has finished.
+  for (const std::string& gang : request.gangs()) {
+    if (ledger_.drains.find(gang) == nullptr && ledger_.retired.find(gang) == nullptr) {
+      reply.add_open_gangs(gang);
+    }
   }
   co_return reply;
 }
@@ -261,7 +300,7 @@ Task<proto::Lead> Service::contest(const proto::ContestLead& request, const net:
     reply.set_term(ledger_.leads.revision(rack));
     if (may_be_stale || ledger_.challenges.find(rack) == nullptr) co_return reply;
   }
-  const Revision written = co_await Attempt::run(ledger_.etcd, [&](Attempt& attempt) {
+  const Revision written = co_await Attempt::run(ledger_.lineage, [&](Attempt& attempt) {
     reply = decide_contest(attempt, ledger_, request, caller);
   });
   if (written != 0 && request.action() == ContestLead::TAKE) reply.set_term(written);

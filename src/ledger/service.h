@@ -13,9 +13,14 @@ class Service {
   Service(Ledger& ledger, net::Router& router);
 
  private:
+  template <typename Request, typename Reply>
+  Task<Reply> answer(Task<Reply> (Service::*handler)(const Request&, const net::Identity&),
+                     const Request& request, net::Call& call);
+
   Task<proto::GuestReply> change(const proto::ChangeGuest& request, const net::Identity& caller);
   Task<proto::Done> account(const proto::AccountForMove& request, const net::Identity& caller);
   Task<proto::Registration> enrol(const proto::RegisterHost& request, const net::Identity& caller);
+  Task<proto::Registration> check_in(const proto::CheckIn& request, const net::Identity& caller);
   Task<proto::Duties> duties(const proto::ListDuties& request, const net::Identity& caller);
   Task<proto::Entering> entering(const proto::CheckEntering& request, const net::Identity& caller);
   Task<proto::VaultKey> vault_key(const proto::GetVaultKey& request, const net::Identity& caller);

@@ -7,6 +7,13 @@
 #include "base/pool.h"
 
 namespace gangway::move {
+namespace {
+
+bool is_refusal(const Error& error) {
+  return error.kind() == Error::kInvalid || error.kind() == Error::kDenied;
+}
+
+}  // namespace
 
 Clerk::Clerk(ledger::Client& ledger, Self self, Path epochs_file)
     : ledger_(ledger), self_(std::move(self)), epochs_file_(std::move(epochs_file)) {
@@ -45,6 +52,7 @@ Task<std::optional<proto::GuestRecord>> Clerk::insist(proto::ChangeGuest change)
     try {
       co_return co_await ask(change);
     } catch (const Error& error) {
+      if (is_refusal(error)) throw;
       if (error.kind() != Error::kUnknown) rest = 1s;
       if (failures % 20 == 0)
         spdlog::warn("still asking about {}: {}", change.guest(), error.what());
@@ -54,8 +62,23 @@ Task<std::optional<proto::GuestRecord>> Clerk::insist(proto::ChangeGuest change)
 }
 
 Task<Verdict> Clerk::settle(const Handover& handover) {
+  // The abort stands in for a request that the ledger refuses. It is safe at any moment, since the
+  // first decision wins, and its answer shows the outcome.
+  std::optional<proto::ChangeGuest> abort;
   for (int blanks = 0;;) {
-    const auto record = co_await insist(handover.request());
+    std::optional<proto::GuestRecord> record;
+    const auto ask = [&]() -> Task<> {
+      record = co_await insist(abort ? *abort : handover.request());
+    };
+    if (const auto refusal = co_await attempt(ask())) {
+      spdlog::error("the ledger refused to decide a move: {}: guest={}", refusal->what(),
+                    handover.request().guest());
+      if (abort) co_await sleep(1s);
+      abort.emplace().set_guest(handover.request().guest());
+      abort->mutable_abort()->set_id(handover.move());
+      abort->mutable_abort()->set_reason(refusal->what());
+      continue;
+    }
     const Verdict verdict = handover.on_answer(record);
     if (verdict != Verdict::kWait) co_return verdict;
     if (!record && blanks++ % 60 == 0) {

@@ -23,9 +23,10 @@ class Clerk {
     return ask(confirmation_of(std::move(guest)));
   }
   static proto::ChangeGuest confirmation_of(std::string guest);
-  // Asks until there is an answer, however long that takes.
+  // Asks until there is an answer, however long that takes. Throws if the ledger refuses the
+  // request itself, since to repeat it cannot help.
   Task<std::optional<proto::GuestRecord>> insist(proto::ChangeGuest change);
-  // Never kWait.
+  // Never kWait, and never throws: only the ledger's record ends a handover.
   Task<Verdict> settle(const Handover& handover);
 
  private:

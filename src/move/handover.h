@@ -39,6 +39,7 @@ class Handover {
   // Either end. The first reason stands. A destination that has verified goes on trying to commit.
   void give_up(proto::MoveRecord::Blame blame, std::string reason);
 
+  uint64_t move() const { return move_; }
   bool is_sealed() const { return sealed_; }
   bool has_given_up() const { return abort_.has_value(); }
   // What this end may do with its copy before the ledger has answered.

@@ -56,6 +56,12 @@ Task<> Member::run() {
   }
 }
 
+void Member::leave() {
+  if (own_lead_) std::exchange(own_lead_, nullptr)->stop();
+  if (connection_) connection_->close("the store has changed");
+  challenge_ = 0;
+}
+
 // Returns that lead's term once it is lost.
 Task<int64_t> Member::serve_one_lead(int64_t lost_term) {
   proto::Lead lead = co_await ledger_.contest_lead(proto::ContestLead());

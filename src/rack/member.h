@@ -10,6 +10,8 @@ class Member {
  public:
   Member(net::Network& network, ledger::Client& ledger, std::function<proto::HostHealth()> health);
   Task<> run();
+  // Gives up the lead, or the connection to it. Terms of one store mean nothing in another.
+  void leave();
 
   const std::string& name() const { return network_.identity().name; }
   const std::string& rack() const { return network_.identity().rack; }

@@ -59,6 +59,8 @@ def test_every_route_answers_as_the_openapi_file_says(lab):
     for route in [route for route in ROUTES if route.startswith("GET")]:
         call(route, id=drain, name="web-0001")
     call("POST /v1/cordons", {"places": ["r01"], "cordoned": False})
+    store = {"store_id": call("GET /v1/status")["store_id"]}
+    assert call("POST /v1/store/accept", store) == {"hosts": []}
     call("POST /v1/hosts/{host}/off", host="r09-h01", status=404)
     call("POST /v1/vms", {"vms": [{"definition": {"name": "no/good"}}]}, status=400)
     call("POST /v1/vms/reboot", {"names": ["web-0001"]}, status=409)

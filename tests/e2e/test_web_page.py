@@ -30,5 +30,7 @@ def test_the_page_follows_a_drain(lab):
         assert read("#savings b")[0] == "33.6 MB"
         page.find_element("id", "filter").send_keys("web-0003 committed")
         assert read("#moves td:first-child") == ["web-0003"]
+        lab.gangway("uncordon", "r01")
+        wait_for(lambda: read("#verdict")[0].startswith("Not safe to switch off"))
         # Chromium logs script errors, failed requests, and whatever the page's policy blocks.
         assert page.get_log("browser") == []

@@ -19,6 +19,7 @@ MemoryLedger::MemoryLedger(net::Router& router) {
   route(&MemoryLedger::change);
   route(&MemoryLedger::account);
   route(&MemoryLedger::enrol);
+  route(&MemoryLedger::check_in);
   route(&MemoryLedger::duties);
   route(&MemoryLedger::entering);
   route(&MemoryLedger::vault_key);
@@ -61,6 +62,12 @@ proto::Registration MemoryLedger::enrol(const proto::RegisterHost& request,
                                         const Identity& caller) {
   proto::Registration reply;
   *reply.mutable_host() = hosts[caller.name] = request.host();
+  return reply;
+}
+
+proto::Registration MemoryLedger::check_in(const proto::CheckIn&, const Identity& caller) {
+  proto::Registration reply;
+  *reply.mutable_host() = hosts[caller.name];
   return reply;
 }
 

@@ -32,6 +32,7 @@ class MemoryLedger {
   proto::GuestReply change(const proto::ChangeGuest& request, const net::Identity& caller);
   proto::Done account(const proto::AccountForMove& request, const net::Identity& caller);
   proto::Registration enrol(const proto::RegisterHost& request, const net::Identity& caller);
+  proto::Registration check_in(const proto::CheckIn& request, const net::Identity& caller);
   proto::Duties duties(const proto::ListDuties& request, const net::Identity& caller);
   proto::Entering entering(const proto::CheckEntering& request, const net::Identity& caller);
   proto::VaultKey vault_key(const proto::GetVaultKey& request, const net::Identity& caller);

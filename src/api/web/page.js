@@ -24,7 +24,9 @@ function drawHealth(status) {
       items.every(isGood), `${count(items.filter(isGood).length)} of ${count(items.length)} ${noun}`);
   const guests = Object.values(status.guests).reduce((a, b) => a + b, 0);
   const short = status.images.short_of_copies;
+  const disputes = status.disputes.length;
   byId('health').replaceChildren(
+      ...(disputes ? [item(false, `WRONG STORE, say ${count(disputes)} hosts`)] : []),
       census(status.store, member => member.healthy, 'store members'),
       census(status.hosts, host => host.live, 'hosts'),
       item(!status.guests.stranded, `${count(status.guests.running ?? 0)} of ${count(guests)} guests running`),
@@ -40,6 +42,24 @@ function drawChoice(drains, chosen) {
       `${drain.id}: ${drain.places.join(', ')} (${stateOf(drain)})`, drain.id, false, drain === chosen)));
 }
 
+function drawVerdict(drain) {
+  const finished = drain.state === 'FINISHED';
+  const verdict = byId('verdict');
+  verdict.className = !finished ? 'leaving' : drain.safe_to_switch_off ? 'entering' : 'bad';
+  verdict.textContent =
+      drain.safe_to_switch_off ? 'Safe to switch off' :
+      finished ? `Not safe to switch off: ${drain.not_safe_because}` :
+      drain.waiting_for ? `Waiting for ${drain.waiting_for}` :
+      drain.state === 'RUNNING' ? `About ${time(Math.ceil(drain.seconds_left))} left` : stateOf(drain);
+}
+
+// "Safe" is true only of the moment at which it was said, so it does not stay without an answer.
+function withdrawVerdict() {
+  if (byId('verdict').className !== 'entering') return;
+  byId('verdict').className = 'bad';
+  byId('verdict').textContent = 'Not known to be safe: waiting for the coordinator';
+}
+
 function drawSummary(drain) {
   const {moves, savings} = drain;
   const finished = drain.state === 'FINISHED';
@@ -47,13 +67,7 @@ function drawSummary(drain) {
   byId('subtitle').textContent = `${drain.id}, started by ${drain.started_by} on ` +
       `${new Date(drain.started_unix_ms).toLocaleString()}, with a cap of ${rate(drain.cap_bits_per_second)}`;
 
-  const verdict = byId('verdict');
-  verdict.className = !finished ? 'leaving' : drain.safe_to_switch_off ? 'entering' : 'bad';
-  verdict.textContent =
-      drain.safe_to_switch_off ? 'Safe to switch off' :
-      finished ? `Not safe to switch off: ${stateOf(drain)}` :
-      drain.waiting_for ? `Waiting for ${drain.waiting_for}` :
-      drain.state === 'RUNNING' ? `About ${time(Math.ceil(drain.seconds_left))} left` : stateOf(drain);
+  drawVerdict(drain);
 
   [moves.committed, moves.moving, moves.refused].forEach((guests, i) => {
     byId('progress').children[i].style.width = share(guests, moves.guests);
@@ -108,7 +122,7 @@ async function refresh() {
     byId('subtitle').textContent = 'Start one with: gangway drain RACK';
     return;
   }
-  if (report?.drain.id === chosen.id && report.drain.state === 'FINISHED') return;
+  if (report?.drain.id === chosen.id && report.drain.state === 'FINISHED') return drawVerdict(chosen);
 
   let history;
   [report, history] = await Promise.all(
@@ -127,6 +141,7 @@ async function keepFresh() {
     if (!document.hidden) await refresh();
     byId('trouble').hidden = true;
   } catch (error) {
+    withdrawVerdict();
     byId('trouble').hidden = false;
     byId('trouble').textContent = `What you see may be out of date: ${error.message}`;
   }
@@ -138,4 +153,5 @@ byId('choice').onchange = event => {
   event.target.blur();
 };
 byId('filter').oninput = drawMoves;
+document.onvisibilitychange = withdrawVerdict;
 keepFresh();

@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "drain/report.h"
+#include "ledger/disputes.h"
 
 namespace gangway::drain {
 namespace {
@@ -129,6 +130,8 @@ Recovery::Again Recovery::remind_owner(const std::string& name, const proto::Gue
 
 Recovery::Again Recovery::restart(const std::string& name, const proto::GuestRecord& guest,
                                   const std::string& cause) {
+  // The right store may say that it runs on another host.
+  if (ledger::is_disputed(cluster_.ledger)) return wait_for(name, "a store that the hosts trust");
   Case& known = cases_[name];
   if (known.restarts > 0) {
     const Duration backoff = kFirstBackoff * (1 << std::min(known.restarts - 1, kMostDoublings));

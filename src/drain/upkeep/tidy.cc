@@ -45,8 +45,12 @@ Task<> tidy(Cluster& cluster) {
   }
   if (finished.size() <= kFinishedDrainsKept) co_return;
   const std::string oldest = std::ranges::min(finished).second;
-  if (co_await remove_moves(cluster, oldest))
-    co_await remove(cluster, cluster.ledger.drains, {oldest});
+  if (!co_await remove_moves(cluster, oldest)) co_return;
+  // A host keeps the logs of a drain of which the store knows nothing.
+  store::Transaction transaction;
+  cluster.ledger.drains.erase(transaction, oldest, cluster.ledger.drains.revision(oldest));
+  cluster.ledger.retired.put(transaction, oldest, 0, {});
+  co_await cluster.tenure.write(std::move(transaction));
 }
 
 }  // namespace gangway::drain

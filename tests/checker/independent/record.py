@@ -25,7 +25,8 @@ class Call:
 
     @property
     def ok(self):
-        return self.status == 0
+        # A report is given whether or not its places are safe, and its status says which.
+        return self.status == 0 or (self.verb, self.status) == ("drains report", 3)
 
 
 @dataclass

@@ -93,6 +93,30 @@ TEST_F(Trouble, SourceStaysPausedUntilItKnowsTheOutcome) {
   EXPECT_EQ(cluster_.outcome(guest, order).outcome(), MoveRecord::ABORTED);
 }
 
+TEST_F(Trouble, OrderThatTheLedgerRefusesDoesNotHoldTheGuest) {
+  auto& guest = cluster_.boot("a1", kContent);
+  bool refused = false;
+  cluster_.ledger.before_change = [&](const ChangeGuest& change) {
+    refused |= change.has_open();
+    if (change.has_open()) throw Error(Error::kInvalid, "malformed");
+  };
+  cluster_.order(guest, "b1");
+  run_until([&] { return refused; });
+  cluster_.ledger.write(guest.name, ledger::begin_delete(cluster_.ledger.guests[guest.name], 0));
+  cluster_.poke("a1", guest.name);
+  run_until([&] { return !cluster_.ledger.guests.contains(guest.name); });
+}
+
+TEST_F(Trouble, CommitThatTheLedgerRefusesAbortsTheMove) {
+  auto& guest = cluster_.boot("a1", kContent);
+  cluster_.ledger.before_change = [&](const ChangeGuest& change) {
+    if (change.has_commit()) throw Error(Error::kInvalid, "malformed");
+  };
+  const MoveRecord move = cluster_.move(guest, "b1");
+  EXPECT_EQ(move.outcome(), MoveRecord::ABORTED);
+  EXPECT_THAT(move.reason(), HasSubstr("malformed"));
+}
+
 TEST_F(Trouble, StoreThatForgetsAGuestDuringPreCopyDoesNotEndIt) {
   auto& guest = cluster_.boot("a1", kContent);
   cluster_.ledger.before_change = [&](const ChangeGuest&) {

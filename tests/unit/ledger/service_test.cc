@@ -152,6 +152,21 @@ TEST_F(ServiceTest, BothEndsOfARaceBetweenCommitAndAbortLearnTheSameOutcome) {
   });
 }
 
+TEST_F(ServiceTest, OnlyTheLogsOfADrainThatIsKnownToHaveFinishedMayGo) {
+  run([&]() -> Task<> {
+    co_await prepare();
+    proto::DrainRecord finished;
+    finished.set_state(proto::DrainRecord::FINISHED);
+    store::Transaction transaction;
+    ledger().drains.put(transaction, "finished", 0, finished);
+    ledger().retired.put(transaction, "retired", 0, {});
+    co_await cluster_.etcd().transact(transaction, 60s);
+    source_->stored_gangs = [] { return std::set<std::string>{"finished", "retired", "unknown"}; };
+    const proto::Duties duties = co_await settle([&] { return source_->duties(); });
+    EXPECT_EQ(fmt::format("{}", fmt::join(duties.open_gangs(), " ")), "d unknown");
+  });
+}
+
 TEST_F(ServiceTest, AControlHostThatIsBehindStillAnswersRightly) {
   run([&]() -> Task<> {
     co_await prepare();

@@ -13,7 +13,8 @@ def exit_status_tells(record, story):
         drain = call.reply
         # A drain that is cancelled when nothing is left is safe too.
         due = 0 if drain["safe_to_switch_off"] else 3
-        if call.status != due or (drain["result"] == "DRAINED" and not call.ok):
+        cordoned = all(reopened(record, story, p, call.begin) > call.end for p in drain["places"])
+        if call.status != due or (drain["result"] == "DRAINED" and cordoned and not call.ok):
             yield 25, call.end, f"{drain['id']} ended {drain['result']}, with status {call.status}"
     for name, drain in story.drains.items():
         result = drain.last["result"]
@@ -47,7 +48,7 @@ def only_the_refused_are_left(record, story):
 
 def drained_places_are_empty(record, story):
     for name, drain in story.drains.items():
-        if not drain.last["safe_to_switch_off"]:
+        if not any(seen["safe_to_switch_off"] for _, seen in drain.sightings):
             continue
         for place in drain.last["places"]:
             told = min(call.end for call, seen in drain.sightings if seen["safe_to_switch_off"])

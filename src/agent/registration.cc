@@ -1,0 +1,60 @@
+#include "agent/registration.h"
+
+#include <spdlog/spdlog.h>
+
+namespace gangway::agent {
+namespace {
+
+// Every live host recognises a backup that is older than this. Each check-in puts about 400 bytes
+// on the uplink and syncs one small file.
+constexpr Duration kCheckInInterval = 5s;
+constexpr Duration kRetryInterval = 250ms;
+constexpr int kMaxUnmanagedNames = 16;  // the ledger limits a record's size
+
+}  // namespace
+
+Task<> Registration::make() {
+  for (int failures = 0; const auto error = co_await attempt(ledger_.register_host(record()));
+       ++failures) {
+    if (failures % 20 == 4) spdlog::warn("registering this host: {}", error->what());
+    co_await sleep(kRetryInterval);
+  }
+}
+
+Task<> Registration::keep(std::function<Task<>()> catch_up) {
+  for (;;) {
+    co_await changed_.until([&] { return due_; }, now() + kCheckInInterval);
+    if (co_await attempt(renew_if_due(catch_up))) co_await sleep(kRetryInterval);
+  }
+}
+
+Task<> Registration::renew_if_due(const std::function<Task<>()>& catch_up) {
+  if (!due_ && (co_await ledger_.check_in()).SerializeAsString() == record().SerializeAsString()) {
+    co_return;
+  }
+  due_ = false;
+  co_await make();
+  if (co_await attempt(catch_up())) {
+    due_ = true;
+    co_await sleep(kRetryInterval);
+  }
+}
+
+void Registration::renew_soon() {
+  due_ = true;
+  changed_.notify();
+}
+
+void Registration::set_unmanaged(const std::string& guest, bool unmanaged) {
+  if (unmanaged ? unmanaged_.insert(guest).second : unmanaged_.erase(guest) != 0) renew_soon();
+}
+
+proto::HostRecord Registration::record() const {
+  proto::HostRecord host = host_;
+  for (const std::string& guest : unmanaged_) {
+    if (host.unmanaged_guests_size() < kMaxUnmanagedNames) host.add_unmanaged_guests(guest);
+  }
+  return host;
+}
+
+}  // namespace gangway::agent

@@ -1,0 +1,59 @@
+#include "ledger/disputes.h"
+
+#include "ledger/attempt.h"
+
+namespace gangway::ledger {
+namespace {
+
+// One host alone may be hostile, or may have been brought from another cluster.
+constexpr int kMinDisputes = 2;
+
+bool same(const proto::StoreMark& a, const proto::StoreMark& b) {
+  return a.store() == b.store() && a.era() == b.era() && a.revision() == b.revision();
+}
+
+}  // namespace
+
+Task<bool> check_mark(Ledger& ledger, const net::Identity& caller, const proto::StoreMark& mark) {
+  const auto is_included = [&] { return mark.store() == 0 || ledger.lineage.has_seen(mark); };
+  // The mark may come from a control host that is further ahead.
+  if (!is_included()) co_await ledger.lineage.transact({});
+  const bool included = is_included();
+  if (included && ledger.disputes.find(caller.name) == nullptr) co_return true;
+
+  bool accepted = false;
+  co_await Attempt::run(ledger.lineage, [&](Attempt& attempt) {
+    const auto [known, revision] = attempt.read(ledger.disputes, caller.name);
+    const bool is_known = revision != 0 && same(known.mark(), mark);
+    accepted = is_known && known.accepted();
+    if (included && revision != 0) {
+      ledger.disputes.erase(attempt.transaction, caller.name, revision);
+    } else if (!included && !is_known) {
+      proto::DisputeRecord dispute;
+      dispute.set_rack(caller.rack);
+      *dispute.mutable_mark() = mark;
+      ledger.disputes.put(attempt.transaction, caller.name, revision, dispute);
+    }
+  });
+  co_return included || accepted;
+}
+
+proto::StoreStamp stamp_for(const Ledger& ledger, const std::string& caller,
+                            const proto::StoreMark& mark) {
+  proto::StoreStamp stamp;
+  *stamp.mutable_latest() = ledger.lineage.latest();
+  // A store with no guest may have been founded by accident, and there is nothing to protect in it.
+  const bool is_first = mark.store() == 0;
+  stamp.set_keep(!(is_first && ledger.guests.all().empty()) && !is_disputed(ledger));
+  if (const proto::DisputeRecord* dispute = ledger.disputes.find(caller)) {
+    stamp.set_keep(dispute->accepted());
+  }
+  return stamp;
+}
+
+bool is_disputed(const Ledger& ledger) {
+  const auto stands = [](const auto& entry) { return !entry.second.record.accepted(); };
+  return std::ranges::count_if(ledger.disputes.all(), stands) >= kMinDisputes;
+}
+
+}  // namespace gangway::ledger

@@ -1,0 +1,22 @@
+// What a control host does about hosts that have seen more than the store holds. docs/store.md has
+// the reasons.
+#pragma once
+
+#include "ledger/ledger.h"
+#include "net/identity.h"
+
+namespace gangway::ledger {
+
+// Checks the mark that came with a host's call, and keeps that host's DisputeRecord up to date. The
+// call may be carried out only if this returns true. Throws Error::kUnknown.
+Task<bool> check_mark(Ledger& ledger, const net::Identity& caller, const proto::StoreMark& mark);
+
+// What goes back with the reply to that call. It is taken after the reply has been worked out.
+proto::StoreStamp stamp_for(const Ledger& ledger, const std::string& caller,
+                            const proto::StoreMark& mark);
+
+// Whether so many hosts dispute the store that it must be the wrong one. Hosts that cannot tell,
+// because they were off or have lost their disks, are then given no mark and no guest to restart.
+bool is_disputed(const Ledger& ledger);
+
+}  // namespace gangway::ledger

@@ -1,0 +1,50 @@
+#pragma once
+
+#include "proto/ledger.pb.h"
+#include "store/etcd.h"
+
+namespace gangway::ledger {
+
+// A control host's knowledge of which store it talks to. All of the ledger's transactions go
+// through it. It lives as long as the loop runs. Loop only.
+//
+// A revision alone does not name a moment, since a store that was restored from a backup counts the
+// same revisions again. So a store's history is divided into eras with random ids. A control host
+// begins an era before its first transaction, and again when it finds that the store has lost what
+// it had seen. An era and a revision together name one moment of one history.
+class Lineage {
+ public:
+  static constexpr std::string_view kKey = "/gangway/history";
+
+  explicit Lineage(store::Etcd& etcd) : etcd_(etcd) {}
+
+  // Begins this process's era, unless it has one. Throws Error::kUnknown if the store is silent.
+  Task<> open();
+  // As Etcd::transact(), with two more expected keys. Also throws Error::kUnknown, after calling
+  // `on_replaced`, if the store no longer includes latest().
+  Task<store::Outcome> transact(store::Transaction transaction);
+  // Takes note of a key that was read or watched. The caller skips no change to kKey. Throws like
+  // transact() if the key shows another store.
+  void observe(const store::Entry& entry);
+
+  // 0 before open(), and from a replacement of the store until the next open().
+  uint64_t own_era() const { return own_era_; }
+  proto::StoreMark latest() const;  // that this process has seen
+  bool has_seen(const proto::StoreMark& mark) const;
+
+  std::function<void()> on_replaced = [] {};
+
+ private:
+  Task<> begin_era();
+  void forget();
+
+  store::Etcd& etcd_;
+  store::Entry entry_;
+  proto::HistoryRecord history_;  // parsed from `entry_`
+  store::Revision revision_ = 0;
+  uint64_t own_era_ = 0;
+  bool opening_ = false;
+  Signal opened_;
+};
+
+}  // namespace gangway::ledger

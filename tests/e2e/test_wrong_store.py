@@ -1,0 +1,123 @@
+"""A store that is empty or older, and a run_dir that has gone: nothing is taken for dead."""
+
+import json
+import os
+import shutil
+import signal
+from pathlib import Path
+
+from harness import scenario, vms, wait_for
+
+CONTROL = ["control-1", "control-2", "control-3"]
+DESTINATIONS = ["r02-h01", "r02-h02"]
+
+
+def status(lab):
+    return json.loads(lab.gangway("status", "--json").stdout)
+
+
+def disputing(lab):
+    return [dispute["host"] for dispute in status(lab)["disputes"]]
+
+
+def logs(lab):
+    return [sorted(Path(lab.hosts()[h]["data_dir"], "vault").glob("*.log")) for h in DESTINATIONS]
+
+
+def starts(lab):
+    return [line["event"] for name in ("web-0001", "web-0002") for line in lab.log(name)]
+
+
+def await_marks(lab):
+    """Returns once every host has saved a mark that is later than this call."""
+    for host in ["r01-h01", *DESTINATIONS]:
+        (Path(lab.hosts()[host]["data_dir"]) / "store-mark").unlink(missing_ok=True)
+    for host in ["r01-h01", *DESTINATIONS]:
+        wait_for((Path(lab.hosts()[host]["data_dir"]) / "store-mark").exists)
+
+
+def exchange_store(lab, save_as, put_back=None, also_off=()):
+    """With no `put_back`, the control hosts come up on empty disks."""
+    for target in [*also_off, *CONTROL]:
+        lab.command("strike", "power-loss", target)
+    for name in CONTROL:
+        store = Path(lab.hosts()[name]["data_dir"], "store")
+        shutil.copytree(store, lab.folder / save_as / name)
+        shutil.rmtree(store)
+        if put_back:
+            shutil.copytree(lab.folder / put_back / name, store)
+    lab.command("undo")
+
+
+def test_an_empty_store_costs_no_image_and_hosts_return_to_the_real_one(lab):
+    lab.up(scenario(vms(count=2, memory="2MiB"), hosts=(1, 2)))
+    lab.drain("r01")
+    await_marks(lab)
+    before = logs(lab)
+
+    exchange_store(lab, save_as="real", also_off=["r02"])
+    wait_for(lambda: len(disputing(lab)) == 3)
+    assert "WRONG STORE" in lab.gangway("status").stdout
+    assert "WRONG STORE" in Path(lab.hosts()["r02-h01"]["log"]).read_text()
+    assert logs(lab) == before
+
+    exchange_store(lab, save_as="empty", put_back="real")
+    wait_for(lambda: starts(lab).count("resume") == 4)
+    assert not disputing(lab)
+
+
+def test_an_older_store_is_obeyed_only_once_it_is_accepted(lab):
+    lab.up(scenario(vms(count=2, memory="2MiB"), hosts=(1, 2)))
+    exchange_store(lab, save_as="backup", put_back="backup")
+    lab.drain("r01")
+    await_marks(lab)
+    before = logs(lab), starts(lab)
+
+    exchange_store(lab, save_as="real", put_back="backup")
+    wait_for(lambda: len(disputing(lab)) == 3)
+    assert "older than" in lab.gangway("status").stdout
+    assert (logs(lab), starts(lab)) == before
+
+    lab.gangway("store", "accept", "0123456789abcdef", status=1)
+    lab.gangway("store", "accept", status(lab)["store_id"])
+    wait_for(lambda: sum(len(host["unmanaged_guests"]) for host in status(lab)["hosts"]) >= 2)
+    wait_for(lambda: all(host["live"] for host in status(lab)["hosts"]))
+    assert not disputing(lab)
+    assert (logs(lab), starts(lab)) == before
+
+
+def test_a_guest_whose_directory_has_gone_is_started_again_only_once_its_process_has_ended(lab):
+    lab.up(scenario(vms(count=1, memory="2MiB"), hosts=(1, 2)))
+    lab.command("strike", "kill", "r01-h01")
+    shutil.rmtree(lab.hosts()["r01-h01"]["run_dir"])
+    lab.command("undo")
+    wait_for(
+        lambda: len(lab.log("web-0001")) > 1
+        or "UNMANAGED on r01-h01: web-0001" in lab.gangway("status").stdout
+    )
+    [boot] = lab.log("web-0001")
+
+    os.kill(boot["pid"], signal.SIGKILL)
+    wait_for(lambda: len(lab.log("web-0001")) == 2)
+    wait_for(lambda: "UNMANAGED" not in lab.gangway("status").stdout)
+
+
+def test_a_drained_rack_is_called_safe_only_while_it_is(lab):
+    lab.up(scenario(vms(count=2, memory="2MiB"), hosts=(2, 2)))
+    lab.drain("r01")
+
+    def expect_not_safe(reason):
+        for verb in ("watch", "report"):
+            assert f"NOT safe to switch off: r01, because {reason}" in (
+                lab.gangway("drains", verb, status=3).stdout
+            )
+        [drain] = json.loads(lab.gangway("drains", "list", "--json").stdout)
+        assert not drain["safe_to_switch_off"]
+
+    assert "Safe to switch off" in lab.gangway("drains", "watch").stdout
+    lab.gangway("uncordon", "r01")
+    expect_not_safe("r01-h01 has been uncordoned")
+    lab.gangway("vm", "delete", "web-0001", "web-0002")
+    lab.gangway("vm", "create", lab.layout.definitions)
+    lab.gangway("cordon", "r01")
+    expect_not_safe("2 guests are there")

@@ -33,6 +33,13 @@ class Neighbours {
     const net::ConnectionPtr connection = co_await connect(std::move(name));
     co_return co_await connection->call_with<Reply>(request, {});
   }
+  // The same for a call that is answered with pages.
+  template <typename Reply>
+  Task<net::WithPayload<Reply>> call_in_bulk(std::string name,
+                                             const google::protobuf::MessageLite& request) {
+    const net::ConnectionPtr connection = co_await connect(std::move(name));
+    co_return co_await connection->bulk_lane().call_with<Reply>(request, {});
+  }
 
  private:
   Task<net::ConnectionPtr> connect(std::string name);

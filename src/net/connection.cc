@@ -1,5 +1,7 @@
 #include "net/connection.h"
 
+#include <algorithm>
+
 #include "net/router.h"
 #include "net/tls_stream.h"
 
@@ -24,6 +26,10 @@ constexpr Duration kOverdue = 100ms;  // half of TCP's shortest timeout
 constexpr Duration kOverdueAgain = 900ms;
 
 constexpr int kChecksInPatience = 8;
+
+// On separate machines one connection carried 80 MB/s or more. It is widened well before that.
+constexpr double kBusyBytesPerSecond = 50e6;
+constexpr size_t kBytesInSample = 16 * kMiB;
 
 // Between bytes of the stream of messages and bytes on the wire, erring towards the cap.
 class WireCost {
@@ -71,6 +77,45 @@ void Connection::pace_with(std::shared_ptr<Pacer> pacer) {
   GANGWAY_CHECK(!pacer_);
   pacer_ = std::move(pacer);
   is_open() ? run_until_closed(follow_delivery()) : pacer_->close();
+  for (const ConnectionPtr& lane : lanes_) lane->pace_with(pacer_);
+}
+
+bool Connection::add_lane(const ConnectionPtr& lane) {
+  if (lane.get() == this || !is_open() || !first_.expired() || !lane->is_open() ||
+      !lane->first_.expired() || !lane->lanes_.empty() || lane->is_paced()) {
+    return false;
+  }
+  lanes_.push_back(lane);
+  lane->first_ = weak_from_this();
+  if (pacer_) lane->pace_with(pacer_);
+  return true;
+}
+
+Connection& Connection::bulk_lane() {
+  const auto open_calls = [](const ConnectionPtr& lane) { return lane->pending_.size(); };
+  return lanes_.empty() ? *this : **std::ranges::min_element(lanes_, {}, open_calls);
+}
+
+size_t Connection::backlog() const {
+  size_t bytes = backlog_;
+  for (const ConnectionPtr& lane : lanes_) bytes += lane->backlog_;
+  return bytes;
+}
+
+uint64_t Connection::wire_bytes() const {
+  uint64_t bytes = wire_bytes_;
+  for (const ConnectionPtr& lane : lanes_) bytes += lane->wire_bytes_;
+  return bytes;
+}
+
+void Connection::note_traffic(size_t bytes) {
+  if (const ConnectionPtr first = first_.lock()) return first->note_traffic(bytes);
+  const uint64_t before = std::exchange(traffic_, traffic_ + bytes);
+  if (before == 0) last_sample_ = now();
+  if (before / kBytesInSample == traffic_ / kBytesInSample) return;
+  const double seconds = to_seconds(now() - std::exchange(last_sample_, now()));
+  const double busy = kBusyBytesPerSecond * std::max<size_t>(lanes_.size(), 1);
+  if (on_busy && kBytesInSample > busy * seconds) on_busy(*this);
 }
 
 void Connection::run_until_closed(Task<> task) {
@@ -84,6 +129,9 @@ void Connection::close(std::string reason) {
   const ConnectionPtr self = shared_from_this();
   close_reason_ = std::move(reason);
   stream_->close();
+  // The pacer settles the grants of all lanes at once, so none of them may send after that.
+  for (const ConnectionPtr& lane : lanes_) lane->close(*close_reason_);
+  if (const ConnectionPtr first = first_.lock()) first->close(*close_reason_);
   if (pacer_) pacer_->close();
   outbox_.clear();
   backlog_ = 0;
@@ -108,10 +156,10 @@ Task<> Connection::mind_peer() {
   for (int silent = 0; is_open();) {
     if (!expecting()) silent = 0;
     co_await expecting_.until([&] { return expecting() || !is_open(); });
-    const uint64_t heard = stream_->bytes_read();
+    const uint64_t heard = stream_->bytes_arrived();
     co_await closed_.until([&] { return !is_open(); }, now() + patience_ / kChecksInPatience);
     const bool listening = answering_bytes_ <= kMostBytes;
-    silent = stream_->bytes_read() == heard && listening ? silent + 1 : 0;
+    silent = stream_->bytes_arrived() == heard && listening ? silent + 1 : 0;
     if (silent >= kChecksInPatience) close("it was silent for " + format_duration(patience_));
     if (silent == kChecksInPatience / 2 && on_lull) on_lull();
     if (silent >= 2) write_signal(kPing);
@@ -158,7 +206,8 @@ void Connection::tell(const google::protobuf::MessageLite& request, Buffer paylo
 
 Task<> Connection::answer(proto::Envelope request, Buffer payload) {
   const size_t size = request.body().size() + payload.size();
-  Call call{.connection = shared_from_this(), .payload = std::move(payload)};
+  const ConnectionPtr first = first_.lock();
+  Call call{.connection = first ? first : shared_from_this(), .payload = std::move(payload)};
   proto::Envelope reply;
   reply.set_call(request.call());
   const auto handle = [&]() -> Task<> {
@@ -172,7 +221,7 @@ Task<> Connection::answer(proto::Envelope request, Buffer payload) {
   }
   note_load(reply.body().size() + call.reply_payload.size());
   if (request.call() != 0) send(reply, std::move(call.reply_payload));
-  if (!is_open()) session.reset();  // the handler may have set it since
+  if (!is_open()) call.connection->session.reset();  // the handler may have set it since
   --answering_;
   answering_bytes_ -= size;
   room_.notify();
@@ -200,6 +249,7 @@ Task<> Connection::read_messages() {
     }
     reading_bytes_ = sizes[0] + sizes[1];
     note_load(reading_bytes_);
+    note_traffic(reading_bytes_);
     const Buffer head(sizes[0]);
     Buffer payload(sizes[1]);
     co_await read_stream(head.span());
@@ -251,6 +301,7 @@ void Connection::send(const proto::Envelope& envelope, Buffer payload) {
   outbox_.push_back(std::move(head));
   if (!payload.empty()) outbox_.push_back(std::move(payload));
   outbox_filled_.notify();
+  note_traffic(sizes[0] + sizes[1]);
 }
 
 Task<> Connection::write_messages() {

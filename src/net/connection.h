@@ -70,6 +70,13 @@ class Connection : public std::enable_shared_from_this<Connection> {
   // A call whose reply is neither sent nor awaited.
   void tell(const google::protobuf::MessageLite& request, Buffer payload = {});
 
+  // The connection for a call that carries pages either way, and may overtake other calls or be
+  // overtaken: the lane with the fewest calls open, or this one if it has no lanes.
+  Connection& bulk_lane();
+  // For net::Lanes. Returns false unless both are open, and neither is a lane or `lane` has any.
+  bool add_lane(const std::shared_ptr<Connection>& lane);
+  size_t lane_count() const { return lanes_.size(); }
+
   // Fails every call, and discards whatever the kernel has not sent yet.
   void close(std::string reason);
   bool is_open() const { return !close_reason_; }
@@ -79,14 +86,18 @@ class Connection : public std::enable_shared_from_this<Connection> {
   const Identity& peer() const { return peer_; }
   void pace_with(std::shared_ptr<Pacer> pacer);  // once
   bool is_paced() const { return pacer_ != nullptr; }
-  size_t backlog() const { return backlog_; }          // bytes waiting to be sent
-  uint64_t wire_bytes() const { return wire_bytes_; }  // sent, if it is paced
+  // These three include the lanes.
+  size_t backlog() const;                        // bytes waiting to be sent
+  uint64_t wire_bytes() const;                   // sent, if it is paced
+  uint64_t traffic() const { return traffic_; }  // bytes of messages, both ways
 
   // Called at the peer's first message, and then each time that its messages and our replies may
   // have taken a few more megabytes. It may close the connection.
   std::function<void(Connection&)> on_load;
   // Called when the peer has been silent for half of the patience.
   std::function<void()> on_lull;
+  // Called now and then while it carries more than its lanes should.
+  std::function<void(Connection&)> on_busy;
   size_t held_bytes() const { return reading_bytes_ + answering_bytes_ + backlog_; }
 
   std::any session;  // for handlers: what they know of this connection; cleared when it closes
@@ -107,6 +118,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   Task<> read_stream(MutableBytes into);
   Task<> answer(proto::Envelope request, Buffer payload);
   void note_load(size_t bytes);
+  void note_traffic(size_t bytes);
   Task<> mind_peer();
   void run_until_closed(Task<> task);
 
@@ -116,6 +128,11 @@ class Connection : public std::enable_shared_from_this<Connection> {
   const Identity peer_;
   std::optional<std::string> close_reason_;
   Signal closed_;
+
+  std::vector<std::shared_ptr<Connection>> lanes_;
+  std::weak_ptr<Connection> first_;  // if this is a lane
+  uint64_t traffic_ = 0;
+  Time last_sample_{};
 
   uint64_t last_call_ = 0;
   absl::flat_hash_map<uint64_t, Pending*> pending_;

@@ -139,6 +139,7 @@ Task<ConnectionPtr> Network::dial(std::string name, std::string address,
       throw Error(Error::kDenied, "its certificate is that of {}", peer.name);
     }
     peers_.admit(connection);
+    lanes_.widen_when_busy(*connection, address);
     connection->start();
     co_return connection;
   } catch (const std::exception& failure) {

@@ -3,6 +3,7 @@
 #include <boost/asio/ip/tcp.hpp>
 #include <map>
 
+#include "net/lanes.h"
 #include "net/peers.h"
 #include "net/router.h"
 
@@ -22,6 +23,7 @@ class Network {
 
   Router& router() { return router_; }
   Peers& peers() { return peers_; }
+  Lanes& lanes() { return lanes_; }
   void listen();
 
   // A new connection, which the caller must close. The peer's certificate must bear `name`; if
@@ -53,6 +55,7 @@ class Network {
   const std::string address_;
   const Duration patience_;
   Router router_;
+  Lanes lanes_{*this, router_};
   std::map<std::pair<std::string, std::string>, Shared> shared_;
   Peers peers_;
   size_t handshakes_ = 0;

@@ -2,6 +2,7 @@
 
 #include <openssl/err.h>
 #include <openssl/ssl.h>
+#include <sys/ioctl.h>
 
 #include <boost/asio/post.hpp>
 #include <boost/asio/redirect_error.hpp>
@@ -13,6 +14,28 @@ namespace {
 
 constexpr size_t kReadAhead = 64 * kKiB;
 constexpr size_t kLongestTurn = 512 * kKiB;  // that one busy peer may keep the loop for
+constexpr size_t kMinBytesLent = 64 * kKiB;
+constexpr size_t kMaxLowWater = 512 * kKiB;
+
+// Whether this process's streams carry so much that the loop should not do it all. Loop only.
+class Traffic {
+ public:
+  void add(size_t bytes) { bytes_ += bytes; }
+  bool is_heavy() {
+    constexpr double kHeavyBytesPerSecond = 150e6;  // a sixth of a core
+    if (const Duration period = now() - period_began_; period > 100ms) {
+      heavy_ = std::exchange(bytes_, 0) > kHeavyBytesPerSecond * to_seconds(period);
+      period_began_ += period;
+    }
+    return heavy_;
+  }
+
+ private:
+  Time period_began_{};
+  uint64_t bytes_ = 0;
+  bool heavy_ = false;
+};
+Traffic traffic;
 
 }  // namespace
 
@@ -67,37 +90,58 @@ Task<> TlsStream::read(MutableBytes into) {
   }
   while (!into.empty()) {
     if (lent_) co_await returned();
-    size_t count = 0;
-    if (is_worth_lending(into.size())) {
-      co_await lend([&] {
-        for (size_t more = 0; count < into.size(); count += more) {
-          if (SSL_read_ex(session_, &into[count], into.size() - count, &more) != 1) break;
-        }
-        ERR_clear_error();  // whatever went wrong will do so again below
-      });
-    }
+    bool drained = false;
+    size_t count = is_worth_lending(into.size()) ? co_await read_on_thread(into, drained) : 0;
     if (closed_) throw Error(Error::kUnknown, "the connection was closed");
-    if (count == 0) {
+    if (count == 0 && !drained) {
       if (ERR_peek_error() != 0) ERR_clear_error();  // another connection's would pass for ours
       const int result = SSL_read_ex(session_, into.data(), into.size(), &count);
-      if (result != 1) co_await recover_from(result);
+      drained = result != 1 && SSL_get_error(session_, result) == SSL_ERROR_WANT_READ;
+      if (result != 1 && !drained) co_await recover_from(result);
     }
     into = into.subspan(count);
     bytes_read_ += count;
+    traffic.add(count);
+    if (drained) {
+      if (!lent_) flush();  // reading may have made TLS want to write
+      wake_at(into.size());
+      co_await wait_for(asio::socket_base::wait_read);
+    }
   }
 }
 
-bool TlsStream::is_worth_lending(size_t bytes) {
-  constexpr size_t kSmallest = 64 * kKiB;
-  constexpr double kBusyBytesPerSecond = 120e6;
-  if (bytes < kSmallest || closed_) return false;
-  if (const Duration period = now() - period_began_; period > 100ms) {
-    const uint64_t total = bytes_read_ + bytes_encrypted_;
-    busy_ = total - std::exchange(bytes_before_period_, total) >
-            kBusyBytesPerSecond * to_seconds(period);
-    period_began_ += period;
-  }
-  return busy_;
+// Any other failure than an empty socket will happen again on the loop, which reports it.
+Task<size_t> TlsStream::read_on_thread(MutableBytes into, bool& drained) {
+  size_t count = 0;
+  co_await lend([&] {
+    for (size_t more = 0; count < into.size(); count += more) {
+      const int result = SSL_read_ex(session_, &into[count], into.size() - count, &more);
+      if (result == 1) continue;
+      drained = SSL_get_error(session_, result) == SSL_ERROR_WANT_READ;
+      break;
+    }
+    ERR_clear_error();
+  });
+  co_return count;
+}
+
+// Has the kernel wake the reader once most of these bytes are there, rather than for each packet.
+// Up to a record of them may be inside OpenSSL already.
+void TlsStream::wake_at(size_t bytes) {
+  const int low_water =
+      bytes < kMinBytesLent ? 1 : static_cast<int>(std::min(bytes - 2 * kRecordSize, kMaxLowWater));
+  if (std::exchange(low_water_, low_water) == low_water) return;
+  setsockopt(socket_.native_handle(), SOL_SOCKET, SO_RCVLOWAT, &low_water, sizeof low_water);
+}
+
+uint64_t TlsStream::bytes_arrived() {
+  int waiting = 0;
+  if (low_water_ > 1) ioctl(socket_.native_handle(), FIONREAD, &waiting);
+  return bytes_read_ + waiting;
+}
+
+bool TlsStream::is_worth_lending(size_t bytes) const {
+  return bytes >= kMinBytesLent && !closed_ && traffic.is_heavy();
 }
 
 Task<> TlsStream::lend(std::function<void()> work) {
@@ -145,6 +189,7 @@ Task<> TlsStream::send(std::vector<Buffer> pieces) {
     for (const Buffer& piece : pieces) write(piece.span());
     flush();
   };
+  traffic.add(size);
   if (lent_) co_await returned();
   if (is_worth_lending(size)) {
     co_await lend(encrypt_and_flush);
@@ -193,7 +238,13 @@ bool TlsStream::flush() {
 Task<> TlsStream::drain() {
   for (;;) {
     if (lent_) co_await returned();
-    if (flush()) co_return;
+    bool flushed = false;
+    if (is_worth_lending(ciphertext_.size() - ciphertext_sent_)) {
+      co_await lend([&] { flushed = flush(); });
+    } else {
+      flushed = flush();
+    }
+    if (flushed) co_return;
     co_await wait_for(asio::socket_base::wait_write);
   }
 }

@@ -13,8 +13,8 @@ namespace gangway::net {
 // go in one system call and their size on the wire is known. Failures are Error::kUnknown, or
 // Error::kDenied for a certificate. One reader and one sender at a time; loop only.
 //
-// A stream that carries a great deal is lent to a pool thread for each large piece, or one heavy
-// writer's pages would take all of the loop.
+// While the daemon's streams together carry a great deal, each is lent to a pool thread for its
+// large pieces, or encryption and the kernel's copying would take all of the loop.
 class TlsStream {
  public:
   enum class Side { kClient, kServer };
@@ -28,7 +28,7 @@ class TlsStream {
   const SSL* session() const { return session_; }
 
   Task<> read(MutableBytes into);  // fills it
-  uint64_t bytes_read() const { return bytes_read_; }
+  uint64_t bytes_arrived();        // it grows whenever the peer is heard
 
   Task<> send(std::vector<Buffer> pieces);  // returns once the kernel has them
   // For a few bytes, and only if it is not congested.
@@ -45,7 +45,9 @@ class TlsStream {
 
  private:
   static BIO* ciphertext_sink(TlsStream* stream);
-  bool is_worth_lending(size_t bytes);
+  bool is_worth_lending(size_t bytes) const;
+  Task<size_t> read_on_thread(MutableBytes into, bool& drained);
+  void wake_at(size_t bytes);
   Task<> lend(std::function<void()> work);
   Task<> returned();
   void encrypt(Bytes bytes);
@@ -64,9 +66,7 @@ class TlsStream {
   bool lent_ = false;
   bool closed_ = false;
   Signal returned_;
-  Time period_began_{};
-  uint64_t bytes_before_period_ = 0;
-  bool busy_ = false;  // in the last period
+  int low_water_ = 1;
 };
 
 }  // namespace gangway::net

@@ -216,8 +216,8 @@ Task<std::vector<PulledPages>> OfferResolver::ask_source(const IndexList& which)
                       });
   const auto encode = [&] { return encode_pull(sink, offer_, which, deltas); };
   const auto request = deltas ? co_await compute().run(encode, offer_.priority) : encode();
-  const auto reply =
-      co_await destination_.source->call_with<proto::Pulled>(request.body, request.payload, 10min);
+  const auto reply = co_await destination_.source->bulk_lane().call_with<proto::Pulled>(
+      request.body, request.payload, 10min);
   co_return co_await compute().run([&] { return decode_pages(sink, offer_, which, reply); },
                                    offer_.priority);
 }
@@ -271,7 +271,9 @@ Task<proto::Fetched> OfferResolver::fetch(std::string host, IndexList which, boo
 
   net::WithPayload<proto::Fetched> reply;
   const auto call = [&]() -> Task<> {
-    reply = co_await supply_.neighbours().call<proto::Fetched>(host, request);
+    dedup::Neighbours& peers = supply_.neighbours();
+    reply = co_await (request.urgent() ? peers.call<proto::Fetched>(host, request)
+                                       : peers.call_in_bulk<proto::Fetched>(host, request));
   };
   for (;;) {
     if (destination_.is_abandoned()) throw Error(Error::kFailed, "the move is over");

@@ -5,21 +5,6 @@
 namespace gangway::transfer {
 namespace {
 
-// Enough offers are open to keep a grant always wanted, and no more: each holds claims that others
-// may be waiting on, and its pages grow stale as it waits. In time of the uplink at the cap:
-constexpr Duration kOfferLength = 10ms;    // if its pages cost what the last ones did
-constexpr Duration kLongestOffer = 200ms;  // if nothing in it were shared or compressed
-constexpr Duration kWindowLength = 20ms;
-// And in real time. If answers take longer, more offers would only fill queues, on the uplink or
-// at the destination's disk, that a paused guest's pages must then wait in.
-constexpr Duration kGoodAnswerTime = 100ms;
-constexpr size_t kFewestOpen = 2;
-constexpr size_t kFewestOpenWhenUrgent = 8;
-constexpr size_t kMostOpen = 32;
-constexpr size_t kFewestPagesWhenSlow = 2048;  // the delay may be a busy scheduler's, and no queue
-constexpr size_t kMostPagesOpen = 8192;
-constexpr size_t kFewestPagesInOffer = 32;
-
 constexpr uint32_t kMostNamings = 16;
 
 }  // namespace
@@ -52,26 +37,9 @@ void PageSender::route(net::Router& router) {
 
 page::PageSet PageSender::due() const { return (unsent_ | source_->stale()) - in_offer_; }
 
-// Where the destination has most pages already, short offers would be mostly headers and grants.
-size_t PageSender::pages_in_offer() const {
-  const double cap = member_.view().cap_bits_per_second() / 8.0;
-  const double pages = std::min(cap * to_seconds(kOfferLength) / bytes_per_page_,
-                                cap * to_seconds(kLongestOffer) / kPageSize);
-  return std::clamp<size_t>(pages, kFewestPagesInOffer, kMaxPagesInOffer);
-}
-
-bool PageSender::has_room() const {
-  const double window = member_.view().cap_bits_per_second() / 8.0 * to_seconds(kWindowLength);
-  const bool urgent = priority_ == Priority::kUrgent;
-  const size_t pages = running_ * pages_in_offer();
-  return running_ < (urgent ? kFewestOpenWhenUrgent : kFewestOpen) ||
-         (running_ < kMostOpen && pages < (urgent ? kMostPagesOpen : most_pages_open_) &&
-          pages * bytes_per_page_ < window);
-}
-
 uint64_t PageSender::guess_bytes_left() const {
   const double named = 1.0 * (counts_.offered() + 1) / (counts_.offered() + counts_.zero() + 1);
-  return static_cast<uint64_t>(count_due() * named * bytes_per_page_);
+  return static_cast<uint64_t>(count_due() * named * window_.bytes_per_page());
 }
 
 Duration PageSender::time_at_cap(size_t pages) const {
@@ -83,11 +51,13 @@ Task<size_t> PageSender::send(Filter chosen) {
   size_t count = 0;
   const page::PageSet pages = due();
   for (size_t next = pages.find_first(); next != page::PageSet::npos;) {
-    co_await changed_.until([&] { return has_room() || failure_; });
+    co_await changed_.until(
+        [&] { return window_.has_room(running_, priority_ == Priority::kUrgent) || failure_; });
+    window_.set_cap(member_.view().cap_bits_per_second());
     if (failure_) throw Error(*failure_);
     std::vector<PageNumber> batch;
-    for (const size_t most = pages_in_offer(); next != page::PageSet::npos && batch.size() < most;
-         next = pages.find_next(next)) {
+    for (const size_t most = window_.pages_in_offer();
+         next != page::PageSet::npos && batch.size() < most; next = pages.find_next(next)) {
       if (!chosen(next)) continue;
       if (!offered_[next] && !source_->stale()[next] && source_->table().digest(next).is_zero()) {
         unsent_.reset(next);  // the destination starts with zeros
@@ -152,16 +122,12 @@ Task<> PageSender::offer_hashed(std::vector<PageNumber> named, std::vector<PageN
     counts_.set_offer_bytes(counts_.offer_bytes() + offer.ByteSizeLong());
 
     const auto open = open_[offer.id()] = std::make_shared<Open>(named, std::move(names));
-    const Time offered = now();
     const auto accepted = co_await connection_->call<proto::Accepted>(offer, 10min);
     open_.erase(offer.id());
-    const double step = (now() - offered < kGoodAnswerTime ? 0.5 : -0.5) * pages_in_offer();
-    most_pages_open_ =
-        std::clamp<double>(most_pages_open_ + step, kFewestPagesWhenSlow, kMostPagesOpen);
-    const double weight = std::min(1.0, 1.0 * named.size() / pages_in_offer()) / 8;
-    const double cost =
-        1.0 * (open->bytes + offer.ByteSizeLong()) / std::max<size_t>(named.size(), 1);
-    bytes_per_page_ += (cost - bytes_per_page_) * weight;
+    window_.on_accepted({.pages = named.size(),
+                         .wire_bytes = open->bytes + offer.ByteSizeLong(),
+                         .open_offers = running_,
+                         .queued_bytes = connection_->backlog()});
     counts_.set_found_on_host(counts_.found_on_host() + accepted.found_on_host());
     counts_.set_found_in_rack(counts_.found_in_rack() + accepted.found_in_rack());
     disturbed_ |= accepted.disturbed();

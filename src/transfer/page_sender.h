@@ -4,6 +4,7 @@
 
 #include "dedup/crossings.h"
 #include "transfer/page_codec.h"
+#include "transfer/send_window.h"
 
 namespace gangway::transfer {
 
@@ -53,8 +54,6 @@ class PageSender : public std::enable_shared_from_this<PageSender> {
   void note(const proto::Landed& landed);
 
   page::PageSet due() const;
-  size_t pages_in_offer() const;
-  bool has_room() const;
   std::shared_ptr<Open> find_open(uint64_t offer) const;
   Task<> offer(std::vector<PageNumber> batch);
   Task<> offer_hashed(std::vector<PageNumber> named, std::vector<PageNumber> zeros);
@@ -73,8 +72,7 @@ class PageSender : public std::enable_shared_from_this<PageSender> {
   uint64_t last_id_ = 0;
   std::map<uint64_t, std::shared_ptr<Open>> open_;
   size_t running_ = 0;
-  double most_pages_open_ = 2048;
-  double bytes_per_page_ = kPageSize / 2.0;  // on the wire, for each that was offered lately
+  SendWindow window_;
   std::optional<Error> failure_;
   Signal changed_;
   Gate packing_{32};

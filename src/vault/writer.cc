@@ -9,9 +9,9 @@
 namespace gangway::vault {
 namespace {
 
-constexpr uint64_t kMostUnmirrored = 16 * kMiB;
+constexpr uint64_t kMostUnmirrored = 32 * kMiB;
 constexpr uint64_t kMostInMemory = 2 * kMostUnmirrored;
-constexpr uint64_t kMostBytesInFlight = 8 * kMiB;
+constexpr uint64_t kMostBytesInFlight = kMostUnmirrored;
 constexpr size_t kMostFramesInFlight = 256;
 constexpr Duration kShunned = 3s;
 constexpr Duration kLongestUnsynced = 250ms;
@@ -226,7 +226,7 @@ Task<> Writer::send(Mirror& mirror, net::ConnectionPtr connection, size_t index,
   request.set_key(key_);
   request.set_extent(extents_[index].bits);
   try {
-    co_await connection->call_with<proto::Done>(request, frame.bytes());
+    co_await connection->bulk_lane().call_with<proto::Done>(request, frame.bytes());
     note_received(mirror, index);
   } catch (const Error& error) {
     connection->close(error.what());

@@ -14,6 +14,7 @@ using sim::Socket;
 using sim::world;
 
 constexpr size_t kHandshakeBytes = 2000;  // each way
+constexpr size_t kBytesBeforeLanes = 16 * kKiB;
 
 auto& listeners = *new std::map<const Process*, std::function<void(Socket*)>>;
 
@@ -81,6 +82,7 @@ Task<> TlsStream::drain() {
   co_return;
 }
 
+uint64_t TlsStream::bytes_arrived() { return bytes_read_; }
 TcpInfo TlsStream::tcp_info() { return socket_of(session_).info(); }
 void TlsStream::reset_on_close() {}
 void TlsStream::close() { socket_of(session_).close(); }
@@ -124,6 +126,17 @@ Task<ConnectionPtr> Network::dial(std::string, std::string address,
     const auto [near, far] = Socket::connect(*world().current, *server);
     world().at(now(), server, [server, far] { listeners.at(server)(far); });
     const ConnectionPtr connection = connection_over(near, router_, patience_);
+    // No simulated connection is busy enough to be widened, so some of those that carry pages are.
+    if (!here.rack.empty() && !there.rack.empty()) {
+      spawn("adding lanes", [this, address, weak = std::weak_ptr(connection)]() -> Task<> {
+        co_await sleep(world().delay(1ms, 500ms));
+        const ConnectionPtr first = weak.lock();
+        if (first && first->is_open() && first->lane_count() == 0 &&
+            first->traffic() > kBytesBeforeLanes) {
+          co_await lanes_.widen(first, address);
+        }
+      });
+    }
     connection->start();
     co_return connection;
   }

@@ -105,6 +105,49 @@ TEST_F(Connections, CarryPayloadsOfEverySizeAroundTheirBoundaries) {
   }
 }
 
+TEST_F(Connections, WithLanesCountAsOne) {
+  std::set<ConnectionPtr> seen;
+  server_.router().on<proto::Pull>(Allow::kHosts, [&](auto&, Call& call) -> Task<Done> {
+    seen.insert(call.connection);
+    co_return Done();
+  });
+  const ConnectionPtr connection = dial(client_);
+  for (int i = 0; i < 3; ++i) result_of(client_.lanes().widen(connection, server_.address()));
+  ASSERT_EQ(connection->lane_count(), Lanes::kMaxLanes);
+
+  std::set<Connection*> used;
+  Group calls;
+  for (size_t i = 0; i < Lanes::kMaxLanes; ++i) {
+    calls.start([&]() -> Task<> {
+      Connection& lane = connection->bulk_lane();
+      used.insert(&lane);
+      co_await lane.call<Done>(proto::Pull());
+    });
+  }
+  result_of(calls.join());
+  result_of(connection->call<Done>(proto::Pull()));
+  EXPECT_EQ(used.size(), Lanes::kMaxLanes);
+  ASSERT_EQ(seen.size(), 1);
+
+  (*seen.begin())->bulk_lane().close("one lane has failed");
+  EXPECT_FALSE((*seen.begin())->is_open());
+  result_of(connection->watch());
+  for (const Connection* lane : used) EXPECT_FALSE(lane->is_open());
+}
+
+TEST_F(Connections, TakeNoLaneFromAnotherHostAndAreNotTheirOwn) {
+  const ConnectionPtr connection = dial(client_);
+  proto::AllowLanes allow;
+  allow.set_id(7);
+  result_of(connection->call<Done>(allow));
+  proto::JoinAsLane join;
+  join.set_id(7);
+  for (const ConnectionPtr& lane :
+       {dial(loopback_.join({"other", Role::kHost, "r1"})), connection}) {
+    EXPECT_THAT([&] { result_of(lane->call<Done>(join)); }, Fails(Error::kInvalid, "no such lane"));
+  }
+}
+
 TEST_F(Connections, HandCallsOverInOrder) {
   const ConnectionPtr connection = dial(client_);
   for (uint64_t id = 0; id < 3000; ++id) connection->tell(numbered(id), patterned(id));

@@ -1,0 +1,44 @@
+#include "transfer/send_window.h"
+
+#include <algorithm>
+
+#include "transfer/wire.h"
+
+namespace gangway::transfer {
+namespace {
+
+// These three are in time of the uplink at the cap. journal/transfer.md has the measurements.
+constexpr Duration kOfferLength = 10ms;      // if its pages cost what the last ones did
+constexpr Duration kMaxOfferLength = 200ms;  // if nothing in it were shared or compressed
+constexpr Duration kQueueLength = 10ms;      // of the bytes that should wait at the source
+
+constexpr size_t kMinPagesInOffer = 32;
+constexpr size_t kMinUrgentOffers = 8;  // a paused guest's last pages go in one round trip
+constexpr double kStep = 0.5;           // offers, for each that is accepted
+constexpr double kOffersAveraged = 8;
+
+}  // namespace
+
+// Where the destination has most pages already, short offers would be mostly headers and grants.
+size_t SendWindow::pages_in_offer() const {
+  const double pages = cap_bytes_per_second_ * std::min(to_seconds(kOfferLength) / bytes_per_page_,
+                                                        to_seconds(kMaxOfferLength) / kPageSize);
+  return std::clamp<double>(pages, kMinPagesInOffer, kMaxPagesInOffer);
+}
+
+bool SendWindow::has_room(size_t open_offers, bool urgent) const {
+  return open_offers < std::max(static_cast<size_t>(offers_), urgent ? kMinUrgentOffers : 0);
+}
+
+void SendWindow::on_accepted(const Accepted& offer) {
+  if (offer.queued_bytes > cap_bytes_per_second_ * to_seconds(kQueueLength)) {
+    offers_ = std::max<double>(offers_ - kStep, kMinOffers);
+  } else if (!has_room(offer.open_offers, /*urgent=*/false)) {
+    offers_ = std::min<double>(offers_ + kStep, kMaxOffers);
+  }
+  if (offer.pages == 0) return;
+  const double weight = std::min(1.0, 1.0 * offer.pages / pages_in_offer()) / kOffersAveraged;
+  bytes_per_page_ += (1.0 * offer.wire_bytes / offer.pages - bytes_per_page_) * weight;
+}
+
+}  // namespace gangway::transfer

@@ -1,0 +1,40 @@
+#pragma once
+
+#include "base/units.h"
+
+namespace gangway::transfer {
+
+// How long a transfer's offers are, and how many may be open. A state machine without I/O.
+//
+// The window is as wide as it takes to keep a short queue of bytes waiting at the source, for a
+// grant or for the network. So it covers whatever delay the path has, at the destination, at its
+// neighbours or at the leads, without measuring any of them. A wider window would gain nothing:
+// each open offer holds claims that others may wait for, and its pages grow stale.
+class SendWindow {
+ public:
+  // The bound on what one transfer holds in memory at either end: 128 MiB of pages, compressed.
+  static constexpr size_t kMaxOffers = 32;
+
+  void set_cap(uint64_t bits_per_second) { cap_bytes_per_second_ = bits_per_second / 8.0; }
+
+  size_t pages_in_offer() const;
+  bool has_room(size_t open_offers, bool urgent) const;
+  double bytes_per_page() const { return bytes_per_page_; }  // on the wire, of recent offers
+
+  struct Accepted {
+    size_t pages;
+    size_t wire_bytes;    // of the offer and its pulls
+    size_t open_offers;   // this one included
+    size_t queued_bytes;  // at the source, just now
+  };
+  void on_accepted(const Accepted& offer);
+
+ private:
+  static constexpr size_t kMinOffers = 2;
+
+  double cap_bytes_per_second_ = 0;
+  double offers_ = kMinOffers;
+  double bytes_per_page_ = kPageSize / 2.0;
+};
+
+}  // namespace gangway::transfer

@@ -1,0 +1,42 @@
+#include "transfer/send_window.h"
+
+#include <gtest/gtest.h>
+
+namespace gangway::transfer {
+namespace {
+
+constexpr size_t kOfferBytes = 2'000'000;
+
+size_t width_of(const SendWindow& window) {
+  size_t open = 0;
+  while (window.has_room(open, /*urgent=*/false)) ++open;
+  return open;
+}
+
+// The path holds `in_path` offers. Any more wait at the source.
+size_t settled_width(SendWindow& window, size_t in_path) {
+  for (int i = 0; i < 200; ++i) {
+    const size_t open = width_of(window);
+    window.on_accepted({1024, kOfferBytes, open, (open - std::min(open, in_path)) * kOfferBytes});
+  }
+  return width_of(window);
+}
+
+TEST(SendWindow, FollowsTheDelayOfItsPathUpAndDown) {
+  SendWindow window;
+  window.set_cap(3'000'000'000);
+  EXPECT_NEAR(settled_width(window, 20), 21.5, 1);
+  EXPECT_NEAR(settled_width(window, 4), 5.5, 1);
+  EXPECT_EQ(settled_width(window, 1000), SendWindow::kMaxOffers);
+}
+
+TEST(SendWindow, DoesNotGrowWhileItIsNotFull) {
+  SendWindow window;
+  window.set_cap(3'000'000'000);
+  const size_t before = width_of(window);
+  for (int i = 0; i < 100; ++i) window.on_accepted({10, 1000, 1, 0});
+  EXPECT_EQ(width_of(window), before);
+}
+
+}  // namespace
+}  // namespace gangway::transfer

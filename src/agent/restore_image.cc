@@ -4,8 +4,9 @@
 #include <numeric>
 
 namespace gangway::agent {
+namespace {
 
-Task<> restore_image(vault::Mender& mender, std::string root, guest::Copy& copy) {
+Task<> fill(vault::Mender& mender, std::string root, guest::Copy& copy) {
   const vault::Image image = co_await mender.open();
   if (image.pages() != copy.pages()) throw Error(Error::kCorrupt, "the image is of another size");
   co_await copy.fault_in();
@@ -26,6 +27,19 @@ Task<> restore_image(vault::Mender& mender, std::string root, guest::Copy& copy)
   co_await compute().run([&] { std::ranges::fill(copy.memory(), 0); });
   co_await image.read(0, copy.memory());
   if (!co_await is_right()) throw Error(Error::kCorrupt, "the image does not match its root");
+}
+
+}  // namespace
+
+Task<> restore_image(vault::Mender& mender, std::string root, guest::Copy& copy) {
+  const auto error = co_await attempt(fill(mender, std::move(root), copy));
+  if (!error) co_return;
+  if (error->kind() != Error::kCorrupt || mender.is_lost()) throw Error(*error);
+  // One hostile holder must not strand a guest of which another has a right image.
+  const size_t fetched = mender.frames_fetched();
+  co_await mender.replace_wrong_frames();
+  if (mender.frames_fetched() == fetched) throw Error(*error);
+  throw Error(Error::kUnknown, "a holder gave wrong frames of its image, which have been replaced");
 }
 
 }  // namespace gangway::agent

@@ -35,7 +35,7 @@ void Service::route(net::Router& router) {
   router.on<proto::Fetch>(Allow::kOwnRack,
                           [this](auto& request, Call& call) -> Task<proto::Fetched> {
                             const auto held = co_await supply(request.gang());
-                            co_await require_entering(entries_.at(request.gang()));
+                            co_await require_permitted(request, call.caller().name);
                             auto reply = co_await held->fetch(request);
                             call.reply_payload = std::move(reply.payload);
                             co_return std::move(reply.body);
@@ -75,26 +75,23 @@ Task<std::shared_ptr<Supply>> Service::supply(std::string gang) {
   co_return entry->supply;
 }
 
-// While the store is away this waits rather than fail, which would make the asker claim the pages
-// again, and they would cross twice.
-Task<> Service::require_entering(std::shared_ptr<Entry> entry) {
-  constexpr Duration kVouchingLasts = 1min;
-  if (entry->vouched_until > now()) co_return;
-  const Gate::Pass pass = co_await entry->vouching.enter();
-  const std::string& gang = entry->supply->gang().id();
-  while (entry->vouched_until <= now()) {
-    bool entering = entry->vouched_until.has_value();
-    const auto ask = [&]() -> Task<> { entering = co_await member_.ledger().is_entering(gang); };
-    const bool answered = !(co_await attempt(ask())).has_value();
-    if (entering) {
-      entry->vouched_until = now() + kVouchingLasts;
-    } else if (answered || entry->supply->stopped()) {
-      entry->vouched_until.reset();
-      throw Error(Error::kDenied, "drain {} is moving no guest into this rack", gang);
-    } else {
-      co_await sleep(100ms);
+// A page is served only under its own tenant's names, so the seed says whose pages are asked for.
+Task<> Service::require_permitted(const proto::Fetch& request, const std::string& caller) {
+  const auto permits = [&](const proto::GangAccess& access) {
+    const auto host = std::ranges::find(access.hosts(), caller, &proto::GangAccess::Host::name);
+    if (host == access.hosts().end()) return false;
+    const proto::Gang& gang = access.gang();
+    for (uint32_t attempt = 0; attempt < page::Namer::kMaxAttempts; ++attempt) {
+      for (const std::string& domain : host->dedup_domains()) {
+        const page::Namer namer(gang.secret(), gang.name_bytes(), domain, attempt);
+        if (namer.seed() == request.seed()) return true;
+      }
     }
-  }
+    return false;
+  };
+  if (permits(*co_await member_.permissions().get(request.gang(), permits))) co_return;
+  throw Error(Error::kDenied, "drain {} moves no guest to {} that shares those pages",
+              request.gang(), caller);
 }
 
 Task<> Service::note_mirrored(std::shared_ptr<vault::Log> log, vault::Extent extent,

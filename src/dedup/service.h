@@ -13,7 +13,7 @@ class Service {
   Service(vault::Vault& vault, rack::Member& member, const Path& arrivals_log,
           ListResidents residents);
 
-  // Throws Error::kNotFound unless the gang is open.
+  // Throws as rack::Member::gang() does, unless the gang is open.
   Task<std::shared_ptr<Supply>> supply(std::string gang);
   // For vault::serve.
   Task<> note_mirrored(std::shared_ptr<vault::Log> log, vault::Extent extent,
@@ -23,12 +23,10 @@ class Service {
   struct Entry {
     std::shared_ptr<Supply> supply;
     bool started = false;
-    std::optional<Time> vouched_until;  // by the ledger
-    Gate vouching;
   };
 
   void route(net::Router& router);
-  Task<> require_entering(std::shared_ptr<Entry> entry);
+  Task<> require_permitted(const proto::Fetch& request, const std::string& caller);
   Task<> close_finished_gangs();
 
   vault::Vault& vault_;

@@ -2,6 +2,7 @@
 #include <numeric>
 
 #include "drain/drain.h"
+#include "ledger/proofs.h"
 
 namespace gangway::drain {
 namespace {
@@ -173,6 +174,7 @@ void Drain::order(Leaver& leaver) {
   leaver.order.set_term(cluster_.tenure.term());
   leaver.on_trial = leaver.is_suspect();
   leaver.order.set_core_bytes(leaver.core_bytes);
+  ledger::sign_order(record_, leaver.order);
   set_stage(leaver, Leaver::kOrdered);
   leaver.booking = cluster_.book(destination.name(), leaver.definition, Cluster::Purpose::kMove);
 }

@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "ledger/proofs.h"
 #include "ledger/vault_keys.h"
 
 namespace gangway::drain {
@@ -113,6 +114,7 @@ proto::DrainRecord draft_drain(const Records& records, const Settings& settings,
   drain.set_cap_bits_per_second(request.has_cap_bits_per_second() ? request.cap_bits_per_second()
                                                                   : settings.default_cap);
   check_cap(drain.cap_bits_per_second());
+  drain.set_order_key(ledger::new_order_key());
   *drain.mutable_gang() = draft_gang(settings, request);
   drain.mutable_gang()->set_name_bytes(name_bytes(records, drain));
   return drain;

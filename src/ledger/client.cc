@@ -105,10 +105,10 @@ Task<proto::Duties> Client::duties() {
   return call<proto::Duties>(std::move(request), kSlowOtherwise, kTimeout);
 }
 
-Task<bool> Client::is_entering(std::string gang) {
-  proto::CheckEntering request;
+Task<proto::GangAccess> Client::check_gang(std::string gang) {
+  proto::CheckGang request;
   request.set_gang(std::move(gang));
-  co_return (co_await call<proto::Entering>(request, kSlowForLead, kTimeout)).is_entering();
+  return call<proto::GangAccess>(std::move(request), kSlowForLead, kTimeout);
 }
 
 Task<std::string> Client::vault_key(std::string gang) {

@@ -32,7 +32,7 @@ class Client {
   Task<> register_host(proto::HostRecord host);
   Task<proto::HostRecord> check_in();  // this host's record, perhaps stale; empty if it has none
   Task<proto::Duties> duties();
-  Task<bool> is_entering(std::string gang);
+  Task<proto::GangAccess> check_gang(std::string gang);
   Task<std::string> vault_key(std::string gang);
   Task<proto::Lead> contest_lead(proto::ContestLead contest, Duration timeout = kTimeout);
 

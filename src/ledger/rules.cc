@@ -88,6 +88,7 @@ Effect open(const GuestRecord& guest, const ChangeGuest::OpenMove& open, const C
   require_caller(guest.owner(), guest, in);
   if (guest.state() != GuestRecord::RUNNING || guest.has_move()) return {};
   if (in.move_decided || !in.drain_running || open.term() != in.term) return {};
+  if (!in.is_ordered) return {};
   Effect effect{.guest = guest};
   proto::OpenedMove& move = *effect.guest->mutable_move();
   move.set_id(open.id());
@@ -314,6 +315,16 @@ std::vector<std::string> parties(const GuestRecord& guest) {
   std::sort(hosts.begin(), hosts.end());
   hosts.erase(std::unique(hosts.begin(), hosts.end()), hosts.end());
   return hosts;
+}
+
+void permit_fetches(const GuestRecord& guest, const std::string& gang,
+                    proto::GangAccess::Host& host) {
+  const bool arriving = guest.move().gang() == gang && guest.move().destination() == host.name();
+  const bool arrived = guest.image().gang() == gang && guest.owner() == host.name();
+  if (!arriving && !arrived) return;
+  const proto::GuestDefinition& definition = guest.definition();
+  const std::string domain = definition.isolated() ? "tenant " + definition.tenant() : "";
+  if (!has(host.dedup_domains(), domain)) host.add_dedup_domains(domain);
 }
 
 }  // namespace gangway::ledger

@@ -36,7 +36,8 @@ struct Circumstances {
   std::string cordoned;        // a place that a CommitMove would make use of, if there is one
   std::string caller_rack;     // by its certificate
   int64_t unix_ms = 0;
-  std::string rack_key;  // of the caller's rack, in the drain of the image that it commits
+  std::string rack_key;    // of the caller's rack, in the drain of the image that it commits
+  bool is_ordered = true;  // an OpenMove has the coordinator's signature
 };
 
 // Throws Error::kDenied if the change would have an effect but is not the caller's to make, and
@@ -90,5 +91,10 @@ Effect prune_image(const proto::GuestRecord& guest);
 
 // Every host that the record names, once each: owner, destination, and the image's keepers.
 std::vector<std::string> parties(const proto::GuestRecord& guest);
+
+// Lets `host` fetch pages of the guest's tenant, if the gang is moving or has moved the guest to
+// it.
+void permit_fetches(const proto::GuestRecord& guest, const std::string& gang,
+                    proto::GangAccess::Host& host);
 
 }  // namespace gangway::ledger

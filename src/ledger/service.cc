@@ -3,6 +3,7 @@
 #include "base/names.h"
 #include "ledger/attempt.h"
 #include "ledger/disputes.h"
+#include "ledger/proofs.h"
 #include "ledger/vault_keys.h"
 
 namespace gangway::ledger {
@@ -58,30 +59,29 @@ Circumstances read_circumstances(Attempt& attempt, const Ledger& ledger,
     circumstances.term = attempt.read(ledger.offices, Ledger::kCoordinator).revision;
     check_name("a drain", change.open().gang());
     const auto drain = attempt.read(ledger.drains, change.open().gang());
-    // Or a hostile lead could use any drain to order its neighbours' guests to itself.
     const auto is_callers = [&](auto& place) {
       return place == caller.name || place == caller.rack;
     };
     circumstances.drain_running = std::ranges::any_of(drain.record.places(), is_callers) &&
                                   drain.record.state() == proto::DrainRecord::RUNNING;
+    circumstances.is_ordered = is_ordered(drain.record, change.guest(), caller.name, change.open());
   }
   return circumstances;
 }
 
-bool is_entering(const Ledger& ledger, const std::string& gang, const std::string& rack) {
-  const proto::DrainRecord* drain = ledger.drains.find(gang);
-  if (drain == nullptr || drain->state() == proto::DrainRecord::FINISHED) return false;
-  for (const auto& [name, host] : ledger.hosts.all()) {
-    if (host.record.rack() != rack) continue;
-    for (const std::string& guest_name : ledger.guests_of(name)) {
-      const proto::GuestRecord& guest = *ledger.guests.find(guest_name);
-      if ((guest.move().gang() == gang && guest.move().destination() == name) ||
-          (guest.image().gang() == gang && guest.owner() == name)) {
-        return true;
-      }
-    }
+// The hosts that an image names may read it. So a host may attach only an image that it wrote.
+void require_own_image(const proto::GuestRecord& before, const proto::GuestRecord& after,
+                       const net::Identity& caller) {
+  const auto identity = [](const proto::Image& image) {
+    return std::tuple(image.gang(), image.log(), image.manifest());
+  };
+  const proto::Image& image = after.image();
+  if (!after.has_image() || identity(image) == identity(before.image())) return;
+  if (image.gang() == before.move().gang() && is_log_of(image.log(), image.gang(), caller.name)) {
+    return;
   }
-  return false;
+  throw Error(Error::kDenied, "that image is not in a log that {} writes for this drain",
+              caller.name);
 }
 
 // The reply, but for the revision of what this writes.
@@ -150,7 +150,7 @@ Service::Service(Ledger& ledger, net::Router& router) : ledger_(ledger) {
   route(&Service::enrol);
   route(&Service::check_in);
   route(&Service::duties);
-  route(&Service::entering);
+  route(&Service::gang_access);
   route(&Service::vault_key);
   route(&Service::contest);
 }
@@ -170,11 +170,12 @@ Task<proto::GuestReply> Service::change(const proto::ChangeGuest& request,
       return;
     }
     const Effect effect = apply(guest.record, request, circumstances);
+    if (effect.guest) require_own_image(guest.record, *effect.guest, caller);
     ledger_.stage(attempt.transaction, request.guest(), guest.revision, effect);
     if (!effect.remove) *reply.mutable_record() = effect.guest.value_or(guest.record);
   });
   if (reply.has_record() && std::ranges::count(parties(reply.record()), caller.name) == 0) {
-    // Any host may ask where a guest is, as a former owner must. But the id of a log opens it.
+    // Any host may ask where a guest is, as a former owner must. It is told nothing else.
     proto::GuestRecord& record = *reply.mutable_record();
     if (record.has_image()) {
       const std::string rack = record.image().rack();
@@ -258,13 +259,23 @@ Task<proto::Duties> Service::duties(const proto::ListDuties& request, const net:
   co_return reply;
 }
 
-Task<proto::Entering> Service::entering(const proto::CheckEntering& request,
-                                        const net::Identity& caller) {
-  proto::Entering reply;
-  reply.set_is_entering(is_entering(ledger_, request.gang(), caller.rack));
-  if (!reply.is_entering()) {
-    co_await ledger_.replica.catch_up();
-    reply.set_is_entering(is_entering(ledger_, request.gang(), caller.rack));
+Task<proto::GangAccess> Service::gang_access(const proto::CheckGang& request,
+                                             const net::Identity& caller) {
+  co_await ledger_.replica.catch_up();
+  proto::GangAccess reply;
+  const proto::DrainRecord* drain = ledger_.drains.find(request.gang());
+  if (drain == nullptr || drain->state() == proto::DrainRecord::FINISHED) co_return reply;
+  *reply.mutable_gang() = drain->gang();
+  for (const auto& [name, stored] : ledger_.hosts.all()) {
+    if (stored.record.rack() != caller.rack) continue;
+    proto::GangAccess::Host& host = *reply.add_hosts();
+    host.set_name(name);
+    host.set_address(stored.record.address());
+    const proto::PlaceRecord* place = ledger_.places.find(name);
+    host.set_cordoned(place != nullptr && place->cordoned());
+    for (const std::string& guest : ledger_.guests_of(name)) {
+      permit_fetches(*ledger_.guests.find(guest), request.gang(), host);
+    }
   }
   co_return reply;
 }

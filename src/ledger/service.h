@@ -22,7 +22,7 @@ class Service {
   Task<proto::Registration> enrol(const proto::RegisterHost& request, const net::Identity& caller);
   Task<proto::Registration> check_in(const proto::CheckIn& request, const net::Identity& caller);
   Task<proto::Duties> duties(const proto::ListDuties& request, const net::Identity& caller);
-  Task<proto::Entering> entering(const proto::CheckEntering& request, const net::Identity& caller);
+  Task<proto::GangAccess> gang_access(const proto::CheckGang& request, const net::Identity& caller);
   Task<proto::VaultKey> vault_key(const proto::GetVaultKey& request, const net::Identity& caller);
   Task<proto::Lead> contest(const proto::ContestLead& request, const net::Identity& caller);
 

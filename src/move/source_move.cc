@@ -47,8 +47,11 @@ Task<Verdict> SourceMove::run() {
   open.mutable_open()->set_gang(order_.gang());
   open.mutable_open()->set_destination(order_.destination());
   open.mutable_open()->set_term(order_.term());
+  open.mutable_open()->set_signature(order_.signature());
   const auto record = co_await clerk_.insist(open);
-  if (!record || record->move().id() != order_.id()) {
+  // A hostile lead may repeat the id of an open move, in an order that names another destination.
+  if (!record || record->move().id() != order_.id() ||
+      record->move().destination() != order_.destination()) {
     throw Error(Error::kConflict, "the ledger would not open the move");
   }
 

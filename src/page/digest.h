@@ -54,6 +54,8 @@ using Name = uint64_t;  // never 0
 // or one tenant's page would pass for a damaged copy of another's, and be sent again.
 class Namer {
  public:
+  static constexpr uint32_t kMaxAttempts = 16;
+
   // Pages whose names collided are offered again under the next `attempt`.
   Namer(uint64_t gang_secret, uint32_t name_bytes, std::string_view isolated_tenant,
         uint32_t attempt = 0);

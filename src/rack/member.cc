@@ -162,6 +162,7 @@ void Member::adopt(const proto::RackView& view) {
     const proto::RackView::Host* still = find_host(host.name());
     if (still == nullptr) network_.hang_up(host.name(), host.address(), "the lead has lost it");
   }
+  for (const proto::Gang& gang : view.gangs()) permissions_.renew(gang.id());
   changed_.notify();
 }
 
@@ -176,7 +177,7 @@ Task<proto::Gang> Member::gang(std::string id) {
   if (!co_await changed_.until(announced, now() + 2 * network_.patience())) {
     throw Error(Error::kNotFound, "the rack's lead has not announced drain {:.64}", id);
   }
-  co_return *find();
+  co_return (co_await permissions_.get(id))->gang();
 }
 
 net::ConnectionPtr Member::lead() const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "ledger/permissions.h"
 #include "rack/lead.h"
 
 namespace gangway::rack {
@@ -17,12 +18,14 @@ class Member {
   const std::string& rack() const { return network_.identity().rack; }
   net::Network& network() { return network_; }
   ledger::Client& ledger() { return ledger_; }
+  ledger::Permissions& permissions() { return permissions_; }
 
   // The last that a lead said. It may be out of date, or lack this very host.
   const proto::RackView& view() const { return view_; }
   Signal& changed() { return changed_; }  // the view, or the lead
   const proto::RackView::Host* find_host(std::string_view name) const;
-  // Waits a little for the lead to announce it. Throws Error::kNotFound.
+  // A gang's terms, as the ledger has them. Waits a little for the lead to announce the gang, and
+  // throws Error::kNotFound if it does not. Otherwise throws as ledger::Permissions::get() does.
   Task<proto::Gang> gang(std::string id);
 
   net::ConnectionPtr lead() const;                 // null if there is none just now
@@ -38,6 +41,7 @@ class Member {
 
   net::Network& network_;
   ledger::Client& ledger_;
+  ledger::Permissions permissions_{ledger_};
   const std::function<proto::HostHealth()> health_;
   const uint64_t incarnation_ = random_id();
   proto::RackView view_;

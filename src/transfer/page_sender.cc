@@ -3,11 +3,6 @@
 #include <algorithm>
 
 namespace gangway::transfer {
-namespace {
-
-constexpr uint32_t kMostNamings = 16;
-
-}  // namespace
 
 PageSender::PageSender(std::unique_ptr<PageSource> source, proto::Gang gang,
                        const rack::Member& member, net::ConnectionPtr connection,
@@ -107,7 +102,7 @@ Task<> PageSender::offer(std::vector<PageNumber> batch) {
 }
 
 Task<> PageSender::offer_hashed(std::vector<PageNumber> named, std::vector<PageNumber> zeros) {
-  for (uint32_t naming = 0; naming < kMostNamings; ++naming) {
+  for (uint32_t naming = 0; naming < page::Namer::kMaxAttempts; ++naming) {
     const page::Namer namer(gang_.secret(), gang_.name_bytes(), source_->isolated_tenant(), naming);
     std::vector<page::Name> names;
     names.reserve(named.size());

@@ -13,6 +13,7 @@ using LogId = uint64_t;
 constexpr size_t kBlockSize = 4096;
 constexpr size_t kMostPagesInFrame = 256;
 constexpr size_t kLargestFrame = 24 * kMiB;
+constexpr uint64_t kMaxLogBytes = uint64_t{1} << 44;  // the largest file of ext4
 
 constexpr size_t whole_blocks(size_t bytes) {
   return (bytes + kBlockSize - 1) / kBlockSize * kBlockSize;

@@ -4,6 +4,7 @@
 
 #include "base/pool.h"
 #include "page/compression.h"
+#include "page/table.h"
 
 namespace gangway::vault {
 namespace {
@@ -16,6 +17,18 @@ ContentsSource unpacking(Image::FrameSource source, Priority priority) {
     const Frame frame = co_await source(extent);
     co_return co_await compute().run([&] { return frame.unpack(); }, priority);
   };
+}
+
+std::string digest_of(std::string_view plain) {
+  return std::string(as_text(page::sha256(as_bytes(plain)).bytes));
+}
+
+// The digest is empty for an image from before there were any.
+Task<Buffer> read_checked(const Image::FrameSource& source, Extent extent, Kind kind,
+                          const std::string& digest) {
+  const Buffer plain = (co_await source(extent)).unpack(kind);
+  if (digest.empty() || digest_of(as_text(plain.span())) == digest) co_return plain;
+  throw Error(Error::kCorrupt, "an image's manifest or map is not the one that was committed");
 }
 
 }  // namespace
@@ -58,6 +71,7 @@ Task<> ImageDraft::read(PageNumber page, MutableBytes into) const {
 void ImageDraft::write_map() {
   if (unwritten_.empty()) return;
   manifest_.add_maps(append(Kind::kMap, unwritten_).bits);
+  manifest_.add_map_digests(digest_of(unwritten_));
   unwritten_.clear();
 }
 
@@ -80,7 +94,9 @@ Task<proto::Image> ImageDraft::finish(std::string device_state) {
   image.set_gang(writer_->log()->gang());
   image.set_memory_bytes(locations_.size() * kPageSize);
   image.set_log(writer_->log()->id());
-  image.set_manifest(append(Kind::kManifest, manifest_.SerializeAsString()).bits);
+  const std::string manifest = manifest_.SerializeAsString();
+  image.set_manifest(append(Kind::kManifest, manifest).bits);
+  image.set_manifest_digest(digest_of(manifest));
   for (std::string& host : co_await writer_->sync()) image.add_hosts(std::move(host));
   check_nothing_lost();
   if (writer_->lost().contains({image.manifest()}))
@@ -103,19 +119,29 @@ Image::FrameSource Image::frames_of(std::shared_ptr<Log> log) {
   return [log = std::move(log)](Extent extent) { return log->read(extent); };
 }
 
-Task<Image> Image::open(proto::Image image, FrameSource source) {
-  Image opened;
-  const Buffer manifest = (co_await source({image.manifest()})).unpack(Kind::kManifest);
-  if (!opened.manifest_.ParseFromArray(manifest.data(), manifest.size()) ||
-      opened.manifest_.pages() > image.memory_bytes() / kPageSize) {
+Task<proto::Manifest> Image::read_manifest(proto::Image image, FrameSource source) {
+  const Buffer plain =
+      co_await read_checked(source, {image.manifest()}, Kind::kManifest, image.manifest_digest());
+  proto::Manifest manifest;
+  if (!manifest.ParseFromArray(plain.data(), plain.size()) ||
+      manifest.pages() > image.memory_bytes() / kPageSize) {
     throw Error(Error::kCorrupt, "an image's manifest is malformed");
   }
+  while (manifest.map_digests_size() < manifest.maps_size()) manifest.add_map_digests();
+  co_return manifest;
+}
+
+Task<Image> Image::open(proto::Image image, FrameSource source) {
+  Image opened;
+  opened.manifest_ = co_await read_manifest(image, source);
   opened.frames_.insert({image.manifest()});
   for (const uint64_t extent : opened.manifest_.bases()) opened.frames_.insert({extent});
   opened.locations_.resize(opened.manifest_.pages());
-  for (const uint64_t extent : opened.manifest_.maps()) {
-    opened.frames_.insert({extent});
-    const Buffer map = (co_await source({extent})).unpack(Kind::kMap);
+  for (int i = 0; i < opened.manifest_.maps_size(); ++i) {
+    const Extent extent{opened.manifest_.maps(i)};
+    opened.frames_.insert(extent);
+    const Buffer map =
+        co_await read_checked(source, extent, Kind::kMap, opened.manifest_.map_digests(i));
     for (size_t at = 0; at + kEntrySize <= map.size(); at += kEntrySize) {
       const auto page = load<PageNumber>(map.data() + at);
       if (page >= opened.pages()) throw Error(Error::kCorrupt, "an image's map is malformed");
@@ -132,10 +158,42 @@ Task<Image> Image::open(proto::Image image, FrameSource source) {
   co_return opened;
 }
 
+// A forged patch could name any frame as its base, and so make the image seem lost.
+ContentsSource Image::contents() const {
+  const auto own_frames = [this](Extent extent) {
+    if (!frames_.contains(extent)) throw Error(Error::kCorrupt, "a patch goes on a foreign frame");
+    return source_(extent);
+  };
+  return unpacking(own_frames, Priority::kNormal);
+}
+
 Task<> Image::read(PageNumber first, MutableBytes into) const {
   GANGWAY_CHECK(first + into.size() / kPageSize <= pages());
   co_await read_pages(std::span(locations_).subspan(first, into.size() / kPageSize), into,
-                      unpacking(source_, Priority::kNormal), Priority::kNormal);
+                      contents(), Priority::kNormal);
+}
+
+// Pages are taken in the order of the log, so that a frame is seldom read twice.
+Task<page::Digest> Image::root() const {
+  constexpr size_t kPagesAtOnce = 8 * kMostPagesInFrame;
+  std::vector<PageNumber> order;
+  co_await compute().run([&] {
+    for (PageNumber page = 0; page < pages(); ++page) {
+      if (locations_[page]) order.push_back(page);
+    }
+    std::ranges::sort(order, {}, [&](PageNumber page) { return locations_[page]; });
+  });
+  page::Table table(pages());
+  for (size_t first = 0; first < order.size(); first += kPagesAtOnce) {
+    const auto some = std::span(order).subspan(first, std::min(kPagesAtOnce, order.size() - first));
+    std::vector<Location> locations;
+    for (const PageNumber page : some) locations.push_back(locations_[page]);
+    const Buffer bytes(some.size() * kPageSize);
+    co_await read_pages(locations, bytes.span(), contents(), Priority::kNormal);
+    const auto hashes = co_await compute().run([&] { return page::hash_pages(bytes.span()); });
+    for (size_t i = 0; i < some.size(); ++i) table.set(some[i], hashes[i]);
+  }
+  co_return co_await table.root(as_bytes(device_state()), Priority::kNormal);
 }
 
 }  // namespace gangway::vault

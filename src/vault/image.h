@@ -47,7 +47,9 @@ class Image {
   // Where to get a frame. It throws if it cannot.
   using FrameSource = std::function<Task<Frame>(Extent)>;
 
+  // Both throw Error::kCorrupt unless the manifest and the maps are those that were committed.
   static Task<Image> open(proto::Image image, FrameSource source);
+  static Task<proto::Manifest> read_manifest(proto::Image image, FrameSource source);
   static FrameSource frames_of(std::shared_ptr<Log> log);
 
   size_t pages() const { return locations_.size(); }
@@ -56,8 +58,12 @@ class Image {
 
   // Fills `into`, which is all zeros, with pages from `first` on.
   Task<> read(PageNumber first, MutableBytes into) const;
+  // Reads and hashes every page. The image is right if this is the root that the ledger has.
+  Task<page::Digest> root() const;
 
  private:
+  ContentsSource contents() const;
+
   FrameSource source_;
   proto::Manifest manifest_;
   std::vector<Location> locations_;

@@ -64,11 +64,42 @@ Task<> Log::open(bool create) {
 void Log::put(Extent extent, Frame frame) {
   if (broken_) return;
   put_.insert(extent);
+  occupied_.insert(extent);
   queued_bytes_ += frame.bytes().size();
   queue_.push_back({extent, std::move(frame), frames_put_++});
   if (!std::exchange(writing_, true)) {
     spawn("writing the vault", [self = shared_from_this()] { return self->write_queue(); });
   }
+}
+
+Task<bool> Log::put_if_vacant(Extent extent, Frame frame) {
+  const Gate::Pass pass = co_await vacating_.enter();
+  if (!is_listed_) co_await list_occupied();
+  while (const std::optional<Extent> occupant = occupant_of(extent)) {
+    const auto check = [&]() -> Task<> { co_await read(*occupant); };
+    if (!co_await attempt(check())) {
+      if (*occupant == extent) put_.insert(extent);
+      co_return *occupant == extent;
+    }
+    occupied_.erase(*occupant);
+  }
+  put(extent, std::move(frame));
+  co_return true;
+}
+
+Task<> Log::list_occupied() {
+  try {
+    co_await list([&](Extent extent, const Frame::Label&) { occupied_.insert(extent); });
+  } catch (const Error& error) {
+    if (error.kind() != Error::kNotFound) throw;  // as for a new log
+  }
+  is_listed_ = true;
+}
+
+std::optional<Extent> Log::occupant_of(Extent extent) const {
+  const auto after = occupied_.lower_bound(Extent::at(extent.end(), 0));
+  if (after == occupied_.begin() || std::prev(after)->end() <= extent.offset()) return std::nullopt;
+  return *std::prev(after);
 }
 
 Task<> Log::write_queue() {
@@ -215,6 +246,10 @@ void Log::add_twin(const net::ConnectionPtr& twin) {
   twins_.push_back(twin);
 }
 
+bool Log::is_twin(const std::string& host) const {
+  return std::ranges::any_of(open_twins(), [&](auto& twin) { return twin->peer().name == host; });
+}
+
 std::vector<net::ConnectionPtr> Log::open_twins() const {
   std::vector<net::ConnectionPtr> open;
   for (const auto& known : twins_) {
@@ -238,7 +273,7 @@ Task<> Log::mend_from_twins(Extent extent) {
       const auto reply = co_await twin->call_with<proto::Done>(request, {});
       if (reply.payload.size() != extent.size()) throw Error(Error::kCorrupt, "another frame");
       co_await room();
-      put(extent, Frame::check(key_, reply.payload));
+      co_await put_if_vacant(extent, Frame::check(key_, reply.payload));
     };
     if (!co_await attempt(fetch())) co_return;
   }

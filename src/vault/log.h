@@ -30,6 +30,10 @@ class Log : public std::enable_shared_from_this<Log> {
   Task<> sync();                                                       // all that has been put
   bool was_put(Extent extent) const { return put_.contains(extent); }  // by this process
 
+  // As put(), for a frame from another host, which must not be able to spoil what is here. A sound
+  // frame at this very extent is kept in its place. False if one lies across the extent.
+  Task<bool> put_if_vacant(Extent extent, Frame frame);
+
   // All three throw Error::kCorrupt. The last needs no key, and leaves the check to the caller.
   Task<Frame> read(Extent extent);
   Task<Frame::Contents> unpack(Extent extent, Priority priority);
@@ -40,6 +44,7 @@ class Log : public std::enable_shared_from_this<Log> {
   // While a log grows, new images may come to use any of its frames. So until then its twins (its
   // mirrors, or its writer) make good whichever frames are damaged here, in an image or not.
   void add_twin(const net::ConnectionPtr& twin);
+  bool is_twin(const std::string& host) const;
   std::vector<Extent> shared_with_twins() const;  // none once they have all hung up
   Task<> mend_from_twins(Extent extent);          // throws Error::kCorrupt, and gives that frame up
 
@@ -65,6 +70,8 @@ class Log : public std::enable_shared_from_this<Log> {
   Task<> flushed();
   void punch_all_but(const std::set<Extent>& needed) const;
   std::vector<net::ConnectionPtr> open_twins() const;
+  Task<> list_occupied();
+  std::optional<Extent> occupant_of(Extent extent) const;
 
   const Path path_;
   const std::string gang_;
@@ -85,6 +92,10 @@ class Log : public std::enable_shared_from_this<Log> {
 
   std::vector<std::weak_ptr<net::Connection>> twins_;
   std::set<Extent> put_;  // by this process, and not reclaimed
+
+  Gate vacating_;
+  std::set<Extent> occupied_;  // wherever a sound frame may lie
+  bool is_listed_ = false;     // occupied_ has the frames that an earlier process left
 };
 
 }  // namespace gangway::vault

@@ -16,9 +16,14 @@ class Mender {
   // could not be asked.
   Task<Frame> read(Extent extent);
   Task<Image> open();  // its reads go through this object
-  // Returns once this host has the whole image, synced.
+  // Returns once this host has the whole image, synced. If any of it came from another host, it has
+  // been checked against its root.
   Task<> make_whole();
+  // For an image that was read whole and did not match its root, as when a holder is hostile. Finds
+  // a holder whose copy does match, and makes this host's the same. Throws as read() does.
+  Task<> replace_wrong_frames();
 
+  bool is_lost() const { return is_lost_; }  // every holder has said that it lacks some frame
   size_t frames_fetched() const { return fetched_; }
   size_t pages_from_afar() const { return from_afar_; }  // in those from another rack
 
@@ -29,6 +34,12 @@ class Mender {
     bool dialled = false;
   };
   Task<Frame> fetch(Holder& holder, Extent extent);
+  Frame relabelled(const Frame& frame) const;
+  Task<> store(Extent extent, Frame frame);
+  Task<> copy_and_check();
+  Task<> adopt_copy_of(Holder& holder);
+  // The digests of those of the holder's frames that this host lacks, or has otherwise.
+  Task<std::map<Extent, page::Digest>> compare_with(Holder& holder);
 
   rack::Member& member_;
   const proto::Image image_;
@@ -38,6 +49,7 @@ class Mender {
   size_t fetched_ = 0;
   size_t from_afar_ = 0;
   bool unstored_ = false;
+  bool is_lost_ = false;
 };
 
 }  // namespace gangway::vault

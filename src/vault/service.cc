@@ -2,7 +2,9 @@
 
 #include <algorithm>
 
+#include "ledger/proofs.h"
 #include "rack/pacer.h"
+#include "vault/read_permit.h"
 
 namespace gangway::vault {
 namespace {
@@ -18,19 +20,29 @@ struct OpenImage {
   std::shared_ptr<const Image> image;
 };
 
+Task<> require_writer(rack::Member& member, const auto& request, const std::string& caller) {
+  if (!ledger::is_log_of(request.log(), request.gang(), caller)) {
+    throw Error(Error::kDenied, "{} does not write log {:016x}", caller, request.log());
+  }
+  co_await member.permissions().get(request.gang());
+}
+
 // Each log takes a descriptor, and a neighbour starts one only for a new gang or after a restart.
-std::shared_ptr<Log> mirror_log(Vault& vault, const std::string& gang, uint64_t key) {
+std::shared_ptr<Log> mirror_log(Vault& vault, const std::string& gang, LogId id) {
   constexpr size_t kMostLogs = 16384;
-  if (vault.size() >= kMostLogs) return vault.find(gang, Vault::id_for(key));
-  return vault.log(gang, Vault::id_for(key));
+  return vault.size() >= kMostLogs ? vault.find(gang, id) : vault.log(gang, id);
 }
 
 // A host that was given up adds to the rack's pages only once it has joined again, so that a count
 // of resends cannot miss them unawares.
-Task<> require_live(rack::Member& member, const std::string& host) {
-  const auto is_live = [&] { return member.find_host(host) != nullptr; };
-  if (!co_await member.changed().until(is_live, now() + member.network().patience())) {
-    throw Error(Error::kConflict, "the rack's lead has lost {}", host);
+Task<> require_announced(rack::Member& member, const std::string& gang, const std::string& host) {
+  const auto is_announced = [&] {
+    return member.find_host(host) != nullptr &&
+           std::ranges::count(member.view().gangs(), gang, &proto::Gang::id) != 0;
+  };
+  if (!co_await member.changed().until(is_announced, now() + member.network().patience())) {
+    throw Error(Error::kConflict, "the rack's lead has lost {}, or has not announced its drain",
+                host);
   }
 }
 
@@ -53,33 +65,47 @@ void serve(Vault& vault, rack::Member& member, FrameListener listener) {
 
   router.on<proto::PutFrame>(
       Allow::kOwnRack, [&, listener](auto& request, Call& call) -> Task<proto::Done> {
-        co_await member.gang(request.gang());
-        co_await require_live(member, call.caller().name);
+        co_await require_writer(member, request, call.caller().name);
+        co_await require_announced(member, request.gang(), call.caller().name);
         co_await vault.unlock(member.ledger(), request.gang());
-        const auto log = mirror_log(vault, request.gang(), request.key());
+        const auto log = mirror_log(vault, request.gang(), request.log());
         const Extent extent{request.extent()};
         const Frame frame = Frame::check(log->key(), call.payload);
-        if (extent.size() != frame.bytes().size()) throw Error(Error::kInvalid, "malformed extent");
+        if (extent != Extent::at(extent.offset(), frame.bytes().size()) ||
+            extent.end() > kMaxLogBytes) {
+          throw Error(Error::kInvalid, "malformed extent");
+        }
         log->add_twin(call.connection);
         co_await log->room();
-        log->put(extent, frame);
+        if (!co_await log->put_if_vacant(extent, frame)) {
+          throw Error(Error::kDenied, "another frame lies there");
+        }
+        co_await require_announced(member, request.gang(), call.caller().name);  // as it listens
         co_await listener(log, extent, *Frame::read_label(log->key(), frame.bytes().span()));
         co_return proto::Done();
       });
 
-  router.on<proto::SyncLog>(Allow::kOwnRack, [&](auto& request, Call&) -> Task<proto::Done> {
-    co_await member.gang(request.gang());
-    const auto log = mirror_log(vault, request.gang(), request.key());
+  router.on<proto::SyncLog>(Allow::kOwnRack, [&](auto& request, Call& call) -> Task<proto::Done> {
+    co_await require_writer(member, request, call.caller().name);
+    const auto log = mirror_log(vault, request.gang(), request.log());
     co_await log->sync();
     co_return proto::Done();
   });
 
   router.on<proto::GetFrame>(
       Allow::kHosts, [&, reading](auto& request, Call& call) -> Task<proto::Done> {
+        const auto permit = co_await ReadPermit::get(vault, member, *call.connection, request);
         const auto log = vault.find(request.gang(), request.log());
+        const Extent extent{request.extent()};
+        Buffer frame;
+        {
+          const Gate::Pass pass = co_await reading->enter();
+          frame = co_await log->read_unchecked(extent);
+        }
+        // Only now, since a holder that lacks a frame must say so even if it cannot open the image.
+        if (permit) co_await permit->require(extent);
         rack::Pacer::attach(member, *call.connection);
-        const Gate::Pass pass = co_await reading->enter();
-        call.reply_payload = co_await log->read_unchecked({request.extent()});
+        call.reply_payload = std::move(frame);
         co_return proto::Done();
       });
 

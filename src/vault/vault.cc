@@ -110,8 +110,4 @@ uint64_t Vault::free_bytes() const {
   return failure ? 0 : space.available;
 }
 
-LogId Vault::id_for(uint64_t key) {
-  return load<LogId>(page::sha256(as_bytes(std::to_string(key))).bytes.data());
-}
-
 }  // namespace gangway::vault

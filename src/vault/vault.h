@@ -29,9 +29,6 @@ class Vault {
 
   uint64_t free_bytes() const;
 
-  // A log's id is public among its holders. Its key is known to its writer and mirrors alone.
-  static LogId id_for(uint64_t key);
-
  private:
   void derive_key(Log& log) const;
 

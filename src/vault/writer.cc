@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "ledger/proofs.h"
 #include "proto/vault.pb.h"
 
 namespace gangway::vault {
@@ -13,7 +14,6 @@ constexpr uint64_t kMostUnmirrored = 32 * kMiB;
 constexpr uint64_t kMostInMemory = 2 * kMostUnmirrored;
 constexpr uint64_t kMostBytesInFlight = kMostUnmirrored;
 constexpr size_t kMostFramesInFlight = 256;
-constexpr Duration kShunned = 3s;
 constexpr Duration kLongestUnsynced = 250ms;
 
 }  // namespace
@@ -30,7 +30,8 @@ std::shared_ptr<Writer> Writer::start(Vault& vault, rack::Member& member, const 
 
 Writer::Writer(Vault& vault, rack::Member& member, const proto::Gang& gang)
     : member_(member),
-      log_(vault.log(gang.id(), Vault::id_for(key_))),
+      log_(vault.log(gang.id(), ledger::new_log_id(gang.id(), member.name()))),
+      picker_(member, gang.id()),
       mirrors_(std::clamp(gang.copies(), 1U, 8U) - 1) {}
 
 void Writer::stop() {
@@ -69,7 +70,8 @@ Task<> Writer::room() {
 
 Task<> Writer::mirrors_reach(uint64_t offset) {
   const auto there = [&](const Mirror& mirror) {
-    return mirror.is_up() && !is_cordoned(mirror.host) && offset_of(mirror.received) >= offset;
+    return mirror.is_up() && !picker_.is_cordoned(mirror.host) &&
+           offset_of(mirror.received) >= offset;
   };
   // A mirror that is catching up is waited for as long as it makes progress.
   Time deadline = now() + 3 * member_.network().patience();
@@ -89,7 +91,7 @@ Task<std::vector<std::string>> Writer::sync() {
   const uint64_t end = offset_of(frames);
   proto::SyncLog request;
   request.set_gang(log_->gang());
-  request.set_key(key_);
+  request.set_log(log_->id());
   Group all;
   all.start(log_->sync());
   all.start([&]() -> Task<> {
@@ -123,7 +125,7 @@ Task<> Writer::sync_as_it_grows() {
       // A host that is cut off keeps nothing for its rack. If it led the rack, its own view will
       // say that the others have gone, so only an answer from outside shows that they have.
       if (member_.view().hosts_size() != 1) co_return;
-      co_await member_.ledger().is_entering(log_->gang());
+      co_await member_.permissions().get_new(log_->gang());
       note_synced(frames);
     }
   };
@@ -138,52 +140,33 @@ Task<> Writer::sync_as_it_grows() {
 }
 
 Task<> Writer::keep_mirror(Mirror& mirror) {
+  const auto is_taken = [&](const std::string& host) {
+    return std::ranges::count(mirrors_, host, &Mirror::host) != 0;
+  };
   while (!stopped_) {
-    const proto::RackView::Host* host = choose_host();
-    if (host == nullptr) {
-      co_await member_.changed().wait(now() + 200ms);
+    const net::ConnectionPtr connection = co_await picker_.connect(is_taken);
+    if (!connection) {
+      co_await member_.permissions().changed().wait(now() + 200ms);
       continue;
     }
-    mirror = {.host = host->name()};
-    const auto serve = [&, address = host->address()]() -> Task<> {
-      mirror.connection = co_await member_.network().dial(mirror.host, address);
-      log_->add_twin(mirror.connection);
-      progress_.notify();
-      co_await stream(mirror);
-    };
-    const auto error = co_await attempt(serve());
+    mirror = {.host = connection->peer().name, .connection = connection};
+    log_->add_twin(connection);
+    progress_.notify();
+    const auto error = co_await attempt(stream(mirror));
     if (error && !stopped_)
       spdlog::warn("mirroring the vault on {}: {}", mirror.host, error->what());
-    shunned_[mirror.host] = now() + kShunned;
+    // Or a hostile lead could turn each mirror against its writer, until its own turn came.
+    if (!mirror.refused_for_lead) picker_.back_off(mirror.host);
     mirror = {};
   }
 }
 
-const proto::RackView::Host* Writer::choose_host() const {
-  const auto& hosts = member_.view().hosts();
-  const int after =
-      std::ranges::upper_bound(hosts, member_.name(), {}, &proto::RackView::Host::name) -
-      hosts.begin();
-  for (int i = 0; i < hosts.size(); ++i) {
-    const proto::RackView::Host& host = hosts[(after + i) % hosts.size()];
-    const auto shunned = shunned_.find(host.name());
-    if (host.name() != member_.name() && !is_cordoned(host.name()) &&
-        (shunned == shunned_.end() || shunned->second <= now()) &&
-        std::ranges::count(mirrors_, host.name(), &Mirror::host) == 0) {
-      return &host;
-    }
-  }
-  return nullptr;
-}
-
-bool Writer::is_cordoned(const std::string& host) const {
-  return std::ranges::count(member_.view().cordoned(), host) != 0;
-}
-
 Task<> Writer::leave_cordoned_mirrors() {
-  for (; !stopped_; co_await member_.changed().wait(now() + 500ms)) {
+  for (; !stopped_; co_await member_.permissions().changed().wait(now() + 500ms)) {
     for (const Mirror& mirror : mirrors_) {
-      if (mirror.is_up() && is_cordoned(mirror.host)) mirror.connection->close("it is cordoned");
+      if (mirror.is_up() && picker_.is_cordoned(mirror.host)) {
+        mirror.connection->close("it is cordoned");
+      }
     }
   }
 }
@@ -223,12 +206,13 @@ Task<> Writer::stream(Mirror& mirror) {
 Task<> Writer::send(Mirror& mirror, net::ConnectionPtr connection, size_t index, Frame frame) {
   proto::PutFrame request;
   request.set_gang(log_->gang());
-  request.set_key(key_);
+  request.set_log(log_->id());
   request.set_extent(extents_[index].bits);
   try {
     co_await connection->bulk_lane().call_with<proto::Done>(request, frame.bytes());
     note_received(mirror, index);
   } catch (const Error& error) {
+    mirror.refused_for_lead |= error.kind() == Error::kConflict;
     connection->close(error.what());
   }
 }

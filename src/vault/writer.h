@@ -2,7 +2,7 @@
 
 #include <list>
 
-#include "rack/member.h"
+#include "vault/mirror_picker.h"
 #include "vault/vault.h"
 
 namespace gangway::vault {
@@ -13,9 +13,8 @@ struct Receipts {
   std::function<void()> synced;  // here and on the mirrors
 };
 
-// Appends to a new log of this host's, and streams it to mirrors as it grows. A mirror is the next
-// live, uncordoned host of the rack by name; when one is lost or cordoned, the one after gets the
-// log from its start. Loop only.
+// Appends to a new log of this host's, and streams it to mirrors as it grows. When a mirror is lost
+// or cordoned, the next that MirrorPicker finds gets the log from its start. Loop only.
 class Writer : public std::enable_shared_from_this<Writer> {
  public:
   static std::shared_ptr<Writer> start(Vault& vault, rack::Member& member, const proto::Gang& gang);
@@ -40,6 +39,7 @@ class Writer : public std::enable_shared_from_this<Writer> {
     size_t sent = 0;      // frames
     size_t received = 0;  // frames, all of them from the first
     std::set<size_t> received_early;
+    bool refused_for_lead = false;  // see proto::PutFrame
 
     bool is_up() const { return connection && connection->is_open(); }
   };
@@ -53,8 +53,6 @@ class Writer : public std::enable_shared_from_this<Writer> {
   };
 
   Task<> keep_mirror(Mirror& mirror);
-  const proto::RackView::Host* choose_host() const;
-  bool is_cordoned(const std::string& host) const;
   Task<> leave_cordoned_mirrors();
   Task<> stream(Mirror& mirror);
   Task<> send(Mirror& mirror, net::ConnectionPtr connection, size_t index, Frame frame);
@@ -65,8 +63,8 @@ class Writer : public std::enable_shared_from_this<Writer> {
   Task<> mirrors_reach(uint64_t offset);
 
   rack::Member& member_;
-  const uint64_t key_ = random_id();
   const std::shared_ptr<Log> log_;
+  MirrorPicker picker_;
   bool stopped_ = false;
 
   std::vector<Extent> extents_;
@@ -75,7 +73,6 @@ class Writer : public std::enable_shared_from_this<Writer> {
   Milestone synced_;
   std::set<Extent> lost_;
   std::list<Mirror> mirrors_;
-  std::map<std::string, Time> shunned_;  // until then
   Signal appended_;
   Signal progress_;
 };

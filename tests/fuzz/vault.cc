@@ -32,6 +32,7 @@ std::vector<std::string> seeds() {
   manifest.add_maps(kMap.bits);
   manifest.set_device_state("devices");
   manifest.add_bases(kPages.bits);
+  manifest.add_bases(kPatches.bits);
   std::array<uint8_t, 24> map{};
   store_at(map.data(), PageNumber{3});
   store_at(map.data() + sizeof(PageNumber), vault::Location::in(kPages, 1));

@@ -12,6 +12,9 @@ class Members : public Loopback {
   // Its rack is the first letter of its name. It has yet to be run.
   rack::Member& member(const std::string& name) {
     net::Network& network = host(name);
+    ledger.hosts[name].set_name(name);
+    ledger.hosts[name].set_rack(network.identity().rack);
+    ledger.hosts[name].set_address(network.address());
     return forever<rack::Member>(network, client_of(network), [] { return proto::HostHealth(); });
   }
   net::Network& host(const std::string& name) {
@@ -23,6 +26,10 @@ class Members : public Loopback {
 
   // Waits for the rack to have a lead.
   proto::RackReport direct(const std::string& rack, const proto::Direct& request) {
+    for (const proto::Gang& gang : request.gangs()) {
+      ledger.open_gangs.insert(gang.id());
+      ledger.gangs[gang.id()] = gang;
+    }
     run_until([&] { return ledger.leads[rack].term() != 0; });
     const proto::LeadRecord lead = ledger.leads[rack].record();
     return result_of(

@@ -21,7 +21,7 @@ MemoryLedger::MemoryLedger(net::Router& router) {
   route(&MemoryLedger::enrol);
   route(&MemoryLedger::check_in);
   route(&MemoryLedger::duties);
-  route(&MemoryLedger::entering);
+  route(&MemoryLedger::gang_access);
   route(&MemoryLedger::vault_key);
   route(&MemoryLedger::contest);
 }
@@ -82,9 +82,19 @@ proto::Duties MemoryLedger::duties(const proto::ListDuties&, const Identity& cal
   return reply;
 }
 
-proto::Entering MemoryLedger::entering(const proto::CheckEntering& request, const Identity&) {
-  proto::Entering reply;
-  reply.set_is_entering(open_gangs.contains(request.gang()));
+proto::GangAccess MemoryLedger::gang_access(const proto::CheckGang& request,
+                                            const Identity& caller) {
+  proto::GangAccess reply;
+  if (!open_gangs.contains(request.gang())) return reply;
+  *reply.mutable_gang() = gangs.at(request.gang());
+  for (const auto& [name, record] : hosts) {
+    if (record.rack() != caller.rack) continue;
+    proto::GangAccess::Host& host = *reply.add_hosts();
+    host.set_name(name);
+    host.set_address(record.address());
+    for (const auto& [guest_name, guest] : guests)
+      ledger::permit_fetches(guest, request.gang(), host);
+  }
   return reply;
 }
 

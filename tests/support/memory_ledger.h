@@ -23,6 +23,7 @@ class MemoryLedger {
   std::map<std::string, proto::Lead> leads;   // by rack
   std::map<std::string, int64_t> challenges;  // likewise; 0 if none stands
   std::set<std::string> open_gangs;
+  std::map<std::string, proto::Gang> gangs;  // the terms of those
 
   // Called before each change is applied. If it throws, so does the call.
   std::function<void(const proto::ChangeGuest&)> before_change;
@@ -34,7 +35,7 @@ class MemoryLedger {
   proto::Registration enrol(const proto::RegisterHost& request, const net::Identity& caller);
   proto::Registration check_in(const proto::CheckIn& request, const net::Identity& caller);
   proto::Duties duties(const proto::ListDuties& request, const net::Identity& caller);
-  proto::Entering entering(const proto::CheckEntering& request, const net::Identity& caller);
+  proto::GangAccess gang_access(const proto::CheckGang& request, const net::Identity& caller);
   proto::VaultKey vault_key(const proto::GetVaultKey& request, const net::Identity& caller);
   proto::Lead contest(const proto::ContestLead& request, const net::Identity& caller);
 

@@ -1,5 +1,7 @@
 #include "support/simulated_racks.h"
 
+#include "ledger/proofs.h"
+
 namespace gangway {
 namespace {
 
@@ -236,6 +238,7 @@ Task<> SimulatedRacks::move(Rack& from, proto::MoveOrder order) {
   request.mutable_open()->set_gang(order.gang());
   request.mutable_open()->set_destination(order.destination());
   request.mutable_open()->set_term(order.term());
+  request.mutable_open()->set_signature(order.signature());
   record = co_await change(order.source(), order.guest(), request);
   if (!record || record->move().id() != order.id()) co_return;
 
@@ -253,7 +256,7 @@ Task<> SimulatedRacks::move(Rack& from, proto::MoveOrder order) {
     request.mutable_commit()->set_boot_id(hosts_.at(order.destination()).boot_id);
     proto::Image& image = *request.mutable_commit()->mutable_image();
     image.set_gang(order.gang());
-    image.set_log(order.id());
+    image.set_log(ledger::new_log_id(order.gang(), order.destination()));
     image.set_root(std::string(32, 'r'));
     image.set_restorable(true);
     image.add_hosts(order.destination());

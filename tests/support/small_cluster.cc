@@ -85,6 +85,7 @@ ScriptedGuest& SmallCluster::boot(const std::string& host, std::string content,
 }
 
 proto::MoveOrder SmallCluster::order(const ScriptedGuest& guest, const std::string& destination) {
+  ledger.gangs[gang.id()] = gang;
   if (ledger.open_gangs.insert(gang.id()).second) {
     for (const auto& [rack, hosts] : racks_) direct(rack);
   }

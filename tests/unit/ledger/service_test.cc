@@ -2,6 +2,7 @@
 
 #include "ledger/client.h"
 #include "ledger/election.h"
+#include "ledger/proofs.h"
 #include "support/store_cluster.h"
 
 namespace gangway::ledger {
@@ -62,10 +63,16 @@ class ServiceTest : public testing::Test {
     effect.guest->set_state(GuestRecord::RUNNING);
     store::Transaction transaction;
     ledger().stage(transaction, "g", 0, effect);
-    proto::DrainRecord drain;
-    drain.add_places("r1");
-    ledger().drains.put(transaction, "d", 0, drain);
+    ledger().drains.put(transaction, "d", 0, drain_record());
     co_await cluster_.etcd().transact(transaction, 60s);
+  }
+
+  static proto::DrainRecord drain_record() {
+    proto::DrainRecord drain;
+    drain.mutable_gang()->set_id("d");
+    drain.add_places("r1");
+    drain.set_order_key("key");
+    return drain;
   }
 
   static proto::HostRecord record_of(const std::string& name, const std::string& boot = "boot") {
@@ -92,8 +99,18 @@ class ServiceTest : public testing::Test {
     co_return (co_await settle([&] { return client->change(change); })).value();
   }
   static ChangeGuest open(uint64_t id, uint64_t instance = kInstance,
-                          const std::string& to = "destination") {
+                          const std::string& to = "destination", Revision term = 0) {
+    proto::MoveOrder order;
+    order.set_id(id);
+    order.set_gang("d");
+    order.set_guest("g");
+    order.set_source(to == "source" ? "destination" : "source");
+    order.set_destination(to);
+    order.set_term(term);
+    sign_order(drain_record(), order);
     ChangeGuest change;
+    change.mutable_open()->set_signature(order.signature());
+    change.mutable_open()->set_term(term);
     change.mutable_open()->set_id(id);
     change.mutable_open()->set_instance(instance);
     change.mutable_open()->set_gang("d");
@@ -194,11 +211,8 @@ TEST_F(ServiceTest, AControlHostThatIsBehindStillHeedsTermsAndCordons) {
     co_await catch_up();
     const Revision term = ledger().offices.revision(Ledger::kCoordinator);
 
-    ChangeGuest order = open(1);
-    order.mutable_open()->set_term(term - 1);
-    EXPECT_FALSE((co_await change(source, order)).has_move());
-    order.mutable_open()->set_term(term);
-    EXPECT_TRUE((co_await change(source, order)).has_move());
+    EXPECT_FALSE((co_await change(source, open(1, kInstance, "destination", term - 1))).has_move());
+    EXPECT_TRUE((co_await change(source, open(1, kInstance, "destination", term))).has_move());
     ChangeGuest mirrored = commit(1);
     mirrored.mutable_commit()->mutable_image()->add_hosts("mirror");
     const GuestRecord record = co_await change(destination, mirrored);
@@ -223,6 +237,35 @@ TEST_F(ServiceTest, OneHostCannotActAsAnother) {
     EXPECT_EQ(co_await refusal(change(stranger, abort(1))), Error::kDenied);
     EXPECT_TRUE((co_await change(stranger, abort(0))).has_move());
     EXPECT_EQ(co_await refusal(stranger->register_host(record_of("source"))), Error::kDenied);
+  });
+}
+
+TEST_F(ServiceTest, OpensOnlyTheMoveThatWasOrdered) {
+  run([&]() -> Task<> {
+    co_await prepare();
+    std::array forged{open(1), open(1), open(1)};
+    forged[0].mutable_open()->set_destination("elsewhere");
+    forged[1].mutable_open()->set_id(2);
+    forged[2].mutable_open()->clear_signature();
+    for (const ChangeGuest& each : forged)
+      EXPECT_FALSE((co_await change(source_, each)).has_move());
+    EXPECT_TRUE((co_await change(source_, open(1))).has_move());
+  });
+}
+
+TEST_F(ServiceTest, TakesNoImageInAnotherHostsLog) {
+  run([&]() -> Task<> {
+    co_await prepare();
+    co_await change(source_, open(1));
+    const auto commit_in = [&](const std::string& gang, const std::string& writer) {
+      ChangeGuest request = commit(1);
+      request.mutable_commit()->mutable_image()->set_gang(gang);
+      request.mutable_commit()->mutable_image()->set_log(new_log_id(gang, writer));
+      return change(destination_, request);
+    };
+    EXPECT_EQ(co_await refusal(commit_in("d", "neighbour")), Error::kDenied);
+    EXPECT_EQ(co_await refusal(commit_in("earlier", "destination")), Error::kDenied);
+    EXPECT_EQ((co_await commit_in("d", "destination")).owner(), "destination");
   });
 }
 

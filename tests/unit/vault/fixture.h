@@ -3,6 +3,7 @@
 #include <fcntl.h>
 
 #include "ledger/vault_keys.h"
+#include "page/table.h"
 #include "support/members.h"
 #include "support/pages.h"
 #include "vault/mender.h"
@@ -76,6 +77,19 @@ class VaultRack : public testing::Test {
   LogId log() const { return writer_->log()->id(); }
   Extent append(uint64_t first, size_t count) {
     return writer_->append(frame_of(key_of(log()), first, count));
+  }
+
+  // Has the ledger name b1 and b2 as the holders of an image of this memory, and b3 as wanted.
+  proto::Image record_as(const std::string& guest, proto::Image image, const std::string& memory,
+                         const std::string& device_state = "") {
+    const std::vector<page::Hashes> hashes = page::hash_pages(as_bytes(memory));
+    page::Table table(hashes.size());
+    for (PageNumber page = 0; page < hashes.size(); ++page) table.set(page, hashes[page]);
+    const page::Digest root = result_of(table.root(as_bytes(device_state), Priority::kNormal));
+    image.set_root(std::string(as_text(root.bytes)));
+    image.set_rack("b");
+    image.add_wanted("b3");
+    return *members_.ledger.guests[guest].mutable_image() = image;
   }
 
   Members members_;

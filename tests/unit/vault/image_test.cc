@@ -20,6 +20,7 @@ class Images : public VaultRack {
       draft.set(page, page < 8 ? Location::in(frames_[page / 4], page % 4) : Location());
     }
     record_ = commit(draft, "registers");
+    record_ = record_as("guest", record_, pages_from(1, 8) + zero_pages(2), "registers");
   }
 
   Image open_on(size_t host) {

@@ -1,4 +1,5 @@
 #include "fixture.h"
+#include "ledger/proofs.h"
 
 namespace gangway::vault {
 namespace {
@@ -6,15 +7,15 @@ namespace {
 using MirrorTest = VaultRack;
 
 TEST_F(MirrorTest, TakesAFrameFromAHostOnlyOnceThatHasJoinedTheRack) {
-  constexpr uint64_t kKey = 7;
+  const LogId log = ledger::new_log_id("gang", "b4");
   rack::Member& outsider = members_.member("b4");
   const Host& mirror = hosts_[1];
   const auto connection =
       result_of(outsider.network().dial("b2", mirror.member.network().address()));
-  const Frame frame = frame_of(key_of(Vault::id_for(kKey)), 1, 1);
+  const Frame frame = frame_of(key_of(log), 1, 1);
   proto::PutFrame put;
   put.set_gang("gang");
-  put.set_key(kKey);
+  put.set_log(log);
   put.set_extent(Extent::at(0, frame.bytes().size()).bits);
   connection->tell(put, frame.bytes());
   result_of(sleep(500ms));

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "ledger/client.h"
+
+namespace gangway::ledger {
+
+// What the ledger says of each open gang that this host takes part in: its terms, the hosts of this
+// rack, and what each of them may fetch. Any host can become its rack's lead, so nothing that
+// guards memory is taken from a lead. It lives as long as the loop runs. Loop only.
+//
+// Answers are kept and renewed in the background, so a call that is allowed seldom waits for the
+// ledger. While the store is away, the last answer stands.
+class Permissions {
+ public:
+  using Access = std::shared_ptr<const proto::GangAccess>;
+  using Condition = std::function<bool(const proto::GangAccess&)>;
+
+  explicit Permissions(Client& ledger);
+
+  // Has the ledger asked about a gang in the background.
+  void renew(const std::string& gang);
+
+  // The last answer, or null if there is none or the gang has closed.
+  Access last(const std::string& gang) const;
+  // The last answer if it meets the condition, and otherwise a new one, which may not meet it
+  // either. Throws Error::kDenied if the gang is not open, and Error::kUnknown if the ledger does
+  // not answer.
+  Task<Access> get(std::string gang, Condition is_enough = nullptr);
+  Task<Access> get_new(std::string gang);
+
+  Signal& changed() { return changed_; }  // after every answer
+
+ private:
+  Task<> keep_current();
+
+  Client& ledger_;
+  std::map<std::string, Access> answers_;
+  std::set<std::string> due_;
+  Gate asking_;  // one question at a time, so that no answer replaces a later one
+  Signal changed_;
+  Signal became_due_;
+};
+
+}  // namespace gangway::ledger

@@ -1,0 +1,26 @@
+// Two facts that the ledger and the hosts can check without a record: who writes a log, and that
+// the coordinator ordered a move. Any thread.
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "proto/ledger.pb.h"
+#include "proto/rack.pb.h"
+
+namespace gangway::ledger {
+
+// A log's id names its writer: half of it is a hash of the gang and the writer's name, and half is
+// random. A host cannot choose its name, so it cannot pass for the writer of another host's log.
+uint64_t new_log_id(std::string_view gang, std::string_view writer);
+bool is_log_of(uint64_t log, std::string_view gang, std::string_view writer);
+
+// An order passes through a rack's lead and the source, and either may be hostile. So the
+// coordinator signs it with the drain's `order_key`, which no host is ever told.
+std::string new_order_key();
+void sign_order(const proto::DrainRecord& drain, proto::MoveOrder& order);
+// Whether an order with that signature named this very move, of this guest from this source.
+bool is_ordered(const proto::DrainRecord& drain, const std::string& guest,
+                const std::string& source, const proto::ChangeGuest::OpenMove& move);
+
+}  // namespace gangway::ledger

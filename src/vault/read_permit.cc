@@ -1,0 +1,81 @@
+#include "vault/read_permit.h"
+
+#include "base/lists.h"
+#include "vault/mender.h"
+
+namespace gangway::vault {
+namespace {
+
+bool is_twin(const Vault& vault, const proto::GetFrame& request, const std::string& host) {
+  try {
+    return vault.find(request.gang(), request.log())->is_twin(host);
+  } catch (const Error&) {
+    return false;
+  }
+}
+
+bool is_holder(const proto::Image& image, const std::string& host) {
+  return has(image.hosts(), host) || has(image.wanted(), host);
+}
+
+}  // namespace
+
+Task<std::shared_ptr<ReadPermit>> ReadPermit::get(Vault& vault, rack::Member& member,
+                                                  net::Connection& reader,
+                                                  const proto::GetFrame& request) {
+  if (is_twin(vault, request, reader.peer().name)) co_return nullptr;
+  const auto* last = std::any_cast<std::shared_ptr<ReadPermit>>(&reader.session);
+  const auto permit = last && (*last)->is_for(request.gang(), request.log(), request.manifest())
+                          ? *last
+                          : std::make_shared<ReadPermit>(vault, member, request);
+  reader.session = permit;
+  if (permit->image_) co_return permit;
+  const Gate::Pass pass = co_await permit->working_.enter();
+  if (!permit->image_) co_await permit->ask_ledger(reader.peer().name);
+  co_return permit;
+}
+
+ReadPermit::ReadPermit(Vault& vault, rack::Member& member, const proto::GetFrame& request)
+    : vault_(vault), member_(member), first_request_(request), frames_{{request.manifest()}} {}
+
+bool ReadPermit::is_for(const std::string& gang, LogId log, uint64_t manifest) const {
+  return gang == first_request_.gang() && log == first_request_.log() &&
+         manifest == first_request_.manifest();
+}
+
+Task<> ReadPermit::ask_ledger(const std::string& reader) {
+  const proto::Duties duties = co_await member_.ledger().duties();
+  for (const proto::GuestRecord& guest : duties.guests()) {
+    const proto::Image& image = guest.image();
+    if (!guest.has_image() || !is_for(image.gang(), image.log(), image.manifest())) continue;
+    if (guest.owner() != reader && !is_holder(image, reader)) continue;
+    for (const proto::HostRecord& host : duties.hosts()) {
+      if (is_holder(image, host.name())) holders_.push_back(host);
+    }
+    image_ = image;
+    co_return;
+  }
+  throw Error(Error::kDenied, "the ledger does not name {} for that image", reader);
+}
+
+Task<> ReadPermit::require(Extent extent) {
+  if (frames_.contains(extent)) co_return;
+  const Gate::Pass pass = co_await working_.enter();
+  if (!frames_.contains(extent) && !has_all_frames_) co_await find_frames(extent);
+  if (!frames_.contains(extent)) throw Error(Error::kDenied, "that frame is not the image's");
+}
+
+// If this host's manifest or maps are damaged, it gets them from another holder, which may be doing
+// the same. That cannot go round for ever: no frame is needed to serve the manifest, and only the
+// manifest to serve a map.
+Task<> ReadPermit::find_frames(Extent wanted) {
+  Mender mender(vault_, member_, *image_, holders_);
+  const auto read = [&](Extent extent) { return mender.read(extent); };
+  const proto::Manifest manifest = co_await Image::read_manifest(*image_, read);
+  for (const uint64_t map : manifest.maps()) frames_.insert({map});
+  if (frames_.contains(wanted)) co_return;
+  frames_ = (co_await mender.open()).frames();
+  has_all_frames_ = true;
+}
+
+}  // namespace gangway::vault

@@ -1,0 +1,39 @@
+#pragma once
+
+#include "vault/image.h"
+
+namespace gangway::vault {
+
+// Lets one connection read the frames of one image, and no others of its log. The ledger is asked
+// once: an image never changes, so a host that could read it then gains nothing by reading it
+// later, and a repair that has begun goes on while the store is away. Loop only.
+class ReadPermit {
+ public:
+  // Null for the log's writer or mirror while the log grows, since that host has every frame.
+  // Throws Error::kDenied unless the ledger names the peer as the image's owner or as a holder, and
+  // Error::kUnknown if the ledger does not answer.
+  static Task<std::shared_ptr<ReadPermit>> get(Vault& vault, rack::Member& member,
+                                               net::Connection& reader,
+                                               const proto::GetFrame& request);
+
+  ReadPermit(Vault& vault, rack::Member& member, const proto::GetFrame& request);
+
+  // Throws Error::kDenied unless the frame is the image's.
+  Task<> require(Extent extent);
+
+ private:
+  bool is_for(const std::string& gang, LogId log, uint64_t manifest) const;
+  Task<> ask_ledger(const std::string& reader);
+  Task<> find_frames(Extent wanted);
+
+  Vault& vault_;
+  rack::Member& member_;
+  const proto::GetFrame first_request_;
+  Gate working_;
+  std::optional<proto::Image> image_;  // once the ledger has allowed it
+  std::vector<proto::HostRecord> holders_;
+  std::set<Extent> frames_;
+  bool has_all_frames_ = false;
+};
+
+}  // namespace gangway::vault

@@ -7,6 +7,7 @@ them in clang-tidy, and there was no quick tier.
 | change | effect |
 |---|---|
 | One precompiled header (`src/base/precompiled.h`), and a second with GoogleMock for the tests | programs and tests together: 35.6 to 22.5 CPU minutes. A clean `make build`: 25 to 16 |
+| fmt's formatter is instantiated once, not in every file that logs. `-ftime-trace` showed it | 2 to 3 s less for each such file |
 | The daemon links against shared libraries; `daemon/built_in.cc` is gone | 18 s less to compile. The static linking only served a figure for idle memory |
 | clang-tidy is `make tidy`, outside `make test`. `.ci/run` runs both | nothing is checked less |
 | `make check`: the unit tests that start no etcd, QEMU or cluster, and 50 seeds of the simulator | 14 CPU seconds, once built |

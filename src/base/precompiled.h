@@ -36,3 +36,9 @@
 #include <set>
 #include <span>
 #include <vector>
+
+// With fmt 9, every file that logs would compile the whole formatter again, which takes 2 to 3 s.
+// precompiled.cc compiles it once. Later versions of fmt do that themselves.
+#if FMT_VERSION < 100000
+extern template void fmt::detail::vformat_to(buffer<char>&, string_view, format_args, locale_ref);
+#endif

@@ -33,6 +33,11 @@ endforeach()
 add_dependencies(guest_test gangway-guest linux-guest)
 target_compile_definitions(guest_test PRIVATE GANGWAY_BIN="${CMAKE_RUNTIME_OUTPUT_DIRECTORY}")
 
+add_executable(devious-guest support/devious_guest.cc)
+set_target_properties(devious-guest PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
+add_dependencies(guest_test devious-guest)
+target_compile_definitions(guest_test PRIVATE DEVIOUS_GUEST="$<TARGET_FILE:devious-guest>")
+
 add_executable(test-keeper support/keeper_main.cc)
 target_link_libraries(test-keeper gangway_store)
 set_target_properties(test-keeper PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})

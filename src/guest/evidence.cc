@@ -56,7 +56,7 @@ std::optional<std::string> describe_if_it_may_pin(const std::string& path,
           : name.starts_with('/') || name.starts_with("pipe:") ||
                 is_one_of(name, {"anon_inode:[eventfd]", "anon_inode:[eventpoll]",
                                  "anon_inode:[signalfd]", "anon_inode:[timerfd]",
-                                 "anon_inode:[userfaultfd]", "anon_inode:inotify"});
+                                 "anon_inode:[userfaultfd]", "anon_inode:[pidfd]", "anon_inode:inotify"});
   return harmless ? std::nullopt : std::optional(printable(std::string(name)));
 }
 

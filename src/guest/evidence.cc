@@ -1,10 +1,8 @@
 #include "guest/evidence.h"
 
-#include <linux/kcmp.h>
 #include <linux/major.h>
 #include <poll.h>
 #include <sys/inotify.h>
-#include <sys/syscall.h>
 #include <sys/xattr.h>
 #include <unistd.h>
 
@@ -50,13 +48,13 @@ std::optional<std::string> describe_if_it_may_pin(const std::string& path,
   }
   if (::readlink(path.c_str(), text.data(), text.size() - 1) < 0) return std::nullopt;  // closed
   const std::string_view name = text.data();
-  const bool harmless =
-      S_ISCHR(status.stx_mode)
-          ? is_harmless_device(status.stx_rdev_major, status.stx_rdev_minor)
-          : name.starts_with('/') || name.starts_with("pipe:") ||
-                is_one_of(name, {"anon_inode:[eventfd]", "anon_inode:[eventpoll]",
-                                 "anon_inode:[signalfd]", "anon_inode:[timerfd]",
-                                 "anon_inode:[userfaultfd]", "anon_inode:[pidfd]", "anon_inode:inotify"});
+  const bool harmless = S_ISCHR(status.stx_mode)
+                            ? is_harmless_device(status.stx_rdev_major, status.stx_rdev_minor)
+                            : name.starts_with('/') || name.starts_with("pipe:") ||
+                                  is_one_of(name, {"anon_inode:[eventfd]", "anon_inode:[eventpoll]",
+                                                   "anon_inode:[signalfd]", "anon_inode:[timerfd]",
+                                                   "anon_inode:[userfaultfd]", "anon_inode:[pidfd]",
+                                                   "anon_inode:inotify"});
   return harmless ? std::nullopt : std::optional(printable(std::string(name)));
 }
 
@@ -77,11 +75,6 @@ bool holds(pid_t pid, const FileId& memory) {
   return found || !procfs::mappings_of(memory, procfs::read(pid, "maps").value_or("")).empty();
 }
 
-// True of this process, and of a guest that it is starting, until that has executed its program.
-bool shares_our_memory(pid_t pid) {
-  return pid == ::getpid() || ::syscall(SYS_kcmp, ::getpid(), pid, KCMP_VM, 0, 0) == 0;
-}
-
 class OtherProcessWatch final : public AccessWatch {
  public:
   // The watch is set first, so that a process is seen either by it or by the search.
@@ -94,7 +87,7 @@ class OtherProcessWatch final : public AccessWatch {
     const FileId id = FileId::of(memory);
     for (const pid_t pid : procfs::all_processes()) {
       if (pid == guest || pid == ::getpid() || !holds(pid, id)) continue;
-      if (shares_our_memory(pid) || !holds(pid, id)) continue;
+      if (procfs::shares_our_memory(pid) || !holds(pid, id)) continue;
       doubt_ = fmt::format("process {} shares its memory", pid);
       return;
     }

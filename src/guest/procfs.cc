@@ -2,6 +2,8 @@
 
 #include <dirent.h>
 #include <fcntl.h>
+#include <linux/kcmp.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <array>
@@ -84,6 +86,10 @@ std::vector<pid_t> all_processes() {
   std::vector<pid_t> pids;
   while (const char* number = next_number(directory)) pids.push_back(std::stoi(number));
   return pids;
+}
+
+bool shares_our_memory(pid_t pid) {
+  return pid == ::getpid() || ::syscall(SYS_kcmp, ::getpid(), pid, KCMP_VM, 0, 0) == 0;
 }
 
 }  // namespace gangway::guest::procfs

@@ -43,5 +43,7 @@ using DescriptorVisitor = std::function<void(const std::string& path, const stru
 bool visit_descriptors(pid_t pid, const DescriptorVisitor& visit);
 
 std::vector<pid_t> all_processes();
+// True of this process, and of a guest that it is starting, until that has executed its program.
+bool shares_our_memory(pid_t pid);
 
 }  // namespace gangway::guest::procfs

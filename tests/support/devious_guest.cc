@@ -1,5 +1,5 @@
-// An emulated guest (src/guest/emulated/emulated.h) that tries to change its memory behind tracking's
-// back. "load TRICK" makes it try one, and is refused if the kernel refuses that.
+// An emulated guest (src/guest/emulated/emulated.h) that tries to change its memory behind
+// tracking's back. "load TRICK" makes it try one, and is refused if the kernel refuses that.
 //
 //   devious-guest MEMORY_FILE DISK keep|close ...      whether it keeps its memory's descriptor
 #include <fcntl.h>
@@ -83,7 +83,9 @@ const std::map<std::string, std::function<bool()>> kTricks = {
     {"mmap", [] { return write_through(map(kMemory)); }},
     {"pwrite", [] { return pwrite(kMemory, "new", 3, kPage) == 3; }},
     {"punch",
-     [] { return fallocate(kMemory, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, 0, kStretch) == 0; }},
+     [] {
+       return fallocate(kMemory, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, 0, kStretch) == 0;
+     }},
     {"reopen",
      [] {
        const int again = open(arguments[1], O_RDWR);

@@ -1,5 +1,5 @@
-// Each known way to change a guest's memory, tried on the real kernel. It must be refused, or be seen
-// by tracking, or make the pause read all memory.
+// Each known way to change a guest's memory, tried on the real kernel. It must be refused, or be
+// seen by tracking, or make the pause read all memory.
 #include "guest/evidence.h"
 
 #include <fcntl.h>
@@ -173,8 +173,8 @@ TEST_F(Evidence, AnotherProcessThatHadTheMemoryBeforeTheMoveIsFound) {
   // One has a descriptor, and the other only a mapping.
   for (const bool maps : {false, true}) {
     std::optional<File> file = File::open(memory_file(), O_RDWR);
-    void* mapping = maps ? ::mmap(nullptr, kPageSize, PROT_WRITE, MAP_SHARED, file->descriptor(), 0)
-                         : nullptr;
+    void* mapping =
+        maps ? ::mmap(nullptr, kPageSize, PROT_WRITE, MAP_SHARED, file->descriptor(), 0) : nullptr;
     if (maps) file.reset();
     const pid_t other = ::fork();
     while (other == 0) ::pause();
@@ -205,7 +205,8 @@ TEST_F(Evidence, AnIoUringWithAFixedBufferIsFoundEvenWithoutItsDescriptor) {
   io_uring_params parameters{};
   std::optional<File> ring(File(static_cast<int>(::syscall(SYS_io_uring_setup, 1, &parameters))));
   iovec buffer{memory, kPageSize};
-  if (::syscall(SYS_io_uring_register, ring->descriptor(), IORING_REGISTER_BUFFERS, &buffer, 1) != 0) {
+  if (::syscall(SYS_io_uring_register, ring->descriptor(), IORING_REGISTER_BUFFERS, &buffer, 1) !=
+      0) {
     GTEST_SKIP() << "io_uring is not allowed here";
   }
   EXPECT_THAT(inspect(), Optional(HasSubstr("io_uring")));

@@ -108,7 +108,10 @@ Task<store::Outcome> Lineage::transact(store::Transaction transaction) {
 void Lineage::observe(const store::Entry& entry) {
   if (entry.key == kKey && entry.revision > entry_.revision) {
     proto::HistoryRecord history = parse(entry);
-    if (entry_.revision != 0 && !includes(history, entry.revision, latest())) {
+    // Other keys of the transaction that began the era may have been observed already.
+    proto::StoreMark seen = latest();
+    seen.set_revision(std::min(revision_, entry.revision - 1));
+    if (entry_.revision != 0 && !includes(history, entry.revision, seen)) {
       forget();
       throw replaced();
     }

@@ -169,6 +169,19 @@ TEST_F(ServiceTest, BothEndsOfARaceBetweenCommitAndAbortLearnTheSameOutcome) {
   });
 }
 
+TEST_F(ServiceTest, AnotherControlHostsStartIsNotTakenForAnotherStore) {
+  run([&]() -> Task<> {
+    co_await prepare();
+    co_await catch_up();
+    const uint64_t era = ledger().lineage.own_era();
+    auto& newcomer = StoreCluster::forever<Lineage>(cluster_.etcd());
+    co_await settle([&] { return newcomer.open(); });
+    co_await settle([&] { return ledger().replica.reach(newcomer.latest().revision()); });
+    EXPECT_EQ(ledger().lineage.own_era(), era);
+    EXPECT_TRUE(ledger().lineage.has_seen(newcomer.latest()));
+  });
+}
+
 TEST_F(ServiceTest, OnlyTheLogsOfADrainThatIsKnownToHaveFinishedMayGo) {
   run([&]() -> Task<> {
     co_await prepare();

@@ -132,6 +132,8 @@ class Keeper {
     const LogEnd log = member_.log_end();
     halted.set_last_term(log.term);
     halted.set_last_index(log.index);
+    halted.set_damaged(log.damaged);
+    if (log.damaged) spdlog::error("this member's log is damaged, so its disk counts as lost");
     co_return halted;
   }
 

@@ -36,6 +36,16 @@ constexpr std::array kTuning = {
     "--log-level=error",
 };
 
+// What it prints is empty if etcd is not installed.
+void check_installed_etcd() {
+  // NOLINTNEXTLINE(cert-env33-c): the command is a constant
+  const std::unique_ptr<FILE, int (*)(FILE*)> pipe(popen("etcd --version", "re"), pclose);
+  if (!pipe) throw system_error("asking etcd for its version");
+  std::string printed(kKiB, 0);
+  printed.resize(std::fread(printed.data(), 1, printed.size(), pipe.get()));
+  check_etcd_version(printed);
+}
+
 // The child dies with the calling thread, and inherits `shared`.
 pid_t spawn_child(std::vector<std::string> command, const File& shared) {
   std::vector<char*> arguments;
@@ -67,6 +77,7 @@ std::string peer_url(const std::string& client_address) {
 
 Member::Member(const KeeperSettings& settings)
     : settings_(settings), directory_(settings.data_dir / "store") {
+  check_installed_etcd();
   std::filesystem::create_directories(directory_);
   sync_directory(settings.data_dir);
   lock_ = File::open(directory_ / "lock", O_RDWR | O_CREAT);
@@ -98,6 +109,7 @@ Path Member::trusted_authority() const {
 
 void Member::start(const Members& cluster, const char* state) {
   GANGWAY_CHECK(child_ == 0);
+  check_installed_etcd();  // it may have been upgraded, and must write no log that cannot be read
   const std::string& address = settings_.members.at(settings_.name);
   const auto listen_url = [&](Port port) {  // etcd listens only on numeric addresses
     const auto endpoint = net::parse_address(address_of(address, port));

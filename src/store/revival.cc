@@ -24,18 +24,19 @@ std::map<std::string, proto::StartMember::How> plan_revival(
   }
 
   std::map<std::string, proto::StartMember::How> plan;
-  if (lost.size() == members) {
+  const bool any_damaged = std::ranges::any_of(logs, [](auto& log) { return log.second.damaged; });
+  if (lost.size() == members && !any_damaged) {
     for (const auto& [name, log] : logs) plan[name] = proto::StartMember::FOUNDING;
     return plan;
   }
   if (!best.has_history()) {
     throw Error(Error::kConflict,
-                "no member has a log, except perhaps those that are to be abandoned");
+                "no member has a readable log, except perhaps those that are to be abandoned");
   }
   std::erase_if(lost, [&](const std::string& name) { return abandoned.contains(name); });
   if (!lost.empty() && lost.size() + abandoned.size() >= majority) {
     throw Error(Error::kConflict,
-                "a majority of its disks is gone ({} came back empty), so the logs that are left "
+                "a majority of its disks is gone ({} came back empty or damaged), so the logs that are left "
                 "may lack decisions; see --abandon in docs/store.md",
                 fmt::join(lost, " and "));
   }

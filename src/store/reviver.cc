@@ -95,7 +95,7 @@ Task<> Reviver::revive(const Roll& roll) {
     const auto halted =
         co_await (co_await keeper(name))->call<proto::HaltedMember>(proto::HaltMember());
     tickets[name] = halted.ticket();
-    logs[name] = {halted.last_term(), halted.last_index()};
+    logs[name] = {halted.last_term(), halted.last_index(), halted.damaged()};
   }
   // The logs may be compared only if there was one moment at which all were halted.
   Roll again = co_await call_roll(network_, settings_.members);

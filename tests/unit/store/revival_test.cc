@@ -19,6 +19,13 @@ TEST(Revival, FoundsAStoreOnlyIfNoLogHasHistory) {
   EXPECT_THROW(plan_revival(3, {{"b", {}}, {"c", {}}}, {"a"}, 0), Error);
 }
 
+TEST(Revival, ADamagedLogCountsAsALostDiskButNeverAsANewOne) {
+  const LogEnd damaged{.damaged = true};
+  EXPECT_NO_THROW(plan_revival(3, {{"a", damaged}, {"b", {2, 9}}, {"c", {2, 9}}}, {}, 0));
+  EXPECT_THROW(plan_revival(3, {{"a", damaged}, {"b", damaged}, {"c", {2, 9}}}, {}, 0), Error);
+  EXPECT_THROW(plan_revival(3, {{"a", damaged}, {"b", {}}, {"c", {}}}, {}, 0), Error);
+}
+
 TEST(Revival, StartsAMajorityInWhichLaggardsAreAMinority) {
   const std::vector<LogEnd> choices{{}, {2, 5}, {2, 9}, {3, 7}};
   for (const size_t size : {3, 5}) {

@@ -152,12 +152,14 @@ std::vector<std::string> arguments_for(const proto::GuestDefinition& definition,
     const auto& disk = qemu.disks(i);
     const bool is_device =
         disk.path().starts_with("/dev/") && !disk.path().starts_with("/dev/shm/");
-    const Json node = {
+    Json node = {
         {"node-name", fmt::format("disk{}", i)},
         {"driver", disk.format()},
         {"read-only", disk.read_only()},
         {"cache", {{"direct", disk.cache() == "none"}}},
         {"file", {{"driver", is_device ? "host_device" : "file"}, {"filename", disk.path()}}}};
+    // Or QEMU would open whatever file the image's header names.
+    if (disk.format() == "qcow2") node["backing"] = nullptr;
     add("-blockdev", node.dump());
     add("-device", fmt::format("virtio-blk-pci,drive=disk{0},bootindex={1}", i, i + 1));
   }

@@ -33,7 +33,21 @@ Path preload_library() {
   return library;
 }
 
+// Whoever supplies an image writes its header, and could name another tenant's disk there.
+void refuse_images_that_name_files(Monitor& monitor) {
+  for (const Json& node : monitor.execute("query-named-block-nodes", {{"flat", true}})) {
+    if (node.contains("/image/backing-filename"_json_pointer) ||
+        node.contains("/image/format-specific/data/data-file"_json_pointer)) {
+      throw Error(Error::kInvalid,
+                  "the disk {:.200} names a backing file or a data file; make it whole with "
+                  "`qemu-img convert`",
+                  node.value("file", ""));
+    }
+  }
+}
+
 void configure(Monitor& monitor) {
+  refuse_images_that_name_files(monitor);
   Json capabilities;
   // With the second, a copy takes its disks' locks when it runs, not when its state is loaded.
   for (const char* name : {"x-ignore-shared", "late-block-activate"}) {
@@ -169,8 +183,13 @@ class QemuGuest final : public InstanceGuest {
     converse([&](Monitor& monitor) {
       just_loaded_ = false;
       // Of a running guest, QEMU would choose the pause itself, and end it if we died.
-      if (monitor.query("query-status", "status") == "running") {
+      const std::string status = monitor.query("query-status", "status");
+      if (status == "running") {
         throw Error(Error::kConflict, "a running guest's device state cannot be saved");
+      }
+      // "stop" does nothing to it, and the state does not say that it sleeps.
+      if (status == "suspended") {
+        throw Error(Error::kConflict, "it has suspended itself, and a move would wake it");
       }
       const File file = make_room_for_state();
       begin_migration(monitor, "migrate", file);

@@ -217,6 +217,34 @@ TEST_F(Qemu, RunsAsAnotherUser) {
   expect_a_good_check(*guest);
 }
 
+TEST_F(Qemu, AnImageThatNamesAnotherFileIsRefused) {
+  const std::string other = root_ / "other.raw";
+  replace_file(other, std::string(kMiB, 0));
+  add_disk(root_ / "disk.qcow2", "qcow2", false);
+  for (const std::string& option : {"-F raw -b " + other, "-o data_file=" + other}) {
+    const std::string create =
+        fmt::format("qemu-img create -q -f qcow2 {} {} 1M", option, qemu().disks(1).path());
+    ASSERT_EQ(std::system(create.c_str()), 0);
+    EXPECT_THAT([&] { start_copy(Start::kBoot); }, ThrowsMessage<Error>(HasSubstr("names a")));
+  }
+}
+
+TEST_F(Qemu, ASuspendedGuestIsNotSaved) {
+  // A boot sector that writes "sleep in S3" to the ACPI control register.
+  boot_from_sector(std::string("\xfa\xba\x04\x06\xb8\x00\x24\xef\xeb\xfe", 10));
+  const auto guest = start_copy(Start::kBoot);
+  const auto is_suspended = [&] {
+    qemu::Monitor monitor(directory(0) / "monitor", now() + 60s);
+    return monitor.query("query-status", "status") == "suspended";
+  };
+  guest->resume();
+  ASSERT_TRUE(eventually(is_suspended));
+  guest->pause();
+  EXPECT_THAT([&] { guest->save_device_state(); }, ThrowsMessage<Error>(HasSubstr("suspended")));
+  guest->resume();
+  EXPECT_TRUE(is_suspended());
+}
+
 TEST_F(Qemu, AFailureToStartSaysWhy) {
   qemu().set_kernel("/no/such/kernel");
   EXPECT_THAT([&] { start_copy(Start::kBoot); },

@@ -36,7 +36,8 @@ std::map<std::string, proto::StartMember::How> plan_revival(
   std::erase_if(lost, [&](const std::string& name) { return abandoned.contains(name); });
   if (!lost.empty() && lost.size() + abandoned.size() >= majority) {
     throw Error(Error::kConflict,
-                "a majority of its disks is gone ({} came back empty or damaged), so the logs that are left "
+                "a majority of its disks is gone ({} came back empty or damaged), so the logs that "
+                "are left "
                 "may lack decisions; see --abandon in docs/store.md",
                 fmt::join(lost, " and "));
   }

@@ -23,7 +23,8 @@ struct LogEnd {
 void check_etcd_version(std::string_view printed);
 
 // What a stopped etcd will find in its data directory: zeros if there is no log, and nothing past
-// a write that a loss of power has torn. Any other bad record makes the log `damaged`. It syncs the log first, so that the answer survives a loss of power. Blocks.
+// a write that a loss of power has torn. Any other bad record makes the log `damaged`. It syncs the
+// log first, so that the answer survives a loss of power. Blocks.
 LogEnd read_log_end(const Path& etcd_data);
 
 }  // namespace gangway::store

@@ -65,6 +65,7 @@ struct Errand {
 void pursue(const std::shared_ptr<Errand>& errand) {
   if (errand->done) return;
   world().after(100ms, nullptr, [=] { pursue(errand); });
+  if (serving_store() != &the_store()) return;  // the audit judges only the real store's answers
   const Machine* machine = coordinator_machine();
   if (machine == nullptr || !coordinators.contains(machine->daemon)) return;
   if (std::exchange(errand->with, machine->daemon) == machine->daemon) return;
@@ -119,6 +120,7 @@ void restore_power(Machine& machine) {
 }
 
 void ask_all_who_think_they_lead(const Order& order) {
+  if (serving_store() != &the_store()) return;
   for (const Machine& machine : world().machines) {
     const auto known = coordinators.find(machine.daemon);
     if (known == coordinators.end() || machine.daemon->stopped) continue;

@@ -90,6 +90,10 @@ void Faults::undo_after(Duration length, std::function<void()> undo) {
 
 void Faults::strike(Machine& target) {
   const Duration length = world().between(10ms, world().one_in(2) ? 1s : 8s);
+  // It counts as the one damaged disk, since a host that has lost its mark cannot tell.
+  if (wrong_store.has_backup() && world().one_in(2) && !std::exchange(disk_damaged_, true)) {
+    return undo_after(wrong_store.serve_for(length), [] {});
+  }
   const int kind = kinds_[world().below(kinds_.size())];
   if (kind <= kCorrupt) target.out_until = std::max(target.out_until, now() + length);
   const auto say = [&](std::string_view what) {

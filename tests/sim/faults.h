@@ -1,6 +1,7 @@
 #pragma once
 
 #include "sim/world.h"
+#include "sim/wrong_store.h"
 
 namespace gangway::sim {
 
@@ -20,6 +21,8 @@ class Faults {
   void strand_the_coordinator();
   // The whole cluster loses power, and one disk comes back empty.
   void blackout();
+
+  WrongStore wrong_store;  // it strikes with the others only if it has a backup
 
  private:
   void strike_now_and_then();

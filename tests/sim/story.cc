@@ -155,11 +155,16 @@ void run_story(uint64_t seed) {
 
   Faults faults(cap);
   const bool calm = world().one_in(8);
+  if (world().one_in(5)) faults.wrong_store.take_backup();
   if (!calm && world().one_in(10)) faults.strand_the_coordinator();
   drain("r1", world().one_in(2) ? "r2" : "", cap, calm ? nullptr : &faults);
   if (world().one_in(3)) drain("r2", "", cap, calm ? nullptr : &faults);
   require(!calm || !world().seen.contains("a move was aborted: FAULT"),
           "a move failed for nothing");
+  if (faults.wrong_store.has_backup()) {
+    faults.wrong_store.serve_and_audit(cap);
+    await_calm();
+  }
   if (world().one_in(4)) {
     faults.blackout();
     await_calm();

@@ -10,6 +10,13 @@ Store& the_store() {
   return *store;
 }
 
+Store*& serving_store() {
+  static Store* store = &the_store();
+  return store;
+}
+
+static auto& watchers = *new std::map<Process*, Signal>;
+
 store::Outcome Store::apply(const store::Transaction& transaction) {
   require(std::max(transaction.expect.size(), transaction.writes.size()) <= transaction.kMostKeys,
           "a transaction has too many keys");
@@ -37,30 +44,34 @@ store::Outcome Store::apply(const store::Transaction& transaction) {
 namespace gangway::store {
 namespace {
 
+using sim::serving_store;
 using sim::the_store;
 using sim::world;
 
 constexpr Duration kTryAgain = 250ms;
 
 bool in_touch(const sim::Machine& machine) {
-  return the_store().has_majority && machine.side == 0 && !machine.mute;
+  return serving_store() != nullptr && the_store().has_majority && machine.side == 0 &&
+         !machine.mute;
 }
 
 struct Request {
   Transaction transaction;
   sim::Process* caller = world().current;
+  sim::Store* store = serving_store();  // no other ever sees it
   std::optional<Outcome> outcome;
   bool abandoned = false;
   Signal answered;
 };
 
 void deliver(const std::shared_ptr<Request>& request) {
+  if (request->store != serving_store()) return;
   if (!in_touch(request->caller->machine)) {
     // It may have reached a log, and be committed when a majority is back.
     if (!world().one_in(8)) world().after(kTryAgain, nullptr, [=] { deliver(request); });
     return;
   }
-  const Outcome outcome = the_store().apply(request->transaction);
+  const Outcome outcome = request->store->apply(request->transaction);
   if (outcome.succeeded && !request->transaction.writes.empty() &&
       (request->abandoned || request->caller->dead)) {
     sim::note("a transaction took effect after its caller had gone");
@@ -91,26 +102,28 @@ Task<Outcome> Etcd::transact(Transaction transaction, Duration timeout) {
 }
 
 Task<Revision> Etcd::read_all(std::function<void(std::vector<Entry>)> page) {
+  const sim::Store* store = serving_store();
   co_await transact({});
   std::vector<Entry> entries;
-  for (const auto& [key, entry] : the_store().entries) entries.push_back(entry);
+  for (const auto& [key, entry] : store->entries) entries.push_back(entry);
   page(std::move(entries));
-  co_return the_store().revision;
+  co_return store->revision;
 }
 
 Task<> Etcd::watch(Revision after, Duration silence,
                    std::function<void(std::vector<Change>)> changes) {
-  Signal& written = the_store().watchers[world().current];
-  const std::vector<Change>& history = the_store().history;
+  Signal& written = sim::watchers[world().current];
+  const sim::Store* store = serving_store();
   for (Time deadline = now() + silence; now() < deadline; co_await written.wait(deadline)) {
-    if (!in_touch(world().current->machine) || after == the_store().revision) continue;
-    if (after + 1 < the_store().compacted) {
+    if (store != serving_store()) break;
+    if (!in_touch(world().current->machine) || after >= store->revision) continue;
+    if (after + 1 < store->compacted) {
       sim::note("a replica was loaded again after a compaction");
       throw Error(Error::kNotFound, "compacted");
     }
     const auto is_old = [&](const Change& change) { return change.entry.revision <= after; };
-    changes({std::ranges::partition_point(history, is_old), history.end()});
-    after = the_store().revision;
+    changes({std::ranges::partition_point(store->history, is_old), store->history.end()});
+    after = store->revision;
     deadline = now() + silence;
   }
   throw Error(Error::kUnknown, "the store was silent");

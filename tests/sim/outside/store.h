@@ -30,9 +30,10 @@ struct Store {
   // Told of each write just before it is made; `before` is empty if the key is absent.
   std::function<void(const std::string& key, const std::string& before, const std::string& after)>
       observer;
-  std::map<Process*, Signal> watchers;
 };
 
-Store& the_store();
+Store& the_store();  // the real one
+// The one that control hosts reach: the real one, a wrong one, or null while they are exchanged.
+Store*& serving_store();
 
 }  // namespace gangway::sim

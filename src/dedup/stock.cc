@@ -29,6 +29,7 @@ struct Stock::Reading {
 
 Task<> Stock::borrow_from(std::shared_ptr<ResidentMemory> memory, page::Namer namer) {
   const ResidentId lender = add_resident(memory);
+  has_loans_ = true;
   co_await memory->visit_hashes([&](const page::Table& table, const page::PageSet& stale) {
     // Each thread fills its own shares.
     return compute().for_slices(kShares, kShares / 4, [&](size_t first_share, size_t end_share) {
@@ -57,11 +58,13 @@ void Stock::add(Catalogue& catalogue, vault::Extent extent, const vault::Frame::
 }
 
 void Stock::add_own(const std::shared_ptr<vault::Log>& log, vault::Extent extent,
-                    const vault::Frame::Label& label, std::span<const page::Hashes> hashes) {
+                    const vault::Frame::Label& label, std::span<const page::Hashes> hashes,
+                    ResidentId resident, std::span<const PageNumber> pages) {
   if (!own_log_) own_log_.emplace(log);
   add(*own_log_, extent, label);
-  std::vector<Own>& pages = own_.emplace_back(hashes.size());
-  for (size_t slot = 0; slot < pages.size(); ++slot) pages[slot].tag = hashes[slot].tag.low;
+  std::vector<Own>& own = own_.emplace_back(hashes.size());
+  for (size_t slot = 0; slot < own.size(); ++slot)
+    own[slot] = {{resident, pages[slot]}, hashes[slot].tag.low};
 }
 
 void Stock::add_other(const std::shared_ptr<vault::Log>& log, vault::Extent extent,
@@ -79,17 +82,24 @@ void Stock::note_placed(page::Name name, ResidentId resident, PageNumber page) {
 
 void Stock::prefetch(page::Name name) const {
   if (own_log_) own_log_->prefetch(name);
-  lent_.prefetch(name);
+  if (has_loans_) lent_.prefetch(name);
+}
+
+Stock::Found Stock::find(page::Name name) {
+  if (const auto entry = own_entry(name)) {
+    return {true, own_log_->is_whole(*entry) ? own_log_->location(*entry) : vault::Location()};
+  }
+  const Loan* loan = has_loans_ ? lent_.find(name) : nullptr;
+  return {.is_fast = loan != nullptr && loan->lender != 0};
+}
+
+void Stock::prefetch_other_logs(page::Name name) const {
   for (const Catalogue& other : other_logs_) other.prefetch(name);
 }
 
-bool Stock::has(page::Name name) { return find_stored(name).first != nullptr || find_loan(name); }
-
-bool Stock::has_at_hand(page::Name name) { return own_entry(name) || find_loan(name); }
-
-vault::Location Stock::own_location(page::Name name) {
-  const auto entry = own_entry(name);
-  return entry && own_log_->is_whole(*entry) ? own_log_->location(*entry) : vault::Location();
+bool Stock::has_in_other_log(page::Name name) const {
+  return std::ranges::any_of(other_logs_,
+                             [&](const Catalogue& log) { return log.find(name).has_value(); });
 }
 
 void Stock::disown(page::Name name) {

@@ -17,19 +17,27 @@ class Stock {
   // For note_placed(). Null gives 0.
   ResidentId add_resident(std::shared_ptr<ResidentMemory> memory);
 
-  // Makes known the pages of a frame of the log that this host is writing now, or of any other.
+  // Makes known the pages of a frame of the log that this host is writing now. They have been put
+  // at `pages` of `resident`.
   void add_own(const std::shared_ptr<vault::Log>& log, vault::Extent extent,
-               const vault::Frame::Label& label, std::span<const page::Hashes> hashes);
+               const vault::Frame::Label& label, std::span<const page::Hashes> hashes,
+               ResidentId resident, std::span<const PageNumber> pages);
+  // The same for a frame of any other log.
   void add_other(const std::shared_ptr<vault::Log>& log, vault::Extent extent,
                  const vault::Frame::Label& label);
   // Notes that a page of the own log has been put in a guest.
   void note_placed(page::Name name, ResidentId resident, PageNumber page);
 
-  void prefetch(page::Name name) const;
-  bool has(page::Name name);
-  bool has_at_hand(page::Name name);              // in memory or in the own log
-  vault::Location own_location(page::Name name);  // nowhere, unless the own log has it whole
-  void disown(page::Name name);                   // the own log's copy is damaged
+  struct Found {
+    bool is_fast = false;      // it is in memory or in the own log
+    vault::Location location;  // nowhere, unless the own log has it whole
+  };
+  void prefetch(page::Name name) const;  // for find()
+  Found find(page::Name name);
+  void prefetch_other_logs(page::Name name) const;
+  bool has_in_other_log(page::Name name) const;
+  bool has(page::Name name) { return find(name).is_fast || has_in_other_log(name); }
+  void disown(page::Name name);  // the own log's copy is damaged
 
   // Those of `which` that it really has. It forgets the others, and sets `damaged` if a log failed.
   // Where the own log has a page of that name, it is that very page and not a namesake.
@@ -60,7 +68,8 @@ class Stock {
   Task<> read_stored(Reading& reading, Catalogue& stored, IndexList which, Locations locations);
 
   Residents lenders_;
-  ByName<Loan> lent_;
+  ByName<Loan> lent_;  // by the guests that ran here when the gang began
+  bool has_loans_ = false;
   std::optional<Catalogue> own_log_;
   std::vector<std::vector<Own>> own_;  // by its frames and their slots
   std::deque<Catalogue> other_logs_;

@@ -64,7 +64,6 @@ void Supply::stop() {
   stopped_ = true;
   if (server_) server_->stop();
   if (writer_) writer_->stop();
-  expected_changed_.notify();
 }
 
 page::Namer Supply::namer(std::string_view isolated_tenant, uint32_t attempt) const {
@@ -97,8 +96,8 @@ proto::Collected Supply::collect(const proto::Collect& request) {
     covered[share] = true;
     reply.set_shares(reply.shares() + 1);
   }
-  for (const auto& [name, stage] : expected_) {
-    if (stage == Stage::kPulling && covered[share_of(name)]) reply.add_stored(name);
+  for (const page::Name name : in_flight_.being_pulled()) {
+    if (covered[share_of(name)]) reply.add_stored(name);
   }
   return reply;
 }
@@ -118,13 +117,7 @@ Task<net::WithPayload<proto::Fetched>> Supply::fetch(const proto::Fetch& request
     co_return reply;
   }
 
-  for (const page::Name name : names) {
-    const auto settled = [&] {
-      const auto stage = expected_.find(name);
-      return stage == expected_.end() || stage->second == Stage::kCopying || stopped_;
-    };
-    if (!settled()) co_await expected_changed_.until(settled);
-  }
+  co_await in_flight_.wait_until_pulled(names);
   const Gate::Pass pass = co_await serving_.enter();
   const Priority priority = request.urgent() ? Priority::kUrgent : Priority::kNormal;
   const auto namer = page::Namer::with_seed(request.seed(), gang_.name_bytes());

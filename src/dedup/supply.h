@@ -2,6 +2,7 @@
 
 #include "dedup/arrivals.h"
 #include "dedup/client.h"
+#include "dedup/in_flight_pages.h"
 #include "dedup/server.h"
 #include "dedup/stock.h"
 #include "vault/writer.h"
@@ -12,11 +13,6 @@ namespace gangway::dedup {
 // getting, its log, and its shares of the index. Loop only.
 class Supply : public std::enable_shared_from_this<Supply> {
  public:
-  // A page that some move on this host has undertaken to get. Other moves here wait for it in any
-  // stage. Neighbours wait only in the first two, which depend on no neighbour's pages, so that
-  // waits can never form a circle.
-  enum class Stage : uint8_t { kClaiming, kPulling, kCopying };
-
   Supply(proto::Gang gang, vault::Vault& vault, rack::Member& member, Neighbours& neighbours,
          Arrivals& arrivals);
   // Takes stock of these guests, and of the logs that an earlier daemon left for this gang. Large
@@ -27,6 +23,7 @@ class Supply : public std::enable_shared_from_this<Supply> {
   bool stopped() const { return stopped_; }
 
   const proto::Gang& gang() const { return gang_; }
+  bool is_sharing() const { return gang_.dedup() != proto::Gang::OFF; }
   page::Namer namer(std::string_view isolated_tenant, uint32_t attempt) const;
   Neighbours& neighbours() { return neighbours_; }
   const std::string& rack() const { return member_.rack(); }
@@ -35,9 +32,7 @@ class Supply : public std::enable_shared_from_this<Supply> {
   Client& client() { return client_; }
   Server& server();
   const std::shared_ptr<vault::Writer>& writer();
-
-  absl::flat_hash_map<page::Name, Stage>& expected() { return expected_; }
-  Signal& expected_changed() { return expected_changed_; }
+  InFlightPages& in_flight() { return in_flight_; }
 
   // Neighbours' calls.
   proto::Collected collect(const proto::Collect& request);
@@ -58,8 +53,7 @@ class Supply : public std::enable_shared_from_this<Supply> {
   Client client_{neighbours_, gang_.id()};
   std::shared_ptr<Server> server_;
   std::shared_ptr<vault::Writer> writer_;
-  absl::flat_hash_map<page::Name, Stage> expected_;
-  Signal expected_changed_;
+  InFlightPages in_flight_;
   Gate serving_{32};
 };
 

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
+#include <sys/statfs.h>
 #include <unistd.h>
 
 #include "base/error.h"
@@ -93,11 +94,19 @@ bool Instance::is_hole(PageRange pages) const {
   return data < 0 ? errno == ENXIO : data >= offset(pages.end);
 }
 
-// MADV_POPULATE_WRITE would do both steps, but holds a lock on the daemon's whole address space, at
-// low priority, while the kernel clears memory. Whoever starts a thread for a pause then waits.
+// A touch takes no lock that other threads need, but ends the daemon with SIGBUS if the file system
+// is full. fallocate reports that instead, but holds the file's lock while the kernel clears the
+// memory, so that only one thread works. It is therefore used only when space is short.
+//
+// MADV_POPULATE_WRITE holds a lock on the daemon's whole address space, at low priority. Whoever
+// starts a thread for a pause would wait for it.
 bool Instance::provide(PageRange pages) const {
-  while (::fallocate(file_.descriptor(), 0, offset(pages.begin), offset(pages.end - pages.begin)) !=
-         0) {
+  constexpr uint64_t kAmpleSpace = kGiB;  // more than all threads can take between check and touch
+  struct statfs space{};
+  const bool ample =
+      ::fstatfs(file_.descriptor(), &space) == 0 && space.f_bavail * space.f_bsize >= kAmpleSpace;
+  while (!ample && ::fallocate(file_.descriptor(), 0, offset(pages.begin),
+                               offset(pages.end - pages.begin)) != 0) {
     if (errno == EOPNOTSUPP) break;
     if (errno != EINTR) return false;
   }

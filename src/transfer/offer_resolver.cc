@@ -6,15 +6,12 @@
 #include <map>
 #include <numeric>
 
-#include "page/compression.h"
-
 namespace gangway::transfer {
 
 using dedup::Disappointment;
-using dedup::Stock;
 using dedup::VerifiedPages;
-using Stage = dedup::Supply::Stage;
 using vault::Origin;
+using Stage = dedup::InFlightPages::Stage;
 
 namespace {
 
@@ -37,111 +34,127 @@ std::vector<T> part_of(const std::vector<T>& whole, size_t begin, size_t end) {
 
 OfferResolver::OfferResolver(Destination& destination, const OfferRequest& offer)
     : destination_(destination),
-      supply_(*destination.session),
+      session_(*destination.session),
       offer_(offer),
-      sharing_(supply_.gang().dedup() != proto::Gang::OFF),
-      all_(offer.names.size()),
+      placer_(destination, offer),
+      reservation_(session_.in_flight(), offer.names),
       states_(offer.names.size(), State::kWanted),
-      stored_at_(offer.names.size()) {
-  std::iota(all_.begin(), all_.end(), 0);
-}
+      stored_at_(offer.names.size()) {}
 
 Task<OfferResolver::Result> OfferResolver::run() {
+  IndexList all(offer_.names.size());
+  std::iota(all.begin(), all.end(), 0);
   // A page that is already there needs nothing: so it is with most of an offer that is repeated.
-  for (const uint32_t i : all_) {
+  for (const uint32_t i : offer_.repeated ? all : IndexList()) {
     const page::Digest& digest = destination_.sink.table().digest(offer_.pages[i]);
-    if (!digest.is_zero() && offer_.repeated && offer_.namer(digest) == offer_.names[i]) {
-      states_[i] = State::kPlaced;
+    if (!digest.is_zero() && offer_.namer(digest) == offer_.names[i]) states_[i] = State::kPlaced;
+  }
+  // A pass leaves out the pages that are in flight, for another offer or for an equal page of this.
+  for (IndexList wanted = those(all, State::kWanted); !wanted.empty();) {
+    co_await run_pass(wanted);
+    reservation_.release_all();
+    // Only now, with nobody waiting for this offer, is it safe to wait for others.
+    wanted = those(wanted, State::kWanted);
+    for (const uint32_t i : wanted) {
+      const page::Name name = offer_.names[i];
+      if (session_.in_flight().contains(name)) {
+        co_await session_.in_flight().wait_until_released(name);
+      }
     }
   }
-  while (!those(all_, State::kWanted).empty()) {
-    const auto error = co_await attempt(take_turn());
-    for (const uint32_t i : those(all_, State::kExpected)) settle(i, State::kWanted);
-    supply_.expected_changed().notify();
-    if (error) throw Error(*error);
-
-    // Only now, with nobody waiting for us, is it safe to wait for other moves.
-    for (const uint32_t i : those(all_, State::kWanted)) {
-      const auto arrived = [&] { return !supply_.expected().contains(offer_.names[i]); };
-      if (!arrived()) co_await supply_.expected_changed().until(arrived);
-    }
-  }
-  result_.changed = those(all_, State::kChanged);
+  result_.changed = those(all, State::kChanged);
   co_return std::move(result_);
 }
 
-Task<> OfferResolver::take_turn() {
-  co_await supply_.writer()->room();
-  if (destination_.is_abandoned()) throw Error(Error::kFailed, "the move is over");
-  const IndexList wanted = those(all_, State::kWanted);
-  if (!sharing_) co_return co_await pull(wanted, Origin::kCore);
+Task<> OfferResolver::run_pass(IndexList wanted) {
+  vault::Writer& writer = *session_.writer();
+  result_.congested |= !writer.has_room();
+  co_await writer.room();
+  check_not_abandoned();
+  if (!session_.is_sharing()) co_return co_await pull(wanted, Origin::kCore);
 
-  const bool rack_wide = supply_.gang().dedup() == proto::Gang::RACK;
-  Stock& stock = supply_.stock();
-  for (const uint32_t i : wanted) stock.prefetch(offer_.names[i]);
-  const std::set<vault::Extent>& lost = supply_.writer()->lost();
-  IndexList stocked;
+  const bool rack_wide = session_.gang().dedup() == proto::Gang::RACK;
+  dedup::Stock& store = session_.stock();
+  for (const uint32_t i : wanted) store.prefetch(offer_.names[i]);
+  IndexList stored;    // whole, in the own log
+  IndexList unstored;  // elsewhere on this host
   IndexList absent;
   for (const uint32_t i : wanted) {
     const page::Name name = offer_.names[i];
-    if (supply_.expected().contains(name)) continue;
-    if (!lost.empty() && lost.contains(stock.own_location(name).frame())) {
-      stock.disown(name);
+    dedup::Stock::Found found = store.find(name);
+    if (found.location && writer.lost().contains(found.location.frame())) {
+      store.disown(name);
+      found = store.find(name);
       result_.disturbed = true;
     }
     // What lies only in a mirrored log costs a whole frame from the disk, often for one page. Its
     // holder is likely to have it in memory.
-    const bool here = rack_wide ? stock.has_at_hand(name) : stock.has(name);
-    (here ? stocked : absent).push_back(i);
-    stored_at_[i] = here ? stock.own_location(name) : vault::Location();
-    if (!stored_at_[i]) {
-      supply_.expected()[name] = here ? Stage::kCopying : Stage::kClaiming;
-      states_[i] = State::kExpected;
+    const bool here = found.is_fast || (!rack_wide && store.has_in_other_log(name));
+    stored_at_[i] = found.location;
+    if (found.location) {
+      stored.push_back(i);
+    } else if (reservation_.try_add(i, here ? Stage::kCopying : Stage::kClaiming)) {
+      (here ? unstored : absent).push_back(i);
     }
   }
-  Group both;
-  for (const State state : {State::kWanted, State::kExpected}) {
-    if (IndexList some = those(stocked, state); !some.empty())
-      both.start(take_from_stock(std::move(some)));
-  }
+  Group all;
   if (!absent.empty()) {
-    both.start(rack_wide ? claim_and_get(std::move(absent), std::nullopt, Origin::kCore)
-                         : pull(std::move(absent), Origin::kCore));
+    all.start(rack_wide ? claim(std::move(absent), std::nullopt, Origin::kCore)
+                        : pull(std::move(absent), Origin::kCore));
   }
-  co_await both.join();
+  if (!stored.empty()) all.start(copy_local(std::move(stored)));
+  if (!unstored.empty()) all.start(copy_local(std::move(unstored)));
+  co_await all.join();
 }
 
+// ---- This host
+
 // An image lies in one log, so what comes from anywhere else is stored there too.
-Task<> OfferResolver::take_from_stock(IndexList which) {
-  Stock& stock = supply_.stock();
+Task<> OfferResolver::copy_local(IndexList which) {
+  dedup::Stock& store = session_.stock();
   const auto is_stored = [&](uint32_t i) {
-    return stored_at_[i] && stored_at_[i] == stock.own_location(offer_.names[i]);
+    return stored_at_[i] && stored_at_[i] == store.find(offer_.names[i]).location;
   };
   co_await in_frames(which.size(), [&](size_t begin, size_t end) -> Task<> {
     for (VerifiedPages& pages :
-         co_await stock.read(offer_.names, part_of(which, begin, end), offer_.namer,
+         co_await store.read(offer_.names, part_of(which, begin, end), offer_.namer,
                              offer_.priority, result_.disturbed)) {
       result_.found_on_host += pages.size();
       const bool stored = std::ranges::all_of(pages.which, is_stored);
-      co_await place(std::move(pages), stored ? std::nullopt : std::optional(Origin::kRack));
+      const auto store_as = stored ? std::nullopt : std::optional(Origin::kRack);
+      const auto written = co_await compute().run(
+          [&] { return placer_.write(std::move(pages), store_as); }, offer_.priority);
+      stored ? placer_.record_stored(written, stored_at_) : placer_.record(written);
+      finish(written.pages.which, State::kPlaced);
     }
   });
 }
 
-Task<> OfferResolver::claim_and_get(IndexList which, std::optional<Disappointment> disappointment,
-                                    Origin origin) {
-  std::vector<page::Name> names;
-  for (const uint32_t i : which) names.push_back(offer_.names[i]);
-  expect(which, Stage::kClaiming);
-  const dedup::Claimed claimed =
-      co_await supply_.client().claim(names, disappointment ? &*disappointment : nullptr,
-                                      [&] { return destination_.is_abandoned(); });
+// For reserved pages, which can have come to this host only in a log that it mirrors. Returns those
+// that are still wanted.
+Task<IndexList> OfferResolver::copy_any_local(IndexList which) {
+  IndexList here;
+  std::ranges::copy_if(which, std::back_inserter(here), [&](uint32_t i) {
+    return session_.stock().has_in_other_log(offer_.names[i]);
+  });
+  if (!here.empty()) co_await copy_local(std::move(here));
+  co_return those(which, State::kWanted);
+}
+
+// ---- The index
+
+Task<> OfferResolver::claim(IndexList which, std::optional<Disappointment> miss, Origin origin) {
+  const std::vector<page::Name> names = select(offer_.names, which);
+  reservation_.set_stage(which, Stage::kClaiming);
+  const dedup::Claimed claimed = co_await session_.client().claim(
+      names, miss ? &*miss : nullptr, [&] { return destination_.is_abandoned(); });
   IndexList mine;
-  std::map<std::string_view, std::pair<IndexList, decltype(Disappointment::generations)>> theirs;
+  std::map<std::string_view, std::pair<IndexList, std::vector<uint16_t>>> theirs;
   for (size_t k = 0; k < which.size(); ++k) {
     const dedup::Answer& answer = claimed.answers[k];
     if (answer.holder.empty()) {
       mine.push_back(which[k]);
+      session_.stock().prefetch_other_logs(names[k]);
       continue;
     }
     auto& [wanted, generations] = theirs[answer.holder];
@@ -150,34 +163,22 @@ Task<> OfferResolver::claim_and_get(IndexList which, std::optional<Disappointmen
   }
 
   Group all;
-  expect(mine, Stage::kPulling);
-  if (!mine.empty()) all.start(bring(std::move(mine), origin));
+  reservation_.set_stage(mine, Stage::kPulling);
+  if (!mine.empty()) {
+    all.start([&]() -> Task<> { co_await pull(co_await copy_any_local(mine), origin); });
+  }
   for (auto& [holder, entry] : theirs) {
     const auto& [wanted, generations] = entry;
-    expect(wanted, Stage::kCopying);
+    reservation_.set_stage(wanted, Stage::kCopying);
     all.start(in_frames(wanted.size(), [&](size_t begin, size_t end) {
-      return fetch_named(part_of(wanted, begin, end),
-                         {std::string(holder), claimed.view, part_of(generations, begin, end)});
+      return fetch_from_holder(part_of(wanted, begin, end), {std::string(holder), claimed.view,
+                                                             part_of(generations, begin, end)});
     }));
   }
-  if (!theirs.empty()) supply_.expected_changed().notify();
   co_await all.join();
 }
 
-// Mirrored logs included. Returns the pages that are still to be got.
-Task<IndexList> OfferResolver::take_any_in_stock(IndexList which) {
-  IndexList stocked;
-  std::ranges::copy_if(which, std::back_inserter(stocked),
-                       [&](uint32_t i) { return supply_.stock().has(offer_.names[i]); });
-  if (!stocked.empty()) co_await take_from_stock(std::move(stocked));
-  co_return those(which, State::kExpected);
-}
-
-// Gets pages whose claims this host has won.
-Task<> OfferResolver::bring(IndexList which, Origin origin) {
-  which = co_await take_any_in_stock(std::move(which));
-  if (!which.empty()) co_await pull(std::move(which), origin);
-}
+// ---- The source
 
 Task<> OfferResolver::pull(IndexList which, Origin origin) {
   co_await in_frames(which.size(), [&](size_t begin, size_t end) {
@@ -185,173 +186,136 @@ Task<> OfferResolver::pull(IndexList which, Origin origin) {
   });
 }
 
+// The source leaves out the pages that have changed since they were offered.
 Task<> OfferResolver::pull_frame(IndexList which, Origin origin) {
+  const PageSink& sink = destination_.sink;
+  const bool deltas = session_.gang().compress() && std::ranges::any_of(which, [&](uint32_t i) {
+                        return !sink.table().digest(offer_.pages[i]).is_zero();
+                      });
+  const bool within_rack = destination_.source->peer().rack == session_.rack();
   const auto get = [&]() -> Task<> {
-    for (PulledPages& crossed : co_await ask_source(which)) {
-      if (crossed.pages.size() == 0) continue;
-      if (destination_.source->peer().rack == supply_.rack()) {
-        co_await place(std::move(crossed.pages), Origin::kRack);
-        continue;
+    const auto encode = [&] { return encode_pull(sink, offer_, which, deltas); };
+    const auto request = deltas ? co_await compute().run(encode, offer_.priority) : encode();
+    const auto reply = co_await destination_.source->bulk_lane().call_with<proto::Pulled>(
+        request.body, request.payload, 10min);
+    std::vector<std::pair<PagePlacer::Written, size_t>> parts;
+    const auto decode_and_write = [&] {
+      for (PulledPages& part : decode_pages(sink, offer_, which, reply)) {
+        parts.emplace_back(
+            placer_.write(std::move(part.pages), within_rack ? Origin::kRack : origin),
+            part.wire_bytes);
       }
-      auto receipts =
-          supply_.arrivals().note(supply_.gang().id(), destination_.sink.isolated_tenant(),
-                                  crossed.pages, crossed.wire_bytes);
-      co_await place(std::move(crossed.pages), origin, std::move(receipts));
+    };
+    co_await compute().run(decode_and_write, offer_.priority);
+    for (const auto& [written, wire_bytes] : parts) {
+      placer_.record(written, wire_bytes);
+      finish(written.pages.which, State::kPlaced);
     }
   };
+  // If it fails, neighbours must not wait until the offer's other pages have come.
   const auto error = co_await attempt(get());
-  for (const uint32_t i : which) {
-    if (states_[i] != State::kPlaced) settle(i, State::kChanged);
-  }
-  supply_.expected_changed().notify();
+  finish(those(which, State::kWanted), State::kChanged);
   if (error) throw Error(*error);
   result_.disturbed |= origin != Origin::kCore;
 }
 
-// The source leaves out the pages that have changed since they were offered.
-Task<std::vector<PulledPages>> OfferResolver::ask_source(const IndexList& which) {
-  const PageSink& sink = destination_.sink;
-  const bool deltas = supply_.gang().compress() && std::ranges::any_of(which, [&](uint32_t i) {
-                        return !sink.table().digest(offer_.pages[i]).is_zero();
-                      });
-  const auto encode = [&] { return encode_pull(sink, offer_, which, deltas); };
-  const auto request = deltas ? co_await compute().run(encode, offer_.priority) : encode();
-  const auto reply = co_await destination_.source->bulk_lane().call_with<proto::Pulled>(
-      request.body, request.payload, 10min);
-  co_return co_await compute().run([&] { return decode_pages(sink, offer_, which, reply); },
-                                   offer_.priority);
-}
+// ---- Neighbours
 
-Task<> OfferResolver::fetch_named(IndexList which, Disappointment named) {
-  const bool damaged = (co_await fetch(named.holder, which, false)).damaged();
-  IndexList rest = co_await take_any_in_stock(those(which, State::kExpected));
+Task<> OfferResolver::fetch_from_holder(IndexList which, Disappointment holder) {
+  const bool damaged = co_await fetch_frame(holder.holder, which);
+  IndexList rest = co_await copy_any_local(those(which, State::kWanted));
   if (rest.empty()) co_return;
-  co_await fetch_from_anyone(std::move(rest), named.holder);
+  co_await fetch_from_anyone(std::move(rest), holder.holder);
 
   IndexList missing;
-  Disappointment again{named.holder, named.view};
+  Disappointment miss{holder.holder, holder.view};
   for (size_t k = 0; k < which.size(); ++k) {
-    if (states_[which[k]] != State::kExpected) continue;
+    if (states_[which[k]] != State::kWanted) continue;
     missing.push_back(which[k]);
-    again.generations.push_back(named.generations[k]);
+    miss.generations.push_back(holder.generations[k]);
   }
   if (missing.empty()) co_return;
   // Most often nothing has failed: the page changed before it could be pulled or borrowed.
-  const Origin origin = !supply_.neighbours().is_live(named.holder) ? Origin::kCoreAfterLostHost
-                        : damaged                                   ? Origin::kCoreAfterDamage
-                                                                    : Origin::kCore;
-  co_await claim_and_get(std::move(missing), std::move(again), origin);
+  const Origin origin = !session_.neighbours().is_live(holder.holder) ? Origin::kCoreAfterLostHost
+                        : damaged                                     ? Origin::kCoreAfterDamage
+                                                                      : Origin::kCore;
+  co_await claim(std::move(missing), std::move(miss), origin);
 }
 
 Task<> OfferResolver::fetch_from_anyone(IndexList which, const std::string& except) {
-  std::map<std::string, proto::Fetched> offers;
+  std::map<std::string, proto::Fetched> answers;
   Group asking;
-  for (const std::string& host : supply_.neighbours().names()) {
+  for (const std::string& host : session_.neighbours().names()) {
     if (host == except) continue;
-    asking.start([&, host]() -> Task<> { offers[host] = co_await fetch(host, which, true); });
+    asking.start([&, host]() -> Task<> {
+      answers[host] = (co_await call_neighbour(host, which, /*only_ask=*/true)).body;
+    });
   }
   co_await asking.join();
-  for (const auto& [host, offer] : offers) {
+  for (const auto& [host, answer] : answers) {
     IndexList has;
-    for (const uint32_t k : offer.which()) {
-      if (k < which.size() && states_[which[k]] == State::kExpected) has.push_back(which[k]);
+    for (const uint32_t k : answer.which()) {
+      if (k < which.size() && states_[which[k]] == State::kWanted) has.push_back(which[k]);
     }
-    if (!has.empty()) co_await fetch(host, std::move(has), false);
+    if (!has.empty()) co_await fetch_frame(host, std::move(has));
   }
 }
 
-// A neighbour that is slow or unreachable has not failed until the rack's lead says so.
-Task<proto::Fetched> OfferResolver::fetch(std::string host, IndexList which, bool only_ask) {
+// Returns whether some of that host's pages were damaged.
+Task<bool> OfferResolver::fetch_frame(std::string host, IndexList which) {
+  const auto reply = co_await call_neighbour(host, which, /*only_ask=*/false);
+  if (reply.body.which().empty()) co_return reply.body.damaged();
+
+  const IndexList listed(reply.body.which().begin(), reply.body.which().end());
+  const auto unpack_and_write = [&]() -> std::optional<PagePlacer::Written> {
+    auto pages =
+        VerifiedPages::unpack_listed(reply.payload, listed, which, offer_.names, offer_.namer);
+    if (!pages) return std::nullopt;
+    return placer_.write(std::move(*pages), Origin::kRack);
+  };
+  const auto written = co_await compute().run(unpack_and_write, offer_.priority);
+  if (!written) {
+    spdlog::warn("{} sent pages that cannot be read; asking others: {}", host, destination_.label);
+    co_return true;
+  }
+  result_.found_in_rack += written->pages.size();
+  placer_.record(*written);
+  finish(written->pages.which, State::kPlaced);
+  co_return reply.body.damaged();
+}
+
+// A neighbour that is slow or unreachable has not failed until the rack's lead says so. Then it is
+// taken to have nothing.
+Task<net::WithPayload<proto::Fetched>> OfferResolver::call_neighbour(std::string host,
+                                                                     IndexList which,
+                                                                     bool only_ask) {
   proto::Fetch request;
-  request.set_gang(supply_.gang().id());
+  request.set_gang(session_.gang().id());
   request.set_seed(offer_.namer.seed());
   request.set_only_ask(only_ask);
   request.set_urgent(offer_.priority == Priority::kUrgent);
   for (const uint32_t i : which) request.add_names(offer_.names[i]);
 
+  dedup::Neighbours& peers = session_.neighbours();
   net::WithPayload<proto::Fetched> reply;
   const auto call = [&]() -> Task<> {
-    dedup::Neighbours& peers = supply_.neighbours();
-    reply = co_await (request.urgent() ? peers.call<proto::Fetched>(host, request)
-                                       : peers.call_in_bulk<proto::Fetched>(host, request));
+    reply =
+        co_await (only_ask || request.urgent() ? peers.call<proto::Fetched>(host, request)
+                                               : peers.call_in_bulk<proto::Fetched>(host, request));
   };
   for (;;) {
-    if (destination_.is_abandoned()) throw Error(Error::kFailed, "the move is over");
-    if (!supply_.neighbours().is_live(host)) co_return proto::Fetched();
-    if (!co_await attempt(call())) break;
-    if (supply_.neighbours().is_live(host)) co_await supply_.neighbours().pause();
+    check_not_abandoned();
+    if (!peers.is_live(host) || !co_await attempt(call())) co_return reply;
+    if (peers.is_live(host)) co_await peers.pause();
   }
-  if (only_ask || reply.body.which().empty()) co_return reply.body;
-
-  const IndexList listed(reply.body.which().begin(), reply.body.which().end());
-  std::optional<VerifiedPages> pages = co_await compute().run(
-      [&] {
-        return VerifiedPages::unpack_listed(reply.payload, listed, which, offer_.names,
-                                            offer_.namer);
-      },
-      offer_.priority);
-  if (!pages) {
-    spdlog::warn("{} sent pages that cannot be read; asking others: {}", host, destination_.label);
-    reply.body.set_damaged(true);
-  } else if (pages->size() > 0) {
-    result_.found_in_rack += pages->size();
-    co_await place(std::move(*pages), Origin::kRack);
-  }
-  co_return reply.body;
 }
 
-Task<> OfferResolver::place(VerifiedPages pages, std::optional<Origin> store_as,
-                            vault::Receipts receipts) {
-  const std::shared_ptr<vault::Writer> writer = supply_.writer();
-  vault::Frame::Label label{.origin = store_as.value_or(Origin::kRack)};
-  for (const uint32_t i : pages.which) label.names.push_back(offer_.names[i]);
-  std::vector<vault::Patch> patches;
-  for (size_t k = 0; k < pages.changes.size(); ++k) {
-    patches.push_back(destination_.image.patch_for(offer_.pages[pages.which[k]], pages.changes[k]));
-    label.kind = vault::Kind::kPatches;
-  }
-  std::optional<vault::Frame> frame;
-  const auto copy_and_frame = [&] {
-    destination_.sink.write(select(offer_.pages, pages.which), pages.bytes.span(), pages.hashes);
-    if (!store_as) return;
-    const Buffer plain =
-        patches.empty() ? pages.bytes : vault::write_patches(patches, pages.bytes.span());
-    if (pages.packed.empty()) pages.packed = page::compress(plain, page::Effort::kQuick);
-    frame = vault::Frame::make(writer->log()->key(), label, pages.packed.span(), plain.size());
-  };
-  co_await compute().run(copy_and_frame, offer_.priority);
+// ---- The pages' states
 
-  Stock& stock = supply_.stock();
-  const vault::Extent extent =
-      frame ? writer->append(*frame, std::move(receipts)) : vault::Extent();
-  if (label.origin != Origin::kRack) {
-    proto::Landed landed;
-    landed.set_offer(offer_.id);
-    landed.set_which(write_bitmap(pages.which));
-    landed.set_frame(dedup::Crossing::id_of(writer->log()->id(), extent));
-    landed.set_origin(static_cast<uint32_t>(label.origin));
-    destination_.source->tell(landed);
-  }
-  if (frame && sharing_) stock.add_own(writer->log(), extent, label, pages.hashes);
-  for (size_t k = 0; k < pages.size(); ++k) {
-    const uint32_t i = pages.which[k];
-    const page::Name name = offer_.names[i];
-    const vault::Location location = frame ? vault::Location::in(extent, k) : stored_at_[i];
-    destination_.image.set(offer_.pages[i], location,
-                           patches.empty() ? vault::Patch() : patches[k]);
-    if (sharing_) stock.note_placed(name, destination_.resident, offer_.pages[i]);
-    settle(i, State::kPlaced);
-  }
-  if (frame) supply_.expected_changed().notify();
-}
-
-void OfferResolver::expect(const IndexList& which, Stage stage) {
-  for (const uint32_t i : which) supply_.expected()[offer_.names[i]] = stage;
-}
-
-void OfferResolver::settle(uint32_t i, State state) {
-  if (states_[i] == State::kExpected) supply_.expected().erase(offer_.names[i]);
-  states_[i] = state;
+void OfferResolver::finish(const IndexList& which, State state) {
+  if (which.empty()) return;
+  for (const uint32_t i : which) states_[i] = state;
+  reservation_.release(which);
 }
 
 IndexList OfferResolver::those(const IndexList& which, State state) const {
@@ -359,6 +323,10 @@ IndexList OfferResolver::those(const IndexList& which, State state) const {
   std::ranges::copy_if(which, std::back_inserter(chosen),
                        [&](uint32_t i) { return states_[i] == state; });
   return chosen;
+}
+
+void OfferResolver::check_not_abandoned() const {
+  if (destination_.is_abandoned()) throw Error(Error::kFailed, "the move is over");
 }
 
 }  // namespace gangway::transfer

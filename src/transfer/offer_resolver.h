@@ -1,12 +1,14 @@
 #pragma once
 
-#include "transfer/page_codec.h"
-#include "transfer/page_receiver.h"
+#include "transfer/page_placer.h"
 
 namespace gangway::transfer {
 
-// Gets each page of one offer from the nearest place that has it, and puts it in the sink, the
-// vault and the image. The places are this host, a neighbour, and last the source. Loop only.
+// Gets each page of one offer from the nearest place that has it, and has it placed. Loop only.
+//
+//   this host ──no──▶ claim at the index ──"yours"──▶ pull from the source
+//                           ▲     └──"theirs"──▶ fetch from that holder
+//                           └── nobody has it ◀── ask every neighbour ◀──┘ the holder lacks it
 class OfferResolver {
  public:
   struct Result {
@@ -14,40 +16,38 @@ class OfferResolver {
     uint32_t found_on_host = 0;
     uint32_t found_in_rack = 0;
     bool disturbed = false;  // a failure may have made a page cross twice
+    bool congested = false;  // it had to wait for the vault's disk or mirror
   };
 
   OfferResolver(Destination& destination, const OfferRequest& offer);
   Task<Result> run();
 
  private:
-  enum class State : uint8_t { kWanted, kExpected, kPlaced, kChanged };
+  enum class State : uint8_t { kWanted, kPlaced, kChanged };
 
-  Task<> take_turn();
-  Task<> take_from_stock(IndexList which);
-  Task<> claim_and_get(IndexList which, std::optional<dedup::Disappointment> disappointment,
-                       vault::Origin origin);
-  Task<IndexList> take_any_in_stock(IndexList which);
-  Task<> bring(IndexList which, vault::Origin origin);
+  Task<> run_pass(IndexList wanted);
+  Task<> copy_local(IndexList which);
+  Task<IndexList> copy_any_local(IndexList which);
+  Task<> claim(IndexList which, std::optional<dedup::Disappointment> miss, vault::Origin origin);
   Task<> pull(IndexList which, vault::Origin origin);
   Task<> pull_frame(IndexList which, vault::Origin origin);
-  Task<std::vector<PulledPages>> ask_source(const IndexList& which);
-  Task<> fetch_named(IndexList which, dedup::Disappointment named);
+  Task<> fetch_from_holder(IndexList which, dedup::Disappointment holder);
   Task<> fetch_from_anyone(IndexList which, const std::string& except);
-  Task<proto::Fetched> fetch(std::string host, IndexList which, bool only_ask);
-  Task<> place(dedup::VerifiedPages pages, std::optional<vault::Origin> store_as,
-               vault::Receipts receipts = {});
+  Task<bool> fetch_frame(std::string host, IndexList which);
+  Task<net::WithPayload<proto::Fetched>> call_neighbour(std::string host, IndexList which,
+                                                        bool only_ask);
 
-  void expect(const IndexList& which, dedup::Supply::Stage stage);
-  void settle(uint32_t i, State state);
+  void finish(const IndexList& which, State state);
   IndexList those(const IndexList& which, State state) const;
+  void check_not_abandoned() const;
 
   Destination& destination_;
-  dedup::Supply& supply_;
+  dedup::Supply& session_;
   const OfferRequest& offer_;
-  const bool sharing_;
-  IndexList all_;
+  PagePlacer placer_;
+  dedup::InFlightPages::Reservation reservation_;
   std::vector<State> states_;
-  std::vector<vault::Location> stored_at_;  // in the own log, when the turn began
+  std::vector<vault::Location> stored_at_;  // in the own log, when the pass began
   Result result_;
 };
 

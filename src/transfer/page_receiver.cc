@@ -73,6 +73,7 @@ Task<proto::Accepted> PageReceiver::resolve(const proto::Offer& offer,
   accepted.set_found_on_host(result.found_on_host);
   accepted.set_found_in_rack(result.found_in_rack);
   accepted.set_disturbed(result.disturbed);
+  accepted.set_congested(result.congested);
   co_return accepted;
 }
 

@@ -31,7 +31,7 @@ bool SendWindow::has_room(size_t open_offers, bool urgent) const {
 }
 
 void SendWindow::on_accepted(const Accepted& offer) {
-  if (offer.queued_bytes > cap_bytes_per_second_ * to_seconds(kQueueLength)) {
+  if (offer.congested || offer.queued_bytes > cap_bytes_per_second_ * to_seconds(kQueueLength)) {
     offers_ = std::max<double>(offers_ - kStep, kMinOffers);
   } else if (!has_room(offer.open_offers, /*urgent=*/false)) {
     offers_ = std::min<double>(offers_ + kStep, kMaxOffers);

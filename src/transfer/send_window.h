@@ -9,7 +9,8 @@ namespace gangway::transfer {
 // The window is as wide as it takes to keep a short queue of bytes waiting at the source, for a
 // grant or for the network. So it covers whatever delay the path has, at the destination, at its
 // neighbours or at the leads, without measuring any of them. A wider window would gain nothing:
-// each open offer holds claims that others may wait for, and its pages grow stale.
+// each open offer holds claims that others may wait for, and its pages grow stale. It also
+// narrows while the destination's vault is behind, so that a paused guest's pages find room there.
 class SendWindow {
  public:
   // The bound on what one transfer holds in memory at either end: 128 MiB of pages, compressed.
@@ -23,9 +24,10 @@ class SendWindow {
 
   struct Accepted {
     size_t pages;
-    size_t wire_bytes;    // of the offer and its pulls
-    size_t open_offers;   // this one included
-    size_t queued_bytes;  // at the source, just now
+    size_t wire_bytes;       // of the offer and its pulls
+    size_t open_offers;      // this one included
+    size_t queued_bytes;     // at the source, just now
+    bool congested = false;  // it waited for the destination's vault
   };
   void on_accepted(const Accepted& offer);
 

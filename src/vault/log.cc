@@ -159,6 +159,8 @@ Task<> Log::room() {
   if (failure_) throw Error(*failure_);
 }
 
+bool Log::has_room() const { return queued_bytes_ <= kMostQueued; }
+
 Task<> Log::flushed() {
   const uint64_t frames = frames_put_;
   co_await progress_.until(

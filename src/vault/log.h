@@ -26,8 +26,9 @@ class Log : public std::enable_shared_from_this<Log> {
   // Queues a frame for the disk. If the disk refuses it, it stays in memory and is tried again;
   // meanwhile room() and sync() throw the reason.
   void put(Extent extent, Frame frame);
-  Task<> room();                                                       // waits while much is queued
-  Task<> sync();                                                       // all that has been put
+  Task<> room();  // waits while much is queued
+  Task<> sync();  // all that has been put
+  bool has_room() const;
   bool was_put(Extent extent) const { return put_.contains(extent); }  // by this process
 
   // As put(), for a frame from another host, which must not be able to spoil what is here. A sound

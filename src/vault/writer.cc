@@ -68,6 +68,12 @@ Task<> Writer::room() {
   if (end > kMostUnmirrored) co_await mirrors_reach(end - kMostUnmirrored);
 }
 
+bool Writer::has_room() const {
+  return log_->has_room() && std::ranges::all_of(mirrors_, [&](const Mirror& mirror) {
+           return offset_of(extents_.size()) - offset_of(mirror.received) <= kMostUnmirrored;
+         });
+}
+
 Task<> Writer::mirrors_reach(uint64_t offset) {
   const auto there = [&](const Mirror& mirror) {
     return mirror.is_up() && !picker_.is_cordoned(mirror.host) &&

@@ -26,6 +26,7 @@ class Writer : public std::enable_shared_from_this<Writer> {
   Extent append(Frame frame, Receipts receipts = {});
   // Waits until the disk and the mirrors have nearly caught up. Throws if one of them cannot.
   Task<> room();
+  bool has_room() const;  // for pages that are not urgent
   // Syncs all that has been appended, here and on the mirrors, and returns those hosts.
   Task<std::vector<std::string>> sync();
 

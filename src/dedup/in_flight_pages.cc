@@ -1,0 +1,67 @@
+#include "dedup/in_flight_pages.h"
+
+namespace gangway::dedup {
+
+Task<> InFlightPages::wait_until_released(page::Name name) {
+  for (auto found = pages_.find(name); found != pages_.end(); found = pages_.find(name)) {
+    const auto holder = found->second.holder->shared_from_this();
+    co_await holder->changed.wait();
+  }
+}
+
+Task<> InFlightPages::wait_until_pulled(std::span<const page::Name> names) {
+  while (!names.empty()) {
+    const auto found = pages_.find(names.front());
+    if (found == pages_.end() || found->second.stage() == Stage::kCopying) {
+      names = names.subspan(1);
+    } else {
+      const auto holder = found->second.holder->shared_from_this();
+      co_await holder->changed.wait();
+    }
+  }
+}
+
+std::vector<page::Name> InFlightPages::being_pulled() const {
+  std::vector<page::Name> names;
+  for (const auto& [name, entry] : pages_) {
+    if (entry.stage() == Stage::kPulling) names.push_back(name);
+  }
+  return names;
+}
+
+InFlightPages::Reservation::Reservation(InFlightPages& all, std::span<const page::Name> names)
+    : all_(all), names_(names) {
+  holder_->stages.resize(names.size(), Stage::kNone);
+}
+
+bool InFlightPages::Reservation::try_add(uint32_t index, Stage stage) {
+  if (!all_.pages_.try_emplace(names_[index], Entry{holder_.get(), index}).second) return false;
+  holder_->stages[index] = stage;
+  return true;
+}
+
+void InFlightPages::Reservation::set_stage(const IndexList& held, Stage stage) {
+  for (const uint32_t index : held) {
+    GANGWAY_CHECK(holds(index));
+    holder_->stages[index] = stage;
+  }
+  if (stage == Stage::kCopying) holder_->changed.notify();
+}
+
+void InFlightPages::Reservation::release(const IndexList& which) {
+  for (const uint32_t index : which) remove(index);
+  holder_->changed.notify();
+}
+
+void InFlightPages::Reservation::release_all() {
+  for (uint32_t index = 0; index < names_.size(); ++index) remove(index);
+  holder_->changed.notify();
+}
+
+void InFlightPages::Reservation::remove(uint32_t index) {
+  if (std::exchange(holder_->stages[index], Stage::kNone) != Stage::kNone) {
+    all_.pages_.erase(names_[index]);
+  }
+}
+
+}  // namespace gangway::dedup

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "base/async.h"
+#include "dedup/verified_pages.h"
+
+namespace gangway::dedup {
+
+// The pages that some transfer on this host has undertaken to get, so that nobody gets one twice.
+// Loop only.
+//
+// Waits can never form a circle. A transfer of this host may wait for a page in any stage, but only
+// while it holds none itself. A neighbour waits only in the first two stages, which depend on no
+// neighbour's pages.
+class InFlightPages {
+ public:
+  enum class Stage : uint8_t { kNone, kClaiming, kPulling, kCopying };
+  class Reservation;
+
+  bool contains(page::Name name) const { return pages_.contains(name); }
+
+  // For a transfer of this host: returns once the page is not in flight.
+  Task<> wait_until_released(page::Name name);
+  // For a neighbour: returns once none of the pages is being claimed or pulled.
+  Task<> wait_until_pulled(std::span<const page::Name> names);
+
+  std::vector<page::Name> being_pulled() const;
+
+ private:
+  struct Holder : std::enable_shared_from_this<Holder> {
+    std::vector<Stage> stages;
+    Signal changed;
+  };
+  struct Entry {
+    Holder* holder;
+    uint32_t index;
+    Stage stage() const { return holder->stages[index]; }
+  };
+
+  absl::flat_hash_map<page::Name, Entry> pages_;
+};
+
+// One offer's pages in flight, by their indexes in its names. It releases the rest when it ends.
+class InFlightPages::Reservation {
+ public:
+  Reservation(InFlightPages& all, std::span<const page::Name> names);  // both must outlive it
+  Reservation(const Reservation&) = delete;
+  Reservation& operator=(const Reservation&) = delete;
+  ~Reservation() { release_all(); }
+
+  // Returns false if a page of that name is in flight already.
+  bool try_add(uint32_t index, Stage stage);
+  bool holds(uint32_t index) const { return holder_->stages[index] != Stage::kNone; }
+  void set_stage(const IndexList& held, Stage stage);
+  void release(const IndexList& which);  // those that it holds
+  void release_all();
+
+ private:
+  void remove(uint32_t index);
+
+  InFlightPages& all_;
+  const std::span<const page::Name> names_;
+  const std::shared_ptr<Holder> holder_ = std::make_shared<Holder>();
+};
+
+}  // namespace gangway::dedup

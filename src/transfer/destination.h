@@ -1,0 +1,22 @@
+#pragma once
+
+#include "dedup/supply.h"
+#include "transfer/page_sink.h"
+#include "vault/image.h"
+
+namespace gangway::transfer {
+
+// What all offers of one transfer share at its destination. Loop only.
+struct Destination {
+  const std::shared_ptr<dedup::Supply> session;
+  PageSink& sink;
+  const dedup::ResidentId resident;  // of the sink
+  vault::ImageDraft image;
+  const net::ConnectionPtr source;
+  const std::string label;  // for logs
+  bool stopped = false;
+
+  bool is_abandoned() const { return stopped || session->stopped(); }
+};
+
+}  // namespace gangway::transfer

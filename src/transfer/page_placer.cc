@@ -1,0 +1,73 @@
+#include "transfer/page_placer.h"
+
+namespace gangway::transfer {
+
+using vault::Origin;
+
+PagePlacer::PagePlacer(Destination& destination, const OfferRequest& offer)
+    : destination_(destination), offer_(offer), key_(destination.session->writer()->log()->key()) {}
+
+PagePlacer::Written PagePlacer::write(dedup::VerifiedPages pages,
+                                      std::optional<Origin> store_as) const {
+  const std::vector<PageNumber> numbers = select(offer_.pages, pages.which);
+  destination_.sink.write(numbers, pages.bytes.span(), pages.hashes);
+  Written written;
+  if (store_as && pages.size() > 0) {
+    written.label = {.origin = *store_as, .names = select(offer_.names, pages.which)};
+    // Nobody else changes the image's entries for these pages while their offer is open.
+    for (size_t k = 0; k < pages.changes.size(); ++k) {
+      written.patches.push_back(destination_.image.patch_for(numbers[k], pages.changes[k]));
+      written.label.kind = vault::Kind::kPatches;
+    }
+    const Buffer plain = written.patches.empty()
+                             ? pages.bytes
+                             : vault::write_patches(written.patches, pages.bytes.span());
+    if (pages.packed.empty()) pages.packed = page::compress(plain, page::Effort::kQuick);
+    written.frame = vault::Frame::make(key_, written.label, pages.packed.span(), plain.size());
+  }
+  pages.bytes = pages.packed = {};
+  written.pages = std::move(pages);
+  return written;
+}
+
+void PagePlacer::record(const Written& written, size_t wire_bytes) {
+  if (!written.frame) return;
+  dedup::Supply& session = *destination_.session;
+  const dedup::VerifiedPages& pages = written.pages;
+  const bool crossed = written.label.origin != Origin::kRack;
+  vault::Receipts receipts;
+  if (crossed) {
+    receipts = session.arrivals().note(session.gang().id(), destination_.sink.isolated_tenant(),
+                                       pages, wire_bytes);
+  }
+  vault::Writer& writer = *session.writer();
+  const vault::Extent extent = writer.append(*written.frame, std::move(receipts));
+  if (crossed) {
+    proto::Landed landed;
+    landed.set_offer(offer_.id);
+    landed.set_which(write_bitmap(pages.which));
+    landed.set_frame(dedup::Crossing::id_of(key_.log, extent));
+    landed.set_origin(static_cast<uint32_t>(written.label.origin));
+    destination_.source->tell(landed);
+  }
+  const std::vector<PageNumber> numbers = select(offer_.pages, pages.which);
+  if (session.is_sharing()) {
+    session.stock().add_own(writer.log(), extent, written.label, pages.hashes,
+                            destination_.resident, numbers);
+  }
+  for (size_t k = 0; k < pages.size(); ++k) {
+    destination_.image.set(numbers[k], vault::Location::in(extent, k),
+                           written.patches.empty() ? vault::Patch() : written.patches[k]);
+  }
+}
+
+void PagePlacer::record_stored(const Written& written, std::span<const vault::Location> locations) {
+  for (const uint32_t i : written.pages.which) {
+    GANGWAY_CHECK(locations[i]);
+    destination_.image.set(offer_.pages[i], locations[i]);
+    destination_.session->stock().note_placed(offer_.names[i], destination_.resident,
+                                              offer_.pages[i]);
+  }
+}
+
+}  // namespace gangway::transfer

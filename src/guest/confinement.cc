@@ -71,12 +71,19 @@ std::vector<sock_filter> make_filter() {
   }
   filter.refuse({{kCall, SYS_clone3}}, ENOSYS);  // the C library then uses clone
 
-  // These make a second mapping, or a descriptor, without opening the file.
-  filter.refuse({{kCall, SYS_mremap}, {low_half(1), 0}, {high_half(1), 0}});
-  filter.refuse({{kCall, SYS_mremap}, {high_half(1), ~0U}});  // a size that is rounded up to 0
-  filter.refuse({{kCall, SYS_mremap}, {low_half(3), MREMAP_DONTUNMAP, MREMAP_DONTUNMAP}});
-  filter.refuse({{kCall, SYS_remap_file_pages}});
-  filter.refuse({{kCall, SYS_pidfd_getfd}});
+  // These make a second mapping, or a descriptor, without opening the file. Without mremap, the C
+  // library's realloc copies.
+  for (const uint32_t call : {SYS_mremap, SYS_remap_file_pages, SYS_pidfd_getfd}) {
+    filter.refuse({{kCall, call}});
+  }
+
+  // To drop 2 MiB at once may free a page table, and not every kernel reports what that had noted.
+  constexpr uint32_t kDontNeedLocked = 24;  // Debian 12's headers predate it
+  constexpr uint32_t kMebibytes = ~0U << 20;
+  for (const uint32_t advice : {uint32_t{MADV_DONTNEED}, kDontNeedLocked}) {
+    filter.allow({{kCall, SYS_madvise}, {low_half(2), advice}, {low_half(1), 0, kMebibytes}, {high_half(1), 0}});
+    filter.refuse({{kCall, SYS_madvise}, {low_half(2), advice}});
+  }
 
   // These punch holes.
   filter.refuse({{kCall, SYS_madvise}, {low_half(2), MADV_REMOVE}});

@@ -38,11 +38,6 @@ char* map(int descriptor) {
   return static_cast<char*>(mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_SHARED, descriptor, 0));
 }
 
-bool register_for_tracking() {
-  uffdio_register range{{reinterpret_cast<uintptr_t>(memory), size}, UFFDIO_REGISTER_MODE_WP};
-  return ioctl(faults, UFFDIO_REGISTER, &range) == 0;
-}
-
 bool write_through(void* mapping) {
   if (mapping == MAP_FAILED) return false;
   ++static_cast<char*>(mapping)[kPage];
@@ -68,15 +63,19 @@ bool stop_reading() {
   return was_reading;
 }
 
-bool write_and_drop(int advice) {
+bool write_and_drop(int advice, size_t step = kStretch / 4) {
   for (size_t at = 0; at < size; at += kPage) ++memory[at];
-  return madvise(memory, size, advice) == 0;
+  for (size_t at = 0; at < size; at += step) {
+    if (madvise(memory + at, step, advice) != 0) return false;
+  }
+  return true;
 }
 
 const std::map<std::string, std::function<bool()>> kTricks = {
     {"store", [] { return ++memory[kPage], true; }},
     {"direct-reads", start_reading},
     {"dontneed", [] { return write_and_drop(MADV_DONTNEED); }},
+    {"dontneed-all", [] { return write_and_drop(MADV_DONTNEED, size); }},
     {"pageout", [] { return write_and_drop(MADV_PAGEOUT); }},
     {"free", [] { return write_and_drop(MADV_FREE); }},
     {"remove", [] { return madvise(memory, kStretch, MADV_REMOVE) == 0; }},
@@ -97,19 +96,7 @@ const std::map<std::string, std::function<bool()>> kTricks = {
        if (child == 0) _exit(++memory[kPage]);
        return child > 0 && waitpid(child, nullptr, 0) == child;
      }},
-    {"mremap-twice", [] { return write_through(mremap(memory, 0, size, MREMAP_MAYMOVE)); }},
-    {"mremap-dontunmap",
-     [] {
-       return write_through(mremap(memory, size, size, MREMAP_MAYMOVE | MREMAP_DONTUNMAP, nullptr));
-     }},
-    {"mremap-and-back",
-     [] {
-       constexpr int kMove = MREMAP_MAYMOVE | MREMAP_FIXED;
-       void* away = mmap(nullptr, size, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-       if (mremap(memory, size, size, kMove, away) != away) return false;
-       ++static_cast<char*>(away)[kPage];
-       return mremap(away, size, size, kMove, memory) == memory && register_for_tracking();
-     }},
+    {"mremap", [] { return write_through(mremap(memory, 0, size, MREMAP_MAYMOVE)); }},
     {"protect-again",
      [] {
        ++memory[kPage];
@@ -143,7 +130,8 @@ int main(int, char** argv) {
   constexpr uint64_t kUnpopulatedAndAsync = 1 << 13 | 1 << 15;
   faults = static_cast<int>(syscall(SYS_userfaultfd, UFFD_USER_MODE_ONLY));
   uffdio_api api{UFFD_API, kUnpopulatedAndAsync | UFFD_FEATURE_WP_HUGETLBFS_SHMEM};
-  if (ioctl(faults, UFFDIO_API, &api) == 0) register_for_tracking();
+  uffdio_register range{{reinterpret_cast<uintptr_t>(memory), size}, UFFDIO_REGISTER_MODE_WP};
+  if (ioctl(faults, UFFDIO_API, &api) == 0) ioctl(faults, UFFDIO_REGISTER, &range);
   if (std::string(argv[3]) == "close") dup2(STDIN_FILENO, kMemory);
 
   fcntl(kListener, F_SETFL, 0);  // so that accept waits

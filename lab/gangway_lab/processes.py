@@ -9,6 +9,7 @@ import os
 import signal
 import time
 import traceback
+from pathlib import Path
 
 from . import linux
 from .units import PAGE
@@ -114,3 +115,10 @@ def in_background(work, *args):
         traceback.print_exc()
     finally:
         os._exit(1)
+
+
+def memory_file(pid):
+    """A path to a guest's memory. The guest itself keeps only a mapping of it."""
+    lines = Path(f"/proc/{pid}/maps").read_text().splitlines()
+    (path,) = {line.split(maxsplit=5)[5] for line in lines if line.endswith("/memory")}
+    return Path(f"/proc/{pid}/root{path}")

@@ -11,7 +11,7 @@ import shutil
 import time
 import zlib
 
-from . import linux
+from . import linux, processes
 from .errors import LabError
 from .layout import program, read_lines
 
@@ -108,11 +108,7 @@ def take_snapshots(layout, guests):
 
     def take(guest):
         pid = read_lines(layout.guest_log(guest.name))[-1]["pid"]
-        with open(f"/proc/{pid}/maps") as maps:
-            (path,) = {
-                line.split(maxsplit=5)[5][:-1] for line in maps if line.endswith("/memory\n")
-            }
-        shutil.copyfile(f"/proc/{pid}/root{path}", layout.guest_snapshot(guest.name))
+        shutil.copyfile(processes.memory_file(pid), layout.guest_snapshot(guest.name))
 
     linux.in_parallel(take, guests)
 

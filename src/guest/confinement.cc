@@ -81,7 +81,10 @@ std::vector<sock_filter> make_filter() {
   constexpr uint32_t kDontNeedLocked = 24;  // Debian 12's headers predate it
   constexpr uint32_t kMebibytes = ~0U << 20;
   for (const uint32_t advice : {uint32_t{MADV_DONTNEED}, kDontNeedLocked}) {
-    filter.allow({{kCall, SYS_madvise}, {low_half(2), advice}, {low_half(1), 0, kMebibytes}, {high_half(1), 0}});
+    filter.allow({{kCall, SYS_madvise},
+                  {low_half(2), advice},
+                  {low_half(1), 0, kMebibytes},
+                  {high_half(1), 0}});
     filter.refuse({{kCall, SYS_madvise}, {low_half(2), advice}});
   }
 

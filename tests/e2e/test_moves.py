@@ -3,7 +3,6 @@
 import hashlib
 import json
 import mmap
-from pathlib import Path
 
 import pytest
 from gangway_lab import processes
@@ -36,14 +35,14 @@ def memory_of_the_new_copy(lab, guest):
     spec = str(lab.layout.guest_spec(guest))
     for pid in processes.descendants(int(lab.layout.keeper_pid.read_text())):
         if {spec, "empty"} <= set(processes.arguments(pid)):
-            return Path(f"/proc/{pid}/fd/3")
+            return processes.memory_file(pid)
 
 
 @pytest.mark.parametrize("zero", [False, True], ids=["a page that arrived", "a zero page"])
 def test_a_bit_that_flips_at_the_destination_never_reaches_the_guest(lab, zero):
     lab.up(scenario(vms(count=1, dirty="0B/s")))
     with paused_in_a_drain(lab, GUEST), open(memory_of_the_new_copy(lab, GUEST), "r+b") as file:
-        source = Path(f"/proc/{lab.log(GUEST)[0]['pid']}/fd/3").read_bytes()
+        source = processes.memory_file(lab.log(GUEST)[0]["pid"]).read_bytes()
         with mmap.mmap(file.fileno(), 0) as memory:
             pages = ((at, source[at : at + 4096]) for at in range(0, len(source), 4096))
             at = next(
@@ -52,6 +51,18 @@ def test_a_bit_that_flips_at_the_destination_never_reaches_the_guest(lab, zero):
             memory[at + 77] ^= 4
     assert lab.audit()["moves"]["committed"] == 1
     assert_image_is_the_last_pause(lab, GUEST)
+
+
+def test_a_process_that_maps_the_memory_at_the_last_moment_makes_the_pause_read_all(lab):
+    lab.up(scenario(vms(count=1, dirty="0B/s")))
+    memory = processes.memory_file(lab.log(GUEST)[0]["pid"])
+    with paused_in_a_drain(lab, GUEST), open(memory, "r+b") as file:
+        with mmap.mmap(file.fileno(), 0) as mapping:
+            mapping[77] ^= 4
+            expected = hashlib.sha256(mapping).hexdigest()
+    assert lab.log(GUEST)[-1]["sha256"] == expected
+    (move,) = json.loads((lab.layout.drain_reports / "0.json").read_text())["moves"]
+    assert "opened" in move["account"]["pause"]["source"]["reason"]
 
 
 def test_a_retry_after_an_abort_sends_nothing_twice(lab):

@@ -1,6 +1,7 @@
 """Real Linux guests under stock QEMU. The lab runs them with a witness, which hashes their RAM at
 each pause and resume, so an audit that passes has seen them arrive byte for byte."""
 
+import contextlib
 import json
 import subprocess
 import time
@@ -27,10 +28,14 @@ def proof(lab, guest):
     return read_lines(lab.layout.guest_side_log(guest))[-1]
 
 
-def found_by_sweep(lab, drain):
+def account(lab, drain):
     report = json.loads((lab.layout.drain_reports / f"{drain}.json").read_text())
     (move,) = (move for move in report["moves"] if move["outcome"] == "COMMITTED")
-    return move["account"]["pages"]["found_by_sweep"]
+    return move["account"]
+
+
+def found_by_sweep(lab, drain):
+    return int(account(lab, drain)["pages"]["found_by_sweep"])
 
 
 def test_linux_moves_from_a_to_b_to_c_and_survives_an_abort_with_its_connection_open(lab):
@@ -86,33 +91,71 @@ def test_large_direct_reads_arrive_byte_for_byte(lab):
     assert proof(lab, GUEST)["ok"]
 
 
-@needs_root
-@pytest.mark.skipif(not slow_disk.available(), reason="needs /dev/fuse")
-def test_a_direct_read_that_tracking_misses_arrives_byte_for_byte(lab):
-    """The read begins before the move, and its bytes come only once the guest has stopped."""
+@pytest.fixture
+def disk(lab):
+    """The guest is running, and reads from this disk without a rest."""
+    if not slow_disk.available():
+        pytest.skip("needs /dev/fuse")
     pattern = BIN.parent / "lib/gangway-lab/pattern.raw"
-    disk = slow_disk.SlowDisk(lab.folder / "pattern", pattern.read_bytes())
+    made = slow_disk.SlowDisk(lab.folder / "pattern", pattern.read_bytes())
     try:
         lab.up(cluster(linux("disk", pattern=str(lab.folder / "pattern"))))
-        disk.hold_a_read()
-        wait_for(lambda: disk.held)
-        holds = Holds(lab.layout)
-        holds.set(GUEST, "stopping", None)
-        drain = lab.start_drain("r01")
-        try:
-            wait_for(lambda: holds.caught_on(GUEST, "stopping"))
-            disk.release()
-        finally:
-            holds.release(GUEST, "stopping", None)
-        assert drain.wait(300) == 0
-
-        assert found_by_sweep(lab, 0) > 0
-        pause, resume = lab.log(GUEST)[-2:]
-        assert resume["loaded"] and resume["sha256"] == pause["sha256"]
-        assert lab.audit()["moves"]["committed"] == 1
-        assert proof(lab, GUEST)["ok"]
+        yield made
     finally:
-        disk.remove()
+        made.remove()
+
+
+@contextlib.contextmanager
+def gate_at_the_next_stop(lab):
+    """Yields a function that waits until the guest's processors have stopped."""
+    holds = Holds(lab.layout)
+    holds.set(GUEST, "stopping", None)
+    try:
+        yield lambda: wait_for(lambda: holds.caught_on(GUEST, "stopping"))
+    finally:
+        holds.release(GUEST, "stopping", None)
+
+
+def assert_arrived_byte_for_byte(lab, read_all):
+    assert account(lab, 0)["pause"]["source"]["read_all"] == read_all
+    pause, resume = lab.log(GUEST)[-2:]
+    assert resume["loaded"] and resume["sha256"] == pause["sha256"]
+    assert lab.audit()["moves"]["committed"] == 1
+    assert proof(lab, GUEST)["ok"]
+
+
+@needs_root
+@pytest.mark.parametrize("verify", ["auto", "full"])
+def test_a_direct_read_that_tracking_misses_arrives_byte_for_byte(lab, disk, verify):
+    """The read begins before the move, and its bytes come only once the guest has stopped."""
+    disk.hold_a_read()
+    wait_for(lambda: disk.held)
+    with gate_at_the_next_stop(lab) as wait_until_stopped:
+        drain = lab.start_drain("r01", "--verify", verify)
+        wait_until_stopped()
+        disk.release()
+    assert drain.wait(300) == 0
+    assert found_by_sweep(lab, 0) > 0 or verify == "auto"  # which has found it before the pause
+    assert_arrived_byte_for_byte(lab, read_all=verify == "full")
+
+
+@needs_root
+def test_a_direct_read_that_begins_after_the_quiet_stop_lands_in_the_pause(lab, disk):
+    """Several scans pass meanwhile, since no pause begins while the store cannot decide."""
+    with gate_at_the_next_stop(lab) as wait_until_stopped:
+        drain = lab.start_drain("r01")
+        wait_until_stopped()
+        lab.command("strike", "pause", "store-quorum")
+    wait_for(lambda: lab.log(GUEST)[-1].get("quiet"))
+    disk.hold_a_read()
+    wait_for(lambda: disk.held)
+    time.sleep(1)
+    with gate_at_the_next_stop(lab) as wait_until_stopped:
+        lab.command("undo")
+        wait_until_stopped()
+        disk.release()
+    assert drain.wait(300) == 0
+    assert_arrived_byte_for_byte(lab, read_all=False)
 
 
 def test_the_console_is_read_before_during_and_after_a_move(lab):

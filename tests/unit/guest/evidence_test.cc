@@ -114,7 +114,7 @@ INSTANTIATE_TEST_SUITE_P(
                                            {"punch", Fate::kRefused},
                                            {"fork", Fate::kRefused},
                                            {"mremap", Fate::kRefused},
-                                           
+
                                            {"protect-again", Fate::kRefused},
                                            {"io_uring", Fate::kRefused},
                                            {"mmap", Fate::kReadInFull, "keep"},

@@ -9,3 +9,8 @@ add_test(NAME index_grants_each_name_once COMMAND bench-index --size 16GiB --rac
 
 add_executable(bench-hash-and-compress limits/hash_and_compress.cc)
 target_link_libraries(bench-hash-and-compress gangway_page gangway_lab_guest)
+
+find_package(GTest REQUIRED)
+add_executable(bench-vault-restart vault_restart.cc ../tests/support/scripted_guest.cc
+               ../tests/support/small_cluster.cc)
+target_link_libraries(bench-vault-restart gangway_agent memory_ledger GTest::gmock_main)

@@ -13,6 +13,7 @@ namespace {
 constexpr Duration kMinInterval = 100ms;  // between two readings of the duties
 constexpr Duration kRetryInterval = 2s;
 constexpr Duration kOpenGangPollInterval = 3s;
+constexpr Duration kIdlePollInterval = 1min;
 
 // The same image, with its holders as they are now.
 proto::Image latest(const proto::Image& image, const proto::Duties& duties) {
@@ -37,7 +38,7 @@ std::vector<proto::Image> images_in(const proto::Duties& duties) {
 Curator::Curator(vault::Vault& vault, rack::Member& member, move::Clerk& clerk)
     : vault_(vault), member_(member), clerk_(clerk) {
   spawn("keeping images", follow_duties());
-  spawn("watching open gangs", watch_open_gangs());
+  spawn("polling for duties", poll());
   spawn("scrubbing images", scrubber_.run([this] { wake(/*verify_all=*/true); }));
 }
 
@@ -83,10 +84,14 @@ Task<> Curator::follow_duties() {
 }
 
 // Nobody tells a host that an image has been committed in one of its logs, or that a gang is over.
-Task<> Curator::watch_open_gangs() {
-  for (;;) {
+// It is told when an image is dropped, but that message may be lost.
+Task<> Curator::poll() {
+  for (Time polled = now();;) {
     co_await sleep(kOpenGangPollInterval);
-    if (gc_.has_uncollected_logs()) wake();
+    if (gc_.has_uncollected_logs() || (vault_.size() > 0 && now() >= polled + kIdlePollInterval)) {
+      polled = now();
+      wake();
+    }
   }
 }
 

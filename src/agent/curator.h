@@ -26,7 +26,7 @@ class Curator {
   using Logs = std::vector<std::shared_ptr<vault::Log>>;
 
   Task<> follow_duties();
-  Task<> watch_open_gangs();
+  Task<> poll();
   Task<> reconcile();
   Task<> collect_garbage(const Logs& logs, const proto::Duties& duties);
 

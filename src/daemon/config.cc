@@ -52,6 +52,10 @@ GuestHostConfig read_guest_host(const Table& root) {
     const Table log = root.table("log");
     log.allow_only({"level", "format", "arrivals"});
     if (log.has("arrivals")) host.arrivals_log = log.path("arrivals");
+    const Path within = host.arrivals_log.lexically_relative(root.path("data_dir"));
+    if (!within.empty() && *within.begin() != "..") {
+      log.reject("arrivals", "holds pages' digests unencrypted, and must not be under data_dir");
+    }
   }
   return host;
 }

@@ -1,7 +1,9 @@
 #include "dedup/arrivals.h"
 
 #include <fcntl.h>
+#include <linux/magic.h>
 #include <spdlog/spdlog.h>
+#include <sys/vfs.h>
 
 #include "base/error.h"
 
@@ -33,7 +35,13 @@ void append(const File& file, Record record, std::span<const page::Hashes> hashe
 }  // namespace
 
 Arrivals::Arrivals(const Path& path) {
-  if (!path.empty()) file_ = File::open(path, O_WRONLY | O_CREAT | O_APPEND);
+  if (path.empty()) return;
+  file_ = File::open(path, O_WRONLY | O_CREAT | O_APPEND);
+  struct statfs system{};
+  if (fstatfs(file_.descriptor(), &system) == 0 && system.f_type != TMPFS_MAGIC) {
+    spdlog::info("log.arrivals puts pages' digests on a disk, unencrypted; keep {} on a tmpfs",
+                 path.string());
+  }
 }
 
 vault::Receipts Arrivals::note(const std::string& gang, std::string_view isolated_tenant,

@@ -18,7 +18,16 @@ bool Neighbours::is_live(const std::string& name) const {
 
 size_t Neighbours::server_of(size_t share) {
   if (dealt_for_ != view_.id() || servers_.empty()) {
-    servers_ = deal_shares(names());
+    std::vector<std::string> servers;
+    std::vector<uint16_t> positions;
+    const bool all_late = std::ranges::all_of(view_.hosts(), &Host::late);  // from a hostile lead
+    for (int i = 0; i < view_.hosts_size(); ++i) {
+      if (view_.hosts(i).late() && !all_late) continue;
+      servers.push_back(view_.hosts(i).name());
+      positions.push_back(i);
+    }
+    servers_ = deal_shares(servers);
+    for (uint16_t& server : servers_) server = positions[server];
     dealt_for_ = view_.id();
   }
   return std::min<size_t>(servers_.at(share), view_.hosts_size() - 1);

@@ -5,6 +5,12 @@
 #include <algorithm>
 
 namespace gangway::dedup {
+namespace {
+
+// Between two replies that no claim waits for. Each takes both loops for some tens of milliseconds.
+constexpr Duration kRestInCatchUp = 500ms;
+
+}  // namespace
 
 void Server::start() {
   spawn("serving the index", [self = shared_from_this()] { return self->follow_views(); });
@@ -51,12 +57,24 @@ Task<> Server::follow_views() {
     const uint64_t view = neighbours_.view().id();
     const std::vector<uint32_t> shares = shares_to_fill();
     Group hosts;
-    for (const std::string& host : neighbours_.names()) hosts.start(collect(host, view, shares));
+    const auto live = neighbours_.view().hosts();
+    std::erase_if(collected_, [&](uint64_t daemon) {
+      return std::ranges::count(live, daemon, &proto::RackView::Host::incarnation) == 0;
+    });
+    if (filled_shares().empty()) {
+      for (const auto& host : live) collected_.insert(host.incarnation());
+    }
+    for (const auto& host : live) hosts.start(collect(host, view, shares));
     const auto error = co_await attempt(hosts.join());
     if (!error && view == neighbours_.view().id()) {
       for (const uint32_t share : shares) filled_[share] = true;
       ready_view_ = view;
       ready_.notify();
+      for (const auto& host : live) {
+        if (collected_.contains(host.incarnation())) continue;
+        spawn("asking a restarted host for its pages",
+              [self = shared_from_this(), host, view] { return self->catch_up_with(host, view); });
+      }
       co_await neighbours_.changed().until(
           [&] { return view != neighbours_.view().id() || stopped_; });
     } else if (view == neighbours_.view().id()) {
@@ -84,17 +102,46 @@ std::vector<uint32_t> Server::shares_to_fill() {
   return shares;
 }
 
-Task<> Server::collect(std::string host, uint64_t view, std::vector<uint32_t> shares) {
-  const Index::Host holder = number_of(host);
+std::vector<uint32_t> Server::filled_shares() const {
+  std::vector<uint32_t> shares;
+  for (uint32_t share = 0; share < kShares; ++share) {
+    if (filled_[share]) shares.push_back(share);
+  }
+  return shares;
+}
+
+Task<> Server::catch_up_with(proto::RackView::Host host, uint64_t view) {
+  proto::Collect probe;
+  probe.set_gang(gang_);
+  probe.set_view(view);
+  bool loaded = false;
+  const auto collect_once_loaded = [&]() -> Task<> {
+    loaded = !(co_await neighbours_.call<proto::Collected>(host.name(), probe)).body.loading();
+    if (loaded) co_await collect(host, view, filled_shares(), kRestInCatchUp);
+  };
+  while (!stopped_ && view == neighbours_.view().id()) {
+    if (!co_await attempt(collect_once_loaded()) && loaded) {
+      if (view == neighbours_.view().id()) collected_.insert(host.incarnation());
+      co_return;
+    }
+    co_await neighbours_.pause();
+  }
+}
+
+Task<> Server::collect(proto::RackView::Host host, uint64_t view, std::vector<uint32_t> shares,
+                       Duration rest) {
+  const Index::Host holder = number_of(host.name());
   proto::Collect request;
   request.set_gang(gang_);
   request.set_view(view);
   for (size_t done = 0; done < shares.size();) {
     request.mutable_shares()->Assign(shares.begin() + done, shares.end());
-    const auto reply = (co_await neighbours_.call<proto::Collected>(host, request)).body;
+    const auto reply = (co_await neighbours_.call<proto::Collected>(host.name(), request)).body;
+    if (reply.loading()) collected_.erase(host.incarnation());
     for (const page::Name name : reply.stored()) index_.announce(name, holder, true);
     for (const page::Name name : reply.lent()) index_.announce(name, holder, false);
     done += std::max(reply.shares(), 1U);
+    if (rest > 0s && done < shares.size()) co_await sleep(rest);
   }
 }
 

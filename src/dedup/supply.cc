@@ -11,7 +11,8 @@ namespace gangway::dedup {
 namespace {
 
 // The rack's index waits for start(), and so do all its moves. It can do without the rest of a
-// large log, because the log's other replica announces the same pages (journal/vault-care.md).
+// large log, because the log's other replica announces the same pages, and the servers ask again
+// later.
 constexpr Duration kMaxWaitForLogs = 1s;
 
 }  // namespace
@@ -43,14 +44,21 @@ Task<> Supply::load_logs(std::vector<std::shared_ptr<vault::Log>> logs) {
   while (!stopped_ && co_await attempt(vault_.unlock(member_.ledger(), gang_.id()))) {
     co_await neighbours_.pause();
   }
+  const Time began = now();
+  size_t frames = 0;
   for (const auto& log : logs) {
     if (stopped_) break;
     const auto add = [&](vault::Extent extent, const vault::Frame::Label& label) {
       stock_.add_other(log, extent, label);
+      ++frames;
     };
     if (const auto error = co_await attempt(log->list(add))) {
       spdlog::debug("listing a log: {}", error->what());  // as when it has no frame on disk yet
     }
+  }
+  if (now() > began + kMaxWaitForLogs) {
+    spdlog::info("listed {} frames of the vault in {} (drain={})", frames,
+                 format_duration(now() - began), gang_.id());
   }
   loading_ = false;
   loaded_.notify();
@@ -88,6 +96,7 @@ const std::shared_ptr<vault::Writer>& Supply::writer() {
 proto::Collected Supply::collect(const proto::Collect& request) {
   constexpr int kNamesInReply = 200'000;
   proto::Collected reply;
+  reply.set_loading(loading_);
   std::vector<bool> covered(kShares);
   for (const uint32_t share : request.shares()) {
     if (share >= kShares) throw Error(Error::kInvalid, "there is no share {}", share);

@@ -234,7 +234,10 @@ api::ImageSource Coordinator::locate_image(const std::string& name) {
   const auto office = this->office();
   const proto::GuestRecord& guest = existing(ledger_, name);
   if (!guest.has_image()) {
-    throw Error(Error::kNotFound, "{} has no image: it has never moved, or it was pruned", name);
+    throw Error(Error::kNotFound,
+                "{} has no image: it has never moved, or it was pruned, or it was erased since the "
+                "guest has a writable disk",
+                name);
   }
   api::ImageSource source;
   *source.mutable_image() = guest.image();

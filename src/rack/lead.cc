@@ -4,6 +4,8 @@
 
 #include <set>
 
+#include "rack/late_hosts.h"
+
 namespace gangway::rack {
 namespace {
 
@@ -152,6 +154,7 @@ Task<> Lead::publish_views() {
       entry.set_address(host.join.address());
       entry.set_incarnation(host.join.incarnation());
     }
+    mark_late_hosts(view_, next);
     if (!same(next, view_)) {
       next.set_previous_id(view_.id());
       next.set_id(random_id());
@@ -183,6 +186,10 @@ proto::RackReport Lead::direct(const proto::Direct& request, net::Connection& co
   if (!same(next, view_)) {
     view_ = next;
     publish();
+  }
+  if (view_.gangs().empty() && std::ranges::any_of(view_.hosts(), &proto::RackView::Host::late)) {
+    hosts_changed_ = true;
+    changed_.notify();
   }
   admission_.set_orders({request.orders().begin(), request.orders().end()},
                         request.cap_bits_per_second());

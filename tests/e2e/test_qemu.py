@@ -194,6 +194,8 @@ def test_a_daemon_killed_in_the_pause_adopts_its_guest(lab):
 def test_after_a_power_loss_only_a_guest_without_a_writable_disk_is_restored(lab):
     lab.up(cluster(linux("memory"), linux("memory", "writer", own_disk=True)))
     lab.drain("r01")
+    wait_for(lambda: not lab.vms()["writer-0001"]["image_hosts"])
+    assert lab.vms()[GUEST]["image_hosts"]
     lives = {guest: len(lab.log(guest)) for guest in (GUEST, "writer-0001")}
     lab.command("strike", "power-loss", "r02", "--for", "1s")
     wait_for(lambda: all(len(lab.log(guest)) > count for guest, count in lives.items()))

@@ -103,6 +103,7 @@ std::string MemoryLedger::rack_key(const std::string& gang, const std::string& r
 }
 
 proto::VaultKey MemoryLedger::vault_key(const proto::GetVaultKey& request, const Identity& caller) {
+  if (denied_keys.contains(caller.name)) throw Error(Error::kUnknown, "the store is away");
   proto::VaultKey reply;
   reply.set_rack_key(rack_key(request.gang(), caller.rack));
   return reply;

@@ -24,6 +24,7 @@ class MemoryLedger {
   std::map<std::string, int64_t> challenges;  // likewise; 0 if none stands
   std::set<std::string> open_gangs;
   std::map<std::string, proto::Gang> gangs;  // the terms of those
+  std::set<std::string> denied_keys;         // to these hosts
 
   // Called before each change is applied. If it throws, so does the call.
   std::function<void(const proto::ChangeGuest&)> before_change;

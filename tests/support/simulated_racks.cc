@@ -258,7 +258,7 @@ Task<> SimulatedRacks::move(Rack& from, proto::MoveOrder order) {
     image.set_gang(order.gang());
     image.set_log(ledger::new_log_id(order.gang(), order.destination()));
     image.set_root(std::string(32, 'r'));
-    image.set_restorable(true);
+    image.set_restorable(!with_writable_disk.contains(order.guest()));
     image.add_hosts(order.destination());
     auto mirror = std::ranges::find(to.hosts, order.destination());
     do mirror = ++mirror == to.hosts.end() ? to.hosts.begin() : mirror;

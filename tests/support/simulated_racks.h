@@ -37,6 +37,7 @@ class SimulatedRacks {
   bool hold_orders = false;    // those that a lead has started do not reach their sources
   bool hold_accounts = false;  // sources do not account for their decided moves
   std::vector<proto::MoveOrder> held_orders;
+  std::set<std::string> with_writable_disk;  // guests
 
   uint64_t cap(const std::string& rack) const {
     return racks_.at(rack).direct.cap_bits_per_second();

@@ -14,20 +14,26 @@ SmallCluster::SmallCluster(const std::vector<std::string>& hosts) {
   gang.set_max_pause_us(to_microseconds(60s));
   gang.set_copies(2);
 
-  for (const std::string& host : hosts) {
-    racks_[host[0]].push_back(host);
-    const Path home = loopback_.scratch / host;
-    std::filesystem::create_directory(home);
-    const agent::Settings settings{.control_hosts = {control_.address()},
-                                   .memory_bytes = kGiB,
-                                   .data_dir = home,
-                                   .run_dir = home / "run",
-                                   .boot_id = "boot",
-                                   .arrivals_log = home / "arrivals",
-                                   .guests = {.host = host}};
-    net::Network& network = loopback_.join({host, net::Identity::Role::kHost, host.substr(0, 1)});
-    spawn(host, forever<agent::Agent>(network, settings).run());
-  }
+  for (const std::string& host : hosts) start_host(host);
+  await_hosts();
+}
+
+void SmallCluster::start_host(const std::string& host) {
+  racks_[host[0]].push_back(host);
+  const Path home = data_dir(host);
+  std::filesystem::create_directory(home);
+  const agent::Settings settings{.control_hosts = {control_.address()},
+                                 .memory_bytes = kGiB,
+                                 .data_dir = home,
+                                 .run_dir = home / "run",
+                                 .boot_id = "boot",
+                                 .arrivals_log = home / "arrivals",
+                                 .guests = {.host = host}};
+  net::Network& network = loopback_.join({host, net::Identity::Role::kHost, host.substr(0, 1)});
+  spawn(host, forever<agent::Agent>(network, settings).run());
+}
+
+void SmallCluster::await_hosts() {
   for (const auto& [rack, members] : racks_) {
     run_until([&] { return ledger.leads[{rack}].term() != 0; });
     const auto is_whole = [&](const proto::RackReport& report) {

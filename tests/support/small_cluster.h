@@ -24,6 +24,11 @@ class SmallCluster {
     ledger.alter_duties = {};
   }
 
+  // For a host that joins later, perhaps with a vault that the test has put in its data_dir.
+  void start_host(const std::string& host);
+  void await_hosts();
+  Path data_dir(const std::string& host) const { return loopback_.scratch / host; }
+
   // A registered host with no agent, for the test to play.
   net::Network& add_bare_host(const std::string& host);
 

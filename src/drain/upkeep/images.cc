@@ -25,6 +25,9 @@ void Images::step(const Changes& changes, const std::vector<const std::string*>&
   };
   for (const std::string* name : affected) consider(*name);
   if (changes.drains) {
+    for (const auto& [name, guest] : cluster_.ledger.guests.all()) {
+      if (is_useless(guest.record)) chores_.add(name);
+    }
     for (const auto& id : cluster_.records.open_drains()) {
       for (const auto& host : cluster_.records.hosts_in(*cluster_.ledger.drains.find(id))) {
         for (const auto& name : cluster_.ledger.guests_of(host)) consider(name);
@@ -71,8 +74,16 @@ bool Images::is_settled(const std::string& host) const {
   return now() >= cluster_.racks.health(host).since + kSettling;
 }
 
+// Its guest has run with a writable disk, so it holds the tenant's secrets for no purpose.
+bool Images::is_useless(const proto::GuestRecord& guest) const {
+  if (!guest.has_image() || guest.image().restorable()) return false;
+  const proto::DrainRecord* drain = cluster_.ledger.drains.find(guest.image().gang());
+  return drain == nullptr || drain->state() == proto::DrainRecord::FINISHED;
+}
+
 bool Images::is_well(const proto::GuestRecord& guest) const {
   if (!guest.has_image() || guest.state() == proto::GuestRecord::DELETING) return true;
+  if (is_useless(guest)) return false;
   const proto::Image& image = guest.image();
   return image.wanted().empty() && std::cmp_equal(image.hosts_size(), cluster_.settings.copies) &&
          !has_copy_astray(guest) &&
@@ -84,6 +95,12 @@ bool Images::is_well(const proto::GuestRecord& guest) const {
 std::optional<Duration> Images::look(const std::string& name) {
   const auto* guest = cluster_.ledger.guests.find(name);
   if (guest == nullptr || is_well(*guest)) return {};
+  if (is_useless(*guest)) {
+    ledger::Effect effect = ledger::prune_image(*guest);
+    if (effect.empty()) return kLookAgain;
+    chores_.write(name, std::move(effect));
+    return {};
+  }
   const proto::Image& image = guest->image();
   if (std::ranges::none_of(image.hosts(), [&](auto& host) { return cluster_.racks.live(host); })) {
     return kPokeAgain;  // there is nothing to copy from

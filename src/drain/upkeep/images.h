@@ -6,7 +6,8 @@
 namespace gangway::drain {
 
 // Keeps `copies` copies of every committed image on live hosts that are not being drained
-// (promise 4), and has hosts reclaim the space of those that are no longer needed. Loop only.
+// (promise 4), and has hosts reclaim the space of those that are no longer needed. An image that
+// can never be restored is erased when its drain ends. Loop only.
 //
 // An image's copies belong in one rack, its home. A copy is made elsewhere only so that a host can
 // be drained when the home has no other for it. It is then *astray*: that is reported, and it is
@@ -26,6 +27,7 @@ class Images {
   bool is_astray(const proto::GuestRecord& guest, const std::string& host) const;
   bool has_copy_astray(const proto::GuestRecord& guest) const;
   bool is_settled(const std::string& host) const;
+  bool is_useless(const proto::GuestRecord& guest) const;
   bool is_well(const proto::GuestRecord& guest) const;
   std::optional<Duration> look(const std::string& name);
   std::vector<std::string> choose_keepers(const proto::GuestRecord& guest) const;

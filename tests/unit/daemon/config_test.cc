@@ -61,6 +61,8 @@ TEST_F(ConfigTest, EachMistakeNamesTheFileTheLineAndTheKey) {
   expect_refused(kHost, "key =", "# key =", "d.toml:8: tls.key: missing");
   expect_refused(kHost, "0.0.1:7420", "0.0.1", "d.toml:4: control_hosts:");
   expect_refused(kHost, "\"r1\"", "\"r1", "d.toml:2: ");
+  expect_refused(kHost, "[tls]", "log.arrivals = \"data/a\"\n[tls]",
+                 "d.toml:8: log.arrivals: holds");
   expect_refused(kControl, "25Gbps", "0Gbps", "d.toml:5: control.default_cap: must be at least");
   expect_refused(kControl, "{ c1 =", "{ c2 =", "d.toml:6: store.members: must include");
 }

@@ -178,6 +178,15 @@ TEST_F(RecoveryTest, PruningSparesAGuestThatMayBeDownUnlessItIsNamed) {
   });
 }
 
+TEST_F(RecoveryTest, AnImageThatCanNeverBeRestoredIsErasedWhenItsDrainEnds) {
+  test([&]() -> Task<> {
+    racks_->with_writable_disk = {"r1-h01-g01"};
+    co_await drain("r1");
+    co_await eventually([&] { return !guest("r1-h01-g01").has_image(); });
+    EXPECT_EQ((co_await coordinator().prune_images({}, "ada")).images(), 11);
+  });
+}
+
 TEST_F(RecoveryTest, CreatesDeletesAndPrunes) {
   test([&]() -> Task<> {
     api::CreateVms create;

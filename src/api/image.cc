@@ -1,5 +1,6 @@
 #include "api/image.h"
 
+#include "page/table.h"
 #include "proto/vault.pb.h"
 
 namespace gangway::api {
@@ -10,7 +11,7 @@ constexpr uint64_t kPagesAtOnce = 1024;
 class ImageReader {
  public:
   ImageReader(net::Network& network, ImageSource source)
-      : network_(network), source_(std::move(source)) {}
+      : network_(network), source_(std::move(source)), table_(source_.memory_bytes() / kPageSize) {}
   ~ImageReader() {
     if (connection_) connection_->close("the image has been read");
   }
@@ -47,12 +48,23 @@ class ImageReader {
     if (reply.payload.size() != request.pages() * kPageSize) {
       throw Error(Error::kCorrupt, "{} has an image of another size", holder.name());
     }
+    const auto hashes = co_await compute().run([&] { return page::hash_pages(reply.payload.span()); });
+    for (size_t i = 0; i < hashes.size(); ++i) table_.set(next_page_ + i, hashes[i]);
+    if (next_page_ + hashes.size() == table_.size()) co_await check_root(reply.body.device_state());
     next_page_ += request.pages();
     piece_ = reply.payload;
   }
 
+  // A holder may be hostile. The last piece is held back, so that a wrong image is never whole.
+  Task<> check_root(const std::string& device_state) {
+    const page::Digest root = co_await table_.root(as_bytes(device_state), Priority::kNormal);
+    if (as_text(root.bytes) == source_.image().root()) co_return;
+    throw Error(Error::kCorrupt, "what its holders gave does not match its root");
+  }
+
   net::Network& network_;
   const ImageSource source_;
+  page::Table table_;
   int holder_ = 0;
   net::ConnectionPtr connection_;
   PageNumber next_page_ = 0;

@@ -14,12 +14,14 @@ class Cluster {
       : settings(settings),
         records(records),
         ledger(records.ledger),
+        network(network),
         tenure(records, election, term),
         racks(records, tenure, network) {}
 
   const Settings& settings;
   Records& records;
   ledger::Ledger& ledger;
+  net::Network& network;
   Tenure tenure;
   Racks racks;
 

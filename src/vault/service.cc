@@ -122,6 +122,7 @@ void serve(Vault& vault, rack::Member& member, FrameListener listener) {
         co_await image->read(first, call.reply_payload.span());
         proto::ImagePages reply;
         reply.set_total_pages(image->pages());
+        if (first + pages == image->pages()) reply.set_device_state(image->device_state());
         co_return reply;
       });
 }

@@ -1,10 +1,13 @@
 """A daemon's peer that says whatever a test tells it to. The framing is that of proto/net.proto."""
 
+import contextlib
 import functools
 import json
 import socket
+import ssl
 import struct
 import subprocess
+import threading
 from pathlib import Path
 
 from google.protobuf import descriptor_pb2, descriptor_pool, message_factory
@@ -42,7 +45,10 @@ class Peer:
     def __init__(self, lab, name, host, version=None):
         port = json.loads(lab.layout.description.read_text())["ports"]["host"]
         plain = socket.create_connection((lab.hosts()[host]["address"], port), timeout=120)
-        self.socket = tls_context(lab, name).wrap_socket(plain)
+        self._greet(tls_context(lab, name).wrap_socket(plain), version)
+
+    def _greet(self, tls, version=None):
+        self.socket = tls
         self.heard = {}  # the latest call of each kind from the daemon
         self._stream = bytearray()
         self._calls = 0
@@ -56,10 +62,10 @@ class Peer:
     def send_chunk(self, data):
         self.socket.sendall(struct.pack("<I", len(data)) + data)
 
-    def call(self, method, reply="Done", **fields):
+    def call(self, method, reply="Done", payload=b"", **fields):
         """The reply, and its payload."""
         self._calls += 1
-        self.send(method, message_types()[method](**fields).SerializeToString(), call=self._calls)
+        self.send(method, message_types()[method](**fields).SerializeToString(), payload, self._calls)
         while True:
             envelope, payload = self.listen()
             if not envelope.method and envelope.call == self._calls:
@@ -91,6 +97,42 @@ class Peer:
                 raise ConnectionError("the daemon hung up")
             data += more
         return data
+
+
+class Listener:
+    """A daemon's port, served with the certificate of `name`. `handle(peer, method, request)`
+    returns the reply, or None for an empty one."""
+
+    def __init__(self, lab, name, handle):
+        folder = lab.layout.certificates
+        self._context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+        self._context.load_cert_chain(folder / f"{name}.pem", folder / f"{name}.key")
+        self._handle = handle
+        self._sockets = [socket.create_server(("127.0.0.1", 0))]
+        self.address = "127.0.0.1:%d" % self._sockets[0].getsockname()[1]
+        threading.Thread(target=self._accept, daemon=True).start()
+
+    def close(self):
+        for each in self._sockets:
+            with contextlib.suppress(OSError):
+                each.shutdown(socket.SHUT_RDWR)
+
+    def _accept(self):
+        with contextlib.suppress(OSError):
+            while True:
+                plain, _ = self._sockets[0].accept()
+                threading.Thread(target=self._serve, args=[plain], daemon=True).start()
+
+    def _serve(self, plain):
+        with contextlib.suppress(OSError):
+            peer = Peer.__new__(Peer)
+            peer._greet(self._context.wrap_socket(plain, server_side=True))
+            self._sockets.append(peer.socket)
+            while True:
+                envelope, _ = peer.listen()
+                if envelope.method and envelope.call:
+                    reply = self._handle(peer, envelope.method, peer.heard[envelope.method])
+                    peer.send("", reply.SerializeToString() if reply else b"", call=envelope.call)
 
 
 def random_message(message, random, words):

@@ -1,4 +1,8 @@
-"""What a host's certificate is worth to whoever has stolen it. See docs/security.md."""
+"""What a host's certificate is worth to whoever has stolen it. See docs/security.md.
+
+The hostile host is a real member of its rack, and often its lead. It is handed every id that any
+host is told, since knowing an id must never be a permission.
+"""
 
 import contextlib
 import ctypes
@@ -6,14 +10,17 @@ import json
 import random
 import re
 import struct
+import time
 from pathlib import Path
 
 import pytest
-from harness import execute, scenario, vms, wait_for
+from harness import execute, paused_in_a_drain, scenario, vms, wait_for
 from https import issue
-from peer import DENIED, Peer, Refusal, message_types, random_message
+from peer import DENIED, Listener, Peer, Refusal, message_types, random_message
 
 MIB = 1 << 20
+STILL = {"dirty": "0kB/s", "compress": 1.0, "zero": 0, "pools": {}}
+BANK = {"tenant": "bank", "isolated": True, **STILL}
 
 
 def up(lab, *families):
@@ -48,11 +55,72 @@ def join(lab, name, rack):
     return peer
 
 
-def seed_of(gang):
+def seed_of(gang, domain=""):
     """As page::Namer makes it."""
     xxh3 = ctypes.CDLL("libxxhash.so.0").XXH3_64bits_withSeed
     xxh3.restype = ctypes.c_uint64
-    return xxh3(b"0/", ctypes.c_size_t(2), ctypes.c_uint64(gang.secret))
+    text = f"0/{domain}".encode()
+    return xxh3(text, ctypes.c_size_t(len(text)), ctypes.c_uint64(gang.secret))
+
+
+def duties_of(lab, host):
+    return Peer(lab, host, "control-1").call("ListDuties", "Duties")[0].guests
+
+
+def image_of(lab, guest):
+    """As its holders are told it."""
+    records = duties_of(lab, lab.vms()[guest]["host"])
+    return next(record.image for record in records if record.definition.name == guest)
+
+
+def frames_of(lab, host, image):
+    """The extent and bytes of each frame of an image's log. No host is told as much."""
+    [file] = lab.layout.host(host).config.parent.rglob(f"*.{image.log:016x}.log")
+    data = file.read_bytes()
+    starts = [at for at in range(0, len(data), 4096) if data[at : at + 3] == b"GWF"]
+    return {
+        begin >> 12 << 24 | (end - begin) >> 12 << 8: data[begin:end]
+        for begin, end in zip(starts, starts[1:])
+    }
+
+
+class HostileLead:
+    """Takes the place of a host's daemon, and its rack's lead. The coordinator is told that just
+    the hosts in `live` are, and the hosts are told of `gangs`."""
+
+    def __init__(self, lab, name, live, gangs=()):
+        self.live, self.orders, self.reports, self.joined = live, [], 0, set()
+        self._view = message_types()["RackView"](id=5, cap_bits_per_second=10**9, gangs=gangs)
+        self._view.hosts.add(name=name, address="127.0.0.1:1")
+        lab.command("strike", "kill", name)
+        self.listener = Listener(lab, name, self._handle)
+        ledger = Peer(lab, name, "control-1")
+
+        def take():
+            term = ledger.call("ContestLead", "Lead", action="CONFIRM")[0].term
+            contest = {"action": "TAKE", "term": term, "address": self.listener.address}
+            return ledger.call("ContestLead", "Lead", **contest)[0].record.host == name
+
+        # The others must have replaced a lead that has just been killed, or they would depose this.
+        rack = name.split("-")[0]
+        if len(live) > 1:
+            wait_for(lambda: any(is_led_by_another(each, rack, name) for each in ask(lab, "rack", "list")))
+        wait_for(take)
+
+    def _handle(self, peer, method, request):
+        if method == "Join":
+            peer.send("RackView", self._view.SerializeToString())
+            self.joined.add(request.address)
+        if method != "Direct":
+            return None
+        self.orders += request.orders
+        self.reports += 1
+        hosts = [{"name": host, "disk_free_bytes": 1 << 40} for host in self.live]
+        return message_types()["RackReport"](settled=True, hosts=hosts)
+
+
+def is_led_by_another(listed, rack, host):
+    return listed["name"] == rack and listed["reachable"] and listed["lead"] != host
 
 
 @contextlib.contextmanager
@@ -117,75 +185,126 @@ def test_a_host_cannot_act_as_another_or_as_the_coordinator(lab):
     assert lab.vms()["web-0001"] == before
 
 
-def test_a_drain_moves_only_the_guests_of_its_own_places(lab):
-    up(lab, vms(count=1, compress=1.0, zero=0), vms("resident", count=1, rack="r03"))
+def test_a_source_that_leads_its_rack_opens_only_the_move_that_was_ordered(lab):
+    up(lab, vms(count=1, **STILL), vms("other", count=1, rack="r03", **STILL))
+    source = lab.vms()["web-0001"]["host"]
+    lead = HostileLead(lab, source, live=["r01-h01", "r01-h02"])
+    wait_for(lambda: lead.reports)
+    ask(lab, "drain", "r01", "--to", "r02", "--max-pause", "60s", "--detach")
+    order = wait_for(lambda: lead.orders)[0]
+    ordered = {key: getattr(order, key) for key in "id gang destination term signature".split()}
+
+    def opens(host, **changes):
+        [guest] = duties_of(lab, host)
+        move = ordered | changes | {"instance": guest.instance}
+        change = {"guest": guest.definition.name, "open": move}
+        reply, _ = Peer(lab, host, "control-1").call("ChangeGuest", "GuestReply", **change)
+        return reply.record.HasField("move")
+
+    for elsewhere in {"r02-h01", "r02-h02", "r03-h01"} - {order.destination}:
+        assert not opens(source, destination=elsewhere)
+    assert not opens(source, id=7)
+    assert not opens("r03-h01")  # as it would ask, if its own lead passed the order on
+    assert opens(source)
+
+
+def test_a_page_is_served_only_to_a_host_that_receives_a_guest_which_may_share_it(lab):
+    residents = [vms(name, count=3, rack="r02", **keys) for name, keys in [("shop", STILL), ("bank", BANK)]]
+    up(lab, vms(count=1, **STILL), *residents)
     gang = start_slow_drain(lab)
-    # As r03-h01 would ask, if a hostile lead ordered it to.
-    ledger = Peer(lab, "r03-h01", "control-1")
-    [guest] = ledger.call("ListDuties", "Duties")[0].guests
-    move = {"id": 7, "instance": guest.instance, "gang": gang, "destination": "r02-h01"}
-    reply, _ = ledger.call("ChangeGuest", "GuestReply", guest="resident-0001", open=move)
-    assert not reply.record.HasField("move")
+    guests = lab.vms()
+    destination = guests["web-0001"]["destination"]
+    view = join(lab, thief_in(lab, "r02"), "r02").heard["RackView"]
 
-
-def test_knowing_a_pages_name_is_not_enough_to_read_it(lab):
-    still = {"dirty": "0kB/s", "compress": 1.0, "zero": 0}
-    up(lab, vms(count=2, **still), vms("resident", count=3, rack="r02", **still))
-    gang = start_slow_drain(lab, "r01-h01")
-
-    def names_held(rack, host):
-        member = join(lab, thief_in(lab, rack), rack)
-        view = member.heard["RackView"]
+    def fetch(caller, guest, domain=""):
+        """By all the names that the guest's host will list."""
+        holder = Peer(lab, "thief-r02", guests[guest]["host"])
 
         def collect():
             with contextlib.suppress(Refusal):
-                question = {"gang": gang, "view": view.id, "shares": range(16)}
-                return (
-                    Peer(lab, f"thief-{rack}", host)
-                    .call("Collect", "Collected", **question)[0]
-                    .lent
-                )
+                return holder.call("Collect", "Collected", gang=gang, view=view.id, shares=range(16))[0].lent
 
-        return {"gang": gang, "seed": seed_of(view.gangs[0]), "names": wait_for(collect)[:8]}
+        request = {"gang": gang, "seed": seed_of(view.gangs[0], domain), "names": wait_for(collect)[:256]}
+        return Peer(lab, caller, guests[guest]["host"]).call("Fetch", "Fetched", **request)[0].which
 
-    # A host of the destination rack is inside the gang. That shows that the request is a good one.
-    request = names_held("r02", "r02-h01")
-    assert Peer(lab, "thief-r02", "r02-h01").call("Fetch", "Fetched", **request)[1]
-
-    for outsider in (thief_in(lab, "r03"), "r01-h01", "control-1"):
+    # The destination may. That shows that the requests are good ones.
+    assert fetch(destination, "shop-0001")
+    with denied():
+        fetch(destination, "bank-0001", "tenant bank")
+    bystanders = {"r02-h01", "r02-h02", "r02-h03"} - {destination}
+    for caller in (*bystanders, "thief-r02", "r03-h01", guests["web-0001"]["host"], "control-1"):
         with denied():
-            Peer(lab, outsider, "r02-h01").call("Fetch", **request)
-    # A source rack hears of the gang too, but nothing is being moved into it.
-    at_source = names_held("r01", "r01-h02")
-    with denied():
-        Peer(lab, "thief-r01", "r01-h02").call("Fetch", **at_source)
-
-    lab.gangway("drains", "cancel")
-
-    def is_refused():
-        try:
-            Peer(lab, "thief-r02", "r02-h01").call("Fetch", **request)
-        except Refusal:
-            return True
-
-    wait_for(is_refused)
+            fetch(caller, "shop-0001")
 
 
-def test_images_are_not_for_other_hosts(lab):
-    up(lab, vms(count=1))
+def test_no_id_opens_an_image_and_no_lead_reopens_a_drain(lab):
+    up(lab, vms(count=1, memory="2MiB", **BANK))
+    source = lab.vms()["web-0001"]["host"]
     lab.drain("r01", "--to", "r02")
-    holder = lab.vms()["web-0001"]["host"]
-    [guest] = Peer(lab, holder, "control-1").call("ListDuties", "Duties")[0].guests
-    assert Peer(lab, "control-1", holder).call("ReadImage", image=guest.image, pages=1)[1]
-    thief = Peer(lab, thief_in(lab, "r02"), holder)
-    with denied():
-        thief.call("ReadImage", image=guest.image, pages=1)
-    # It would need the log's id, and the ledger does not tell it.
-    ledger = Peer(lab, "thief-r02", "control-1")
-    record = ledger.call("ChangeGuest", "GuestReply", guest="web-0001", confirm={})[0].record
-    assert record.owner == holder and record.image.log == 0
-    with pytest.raises(Refusal, match="no log"):
-        thief.call("GetFrame", gang=guest.image.gang, log=1, extent=guest.image.manifest)
+    image = image_of(lab, "web-0001")
+    [neighbour] = {"r02-h01", "r02-h02", "r02-h03"} - set(image.hosts)
+    ids = {"gang": image.gang, "log": image.log, "manifest": image.manifest}
+    writer, mirror = image.hosts
+    frames = [image.manifest, *frames_of(lab, writer, image)]
+    for extent in frames:  # the requests are good ones
+        assert Peer(lab, mirror, writer).call("GetFrame", extent=extent, **ids)[1]
+
+    old_drain = {"id": image.gang, "name_bytes": 8, "dedup": "HOST", "copies": 3}
+    lead = HostileLead(lab, neighbour, live=[neighbour, writer, mirror], gangs=[old_drain])
+    wait_for(lambda: len(lead.joined) == 2)
+    for holder in image.hosts:
+        for thief in (neighbour, source):
+            peer = Peer(lab, thief, holder)
+            for extent in frames:
+                with denied():
+                    peer.call("GetFrame", extent=extent, **ids)
+            with denied():
+                peer.call("ReadImage", image=image, pages=1)
+        for method in ("ListCrossings", "Collect", "Fetch"):
+
+            def is_denied():  # once the holder has heard from the ledger that the drain is over
+                try:
+                    Peer(lab, neighbour, holder).call(method, gang=image.gang)
+                except Refusal as refusal:
+                    return refusal.kind == DENIED
+
+            wait_for(is_denied)
+
+
+def test_a_lead_gets_no_copy_of_an_image_by_hiding_its_holder(lab):
+    up(lab, vms(count=1, memory="2MiB", **BANK))
+    lab.drain("r01", "--to", "r02")
+    writer, mirror = image_of(lab, "web-0001").hosts
+    [neighbour] = {"r02-h01", "r02-h02", "r02-h03"} - {writer, mirror}
+    lead = HostileLead(lab, neighbour, live=[neighbour, writer])
+    wait_for(lambda: any(h["name"] == mirror and not h["live"] for h in ask(lab, "host", "list")))
+    time.sleep(4)  # a holder that is really away is replaced after one
+    assert not duties_of(lab, neighbour)
+    lab.command("strike", "kill", mirror)
+    wait_for(lambda: duties_of(lab, neighbour))
+    lead.listener.close()
+
+
+def test_neither_holder_overwrites_the_others_copy_while_their_drain_is_open(lab):
+    up(lab, vms(count=1, memory="2MiB", **STILL), vms("slow", count=1, **STILL))
+    with paused_in_a_drain(lab, "slow-0001", "--to", "r02"):
+        wait_for(lambda: len(lab.vms()["web-0001"]["image_hosts"]) == 2)
+        image = image_of(lab, "web-0001")
+        writer, mirror = image.hosts
+        before = frames_of(lab, mirror, image)
+        # Each is a sound frame, and all but the first are wrong for the place at which they are put.
+        for extent, frame in before.items():
+            for block in (0, 1):
+                put = {"gang": image.gang, "log": image.log, "extent": block << 24 | extent & 0xFFFFFF}
+                for victim in {"r02-h01", "r02-h02", "r02-h03"} - {mirror}:
+                    with denied():
+                        Peer(lab, mirror, victim).call("PutFrame", payload=frame, **put)
+                with contextlib.suppress(Refusal):
+                    Peer(lab, writer, mirror).call("PutFrame", payload=frame, **put)
+        Peer(lab, writer, mirror).call("SyncLog", gang=image.gang, log=image.log)
+        for holder in image.hosts:
+            assert frames_of(lab, holder, image)[min(before)] == before[min(before)]
+    assert_unharmed(lab, 2)
 
 
 @pytest.mark.parametrize("rack", ["r01", "r02"])

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "drain/upkeep/absence_check.h"
 #include "drain/upkeep/chores.h"
 #include "proto/api.pb.h"
 
@@ -40,6 +41,7 @@ class Images {
                                        const std::vector<std::string>& keepers) const;
 
   Cluster& cluster_;
+  mutable AbsenceCheck absence_{cluster_};
   Chores chores_;
   Names released_;
   Time next_reclaim_;

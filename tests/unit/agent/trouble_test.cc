@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "support/small_cluster.h"
+#include "vault/vault.h"
 
 namespace gangway {
 namespace {
@@ -285,6 +286,31 @@ TEST_F(Trouble, GuestThatDiedIsRestoredOnAHostWithoutItsImage) {
   cluster_.poke("b3", guest.name);
   run_until([&] { return guest.runs_on("b3"); });
   EXPECT_THAT(cluster_.log(), HasSubstr("restoring"));
+}
+
+TEST_F(Trouble, GuestIsRestoredThoughItsFirstHolderForgesFrames) {
+  auto& guest = cluster_.boot("a1", kContent);
+  cluster_.move(guest, "b1");
+  guest.on("b1").state = ScriptedCopy::State::kDestroyed;
+  cluster_.poke("b1", guest.name);
+  const proto::GuestRecord& record = cluster_.ledger.guests[guest.name];
+  run_until([&] { return record.state() == proto::GuestRecord::STOPPED; });
+
+  vault::Vault hostile(cluster_.logs_on("b1").at(0).parent_path());
+  const auto log = hostile.find(record.image());
+  result_of(log->list([&](vault::Extent extent, const vault::Frame::Label& label) {
+    if (label.kind != vault::Kind::kPages) return;
+    // Short of its blocks by more than its label takes, and not a frame of zstd.
+    const std::string junk(extent.size() - 3000, 'x');
+    log->put(extent, vault::Frame::make(log->key(), label, as_bytes(junk), label.names.size() * kPageSize));
+  }));
+  result_of(log->sync());
+  cluster_.ledger.write(guest.name, ledger::recover(record, cluster_.ledger.hosts["b3"],
+                                                    random_id(), ledger::Start::kRestore, 0));
+  cluster_.poke("b3", guest.name);
+  run_until([&] { return record.state() != proto::GuestRecord::RESTORING; });
+  ASSERT_EQ(record.state(), proto::GuestRecord::RUNNING) << record.trouble();
+  EXPECT_THAT(cluster_.log(), HasSubstr("the copy of an image on b1 is of no use"));
 }
 
 TEST_F(Trouble, HostThatIsNamedForAnImageWhichItNeverSawGetsIt) {

@@ -25,5 +25,20 @@ TEST_F(MirrorTest, TakesAFrameFromAHostOnlyOnceThatHasJoinedTheRack) {
   run_until([&] { return mirror.vault.size() == 1; });
 }
 
+// As when a hostile lead hides a host, in order to be the mirror in its place.
+TEST_F(MirrorTest, IsNotPassedOverOnTheLeadsWord) {
+  rack::Member& hidden = members_.member("b1a");
+  auto& vault = forever<Vault>(members_.scratch / "b1a");
+  serve(vault, hidden, [](auto, auto, auto) -> Task<> { co_return; });
+  result_of(hosts_[0].member.permissions().get_new("gang"));
+  start_writer();
+  append(1, 1);
+  result_of(sleep(1s));
+  EXPECT_EQ(hosts_[1].vault.size(), 0);
+
+  spawn("b1a", hidden.run());
+  EXPECT_THAT(result_of(writer_->sync()), testing::ElementsAre("b1", "b1a"));
+}
+
 }  // namespace
 }  // namespace gangway::vault

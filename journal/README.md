@@ -18,6 +18,7 @@ wrong guesses. [docs/](../docs/) says how it works now.
 | [ledger-calls.md](ledger-calls.md) | A commit in one round trip, whatever arrives late |
 | [store-rejoin.md](store-rejoin.md) | Letting a member of the store vote again without losing writes |
 | [hostile-hosts.md](hostile-hosts.md) | What a host's certificate is worth to an attacker |
+| [vault-access.md](vault-access.md) | Ids were taken for secrets; now the ledger says who may read and write |
 | [guest-processes.md](guest-processes.md) | A guest's process, its memory and the tracking of its writes |
 | [short-drains.md](short-drains.md) | Why a drain of small guests left the uplink idle, and what filled it |
 | [qemu.md](qemu.md) | Fitting stock QEMU, and tuning its own migration for the comparison |

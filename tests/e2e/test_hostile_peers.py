@@ -75,7 +75,7 @@ def image_of(lab, guest):
 
 def frames_of(lab, host, image):
     """The extent and bytes of each frame of an image's log. No host is told as much."""
-    [file] = lab.layout.host(host).config.parent.rglob(f"*.{image.log:016x}.log")
+    [file] = lab.layout.host(host).data_dir.rglob(f"*.{image.log:016x}.log")
     data = file.read_bytes()
     starts = [at for at in range(0, len(data), 4096) if data[at : at + 3] == b"GWF"]
     return {
@@ -214,25 +214,29 @@ def test_a_page_is_served_only_to_a_host_that_receives_a_guest_which_may_share_i
     gang = start_slow_drain(lab)
     guests = lab.vms()
     destination = guests["web-0001"]["destination"]
-    view = join(lab, thief_in(lab, "r02"), "r02").heard["RackView"]
+    thief = thief_in(lab, "r02")
+
+    def collect(holder):
+        """Names that the holder lists, and the gang's terms."""
+        member = join(lab, thief, "r02")
+        view = member.heard["RackView"]
+        question = {"gang": gang, "view": view.id, "shares": range(16)}
+        with contextlib.suppress(Refusal):
+            names = Peer(lab, thief, holder).call("Collect", "Collected", **question)[0].lent
+            return names and (names[:256], view.gangs[0])
 
     def fetch(caller, guest, domain=""):
-        """By all the names that the guest's host will list."""
-        holder = Peer(lab, "thief-r02", guests[guest]["host"])
-
-        def collect():
-            with contextlib.suppress(Refusal):
-                return holder.call("Collect", "Collected", gang=gang, view=view.id, shares=range(16))[0].lent
-
-        request = {"gang": gang, "seed": seed_of(view.gangs[0], domain), "names": wait_for(collect)[:256]}
-        return Peer(lab, caller, guests[guest]["host"]).call("Fetch", "Fetched", **request)[0].which
+        holder = guests[guest]["host"]
+        names, terms = wait_for(lambda: collect(holder))
+        request = {"gang": gang, "seed": seed_of(terms, domain), "names": names}
+        return Peer(lab, caller, holder).call("Fetch", "Fetched", **request)[0].which
 
     # The destination may. That shows that the requests are good ones.
     assert fetch(destination, "shop-0001")
     with denied():
         fetch(destination, "bank-0001", "tenant bank")
     bystanders = {"r02-h01", "r02-h02", "r02-h03"} - {destination}
-    for caller in (*bystanders, "thief-r02", "r03-h01", guests["web-0001"]["host"], "control-1"):
+    for caller in (*bystanders, thief, "r03-h01", guests["web-0001"]["host"], "control-1"):
         with denied():
             fetch(caller, "shop-0001")
 
@@ -328,6 +332,10 @@ def test_nonsense_crashes_no_daemon_and_harms_no_guest(lab, rack):
                     peer.send(method, body, chance.randbytes(chance.choice([0, 0, 4096])))
                 peer.send(method, chance.randbytes(40))
                 peer.call("Done")
+    # It may have said that it runs guests of its own, which rightly keeps its rack from being safe.
+    ledger, itself = Peer(lab, thief, "control-1"), {"name": thief, "rack": rack}
+    revision = ledger.call("RegisterHost", "Registration", host=itself)[0].revision
+    ledger.call("RegisterHost", host=itself, revision=revision)
     lab.gangway("drains", "set-cap", "80Mbps")
     assert ask(lab, "drains", "watch")["result"] == "DRAINED"
     assert_unharmed(lab, 4)

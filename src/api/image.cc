@@ -48,7 +48,8 @@ class ImageReader {
     if (reply.payload.size() != request.pages() * kPageSize) {
       throw Error(Error::kCorrupt, "{} has an image of another size", holder.name());
     }
-    const auto hashes = co_await compute().run([&] { return page::hash_pages(reply.payload.span()); });
+    const auto hashes =
+        co_await compute().run([&] { return page::hash_pages(reply.payload.span()); });
     for (size_t i = 0; i < hashes.size(); ++i) table_.set(next_page_ + i, hashes[i]);
     if (next_page_ + hashes.size() == table_.size()) co_await check_root(reply.body.device_state());
     next_page_ += request.pages();

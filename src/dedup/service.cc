@@ -57,7 +57,8 @@ void Service::route(net::Router& router) {
 }
 
 Task<std::shared_ptr<Supply>> Service::supply(std::string gang) {
-  if (!entries_.contains(gang)) {
+  // A hostile lead may go on announcing a gang that the ledger has closed.
+  if (!entries_.contains(gang) || !member_.permissions().last(gang)) {
     const proto::Gang terms = co_await member_.gang(gang);
     if (const auto [at, is_new] = entries_.try_emplace(gang); is_new) {
       const auto entry = at->second = std::make_shared<Entry>(

@@ -65,7 +65,9 @@ class Peer:
     def call(self, method, reply="Done", payload=b"", **fields):
         """The reply, and its payload."""
         self._calls += 1
-        self.send(method, message_types()[method](**fields).SerializeToString(), payload, self._calls)
+        self.send(
+            method, message_types()[method](**fields).SerializeToString(), payload, self._calls
+        )
         while True:
             envelope, payload = self.listen()
             if not envelope.method and envelope.call == self._calls:

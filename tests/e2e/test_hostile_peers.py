@@ -104,7 +104,11 @@ class HostileLead:
         # The others must have replaced a lead that has just been killed, or they would depose this.
         rack = name.split("-")[0]
         if len(live) > 1:
-            wait_for(lambda: any(is_led_by_another(each, rack, name) for each in ask(lab, "rack", "list")))
+            wait_for(
+                lambda: any(
+                    is_led_by_another(each, rack, name) for each in ask(lab, "rack", "list")
+                )
+            )
         wait_for(take)
 
     def _handle(self, peer, method, request):
@@ -209,7 +213,9 @@ def test_a_source_that_leads_its_rack_opens_only_the_move_that_was_ordered(lab):
 
 
 def test_a_page_is_served_only_to_a_host_that_receives_a_guest_which_may_share_it(lab):
-    residents = [vms(name, count=3, rack="r02", **keys) for name, keys in [("shop", STILL), ("bank", BANK)]]
+    residents = [
+        vms(name, count=3, rack="r02", **keys) for name, keys in [("shop", STILL), ("bank", BANK)]
+    ]
     up(lab, vms(count=1, **STILL), *residents)
     gang = start_slow_drain(lab)
     guests = lab.vms()
@@ -299,7 +305,11 @@ def test_neither_holder_overwrites_the_others_copy_while_their_drain_is_open(lab
         # Each is a sound frame, and all but the first are wrong for the place at which they are put.
         for extent, frame in before.items():
             for block in (0, 1):
-                put = {"gang": image.gang, "log": image.log, "extent": block << 24 | extent & 0xFFFFFF}
+                put = {
+                    "gang": image.gang,
+                    "log": image.log,
+                    "extent": block << 24 | extent & 0xFFFFFF,
+                }
                 for victim in {"r02-h01", "r02-h02", "r02-h03"} - {mirror}:
                     with denied():
                         Peer(lab, mirror, victim).call("PutFrame", payload=frame, **put)

@@ -50,7 +50,8 @@ bool Images::is_leaving(const proto::GuestRecord& guest, const std::string& keep
 
 bool Images::can_keep(const proto::GuestRecord& guest, const std::string& host) const {
   const Racks::Health& health = cluster_.racks.health(host);
-  const bool lost = health.presence == Racks::Health::kAway && absence_.confirms(host) && now() >= health.since + kGrace;
+  const bool lost = health.presence == Racks::Health::kAway && absence_.confirms(host) &&
+                    now() >= health.since + kGrace;
   return !lost && !is_leaving(guest, host);
 }
 

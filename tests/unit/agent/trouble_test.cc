@@ -302,7 +302,8 @@ TEST_F(Trouble, GuestIsRestoredThoughItsFirstHolderForgesFrames) {
     if (label.kind != vault::Kind::kPages) return;
     // Short of its blocks by more than its label takes, and not a frame of zstd.
     const std::string junk(extent.size() - 3000, 'x');
-    log->put(extent, vault::Frame::make(log->key(), label, as_bytes(junk), label.names.size() * kPageSize));
+    log->put(extent,
+             vault::Frame::make(log->key(), label, as_bytes(junk), label.names.size() * kPageSize));
   }));
   result_of(log->sync());
   cluster_.ledger.write(guest.name, ledger::recover(record, cluster_.ledger.hosts["b3"],

@@ -9,7 +9,8 @@ namespace {
 using Role = net::Identity::Role;
 
 // Of an image of one page.
-void export_from(std::function<Task<proto::ImagePages>(const proto::ReadImage&, net::Call&)> answer) {
+void export_from(
+    std::function<Task<proto::ImagePages>(const proto::ReadImage&, net::Call&)> answer) {
   Loopback loopback;
   net::Network& holder = loopback.join({"b1", Role::kHost, "b"});
   holder.router().on<proto::ReadImage>(net::Allow::kControl, answer);

@@ -21,6 +21,8 @@ Random messages of every type, sent to every daemon during a drain, crashed noth
 **`Confirm` stays open to all.** A former owner must be able to learn that its copy is no longer the
 guest, and by then the record does not name it.
 
+The first two fixes were not enough: see [vault-access.md](vault-access.md).
+
 **Asking the ledger about a gang** costs one small call for each host and minute. Signing gangs at the
 coordinator would cost none, but a signature cannot say that the drain has since closed. The check is on
 `Fetch` alone, and waits if the store is away: a refusal there would make the asker claim the pages

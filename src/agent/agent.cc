@@ -55,7 +55,7 @@ Agent::Agent(net::Network& network, Settings settings)
       copies_(settings_.run_dir, settings_.guests, settings_.memory_bytes),
       dedup_(vault_, member_, settings_.arrivals_log,
              [this] { return as_residents(copies_.running()); }),
-      curator_(vault_, member_, clerk_) {
+      curator_(vault_, member_, clerk_, copies_) {
   vault::serve(vault_, member_, [this](auto log, auto extent, auto label) {
     return dedup_.note_mirrored(std::move(log), extent, std::move(label));
   });
@@ -124,6 +124,7 @@ Task<> Agent::run() {
     for (const auto& copy : copies_.running()) {
       if (!copy->process().is_alive()) reconcile_soon(copy->name());
     }
+    for (const std::string& guest : std::set(awaiting_commit_)) reconcile_soon(guest);
     std::erase_if(slots_, [](const auto& slot) { return slot.second.expired(); });
   }
 }
@@ -143,7 +144,8 @@ Task<proto::MoveEnded> Agent::send(proto::MoveOrder order) {
   if (slot->move && slot->move->id != order.id()) reconcile_soon(order.guest());
   const Gate::Pass turn = co_await slot->turn.enter();
   const auto copies = copies_.of(order.guest());
-  if (copies.size() != 1 || !copies[0]->is_hashing_ahead()) {
+  if (copies.size() != 1 || !copies[0]->is_hashing_ahead() ||
+      awaiting_commit_.contains(order.guest())) {
     reconcile_soon(order.guest());
     throw Error(Error::kNotFound, "it is not running here");
   }
@@ -187,8 +189,8 @@ Task<> Agent::receive(proto::BeginMove request, net::ConnectionPtr source) {
       co_await copies_.create(record->definition(), request.id(), guest::Start::kEmpty);
   std::shared_ptr<move::DestinationMove> receiver;
   try {
-    receiver =
-        std::make_shared<move::DestinationMove>(clerk_, supply, copy, source, record->move());
+    receiver = std::make_shared<move::DestinationMove>(clerk_, supply, copy, source, record->move(),
+                                                       copies_.directory_of(request.id()));
   } catch (const Error&) {
     reconcile_soon(request.guest());
     throw;
@@ -199,6 +201,7 @@ Task<> Agent::receive(proto::BeginMove request, net::ConnectionPtr source) {
   spawn("receiving " + request.guest(), [this, slot, turn, copy, receiver]() -> Task<> {
     const Gate::Pass pass = std::move(*turn);
     co_await conclude(copy, receiver->run());
+    if (!copy->retired() && !co_await receiver->save_image()) reconcile_soon(copy->name());
   });
 }
 
@@ -213,6 +216,8 @@ Task<> Agent::conclude(std::shared_ptr<guest::Copy> copy, Task<Verdict> move) {
   }
   if (verdict == Verdict::kRun) {
     copy->hash_ahead();
+  } else if (verdict == Verdict::kKeep) {
+    awaiting_commit_.insert(copy->name());
   } else {
     co_await copies_.destroy(copy);
   }

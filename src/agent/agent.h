@@ -52,6 +52,7 @@ class Agent {
   Task<> reconcile(std::string guest);
   Task<> obey(proto::GuestRecord record);
   Task<> check_is_gone(const proto::GuestRecord& record);
+  Task<> follow_commit(const proto::GuestRecord& record);
   Task<> start(const proto::GuestRecord& record);
   Task<std::optional<proto::GuestRecord>> report(const proto::GuestRecord& record,
                                                  proto::ChangeGuest::Report::What what,
@@ -69,6 +70,7 @@ class Agent {
   dedup::Departures departures_{member_};
   Curator curator_;
   std::map<std::string, std::weak_ptr<Slot>> slots_;
+  std::set<std::string> awaiting_commit_;  // guests whose records are polled until the move ends
   bool started_ = false;
 };
 

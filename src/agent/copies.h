@@ -28,7 +28,6 @@ class Copies {
   std::vector<std::shared_ptr<guest::Copy>> all() const;
   std::vector<std::shared_ptr<guest::Copy>> of(const std::string& guest) const;
   std::vector<std::shared_ptr<guest::Copy>> running() const;
-
   Path directory_of(uint64_t instance) const;
 
  private:

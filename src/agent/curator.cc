@@ -6,6 +6,7 @@
 
 #include "agent/restore_image.h"
 #include "base/lists.h"
+#include "ledger/uncommitted.h"
 
 namespace gangway::agent {
 namespace {
@@ -35,8 +36,9 @@ std::vector<proto::Image> images_in(const proto::Duties& duties) {
 
 }  // namespace
 
-Curator::Curator(vault::Vault& vault, rack::Member& member, move::Clerk& clerk)
-    : vault_(vault), member_(member), clerk_(clerk) {
+Curator::Curator(vault::Vault& vault, rack::Member& member, move::Clerk& clerk,
+                 const Copies& copies)
+    : vault_(vault), member_(member), clerk_(clerk), repairer_(vault, member, clerk, copies) {
   spawn("keeping images", follow_duties());
   spawn("polling for duties", poll());
   spawn("scrubbing images", scrubber_.run([this] { wake(/*verify_all=*/true); }));
@@ -99,7 +101,7 @@ Task<> Curator::reconcile() {
   // Listed first, since a log that is made after the duties are read may be of a newer gang.
   const Logs logs = vault_.logs();
   const bool verify_all = verify_all_;
-  const proto::Duties duties = co_await clerk_.ledger().duties();
+  const proto::Duties duties = ledger::one_record_per_image(co_await clerk_.ledger().duties());
   if (verify_all) verify_all_ = false;
 
   repairer_.take_duties(duties, verify_all);

@@ -12,7 +12,7 @@ namespace gangway::agent {
 // lives as long as the loop runs. Loop only.
 class Curator {
  public:
-  Curator(vault::Vault& vault, rack::Member& member, move::Clerk& clerk);
+  Curator(vault::Vault& vault, rack::Member& member, move::Clerk& clerk, const Copies& copies);
 
   // Has it read its duties again. `verify_all` is for when the disk may have lost anything.
   void wake(bool verify_all = false);
@@ -33,7 +33,7 @@ class Curator {
   vault::Vault& vault_;
   rack::Member& member_;
   move::Clerk& clerk_;
-  ImageRepairer repairer_{vault_, member_, clerk_};
+  ImageRepairer repairer_;
   vault::VaultGc gc_{vault_};
   vault::Scrubber scrubber_{vault_};
 

@@ -6,6 +6,7 @@
 
 #include "base/lists.h"
 #include "vault/mender.h"
+#include "vault/unwritten.h"
 
 namespace gangway::agent {
 
@@ -58,6 +59,11 @@ Task<> ImageRepairer::repair(const proto::Duties& duties) {
 Task<> ImageRepairer::repair_one(const proto::GuestRecord& record, const proto::Duties& duties) {
   const proto::Image& image = record.image();
   const std::string& guest = record.definition().name();
+  const bool is_destination = record.has_uncommitted() && record.owner() == member_.name();
+  if (is_destination) {
+    const auto log = vault_.log(image);
+    co_await attempt(vault::requeue_unwritten(copies_.directory_of(record.instance()), *log));
+  }
   vault::Mender mender(vault_, member_, image, holders_of(image, duties));
   const auto error = co_await attempt(mender.make_whole());
   const bool whole = !error;
@@ -76,6 +82,9 @@ Task<> ImageRepairer::repair_one(const proto::GuestRecord& record, const proto::
     change.mutable_copy()->set_boot_id(clerk_.self().boot_id);
     change.mutable_copy()->set_pages_from_afar(off_rack_pages_[id_of(image)]);
     co_await clerk_.ask(change);
+  }
+  if (is_destination && error && error->kind() == Error::kCorrupt) {
+    co_await clerk_.ask(move::image_lost_request(clerk_.self(), guest, record.instance()));
   }
   if (error) throw Error(error->kind(), "the image of {}: {}", guest, error->what());
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "agent/copies.h"
 #include "move/clerk.h"
 #include "vault/image.h"
 
@@ -12,8 +13,8 @@ std::vector<proto::HostRecord> holders_of(const proto::Image& image, const proto
 // has and which it has lost. It reads only replicas that are missing or unverified. Loop only.
 class ImageRepairer {
  public:
-  ImageRepairer(vault::Vault& vault, rack::Member& member, move::Clerk& clerk)
-      : vault_(vault), member_(member), clerk_(clerk) {}
+  ImageRepairer(vault::Vault& vault, rack::Member& member, move::Clerk& clerk, const Copies& copies)
+      : vault_(vault), member_(member), clerk_(clerk), copies_(copies) {}
 
   void mark_unverified(const proto::Image& image) { unverified_.insert(id_of(image)); }
   // Works out which replicas need repair(). With `verify_all`, that is every one.
@@ -34,6 +35,7 @@ class ImageRepairer {
   vault::Vault& vault_;
   rack::Member& member_;
   move::Clerk& clerk_;
+  const Copies& copies_;
   std::vector<proto::Image> held_;
   std::set<ImageId> unverified_;
   std::map<ImageId, uint32_t> off_rack_pages_;  // fetched for those, and not yet reported

@@ -54,6 +54,9 @@ Task<> Agent::reconcile_all() {
   for (const auto& copy : copies_.all()) unsettled.insert(copy->name());
   const proto::Duties duties = co_await ledger_.duties();
   for (const GuestRecord& record : duties.guests()) {
+    if (record.uncommitted().move().source() == member_.name()) {
+      unsettled.insert(record.definition().name());
+    }
     if (record.owner() != member_.name()) continue;
     const auto copies = copies_.of(record.definition().name());
     if (copies.size() == 1 && copies[0]->is_hashing_ahead() &&
@@ -92,6 +95,7 @@ Task<> Agent::reconcile(std::string guest) {
     record = co_await clerk_.ask(abort);
   }
   if (!record) {
+    if (copies_.of(guest).empty()) awaiting_commit_.erase(guest);
     // A deletion asks the owner first, so this may be a store that has lost everything.
     for (const auto& copy : copies_.of(guest)) {
       if (!copy->process().is_alive()) co_await copies_.destroy(copy);
@@ -101,6 +105,7 @@ Task<> Agent::reconcile(std::string guest) {
   }
   if (std::ranges::count(record->image().wanted(), member_.name()) != 0) curator_.wake();
   co_await obey(*record);
+  co_await follow_commit(*record);
 }
 
 // That this daemon has no copy of a guest does not show that its process has ended.

@@ -6,6 +6,7 @@
 #include "drain/coordinator.h"
 #include "drain/office.h"
 #include "drain/report.h"
+#include "ledger/uncommitted.h"
 
 namespace gangway::drain {
 namespace {
@@ -109,7 +110,9 @@ void describe_guest(const Records& records, const proto::GuestRecord& guest, api
   vm.set_tenant(definition.tenant());
   vm.set_group(definition.group());
   vm.set_kind(definition.has_qemu() ? "qemu" : "emulated");
-  *vm.mutable_image_hosts() = guest.image().hosts();
+  if (const auto* image = ledger::committed_image(guest))
+    *vm.mutable_image_hosts() = image->hosts();
+  vm.set_uncommitted_source(guest.uncommitted().move().source());
   vm.set_trouble(guest.trouble());
 }
 
@@ -233,16 +236,17 @@ api::VmList Coordinator::list_vms() {
 api::ImageSource Coordinator::locate_image(const std::string& name) {
   const auto office = this->office();
   const proto::GuestRecord& guest = existing(ledger_, name);
-  if (!guest.has_image()) {
-    throw Error(Error::kNotFound,
-                "{} has no image: it has never moved, or it was pruned, or it was erased since the "
-                "guest has a writable disk",
-                name);
+  const proto::Image* image = ledger::committed_image(guest);
+  if (image == nullptr) {
+    throw Error(Error::kNotFound, "{} has no image: {}", name,
+                guest.has_uncommitted() ? "its move is not committed yet"
+                                        : "it has never moved, or it was pruned, or it was erased "
+                                          "since the guest has a writable disk");
   }
   api::ImageSource source;
-  *source.mutable_image() = guest.image();
+  *source.mutable_image() = *image;
   source.set_memory_bytes(guest.definition().memory_bytes());
-  for (const auto& host : guest.image().hosts()) {
+  for (const auto& host : image->hosts()) {
     if (!office->cluster.racks.live(host)) continue;
     auto& holder = *source.add_holders();
     holder.set_name(host);
@@ -250,7 +254,7 @@ api::ImageSource Coordinator::locate_image(const std::string& name) {
   }
   if (source.holders().empty()) {
     throw Error(Error::kConflict, "no host that has the image of {} is live ({})", name,
-                listed(guest.image().hosts()));
+                listed(image->hosts()));
   }
   return source;
 }
@@ -288,23 +292,23 @@ Task<api::Pruned> Coordinator::prune_images(api::PruneImages request, std::strin
     }
   }
   Names pruned;
-  co_await change_each(
-      office->cluster, names, {.actor = actor, .kind = "prune"},
-      [&](const std::string& name, const proto::GuestRecord* guest) {
-        if (guest == nullptr || !guest->has_image() || young.contains(name))
-          return ledger::Effect();
-        // The image of a guest that may be down is about to be needed, so it goes only if it is
-        // named.
-        if (all &&
-            (guest->state() != State::RUNNING || office->cluster.racks.away(guest->owner()))) {
-          return ledger::Effect();
-        }
-        if (guest->state() == State::RESTORING) {
-          throw Error(Error::kConflict, "{} is being restored from its image", name);
-        }
-        pruned.insert(name);
-        return ledger::prune_image(*guest);
-      });
+  co_await change_each(office->cluster, names, {.actor = actor, .kind = "prune"},
+                       [&](const std::string& name, const proto::GuestRecord* guest) {
+                         if (guest == nullptr || !guest->has_image() || young.contains(name))
+                           return ledger::Effect();
+                         // The image of a guest that may be down is about to be needed, so it goes
+                         // only if it is named.
+                         if (all && (guest->state() != State::RUNNING || guest->has_uncommitted() ||
+                                     office->cluster.racks.away(guest->owner()))) {
+                           return ledger::Effect();
+                         }
+                         if (guest->state() == State::RESTORING) {
+                           throw Error(Error::kConflict, "{} is being restored from its image",
+                                       name);
+                         }
+                         pruned.insert(name);
+                         return ledger::prune_image(*guest, unix_ms());
+                       });
   api::Pruned reply;
   reply.set_images(pruned.size());
   co_return reply;

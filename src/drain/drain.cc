@@ -24,6 +24,10 @@ Drain::Drain(Cluster& cluster, const proto::DrainRecord& record, std::function<R
   for (const auto& [name, event] : cluster.records.events.all()) {
     if (event.record.kind() == kAstray) note_guest(event.record.subject());
   }
+  for (const auto& guest : cluster.records.uncommitted()) {
+    const proto::MoveRecord& move = cluster.ledger.guests.find(guest)->uncommitted().move();
+    if (move.gang() == id()) note_leaver_of(move);
+  }
 }
 
 void Drain::step(const Changes& changes) {
@@ -72,7 +76,7 @@ void Drain::note_guest(const std::string& name) {
     set_stage(leaver, Leaver::kMoving);
     leaver.destination = guest->move().destination();
     touch(*entered_.insert(cluster_.records.rack_of(leaver.destination)).first);
-  } else if (guest->state() != proto::GuestRecord::RUNNING) {
+  } else if (guest->state() != proto::GuestRecord::RUNNING || guest->has_uncommitted()) {
     set_stage(leaver, Leaver::kDown);
     if (guest->state() == proto::GuestRecord::STRANDED) {
       leaver.stranded = guest->trouble().empty() ? "no reason was given" : guest->trouble();
@@ -82,6 +86,12 @@ void Drain::note_guest(const std::string& name) {
     leaver.destination.clear();
     stale_plan_ = true;
   }
+}
+
+Leaver& Drain::note_leaver_of(const proto::MoveRecord& move) {
+  touch(*entered_.insert(cluster_.records.rack_of(move.destination())).first);
+  if (!leavers_.contains(move.guest())) ++in_stage_[Leaver::kGone];
+  return leavers_[move.guest()];
 }
 
 void Drain::note_move(const proto::MoveRecord& move) {
@@ -94,9 +104,7 @@ void Drain::note_move(const proto::MoveRecord& move) {
   if (move.gang() != id()) return;
   last_decision_ = now();
   const std::string& rack = cluster_.records.rack_of(move.destination());
-  touch(*entered_.insert(rack).first);
-  if (known == leavers_.end()) ++in_stage_[Leaver::kGone];
-  Leaver& leaver = leavers_[move.guest()];
+  Leaver& leaver = note_leaver_of(move);
   if (move.outcome() == proto::MoveRecord::COMMITTED) {
     survey_.note_arrival(move.guest(), rack);
   } else {

@@ -41,6 +41,7 @@ class Drain : public std::enable_shared_from_this<Drain> {
 
   const std::string& id() const { return record_.gang().id(); }
   void note_guest(const std::string& name);
+  Leaver& note_leaver_of(const proto::MoveRecord& move);
   void note_move(const proto::MoveRecord& move);
   bool is_undisturbed(const proto::MoveRecord& move, const Leaver& leaver) const;
   bool is_busy(const std::string& rack) const;
@@ -62,6 +63,7 @@ class Drain : public std::enable_shared_from_this<Drain> {
   bool is_possible(const Leaver& leaver) const;
   void order(Leaver& leaver);
 
+  std::vector<const proto::GuestRecord*> uncommitted() const;  // whose commits the drain needs
   std::string obstacle() const;
   void consider_closing();
   bool has_all_accounts() const;  // that may still be expected

@@ -3,6 +3,7 @@
 
 #include "drain/drain.h"
 #include "ledger/proofs.h"
+#include "ledger/uncommitted.h"
 
 namespace gangway::drain {
 namespace {
@@ -19,13 +20,16 @@ constexpr Duration kNewsTravels = 2s;
 
 constexpr size_t kFewestPerDestination = 6;  // moves, where destinations are the bottleneck
 
-// Afterwards the move is open, is decided, or can never be opened.
+// Afterwards the move has been opened, or can never be opened.
 Task<> bury(Cluster& cluster, proto::MoveOrder order) {
   const ledger::Ledger& ledger = cluster.ledger;
   const std::string name = ledger::move_name(order.id());
   co_await cluster.tenure.change([&](store::Transaction& transaction) -> std::optional<Event> {
     const auto* guest = ledger.guests.find(order.guest());
-    if (guest == nullptr || guest->move().id() == order.id() || ledger.moves.find(name)) return {};
+    if (guest == nullptr || guest->move().id() == order.id() || ledger.moves.find(name) ||
+        ledger::is_uncommitted(*guest, order.id())) {
+      return {};
+    }
     proto::MoveRecord tombstone;
     tombstone.set_id(order.id());
     tombstone.set_guest(order.guest());

@@ -1,6 +1,7 @@
 #include "drain/drain.h"
 #include "drain/report.h"
 #include "drain/safety.h"
+#include "drain/upkeep/uncommitted_moves.h"
 
 namespace gangway::drain {
 namespace {
@@ -50,7 +51,7 @@ void Drain::add_leavers(api::Drain& progress) const {
   auto& totals = *progress.mutable_moves();
   std::vector<api::Straggler> stragglers;
   for (const auto& [name, leaver] : leavers_) {
-    if (leaver.stage == Leaver::kGone) continue;
+    if (leaver.stage == Leaver::kGone || cluster_.records.uncommitted().contains(name)) continue;
     api::Straggler straggler = describe(leaver);
     if (const std::string refusal = leaver.refusal(); !refusal.empty()) {
       totals.set_refused(totals.refused() + 1);
@@ -64,6 +65,18 @@ void Drain::add_leavers(api::Drain& progress) const {
   totals.set_moving(moving_.size());
   totals.set_waiting(leavers_.size() - in_stage_[Leaver::kGone] - moving_.size() -
                      totals.refused());
+  for (const proto::GuestRecord* guest : uncommitted()) {
+    if (!is_commit_overdue(cluster_, *guest, record_)) {
+      totals.set_moving(totals.moving() + (guest->uncommitted().move().gang() == id()));
+      continue;
+    }
+    totals.set_refused(totals.refused() + 1);
+    api::Straggler& refusal = *progress.add_refusals();
+    refusal.set_guest(guest->definition().name());
+    refusal.set_source(guest->uncommitted().move().source());
+    refusal.set_reason(fmt::format("its move to {} is not committed, and waits for {}",
+                                   guest->owner(), awaited_by_commit(cluster_, *guest)));
+  }
   std::ranges::stable_sort(stragglers, std::greater(), [](const api::Straggler& straggler) {
     return std::pair(!straggler.reason().empty(), straggler.seconds());
   });
@@ -97,14 +110,31 @@ api::Straggler Drain::describe(const Leaver& leaver) const {
   return straggler;
 }
 
+std::vector<const proto::GuestRecord*> Drain::uncommitted() const {
+  std::vector<const proto::GuestRecord*> guests;
+  for (const std::string& name : cluster_.records.uncommitted()) {
+    const proto::GuestRecord* guest = cluster_.ledger.guests.find(name);
+    if (cluster_.records.covers(record_, guest->uncommitted().move().source()) ||
+        cluster_.records.covers(record_, guest->owner())) {
+      guests.push_back(guest);
+    }
+  }
+  return guests;
+}
+
 // What stands between the drain and its end, or nothing.
 std::string Drain::obstacle() const {
   if (!moving_.empty() || withdrawing_ > 0) return "open moves";
+  bool refusing = false;
+  for (const proto::GuestRecord* guest : uncommitted()) {
+    refusing = is_commit_overdue(cluster_, *guest, record_);
+    if (refusing) continue;
+    return fmt::format("{}: {}", guest->definition().name(), awaited_by_commit(cluster_, *guest));
+  }
   if (record_.state() == proto::DrainRecord::CANCELLING) return "";
   if (record_.state() == proto::DrainRecord::PAUSED) return "an administrator to resume it";
-  bool refusing = false;
   for (const auto& [name, leaver] : leavers_) {
-    if (leaver.stage == Leaver::kGone) continue;
+    if (leaver.stage == Leaver::kGone || cluster_.records.uncommitted().contains(name)) continue;
     if (leaver.refusal().empty()) {
       const std::string reason = describe(leaver).reason();
       return reason.empty() ? "the next move" : fmt::format("{}: {}", name, reason);

@@ -44,6 +44,7 @@ void Office::step(Changes changes) {
   tell_of_silence();
 
   const auto affected = affected_guests(changes);
+  uncommitted_moves.step(changes);
   recovery.step(changes, affected);
   images.step(changes, affected);
 

@@ -3,6 +3,7 @@
 #include "drain/drain.h"
 #include "drain/upkeep/images.h"
 #include "drain/upkeep/recovery.h"
+#include "drain/upkeep/uncommitted_moves.h"
 
 namespace gangway::drain {
 
@@ -18,6 +19,7 @@ class Office {
 
   Cluster cluster;
   Fencing fencing{cluster};
+  UncommittedMoves uncommitted_moves{cluster, fencing};
   Recovery recovery;
   Images images{cluster};
   Gate one_change;  // administrators' changes are checked against each other's results

@@ -1,5 +1,7 @@
 #include "drain/records.h"
 
+#include "ledger/uncommitted.h"
+
 namespace gangway::drain {
 namespace {
 
@@ -9,9 +11,10 @@ absl::string_view as_key(std::string_view name) { return {name.data(), name.size
 bool still_keeps(const proto::GuestRecord* guest, const proto::Image& image,
                  const std::string& host) {
   if (guest == nullptr) return false;
-  const proto::Image& current = guest->image();
-  return current.log() == image.log() && current.manifest() == image.manifest() &&
-         (has(current.hosts(), host) || has(current.wanted(), host));
+  return std::ranges::any_of(ledger::images_of(*guest), [&](const proto::Image* current) {
+    return current->log() == image.log() && current->manifest() == image.manifest() &&
+           (has(current->hosts(), host) || has(current->wanted(), host));
+  });
 }
 
 }  // namespace
@@ -28,10 +31,11 @@ void Records::observe_guests() {
     note([&](Changes& changes) {
       changes.guests.insert(name);
       if (!before) return;
-      const proto::Image& image = before->image();
-      for (const auto* keepers : {&image.hosts(), &image.wanted()}) {
-        for (const auto& host : *keepers) {
-          if (!still_keeps(after, image, host)) changes.released.insert(host);
+      for (const proto::Image* image : ledger::images_of(*before)) {
+        for (const auto* keepers : {&image->hosts(), &image->wanted()}) {
+          for (const auto& host : *keepers) {
+            if (!still_keeps(after, *image, host)) changes.released.insert(host);
+          }
         }
       }
     });
@@ -84,14 +88,15 @@ void Records::count(const std::string& name, const proto::GuestRecord& guest, in
   occupy(guest.owner());
   loads_[guest.owner()].guests += sign;
   states_[guest.state()] += sign;
-  if (guest.has_image()) images_ += sign;
-  if (!guest.has_move()) return;
-  occupy(guest.move().destination());
+  if (ledger::committed_image(guest) != nullptr) images_ += sign;
+  if (!guest.has_move() && !guest.has_uncommitted()) return;
+  occupy(guest.has_move() ? guest.move().destination() : guest.uncommitted().move().source());
   add_count(moving_in_, group, sign);
+  Names& names = guest.has_move() ? moving_ : uncommitted_;
   if (sign > 0) {
-    moving_.insert(name);
+    names.insert(name);
   } else {
-    moving_.erase(name);
+    names.erase(name);
   }
 }
 

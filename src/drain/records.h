@@ -43,7 +43,7 @@ class Records {
 
   struct Load {
     uint32_t guests = 0;
-    uint64_t memory = 0;                     // of those, and of the open moves to the host
+    uint64_t memory = 0;                     // of those, and of the other copies that moves keep
     std::map<std::string, uint32_t> groups;  // likewise
   };
   const Load& load(std::string_view host) const;
@@ -64,7 +64,8 @@ class Records {
   bool may_be_switched_off(std::string_view host) const;
   uint64_t cap_within(std::string_view rack, uint64_t cap) const;  // lowered to the rack's own
 
-  const Names& moving() const { return moving_; }  // guests with an open move
+  const Names& moving() const { return moving_; }            // guests with an open move
+  const Names& uncommitted() const { return uncommitted_; }  // guests with an uncommitted move
   uint32_t moving_in(std::string_view group) const;
   const Names& moves_of(std::string_view gang) const;  // tombstones are under ""
 
@@ -86,6 +87,7 @@ class Records {
   absl::node_hash_map<std::string, std::string> rack_of_;
   Names open_drains_;
   Names moving_;
+  Names uncommitted_;
   absl::flat_hash_map<std::string, uint32_t> moving_in_;
   absl::node_hash_map<std::string, Names> moves_of_;
   std::map<proto::GuestRecord::State, uint32_t> states_;

@@ -4,6 +4,7 @@
 
 #include "base/error.h"
 #include "base/lists.h"
+#include "ledger/uncommitted.h"
 #include "ledger/vault_keys.h"
 
 namespace gangway::ledger {
@@ -45,8 +46,8 @@ bool is_starting(const GuestRecord& guest) {
   return guest.state() == GuestRecord::BOOTING || guest.state() == GuestRecord::RESTORING;
 }
 
-// The only way in which a move is ever closed.
-Effect close_move(const GuestRecord& guest, MoveRecord::Outcome outcome, int64_t unix_ms) {
+// The only way in which an open move is ever closed. The caller adds the outcome.
+Effect close_move(const GuestRecord& guest) {
   Effect effect{.guest = guest, .move = MoveRecord()};
   effect.guest->clear_move();
   effect.move->set_id(guest.move().id());
@@ -54,23 +55,24 @@ Effect close_move(const GuestRecord& guest, MoveRecord::Outcome outcome, int64_t
   effect.move->set_guest(guest.definition().name());
   effect.move->set_source(guest.owner());
   effect.move->set_destination(guest.move().destination());
-  effect.move->set_outcome(outcome);
   effect.move->set_opened_unix_ms(guest.move().opened_unix_ms());
-  effect.move->set_decided_unix_ms(unix_ms);
   return effect;
 }
 
-// Only a RUNNING guest may have an open move, so whatever changes the state aborts it.
+// Only a RUNNING guest may have an open move, so whatever changes the state aborts it. An
+// uncommitted move outlasts STOPPED, since the guest may be restored from the source's copy.
 Effect enter(const GuestRecord& guest, GuestRecord::State state, MoveRecord::Blame blame,
              const std::string& reason, int64_t unix_ms) {
-  Effect effect = abort_move(guest, guest.move().id(), blame, reason, unix_ms);
+  Effect effect = guest.has_uncommitted() && state != GuestRecord::STOPPED
+                      ? abort_uncommitted(guest, blame, shortened(reason), unix_ms)
+                      : abort_move(guest, guest.move().id(), blame, reason, unix_ms);
   if (!effect.guest) effect.guest = guest;
   effect.guest->set_state(state);
   return effect;
 }
 
-void hand_over(GuestRecord& guest, const std::string& owner, const std::string& boot_id,
-               uint64_t instance) {
+void assign(GuestRecord& guest, const std::string& owner, const std::string& boot_id,
+            uint64_t instance) {
   guest.set_owner(owner);
   guest.set_boot_id(boot_id);
   guest.set_instance(instance);
@@ -86,7 +88,8 @@ Effect open(const GuestRecord& guest, const ChangeGuest::OpenMove& open, const C
   }
   if (guest.instance() != open.instance()) return {};
   require_caller(guest.owner(), guest, in);
-  if (guest.state() != GuestRecord::RUNNING || guest.has_move()) return {};
+  if (guest.state() != GuestRecord::RUNNING || guest.has_move() || guest.has_uncommitted())
+    return {};
   if (in.move_decided || !in.drain_running || open.term() != in.term) return {};
   if (!in.is_ordered) return {};
   Effect effect{.guest = guest};
@@ -98,30 +101,79 @@ Effect open(const GuestRecord& guest, const ChangeGuest::OpenMove& open, const C
   return effect;
 }
 
-Effect commit(const GuestRecord& guest, const ChangeGuest::CommitMove& commit,
-              const Circumstances& in) {
-  if (!is_open(guest, commit.id())) return {};
+Effect hand_over(const GuestRecord& guest, const ChangeGuest::HandOver& request,
+                 const Circumstances& in) {
+  if (!is_open(guest, request.id())) return {};
   require_caller(guest.move().destination(), guest, in);
-  if (commit.boot_id() != in.caller_boot_id) {
-    return abort_move(guest, commit.id(), MoveRecord::FAULT,
-                      in.caller + " rebooted before its commit arrived", in.unix_ms);
+  const Names& replicas = request.image().wanted();
+  if (replicas.empty() || !request.image().hosts().empty()) {
+    throw Error(Error::kInvalid, "a handover names the image's replicas, and no host that has it");
+  }
+  if (request.boot_id() != in.caller_boot_id) {
+    return abort_move(guest, request.id(), MoveRecord::FAULT,
+                      in.caller + " rebooted before its handover arrived", in.unix_ms);
   }
   if (!in.cordoned.empty()) {
-    return abort_move(guest, commit.id(), MoveRecord::CANCELLED, in.cordoned + " was cordoned",
+    return abort_move(guest, request.id(), MoveRecord::CANCELLED, in.cordoned + " was cordoned",
                       in.unix_ms);
   }
-  Effect effect = close_move(guest, MoveRecord::COMMITTED, in.unix_ms);
-  hand_over(*effect.guest, in.caller, commit.boot_id(), commit.id());
-  *effect.guest->mutable_image() = commit.image();
+  Effect effect = close_move(guest);
+  proto::UncommittedMove& uncommitted = *effect.guest->mutable_uncommitted();
+  *uncommitted.mutable_move() = *std::exchange(effect.move, {});
+  uncommitted.mutable_move()->set_handed_over_unix_ms(in.unix_ms);
+  uncommitted.set_source_instance(guest.instance());
+  uncommitted.set_source_boot_id(guest.boot_id());
+  if (guest.has_image()) *uncommitted.mutable_previous_image() = guest.image();
+  *uncommitted.mutable_replicas() = replicas;
+  uncommitted.set_copies(replicas.size());
+  assign(*effect.guest, in.caller, request.boot_id(), request.id());
+  *effect.guest->mutable_image() = request.image();
+  effect.guest->mutable_image()->clear_wanted();
   effect.guest->mutable_image()->set_memory_bytes(guest.definition().memory_bytes());
   effect.guest->mutable_image()->set_rack(in.caller_rack);
-  effect.guest->mutable_image()->set_key(derive_log_key(in.rack_key, commit.image().log()));
+  effect.guest->mutable_image()->set_key(derive_log_key(in.rack_key, request.image().log()));
   effect.guest->mutable_image()->clear_astray();
   return effect;
 }
 
+// Whether the destination of this uncommitted move is calling, in the boot in which it took the
+// guest. After a later boot its disk may be another.
+bool is_from_destination(const GuestRecord& guest, const auto& request, const Circumstances& in) {
+  if (!is_uncommitted(guest, request.id())) return false;
+  require_caller(guest.owner(), guest, in);
+  return request.boot_id() == guest.boot_id() && request.boot_id() == in.caller_boot_id;
+}
+
+Effect synced(const GuestRecord& guest, const ChangeGuest::ImageSynced& synced,
+              const Circumstances& in) {
+  if (!is_from_destination(guest, synced, in)) return {};
+  return end_first_sync(guest, {synced.hosts().begin(), synced.hosts().end()}, in.unix_ms);
+}
+
+Effect image_lost(const GuestRecord& guest, const ChangeGuest::ImageLost& lost,
+                  const Circumstances& in) {
+  if (!is_from_destination(guest, lost, in)) return {};
+  if (guest.state() != GuestRecord::RUNNING || !guest.image().hosts().empty()) return {};
+  return abort_uncommitted(
+      guest, MoveRecord::FAULT,
+      "its image was damaged before it was saved; the guest runs on " + guest.owner(), in.unix_ms);
+}
+
+Effect checked(GuestRecord guest, const ChangeGuest::SourceChecked& checked,
+               const Circumstances& in) {
+  if (!is_uncommitted(guest, checked.id())) return {};
+  MoveRecord& move = *guest.mutable_uncommitted()->mutable_move();
+  require_caller(move.source(), guest, in);
+  if (move.has_account()) return {};
+  if (checked.has_account()) *move.mutable_account() = checked.account();
+  move.set_source_check(checked.check() == MoveRecord::CHECKED ? checked.check()
+                                                               : MoveRecord::SKIPPED);
+  return commit_if_ready(std::move(guest), in.unix_ms);
+}
+
 Effect abort(const GuestRecord& guest, const ChangeGuest::AbortMove& abort,
              const Circumstances& in) {
+  if (is_uncommitted(guest, abort.id())) return {};
   const bool is_source = in.caller == guest.owner();
   const bool is_an_end = is_source || in.caller == guest.move().destination();
   if (is_open(guest, abort.id()) || (abort.id() == 0 && is_an_end)) {
@@ -129,7 +181,8 @@ Effect abort(const GuestRecord& guest, const ChangeGuest::AbortMove& abort,
     return abort_move(guest, guest.move().id(), abort.blame(), abort.reason(), in.unix_ms);
   }
   // A former owner needs no tombstone: its OpenMove names an instance that is gone for good.
-  if (abort.id() == 0 || in.move_decided || !is_source) return {};
+  const bool may_own_again = in.caller == guest.uncommitted().move().source();
+  if (abort.id() == 0 || in.move_decided || !(is_source || may_own_again)) return {};
   Effect effect{.move = MoveRecord()};
   effect.move->set_id(abort.id());
   effect.move->set_guest(guest.definition().name());
@@ -178,21 +231,27 @@ Effect report(const GuestRecord& guest, const ChangeGuest::Report& report,
 }
 
 Effect copy(const GuestRecord& guest, const ChangeGuest::Copy& copy, const Circumstances& in) {
-  const proto::Image& image = guest.image();
-  if (image.log() != copy.log() || image.manifest() != copy.manifest()) return {};
+  GuestRecord next = guest;
+  const auto is_meant = [&](const proto::Image& image) {
+    return image.log() == copy.log() && image.manifest() == copy.manifest();
+  };
+  if (!std::ranges::any_of(images_of(guest), [&](auto* image) { return is_meant(*image); }))
+    return {};
+  proto::Image& image = is_meant(guest.image())
+                            ? *next.mutable_image()
+                            : *next.mutable_uncommitted()->mutable_previous_image();
   if (!has(copy.held() ? image.wanted() : image.hosts(), in.caller)) return {};
   if (copy.held() && (copy.boot_id() != in.caller_boot_id || copy.placement() != image.placement()))
     return {};
-  Effect effect{.guest = guest};
-  if (!copy.held()) effect.guest->mutable_image()->set_placement(image.placement() + 1);
+  if (!copy.held()) image.set_placement(image.placement() + 1);
   if (copy.held() && image.has_astray()) {
-    effect.guest->mutable_image()->mutable_astray()->set_pages(image.astray().pages() +
-                                                               copy.pages_from_afar());
+    image.mutable_astray()->set_pages(image.astray().pages() + copy.pages_from_afar());
   }
-  Names& hosts = *effect.guest->mutable_image()->mutable_hosts();
-  Names& wanted = *effect.guest->mutable_image()->mutable_wanted();
+  Names& hosts = *image.mutable_hosts();
+  Names& wanted = *image.mutable_wanted();
   copy.held() ? transfer(in.caller, wanted, hosts) : transfer(in.caller, hosts, wanted);
-  return effect;
+  if (guest.has_uncommitted()) return commit_if_ready(std::move(next), in.unix_ms);
+  return {.guest = std::move(next)};
 }
 
 }  // namespace
@@ -206,8 +265,14 @@ Effect apply(const GuestRecord& guest, const ChangeGuest& change,
   switch (change.change_case()) {
     case ChangeGuest::kOpen:
       return open(guest, change.open(), circumstances);
-    case ChangeGuest::kCommit:
-      return commit(guest, change.commit(), circumstances);
+    case ChangeGuest::kHandOver:
+      return hand_over(guest, change.hand_over(), circumstances);
+    case ChangeGuest::kSynced:
+      return synced(guest, change.synced(), circumstances);
+    case ChangeGuest::kImageLost:
+      return image_lost(guest, change.image_lost(), circumstances);
+    case ChangeGuest::kChecked:
+      return checked(guest, change.checked(), circumstances);
     case ChangeGuest::kAbort:
       return abort(guest, change.abort(), circumstances);
     case ChangeGuest::kReport:
@@ -235,7 +300,7 @@ Effect create(const proto::GuestDefinition& definition, const proto::HostRecord&
   *effect.guest->mutable_definition() = definition;
   effect.guest->set_state(GuestRecord::BOOTING);
   effect.guest->set_first_instance(instance);
-  hand_over(*effect.guest, owner.name(), owner.boot_id(), instance);
+  assign(*effect.guest, owner.name(), owner.boot_id(), instance);
   return effect;
 }
 
@@ -252,7 +317,9 @@ Effect finish_delete(const GuestRecord& guest) {
 Effect abort_move(const GuestRecord& guest, uint64_t move, MoveRecord::Blame blame,
                   const std::string& reason, int64_t unix_ms) {
   if (!is_open(guest, move)) return {};
-  Effect effect = close_move(guest, MoveRecord::ABORTED, unix_ms);
+  Effect effect = close_move(guest);
+  effect.move->set_outcome(MoveRecord::ABORTED);
+  effect.move->set_decided_unix_ms(unix_ms);
   effect.move->set_blame(blame);
   effect.move->set_reason(shortened(reason));
   return effect;
@@ -261,11 +328,11 @@ Effect abort_move(const GuestRecord& guest, uint64_t move, MoveRecord::Blame bla
 Effect recover(const GuestRecord& guest, const proto::HostRecord& owner, uint64_t instance,
                Start start, int64_t unix_ms) {
   if (guest.state() == GuestRecord::DELETING) return {};
-  GANGWAY_CHECK(start == Start::kReboot || guest.image().restorable());
   Effect effect =
       enter(guest, start == Start::kRestore ? GuestRecord::RESTORING : GuestRecord::BOOTING,
             MoveRecord::FAULT, guest.owner() + " lost power", unix_ms);
-  hand_over(*effect.guest, owner.name(), owner.boot_id(), instance);
+  GANGWAY_CHECK(start == Start::kReboot || effect.guest->image().restorable());
+  assign(*effect.guest, owner.name(), owner.boot_id(), instance);
   return effect;
 }
 
@@ -277,7 +344,7 @@ Effect strand(const GuestRecord& guest, const std::string& trouble, int64_t unix
 }
 
 Effect place_image(const GuestRecord& guest, const std::vector<std::string>& keepers) {
-  if (!guest.has_image()) return {};
+  if (!guest.has_image() || !guest.uncommitted().replicas().empty()) return {};
   Effect effect{.guest = guest};
   proto::Image& image = *effect.guest->mutable_image();
   image.clear_hosts();
@@ -300,9 +367,12 @@ Effect place_image(const GuestRecord& guest, const std::vector<std::string>& kee
   return effect;
 }
 
-Effect prune_image(const GuestRecord& guest) {
+Effect prune_image(const GuestRecord& guest, int64_t unix_ms) {
   if (!guest.has_image() || guest.state() == GuestRecord::RESTORING) return {};
-  Effect effect{.guest = guest};
+  Effect effect = guest.has_uncommitted()
+                      ? abort_uncommitted(guest, MoveRecord::CANCELLED,
+                                          "its image was pruned before it was saved", unix_ms)
+                      : Effect{.guest = guest};
   effect.guest->clear_image();
   return effect;
 }
@@ -310,8 +380,13 @@ Effect prune_image(const GuestRecord& guest) {
 std::vector<std::string> parties(const GuestRecord& guest) {
   std::vector<std::string> hosts{guest.owner()};
   if (guest.has_move()) hosts.push_back(guest.move().destination());
-  hosts.insert(hosts.end(), guest.image().hosts().begin(), guest.image().hosts().end());
-  hosts.insert(hosts.end(), guest.image().wanted().begin(), guest.image().wanted().end());
+  if (guest.has_uncommitted()) hosts.push_back(guest.uncommitted().move().source());
+  const auto add = [&](const Names& more) { hosts.insert(hosts.end(), more.begin(), more.end()); };
+  add(guest.uncommitted().replicas());
+  for (const proto::Image* image : images_of(guest)) {
+    add(image->hosts());
+    add(image->wanted());
+  }
   std::sort(hosts.begin(), hosts.end());
   hosts.erase(std::unique(hosts.begin(), hosts.end()), hosts.end());
   return hosts;

@@ -3,8 +3,10 @@
 //
 // Two facts carry the promise that a guest runs in one place, however late or often a message
 // arrives:
-//   1. A record names one instance, and never again one that it has stopped naming.
-//   2. A move is opened at most once, and the transaction that closes it writes its outcome.
+//   1. A record lets one instance run, and never again names one that it has stopped naming.
+//   2. A move is opened at most once, and the transaction that ends it writes its outcome.
+//
+// ledger/uncommitted.h has the rules for the time between a move's handover and its commit.
 #pragma once
 
 #include <optional>
@@ -33,7 +35,7 @@ struct Circumstances {
   bool move_decided = false;   // the change's move id has a MoveRecord
   bool drain_running = false;  // the drain that an OpenMove names
   int64_t term = 0;            // the present coordinator's
-  std::string cordoned;        // a place that a CommitMove would make use of, if there is one
+  std::string cordoned;        // a place that a HandOver would make use of, if there is one
   std::string caller_rack;     // by its certificate
   int64_t unix_ms = 0;
   std::string rack_key;    // of the caller's rack, in the drain of the image that it commits
@@ -84,12 +86,13 @@ Effect strand(const proto::GuestRecord& guest, const std::string& trouble, int64
 // `wanted`, and any not named are dropped. Nothing, if that would drop the last whole copy.
 Effect place_image(const proto::GuestRecord& guest, const std::vector<std::string>& keepers);
 
-// Forgets the image. Nothing, while the guest is being restored from it.
-Effect prune_image(const proto::GuestRecord& guest);
+// Forgets the image, and aborts any uncommitted move. Nothing, while the guest is being restored.
+Effect prune_image(const proto::GuestRecord& guest, int64_t unix_ms);
 
 // ---- Reading a record.
 
-// Every host that the record names, once each: owner, destination, and the image's keepers.
+// Every host that the record names, once each: the owner, the other end of a move, and the
+// keepers of images.
 std::vector<std::string> parties(const proto::GuestRecord& guest);
 
 // Lets `host` fetch pages of the guest's tenant, if the gang is moving or has moved the guest to

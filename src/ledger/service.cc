@@ -4,13 +4,14 @@
 #include "ledger/attempt.h"
 #include "ledger/disputes.h"
 #include "ledger/proofs.h"
+#include "ledger/uncommitted.h"
 #include "ledger/vault_keys.h"
 
 namespace gangway::ledger {
 namespace {
 
 constexpr size_t kLargestRecord = 4 * kKiB;
-constexpr int kMostKeepers = 16;  // of one image; each is a key in the commit's transaction
+constexpr int kMostKeepers = 16;  // of one image; each is a key in the handover's transaction
 
 void check_size(const google::protobuf::MessageLite& request) {
   if (request.ByteSizeLong() <= kLargestRecord) return;
@@ -45,15 +46,16 @@ Circumstances read_circumstances(Attempt& attempt, const Ledger& ledger,
                                  const proto::ChangeGuest& change, const net::Identity& caller) {
   Circumstances circumstances{
       .caller = caller.name, .caller_rack = caller.rack, .unix_ms = unix_ms()};
-  if (change.has_commit() || change.has_copy()) {
+  if (change.has_hand_over() || change.has_synced() || change.has_image_lost() ||
+      change.has_copy()) {
     circumstances.caller_boot_id = attempt.read(ledger.hosts, caller.name).record.boot_id();
   }
   if (const uint64_t move = change.has_open() ? change.open().id() : change.abort().id()) {
     circumstances.move_decided = attempt.read(ledger.moves, move_name(move)).revision != 0;
   }
-  if (change.has_commit()) {
-    circumstances.cordoned = cordoned_place(attempt, ledger, change.commit().image(), caller);
-    circumstances.rack_key = rack_key(attempt, ledger, change.commit().image().gang(), caller);
+  if (change.has_hand_over()) {
+    circumstances.cordoned = cordoned_place(attempt, ledger, change.hand_over().image(), caller);
+    circumstances.rack_key = rack_key(attempt, ledger, change.hand_over().image().gang(), caller);
   }
   if (change.has_open()) {
     circumstances.term = attempt.read(ledger.offices, Ledger::kCoordinator).revision;
@@ -76,7 +78,10 @@ void require_own_image(const proto::GuestRecord& before, const proto::GuestRecor
     return std::tuple(image.gang(), image.log(), image.manifest());
   };
   const proto::Image& image = after.image();
-  if (!after.has_image() || identity(image) == identity(before.image())) return;
+  const auto is_same = [&](const proto::Image* known) {
+    return identity(image) == identity(*known);
+  };
+  if (!after.has_image() || std::ranges::any_of(images_of(before), is_same)) return;
   if (image.gang() == before.move().gang() && is_log_of(image.log(), image.gang(), caller.name)) {
     return;
   }
@@ -158,7 +163,8 @@ Service::Service(Ledger& ledger, net::Router& router) : ledger_(ledger) {
 Task<proto::GuestReply> Service::change(const proto::ChangeGuest& request,
                                         const net::Identity& caller) {
   check_name("a guest", request.guest());
-  Turnstile& turnstile = request.has_commit() || request.has_abort() ? decisions_ : other_changes_;
+  Turnstile& turnstile =
+      request.has_hand_over() || request.has_abort() ? decisions_ : other_changes_;
   const Turnstile::Pass pass = co_await turnstile.enter();
   proto::GuestReply reply;
   co_await Attempt::run(ledger_.lineage, [&](Attempt& attempt) {
@@ -174,6 +180,7 @@ Task<proto::GuestReply> Service::change(const proto::ChangeGuest& request,
     ledger_.stage(attempt.transaction, request.guest(), guest.revision, effect);
     if (!effect.remove) *reply.mutable_record() = effect.guest.value_or(guest.record);
   });
+  if (reply.has_record()) hide_others_images(*reply.mutable_record(), caller.name);
   if (reply.has_record() && std::ranges::count(parties(reply.record()), caller.name) == 0) {
     // Any host may ask where a guest is, as a former owner must. It is told nothing else.
     proto::GuestRecord& record = *reply.mutable_record();
@@ -238,10 +245,12 @@ Task<proto::Duties> Service::duties(const proto::ListDuties& request, const net:
   proto::Duties reply;
   std::set<std::string> keepers;
   for (const std::string& name : ledger_.guests_of(caller.name)) {
-    const proto::GuestRecord& guest = *ledger_.guests.find(name);
-    *reply.add_guests() = guest;
-    keepers.insert(guest.image().hosts().begin(), guest.image().hosts().end());
-    keepers.insert(guest.image().wanted().begin(), guest.image().wanted().end());
+    proto::GuestRecord& guest = *reply.add_guests() = *ledger_.guests.find(name);
+    hide_others_images(guest, caller.name);
+    for (const proto::Image* image : images_of(guest)) {
+      keepers.insert(image->hosts().begin(), image->hosts().end());
+      keepers.insert(image->wanted().begin(), image->wanted().end());
+    }
   }
   keepers.erase(caller.name);
   for (const std::string& name : keepers) {

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "move/commit.h"
 #include "page/compression.h"
 #include "transfer/wire.h"
 
@@ -19,10 +20,11 @@ constexpr std::array<uint8_t, kPageSize> kZeros{};
 
 DestinationMove::DestinationMove(Clerk& clerk, std::shared_ptr<dedup::Supply> supply,
                                  std::shared_ptr<guest::Copy> copy, net::ConnectionPtr source,
-                                 const proto::OpenedMove& move)
+                                 const proto::OpenedMove& move, Path directory)
     : clerk_(clerk),
       copy_(std::move(copy)),
       source_(std::move(source)),
+      directory_(std::move(directory)),
       verifier_(*copy_, ordered_doubt(supply->gang(), move)),
       sink_(copy_),
       pages_(std::move(supply), sink_, source_, "guest=" + copy_->name()),
@@ -84,6 +86,10 @@ Task<Verdict> DestinationMove::run() {
   co_return verdict;
 }
 
+Task<bool> DestinationMove::save_image() {
+  return move::save_image(clerk_, image_, *copy_, directory_);
+}
+
 void DestinationMove::cancel(std::string reason) {
   handover_.give_up(proto::MoveRecord::FAULT, std::move(reason));
   pages_.stop();
@@ -118,7 +124,7 @@ Task<proto::Prepared> DestinationMove::prepare(const proto::Prepare& request) {
     co_await populating_.join();
     Group all;
     all.start(check_ahead());
-    all.start(image_.sync());
+    all.start(image_.prepare());
     all.start(try_the_store());
     co_await all.join();
   };
@@ -173,7 +179,7 @@ Task<proto::Sealed> DestinationMove::seal(const proto::Seal& seal, Buffer packed
       as_text(page::decompress(packed_state, seal.device_state_bytes()).span()));
   proto::Image image;
   Group both;
-  both.start([&]() -> Task<> { image = co_await image_.finish(device_state); });
+  both.start([&]() -> Task<> { image = co_await finish_image(image_, device_state, directory_); });
   both.start(verify(seal, device_state));
   co_await both.join();
 

@@ -10,10 +10,10 @@ namespace gangway::move {
 // The destination's end of one move. Loop only.
 class DestinationMove : public std::enable_shared_from_this<DestinationMove> {
  public:
-  // `copy` was started empty, and its instance id is the move's.
+  // `copy` was started empty, and its instance id is the move's. `directory` is the copy's.
   DestinationMove(Clerk& clerk, std::shared_ptr<dedup::Supply> supply,
                   std::shared_ptr<guest::Copy> copy, net::ConnectionPtr source,
-                  const proto::OpenedMove& move);
+                  const proto::OpenedMove& move, Path directory);
   static void route(net::Router& router);
 
   // Takes the source's calls from now on. `blank` is BeginMove's: no memory is provided for those.
@@ -21,6 +21,8 @@ class DestinationMove : public std::enable_shared_from_this<DestinationMove> {
   // With kRun the guest is running here. With kEnd it is the caller's to destroy. It does not
   // return while the outcome is unknown.
   Task<Verdict> run();
+  // Once run() has returned kRun. Returns false if the image is left for the repair of images.
+  Task<bool> save_image();
   void cancel(std::string reason);
 
  private:
@@ -44,6 +46,7 @@ class DestinationMove : public std::enable_shared_from_this<DestinationMove> {
   Clerk& clerk_;
   const std::shared_ptr<guest::Copy> copy_;
   const net::ConnectionPtr source_;
+  const Path directory_;
   guest::MemoryVerifier verifier_;
   GuestSink sink_;
   transfer::PageReceiver pages_;

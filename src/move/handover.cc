@@ -4,6 +4,9 @@ namespace gangway::move {
 
 Verdict judge(const proto::GuestRecord& record, const Self& self, uint64_t instance) {
   if (record.has_move() && record.move().id() == instance) return Verdict::kWait;
+  if (record.has_uncommitted() && record.uncommitted().source_instance() == instance) {
+    return Verdict::kKeep;
+  }
   if (record.instance() != instance || record.owner() != self.host ||
       record.boot_id() != self.boot_id) {
     return Verdict::kEnd;
@@ -17,6 +20,33 @@ Verdict judge(const proto::GuestRecord& record, const Self& self, uint64_t insta
     default:
       return Verdict::kEnd;
   }
+}
+
+proto::ChangeGuest synced_request(const Self& self, std::string guest, uint64_t move,
+                                  const std::vector<std::string>& hosts) {
+  proto::ChangeGuest change;
+  change.set_guest(std::move(guest));
+  change.mutable_synced()->set_id(move);
+  change.mutable_synced()->set_boot_id(self.boot_id);
+  change.mutable_synced()->mutable_hosts()->Add(hosts.begin(), hosts.end());
+  return change;
+}
+
+proto::ChangeGuest image_lost_request(const Self& self, std::string guest, uint64_t move) {
+  proto::ChangeGuest change;
+  change.set_guest(std::move(guest));
+  change.mutable_image_lost()->set_id(move);
+  change.mutable_image_lost()->set_boot_id(self.boot_id);
+  return change;
+}
+
+proto::ChangeGuest checked_request(std::string guest, uint64_t move,
+                                   proto::MoveRecord::SourceCheck check) {
+  proto::ChangeGuest change;
+  change.set_guest(std::move(guest));
+  change.mutable_checked()->set_id(move);
+  change.mutable_checked()->set_check(check);
+  return change;
 }
 
 bool Handover::seal() {
@@ -46,11 +76,11 @@ proto::ChangeGuest Handover::request() const {
   proto::ChangeGuest change;
   change.set_guest(guest_);
   if (image_) {
-    change.mutable_commit()->set_id(move_);
-    change.mutable_commit()->set_boot_id(self_.boot_id);
-    *change.mutable_commit()->mutable_image() = *image_;
+    change.mutable_hand_over()->set_id(move_);
+    change.mutable_hand_over()->set_boot_id(self_.boot_id);
+    *change.mutable_hand_over()->mutable_image() = *image_;
   } else {
-    // This is also how a source learns that the move was committed: the abort then has no effect.
+    // This is also how a source learns of the handover: the abort then has no effect.
     if (abort_) *change.mutable_abort() = *abort_;
     change.mutable_abort()->set_id(move_);
   }

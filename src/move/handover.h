@@ -2,11 +2,12 @@
 //
 // The whole rule: a copy runs only if the ledger's record names its instance, on this host and in
 // this boot, in the answer to a writing transaction. The one exception is a source that has not yet
-// sent its root, since nobody can have committed without it.
+// sent its root, since nobody can have taken the guest over without it.
 #pragma once
 
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "proto/ledger.pb.h"
 
@@ -20,10 +21,18 @@ struct Self {
 enum class Verdict {
   kRun,
   kWait,  // stay as it is: a move is open, or its start has not been recorded
+  kKeep,  // stay paused: the guest has been handed over, but the move is not committed
   kEnd,   // it can never run again
 };
 
 Verdict judge(const proto::GuestRecord& record, const Self& self, uint64_t instance);
+
+// What the destination and the source tell the ledger after the handover.
+proto::ChangeGuest synced_request(const Self& self, std::string guest, uint64_t move,
+                                  const std::vector<std::string>& hosts);
+proto::ChangeGuest image_lost_request(const Self& self, std::string guest, uint64_t move);
+proto::ChangeGuest checked_request(std::string guest, uint64_t move,
+                                   proto::MoveRecord::SourceCheck check);
 
 // One end's part in deciding one move.
 class Handover {
@@ -34,9 +43,10 @@ class Handover {
 
   // Source: just before the root is sent. Returns false if it must not be.
   [[nodiscard]] bool seal();
-  // Destination: the roots are equal and the image is synced. Returns false if it is too late.
+  // Destination: the roots are equal and the image is finished. Returns false if it is too late.
   [[nodiscard]] bool verified(proto::Image image);
-  // Either end. The first reason stands. A destination that has verified goes on trying to commit.
+  // Either end. The first reason stands. A destination that has verified goes on asking for the
+  // guest.
   void give_up(proto::MoveRecord::Blame blame, std::string reason);
 
   uint64_t move() const { return move_; }

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "move/commit.h"
 #include "move/guest_pages.h"
 
 namespace gangway::move {
@@ -74,7 +75,10 @@ Task<Verdict> SourceMove::run() {
   if (preparer_) co_await preparer_->finish();
   if (verdict != Verdict::kRun && handover_.is_sealed()) co_await check_paused_copy();
   copy_->leaving = false;
-  co_await attempt(account(verdict));
+  close_account(verdict);
+  if (verdict == Verdict::kKeep)
+    co_return co_await report_check(clerk_, *copy_, order_.id(), account_);
+  co_await report_account(clerk_, order_.id(), account_);
   if (verdict == Verdict::kRun && paused_at_) throw Error(Error::kFailed, "it would not resume");
   co_return verdict;
 }
@@ -323,7 +327,7 @@ void SourceMove::set_urgency(AskGrant::Urgency urgency) {
   offers_->set_priority(urgency == AskGrant::PAUSED ? Priority::kUrgent : Priority::kNormal);
 }
 
-Task<> SourceMove::account(Verdict verdict) {
+void SourceMove::close_account(Verdict verdict) {
   if (paused_at_ && account_.pause_us() == 0) account_.set_pause_us(pause_so_far_us());
   if (offers_) {
     *account_.mutable_pages() = offers_->counts();
@@ -335,10 +339,6 @@ Task<> SourceMove::account(Verdict verdict) {
     spdlog::info("moved to {} in {} rounds, paused for {} ms: {}", order_.destination(),
                  account_.rounds(), account_.pause_us() / 1000, label_);
   }
-  proto::AccountForMove entry;
-  entry.set_id(order_.id());
-  *entry.mutable_account() = account_;
-  co_await clerk_.ledger().account_for(entry);
 }
 
 }  // namespace gangway::move

@@ -17,8 +17,8 @@ class SourceMove {
   SourceMove(Clerk& clerk, rack::Member& member, std::shared_ptr<guest::Copy> copy,
              proto::MoveOrder order, dedup::Departures& departures);
 
-  // With kRun the guest is running here. With kEnd it is the caller's to destroy. It does not
-  // return while the outcome is unknown.
+  // With kRun the guest is running here. With kEnd it is the caller's to destroy, and with kKeep
+  // to keep paused until the move has ended. It does not return while the outcome is unknown.
   Task<Verdict> run();
   bool has_opened() const { return opened_; }
   bool overran_its_pause() const { return overran_; }
@@ -40,7 +40,7 @@ class SourceMove {
   Task<> resume();
   void fail(proto::MoveRecord::Blame blame, const Error& error);
   void set_urgency(proto::AskGrant::Urgency urgency);
-  Task<> account(Verdict verdict);
+  void close_account(Verdict verdict);
 
   Clerk& clerk_;
   rack::Member& member_;

@@ -69,7 +69,7 @@ Task<OfferResolver::Result> OfferResolver::run() {
 Task<> OfferResolver::run_pass(IndexList wanted) {
   vault::Writer& writer = *session_.writer();
   result_.congested |= !writer.has_room();
-  co_await writer.room();
+  co_await writer.room(offer_.priority);
   check_not_abandoned();
   if (!session_.is_sharing()) co_return co_await pull(wanted, Origin::kCore);
 

@@ -53,14 +53,16 @@ void PageReceiver::write_zeros(std::span<const PageNumber> pages) {
 Task<proto::Accepted> PageReceiver::resolve(const proto::Offer& offer,
                                             std::vector<PageNumber> pages) {
   dedup::Supply& session = *destination_.session;
-  if (pages.empty()) co_await session.writer()->room();  // zeros too add to the image's maps
+  const Priority priority = offer.urgent() ? Priority::kUrgent : Priority::kNormal;
+  if (pages.empty())
+    co_await session.writer()->room(priority);  // zeros too add to the image's maps
   const page::Namer namer = session.namer(destination_.sink.isolated_tenant(), offer.attempt());
   const OfferRequest request{
       .id = offer.id(),
       .namer = namer,
       .names = read_names(offer.names(), session.gang().name_bytes(), pages.size(), namer),
       .pages = std::move(pages),
-      .priority = offer.urgent() ? Priority::kUrgent : Priority::kNormal,
+      .priority = priority,
       .repeated = offer.attempt() > 0};
   OfferResolver resolver(destination_, request);
   const OfferResolver::Result result = co_await resolver.run();

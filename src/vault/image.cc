@@ -41,11 +41,12 @@ ImageDraft::ImageDraft(std::shared_ptr<Writer> writer, size_t pages)
 void ImageDraft::set(PageNumber page, Location location) {
   locations_[page] = location;
   depths_[page] = 0;
+  if (location.frame() != last_frame_) frames_.insert((last_frame_ = location.frame()).bits);
   std::array<uint8_t, kEntrySize> entry{};
   store_at(entry.data(), page);
   store_at(entry.data() + sizeof page, location);
-  unwritten_ += as_text(entry);
-  if (unwritten_.size() >= kEntriesInMap * kEntrySize) write_map();
+  next_map_ += as_text(entry);
+  if (next_map_.size() >= kEntriesInMap * kEntrySize) write_map();
 }
 
 Patch ImageDraft::patch_for(PageNumber page, page::BlockMask blocks) const {
@@ -69,21 +70,24 @@ Task<> ImageDraft::read(PageNumber page, MutableBytes into) const {
 }
 
 void ImageDraft::write_map() {
-  if (unwritten_.empty()) return;
-  manifest_.add_maps(append(Kind::kMap, unwritten_).bits);
-  manifest_.add_map_digests(digest_of(unwritten_));
-  unwritten_.clear();
+  if (next_map_.empty()) return;
+  manifest_.add_maps(append(Kind::kMap, next_map_).bits);
+  manifest_.add_map_digests(digest_of(next_map_));
+  next_map_.clear();
 }
 
 Extent ImageDraft::append(Kind kind, std::string_view plain) {
   const Buffer packed = page::compress(Buffer::copy_of(as_bytes(plain)), page::Effort::kQuick);
-  return writer_->append(
+  const Extent extent = writer_->append(
       Frame::make(writer_->log()->key(), {.kind = kind}, packed.span(), plain.size()));
+  frames_.insert(extent.bits);
+  return extent;
 }
 
-Task<> ImageDraft::sync() {
+Task<> ImageDraft::prepare() {
   write_map();
-  co_await writer_->sync();
+  co_await writer_->log()->flushed();
+  co_await writer_->replicas();
   check_nothing_lost();
 }
 
@@ -95,13 +99,28 @@ Task<proto::Image> ImageDraft::finish(std::string device_state) {
   image.set_memory_bytes(locations_.size() * kPageSize);
   image.set_log(writer_->log()->id());
   const std::string manifest = manifest_.SerializeAsString();
-  image.set_manifest(append(Kind::kManifest, manifest).bits);
+  manifest_frame_ = append(Kind::kManifest, manifest);
+  image.set_manifest(manifest_frame_.bits);
   image.set_manifest_digest(digest_of(manifest));
-  for (std::string& host : co_await writer_->sync()) image.add_hosts(std::move(host));
+  for (std::string& host : co_await writer_->replicas()) image.add_wanted(std::move(host));
   check_nothing_lost();
-  if (writer_->lost().contains({image.manifest()}))
-    throw Error(Error::kCorrupt, "the manifest was lost");
   co_return image;
+}
+
+Task<std::vector<std::string>> ImageDraft::sync() {
+  std::vector<std::string> hosts{writer_->host()};
+  const auto sync_all = [&]() -> Task<> { hosts = co_await writer_->sync(); };
+  if (co_await attempt(sync_all())) co_await writer_->log()->sync();
+  check_nothing_lost();
+  co_return hosts;
+}
+
+std::vector<Log::Write> ImageDraft::unwritten() const {
+  std::vector<Log::Write> frames;
+  std::ranges::copy_if(
+      writer_->log()->queue(), std::back_inserter(frames),
+      [&](const Log::Write& write) { return frames_.contains(write.extent.bits); });
+  return frames;
 }
 
 void ImageDraft::check_nothing_lost() const {
@@ -110,7 +129,7 @@ void ImageDraft::check_nothing_lost() const {
   const auto is_lost = [&](uint64_t extent) { return lost.contains({extent}); };
   if (std::ranges::any_of(locations_, [&](Location at) { return lost.contains(at.frame()); }) ||
       std::ranges::any_of(manifest_.maps(), is_lost) ||
-      std::ranges::any_of(manifest_.bases(), is_lost)) {
+      std::ranges::any_of(manifest_.bases(), is_lost) || lost.contains(manifest_frame_)) {
     throw Error(Error::kCorrupt, "stored pages were damaged while the vault had no mirror");
   }
 }

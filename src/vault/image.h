@@ -23,10 +23,16 @@ class ImageDraft {
   // Reads a page back. `into` must be all zeros. Throws Error::kCorrupt.
   Task<> read(PageNumber page, MutableBytes into) const;
 
-  // Syncs the pages and maps so far on all copies.
-  Task<> sync();
-  // Returns once the whole image is synced on all copies. The caller adds the root.
+  // Writes the pages and maps so far, and throws unless the log can be saved. It waits for no sync.
+  Task<> prepare();
+  // Appends the manifest, and waits for no disk. The image's `wanted` are the log's hosts. The
+  // caller adds the root.
   Task<proto::Image> finish(std::string device_state);
+  // Syncs the finished image, and returns the hosts that have it: this one, and any mirror that
+  // could. Throws if this one cannot.
+  Task<std::vector<std::string>> sync();
+
+  std::vector<Log::Write> unwritten() const;  // its frames that are still queued for the disk
 
  private:
   void write_map();
@@ -35,9 +41,12 @@ class ImageDraft {
 
   const std::shared_ptr<Writer> writer_;
   std::vector<Location> locations_;
-  std::vector<uint8_t> depths_;          // how many patches lie on each page's base
-  absl::flat_hash_set<uint64_t> bases_;  // the extents in the manifest's list
-  std::string unwritten_;                // entries of the next map
+  std::vector<uint8_t> depths_;           // how many patches lie on each page's base
+  absl::flat_hash_set<uint64_t> bases_;   // the extents in the manifest's list
+  absl::flat_hash_set<uint64_t> frames_;  // the extents of all that it has ever used
+  Extent last_frame_;                     // of those
+  Extent manifest_frame_;
+  std::string next_map_;  // its entries
   proto::Manifest manifest_;
 };
 

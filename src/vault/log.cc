@@ -24,7 +24,6 @@ constexpr size_t kSegmentsAtOnce = 16;
 File open_log(const Path& path, bool create) {
   File file = File::open(path, O_RDWR | (create ? O_CREAT : 0));
   fcntl(file.descriptor(), F_SETFL, O_DIRECT);  // not every file system has it
-  sync_directory(path.parent_path());
   return file;
 }
 
@@ -154,8 +153,12 @@ void Log::write(const std::vector<Write>& writes) {
   for (const Write& each : writes) file_.write_at(each.extent.offset(), each.frame.bytes().span());
 }
 
-Task<> Log::room() {
-  co_await progress_.until([&] { return failure_ || queued_bytes_ <= kMostQueued; });
+Task<> Log::room(uint64_t extra_bytes) {
+  co_await progress_.until([&] { return failure_ || queued_bytes_ <= kMostQueued + extra_bytes; });
+  check_writable();
+}
+
+void Log::check_writable() const {
   if (failure_) throw Error(*failure_);
 }
 
@@ -172,12 +175,17 @@ Task<> Log::sync() {
   co_await flushed();
   co_await open(true);
   // After a failed sync the kernel may have dropped what it held, and a second would succeed.
-  if (auto failure = co_await attempt(blocking().run([&] { file_.sync(); }, Priority::kUrgent))) {
+  const auto sync_now = [this, is_first = !has_synced_] {
+    if (is_first) sync_directory(path_.parent_path());
+    file_.sync();
+  };
+  if (auto failure = co_await attempt(blocking().run(sync_now))) {
     failure_ = std::move(failure);
     broken_ = true;
     progress_.notify();
   }
   if (broken_) throw Error(*failure_);
+  has_synced_ = true;
 }
 
 const Frame* Log::find_queued(Extent extent) const {

@@ -15,6 +15,12 @@ namespace gangway::vault {
 // may lack some. Loop only.
 class Log : public std::enable_shared_from_this<Log> {
  public:
+  struct Write {
+    Extent extent;
+    Frame frame;
+    uint64_t number;  // of the call to put()
+  };
+
   Log(Path path, std::string gang, LogId id)
       : path_(std::move(path)), gang_(std::move(gang)), key_{id} {}
 
@@ -26,8 +32,11 @@ class Log : public std::enable_shared_from_this<Log> {
   // Queues a frame for the disk. If the disk refuses it, it stays in memory and is tried again;
   // meanwhile room() and sync() throw the reason.
   void put(Extent extent, Frame frame);
-  Task<> room();  // waits while much is queued
-  Task<> sync();  // all that has been put
+  Task<> room(uint64_t extra_bytes = 0);  // waits while much is queued, and that much more
+  Task<> flushed();  // waits until all that has been put is written, but not for a sync
+  const std::deque<Write>& queue() const { return queue_; }
+  void check_writable() const;  // throws as room() does
+  Task<> sync();                // all that has been put
   bool has_room() const;
   bool was_put(Extent extent) const { return put_.contains(extent); }  // by this process
 
@@ -55,12 +64,6 @@ class Log : public std::enable_shared_from_this<Log> {
   Task<> remove();
 
  private:
-  struct Write {
-    Extent extent;
-    Frame frame;
-    uint64_t number;  // of the call to put()
-  };
-
   Task<> open(bool create);
   Task<> write_queue();
   Task<std::optional<Error>> write_some();
@@ -68,7 +71,6 @@ class Log : public std::enable_shared_from_this<Log> {
   Task<> open_to_read();
   Buffer read_now(Extent extent) const;
   void write(const std::vector<Write>& writes);
-  Task<> flushed();
   void punch_all_but(const std::set<Extent>& needed) const;
   std::vector<net::ConnectionPtr> open_twins() const;
   Task<> list_occupied();
@@ -88,7 +90,8 @@ class Log : public std::enable_shared_from_this<Log> {
   uint64_t frames_put_ = 0;
   bool writing_ = false;  // write_queue() is running
   std::optional<Error> failure_;
-  bool broken_ = false;  // for good: removed, or a sync has failed
+  bool has_synced_ = false;  // so its directory has it for good
+  bool broken_ = false;      // for good: removed, or a sync has failed
   Signal progress_;
 
   std::vector<std::weak_ptr<net::Connection>> twins_;

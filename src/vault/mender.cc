@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/lists.h"
+#include "ledger/uncommitted.h"
 
 namespace gangway::vault {
 namespace {
@@ -159,7 +160,7 @@ Task<> Mender::adopt_copy_of(Holder& holder) {
     throw Error(Error::kCorrupt, "it gave two different frames for one place");
   };
   co_await check_root(image_, adopted);
-  const proto::Duties duties = co_await member_.ledger().duties();
+  const proto::Duties duties = ledger::one_record_per_image(co_await member_.ledger().duties());
   for (const proto::GuestRecord& guest : duties.guests()) {
     const proto::Image& other = guest.image();
     if (other.gang() == image_.gang() && other.log() == image_.log() &&

@@ -1,6 +1,7 @@
 #include "vault/read_permit.h"
 
 #include "base/lists.h"
+#include "ledger/uncommitted.h"
 #include "vault/mender.h"
 
 namespace gangway::vault {
@@ -44,7 +45,7 @@ bool ReadPermit::is_for(const std::string& gang, LogId log, uint64_t manifest) c
 }
 
 Task<> ReadPermit::ask_ledger(const std::string& reader) {
-  const proto::Duties duties = co_await member_.ledger().duties();
+  const proto::Duties duties = ledger::one_record_per_image(co_await member_.ledger().duties());
   for (const proto::GuestRecord& guest : duties.guests()) {
     const proto::Image& image = guest.image();
     if (!guest.has_image() || !is_for(image.gang(), image.log(), image.manifest())) continue;

@@ -11,6 +11,8 @@ namespace gangway::vault {
 namespace {
 
 constexpr uint64_t kMostUnmirrored = 32 * kMiB;
+// More than a pause of 100 ms can bring at 2.5 Gbps.
+constexpr uint64_t kUrgentReserve = 32 * kMiB;
 constexpr uint64_t kMostInMemory = 2 * kMostUnmirrored;
 constexpr uint64_t kMostBytesInFlight = kMostUnmirrored;
 constexpr size_t kMostFramesInFlight = 256;
@@ -62,10 +64,19 @@ Extent Writer::append(Frame frame, Receipts receipts) {
   return extent;
 }
 
-Task<> Writer::room() {
-  co_await log_->room();
+Task<> Writer::room(Priority priority) {
+  const uint64_t reserve = priority == Priority::kUrgent ? kUrgentReserve : 0;
+  co_await log_->room(reserve);
   const uint64_t end = offset_of(extents_.size());
-  if (end > kMostUnmirrored) co_await mirrors_reach(end - kMostUnmirrored);
+  if (end > kMostUnmirrored + reserve) co_await mirrors_reach(end - kMostUnmirrored - reserve);
+}
+
+Task<std::vector<std::string>> Writer::replicas() {
+  co_await mirrors_reach(0);
+  log_->check_writable();
+  std::vector<std::string> hosts{host()};
+  for (const Mirror& mirror : mirrors_) hosts.push_back(mirror.host);
+  co_return hosts;
 }
 
 bool Writer::has_room() const {

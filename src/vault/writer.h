@@ -22,11 +22,15 @@ class Writer : public std::enable_shared_from_this<Writer> {
   void stop();
 
   const std::shared_ptr<Log>& log() const { return log_; }
+  const std::string& host() const { return member_.name(); }
 
   Extent append(Frame frame, Receipts receipts = {});
   // Waits until the disk and the mirrors have nearly caught up. Throws if one of them cannot.
-  Task<> room();
+  // Urgent pages, which a paused guest may be waiting for, can use a reserve beyond that.
+  Task<> room(Priority priority);
   bool has_room() const;  // for pages that are not urgent
+  // This host and the mirrors, once there are enough. Throws if the disk refuses frames.
+  Task<std::vector<std::string>> replicas();
   // Syncs all that has been appended, here and on the mirrors, and returns those hosts.
   Task<std::vector<std::string>> sync();
 

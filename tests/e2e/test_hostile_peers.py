@@ -170,7 +170,7 @@ def test_a_host_cannot_act_as_another_or_as_the_coordinator(lab):
     with denied():
         ledger.call("RegisterHost", host={"name": thief, "rack": "r02"})
     for change in (
-        {"commit": {"id": guest.move.id}},
+        {"hand_over": {"id": guest.move.id}},
         {"abort": {"id": guest.move.id}},
         {"report": {"what": "DIED", "instance": guest.instance, "boot_id": guest.boot_id}},
         {"open": {"id": 7, "instance": guest.instance, "gang": gang, "destination": "r02-h01"}},

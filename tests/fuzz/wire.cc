@@ -35,7 +35,7 @@ struct Daemon {
 
 std::vector<std::string> seeds() {
   proto::ChangeGuest change;
-  change.mutable_commit()->mutable_image()->add_hosts("h1");
+  change.mutable_hand_over()->mutable_image()->add_wanted("h1");
   proto::Envelope call;
   call.set_call(1);
   call.set_method(net::Router::method_of(change));

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "base/lists.h"
 #include "ledger/rules.h"
 #include "proto/vault.pb.h"
 #include "sim/outside/disk.h"
@@ -97,13 +98,69 @@ void check_placement(const GuestRecord& after) {
   const auto groups = the_store().all<proto::GroupRecord>("groups");
   const auto group = groups.find(after.definition().group());
   if (group == groups.end()) return;
-  uint32_t moving = after.has_move();
+  uint32_t moving = after.has_move() || after.has_uncommitted();
   for (const auto& [other_name, other] : the_store().all<GuestRecord>("guests")) {
     if (other_name == name || other.definition().group() != group->first) continue;
-    moving += other.has_move();
+    moving += other.has_move() || other.has_uncommitted();
     require(other.owner() != after.owner(), "{} and {} share a host", name, other_name);
   }
   require(moving <= group->second.most_moving(), "{} guests of a group move at once", moving);
+}
+
+bool is_same(const proto::Image& one, const proto::Image& other) {
+  return one.log() == other.log() && one.manifest() == other.manifest();
+}
+
+void check_copy(const std::string& guest, const std::string& host, const proto::Image& image,
+                const std::optional<GuestState>& state) {
+  const Machine& machine = machine_named(host);
+  require(machine.disk_damaged || saved_image(machine, image) == state,
+          "promise 4: the image of {} is said to be on {}, but is not synced there", guest, host);
+}
+
+void check_new_copies(const GuestRecord& before, const proto::Image& image,
+                      const std::optional<GuestState>& state) {
+  const proto::Image& old =
+      is_same(image, before.image()) ? before.image() : before.uncommitted().previous_image();
+  for (const std::string& host : image.hosts()) {
+    if (is_same(image, old) && has(old.hosts(), host)) continue;
+    check_copy(before.definition().name(), host, image, state);
+    if (!before.has_uncommitted()) note("a copy of an image was made again");
+    if (before.has_uncommitted() && has(old.wanted(), host)) note("an image was saved by repair");
+  }
+}
+
+// Whether each move that was handed over has ended with its new image, by its guest's record.
+auto& kept_its_image = *new std::map<uint64_t, bool>;
+
+void check_end_of_move(const GuestRecord& before, const GuestRecord& after) {
+  const std::string& name = after.definition().name();
+  Tenant& tenant = tenants().at(name);
+  if ((kept_its_image[before.instance()] = is_same(after.image(), before.image()))) {
+    const auto& hosts = after.image().hosts();
+    require(std::set(hosts.begin(), hosts.end()).size() >= 2, "promise 4: {} has not two copies",
+            name);
+    for (const std::string& host : hosts) {
+      require(machine_named(host).rack == machine_named(before.owner()).rack,
+              "promise 4: {} is committed with a copy in another rack", name);
+      check_copy(name, host, after.image(), tenant.uncommitted_image);
+    }
+    tenant.image = tenant.uncommitted_image;
+    tenant.paused_copy = nullptr;
+    return;
+  }
+  require(is_same(after.image(), before.uncommitted().previous_image()),
+          "promise 4: {} has lost its image to an aborted move", name);
+  if (after.instance() == before.uncommitted().source_instance()) return;
+  if (tenant.lost) {
+    require(!tenant.has_paused_copy() || tenant.writes_to_disk,
+            "promise 3: {} is not restored from its paused copy", name);
+    note("a move lost both its copies before its commit");
+  } else {
+    require(machine_named(before.owner()).disk_damaged,
+            "promise 4: the image of {} is given up, though its host has kept all of it", name);
+  }
+  tenant.paused_copy = nullptr;
 }
 
 void check_guest(const GuestRecord& before, const GuestRecord& after) {
@@ -114,37 +171,47 @@ void check_guest(const GuestRecord& before, const GuestRecord& after) {
     require(!tenant.is_running(), "promise 3: {} is given away while it runs", name);
   }
   if (before.has_move() && after.instance() == before.move().id()) {
-    tenant.image = tenant.truth;
-    require(after.image().hosts_size() == 2, "promise 4: {} has not two copies", name);
+    require(after.has_uncommitted(), "promise 4: {} is committed by its handover", name);
+    require(is_same(after.uncommitted().previous_image(), before.image()),
+            "promise 4: {} has lost its image before its next commit", name);
+    tenant.handed_to = after.instance();
+    tenant.uncommitted_image = tenant.truth;
+    tenant.paused_copy = tenant.runner;
   }
-  for (const std::string& host : after.image().hosts()) {
-    const bool is_new = after.image().manifest() != before.image().manifest() ||
-                        after.image().log() != before.image().log() ||
-                        std::ranges::count(before.image().hosts(), host) == 0;
-    if (!is_new || machine_named(host).disk_damaged) continue;
-    require(saved_image(machine_named(host), after.image()) == tenant.image,
-            "promise 4: the image of {} is said to be on {}, but is not synced there", name, host);
-    if (after.instance() == before.instance()) note("a copy of an image was made again");
-  }
+  if (before.has_uncommitted() && !after.has_uncommitted()) check_end_of_move(before, after);
+  check_new_copies(before, after.image(),
+                   after.has_uncommitted() ? tenant.uncommitted_image : tenant.image);
+  check_new_copies(before, after.uncommitted().previous_image(), tenant.image);
 }
 
+// The store tells of a transaction's guest before its move.
 void check_move(const std::string& before, const MoveRecord& after) {
+  require((after.outcome() == MoveRecord::COMMITTED) == kept_its_image[after.id()],
+          "promise 4: the outcome of a move of {} is not what became of its image", after.guest());
+  if (after.account().called_off_us_size() > 0) note("a pause was called off");
+  const proto::PauseAccount& pause = after.account().pause();
+  require(pause.pages_wrongly_unread() == 0, "promise 1: {} had unread changes", after.guest());
+  if (after.outcome() == MoveRecord::COMMITTED && pause.has_source()) {
+    note(pause.source().read_all() ? "a pause read all memory"
+                                   : "a pause read only what was written");
+  }
+  if (after.account().pages().found_by_sweep() > 0) note("the sweep found a missed write");
+  if (after.account().pages().crossed_as_delta() > 0) note("a page crossed as a delta");
+  if (after.account().pages().lost_in_flight() > 0) note("pages were lost in flight");
+  if (after.outcome() == MoveRecord::COMMITTED && after.source_check() != MoveRecord::CHECKED) {
+    const int64_t opened_ms = after.opened_unix_ms();
+    const Time opened(opened_ms * 1ms - std::chrono::years(50));  // as in outside/clock.cc
+    require(machine_named(after.source()).out_until >= opened,
+            "promise 1: {} is committed without its source's check", after.guest());
+    note("a source failed before its check");
+  }
   if (!before.empty()) {
     require(parse<MoveRecord>(before).outcome() == after.outcome(),
             "promise 2: a move of {} has two outcomes", after.guest());
-    if (after.account().called_off_us_size() > 0) note("a pause was called off");
-    const proto::PauseAccount& pause = after.account().pause();
-    require(pause.pages_wrongly_unread() == 0, "promise 1: {} had unread changes", after.guest());
-    if (after.outcome() == MoveRecord::COMMITTED && pause.has_source()) {
-      note(pause.source().read_all() ? "a pause read all memory"
-                                     : "a pause read only what was written");
-    }
-    if (after.account().pages().found_by_sweep() > 0) note("the sweep found a missed write");
-    if (after.account().pages().crossed_as_delta() > 0) note("a page crossed as a delta");
-    if (after.account().pages().lost_in_flight() > 0) note("pages were lost in flight");
   } else if (after.outcome() == MoveRecord::ABORTED) {
     note("a move was aborted: " + MoveRecord::Blame_Name(after.blame()));
-    if (after.reason().ends_with("before its commit arrived")) note("a commit outlived its boot");
+    if (after.reason().ends_with("before its handover arrived"))
+      note("a handover outlived its boot");
   } else {
     if (after.outcome() == MoveRecord::COMMITTED) committed_at[after.gang()].push_back(now());
     note("a move was " + MoveRecord::Outcome_Name(after.outcome()));
@@ -242,6 +309,7 @@ std::string unfinished_business() {
     if (!tenant.is_running()) return name + " is not running";
     const GuestRecord& record = guests.at(name);
     if (record.has_move()) return name + " has an open move";
+    if (record.has_uncommitted()) return name + " has an uncommitted move";
     if (!record.has_image()) continue;
     if (record.image().hosts_size() != 2) return name + " has not two copies of its image";
     for (const std::string& host : record.image().hosts()) {
@@ -259,6 +327,8 @@ void audit_drained(const api::Drain& drain) {
   };
   for (const auto& [name, record] : the_store().all<GuestRecord>("guests")) {
     require(!is_drained(record.owner()), "promise 4: {} is still in a drained rack", name);
+    require(!record.has_uncommitted() || !is_drained(record.uncommitted().move().source()),
+            "promise 4: the move of {} from a drained rack is not committed", name);
     require(std::ranges::none_of(record.image().hosts(), is_drained),
             "promise 4: a copy of the image of {} is in a drained rack", name);
   }

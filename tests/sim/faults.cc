@@ -25,6 +25,8 @@ enum Kind {
   kKinds
 };
 
+Duration draw_length() { return world().between(10ms, world().one_in(2) ? 1s : 8s); }
+
 Machine& any_machine() { return world().machines[world().below(world().machines.size())]; }
 
 void steer_drains(api::SteerDrain::Action action) {
@@ -78,6 +80,28 @@ void Faults::watch_handovers() {
       if (striking_) strike(machine_named(host));
     });
   };
+  world().on_resume_before_commit = [this](const std::string& guest) {
+    if (!striking_ || !world().one_in(4)) return;
+    const auto record = the_store().all<proto::GuestRecord>("guests").at(guest);
+    world().after(world().between(0us, 2ms), nullptr, [this, record] {
+      if (striking_) strike_before_commit(record);
+    });
+  };
+}
+
+// Strikes any set of the source, the destination, the mirror and the store, at one instant.
+void Faults::strike_before_commit(const proto::GuestRecord& guest) {
+  std::set<std::string> hosts{guest.owner(), guest.uncommitted().move().source()};
+  hosts.insert(guest.uncommitted().replicas().begin(), guest.uncommitted().replicas().end());
+  const uint64_t style = world().below(4);
+  for (const std::string& host : hosts) {
+    if (world().one_in(2)) continue;
+    const int kind = style == 0   ? kKill
+                     : style == 1 ? static_cast<int>(world().below(kCorrupt + 1))
+                                  : kPowerLoss;
+    strike(machine_named(host), kind);
+  }
+  if (world().one_in(3)) strike(any_machine(), kNoStore);
 }
 
 void Faults::undo_after(Duration length, std::function<void()> undo) {
@@ -89,12 +113,15 @@ void Faults::undo_after(Duration length, std::function<void()> undo) {
 }
 
 void Faults::strike(Machine& target) {
-  const Duration length = world().between(10ms, world().one_in(2) ? 1s : 8s);
   // It counts as the one damaged disk, since a host that has lost its mark cannot tell.
   if (wrong_store.has_backup() && world().one_in(2) && !std::exchange(disk_damaged_, true)) {
-    return undo_after(wrong_store.serve_for(length), [] {});
+    return undo_after(wrong_store.serve_for(draw_length()), [] {});
   }
-  const int kind = kinds_[world().below(kinds_.size())];
+  strike(target, kinds_[world().below(kinds_.size())]);
+}
+
+void Faults::strike(Machine& target, int kind) {
+  const Duration length = draw_length();
   if (kind <= kCorrupt) target.out_until = std::max(target.out_until, now() + length);
   const auto say = [&](std::string_view what) {
     spdlog::info("FAULT: {}: {}, for {}", what, target.name, format_duration(length));

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "proto/ledger.pb.h"
 #include "sim/world.h"
 #include "sim/wrong_store.h"
 
@@ -27,7 +28,9 @@ class Faults {
  private:
   void strike_now_and_then();
   void watch_handovers();
-  void strike(Machine& target);
+  void strike_before_commit(const proto::GuestRecord& guest);
+  void strike(Machine& target);  // with one of this seed's kinds
+  void strike(Machine& target, int kind);
   void lose_power(Machine& target, Duration length);
   void cut_off(Machine& target, Duration length);
   void undo_after(Duration length, std::function<void()> undo);

@@ -45,6 +45,7 @@ void create_guests(bool large) {
     tenant.pages = 16 + world().below(large || world().one_in(8) ? 600 : 100);
     tenant.between_writes = std::array{2ms, 10ms, 30ms, 100ms, 300ms, 300ms}[world().below(6)];
     tenant.devices = static_cast<Tenant::Devices>(world().below(3));
+    tenant.writes_to_disk = world().one_in(8);
     api::NewVm& vm = *request.add_vms();
     vm.set_rack(guest < 2 || !world().one_in(4) ? "r1" : "r2");
     vm.mutable_definition()->set_name(name);

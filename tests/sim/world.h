@@ -80,6 +80,7 @@ class World {
   Process* current = nullptr;  // whose code is running
   std::deque<Machine> machines;
   std::function<void(const std::string& guest)> on_handover = [](const std::string&) {};
+  std::function<void(const std::string& guest)> on_resume_before_commit = [](const std::string&) {};
   std::map<std::string, uint64_t> seen;  // how often each path was taken
 
  private:

@@ -42,7 +42,7 @@ proto::GuestReply MemoryLedger::change(const proto::ChangeGuest& request, const 
           moves.contains(request.has_open() ? request.open().id() : request.abort().id()),
       .drain_running = open_gangs.contains(request.open().gang()),
       .caller_rack = caller.rack,
-      .rack_key = rack_key(request.commit().image().gang(), caller.rack)};
+      .rack_key = rack_key(request.hand_over().image().gang(), caller.rack)};
   if (!guests.contains(request.guest())) {
     if (const auto left = ledger::remains(request, circumstances)) *reply.mutable_record() = *left;
     return reply;

@@ -252,19 +252,28 @@ Task<> SimulatedRacks::move(Rack& from, proto::MoveOrder order) {
     request.mutable_abort()->set_blame(blame.value_or(proto::MoveRecord::FAULT));
     co_await change(order.source(), order.guest(), request);
   } else {
-    request.mutable_commit()->set_id(order.id());
-    request.mutable_commit()->set_boot_id(hosts_.at(order.destination()).boot_id);
-    proto::Image& image = *request.mutable_commit()->mutable_image();
+    request.mutable_hand_over()->set_id(order.id());
+    request.mutable_hand_over()->set_boot_id(hosts_.at(order.destination()).boot_id);
+    proto::Image& image = *request.mutable_hand_over()->mutable_image();
     image.set_gang(order.gang());
     image.set_log(ledger::new_log_id(order.gang(), order.destination()));
     image.set_root(std::string(32, 'r'));
     image.set_restorable(!with_writable_disk.contains(order.guest()));
-    image.add_hosts(order.destination());
+    image.add_wanted(order.destination());
     auto mirror = std::ranges::find(to.hosts, order.destination());
     do mirror = ++mirror == to.hosts.end() ? to.hosts.begin() : mirror;
     while (hosts_.at(*mirror).away || has(cordoned, *mirror));
-    image.add_hosts(*mirror);
+    image.add_wanted(*mirror);
     co_await change(order.destination(), order.guest(), request);
+    proto::ChangeGuest report;
+    report.mutable_checked()->set_id(order.id());
+    report.mutable_checked()->set_check(proto::MoveRecord::CHECKED);
+    co_await change(order.source(), order.guest(), report);
+    while (hold_syncs) co_await sleep(kSlice);
+    report.mutable_synced()->set_id(order.id());
+    report.mutable_synced()->set_boot_id(request.hand_over().boot_id());
+    *report.mutable_synced()->mutable_hosts() = image.wanted();
+    co_await change(order.destination(), order.guest(), report);
   }
   while (hold_accounts) co_await sleep(kSlice);
   proto::AccountForMove account;

@@ -36,6 +36,7 @@ class SimulatedRacks {
   bool hold_moves = false;     // open ones make no progress
   bool hold_orders = false;    // those that a lead has started do not reach their sources
   bool hold_accounts = false;  // sources do not account for their decided moves
+  bool hold_syncs = false;     // moves are handed over, but not committed
   std::vector<proto::MoveOrder> held_orders;
   std::set<std::string> with_writable_disk;  // guests
 

@@ -43,12 +43,12 @@ bool says_off(std::vector<std::string> command) {
 
 }  // namespace
 
-std::string Fencing::evidence(const proto::GuestRecord& guest) const {
-  const auto* host = cluster_.ledger.hosts.find(guest.owner());
-  if (host == nullptr) return "";
-  if (host->boot_id() != guest.boot_id()) return guest.owner() + " has rebooted";
-  const Ended& ended = value_at(ended_, guest.owner());
-  return ended.boot_id == guest.boot_id() ? ended.evidence : "";
+std::string Fencing::evidence(const std::string& host, const std::string& boot_id) const {
+  const auto* record = cluster_.ledger.hosts.find(host);
+  if (record == nullptr) return "";
+  if (record->boot_id() != boot_id) return host + " has rebooted";
+  const Ended& ended = value_at(ended_, host);
+  return ended.boot_id == boot_id ? ended.evidence : "";
 }
 
 void Fencing::probe(const std::string& host) {

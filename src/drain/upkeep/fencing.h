@@ -14,7 +14,10 @@ class Fencing {
   explicit Fencing(Cluster& cluster) : cluster_(cluster) {}
 
   // Why the boot in which the guest's owner took it is known to be over; empty if it is not known.
-  std::string evidence(const proto::GuestRecord& guest) const;
+  std::string evidence(const proto::GuestRecord& guest) const {
+    return evidence(guest.owner(), guest.boot_id());
+  }
+  std::string evidence(const std::string& host, const std::string& boot_id) const;
 
   // Asks the power probe about a host that is away, unless that has just been done.
   void probe(const std::string& host);

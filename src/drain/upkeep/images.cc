@@ -13,6 +13,12 @@ constexpr Duration kLookAgain = 500ms;
 constexpr Duration kPokeAgain = 2s;
 constexpr Duration kReclaimEvery = 1s;
 
+// Whether no host has a whole copy of an uncommitted image yet. Each that is wanted may have frames
+// that no other has.
+bool is_unsaved(const proto::GuestRecord& guest) {
+  return guest.has_uncommitted() && guest.image().hosts().empty();
+}
+
 }  // namespace
 
 Images::Images(Cluster& cluster)
@@ -43,7 +49,12 @@ void Images::step(const Changes& changes, const std::vector<const std::string*>&
 }
 
 // The image of a guest that is itself about to be moved will be replaced, and need not be copied.
+// An uncommitted image stays with its replicas until its move has committed.
 bool Images::is_leaving(const proto::GuestRecord& guest, const std::string& keeper) const {
+  const proto::Image& image = guest.image();
+  if (guest.has_uncommitted() && (has(image.hosts(), keeper) || has(image.wanted(), keeper))) {
+    return false;
+  }
   const auto* drain = cluster_.records.drain_of(keeper);
   return drain != nullptr && !cluster_.records.covers(*drain, guest.owner());
 }
@@ -77,13 +88,14 @@ bool Images::is_settled(const std::string& host) const {
 
 // Its guest has run with a writable disk, so it holds the tenant's secrets for no purpose.
 bool Images::is_useless(const proto::GuestRecord& guest) const {
-  if (!guest.has_image() || guest.image().restorable()) return false;
+  if (!guest.has_image() || guest.image().restorable() || guest.has_uncommitted()) return false;
   const proto::DrainRecord* drain = cluster_.ledger.drains.find(guest.image().gang());
   return drain == nullptr || drain->state() == proto::DrainRecord::FINISHED;
 }
 
 bool Images::is_well(const proto::GuestRecord& guest) const {
   if (!guest.has_image() || guest.state() == proto::GuestRecord::DELETING) return true;
+  if (!guest.uncommitted().replicas().empty()) return true;  // its destination is syncing it
   if (is_useless(guest)) return false;
   const proto::Image& image = guest.image();
   return image.wanted().empty() && std::cmp_equal(image.hosts_size(), cluster_.settings.copies) &&
@@ -97,13 +109,14 @@ std::optional<Duration> Images::look(const std::string& name) {
   const auto* guest = cluster_.ledger.guests.find(name);
   if (guest == nullptr || is_well(*guest)) return {};
   if (is_useless(*guest)) {
-    ledger::Effect effect = ledger::prune_image(*guest);
+    ledger::Effect effect = ledger::prune_image(*guest, unix_ms());
     if (effect.empty()) return kLookAgain;
     chores_.write(name, std::move(effect));
     return {};
   }
   const proto::Image& image = guest->image();
-  if (std::ranges::none_of(image.hosts(), [&](auto& host) { return cluster_.racks.live(host); })) {
+  if (!is_unsaved(*guest) &&
+      std::ranges::none_of(image.hosts(), [&](auto& host) { return cluster_.racks.live(host); })) {
     return kPokeAgain;  // there is nothing to copy from
   }
   const auto keepers = choose_keepers(*guest);
@@ -144,10 +157,12 @@ std::vector<std::string> Images::choose_keepers(const proto::GuestRecord& guest)
   keepers.assign(image.hosts().begin(), image.hosts().end());
   size_t good = std::ranges::count_if(keepers, [&](auto& host) { return can_keep(guest, host); });
   for (const auto& host : image.wanted()) {
-    if (!can_keep(guest, host) || !cluster_.has_disk_for(guest.definition(), host)) continue;
-    keepers.push_back(host);
-    ++good;
+    const bool is_good = can_keep(guest, host) && cluster_.has_disk_for(guest.definition(), host);
+    if (is_good || is_unsaved(guest)) keepers.push_back(host);
+    good += is_good;
   }
+  // Only the destination of an uncommitted move is sure to have had every frame.
+  if (guest.has_uncommitted() && !has(keepers, guest.owner())) keepers.push_back(guest.owner());
   for (; good < copies; ++good) {
     std::string another = choose_another(guest, keepers);
     if (another.empty()) break;
@@ -236,7 +251,7 @@ api::ImageHealth Images::health() const {
   health.set_images(cluster_.records.images());
   for (const std::string& name : chores_.pending()) {
     const auto* guest = cluster_.ledger.guests.find(name);
-    if (guest == nullptr || !guest->has_image()) continue;
+    if (guest == nullptr || !guest->has_image() || guest->has_uncommitted()) continue;
     const size_t live = std::ranges::count_if(
         guest->image().hosts(), [&](const std::string& host) { return cluster_.racks.live(host); });
     if (live < cluster_.settings.copies) health.set_short_of_copies(health.short_of_copies() + 1);

@@ -42,12 +42,14 @@ void Recovery::step(const Changes& changes, const std::vector<const std::string*
   if (changes.drains || changes.places) {
     for (const auto& name : cluster_.records.moving()) chores_.add(name);
   }
-  // The ends of a move may not know that somebody else has aborted it.
+  // The ends of a move may not know that somebody else has ended it.
   for (const auto& name : changes.moves) {
     const auto* move = cluster_.ledger.moves.find(name);
-    if (move == nullptr || move->outcome() != proto::MoveRecord::ABORTED) continue;
+    if (move == nullptr || move->outcome() == proto::MoveRecord::NEVER_OPENED) continue;
     cluster_.racks.poke(move->source(), move->guest());
-    cluster_.racks.poke(move->destination(), move->guest());
+    if (move->outcome() == proto::MoveRecord::ABORTED) {
+      cluster_.racks.poke(move->destination(), move->guest());
+    }
   }
   if (cluster_.racks.roll_called()) chores_.step();
 }
@@ -132,6 +134,12 @@ Recovery::Again Recovery::restart(const std::string& name, const proto::GuestRec
                                   const std::string& cause) {
   // The right store may say that it runs on another host.
   if (ledger::is_disputed(cluster_.ledger)) return wait_for(name, "a store that the hosts trust");
+  if (guest.has_uncommitted()) {
+    // UncommittedMoves ends that move, at once unless the source is away.
+    const std::string& source = guest.uncommitted().move().source();
+    if (!cluster_.racks.away(source)) return kLookAgain;
+    return wait_for(name, fmt::format("news of {}, which has its paused copy", source));
+  }
   Case& known = cases_[name];
   if (known.restarts > 0) {
     const Duration backoff = kFirstBackoff * (1 << std::min(known.restarts - 1, kMostDoublings));

@@ -130,25 +130,37 @@ struct GuestProcess {
     const auto record = the_store().all<proto::GuestRecord>("guests").at(name);
     require(record.owner() == machine.name, "promise 2: {} runs on {}, but belongs to {}", name,
             machine.name, record.owner());
-    if (has_run) {
+    if (guest.paused_copy == this && !record.has_uncommitted()) {
+      require(guest.lost, "promise 2: {} goes back to its source for nothing", name);
+      require(!guest.writes_to_disk, "promise 3: {} is restored, though it has a disk", name);
+      require(state() == guest.uncommitted_image, "promise 1: {} changed while it was paused",
+              name);
+      note("a guest was restored from its paused copy");
+    } else if (has_run) {
       require(guest.runner == this, "promise 2: {} goes back to an old copy", name);
       require(state() == guest.truth, "promise 1: {} changed while it was paused", name);
       note("a guest resumed at its source");
     } else if (booted) {
       require(guest.runner == nullptr || guest.lost, "promise 3: {} is rebooted for nothing", name);
-      require(!guest.image, "promise 3: {} is rebooted, though it has an image", name);
+      require(!guest.image || guest.writes_to_disk,
+              "promise 3: {} is rebooted, though it has an image", name);
       if (guest.lost) note("a guest was rebooted");
+    } else if (record.instance() == guest.handed_to) {
+      require(state() == guest.truth, "promise 1: {} starts on {} with other memory than it had",
+              name, machine.name);
     } else {
       require(state() == guest.image, "promise 1: {} starts on {} with other memory than it had",
               name, machine.name);
-      require(guest.lost || guest.image == guest.truth, "promise 3: {} is restored for nothing",
-              name);
-      if (guest.lost) note("a guest was restored");
+      require(guest.lost, "promise 3: {} is restored for nothing", name);
+      require(!guest.writes_to_disk, "promise 3: {} is restored, though it has a disk", name);
+      note("a guest was restored");
     }
+    if (!record.has_uncommitted()) guest.paused_copy = nullptr;
     guest.truth = state();
     guest.runner = this;
     guest.lost = saved = false;
     running = has_run = true;
+    if (record.has_uncommitted()) world().on_resume_before_commit(name);
   }
 
   void die() {
@@ -225,6 +237,10 @@ class Handle : public guest::Guest {
   bool is_alive() override { return process_.alive; }
   void destroy() override {
     require(!process_.running, "promise 2: {} was ended as it ran", process_.name);
+    const auto record = the_store().all<proto::GuestRecord>("guests").at(process_.name);
+    require(
+        !process_.alive || process_.tenant().paused_copy != &process_ || !record.has_uncommitted(),
+        "promise 4: the paused copy of {} was ended before its move", process_.name);
     process_.alive = false;
   }
 
@@ -253,6 +269,7 @@ std::map<std::string, Tenant>& tenants() {
 }
 
 bool Tenant::is_running() const { return runner != nullptr && runner->running; }
+bool Tenant::has_paused_copy() const { return paused_copy != nullptr && paused_copy->alive; }
 const Machine& Tenant::machine() const { return runner->machine; }
 
 void end_guests_on(const Machine& machine) {
@@ -308,6 +325,8 @@ std::unique_ptr<Guest> adopt(const Settings&, const proto::GuestDefinition&,
   return std::make_unique<sim::Handle>(*found->second);
 }
 
-bool writes_to_disk(const proto::GuestDefinition&) { return false; }
+bool writes_to_disk(const proto::GuestDefinition& definition) {
+  return sim::tenants().at(definition.name()).writes_to_disk;
+}
 
 }  // namespace gangway::guest

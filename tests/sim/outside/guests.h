@@ -28,9 +28,16 @@ struct Tenant {
   GuestState truth;                 // as the copy that ran last has left it
   GuestProcess* runner = nullptr;   // that copy
   std::optional<GuestState> image;  // its state at its last commit
-  bool lost = false;                // a fault has ended the copy that it was entrusted to
+  // Of its last handover.
+  uint64_t handed_to = 0;  // an instance
+  std::optional<GuestState> uncommitted_image;
+  // The source's copy. It stays set if the guest is returned to it, until that copy resumes.
+  GuestProcess* paused_copy = nullptr;
+  bool writes_to_disk = false;
+  bool lost = false;  // a fault has ended the copy that it was entrusted to
 
   bool is_running() const;
+  bool has_paused_copy() const;
   const Machine& machine() const;
 };
 

@@ -111,7 +111,7 @@ TEST_F(Trouble, OrderThatTheLedgerRefusesDoesNotHoldTheGuest) {
 TEST_F(Trouble, CommitThatTheLedgerRefusesAbortsTheMove) {
   auto& guest = cluster_.boot("a1", kContent);
   cluster_.ledger.before_change = [&](const ChangeGuest& change) {
-    if (change.has_commit()) throw Error(Error::kInvalid, "malformed");
+    if (change.has_hand_over()) throw Error(Error::kInvalid, "malformed");
   };
   const MoveRecord move = cluster_.move(guest, "b1");
   EXPECT_EQ(move.outcome(), MoveRecord::ABORTED);
@@ -134,7 +134,7 @@ TEST_F(Trouble, SourceStaysPausedWhileTheStoreHasForgottenAHandover) {
   auto& guest = cluster_.boot("a1", kContent);
   std::optional<proto::GuestRecord> forgotten;
   cluster_.ledger.before_change = [&](const ChangeGuest& change) {
-    if (!change.has_commit() || forgotten) return;
+    if (!change.has_hand_over() || forgotten) return;
     forgotten = cluster_.ledger.guests.extract(guest.name).mapped();
   };
   const proto::MoveOrder order = cluster_.order(guest, "b1");
@@ -149,7 +149,9 @@ TEST_F(Trouble, SourceStaysPausedWhileTheStoreHasForgottenAHandover) {
 TEST_F(Trouble, SourceEndsAGuestThatWasDeletedBeforeItHeardOfTheCommit) {
   auto& guest = cluster_.boot("a1", kContent);
   cluster_.ledger.before_change = [&](const ChangeGuest& change) {
-    if (change.has_abort()) cluster_.ledger.guests.clear();
+    if (!change.has_abort() || cluster_.ledger.guests.empty()) return;
+    cluster_.ledger.write(guest.name, ledger::begin_delete(cluster_.ledger.guests[guest.name], 0));
+    cluster_.ledger.guests.clear();
   };
   cluster_.order(guest, "b1");
   run_until([&] { return guest.on("a1").state == ScriptedCopy::State::kDestroyed; });
@@ -232,7 +234,7 @@ TEST_F(Trouble, PatchOutlivesItsGuestsImageAndDamageToOneCopyOfItsBase) {
   };
   EXPECT_EQ(cluster_.move(guest, "b1").account().pages().crossed_as_delta(), kPages);
   guest.on("b1").write(0, zero_pages(kPages));
-  cluster_.ledger.write(guest.name, ledger::prune_image(cluster_.ledger.guests[guest.name]));
+  cluster_.ledger.write(guest.name, ledger::prune_image(cluster_.ledger.guests[guest.name], 0));
   for (const std::string host : {"b1", "b2"}) cluster_.poke(host);
   const File log = File::open(cluster_.logs_on("b1").at(0), O_WRONLY);
   log.write_at(40, as_bytes("damage"));
@@ -265,7 +267,7 @@ TEST_F(Trouble, DamagedImageIsMendedFromItsMirrorAndReclaimedOncePruned) {
   run_until([&] { return read_file(log).find("damage") == std::string::npos; });
   EXPECT_THAT(differing_pages(cluster_.read_image(guest, "b1"), kContent), IsEmpty());
 
-  cluster_.ledger.write(guest.name, ledger::prune_image(cluster_.ledger.guests[guest.name]));
+  cluster_.ledger.write(guest.name, ledger::prune_image(cluster_.ledger.guests[guest.name], 0));
   for (const std::string host : {"b1", "b2"}) {
     cluster_.poke(host);
     run_until([&] { return cluster_.logs_on(host).empty(); });

@@ -42,18 +42,22 @@ TEST(Rules, ARefusedOpenLeavesNothingBehind) {
   EXPECT_TRUE(by("a", moving(), open).empty());
 }
 
-TEST(Rules, ACommitChangesHandsAndEpoch) {
-  const Effect effect = by("b", moving(), "commit { id: 2 boot_id: 'boot' image { log: 7 } }");
+TEST(Rules, AHandoverChangesHandsAndEpoch) {
+  const Effect effect =
+      by("b", moving(), "hand_over { id: 2 boot_id: 'boot' image { log: 7 wanted: 'b' } }");
   EXPECT_EQ(effect.guest->owner(), "b");
   EXPECT_EQ(effect.guest->instance(), 2);
   EXPECT_EQ(effect.guest->epoch(), 4);
   EXPECT_EQ(effect.guest->image().log(), 7);
-  EXPECT_EQ(effect.move->source(), "a");
+  EXPECT_EQ(effect.guest->uncommitted().move().source(), "a");
+  EXPECT_FALSE(effect.move);
+  EXPECT_TRUE(by("b", *effect.guest, "abort { id: 2 }").empty());
   EXPECT_TRUE(by("a", *effect.guest, "abort { id: 2 }").empty());
 }
 
-TEST(Rules, ACommitFromAnEarlierBootAborts) {
-  const Effect effect = by("b", moving(), "commit { id: 2 boot_id: 'earlier' }");
+TEST(Rules, AHandoverFromAnEarlierBootAborts) {
+  const Effect effect =
+      by("b", moving(), "hand_over { id: 2 boot_id: 'earlier' image { wanted: 'b' } }");
   EXPECT_EQ(effect.move->outcome(), MoveRecord::ABORTED);
   EXPECT_EQ(effect.guest->instance(), 1);
 }
@@ -100,7 +104,7 @@ TEST(Rules, KeepsTrackOfAnImagesCopies) {
   EXPECT_THAT(place_image(guest, {"c", "a"}).guest->image().wanted(), ElementsAre("c"));
   EXPECT_TRUE(place_image(guest, {"b", "a"}).empty());
   EXPECT_TRUE(place_image(guest, {"b", "c"}).empty());
-  EXPECT_TRUE(prune_image(guest_with("state: RESTORING image {}")).empty());
+  EXPECT_TRUE(prune_image(guest_with("state: RESTORING image {}"), 0).empty());
 }
 
 TEST(Rules, IgnoresALateReportOfACopyThatHasBeenGivenUpSince) {

@@ -117,11 +117,24 @@ class ServiceTest : public testing::Test {
     change.mutable_open()->set_destination(to);
     return change;
   }
-  static ChangeGuest commit(uint64_t id) {
+  static ChangeGuest hand_over(uint64_t id, const std::string& to = "destination") {
     ChangeGuest change;
-    change.mutable_commit()->set_id(id);
-    change.mutable_commit()->set_boot_id("boot");
+    change.mutable_hand_over()->set_id(id);
+    change.mutable_hand_over()->set_boot_id("boot");
+    proto::Image& image = *change.mutable_hand_over()->mutable_image();
+    image.set_gang("d");
+    image.set_log(new_log_id("d", to));
+    image.add_wanted(to);
     return change;
+  }
+  Task<> commit(uint64_t id, std::string to) {
+    ChangeGuest report;
+    report.mutable_checked()->set_id(id);
+    co_await change(source_, report);
+    report.mutable_synced()->set_id(id);
+    report.mutable_synced()->set_boot_id("boot");
+    report.mutable_synced()->add_hosts(to);
+    co_await change(destination_, report);
   }
   static ChangeGuest abort(uint64_t id) {
     ChangeGuest change;
@@ -145,7 +158,7 @@ class ServiceTest : public testing::Test {
   Client* destination_ = nullptr;
 };
 
-TEST_F(ServiceTest, BothEndsOfARaceBetweenCommitAndAbortLearnTheSameOutcome) {
+TEST_F(ServiceTest, BothEndsOfARaceBetweenHandoverAndAbortLearnTheSameOutcome) {
   run([&]() -> Task<> {
     co_await prepare();
     uint64_t instance = kInstance;
@@ -157,11 +170,17 @@ TEST_F(ServiceTest, BothEndsOfARaceBetweenCommitAndAbortLearnTheSameOutcome) {
       GuestRecord at_destination;
       Group race;
       race.start([&]() -> Task<> { at_source = co_await change(source_, abort(id)); });
-      race.start([&]() -> Task<> { at_destination = co_await change(destination_, commit(id)); });
+      race.start(
+          [&]() -> Task<> { at_destination = co_await change(destination_, hand_over(id, to)); });
       co_await race.join();
+      for (GuestRecord* record : {&at_source, &at_destination}) {
+        record->clear_image();  // each is shown only the images that it keeps
+        record->mutable_uncommitted()->clear_previous_image();
+      }
       EXPECT_EQ(at_source.SerializeAsString(), at_destination.SerializeAsString());
-      co_await catch_up();
       const bool committed = at_source.instance() == id;
+      co_await commit(id, to);
+      co_await catch_up();
       EXPECT_EQ(ledger().moves.find(move_name(id))->outcome(),
                 committed ? MoveRecord::COMMITTED : MoveRecord::ABORTED);
       if (committed) instance = id, std::swap(source_, destination_), std::swap(from, to);
@@ -205,7 +224,7 @@ TEST_F(ServiceTest, AControlHostThatIsBehindStillAnswersRightly) {
     co_await change(source, abort(1));
     EXPECT_FALSE((co_await change(source, open(1))).has_move());
     EXPECT_TRUE((co_await change(source, open(2))).has_move());
-    EXPECT_EQ((co_await change(destination, commit(2))).owner(), "destination");
+    EXPECT_EQ((co_await change(destination, hand_over(2))).owner(), "destination");
     EXPECT_EQ((co_await change(source, abort(2))).owner(), "destination");
   });
 }
@@ -226,8 +245,8 @@ TEST_F(ServiceTest, AControlHostThatIsBehindStillHeedsTermsAndCordons) {
 
     EXPECT_FALSE((co_await change(source, open(1, kInstance, "destination", term - 1))).has_move());
     EXPECT_TRUE((co_await change(source, open(1, kInstance, "destination", term))).has_move());
-    ChangeGuest mirrored = commit(1);
-    mirrored.mutable_commit()->mutable_image()->add_hosts("mirror");
+    ChangeGuest mirrored = hand_over(1);
+    mirrored.mutable_hand_over()->mutable_image()->add_wanted("mirror");
     const GuestRecord record = co_await change(destination, mirrored);
     EXPECT_EQ(record.owner(), "source");
     EXPECT_FALSE(record.has_move());
@@ -245,8 +264,8 @@ TEST_F(ServiceTest, OneHostCannotActAsAnother) {
     Client* stranger = co_await host("stranger", {0});
     EXPECT_EQ(co_await refusal(change(stranger, open(1))), Error::kDenied);
     co_await change(source_, open(1));
-    EXPECT_EQ(co_await refusal(change(stranger, commit(1))), Error::kDenied);
-    EXPECT_EQ(co_await refusal(change(source_, commit(1))), Error::kDenied);
+    EXPECT_EQ(co_await refusal(change(stranger, hand_over(1))), Error::kDenied);
+    EXPECT_EQ(co_await refusal(change(source_, hand_over(1))), Error::kDenied);
     EXPECT_EQ(co_await refusal(change(stranger, abort(1))), Error::kDenied);
     EXPECT_TRUE((co_await change(stranger, abort(0))).has_move());
     EXPECT_EQ(co_await refusal(stranger->register_host(record_of("source"))), Error::kDenied);
@@ -271,9 +290,9 @@ TEST_F(ServiceTest, TakesNoImageInAnotherHostsLog) {
     co_await prepare();
     co_await change(source_, open(1));
     const auto commit_in = [&](const std::string& gang, const std::string& writer) {
-      ChangeGuest request = commit(1);
-      request.mutable_commit()->mutable_image()->set_gang(gang);
-      request.mutable_commit()->mutable_image()->set_log(new_log_id(gang, writer));
+      ChangeGuest request = hand_over(1);
+      request.mutable_hand_over()->mutable_image()->set_gang(gang);
+      request.mutable_hand_over()->mutable_image()->set_log(new_log_id(gang, writer));
       return change(destination_, request);
     };
     EXPECT_EQ(co_await refusal(commit_in("d", "neighbour")), Error::kDenied);

@@ -3,13 +3,15 @@
 //
 // A request, once made, may take effect at any later time and any number of times. Its answer may
 // be any of those, and arrive at any time or never. Either end may give up at any moment.
+// So a store that is without power for a while needs no step of its own. A mirror without power is
+// a destination's sync that ends without it.
 #include <absl/container/flat_hash_map.h>
 #include <gtest/gtest.h>
 
 #include <bitset>
 
 #include "base/error.h"
-#include "ledger/rules.h"
+#include "ledger/uncommitted.h"
 #include "move/handover.h"
 
 namespace gangway::move {
@@ -21,6 +23,7 @@ using proto::MoveRecord;
 
 constexpr uint64_t kFirstInstance = 10;  // moves' ids are 1, 2, ...
 constexpr int kNone = -1;
+constexpr const char* kMirror = "m";
 
 // Gives equal messages equal numbers, so that states are small.
 template <typename Message>
@@ -58,6 +61,7 @@ struct State {
   std::bitset<128> requests;     // all that were ever made
   std::bitset<4> decided;        // by move
   std::bitset<4> begun, sealed;  // by move: what its source has told its destination
+  bool synced = false;           // the uncommitted move's image is on two disks
   std::bitset<32> superseded;    // by instance: another has run since it did
   uint64_t last_run = kFirstInstance;
   uint64_t moves = 0;
@@ -65,8 +69,9 @@ struct State {
 
   std::string key() const {
     std::string key(reinterpret_cast<const char*>(&requests), sizeof requests);
-    key += fmt::format("{} {} {} {} {} {} {} {}", record, decided.to_ulong(), begun.to_ulong(),
-                       sealed.to_ulong(), superseded.to_ulong(), last_run, moves, faults);
+    key += fmt::format("{} {} {} {} {} {} {} {} {}", record, decided.to_ulong(), synced,
+                       begun.to_ulong(), sealed.to_ulong(), superseded.to_ulong(), last_run, moves,
+                       faults);
     for (const Host& host : hosts) {
       for (const int part :
            std::initializer_list<int>{host.boot, host.registered_boot, int(host.copy), host.running,
@@ -123,7 +128,8 @@ class Explorer {
       earlier_.emplace_back();
       const GuestRecord& guest = record(state.record);
       const Host& owner = state.hosts[guest.owner() == name(1)];
-      if (owner.running && owner.copy == guest.instance() && !guest.has_move()) {
+      if (owner.running && owner.copy == guest.instance() && !guest.has_move() &&
+          !guest.has_uncommitted()) {
         settled_.push_back(at->second);
       }
     }
@@ -157,8 +163,17 @@ class Explorer {
       write(next, ledger::abort_move(guest, guest.move().id(), MoveRecord::FAULT, "", 0));
     });
     const bool owner_is_gone = guest.boot_id() != self(state, guest.owner() == name(1)).boot_id;
+    if (guest.has_uncommitted()) {
+      if (owner_is_gone && !ledger::is_saved(guest))
+        step([&](State& next) { fall_back(next, guest); });
+      for (uint64_t move = 1; move <= state.moves; ++move) {
+        for (int choice = 0; choice < kChoices; ++choice)
+          step([&](State& next) { report(next, guest, move, choice); });
+      }
+    }
     for (const int i : {0, 1}) {
-      if (owner_is_gone && state.hosts[i].boot == state.hosts[i].registered_boot) {
+      if (owner_is_gone && !guest.has_uncommitted() &&
+          state.hosts[i].boot == state.hosts[i].registered_boot) {
         step([&](State& next) {
           write(next, ledger::recover(guest, host_record(state, i), kFirstInstance + guest.epoch(),
                                       ledger::Start::kReboot, 0));
@@ -170,6 +185,38 @@ class Explorer {
       }
       for (int choice = 0; choice < kChoices; ++choice)
         step([&](State& next) { act(next, i, choice); });
+    }
+  }
+
+  // As drain/upkeep/uncommitted_moves.cc.
+  void fall_back(State& state, const GuestRecord& guest) {
+    const int source = guest.uncommitted().move().source() == name(1);
+    write(state, guest.uncommitted().source_boot_id() != self(state, source).boot_id
+                     ? ledger::abort_uncommitted(guest, MoveRecord::FAULT, "", 0)
+                     : ledger::return_to_source(guest, "", 0));
+  }
+
+  // What is said of a move after its handover may arrive at any time, since the coordinator says it
+  // for a host that seems to have failed. A late report of an earlier move tells nothing of this
+  // one.
+  void report(State& state, const GuestRecord& guest, uint64_t move, int choice) {
+    const Self owner{guest.owner(), guest.boot_id()};
+    const auto by = [&](const std::string& caller, const ChangeGuest& change) {
+      write(state, ledger::apply(record(state.record), change,
+                                 {.caller = caller, .caller_boot_id = owner.boot_id}));
+    };
+    if (choice == 0) {
+      by(guest.uncommitted().move().source(), checked_request("", move, MoveRecord::CHECKED));
+    } else if (choice == 1) {
+      by(owner.host, synced_request(owner, "", move, {owner.host}));
+    } else {
+      state.synced |= move == guest.instance();
+      by(owner.host, synced_request(owner, "", move, {owner.host, kMirror}));
+      if (move != guest.instance()) return;
+      ChangeGuest repaired;
+      repaired.mutable_copy()->set_held(true);
+      repaired.mutable_copy()->set_boot_id(owner.boot_id);
+      by(kMirror, repaired);
     }
   }
 
@@ -185,15 +232,27 @@ class Explorer {
   }
 
   void write(State& state, const ledger::Effect& effect) {
+    const uint64_t source_instance = record(state.record).uncommitted().source_instance();
     if (effect.guest) state.record = records_.number(*effect.guest);
     if (!effect.move) return;
+    if (effect.move->outcome() == MoveRecord::COMMITTED) {
+      EXPECT_TRUE(state.synced) << "a move is committed before its sync";
+      state.superseded[source_instance] = true;
+    }
     EXPECT_FALSE(state.decided[effect.move->id()]) << "a move is decided twice";
     state.decided[effect.move->id()] = true;
+    state.synced &= record(state.record).has_uncommitted();
   }
 
-  static void crash(State& state, int i, bool power_too) {
+  void crash(State& state, int i, bool power_too) const {
     ++state.faults;
     Host& host = state.hosts[i];
+    // The source's paused copy is now the latest that there is.
+    const GuestRecord& guest = record(state.record);
+    if (power_too && guest.has_uncommitted() && guest.instance() == host.copy) {
+      state.last_run = guest.uncommitted().source_instance();
+      state.superseded[state.last_run] = false;
+    }
     host = {.boot = host.boot + power_too,
             .registered_boot = host.registered_boot,
             .copy = power_too ? 0 : host.copy,
@@ -206,10 +265,12 @@ class Explorer {
     state.requests.set(state.hosts[i].asking);
   }
 
-  static void follow(State& state, int i, Verdict verdict) {
+  void follow(State& state, int i, Verdict verdict) const {
     Host& host = state.hosts[i];
     if (verdict == Verdict::kEnd) {
       EXPECT_FALSE(host.running) << "a running guest is ended";
+      EXPECT_NE(record(state.record).uncommitted().source_instance(), host.copy)
+          << "the guest loses its paused copy before its move has ended";
       host.copy = 0;
     } else if (verdict == Verdict::kRun && host.copy != 0) {
       const Host& other = state.hosts[1 - i];
@@ -282,7 +343,11 @@ class Explorer {
       // Two steps, since it may give up while its guest is paused.
       if (!std::exchange(host.running, false) && handover.seal()) state.sealed[host.move] = true;
     } else if (choice == 1 && !is_source && state.sealed[host.move]) {
-      std::ignore = handover.verified({});
+      proto::Image image;
+      image.add_wanted(name(i));
+      image.add_wanted(kMirror);
+      image.set_restorable(true);
+      std::ignore = handover.verified(image);
     } else if (choice == 2 && host.answer != kNone) {
       const Verdict verdict = handover.on_answer(record(host.answer));
       follow(state, i, verdict);

@@ -3,7 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "base/error.h"
-#include "ledger/rules.h"
+#include "ledger/uncommitted.h"
 
 namespace gangway::move {
 namespace {
@@ -36,7 +36,7 @@ class Handovers : public testing::Test {
   }
   void seal_and_verify() {
     proto::Image image;
-    image.add_hosts("b");
+    image.add_wanted("b");
     ASSERT_TRUE(source_.seal());
     ASSERT_TRUE(destination_.verified(image));
   }
@@ -47,12 +47,15 @@ class Handovers : public testing::Test {
   Handover destination_{kDestination, "guest", kMove, kMove};
 };
 
-TEST_F(Handovers, CommitThatComesFirstWins) {
+TEST_F(Handovers, HandoverThatComesFirstWins) {
   seal_and_verify();
   destination_.give_up(MoveRecord::FAULT, "too late to matter");
   EXPECT_EQ(ask(destination_, kDestination), Verdict::kRun);
-  EXPECT_EQ(ask(source_, kSource), Verdict::kEnd);
+  EXPECT_EQ(ask(source_, kSource), Verdict::kKeep);
   EXPECT_EQ(ask(destination_, kDestination), Verdict::kRun) << "asking again changes nothing";
+  record_ = *ledger::end_first_sync(record_, {"b"}, 0).guest;
+  record_ = *ledger::end_source_check(record_, MoveRecord::CHECKED, 0).guest;
+  EXPECT_EQ(ask(source_, kSource), Verdict::kEnd);
 }
 
 TEST_F(Handovers, AbortThatComesFirstWinsWithItsFirstReason) {

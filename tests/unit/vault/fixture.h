@@ -71,6 +71,8 @@ class VaultRack : public testing::Test {
   // What the ledger would record for a finished draft.
   proto::Image commit(ImageDraft& draft, std::string device_state) {
     proto::Image image = result_of(draft.finish(std::move(device_state)));
+    image.clear_wanted();
+    for (const std::string& host : result_of(draft.sync())) image.add_hosts(host);
     image.set_key(secret_of(image.log()));
     return image;
   }

@@ -58,9 +58,11 @@ TEST_F(Writers, KeepAFrameThatIsOnNeitherHostOutOfEveryImage) {
   damage(hosts_[0].path_of(log()), frame);
   lose_mirror();
 
-  EXPECT_THAT([&] { result_of(needing_it.finish("")); }, Fails(Error::kCorrupt, "damaged"));
+  EXPECT_THAT([&] { result_of(needing_it.sync()); }, Fails(Error::kCorrupt, "damaged"));
   EXPECT_THAT(writer_->lost(), ElementsAre(frame));
-  EXPECT_THAT(result_of(other.finish("")).hosts(), ElementsAre("b1", "b3"));
+  EXPECT_THAT([&] { result_of(needing_it.finish("")); }, Fails(Error::kCorrupt, "damaged"));
+  EXPECT_THAT(result_of(other.finish("")).wanted(), ElementsAre("b1", "b3"));
+  EXPECT_THAT(result_of(other.sync()), ElementsAre("b1", "b3"));
 }
 
 TEST_F(Writers, NeverSyncWithTooFewCopies) {

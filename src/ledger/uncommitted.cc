@@ -1,0 +1,112 @@
+#include "ledger/uncommitted.h"
+
+#include "base/error.h"
+#include "base/lists.h"
+
+namespace gangway::ledger {
+namespace {
+
+using proto::GuestRecord;
+using proto::MoveRecord;
+
+Effect end_move(const GuestRecord& guest, MoveRecord::Outcome outcome, int64_t unix_ms) {
+  GANGWAY_CHECK(guest.has_uncommitted());
+  Effect effect{.guest = guest, .move = guest.uncommitted().move()};
+  effect.guest->clear_uncommitted();
+  effect.move->set_outcome(outcome);
+  effect.move->set_decided_unix_ms(unix_ms);
+  return effect;
+}
+
+}  // namespace
+
+bool is_uncommitted(const GuestRecord& guest, uint64_t move) {
+  return guest.has_uncommitted() && guest.uncommitted().move().id() == move;
+}
+
+bool is_saved(const GuestRecord& guest) {
+  return std::cmp_greater_equal(guest.image().hosts_size(), guest.uncommitted().copies());
+}
+
+const proto::Image* committed_image(const GuestRecord& guest) {
+  if (!guest.has_uncommitted()) return guest.has_image() ? &guest.image() : nullptr;
+  return guest.uncommitted().has_previous_image() ? &guest.uncommitted().previous_image() : nullptr;
+}
+
+std::vector<const proto::Image*> images_of(const GuestRecord& guest) {
+  std::vector<const proto::Image*> images;
+  if (guest.has_image()) images.push_back(&guest.image());
+  if (guest.uncommitted().has_previous_image()) images.push_back(committed_image(guest));
+  return images;
+}
+
+proto::Duties one_record_per_image(proto::Duties duties) {
+  for (int i = 0, guests = duties.guests_size(); i < guests; ++i) {
+    if (!duties.guests(i).uncommitted().has_previous_image()) continue;
+    GuestRecord previous = duties.guests(i);
+    *previous.mutable_image() = previous.uncommitted().previous_image();
+    previous.clear_uncommitted();
+    *duties.add_guests() = std::move(previous);
+  }
+  return duties;
+}
+
+void hide_others_images(GuestRecord& guest, const std::string& host) {
+  if (!guest.has_uncommitted()) return;
+  const auto keeps = [&](const proto::Image& image) {
+    return has(image.hosts(), host) || has(image.wanted(), host);
+  };
+  proto::UncommittedMove& uncommitted = *guest.mutable_uncommitted();
+  if (!keeps(uncommitted.previous_image())) uncommitted.clear_previous_image();
+  if (!keeps(guest.image()) && !has(uncommitted.replicas(), host) && host != guest.owner()) {
+    guest.clear_image();
+  }
+}
+
+Effect commit_if_ready(GuestRecord guest, int64_t unix_ms) {
+  const bool checked = guest.uncommitted().move().source_check() != MoveRecord::NO_CHECK;
+  if (is_saved(guest) && checked) return end_move(guest, MoveRecord::COMMITTED, unix_ms);
+  return {.guest = std::move(guest)};
+}
+
+Effect end_first_sync(const GuestRecord& guest, const std::vector<std::string>& synced,
+                      int64_t unix_ms) {
+  if (guest.uncommitted().replicas().empty()) return {};
+  GuestRecord next = guest;
+  next.mutable_uncommitted()->clear_replicas();
+  proto::Image& image = *next.mutable_image();
+  for (const std::string& host : guest.uncommitted().replicas()) {
+    has(synced, host) ? image.add_hosts(host) : image.add_wanted(host);
+  }
+  return commit_if_ready(std::move(next), unix_ms);
+}
+
+Effect end_source_check(const GuestRecord& guest, MoveRecord::SourceCheck check, int64_t unix_ms) {
+  if (guest.uncommitted().move().source_check() != MoveRecord::NO_CHECK) return {};
+  GuestRecord next = guest;
+  next.mutable_uncommitted()->mutable_move()->set_source_check(check);
+  return commit_if_ready(std::move(next), unix_ms);
+}
+
+Effect abort_uncommitted(const GuestRecord& guest, MoveRecord::Blame blame,
+                         const std::string& reason, int64_t unix_ms) {
+  Effect effect = end_move(guest, MoveRecord::ABORTED, unix_ms);
+  effect.move->set_blame(blame);
+  effect.move->set_reason(reason);
+  effect.guest->clear_image();
+  if (const proto::Image* image = committed_image(guest)) *effect.guest->mutable_image() = *image;
+  return effect;
+}
+
+Effect return_to_source(const GuestRecord& guest, const std::string& reason, int64_t unix_ms) {
+  GANGWAY_CHECK(guest.image().restorable());
+  Effect effect = abort_uncommitted(guest, MoveRecord::FAULT, reason, unix_ms);
+  effect.guest->set_state(GuestRecord::RUNNING);
+  effect.guest->set_owner(guest.uncommitted().move().source());
+  effect.guest->set_boot_id(guest.uncommitted().source_boot_id());
+  effect.guest->set_instance(guest.uncommitted().source_instance());
+  effect.guest->set_epoch(guest.epoch() + 1);
+  return effect;
+}
+
+}  // namespace gangway::ledger

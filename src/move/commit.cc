@@ -1,0 +1,49 @@
+#include "move/commit.h"
+
+#include <spdlog/spdlog.h>
+
+#include "vault/unwritten.h"
+
+namespace gangway::move {
+
+Task<proto::Image> finish_image(vault::ImageDraft& draft, std::string device_state,
+                                Path directory) {
+  const proto::Image image = co_await draft.finish(std::move(device_state));
+  const auto frames = draft.unwritten();
+  co_await blocking().run([&] { vault::save_unwritten(directory, frames); }, Priority::kUrgent);
+  co_return image;
+}
+
+Task<bool> save_image(Clerk& clerk, vault::ImageDraft& draft, const guest::Copy& copy,
+                      Path directory) {
+  std::vector<std::string> hosts;
+  const auto sync = [&]() -> Task<> { hosts = co_await draft.sync(); };
+  if (const auto error = co_await attempt(sync())) {
+    spdlog::warn("the image must be saved by repair: {}: guest={}", error->what(), copy.name());
+  } else {
+    vault::remove_unwritten(directory);
+  }
+  co_await clerk.insist(synced_request(clerk.self(), copy.name(), copy.instance(), hosts));
+  co_return !hosts.empty();
+}
+
+Task<Verdict> report_check(Clerk& clerk, const guest::Copy& copy, uint64_t move,
+                           proto::MoveAccount account) {
+  proto::ChangeGuest change = checked_request(copy.name(), move, proto::MoveRecord::CHECKED);
+  *change.mutable_checked()->mutable_account() = account;
+  const auto record = co_await clerk.insist(change);
+  if (record && record->uncommitted().move().has_account()) co_return Verdict::kKeep;
+  // The move may have ended before the report arrived.
+  co_await report_account(clerk, move, std::move(account));
+  const bool ended = record && judge(*record, clerk.self(), copy.instance()) == Verdict::kEnd;
+  co_return ended ? Verdict::kEnd : Verdict::kKeep;
+}
+
+Task<> report_account(Clerk& clerk, uint64_t move, proto::MoveAccount account) {
+  proto::AccountForMove entry;
+  entry.set_id(move);
+  *entry.mutable_account() = std::move(account);
+  co_await attempt(clerk.ledger().account_for(entry));
+}
+
+}  // namespace gangway::move

@@ -1,0 +1,28 @@
+// What the two ends of a move do between its handover and its commit (ledger/uncommitted.h). The
+// ledger commits the move when it has heard from both. Loop only.
+#pragma once
+
+#include "guest/copy.h"
+#include "move/clerk.h"
+#include "vault/image.h"
+
+namespace gangway::move {
+
+// Destination, in the pause: ends the image, and makes it outlive this daemon without waiting for a
+// disk. `directory` is the guest's. The caller adds the root.
+Task<proto::Image> finish_image(vault::ImageDraft& draft, std::string device_state, Path directory);
+
+// Destination, once the guest runs: syncs the image, and tells the ledger which hosts have it.
+// Returns whether this host does. If not, the unwritten frames stay in `directory`.
+Task<bool> save_image(Clerk& clerk, vault::ImageDraft& draft, const guest::Copy& copy,
+                      Path directory);
+
+// Source, on Verdict::kKeep: tells the ledger that the paused copy has been checked, and gives the
+// move's account. Returns kEnd if the move has committed, and otherwise kKeep.
+Task<Verdict> report_check(Clerk& clerk, const guest::Copy& copy, uint64_t move,
+                           proto::MoveAccount account);
+
+// Source, on any other verdict. A failure is ignored.
+Task<> report_account(Clerk& clerk, uint64_t move, proto::MoveAccount account);
+
+}  // namespace gangway::move

@@ -18,6 +18,8 @@ using net::Allow;
 using net::Call;
 
 constexpr Duration kGuestCheck = 2s;
+// What one core sends or receives, with all the work of a move. The coordinator plans by it.
+constexpr uint64_t kBytesPerCoreSecond = 30'000'000;
 constexpr uint64_t kLeastFreeDisk = 8 * kMiB;
 
 dedup::Residents as_residents(const std::vector<std::shared_ptr<guest::Copy>>& copies) {
@@ -50,6 +52,7 @@ Agent::Agent(net::Network& network, Settings settings)
                 proto::HostHealth health;
                 health.set_boot_id(settings_.boot_id);
                 health.set_disk_free_bytes(vault_.free_bytes());
+                health.set_bytes_per_second(compute().max_threads() * kBytesPerCoreSecond);
                 return health;
               }),
       copies_(settings_.run_dir, settings_.guests, settings_.memory_bytes),
@@ -154,9 +157,7 @@ Task<proto::MoveEnded> Agent::send(proto::MoveOrder order) {
   slot->move = {order.id(), [&](std::string reason) { sender.cancel(std::move(reason)); },
                 [&] { return sender.has_opened(); }};
   co_await conclude(copies[0], sender.run());
-  proto::MoveEnded ended;
-  ended.set_overran_its_pause(sender.overran_its_pause());
-  co_return ended;
+  co_return proto::MoveEnded();
 }
 
 Task<> Agent::receive(proto::BeginMove request, net::ConnectionPtr source) {

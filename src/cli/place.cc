@@ -12,6 +12,7 @@ struct Options {
   std::string cap;
   bool separate_hosts = false;
   uint32_t most_moving = 0;
+  std::optional<std::string> max_pause;
 };
 
 auto set_cordon(bool cordoned) {
@@ -75,10 +76,12 @@ void list_hosts(Invocation& invocation, const Options&) {
 
 void list_groups(Invocation& invocation, const Options&) {
   const auto list = invocation.client().call<api::GroupList>("GET /v1/groups");
-  Columns columns({"GROUP", "SEPARATE HOSTS", "MOST MOVING"});
+  Columns columns({"GROUP", "SEPARATE HOSTS", "MOST MOVING", "MAX PAUSE"});
   for (const proto::GroupRecord& group : list.groups()) {
-    columns.add({group.name(), group.separate_hosts() ? "yes" : "no",
-                 group.most_moving() > 0 ? std::to_string(group.most_moving()) : "any"});
+    columns.add(
+        {group.name(), group.separate_hosts() ? "yes" : "no",
+         group.most_moving() > 0 ? std::to_string(group.most_moving()) : "any",
+         group.has_max_pause_us() ? format_duration(group.max_pause_us() * 1us) : "the drain's"});
   }
   invocation.show(to_json(list)["groups"], columns.text());
 }
@@ -89,6 +92,8 @@ void set_group(Invocation& invocation, const Options& options) {
   group.set_name(options.name);
   group.set_separate_hosts(options.separate_hosts);
   group.set_most_moving(options.most_moving);
+  if (options.max_pause)
+    group.set_max_pause_us(to_microseconds(parse_duration(*options.max_pause)));
   invocation.client().call<api::Empty>("PUT /v1/groups/" + options.name, group);
   invocation.show(to_json(group), "Set the rules of " + options.name + ".");
 }
@@ -135,6 +140,9 @@ void add_place_commands(CLI::App& app, Invocation& invocation) {
   command->add_flag("--separate-hosts", options->separate_hosts, "Keep them on different hosts");
   command->add_option("--most-moving", options->most_moving, "How many may move at once")
       ->check(CLI::Range(1, 1'000'000));
+  command
+      ->add_option("--max-pause", options->max_pause, "Their longest pause, in place of a drain's")
+      ->type_name("TIME");
   add(group, "delete", "Remove a group's rules", delete_group)
       ->add_option("GROUP", options->name, "The group")
       ->required();

@@ -4,6 +4,7 @@ namespace gangway::drain {
 namespace {
 
 constexpr double kTypicalImageShare = 0.3;  // of a guest's memory
+constexpr uint64_t kFullDisk = kMiB;  // with less free than this, a host fails as a mirror at once
 
 }  // namespace
 
@@ -21,6 +22,36 @@ Cluster::Booking Cluster::book(const std::string& host, const proto::GuestDefini
   };
   add(+1);
   return {this, [add](void*) { add(-1); }};
+}
+
+Cluster::Booking Cluster::book_disks(const std::string& host, uint32_t copies, double bytes) {
+  std::vector<std::string> hosts = mirrors_of(host, copies);
+  hosts.push_back(host);
+  if (std::ranges::any_of(hosts, [&](const auto& each) { return free_disk(each) < bytes; })) {
+    return nullptr;
+  }
+  for (const std::string& each : hosts)
+    disks_.book(each, racks.health(each).disk_free, bytes, now());
+  return {this, [this, hosts](void*) {
+            for (const std::string& each : hosts) disks_.release(each, now());
+          }};
+}
+
+double Cluster::free_disk(const std::string& host) const {
+  return disks_.free_bytes(host, racks.health(host).disk_free, now());
+}
+
+// A vault's writer takes the next hosts by name, and passes over those that fail.
+std::vector<std::string> Cluster::mirrors_of(const std::string& host, uint32_t copies) const {
+  const Names& rack = records.hosts_in(records.rack_of(host));
+  std::vector<std::string> mirrors(rack.upper_bound(host), rack.end());
+  mirrors.insert(mirrors.end(), rack.begin(), rack.lower_bound(host));
+  std::erase_if(mirrors, [&](const std::string& other) { return !takes_guests(other); });
+  std::ranges::stable_partition(mirrors, [&](const std::string& other) {
+    return racks.health(other).disk_free >= kFullDisk;
+  });
+  mirrors.resize(std::min<size_t>(mirrors.size(), std::max(copies, 1U) - 1));
+  return mirrors;
 }
 
 uint64_t Cluster::free_memory(const std::string& host) const {
@@ -62,6 +93,12 @@ bool Cluster::may_move_more(const std::string& group) const {
   const auto* record = records.groups.find(group);
   return record == nullptr || record->most_moving() == 0 ||
          records.moving_in(group) + value_at(ordered_in_group_, group) < record->most_moving();
+}
+
+Duration Cluster::max_pause(const proto::GuestDefinition& guest, const proto::Gang& gang) const {
+  const auto* group = records.groups.find(guest.group());
+  const bool has_own = group != nullptr && group->has_max_pause_us();
+  return std::chrono::microseconds(has_own ? group->max_pause_us() : gang.max_pause_us());
 }
 
 }  // namespace gangway::drain

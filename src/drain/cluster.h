@@ -1,5 +1,6 @@
 #pragma once
 
+#include "drain/disk_bookings.h"
 #include "drain/racks.h"
 #include "drain/settings.h"
 
@@ -30,6 +31,12 @@ class Cluster {
   enum class Purpose { kMove, kStart };
   Booking book(const std::string& host, const proto::GuestDefinition& guest, Purpose purpose);
 
+  // Books `bytes` on each vault that a move to this host writes to. Null if one lacks the room.
+  Booking book_disks(const std::string& host, uint32_t copies, double bytes);
+  double free_disk(const std::string& host) const;  // that a drain may still book
+  // The hosts that are expected to mirror this host's vault.
+  std::vector<std::string> mirrors_of(const std::string& host, uint32_t copies) const;
+
   uint64_t free_memory(const std::string& host) const;
   bool fits(const proto::GuestDefinition& guest, const std::string& host) const;
   bool has_disk_for(const proto::GuestDefinition& guest,
@@ -39,6 +46,8 @@ class Cluster {
   Names exclusive_groups(const std::string& host) const;
   bool is_exclusive(const std::string& group) const;
   bool may_move_more(const std::string& group) const;
+  // The limit of the guest's group, if it has one, and otherwise the drain's.
+  Duration max_pause(const proto::GuestDefinition& guest, const proto::Gang& gang) const;
 
   bool may_receive_guest(const std::string& host) const { return booked_.contains(host); }
   // Until its restart is in the ledger, a guest takes room and its group's place on two hosts.
@@ -48,6 +57,7 @@ class Cluster {
   absl::flat_hash_map<std::string, Records::Load> booked_;
   absl::flat_hash_map<std::string, uint32_t> ordered_in_group_;
   int starts_booked_ = 0;
+  DiskBookings disks_;
 };
 
 // Of the hosts that `suits` accepts, the one with the most free memory. Empty if there is none.

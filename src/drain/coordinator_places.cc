@@ -137,13 +137,17 @@ Task<api::AcceptedStore> Coordinator::accept_store(api::AcceptStore request, std
 Task<> Coordinator::set_group(proto::GroupRecord group, std::string actor) {
   const auto office = co_await confirmed_office();
   check_name("a group", group.name());
+  if (group.has_max_pause_us()) check_max_pause(group.max_pause_us());
   co_await office->cluster.tenure.change([&](store::Transaction& transaction) {
     records_.groups.put(transaction, group.name(), records_.groups.revision(group.name()), group);
     const uint32_t most = group.most_moving();
+    const std::string pause = group.has_max_pause_us()
+                                  ? ", pauses up to " + format_duration(group.max_pause_us() * 1us)
+                                  : "";
     return Event{
         actor, "group", group.name(), "",
-        fmt::format("on {} hosts, {} moving at once", group.separate_hosts() ? "separate" : "any",
-                    most > 0 ? fmt::format("at most {}", most) : "any number")};
+        fmt::format("on {} hosts, {} moving at once{}", group.separate_hosts() ? "separate" : "any",
+                    most > 0 ? fmt::format("at most {}", most) : "any number", pause)};
   });
 }
 

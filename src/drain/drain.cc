@@ -107,6 +107,11 @@ void Drain::note_move(const proto::MoveRecord& move) {
   Leaver& leaver = note_leaver_of(move);
   if (move.outcome() == proto::MoveRecord::COMMITTED) {
     survey_.note_arrival(move.guest(), rack);
+    // The move may have taken less disk than it had booked, which the next reports will show.
+    for (auto& [name, other] : leavers_) {
+      if (!other.may_fit_later) continue;
+      other.hope_until = std::max(other.hope_until, now() + 2 * DiskBookings::kReportDelay);
+    }
   } else {
     leaver.note_abort(move, is_undisturbed(move, leaver));
     // Pauses overrun while hosts fail, which says nothing of what a guest can do afterwards.
@@ -143,6 +148,7 @@ void Drain::set_stage(Leaver& leaver, Leaver::Stage stage) {
   ++in_stage_[stage];
   leaver.stage = stage;
   if (stage != Leaver::kOrdered) leaver.booking.reset();
+  if (stage != Leaver::kOrdered && stage != Leaver::kMoving) leaver.disk_booking.reset();
   if (stage == Leaver::kMoving) {
     moving_.insert(&leaver);
   } else {
@@ -173,6 +179,8 @@ void Drain::consider_surveying() {
   });
 }
 
+bool Drain::awaits_survey() const { return surveying_ && now() < surveyed_ + kSurveyWait; }
+
 void Drain::consider_planning() {
   const size_t waiting = in_stage_[Leaver::kWaiting];
   // Estimates drift from the truth, so racks that must finish together need correcting. But how far
@@ -184,7 +192,7 @@ void Drain::consider_planning() {
   stale_plan_ |=
       unplaced_ && leavers_changed_ && in_stage_[Leaver::kOrdered] == 0 && moving_.empty();
   if (!stale_plan_ || planning_ || waiting == 0 || now() < next_plan_) return;
-  if (surveying_ && waiting_when_planned_ == 0 && now() < surveyed_ + kSurveyWait) return;
+  if (waiting_when_planned_ == 0 && awaits_survey()) return;
   planning_ = true;
   cluster_.tenure.start("planning", [this, self = shared_from_this()]() -> Task<> {
     const Time start = now();
@@ -219,7 +227,6 @@ PlanRequest Drain::plan_request() const {
           {name, cluster_.records.rack_of(leaver.tried), leaver.hosts_to_avoid()});
     }
   }
-  request.progress = 1 - 1.0 * request.waiting.size() / leavers_.size();
   return request;
 }
 
@@ -235,13 +242,13 @@ void Drain::adopt(const Plan& plan) {
   size_t planned = 0;
   // Second attempts go first: the destination has many of their pages, which are growing stale.
   for (const bool retries : {true, false}) {
-    for (const auto& [move, heavy, may_fit_later] : plan.steps) {
+    for (const auto& [move, host_seconds, may_fit_later] : plan.steps) {
       Leaver& leaver = leavers_.at(move.guest());
       if (leaver.stage != Leaver::kWaiting || leaver.tried.empty() == retries) continue;
       ++planned;
       leaver.destination = move.destination();
       leaver.core_bytes = move.core_bytes();
-      leaver.heavy = heavy;
+      leaver.host_seconds = host_seconds;
       leaver.note_no_place(move.refused(), may_fit_later);
       if (leaver.destination.empty()) {
         unplaced_ = true;

@@ -36,7 +36,6 @@ class Drain : public std::enable_shared_from_this<Drain> {
     std::vector<const Leaver*> ordered;
     size_t moving = 0;
     double bytes_left = 0;
-    bool has_heavy = false;  // ordered or moving
   };
 
   const std::string& id() const { return record_.gang().id(); }
@@ -51,6 +50,7 @@ class Drain : public std::enable_shared_from_this<Drain> {
 
   void consider_planning();
   void consider_surveying();
+  bool awaits_survey() const;
   Task<> plan();
   PlanRequest plan_request() const;
   void adopt(const Plan& plan);
@@ -61,7 +61,7 @@ class Drain : public std::enable_shared_from_this<Drain> {
   void consider_trial();
   bool is_due(const Leaver& leaver) const;
   bool is_possible(const Leaver& leaver) const;
-  void order(Leaver& leaver);
+  bool order(Leaver& leaver);  // false if its destination no longer has the room
 
   std::vector<const proto::GuestRecord*> uncommitted() const;  // whose commits the drain needs
   std::string obstacle() const;
@@ -84,7 +84,7 @@ class Drain : public std::enable_shared_from_this<Drain> {
 
   std::map<std::string, Leaver> leavers_;  // never removed
   std::array<size_t, Leaver::kDown + 1> in_stage_{};
-  std::set<const Leaver*> moving_;
+  std::set<Leaver*> moving_;
   std::map<std::string, Source> sources_;
   std::map<std::string, api::Uplink> touched_;    // the racks it uses, with their counters at first
   Names entered_;                                 // those of them that a move was opened into

@@ -84,11 +84,10 @@ void Drain::consider_trial() {
     for (Leaver* leaver : source.queue) {
       if (!leaver->is_suspect() || !is_due(*leaver)) continue;
       if (is_busy(rack) || is_busy(cluster_.records.rack_of(leaver->destination))) continue;
-      if (!cluster_.fits(leaver->definition, leaver->destination)) {
+      if (!order(*leaver)) {
         stale_plan_ = true;
         continue;
       }
-      order(*leaver);
       source.ordered.push_back(leaver);
       last_tried_ = leaver;
       return;
@@ -101,13 +100,11 @@ void Drain::take_stock(const std::string& rack, Source& source) {
   source.ordered.clear();
   source.bytes_left = 0;
   source.moving = 0;
-  source.has_heavy = false;
   for (auto entry = source.queue.begin(); entry != source.queue.end();) {
     Leaver& leaver = **entry;
     if (leaver.stage == Leaver::kOrdered && !is_possible(leaver)) withdraw(leaver);
     if (leaver.stage == Leaver::kOrdered) {
       source.ordered.push_back(&leaver);
-      source.has_heavy |= leaver.heavy;
     } else if (leaver.stage != Leaver::kWaiting || leaver.destination.empty()) {
       entry = source.queue.erase(entry);
       continue;
@@ -115,11 +112,13 @@ void Drain::take_stock(const std::string& rack, Source& source) {
     source.bytes_left += leaver.bytes_left();
     ++entry;
   }
-  for (const Leaver* leaver : moving_) {
+  for (Leaver* leaver : moving_) {
     if (cluster_.records.rack_of(leaver->source) != rack) continue;
     ++source.moving;
+    if (const auto* guest = cluster_.ledger.guests.find(leaver->name)) {
+      leaver->share_left = cluster_.racks.share_left(rack, guest->move().id());
+    }
     source.bytes_left += leaver->bytes_left();
-    source.has_heavy |= leaver->heavy;
   }
   // A rack that cannot send must not keep its share from the others.
   if (source.moving == 0 && !cluster_.racks.reachable(rack)) source.bytes_left = 0;
@@ -127,29 +126,20 @@ void Drain::take_stock(const std::string& rack, Source& source) {
 
 void Drain::give_orders(Source& source, size_t most) {
   bool crowded_out = false;
-  const auto add_orders = [&](size_t up_to, bool despite_heavy) {
-    // Or the first rack to hear of the drain would get every order, and the others would be idle.
-    size_t places_kept = 0;
-    for (Leaver* leaver : source.queue) {
-      if (source.ordered.size() + places_kept >= up_to) break;
-      if (leaver->is_suspect() || (leaver->heavy && source.has_heavy && !despite_heavy)) continue;
-      if (!is_due(*leaver)) continue;
-      if (!cluster_.racks.expects(cluster_.records.rack_of(leaver->destination), id(),
-                                  record_.cap_bits_per_second())) {
-        places_kept += now() < began_ + kNewsTravels;
-        continue;
-      }
-      if (!cluster_.fits(leaver->definition, leaver->destination)) {
-        crowded_out = true;
-        continue;
-      }
-      order(*leaver);
+  // Or the first rack to hear of the drain would get every order, and the others would be idle.
+  size_t places_kept = 0;
+  for (Leaver* leaver : source.queue) {
+    if (source.ordered.size() + places_kept >= most) break;
+    if (leaver->is_suspect() || !is_due(*leaver)) continue;
+    if (!cluster_.racks.expects(cluster_.records.rack_of(leaver->destination), id(),
+                                record_.cap_bits_per_second())) {
+      places_kept += now() < began_ + kNewsTravels;
+    } else if (order(*leaver)) {
       source.ordered.push_back(leaver);
-      source.has_heavy |= leaver->heavy;
+    } else {
+      crowded_out = true;
     }
-  };
-  add_orders(most, false);
-  add_orders(std::min<size_t>(most, 1), true);  // two heavy writers are better than an idle uplink
+  }
   // Orders given during a plan take room that it counted on. To plan again at once would only
   // repeat that, so it waits until there is nothing else to order.
   stale_plan_ |= crowded_out && source.ordered.size() < most;
@@ -163,10 +153,17 @@ bool Drain::is_possible(const Leaver& leaver) const {
 
 bool Drain::is_due(const Leaver& leaver) const {
   return leaver.stage == Leaver::kWaiting && !leaver.given_up() && now() >= leaver.not_before &&
-         is_possible(leaver) && cluster_.may_move_more(leaver.definition.group());
+         is_possible(leaver) && cluster_.may_move_more(leaver.definition.group()) &&
+         (survey_.knows(leaver.name) || !awaits_survey());
 }
 
-void Drain::order(Leaver& leaver) {
+bool Drain::order(Leaver& leaver) {
+  if (!cluster_.fits(leaver.definition, leaver.destination)) return false;
+  const auto content = survey_.content(leaver.definition);
+  leaver.disk_booking =
+      cluster_.book_disks(leaver.destination, record_.gang().copies(), content->disk_bytes());
+  if (!leaver.disk_booking) return false;
+
   const proto::HostRecord& destination = *cluster_.ledger.hosts.find(leaver.destination);
   leaver.order.set_id(random_id());
   leaver.order.set_gang(id());
@@ -178,9 +175,15 @@ void Drain::order(Leaver& leaver) {
   leaver.order.set_term(cluster_.tenure.term());
   leaver.on_trial = leaver.is_suspect();
   leaver.order.set_core_bytes(leaver.core_bytes);
+  leaver.order.set_host_seconds(leaver.host_seconds);
+  leaver.order.set_write_bytes_per_second(leaver.core_bytes > 0 ? content->write_bytes_per_second()
+                                                                : 0);
+  leaver.order.set_max_pause_us(
+      to_microseconds(cluster_.max_pause(leaver.definition, record_.gang())));
   ledger::sign_order(record_, leaver.order);
   set_stage(leaver, Leaver::kOrdered);
   leaver.booking = cluster_.book(destination.name(), leaver.definition, Cluster::Purpose::kMove);
+  return true;
 }
 
 // The source may have the order already, and open it at any later time. So its room, and its
@@ -209,6 +212,9 @@ void Drain::add_wishes(std::map<std::string, Wishes>& wishes) const {
   }
   // Drains that leave the same rack take turns in its list.
   for (const auto& [rack, source] : sources_) {
+    for (const Leaver* leaver : source.queue) {
+      if (leaver->stage == Leaver::kWaiting) wishes[rack].unordered_bytes += leaver->core_bytes;
+    }
     auto& orders = wishes[rack].orders;
     for (size_t i = 0; i < source.ordered.size(); ++i) {
       orders.insert(orders.begin() + std::min(2 * i + 1, orders.size()), source.ordered[i]->order);

@@ -27,7 +27,7 @@ struct Leaver {
   // From the latest plan.
   std::string destination;  // empty if it has none
   double core_bytes = 0;
-  bool heavy = false;
+  double host_seconds = 0;
   std::string no_place;        // why it has none
   bool may_fit_later = false;  // a host is only away, a disk full, or a restart under way
   Time hope_until;             // of finding one
@@ -35,7 +35,10 @@ struct Leaver {
   // While it is ordered.
   proto::MoveOrder order;
   Cluster::Booking booking;
-  bool on_trial = false;  // that order is one
+  Cluster::Booking disk_booking;  // and while it is moving
+  bool on_trial = false;          // that order is one
+
+  double share_left = 1;  // of its pages, while it is moving
 
   // From its aborted attempts.
   uint32_t attempts = 0;
@@ -55,7 +58,7 @@ struct Leaver {
   void forgive_overruns();
   void note_no_place(const std::string& reason, bool may_pass);
   std::string why_no_place() const;  // and what an administrator can do about it
-  double bytes_left() const { return stage == kMoving ? core_bytes / 2 : core_bytes; }
+  double bytes_left() const { return stage == kMoving ? core_bytes * share_left : core_bytes; }
   Names hosts_to_avoid() const;
   bool is_suspect() const;
   bool given_up() const;        // whatever a plan might say

@@ -9,6 +9,7 @@ namespace gangway::drain {
 namespace {
 
 constexpr double kDeadlineMargin = 1.05;  // for the error of the estimate
+constexpr double kMinHostSpeed = 10e6;    // bytes a second; a host that says less is not believed
 
 // Gives names consecutive numbers.
 class Numbering {
@@ -35,7 +36,6 @@ class Planner {
   Planner(const Cluster& cluster, const Survey& survey, const PlanRequest& request)
       : cluster_(cluster), survey_(survey), request_(request), drain_(request.drain) {
     problem_.dedup = drain_.gang().dedup();
-    problem_.progress = request.progress;
     for (const auto& [rack, hosts] : cluster.records.racks()) add_rack(rack, hosts);
     for (const auto& move : request.underway) add_underway(move);
     for (const auto& waiting : request.waiting) add_mover(waiting);
@@ -46,7 +46,7 @@ class Planner {
   Plan interpret(const Placement& placement) {
     Plan plan;
     for (const auto& placed : placement.moves) {
-      plan.steps.push_back({describe(placed), placed.heavy});
+      plan.steps.push_back({describe(placed), placed.host_seconds});
       candidates_.at(hosts_.name(placed.host)).take(problem_.movers[placed.mover]);
       const auto& mover = problem_.movers[placed.mover];
       auto& totals = plan.totals;
@@ -78,6 +78,11 @@ class Planner {
     return cap;
   }
 
+  double speed_of(const std::string& host) const {
+    const uint64_t speed = cluster_.racks.health(host).bytes_per_second;
+    return speed == 0 ? kAmpleSpeed : std::clamp<double>(speed, kMinHostSpeed, kAmpleSpeed);
+  }
+
   void add_rack(const std::string& name, const Names& hosts) {
     const int rack = racks_.add(name);
     const size_t drains = 1 + value_at(request_.rivals.caps, name).size();
@@ -104,7 +109,6 @@ class Planner {
     if (usable && has_room) add_hosts(rack, hosts);
   }
 
-  // Each is mirrored by the next.
   void add_hosts(int rack, const Names& hosts) {
     const int first = problem_.hosts.size();
     for (const auto& host : hosts) {
@@ -113,13 +117,16 @@ class Planner {
       hosts_.add(host);
       problem_.hosts.push_back({.rack = rack,
                                 .free_memory = room.free_memory,
-                                .free_disk = 1.0 * cluster_.racks.health(host).disk_free,
-                                .groups = room.groups});
+                                .free_disk = cluster_.free_disk(host),
+                                .groups = room.groups,
+                                .bytes_per_second = speed_of(host)});
     }
-    if (drain_.gang().copies() < 2) return;
-    const int end = problem_.hosts.size();
-    for (int host = first; host < end; ++host) {
-      problem_.hosts[host].mirror = host + 1 < end ? host + 1 : first;
+    for (int host = first; host < std::ssize(problem_.hosts); ++host) {
+      for (const auto& name : cluster_.mirrors_of(hosts_.name(host), drain_.gang().copies())) {
+        // A dry run has cordoned nothing, so a host that it would empty may be among them.
+        const int mirror = hosts_.find(name);
+        if (mirror != kNowhere) problem_.hosts[host].mirrors.push_back(mirror);
+      }
     }
   }
 
@@ -150,7 +157,8 @@ class Planner {
                          .source_host = sources_.add(guest.owner()),
                          .memory = definition.memory_bytes(),
                          .content = survey_.content(definition),
-                         .tried_rack = racks_.find(waiting.tried_rack)};
+                         .tried_rack = racks_.find(waiting.tried_rack),
+                         .source_bytes_per_second = speed_of(guest.owner())};
     if (cluster_.is_exclusive(definition.group())) mover.group = groups_.add(definition.group());
     for (const auto& host : waiting.avoid) mover.avoid.push_back(hosts_.find(host));
     if (!drain_.gang().compress()) {

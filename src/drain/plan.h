@@ -25,13 +25,12 @@ struct PlanRequest {
   std::vector<Waiting> waiting;
   std::vector<Underway> underway;
   Rivals rivals;
-  double progress = 0;  // the share of the drain that is done or under way
 };
 
 struct Plan {
   struct Step {
     api::PlannedMove move;
-    bool heavy = false;
+    double host_seconds = 0;     // as in Placement::Move
     bool may_fit_later = false;  // it is refused only for want of something that may come back
   };
   std::vector<Step> steps;  // one for each waiting guest, in order

@@ -141,6 +141,7 @@ proto::Direct Racks::compose(Link& link) const {
   direct.mutable_gangs()->Add(link.wishes.gangs.begin(), link.wishes.gangs.end());
   direct.mutable_orders()->Add(link.wishes.orders.begin(), link.wishes.orders.end());
   direct.mutable_cordoned()->Add(link.wishes.cordoned.begin(), link.wishes.cordoned.end());
+  direct.set_unordered_bytes(link.wishes.unordered_bytes);
   for (size_t n = 0; n < kPokesPerDirect && !link.pokes.empty(); ++n) {
     const auto [host, guest] = link.pokes.extract(link.pokes.begin()).value();
     auto* reconcile = direct.add_reconcile();
@@ -166,7 +167,8 @@ void Racks::absorb(const std::string& rack, const proto::Direct& sent,
   if (!std::exchange(link.tried, true)) last_first_answer_ = now();
   const bool was_given_up = std::exchange(link.given_up, false);
   link.heard = now();
-  link.started = {report.started().begin(), report.started().end()};
+  link.started.clear();
+  for (const proto::MoveProgress& move : report.started()) link.started[move.id()] = move;
 
   const bool was_settled = std::exchange(link.settled, report.settled());
   if (!report.hosts_unchanged()) link.heard_hosts = {report.hosts().begin(), report.hosts().end()};
@@ -179,6 +181,7 @@ void Racks::call_roll(const std::string& rack) {
     const auto heard = std::ranges::find(link.heard_hosts, host, &proto::HostHealth::name);
     if (heard != link.heard_hosts.end() && !link.given_up) {
       hosts_[host].disk_free = heard->disk_free_bytes();
+      hosts_[host].bytes_per_second = heard->bytes_per_second();
       // It may have been back before it was missed.
       const std::string boot_id = std::exchange(hosts_[host].boot_id, heard->boot_id());
       if (!boot_id.empty() && boot_id != heard->boot_id()) links_[rack].upset = now();
@@ -205,6 +208,7 @@ void Racks::mark(const std::string& host, Health::Presence presence) {
 
 void Racks::wish(const std::string& rack, Wishes wishes) {
   Link& link = open_link(rack);
+  link.wishes.unordered_bytes = wishes.unordered_bytes;  // this alone is no reason to call
   if (same(link.wishes, wishes)) return;
   link.wishes = std::move(wishes);
   link.news = true;
@@ -242,6 +246,12 @@ bool Racks::expects(const std::string& rack, const std::string& gang, uint64_t c
 
 bool Racks::started(const std::string& rack, uint64_t move) const {
   return link(rack).started.contains(move);
+}
+
+double Racks::share_left(const std::string& rack, uint64_t move) const {
+  const auto found = link(rack).started.find(move);
+  if (found == link(rack).started.end()) return 1;
+  return found->second.share_left() >= 0 ? std::min(found->second.share_left(), 1.0F) : 0;
 }
 
 api::Uplink Racks::uplink(const std::string& rack) const {

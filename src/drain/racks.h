@@ -15,7 +15,8 @@ struct Wishes {
   uint64_t cap = 0;
   std::vector<proto::Gang> gangs;
   std::vector<proto::MoveOrder> orders;
-  Names cordoned;  // as in proto::Direct
+  Names cordoned;  // these two as in proto::Direct
+  double unordered_bytes = 0;
 };
 
 // The coordinator's line to every rack's lead: it keeps each told of its Wishes, and remembers
@@ -44,6 +45,7 @@ class Racks {
     Time since;
     Time left;  // when it last went away
     uint64_t disk_free = 0;
+    uint64_t bytes_per_second = 0;
     std::string boot_id;
   };
   const Health& health(const std::string& host) const { return value_at(hosts_, host); }
@@ -56,6 +58,7 @@ class Racks {
   // Whether the present lead has acknowledged the gang, and a cap no higher than this one.
   bool expects(const std::string& rack, const std::string& gang, uint64_t cap) const;
   bool started(const std::string& rack, uint64_t move) const;
+  double share_left(const std::string& rack, uint64_t move) const;  // 1 if it has not started
   Time last_upset(const std::string& rack) const {
     return link(rack).upset;
   }  // a host or lead lost
@@ -92,7 +95,7 @@ class Racks {
 
     Names gangs;  // these two as last acknowledged
     uint64_t cap = 0;
-    absl::flat_hash_set<uint64_t> started;
+    absl::flat_hash_map<uint64_t, proto::MoveProgress> started;
     std::vector<proto::HostHealth> heard_hosts;
     bool settled = false;
     Meter meter;

@@ -59,9 +59,7 @@ proto::Gang draft_gang(const Settings& settings, const api::DrainRequest& reques
   }
   const uint64_t pause =
       request.has_max_pause_us() ? request.max_pause_us() : to_microseconds(kDefaultPause);
-  if (std::cmp_less(pause, kShortestPause / 1us) || std::cmp_greater(pause, kLongestPause / 1us)) {
-    throw Error(Error::kInvalid, "the longest pause must be between 1ms and 24h");
-  }
+  check_max_pause(pause);
   proto::Gang gang;
   gang.set_id(fmt::format("d-{:010x}", random_id() >> 24));
   gang.set_secret(random_id());
@@ -79,6 +77,13 @@ void check_cap(uint64_t bits_per_second) {
   if (bits_per_second >= kLeastCap) return;
   throw Error(Error::kInvalid, "a cap of {} is too low: the least is {}, and 0 is not unlimited",
               format_bit_rate(bits_per_second), format_bit_rate(kLeastCap));
+}
+
+void check_max_pause(uint64_t microseconds) {
+  if (std::cmp_less(microseconds, kShortestPause / 1us) ||
+      std::cmp_greater(microseconds, kLongestPause / 1us)) {
+    throw Error(Error::kInvalid, "the longest pause must be between 1ms and 24h");
+  }
 }
 
 void check_rack(const Records& records, const std::string& rack) {

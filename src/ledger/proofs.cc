@@ -26,8 +26,9 @@ uint32_t writer_mark(std::string_view gang, std::string_view writer) {
 
 std::string signature_of(const proto::DrainRecord& drain, const proto::MoveOrder& order) {
   // No name that the coordinator signs has a space in it.
-  const std::string text = fmt::format("{} {} {} {} {} {}", order.id(), order.term(), order.gang(),
-                                       order.guest(), order.source(), order.destination());
+  const std::string text =
+      fmt::format("{} {} {} {} {} {} {}", order.id(), order.term(), order.gang(), order.guest(),
+                  order.source(), order.destination(), order.max_pause_us());
   return hmac(drain.order_key(), text).substr(0, kSignatureBytes);
 }
 
@@ -56,6 +57,7 @@ bool is_ordered(const proto::DrainRecord& drain, const std::string& guest,
   order.set_guest(guest);
   order.set_source(source);
   order.set_destination(move.destination());
+  order.set_max_pause_us(move.max_pause_us());
   const std::string expected = signature_of(drain, order);
   return move.signature().size() == expected.size() &&
          CRYPTO_memcmp(move.signature().data(), expected.data(), expected.size()) == 0;

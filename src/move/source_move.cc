@@ -39,7 +39,8 @@ SourceMove::SourceMove(Clerk& clerk, rack::Member& member, std::shared_ptr<guest
 
 Task<Verdict> SourceMove::run() {
   gang_ = co_await member_.gang(order_.gang());
-  budget_.emplace(std::chrono::microseconds(gang_.max_pause_us()));
+  budget_.emplace(std::chrono::microseconds(order_.max_pause_us() > 0 ? order_.max_pause_us()
+                                                                      : gang_.max_pause_us()));
   policy_.emplace(*budget_, copy_->memory().size(), order_.id());
   proto::ChangeGuest open;
   open.set_guest(order_.guest());
@@ -48,6 +49,7 @@ Task<Verdict> SourceMove::run() {
   open.mutable_open()->set_gang(order_.gang());
   open.mutable_open()->set_destination(order_.destination());
   open.mutable_open()->set_term(order_.term());
+  open.mutable_open()->set_max_pause_us(order_.max_pause_us());
   open.mutable_open()->set_signature(order_.signature());
   const auto record = co_await clerk_.insist(open);
   // A hostile lead may repeat the id of an open move, in an order that names another destination.
@@ -89,7 +91,6 @@ void SourceMove::cancel(std::string reason) {
 
 void SourceMove::fail(MoveRecord::Blame blame, const Error& error) {
   handover_.give_up(blame, error.what());
-  overran_ |= !failure_ && blame == MoveRecord::PAUSE;
   if (!failure_) failure_ = error;
   if (offers_) offers_->fail(error);
 }
@@ -127,8 +128,8 @@ Task<> SourceMove::refuse_if_pause_cannot_fit() {
 
 Task<Duration> SourceMove::poll_guest() {
   co_await set_throttle(throttle_);
-  pacer_->set_bytes_left(offers_->guess_bytes_left());
   const size_t left = offers_->count_due();
+  member_.tell_progress(order_.id(), 1.0 * left / copy_->pages(), /*bulk_done=*/false);
   if (policy_->should_check_ahead(copy_->pages() - left, left, now() - began_)) {
     preparer_->check_ahead();
   }
@@ -143,6 +144,7 @@ Task<Duration> SourceMove::poll_guest() {
 Task<> SourceMove::connect() {
   connection_ = co_await member_.network().dial(order_.destination(), order_.destination_address());
   pacer_ = rack::Pacer::attach(member_, *connection_);
+  pacer_->set_move(order_.id());
   offers_ = std::make_shared<transfer::PageSender>(as_source(copy_), gang_, member_, connection_,
                                                    crossings_);
   connection_->session = std::weak_ptr(offers_);
@@ -170,9 +172,8 @@ Task<> SourceMove::send_cold_pages() {
   co_await go_round([&](PageNumber page) { return !copy_->is_stale(page); });
   co_await go_round([&](PageNumber page) { return !copy_->tracker().is_hot(page); });
   preparer_->check_ahead();
-  proto::MoveWaning waning;
-  waning.set_id(order_.id());
-  if (const net::ConnectionPtr lead = member_.lead()) lead->tell(waning);
+  member_.tell_progress(order_.id(), 1.0 * offers_->count_due() / copy_->pages(),
+                        /*bulk_done=*/true);
   co_await offers_->all_accepted();
   account_.set_rounds(1);
   spdlog::debug("sent the cold pages: {}", label_);

@@ -21,7 +21,6 @@ class SourceMove {
   // to keep paused until the move has ended. It does not return while the outcome is unknown.
   Task<Verdict> run();
   bool has_opened() const { return opened_; }
-  bool overran_its_pause() const { return overran_; }
   void cancel(std::string reason);
 
  private:
@@ -51,7 +50,6 @@ class SourceMove {
   proto::Gang gang_;
   Handover handover_;
   bool opened_ = false;
-  bool overran_ = false;
 
   net::ConnectionPtr connection_;
   std::shared_ptr<rack::Pacer> pacer_;

@@ -1,172 +1,174 @@
 #include "rack/admission.h"
 
 #include <algorithm>
-#include <set>
 
 namespace gangway::rack {
 namespace {
 
-constexpr size_t kMost = 32;
-constexpr size_t kMostForOtherRacks = 2;  // beyond the limit
-constexpr int kMostFromOneHost = 6;
-constexpr int kUsualToOneHost = 2;
-constexpr int kMostToOneHost = 4;
-constexpr double kFull = 0.96;
-constexpr int kTrialTicks = 3;
-constexpr int kLongestBackoff = 25;
-constexpr int kCrowdedTicks = 10;
-constexpr Duration kRest = 1s;
+// The limit on moves. It begins at the minimum. The maximum is for hosts that cannot fill the
+// uplink however many moves they run: it allows for short moves, and for long ones that are slow.
+constexpr size_t kMinMoves = 4;
+constexpr size_t kMaxShortMoves = 16;
+constexpr double kSlowMoveBytesPerSecond = 50e6;
 
-// A move sends little while its destination starts, and from its last cold page until its old copy
-// has been ended. That takes about this long on busy hosts, whatever the guest's size.
-constexpr double kStartingSeconds = 0.3;
-constexpr double kWaningSeconds = 1;
-constexpr double kMostMovesASecond = 8;
+// The limit rises while a smaller share of the senders waits for the uplink, and falls while more
+// than twice that share does. Those that wait fill the gap when a move ends.
+constexpr double kMinWaitingShare = 0.3;
 
-// At which such moves would fill the uplink.
-double moves_a_second(const std::vector<proto::MoveOrder>& orders, uint64_t cap_bits_per_second) {
-  double bits = 0;
-  for (const proto::MoveOrder& order : orders) {
-    if (order.core_bytes() == 0) return 0;
-    bits += 8.0 * order.core_bytes();
-  }
-  return std::min(1.0 * cap_bits_per_second * orders.size() / bits, kMostMovesASecond);
+// A host that sends or receives this many guests' cold pages gains nothing from another. As many
+// again may be in their last rounds.
+constexpr int kMaxMovesPerHost = 4;
+
+// A guest is a heavy writer if its writes take this share of the cap. Two of them might both fail
+// to converge where either would alone, so the second waits for the first.
+constexpr double kHeavyWriteShare = 0.125;
+
+// The coordinator needs a moment to learn that an order has been carried out.
+constexpr Duration kRepeatDelay = 1s;
+
+// How long a move needs even if the uplink never makes it wait. It gets about half of its
+// destination, which mirrors as much as it receives.
+double seconds_left(const proto::MoveOrder& order, double share_left) {
+  return 2 * share_left * order.host_seconds();
 }
 
 }  // namespace
 
-void Admission::set_orders(std::vector<proto::MoveOrder> orders, uint64_t cap_bits_per_second) {
-  if (idle() && !orders.empty()) {
-    const double rate = moves_a_second(orders, cap_bits_per_second);
-    limit_ = usual_ = kUsual + static_cast<size_t>(rate * kStartingSeconds);  // Little's law
-    most_waning_ = static_cast<size_t>(rate * kWaningSeconds);
+// The work that is left for the uplink and for each host, in seconds.
+class Admission::Backlog {
+ public:
+  Backlog(double cap, double unordered_bytes) : cap_(cap), bytes_(unordered_bytes) {}
+
+  void add(const proto::MoveOrder& order, double share_left) {
+    bytes_ += share_left * order.core_bytes();
+    hosts_[order.source()] += share_left * order.host_seconds();
+    hosts_[order.destination()] += seconds_left(order, share_left);
   }
-  orders_ = std::move(orders);
-  if (!idle()) return;
-  Admission afresh;  // the next drain may be nothing like this one
-  afresh.resting_ = std::move(resting_);
-  *this = std::move(afresh);
+  double of_uplink() const { return bytes_ / cap_; }
+  double of_hosts(const proto::MoveOrder& order) const {
+    return std::max(hosts_.at(order.source()), hosts_.at(order.destination()));
+  }
+
+ private:
+  double cap_;
+  double bytes_;
+  std::map<std::string_view, double> hosts_;
+};
+
+void Admission::set_orders(const proto::Direct& direct) {
+  if (idle()) limit_ = kMinMoves;  // this drain may be nothing like the last
+  orders_.assign(direct.orders().begin(), direct.orders().end());
+  unordered_bytes_ = direct.unordered_bytes();
+  cap_ = std::max(direct.cap_bits_per_second() / 8.0, 1.0);
 }
 
 void Admission::observe(double waiting, double used) {
-  held_up_elsewhere_ = used < kFull && waiting >= 1;
-  lately_used_ = std::max(used, 0.9 * lately_used_);
-  if (trial_) return judge_trial(used);
-
-  crowded_ticks_ = waiting > limit_ * 0.6 ? crowded_ticks_ + 1 : 0;
-  if (crowded_ticks_ >= kCrowdedTicks && limit_ > kUsual) {
-    usual_ = std::min(usual_, --limit_);
-    crowded_ticks_ = 0;
-  }
-  if (--ticks_to_next_trial_ < 0 && !overran_ && used < kFull && waiting < 1.5 &&
-      counted() >= limit_) {
-    trial_ = Trial{limit_, lately_used_, 0, 0};
-    limit_ = std::min(kMost, limit_ + (used < 0.6 ? std::max<size_t>(limit_ / 2, 1) : 1));
+  const size_t bulk = count_bulk();
+  if (waiting > 2 * kMinWaitingShare * bulk) {
+    limit_ = std::max(kMinMoves + 1, std::min(limit_, bulk)) - 1;
+  } else if (waiting < kMinWaitingShare * bulk && bulk >= limit_) {
+    // The emptier the uplink, the larger the step: an idle one doubles the limit.
+    const auto step = static_cast<size_t>(1 + limit_ * std::max(0.0, 1 - used));
+    limit_ = std::min(max_moves(), limit_ + step);
   }
 }
 
-void Admission::judge_trial(double used) {
-  // The first tick goes in starting the new moves. After that, a third of what they would add if
-  // nothing else were in their way is enough.
-  if (trial_->ticks++ > 0) trial_->used_since += used;
-  if (trial_->ticks < kTrialTicks && used < kFull) return;
-  const double growth = 1.0 * limit_ / trial_->limit_before - 1;
-  const bool helped = used >= kFull || trial_->used_since / (kTrialTicks - 1) >
-                                           trial_->used_before * (1 + growth / 3);
-  if (!helped) limit_ = trial_->limit_before - (trial_->limit_before > usual_);
-  backoff_ticks_ = helped ? 0 : std::min(2 * backoff_ticks_ + 2, kLongestBackoff);
-  ticks_to_next_trial_ = backoff_ticks_;
-  trial_.reset();
+size_t Admission::count_bulk() const {
+  return std::ranges::count_if(running_,
+                               [](const auto& move) { return !move.second.progress.bulk_done(); });
 }
 
-// Left alone, moves would gather on the slowest host, since that is where they last longest.
-int Admission::most_to_one_host() const {
-  if (counted() < kUsual) return kMostToOneHost;
-  std::set<std::string_view> hosts;
-  for (const proto::MoveOrder& order : orders_) hosts.insert(order.destination());
-  for (const auto& [id, order] : running_) hosts.insert(order.destination());
-  const int even_share = (usual_ + hosts.size() - 1) / hosts.size();
-  return std::clamp(even_share, kUsualToOneHost, kMostToOneHost);
-}
-
-// What waits for each destination rack, in moves of the average size.
-std::map<std::string_view, double> Admission::backlogs() const {
-  double all = 1;
-  for (const proto::MoveOrder& order : orders_) all += order.core_bytes();
-  std::map<std::string_view, double> racks;
-  for (const proto::MoveOrder& order : orders_) {
-    if (is_waiting(order))
-      racks[order.destination_rack()] += order.core_bytes() / all * orders_.size();
-  }
-  return racks;
+size_t Admission::max_moves() const {
+  return kMaxShortMoves + static_cast<size_t>(cap_ / kSlowMoveBytesPerSecond);
 }
 
 const proto::MoveOrder* Admission::admit(Time now) {
-  std::erase_if(resting_, [&](const auto& rest) { return rest.second <= now; });
-  const bool full = counted() >= limit_;
-  if (full && (!held_up_elsewhere_ || counted() >= limit_ + kMostForOtherRacks)) return nullptr;
+  std::erase_if(finished_, [&](const auto& move) { return move.second <= now; });
+  const Backlog left = backlog();
+  set_priorities(left);
+  const size_t bulk = count_bulk();
+  if (bulk >= max_moves()) return nullptr;
 
-  std::map<std::string_view, double> backlog = backlogs();
-  const int most_to_host = most_to_one_host();
   const proto::MoveOrder* best = nullptr;
-  double least_rivalry = 0;
+  int least = 0;
   for (const proto::MoveOrder& order : orders_) {
     if (!is_waiting(order)) continue;
-    int same_source = 0;
-    int same_rack = 0;
-    int same_host = 0;
-    for (const auto& [id, other] : running_) {
-      if (std::ranges::count(making_way(), id) != 0) continue;
-      same_source += other.source() == order.source();
-      same_rack += other.destination_rack() == order.destination_rack();
-      same_host += other.destination() == order.destination();
-    }
-    if (same_source >= kMostFromOneHost || same_host >= most_to_host) continue;
-    if (full && same_rack > 0) continue;
-    // Orders that always have rivals would be left to the end, where all racks' would then share
-    // one uplink. So their place in the list counts too, and how much is waiting.
-    const double rivalry = 8 * same_rack + 3 * same_host + 2 * same_source +
-                           (&order - orders_.data()) -
-                           4 * std::min(backlog[order.destination_rack()], 6.0);
-    if (best == nullptr || rivalry < least_rivalry) {
-      best = &order;
-      least_rivalry = rivalry;
-    }
+    if (bulk >= limit_ && seconds_left(order, 1) <= left.of_uplink()) continue;
+    const std::optional<int> shared = contention(order);
+    if (!shared || (best != nullptr && *shared >= least)) continue;
+    best = &order;
+    least = *shared;
   }
-  return best == nullptr ? nullptr : &running_.emplace(best->id(), *best).first->second;
+  if (best == nullptr) return nullptr;
+  Move& move = running_[best->id()];
+  move.order = *best;
+  move.progress.set_id(best->id());
+  move.progress.set_share_left(1);
+  return &move.order;
 }
 
-bool Admission::is_finishing() const {
-  std::set<std::string_view> racks;
-  for (const auto& [id, order] : running_) racks.insert(order.destination_rack());
-  return racks.size() > 1 &&
-         std::ranges::none_of(orders_, [&](const auto& order) { return is_waiting(order); });
+Admission::Backlog Admission::backlog() const {
+  Backlog left(cap_, unordered_bytes_);
+  for (const auto& [id, move] : running_) left.add(move.order, move.progress.share_left());
+  for (const proto::MoveOrder& order : orders_) {
+    if (is_waiting(order)) left.add(order, 1);
+  }
+  return left;
 }
 
-void Admission::waning(uint64_t id, std::string_view source) {
-  const auto move = running_.find(id);
-  if (move == running_.end() || move->second.source() != source) return;
-  if (std::ranges::count(waning_, id) == 0) waning_.push_back(id);
+// A move is as pressing as the mean of what it has left itself, and what its busier host has.
+void Admission::set_priorities(const Backlog& backlog) {
+  double longest = backlog.of_uplink();
+  for (auto& [id, move] : running_) {
+    const double own = seconds_left(move.order, move.progress.share_left());
+    move.priority = (own + backlog.of_hosts(move.order)) / 2;
+    longest = std::max(longest, move.priority);
+  }
+  for (auto& [id, move] : running_) move.priority = longest > 0 ? move.priority / longest : 0;
 }
 
-bool Admission::take_turn(uint64_t id, std::string_view source) {
-  const auto move = running_.find(id);
-  if (move == running_.end() || move->second.source() != source) return true;
-  if (!running_.contains(has_turn_)) has_turn_ = id;
-  return has_turn_ == id;
+// Counts how often the order shares a host or a destination rack with a move that is sending cold
+// pages. Returns nothing if the order must wait.
+std::optional<int> Admission::contention(const proto::MoveOrder& order) const {
+  std::array<int, 2> bulk{};  // at its source and at its destination
+  std::array<int, 2> all{};
+  int same_rack = 0;
+  double writes = 0;
+  for (const auto& [id, other] : running_) {
+    const bool is_bulk = !other.progress.bulk_done();
+    const std::array same = {other.order.source() == order.source(),
+                             other.order.destination() == order.destination()};
+    for (const int end : {0, 1}) {
+      all[end] += same[end];
+      bulk[end] += same[end] && is_bulk;
+    }
+    same_rack += is_bulk && other.order.destination_rack() == order.destination_rack();
+    writes = std::max<double>(writes, other.order.write_bytes_per_second());
+  }
+  if (std::ranges::max(bulk) >= kMaxMovesPerHost || std::ranges::max(all) >= 2 * kMaxMovesPerHost ||
+      std::min<double>(writes, order.write_bytes_per_second()) >= kHeavyWriteShare * cap_) {
+    return std::nullopt;
+  }
+  return bulk[0] + bulk[1] + same_rack;
 }
 
-void Admission::finished(uint64_t id, bool overran_its_pause, Time now) {
-  std::erase(waning_, id);
+void Admission::note_progress(const proto::MoveProgress& progress, std::string_view source) {
+  const auto move = running_.find(progress.id());
+  if (move == running_.end() || move->second.order.source() != source) return;
+  proto::MoveProgress& known = move->second.progress;
+  known.set_share_left(progress.share_left() >= 0 ? std::min(progress.share_left(), 1.0F) : 0);
+  known.set_bulk_done(known.bulk_done() || progress.bulk_done());
+}
+
+void Admission::finished(uint64_t id, Time now) {
   running_.erase(id);
-  resting_[id] = now + kRest;
-  overran_ = overran_its_pause;
-  if (!overran_its_pause) return;
-  limit_ = std::max<size_t>((trial_ ? trial_->limit_before : limit_) * 2 / 3, 1);
-  usual_ = kUsual;
-  most_waning_ = 0;
-  trial_.reset();
-  ticks_to_next_trial_ = kCrowdedTicks;
+  finished_[id] = now + kRepeatDelay;
+}
+
+double Admission::priority(uint64_t id, std::string_view source) const {
+  const auto move = running_.find(id);
+  const bool known = move != running_.end() && move->second.order.source() == source;
+  return known ? move->second.priority : 0;
 }
 
 }  // namespace gangway::rack

@@ -10,8 +10,7 @@ constexpr Duration kResolution = 1ms;
 constexpr Duration kGrantLength = 3ms;  // of the uplink's time
 constexpr Duration kBurst = 12ms;
 constexpr uint64_t kGrantOnThinCaps = 8 * kKiB;
-constexpr double kHeadStartForSecondLeft = 0.04;  // seconds
-constexpr double kMostSecondsLeft = 2.5;          // so that the urgent still go first
+constexpr Duration kMaxBulkHeadStart = 100ms;  // less than the urgent get
 
 // For what nobody asks leave for: handshakes, pings, and hosts' calls to the ledger.
 double reserve(double cap) { return std::max(0.003 * cap, std::min(0.25 * cap, 128e3)); }
@@ -42,10 +41,10 @@ uint64_t Budget::largest_grant() const {
 }
 
 Budget::Ticket Budget::ask(uint64_t bytes, proto::AskGrant::Urgency urgency, Time now,
-                           uint64_t bytes_left) {
-  const double seconds_left = std::min(bytes_left / std::max(rate_, 1.0), kMostSecondsLeft);
+                           double priority) {
+  priority = priority >= 0 ? std::min(priority, 1.0) : 0;  // it may have come from another rack
   const Duration ahead =
-      std::max(head_start(urgency), from_seconds(seconds_left * kHeadStartForSecondLeft));
+      std::max(head_start(urgency), from_seconds(priority * to_seconds(kMaxBulkHeadStart)));
   waiting_.emplace(now - ahead, Grant{++last_ticket_, bytes});
   return last_ticket_;
 }

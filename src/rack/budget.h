@@ -24,8 +24,8 @@ class Budget {
 
   void set_cap(uint64_t bits_per_second);  // nothing is granted until it is set
 
-  // Among bulk senders, one with more `bytes_left` gets a larger share.
-  Ticket ask(uint64_t bytes, proto::AskGrant::Urgency urgency, Time now, uint64_t bytes_left = 0);
+  // Among bulk senders, one with a higher `priority`, from 0 to 1, gets a larger share.
+  Ticket ask(uint64_t bytes, proto::AskGrant::Urgency urgency, Time now, double priority = 0);
   // The grants that are due, each for at most what was asked.
   std::vector<Grant> grant(Time now);
   // When to call grant() again, if nothing else happens first.

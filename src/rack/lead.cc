@@ -48,22 +48,20 @@ void Lead::route(net::Router& router, std::function<Task<std::shared_ptr<Lead>>(
   });
   router.on<proto::AskGrant>(Allow::kHosts, [=](auto& request, Call& call) -> Task<proto::Grant> {
     const auto lead = co_await current();
+    if (request.move() != 0) {
+      request.set_priority(lead->admission_.priority(request.move(), call.caller().name));
+    }
     co_return co_await lead->uplink_->ask(request, call.connection);
   });
   router.on<proto::SettleGrant>(Allow::kHosts, [=](auto& request, Call& call) -> Task<proto::Done> {
     (co_await current())->uplink_->settle(request, call.connection);
     co_return proto::Done();
   });
-  router.on<proto::MoveWaning>(Allow::kOwnRack, [=](auto& move, Call& call) -> Task<proto::Done> {
+  router.on<proto::MoveProgress>(Allow::kOwnRack, [=](auto& move, Call& call) -> Task<proto::Done> {
     const auto lead = co_await current();
-    lead->admission_.waning(move.id(), call.caller().name);
-    lead->orders_changed_.notify();
+    lead->admission_.note_progress(move, call.caller().name);
+    if (move.bulk_done()) lead->orders_changed_.notify();
     co_return proto::Done();
-  });
-  router.on<proto::AskTurn>(Allow::kOwnRack, [=](auto& move, Call& call) -> Task<proto::Turn> {
-    proto::Turn turn;
-    turn.set_wait(!(co_await current())->admission_.take_turn(move.id(), call.caller().name));
-    co_return turn;
   });
   router.on<proto::Direct>(Allow::kControl,
                            [=](auto& request, Call& call) -> Task<proto::RackReport> {
@@ -191,8 +189,7 @@ proto::RackReport Lead::direct(const proto::Direct& request, net::Connection& co
     hosts_changed_ = true;
     changed_.notify();
   }
-  admission_.set_orders({request.orders().begin(), request.orders().end()},
-                        request.cap_bits_per_second());
+  admission_.set_orders(request);
   orders_changed_.notify();
   for (const proto::Reconcile& poke : request.reconcile()) {
     if (const auto host = hosts_.find(poke.host()); host != hosts_.end()) {
@@ -211,7 +208,7 @@ proto::RackReport Lead::direct(const proto::Direct& request, net::Connection& co
     for (const auto& [name, host] : hosts_) *report.add_hosts() = host.join.health();
     coordinator.session = told;
   }
-  for (const auto& [id, order] : admission_.running()) report.add_started(id);
+  for (const auto& [id, move] : admission_.running()) *report.add_started() = move.progress;
   report.set_bytes_out(uplink_->budget(Uplink::kOut).total());
   report.set_bytes_in(uplink_->budget(Uplink::kIn).total());
   report.set_idle_us(to_microseconds(idle_));
@@ -232,7 +229,6 @@ Task<> Lead::admit_moves() {
         spawn("running a move",
               [self = shared_from_this(), order = *order] { return self->run_move(order); });
       }
-      uplink_->set_finishing(admission_.is_finishing());
       co_await orders_changed_.wait(began + Admission::kTick);
     }
     if (stopped_ || uplink_->is_stalled()) continue;  // more moves would not help
@@ -240,24 +236,23 @@ Task<> Lead::admit_moves() {
     const double waiting = to_seconds(uplink_->waited() - waited_before) / seconds;
     const double used = (out.total() - granted_before) / (out.bytes_per_second() * seconds);
     admission_.observe(waiting, used);
-    spdlog::debug("uplink {:.0f}% used, {:.1f} waiting; {} moves of at most {}", 100 * used,
-                  waiting, admission_.running().size(), admission_.limit());
+    spdlog::debug("uplink {:.0f}% used, {:.1f} waiting; {} moves, limit {}", 100 * used, waiting,
+                  admission_.running().size(), admission_.limit());
     if (waiting < 1) idle_ += from_seconds(seconds * std::max(0.0, 1 - used));
   }
 }
 
 Task<> Lead::run_move(proto::MoveOrder order) {
-  proto::MoveEnded ended;
   if (const auto host = hosts_.find(order.source()); host != hosts_.end()) {
     for (const auto direction : {Uplink::kOut, Uplink::kIn}) uplink_->charge(direction, kMoveFee);
     const net::ConnectionPtr source = host->second.connection;
     try {
-      ended = co_await source->call<proto::MoveEnded>(order, kMoveTimeout);
+      co_await source->call<proto::MoveEnded>(order, kMoveTimeout);
     } catch (const Error& error) {
       spdlog::warn("ordering a move of {}: {}", order.guest(), error.what());
     }
   }
-  admission_.finished(order.id(), ended.overran_its_pause(), now());
+  admission_.finished(order.id(), now());
   orders_changed_.notify();
 }
 

@@ -184,6 +184,14 @@ net::ConnectionPtr Member::lead() const {
   return connection_ && connection_->is_open() ? connection_ : nullptr;
 }
 
+void Member::tell_progress(uint64_t move, double share_left, bool bulk_done) const {
+  proto::MoveProgress progress;
+  progress.set_id(move);
+  progress.set_share_left(static_cast<float>(share_left));
+  progress.set_bulk_done(bulk_done);
+  if (const net::ConnectionPtr connection = lead()) connection->tell(progress);
+}
+
 void Member::require_lead(const net::Call& call) const {
   if (call.connection != connection_) {
     throw Error(Error::kDenied, "{} is not this host's lead", call.caller().name);

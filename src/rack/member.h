@@ -30,6 +30,8 @@ class Member {
 
   net::ConnectionPtr lead() const;                 // null if there is none just now
   void require_lead(const net::Call& call) const;  // throws Error::kDenied
+  // Sends a proto::MoveProgress to the lead, if there is one. Losing one costs only time.
+  void tell_progress(uint64_t move, double share_left, bool bulk_done) const;
 
  private:
   Task<int64_t> serve_one_lead(int64_t lost_term);

@@ -20,7 +20,7 @@ Task<size_t> Pacer::acquire(size_t wanted) {
     const net::ConnectionPtr lead = member_.lead();
     if (!lead) continue;
     request.set_urgency(urgency_);
-    request.set_bytes_left(bytes_left_);
+    request.set_move(move_);
     size_t granted = 0;
     try {
       granted = (co_await lead->call<proto::Grant>(request, 24h)).bytes();
@@ -30,7 +30,6 @@ Task<size_t> Pacer::acquire(size_t wanted) {
     if (lead != grantor_) owed_to_nobody_ += std::exchange(owed_to_grantor_, 0);
     grantor_ = lead;
     owed_to_grantor_ += granted;
-    bytes_left_ -= std::min<uint64_t>(bytes_left_, granted);
     if (!closed_) co_return std::min(granted, wanted);
     close();
   }

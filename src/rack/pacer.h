@@ -12,7 +12,7 @@ class Pacer : public net::Pacer {
 
   Pacer(Member& member, std::string to_rack) : member_(member), to_rack_(std::move(to_rack)) {}
   void set_urgency(proto::AskGrant::Urgency urgency) { urgency_ = urgency; }
-  void set_bytes_left(uint64_t bytes) { bytes_left_ = bytes; }  // a guess
+  void set_move(uint64_t id) { move_ = id; }  // the lead favours the moves that would end last
 
   Task<size_t> acquire(size_t wanted) override;
   void delivered(size_t bytes, size_t extra, size_t returned) override;
@@ -22,7 +22,7 @@ class Pacer : public net::Pacer {
   Member& member_;
   const std::string to_rack_;
   proto::AskGrant::Urgency urgency_ = proto::AskGrant::BULK;
-  uint64_t bytes_left_ = 0;
+  uint64_t move_ = 0;
   bool closed_ = false;
   net::ConnectionPtr grantor_;
   size_t owed_to_grantor_ = 0;

@@ -93,10 +93,10 @@ Task<> Uplink::serve_budgets() {
 }
 
 Task<proto::Grant> Uplink::take(Direction direction, uint64_t bytes,
-                                proto::AskGrant::Urgency urgency, uint64_t bytes_left) {
+                                proto::AskGrant::Urgency urgency, double priority) {
   const Time asked = now();
   const Budget::Ticket ticket =
-      budgets_[direction].ask(std::max<uint64_t>(bytes, 1), urgency, asked, bytes_left);
+      budgets_[direction].ask(std::max<uint64_t>(bytes, 1), urgency, asked, priority);
   Waiter waiter;
   waiters_[direction][ticket] = &waiter;
   changed_.notify();
@@ -115,8 +115,7 @@ Task<proto::Grant> Uplink::ask(proto::AskGrant request, net::ConnectionPtr asker
   if (!request.to_rack().empty()) check_name("a rack", request.to_rack());
   const Direction direction = direction_of(*asker);
   uint64_t bytes = std::min(request.bytes(), budgets_[direction].largest_grant());
-  const uint64_t bytes_left = finishing_ && direction == kOut ? request.bytes_left() : 0;
-  request.clear_bytes_left();
+  request.clear_move();
   Debt debt;
   if (direction == kOut && !request.to_rack().empty()) {
     request.set_bytes(bytes);
@@ -124,7 +123,7 @@ Task<proto::Grant> Uplink::ask(proto::AskGrant request, net::ConnectionPtr asker
   }
   for (const Direction either : {kOut, kIn}) charge(either, kGrantFee);
 
-  const proto::Grant grant = co_await take(direction, bytes, request.urgency(), bytes_left);
+  const proto::Grant grant = co_await take(direction, bytes, request.urgency(), request.priority());
   if (direction == kOut) waited_ += std::chrono::microseconds(grant.waited_us());
   Debt& total = debts_of(asker)[request.to_rack()];
   total.bytes += grant.bytes();

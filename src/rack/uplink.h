@@ -22,9 +22,6 @@ class Uplink : public std::enable_shared_from_this<Uplink> {
   void stop();
 
   void set_cap(uint64_t bits_per_second, bool busy);
-  // While the rack's last moves run, those with the most left get the most, so that all end
-  // together. One that was left alone might be held up by its destination's uplink.
-  void set_finishing(bool finishing) { finishing_ = finishing; }
   void doubt();  // something suggests that there is a new lead: find out now
 
   // From a host of this rack, for sending; or from another rack's lead, for receiving.
@@ -60,7 +57,7 @@ class Uplink : public std::enable_shared_from_this<Uplink> {
 
   Task<> serve_budgets();
   Task<proto::Grant> take(Direction direction, uint64_t bytes, proto::AskGrant::Urgency urgency,
-                          uint64_t bytes_left = 0);
+                          double priority = 0);
   Task<proto::Grant> take_inbound(const proto::AskGrant& request, Debt& debt);
   Task<net::ConnectionPtr> reach_lead_of(const std::string& rack);
   Direction direction_of(const net::Connection& asker) const;
@@ -73,7 +70,6 @@ class Uplink : public std::enable_shared_from_this<Uplink> {
   const Time begins_;
   Time confirmed_until_{};
   bool busy_ = false;
-  bool finishing_ = false;
   bool doubted_ = false;
   bool stopped_ = false;
   Signal confirmation_wanted_;

@@ -32,11 +32,6 @@ void PageSender::route(net::Router& router) {
 
 page::PageSet PageSender::due() const { return (unsent_ | source_->stale()) - in_offer_; }
 
-uint64_t PageSender::guess_bytes_left() const {
-  const double named = 1.0 * (counts_.offered() + 1) / (counts_.offered() + counts_.zero() + 1);
-  return static_cast<uint64_t>(count_due() * named * window_.bytes_per_page());
-}
-
 Duration PageSender::time_at_cap(size_t pages) const {
   return from_seconds(8.0 * pages * kPageSize /
                       std::max<uint64_t>(member_.view().cap_bits_per_second(), 1'000'000));

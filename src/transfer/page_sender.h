@@ -28,7 +28,6 @@ class PageSender : public std::enable_shared_from_this<PageSender> {
   Task<size_t> send(Filter chosen = [](PageNumber) { return true; });
   Task<> all_accepted();
   size_t count_due() const { return due().count(); }
-  uint64_t guess_bytes_left() const;
   Duration time_at_cap(size_t pages) const;  // uncompressed
 
   // From now on send() and all_accepted() throw this. What has been offered can still be pulled.

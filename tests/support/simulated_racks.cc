@@ -124,6 +124,11 @@ void SimulatedRacks::confirm_terms(Duration idle, Duration busy) {
   }
 }
 
+void SimulatedRacks::set_disk(const std::string& host, uint64_t free_bytes) {
+  hosts_.at(host).disk_free = free_bytes;
+  ++racks_.at(hosts_.at(host).rack).health_version;
+}
+
 void SimulatedRacks::set_away(const std::string& host, bool away) {
   hosts_.at(host).away = away;
   ++racks_.at(hosts_.at(host).rack).health_version;
@@ -173,9 +178,9 @@ proto::RackReport SimulatedRacks::direct(Rack& rack, const proto::Direct& reques
     proto::HostHealth& health = *report.add_hosts();
     health.set_name(name);
     health.set_boot_id(hosts_.at(name).boot_id);
-    health.set_disk_free_bytes(4096 * kGiB);
+    health.set_disk_free_bytes(hosts_.at(name).disk_free);
   }
-  for (const auto& [id, destination] : rack.running) report.add_started(id);
+  for (const auto& [id, destination] : rack.running) report.add_started()->set_id(id);
   report.set_bytes_out(rack.bytes_out);
   report.set_bytes_in(rack.bytes_in);
   return report;
@@ -238,6 +243,7 @@ Task<> SimulatedRacks::move(Rack& from, proto::MoveOrder order) {
   request.mutable_open()->set_gang(order.gang());
   request.mutable_open()->set_destination(order.destination());
   request.mutable_open()->set_term(order.term());
+  request.mutable_open()->set_max_pause_us(order.max_pause_us());
   request.mutable_open()->set_signature(order.signature());
   record = co_await change(order.source(), order.guest(), request);
   if (!record || record->move().id() != order.id()) co_return;

@@ -29,6 +29,7 @@ class SimulatedRacks {
   // Has each lead confirm its term with the ledger this often, as real ones do.
   void confirm_terms(Duration idle, Duration busy);
 
+  void set_disk(const std::string& host, uint64_t free_bytes);  // as it reports it, for ever
   void set_away(const std::string& host, bool away);
   Task<> reboot(std::string host);
   // Asked before each commit: a reason to abort the move instead, if there is one.
@@ -53,6 +54,7 @@ class SimulatedRacks {
     std::string rack;
     std::string boot_id = "boot";
     bool away = false;
+    uint64_t disk_free = 4096 * kGiB;
     std::unique_ptr<net::Credentials> credentials;
     std::unique_ptr<net::Network> network;
     std::unique_ptr<ledger::Client> ledger;

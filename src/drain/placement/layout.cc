@@ -16,9 +16,12 @@ Layout::Layout(const Problem& problem)
       assignment_(problem.movers.size(), kNowhere),
       shares_(problem.movers.size()),
       bytes_in_(problem.racks.size()),
+      host_work_(problem.racks.size()),
+      host_speed_(problem.racks.size(), 1),
       flows_(problem.promised),
       costs_(problem.racks.size()) {
   for (const auto& [flow, bytes] : problem.promised) bytes_in_[flow.second] += bytes;
+  for (const auto& host : problem.hosts) host_speed_[host.rack] += host.bytes_per_second;
   for (size_t mover = 0; mover < shares_.size(); ++mover) {
     shares_[mover].own_bytes = problem.movers[mover].content->compressed_bytes();
     unplaced_memory_ += problem.movers[mover].memory;
@@ -78,6 +81,16 @@ double Layout::own_bytes(int mover, int rack) const {
   return shares_[mover].own_bytes * (tried ? kLeftAfterAttempt : 1);
 }
 
+// All that it stores reaches two hosts: its destination, and a mirror.
+double Layout::host_work(int mover) const {
+  const Content& content = *problem_.movers[mover].content;
+  return content.host_work(2 * content.compressed_bytes());
+}
+
+double Layout::host_seconds(int rack, int mover) const {
+  return (host_work_[rack] + (mover == kNowhere ? 0 : host_work(mover))) / host_speed_[rack];
+}
+
 void Layout::put(int mover, int host) {
   if (host == kNowhere) return;
   const int rack = problem_.hosts[host].rack;
@@ -85,6 +98,7 @@ void Layout::put(int mover, int host) {
   room_.take(mover, host);
   unplaced_memory_ -= problem_.movers[mover].memory;
   bytes_in_[rack] += own_bytes(mover, rack);
+  host_work_[rack] += host_work(mover);
   flows_[{problem_.movers[mover].source_rack, rack}] += fair_bytes(mover);
   for (const int number : shares_[mover].samples) {
     SharedSample& sample = samples_[number];
@@ -106,6 +120,7 @@ void Layout::take(int mover) {
   room_.give_back(mover, host);
   unplaced_memory_ += problem_.movers[mover].memory;
   bytes_in_[rack] -= own_bytes(mover, rack);
+  host_work_[rack] -= host_work(mover);
   flows_[{problem_.movers[mover].source_rack, rack}] -= fair_bytes(mover);
   for (const int number : shares_[mover].samples) {
     SharedSample& sample = samples_[number];

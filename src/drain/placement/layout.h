@@ -22,6 +22,9 @@ class Layout {
   const Assignment& assignment() const { return assignment_; }
   const Room& room() const { return room_; }
   double bytes_in(int rack) const { return bytes_in_[rack]; }
+  // How long the rack's hosts would need for what it receives, if they shared that evenly. With a
+  // mover, as if that were there too.
+  double host_seconds(int rack, int mover = kNowhere) const;
   const Flows& flows() const { return flows_; }  // in fair bytes
   uint64_t unplaced_memory() const { return unplaced_memory_; }
 
@@ -52,6 +55,7 @@ class Layout {
 
   void find_shared_samples();
   double own_bytes(int mover, int rack) const;
+  double host_work(int mover) const;
 
   const Problem& problem_;
   Room room_;
@@ -59,6 +63,7 @@ class Layout {
   std::vector<SharedSample> samples_;
   std::vector<Shares> shares_;
   std::vector<double> bytes_in_;
+  std::vector<double> host_work_, host_speed_;  // by rack, summed over its hosts
   Flows flows_;
   std::vector<double> costs_;
   uint64_t unplaced_memory_ = 0;

@@ -6,6 +6,7 @@
 //   schedule.cc  orders the moves, and estimates what each will send
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <map>
 #include <memory>
@@ -18,6 +19,7 @@ namespace gangway::drain {
 
 constexpr int kNowhere = -1;  // in place of an index
 constexpr int kNoGroup = -1;
+constexpr double kAmpleSpeed = 1e12;  // of a host that has not said how fast it is
 
 // Stands for one page's content. A page is sampled in every guest that holds it, or in none.
 using Sample = uint32_t;
@@ -34,6 +36,20 @@ struct Content {
   double compressed_bytes() const {
     return (samples.size() * bytes_per_sample + unsampled_bytes) * compressed_share;
   }
+  // What its move adds to a vault. Pages that it writes meanwhile are stored again.
+  double disk_bytes() const {
+    constexpr double kMoveSeconds = 60;
+    const double rewritten = dirty_bytes_per_second * kMoveSeconds * compressed_share;
+    return compressed_bytes() + std::min(rewritten, compressed_bytes());
+  }
+  // The work of a host that sends, receives or stores so many of this guest's bytes, in bytes. A
+  // page that need not travel still has to be hashed, looked up and written.
+  double host_work(double bytes) const {
+    constexpr double kWorkPerMemoryByte = 0.15;
+    return bytes + kWorkPerMemoryByte * nonzero_bytes;
+  }
+  // What its writes put on the uplink during its last rounds, at most.
+  double write_bytes_per_second() const { return dirty_bytes_per_second * compressed_share; }
 };
 
 using Flows = std::map<std::pair<int, int>, double>;  // bytes from one rack to another
@@ -47,8 +63,9 @@ struct Problem {
     int rack = 0;
     uint64_t free_memory = 0;
     double free_disk = 0;
-    int mirror = kNowhere;    // the host whose disk gets a copy of all that this one receives
-    std::vector<int> groups;  // of its guests, where those must be on separate hosts
+    std::vector<int> mirrors;  // the hosts whose disks get a copy of all that this one receives
+    std::vector<int> groups;   // of its guests, where those must be on separate hosts
+    double bytes_per_second = kAmpleSpeed;  // of work; see Content::host_work()
   };
   struct Mover {
     int source_rack = 0;
@@ -58,6 +75,7 @@ struct Problem {
     std::shared_ptr<const Content> content;
     int tried_rack = kNowhere;  // an aborted attempt left some of its pages there
     std::vector<int> avoid;     // hosts
+    double source_bytes_per_second = kAmpleSpeed;
   };
 
   std::vector<Rack> racks;  // sources and destinations
@@ -65,7 +83,6 @@ struct Problem {
   std::vector<Mover> movers;
   Flows promised;  // what moves outside this problem have yet to send
   proto::Gang::Dedup dedup = proto::Gang::RACK;
-  double progress = 0;  // the share of the drain that lies before these movers
 };
 
 struct Placement {
@@ -73,9 +90,9 @@ struct Placement {
     int mover = 0;
     int host = kNowhere;
     double core_bytes = 0;
+    double host_seconds = 0;  // that it takes if it has the slower of its hosts to itself
     double shared_bytes = 0;  // of its memory: found at the destination
-    bool heavy = false;       // it writes so fast that it should not share the uplink with its like
-    bool slowed = false;      // it may not converge even so
+    bool slowed = false;      // it writes so fast that it may not converge
   };
   std::vector<Move> moves;                  // in order
   std::vector<int> unplaced;                // movers that fit nowhere

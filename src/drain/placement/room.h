@@ -21,9 +21,10 @@ class Room {
     const auto& guest = problem_.movers[mover];
     const auto& room = hosts_[host];
     if (room.free_memory < guest.memory) return false;
-    const double disk = guest.content->compressed_bytes();
+    const double disk = guest.content->disk_bytes();
     return room.free_disk >= disk &&
-           (room.mirror == kNowhere || hosts_[room.mirror].free_disk >= disk) &&
+           std::ranges::all_of(room.mirrors,
+                               [&](int mirror) { return hosts_[mirror].free_disk >= disk; }) &&
            (guest.group == kNoGroup || std::ranges::count(room.groups, guest.group) == 0) &&
            std::ranges::count(guest.avoid, host) == 0;
   }
@@ -31,21 +32,21 @@ class Room {
   void take(int mover, int host) {
     const auto& guest = problem_.movers[mover];
     hosts_[host].free_memory -= guest.memory;
-    add_disk(host, -guest.content->compressed_bytes());
+    add_disk(host, -guest.content->disk_bytes());
     if (guest.group != kNoGroup) hosts_[host].groups.push_back(guest.group);
   }
 
   void give_back(int mover, int host) {
     const auto& guest = problem_.movers[mover];
     hosts_[host].free_memory += guest.memory;
-    add_disk(host, guest.content->compressed_bytes());
+    add_disk(host, guest.content->disk_bytes());
     if (guest.group != kNoGroup) std::erase(hosts_[host].groups, guest.group);
   }
 
  private:
   void add_disk(int host, double bytes) {
     hosts_[host].free_disk += bytes;
-    if (hosts_[host].mirror != kNowhere) hosts_[hosts_[host].mirror].free_disk += bytes;
+    for (const int mirror : hosts_[host].mirrors) hosts_[mirror].free_disk += bytes;
   }
 
   const Problem& problem_;

@@ -1,12 +1,14 @@
-// Each move gets a position from 0 to 1 in its source rack's part of the drain. Every flow (the
-// moves from one rack to one other) is stretched over that whole range, so that each source has
-// a choice of destinations until the end.
+// The order of the moves, and the estimate of what each will send.
+//
+// Each source rack's moves are ordered greedily. The next is always the one that is most pressing:
+// because it is long, or because its source host, its destination host or its destination rack has
+// the most work left. So long moves start first and on different hosts, and every source keeps a
+// choice of hosts and racks until the end. Guests that send little for their size are mixed with
+// those that send much, since alone they would keep the hosts busy and the uplink idle.
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
-#include <cmath>
 #include <map>
-#include <numbers>
 
 #include "base/units.h"
 #include "drain/placement/placement.h"
@@ -14,26 +16,34 @@
 namespace gangway::drain {
 namespace {
 
-// Shares of the cap that a guest's writes would take, once compressed.
-constexpr double kHeavyShare = 0.04;
-constexpr double kSlowedShare = 0.8;
-
-// Heavy writers go when others can fill the uplink during their last rounds, and leave time for a
-// second attempt.
-constexpr double kFirstHeavy = 0.1;
-constexpr double kLastHeavy = 0.7;
-constexpr double kRoomAtEnd = 2;  // for any move, in lengths of it
+// About this many moves of a rack run at once, so a move lasts this many times its share.
+constexpr double kMovesAtOnce = 4;
+// A guest whose writes would take this share of the cap may have to be throttled.
+constexpr double kThrottledShare = 0.8;
 
 // For estimates; see journal/placement.md.
 constexpr double kNameBytes = 8;         // to offer one page
 constexpr double kMoveBytes = 24e3;      // its handshakes, device state and calls to the ledger
 constexpr double kWireOverhead = 1.012;  // TLS, TCP and IP
 constexpr double kUsableCap = 0.98;
-constexpr double kMovesAtOnce = 4;
-constexpr double kMostRewritten = 0.2;  // of a guest: most writes fall on pages that are sent last
-constexpr double kEndsSeconds = 0.2;    // before the first page and after the last
+constexpr double kMaxRewritten = 0.2;  // of a guest: most writes fall on pages that are sent last
+constexpr double kEndsSeconds = 0.2;   // before the first page and after the last
 
-using Moves = std::vector<Placement::Move*>;
+// The work that is left for each of several hosts or racks.
+class Backlog {
+ public:
+  void add(int key, double work) {  // all of it first, and then negative amounts as it is done
+    left_[key] += work;
+    total_[key] = std::max(total_[key], left_[key] + 1);
+    most_ = std::max(most_, total_[key]);
+  }
+  double over_the_largest(int key) const { return left_.at(key) / most_; }
+  double over_its_own(int key) const { return left_.at(key) / total_.at(key); }
+
+ private:
+  absl::flat_hash_map<int, double> left_, total_;
+  double most_ = 0;
+};
 
 class Scheduler {
  public:
@@ -50,44 +60,26 @@ class Scheduler {
 
   Placement run() {
     weigh();
-    std::map<std::pair<int, int>, Moves> flows;
-    std::map<int, Moves> heavy;
-    for (auto& move : placement_.moves) {
-      const int from = guest(move).source_rack;
-      const Content& content = *guest(move).content;
-      const double share = content.dirty_bytes_per_second * content.compressed_share / rate(move);
-      move.heavy = share > kHeavyShare;
-      move.slowed = share > kSlowedShare;
-      (move.heavy ? heavy[from] : flows[{from, destination(move)}]).push_back(&move);
-    }
-    for (auto& [racks, flow] : flows) stretch(flow, 0, 1);
-    const auto of_the_rest = [&](double position) {
-      return position <= problem_.progress
-                 ? 0
-                 : (position - problem_.progress) / (1 - problem_.progress);
-    };
-    for (auto& [rack, writers] : heavy) {
-      stretch(writers, of_the_rest(kFirstHeavy), of_the_rest(kLastHeavy));
-    }
+    std::map<int, std::vector<Move>> leaving;
+    for (const Move& move : placement_.moves) leaving[guest(move).source_rack].push_back(move);
+    for (auto& [rack, moves] : leaving) order(std::move(moves));
     std::ranges::stable_sort(placement_.moves, {},
-                             [&](const auto& move) { return position_[move.mover]; });
+                             [&](const Move& move) { return position_[move.mover]; });
     estimate();
     return std::move(placement_);
   }
 
  private:
-  struct Load {
-    double weight = 0;
-    double nonzero_bytes = 0;
-  };
+  using Move = Placement::Move;
 
-  const Problem::Mover& guest(const Placement::Move& move) const {
-    return problem_.movers[move.mover];
-  }
-  int destination(const Placement::Move& move) const { return problem_.hosts[move.host].rack; }
-  double rate(const Placement::Move& move) const {
+  const Problem::Mover& guest(const Move& move) const { return problem_.movers[move.mover]; }
+  int destination(const Move& move) const { return problem_.hosts[move.host].rack; }
+  double rate(const Move& move) const {
     return std::min(problem_.racks[guest(move).source_rack].bytes_per_second,
                     problem_.racks[destination(move)].bytes_per_second);
+  }
+  double write_share(const Move& move) const {
+    return guest(move).content->write_bytes_per_second() / rate(move);
   }
 
   // A move's weight is the bytes that it must send wherever it comes in the order.
@@ -96,7 +88,7 @@ class Scheduler {
     for (const auto& mover : problem_.movers) {
       for (const Sample sample : mover.content->samples) ++times[sample];
     }
-    for (const auto& move : placement_.moves) {
+    for (const Move& move : placement_.moves) {
       const Content& content = *guest(move).content;
       double bytes = content.unsampled_bytes;
       for (const Sample sample : content.samples) {
@@ -104,54 +96,47 @@ class Scheduler {
             content.bytes_per_sample / (problem_.dedup == proto::Gang::RACK ? times[sample] : 1);
       }
       weight_[move.mover] = std::max(0.0, bytes) * content.compressed_share + kMoveBytes;
-      leaving_[guest(move).source_rack].weight += weight_[move.mover];
-      leaving_[guest(move).source_rack].nonzero_bytes += content.nonzero_bytes;
     }
   }
 
-  // The share of its source rack's drain for which a move may last, as hosts or uplink allow.
-  double length_of(const Placement::Move& move) const {
-    const Load& all = leaving_.at(guest(move).source_rack);
-    const Content& content = *guest(move).content;
-    const double share = std::max(weight_[move.mover] / all.weight,
-                                  content.nonzero_bytes / std::max(all.nonzero_bytes, 1.0));
-    return kMovesAtOnce * share * (1 + 20 * content.dirty_bytes_per_second / rate(move));
+  // A writer's rounds make its move longer.
+  double length(const Move& move) const {
+    return guest(move).content->host_work(weight_[move.mover]) *
+           (1 + kMovesAtOnce * write_share(move));
   }
 
-  // A guest whose pages are mostly at the destination keeps hosts busy and the uplink idle, so it
-  // should move beside one that does the opposite. Steps of the golden ratio spread each kind
-  // evenly. Long moves are drawn forward, so that none is left to finish alone, and the shortest
-  // comes last.
-  void mix(Moves& moves) {
-    std::ranges::stable_sort(moves, std::greater(),
-                             [&](const auto* move) { return weight_[move->mover]; });
-    for (size_t rank = 0; rank < moves.size(); ++rank) {
-      const double room = 1 - kRoomAtEnd * length_of(*moves[rank]);
-      const double place = std::fmod(static_cast<double>(rank) * std::numbers::phi, 1);
-      position_[moves[rank]->mover] = room > 0 ? place * room : room;
-    }
-    position_[std::ranges::min(moves, {}, [&](const auto* move) {
-                return length_of(*move);
-              })->mover] = 1;
-    std::ranges::stable_sort(moves, {}, [&](const auto* move) { return position_[move->mover]; });
+  // The share of a move's work that keeps the uplink busy. The rest only keeps its hosts busy.
+  double density(const Move& move) const {
+    return weight_[move.mover] / guest(move).content->host_work(weight_[move.mover]);
   }
 
-  // Source hosts take turns.
-  void stretch(Moves& moves, double from, double to) {
-    mix(moves);
-    absl::flat_hash_map<int, int> total, taken;
-    for (const auto* move : moves) ++total[guest(*move).source_host];
+  // Gives each of one rack's moves a position from 0 to 1.
+  void order(std::vector<Move> moves) {
+    enum { kUplink, kHosts };
+    Backlog sources, hosts, racks, kinds;
+    const auto count = [&](const Move& move, double sign) {
+      sources.add(guest(move).source_host, sign * length(move));
+      hosts.add(move.host, sign * length(move));
+      racks.add(destination(move), sign * weight_[move.mover]);
+      kinds.add(kUplink, sign * weight_[move.mover]);
+      kinds.add(kHosts, sign * guest(move).content->host_work(0));
+    };
     double all = 0;
-    for (const auto* move : moves) {
-      const int host = guest(*move).source_host;
-      position_[move->mover] = (taken[host]++ + 0.5) / total[host];
-      all += weight_[move->mover];
+    for (const Move& move : moves) {
+      count(move, +1);
+      all += length(move);
     }
-    std::ranges::stable_sort(moves, {}, [&](const auto* move) { return position_[move->mover]; });
-    double done = 0;
-    for (const auto* move : moves) {
-      position_[move->mover] = from + (to - from) * done / all;
-      done += weight_[move->mover];
+    for (double done = 0; !moves.empty();) {
+      const double uplink_lag = 1 - kinds.over_its_own(kHosts) / kinds.over_its_own(kUplink);
+      const auto next = std::ranges::max_element(moves, {}, [&](const Move& move) {
+        return kMovesAtOnce * (length(move) / (all - done) + uplink_lag * density(move)) +
+               sources.over_the_largest(guest(move).source_host) +
+               hosts.over_the_largest(move.host) + racks.over_its_own(destination(move));
+      });
+      position_[next->mover] = done / all;
+      done += length(*next);
+      count(*next, -1);
+      moves.erase(next);
     }
   }
 
@@ -166,7 +151,7 @@ class Scheduler {
       if (problem_.dedup != proto::Gang::RACK) continue;
       for (const Sample sample : problem_.racks[rack].held) arrived.emplace(rack, sample);
     }
-    for (auto& move : placement_.moves) {
+    for (Move& move : placement_.moves) {
       const Content& content = *guest(move).content;
       const int scope = problem_.dedup == proto::Gang::RACK ? destination(move) : move.host;
       double fresh = content.unsampled_bytes;
@@ -175,12 +160,17 @@ class Scheduler {
       }
       fresh = problem_.dedup == proto::Gang::OFF ? content.nonzero_bytes : std::max(0.0, fresh);
       move.shared_bytes = content.nonzero_bytes - fresh;
-      if (destination(move) == guest(move).source_rack) continue;
-      const double names = content.nonzero_bytes / kPageSize * kNameBytes;
+      move.slowed = write_share(move) > kThrottledShare;
       const double lasts = kMovesAtOnce * fresh * content.compressed_share / rate(move);
       fresh +=
-          std::min(content.dirty_bytes_per_second * lasts, kMostRewritten * content.nonzero_bytes);
-      move.core_bytes = (fresh * content.compressed_share + names + kMoveBytes) * kWireOverhead;
+          std::min(content.dirty_bytes_per_second * lasts, kMaxRewritten * content.nonzero_bytes);
+      const double names = content.nonzero_bytes / kPageSize * kNameBytes;
+      const double sent = (fresh * content.compressed_share + names + kMoveBytes) * kWireOverhead;
+      move.host_seconds =
+          content.host_work(sent) /
+          std::min(guest(move).source_bytes_per_second, problem_.hosts[move.host].bytes_per_second);
+      if (destination(move) == guest(move).source_rack) continue;
+      move.core_bytes = sent;
       placement_.bytes_out[guest(move).source_rack] += move.core_bytes;
       placement_.bytes_in[destination(move)] += move.core_bytes;
     }
@@ -194,7 +184,6 @@ class Scheduler {
   const Problem& problem_;
   Placement placement_;
   std::vector<double> position_, weight_;  // by mover
-  std::map<int, Load> leaving_;            // by rack
 };
 
 }  // namespace

@@ -71,8 +71,11 @@ class Search {
     least_seconds_ = total * seconds_per_byte_;
   }
 
-  double load(int rack, double more = 0) const {
-    return (layout_.bytes_in(rack) + more) / problem_.racks[rack].bytes_per_second;
+  // The seconds for which a rack's uplink or its hosts would be busy, if the mover added `more`
+  // bytes. Hosts need slack, since their shares are never even.
+  double load(int rack, int mover = kNowhere, double more = 0) const {
+    return std::max((layout_.bytes_in(rack) + more) / problem_.racks[rack].bytes_per_second,
+                    layout_.host_seconds(rack, mover) / kComfortableLoad);
   }
 
   Measure measure() const {
@@ -117,7 +120,7 @@ class Search {
     std::tuple<bool, double, bool, double> best_rank;
     int best = kNowhere;
     for (size_t rack = 0; rack < costs.size(); ++rack) {
-      const double after = load(rack, costs[rack]);
+      const double after = load(rack, mover, costs[rack]);
       const bool over = after > limit;
       const std::tuple rank(over, over ? after : std::round(costs[rack]),
                             layout_.bytes_in(rack) < 1, after);

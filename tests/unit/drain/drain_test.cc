@@ -125,6 +125,45 @@ TEST_F(DrainTest, MovesWhatFitsAndSaysWhyNotTheRest) {
   });
 }
 
+TEST_F(DrainTest, BooksTheDisksThatOpenMovesWillFillAndLaterBelievesTheirReports) {
+  test([&]() -> Task<> {
+    // An image takes 9.6 to 13.8 MiB by its samples, on both of these hosts.
+    co_await cordon("r2-h03");
+    for (const auto* host : {"r2-h01", "r2-h02"}) racks_->set_disk(host, 32 * kMiB);
+    while ((co_await coordinator().status()).hosts(3).disk_free_bytes() > kGiB) co_await sleep(5ms);
+    const api::Drain first = co_await start_held(request("r1-h01", "r2"));
+    co_await eventually([&] { return racks_->moving() == 2; });
+    const api::Drain second = co_await start(request("r1-h02", "r2"));
+    const auto waiting_for = [&] {
+      return coordinator().report(second.id()).drain().waiting_for();
+    };
+    co_await eventually(
+        [&] { return waiting_for().find("disk") != std::string::npos || racks_->moving() > 2; });
+    EXPECT_EQ(racks_->moving(), 2);
+    racks_->hold_moves = false;
+    EXPECT_EQ((co_await finish(first)).result(), DrainRecord::DRAINED);
+    EXPECT_EQ((co_await finish(second)).result(), DrainRecord::DRAINED);
+  });
+}
+
+TEST_F(DrainTest, AGroupsPauseLimitReplacesTheDrains) {
+  test(
+      [&]() -> Task<> {
+        proto::GroupRecord group;
+        group.set_name("giants");
+        group.set_max_pause_us(0);
+        EXPECT_EQ(co_await failure_of(coordinator().set_group(group, "ada")), Error::kInvalid);
+        group.set_max_pause_us(2'000'000);
+        co_await coordinator().set_group(group, "ada");
+        racks_->objection = [&](const proto::MoveOrder& order) {
+          EXPECT_EQ(order.max_pause_us(), 2'000'000);
+          return std::nullopt;
+        };
+        EXPECT_EQ((co_await drain("r1-h01")).moves().committed(), 4);
+      },
+      "giants");
+}
+
 TEST_F(DrainTest, RetriesElsewhereAndGivesUpOnlyAfterThreeTrialsAlone) {
   test([&]() -> Task<> {
     // It is owed five attempts and three trials, and three more after each that the store slowed.

@@ -188,7 +188,7 @@ TEST_F(PlacementTest, KeepsAGroupApartAndAvoidsHosts) {
 TEST_F(PlacementTest, NeedsDiskOnTheHostAndItsMirror) {
   add_movers(add_rack(), 6, kLoner);
   add_rack(3, 4 * kGiB);
-  for (int host = 0; host < 3; ++host) problem_.hosts[host].mirror = (host + 1) % 3;
+  for (int host = 0; host < 3; ++host) problem_.hosts[host].mirrors = {(host + 1) % 3};
   problem_.hosts[1].free_disk = 0;
   const Placement placement = solve();
   EXPECT_EQ(placement.moves.size(), 6);
@@ -210,23 +210,41 @@ TEST_F(PlacementTest, ASecondAttemptGoesToTheSameRack) {
   EXPECT_EQ(rack_of(solve().moves.at(0)), 3);
 }
 
-TEST_F(PlacementTest, HeavyWritersAreNeitherFirstNorLastNorTogether) {
+TEST_F(PlacementTest, TheLongestMovesStartFirstAndOnDifferentHosts) {
   const int source = add_rack();
-  add_movers(source, 3, kDatabase, kGuest, 16e6);
-  add_mix(source);
-  add_movers(source, 3, kWeb, kGuest / 8);
-  add_rack(8, 4 * kGiB);
+  add_movers(source, 9, kWeb);
+  add_movers(source, 2, {250, {}, 1.0});
+  add_movers(source, 1, kDatabase, kGuest, 60e6);  // its rounds make it long
+  add_rack(6, 2 * kGuest);
   const Placement placement = solve();
-  std::vector<size_t> heavy;
-  for (size_t i = 0; i < placement.moves.size(); ++i) {
-    if (placement.moves[i].heavy) heavy.push_back(i);
+  std::set<int> movers, hosts;
+  for (const auto& move : std::span(placement.moves).first(3)) {
+    movers.insert(move.mover);
+    hosts.insert(move.host);
   }
-  ASSERT_EQ(heavy.size(), 3);
-  EXPECT_GT(heavy[0], 2);
-  EXPECT_GT(heavy[1], heavy[0] + 4);
-  EXPECT_GT(heavy[2], heavy[1] + 4);
-  EXPECT_LT(heavy[2], 0.75 * placement.moves.size());
-  EXPECT_EQ(problem_.movers[placement.moves.back().mover].memory, kGuest / 8);
+  EXPECT_EQ(movers, (std::set{9, 10, 11}));
+  EXPECT_EQ(hosts.size(), 3);
+}
+
+TEST_F(PlacementTest, GuestsThatSendMuchShareNeitherAHostNorAMirror) {
+  const int source = add_rack();
+  add_movers(source, 9, kWeb);
+  add_movers(source, 3, {250, {}, 1.0});
+  add_rack(6, 2 * kGuest);
+  for (int host = 0; host < 6; ++host) problem_.hosts[host].mirrors = {(host + 1) % 6};
+  std::set<int> hosts;
+  for (const auto& move : solve().moves) {
+    if (move.mover >= 9) hosts.insert({move.host, (move.host + 1) % 6});
+  }
+  EXPECT_EQ(hosts.size(), 6);
+}
+
+TEST_F(PlacementTest, ASecondRackIsUsedIfTheHostsOfOneCannotKeepUp) {
+  add_movers(add_rack(), 40, kWeb);
+  for (int i = 0; i < 2; ++i) add_rack(2, 16 * kGiB);
+  for (auto& host : problem_.hosts) host.bytes_per_second = 50e6;
+  const Placement placement = solve();
+  EXPECT_NEAR(most(placement.bytes_in) / total(placement.bytes_in), 0.5, 0.05);
 }
 
 TEST_F(PlacementTest, GuestsThatSendLittleMoveAmongThoseThatSendMuch) {

@@ -2,131 +2,136 @@
 
 #include <gmock/gmock.h>
 
-#include <set>
-
 namespace gangway::rack {
 namespace {
+
+using testing::AllOf;
+using testing::Ge;
+using testing::Le;
+
+constexpr double kCap = 250e6;  // bytes a second
 
 class Admissions : public testing::Test {
  protected:
   // Each order is from a host of its own to a host of its own, and in one of `racks` by halves.
-  void order(int count, int racks = 1, uint64_t core_bytes = kGiB) {
-    std::vector<proto::MoveOrder> orders(count);
+  Admissions() { direct_.set_cap_bits_per_second(8 * kCap); }
+  void order(int count, int racks = 1) {
+    direct_.clear_orders();
     for (int i = 0; i < count; ++i) {
-      orders[i].set_id(1 + i);
-      orders[i].set_core_bytes(core_bytes);
-      orders[i].set_source(std::to_string(i));
-      orders[i].set_destination(std::to_string(i));
-      orders[i].set_destination_rack(std::to_string(i * racks / count));
+      proto::MoveOrder& order = *direct_.add_orders();
+      order.set_id(1 + i);
+      order.set_core_bytes(kGiB);
+      order.set_source("s" + std::to_string(1 + i));
+      order.set_destination("d" + std::to_string(1 + i));
+      order.set_destination_rack(std::to_string(i * racks / count));
     }
-    admission_.set_orders(orders, 2'000'000'000);
   }
+  proto::MoveOrder& order_of(int id) { return *direct_.mutable_orders(id - 1); }
   size_t admit_all() {
+    admission_.set_orders(direct_);
     while (admission_.admit(now_) != nullptr) continue;
     return admission_.running().size();
   }
-  size_t wane_all() {
-    for (const auto& [id, order] : admission_.running()) admission_.waning(id, order.source());
-    return admit_all();
+  void tell(uint64_t id, double share_left, bool bulk_done = false, std::string source = "") {
+    proto::MoveProgress progress;
+    progress.set_id(id);
+    progress.set_share_left(share_left);
+    progress.set_bulk_done(bulk_done);
+    admission_.note_progress(progress, source.empty() ? order_of(id).source() : source);
   }
-  // Each move could use `share` of the uplink, and all together no more than `bottleneck`.
-  size_t limit_after_a_while(double share, double bottleneck) {
-    size_t least = SIZE_MAX;
-    for (int tick = 0; tick < 400; ++tick) {
+  double priority(uint64_t id) { return admission_.priority(id, order_of(id).source()); }
+  // Each move could use `share` of the uplink. Returns how many run in the end.
+  size_t run_ticks(int ticks, double share) {
+    for (int tick = 1; tick <= ticks; ++tick) {
       now_ += Admission::kTick;
       const double wanted = admit_all() * share;
-      admission_.observe(bottleneck < 1 ? 0 : std::max(0.0, (wanted - 1) / share),
-                         std::min(wanted, bottleneck));
-      if (tick % 3 == 0) admission_.finished(admission_.running().begin()->first, false, now_);
-      if (tick >= 300) least = std::min(least, admission_.limit());
+      admission_.observe(std::max(0.0, (wanted - 1) / share), std::min(wanted, 1.0));
+      if (tick % 10 == 0) admission_.finished(admission_.running().begin()->first, now_);
     }
-    return least;
+    return admit_all();
   }
 
+  proto::Direct direct_;
   Admission admission_;
   Time now_ = Time() + 1h;
 };
 
-TEST_F(Admissions, GiveOneHeavyWriterTheTurnUntilItsMoveEnds) {
-  order(3);
-  admit_all();
-  EXPECT_TRUE(admission_.take_turn(1, "another host")) << "but it takes nothing";
-  EXPECT_TRUE(admission_.take_turn(2, "1"));
-  EXPECT_FALSE(admission_.take_turn(1, "0"));
-  EXPECT_TRUE(admission_.take_turn(2, "1"));
-  admission_.finished(2, false, now_);
-  EXPECT_TRUE(admission_.take_turn(1, "0"));
-  EXPECT_FALSE(admission_.take_turn(3, "2"));
-}
-
-TEST_F(Admissions, StartAFewAtFirstAndSpreadThemOverRacks) {
+TEST_F(Admissions, StartAFewAtFirstAndSpreadThemOverRacksAndHosts) {
   order(8, 2);
-  EXPECT_EQ(admit_all(), admission_.limit());
-  EXPECT_LT(admission_.limit(), 8);
-  std::set<std::string> racks;
-  for (const auto& [id, order] : admission_.running()) racks.insert(order.destination_rack());
-  EXPECT_EQ(racks.size(), 2);
-}
-
-TEST_F(Admissions, StartMoreAtFirstIfEachIsShortButNotIfSendersOnlyWait) {
-  order(100, 1, 25'000'000);
-  EXPECT_EQ(admit_all(), 6);
-  EXPECT_GE(limit_after_a_while(0.2, 0.5), 6);
-  EXPECT_LE(limit_after_a_while(1, 1), 4);
-}
-
-TEST_F(Admissions, LetAFewShortMovesMakeWayAsTheyWaneUntilAPauseOverruns) {
-  order(100, 1, 25'000'000);
-  admit_all();
-  admission_.waning(1, "another host");
-  EXPECT_EQ(admit_all(), 6);
-  EXPECT_EQ(wane_all(), 12);
-  EXPECT_EQ(wane_all(), 14);
-  EXPECT_EQ(wane_all(), 14);
-  for (uint64_t id = 1; id <= 14; ++id) admission_.finished(id, id == 1, now_);
+  order_of(2).set_source(order_of(1).source());
   EXPECT_EQ(admit_all(), 4);
-  EXPECT_EQ(wane_all(), 4);
+  for (const uint64_t id : {1, 3, 5, 6}) EXPECT_TRUE(admission_.running().contains(id)) << id;
 }
 
-TEST_F(Admissions, LetAMoveThatWanedAmongTooManyMakeWayOnceOneOfThoseEnds) {
-  order(100, 1, 25'000'000);
+TEST_F(Admissions, FillTheUplinkWithinThreeTicksAndFollowItsNeeds) {
+  order(100);
+  EXPECT_GE(run_ticks(3, 0.1), 10);
+  EXPECT_THAT(run_ticks(100, 0.1), AllOf(Ge(11), Le(16)));
+  EXPECT_LE(run_ticks(200, 1), 4);
+}
+
+TEST_F(Admissions, HaveABoundWhenHostsCannotFillTheUplink) {
+  order(100);
+  EXPECT_EQ(run_ticks(100, 0.001), 21);
+}
+
+TEST_F(Admissions, DoNotLetOneSlowHostTakeEveryMove) {
+  order(100);
+  for (int id = 1; id <= 90; ++id) order_of(id).set_destination("slow");
+  EXPECT_EQ(run_ticks(9, 0.001), 4 + 10);
+}
+
+TEST_F(Admissions, ReplaceAMoveThatHasOnlyItsRoundsLeft) {
+  order(100);
   admit_all();
-  wane_all();
-  ASSERT_EQ(wane_all(), 14);
-  admission_.finished(1, false, now_);
-  EXPECT_EQ(admit_all(), 14);
+  tell(1, 0, true, "another host");
+  EXPECT_EQ(admit_all(), 4);
+  tell(1, 0, true);
+  EXPECT_EQ(admit_all(), 5);
 }
 
-TEST_F(Admissions, CountALongMoveUntilItEnds) {
+TEST_F(Admissions, BoundTheMovesOfAHostEvenIfNoneOfThemEnds) {
   order(100);
-  const size_t at_first = admit_all();
-  EXPECT_EQ(wane_all(), at_first);
-}
-
-TEST_F(Admissions, GrowUntilTheUplinkIsFullAndNoFurther) {
-  order(100);
-  EXPECT_THAT(limit_after_a_while(0.1, 1), testing::AllOf(testing::Ge(10), testing::Le(16)));
-}
-
-TEST_F(Admissions, DoNotGrowWhenMoreMovesWouldNotHelp) {
-  order(100);
-  EXPECT_LE(limit_after_a_while(0.2, 0.5), 6);
-}
-
-TEST_F(Admissions, ShrinkAfterAnOverrunButNeverToNothing) {
-  order(100);
-  const size_t at_first = admit_all();
-  for (int i = 0; i < 10; ++i) {
-    admission_.finished(admission_.running().begin()->first, true, now_);
-    EXPECT_GE(admit_all(), 1);
+  for (int id = 1; id <= 100; ++id) order_of(id).set_source("one");
+  for (int round = 0; round < 5; ++round) {
+    admit_all();
+    for (const auto& [id, move] : admission_.running()) tell(id, 0, true);
   }
-  EXPECT_LT(admit_all(), at_first);
+  EXPECT_EQ(admit_all(), 8);
+}
+
+TEST_F(Admissions, StartACriticalMoveBeyondTheLimitAndServeItFirst) {
+  order(10);
+  order_of(10).set_host_seconds(20);  // and as long again for mirroring
+  EXPECT_EQ(admit_all(), 4) << "the uplink needs 43 s";
+  tell(1, 0);
+  EXPECT_EQ(admit_all(), 5);
+  EXPECT_EQ(priority(10), 1);
+  EXPECT_EQ(priority(2), 0);
+  EXPECT_EQ(admission_.priority(10, "another host"), 0);
+}
+
+TEST_F(Admissions, CountTheMovesThatHaveNotBeenOrderedYet) {
+  order(10);
+  order_of(10).set_host_seconds(100);
+  direct_.set_unordered_bytes(200 * kCap);
+  EXPECT_EQ(admit_all(), 4);
+}
+
+TEST_F(Admissions, HoldBackOnlyAnotherHeavyWriterForAHeavyWriter) {
+  order(5);
+  for (const int id : {1, 2}) order_of(id).set_write_bytes_per_second(kCap / 2);
+  EXPECT_EQ(admit_all(), 4);
+  EXPECT_FALSE(admission_.running().contains(2));
+  admission_.finished(1, now_);
+  admit_all();
+  EXPECT_TRUE(admission_.running().contains(2));
 }
 
 TEST_F(Admissions, DoNotRepeatAnOrderBeforeTheCoordinatorCanHaveWithdrawnIt) {
   order(1);
   EXPECT_EQ(admit_all(), 1);
-  admission_.finished(1, false, now_);
+  admission_.finished(1, now_);
   EXPECT_EQ(admit_all(), 0);
   now_ += 10s;
   EXPECT_EQ(admit_all(), 1);

@@ -105,11 +105,11 @@ TEST(Budgets, PutAPausedGuestFirstButStarveNobody) {
   EXPECT_THAT(order, testing::ElementsAre(overdue, paused, catching_up, bulk));
 }
 
-TEST(Budgets, ServeThoseWithMoreLeftSoonerButNotBeforeTheUrgent) {
+TEST(Budgets, ServeAHigherPrioritySoonerButNotBeforeTheUrgent) {
   Budget budget;
   budget.set_cap(800e6);
-  const auto little = budget.ask(1, AskGrant::BULK, kStart, kMiB);
-  const auto much = budget.ask(1, AskGrant::BULK, kStart + 1ms, UINT64_MAX);
+  const auto little = budget.ask(1, AskGrant::BULK, kStart, 0.1);
+  const auto much = budget.ask(1, AskGrant::BULK, kStart + 1ms, 1e9);
   const auto catching_up = budget.ask(1, AskGrant::CATCHING_UP, kStart + 2ms);
   std::vector<Budget::Ticket> order;
   for (const Budget::Grant& grant : budget.grant(kStart + 2ms)) order.push_back(grant.ticket);

@@ -1,0 +1,281 @@
+#include "model.h"
+
+#include <absl/container/flat_hash_set.h>
+#include <absl/container/inlined_vector.h>
+
+#include <list>
+
+#include "rack/admission.h"
+#include "rack/budget.h"
+
+namespace gangway::model {
+namespace {
+
+using rack::Admission;
+using rack::Budget;
+
+constexpr Duration kStep = 500us;   // also the time that a message takes
+constexpr Duration kWindow = 20ms;  // of the cap: what a move may have waiting for grants
+constexpr Duration kOrderInterval = 100ms;
+constexpr size_t kPiecesInBatch = 8;
+constexpr double kNameShare = 8.0 / kPageSize;
+constexpr double kHeaders = 1.012;
+
+// A move sends nothing while it starts, and from its pause until its source's copy is gone.
+constexpr Duration kStarting = 80ms;
+constexpr Duration kEnding = 120ms;
+constexpr double kStartingBytesPerSecond = 40e9;
+constexpr double kEndingBytesPerSecond = 10e9;
+
+// As the lab's guests write.
+constexpr double kColdWrites = 0.1;
+constexpr double kRewrittenShare = 0.2;  // of a written page: what crosses
+constexpr double kHotRounds = 3;
+
+class Player {
+ public:
+  Player(const Scenario& scenario, const Machines& machines)
+      : scenario_(scenario),
+        problem_(scenario.problem),
+        machines_(machines),
+        placement_(drain::place(problem_)),
+        racks_(problem_.racks.size()),
+        stored_(problem_.hosts.size()) {
+    for (size_t rack = 0; rack < racks_.size(); ++rack) {
+      racks_[rack].out.set_cap(8 * cap());
+      racks_[rack].in.set_cap(8 * cap());
+      racks_[rack].held.insert(problem_.racks[rack].held.begin(), problem_.racks[rack].held.end());
+    }
+    for (size_t i = 0; i < placement_.moves.size(); ++i) {
+      const auto& planned = placement_.moves[i];
+      const auto& mover = problem_.movers[planned.mover];
+      proto::MoveOrder& order = racks_[mover.source_rack].queue.emplace_back();
+      order.set_id(i + 1);
+      order.set_source(std::to_string(mover.source_host));
+      order.set_destination(std::to_string(planned.host));
+      order.set_destination_rack(std::to_string(problem_.hosts[planned.host].rack));
+      order.set_core_bytes(planned.core_bytes);
+      order.set_write_bytes_per_second(mover.content->write_bytes_per_second());
+      order.set_host_seconds(planned.host_seconds);
+      ++racks_[mover.source_rack].guests;
+    }
+  }
+
+  Outcome play() {
+    outcome_.planned_seconds = placement_.seconds;
+    for (; ended_ < placement_.moves.size(); now_ += kStep) {
+      for (Rack& rack : racks_) lead(rack);
+      produce();
+      for (Move& move : moves_) advance(move);
+      for (Rack& rack : racks_) grant(rack);
+      ended_ += moves_.remove_if([&](const Move& move) { return now_ >= move.ends; });
+      outcome_.mean_moves += moves_.size() * to_seconds(kStep);
+    }
+    outcome_.seconds = to_seconds(now_ - kStart);
+    outcome_.mean_moves /= outcome_.seconds;
+    return outcome_;
+  }
+
+ private:
+  static constexpr Time kStart = Time() + 1h;
+
+  struct Move;
+  struct Rack {
+    Admission admission;
+    Budget out, in;
+    std::map<Budget::Ticket, Move*> asking_out, asking_in;
+    std::list<proto::MoveOrder> queue;
+    size_t guests = 0;
+    absl::flat_hash_set<drain::Sample> held;
+    double waiting = 0, used = 0;  // in this tick
+  };
+  struct Move {
+    proto::MoveOrder order;
+    int mover, host;
+    Rack *from, *to;
+    Time begins;
+    Time ends = Time::max();
+    size_t next_piece = 0;
+    bool in_rounds = false;
+    // The batch that is being sent: its bytes of memory, and what each of those costs.
+    double memory_left = 0, wire = 0, stored = 0;
+    double backlog = 0;
+    bool asking = false;
+    double priority = 0;
+  };
+
+  double cap() const { return problem_.racks[0].bytes_per_second; }
+  bool is_every(Duration interval) const { return (now_ - kStart) % interval == 0s; }
+
+  void lead(Rack& rack) {
+    if (rack.guests == 0) return;
+    if (is_every(kOrderInterval)) {
+      const size_t listed = std::clamp<size_t>(rack.guests / 6, 8, 24);  // as a drain does
+      proto::Direct direct;
+      direct.set_cap_bits_per_second(8 * cap());
+      for (const proto::MoveOrder& order : rack.queue) {
+        if (std::cmp_less(direct.orders_size(), listed)) {
+          *direct.add_orders() = order;
+        } else {
+          direct.set_unordered_bytes(direct.unordered_bytes() + order.core_bytes());
+        }
+      }
+      rack.admission.set_orders(direct);
+    }
+    if (is_every(Admission::kTick) && now_ > kStart) {
+      rack.admission.observe(std::exchange(rack.waiting, 0), std::exchange(rack.used, 0));
+    }
+    if (!is_every(10 * kStep)) return;
+    while (const proto::MoveOrder* order = rack.admission.admit(now_)) {
+      rack.queue.remove_if([&](const auto& queued) { return queued.id() == order->id(); });
+      const auto& planned = placement_.moves[order->id() - 1];
+      const double memory = problem_.movers[planned.mover].memory;
+      moves_.push_back({*order, planned.mover, planned.host, &rack,
+                        &racks_[problem_.hosts[planned.host].rack],
+                        now_ + kStarting + from_seconds(memory / kStartingBytesPerSecond)});
+    }
+  }
+
+  // Shares each host's cores and links among the moves that have room in their windows.
+  void produce() {
+    struct Demand {
+      Move* move;
+      double bytes;  // of memory
+      absl::InlinedVector<std::pair<size_t, double>, 6>
+          costs;  // the share of a resource for each byte
+    };
+    enum Resource { kCores, kIn, kOut, kResources };
+    const double seconds = to_seconds(kStep);
+    std::vector<Demand> demands;
+    for (Move& move : moves_) {
+      const double room = cap() * to_seconds(kWindow) - move.backlog;
+      if (move.memory_left <= 0 || room <= 0) continue;
+      const double rate = std::min(machines_.move_memory, machines_.move_wire / move.wire);
+      Demand& demand = demands.emplace_back(
+          &move, std::min({rate * seconds, room / move.wire, move.memory_left}));
+      const auto use = [&](int host, Resource resource, double cost) {
+        const double capacity = resource == kCores ? machines_.host_memory : machines_.link;
+        const double speed = host == 1 ? machines_.slow_host : 1;
+        demand.costs.emplace_back(host * kResources + resource,
+                                  cost / (capacity * speed * seconds));
+      };
+      const int source = problem_.hosts.size() + problem_.movers[move.mover].source_host;
+      use(source, kCores, 1);
+      use(source, kOut, move.wire);
+      use(move.host, kCores, 1);
+      use(move.host, kIn, move.stored);
+      use(move.host, kOut,
+          2 * move.stored - std::min(move.wire, move.stored));  // it serves as much as it fetches
+      use(problem_.hosts[move.host].mirrors[0], kIn, move.stored);
+    }
+    // The second pass hands out what moves that were held up elsewhere left over in the first.
+    std::vector<double> used((problem_.hosts.size() + scenario_.source_hosts) * kResources);
+    for (int pass = 0; pass < 2; ++pass) {
+      std::vector<double> wanted(used.size());
+      for (const Demand& demand : demands) {
+        for (const auto& [resource, cost] : demand.costs) wanted[resource] += demand.bytes * cost;
+      }
+      auto before = used;
+      for (Demand& demand : demands) {
+        double share = 1;
+        for (const auto& [resource, cost] : demand.costs) {
+          share = std::min(share, std::max(0.0, 1 - before[resource]) / (wanted[resource] + 1e-12));
+        }
+        const double bytes = demand.bytes * share;
+        for (const auto& [resource, cost] : demand.costs) used[resource] += bytes * cost;
+        demand.bytes -= bytes;
+        demand.move->memory_left -= bytes;
+        demand.move->backlog += bytes * demand.move->wire;
+      }
+    }
+  }
+
+  void advance(Move& move) {
+    if (now_ >= move.ends) move.from->admission.finished(move.order.id(), now_);
+    if (now_ < move.begins || move.ends != Time::max()) return;
+    if (move.memory_left < 1 && !move.in_rounds) next_batch(move);
+    if (move.asking) return;
+    if (move.backlog >= 1) {
+      move.asking = true;
+      move.priority = move.from->admission.priority(move.order.id(), move.order.source());
+      move.to->asking_in[move.to->in.ask(std::ceil(move.backlog), urgency(move), now_,
+                                         move.priority)] = &move;
+    } else if (move.memory_left < 1) {
+      move.ends =
+          now_ + kEnding + from_seconds(problem_.movers[move.mover].memory / kEndingBytesPerSecond);
+    }
+  }
+
+  void next_batch(Move& move) {
+    const Scenario::Guest& guest = scenario_.guests[move.mover];
+    const drain::Content& content = *problem_.movers[move.mover].content;
+    const size_t count = std::min(kPiecesInBatch, guest.pieces.size() - move.next_piece);
+    proto::MoveProgress progress;
+    progress.set_id(move.order.id());
+    progress.set_share_left(1 - 1.0 * move.next_piece / guest.pieces.size());
+    progress.set_bulk_done(count == 0);
+    move.from->admission.note_progress(progress, move.order.source());
+    if (count == 0) {
+      const double written = content.dirty_bytes_per_second * to_seconds(now_ - move.begins);
+      move.in_rounds = true;
+      move.memory_left = std::min(kColdWrites * written, content.nonzero_bytes) +
+                         std::min(kHotRounds * guest.hot_bytes, kColdWrites * written);
+      move.wire = move.stored = kRewrittenShare;
+      return;
+    }
+    move.memory_left = count * content.bytes_per_sample;
+    move.wire = kNameShare;
+    move.stored = 0;
+    for (const auto& piece : std::span(guest.pieces).subspan(move.next_piece, count)) {
+      const double share = piece.compressed_bytes / move.memory_left;
+      if (move.to->held.insert(piece.sample).second) move.wire += share * kHeaders;
+      if (stored_[move.host].insert(piece.sample).second) move.stored += share;
+    }
+    move.next_piece += count;
+  }
+
+  static proto::AskGrant::Urgency urgency(const Move& move) {
+    return move.in_rounds ? proto::AskGrant::CATCHING_UP : proto::AskGrant::BULK;
+  }
+
+  // The destination's lead grants first, and then the source's.
+  void grant(Rack& rack) {
+    const double weight = to_seconds(kStep) / to_seconds(Admission::kTick);
+    for (const Budget::Grant& grant : rack.in.grant(now_)) {
+      Move& move = *rack.asking_in.extract(grant.ticket).mapped();
+      move.from->asking_out[move.from->out.ask(grant.bytes, urgency(move), now_, move.priority)] =
+          &move;
+    }
+    for (const Budget::Grant& grant : rack.out.grant(now_)) {
+      Move& move = *rack.asking_out.extract(grant.ticket).mapped();
+      move.asking = false;
+      move.backlog -= grant.bytes;
+      rack.out.settle(grant.bytes, now_ + kStep);
+      move.to->in.settle(grant.bytes, now_ + kStep);
+      rack.used += grant.bytes / (cap() * to_seconds(Admission::kTick));
+    }
+    rack.waiting += weight * rack.asking_out.size();
+    for (const auto& [ticket, move] : rack.asking_in) {
+      move->from->waiting += weight;
+    }
+  }
+
+  const Scenario& scenario_;
+  const drain::Problem& problem_;
+  const Machines machines_;
+  const drain::Placement placement_;
+  std::vector<Rack> racks_;
+  std::vector<absl::flat_hash_set<drain::Sample>> stored_;  // by host
+  std::list<Move> moves_;
+  size_t ended_ = 0;
+  Time now_ = kStart;
+  Outcome outcome_;
+};
+
+}  // namespace
+
+Outcome play(const Scenario& scenario, const Machines& machines) {
+  return Player(scenario, machines).play();
+}
+
+}  // namespace gangway::model

@@ -17,6 +17,7 @@ wrong guesses. [docs/](../docs/) says how it works now.
 | [coordinators.md](coordinators.md) | A coordinator that is late, stale or cut off; when a guest is refused |
 | [ledger-calls.md](ledger-calls.md) | A commit in one round trip, whatever arrives late |
 | [store-rejoin.md](store-rejoin.md) | Letting a member of the store vote again without losing writes |
+| [wrong-store.md](wrong-store.md) | Recognising a store that is empty, older or another cluster's; silence is not evidence |
 | [hostile-hosts.md](hostile-hosts.md) | What a host's certificate is worth to an attacker |
 | [vault-access.md](vault-access.md) | Ids were taken for secrets; now the ledger says who may read and write |
 | [guest-processes.md](guest-processes.md) | A guest's process, its memory and the tracking of its writes |

@@ -5,9 +5,6 @@
 namespace gangway::agent {
 namespace {
 
-// Every live host recognises a backup that is older than this. Each check-in puts about 400 bytes
-// on the uplink and syncs one small file.
-constexpr Duration kCheckInInterval = 5s;
 constexpr Duration kRetryInterval = 250ms;
 constexpr int kMaxUnmanagedNames = 16;  // the ledger limits a record's size
 
@@ -23,7 +20,7 @@ Task<> Registration::make() {
 
 Task<> Registration::keep(std::function<Task<>()> catch_up) {
   for (;;) {
-    co_await changed_.until([&] { return due_; }, now() + kCheckInInterval);
+    co_await changed_.until([&] { return due_; }, now() + ledger::Client::kCheckInInterval);
     if (co_await attempt(renew_if_due(catch_up))) co_await sleep(kRetryInterval);
   }
 }

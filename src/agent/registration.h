@@ -11,7 +11,9 @@ namespace gangway::agent {
 class Registration {
  public:
   Registration(ledger::Client& ledger, proto::HostRecord host)
-      : ledger_(ledger), host_(std::move(host)) {}
+      : ledger_(ledger), host_(std::move(host)) {
+    host_.set_unmarked(!ledger.has_mark());
+  }
 
   Task<> make();  // returns once the ledger has the record
   // Never returns. Whenever it has had to register again, it calls `catch_up` until that succeeds.
@@ -26,7 +28,7 @@ class Registration {
   proto::HostRecord record() const;
 
   ledger::Client& ledger_;
-  const proto::HostRecord host_;
+  proto::HostRecord host_;
   std::set<std::string> unmanaged_;
   bool due_ = false;
   Signal changed_;

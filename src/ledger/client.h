@@ -22,6 +22,9 @@ namespace gangway::ledger {
 class Client {
  public:
   static constexpr Duration kTimeout = 3s;
+  // Every live host recognises a backup that is older than this. Each check-in is one small call
+  // on the uplink, and syncs one small file.
+  static constexpr Duration kCheckInInterval = 5s;
 
   Client(net::Network& network, std::vector<std::string> control_addresses, Path mark_file = {});
 
@@ -35,6 +38,8 @@ class Client {
   Task<proto::GangAccess> check_gang(std::string gang);
   Task<std::string> vault_key(std::string gang);
   Task<proto::Lead> contest_lead(proto::ContestLead contest, Duration timeout = kTimeout);
+
+  bool has_mark() const { return mark_.get().store() != 0; }
 
   // Called when another store answers than before, and when a dispute begins or ends.
   std::function<void()> on_store_changed = [] {};

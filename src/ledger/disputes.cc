@@ -1,12 +1,15 @@
 #include "ledger/disputes.h"
 
 #include "ledger/attempt.h"
+#include "ledger/client.h"
 
 namespace gangway::ledger {
 namespace {
 
 // One host alone may be hostile, or may have been brought from another cluster.
 constexpr int kMinDisputes = 2;
+// Every live host calls within this time, even if its last call was waiting for the old store.
+constexpr Duration kProbation = Client::kCheckInInterval + Client::kTimeout;
 
 bool same(const proto::StoreMark& a, const proto::StoreMark& b) {
   return a.store() == b.store() && a.era() == b.era() && a.revision() == b.revision();
@@ -43,12 +46,21 @@ proto::StoreStamp stamp_for(const Ledger& ledger, const std::string& caller,
   proto::StoreStamp stamp;
   *stamp.mutable_latest() = ledger.lineage.latest();
   // A store with no guest may have been founded by accident, and there is nothing to protect in it.
-  const bool is_first = mark.store() == 0;
-  stamp.set_keep(!(is_first && ledger.guests.all().empty()) && !is_disputed(ledger));
+  const bool too_early =
+      mark.store() == 0 && (ledger.guests.all().empty() || is_on_probation(ledger));
+  stamp.set_keep(!too_early && !is_disputed(ledger));
   if (const proto::DisputeRecord* dispute = ledger.disputes.find(caller)) {
     stamp.set_keep(dispute->accepted());
   }
   return stamp;
+}
+
+bool is_on_probation(const Ledger& ledger) {
+  const auto was_found = [&](const auto& guest) {
+    return guest.second.revision < ledger.lineage.opened_revision();
+  };
+  return now() < ledger.lineage.opened_at() + kProbation &&
+         std::ranges::any_of(ledger.guests.all(), was_found);
 }
 
 bool is_disputed(const Ledger& ledger) {

@@ -75,6 +75,8 @@ Task<> Lineage::begin_era() {
     if (outcome.succeeded) {
       observe({entry.key, transaction.writes[entry.key].value_or(""), outcome.revision});
       own_era_ = era;
+      opened_at_ = now();
+      opened_revision_ = outcome.revision;
       co_return;
     }
     entry = outcome.found[entry.key];

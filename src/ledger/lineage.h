@@ -29,6 +29,9 @@ class Lineage {
 
   // 0 before open(), and from a replacement of the store until the next open().
   uint64_t own_era() const { return own_era_; }
+  // When that era began, by the clock and by the store.
+  Time opened_at() const { return opened_at_; }
+  store::Revision opened_revision() const { return opened_revision_; }
   proto::StoreMark latest() const;  // that this process has seen
   bool has_seen(const proto::StoreMark& mark) const;
 
@@ -43,6 +46,8 @@ class Lineage {
   proto::HistoryRecord history_;  // parsed from `entry_`
   store::Revision revision_ = 0;
   uint64_t own_era_ = 0;
+  Time opened_at_;
+  store::Revision opened_revision_ = 0;
   bool opening_ = false;
   Signal opened_;
 };

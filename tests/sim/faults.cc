@@ -218,6 +218,12 @@ void Faults::strand_the_coordinator() {
 
 void Faults::resume_drains() { steer_drains(api::SteerDrain::RESUME); }
 
+void Faults::serve_wrong_store() {
+  Machine& host = any_machine();
+  const bool wipe = !host.rack.empty() && host.powered && world().one_in(2);
+  wrong_store.serve_and_audit(default_cap_, wipe ? &host : nullptr);
+}
+
 void Faults::blackout() {
   spdlog::info("FAULT: every machine loses power");
   note("fault: blackout");

@@ -23,6 +23,9 @@ class Faults {
   // The whole cluster loses power, and one disk comes back empty.
   void blackout();
 
+  // The cluster, at rest, meets a wrong store.
+  void serve_wrong_store();
+
   WrongStore wrong_store;  // it strikes with the others only if it has a backup
 
  private:

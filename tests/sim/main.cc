@@ -50,6 +50,7 @@ constexpr std::array kRarePaths = {
     "a transaction took effect after its caller had gone",
     "an uplink was over 80% full",
     "fault: a coordinator without racks",
+    "fault: a host without a mark met a wrong store",
     "fault: an empty store",
     "fault: an older store",
     "pages were lost in flight",

@@ -163,7 +163,7 @@ void run_story(uint64_t seed) {
   require(!calm || !world().seen.contains("a move was aborted: FAULT"),
           "a move failed for nothing");
   if (faults.wrong_store.has_backup()) {
-    faults.wrong_store.serve_and_audit(cap);
+    faults.serve_wrong_store();
     await_calm();
   }
   if (world().one_in(4)) {

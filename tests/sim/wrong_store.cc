@@ -4,7 +4,7 @@
 
 #include "proto/ledger.pb.h"
 #include "sim/cluster.h"
-#include "sim/outside/guests.h"
+#include "sim/outside/disk.h"
 
 namespace gangway::sim {
 namespace {
@@ -56,11 +56,20 @@ Duration WrongStore::serve_for(Duration length) {
   return 2 * kExchange + length;
 }
 
-void WrongStore::serve_and_audit(uint64_t default_cap) {
+void WrongStore::serve_and_audit(uint64_t default_cap, Machine* wiped) {
   world().run_for(kUntilAllHaveAsked);
-  const std::set<Path> before = belongings();
   serve_for(2 * kUntilAllHaveAsked + 1s);
-  world().run_for(kExchange + world().between(0s, kUntilAllHaveAsked));
+  if (wiped != nullptr) {
+    spdlog::info("FAULT: {} comes back with an empty disk", wiped->name);
+    note("fault: a host without a mark met a wrong store");
+    cut_power(*wiped);
+    wipe_disk(*wiped);
+    restore_power(*wiped);
+    start_daemon(*wiped, default_cap);
+  }
+  world().run_for(kExchange / 2);
+  const std::set<Path> before = belongings();
+  world().run_for(kExchange / 2 + world().between(0s, kUntilAllHaveAsked));
   for (Machine& machine : world().machines) {
     if (!world().one_in(3)) continue;
     kill_daemon(machine);
@@ -71,7 +80,7 @@ void WrongStore::serve_and_audit(uint64_t default_cap) {
   require(belongings() == before, "a wrong store made a host start, end or delete something");
   const auto disputes = serving_store()->all<proto::DisputeRecord>("disputes");
   for (const Machine& machine : world().machines) {
-    require(machine.rack.empty() || !machine.powered || disputes.contains(machine.name),
+    require(machine.rack.empty() || !machine.powered || &machine == wiped || disputes.contains(machine.name),
             "{} does not say that the store is wrong", machine.name);
   }
   world().run_until([] { return serving_store() == &the_store(); }, 1h);

@@ -15,7 +15,8 @@ class WrongStore {
   Duration serve_for(Duration length);
 
   // For a cluster at rest. No guest may start or end and no log may go, even as daemons restart.
-  void serve_and_audit(uint64_t default_cap);
+  // If there is a `wiped` host, it comes back meanwhile with an empty disk, and so without a mark.
+  void serve_and_audit(uint64_t default_cap, Machine* wiped);
 
  private:
   std::optional<Store> backup_;

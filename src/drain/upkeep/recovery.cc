@@ -169,6 +169,9 @@ Recovery::Again Recovery::restart(const std::string& name, const proto::GuestRec
 
   const std::string host = choose_host(guest, start, desperate);
   if (host.empty()) return wait_for(name, "an uncordoned host with room for it");
+  if (cluster_.ledger.hosts.find(host)->unmarked() && ledger::is_on_probation(cluster_.ledger)) {
+    return kLookAgain;
+  }
 
   known = {.restarts = known.restarts + 1, .restarted = now()};
   chores_.write(

@@ -39,9 +39,9 @@ void refuse_images_that_name_files(Monitor& monitor) {
     if (node.contains("/image/backing-filename"_json_pointer) ||
         node.contains("/image/format-specific/data/data-file"_json_pointer)) {
       throw Error(Error::kInvalid,
-                  "the disk {:.200} names a backing file or a data file; make it whole with "
+                  "the image of its {} names a backing file or a data file; make it whole with "
                   "`qemu-img convert`",
-                  node.value("file", ""));
+                  node.value("node-name", "disk"));
     }
   }
 }

@@ -80,7 +80,8 @@ void WrongStore::serve_and_audit(uint64_t default_cap, Machine* wiped) {
   require(belongings() == before, "a wrong store made a host start, end or delete something");
   const auto disputes = serving_store()->all<proto::DisputeRecord>("disputes");
   for (const Machine& machine : world().machines) {
-    require(machine.rack.empty() || !machine.powered || &machine == wiped || disputes.contains(machine.name),
+    require(machine.rack.empty() || !machine.powered || &machine == wiped ||
+                disputes.contains(machine.name),
             "{} does not say that the store is wrong", machine.name);
   }
   world().run_until([] { return serving_store() == &the_store(); }, 1h);

@@ -186,7 +186,7 @@ Task<> SourceMove::converge() {
     preparer_->refresh();
     const PrecopyPolicy::Round round = co_await send_round();
     const Step step = policy_->after_round(round);
-    if (step == Step::kSwitchOver) co_return;
+    if (step == Step::kSwitchOver) co_return co_await prepay_for_pause(round.left);
     if (step == Step::kQuiesce) preparer_->quiesce_again();
     if (step == Step::kGiveUp) {
       const Duration needed = policy_->final_pages_time();
@@ -204,6 +204,21 @@ Task<> SourceMove::converge() {
     preparer_->refresh();
     co_await (preparer_->is_running() ? preparer_->wait_for_pass(now() + rest) : sleep(rest));
   }
+}
+
+// A guest with many pages left needs several grants anyway, and would write more meanwhile.
+Task<> SourceMove::prepay_for_pause(size_t pages_left) {
+  constexpr size_t kSmallMessageBytes = 32 * kKiB;  // and the pages that are written until then
+  constexpr Duration kMaxWait = 100ms;
+  if (pages_left > kMaxPagesInUrgentRound) co_return;
+  const auto answered = std::make_shared<Signal>();
+  const auto done = std::make_shared<bool>(false);
+  spawn("asking for a grant", [=, pacer = pacer_]() -> Task<> {
+    co_await attempt(pacer->prepay(kSmallMessageBytes + pages_left * kPageSize / 2));
+    *done = true;
+    answered->notify();
+  });
+  co_await answered->until([&] { return *done; }, now() + kMaxWait);
 }
 
 Task<PrecopyPolicy::Round> SourceMove::send_round() {

@@ -30,6 +30,7 @@ class SourceMove {
   Task<> send_cold_pages();
   Task<Duration> poll_guest();
   Task<> converge();
+  Task<> prepay_for_pause(size_t pages_left);
   Task<PrecopyPolicy::Round> send_round();
   Task<> set_throttle(double share);
   Task<bool> switch_over(bool keep_move_if_late);

@@ -11,7 +11,28 @@ std::shared_ptr<Pacer> Pacer::attach(Member& member, net::Connection& connection
   return pacer;
 }
 
+Task<> Pacer::prepay(size_t bytes) {
+  // No longer than the gap between two leads' grants, since a new lead does not know of it.
+  constexpr Duration kPrepaidFor = 150ms;
+  if (to_rack_ == member_.network().identity().rack) co_return;
+  const size_t granted = co_await ask_lead(bytes);
+  if (prepaid_ > 0) delivered(prepaid_, 0, 0);
+  prepaid_ = granted;
+  prepaid_until_ = now() + kPrepaidFor;
+}
+
 Task<size_t> Pacer::acquire(size_t wanted) {
+  constexpr size_t kMinUsefulGrant = 4 * kKiB;
+  if (!closed_ && now() < prepaid_until_ && prepaid_ >= std::min(wanted, kMinUsefulGrant)) {
+    const size_t granted = std::min(wanted, prepaid_);
+    prepaid_ -= granted;
+    co_return granted;
+  }
+  if (!closed_ && prepaid_ > 0) delivered(std::exchange(prepaid_, 0), 0, 0);
+  co_return co_await ask_lead(wanted);
+}
+
+Task<size_t> Pacer::ask_lead(size_t wanted) {
   proto::AskGrant request;
   request.set_to_rack(to_rack_);
   request.set_bytes(wanted);

@@ -14,16 +14,24 @@ class Pacer : public net::Pacer {
   void set_urgency(proto::AskGrant::Urgency urgency) { urgency_ = urgency; }
   void set_move(uint64_t id) { move_ = id; }  // the lead favours the moves that would end last
 
+  // Gets one grant ahead of time, from which acquire() is served at once for a short while. So the
+  // few messages of a pause do not each wait for two leads.
+  Task<> prepay(size_t bytes);
+
   Task<size_t> acquire(size_t wanted) override;
   void delivered(size_t bytes, size_t extra, size_t returned) override;
   void close() override;
 
  private:
+  Task<size_t> ask_lead(size_t wanted);
+
   Member& member_;
   const std::string to_rack_;
   proto::AskGrant::Urgency urgency_ = proto::AskGrant::BULK;
   uint64_t move_ = 0;
   bool closed_ = false;
+  size_t prepaid_ = 0;
+  Time prepaid_until_{};
   net::ConnectionPtr grantor_;
   size_t owed_to_grantor_ = 0;
   size_t owed_to_nobody_ = 0;  // granted by earlier leads

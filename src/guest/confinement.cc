@@ -11,7 +11,6 @@
 #include <cerrno>
 #include <cstddef>
 #include <cstdint>
-#include <vector>
 
 #include "guest/pagemap_scan.h"
 
@@ -53,7 +52,9 @@ class Filter {
   }
 };
 
-std::vector<sock_filter> make_filter() {
+}  // namespace
+
+std::vector<sock_filter> confinement_filter(bool allow_sendmsg) {
   Filter filter;
   // The 32-bit calls have other numbers, and so would get past the rules below.
   filter.refuse({{offsetof(seccomp_data, arch), AUDIT_ARCH_I386}});
@@ -75,6 +76,11 @@ std::vector<sock_filter> make_filter() {
   // library's realloc copies.
   for (const uint32_t call : {SYS_mremap, SYS_remap_file_pages, SYS_pidfd_getfd}) {
     filter.refuse({{kCall, call}});
+  }
+
+  if (!allow_sendmsg) {
+    filter.refuse({{kCall, SYS_sendmsg}});
+    filter.refuse({{kCall, SYS_sendmmsg}});
   }
 
   // To drop 2 MiB at once may free a page table, and not every kernel reports what that had noted.
@@ -100,13 +106,6 @@ std::vector<sock_filter> make_filter() {
 
   filter.allow({});
   return filter.program;
-}
-
-}  // namespace
-
-std::span<const sock_filter> confinement_filter() {
-  static const auto* const program = new std::vector(make_filter());
-  return *program;
 }
 
 }  // namespace gangway::guest

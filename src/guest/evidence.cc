@@ -1,5 +1,6 @@
 #include "guest/evidence.h"
 
+#include <fcntl.h>
 #include <linux/major.h>
 #include <poll.h>
 #include <sys/inotify.h>
@@ -8,6 +9,7 @@
 
 #include <algorithm>
 #include <array>
+#include <csignal>
 #include <sstream>
 
 #include "base/error.h"
@@ -75,22 +77,40 @@ bool holds(pid_t pid, const FileId& memory) {
   return found || !procfs::mappings_of(memory, procfs::read(pid, "maps").value_or("")).empty();
 }
 
+// The kernel grants a write lease only if the file has been opened nowhere else, by anybody in any
+// namespace. A mapping keeps its file open. Nothing if the kernel offers no leases.
+std::optional<bool> is_open_elsewhere(const File& file) {
+  ::fcntl(file.descriptor(), F_SETSIG, SIGURG);  // SIGIO would end this process
+  if (::fcntl(file.descriptor(), F_SETLEASE, F_WRLCK) != 0) {
+    return errno == EAGAIN ? std::optional(true) : std::nullopt;
+  }
+  ::fcntl(file.descriptor(), F_SETLEASE, F_UNLCK);
+  return false;
+}
+
+Doubt search_processes(pid_t guest, const FileId& memory) {
+  for (const pid_t pid : procfs::all_processes()) {
+    if (pid == guest || pid == ::getpid() || !holds(pid, memory)) continue;
+    // One that we were starting may have executed its program just now.
+    if (procfs::shares_our_memory(pid) || !holds(pid, memory)) continue;
+    return fmt::format("process {} shares its memory", pid);
+  }
+  return std::nullopt;
+}
+
 class OtherProcessWatch final : public AccessWatch {
  public:
-  // The watch is set first, so that a process is seen either by it or by the search.
-  OtherProcessWatch(pid_t guest, const File& memory) : events_(::inotify_init1(IN_CLOEXEC)) {
+  // The watch is set first, so that a process is seen either by it or by what follows.
+  OtherProcessWatch(pid_t guest, const File& memory, Holders holders) : events_(::inotify_init1(IN_CLOEXEC)) {
     const std::string path = fmt::format("/proc/self/fd/{}", memory.descriptor());
     if (!events_ || ::inotify_add_watch(events_.descriptor(), path.c_str(), IN_OPEN) < 0) {
       doubt_ = system_error("watching who opens its memory").what();
       return;
     }
-    const FileId id = FileId::of(memory);
-    for (const pid_t pid : procfs::all_processes()) {
-      if (pid == guest || pid == ::getpid() || !holds(pid, id)) continue;
-      if (procfs::shares_our_memory(pid) || !holds(pid, id)) continue;
-      doubt_ = fmt::format("process {} shares its memory", pid);
-      return;
-    }
+    const auto elsewhere = holders == Holders::kUnknown ? std::nullopt : is_open_elsewhere(memory);
+    if (holders == Holders::kOnlyUs && elsewhere == false) return;
+    doubt_ = search_processes(guest, FileId::of(memory));
+    if (!doubt_ && elsewhere == true) doubt_ = "its memory file is open elsewhere";
   }
 
   // The events are never read, so the first of them stays.
@@ -134,8 +154,8 @@ Doubt inspect_process(pid_t pid, const FileId& memory, const procfs::Mapping& tr
   return std::nullopt;
 }
 
-std::unique_ptr<AccessWatch> watch_other_processes(pid_t guest, const File& memory) {
-  return std::make_unique<OtherProcessWatch>(guest, memory);
+std::unique_ptr<AccessWatch> watch_other_processes(pid_t guest, const File& memory, Holders holders) {
+  return std::make_unique<OtherProcessWatch>(guest, memory, holders);
 }
 
 }  // namespace gangway::guest

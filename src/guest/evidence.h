@@ -12,7 +12,15 @@ namespace gangway::guest {
 // descriptor of it, and nothing open that can pin pages.
 Doubt inspect_process(pid_t pid, const procfs::FileId& memory, const procfs::Mapping& tracked);
 
-// Looks at every process but the guest's and this one, and notices all who open the file later.
-std::unique_ptr<AccessWatch> watch_other_processes(pid_t guest, const File& memory);
+// Who holds the open file through which a guest has mapped its memory.
+enum class Holders {
+  kOnlyUs,         // this daemon opened it, and the guest cannot have passed it on
+  kMayBePassedOn,  // this daemon opened it
+  kUnknown,        // an earlier daemon opened it
+};
+
+// Finds any process but the guest's and this one that has the file, and notices all who open it
+// later. Unless the holders are known, it must look at every process to do so.
+std::unique_ptr<AccessWatch> watch_other_processes(pid_t guest, const File& memory, Holders holders);
 
 }  // namespace gangway::guest

@@ -7,7 +7,6 @@
 #include <unistd.h>
 
 #include "base/error.h"
-#include "guest/evidence.h"
 #include "guest/socket.h"
 
 namespace gangway::guest {
@@ -45,7 +44,7 @@ std::unique_ptr<Instance> Instance::start(const Path& directory, uint64_t memory
     Process process = Process::launch(launch, directory / "process");
     descriptors.clear();  // so that its sockets refuse us if it dies
     return std::make_unique<Instance>(directory, std::move(memory), memory_bytes,
-                                      std::move(process));
+                                      std::move(process), launch.allow_sendmsg ? Holders::kMayBePassedOn : Holders::kOnlyUs);
   } catch (const Error&) {
     if (const auto process = Process::find(directory / "process")) process->kill();
     throw;
@@ -70,12 +69,13 @@ std::unique_ptr<Instance> Instance::adopt(const Path& directory, uint64_t memory
     return nullptr;
   }
   return std::make_unique<Instance>(directory, File::open(directory / "memory", O_RDWR),
-                                    memory_bytes, std::move(*process));
+                                    memory_bytes, std::move(*process), Holders::kUnknown);
 }
 
-Instance::Instance(Path directory, File memory, uint64_t memory_bytes, Process process)
+Instance::Instance(Path directory, File memory, uint64_t memory_bytes, Process process, Holders holders)
     : directory_(std::move(directory)),
       file_(std::move(memory)),
+      holders_(holders),
       process_(std::move(process)),
       output_(open_output(directory_)),
       tracker_(process_, file_, memory_bytes) {
@@ -125,7 +125,7 @@ Doubt Instance::inspect() const {
 }
 
 std::unique_ptr<AccessWatch> Instance::watch_access() const {
-  return watch_other_processes(process_.pid(), file_);
+  return watch_other_processes(process_.pid(), file_, holders_);
 }
 
 std::string Instance::last_words() const {

@@ -3,6 +3,7 @@
 #include <functional>
 #include <memory>
 
+#include "guest/evidence.h"
 #include "guest/guest.h"
 #include "guest/process.h"
 #include "guest/tracker.h"
@@ -27,7 +28,7 @@ class Instance {
   // As guest::adopt.
   static std::unique_ptr<Instance> adopt(const Path& directory, uint64_t memory_bytes);
 
-  Instance(Path directory, File memory, uint64_t memory_bytes, Process process);
+  Instance(Path directory, File memory, uint64_t memory_bytes, Process process, Holders holders);
   Instance(const Instance&) = delete;
   Instance& operator=(const Instance&) = delete;
   ~Instance();
@@ -50,6 +51,7 @@ class Instance {
  private:
   Path directory_;
   File file_;
+  Holders holders_;
   Process process_;
   File output_;
   Tracker tracker_;

@@ -17,6 +17,7 @@ struct Launch {
   std::string user;                      // empty for our own
   int output = -1;                       // its standard output and error
   std::vector<int> descriptors;          // become its 3, 4, ...; it inherits no others
+  bool allow_sendmsg = false;            // see confinement_filter()
 };
 
 // A guest's process. It is not our child, and has its own process group and no terminal, so nothing

@@ -149,14 +149,14 @@ Spawned spawn(const Launch& launch, const File& record) {
   std::vector<char*> variables = pointers_to(environment);
   const File nothing = File::open("/dev/null", O_RDONLY);
   const Buffer stacks(2 * kStackSize);
-  const std::span filter = confinement_filter();
+  std::vector filter = confinement_filter(launch.allow_sendmsg);
   Plan plan{arguments.data(),
             variables.data(),
             record.descriptor(),
             {nothing.descriptor(), launch.output, launch.output},
             3,
             stacks.data(),
-            {static_cast<uint16_t>(filter.size()), const_cast<sock_filter*>(filter.data())}};
+            {static_cast<uint16_t>(filter.size()), filter.data()}};
   GANGWAY_CHECK(3 + launch.descriptors.size() <= kMostDescriptors);
   for (const int each : launch.descriptors) plan.descriptors[plan.descriptor_count++] = each;
 

@@ -12,10 +12,10 @@ using proto::AskGrant;
 using proto::MoveRecord;
 using Step = PrecopyPolicy::Step;
 
-// A moving guest is scanned often, to tell hot pages from cold, but for at most 5% of one core.
+// A moving guest is scanned often, to tell hot pages from cold, but for about 1% of one core.
 constexpr Duration kMinPollInterval = 150ms;
-constexpr Duration kMaxPollInterval = 1s;  // a throttle lapses after two
-constexpr int kPollIntervalPerScanCost = 20;
+constexpr Duration kMaxPollInterval = 1s;
+constexpr int kPollIntervalPerScanCost = 100;
 // A round that might be the last must not queue behind other moves, since the pause will not.
 constexpr size_t kMaxPagesInUrgentRound = 1024;
 
@@ -136,8 +136,7 @@ Task<Duration> SourceMove::poll_guest() {
   const guest::PageTracker& tracker = copy_->tracker();
   const Duration interval = std::clamp(kPollIntervalPerScanCost * tracker.scan_cost(),
                                        kMinPollInterval, kMaxPollInterval);
-  if (const Duration age = now() - tracker.scanned_at(); age < interval) co_return interval - age;
-  co_await copy_->scan(Priority::kNormal);
+  if (now() - tracker.scanned_at() >= interval) co_await copy_->scan(Priority::kNormal);
   co_return kMinPollInterval;
 }
 

@@ -104,6 +104,7 @@ const std::map<std::string, std::function<bool()>> kTricks = {
                                  UFFDIO_WRITEPROTECT_MODE_WP};
        return ioctl(faults, UFFDIO_WRITEPROTECT, &range) == 0;
      }},
+    {"pass-descriptor", [] { return sendmsg(kListener, nullptr, 0) >= 0 || errno != EPERM; }},
     {"io_uring",
      [] {
        io_uring_params parameters{};

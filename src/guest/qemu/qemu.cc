@@ -243,7 +243,8 @@ std::unique_ptr<Guest> start(const Settings& settings, const proto::GuestDefinit
   check(definition);
   Launch launch{.command = arguments_for(definition, how),
                 .environment = {"LD_PRELOAD=" + preload_library().string()},
-                .user = settings.user};
+                .user = settings.user,
+                .allow_sendmsg = true};
   launch.command.insert(launch.command.begin(), settings.qemu_program);
 
   static_assert(kMemory == Instance::kMemoryDescriptor);

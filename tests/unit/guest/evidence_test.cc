@@ -116,7 +116,7 @@ INSTANTIATE_TEST_SUITE_P(
                                            {"mremap", Fate::kRefused},
 
                                            {"protect-again", Fate::kRefused},
-                                           {"io_uring", Fate::kRefused},
+                                           {"pass-descriptor", Fate::kRefused}, {"io_uring", Fate::kRefused},
                                            {"mmap", Fate::kReadInFull, "keep"},
                                            {"pwrite", Fate::kReadInFull, "keep"},
                                            {"punch", Fate::kReadInFull, "keep"},
@@ -184,6 +184,19 @@ TEST_F(Evidence, AnotherProcessThatHadTheMemoryBeforeTheMoveIsFound) {
     ::munmap(mapping, kPageSize);
     EXPECT_THAT(watch->doubt(), Optional(HasSubstr(std::to_string(other))));
   }
+}
+
+TEST_F(Evidence, AnAdoptedGuestHasItUnlessAnotherProcessHasItsMemory) {
+  BOOT_OR_SKIP();
+  const auto adopted = adopt(settings_, definition_, directory(0));
+  take_dirty(*adopted);
+  EXPECT_EQ(adopted->inspect(), std::nullopt);
+  EXPECT_EQ(adopted->watch_access()->doubt(), std::nullopt);
+  const pid_t other = ::fork();
+  while (other == 0) ::pause();
+  EXPECT_THAT(adopted->watch_access()->doubt(), Optional(HasSubstr(std::to_string(other))));
+  ::kill(other, SIGKILL);
+  ::waitpid(other, nullptr, 0);
 }
 
 TEST_F(Evidence, AGuestThatAnEarlierVersionStartedIsReadInFull) {

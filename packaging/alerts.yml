@@ -19,6 +19,11 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $value }} hosts find the store empty, older or another cluster's, and do not obey it."
+      - alert: GangwayPromiseBroken
+        expr: gangway_promise_broken > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "A guest was moved with memory that differed. `gangway status` names it."
       - alert: GangwayGuestsUnmanaged
         expr: gangway_host_unmanaged_guests > 0
         for: 2m

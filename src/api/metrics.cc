@@ -80,6 +80,8 @@ void add_cluster(Metrics& metrics, const Status& status) {
     metrics.add("gangway_store_member_up", "Whether the store's member answers and votes.",
                 member.healthy(), {{"member", member.name()}});
   }
+  metrics.add("gangway_promise_broken", "Whether a pause has ever left a changed page unread.",
+              status.has_broken_promise());
   metrics.add("gangway_store_disputes", "Hosts that have seen more than the store holds.",
               status.disputes_size());
   for (const RackStatus& rack : status.racks()) add_rack(metrics, rack);

@@ -180,6 +180,14 @@ std::string describe_outcome(const api::Drain& drain) {
     text +=
         fmt::format("{}Pauses: {}.\n", describe_savings(drain.savings()), pauses(drain.pause()));
   }
+  if (moves.read_in_full() > 0) {
+    text += fmt::format("All memory was read in {}; `gangway drains report` says why.\n",
+                        counted(moves.read_in_full(), "pause"));
+  }
+  if (moves.broken_promises() > 0) {
+    text += fmt::format("BROKEN PROMISE: {} left changed pages unread. See `gangway status`.\n",
+                        counted(moves.broken_promises(), "move"));
+  }
   if (moves.pauses_called_off() > 0) {
     text += fmt::format("Called off and tried again: {}.\n",
                         counted(moves.pauses_called_off(), "pause"));

@@ -83,6 +83,13 @@ void status(Invocation& invocation, const Options&) {
   Columns columns;
   const auto leaders = names_where(status.store(), std::mem_fn(&api::StoreMember::leader));
   add_disputes(columns, status);
+  if (const proto::BrokenPromise& broken = status.broken_promise(); status.has_broken_promise()) {
+    columns.add(
+        {"BROKEN PROMISE",
+         fmt::format("{} left {} at {} without the changes to {}", broken.guest(), broken.source(),
+                     local_time(broken.unix_ms()), counted(broken.pages(), "page"))});
+    columns.add({"", "every pause now reads all memory; see docs/operations.md"});
+  }
   columns.add({"Coordinator", status.coordinator()});
   if (status.unconfirmed()) {
     columns.add({"", "the store has not confirmed that, so what follows may be out of date"});

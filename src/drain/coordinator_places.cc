@@ -192,6 +192,9 @@ Task<api::Status> Coordinator::status() {
   status.set_coordinator(network_.identity().name);
   status.set_term(tenure.term());
   status.set_store_id(store_name(ledger_.lineage.latest().store()));
+  if (const auto* broken = ledger_.broken_promises.find(ledger::Ledger::kByteForByte)) {
+    *status.mutable_broken_promise() = *broken;
+  }
   for (const auto& [host, stored] : ledger_.disputes.all()) {
     if (stored.record.accepted()) continue;
     api::StoreDispute& dispute = *status.add_disputes();

@@ -59,11 +59,15 @@ void add_moves(const Records& records, api::Drain& progress) {
     pauses.insert(pauses.end(), account.called_off_us().begin(), account.called_off_us().end());
     totals.set_pauses_called_off(totals.pauses_called_off() + account.called_off_us_size());
     progress.set_worst_slowdown(std::max(progress.worst_slowdown(), account.slowed()));
+    const proto::PauseAccount& pause = account.pause();
+    totals.set_broken_promises(totals.broken_promises() + (pause.pages_wrongly_unread() > 0));
     if (move.outcome() != proto::MoveRecord::COMMITTED) {
       totals.set_aborted(totals.aborted() + 1);
       continue;
     }
     totals.set_committed(totals.committed() + 1);
+    totals.set_read_in_full(totals.read_in_full() +
+                            (pause.source().read_all() || pause.destination().read_all()));
     if (const auto* guest = records.ledger.guests.find(move.guest())) {
       memory += guest->definition().memory_bytes();
     }

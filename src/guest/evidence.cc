@@ -101,7 +101,8 @@ Doubt search_processes(pid_t guest, const FileId& memory) {
 class OtherProcessWatch final : public AccessWatch {
  public:
   // The watch is set first, so that a process is seen either by it or by what follows.
-  OtherProcessWatch(pid_t guest, const File& memory, Holders holders) : events_(::inotify_init1(IN_CLOEXEC)) {
+  OtherProcessWatch(pid_t guest, const File& memory, Holders holders)
+      : events_(::inotify_init1(IN_CLOEXEC)) {
     const std::string path = fmt::format("/proc/self/fd/{}", memory.descriptor());
     if (!events_ || ::inotify_add_watch(events_.descriptor(), path.c_str(), IN_OPEN) < 0) {
       doubt_ = system_error("watching who opens its memory").what();
@@ -154,7 +155,8 @@ Doubt inspect_process(pid_t pid, const FileId& memory, const procfs::Mapping& tr
   return std::nullopt;
 }
 
-std::unique_ptr<AccessWatch> watch_other_processes(pid_t guest, const File& memory, Holders holders) {
+std::unique_ptr<AccessWatch> watch_other_processes(pid_t guest, const File& memory,
+                                                   Holders holders) {
   return std::make_unique<OtherProcessWatch>(guest, memory, holders);
 }
 

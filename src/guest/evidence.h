@@ -21,6 +21,7 @@ enum class Holders {
 
 // Finds any process but the guest's and this one that has the file, and notices all who open it
 // later. Unless the holders are known, it must look at every process to do so.
-std::unique_ptr<AccessWatch> watch_other_processes(pid_t guest, const File& memory, Holders holders);
+std::unique_ptr<AccessWatch> watch_other_processes(pid_t guest, const File& memory,
+                                                   Holders holders);
 
 }  // namespace gangway::guest

@@ -43,8 +43,9 @@ std::unique_ptr<Instance> Instance::start(const Path& directory, uint64_t memory
   try {
     Process process = Process::launch(launch, directory / "process");
     descriptors.clear();  // so that its sockets refuse us if it dies
-    return std::make_unique<Instance>(directory, std::move(memory), memory_bytes,
-                                      std::move(process), launch.allow_sendmsg ? Holders::kMayBePassedOn : Holders::kOnlyUs);
+    return std::make_unique<Instance>(
+        directory, std::move(memory), memory_bytes, std::move(process),
+        launch.allow_sendmsg ? Holders::kMayBePassedOn : Holders::kOnlyUs);
   } catch (const Error&) {
     if (const auto process = Process::find(directory / "process")) process->kill();
     throw;
@@ -72,7 +73,8 @@ std::unique_ptr<Instance> Instance::adopt(const Path& directory, uint64_t memory
                                     memory_bytes, std::move(*process), Holders::kUnknown);
 }
 
-Instance::Instance(Path directory, File memory, uint64_t memory_bytes, Process process, Holders holders)
+Instance::Instance(Path directory, File memory, uint64_t memory_bytes, Process process,
+                   Holders holders)
     : directory_(std::move(directory)),
       file_(std::move(memory)),
       holders_(holders),

@@ -25,6 +25,7 @@ class MemoryVerifier {
 
   // Why all memory must be read in the pause, as far as is known yet. A doubt never goes away.
   const Doubt& doubt() const { return doubt_; }
+  void note_doubt(Doubt doubt);  // at any time but in a pause
   // Looks at the guest's own process for a doubt. It is quick.
   Task<> inspect(Priority priority);
 
@@ -52,7 +53,6 @@ class MemoryVerifier {
   size_t pages_read_in_pause() const { return pages_read_in_pause_; }
 
  private:
-  void note_doubt(Doubt doubt);
   Task<Pages> read_all(Priority priority);
   Task<Pages> read(const page::PageSet& pages, Priority priority);
   Task<Pages> read_unchecked_in_pause();

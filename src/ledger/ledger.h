@@ -38,7 +38,8 @@ class Ledger {
   Table<proto::ChallengeRecord> challenges{replica, "challenges"};  // likewise
   Table<proto::DrainRecord> drains{replica, "drains"};
   Table<proto::RetiredDrain> retired{replica, "retired"};
-  Table<proto::DisputeRecord> disputes{replica, "disputes"};  // by host
+  Table<proto::DisputeRecord> disputes{replica, "disputes"};                // by host
+  Table<proto::BrokenPromise> broken_promises{replica, "broken-promises"};  // only kByteForByte
   Table<proto::PlaceRecord> places{replica, "places"};
   Table<proto::CoordinatorRecord> offices{replica, "offices"};  // see Election
 
@@ -61,6 +62,7 @@ class Ledger {
   Task<bool> write(Term term, std::string guest, Revision revision, Effect effect);
 
   static constexpr std::string_view kCoordinator = "coordinator";  // in `offices`
+  static constexpr std::string_view kByteForByte = "byte-for-byte";
 
  private:
   absl::node_hash_map<std::string, std::set<std::string>> guests_by_host_;

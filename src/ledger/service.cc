@@ -2,6 +2,7 @@
 
 #include "base/names.h"
 #include "ledger/attempt.h"
+#include "ledger/broken_promise.h"
 #include "ledger/disputes.h"
 #include "ledger/proofs.h"
 #include "ledger/uncommitted.h"
@@ -171,6 +172,8 @@ Task<proto::GuestReply> Service::change(const proto::ChangeGuest& request,
     reply.Clear();
     const auto guest = attempt.read(ledger_.guests, request.guest());
     const Circumstances circumstances = read_circumstances(attempt, ledger_, request, caller);
+    note_broken_promise(attempt, ledger_, request.checked().account(), request.guest(),
+                        request.checked().id(), caller.name);
     if (guest.revision == 0) {
       if (const auto deleted = remains(request, circumstances)) *reply.mutable_record() = *deleted;
       return;
@@ -179,6 +182,9 @@ Task<proto::GuestReply> Service::change(const proto::ChangeGuest& request,
     if (effect.guest) require_own_image(guest.record, *effect.guest, caller);
     ledger_.stage(attempt.transaction, request.guest(), guest.revision, effect);
     if (!effect.remove) *reply.mutable_record() = effect.guest.value_or(guest.record);
+    if ((request.has_open() || request.has_confirm()) && reply.record().has_move()) {
+      reply.mutable_record()->mutable_move()->set_verify_full(is_promise_broken(attempt, ledger_));
+    }
   });
   if (reply.has_record()) hide_others_images(*reply.mutable_record(), caller.name);
   if (reply.has_record() && std::ranges::count(parties(reply.record()), caller.name) == 0) {
@@ -205,6 +211,8 @@ Task<proto::Done> Service::account(const proto::AccountForMove& request,
     if (move.record.source() != caller.name) {
       throw Error(Error::kDenied, "{} was not the source of move {}", caller.name, name);
     }
+    note_broken_promise(attempt, ledger_, request.account(), move.record.guest(), request.id(),
+                        caller.name);
     *move.record.mutable_account() = request.account();
     ledger_.moves.put(attempt.transaction, name, move.revision, move.record);
   });

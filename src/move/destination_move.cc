@@ -117,6 +117,8 @@ Task<proto::Prepared> DestinationMove::prepare(const proto::Prepare& request) {
       throw Error(Error::kConflict, "the move has been aborted");
     }
     prepared.set_transaction_us(to_microseconds(now() - began));
+    prepared.set_verify_full(record->move().verify_full());
+    if (prepared.verify_full()) verifier_.note_doubt(kAfterBrokenPromise);
   };
   const auto prepare_all = [&]() -> Task<> {
     co_await starting_.join();

@@ -83,7 +83,8 @@ PrecopyPolicy::Step PrecopyPolicy::when_stalled(const Round& round) {
   // If the uplink is not what holds it up, other moves' work on the hosts may be, and will pass. A
   // move whose first pass was long can afford to wait for that.
   const bool may_pass = !hopeless && round.left_at_cap < final_pages_time_ / 2;
-  Duration patience = may_pass ? std::clamp(first_pass_ / 4, kMinStall, kMaxWaitForHosts) : kMinStall;
+  Duration patience =
+      may_pass ? std::clamp(first_pass_ / 4, kMinStall, kMaxWaitForHosts) : kMinStall;
   // So near the end, more rounds cost the uplink more than a throttle costs the guest.
   if (final_pages_time_ < budget_.limit()) patience = kMinStall / 2;
   if (throttle_ == 0 &&

@@ -6,7 +6,7 @@ namespace gangway::move {
 
 guest::Doubt ordered_doubt(const proto::Gang& gang, const proto::OpenedMove& move) {
   if (gang.verify_full()) return "the drain has --verify full";
-  if (move.verify_full()) return "an earlier move left a changed page unread";
+  if (move.verify_full()) return kAfterBrokenPromise;
   return std::nullopt;
 }
 

@@ -5,6 +5,8 @@
 
 namespace gangway::move {
 
+constexpr const char* kAfterBrokenPromise = "an earlier move left a changed page unread";
+
 // Why a move must read all memory in its pause, whatever the evidence.
 guest::Doubt ordered_doubt(const proto::Gang& gang, const proto::OpenedMove& move);
 

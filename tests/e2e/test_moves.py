@@ -6,6 +6,7 @@ import mmap
 
 import pytest
 from gangway_lab import processes
+from gangway_lab.holds import Holds
 from harness import PAGES, execute, paused_in_a_drain, scenario, vms, wait_for
 
 GUEST = "web-0001"
@@ -63,6 +64,34 @@ def test_a_process_that_maps_the_memory_at_the_last_moment_makes_the_pause_read_
     assert lab.log(GUEST)[-1]["sha256"] == expected
     (move,) = json.loads((lab.layout.drain_reports / "0.json").read_text())["moves"]
     assert "opened" in move["account"]["pause"]["source"]["reason"]
+
+
+def test_a_change_that_a_pause_left_unread_is_reported_and_later_pauses_read_all(lab):
+    """The page changes after the source has sent its root, as if the evidence had been wrong."""
+    lab.up(scenario(vms(count=1, dirty="0B/s"), hosts=(2, 2)))
+    memory = processes.memory_file(lab.log(GUEST)[0]["pid"])
+    holds = Holds(lab.layout)
+    holds.set(GUEST, "committed", None)
+    drain = lab.start_drain("r01")
+    try:
+        wait_for(lambda: holds.caught_on(GUEST, "committed"))
+        with open(memory, "r+b") as file:
+            file.write(b"not what it was")
+    finally:
+        holds.release(GUEST, "committed", None)
+    drain.wait(300)
+    lab.command("strike", "kill", "coordinator", "--for", "1s")
+    lab.gangway("uncordon", "r01")
+    lab.drain("r02")
+
+    first, second = (
+        json.loads(each.read_text()) for each in sorted(lab.layout.drain_reports.iterdir())
+    )
+    assert first["drain"]["moves"]["broken_promises"] == 1
+    assert f"BROKEN PROMISE  {GUEST}" in lab.gangway("status").stdout
+    pause = second["moves"][-1]["account"]["pause"]
+    assert "an earlier move" in pause["source"]["reason"]
+    assert "an earlier move" in pause["destination"]["reason"]
 
 
 def test_a_retry_after_an_abort_sends_nothing_twice(lab):

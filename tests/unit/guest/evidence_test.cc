@@ -116,7 +116,8 @@ INSTANTIATE_TEST_SUITE_P(
                                            {"mremap", Fate::kRefused},
 
                                            {"protect-again", Fate::kRefused},
-                                           {"pass-descriptor", Fate::kRefused}, {"io_uring", Fate::kRefused},
+                                           {"pass-descriptor", Fate::kRefused},
+                                           {"io_uring", Fate::kRefused},
                                            {"mmap", Fate::kReadInFull, "keep"},
                                            {"pwrite", Fate::kReadInFull, "keep"},
                                            {"punch", Fate::kReadInFull, "keep"},

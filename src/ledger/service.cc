@@ -72,17 +72,12 @@ Circumstances read_circumstances(Attempt& attempt, const Ledger& ledger,
   return circumstances;
 }
 
-// The hosts that an image names may read it. So a host may attach only an image that it wrote.
+// The hosts that an image names may read it, and its holders use its key for the whole log. So a
+// handover may bring only an image that the caller wrote, and not even the guest's previous one.
 void require_own_image(const proto::GuestRecord& before, const proto::GuestRecord& after,
                        const net::Identity& caller) {
-  const auto identity = [](const proto::Image& image) {
-    return std::tuple(image.gang(), image.log(), image.manifest());
-  };
+  if (!after.has_uncommitted() || before.has_uncommitted()) return;
   const proto::Image& image = after.image();
-  const auto is_same = [&](const proto::Image* known) {
-    return identity(image) == identity(*known);
-  };
-  if (!after.has_image() || std::ranges::any_of(images_of(before), is_same)) return;
   if (image.gang() == before.move().gang() && is_log_of(image.log(), image.gang(), caller.name)) {
     return;
   }

@@ -16,6 +16,7 @@ constexpr uint64_t kUrgentReserve = 32 * kMiB;
 constexpr uint64_t kMostInMemory = 2 * kMostUnmirrored;
 constexpr uint64_t kMostBytesInFlight = kMostUnmirrored;
 constexpr size_t kMostFramesInFlight = 256;
+constexpr Duration kMirrorRetryDelay = 200ms;
 constexpr Duration kLongestUnsynced = 250ms;
 
 }  // namespace
@@ -163,7 +164,7 @@ Task<> Writer::keep_mirror(Mirror& mirror) {
   while (!stopped_) {
     const net::ConnectionPtr connection = co_await picker_.connect(is_taken);
     if (!connection) {
-      co_await member_.permissions().changed().wait(now() + 200ms);
+      co_await member_.permissions().changed().wait(now() + kMirrorRetryDelay);
       continue;
     }
     mirror = {.host = connection->peer().name, .connection = connection};
@@ -172,9 +173,13 @@ Task<> Writer::keep_mirror(Mirror& mirror) {
     const auto error = co_await attempt(stream(mirror));
     if (error && !stopped_)
       spdlog::warn("mirroring the vault on {}: {}", mirror.host, error->what());
+    const Mirror lost = std::exchange(mirror, {});
     // Or a hostile lead could turn each mirror against its writer, until its own turn came.
-    if (!mirror.refused_for_lead) picker_.back_off(mirror.host);
-    mirror = {};
+    if (lost.refused_for_lead) {
+      co_await sleep(kMirrorRetryDelay);
+    } else {
+      picker_.back_off(lost.host);
+    }
   }
 }
 

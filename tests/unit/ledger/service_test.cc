@@ -297,7 +297,14 @@ TEST_F(ServiceTest, TakesNoImageInAnotherHostsLog) {
     };
     EXPECT_EQ(co_await refusal(commit_in("d", "neighbour")), Error::kDenied);
     EXPECT_EQ(co_await refusal(commit_in("earlier", "destination")), Error::kDenied);
-    EXPECT_EQ((co_await commit_in("d", "destination")).owner(), "destination");
+    const GuestRecord moved = co_await commit_in("d", "destination");
+    EXPECT_EQ(moved.owner(), "destination");
+
+    co_await commit(1, "destination");
+    co_await change(destination_, open(2, 1, "source"));
+    ChangeGuest with_previous = hand_over(2, "source");
+    with_previous.mutable_hand_over()->mutable_image()->set_log(moved.image().log());
+    EXPECT_EQ(co_await refusal(change(source_, with_previous)), Error::kDenied);
   });
 }
 

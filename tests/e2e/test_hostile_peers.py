@@ -196,7 +196,8 @@ def test_a_source_that_leads_its_rack_opens_only_the_move_that_was_ordered(lab):
     wait_for(lambda: lead.reports)
     ask(lab, "drain", "r01", "--to", "r02", "--max-pause", "60s", "--detach")
     order = wait_for(lambda: lead.orders)[0]
-    ordered = {key: getattr(order, key) for key in "id gang destination term signature".split()}
+    keys = ("id", "gang", "destination", "term", "max_pause_us", "signature")
+    ordered = {key: getattr(order, key) for key in keys}
 
     def opens(host, **changes):
         [guest] = duties_of(lab, host)
@@ -208,6 +209,7 @@ def test_a_source_that_leads_its_rack_opens_only_the_move_that_was_ordered(lab):
     for elsewhere in {"r02-h01", "r02-h02", "r03-h01"} - {order.destination}:
         assert not opens(source, destination=elsewhere)
     assert not opens(source, id=7)
+    assert not opens(source, max_pause_us=order.max_pause_us + 1)
     assert not opens("r03-h01")  # as it would ask, if its own lead passed the order on
     assert opens(source)
 

@@ -85,17 +85,13 @@ Task<std::vector<PageNumber>> LocalGuest::rehash(std::span<const PageNumber> pag
     }
     // The digest and the tag must come from the same bytes, which the guest cannot touch.
     const Buffer copies((end - begin) * kPageSize);
-    std::vector<size_t> copied;
     for (size_t i = begin; i < end; ++i) {
-      const Bytes live = page::page_at(memory_, pages[i]);
-      if (page::tag_of(live.data()) == table_.tag(pages[i])) continue;
-      page::copy_page(live, page::page_at(copies.span(), copied.size()));
-      copied.push_back(i);
+      page::copy_page(page::page_at(memory_, pages[i]), page::page_at(copies.span(), i - begin));
     }
-    const auto hashes = page::hash_pages(copies.span().first(copied.size() * kPageSize));
-    for (size_t k = 0; k < copied.size(); ++k) {
-      table_.set(pages[copied[k]], hashes[k]);
-      differs[copied[k]] = true;
+    const auto hashes = page::hash_pages(copies.span());
+    for (size_t i = begin; i < end; ++i) {
+      differs[i] = hashes[i - begin].tag != table_.tag(pages[i]);
+      if (differs[i]) table_.set(pages[i], hashes[i - begin]);
     }
   };
   co_await pool.for_slices(pages.size(), kPagesInBatch, hash, priority);

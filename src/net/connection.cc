@@ -96,10 +96,10 @@ Connection& Connection::bulk_lane() {
   return lanes_.empty() ? *this : **std::ranges::min_element(lanes_, {}, open_calls);
 }
 
-size_t Connection::backlog() const {
-  size_t bytes = backlog_;
-  for (const ConnectionPtr& lane : lanes_) bytes += lane->backlog_;
-  return bytes;
+Duration Connection::queue_delay() const {
+  Duration delay = outbox_.empty() ? Duration() : now() - outbox_.front().since;
+  for (const ConnectionPtr& lane : lanes_) delay = std::max(delay, lane->queue_delay());
+  return delay;
 }
 
 uint64_t Connection::wire_bytes() const {
@@ -298,8 +298,9 @@ void Connection::send(const proto::Envelope& envelope, Buffer payload) {
   store_at(head.data(), sizes);
   envelope.SerializeWithCachedSizesToArray(head.data() + sizeof sizes);
   backlog_ += head.size() + payload.size();
-  outbox_.push_back(std::move(head));
-  if (!payload.empty()) outbox_.push_back(std::move(payload));
+  const Time since = now();
+  outbox_.push_back({std::move(head), since});
+  if (!payload.empty()) outbox_.push_back({std::move(payload), since});
   outbox_filled_.notify();
   note_traffic(sizes[0] + sizes[1]);
 }
@@ -340,7 +341,7 @@ std::vector<Buffer> Connection::take_chunk(size_t size) {
   std::vector<Buffer> pieces{Buffer::copy_of(bytes_of(length))};
   backlog_ -= size;
   while (size > 0) {
-    Buffer& next = outbox_.front();
+    Buffer& next = outbox_.front().bytes;
     const size_t count = std::min(size, next.size());
     pieces.push_back(next.slice(0, count));
     size -= count;

@@ -87,7 +87,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void pace_with(std::shared_ptr<Pacer> pacer);  // once
   bool is_paced() const { return pacer_ != nullptr; }
   // These three include the lanes.
-  size_t backlog() const;                        // bytes waiting to be sent
+  Duration queue_delay() const;  // for how long the oldest unsent message has waited
   uint64_t wire_bytes() const;                   // sent, if it is paced
   uint64_t traffic() const { return traffic_; }  // bytes of messages, both ways
 
@@ -145,7 +145,11 @@ class Connection : public std::enable_shared_from_this<Connection> {
   Signal room_;
   uint32_t chunk_left_ = 0;
 
-  std::deque<Buffer> outbox_;
+  struct Unsent {
+ Buffer bytes;
+ Time since;
+};
+  std::deque<Unsent> outbox_;
   size_t backlog_ = 0;
   Signal outbox_filled_;
   std::shared_ptr<Pacer> pacer_;

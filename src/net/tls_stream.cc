@@ -12,7 +12,7 @@
 namespace gangway::net {
 namespace {
 
-constexpr size_t kReadAhead = 64 * kKiB;
+constexpr size_t kReadAhead = 128 * kKiB;
 constexpr size_t kLongestTurn = 512 * kKiB;  // that one busy peer may keep the loop for
 constexpr size_t kMinBytesLent = 64 * kKiB;
 constexpr size_t kMaxLowWater = 512 * kKiB;

@@ -117,7 +117,7 @@ Task<> PageSender::offer_hashed(std::vector<PageNumber> named, std::vector<PageN
     window_.on_accepted({.pages = named.size(),
                          .wire_bytes = open->bytes + offer.ByteSizeLong(),
                          .open_offers = running_,
-                         .queued_bytes = connection_->backlog(),
+                         .queue_delay = connection_->queue_delay(),
                          .congested = accepted.congested()});
     counts_.set_found_on_host(counts_.found_on_host() + accepted.found_on_host());
     counts_.set_found_in_rack(counts_.found_in_rack() + accepted.found_in_rack());

@@ -7,10 +7,13 @@
 namespace gangway::transfer {
 namespace {
 
-// These three are in time of the uplink at the cap. journal/transfer.md has the measurements.
+// These two are in time of the uplink at the cap. journal/transfer.md has the measurements.
 constexpr Duration kOfferLength = 10ms;      // if its pages cost what the last ones did
 constexpr Duration kMaxOfferLength = 200ms;  // if nothing in it were shared or compressed
-constexpr Duration kQueueLength = 10ms;      // of the bytes that should wait at the source
+
+// It is longer than a grant takes to fetch on a crowded network, and much shorter than the head
+// start that a paused guest has at the lead.
+constexpr Duration kMaxQueueDelay = 40ms;
 
 constexpr size_t kMinPagesInOffer = 32;
 constexpr size_t kMinUrgentOffers = 8;  // a paused guest's last pages go in one round trip
@@ -31,7 +34,7 @@ bool SendWindow::has_room(size_t open_offers, bool urgent) const {
 }
 
 void SendWindow::on_accepted(const Accepted& offer) {
-  if (offer.congested || offer.queued_bytes > cap_bytes_per_second_ * to_seconds(kQueueLength)) {
+  if (offer.congested || offer.queue_delay > kMaxQueueDelay) {
     offers_ = std::max<double>(offers_ - kStep, kMinOffers);
   } else if (!has_room(offer.open_offers, /*urgent=*/false)) {
     offers_ = std::min<double>(offers_ + kStep, kMaxOffers);

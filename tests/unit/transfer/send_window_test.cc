@@ -13,11 +13,11 @@ size_t width_of(const SendWindow& window) {
   return open;
 }
 
-// The path holds `in_path` offers. Any more wait at the source.
+// The path holds `in_path` offers. Any more wait at the source, each for 25 ms.
 size_t settled_width(SendWindow& window, size_t in_path) {
   for (int i = 0; i < 200; ++i) {
     const size_t open = width_of(window);
-    window.on_accepted({1024, kOfferBytes, open, (open - std::min(open, in_path)) * kOfferBytes});
+    window.on_accepted({1024, kOfferBytes, open, static_cast<int>(open - std::min(open, in_path)) * 25ms});
   }
   return width_of(window);
 }
@@ -34,7 +34,7 @@ TEST(SendWindow, DoesNotGrowWhileItIsNotFull) {
   SendWindow window;
   window.set_cap(3'000'000'000);
   const size_t before = width_of(window);
-  for (int i = 0; i < 100; ++i) window.on_accepted({10, 1000, 1, 0});
+  for (int i = 0; i < 100; ++i) window.on_accepted({10, 1000, 1, 0ms});
   EXPECT_EQ(width_of(window), before);
 }
 

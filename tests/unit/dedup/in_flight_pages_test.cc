@@ -1,0 +1,55 @@
+#include "dedup/in_flight_pages.h"
+
+#include <gmock/gmock.h>
+
+namespace gangway::dedup {
+namespace {
+
+using Stage = InFlightPages::Stage;
+using testing::ElementsAre;
+
+void run_ready_tasks() {
+  loop().restart();
+  loop().poll();
+}
+
+TEST(InFlightPages, AreHeldByOneReservationUntilItEnds) {
+  InFlightPages pages;
+  const std::vector<page::Name> names{7, 8, 7};
+  InFlightPages::Reservation second(pages, names);
+  {
+    InFlightPages::Reservation first(pages, names);
+    EXPECT_TRUE(first.try_add(0, Stage::kPulling));
+    EXPECT_TRUE(first.try_add(1, Stage::kClaiming));
+    EXPECT_FALSE(first.try_add(2, Stage::kClaiming));
+    EXPECT_FALSE(second.try_add(0, Stage::kClaiming));
+    second.release({0, 1});
+    EXPECT_THAT(pages.being_pulled(), ElementsAre(7));
+  }
+  EXPECT_TRUE(second.try_add(0, Stage::kClaiming));
+}
+
+TEST(InFlightPages, KeepANeighbourWaitingOnlyWhileTheyDependOnNoNeighbour) {
+  InFlightPages pages;
+  const std::vector<page::Name> names{7};
+  InFlightPages::Reservation reservation(pages, names);
+  reservation.try_add(0, Stage::kClaiming);
+  Group neighbour;
+  Group local;
+  neighbour.start(pages.wait_until_pulled(names));
+  local.start(pages.wait_until_released(7));
+  run_ready_tasks();
+  EXPECT_EQ(neighbour.running(), 1);
+
+  reservation.set_stage({0}, Stage::kCopying);
+  run_ready_tasks();
+  EXPECT_EQ(neighbour.running(), 0);
+  EXPECT_EQ(local.running(), 1);
+
+  reservation.release_all();
+  run_ready_tasks();
+  EXPECT_EQ(local.running(), 0);
+}
+
+}  // namespace
+}  // namespace gangway::dedup

@@ -13,6 +13,10 @@ namespace gangway::vault {
 namespace {
 
 constexpr size_t kMostQueued = 16 * kMiB;
+// A write costs a thread's wake-up and an interrupt however short it is. So frames wait for each
+// other, unless somebody waits for them (journal/transfer.md).
+constexpr size_t kMinWrite = 2 * kMiB;
+constexpr Duration kMaxWriteDelay = 50ms;
 constexpr size_t kLargestWrite = 8 * kMiB;
 constexpr size_t kMostFramesInWrite = 256;
 // A frame's size tells where the next begins, so one search has one read in flight. The file is
@@ -69,6 +73,7 @@ void Log::put(Extent extent, Frame frame) {
   if (!std::exchange(writing_, true)) {
     spawn("writing the vault", [self = shared_from_this()] { return self->write_queue(); });
   }
+  if (is_write_due()) write_due_.notify();
 }
 
 Task<bool> Log::put_if_vacant(Extent extent, Frame frame) {
@@ -101,8 +106,13 @@ std::optional<Extent> Log::occupant_of(Extent extent) const {
   return *std::prev(after);
 }
 
+bool Log::is_write_due() const {
+  return queue_.empty() || queued_bytes_ >= kMinWrite || queue_.front().number < frames_awaited_;
+}
+
 Task<> Log::write_queue() {
   while (!queue_.empty() && !broken_) {
+    co_await write_due_.until([&] { return is_write_due(); }, now() + kMaxWriteDelay);
     const std::optional<Error> failure = co_await write_some();
     if (broken_) break;
     failure_ = failure;
@@ -113,29 +123,33 @@ Task<> Log::write_queue() {
   writing_ = false;
 }
 
-// Writes the frames at the front of the queue that lie end to end.
+// Writes the frames at the front of the queue. A mirror gets them a little out of order.
 Task<std::optional<Error>> Log::write_some() {
   const Gate::Pass pass = co_await changing_.enter();
   if (queue_.empty() || broken_) co_return std::nullopt;
   std::vector<Write> writes;
   size_t bytes = 0;
   for (const Write& next : queue_) {
-    if (!writes.empty() && (next.extent.offset() != writes.back().extent.end() ||
-                            bytes >= kLargestWrite || writes.size() == kMostFramesInWrite)) {
-      break;
-    }
+    if (bytes >= kLargestWrite || writes.size() == kMostFramesInWrite) break;
     writes.push_back(next);
     bytes += next.extent.size();
   }
+  std::ranges::sort(writes, {}, [](const Write& each) { return std::pair(each.extent, each.number); });
+  const auto write_runs = [&] {
+    for (auto first = writes.begin(), last = first; first != writes.end(); first = last) {
+      while (++last != writes.end() && last->extent.offset() == last[-1].extent.end()) continue;
+      write({first, last});
+    }
+  };
   auto failure = co_await attempt(open(true));
-  if (!failure) failure = co_await attempt(blocking().run([&] { write(writes); }));
+  if (!failure) failure = co_await attempt(blocking().run(write_runs));
   if (failure) co_return failure;
   queue_.erase(queue_.begin(), queue_.begin() + writes.size());
   queued_bytes_ -= bytes;
   co_return std::nullopt;
 }
 
-void Log::write(const std::vector<Write>& writes) {
+void Log::write(std::span<const Write> writes) {
   const uint64_t begin = writes.front().extent.offset();
   const uint64_t end = writes.back().extent.end();
   if (end > allocated_ && begin <= allocated_) {
@@ -165,7 +179,8 @@ void Log::check_writable() const {
 bool Log::has_room() const { return queued_bytes_ <= kMostQueued; }
 
 Task<> Log::flushed() {
-  const uint64_t frames = frames_put_;
+  const uint64_t frames = frames_awaited_ = frames_put_;
+  write_due_.notify();
   co_await progress_.until(
       [&] { return failure_ || queue_.empty() || queue_.front().number >= frames; });
   if (failure_) throw Error(*failure_);

@@ -65,12 +65,13 @@ class Log : public std::enable_shared_from_this<Log> {
 
  private:
   Task<> open(bool create);
+  bool is_write_due() const;
   Task<> write_queue();
   Task<std::optional<Error>> write_some();
   const Frame* find_queued(Extent extent) const;
   Task<> open_to_read();
   Buffer read_now(Extent extent) const;
-  void write(const std::vector<Write>& writes);
+  void write(std::span<const Write> writes);  // which lie end to end
   void punch_all_but(const std::set<Extent>& needed) const;
   std::vector<net::ConnectionPtr> open_twins() const;
   Task<> list_occupied();
@@ -88,6 +89,8 @@ class Log : public std::enable_shared_from_this<Log> {
   std::deque<Write> queue_;
   size_t queued_bytes_ = 0;
   uint64_t frames_put_ = 0;
+  uint64_t frames_awaited_ = 0;
+  Signal write_due_;
   bool writing_ = false;  // write_queue() is running
   std::optional<Error> failure_;
   bool has_synced_ = false;  // so its directory has it for good

@@ -15,6 +15,9 @@ constexpr uint64_t kMostUnmirrored = 32 * kMiB;
 constexpr uint64_t kUrgentReserve = 32 * kMiB;
 constexpr uint64_t kMostInMemory = 2 * kMostUnmirrored;
 constexpr uint64_t kMostBytesInFlight = kMostUnmirrored;
+// In a wide rack an offer yields a short frame from each of many neighbours. They go together.
+constexpr uint64_t kMinBytesSent = 128 * kKiB;
+constexpr Duration kMaxSendDelay = 5ms;
 constexpr size_t kMostFramesInFlight = 256;
 constexpr Duration kMirrorRetryDelay = 200ms;
 constexpr Duration kLongestUnsynced = 250ms;
@@ -207,6 +210,8 @@ Task<> Writer::stream(Mirror& mirror) {
     if (index == extents_.size() || index - mirror.received >= kMostFramesInFlight ||
         offset_of(index) - offset_of(mirror.received) >= kMostBytesInFlight) {
       co_await appended_.wait();
+      const uint64_t unsent = offset_of(extents_.size()) - offset_of(mirror.sent);
+      if (unsent > 0 && unsent < kMinBytesSent) co_await sleep(kMaxSendDelay);
       continue;
     }
     ++mirror.sent;

@@ -1,0 +1,2 @@
+# One move that fills its hosts
+

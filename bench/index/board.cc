@@ -55,18 +55,18 @@ Referee::Ruling Referee::rule() const {
 }
 
 Vaults::Vaults(size_t hosts, size_t most_on_host)
-    : room_(most_on_host / dedup::kShares * 5 / 4 + 64),
-      names_(hosts * dedup::kShares * room_),
-      counts_(hosts * dedup::kShares) {}
+    : room_(most_on_host / dedup::kShards * 5 / 4 + 64),
+      names_(hosts * dedup::kShards * room_),
+      counts_(hosts * dedup::kShards) {}
 
 void Vaults::add(size_t host, page::Name name) {
-  const size_t shelf = host * dedup::kShares + dedup::share_of(name);
+  const size_t shelf = host * dedup::kShards + dedup::shard_of(name);
   GANGWAY_CHECK(counts_[shelf] < room_);
   names_[shelf * room_ + counts_[shelf]++] = name;
 }
 
 std::span<const page::Name> Vaults::list(size_t host, size_t share) const {
-  const size_t shelf = host * dedup::kShares + share;
+  const size_t shelf = host * dedup::kShards + share;
   return names_.all().subspan(shelf * room_, counts_[shelf]);
 }
 

@@ -3,8 +3,8 @@
 #include <charconv>
 #include <ctime>
 
-#include "dedup/client.h"
-#include "dedup/server.h"
+#include "dedup/index_client.h"
+#include "dedup/index_server.h"
 #include "vault/frame.h"
 
 namespace gangway::bench {
@@ -100,14 +100,14 @@ class Host {
     co_await neighbours_.agree_on(request.view());
     const size_t mirrored = (number_ + rack_.hosts.size() - 1) % rack_.hosts.size();
     proto::Collected reply;
-    for (const uint32_t share : request.shares()) {
+    for (const uint32_t share : request.shards()) {
       if (view_.previous_id() == 0) break;  // other hosts may be adding to their vaults
       for (const size_t host : {number_, mirrored}) {
         const auto names = board_.vaults.list(host, share);
         reply.mutable_stored()->Add(names.begin(), names.end());
       }
     }
-    reply.set_shares(request.shares_size());
+    reply.set_shards(request.shards_size());
     co_return reply;
   }
 
@@ -153,7 +153,7 @@ class Host {
     const size_t other = (number_ + 1) % hosts;
     const size_t mirror = (other + 1) % hosts;
     std::vector<page::Name> names;
-    for (const PageId page : Stream(fleet_, other).next_offer(16 * dedup::kShares)) {
+    for (const PageId page : Stream(fleet_, other).next_offer(16 * dedup::kShards)) {
       if (page >= fleet_.pool_pages() && mirror != number_) names.push_back(name_of(page));
     }
     const Time lost = now();
@@ -183,10 +183,10 @@ class Host {
   net::Network network_;
   proto::RackView view_;
   Signal view_changed_;
-  dedup::Neighbours neighbours_{network_, view_, view_changed_};
-  dedup::Client client_{neighbours_, kGang};
-  const std::shared_ptr<dedup::Server> server_ =
-      std::make_shared<dedup::Server>(neighbours_, kGang);
+  dedup::RackPeers neighbours_{network_, view_, view_changed_};
+  dedup::IndexClient client_{neighbours_, kGang};
+  const std::shared_ptr<dedup::IndexServer> server_ =
+      std::make_shared<dedup::IndexServer>(neighbours_, kGang);
   std::vector<uint8_t> has_;  // by pool page
 };
 

@@ -183,7 +183,7 @@ Task<> Agent::receive(proto::BeginMove request, net::ConnectionPtr source) {
     }
     co_await copies_.destroy(copy);
   }
-  const auto supply = co_await dedup_.supply(record->move().gang());
+  const auto supply = co_await dedup_.session(record->move().gang());
   co_await vault_.unlock(ledger_, record->move().gang());
   supply->writer();
   const auto copy =

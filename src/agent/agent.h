@@ -3,6 +3,7 @@
 #include "agent/copies.h"
 #include "agent/curator.h"
 #include "agent/registration.h"
+#include "dedup/sent_log.h"
 #include "dedup/service.h"
 #include "proto/move.pb.h"
 
@@ -67,7 +68,7 @@ class Agent {
   rack::Member member_;
   Copies copies_;
   dedup::Service dedup_;
-  dedup::Departures departures_{member_};
+  dedup::SentLog departures_{member_};
   Curator curator_;
   std::map<std::string, std::weak_ptr<Slot>> slots_;
   std::set<std::string> awaiting_commit_;  // guests whose records are polled until the move ends

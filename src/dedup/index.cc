@@ -3,21 +3,21 @@
 namespace gangway::dedup {
 
 // Rendezvous hashing with bounded loads.
-std::vector<uint16_t> deal_shares(const std::vector<std::string>& hosts) {
+std::vector<uint16_t> assign_shards(const std::vector<std::string>& hosts) {
   if (hosts.empty()) return {};
-  const size_t most = kShares * 9 / 8 / hosts.size() + 1;
+  const size_t most = kShards * 9 / 8 / hosts.size() + 1;
   std::vector<size_t> load(hosts.size());
-  std::vector<uint16_t> owners(kShares);
-  for (size_t share = 0; share < kShares; ++share) {
+  std::vector<uint16_t> owners(kShards);
+  for (size_t shard = 0; shard < kShards; ++shard) {
     uint64_t best = 0;
     for (size_t host = 0; host < hosts.size(); ++host) {
-      const uint64_t score = page::hash_text(hosts[host], share);
+      const uint64_t score = page::hash_text(hosts[host], shard);
       if (load[host] < most && score >= best) {
         best = score;
-        owners[share] = host;
+        owners[shard] = host;
       }
     }
-    ++load[owners[share]];
+    ++load[owners[shard]];
   }
   return owners;
 }
@@ -35,6 +35,6 @@ void Index::announce(page::Name name, Host holder, bool stored) {
   if (entry.holder == 0 || stored) entry.holder = holder;
 }
 
-void Index::drop(size_t share) { ByName<Entry>::Share().swap(entries_.share(share)); }
+void Index::drop(size_t shard) { ByName<Entry>::Shard().swap(entries_.shard(shard)); }
 
 }  // namespace gangway::dedup

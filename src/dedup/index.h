@@ -10,36 +10,36 @@
 
 namespace gangway::dedup {
 
-// A rack's index is split by name into shares, which are dealt to its live hosts.
-constexpr size_t kShares = 1024;
-inline size_t share_of(page::Name name) { return name % kShares; }
+// A rack's index is split by name into shards, which are assigned to its live hosts.
+constexpr size_t kShards = 1024;
+inline size_t shard_of(page::Name name) { return name % kShards; }
 
-// For each share, an index in `hosts`. No host gets much more than its part, and few shares move
+// For each shard, an index in `hosts`. No host gets much more than its part, and few shards move
 // when a host comes or goes.
-std::vector<uint16_t> deal_shares(const std::vector<std::string>& hosts);
+std::vector<uint16_t> assign_shards(const std::vector<std::string>& hosts);
 
-// A table by name that can be listed or dropped a share at a time, and never grows in one long
+// A table by name that can be listed or dropped a shard at a time, and never grows in one long
 // step.
 template <typename Value>
 class ByName {
  public:
-  using Share = absl::flat_hash_map<page::Name, Value>;
+  using Shard = absl::flat_hash_map<page::Name, Value>;
 
-  Share& share(size_t number) { return shares_[number]; }
-  Value& operator[](page::Name name) { return shares_[share_of(name)][name]; }
+  Shard& shard(size_t number) { return shards_[number]; }
+  Value& operator[](page::Name name) { return shards_[shard_of(name)][name]; }
   Value* find(page::Name name) {
-    Share& share = shares_[share_of(name)];
-    const auto found = share.find(name);
-    return found == share.end() ? nullptr : &found->second;
+    Shard& shard = shards_[shard_of(name)];
+    const auto found = shard.find(name);
+    return found == shard.end() ? nullptr : &found->second;
   }
-  void erase(page::Name name) { shares_[share_of(name)].erase(name); }
-  void prefetch(page::Name name) const { shares_[share_of(name)].prefetch(name); }
+  void erase(page::Name name) { shards_[shard_of(name)].erase(name); }
+  void prefetch(page::Name name) const { shards_[shard_of(name)].prefetch(name); }
 
  private:
-  std::vector<Share> shares_{kShares};
+  std::vector<Shard> shards_{kShards};
 };
 
-// A dedup server's shares of one gang's index: which host has, or is bringing, each page. A state
+// A dedup server's shards of one gang's index: which host has, or is bringing, each page. A state
 // machine without I/O.
 //
 // Nothing is ever released. A host that is named and turns out not to have the page is replaced by
@@ -57,9 +57,9 @@ class Index {
   // it has the page itself, as when it has lost its disk, and should then ask its mirror.
   std::optional<Entry> claim(page::Name name, Host claimant, std::optional<Entry> failed = {});
 
-  // For filling a share. A stored page is a better answer than one that a guest may overwrite.
+  // For filling a shard. A stored page is a better answer than one that a guest may overwrite.
   void announce(page::Name name, Host holder, bool stored);
-  void drop(size_t share);
+  void drop(size_t shard);
 
   void prefetch(page::Name name) const { entries_.prefetch(name); }
 

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "dedup/tally.h"
+#include "dedup/resend_count.h"
 
 namespace gangway::dedup {
 
@@ -13,8 +13,8 @@ Service::Service(vault::Vault& vault, rack::Member& member, const Path& arrivals
                  ListResidents residents)
     : vault_(vault),
       member_(member),
-      neighbours_(member.network(), member.view(), member.changed()),
-      arrivals_(arrivals_log),
+      peers_(member.network(), member.view(), member.changed()),
+      audit_log_(arrivals_log),
       residents_(std::move(residents)) {
   route(member.network().router());
   spawn("closing gangs", close_finished_gangs());
@@ -23,18 +23,18 @@ Service::Service(vault::Vault& vault, rack::Member& member, const Path& arrivals
 void Service::route(net::Router& router) {
   router.on<proto::Claim>(Allow::kOwnRack,
                           [this](auto& request, Call& call) -> Task<proto::Answers> {
-                            const auto held = co_await supply(request.gang());
+                            const auto held = co_await session(request.gang());
                             co_return co_await held->server().claim(request, call.caller().name);
                           });
   router.on<proto::Collect>(Allow::kOwnRack,
                             [this](auto& request, Call&) -> Task<proto::Collected> {
-                              const auto held = co_await supply(request.gang());
-                              co_await neighbours_.agree_on(request.view());
+                              const auto held = co_await session(request.gang());
+                              co_await peers_.agree_on(request.view());
                               co_return held->collect(request);
                             });
   router.on<proto::Fetch>(Allow::kOwnRack,
                           [this](auto& request, Call& call) -> Task<proto::Fetched> {
-                            const auto held = co_await supply(request.gang());
+                            const auto held = co_await session(request.gang());
                             co_await require_permitted(request, call.caller().name);
                             auto reply = co_await held->fetch(request);
                             call.reply_payload = std::move(reply.payload);
@@ -42,29 +42,29 @@ void Service::route(net::Router& router) {
                           });
   router.on<proto::ListCrossings>(Allow::kOwnRack,
                                   [this](auto& request, Call&) -> Task<proto::Crossings> {
-                                    const auto held = co_await supply(request.gang());
+                                    const auto held = co_await session(request.gang());
                                     co_await held->logs_loaded();
-                                    co_return held->stock().crossings().list(request);
+                                    co_return held->store().core_transfers().list(request);
                                   });
   router.on<proto::TallyHost>(
       Allow::kOwnRack, [this](auto& request, Call& call) -> Task<proto::TallyReply> {
         member_.require_lead(call);
-        co_await neighbours_.agree_on(request.view());
-        if (!request.recall()) co_return co_await tally(neighbours_, request.tally().gang());
-        const auto held = co_await supply(request.tally().gang());
-        co_return co_await recall(member_, neighbours_, held->stock().crossings(), request.tally());
+        co_await peers_.agree_on(request.view());
+        if (!request.recall()) co_return co_await count_resends(peers_, request.tally().gang());
+        const auto held = co_await session(request.tally().gang());
+        co_return co_await merge_source_logs(member_, peers_, held->store().core_transfers(), request.tally());
       });
 }
 
-Task<std::shared_ptr<Supply>> Service::supply(std::string gang) {
+Task<std::shared_ptr<DedupSession>> Service::session(std::string gang) {
   // A hostile lead may go on announcing a gang that the ledger has closed.
   if (!entries_.contains(gang) || !member_.permissions().last(gang)) {
     const proto::Gang terms = co_await member_.gang(gang);
     if (const auto [at, is_new] = entries_.try_emplace(gang); is_new) {
       const auto entry = at->second = std::make_shared<Entry>(
-          std::make_shared<Supply>(terms, vault_, member_, neighbours_, arrivals_));
+          std::make_shared<DedupSession>(terms, vault_, member_, peers_, audit_log_));
       spawn("joining a gang", [this, entry]() -> Task<> {
-        const auto error = co_await attempt(entry->supply->start(residents_()));
+        const auto error = co_await attempt(entry->session->start(residents_()));
         entry->started = true;
         started_.notify();
         if (error) throw Error(*error);
@@ -73,7 +73,7 @@ Task<std::shared_ptr<Supply>> Service::supply(std::string gang) {
   }
   const std::shared_ptr<Entry> entry = entries_.at(gang);
   if (!entry->started) co_await started_.until([&] { return entry->started; });
-  co_return entry->supply;
+  co_return entry->session;
 }
 
 // A page is served only under its own tenant's names, so the seed says whose pages are asked for.
@@ -97,8 +97,8 @@ Task<> Service::require_permitted(const proto::Fetch& request, const std::string
 
 Task<> Service::note_mirrored(std::shared_ptr<vault::Log> log, vault::Extent extent,
                               vault::Frame::Label label) {
-  const auto held = co_await supply(log->gang());
-  if (held->gang().dedup() == proto::Gang::RACK) held->stock().add_other(log, extent, label);
+  const auto held = co_await session(log->gang());
+  if (held->gang().dedup() == proto::Gang::RACK) held->store().add_other(log, extent, label);
 }
 
 Task<> Service::close_finished_gangs() {
@@ -108,7 +108,7 @@ Task<> Service::close_finished_gangs() {
     if (view.cap_bits_per_second() == 0) continue;
     std::erase_if(entries_, [&](const auto& entry) {
       const bool open = std::ranges::count(view.gangs(), entry.first, &proto::Gang::id) != 0;
-      if (!open) entry.second->supply->stop();
+      if (!open) entry.second->session->stop();
       return !open;
     });
   }

@@ -1,10 +1,10 @@
 #pragma once
 
-#include "dedup/supply.h"
+#include "dedup/dedup_session.h"
 
 namespace gangway::dedup {
 
-// Keeps a Supply for each open gang that has asked anything of this host, and answers the calls of
+// Keeps a DedupSession for each open gang that has asked anything of this host, and answers the calls of
 // proto/dedup.proto. It lives as long as the loop runs. Loop only.
 class Service {
  public:
@@ -14,14 +14,14 @@ class Service {
           ListResidents residents);
 
   // Throws as rack::Member::gang() does, unless the gang is open.
-  Task<std::shared_ptr<Supply>> supply(std::string gang);
+  Task<std::shared_ptr<DedupSession>> session(std::string gang);
   // For vault::serve.
   Task<> note_mirrored(std::shared_ptr<vault::Log> log, vault::Extent extent,
                        vault::Frame::Label label);
 
  private:
   struct Entry {
-    std::shared_ptr<Supply> supply;
+    std::shared_ptr<DedupSession> session;
     bool started = false;
   };
 
@@ -31,8 +31,8 @@ class Service {
 
   vault::Vault& vault_;
   rack::Member& member_;
-  Neighbours neighbours_;
-  Arrivals arrivals_;
+  RackPeers peers_;
+  ReceiveAuditLog audit_log_;
   const ListResidents residents_;
   std::map<std::string, std::shared_ptr<Entry>> entries_;
   Signal started_;

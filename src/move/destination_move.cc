@@ -18,7 +18,7 @@ constexpr std::array<uint8_t, kPageSize> kZeros{};
 
 }  // namespace
 
-DestinationMove::DestinationMove(Clerk& clerk, std::shared_ptr<dedup::Supply> supply,
+DestinationMove::DestinationMove(Clerk& clerk, std::shared_ptr<dedup::DedupSession> supply,
                                  std::shared_ptr<guest::Copy> copy, net::ConnectionPtr source,
                                  const proto::OpenedMove& move, Path directory)
     : clerk_(clerk),

@@ -11,7 +11,7 @@ namespace gangway::move {
 class DestinationMove : public std::enable_shared_from_this<DestinationMove> {
  public:
   // `copy` was started empty, and its instance id is the move's. `directory` is the copy's.
-  DestinationMove(Clerk& clerk, std::shared_ptr<dedup::Supply> supply,
+  DestinationMove(Clerk& clerk, std::shared_ptr<dedup::DedupSession> supply,
                   std::shared_ptr<guest::Copy> copy, net::ConnectionPtr source,
                   const proto::OpenedMove& move, Path directory);
   static void route(net::Router& router);

@@ -27,7 +27,7 @@ constexpr int kMaxCancellations = 3;
 }  // namespace
 
 SourceMove::SourceMove(Clerk& clerk, rack::Member& member, std::shared_ptr<guest::Copy> copy,
-                       proto::MoveOrder order, dedup::Departures& departures)
+                       proto::MoveOrder order, dedup::SentLog& departures)
     : clerk_(clerk),
       member_(member),
       departures_(departures),
@@ -59,7 +59,7 @@ Task<Verdict> SourceMove::run() {
   }
 
   opened_ = true;
-  crossings_ = departures_.witness(order_);
+  crossings_ = departures_.open_move(order_);
   spdlog::debug("opened: {}", label_);
   copy_->leaving = true;
   const Gate::Pass pass = co_await copy_->lock();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "dedup/sent_log.h"
 #include "guest/copy.h"
 #include "move/clerk.h"
 #include "move/pause_forecast.h"
@@ -15,7 +16,7 @@ namespace gangway::move {
 class SourceMove {
  public:
   SourceMove(Clerk& clerk, rack::Member& member, std::shared_ptr<guest::Copy> copy,
-             proto::MoveOrder order, dedup::Departures& departures);
+             proto::MoveOrder order, dedup::SentLog& departures);
 
   // With kRun the guest is running here. With kEnd it is the caller's to destroy, and with kKeep
   // to keep paused until the move has ended. It does not return while the outcome is unknown.
@@ -44,7 +45,7 @@ class SourceMove {
 
   Clerk& clerk_;
   rack::Member& member_;
-  dedup::Departures& departures_;
+  dedup::SentLog& departures_;
   const std::shared_ptr<guest::Copy> copy_;
   const proto::MoveOrder order_;
   const std::string label_;  // for logs
@@ -54,7 +55,7 @@ class SourceMove {
 
   net::ConnectionPtr connection_;
   std::shared_ptr<rack::Pacer> pacer_;
-  std::shared_ptr<dedup::Crossings> crossings_;
+  std::shared_ptr<dedup::CoreTransferLog> crossings_;
   std::shared_ptr<transfer::PageSender> offers_;
   std::optional<Error> failure_;
 

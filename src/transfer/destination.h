@@ -1,6 +1,6 @@
 #pragma once
 
-#include "dedup/supply.h"
+#include "dedup/dedup_session.h"
 #include "transfer/page_sink.h"
 #include "vault/image.h"
 
@@ -8,7 +8,7 @@ namespace gangway::transfer {
 
 // What all offers of one transfer share at its destination. Loop only.
 struct Destination {
-  const std::shared_ptr<dedup::Supply> session;
+  const std::shared_ptr<dedup::DedupSession> session;
   PageSink& sink;
   const dedup::ResidentId resident;  // of the sink
   vault::ImageDraft image;

@@ -8,7 +8,7 @@
 
 namespace gangway::transfer {
 
-using dedup::Disappointment;
+using dedup::HolderMiss;
 using dedup::VerifiedPages;
 using vault::Origin;
 using Stage = dedup::InFlightPages::Stage;
@@ -74,16 +74,16 @@ Task<> OfferResolver::run_pass(IndexList wanted) {
   if (!session_.is_sharing()) co_return co_await pull(wanted, Origin::kCore);
 
   const bool rack_wide = session_.gang().dedup() == proto::Gang::RACK;
-  dedup::Stock& store = session_.stock();
+  dedup::LocalPageStore& store = session_.store();
   for (const uint32_t i : wanted) store.prefetch(offer_.names[i]);
   IndexList stored;    // whole, in the own log
   IndexList unstored;  // elsewhere on this host
   IndexList absent;
   for (const uint32_t i : wanted) {
     const page::Name name = offer_.names[i];
-    dedup::Stock::Found found = store.find(name);
+    dedup::LocalPageStore::Found found = store.find(name);
     if (found.location && writer.lost().contains(found.location.frame())) {
-      store.disown(name);
+      store.evict(name);
       found = store.find(name);
       result_.disturbed = true;
     }
@@ -111,7 +111,7 @@ Task<> OfferResolver::run_pass(IndexList wanted) {
 
 // An image lies in one log, so what comes from anywhere else is stored there too.
 Task<> OfferResolver::copy_local(IndexList which) {
-  dedup::Stock& store = session_.stock();
+  dedup::LocalPageStore& store = session_.store();
   const auto is_stored = [&](uint32_t i) {
     return stored_at_[i] && stored_at_[i] == store.find(offer_.names[i]).location;
   };
@@ -135,7 +135,7 @@ Task<> OfferResolver::copy_local(IndexList which) {
 Task<IndexList> OfferResolver::copy_any_local(IndexList which) {
   IndexList here;
   std::ranges::copy_if(which, std::back_inserter(here), [&](uint32_t i) {
-    return session_.stock().has_in_other_log(offer_.names[i]);
+    return session_.store().has_in_other_log(offer_.names[i]);
   });
   if (!here.empty()) co_await copy_local(std::move(here));
   co_return those(which, State::kWanted);
@@ -143,7 +143,7 @@ Task<IndexList> OfferResolver::copy_any_local(IndexList which) {
 
 // ---- The index
 
-Task<> OfferResolver::claim(IndexList which, std::optional<Disappointment> miss, Origin origin) {
+Task<> OfferResolver::claim(IndexList which, std::optional<HolderMiss> miss, Origin origin) {
   const std::vector<page::Name> names = select(offer_.names, which);
   reservation_.set_stage(which, Stage::kClaiming);
   const dedup::Claimed claimed = co_await session_.client().claim(
@@ -154,7 +154,7 @@ Task<> OfferResolver::claim(IndexList which, std::optional<Disappointment> miss,
     const dedup::Answer& answer = claimed.answers[k];
     if (answer.holder.empty()) {
       mine.push_back(which[k]);
-      session_.stock().prefetch_other_logs(names[k]);
+      session_.store().prefetch_other_logs(names[k]);
       continue;
     }
     auto& [wanted, generations] = theirs[answer.holder];
@@ -221,14 +221,14 @@ Task<> OfferResolver::pull_frame(IndexList which, Origin origin) {
 
 // ---- Neighbours
 
-Task<> OfferResolver::fetch_from_holder(IndexList which, Disappointment holder) {
+Task<> OfferResolver::fetch_from_holder(IndexList which, HolderMiss holder) {
   const bool damaged = co_await fetch_frame(holder.holder, which);
   IndexList rest = co_await copy_any_local(those(which, State::kWanted));
   if (rest.empty()) co_return;
   co_await fetch_from_anyone(std::move(rest), holder.holder);
 
   IndexList missing;
-  Disappointment miss{holder.holder, holder.view};
+  HolderMiss miss{holder.holder, holder.view};
   for (size_t k = 0; k < which.size(); ++k) {
     if (states_[which[k]] != State::kWanted) continue;
     missing.push_back(which[k]);
@@ -236,7 +236,7 @@ Task<> OfferResolver::fetch_from_holder(IndexList which, Disappointment holder) 
   }
   if (missing.empty()) co_return;
   // Most often nothing has failed: the page changed before it could be pulled or borrowed.
-  const Origin origin = !session_.neighbours().is_live(holder.holder) ? Origin::kCoreAfterLostHost
+  const Origin origin = !session_.peers().is_live(holder.holder) ? Origin::kCoreAfterLostHost
                         : damaged                                     ? Origin::kCoreAfterDamage
                                                                       : Origin::kCore;
   co_await claim(std::move(missing), std::move(miss), origin);
@@ -245,7 +245,7 @@ Task<> OfferResolver::fetch_from_holder(IndexList which, Disappointment holder) 
 Task<> OfferResolver::fetch_from_anyone(IndexList which, const std::string& except) {
   std::map<std::string, proto::Fetched> answers;
   Group asking;
-  for (const std::string& host : session_.neighbours().names()) {
+  for (const std::string& host : session_.peers().names()) {
     if (host == except) continue;
     asking.start([&, host]() -> Task<> {
       answers[host] = (co_await call_neighbour(host, which, /*only_ask=*/true)).body;
@@ -296,7 +296,7 @@ Task<net::WithPayload<proto::Fetched>> OfferResolver::call_neighbour(std::string
   request.set_urgent(offer_.priority == Priority::kUrgent);
   for (const uint32_t i : which) request.add_names(offer_.names[i]);
 
-  dedup::Neighbours& peers = session_.neighbours();
+  dedup::RackPeers& peers = session_.peers();
   net::WithPayload<proto::Fetched> reply;
   const auto call = [&]() -> Task<> {
     reply =
@@ -306,7 +306,7 @@ Task<net::WithPayload<proto::Fetched>> OfferResolver::call_neighbour(std::string
   for (;;) {
     check_not_abandoned();
     if (!peers.is_live(host) || !co_await attempt(call())) co_return reply;
-    if (peers.is_live(host)) co_await peers.pause();
+    if (peers.is_live(host)) co_await peers.back_off();
   }
 }
 

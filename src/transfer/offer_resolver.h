@@ -28,10 +28,10 @@ class OfferResolver {
   Task<> run_pass(IndexList wanted);
   Task<> copy_local(IndexList which);
   Task<IndexList> copy_any_local(IndexList which);
-  Task<> claim(IndexList which, std::optional<dedup::Disappointment> miss, vault::Origin origin);
+  Task<> claim(IndexList which, std::optional<dedup::HolderMiss> miss, vault::Origin origin);
   Task<> pull(IndexList which, vault::Origin origin);
   Task<> pull_frame(IndexList which, vault::Origin origin);
-  Task<> fetch_from_holder(IndexList which, dedup::Disappointment holder);
+  Task<> fetch_from_holder(IndexList which, dedup::HolderMiss holder);
   Task<> fetch_from_anyone(IndexList which, const std::string& except);
   Task<bool> fetch_frame(std::string host, IndexList which);
   Task<net::WithPayload<proto::Fetched>> call_neighbour(std::string host, IndexList which,
@@ -42,7 +42,7 @@ class OfferResolver {
   void check_not_abandoned() const;
 
   Destination& destination_;
-  dedup::Supply& session_;
+  dedup::DedupSession& session_;
   const OfferRequest& offer_;
   PagePlacer placer_;
   dedup::InFlightPages::Reservation reservation_;

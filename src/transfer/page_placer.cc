@@ -32,12 +32,12 @@ PagePlacer::Written PagePlacer::write(dedup::VerifiedPages pages,
 
 void PagePlacer::record(const Written& written, size_t wire_bytes) {
   if (!written.frame) return;
-  dedup::Supply& session = *destination_.session;
+  dedup::DedupSession& session = *destination_.session;
   const dedup::VerifiedPages& pages = written.pages;
   const bool crossed = written.label.origin != Origin::kRack;
   vault::Receipts receipts;
   if (crossed) {
-    receipts = session.arrivals().note(session.gang().id(), destination_.sink.isolated_tenant(),
+    receipts = session.audit_log().note(session.gang().id(), destination_.sink.isolated_tenant(),
                                        pages, wire_bytes);
   }
   vault::Writer& writer = *session.writer();
@@ -46,13 +46,13 @@ void PagePlacer::record(const Written& written, size_t wire_bytes) {
     proto::Landed landed;
     landed.set_offer(offer_.id);
     landed.set_which(write_bitmap(pages.which));
-    landed.set_frame(dedup::Crossing::id_of(key_.log, extent));
+    landed.set_frame(dedup::CoreTransfer::id_of(key_.log, extent));
     landed.set_origin(static_cast<uint32_t>(written.label.origin));
     destination_.source->tell(landed);
   }
   const std::vector<PageNumber> numbers = select(offer_.pages, pages.which);
   if (session.is_sharing()) {
-    session.stock().add_own(writer.log(), extent, written.label, pages.hashes,
+    session.store().add_own(writer.log(), extent, written.label, pages.hashes,
                             destination_.resident, numbers);
   }
   for (size_t k = 0; k < pages.size(); ++k) {
@@ -65,7 +65,7 @@ void PagePlacer::record_stored(const Written& written, std::span<const vault::Lo
   for (const uint32_t i : written.pages.which) {
     GANGWAY_CHECK(locations[i]);
     destination_.image.set(offer_.pages[i], locations[i]);
-    destination_.session->stock().note_placed(offer_.names[i], destination_.resident,
+    destination_.session->store().note_placed(offer_.names[i], destination_.resident,
                                               offer_.pages[i]);
   }
 }

@@ -6,11 +6,11 @@
 
 namespace gangway::transfer {
 
-PageReceiver::PageReceiver(std::shared_ptr<dedup::Supply> session, PageSink& sink,
+PageReceiver::PageReceiver(std::shared_ptr<dedup::DedupSession> session, PageSink& sink,
                            net::ConnectionPtr source, std::string label)
     : destination_{.session = session,
                    .sink = sink,
-                   .resident = session->stock().add_resident(sink.as_resident()),
+                   .resident = session->store().add_resident(sink.as_resident()),
                    .image = {session->writer(), sink.table().size()},
                    .source = std::move(source),
                    .label = std::move(label)},
@@ -52,7 +52,7 @@ void PageReceiver::write_zeros(std::span<const PageNumber> pages) {
 
 Task<proto::Accepted> PageReceiver::resolve(const proto::Offer& offer,
                                             std::vector<PageNumber> pages) {
-  dedup::Supply& session = *destination_.session;
+  dedup::DedupSession& session = *destination_.session;
   const Priority priority = offer.urgent() ? Priority::kUrgent : Priority::kNormal;
   if (pages.empty())
     co_await session.writer()->room(priority);  // zeros too add to the image's maps

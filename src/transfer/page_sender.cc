@@ -6,7 +6,7 @@ namespace gangway::transfer {
 
 PageSender::PageSender(std::unique_ptr<PageSource> source, proto::Gang gang,
                        const rack::Member& member, net::ConnectionPtr connection,
-                       std::shared_ptr<dedup::Crossings> record)
+                       std::shared_ptr<dedup::CoreTransferLog> record)
     : source_(std::move(source)),
       gang_(std::move(gang)),
       member_(member),

@@ -2,7 +2,8 @@
 
 #include <map>
 
-#include "dedup/crossings.h"
+#include "dedup/core_transfer_log.h"
+#include "rack/member.h"
 #include "transfer/page_codec.h"
 #include "transfer/send_window.h"
 
@@ -17,7 +18,7 @@ class PageSender : public std::enable_shared_from_this<PageSender> {
 
   // It adds to `record` each page that the destination says has landed.
   PageSender(std::unique_ptr<PageSource> source, proto::Gang gang, const rack::Member& member,
-             net::ConnectionPtr connection, std::shared_ptr<dedup::Crossings> record);
+             net::ConnectionPtr connection, std::shared_ptr<dedup::CoreTransferLog> record);
 
   static void route(net::Router& router);
 
@@ -61,7 +62,7 @@ class PageSender : public std::enable_shared_from_this<PageSender> {
   const proto::Gang gang_;
   const rack::Member& member_;
   const net::ConnectionPtr connection_;
-  const std::shared_ptr<dedup::Crossings> record_;
+  const std::shared_ptr<dedup::CoreTransferLog> record_;
   Priority priority_ = Priority::kNormal;
 
   page::PageSet unsent_;    // the destination lacks what the table says

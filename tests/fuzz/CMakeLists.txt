@@ -23,5 +23,5 @@ fuzzer(configuration 20000 "daemon;cli" base/table.cc base/units.cc daemon/confi
        net/config.cc cli/definitions.cc)
 fuzzer(vault 20000 vault vault/frame.cc vault/image.cc vault/reader.cc page/delta.cc
        page/compression.cc)
-fuzzer(move 50000 move transfer/wire.cc transfer/page_codec.cc dedup/verified_pages.cc dedup/crossings.cc
+fuzzer(move 50000 move transfer/wire.cc transfer/page_codec.cc dedup/verified_pages.cc dedup/core_transfer_log.cc
        vault/reader.cc page/delta.cc page/compression.cc)

@@ -3,7 +3,7 @@
 // order.
 #include <numeric>
 
-#include "dedup/crossings.h"
+#include "dedup/core_transfer_log.h"
 #include "fuzz/fuzzer.h"
 #include "move/guest_pages.h"
 #include "support/inert_guest.h"
@@ -49,7 +49,7 @@ struct Ends {
     for (uint64_t frame = 0; frame < 3; ++frame)
       crossings.add({frame, vault::Origin::kCore, dedup::share_names(offer.names)});
   }
-  dedup::Crossings crossings;
+  dedup::CoreTransferLog crossings;
   dedup::IndexList all = dedup::IndexList(kPages);
   std::shared_ptr<guest::Copy> source = hashed_copy(2);
   std::shared_ptr<guest::Copy> destination = hashed_copy(1);

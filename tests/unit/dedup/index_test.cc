@@ -14,7 +14,7 @@ TEST(Indexes, GiveAPageToItsFirstClaimantAndOnlyOnce) {
   EXPECT_EQ(index.claim(kName, 2), kYours);
   EXPECT_EQ(index.claim(kName, 3).value().holder, 2);
   EXPECT_EQ(index.claim(kName, 2).value().holder, 2);
-  EXPECT_EQ(index.claim(kName + kShares, 3), kYours);
+  EXPECT_EQ(index.claim(kName + kShards, 3), kYours);
 }
 
 TEST(Indexes, LetOnlyOneOfTheDisappointedTakeAHoldersPlace) {
@@ -41,11 +41,11 @@ TEST(Indexes, PreferAStoredPageToALentOne) {
   EXPECT_EQ(index.claim(kName, 4).value().holder, 2);
 }
 
-TEST(Indexes, DropOneShareAlone) {
+TEST(Indexes, DropOneShardAlone) {
   Index index;
   index.claim(kName, 1);
   index.claim(kName + 1, 1);
-  index.drop(share_of(kName));
+  index.drop(shard_of(kName));
   EXPECT_EQ(index.claim(kName, 2), kYours);
   EXPECT_NE(index.claim(kName + 1, 2), kYours);
 }
@@ -56,28 +56,28 @@ std::vector<std::string> rack_of(size_t size) {
   return hosts;
 }
 
-TEST(Shares, AreDealtEvenly) {
-  EXPECT_THAT(deal_shares({}), testing::IsEmpty());
+TEST(Shards, AreDealtEvenly) {
+  EXPECT_THAT(assign_shards({}), testing::IsEmpty());
   for (size_t size = 1; size <= 64; ++size) {
-    const std::vector<uint16_t> owners = deal_shares(rack_of(size));
-    ASSERT_EQ(owners.size(), kShares);
+    const std::vector<uint16_t> owners = assign_shards(rack_of(size));
+    ASSERT_EQ(owners.size(), kShards);
     std::vector<size_t> load(size);
     for (const uint16_t owner : owners) ++load.at(owner);
-    EXPECT_THAT(load, testing::Each(testing::Le(1.15 * kShares / size + 1))) << size;
+    EXPECT_THAT(load, testing::Each(testing::Le(1.15 * kShards / size + 1))) << size;
   }
 }
 
-TEST(Shares, MostlyStayWhereTheyAreWhenAHostIsLost) {
+TEST(Shards, MostlyStayWhereTheyAreWhenAHostIsLost) {
   const std::vector<std::string> all = rack_of(32);
-  const std::vector<uint16_t> before = deal_shares(all);
+  const std::vector<uint16_t> before = assign_shards(all);
   for (size_t lost = 0; lost < all.size(); ++lost) {
     std::vector<std::string> rest = all;
     rest.erase(rest.begin() + lost);
-    const std::vector<uint16_t> after = deal_shares(rest);
+    const std::vector<uint16_t> after = assign_shards(rest);
     size_t moved = 0;
-    for (size_t share = 0; share < kShares; ++share)
-      moved += all[before[share]] != rest[after[share]];
-    EXPECT_LT(moved, 3 * kShares / all.size());
+    for (size_t shard = 0; shard < kShards; ++shard)
+      moved += all[before[shard]] != rest[after[shard]];
+    EXPECT_LT(moved, 3 * kShards / all.size());
   }
 }
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "dedup/neighbours.h"
+#include "dedup/rack_peers.h"
 
 namespace gangway::dedup {
 
@@ -10,7 +10,7 @@ struct Answer {
 };
 
 // What a holder that was named turned out not to have.
-struct Disappointment {
+struct HolderMiss {
   std::string holder;
   uint64_t view = 0;  // in which it was named
   std::vector<uint16_t> generations;
@@ -22,31 +22,31 @@ struct Claimed {
   std::shared_ptr<const void> owner;  // of the answers
 };
 
-// Claims one gang's pages at the servers of their shares, and rides out the loss of a server. Loop
+// Claims one gang's pages at the servers of their shards, and rides out the loss of a server. Loop
 // only.
 //
 // One offer has only a few names for each server, and a message costs as much as a hundred names.
 // So claims that have to wait for earlier ones go together, in one round.
-class Client {
+class IndexClient {
  public:
-  Client(Neighbours& neighbours, std::string gang)
-      : neighbours_(neighbours), gang_(std::move(gang)) {}
+  IndexClient(RackPeers& peers, std::string gang)
+      : peers_(peers), gang_(std::move(gang)) {}
 
   // Every answer is from the present view: the caller must note what is its to bring before it next
   // waits, so that a new server that collects from this host hears of it. Throws once `abandoned`
   // says so.
-  Task<Claimed> claim(std::span<const page::Name> names, const Disappointment* disappointment,
+  Task<Claimed> claim(std::span<const page::Name> names, const HolderMiss* miss,
                       const std::function<bool()>& abandoned);
 
  private:
   struct Round;
   struct Part;
 
-  Task<> lead(Round& round);
+  Task<> run(Round& round);
   Task<> send(Round& round);
   Task<> ask(std::string server, const Part& part, Round& round);
 
-  Neighbours& neighbours_;
+  RackPeers& peers_;
   const std::string gang_;
   Gate in_flight_{2};
   std::shared_ptr<Round> forming_;  // it waits at the gate, and takes more names meanwhile

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "dedup/catalogue.h"
+#include "dedup/log_index.h"
 #include "dedup/resident_memory.h"
 #include "dedup/verified_pages.h"
 #include "proto/dedup.pb.h"
@@ -10,10 +10,10 @@ namespace gangway::dedup {
 
 // The pages that this host can produce for one gang, by name: from the memory of its guests, which
 // is quick but may have been overwritten, or else from its logs. Loop only.
-class Stock {
+class LocalPageStore {
  public:
   // Makes known the pages of a guest that runs here. Before anything else is called.
-  Task<> borrow_from(std::shared_ptr<ResidentMemory> memory, page::Namer namer);
+  Task<> add_pages_of(std::shared_ptr<ResidentMemory> memory, page::Namer namer);
   // For note_placed(). Null gives 0.
   ResidentId add_resident(std::shared_ptr<ResidentMemory> memory);
 
@@ -37,43 +37,43 @@ class Stock {
   void prefetch_other_logs(page::Name name) const;
   bool has_in_other_log(page::Name name) const;
   bool has(page::Name name) { return find(name).is_fast || has_in_other_log(name); }
-  void disown(page::Name name);  // the own log's copy is damaged
+  void evict(page::Name name);  // the own log's copy is damaged
 
   // Those of `which` that it really has. It forgets the others, and sets `damaged` if a log failed.
   // Where the own log has a page of that name, it is that very page and not a namesake.
   Task<std::vector<VerifiedPages>> read(std::span<const page::Name> names, IndexList which,
                                         const page::Namer& namer, Priority priority, bool& damaged);
 
-  void list(size_t share, proto::Collected& into);
-  Crossings& crossings() { return crossings_; }
+  void list(size_t shard, proto::Collected& into);
+  CoreTransferLog& core_transfers() { return core_transfers_; }
 
  private:
-  struct Loan {
-    uint32_t lender = 0;  // from 1
+  struct ResidentPageRef {
+    uint32_t resident = 0;  // from 1
     PageNumber page = 0;
   };
   struct Own {
-    Loan loan;
-    uint64_t tag = 0;  // half of it: images will say that what is borrowed is what is stored
+    ResidentPageRef ref;
+    uint64_t tag = 0;  // the low half, to check that the resident page is still the stored one
   };
   struct Reading;
   using Locations = std::vector<vault::Location>;
 
-  void add(Catalogue& catalogue, vault::Extent extent, const vault::Frame::Label& label);
-  std::optional<Catalogue::Entry> own_entry(page::Name name) const;
+  void add(LogIndex& index, vault::Extent extent, const vault::Frame::Label& label);
+  std::optional<LogIndex::Entry> own_entry(page::Name name) const;
   Own* find_own(page::Name name);
-  Loan* find_loan(page::Name name);
-  std::pair<Catalogue*, vault::Location> find_stored(page::Name name);
-  Task<> read_loans(Reading& reading, IndexList which);
-  Task<> read_stored(Reading& reading, Catalogue& stored, IndexList which, Locations locations);
+  ResidentPageRef* find_resident(page::Name name);
+  std::pair<LogIndex*, vault::Location> find_stored(page::Name name);
+  Task<> read_resident(Reading& reading, IndexList which);
+  Task<> read_stored(Reading& reading, LogIndex& stored, IndexList which, Locations locations);
 
-  Residents lenders_;
-  ByName<Loan> lent_;  // by the guests that ran here when the gang began
-  bool has_loans_ = false;
-  std::optional<Catalogue> own_log_;
+  Residents residents_;
+  ByName<ResidentPageRef> resident_pages_;  // by the guests that ran here when the gang began
+  bool has_resident_pages_ = false;
+  std::optional<LogIndex> own_log_;
   std::vector<std::vector<Own>> own_;  // by its frames and their slots
-  std::deque<Catalogue> other_logs_;
-  Crossings crossings_;
+  std::deque<LogIndex> other_logs_;
+  CoreTransferLog core_transfers_;
   vault::FrameCache cache_;
 };
 

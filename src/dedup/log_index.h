@@ -2,7 +2,7 @@
 
 #include <absl/container/flat_hash_set.h>
 
-#include "dedup/crossings.h"
+#include "dedup/core_transfer_log.h"
 #include "dedup/index.h"
 #include "vault/log.h"
 
@@ -11,28 +11,28 @@ namespace gangway::dedup {
 // Which pages one log holds, by name, and where. A host lists every page of its own log and of the
 // one that it mirrors, so the names lie in one dense list for each frame, and the hash tables hold
 // only four bytes that point into those. Loop only.
-class Catalogue {
+class LogIndex {
  public:
   struct Entry {
     uint32_t frame : 24;  // numbered from 0, as they were added
     uint32_t slot : 8;
   };
 
-  explicit Catalogue(std::shared_ptr<vault::Log> log);
-  Catalogue(const Catalogue&) = delete;
-  Catalogue& operator=(const Catalogue&) = delete;
+  explicit LogIndex(std::shared_ptr<vault::Log> log);
+  LogIndex(const LogIndex&) = delete;
+  LogIndex& operator=(const LogIndex&) = delete;
 
   vault::Log& log() const { return *log_; }
 
   // A name that is known already stands for the new page from now on.
   void add(vault::Extent extent, vault::Kind kind, SharedNames names);
-  void erase(page::Name name) { shares_[share_of(name)].erase(name); }
+  void erase(page::Name name) { shards_[shard_of(name)].erase(name); }
 
-  void prefetch(page::Name name) const { shares_[share_of(name)].prefetch(name); }
+  void prefetch(page::Name name) const { shards_[shard_of(name)].prefetch(name); }
   std::optional<Entry> find(page::Name name) const;
   vault::Location location(Entry entry) const;
   bool is_whole(Entry entry) const { return frames_[entry.frame].kind == vault::Kind::kPages; }
-  void list(size_t share, proto::Collected& into) const;
+  void list(size_t shard, proto::Collected& into) const;
 
  private:
   struct Frame {
@@ -51,11 +51,11 @@ class Catalogue {
     size_t operator()(auto key) const { return absl::Hash<page::Name>()(of(key)); }
     bool operator()(auto a, auto b) const { return of(a) == of(b); }
   };
-  using Share = absl::flat_hash_set<Entry, AsName, AsName>;
+  using Shard = absl::flat_hash_set<Entry, AsName, AsName>;
 
   const std::shared_ptr<vault::Log> log_;
   std::vector<Frame> frames_;
-  std::vector<Share> shares_;
+  std::vector<Shard> shards_;
 };
 
 }  // namespace gangway::dedup

@@ -1,4 +1,4 @@
-#include "dedup/server.h"
+#include "dedup/index_server.h"
 
 #include <spdlog/spdlog.h>
 
@@ -12,19 +12,19 @@ constexpr Duration kRestInCatchUp = 500ms;
 
 }  // namespace
 
-void Server::start() {
+void IndexServer::start() {
   spawn("serving the index", [self = shared_from_this()] { return self->follow_views(); });
 }
 
-void Server::stop() {
+void IndexServer::stop() {
   stopped_ = true;
   ready_.notify();
-  neighbours_.changed().notify();
+  peers_.changed().notify();
 }
 
-Task<proto::Answers> Server::claim(const proto::Claim& request, const std::string& claimant) {
-  const auto agreed = [&] { return neighbours_.view().id() == request.view(); };
-  co_await neighbours_.agree_on(request.view());
+Task<proto::Answers> IndexServer::claim(const proto::Claim& request, const std::string& claimant) {
+  const auto agreed = [&] { return peers_.view().id() == request.view(); };
+  co_await peers_.agree_on(request.view());
   co_await ready_.until([&] { return ready_view_ == request.view() || !agreed() || stopped_; });
   if (!agreed() || stopped_) throw Error(Error::kConflict, "the rack's hosts have changed");
 
@@ -33,7 +33,7 @@ Task<proto::Answers> Server::claim(const proto::Claim& request, const std::strin
   const Index::Host failed_holder =
       1 + std::ranges::find(hosts_, request.failed_holder()) - hosts_.begin();
   for (const page::Name name : request.names()) {
-    if (!filled_[share_of(name)]) throw Error(Error::kInvalid, "that share is another server's");
+    if (!filled_[shard_of(name)]) throw Error(Error::kInvalid, "that shard is another server's");
     index_.prefetch(name);
   }
   proto::Answers reply;
@@ -52,22 +52,22 @@ Task<proto::Answers> Server::claim(const proto::Claim& request, const std::strin
   co_return reply;
 }
 
-Task<> Server::follow_views() {
+Task<> IndexServer::follow_views() {
   while (!stopped_) {
-    const uint64_t view = neighbours_.view().id();
-    const std::vector<uint32_t> shares = shares_to_fill();
+    const uint64_t view = peers_.view().id();
+    const std::vector<uint32_t> shards = shards_to_fill();
     Group hosts;
-    const auto live = neighbours_.view().hosts();
+    const auto live = peers_.view().hosts();
     std::erase_if(collected_, [&](uint64_t daemon) {
       return std::ranges::count(live, daemon, &proto::RackView::Host::incarnation) == 0;
     });
     if (filled_shares().empty()) {
       for (const auto& host : live) collected_.insert(host.incarnation());
     }
-    for (const auto& host : live) hosts.start(collect(host, view, shares));
+    for (const auto& host : live) hosts.start(collect(host, view, shards));
     const auto error = co_await attempt(hosts.join());
-    if (!error && view == neighbours_.view().id()) {
-      for (const uint32_t share : shares) filled_[share] = true;
+    if (!error && view == peers_.view().id()) {
+      for (const uint32_t shard : shards) filled_[shard] = true;
       ready_view_ = view;
       ready_.notify();
       for (const auto& host : live) {
@@ -75,77 +75,77 @@ Task<> Server::follow_views() {
         spawn("asking a restarted host for its pages",
               [self = shared_from_this(), host, view] { return self->catch_up_with(host, view); });
       }
-      co_await neighbours_.changed().until(
-          [&] { return view != neighbours_.view().id() || stopped_; });
-    } else if (view == neighbours_.view().id()) {
+      co_await peers_.changed().until(
+          [&] { return view != peers_.view().id() || stopped_; });
+    } else if (view == peers_.view().id()) {
       spdlog::debug("filling the index: {}", error->what());
-      co_await neighbours_.pause();
+      co_await peers_.back_off();
     }
     ready_.notify();
   }
 }
 
-std::vector<uint32_t> Server::shares_to_fill() {
-  const proto::RackView& view = neighbours_.view();
-  // In a view that this host missed, any share may have been another's.
+std::vector<uint32_t> IndexServer::shards_to_fill() {
+  const proto::RackView& view = peers_.view();
+  // In a view that this host missed, any shard may have been another's.
   const bool missed_none = view.id() == seen_view_ || view.previous_id() == seen_view_;
   seen_view_ = view.id();
-  const std::vector<std::string> hosts = neighbours_.names();
-  std::vector<uint32_t> shares;
-  for (uint32_t share = 0; share < kShares; ++share) {
+  const std::vector<std::string> hosts = peers_.names();
+  std::vector<uint32_t> shards;
+  for (uint32_t shard = 0; shard < kShards; ++shard) {
     const bool mine =
-        !hosts.empty() && hosts[neighbours_.server_of(share)] == neighbours_.own_name();
-    filled_[share] = filled_[share] && mine && missed_none;
-    if (!filled_[share]) index_.drop(share);
-    if (!filled_[share] && mine) shares.push_back(share);
+        !hosts.empty() && hosts[peers_.server_of(shard)] == peers_.own_name();
+    filled_[shard] = filled_[shard] && mine && missed_none;
+    if (!filled_[shard]) index_.drop(shard);
+    if (!filled_[shard] && mine) shards.push_back(shard);
   }
-  return shares;
+  return shards;
 }
 
-std::vector<uint32_t> Server::filled_shares() const {
-  std::vector<uint32_t> shares;
-  for (uint32_t share = 0; share < kShares; ++share) {
-    if (filled_[share]) shares.push_back(share);
+std::vector<uint32_t> IndexServer::filled_shares() const {
+  std::vector<uint32_t> shards;
+  for (uint32_t shard = 0; shard < kShards; ++shard) {
+    if (filled_[shard]) shards.push_back(shard);
   }
-  return shares;
+  return shards;
 }
 
-Task<> Server::catch_up_with(proto::RackView::Host host, uint64_t view) {
+Task<> IndexServer::catch_up_with(proto::RackView::Host host, uint64_t view) {
   proto::Collect probe;
   probe.set_gang(gang_);
   probe.set_view(view);
   bool loaded = false;
   const auto collect_once_loaded = [&]() -> Task<> {
-    loaded = !(co_await neighbours_.call<proto::Collected>(host.name(), probe)).body.loading();
+    loaded = !(co_await peers_.call<proto::Collected>(host.name(), probe)).body.loading();
     if (loaded) co_await collect(host, view, filled_shares(), kRestInCatchUp);
   };
-  while (!stopped_ && view == neighbours_.view().id()) {
+  while (!stopped_ && view == peers_.view().id()) {
     if (!co_await attempt(collect_once_loaded()) && loaded) {
-      if (view == neighbours_.view().id()) collected_.insert(host.incarnation());
+      if (view == peers_.view().id()) collected_.insert(host.incarnation());
       co_return;
     }
-    co_await neighbours_.pause();
+    co_await peers_.back_off();
   }
 }
 
-Task<> Server::collect(proto::RackView::Host host, uint64_t view, std::vector<uint32_t> shares,
+Task<> IndexServer::collect(proto::RackView::Host host, uint64_t view, std::vector<uint32_t> shards,
                        Duration rest) {
   const Index::Host holder = number_of(host.name());
   proto::Collect request;
   request.set_gang(gang_);
   request.set_view(view);
-  for (size_t done = 0; done < shares.size();) {
-    request.mutable_shares()->Assign(shares.begin() + done, shares.end());
-    const auto reply = (co_await neighbours_.call<proto::Collected>(host.name(), request)).body;
+  for (size_t done = 0; done < shards.size();) {
+    request.mutable_shards()->Assign(shards.begin() + done, shards.end());
+    const auto reply = (co_await peers_.call<proto::Collected>(host.name(), request)).body;
     if (reply.loading()) collected_.erase(host.incarnation());
     for (const page::Name name : reply.stored()) index_.announce(name, holder, true);
     for (const page::Name name : reply.lent()) index_.announce(name, holder, false);
-    done += std::max(reply.shares(), 1U);
-    if (rest > 0s && done < shares.size()) co_await sleep(rest);
+    done += std::max(reply.shards(), 1U);
+    if (rest > 0s && done < shards.size()) co_await sleep(rest);
   }
 }
 
-Index::Host Server::number_of(const std::string& host) {
+Index::Host IndexServer::number_of(const std::string& host) {
   const auto known = std::ranges::find(hosts_, host);
   if (known != hosts_.end()) return 1 + known - hosts_.begin();
   hosts_.push_back(host);

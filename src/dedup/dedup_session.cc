@@ -1,4 +1,4 @@
-#include "dedup/supply.h"
+#include "dedup/dedup_session.h"
 
 #include <spdlog/spdlog.h>
 
@@ -17,18 +17,18 @@ constexpr Duration kMaxWaitForLogs = 1s;
 
 }  // namespace
 
-Supply::Supply(proto::Gang gang, vault::Vault& vault, rack::Member& member, Neighbours& neighbours,
-               Arrivals& arrivals)
+DedupSession::DedupSession(proto::Gang gang, vault::Vault& vault, rack::Member& member, RackPeers& peers,
+               ReceiveAuditLog& audit_log)
     : gang_(std::move(gang)),
       vault_(vault),
       member_(member),
-      neighbours_(neighbours),
-      arrivals_(arrivals) {}
+      peers_(peers),
+      audit_log_(audit_log) {}
 
-Task<> Supply::start(Residents residents) {
+Task<> DedupSession::start(Residents residents) {
   if (gang_.dedup() == proto::Gang::OFF) co_return;
   for (const auto& memory : residents) {
-    co_await stock_.borrow_from(memory, namer(memory->isolated_tenant(), 0));
+    co_await store_.add_pages_of(memory, namer(memory->isolated_tenant(), 0));
   }
   auto logs = vault_.logs();
   std::erase_if(logs, [&](const auto& log) { return log->gang() != gang_.id(); });
@@ -40,16 +40,16 @@ Task<> Supply::start(Residents residents) {
   if (gang_.dedup() == proto::Gang::RACK && !stopped_) server();
 }
 
-Task<> Supply::load_logs(std::vector<std::shared_ptr<vault::Log>> logs) {
+Task<> DedupSession::load_logs(std::vector<std::shared_ptr<vault::Log>> logs) {
   while (!stopped_ && co_await attempt(vault_.unlock(member_.ledger(), gang_.id()))) {
-    co_await neighbours_.pause();
+    co_await peers_.back_off();
   }
   const Time began = now();
   size_t frames = 0;
   for (const auto& log : logs) {
     if (stopped_) break;
     const auto add = [&](vault::Extent extent, const vault::Frame::Label& label) {
-      stock_.add_other(log, extent, label);
+      store_.add_other(log, extent, label);
       ++frames;
     };
     if (const auto error = co_await attempt(log->list(add))) {
@@ -64,54 +64,54 @@ Task<> Supply::load_logs(std::vector<std::shared_ptr<vault::Log>> logs) {
   loaded_.notify();
 }
 
-Task<> Supply::logs_loaded() {
+Task<> DedupSession::logs_loaded() {
   co_await loaded_.until([&] { return !loading_; });
 }
 
-void Supply::stop() {
+void DedupSession::stop() {
   stopped_ = true;
   if (server_) server_->stop();
   if (writer_) writer_->stop();
 }
 
-page::Namer Supply::namer(std::string_view isolated_tenant, uint32_t attempt) const {
+page::Namer DedupSession::namer(std::string_view isolated_tenant, uint32_t attempt) const {
   return {gang_.secret(), gang_.name_bytes(), isolated_tenant, attempt};
 }
 
-Server& Supply::server() {
+IndexServer& DedupSession::server() {
   if (stopped_) throw Error(Error::kConflict, "the drain is over");
   if (!server_) {
-    server_ = std::make_shared<Server>(neighbours_, gang_.id());
+    server_ = std::make_shared<IndexServer>(peers_, gang_.id());
     server_->start();
   }
   return *server_;
 }
 
-const std::shared_ptr<vault::Writer>& Supply::writer() {
+const std::shared_ptr<vault::Writer>& DedupSession::writer() {
   if (stopped_) throw Error(Error::kConflict, "the drain is over");
   if (!writer_) writer_ = vault::Writer::start(vault_, member_, gang_);
   return writer_;
 }
 
-proto::Collected Supply::collect(const proto::Collect& request) {
+proto::Collected DedupSession::collect(const proto::Collect& request) {
   constexpr int kNamesInReply = 200'000;
   proto::Collected reply;
   reply.set_loading(loading_);
-  std::vector<bool> covered(kShares);
-  for (const uint32_t share : request.shares()) {
-    if (share >= kShares) throw Error(Error::kInvalid, "there is no share {}", share);
+  std::vector<bool> covered(kShards);
+  for (const uint32_t shard : request.shards()) {
+    if (shard >= kShards) throw Error(Error::kInvalid, "there is no shard {}", shard);
     if (reply.stored_size() + reply.lent_size() >= kNamesInReply) break;
-    stock_.list(share, reply);
-    covered[share] = true;
-    reply.set_shares(reply.shares() + 1);
+    store_.list(shard, reply);
+    covered[shard] = true;
+    reply.set_shards(reply.shards() + 1);
   }
   for (const page::Name name : in_flight_.being_pulled()) {
-    if (covered[share_of(name)]) reply.add_stored(name);
+    if (covered[shard_of(name)]) reply.add_stored(name);
   }
   return reply;
 }
 
-Task<net::WithPayload<proto::Fetched>> Supply::fetch(const proto::Fetch& request) {
+Task<net::WithPayload<proto::Fetched>> DedupSession::fetch(const proto::Fetch& request) {
   if (request.names_size() > int{vault::kMostPagesInFrame}) {
     throw Error(Error::kInvalid, "too many pages in one fetch");
   }
@@ -121,7 +121,7 @@ Task<net::WithPayload<proto::Fetched>> Supply::fetch(const proto::Fetch& request
   std::iota(wanted.begin(), wanted.end(), 0);
   if (request.only_ask()) {
     for (const uint32_t i : wanted) {
-      if (stock_.has(names[i])) reply.body.add_which(i);
+      if (store_.has(names[i])) reply.body.add_which(i);
     }
     co_return reply;
   }
@@ -132,7 +132,7 @@ Task<net::WithPayload<proto::Fetched>> Supply::fetch(const proto::Fetch& request
   const auto namer = page::Namer::with_seed(request.seed(), gang_.name_bytes());
   bool damaged = false;
   const std::vector<VerifiedPages> found =
-      co_await stock_.read(names, wanted, namer, priority, damaged);
+      co_await store_.read(names, wanted, namer, priority, damaged);
   reply.body.set_damaged(damaged);
   for (const VerifiedPages& pages : found)
     reply.body.mutable_which()->Add(pages.which.begin(), pages.which.end());

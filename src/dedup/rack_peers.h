@@ -7,10 +7,10 @@
 namespace gangway::dedup {
 
 // The live hosts of this rack, this one included, as its lead last listed them. Loop only.
-class Neighbours {
+class RackPeers {
  public:
   // `changed` is notified whenever `view` has been replaced.
-  Neighbours(net::Network& network, const proto::RackView& view, Signal& changed)
+  RackPeers(net::Network& network, const proto::RackView& view, Signal& changed)
       : network_(network), view_(view), changed_(changed) {}
 
   const std::string& own_name() const { return network_.identity().name; }
@@ -20,12 +20,12 @@ class Neighbours {
   bool is_live(const std::string& name) const;
 
   // An index in names(), which must not be empty.
-  size_t server_of(size_t share);
+  size_t server_of(size_t shard);
 
   // Waits a moment for that view to arrive. Throws Error::kConflict.
   Task<> agree_on(uint64_t view);
   // After a failed call: returns when it is worth another try.
-  Task<> pause() { return changed_.wait(now() + 50ms); }
+  Task<> back_off() { return changed_.wait(now() + 50ms); }
 
   template <typename Reply>
   Task<net::WithPayload<Reply>> call(std::string name,
@@ -47,7 +47,7 @@ class Neighbours {
   net::Network& network_;
   const proto::RackView& view_;
   Signal& changed_;
-  uint64_t dealt_for_ = 0;
+  uint64_t assigned_for_ = 0;
   std::vector<uint16_t> servers_;
 };
 

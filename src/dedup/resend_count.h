@@ -1,21 +1,22 @@
 // Counts a gang's resends into this rack.
 //
 // Whoever pulls a page after a failure cannot always know whether it had crossed before. The record
-// of crossings does (crossings.h). First one host completes the rack's record from the sources'.
+// of crossings does (core_transfer_log.h). First one host completes the rack's record from the sources'.
 // Then the hosts divide the names among them, and each counts those that crossed in several frames.
 #pragma once
 
-#include "dedup/crossings.h"
-#include "dedup/neighbours.h"
+#include "dedup/core_transfer_log.h"
+#include "dedup/rack_peers.h"
+#include "rack/member.h"
 
 namespace gangway::dedup {
 
 // Adds to `record` what the sources know and no live host of this rack does. Returns the moves
 // whose sources answered for them.
-Task<proto::TallyReply> recall(rack::Member& member, Neighbours& neighbours, Crossings& record,
+Task<proto::TallyReply> merge_source_logs(rack::Member& member, RackPeers& peers, CoreTransferLog& record,
                                proto::Tally request);
 
 // This host's part of the count.
-Task<proto::TallyReply> tally(Neighbours& neighbours, std::string gang);
+Task<proto::TallyReply> count_resends(RackPeers& peers, std::string gang);
 
 }  // namespace gangway::dedup

@@ -1,21 +1,21 @@
 #pragma once
 
-#include "dedup/arrivals.h"
-#include "dedup/client.h"
+#include "dedup/receive_audit_log.h"
+#include "dedup/index_client.h"
 #include "dedup/in_flight_pages.h"
-#include "dedup/server.h"
-#include "dedup/stock.h"
+#include "dedup/index_server.h"
+#include "dedup/local_page_store.h"
 #include "vault/writer.h"
 
 namespace gangway::dedup {
 
 // All that this host does for one gang as a member of a destination rack: what it has, what it is
-// getting, its log, and its shares of the index. Loop only.
-class Supply : public std::enable_shared_from_this<Supply> {
+// getting, its log, and its shards of the index. Loop only.
+class DedupSession : public std::enable_shared_from_this<DedupSession> {
  public:
-  Supply(proto::Gang gang, vault::Vault& vault, rack::Member& member, Neighbours& neighbours,
-         Arrivals& arrivals);
-  // Takes stock of these guests, and of the logs that an earlier daemon left for this gang. Large
+  DedupSession(proto::Gang gang, vault::Vault& vault, rack::Member& member, RackPeers& peers,
+         ReceiveAuditLog& audit_log);
+  // Lists the pages of these guests, and the logs that an earlier daemon left for this gang. Large
   // logs go on loading after it has returned.
   Task<> start(Residents residents);
   Task<> logs_loaded();
@@ -25,12 +25,12 @@ class Supply : public std::enable_shared_from_this<Supply> {
   const proto::Gang& gang() const { return gang_; }
   bool is_sharing() const { return gang_.dedup() != proto::Gang::OFF; }
   page::Namer namer(std::string_view isolated_tenant, uint32_t attempt) const;
-  Neighbours& neighbours() { return neighbours_; }
+  RackPeers& peers() { return peers_; }
   const std::string& rack() const { return member_.rack(); }
-  Arrivals& arrivals() { return arrivals_; }
-  Stock& stock() { return stock_; }
-  Client& client() { return client_; }
-  Server& server();
+  ReceiveAuditLog& audit_log() { return audit_log_; }
+  LocalPageStore& store() { return store_; }
+  IndexClient& client() { return client_; }
+  IndexServer& server();
   const std::shared_ptr<vault::Writer>& writer();
   InFlightPages& in_flight() { return in_flight_; }
 
@@ -44,14 +44,14 @@ class Supply : public std::enable_shared_from_this<Supply> {
   const proto::Gang gang_;
   vault::Vault& vault_;
   rack::Member& member_;
-  Neighbours& neighbours_;
-  Arrivals& arrivals_;
+  RackPeers& peers_;
+  ReceiveAuditLog& audit_log_;
   bool stopped_ = false;
   bool loading_ = false;
   Signal loaded_;
-  Stock stock_;
-  Client client_{neighbours_, gang_.id()};
-  std::shared_ptr<Server> server_;
+  LocalPageStore store_;
+  IndexClient client_{peers_, gang_.id()};
+  std::shared_ptr<IndexServer> server_;
   std::shared_ptr<vault::Writer> writer_;
   InFlightPages in_flight_;
   Gate serving_{32};

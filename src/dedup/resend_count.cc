@@ -1,4 +1,4 @@
-#include "dedup/tally.h"
+#include "dedup/resend_count.h"
 
 #include <absl/container/flat_hash_set.h>
 #include <spdlog/spdlog.h>
@@ -16,8 +16,8 @@ using FrameIds = absl::flat_hash_set<uint64_t>;
 
 constexpr size_t kSourcesAtOnce = 4;  // their handshakes ask no grant
 // From one source: enough for the names of some 50 GiB of pages that the rack has forgotten.
-constexpr size_t kMostRecalled = 128 * kMiB;
-constexpr size_t kLeastCostOfReply = 16 * kKiB;
+constexpr size_t kMaxRecalled = 128 * kMiB;
+constexpr size_t kMinCostOfReply = 16 * kKiB;
 constexpr size_t kCostOfFrame = 100;
 
 const char* cause(vault::Origin origin) {
@@ -32,14 +32,14 @@ const char* cause(vault::Origin origin) {
 }
 
 // Visits each frame that the live hosts know of, once, and returns them all.
-Task<FrameIds> read_record(Neighbours& neighbours, const proto::ListCrossings& request,
+Task<FrameIds> read_record(RackPeers& peers, const proto::ListCrossings& request,
                            const std::function<void(const Frame&)>& visit) {
   FrameIds seen;
   Group all;
-  for (const std::string& host : neighbours.names()) {
+  for (const std::string& host : peers.names()) {
     all.start([&, host, request = request]() mutable -> Task<> {
       do {
-        const auto reply = (co_await neighbours.call<proto::Crossings>(host, request)).body;
+        const auto reply = (co_await peers.call<proto::Crossings>(host, request)).body;
         for (const Frame& frame : reply.frames()) {
           if (seen.insert(frame.id()).second) visit(frame);
         }
@@ -53,16 +53,16 @@ Task<FrameIds> read_record(Neighbours& neighbours, const proto::ListCrossings& r
 
 // Names cross the core only for the frames that the rack has forgotten, which are mostly none. A
 // source that has more to say than can be kept is not believed, and so vouches for nothing.
-Task<> recall_from(net::Connection& source, const std::string& gang, const FrameIds& known,
-                   Crossings& record, proto::TallyReply& result) {
+Task<> merge_source_log(net::Connection& source, const std::string& gang, const FrameIds& known,
+                   CoreTransferLog& record, proto::TallyReply& result) {
   size_t heard = 0;
   const auto ask = [&](const proto::ListDepartures& request) -> Task<proto::Crossings> {
     proto::Crossings reply = co_await source.call<proto::Crossings>(request);
-    heard += kLeastCostOfReply + reply.ByteSizeLong() + kCostOfFrame * reply.frames_size();
-    if (heard > kMostRecalled) throw Error(Error::kInvalid, "its list is too long");
+    heard += kMinCostOfReply + reply.ByteSizeLong() + kCostOfFrame * reply.frames_size();
+    if (heard > kMaxRecalled) throw Error(Error::kInvalid, "its list is too long");
     co_return reply;
   };
-  std::vector<Crossing> forgotten;
+  std::vector<CoreTransfer> forgotten;
   proto::Crossings listed;
   do {
     proto::ListDepartures request;
@@ -80,17 +80,17 @@ Task<> recall_from(net::Connection& source, const std::string& gang, const Frame
                            share_names({frame.names().begin(), frame.names().end()})});
     }
   } while (listed.cursor() != 0);
-  for (Crossing& crossing : forgotten) record.add(std::move(crossing));
+  for (CoreTransfer& crossing : forgotten) record.add(std::move(crossing));
   result.mutable_witnessed()->MergeFrom(listed.moves());
 }
 
 }  // namespace
 
-Task<proto::TallyReply> recall(rack::Member& member, Neighbours& neighbours, Crossings& record,
+Task<proto::TallyReply> merge_source_logs(rack::Member& member, RackPeers& peers, CoreTransferLog& record,
                                proto::Tally request) {
   proto::ListCrossings ids;
   ids.set_gang(request.gang());
-  const FrameIds known = co_await read_record(neighbours, ids, [](const Frame&) {});
+  const FrameIds known = co_await read_record(peers, ids, [](const Frame&) {});
 
   proto::TallyReply result;
   Gate asking(kSourcesAtOnce);
@@ -102,7 +102,7 @@ Task<proto::TallyReply> recall(rack::Member& member, Neighbours& neighbours, Cro
       try {
         connection = co_await member.network().dial(source.name(), source.address());
         rack::Pacer::attach(member, *connection);
-        co_await recall_from(*connection, request.gang(), known, record, result);
+        co_await merge_source_log(*connection, request.gang(), known, record, result);
       } catch (const Error& error) {
         spdlog::warn("asking {} what it sent: {} (drain={})", source.name(), error.what(),
                      request.gang());
@@ -114,15 +114,15 @@ Task<proto::TallyReply> recall(rack::Member& member, Neighbours& neighbours, Cro
   co_return result;
 }
 
-Task<proto::TallyReply> tally(Neighbours& neighbours, std::string gang) {
-  const std::vector<std::string> hosts = neighbours.names();
+Task<proto::TallyReply> count_resends(RackPeers& peers, std::string gang) {
+  const std::vector<std::string> hosts = peers.names();
   proto::ListCrossings request;
   request.set_gang(gang);
   request.set_parts(hosts.size());
-  request.set_part(std::ranges::find(hosts, neighbours.own_name()) - hosts.begin());
+  request.set_part(std::ranges::find(hosts, peers.own_name()) - hosts.begin());
 
   std::vector<std::pair<page::Name, vault::Origin>> crossings;
-  co_await read_record(neighbours, request, [&](const Frame& frame) {
+  co_await read_record(peers, request, [&](const Frame& frame) {
     for (const page::Name name : frame.names()) {
       crossings.emplace_back(name, static_cast<vault::Origin>(frame.origin()));
     }

@@ -1,16 +1,16 @@
-#include "dedup/client.h"
+#include "dedup/index_client.h"
 
 #include "proto/dedup.pb.h"
 
 namespace gangway::dedup {
 namespace {
 
-constexpr size_t kMostNamesInRound = 16384;
+constexpr size_t kMaxNamesInRound = 16384;
 
 }  // namespace
 
-struct Client::Round {
-  const Disappointment* disappointment = nullptr;  // if so, no other claim joins it
+struct IndexClient::Round {
+  const HolderMiss* miss = nullptr;  // if so, no other claim joins it
   std::vector<page::Name> names;
 
   uint64_t view = 0;
@@ -22,39 +22,39 @@ struct Client::Round {
 };
 
 // One server's part of a round.
-struct Client::Part {
+struct IndexClient::Part {
   proto::Claim request;
   std::vector<uint32_t> which;  // indexes in the whole
 };
 
-Task<Claimed> Client::claim(std::span<const page::Name> names, const Disappointment* disappointment,
+Task<Claimed> IndexClient::claim(std::span<const page::Name> names, const HolderMiss* miss,
                             const std::function<bool()>& abandoned) {
   for (;;) {
-    if (neighbours_.view().hosts().empty()) {
+    if (peers_.view().hosts().empty()) {
       throw Error(Error::kConflict, "the rack has no live hosts");
     }
     const bool joins =
-        disappointment == nullptr && forming_ && forming_->names.size() < kMostNamesInRound;
-    const auto round = joins ? forming_ : std::make_shared<Round>(disappointment);
+        miss == nullptr && forming_ && forming_->names.size() < kMaxNamesInRound;
+    const auto round = joins ? forming_ : std::make_shared<Round>(miss);
     const size_t first = round->names.size();
     round->names.insert(round->names.end(), names.begin(), names.end());
     if (joins) {
       co_await round->ended.until([&] { return round->over; });
     } else {
-      if (disappointment == nullptr) forming_ = round;
-      co_await lead(*round);
+      if (miss == nullptr) forming_ = round;
+      co_await run(*round);
     }
 
-    const bool same_view = round->view == neighbours_.view().id();
+    const bool same_view = round->view == peers_.view().id();
     if (!round->failed && same_view) {
       co_return Claimed{std::span(round->answers).subspan(first, names.size()), round->view, round};
     }
     if (abandoned()) throw Error(Error::kFailed, "gave up claiming pages");
-    if (same_view) co_await neighbours_.pause();
+    if (same_view) co_await peers_.back_off();
   }
 }
 
-Task<> Client::lead(Round& round) {
+Task<> IndexClient::run(Round& round) {
   const Gate::Pass pass = co_await in_flight_.enter();
   if (forming_.get() == &round) forming_.reset();
   round.failed = (co_await attempt(send(round))).has_value();
@@ -62,18 +62,18 @@ Task<> Client::lead(Round& round) {
   round.ended.notify();
 }
 
-Task<> Client::send(Round& round) {
-  round.view = neighbours_.view().id();
+Task<> IndexClient::send(Round& round) {
+  round.view = peers_.view().id();
   round.answers.resize(round.names.size());
-  const Disappointment* disappointment = round.disappointment;
-  const bool again = disappointment != nullptr && disappointment->view == round.view;
-  const auto& hosts = neighbours_.view().hosts();
+  const HolderMiss* miss = round.miss;
+  const bool again = miss != nullptr && miss->view == round.view;
+  const auto& hosts = peers_.view().hosts();
   std::vector<Part> parts(hosts.size());
   for (uint32_t i = 0; i < round.names.size(); ++i) {
-    Part& part = parts[neighbours_.server_of(share_of(round.names[i]))];
+    Part& part = parts[peers_.server_of(shard_of(round.names[i]))];
     part.which.push_back(i);
     part.request.add_names(round.names[i]);
-    if (again) part.request.add_generations(disappointment->generations[i]);
+    if (again) part.request.add_generations(miss->generations[i]);
   }
 
   Group servers;
@@ -82,14 +82,14 @@ Task<> Client::send(Round& round) {
     if (part.which.empty()) continue;
     part.request.set_gang(gang_);
     part.request.set_view(round.view);
-    if (again) part.request.set_failed_holder(disappointment->holder);
+    if (again) part.request.set_failed_holder(miss->holder);
     servers.start(ask(hosts[server].name(), part, round));
   }
   co_await servers.join();
 }
 
-Task<> Client::ask(std::string server, const Part& part, Round& round) {
-  const auto reply = (co_await neighbours_.call<proto::Answers>(server, part.request)).body;
+Task<> IndexClient::ask(std::string server, const Part& part, Round& round) {
+  const auto reply = (co_await peers_.call<proto::Answers>(server, part.request)).body;
   if (reply.answers_size() != part.request.names_size()) {
     throw Error(Error::kInvalid, "{} answered another claim", server);
   }

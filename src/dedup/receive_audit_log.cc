@@ -1,4 +1,4 @@
-#include "dedup/arrivals.h"
+#include "dedup/receive_audit_log.h"
 
 #include <fcntl.h>
 #include <linux/magic.h>
@@ -34,7 +34,7 @@ void append(const File& file, Record record, std::span<const page::Hashes> hashe
 
 }  // namespace
 
-Arrivals::Arrivals(const Path& path) {
+ReceiveAuditLog::ReceiveAuditLog(const Path& path) {
   if (path.empty()) return;
   file_ = File::open(path, O_WRONLY | O_CREAT | O_APPEND);
   struct statfs system{};
@@ -44,7 +44,7 @@ Arrivals::Arrivals(const Path& path) {
   }
 }
 
-vault::Receipts Arrivals::note(const std::string& gang, std::string_view isolated_tenant,
+vault::Receipts ReceiveAuditLog::note(const std::string& gang, std::string_view isolated_tenant,
                                const VerifiedPages& pages, size_t wire_bytes) {
   if (!file_) return {};
   Record record{.kind = Record::kArrived,

@@ -5,7 +5,6 @@
 #include <deque>
 
 #include "proto/dedup.pb.h"
-#include "rack/member.h"
 #include "vault/frame.h"
 
 namespace gangway::dedup {
@@ -16,7 +15,7 @@ inline SharedNames share_names(std::vector<page::Name> names) {
 }
 
 // The pages of one frame that came across the core.
-struct Crossing {
+struct CoreTransfer {
   uint64_t frame;  // the same in a log and its mirror
   vault::Origin origin;
   SharedNames names;
@@ -25,35 +24,13 @@ struct Crossing {
 };
 
 // What one host knows of one gang's crossings into one rack.
-class Crossings {
+class CoreTransferLog {
  public:
-  void add(Crossing crossing) { known_.push_back(std::move(crossing)); }
+  void add(CoreTransfer crossing) { known_.push_back(std::move(crossing)); }
   proto::Crossings list(const proto::ListCrossings& request) const;
 
  private:
-  std::deque<Crossing> known_;
-};
-
-// What this host has sent, kept in memory until a while after its gang has closed. It lives as long
-// as the loop runs. Loop only.
-class Departures {
- public:
-  explicit Departures(rack::Member& member);
-
-  // Where to note all that a move gets across, from before it sends its first page.
-  std::shared_ptr<Crossings> witness(const proto::MoveOrder& order);
-
- private:
-  struct ToRack {
-    std::shared_ptr<Crossings> crossings = std::make_shared<Crossings>();
-    std::vector<uint64_t> moves;
-    Time last_open;
-  };
-
-  Task<> forget_closed_gangs();
-
-  rack::Member& member_;
-  std::map<std::pair<std::string, std::string>, ToRack> sent_;  // by gang and rack
+  std::deque<CoreTransfer> known_;
 };
 
 }  // namespace gangway::dedup

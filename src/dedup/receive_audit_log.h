@@ -8,9 +8,9 @@ namespace gangway::dedup {
 
 // The optional log of every page that crosses the core to this host, for an audit. Its format is in
 // docs/configuration.md. Loop only.
-class Arrivals {
+class ReceiveAuditLog {
  public:
-  explicit Arrivals(const Path& path);  // an empty path turns it off
+  explicit ReceiveAuditLog(const Path& path);  // an empty path turns it off
 
   // The receipts log the batch's further progress.
   vault::Receipts note(const std::string& gang, std::string_view isolated_tenant,

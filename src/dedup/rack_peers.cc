@@ -1,4 +1,4 @@
-#include "dedup/neighbours.h"
+#include "dedup/rack_peers.h"
 
 #include <algorithm>
 
@@ -6,18 +6,18 @@ namespace gangway::dedup {
 
 using Host = proto::RackView::Host;
 
-std::vector<std::string> Neighbours::names() const {
+std::vector<std::string> RackPeers::names() const {
   std::vector<std::string> names;
   for (const Host& host : view_.hosts()) names.push_back(host.name());
   return names;
 }
 
-bool Neighbours::is_live(const std::string& name) const {
+bool RackPeers::is_live(const std::string& name) const {
   return std::ranges::count(view_.hosts(), name, &Host::name) != 0;
 }
 
-size_t Neighbours::server_of(size_t share) {
-  if (dealt_for_ != view_.id() || servers_.empty()) {
+size_t RackPeers::server_of(size_t shard) {
+  if (assigned_for_ != view_.id() || servers_.empty()) {
     std::vector<std::string> servers;
     std::vector<uint16_t> positions;
     const bool all_late = std::ranges::all_of(view_.hosts(), &Host::late);  // from a hostile lead
@@ -26,20 +26,20 @@ size_t Neighbours::server_of(size_t share) {
       servers.push_back(view_.hosts(i).name());
       positions.push_back(i);
     }
-    servers_ = deal_shares(servers);
+    servers_ = assign_shards(servers);
     for (uint16_t& server : servers_) server = positions[server];
-    dealt_for_ = view_.id();
+    assigned_for_ = view_.id();
   }
-  return std::min<size_t>(servers_.at(share), view_.hosts_size() - 1);
+  return std::min<size_t>(servers_.at(shard), view_.hosts_size() - 1);
 }
 
-Task<> Neighbours::agree_on(uint64_t view) {
+Task<> RackPeers::agree_on(uint64_t view) {
   if (!co_await changed_.until([&] { return view_.id() == view; }, now() + 50ms)) {
     throw Error(Error::kConflict, "it has another view of the rack");
   }
 }
 
-Task<net::ConnectionPtr> Neighbours::connect(std::string name) {
+Task<net::ConnectionPtr> RackPeers::connect(std::string name) {
   const auto host = std::ranges::find(view_.hosts(), name, &Host::name);
   if (host == view_.hosts().end()) throw Error(Error::kUnknown, "{} is not live", name);
   return network_.shared(name, host->address());

@@ -1,4 +1,4 @@
-#include "dedup/stock.h"
+#include "dedup/local_page_store.h"
 
 #include <spdlog/spdlog.h>
 
@@ -7,7 +7,7 @@
 
 namespace gangway::dedup {
 
-struct Stock::Reading {
+struct LocalPageStore::Reading {
   std::span<const page::Name> names;
   const page::Namer& namer;
   Priority priority;
@@ -27,37 +27,37 @@ struct Stock::Reading {
   }
 };
 
-Task<> Stock::borrow_from(std::shared_ptr<ResidentMemory> memory, page::Namer namer) {
-  const ResidentId lender = add_resident(memory);
-  has_loans_ = true;
+Task<> LocalPageStore::add_pages_of(std::shared_ptr<ResidentMemory> memory, page::Namer namer) {
+  const ResidentId resident = add_resident(memory);
+  has_resident_pages_ = true;
   co_await memory->visit_hashes([&](const page::Table& table, const page::PageSet& stale) {
-    // Each thread fills its own shares.
-    return compute().for_slices(kShares, kShares / 4, [&](size_t first_share, size_t end_share) {
+    // Each thread fills its own shards.
+    return compute().for_slices(kShards, kShards / 4, [&](size_t first_shard, size_t end_shard) {
       for (PageNumber page = 0; page < table.size(); ++page) {
         const page::Digest& digest = table.digest(page);
         if (digest.is_zero() || stale[page]) continue;
         const page::Name name = namer(digest);
-        if (share_of(name) >= first_share && share_of(name) < end_share)
-          lent_[name] = {lender, page};
+        if (shard_of(name) >= first_shard && shard_of(name) < end_shard)
+          resident_pages_[name] = {resident, page};
       }
     });
   });
 }
 
-ResidentId Stock::add_resident(std::shared_ptr<ResidentMemory> memory) {
+ResidentId LocalPageStore::add_resident(std::shared_ptr<ResidentMemory> memory) {
   if (!memory) return 0;
-  lenders_.push_back(std::move(memory));
-  return lenders_.size();
+  residents_.push_back(std::move(memory));
+  return residents_.size();
 }
 
-void Stock::add(Catalogue& catalogue, vault::Extent extent, const vault::Frame::Label& label) {
+void LocalPageStore::add(LogIndex& index, vault::Extent extent, const vault::Frame::Label& label) {
   const SharedNames names = share_names(label.names);
-  catalogue.add(extent, label.kind, names);
+  index.add(extent, label.kind, names);
   if (label.origin == vault::Origin::kRack) return;
-  crossings_.add({Crossing::id_of(catalogue.log().id(), extent), label.origin, names});
+  core_transfers_.add({CoreTransfer::id_of(index.log().id(), extent), label.origin, names});
 }
 
-void Stock::add_own(const std::shared_ptr<vault::Log>& log, vault::Extent extent,
+void LocalPageStore::add_own(const std::shared_ptr<vault::Log>& log, vault::Extent extent,
                     const vault::Frame::Label& label, std::span<const page::Hashes> hashes,
                     ResidentId resident, std::span<const PageNumber> pages) {
   if (!own_log_) own_log_.emplace(log);
@@ -67,88 +67,88 @@ void Stock::add_own(const std::shared_ptr<vault::Log>& log, vault::Extent extent
     own[slot] = {{resident, pages[slot]}, hashes[slot].tag.low};
 }
 
-void Stock::add_other(const std::shared_ptr<vault::Log>& log, vault::Extent extent,
+void LocalPageStore::add_other(const std::shared_ptr<vault::Log>& log, vault::Extent extent,
                       const vault::Frame::Label& label) {
   const auto known = std::ranges::find_if(
-      other_logs_, [&](const Catalogue& other) { return &other.log() == log.get(); });
+      other_logs_, [&](const LogIndex& other) { return &other.log() == log.get(); });
   add(known != other_logs_.end() ? *known : other_logs_.emplace_back(log), extent, label);
 }
 
-void Stock::note_placed(page::Name name, ResidentId resident, PageNumber page) {
-  // A loan that has held so far is likely to be of a cold page, and a new one of a hot page.
+void LocalPageStore::note_placed(page::Name name, ResidentId resident, PageNumber page) {
+  // A reference that has held so far is likely to be to a cold page, and a new one to a hot page.
   Own* own = find_own(name);
-  if (own != nullptr && own->loan.lender == 0) own->loan = {resident, page};
+  if (own != nullptr && own->ref.resident == 0) own->ref = {resident, page};
 }
 
-void Stock::prefetch(page::Name name) const {
+void LocalPageStore::prefetch(page::Name name) const {
   if (own_log_) own_log_->prefetch(name);
-  if (has_loans_) lent_.prefetch(name);
+  if (has_resident_pages_) resident_pages_.prefetch(name);
 }
 
-Stock::Found Stock::find(page::Name name) {
+LocalPageStore::Found LocalPageStore::find(page::Name name) {
   if (const auto entry = own_entry(name)) {
     return {true, own_log_->is_whole(*entry) ? own_log_->location(*entry) : vault::Location()};
   }
-  const Loan* loan = has_loans_ ? lent_.find(name) : nullptr;
-  return {.is_fast = loan != nullptr && loan->lender != 0};
+  const ResidentPageRef* ref = has_resident_pages_ ? resident_pages_.find(name) : nullptr;
+  return {.is_fast = ref != nullptr && ref->resident != 0};
 }
 
-void Stock::prefetch_other_logs(page::Name name) const {
-  for (const Catalogue& other : other_logs_) other.prefetch(name);
+void LocalPageStore::prefetch_other_logs(page::Name name) const {
+  for (const LogIndex& other : other_logs_) other.prefetch(name);
 }
 
-bool Stock::has_in_other_log(page::Name name) const {
+bool LocalPageStore::has_in_other_log(page::Name name) const {
   return std::ranges::any_of(other_logs_,
-                             [&](const Catalogue& log) { return log.find(name).has_value(); });
+                             [&](const LogIndex& log) { return log.find(name).has_value(); });
 }
 
-void Stock::disown(page::Name name) {
+void LocalPageStore::evict(page::Name name) {
   if (own_log_) own_log_->erase(name);
 }
 
-std::optional<Catalogue::Entry> Stock::own_entry(page::Name name) const {
+std::optional<LogIndex::Entry> LocalPageStore::own_entry(page::Name name) const {
   return own_log_ ? own_log_->find(name) : std::nullopt;
 }
 
-Stock::Own* Stock::find_own(page::Name name) {
+LocalPageStore::Own* LocalPageStore::find_own(page::Name name) {
   const auto entry = own_entry(name);
   return entry ? &own_[entry->frame][entry->slot] : nullptr;
 }
 
-Stock::Loan* Stock::find_loan(page::Name name) {
-  if (Own* own = find_own(name); own != nullptr && own->loan.lender != 0) return &own->loan;
-  Loan* loan = lent_.find(name);
-  return loan != nullptr && loan->lender != 0 ? loan : nullptr;
+LocalPageStore::ResidentPageRef* LocalPageStore::find_resident(page::Name name) {
+  if (Own* own = find_own(name); own != nullptr && own->ref.resident != 0) return &own->ref;
+  ResidentPageRef* ref = resident_pages_.find(name);
+  return ref != nullptr && ref->resident != 0 ? ref : nullptr;
 }
 
-std::pair<Catalogue*, vault::Location> Stock::find_stored(page::Name name) {
+std::pair<LogIndex*, vault::Location> LocalPageStore::find_stored(page::Name name) {
   if (const auto entry = own_entry(name)) {
     return {&*own_log_, own_log_->location(*entry)};
   }
-  for (Catalogue& other : other_logs_) {
+  for (LogIndex& other : other_logs_) {
     if (const auto entry = other.find(name)) return {&other, other.location(*entry)};
   }
   return {};
 }
 
-Task<std::vector<VerifiedPages>> Stock::read(std::span<const page::Name> names, IndexList which,
+Task<std::vector<VerifiedPages>> LocalPageStore::read(std::span<const page::Name> names, IndexList which,
                                              const page::Namer& namer, Priority priority,
                                              bool& damaged) {
   // Each turn tries the best place left for every page, and forgets the places that fail.
   Reading reading{names, namer, priority, damaged, {}, std::move(which)};
   while (!reading.unresolved.empty()) {
     std::ranges::sort(reading.unresolved);
-    IndexList on_loan;
-    std::map<Catalogue*, std::pair<IndexList, Locations>> in_logs;
+    IndexList in_memory;
+    std::map<LogIndex*, std::pair<IndexList, Locations>> in_logs;
     for (const uint32_t i : std::exchange(reading.unresolved, {})) {
-      if (find_loan(names[i]) != nullptr) {
-        on_loan.push_back(i);
+      if (find_resident(names[i]) != nullptr) {
+        in_memory.push_back(i);
       } else if (const auto [log, location] = find_stored(names[i]); log != nullptr) {
         in_logs[log].first.push_back(i);
         in_logs[log].second.push_back(location);
       }
     }
-    if (!on_loan.empty()) co_await read_loans(reading, std::move(on_loan));
+    if (!in_memory.empty()) co_await read_resident(reading, std::move(in_memory));
     for (const auto& [log, wanted] : in_logs) {
       co_await read_stored(reading, *log, wanted.first, wanted.second);
     }
@@ -156,7 +156,7 @@ Task<std::vector<VerifiedPages>> Stock::read(std::span<const page::Name> names, 
   co_return std::move(reading.found);
 }
 
-Task<> Stock::read_loans(Reading& reading, IndexList which) {
+Task<> LocalPageStore::read_resident(Reading& reading, IndexList which) {
   struct Batch {
     std::shared_ptr<ResidentMemory> memory;
     std::shared_ptr<const void> pin;
@@ -165,16 +165,16 @@ Task<> Stock::read_loans(Reading& reading, IndexList which) {
   };
   std::map<ResidentId, Batch> batches;
   for (const uint32_t i : which) {
-    const Loan loan = *find_loan(reading.names[i]);
-    Batch& batch = batches[loan.lender];
-    if (!batch.memory) batch = {lenders_[loan.lender - 1], lenders_[loan.lender - 1]->pin()};
+    const ResidentPageRef ref = *find_resident(reading.names[i]);
+    Batch& batch = batches[ref.resident];
+    if (!batch.memory) batch = {residents_[ref.resident - 1], residents_[ref.resident - 1]->pin()};
     if (!batch.pin) continue;
-    batch.pages.push_back(loan.page);
+    batch.pages.push_back(ref.page);
     batch.which.push_back(i);
   }
   std::vector<uint64_t> stored_tags;
   IndexList copied;
-  for (const auto& [lender, batch] : batches) {
+  for (const auto& [resident, batch] : batches) {
     for (const uint32_t i : batch.which) {
       const Own* own = find_own(reading.names[i]);
       stored_tags.push_back(own != nullptr ? own->tag : 0);
@@ -184,7 +184,7 @@ Task<> Stock::read_loans(Reading& reading, IndexList which) {
   const auto copy_and_hash = [&] {
     const Buffer bytes(copied.size() * kPageSize);
     MutableBytes rest = bytes.span();
-    for (const auto& [lender, batch] : batches) {
+    for (const auto& [resident, batch] : batches) {
       if (batch.pin) batch.memory->read(batch.pages, rest);
       rest = rest.subspan(batch.pages.size() * kPageSize);
     }
@@ -192,12 +192,12 @@ Task<> Stock::read_loans(Reading& reading, IndexList which) {
   };
   for (const uint32_t i :
        reading.keep(co_await compute().run(copy_and_hash, reading.priority), which)) {
-    if (Loan* loan = find_loan(reading.names[i])) *loan = {};
+    if (ResidentPageRef* ref = find_resident(reading.names[i])) *ref = {};
   }
 }
 
 // A page that cannot be read stays incomplete, so it fails its check as a damaged one does.
-Task<> Stock::read_stored(Reading& reading, Catalogue& stored, IndexList which,
+Task<> LocalPageStore::read_stored(Reading& reading, LogIndex& stored, IndexList which,
                           Locations locations) {
   const Buffer bytes(which.size() * kPageSize);
   std::ranges::fill(bytes.span(), 0);
@@ -215,11 +215,11 @@ Task<> Stock::read_stored(Reading& reading, Catalogue& stored, IndexList which,
   }
 }
 
-void Stock::list(size_t share, proto::Collected& into) {
-  if (own_log_) own_log_->list(share, into);
-  for (const Catalogue& other : other_logs_) other.list(share, into);
-  for (const auto& [name, loan] : lent_.share(share)) {
-    if (loan.lender != 0) into.add_lent(name);
+void LocalPageStore::list(size_t shard, proto::Collected& into) {
+  if (own_log_) own_log_->list(shard, into);
+  for (const LogIndex& other : other_logs_) other.list(shard, into);
+  for (const auto& [name, ref] : resident_pages_.shard(shard)) {
+    if (ref.resident != 0) into.add_lent(name);
   }
 }
 

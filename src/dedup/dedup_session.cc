@@ -17,8 +17,8 @@ constexpr Duration kMaxWaitForLogs = 1s;
 
 }  // namespace
 
-DedupSession::DedupSession(proto::Gang gang, vault::Vault& vault, rack::Member& member, RackPeers& peers,
-               ReceiveAuditLog& audit_log)
+DedupSession::DedupSession(proto::Gang gang, vault::Vault& vault, rack::Member& member,
+                           RackPeers& peers, ReceiveAuditLog& audit_log)
     : gang_(std::move(gang)),
       vault_(vault),
       member_(member),

@@ -1,10 +1,10 @@
 #pragma once
 
-#include "dedup/receive_audit_log.h"
-#include "dedup/index_client.h"
 #include "dedup/in_flight_pages.h"
+#include "dedup/index_client.h"
 #include "dedup/index_server.h"
 #include "dedup/local_page_store.h"
+#include "dedup/receive_audit_log.h"
 #include "vault/writer.h"
 
 namespace gangway::dedup {
@@ -14,7 +14,7 @@ namespace gangway::dedup {
 class DedupSession : public std::enable_shared_from_this<DedupSession> {
  public:
   DedupSession(proto::Gang gang, vault::Vault& vault, rack::Member& member, RackPeers& peers,
-         ReceiveAuditLog& audit_log);
+               ReceiveAuditLog& audit_log);
   // Lists the pages of these guests, and the logs that an earlier daemon left for this gang. Large
   // logs go on loading after it has returned.
   Task<> start(Residents residents);

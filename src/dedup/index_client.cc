@@ -28,13 +28,12 @@ struct IndexClient::Part {
 };
 
 Task<Claimed> IndexClient::claim(std::span<const page::Name> names, const HolderMiss* miss,
-                            const std::function<bool()>& abandoned) {
+                                 const std::function<bool()>& abandoned) {
   for (;;) {
     if (peers_.view().hosts().empty()) {
       throw Error(Error::kConflict, "the rack has no live hosts");
     }
-    const bool joins =
-        miss == nullptr && forming_ && forming_->names.size() < kMaxNamesInRound;
+    const bool joins = miss == nullptr && forming_ && forming_->names.size() < kMaxNamesInRound;
     const auto round = joins ? forming_ : std::make_shared<Round>(miss);
     const size_t first = round->names.size();
     round->names.insert(round->names.end(), names.begin(), names.end());

@@ -29,8 +29,7 @@ struct Claimed {
 // So claims that have to wait for earlier ones go together, in one round.
 class IndexClient {
  public:
-  IndexClient(RackPeers& peers, std::string gang)
-      : peers_(peers), gang_(std::move(gang)) {}
+  IndexClient(RackPeers& peers, std::string gang) : peers_(peers), gang_(std::move(gang)) {}
 
   // Every answer is from the present view: the caller must note what is its to bring before it next
   // waits, so that a new server that collects from this host hears of it. Throws once `abandoned`

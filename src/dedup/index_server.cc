@@ -75,8 +75,7 @@ Task<> IndexServer::follow_views() {
         spawn("asking a restarted host for its pages",
               [self = shared_from_this(), host, view] { return self->catch_up_with(host, view); });
       }
-      co_await peers_.changed().until(
-          [&] { return view != peers_.view().id() || stopped_; });
+      co_await peers_.changed().until([&] { return view != peers_.view().id() || stopped_; });
     } else if (view == peers_.view().id()) {
       spdlog::debug("filling the index: {}", error->what());
       co_await peers_.back_off();
@@ -93,8 +92,7 @@ std::vector<uint32_t> IndexServer::shards_to_fill() {
   const std::vector<std::string> hosts = peers_.names();
   std::vector<uint32_t> shards;
   for (uint32_t shard = 0; shard < kShards; ++shard) {
-    const bool mine =
-        !hosts.empty() && hosts[peers_.server_of(shard)] == peers_.own_name();
+    const bool mine = !hosts.empty() && hosts[peers_.server_of(shard)] == peers_.own_name();
     filled_[shard] = filled_[shard] && mine && missed_none;
     if (!filled_[shard]) index_.drop(shard);
     if (!filled_[shard] && mine) shards.push_back(shard);
@@ -129,7 +127,7 @@ Task<> IndexServer::catch_up_with(proto::RackView::Host host, uint64_t view) {
 }
 
 Task<> IndexServer::collect(proto::RackView::Host host, uint64_t view, std::vector<uint32_t> shards,
-                       Duration rest) {
+                            Duration rest) {
   const Index::Host holder = number_of(host.name());
   proto::Collect request;
   request.set_gang(gang_);

@@ -12,8 +12,7 @@ namespace gangway::dedup {
 // is lost. What a host that has restarted holds is added later, while claims go on. Loop only.
 class IndexServer : public std::enable_shared_from_this<IndexServer> {
  public:
-  IndexServer(RackPeers& peers, std::string gang)
-      : peers_(peers), gang_(std::move(gang)) {}
+  IndexServer(RackPeers& peers, std::string gang) : peers_(peers), gang_(std::move(gang)) {}
   void start();
   void stop();
 

@@ -58,8 +58,8 @@ void LocalPageStore::add(LogIndex& index, vault::Extent extent, const vault::Fra
 }
 
 void LocalPageStore::add_own(const std::shared_ptr<vault::Log>& log, vault::Extent extent,
-                    const vault::Frame::Label& label, std::span<const page::Hashes> hashes,
-                    ResidentId resident, std::span<const PageNumber> pages) {
+                             const vault::Frame::Label& label, std::span<const page::Hashes> hashes,
+                             ResidentId resident, std::span<const PageNumber> pages) {
   if (!own_log_) own_log_.emplace(log);
   add(*own_log_, extent, label);
   std::vector<Own>& own = own_.emplace_back(hashes.size());
@@ -68,7 +68,7 @@ void LocalPageStore::add_own(const std::shared_ptr<vault::Log>& log, vault::Exte
 }
 
 void LocalPageStore::add_other(const std::shared_ptr<vault::Log>& log, vault::Extent extent,
-                      const vault::Frame::Label& label) {
+                               const vault::Frame::Label& label) {
   const auto known = std::ranges::find_if(
       other_logs_, [&](const LogIndex& other) { return &other.log() == log.get(); });
   add(known != other_logs_.end() ? *known : other_logs_.emplace_back(log), extent, label);
@@ -131,9 +131,9 @@ std::pair<LogIndex*, vault::Location> LocalPageStore::find_stored(page::Name nam
   return {};
 }
 
-Task<std::vector<VerifiedPages>> LocalPageStore::read(std::span<const page::Name> names, IndexList which,
-                                             const page::Namer& namer, Priority priority,
-                                             bool& damaged) {
+Task<std::vector<VerifiedPages>> LocalPageStore::read(std::span<const page::Name> names,
+                                                      IndexList which, const page::Namer& namer,
+                                                      Priority priority, bool& damaged) {
   // Each turn tries the best place left for every page, and forgets the places that fail.
   Reading reading{names, namer, priority, damaged, {}, std::move(which)};
   while (!reading.unresolved.empty()) {
@@ -198,7 +198,7 @@ Task<> LocalPageStore::read_resident(Reading& reading, IndexList which) {
 
 // A page that cannot be read stays incomplete, so it fails its check as a damaged one does.
 Task<> LocalPageStore::read_stored(Reading& reading, LogIndex& stored, IndexList which,
-                          Locations locations) {
+                                   Locations locations) {
   const Buffer bytes(which.size() * kPageSize);
   std::ranges::fill(bytes.span(), 0);
   if (const auto error = co_await attempt(

@@ -45,7 +45,7 @@ ReceiveAuditLog::ReceiveAuditLog(const Path& path) {
 }
 
 vault::Receipts ReceiveAuditLog::note(const std::string& gang, std::string_view isolated_tenant,
-                               const VerifiedPages& pages, size_t wire_bytes) {
+                                      const VerifiedPages& pages, size_t wire_bytes) {
   if (!file_) return {};
   Record record{.kind = Record::kArrived,
                 .batch = random_id(),

@@ -54,7 +54,7 @@ Task<FrameIds> read_record(RackPeers& peers, const proto::ListCrossings& request
 // Names cross the core only for the frames that the rack has forgotten, which are mostly none. A
 // source that has more to say than can be kept is not believed, and so vouches for nothing.
 Task<> merge_source_log(net::Connection& source, const std::string& gang, const FrameIds& known,
-                   CoreTransferLog& record, proto::TallyReply& result) {
+                        CoreTransferLog& record, proto::TallyReply& result) {
   size_t heard = 0;
   const auto ask = [&](const proto::ListDepartures& request) -> Task<proto::Crossings> {
     proto::Crossings reply = co_await source.call<proto::Crossings>(request);
@@ -86,8 +86,8 @@ Task<> merge_source_log(net::Connection& source, const std::string& gang, const 
 
 }  // namespace
 
-Task<proto::TallyReply> merge_source_logs(rack::Member& member, RackPeers& peers, CoreTransferLog& record,
-                               proto::Tally request) {
+Task<proto::TallyReply> merge_source_logs(rack::Member& member, RackPeers& peers,
+                                          CoreTransferLog& record, proto::Tally request) {
   proto::ListCrossings ids;
   ids.set_gang(request.gang());
   const FrameIds known = co_await read_record(peers, ids, [](const Frame&) {});

@@ -1,8 +1,9 @@
 // Counts a gang's resends into this rack.
 //
 // Whoever pulls a page after a failure cannot always know whether it had crossed before. The record
-// of crossings does (core_transfer_log.h). First one host completes the rack's record from the sources'.
-// Then the hosts divide the names among them, and each counts those that crossed in several frames.
+// of crossings does (core_transfer_log.h). First one host completes the rack's record from the
+// sources'. Then the hosts divide the names among them, and each counts those that crossed in
+// several frames.
 #pragma once
 
 #include "dedup/core_transfer_log.h"
@@ -13,8 +14,8 @@ namespace gangway::dedup {
 
 // Adds to `record` what the sources know and no live host of this rack does. Returns the moves
 // whose sources answered for them.
-Task<proto::TallyReply> merge_source_logs(rack::Member& member, RackPeers& peers, CoreTransferLog& record,
-                               proto::Tally request);
+Task<proto::TallyReply> merge_source_logs(rack::Member& member, RackPeers& peers,
+                                          CoreTransferLog& record, proto::Tally request);
 
 // This host's part of the count.
 Task<proto::TallyReply> count_resends(RackPeers& peers, std::string gang);

@@ -52,7 +52,8 @@ void Service::route(net::Router& router) {
         co_await peers_.agree_on(request.view());
         if (!request.recall()) co_return co_await count_resends(peers_, request.tally().gang());
         const auto held = co_await session(request.tally().gang());
-        co_return co_await merge_source_logs(member_, peers_, held->store().core_transfers(), request.tally());
+        co_return co_await merge_source_logs(member_, peers_, held->store().core_transfers(),
+                                             request.tally());
       });
 }
 

@@ -4,8 +4,8 @@
 
 namespace gangway::dedup {
 
-// Keeps a DedupSession for each open gang that has asked anything of this host, and answers the calls of
-// proto/dedup.proto. It lives as long as the loop runs. Loop only.
+// Keeps a DedupSession for each open gang that has asked anything of this host, and answers the
+// calls of proto/dedup.proto. It lives as long as the loop runs. Loop only.
 class Service {
  public:
   using ListResidents = std::function<Residents()>;

@@ -26,6 +26,9 @@ constexpr Duration kOverdue = 100ms;  // half of TCP's shortest timeout
 constexpr Duration kOverdueAgain = 900ms;
 
 constexpr int kChecksInPatience = 8;
+// Among many lanes on a crowded path, one may lose several packets in a row and then wait seconds
+// for TCP's timer. So while the peer is heard on another, a lane gets this many times the patience.
+constexpr int kLanePatience = 5;
 
 // On separate machines one connection carried 80 MB/s or more. It is widened well before that.
 constexpr double kBusyBytesPerSecond = 50e6;
@@ -87,6 +90,7 @@ bool Connection::add_lane(const ConnectionPtr& lane) {
   }
   lanes_.push_back(lane);
   lane->first_ = weak_from_this();
+  lane->stream_->limit_bytes_in_flight();
   if (pacer_) lane->pace_with(pacer_);
   return true;
 }
@@ -153,17 +157,33 @@ Task<std::string> Connection::watch() {
 // Counts checks rather than time, so that a daemon that was itself stopped blames nobody.
 Task<> Connection::mind_peer() {
   const auto expecting = [&] { return watchers_ > 0 || !pending_.empty() || !in_flight_.empty(); };
-  for (int silent = 0; is_open();) {
-    if (!expecting()) silent = 0;
+  const auto arrived_on_any = [&] {
+    uint64_t bytes = 0;
+    for (const ConnectionPtr& each : with_lanes()) bytes += each->stream_->bytes_arrived();
+    return bytes;
+  };
+  for (int silent = 0, all_silent = 0; is_open();) {
+    if (!expecting()) silent = all_silent = 0;
     co_await expecting_.until([&] { return expecting() || !is_open(); });
     const uint64_t heard = stream_->bytes_arrived();
+    const uint64_t heard_on_any = arrived_on_any();
     co_await closed_.until([&] { return !is_open(); }, now() + patience_ / kChecksInPatience);
     const bool listening = answering_bytes_ <= kMostBytes;
     silent = stream_->bytes_arrived() == heard && listening ? silent + 1 : 0;
-    if (silent >= kChecksInPatience) close("it was silent for " + format_duration(patience_));
-    if (silent == kChecksInPatience / 2 && on_lull) on_lull();
-    if (silent >= 2) write_signal(kPing);
+    all_silent = arrived_on_any() == heard_on_any && listening ? all_silent + 1 : 0;
+    if (all_silent >= kChecksInPatience) close("it was silent for " + format_duration(patience_));
+    if (silent >= kLanePatience * kChecksInPatience) close("one of its lanes fell silent");
+    if (all_silent == kChecksInPatience / 2 && on_lull) on_lull();
+    if (silent < 2) continue;
+    for (const ConnectionPtr& each : with_lanes()) each->write_signal(kPing);
   }
+}
+
+std::vector<ConnectionPtr> Connection::with_lanes() {
+  if (const ConnectionPtr first = first_.lock()) return first->with_lanes();
+  std::vector<ConnectionPtr> all = lanes_;
+  all.push_back(shared_from_this());
+  return all;
 }
 
 // ---- Calls

@@ -86,9 +86,10 @@ class Connection : public std::enable_shared_from_this<Connection> {
   const Identity& peer() const { return peer_; }
   void pace_with(std::shared_ptr<Pacer> pacer);  // once
   bool is_paced() const { return pacer_ != nullptr; }
+  size_t backlog() const { return backlog_; }  // bytes waiting to be sent
   // These three include the lanes.
   Duration queue_delay() const;  // for how long the oldest unsent message has waited
-  uint64_t wire_bytes() const;                   // sent, if it is paced
+  uint64_t wire_bytes() const;   // sent, if it is paced
   uint64_t traffic() const { return traffic_; }  // bytes of messages, both ways
 
   // Called at the peer's first message, and then each time that its messages and our replies may
@@ -120,6 +121,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void note_load(size_t bytes);
   void note_traffic(size_t bytes);
   Task<> mind_peer();
+  std::vector<std::shared_ptr<Connection>> with_lanes();  // the first connection and its lanes
   void run_until_closed(Task<> task);
 
   const std::unique_ptr<TlsStream> stream_;
@@ -146,9 +148,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
   uint32_t chunk_left_ = 0;
 
   struct Unsent {
- Buffer bytes;
- Time since;
-};
+    Buffer bytes;
+    Time since;
+  };
   std::deque<Unsent> outbox_;
   size_t backlog_ = 0;
   Signal outbox_filled_;

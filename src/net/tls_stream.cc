@@ -251,6 +251,20 @@ Task<> TlsStream::drain() {
 
 TcpInfo TlsStream::tcp_info() { return tcp_info_of(socket_.native_handle()); }
 
+// Twelve unlimited streams into one host lost packets, and a tenth of the small messages beside
+// them took over 200 ms. With this limit those took 11 ms, for 8% less throughput
+// (journal/transfer.md).
+void TlsStream::limit_bytes_in_flight() {
+  constexpr double kMinBytes = 512 * kKiB;
+  constexpr double kBytesPerSecond = 200e6;  // which a longer path must still allow
+  const double bytes = std::max(kMinBytes, kBytesPerSecond * tcp_info().min_round_trip_us / 1e6);
+  boost::system::error_code already_closed;
+  // The kernel doubles it.
+  std::ignore = socket_.set_option(
+      asio::socket_base::send_buffer_size(static_cast<int>(std::min(bytes, 1e9) / 2)),
+      already_closed);
+}
+
 void TlsStream::reset_on_close() {
   boost::system::error_code already_closed;
   std::ignore = socket_.set_option(asio::socket_base::linger(true, 0), already_closed);

@@ -39,6 +39,8 @@ class TlsStream {
   uint64_t bytes_encrypted() const { return bytes_encrypted_; }
 
   TcpInfo tcp_info();
+  // For a stream that runs beside several others: keeps it from filling the network's queues.
+  void limit_bytes_in_flight();
   // So that nothing left in the kernel is sent later, even if this process is killed.
   void reset_on_close();
   void close();

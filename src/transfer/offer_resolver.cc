@@ -237,8 +237,8 @@ Task<> OfferResolver::fetch_from_holder(IndexList which, HolderMiss holder) {
   if (missing.empty()) co_return;
   // Most often nothing has failed: the page changed before it could be pulled or borrowed.
   const Origin origin = !session_.peers().is_live(holder.holder) ? Origin::kCoreAfterLostHost
-                        : damaged                                     ? Origin::kCoreAfterDamage
-                                                                      : Origin::kCore;
+                        : damaged                                ? Origin::kCoreAfterDamage
+                                                                 : Origin::kCore;
   co_await claim(std::move(missing), std::move(miss), origin);
 }
 

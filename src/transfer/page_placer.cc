@@ -38,7 +38,7 @@ void PagePlacer::record(const Written& written, size_t wire_bytes) {
   vault::Receipts receipts;
   if (crossed) {
     receipts = session.audit_log().note(session.gang().id(), destination_.sink.isolated_tenant(),
-                                       pages, wire_bytes);
+                                        pages, wire_bytes);
   }
   vault::Writer& writer = *session.writer();
   const vault::Extent extent = writer.append(*written.frame, std::move(receipts));

@@ -10,8 +10,8 @@ namespace gangway::transfer {
 class PageReceiver {
  public:
   // The sink must outlive it, and it must outlive every accept().
-  PageReceiver(std::shared_ptr<dedup::DedupSession> session, PageSink& sink, net::ConnectionPtr source,
-               std::string label);
+  PageReceiver(std::shared_ptr<dedup::DedupSession> session, PageSink& sink,
+               net::ConnectionPtr source, std::string label);
 
   // Throws Error::kInvalid for an offer that breaks the rules of proto/move.proto.
   Task<proto::Accepted> accept(const proto::Offer& offer);

@@ -26,7 +26,7 @@ class SendWindow {
     size_t pages;
     size_t wire_bytes;       // of the offer and its pulls
     size_t open_offers;      // this one included
-    Duration queue_delay;     // at the source, just now
+    Duration queue_delay;    // at the source, just now
     bool congested = false;  // it waited for the destination's vault
   };
   void on_accepted(const Accepted& offer);

@@ -134,7 +134,8 @@ Task<std::optional<Error>> Log::write_some() {
     writes.push_back(next);
     bytes += next.extent.size();
   }
-  std::ranges::sort(writes, {}, [](const Write& each) { return std::pair(each.extent, each.number); });
+  std::ranges::sort(writes, {},
+                    [](const Write& each) { return std::pair(each.extent, each.number); });
   const auto write_runs = [&] {
     for (auto first = writes.begin(), last = first; first != writes.end(); first = last) {
       while (++last != writes.end() && last->extent.offset() == last[-1].extent.end()) continue;

@@ -135,6 +135,15 @@ TEST_F(Connections, WithLanesCountAsOne) {
   for (const Connection* lane : used) EXPECT_FALSE(lane->is_open());
 }
 
+TEST_F(Connections, WaitLongerForASilentLaneWhileThePeerIsHeardOnAnother) {
+  Network& hasty = loopback_.join({"hasty", Role::kHost, "r1"}, 400ms);
+  const ConnectionPtr connection = result_of(hasty.dial("server", server_.address(), 20s));
+  ASSERT_TRUE(connection->add_lane(dial_mute_peer(hasty)));
+  EXPECT_THAT([&] { result_of(connection->bulk_lane().call<BeginMove>(numbered(1))); },
+              Fails(Error::kUnknown, "one of its lanes fell silent"));
+  EXPECT_FALSE(connection->is_open());
+}
+
 TEST_F(Connections, TakeNoLaneFromAnotherHostAndAreNotTheirOwn) {
   const ConnectionPtr connection = dial(client_);
   proto::AllowLanes allow;

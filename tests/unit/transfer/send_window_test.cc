@@ -17,7 +17,8 @@ size_t width_of(const SendWindow& window) {
 size_t settled_width(SendWindow& window, size_t in_path) {
   for (int i = 0; i < 200; ++i) {
     const size_t open = width_of(window);
-    window.on_accepted({1024, kOfferBytes, open, static_cast<int>(open - std::min(open, in_path)) * 25ms});
+    window.on_accepted(
+        {1024, kOfferBytes, open, static_cast<int>(open - std::min(open, in_path)) * 25ms});
   }
   return width_of(window);
 }

@@ -47,6 +47,7 @@ uint64_t write_log(SmallCluster& cluster, vault::LogId id) {
 TEST(Bench, Restart) {
   SmallCluster cluster({"a1", "b1", "b2", "b3"});
   const uint64_t frames = write_log(cluster, 1) + write_log(cluster, 2);
+  spdlog::set_level(spdlog::level::info);
   uint64_t pages = 0;
   const auto longest_move_within = [&](Duration time) {
     Duration longest{};
@@ -59,12 +60,15 @@ TEST(Bench, Restart) {
   };
   fmt::print("{} frames; the longest move before: {}\n", frames, longest_move_within(2s));
   cluster.start_host("b4");
+  std::string listing;
   for (int from = 0; from < 40; from += 4) {
     fmt::print("from {} s after the restart: {}\n", from, longest_move_within(4s));
+    const std::string log = cluster.log();
+    if (const size_t line = log.find("listed "); line != std::string::npos) {
+      listing = log.substr(line, log.find('\n', line) - line);
+    }
   }
-  const std::string log = cluster.log();
-  const size_t line = std::min(log.find("listed "), log.size());
-  fmt::print("{}\n", log.substr(line, log.find('\n', line) - line));
+  fmt::print("{}\n", listing);
 }
 
 }  // namespace

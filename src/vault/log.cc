@@ -254,12 +254,16 @@ Task<> Log::list(std::function<void(Extent, const Frame::Label&)> visit) {
   const LogKey key = key_;
   const uint64_t size = file_.size();
   uint64_t next = 0;
+  Gate visiting;
   const auto search = [&]() -> Task<> {
     while (next < size) {
       const uint64_t begin = std::exchange(next, next + kListingSegment);
       const auto found = co_await blocking().run(
           [&] { return find_frames(file_, key, begin, begin + kListingSegment); });
+      // One segment for each turn of the loop, which has moves to serve too.
+      const Gate::Pass turn = co_await visiting.enter();
       for (const auto& [extent, label] : found) visit(extent, label);
+      co_await sleep(1ms);
     }
   };
   Group searches;

@@ -1,6 +1,6 @@
 // For how long does a host that restarts with a vault of the real size hold up its rack's moves?
 //
-//   TMPDIR=/var/tmp [FULL=1] [FRAME_KIB=128] build/bin/bench-vault-restart
+//   TMPDIR=/var/tmp [FULL=1] [GB=45] [FRAME_KIB=128] build/bin/bench-vault-restart
 //
 // Small guests move to one host, one after another, while a neighbour comes back with 45 GB of the
 // drain's logs. Only each frame's first block is written, unless FULL is set. All hosts share one
@@ -16,24 +16,28 @@
 namespace gangway {
 namespace {
 
-constexpr uint64_t kLogSize = 45'000'000'000 / 2;  // its own, and the one that it mirrors
 constexpr size_t kStoredPageSize = 2 * kKiB;
+
+uint64_t setting(const char* name, uint64_t otherwise) {
+  const char* text = std::getenv(name);
+  return text != nullptr ? std::stoul(text) : otherwise;
+}
 
 // Returns the number of frames.
 uint64_t write_log(SmallCluster& cluster, vault::LogId id) {
-  const char* kib = std::getenv("FRAME_KIB");
-  const size_t frame_size = (kib != nullptr ? std::stoul(kib) : 128) * kKiB;
+  const uint64_t log_size = setting("GB", 45) * 1'000'000'000 / 2;  // it mirrors another too
+  const size_t frame_size = setting("FRAME_KIB", 128) * kKiB;
   const std::string secret = ledger::derive_log_key(MemoryLedger::rack_key("gang", "b"), id);
   const vault::LogKey key{id, vault::Cipher::fastest(secret)};
   create_directories(cluster.data_dir("b4") / "vault");
   const File file = File::open(cluster.data_dir("b4") / fmt::format("vault/gang.{:016x}.log", id),
                                O_WRONLY | O_CREAT);
   const std::string packed(frame_size - vault::kBlockSize / 2 - 256, 'x');
-  const size_t written = std::getenv("FULL") != nullptr ? frame_size : vault::kBlockSize;
+  const size_t written = setting("FULL", 0) != 0 ? frame_size : vault::kBlockSize;
   vault::Frame::Label label{.names = std::vector<page::Name>(frame_size / kStoredPageSize)};
   std::mt19937_64 random(id);
   uint64_t frames = 0;
-  for (; frames * frame_size < kLogSize; ++frames) {
+  for (; frames * frame_size < log_size; ++frames) {
     std::ranges::generate(label.names, std::ref(random));
     const auto frame =
         vault::Frame::make(key, label, as_bytes(packed), label.names.size() * kPageSize);

@@ -137,7 +137,8 @@ Frame::Contents Frame::unpack(const LogKey& key, const Buffer& bytes) {
 }
 
 std::optional<Frame::Label> Frame::read_label(const LogKey& key, Bytes first_block) {
-  auto decrypted = key.cipher ? decrypt_label(*key.cipher, first_block) : std::nullopt;
+  if (!key.cipher) return read_unencrypted_label(key.log, first_block);
+  auto decrypted = decrypt_label(*key.cipher, first_block);
   if (!decrypted) return std::nullopt;
   return std::move(decrypted->first);
 }

@@ -17,8 +17,12 @@ struct Header {
   uint16_t names;
   Kind kind;
   Origin origin;
+
+  size_t label_size() const { return sizeof(Header) + names * sizeof(page::Name); }
 };
 static_assert(sizeof(Header) == 32);
+
+uint64_t sum(LogId log, Bytes bytes) { return XXH3_64bits_withSeed(bytes.data(), bytes.size(), log); }
 
 }  // namespace
 
@@ -26,21 +30,26 @@ bool is_unencrypted_frame(Bytes bytes) {
   return bytes.size() >= kBlockSize && load<Header>(bytes.data()).magic == kMagic;
 }
 
-std::optional<Frame::Opened> open_unencrypted_frame(LogId log, const Buffer& bytes) {
-  if (!is_unencrypted_frame(bytes.span())) return std::nullopt;
-  const auto header = load<Header>(bytes.data());
-  const size_t label_size = sizeof header + header.names * sizeof(page::Name);
-  if (whole_blocks(label_size + header.packed_size) != bytes.size()) return std::nullopt;
-  const auto sum = [&](Bytes part) { return XXH3_64bits_withSeed(part.data(), part.size(), log); };
-  const Buffer packed = bytes.slice(label_size, header.packed_size);
-  if (sum(bytes.span().first(label_size).subspan(sizeof header.label_sum)) != header.label_sum ||
-      sum(packed.span()) != header.packed_sum) {
+std::optional<Frame::Label> read_unencrypted_label(LogId log, Bytes first_block) {
+  if (!is_unencrypted_frame(first_block)) return std::nullopt;
+  const auto header = load<Header>(first_block.data());
+  const size_t size = whole_blocks(header.label_size() + header.packed_size);
+  if (header.names > kMostPagesInFrame || size > kLargestFrame ||
+      sum(log, first_block.first(header.label_size()).subspan(sizeof header.label_sum)) !=
+          header.label_sum) {
     return std::nullopt;
   }
   // The names were of use only during the drain that wrote them.
-  return Frame::Opened{{header.kind, header.origin, std::vector<page::Name>(header.names)},
-                       packed,
-                       header.plain_size};
+  return Frame::Label{header.kind, header.origin, std::vector<page::Name>(header.names), size};
+}
+
+std::optional<Frame::Opened> open_unencrypted_frame(LogId log, const Buffer& bytes) {
+  std::optional<Frame::Label> label = read_unencrypted_label(log, bytes.span());
+  if (!label || label->size != bytes.size()) return std::nullopt;
+  const auto header = load<Header>(bytes.data());
+  const Buffer packed = bytes.slice(header.label_size(), header.packed_size);
+  if (sum(log, packed.span()) != header.packed_sum) return std::nullopt;
+  return Frame::Opened{std::move(*label), packed, header.plain_size};
 }
 
 }  // namespace gangway::vault

@@ -7,6 +7,7 @@
 namespace gangway::vault {
 
 bool is_unencrypted_frame(Bytes bytes);  // by its magic number alone
+std::optional<Frame::Label> read_unencrypted_label(LogId log, Bytes first_block);
 // Nothing if the bytes are not one whole frame of that log.
 std::optional<Frame::Opened> open_unencrypted_frame(LogId log, const Buffer& bytes);
 

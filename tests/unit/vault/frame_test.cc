@@ -86,6 +86,7 @@ TEST(Frames, OfTheUnencryptedFormatAreReadOnlyInALogThatHasNoKey) {
   store_at(bytes.data(), sum(8, 24));
 
   EXPECT_EQ(as_text(Frame::check({kLog.log}, bytes).unpack(Kind::kManifest).span()), content);
+  EXPECT_EQ(Frame::read_label({kLog.log}, bytes.span())->size, kBlockSize);
   EXPECT_THROW(Frame::check(kLog, bytes), Error);
   bytes.data()[33] ^= 1;
   EXPECT_THROW(Frame::check({kLog.log}, bytes), Error);

@@ -28,7 +28,8 @@ Record parse(const std::string& bytes) {
 }
 
 // Reads an image as docs/vault.md describes it, from what a loss of power would leave.
-std::optional<GuestState> saved_image(const Machine& machine, const proto::Image& image) {
+std::optional<GuestState> saved_image(const Machine& machine, const proto::Image& image,
+ std::set<vault::Extent>* needed = nullptr) {
   const std::string log = synced_content(machine.data_dir() / "vault" /
                                          fmt::format("{}.{:016x}.log", image.gang(), image.log()));
   const vault::LogKey key{image.log(), vault::Cipher::fastest(image.key())};
@@ -81,10 +82,43 @@ std::optional<GuestState> saved_image(const Machine& machine, const proto::Image
     for (const auto [page, at] : locations) {
       if (at) state.memory.replace(page * kPageSize, kPageSize, page_at(at));
     }
+    if (needed != nullptr) {
+      for (const auto& [extent, contents] : frames) needed->insert(extent);
+      for (const uint64_t extent : manifest.bases()) needed->insert({extent});
+    }
     return state;
   } catch (const Error&) {
     return std::nullopt;
   }
+}
+
+// Whether a log holds more than the frames of its images. One that has an unreadable image may.
+bool has_garbage(const Machine& machine, const Path& log) {
+  std::set<vault::Extent> needed;
+  for (const auto& [name, record] : the_store().all<GuestRecord>("guests")) {
+    const proto::Image& image = record.image();
+    if (log.stem() == fmt::format("{}.{:016x}", image.gang(), image.log()) &&
+        std::ranges::count(ledger::parties(record), machine.name) != 0 &&
+        !saved_image(machine, image, &needed)) {
+      return false;
+    }
+  }
+  std::string content = read_file(log);
+  for (const vault::Extent extent : needed) {
+    if (extent.end() <= content.size()) std::fill_n(&content[extent.offset()], extent.size(), '\0');
+  }
+  constexpr size_t kFlippedBits = 16;  // more than any fault flips
+  return needed.empty() || content.size() - std::ranges::count(content, '\0') > kFlippedBits;
+}
+
+std::string garbage_in_vaults() {
+  for (const Machine& machine : world().machines) {
+    if (!machine.powered || !exists(machine.data_dir() / "vault")) continue;
+    for (const auto& log : std::filesystem::directory_iterator(machine.data_dir() / "vault")) {
+      if (has_garbage(machine, log)) return log.path().string() + " has not been reclaimed";
+    }
+  }
+  return "";
 }
 
 auto& switched_off = *new std::set<std::string>;  // racks that have been called safe
@@ -318,7 +352,8 @@ std::string unfinished_business() {
       return fmt::format("the image of {} on {} is not whole", name, host);
     }
   }
-  return live_guest_processes() == tenants().size() ? "" : "a stray copy of a guest is left";
+  if (live_guest_processes() != tenants().size()) return "a stray copy of a guest is left";
+  return garbage_in_vaults();
 }
 
 void audit_drained(const api::Drain& drain) {

@@ -17,6 +17,7 @@ enum Kind {
   kPartition,
   kOneWay,
   kDiskFull,
+  kSmallDisk,
   kCorrupt,
   kNoStore,
   kGuestCrash,
@@ -28,6 +29,11 @@ enum Kind {
 Duration draw_length() { return world().between(10ms, world().one_in(2) ? 1s : 8s); }
 
 Machine& any_machine() { return world().machines[world().below(world().machines.size())]; }
+
+// Whether its rack can keep two copies without it.
+bool has_spare_host(const Machine& machine) {
+  return std::ranges::count(world().machines, machine.rack, &Machine::rack) > 2;
+}
 
 void steer_drains(api::SteerDrain::Action action) {
   give_order([action](drain::Coordinator& coordinator) -> Task<> {
@@ -151,6 +157,13 @@ void Faults::strike(Machine& target, int kind) {
       say("full disk");
       target.disk_full = true;
       return undo_after(length, [&] { target.disk_full = false; });
+    case kSmallDisk:
+      if (target.rack.empty() || !has_spare_host(target) || std::exchange(disk_damaged_, true)) {
+        return;
+      }
+      say("disk that has little room left");
+      target.vault_capacity = used_bytes(target) + world().below(200 * kKiB);
+      return;
     case kCorrupt:
       if (target.rack.empty() || std::exchange(disk_damaged_, true)) return;
       say("corruption");
@@ -175,8 +188,7 @@ void Faults::strike(Machine& target, int kind) {
 
 void Faults::lose_power(Machine& target, Duration length) {
   cut_power(target);
-  const auto hosts = std::ranges::count(world().machines, target.rack, &Machine::rack);
-  if (hosts > 2 && world().one_in(4) && !std::exchange(disk_damaged_, true)) {
+  if (has_spare_host(target) && world().one_in(4) && !std::exchange(disk_damaged_, true)) {
     spdlog::info("FAULT: it never comes back");
     note("fault: machine gone for good");
     target.out_until = Time::max();

@@ -8,7 +8,7 @@ namespace gangway::sim {
 
 // Strikes at random: at moments in time, and just as a guest pauses or a commit is written. Every
 // fault is undone after a while. It keeps within what the promises cover, so only one disk is ever
-// damaged.
+// damaged. A disk that has little room left stays so until the drain's garbage is gone.
 class Faults {
  public:
   explicit Faults(uint64_t default_cap) : default_cap_(default_cap) {}

@@ -22,6 +22,7 @@ namespace {
 constexpr std::array kRarePaths = {
     "a copy of an image was made again",
     "a coordinator was asked after it had been replaced",
+    "a drain filled a vault",
     "a guest resumed at its source",
     "a guest was rebooted",
     "a guest was restored",

@@ -139,6 +139,7 @@ void drain(const std::string& rack, const std::string& to, uint64_t cap, Faults*
           drain->ShortDebugString());
   audit_resends(*drain, began, faults == nullptr);
   await_calm();
+  for (Machine& machine : world().machines) machine.vault_capacity.reset();
 }
 
 }  // namespace

@@ -20,6 +20,7 @@ struct Machine {
   bool powered = true;
   int boots = 0;
   bool disk_full = false;
+  std::optional<uint64_t> vault_capacity;  // in bytes
   bool disk_damaged = false;         // at some time it has lost or spoiled what it had synced
   Time out_until;                    // it was last off, or out of reach, until then
   int side = 0;                      // of a partition; 0 is with the store

@@ -43,14 +43,35 @@ int note_sync(int descriptor) {
   return 0;
 }
 
-bool is_full() {
+constexpr uint64_t kDiskSize = uint64_t{1} << 40;
+
+uint64_t free_bytes() {
+  if (world().current == nullptr) return kDiskSize;
+  const Machine& machine = world().current->machine;
+  if (machine.disk_full) return 0;
+  if (!machine.vault_capacity) return kDiskSize;
+  return *machine.vault_capacity - std::min(*machine.vault_capacity, used_bytes(machine));
+}
+
+bool has_room_for(size_t bytes) {
+  if (free_bytes() >= bytes) return true;
+  if (!world().current->machine.disk_full) note("a drain filled a vault");
   errno = ENOSPC;
-  return world().current != nullptr && world().current->machine.disk_full;
+  return false;
 }
 
 }  // namespace
 
 std::string synced_content(const Path& file) { return synced[inode_of(file)]; }
+
+uint64_t used_bytes(const Machine& machine) {
+  uint64_t bytes = 0;
+  for (const Path& file : files_of(machine)) {
+    struct stat status{};
+    if (stat(file.c_str(), &status) == 0) bytes += status.st_blocks * 512;
+  }
+  return bytes;
+}
 
 void write_back_now_and_then() {
   for (const Machine& machine : world().machines) {
@@ -100,17 +121,19 @@ void put_back_old_disk(Machine& machine) {
 
 }  // namespace gangway::sim
 
-using gangway::sim::is_full;
+using gangway::sim::has_room_for;
 
 int fsync(int descriptor) { return gangway::sim::note_sync(descriptor); }
 int fdatasync(int descriptor) { return gangway::sim::note_sync(descriptor); }
 
 ssize_t pwrite(int descriptor, const void* bytes, size_t count, off_t offset) {
-  return is_full() ? -1 : syscall(SYS_pwrite64, descriptor, bytes, count, offset);
+  return has_room_for(count) ? syscall(SYS_pwrite64, descriptor, bytes, count, offset) : -1;
 }
 
 ssize_t pwritev(int descriptor, const iovec* parts, int count, off_t offset) {
-  return is_full() ? -1 : syscall(SYS_pwritev, descriptor, parts, count, offset, 0);
+  size_t bytes = 0;
+  for (const iovec& part : std::span(parts, count)) bytes += part.iov_len;
+  return has_room_for(bytes) ? syscall(SYS_pwritev, descriptor, parts, count, offset, 0) : -1;
 }
 
 // Reserving room ahead would only make each sync slower to remember.
@@ -120,6 +143,6 @@ int fallocate(int descriptor, int mode, off_t offset, off_t length) {
 
 int statvfs(const char*, struct statvfs* disk) noexcept {
   *disk = {.f_bsize = 4096, .f_frsize = 4096, .f_blocks = 1 << 28};
-  disk->f_bavail = disk->f_bfree = is_full() ? 0 : disk->f_blocks;
+  disk->f_bavail = disk->f_bfree = gangway::sim::free_bytes() / disk->f_frsize;
   return 0;
 }

@@ -7,6 +7,7 @@ namespace gangway::sim {
 
 // What a file in a data directory would hold after a loss of power.
 std::string synced_content(const Path& file);
+uint64_t used_bytes(const Machine& machine);
 
 void write_back_now_and_then();  // as a kernel does, unasked
 void drop_unsynced_writes(const Machine& machine);

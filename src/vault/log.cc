@@ -37,13 +37,15 @@ std::vector<std::pair<Extent, Frame::Label>> find_frames(const File& file, const
                                                          off_t begin, off_t end) {
   std::vector<std::pair<Extent, Frame::Label>> found;
   const Buffer block(kBlockSize);
-  for (off_t offset = begin; offset >= 0 && offset < end;) {
+  for (off_t offset = begin; offset < end;) {
     const size_t size = file.read_at(offset, block.span());
     if (auto label = Frame::read_label(key, block.span().first(size))) {
       const Extent extent = Extent::at(offset, label->size);
       found.emplace_back(extent, std::move(*label));
       offset = extent.end();
-    } else if ((offset = lseek(file.descriptor(), offset + kBlockSize, SEEK_DATA)) >= 0) {
+    } else {
+      offset = lseek(file.descriptor(), offset + kBlockSize, SEEK_DATA);
+      if (offset < 0) break;
       offset -= offset % kBlockSize;
     }
   }

@@ -22,7 +22,9 @@ struct Header {
 };
 static_assert(sizeof(Header) == 32);
 
-uint64_t sum(LogId log, Bytes bytes) { return XXH3_64bits_withSeed(bytes.data(), bytes.size(), log); }
+uint64_t sum(LogId log, Bytes bytes) {
+  return XXH3_64bits_withSeed(bytes.data(), bytes.size(), log);
+}
 
 }  // namespace
 

@@ -29,7 +29,7 @@ Record parse(const std::string& bytes) {
 
 // Reads an image as docs/vault.md describes it, from what a loss of power would leave.
 std::optional<GuestState> saved_image(const Machine& machine, const proto::Image& image,
- std::set<vault::Extent>* needed = nullptr) {
+                                      std::set<vault::Extent>* needed = nullptr) {
   const std::string log = synced_content(machine.data_dir() / "vault" /
                                          fmt::format("{}.{:016x}.log", image.gang(), image.log()));
   const vault::LogKey key{image.log(), vault::Cipher::fastest(image.key())};

@@ -21,11 +21,11 @@ struct Machine {
   int boots = 0;
   bool disk_full = false;
   std::optional<uint64_t> vault_capacity;  // in bytes
-  bool disk_damaged = false;         // at some time it has lost or spoiled what it had synced
-  Time out_until;                    // it was last off, or out of reach, until then
-  int side = 0;                      // of a partition; 0 is with the store
-  bool mute = false;                 // what it sends is lost
-  std::set<std::string> lost_racks;  // it has no route to these, though it has to all else
+  bool disk_damaged = false;               // at some time it has lost or spoiled what it had synced
+  Time out_until;                          // it was last off, or out of reach, until then
+  int side = 0;                            // of a partition; 0 is with the store
+  bool mute = false;                       // what it sends is lost
+  std::set<std::string> lost_racks;        // it has no route to these, though it has to all else
 
   std::string boot_id() const { return fmt::format("{}-boot-{}", name, boots); }
   Path data_dir() const { return Path(name) / "data"; }

@@ -2,6 +2,8 @@
 
 from collections import Counter
 
+from .commands import reopened
+
 
 def outcomes_stay(record, story):
     for call in story.reports:
@@ -22,8 +24,11 @@ def finished_drains_stay(record, story):
     for name, drain in story.drains.items():
         finished = [(call, seen) for call, seen in drain.sightings if seen["state"] == "FINISHED"]
         for call, seen in drain.sightings if finished else []:
-            if call.begin > finished[0][0].end and seen != finished[0][1]:
-                keys = [key for key in seen if seen[key] != finished[0][1][key]]
+            free = {"not_safe_because"}
+            if any(reopened(record, story, p, drain.begin) < call.end for p in seen["places"]):
+                free.add("safe_to_switch_off")
+            keys = [key for key in seen if key not in free and seen[key] != finished[0][1][key]]
+            if call.begin > finished[0][0].end and keys:
                 yield 27, call.end, f"{name} had finished, and then its {keys} changed"
                 break
 

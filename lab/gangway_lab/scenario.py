@@ -29,7 +29,8 @@ FAULTS = ("kill", "pause", "partition", "one-way", *POWER_FAULTS, *DISK_FAULTS)
 CONTROL_ROLES = ("coordinator", "store-leader", "store-quorum")
 ROLES = ("source", "destination", "holder", "dedup-server", "rack-lead", *CONTROL_ROLES)
 QEMU_ROLES = ("web", "database", "compiler", "memory", "disk")
-MOMENTS = ("paused", "committed", "end")
+MOMENTS_IN_A_MOVE = ("paused", "committed", "resumed")
+MOMENTS = (*MOMENTS_IN_A_MOVE, "end")
 
 
 @dataclass(frozen=True)

@@ -9,7 +9,7 @@ from .errors import LabError
 from .faults import NotYet
 from .holds import Holds
 from .layout import read_lines
-from .scenario import CONTROL_HOSTS, CONTROL_ROLES
+from .scenario import CONTROL_HOSTS, CONTROL_ROLES, MOMENTS_IN_A_MOVE
 from .targets import Targets
 
 _POLL = 0.02
@@ -67,7 +67,7 @@ class Schedule:
         self._held = {}  # by fault's index: the guests in whose moves it may strike
         cluster.take_snapshots(self._may_go_stale())
         for index, fault in enumerate(scenario.faults):
-            if fault.moment in ("paused", "committed"):
+            if fault.moment in MOMENTS_IN_A_MOVE:
                 self._held[index] = []
                 self._hold(index, self._draws[index].sample(self._leaving, bool(self._leaving)))
 
@@ -195,7 +195,7 @@ class Schedule:
 
     def _ends(self, guest, host, fault):
         """The source and destination of the move in which the guest is held on that host."""
-        last = read_lines(self._cluster.layout.guest_log(guest))[-1]
+        last = read_lines(self._cluster.layout.guest_log(guest))[-2 if fault.moment == "resumed" else -1]
         if last["event"] != "pause":
             raise NotYet("it is being restored, not moved")
         ends = {"source": [last["host"]], "destination": [host]}

@@ -34,6 +34,7 @@ void Diary::resumed(bool loaded, Stop after) {
   Json line = {{"loaded", loaded}};
   if (after == Stop::kQuiet) line["quiet"] = true;
   began("resume", std::move(line));
+  if (loaded) wait_at_gate(".hold-resumed");
 }
 
 void Diary::began(const char* event, Json line) {

@@ -33,7 +33,8 @@ def honest():
     drain.update(cap_bits_per_second=CAP, max_pause_us=300_000, resent=0, resent_by_cause={})
     drain.update(moves=dict(committed=1, aborted=0, moving=0), pages=dict(lost_in_flight=0))
     move = dict(id="1", gang="d", guest=GUEST, source="r1-h1", destination="r2-h1")
-    move.update(outcome="COMMITTED", opened_unix_ms=11_000, decided_unix_ms=15_100)
+    move.update(outcome="COMMITTED", opened_unix_ms=11_000, decided_unix_ms=15_300)
+    move.update(handed_over_unix_ms=15_100)
     move.update(account=dict(pause_us=200_000, called_off_us=[]))
     vm = dict(name=GUEST, host="r2-h1", epoch=2, image_hosts=["r2-h1", "r2-h2"], group="pair")
     calls = [
@@ -246,6 +247,24 @@ def lift_a_cordon(record):
     record.calls.append(Call("status", [], 30, 31, 0, status))
 
 
+def undo_the_handover(record):
+    """The destination loses power before the commit, and the drain is cancelled."""
+    record.faults = [Fault("power-loss", ["r2-h1"], 15.25, 50)]
+    record.guests[GUEST][3] = Line(18, "resume", "r1-h1", 100, 50, "moved")
+    record.writers[2] = [GUEST, 18.1, 100]
+    tell_of_move(record, outcome="ABORTED", decided_unix_ms=17_900)
+    tell(record, moves=dict(committed=0, aborted=1, moving=0), safe_to_switch_off=False)
+    record.calls = [c for c in record.calls if c.verb in ("vm create", "drains report", "events")]
+    tell(record, result="CANCELLED")
+    record.calls.insert(1, Call("drains cancel", ["d"], 19, 19.1, 0, record.calls[1].reply["drain"]))
+    record.rests.pop()
+
+
+def reboot_elsewhere(record):
+    change(line(record, 3), host="r2-h2", pid=300)
+    reboot(record)
+
+
 OVERRUNS = (100, 101, 102, 103, 104)
 
 DOCTORINGS = {
@@ -259,11 +278,16 @@ DOCTORINGS = {
     "source resumes too": (5, lambda r: add_line(r, 16, "resume", "r1-h1", 100, 50, "moved")),
     "source writes silently": (5, lambda r: r.writers.append([GUEST, 46, 100])),
     "restarted when cut off": (5, lambda r: change(r.faults[0], do="partition")),
-    "runs before the decision": (6, lambda r: tell_of_move(r, decided_unix_ms=16_000)),
-    "commit with no pause": (6, lambda r: tell_of_move(r, decided_unix_ms=14_000)),
+    "runs before the decision": (6, lambda r: tell_of_move(r, handed_over_unix_ms=16_000)),
+    "commit with no pause": (6, lambda r: tell_of_move(r, handed_over_unix_ms=14_000)),
     "left paused": (7, lambda r: add_line(r, 50, "pause", "r2-h2", 300, 60, "late")),
     "long pause": (8, stall),
-    "aborted but moved": (9, lambda r: tell_of_move(r, outcome="ABORTED")),
+    "aborted but moved": (9, lambda r: tell_of_move(r, outcome="ABORTED", handed_over_unix_ms=0)),
+    "undone for no loss": (46, lambda r: tell_of_move(r, outcome="ABORTED")),
+    "paused copy not used": (46, lambda r: (undo_the_handover(r), reboot_elsewhere(r))),
+    "goes back while it runs": (5, lambda r: (undo_the_handover(r), r.faults.clear())),
+    "goes back changed": (13, lambda r: (undo_the_handover(r), change(line(r, 3), writes=51))),
+    "goes back in silence": (11, lambda r: (undo_the_handover(r), r.calls[-1].reply.clear())),
     "another host lost power": (9, lambda r: change(r.faults[0], hosts=["r1-h2"])),
     "two processes": (10, lambda r: r.rests[1]["processes"][GUEST].append(["r1-h1", 100])),
     "lost guest": (10, lambda r: change(r.rests[1], vms=[], processes={})),
@@ -351,6 +375,7 @@ DOCTORINGS = {
 
 ALLOWED = {
     "nothing changed": lambda r: None,
+    "restored from the paused copy": undo_the_handover,
     "reboot after a prune": lambda r: (reboot(r), call(r, "image prune", 30, GUEST)),
     "batch never kept": lambda r: lose_in_flight(r, 1),
     "no room for a copy in the rack": lambda r: (send_astray(r), r.racks.pop("r2-h3")),

@@ -22,6 +22,8 @@ def case(at, do, target, lasts="3s"):
         case("paused", "kill", "destination"),
         case("committed", "kill", "source"),
         case("committed", "kill", "destination"),
+        case("resumed", "kill", "r02"),
+        case("resumed", "power-loss", "destination"),
         case("25%", "pause", "holder", "6s"),
         case("25%", "pause", "rack-lead", "6s"),
         case("25%", "pause", "coordinator", "8s"),

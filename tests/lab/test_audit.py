@@ -65,6 +65,7 @@ def test_a_guest_without_an_image_may_be_rebooted():
     [
         ([START, ARRIVE], [], "two places"),
         ([*MOVED, line("resume", SOURCE, 3, 50, loaded=False)], [], "after a later copy"),
+        ([*MOVED, line("resume", SOURCE, 9, 50)], [power_off(FIRST, 5)], "after a later copy"),
         ([START, PAUSE, ARRIVE | {"writes": 49}], [], "with writes 50"),
         ([START, PAUSE | {"sha256": "a"}, ARRIVE | {"sha256": "b"}], [], "with sha256 a"),
         ([START, PAUSE, line("start", FIRST, 9, 0)], [], "had kept its power"),
@@ -75,6 +76,39 @@ def test_a_guest_without_an_image_may_be_rebooted():
 )
 def test_planted_in_a_guests_log(lines, events, complaint):
     assert complaint in " ".join(follow(lines, *events).violations)
+
+
+def follow_uncommitted(lines, *events):
+    move = dict(guest=GUEST, source=SOURCE, destination=FIRST, handed_over_unix_ms=1)
+    drains = [{"moves": [move | {"outcome": "ABORTED"}]}]
+    return history.follow(Record(DEMO, list(events), {GUEST: lines}, drains=drains), GUEST)
+
+
+BACK = line("resume", SOURCE, 9, 50, loaded=False)
+ANEW = line("start", SECOND, 9, 0)
+
+
+def test_an_uncommitted_move_may_end_at_its_source_or_if_that_is_lost_too_in_a_reboot():
+    found = follow_uncommitted([*MOVED, BACK], power_off(FIRST, 5))
+    assert (found.violations, found.moves, found.restored) == ([], [], 1)
+    for lines in (MOVED, [START, PAUSE]):
+        found = follow_uncommitted([*lines, ANEW], power_off(FIRST, 5), power_off(SOURCE, 5))
+        assert (found.violations, found.moves, found.rebooted) == ([], [], 1)
+
+
+@pytest.mark.parametrize(
+    "lines, events, complaint",
+    [
+        (MOVED, [], "is reported aborted"),
+        ([*MOVED, BACK], [], "two places"),
+        ([*MOVED, BACK | {"writes": 51}], [power_off(FIRST, 5)], "with writes 50"),
+        ([*MOVED, ANEW], [power_off(FIRST, 5)], "had its paused copy"),
+        ([START, PAUSE, ANEW], [power_off(FIRST, 5)], "had its paused copy"),
+        ([START, PAUSE, ANEW], [], "had kept its power"),
+    ],
+)
+def test_planted_in_an_uncommitted_move(lines, events, complaint):
+    assert complaint in " ".join(follow_uncommitted(lines, *events).violations)
 
 
 def census(lines, alive, proof=True, listed=FIRST):

@@ -1,5 +1,6 @@
 """Follows one guest through its own log: one copy at a time, and no write lost or repeated."""
 
+import math
 from dataclasses import dataclass, field
 
 from ..units import SECOND_NS
@@ -25,19 +26,31 @@ def follow(record, name):
     return _Follower(record, name).history
 
 
+def _reported_handovers(record, name):
+    moves = (move for drain in record.drains for move in drain.get("moves", []))
+    ours = (move for move in moves if move["guest"] == name and move.get("handed_over_unix_ms"))
+    return sorted(ours, key=lambda move: move["handed_over_unix_ms"])
+
+
 class _Follower:
     def __init__(self, record, name):
         self._record = record
         self._name = name
         self._image = None  # the pause of the last move, and the rack that it went to
+        self._handovers = _reported_handovers(record, name)  # those that the log has yet to reach
+        self._paused_copy = None  # the pause of a handover that is reported not to have committed
         self._quiet_ms = 0  # of the stops since the last pause
         self.history = History()
         lines = record.logs[name]
         if not (lines and lines[0]["event"] == "start") and not record.unlogged:
             self._violation("has no record of its start")
         for last, line in zip(lines, lines[1:]):
+            if last["event"] == "pause" and not line.get("loaded"):
+                self._note_unseen_handover(last, line)
             if copy_of(line) == copy_of(last):
                 self._same_copy(last, line)
+            elif self._paused_copy and copy_of(line) == copy_of(self._paused_copy):
+                self._return(last, line)
             elif line["event"] == "start":
                 self._reboot(last, line)
             elif not line.get("loaded"):
@@ -48,6 +61,8 @@ class _Follower:
                 self._move(last, line)
             else:
                 self._restore(last, line)
+        if lines:
+            self._check_image_was_damaged(lines[-1])
 
     def _violation(self, what):
         self.history.violations.append(f"{self._name} {what}")
@@ -70,9 +85,55 @@ class _Follower:
     def _move(self, pause, line):
         if line["monotonic_ns"] + self._record.skew_ns < pause["monotonic_ns"]:
             self._violation(f"ran on {line['host']} before it had paused on {pause['host']}")
+        self._check_image_was_damaged(pause)
+        if self._take_handover(pause, line["host"]) == "ABORTED":
+            self._paused_copy = pause
+            return self._end_of_pause(pause, line, "aborted")
         self._end_of_pause(pause, line, "committed")
         self._image = pause, self._record.scenario.rack_of(line["host"])
         self.history.moves.append(line)
+
+    def _take_handover(self, pause, destination):
+        """The reported outcome of the guest's next handover, if that is the one in this pause."""
+        for move in self._handovers[:1]:
+            if (move["source"], move["destination"]) == (pause["host"], destination):
+                return self._handovers.pop(0)["outcome"]
+        return None
+
+    def _note_unseen_handover(self, pause, line):
+        """A destination may lose power after the handover, and before the guest has run there."""
+        for move in self._handovers[:1]:
+            if self._record.lost_power(move["destination"], pause["monotonic_ns"], line["monotonic_ns"]):
+                undone = self._take_handover(pause, move["destination"]) == "ABORTED"
+                if undone and copy_of(line) != copy_of(pause):
+                    self._paused_copy = pause
+
+    def _return(self, last, line):
+        """The destination lost power before the commit, so the source's paused copy runs again."""
+        self.history.restored += 1
+        self._check_fenced(last, line)
+        self._check_has_no_disk(line)
+        self._compare(self._paused_copy, line)
+        self._paused_copy = None
+
+    def _check_paused_copy_was_lost(self, line):
+        pause, self._paused_copy = self._paused_copy, None
+        if pause and not self._died(pause, line) and not self._record.family(self._name).own_disk:
+            self._violation(f"began anew on {line['host']}, though {pause['host']} had its paused copy")
+
+    def _check_image_was_damaged(self, line):
+        """The guest has stayed at the destination of an aborted move."""
+        pause, self._paused_copy = self._paused_copy, None
+        faults = (fault for fault in self._record.faults() if fault["do"] == "corrupt")
+        died = self._record.lost_power(line["host"], line["monotonic_ns"], math.inf)
+        if pause and not died and not any(line["host"] in fault["hosts"] for fault in faults):
+            self._violation(f"ran on at {line['host']}, though its move there is reported aborted")
+
+    def _check_has_no_disk(self, line):
+        if self._record.family(self._name).own_disk:
+            self._violation(
+                f"was restored on {line['host']}, though it had run with a writable disk"
+            )
 
     def _end_of_pause(self, pause, line, outcome):
         self._compare(pause, line)
@@ -107,12 +168,12 @@ class _Follower:
 
     def _restore(self, last, line):
         self.history.restored += 1
+        if last["event"] == "pause":
+            self._note_unseen_handover(last, line)
         self._check_fenced(last, line)
-        if self._record.family(self._name).own_disk:
-            self._violation(
-                f"was restored on {line['host']}, though it had run with a writable disk"
-            )
-        elif self._image:
+        self._check_has_no_disk(line)
+        self._check_paused_copy_was_lost(line)
+        if self._image:
             self._compare(self._image[0], line)
         elif not self._record.unlogged:
             self._violation(f"was restored on {line['host']}, but had no committed image")
@@ -120,9 +181,11 @@ class _Follower:
     def _reboot(self, last, line):
         self.history.rebooted += 1
         # It may have been committed to a host that failed before it could run there.
-        unseen = self._committed_to(last) if last["event"] == "pause" else None
-        if not unseen:
+        in_a_pause = last["event"] == "pause" and self._paused_copy is not last
+        unseen = self._committed_to(last) if in_a_pause else None
+        if not unseen and self._paused_copy is not last:
             self._check_fenced(last, line)
+        self._check_paused_copy_was_lost(line)
         safe = self._image and not self._record.family(self._name).own_disk
         rack = unseen or (safe and self._image[1])
         if rack and self._copies_destroyed(rack, line["monotonic_ns"]) < 2:

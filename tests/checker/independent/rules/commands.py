@@ -85,7 +85,7 @@ def moves_go_where_allowed(record, story):
             for place in drain.last["places"]:
                 if record.within(move.destination, [place]):
                     until = reopened(record, story, place, drain.begin)
-                    if told < move.opened < until or told + record.skew < move.decided < until:
+                    if told < move.opened < until or told + record.skew < move.closed < until:
                         yield 28, move.opened, f"{move.guest} was moved into cordoned {place}"
 
 

@@ -10,7 +10,7 @@ NOTICEABLE = 0.2  # seconds by which a pause is surely known to be over its limi
 
 
 def open_at(story, guest, at):
-    return [m for m in story.moves.values() if m.guest == guest and m.opened <= at <= m.decided]
+    return [m for m in story.moves.values() if m.guest == guest and m.opened <= at <= m.closed]
 
 
 def dead_copies_abort(record, story):

@@ -8,11 +8,12 @@ RECOVERY = 30  # seconds after a fault has been undone for which it may still ho
 
 
 def one_copy_runs(record, story):
+    returns = {id(restart.line) for restart in story.restarts if restart.returned}
     for guest, lines in record.guests.items():
         if lines and lines[0].event != "start":
             yield 5, lines[0].at, f"{guest} began with {lines[0].event}"
         for before, line in zip(lines, lines[1:]):
-            if line.event == "start" or line.loaded:
+            if line.event == "start" or line.loaded or id(line) in returns:
                 off = record.lost_power(before.host, before.at, line.at)
                 if before.event != "pause" and not off:
                     yield 5, line.at, f"{guest} began on {line.host} while it ran on {before.host}"
@@ -54,7 +55,7 @@ def restarts_are_reported(record, story):
         return
     told = Counter((event["subject"], event["kind"]) for event in asked[-1].reply)
     for restart in story.restarts:
-        kind = "restored" if restart.line.loaded else "rebooted"
+        kind = restart.kind
         told[restart.guest, kind] -= 1
         if restart.line.at < asked[-1].begin and told[restart.guest, kind] < 0:
             yield 11, restart.line.at, f"{restart.guest} was {kind}, and no event says so"

@@ -28,8 +28,12 @@ def restarts_use_the_image(record, story):
         guest, line = restart.guest, restart.line
         move = story.last_commit(guest, line.at)
         if guest.startswith("linux-writable"):
-            if line.loaded:
+            if restart.kind == "restored":
                 yield 38, line.at, f"{guest} was restored, though it can write to a disk"
+            continue
+        if restart.returned:
+            if restart.returned.pause.memory != line.memory:
+                yield 13, line.at, f"{guest} went back to {line.host} with other memory"
             continue
         if line.loaded and not (move and move.pause and move.pause.memory == line.memory):
             yield 13, line.at, f"{guest} was restored as {line.memory}: not its last committed move"
@@ -37,13 +41,40 @@ def restarts_use_the_image(record, story):
             yield 13, line.at, f"{guest} was rebooted, though move {move.id} had saved it"
 
 
+def handovers_are_undone_only_by_a_loss(record, story):
+    for move in story.undone():
+        guest, span = move.guest, (move.opened, move.decided + record.skew)
+        if any(story.may_have(verb, guest, *span) for verb in ("image prune", "vm delete")):
+            continue
+        died = any(name == guest and span[0] <= at <= span[1] for name, _, at, _ in record.dead_copies)
+        if not (died or record.lost_power(move.destination, *span)):
+            faults = record.faults_in(*span)
+            if not any(f.do in DISK_FAULTS and move.destination in f.hosts for f in faults):
+                yield 46, move.decided, f"{move.id} was aborted after its handover, for no loss"
+            continue
+        lines = record.guests.get(guest, [])
+        after = next((line for line in lines if line.at > move.decided - record.skew), None)
+        if after and move.pause and after.copy != move.pause.copy:
+            kept = not record.lost_power(move.source, move.pause.at, after.at)
+            if kept and not guest.startswith("linux-writable"):
+                yield 46, after.at, f"{guest} began anew, though {move.source} had its paused copy"
+
+
+def is_stored(record, story, move, at):
+    """A decision is timed before it is stored, which only a fault can hold up for long."""
+    if move.decided + 1 < at and not record.faults_in(move.decided - RETURN, at):
+        return True
+    reports = (call.reply["moves"] for call in story.reports if call.end < at)
+    return any(told["id"] == move.id for moves in reports for told in moves)
+
+
 def exports_are_the_image(record, story):
     for call in record.said("vm export-image"):
         guest = call.arguments[0]
-        # A decision is timed before it is stored, which a fault can hold up until the guest runs.
         lines = record.guests.get(guest, [])
         ran = max((line.at for line in lines if line.loaded and line.at < call.begin), default=0)
-        surely = story.last_commit(guest, ran)
+        stored = (m for m in story.commits.get(guest, []) if is_stored(record, story, m, call.begin))
+        surely = story.last_commit(guest, max([ran, *(move.decided for move in stored)]))
         possible = [
             move
             for move in story.commits.get(guest, [])
@@ -127,6 +158,7 @@ def strays_come_home(record, story):
 
 RULES = (
     restarts_use_the_image,
+    handovers_are_undone_only_by_a_loss,
     exports_are_the_image,
     images_have_two_copies,
     strays_are_reported,

@@ -55,8 +55,8 @@ def commits_happened(record, story):
                     yield 6, line.at, f"{guest} ran on at the source of committed move {move.id}"
                     break
             following = next((line for line in lines if line.at > move.pause.at), None)
-            if following and following.at < move.decided - record.skew:
-                yield 6, following.at, f"{guest} ran before move {move.id} was decided"
+            if following and following.at < move.closed - record.skew:
+                yield 6, following.at, f"{guest} ran before move {move.id} had handed it over"
 
 
 def lists_never_go_back(record, story):

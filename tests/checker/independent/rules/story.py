@@ -18,6 +18,12 @@ class Move:
     decided: float
     blame: str = ""
     pause: Line | None = None  # the source's last, while the move was open
+    handed_over: float | None = None  # when the guest was given to the destination
+
+    @property
+    def closed(self):
+        """When the move stopped being open, which for a committed one is before it was decided."""
+        return self.handed_over or self.decided
 
 
 @dataclass
@@ -38,13 +44,18 @@ class Drain:
 
 @dataclass
 class Restart:
-    """A new copy that did not take over from a committed move's source on its destination."""
+    """A copy that began to run, and did not take over from a move's source on its destination."""
 
     guest: str
     before: Line
     line: Line
     owner: str  # the host that last had the right to run it
     since: float  # and had it from then
+    returned: Move | None = None  # the aborted move, if it is that move's paused copy
+
+    @property
+    def kind(self):
+        return "restored" if self.line.loaded or self.returned else "rebooted"
 
 
 def drains_in(call):
@@ -83,20 +94,31 @@ class Story:
         names = ("id", "gang", "guest", "source", "destination", "outcome")
         times = (record.time(told[key]) for key in ("opened_unix_ms", "decided_unix_ms"))
         move = Move(*(told[name] for name in names), *times, told.get("blame", ""))
+        if told.get("handed_over_unix_ms"):
+            move.handed_over = record.time(told["handed_over_unix_ms"])
         for line in record.guests.get(move.guest, []):
-            during = move.opened - record.skew <= line.at <= move.decided + record.skew
+            during = move.opened - record.skew <= line.at <= move.closed + record.skew
             if during and line.event == "pause" and line.host == move.source:
                 move.pause = line
         return move
 
-    def commit_at(self, guest, line):
-        return next((move for move in self.commits.get(guest, []) if move.pause is line), None)
+    def handover_at(self, line):
+        return next((m for m in self.moves.values() if m.handed_over and m.pause is line), None)
+
+    def undone(self):
+        """The moves that were aborted after their handover."""
+        return [m for m in self.moves.values() if m.handed_over and m.outcome == "ABORTED"]
 
     def _find_restarts(self, guest, lines):
         for before, line in zip(lines, lines[1:]):
             if line.event != "start" and not line.loaded:
+                for move in self.undone():
+                    arrived = before.host == move.destination and before.loaded
+                    if arrived and move.pause and move.pause.copy == line.copy:
+                        if lines[lines.index(move.pause) + 1] is before:
+                            self.restarts.append(Restart(guest, before, line, before.host, before.at, move))
                 continue
-            move = self.commit_at(guest, before)
+            move = self.handover_at(before)
             if not move:
                 self.restarts.append(Restart(guest, before, line, before.host, before.at))
             elif line.host != move.destination or not line.loaded:

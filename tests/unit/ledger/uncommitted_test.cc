@@ -1,0 +1,125 @@
+// Single changes between a handover and its commit. tests/unit/move explores their interleavings.
+#include "ledger/uncommitted.h"
+
+#include <gmock/gmock.h>
+#include <google/protobuf/text_format.h>
+
+#include "base/error.h"
+
+namespace gangway::ledger {
+namespace {
+
+using proto::GuestRecord;
+using proto::MoveRecord;
+using testing::ElementsAre;
+
+constexpr uint64_t kOldLog = 6;
+constexpr uint64_t kNewLog = 7;
+constexpr const char* kChecked = "checked { id: 2 check: CHECKED }";
+constexpr const char* kSynced = "synced { id: 2 boot_id: 'boot' hosts: ['b', 'm'] }";
+
+// The guest has been handed over from a to b, whose mirror is m. Its last image is on a and k.
+class Uncommitted : public testing::Test {
+ protected:
+  Uncommitted() {
+    EXPECT_TRUE(google::protobuf::TextFormat::ParseFromString(
+        "owner: 'a' boot_id: 'boot' epoch: 3 instance: 1 image { log: 6 hosts: ['a', 'k'] } "
+        "move { id: 2 gang: 'd' destination: 'b' }",
+        &guest_));
+    by("b", "hand_over { id: 2 boot_id: 'boot' image { log: 7 wanted: ['b', 'm'] restorable: true } }");
+  }
+
+  // Both return the outcome that is written, if any.
+  MoveRecord::Outcome write(const Effect& effect) {
+    guest_ = effect.guest.value_or(guest_);
+    return effect.move ? effect.move->outcome() : MoveRecord::UNKNOWN;
+  }
+  MoveRecord::Outcome by(const std::string& caller, const std::string& text,
+                         const std::string& boot_id = "boot") {
+    proto::ChangeGuest change;
+    EXPECT_TRUE(google::protobuf::TextFormat::ParseFromString(text, &change));
+    return write(
+        apply(guest_, change, {.caller = caller, .caller_boot_id = boot_id, .drain_running = true}));
+  }
+
+  GuestRecord guest_;
+};
+
+TEST_F(Uncommitted, CommitsOnlyWithBothTheSyncAndTheCheck) {
+  const GuestRecord handed_over = guest_;
+  EXPECT_EQ(by("a", kChecked), MoveRecord::UNKNOWN);
+  EXPECT_EQ(by("b", kSynced), MoveRecord::COMMITTED);
+  guest_ = handed_over;
+  EXPECT_EQ(by("b", kSynced), MoveRecord::UNKNOWN);
+  EXPECT_EQ(committed_image(guest_)->log(), kOldLog);
+  EXPECT_THAT(parties(guest_), ElementsAre("a", "b", "k", "m"));
+  EXPECT_EQ(by("a", kChecked), MoveRecord::COMMITTED);
+  EXPECT_EQ(committed_image(guest_)->log(), kNewLog);
+  EXPECT_THAT(parties(guest_), ElementsAre("b", "m"));
+}
+
+TEST_F(Uncommitted, ACopyThatWasNotSyncedIsMadeByRepair) {
+  by("a", kChecked);
+  EXPECT_EQ(by("b", "synced { id: 2 boot_id: 'boot' hosts: ['b', 'stranger'] }"), MoveRecord::UNKNOWN);
+  EXPECT_THAT(guest_.image().wanted(), ElementsAre("m"));
+  EXPECT_EQ(by("b", kSynced), MoveRecord::UNKNOWN) << "the copy may have been given up since";
+  EXPECT_EQ(by("m", "copy { log: 7 held: true boot_id: 'boot' }"), MoveRecord::COMMITTED);
+}
+
+TEST_F(Uncommitted, NeitherEndSpeaksForTheOtherOrForAnEarlierBoot) {
+  EXPECT_THROW(by("b", kChecked), Error);
+  EXPECT_THROW(by("a", kSynced), Error);
+  EXPECT_THROW(by("m", "image_lost { id: 2 boot_id: 'boot' }"), Error);
+  by("b", kSynced, "next boot");
+  EXPECT_FALSE(is_saved(guest_));
+}
+
+TEST_F(Uncommitted, NoOtherMoveOpens) {
+  by("b", "open { id: 3 instance: 2 destination: 'c' }");
+  EXPECT_FALSE(guest_.has_move());
+}
+
+TEST_F(Uncommitted, AGuestThatDiesCanReturnToItsPausedCopy) {
+  EXPECT_EQ(by("b", "report { what: DIED instance: 2 }"), MoveRecord::UNKNOWN);
+  EXPECT_EQ(by("b", "image_lost { id: 2 boot_id: 'boot' }"), MoveRecord::UNKNOWN);
+  EXPECT_EQ(write(return_to_source(guest_, "it died", 0)), MoveRecord::ABORTED);
+  EXPECT_EQ(guest_.owner(), "a");
+  EXPECT_EQ(guest_.instance(), 1);
+  EXPECT_EQ(guest_.epoch(), 5);
+  EXPECT_EQ(guest_.state(), GuestRecord::RUNNING);
+  EXPECT_EQ(guest_.image().log(), kOldLog);
+}
+
+TEST_F(Uncommitted, WhateverGivesUpTheNewImageAbortsTheMove) {
+  const GuestRecord handed_over = guest_;
+  EXPECT_EQ(by("b", "image_lost { id: 2 boot_id: 'boot' }"), MoveRecord::ABORTED);
+  EXPECT_EQ(guest_.owner(), "b");
+  EXPECT_EQ(guest_.image().log(), kOldLog);
+  for (const Effect& effect :
+       {begin_delete(handed_over, 0), prune_image(handed_over, 0), strand(handed_over, "", 0),
+        recover(handed_over, {}, 5, Start::kReboot, 0)}) {
+    EXPECT_EQ(write(effect), MoveRecord::ABORTED);
+    EXPECT_FALSE(guest_.has_uncommitted());
+    EXPECT_NE(guest_.image().log(), kNewLog);
+  }
+}
+
+TEST_F(Uncommitted, EachHostIsShownAndKeepsItsOwnImage) {
+  const auto logs_shown_to = [&](const std::string& host) {
+    proto::Duties duties;
+    hide_others_images(*duties.add_guests() = guest_, host);
+    duties = one_record_per_image(duties);
+    std::vector<uint64_t> logs;
+    for (const GuestRecord& record : duties.guests()) {
+      if (record.has_image()) logs.push_back(record.image().log());
+    }
+    return logs;
+  };
+  EXPECT_THAT(logs_shown_to("a"), ElementsAre(kOldLog));
+  EXPECT_THAT(logs_shown_to("m"), ElementsAre(kNewLog));
+  by("k", "copy { log: 6 }");
+  EXPECT_THAT(committed_image(guest_)->wanted(), ElementsAre("k"));
+}
+
+}  // namespace
+}  // namespace gangway::ledger

@@ -12,6 +12,11 @@ GUEST = "web-0001"
 STORE = ("control-1", "control-2", "control-3")
 
 
+def mirror_of(host):
+    """In a rack of two."""
+    return host[:-1] + {"1": "2", "2": "1"}[host[-1]]
+
+
 @contextlib.contextmanager
 def resumed_in_a_drain(lab, rack="r01"):
     """Holds the guest at its destination, which has not synced its image. Yields the drain."""
@@ -28,13 +33,16 @@ def resumed_in_a_drain(lab, rack="r01"):
 def test_nobody_is_told_of_a_commit_before_the_image_is_synced(lab, tmp_path):
     lab.up(scenario(vms(count=1), hosts=(1, 2)))
     with resumed_in_a_drain(lab) as drain:
-        wait_for(lambda: "moved to" in lab.layout.host("r01-h01").log.read_text())
-        vm = lab.vms()[GUEST]
-        assert (vm["rack"], vm["uncommitted_source"], vm["image_hosts"]) == ("r02", "r01-h01", [])
-        refusal = lab.gangway("vm", "export-image", GUEST, tmp_path / "image", status=2)
-        assert "not committed yet" in refusal.stderr
-        [progress] = json.loads(lab.gangway("drains", "list", "--json").stdout)
-        assert (progress["moves"]["committed"], progress["safe_to_switch_off"]) == (0, False)
+        lab.command("strike", "pause", mirror_of(lab.log(GUEST)[-1]["host"]))
+    wait_for(lambda: "moved to" in lab.layout.host("r01-h01").log.read_text())
+    vm = lab.vms()[GUEST]
+    seen = vm["rack"], vm["uncommitted_source"], vm["image_hosts"]
+    assert seen == ("r02", "r01-h01", []), "violation: it is committed, though its mirror is stopped"
+    refusal = lab.gangway("vm", "export-image", GUEST, tmp_path / "image", status=2)
+    assert "not committed yet" in refusal.stderr
+    [progress] = json.loads(lab.gangway("drains", "list", "--json").stdout)
+    assert (progress["moves"]["committed"], progress["safe_to_switch_off"]) == (0, False)
+    lab.command("undo", "pause")
     assert drain.wait(300) == 0
     assert len(lab.vms()[GUEST]["image_hosts"]) == 2
     assert lab.audit()["moves"]["committed"] == 1
@@ -51,12 +59,12 @@ def test_a_pause_does_not_wait_for_a_slow_disk(lab):
 @pytest.mark.parametrize("store", [(), STORE], ids=["store stays", "store too"])
 def test_power_is_lost_on_any_set_of_hosts_before_the_commit(lab, store):
     lab.up(scenario(vms(count=1), hosts=(2, 2, 2)))
-    for chosen in itertools.product((True, False), repeat=3):
+    for chosen in itertools.product((False, True), repeat=3):
         rack = lab.vms()[GUEST]["rack"]
         with resumed_in_a_drain(lab, rack) as drain:
             source, destination = (line["host"] for line in lab.log(GUEST)[-2:])
-            mirror = destination[:-1] + {"1": "2", "2": "1"}[destination[-1]]
-            hosts = [*store, *itertools.compress((source, destination, mirror), chosen)]
+            ends = source, destination, mirror_of(destination)
+            hosts = [*store, *itertools.compress(ends, chosen)]
             for host in hosts:
                 lab.command("strike", "power-loss", host)
         for host in hosts:
@@ -65,5 +73,5 @@ def test_power_is_lost_on_any_set_of_hosts_before_the_commit(lab, store):
         wait_for(lambda: lab.vms()[GUEST]["state"] == "running")
         lab.gangway("uncordon", rack)
     moves = lab.audit()["moves"]
-    # Only the first loss of both ends finds the guest with no image.
-    assert (moves["rebooted"], moves["restored"]) == (2, 2) or moves["rebooted"] + moves["restored"] == 4
+    # Twice from the source's paused copy, and twice from the image of an earlier move.
+    assert (moves["restored"], moves["rebooted"]) == (4, 0)

@@ -86,6 +86,9 @@ void Faults::watch_handovers() {
       if (striking_) strike(machine_named(host));
     });
   };
+  world().on_load_in_pause = [this](Machine& destination) {
+    if (striking_ && world().one_in(12)) fill_disk_before_commit(destination);
+  };
   world().on_resume_before_commit = [this](const std::string& guest) {
     if (!striking_ || !world().one_in(4)) return;
     const auto record = the_store().all<proto::GuestRecord>("guests").at(guest);
@@ -93,6 +96,23 @@ void Faults::watch_handovers() {
       if (striking_) strike_before_commit(record);
     });
   };
+}
+
+// The image's last frames then stay in the daemon's memory. The daemon may die with them, and the
+// disk may stay full for good if the rack has two others.
+void Faults::fill_disk_before_commit(Machine& destination) {
+  if (has_spare_host(destination) && world().one_in(2) && !std::exchange(disk_damaged_, true)) {
+    spdlog::info("FAULT: the disk of {} is full for good", destination.name);
+    note("fault: disk full for good");
+    destination.disk_full = destination.disk_stays_full = true;
+    destination.out_until = Time::max() - 1s;
+  } else {
+    strike(destination, kDiskFull);
+  }
+  if (world().one_in(2)) return;
+  world().after(world().between(2ms, 100ms), nullptr, [this, &destination] {
+    if (striking_) strike(destination, kKill);
+  });
 }
 
 // Strikes any set of the source, the destination, the mirror and the store, at one instant.
@@ -156,7 +176,7 @@ void Faults::strike(Machine& target, int kind) {
     case kDiskFull:
       say("full disk");
       target.disk_full = true;
-      return undo_after(length, [&] { target.disk_full = false; });
+      return undo_after(length, [&] { target.disk_full = target.disk_stays_full; });
     case kSmallDisk:
       if (target.rack.empty() || !has_spare_host(target) || std::exchange(disk_damaged_, true)) {
         return;

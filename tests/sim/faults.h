@@ -31,6 +31,7 @@ class Faults {
  private:
   void strike_now_and_then();
   void watch_handovers();
+  void fill_disk_before_commit(Machine& destination);
   void strike_before_commit(const proto::GuestRecord& guest);
   void strike(Machine& target);  // with one of this seed's kinds
   void strike(Machine& target, int kind);

@@ -20,6 +20,7 @@ struct Machine {
   bool powered = true;
   int boots = 0;
   bool disk_full = false;
+  bool disk_stays_full = false;
   std::optional<uint64_t> vault_capacity;  // in bytes
   bool disk_damaged = false;               // at some time it has lost or spoiled what it had synced
   Time out_until;                          // it was last off, or out of reach, until then
@@ -81,6 +82,7 @@ class World {
   Process* current = nullptr;  // whose code is running
   std::deque<Machine> machines;
   std::function<void(const std::string& guest)> on_handover = [](const std::string&) {};
+  std::function<void(Machine& destination)> on_load_in_pause = [](Machine&) {};
   std::function<void(const std::string& guest)> on_resume_before_commit = [](const std::string&) {};
   std::map<std::string, uint64_t> seen;  // how often each path was taken
 

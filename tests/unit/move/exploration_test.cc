@@ -69,9 +69,11 @@ struct State {
 
   std::string key() const {
     std::string key(reinterpret_cast<const char*>(&requests), sizeof requests);
-    key += fmt::format("{} {} {} {} {} {} {} {} {}", record, decided.to_ulong(), synced,
-                       begun.to_ulong(), sealed.to_ulong(), superseded.to_ulong(), last_run, moves,
-                       faults);
+    const auto parts = std::to_array<uint32_t>({uint32_t(record), uint32_t(superseded.to_ulong())});
+    key.append(reinterpret_cast<const char*>(parts.data()), sizeof parts);
+    for (const uint64_t part : {decided.to_ulong(), begun.to_ulong(), sealed.to_ulong(), last_run, moves, uint64_t(faults), uint64_t(synced)}) {
+      key += static_cast<char>(part);
+    }
     for (const Host& host : hosts) {
       for (const int part :
            std::initializer_list<int>{host.boot, host.registered_boot, int(host.copy), host.running,
@@ -223,11 +225,16 @@ class Explorer {
   void transact(State& state, int request) {
     const auto& [change, caller] = requests_.all[request];
     const uint64_t move = change.has_open() ? change.open().id() : change.abort().id();
-    write(state, ledger::apply(record(state.record), change,
-                               {.caller = name(caller),
-                                .caller_boot_id = host_record(state, caller).boot_id(),
-                                .move_decided = state.decided[move],
-                                .drain_running = true}));
+    const auto [known, is_new] = effects_.try_emplace(
+        {state.record, request, state.hosts[caller].registered_boot, state.decided[move]});
+    if (is_new) {
+      known->second = ledger::apply(record(state.record), change,
+                                    {.caller = name(caller),
+                                     .caller_boot_id = host_record(state, caller).boot_id(),
+                                     .move_decided = state.decided[move],
+                                     .drain_running = true});
+    }
+    write(state, known->second);
     if (state.hosts[caller].asking == request) state.hosts[caller].answer = state.record;
   }
 
@@ -379,6 +386,8 @@ class Explorer {
   const int most_faults_;
   Numbered<GuestRecord> records_;
   Numbered<ChangeGuest> requests_;  // with the caller
+  // The rules are pure, so each is worked out once: by record, request, boot and move_decided.
+  absl::flat_hash_map<std::tuple<int, int, int, bool>, ledger::Effect> effects_;
 
   absl::flat_hash_map<std::string, size_t> seen_;  // numbered in the order of the queue
   std::deque<State> queue_;

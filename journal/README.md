@@ -16,6 +16,7 @@ wrong guesses. [docs/](../docs/) says how it works now.
 | [orders.md](orders.md) | How many orders a rack is given, and how a coordinator takes office |
 | [coordinators.md](coordinators.md) | A coordinator that is late, stale or cut off; when a guest is refused |
 | [ledger-calls.md](ledger-calls.md) | A commit in one round trip, whatever arrives late |
+| [commit-after-resume.md](commit-after-resume.md) | Resuming a guest before its image is synced, and what a crash in between means |
 | [store-rejoin.md](store-rejoin.md) | Letting a member of the store vote again without losing writes |
 | [wrong-store.md](wrong-store.md) | Recognising a store that is empty, older or another cluster's; silence is not evidence |
 | [hostile-hosts.md](hostile-hosts.md) | What a host's certificate is worth to an attacker |

@@ -10,7 +10,12 @@ from pathlib import Path
 
 from .layout import read_lines
 
-_SUFFIXES = {"stopping": ".hold-stop", "paused": ".hold-pause", "committed": ".hold-resume", "resumed": ".hold-resumed"}
+_SUFFIXES = {
+    "stopping": ".hold-stop",
+    "paused": ".hold-pause",
+    "committed": ".hold-resume",
+    "resumed": ".hold-resumed",
+}
 
 
 class Holds:

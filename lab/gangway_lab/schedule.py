@@ -195,7 +195,9 @@ class Schedule:
 
     def _ends(self, guest, host, fault):
         """The source and destination of the move in which the guest is held on that host."""
-        last = read_lines(self._cluster.layout.guest_log(guest))[-2 if fault.moment == "resumed" else -1]
+        last = read_lines(self._cluster.layout.guest_log(guest))[
+            -2 if fault.moment == "resumed" else -1
+        ]
         if last["event"] != "pause":
             raise NotYet("it is being restored, not moved")
         ends = {"source": [last["host"]], "destination": [host]}

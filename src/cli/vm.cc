@@ -74,6 +74,12 @@ void create(Invocation& invocation, const Options& options) {
   show_started(invocation, created);
 }
 
+std::string note_on(const api::Vm& vm) {
+  if (!vm.destination().empty()) return "moving to " + vm.destination();
+  if (vm.uncommitted_source().empty()) return vm.trouble();
+  return fmt::format("its move from {} is not committed yet", vm.uncommitted_source());
+}
+
 void list(Invocation& invocation, const Options&) {
   const auto list = invocation.client().call<api::VmList>("GET /v1/vms");
   Columns columns({"GUEST", "RACK", "HOST", "STATE", "EPOCH", "MEMORY", "IMAGE ON", "NOTE"});
@@ -82,7 +88,7 @@ void list(Invocation& invocation, const Options&) {
         {vm.name(), vm.rack(), vm.host(), vm.state(), std::to_string(vm.epoch()),
          format_bytes(vm.memory_bytes()),
          vm.image_hosts().empty() ? "-" : fmt::format("{}", fmt::join(vm.image_hosts(), ",")),
-         vm.destination().empty() ? vm.trouble() : "moving to " + vm.destination()});
+         note_on(vm)});
   }
   invocation.show(to_json(list)["vms"], columns.text());
 }

@@ -23,8 +23,10 @@ Task<bool> save_image(Clerk& clerk, vault::ImageDraft& draft, const guest::Copy&
   } else {
     vault::remove_unwritten(directory);
   }
-  co_await clerk.insist(synced_request(clerk.self(), copy.name(), copy.instance(), hosts));
-  co_return !hosts.empty();
+  const auto tell = [&]() -> Task<> {
+    co_await clerk.insist(synced_request(clerk.self(), copy.name(), copy.instance(), hosts));
+  };
+  co_return !co_await attempt(tell()) && !hosts.empty();
 }
 
 Task<Verdict> report_check(Clerk& clerk, const guest::Copy& copy, uint64_t move,

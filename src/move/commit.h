@@ -13,7 +13,7 @@ namespace gangway::move {
 Task<proto::Image> finish_image(vault::ImageDraft& draft, std::string device_state, Path directory);
 
 // Destination, once the guest runs: syncs the image, and tells the ledger which hosts have it.
-// Returns whether this host does. If not, the unwritten frames stay in `directory`.
+// Returns false if the ledger does not count this host's copy, which is then left for repair.
 Task<bool> save_image(Clerk& clerk, vault::ImageDraft& draft, const guest::Copy& copy,
                       Path directory);
 

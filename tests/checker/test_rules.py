@@ -256,7 +256,9 @@ def undo_the_handover(record):
     tell(record, moves=dict(committed=0, aborted=1, moving=0), safe_to_switch_off=False)
     record.calls = [c for c in record.calls if c.verb in ("vm create", "drains report", "events")]
     tell(record, result="CANCELLED")
-    record.calls.insert(1, Call("drains cancel", ["d"], 19, 19.1, 0, record.calls[1].reply["drain"]))
+    record.calls.insert(
+        1, Call("drains cancel", ["d"], 19, 19.1, 0, record.calls[1].reply["drain"])
+    )
     record.rests.pop()
 
 

@@ -37,7 +37,11 @@ def test_nobody_is_told_of_a_commit_before_the_image_is_synced(lab, tmp_path):
     wait_for(lambda: "moved to" in lab.layout.host("r01-h01").log.read_text())
     vm = lab.vms()[GUEST]
     seen = vm["rack"], vm["uncommitted_source"], vm["image_hosts"]
-    assert seen == ("r02", "r01-h01", []), "violation: it is committed, though its mirror is stopped"
+    assert seen == (
+        "r02",
+        "r01-h01",
+        [],
+    ), "violation: it is committed, though its mirror is stopped"
     refusal = lab.gangway("vm", "export-image", GUEST, tmp_path / "image", status=2)
     assert "not committed yet" in refusal.stderr
     [progress] = json.loads(lab.gangway("drains", "list", "--json").stdout)
@@ -72,6 +76,7 @@ def test_power_is_lost_on_any_set_of_hosts_before_the_commit(lab, store):
         assert drain.wait(300) == 0
         wait_for(lambda: lab.vms()[GUEST]["state"] == "running")
         lab.gangway("uncordon", rack)
-    moves = lab.audit()["moves"]
+    assert lab.audit()["moves"]["rebooted"] == 0
+    events = [line["event"] for line in lab.log(GUEST)]
     # Twice from the source's paused copy, and twice from the image of an earlier move.
-    assert (moves["restored"], moves["rebooted"]) == (4, 0)
+    assert list(itertools.pairwise(events)).count(("resume", "resume")) == 4

@@ -103,7 +103,9 @@ class _Follower:
     def _note_unseen_handover(self, pause, line):
         """A destination may lose power after the handover, and before the guest has run there."""
         for move in self._handovers[:1]:
-            if self._record.lost_power(move["destination"], pause["monotonic_ns"], line["monotonic_ns"]):
+            if self._record.lost_power(
+                move["destination"], pause["monotonic_ns"], line["monotonic_ns"]
+            ):
                 undone = self._take_handover(pause, move["destination"]) == "ABORTED"
                 if undone and copy_of(line) != copy_of(pause):
                     self._paused_copy = pause
@@ -119,7 +121,9 @@ class _Follower:
     def _check_paused_copy_was_lost(self, line):
         pause, self._paused_copy = self._paused_copy, None
         if pause and not self._died(pause, line) and not self._record.family(self._name).own_disk:
-            self._violation(f"began anew on {line['host']}, though {pause['host']} had its paused copy")
+            self._violation(
+                f"began anew on {line['host']}, though {pause['host']} had its paused copy"
+            )
 
     def _check_image_was_damaged(self, line):
         """The guest has stayed at the destination of an aborted move."""

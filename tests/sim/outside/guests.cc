@@ -232,7 +232,8 @@ class Handle : public guest::Guest {
   void load_device_state(std::string_view state) override {
     require(!live().has_run && process_.devices.empty(), "loaded out of turn");
     process_.devices = state;
-    if (process_.tenant().runner != nullptr && !process_.tenant().lost) world().on_load_in_pause(process_.machine);
+    if (process_.tenant().runner != nullptr && !process_.tenant().lost)
+      world().on_load_in_pause(process_.machine);
     world().on_handover(process_.name);
   }
   bool is_alive() override { return process_.alive; }

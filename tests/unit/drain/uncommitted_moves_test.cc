@@ -1,4 +1,5 @@
-// What the coordinator does while guests run at their destinations, but their images are not synced.
+// What the coordinator does while guests run at their destinations, but their images are not
+// synced.
 #include <gmock/gmock.h>
 
 #include "fixture.h"

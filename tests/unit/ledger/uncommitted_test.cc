@@ -26,7 +26,8 @@ class Uncommitted : public testing::Test {
         "owner: 'a' boot_id: 'boot' epoch: 3 instance: 1 image { log: 6 hosts: ['a', 'k'] } "
         "move { id: 2 gang: 'd' destination: 'b' }",
         &guest_));
-    by("b", "hand_over { id: 2 boot_id: 'boot' image { log: 7 wanted: ['b', 'm'] restorable: true } }");
+    by("b",
+       "hand_over { id: 2 boot_id: 'boot' image { log: 7 wanted: ['b', 'm'] restorable: true } }");
   }
 
   // Both return the outcome that is written, if any.
@@ -38,8 +39,8 @@ class Uncommitted : public testing::Test {
                          const std::string& boot_id = "boot") {
     proto::ChangeGuest change;
     EXPECT_TRUE(google::protobuf::TextFormat::ParseFromString(text, &change));
-    return write(
-        apply(guest_, change, {.caller = caller, .caller_boot_id = boot_id, .drain_running = true}));
+    return write(apply(guest_, change,
+                       {.caller = caller, .caller_boot_id = boot_id, .drain_running = true}));
   }
 
   GuestRecord guest_;
@@ -60,7 +61,8 @@ TEST_F(Uncommitted, CommitsOnlyWithBothTheSyncAndTheCheck) {
 
 TEST_F(Uncommitted, ACopyThatWasNotSyncedIsMadeByRepair) {
   by("a", kChecked);
-  EXPECT_EQ(by("b", "synced { id: 2 boot_id: 'boot' hosts: ['b', 'stranger'] }"), MoveRecord::UNKNOWN);
+  EXPECT_EQ(by("b", "synced { id: 2 boot_id: 'boot' hosts: ['b', 'stranger'] }"),
+            MoveRecord::UNKNOWN);
   EXPECT_THAT(guest_.image().wanted(), ElementsAre("m"));
   EXPECT_EQ(by("b", kSynced), MoveRecord::UNKNOWN) << "the copy may have been given up since";
   EXPECT_EQ(by("m", "copy { log: 7 held: true boot_id: 'boot' }"), MoveRecord::COMMITTED);

@@ -71,7 +71,8 @@ struct State {
     std::string key(reinterpret_cast<const char*>(&requests), sizeof requests);
     const auto parts = std::to_array<uint32_t>({uint32_t(record), uint32_t(superseded.to_ulong())});
     key.append(reinterpret_cast<const char*>(parts.data()), sizeof parts);
-    for (const uint64_t part : {decided.to_ulong(), begun.to_ulong(), sealed.to_ulong(), last_run, moves, uint64_t(faults), uint64_t(synced)}) {
+    for (const uint64_t part : {decided.to_ulong(), begun.to_ulong(), sealed.to_ulong(), last_run,
+                                moves, uint64_t(faults), uint64_t(synced)}) {
       key += static_cast<char>(part);
     }
     for (const Host& host : hosts) {

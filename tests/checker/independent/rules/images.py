@@ -46,7 +46,9 @@ def handovers_are_undone_only_by_a_loss(record, story):
         guest, span = move.guest, (move.opened, move.decided + record.skew)
         if any(story.may_have(verb, guest, *span) for verb in ("image prune", "vm delete")):
             continue
-        died = any(name == guest and span[0] <= at <= span[1] for name, _, at, _ in record.dead_copies)
+        died = any(
+            name == guest and span[0] <= at <= span[1] for name, _, at, _ in record.dead_copies
+        )
         if not (died or record.lost_power(move.destination, *span)):
             faults = record.faults_in(*span)
             if not any(f.do in DISK_FAULTS and move.destination in f.hosts for f in faults):
@@ -73,7 +75,9 @@ def exports_are_the_image(record, story):
         guest = call.arguments[0]
         lines = record.guests.get(guest, [])
         ran = max((line.at for line in lines if line.loaded and line.at < call.begin), default=0)
-        stored = (m for m in story.commits.get(guest, []) if is_stored(record, story, m, call.begin))
+        stored = (
+            m for m in story.commits.get(guest, []) if is_stored(record, story, m, call.begin)
+        )
         surely = story.last_commit(guest, max([ran, *(move.decided for move in stored)]))
         possible = [
             move

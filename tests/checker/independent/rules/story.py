@@ -116,7 +116,9 @@ class Story:
                     arrived = before.host == move.destination and before.loaded
                     if arrived and move.pause and move.pause.copy == line.copy:
                         if lines[lines.index(move.pause) + 1] is before:
-                            self.restarts.append(Restart(guest, before, line, before.host, before.at, move))
+                            self.restarts.append(
+                                Restart(guest, before, line, before.host, before.at, move)
+                            )
                 continue
             move = self.handover_at(before)
             if not move:

@@ -20,9 +20,11 @@ std::string places(const api::Drain& drain) {
   return fmt::format("{}", fmt::join(drain.places(), ", "));
 }
 
+// A second attempt finds the pages of the first at its destination, which is no saving.
 uint64_t saved_bytes(const api::Savings& savings) {
-  return savings.zero_bytes() + savings.host_bytes() + savings.rack_bytes() +
-         savings.compression_bytes();
+  const uint64_t saved = savings.zero_bytes() + savings.host_bytes() + savings.rack_bytes() +
+                         savings.compression_bytes();
+  return saved - std::min(saved, savings.retried_bytes());
 }
 
 uint64_t rate_of(const api::Uplink& uplink) {

@@ -43,6 +43,8 @@ void Drain::step(const Changes& changes) {
     consider_planning();
   }
   give_orders();
+  if (changes.places || changes.drains) forecast_.rebase();
+  update_forecast();
   consider_closing();
 }
 
@@ -147,6 +149,7 @@ void Drain::set_stage(Leaver& leaver, Leaver::Stage stage) {
   --in_stage_[leaver.stage];
   ++in_stage_[stage];
   leaver.stage = stage;
+  if (stage != Leaver::kMoving) leaver.share_left = 1;
   if (stage != Leaver::kOrdered) leaver.booking.reset();
   if (stage != Leaver::kOrdered && stage != Leaver::kMoving) leaver.disk_booking.reset();
   if (stage == Leaver::kMoving) {
@@ -163,20 +166,40 @@ void Drain::consider_surveying() {
   surveyed_ = now();
   next_survey_ = now() + kSurveyAgain;
   std::vector<std::string> unknown;
+  std::vector<std::string> doubtful;  // their pauses may not fit
   for (const auto& [name, leaver] : leavers_) {
     if (leaver.stage == Leaver::kGone || leaver.stage == Leaver::kDown) continue;
-    if (!survey_.knows(name) && cluster_.racks.live(leaver.source)) unknown.push_back(name);
+    if (!cluster_.racks.live(leaver.source)) continue;
+    if (!survey_.knows(name)) {
+      unknown.push_back(name);
+    } else if (leaver.stage == Leaver::kWaiting &&
+               (leaver.pause_unfit_since || leaver.overruns > 0)) {
+      doubtful.push_back(name);
+    }
   }
-  if (unknown.empty()) return;
+  if (unknown.empty() && doubtful.empty()) return;
   surveying_ = true;
-  cluster_.tenure.start("surveying", [this, self = shared_from_this(), unknown]() -> Task<> {
+  cluster_.tenure.start("surveying", [this, self = shared_from_this(), unknown, doubtful] {
+    return survey(unknown, doubtful);
+  });
+}
+
+Task<> Drain::survey(std::vector<std::string> unknown, std::vector<std::string> doubtful) {
+  if (!unknown.empty()) {
     co_await attempt(survey_.take(record_, unknown));
     spdlog::info("surveyed {} guests in {} (drain={})", unknown.size(),
                  format_duration(now() - surveyed_), id());
-    surveying_ = false;
     stale_plan_ = true;
-    cluster_.tenure.wake();
-  });
+  }
+  if (!doubtful.empty()) co_await attempt(survey_.take_pauses(record_, doubtful));
+  for (const std::string& name : doubtful) {
+    const Leaver& leaver = leavers_.at(name);
+    const Duration limit = cluster_.max_pause(leaver.definition, record_.gang());
+    stale_plan_ |=
+        survey_.why_pause_cannot_fit(name, limit).empty() == leaver.pause_unfit_since.has_value();
+  }
+  surveying_ = false;
+  cluster_.tenure.wake();
 }
 
 bool Drain::awaits_survey() const { return surveying_ && now() < surveyed_ + kSurveyWait; }
@@ -209,7 +232,11 @@ Task<> Drain::plan() {
   stale_plan_ = leavers_changed_ = false;
   waiting_when_planned_ = in_stage_[Leaver::kWaiting];
   const Plan plan = co_await make_plan(cluster_, survey_, plan_request());
+  if (forecast_.history().empty() && record_.coordinator_term() == cluster_.tenure.term()) {
+    planned_seconds_ = to_seconds(now() - began_) + plan.totals.seconds();
+  }
   adopt(plan);
+  forecast_.rebase();
   spdlog::info("planned {} moves in {}: {} to cross in {:.1f} s (drain={})", plan.steps.size(),
                format_duration(now() - start), format_bytes(plan.totals.core_bytes()),
                plan.totals.seconds(), id());
@@ -242,16 +269,17 @@ void Drain::adopt(const Plan& plan) {
   size_t planned = 0;
   // Second attempts go first: the destination has many of their pages, which are growing stale.
   for (const bool retries : {true, false}) {
-    for (const auto& [move, host_seconds, may_fit_later] : plan.steps) {
+    for (const auto& [move, host_seconds, may_fit_later, pause_unfit] : plan.steps) {
       Leaver& leaver = leavers_.at(move.guest());
       if (leaver.stage != Leaver::kWaiting || leaver.tried.empty() == retries) continue;
       ++planned;
       leaver.destination = move.destination();
       leaver.core_bytes = move.core_bytes();
       leaver.host_seconds = host_seconds;
-      leaver.note_no_place(move.refused(), may_fit_later);
+      leaver.note_pause_unfit(pause_unfit ? move.refused() : "");
+      leaver.note_no_place(pause_unfit ? "" : move.refused(), may_fit_later);
       if (leaver.destination.empty()) {
-        unplaced_ = true;
+        unplaced_ |= !pause_unfit;
       } else {
         touch(move.destination_rack());
         sources_[cluster_.records.rack_of(leaver.source)].queue.push_back(&leaver);

@@ -2,6 +2,7 @@
 
 #include <list>
 
+#include "drain/forecast.h"
 #include "drain/leaver.h"
 #include "drain/plan.h"
 
@@ -51,6 +52,7 @@ class Drain : public std::enable_shared_from_this<Drain> {
   void consider_planning();
   void consider_surveying();
   bool awaits_survey() const;
+  Task<> survey(std::vector<std::string> unknown, std::vector<std::string> doubtful);
   Task<> plan();
   PlanRequest plan_request() const;
   void adopt(const Plan& plan);
@@ -64,6 +66,8 @@ class Drain : public std::enable_shared_from_this<Drain> {
   bool order(Leaver& leaver);  // false if its destination no longer has the room
 
   std::vector<const proto::GuestRecord*> uncommitted() const;  // whose commits the drain needs
+  void update_forecast();
+  double planned_seconds_left() const;
   std::string obstacle() const;
   void consider_closing();
   bool has_all_accounts() const;  // that may still be expected
@@ -105,6 +109,9 @@ class Drain : public std::enable_shared_from_this<Drain> {
   std::vector<uint64_t> destination_caps_;  // of the racks that the last plan fills
   bool unplaced_ = false;                   // the last plan left somebody out
   size_t withdrawing_ = 0;                  // orders that may still be opened
+  Forecast forecast_;
+  double planned_seconds_ = 0;  // by the first plan, if this coordinator began the drain
+
   bool closing_ = false;
   Time next_closing_;
   std::optional<Time> refusing_since_;  // with nothing else left to wait for

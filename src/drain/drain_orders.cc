@@ -116,7 +116,9 @@ void Drain::take_stock(const std::string& rack, Source& source) {
     if (cluster_.records.rack_of(leaver->source) != rack) continue;
     ++source.moving;
     if (const auto* guest = cluster_.ledger.guests.find(leaver->name)) {
-      leaver->share_left = cluster_.racks.share_left(rack, guest->move().id());
+      // Pages that are written again are no progress when they are sent again.
+      leaver->share_left =
+          std::min(leaver->share_left, cluster_.racks.share_left(rack, guest->move().id()));
     }
     source.bytes_left += leaver->bytes_left();
   }

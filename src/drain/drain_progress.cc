@@ -26,25 +26,43 @@ api::Drain Drain::progress(const proto::DrainRecord& current) const {
     progress.set_pages_astray(progress.pages_astray() + pages);
   }
 
-  std::map<std::string, std::pair<double, double>> left;  // out of and into each rack
-  for (const auto& [name, leaver] : leavers_) {
-    if (leaver.stage == Leaver::kGone || leaver.stage == Leaver::kDown) continue;
-    const double bytes = leaver.bytes_left();
-    left[cluster_.records.rack_of(leaver.source)].first += bytes;
-    left[cluster_.records.rack_of(leaver.destination)].second += bytes;
-  }
   for (const auto& [rack, at_first] : touched_) {
     api::Uplink& uplink = *progress.add_uplinks() = cluster_.racks.uplink(rack);
     uplink.set_bytes_out(uplink.bytes_out() - at_first.bytes_out());
     uplink.set_bytes_in(uplink.bytes_in() - at_first.bytes_in());
     uplink.set_idle_seconds(uplink.idle_seconds() - at_first.idle_seconds());
-    if (uplink.cap_bits_per_second() == 0) continue;
-    const double bits = 8 * std::max(left[rack].first, left[rack].second);
-    progress.set_seconds_left(
-        std::max(progress.seconds_left(), bits / uplink.cap_bits_per_second()));
   }
+  progress.set_seconds_left(forecast_.seconds_left());
+  progress.set_planned_seconds(planned_seconds_);
   if (moving_.empty() && in_stage_[Leaver::kOrdered] == 0) progress.set_waiting_for(obstacle());
   return progress;
+}
+
+void Drain::update_forecast() {
+  if (record_.state() != proto::DrainRecord::RUNNING || waiting_when_planned_ == 0) return;
+  const double left = planned_seconds_left();
+  if (left == 0 && forecast_.history().empty()) return;  // the first plan is not ready
+  forecast_.observe(left, now());
+  forecast_.record(std::max<int64_t>(0, unix_ms() - record_.started_unix_ms()) / 1e3);
+}
+
+// What the busiest uplink needs. Moves within a rack use none, and count as if they ran one by one.
+double Drain::planned_seconds_left() const {
+  std::map<std::string_view, std::pair<double, double>> bytes;  // out of and into each rack
+  double within_racks = 0;
+  for (const auto& [name, leaver] : leavers_) {
+    if (leaver.stage == Leaver::kGone || leaver.stage == Leaver::kDown || leaver.given_up())
+      continue;
+    if (leaver.core_bytes == 0) within_racks += leaver.host_seconds * leaver.share_left;
+    bytes[cluster_.records.rack_of(leaver.source)].first += leaver.bytes_left();
+    bytes[cluster_.records.rack_of(leaver.destination)].second += leaver.bytes_left();
+  }
+  double seconds = within_racks;
+  for (const auto& [rack, both] : bytes) {
+    const uint64_t cap = cluster_.records.cap_within(rack, record_.cap_bits_per_second());
+    seconds = std::max(seconds, 8 * std::max(both.first, both.second) / cap);
+  }
+  return seconds;
 }
 
 void Drain::add_leavers(api::Drain& progress) const {
@@ -102,6 +120,8 @@ api::Straggler Drain::describe(const Leaver& leaver) const {
                     leaver.source));
   } else if (leaver.stage == Leaver::kDown) {
     straggler.set_reason("it is not running");
+  } else if (!leaver.pause_unfit.empty()) {
+    straggler.set_reason(leaver.pause_unfit);
   } else if (!leaver.no_place.empty()) {
     straggler.set_reason(leaver.why_no_place());
   } else if (leaver.is_suspect()) {
@@ -287,6 +307,7 @@ Task<> Drain::close() {
   summary.set_safe_to_switch_off(safe);
   summary.set_seconds_left(0);
   summary.clear_stragglers();
+  summary.mutable_forecasts()->Add(forecast_.history().begin(), forecast_.history().end());
   record.set_summary(summary.SerializeAsString());
 
   store::Transaction transaction;

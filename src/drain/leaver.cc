@@ -42,6 +42,12 @@ void Leaver::forgive_overruns() {
   not_before = std::min(not_before, now() + kLongestBackoff);
 }
 
+void Leaver::note_pause_unfit(const std::string& reason) {
+  pause_unfit = reason;
+  pause_unfit_since =
+      reason.empty() ? std::nullopt : std::optional(pause_unfit_since.value_or(now()));
+}
+
 void Leaver::note_no_place(const std::string& reason, bool may_pass) {
   const bool had_hope = std::exchange(may_fit_later, may_pass);
   if (!may_fit_later) {
@@ -76,6 +82,7 @@ bool Leaver::given_up() const { return strikes >= kRestBeforeTrial.size(); }
 std::string Leaver::refusal() const {
   if (stage == kDown && !stranded.empty()) return "it is stranded: " + stranded;
   if (stage != kWaiting) return "";
+  if (pause_unfit_since) return now() >= *pause_unfit_since + kPauseUnfitWait ? pause_unfit : "";
   if (!given_up()) return now() >= hope_until ? why_no_place() : "";
   if (overruns < kMostOverruns) {
     return fmt::format("{} attempts failed, the last {} alone ({})", attempts, strikes,

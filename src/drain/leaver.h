@@ -10,7 +10,12 @@ namespace gangway::drain {
 // overload may be to blame. So a guest that keeps failing is only *suspect*. It waits for the
 // others, and is then given *trials*: alone, after ever longer rests. It is refused when it has
 // failed three in a row, with no sign of trouble during them or between them.
+//
+// A guest whose own host predicts too long a pause is not tried. It is refused once the host has
+// kept saying so for kPauseUnfitWait, which a passing overload would not last.
 struct Leaver {
+  static constexpr Duration kPauseUnfitWait = 15s;
+
   enum Stage {
     kGone,     // moved, restarted elsewhere, or deleted
     kWaiting,  // for its turn, or for a plan
@@ -31,6 +36,8 @@ struct Leaver {
   std::string no_place;        // why it has none
   bool may_fit_later = false;  // a host is only away, a disk full, or a restart under way
   Time hope_until;             // of finding one
+  std::string pause_unfit;     // why its pause cannot fit, if it cannot
+  std::optional<Time> pause_unfit_since;
 
   // While it is ordered.
   proto::MoveOrder order;
@@ -56,6 +63,7 @@ struct Leaver {
   // `undisturbed`: nothing but the guest is known to have been in the way since it last failed.
   void note_abort(const proto::MoveRecord& move, bool undisturbed);
   void forgive_overruns();
+  void note_pause_unfit(const std::string& reason);  // empty if it fits
   void note_no_place(const std::string& reason, bool may_pass);
   std::string why_no_place() const;  // and what an administrator can do about it
   double bytes_left() const { return stage == kMoving ? core_bytes * share_left : core_bytes; }

@@ -38,7 +38,9 @@ class Planner {
     problem_.dedup = drain_.gang().dedup();
     for (const auto& [rack, hosts] : cluster.records.racks()) add_rack(rack, hosts);
     for (const auto& move : request.underway) add_underway(move);
-    for (const auto& waiting : request.waiting) add_mover(waiting);
+    for (const auto& waiting : request.waiting) {
+      if (!refuse_for_pause(waiting.guest)) add_mover(waiting);
+    }
   }
 
   const Problem& problem() const { return problem_; }
@@ -56,6 +58,7 @@ class Planner {
       totals.set_core_bytes(totals.core_bytes() + placed.core_bytes);
     }
     for (const int mover : placement.unplaced) plan.steps.push_back(refuse(mover));
+    plan.steps.insert(plan.steps.end(), unfit_.begin(), unfit_.end());
     add_totals(placement, plan.totals);
     return plan;
   }
@@ -150,6 +153,20 @@ class Planner {
     held.insert(held.end(), content->samples.begin(), content->samples.end());
   }
 
+  bool refuse_for_pause(const std::string& name) {
+    const proto::GuestRecord& guest = *cluster_.ledger.guests.find(name);
+    const std::string reason =
+        survey_.why_pause_cannot_fit(name, cluster_.max_pause(guest.definition(), drain_.gang()));
+    if (reason.empty()) return false;
+    Plan::Step& step = unfit_.emplace_back();
+    step.pause_unfit = true;
+    step.move.set_guest(name);
+    step.move.set_source(guest.owner());
+    step.move.set_memory_bytes(guest.definition().memory_bytes());
+    step.move.set_refused(reason);
+    return true;
+  }
+
   void add_mover(const PlanRequest::Waiting& waiting) {
     const proto::GuestRecord& guest = *cluster_.ledger.guests.find(waiting.guest);
     const proto::GuestDefinition& definition = guest.definition();
@@ -167,12 +184,13 @@ class Planner {
       mover.content = std::make_shared<Content>(std::move(raw));
     }
     problem_.movers.push_back(std::move(mover));
+    movers_.add(waiting.guest);
     unsurveyed_ += !survey_.knows(waiting.guest);
   }
 
   api::PlannedMove begin_move(int mover) const {
     api::PlannedMove move;
-    move.set_guest(request_.waiting[mover].guest);
+    move.set_guest(movers_.name(mover));
     move.set_source(sources_.name(problem_.movers[mover].source_host));
     move.set_memory_bytes(problem_.movers[mover].memory);
     return move;
@@ -248,7 +266,8 @@ class Planner {
   const proto::DrainRecord& drain_;
   const bool guests_are_starting_ = cluster_.is_starting_guests();
   Problem problem_;
-  Numbering racks_, hosts_, sources_, groups_;
+  Numbering racks_, hosts_, sources_, groups_, movers_;
+  std::vector<Plan::Step> unfit_;
   std::vector<uint64_t> caps_;  // by rack
   absl::flat_hash_map<std::string, Candidate> candidates_;
   uint32_t unsurveyed_ = 0;

@@ -32,6 +32,7 @@ struct Plan {
     api::PlannedMove move;
     double host_seconds = 0;     // as in Placement::Move
     bool may_fit_later = false;  // it is refused only for want of something that may come back
+    bool pause_unfit = false;    // it is refused because its host predicts too long a pause
   };
   std::vector<Step> steps;  // one for each waiting guest, in order
   api::Plan totals;         // without its moves

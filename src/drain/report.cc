@@ -30,7 +30,9 @@ api::Pauses summarise_pauses(std::vector<uint64_t> microseconds) {
   return pauses;
 }
 
-api::Savings savings_of(const proto::PageCounts& pages, uint64_t memory_bytes, bool aborted) {
+// Only committed moves save anything. `wire_bytes` is what all attempts have sent.
+api::Savings savings_of(const proto::PageCounts& pages, uint64_t memory_bytes,
+                        uint64_t wire_bytes) {
   const uint64_t crossed = pages.crossed() * kPageSize;
   api::Savings savings;
   savings.set_memory_bytes(memory_bytes);
@@ -39,11 +41,8 @@ api::Savings savings_of(const proto::PageCounts& pages, uint64_t memory_bytes, b
   savings.set_rack_bytes(pages.found_in_rack() * kPageSize);
   savings.set_compression_bytes(crossed - std::min(crossed, pages.page_bytes()));
   savings.set_rewritten_bytes(pages.offered_again() * kPageSize);
-  const uint64_t handled =
-      savings.zero_bytes() + savings.host_bytes() + savings.rack_bytes() + crossed;
-  const uint64_t needed = memory_bytes + savings.rewritten_bytes();
-  if (aborted) savings.set_retried_bytes(handled - std::min(handled, needed));
-  savings.set_wire_bytes(pages.wire_bytes());
+  savings.set_retried_bytes(wire_bytes - pages.wire_bytes());
+  savings.set_wire_bytes(wire_bytes);
   return savings;
 }
 
@@ -51,6 +50,7 @@ void add_moves(const Records& records, api::Drain& progress) {
   auto& totals = *progress.mutable_moves();
   std::vector<uint64_t> pauses;
   uint64_t memory = 0;
+  proto::PageCounts committed;
   for (const auto& name : records.moves_of(progress.id())) {
     const proto::MoveRecord& move = *records.ledger.moves.find(name);
     const proto::MoveAccount& account = move.account();
@@ -65,6 +65,7 @@ void add_moves(const Records& records, api::Drain& progress) {
       totals.set_aborted(totals.aborted() + 1);
       continue;
     }
+    add(committed, account.pages());
     totals.set_committed(totals.committed() + 1);
     totals.set_read_in_full(totals.read_in_full() +
                             (pause.source().read_all() || pause.destination().read_all()));
@@ -73,7 +74,7 @@ void add_moves(const Records& records, api::Drain& progress) {
     }
   }
   *progress.mutable_pause() = summarise_pauses(std::move(pauses));
-  *progress.mutable_savings() = savings_of(progress.pages(), memory, totals.aborted() > 0);
+  *progress.mutable_savings() = savings_of(committed, memory, progress.pages().wire_bytes());
 }
 
 std::vector<const proto::EventRecord*> restarts_in(const Records& records, const std::string& id) {

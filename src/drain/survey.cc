@@ -25,28 +25,20 @@ constexpr double kGuessedCompressed = 0.5;
 }  // namespace
 
 Task<> Survey::take(proto::DrainRecord drain, std::vector<std::string> guests) {
-  std::map<std::string, proto::Survey> requests;
+  Names sources;
   uint64_t pages = 0;
   for (const auto& name : guests) {
     const auto* guest = cluster_.ledger.guests.find(name);
     if (guest == nullptr) continue;
-    requests[cluster_.records.rack_of(guest->owner())].add_guests(name);
+    sources.insert(cluster_.records.rack_of(guest->owner()));
     pages += guest->definition().memory_bytes() / kPageSize;
   }
-  if (requests.empty()) co_return;
+  if (sources.empty()) co_return;
   if (sampling_.one_in == 0) {
-    sampling_ =
-        choose_sampling(guests.size(), pages, requests.size() * drain.cap_bits_per_second());
+    sampling_ = choose_sampling(guests.size(), pages, sources.size() * drain.cap_bits_per_second());
   }
-  std::vector<proto::GuestSurvey> surveyed;
-
-  Group describing;
-  for (auto& [rack, request] : requests) {
-    request.set_one_in(sampling_.one_in);
-    request.set_verify_full(drain.gang().verify_full());
-    describing.start(describe(rack, std::move(request), surveyed));
-  }
-  co_await describing.join();
+  const std::vector<proto::GuestSurvey> surveyed =
+      co_await describe(drain, guests, sampling_.one_in);
   auto contents = co_await compute().run([&] { return contents_of(surveyed, sampling_); });
   for (size_t i = 0; i < contents.size(); ++i) {
     contents_[surveyed[i].guest()] = std::make_shared<Content>(std::move(contents[i]));
@@ -70,6 +62,34 @@ Task<> Survey::take(proto::DrainRecord drain, std::vector<std::string> guests) {
   Group looking;
   for (const auto& rack : racks) looking.start(look_for(rack, request));
   co_await looking.join();
+}
+
+Task<> Survey::take_pauses(proto::DrainRecord drain, std::vector<std::string> guests) {
+  constexpr uint32_t kNoSamples = 1U << 31;
+  co_await describe(drain, guests, kNoSamples);
+}
+
+Task<std::vector<proto::GuestSurvey>> Survey::describe(const proto::DrainRecord& drain,
+                                                       const std::vector<std::string>& guests,
+                                                       uint32_t one_in) {
+  std::map<std::string, proto::Survey> requests;
+  for (const auto& name : guests) {
+    if (const auto* guest = cluster_.ledger.guests.find(name)) {
+      requests[cluster_.records.rack_of(guest->owner())].add_guests(name);
+    }
+  }
+  std::vector<proto::GuestSurvey> surveyed;
+  Group describing;
+  for (auto& [rack, request] : requests) {
+    request.set_one_in(one_in);
+    request.set_verify_full(drain.gang().verify_full());
+    describing.start(describe(rack, std::move(request), surveyed));
+  }
+  co_await describing.join();
+  for (const auto& guest : surveyed) {
+    pauses_[guest.guest()] = {guest.min_pause_us(), guest.suggested_pause_us()};
+  }
+  co_return surveyed;
 }
 
 Task<> Survey::describe(std::string rack, proto::Survey request,
@@ -130,6 +150,16 @@ std::vector<Sample> Survey::most_common_samples(size_t most) const {
   std::vector<Sample> samples(most);
   for (size_t i = 0; i < most; ++i) samples[i] = ranked[i].second;
   return samples;
+}
+
+std::string Survey::why_pause_cannot_fit(const std::string& guest, Duration limit) const {
+  const Pause& pause = value_at(pauses_, guest);
+  if (std::cmp_less_equal(pause.min_us, to_microseconds(limit))) return "";
+  return fmt::format(
+      "its host predicts a pause of at least {} ms, and its limit is {}; --max-pause {}ms would "
+      "do, "
+      "for the drain or for its group",
+      (pause.min_us + 999) / 1000, format_duration(limit), pause.suggested_us / 1000);
 }
 
 bool Survey::knows(const std::string& guest) const {

@@ -15,6 +15,11 @@ class Survey {
   // does not answer is left out. One at a time.
   Task<> take(proto::DrainRecord drain, std::vector<std::string> guests);
 
+  // Asks only how long these guests' pauses would be now. One at a time, with take().
+  Task<> take_pauses(proto::DrainRecord drain, std::vector<std::string> guests);
+
+  // Empty unless the guest's host has last predicted a longer pause than this.
+  std::string why_pause_cannot_fit(const std::string& guest, Duration limit) const;
   bool knows(const std::string& guest) const;  // not if it was too young to have been hashed
   // For a guest that it does not know: a guess.
   std::shared_ptr<const Content> content(const proto::GuestDefinition& guest) const;
@@ -24,6 +29,13 @@ class Survey {
   void note_arrival(const std::string& guest, const std::string& rack);
 
  private:
+  struct Pause {
+    uint64_t min_us = 0, suggested_us = 0;
+  };
+
+  Task<std::vector<proto::GuestSurvey>> describe(const proto::DrainRecord& drain,
+                                                 const std::vector<std::string>& guests,
+                                                 uint32_t one_in);
   Task<> describe(std::string rack, proto::Survey request,
                   std::vector<proto::GuestSurvey>& surveyed);
   Task<> look_for(std::string rack, proto::Survey request);
@@ -33,6 +45,7 @@ class Survey {
   Cluster& cluster_;
   Sampling sampling_;
   absl::flat_hash_map<std::string, std::shared_ptr<const Content>> contents_;
+  absl::flat_hash_map<std::string, Pause> pauses_;
   std::map<std::string, absl::flat_hash_set<Sample>> held_;
 };
 

@@ -115,16 +115,20 @@ Task<proto::Grant> Uplink::ask(proto::AskGrant request, net::ConnectionPtr asker
   if (!request.to_rack().empty()) check_name("a rack", request.to_rack());
   const Direction direction = direction_of(*asker);
   uint64_t bytes = std::min(request.bytes(), budgets_[direction].largest_grant());
+  const std::shared_ptr<const int> asks = count_ask(request.move());
   request.clear_move();
   Debt debt;
   if (direction == kOut && !request.to_rack().empty()) {
     request.set_bytes(bytes);
-    bytes = std::min(bytes, (co_await take_inbound(request, debt)).bytes());
+    const proto::Grant inbound = co_await take_inbound(request, debt);
+    bytes = std::min(bytes, inbound.bytes());
+    waited_ +=
+        std::chrono::microseconds(std::min<uint64_t>(inbound.waited_us(), 1'000'000)) / *asks;
   }
   for (const Direction either : {kOut, kIn}) charge(either, kGrantFee);
 
   const proto::Grant grant = co_await take(direction, bytes, request.urgency(), request.priority());
-  if (direction == kOut) waited_ += std::chrono::microseconds(grant.waited_us());
+  if (direction == kOut) waited_ += std::chrono::microseconds(grant.waited_us()) / *asks;
   Debt& total = debts_of(asker)[request.to_rack()];
   total.bytes += grant.bytes();
   total.other_lead = debt.other_lead;
@@ -137,13 +141,20 @@ Task<proto::Grant> Uplink::ask(proto::AskGrant request, net::ConnectionPtr asker
   co_return grant;
 }
 
+// Returns the number of the move's open asks. This one is among them until the result is dropped.
+std::shared_ptr<const int> Uplink::count_ask(uint64_t move) {
+  const auto count = asking_.try_emplace(move).first;
+  ++count->second;
+  return {&count->second, [self = shared_from_this(), count](const int*) {
+            if (--count->second == 0) self->asking_.erase(count);
+          }};
+}
+
 Task<proto::Grant> Uplink::take_inbound(const proto::AskGrant& request, Debt& debt) {
   const net::ConnectionPtr lead = co_await reach_lead_of(request.to_rack());
   debt.other_lead = lead;
   try {
-    const auto grant = co_await lead->call<proto::Grant>(request);
-    waited_ += std::chrono::microseconds(std::min<uint64_t>(grant.waited_us(), 1'000'000));
-    co_return grant;
+    co_return co_await lead->call<proto::Grant>(request);
   } catch (const Error& error) {
     lead->close(error.what());
     throw;

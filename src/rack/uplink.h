@@ -33,7 +33,7 @@ class Uplink : public std::enable_shared_from_this<Uplink> {
   Task<> spend(Direction direction, uint64_t bytes);
 
   const Budget& budget(Direction direction) const { return budgets_[direction]; }
-  // Summed over this rack's senders: the time that they have waited for room on either uplink.
+  // Summed over this rack's moves: the time that they have waited for room on either uplink.
   Duration waited() const { return waited_; }
   Time begins() const { return begins_; }  // it grants nothing before
   bool is_stalled() const { return now() < begins_ || now() >= confirmed_until_; }
@@ -60,6 +60,7 @@ class Uplink : public std::enable_shared_from_this<Uplink> {
                           double priority = 0);
   Task<proto::Grant> take_inbound(const proto::AskGrant& request, Debt& debt);
   Task<net::ConnectionPtr> reach_lead_of(const std::string& rack);
+  std::shared_ptr<const int> count_ask(uint64_t move);
   Direction direction_of(const net::Connection& asker) const;
   Debts& debts_of(const net::ConnectionPtr& asker);
   void release(Direction direction, Debt& debt, proto::SettleGrant settlement);
@@ -80,6 +81,7 @@ class Uplink : public std::enable_shared_from_this<Uplink> {
   std::map<net::ConnectionPtr, Debts> debts_;
   std::map<std::string, OtherLead> other_leads_;
   Duration waited_{};
+  std::map<uint64_t, int> asking_;  // by move: it asks once for each of its connections
 };
 
 }  // namespace gangway::rack

@@ -188,6 +188,13 @@ def refuse(record, *starts, beside=None):
     record.calls.append(Call("drains report", ["e"], 161, 162, 0, {"drain": drain, "moves": moves}))
 
 
+def refuse_on_a_prediction(record, ms, *starts):
+    refuse(record, *starts)
+    drain = record.calls[-1].reply["drain"]
+    drain["max_pause_us"] = 300_000
+    drain["refusals"][0]["reason"] = f"its host predicts a pause of at least {ms} ms"
+
+
 def send_astray(record):
     split(record)
     event = dict(kind="astray", subject=GUEST, drain="d", unix_ms=19_000, text="goes to r3-h1")
@@ -360,6 +367,8 @@ DOCTORINGS = {
     "pause listed but not counted": (36, lambda r: call_off(r, 1, 0)),
     "pause left out of the figures": (36, lambda r: call_off(r, 1, 1, longest=200)),
     "refused too soon": (37, lambda r: refuse(r, *OVERRUNS[1:], 107, 116, 147)),
+    "refused for a pause that fits": (37, lambda r: refuse_on_a_prediction(r, 300)),
+    "refused on a brief prediction": (37, lambda r: refuse_on_a_prediction(r, 301, 155)),
     "refused with no rest": (37, lambda r: refuse(r, *OVERRUNS, 107, 116, 140)),
     "refused in company": (37, lambda r: refuse(r, *OVERRUNS, 107, 116, 147, beside=116.5)),
     "refused on a trial that did not overrun": (37, refuse_on_a_crash),
@@ -387,6 +396,7 @@ ALLOWED = {
     "a lost copy in its guest's cordon": lambda r: copy_in_a_cordon(r, "r2-h1", "r2-h3"),
     "a copy that crosses to empty a host": lambda r: copy_across(r, "r1-h2"),
     "a pause called off": lambda r: call_off(r, 1, 1),
+    "a refusal on a lasting prediction": lambda r: refuse_on_a_prediction(r, 301),
     "a refusal on evidence": lambda r: refuse(r, *OVERRUNS, 107, 116, 147),
     "slowed, with a reason": lambda r: slow(r, (13, 100, 0.5), slowed=0.5, slowed_reason="writes"),
     "exactly the cap": lambda r: send(r, "out", 12, 1_000_000),

@@ -197,6 +197,8 @@ proto::SurveyReply SimulatedRacks::survey(Rack& rack, const proto::Survey& reque
       for (uint32_t part = 0; part < each / request.one_in(); ++part)
         guest.add_samples(sample * kMostParts + part);
     }
+    guest.set_min_pause_us(to_microseconds(min_pauses[name]));
+    guest.set_suggested_pause_us(2 * guest.min_pause_us());
     guest.set_nonzero_pages(guest.samples_size() * request.one_in());
     guest.set_compressed_share(kind_of(name).compressed_share);
   }
@@ -285,6 +287,7 @@ Task<> SimulatedRacks::move(Rack& from, proto::MoveOrder order) {
   proto::AccountForMove account;
   account.set_id(order.id());
   account.mutable_account()->set_rounds(1);
+  account.mutable_account()->mutable_pages()->set_zero(1);
   co_await awake(order.source()).ledger->account_for(account);
 }
 

@@ -34,7 +34,8 @@ class SimulatedRacks {
   Task<> reboot(std::string host);
   // Asked before each commit: a reason to abort the move instead, if there is one.
   std::function<std::optional<proto::MoveRecord::Blame>(const proto::MoveOrder&)> objection;
-  bool hold_moves = false;     // open ones make no progress
+  std::map<std::string, Duration> min_pauses;  // by guest: what its host predicts
+  bool hold_moves = false;                     // open ones make no progress
   bool hold_orders = false;    // those that a lead has started do not reach their sources
   bool hold_accounts = false;  // sources do not account for their decided moves
   bool hold_syncs = false;     // moves are handed over, but not committed

@@ -60,8 +60,22 @@ def weigh(layout, record, batches, uplinks):
         **network,
         "drain": record.drains[-1] if record.drains else None,
     }
+    report["forecast_seconds"] = _forecasts(report)
     report["breakdown"] = breakdown.explain(record, uplinks, report)
     return report, status if status in (*_RESULTS, errors.BAD_INPUT) else errors.ERROR
+
+
+def _forecasts(report):
+    """The drain's whole length, as it last foretold it before each moment."""
+    drain = (report["drain"] or {}).get("drain", {})
+
+    def after(share):
+        moment = share * (report["drain_seconds"] or drain.get("elapsed_seconds", 0))
+        told = [each for each in drain.get("forecasts", []) if each["elapsed_seconds"] <= moment]
+        return round(told[-1]["elapsed_seconds"] + told[-1]["seconds_left"], 2) if told else None
+
+    plan = round(drain.get("planned_seconds", 0), 2) or None
+    return {"plan": plan, "quarter": after(0.25), "half": after(0.5)}
 
 
 def _seconds(record, ns):

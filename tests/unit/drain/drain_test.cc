@@ -164,6 +164,36 @@ TEST_F(DrainTest, AGroupsPauseLimitReplacesTheDrains) {
       "giants");
 }
 
+TEST_F(DrainTest, AGuestWhosePauseCannotFitIsNamedAndRefusedWithoutAnAttempt) {
+  test([&]() -> Task<> {
+    racks_->min_pauses = {{"r1-h01-g01", 400ms}, {"r1-h01-g02", 400ms}};
+    const api::Plan plan = co_await coordinator().plan_drain(request("r1-h01"));
+    EXPECT_EQ(plan.moves(3).guest(), "r1-h01-g02");
+    EXPECT_THAT(plan.moves(3).refused(), HasSubstr("--max-pause 800ms"));
+
+    const api::Drain started = co_await start(request("r1-h01"));
+    co_await eventually([&] { return guests_in("r1-h01") == 2; });
+    racks_->min_pauses.erase("r1-h01-g01");  // its host was only busy
+    const api::Drain done = co_await finish(started);
+    EXPECT_EQ(done.moves().committed(), 3);
+    EXPECT_EQ(done.moves().aborted(), 0);
+    EXPECT_THAT(done.refusals(0).reason(), HasSubstr("--max-pause 800ms"));
+  });
+}
+
+TEST_F(DrainTest, ReportsItsForecastsAndCountsNoAbortedAttemptAsASaving) {
+  test([&]() -> Task<> {
+    int attempts = 0;
+    racks_->objection = [&](const proto::MoveOrder&) {
+      return ++attempts <= 2 ? std::optional(MoveRecord::FAULT) : std::nullopt;
+    };
+    const api::Drain done = co_await drain("r1-h01");
+    EXPECT_LE(done.savings().zero_bytes(), 4 * kPageSize) << "each attempt has one zero page";
+    EXPECT_GT(done.planned_seconds(), 0);
+    EXPECT_GT(done.forecasts(0).seconds_left(), 0);
+  });
+}
+
 TEST_F(DrainTest, RetriesElsewhereAndGivesUpOnlyAfterThreeTrialsAlone) {
   test([&]() -> Task<> {
     // It is owed five attempts and three trials, and three more after each that the store slowed.

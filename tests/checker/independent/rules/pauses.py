@@ -1,10 +1,12 @@
 """Pauses that are called off are owned up to, and a guest is refused only on evidence."""
 
 import math
+import re
 
 from .pages import undisturbed
 
 OVERRUNS, FAILURES, RESTS = 5, 50, (2, 8, 30)  # docs/guarantees.md
+PREDICTION_STANDS = 15  # seconds
 
 
 def pauses_are_reported(record, story):
@@ -46,6 +48,15 @@ def refusals_have_evidence(record, story):
             guest = refusal["guest"]
             tries = [m for m in story.moves.values() if m.gang == name and m.guest == guest]
             tries.sort(key=lambda move: move.opened)
+            if said := re.search(
+                r"predicts a pause of at least (\d+) ms", refusal.get("reason", "")
+            ):
+                if int(said[1]) * 1000 <= drain.last["max_pause_us"]:
+                    yield 37, drain.end, f"{guest} was refused for a pause that fits: {refusal}"
+                since = max([drain.begin, *(move.opened for move in tries)])
+                if drain.end - since < PREDICTION_STANDS - record.skew:
+                    yield 37, drain.end, f"{guest} was refused on a brief prediction: {refusal}"
+                continue
             earlier = tries[: -len(RESTS)]
             if sum(m.blame == "PAUSE" for m in earlier) < OVERRUNS and len(earlier) < FAILURES:
                 yield 37, drain.end, f"{guest} was refused after {len(tries)} tries: {refusal}"

@@ -38,11 +38,19 @@ TEST_F(ShortPause, ReadsOnlyWhatWasWritten) {
 
 TEST_F(ShortPause, AReadThatBeganBeforeTheMoveLandsInTheQuietStop) {
   guest_.cues.on_quiesce = [&] { guest_.on("a1").write_untracked(7, page_numbered(1000)); };
-  EXPECT_EQ(move().pause().final_pages(), 0) << "it was found and sent while the guest ran";
+  EXPECT_EQ(move().pages().found_by_sweep(), 0) << "it was found while the guest ran";
 }
 
 TEST_F(ShortPause, AReadThatAnEarlierScanReportedLandsInThePause) {
-  guest_.cues.on_quiesce = [&] { guest_.on("a1").write(7, page_numbered(1 + 7)); };
+  std::atomic<int> enough_scans = 0;
+  guest_.cues.on_quiesce = [&] {
+    guest_.on("a1").write(7, page_numbered(1 + 7));
+    enough_scans = guest_.on("a1").scans + 4;
+  };
+  // No guest is paused while the ledger is away, so the page is hashed again before.
+  cluster_.ledger.before_change = [&](const proto::ChangeGuest&) {
+    if (guest_.on("a1").scans < enough_scans) throw Error(Error::kUnknown, "away");
+  };
   guest_.cues.before_pause = [&] { guest_.on("a1").write_untracked(7, page_numbered(1000)); };
   const proto::MoveAccount account = move();
   EXPECT_FALSE(account.pause().source().read_all());

@@ -30,7 +30,8 @@ constexpr double kEndingBytesPerSecond = 10e9;
 // As the lab's guests write.
 constexpr double kColdWrites = 0.1;
 constexpr double kRewrittenShare = 0.2;  // of a written page: what crosses
-constexpr double kHotRounds = 3;
+constexpr double kHotRounds = 10;
+constexpr double kRoundSpeed = 0.5;  // of the first pass's, since each page is hashed again
 
 class Player {
  public:
@@ -150,7 +151,8 @@ class Player {
     for (Move& move : moves_) {
       const double room = cap() * to_seconds(kWindow) - move.backlog;
       if (move.memory_left <= 0 || room <= 0) continue;
-      const double rate = std::min(machines_.move_memory, machines_.move_wire / move.wire);
+      const double rate = std::min(machines_.move_memory * (move.in_rounds ? kRoundSpeed : 1),
+                                   machines_.move_wire / move.wire);
       Demand& demand = demands.emplace_back(
           &move, std::min({rate * seconds, room / move.wire, move.memory_left}));
       const auto use = [&](int host, Resource resource, double cost) {
@@ -218,8 +220,9 @@ class Player {
     if (count == 0) {
       const double written = content.dirty_bytes_per_second * to_seconds(now_ - move.begins);
       move.in_rounds = true;
-      move.memory_left = std::min(kColdWrites * written, content.nonzero_bytes) +
-                         std::min(kHotRounds * guest.hot_bytes, kColdWrites * written);
+      move.memory_left =
+          std::min(kColdWrites * written, content.nonzero_bytes) +
+          std::min(kHotRounds * guest.hot_bytes, content.dirty_bytes_per_second * kHotRounds);
       move.wire = move.stored = kRewrittenShare;
       return;
     }

@@ -113,6 +113,11 @@ std::string describe_plan(const api::Plan& plan) {
       format_bytes(plan.memory_bytes()), percent(plan.zero_bytes(), plan.memory_bytes()),
       percent(plan.shared_bytes(), plan.memory_bytes()), format_bytes(plan.core_bytes()),
       seconds(plan.seconds()), format_bit_rate(plan.cap_bits_per_second()));
+  if (plan.host_seconds() > plan.seconds()) {
+    text +=
+        fmt::format("The hosts, and not the cap, may be the limit: the busiest could need {}.\n",
+                    seconds(plan.host_seconds()));
+  }
   if (refused > 0) text += counted(refused, "guest") + " would be left behind.\n";
   if (plan.unsurveyed() > 0) {
     text += counted(plan.unsurveyed(), "guest") + " gave no samples, and may cost less.\n";

@@ -246,6 +246,7 @@ class Planner {
     for (const auto& move : placement.moves) shared += move.shared_bytes;
     totals.set_shared_bytes(std::max(0.0, shared));
     totals.set_seconds(placement.seconds);
+    totals.set_host_seconds(placement.host_seconds);
     totals.set_cap_bits_per_second(drain_.cap_bits_per_second());
     totals.set_unsurveyed(unsurveyed_);
     for (size_t rack = 0; rack < caps_.size(); ++rack) {

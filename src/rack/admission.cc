@@ -117,6 +117,8 @@ Admission::Backlog Admission::backlog() const {
 }
 
 // A move is as pressing as the mean of what it has left itself, and what its busier host has.
+// A guest that writes as fast as an equal share of the uplink is as pressing as any: each second of
+// its move adds to what it must send, and its rounds should end while others still fill the uplink.
 void Admission::set_priorities(const Backlog& backlog) {
   double longest = backlog.of_uplink();
   for (auto& [id, move] : running_) {
@@ -124,7 +126,10 @@ void Admission::set_priorities(const Backlog& backlog) {
     move.priority = (own + backlog.of_hosts(move.order)) / 2;
     longest = std::max(longest, move.priority);
   }
-  for (auto& [id, move] : running_) move.priority = longest > 0 ? move.priority / longest : 0;
+  for (auto& [id, move] : running_) {
+    const double writes = move.order.write_bytes_per_second() / cap_ * running_.size();
+    move.priority = std::clamp(writes, longest > 0 ? move.priority / longest : 0, 1.0);
+  }
 }
 
 // Counts how often the order shares a host or a destination rack with a move that is sending cold

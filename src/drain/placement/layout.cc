@@ -84,7 +84,7 @@ double Layout::own_bytes(int mover, int rack) const {
 // All that it stores reaches two hosts: its destination, and a mirror.
 double Layout::host_work(int mover) const {
   const Content& content = *problem_.movers[mover].content;
-  return content.host_work(2 * content.compressed_bytes());
+  return content.host_work(2 * content.disk_bytes());
 }
 
 double Layout::host_seconds(int rack, int mover) const {

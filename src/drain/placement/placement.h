@@ -98,6 +98,7 @@ struct Placement {
   std::vector<int> unplaced;                // movers that fit nowhere
   std::vector<double> bytes_out, bytes_in;  // by rack, promised bytes included
   double seconds = 0;
+  double host_seconds = 0;  // that the busiest host needs, if it is no faster than it has said
 };
 
 // Its effort grows with the drain's expected time, up to about a second.

@@ -28,6 +28,9 @@ constexpr double kWireOverhead = 1.012;  // TLS, TCP and IP
 constexpr double kUsableCap = 0.98;
 constexpr double kMaxRewritten = 0.2;  // of a guest: most writes fall on pages that are sent last
 constexpr double kEndsSeconds = 0.2;   // before the first page and after the last
+// What a host says of its speed allows for a thin link. Its cores alone could do this many times
+// that.
+constexpr double kMaxHostHeadroom = 4;
 
 // The work that is left for each of several hosts or racks.
 class Backlog {
@@ -66,6 +69,7 @@ class Scheduler {
     std::ranges::stable_sort(placement_.moves, {},
                              [&](const Move& move) { return position_[move.mover]; });
     estimate();
+    estimate_hosts();
     return std::move(placement_);
   }
 
@@ -179,6 +183,22 @@ class Scheduler {
       const double seconds = bytes / (kUsableCap * problem_.racks[rack].bytes_per_second);
       placement_.seconds = std::max(placement_.seconds, seconds + kEndsSeconds);
     }
+  }
+
+  void estimate_hosts() {
+    absl::flat_hash_map<int, double> sources, destinations;
+    for (const Move& move : placement_.moves) {
+      sources[guest(move).source_host] += move.host_seconds;
+      destinations[move.host] += move.host_seconds;
+      for (const int mirror : problem_.hosts[move.host].mirrors)
+        destinations[mirror] += move.host_seconds;
+    }
+    for (const auto* hosts : {&sources, &destinations}) {
+      for (const auto& [host, seconds] : *hosts) {
+        placement_.host_seconds = std::max(placement_.host_seconds, seconds);
+      }
+    }
+    placement_.seconds = std::max(placement_.seconds, placement_.host_seconds / kMaxHostHeadroom);
   }
 
   const Problem& problem_;

@@ -68,7 +68,7 @@ bool spread_over(const Problem& problem, Room& room, int rack, const std::vector
   for (const int mover : movers) {
     const auto& guest = problem.movers[mover];
     const Content& content = *guest.content;
-    std::vector<double> bytes(hosts.size(), content.compressed_bytes());  // that each would store
+    std::vector<double> bytes(hosts.size(), content.disk_bytes());  // that each would store
     for (const Sample sample : content.samples) {
       for (const uint32_t i : holders[sample]) {
         bytes[i] = std::max(0.0, bytes[i] - content.bytes_per_sample * content.compressed_share);
@@ -108,8 +108,7 @@ Assignment spread(const Problem& problem, const Assignment& packed) {
   for (size_t rack = 0; rack < arriving.size(); ++rack) {
     auto& movers = arriving[rack];
     std::ranges::stable_sort(movers, std::greater(), [&](int mover) {
-      return std::pair(problem.movers[mover].memory,
-                       problem.movers[mover].content->compressed_bytes());
+      return std::pair(problem.movers[mover].memory, problem.movers[mover].content->disk_bytes());
     });
     if (spread_over(problem, room, rack, movers, assignment)) continue;
     for (const int mover : movers) assignment[mover] = packed[mover];

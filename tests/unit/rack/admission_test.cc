@@ -111,6 +111,15 @@ TEST_F(Admissions, StartACriticalMoveBeyondTheLimitAndServeItFirst) {
   EXPECT_EQ(admission_.priority(10, "another host"), 0);
 }
 
+TEST_F(Admissions, ServeAFastWriterFirstHoweverLittleItHasLeft) {
+  order(10);
+  order_of(2).set_write_bytes_per_second(kCap / 4);
+  admit_all();
+  tell(2, 0.1);
+  admit_all();
+  EXPECT_EQ(priority(2), 1);
+}
+
 TEST_F(Admissions, CountTheMovesThatHaveNotBeenOrderedYet) {
   order(10);
   order_of(10).set_host_seconds(100);

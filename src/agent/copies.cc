@@ -81,7 +81,7 @@ Task<std::shared_ptr<guest::Copy>> Copies::create(proto::GuestDefinition definit
   const auto start = [&]() -> Task<> {
     copy = co_await blocking().run([&] {
       if (fill) File::open(directory / kUnfinished, O_WRONLY | O_CREAT);
-      replace_file(directory / kDefinition, definition.SerializeAsString());
+      replace_unsynced_file(directory / kDefinition, definition.SerializeAsString());
       return std::make_shared<guest::Copy>(definition, instance,
                                            guest::start(settings_, definition, directory, how),
                                            how == guest::Start::kEmpty);
@@ -112,7 +112,7 @@ Task<> Copies::destroy(std::shared_ptr<guest::Copy> copy) {
 }
 
 void Copies::note_move(const guest::Copy& copy, uint64_t move) const {
-  replace_file(directory_of(copy.instance()) / kLastMove, std::to_string(move));
+  replace_unsynced_file(directory_of(copy.instance()) / kLastMove, std::to_string(move));
 }
 
 uint64_t Copies::last_move(const guest::Copy& copy) const {

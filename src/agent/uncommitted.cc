@@ -2,6 +2,7 @@
 #include "ledger/uncommitted.h"
 
 #include "agent/agent.h"
+#include "move/commit.h"
 #include "vault/unwritten.h"
 
 namespace gangway::agent {
@@ -18,8 +19,9 @@ Task<> Agent::follow_commit(const proto::GuestRecord& record) {
   }
   awaiting_commit_.insert(guest);
   if (is_source && move.source_check() == proto::MoveRecord::NO_CHECK) {
-    // The digests that the check needs were in the memory of an earlier daemon.
-    co_await clerk_.ask(move::checked_request(guest, move.id(), proto::MoveRecord::SKIPPED));
+    // The paused copy is the only one that the record lets this host keep.
+    const auto copies = copies_.of(guest);
+    co_await move::check_after_restart(clerk_, record, copies.empty() ? nullptr : copies[0].get());
   } else if (!is_source && !record.uncommitted().replicas().empty()) {
     co_await clerk_.ask(move::synced_request(clerk_.self(), guest, move.id(), {}));
     curator_.wake();

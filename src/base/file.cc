@@ -80,6 +80,12 @@ void replace_file(const Path& path, std::string_view content, int mode) {
   sync_directory(std::filesystem::absolute(path).parent_path());
 }
 
+void replace_unsynced_file(const Path& path, std::string_view content) {
+  const Path draft = path.string() + ".new";
+  File::open(draft, O_WRONLY | O_CREAT | O_TRUNC, 0600).write(as_bytes(content));
+  if (::rename(draft.c_str(), path.c_str()) != 0) throw system_error("replacing " + path.string());
+}
+
 void sync_directory(const Path& path) {
   if (::fsync(File::open(path, O_RDONLY | O_DIRECTORY).descriptor()) != 0) {
     throw system_error("syncing " + path.string());

@@ -39,6 +39,8 @@ class File {
 std::string read_file(const Path& path);
 // Readers see the old content or the new. Once it returns, the new survives a loss of power.
 void replace_file(const Path& path, std::string_view content, int mode = 0600);
+// The same for a file that need not survive a loss of power. It waits for no disk.
+void replace_unsynced_file(const Path& path, std::string_view content);
 void sync_directory(const Path& path);
 
 }  // namespace gangway

@@ -125,6 +125,8 @@ Effect hand_over(const GuestRecord& guest, const ChangeGuest::HandOver& request,
   uncommitted.set_source_boot_id(guest.boot_id());
   if (guest.has_image()) *uncommitted.mutable_previous_image() = guest.image();
   *uncommitted.mutable_replicas() = replicas;
+  uncommitted.set_root(request.image().root());
+  uncommitted.set_device_state_digest(request.image().device_state_digest());
   uncommitted.set_copies(replicas.size());
   assign(*effect.guest, in.caller, request.boot_id(), request.id());
   *effect.guest->mutable_image() = request.image();

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <numeric>
+
 #include "vault/unwritten.h"
 
 namespace gangway::move {
@@ -39,6 +41,30 @@ Task<Verdict> report_check(Clerk& clerk, const guest::Copy& copy, uint64_t move,
   co_await report_account(clerk, move, std::move(account));
   const bool ended = record && judge(*record, clerk.self(), copy.instance()) == Verdict::kEnd;
   co_return ended ? Verdict::kEnd : Verdict::kKeep;
+}
+
+Task<> check_after_restart(Clerk& clerk, const proto::GuestRecord& record, guest::Copy* copy) {
+  const proto::UncommittedMove& uncommitted = record.uncommitted();
+  const std::string& state_digest = uncommitted.device_state_digest();
+  const bool can_check = copy != nullptr && state_digest.size() == sizeof(page::Digest);
+  proto::ChangeGuest change =
+      checked_request(record.definition().name(), uncommitted.move().id(),
+                      can_check ? proto::MoveRecord::CHECKED : proto::MoveRecord::SKIPPED);
+  if (can_check) {
+    const Gate::Pass pass = co_await copy->lock();
+    std::vector<PageNumber> pages(copy->pages());
+    std::iota(pages.begin(), pages.end(), 0);
+    co_await copy->rehash(pages, compute(), Priority::kNormal);
+    const page::Digest root = co_await copy->table().root_with_digest(
+        load<page::Digest>(as_bytes(state_digest).data()), Priority::kNormal);
+    if (as_text(root.bytes) != uncommitted.root()) {
+      spdlog::error("a broken promise: the paused copy differs from what was sent: guest={}",
+                    copy->name());
+      // A root does not tell how many pages differ.
+      change.mutable_checked()->mutable_account()->mutable_pause()->set_pages_wrongly_unread(1);
+    }
+  }
+  co_await clerk.insist(change);
 }
 
 Task<> report_account(Clerk& clerk, uint64_t move, proto::MoveAccount account) {

@@ -22,6 +22,10 @@ Task<bool> save_image(Clerk& clerk, vault::ImageDraft& draft, const guest::Copy&
 Task<Verdict> report_check(Clerk& clerk, const guest::Copy& copy, uint64_t move,
                            proto::MoveAccount account);
 
+// Source, after its daemon has restarted: hashes all of the paused copy, compares that with the
+// root that was handed over, and tells the ledger. `copy` is null if its process has gone.
+Task<> check_after_restart(Clerk& clerk, const proto::GuestRecord& record, guest::Copy* copy);
+
 // Source, on any other verdict. A failure is ignored.
 Task<> report_account(Clerk& clerk, uint64_t move, proto::MoveAccount account);
 

@@ -26,6 +26,10 @@ void read_ahead(Bytes memory, size_t page) {
   }
 }
 
+Digest root_of(const std::vector<Digest>& branches, const Digest& of_device_state) {
+  return hash_of(std::array{hash_of(branches), of_device_state});
+}
+
 }  // namespace
 
 std::vector<PageNumber> members_of(const PageSet& set) {
@@ -97,8 +101,13 @@ Task<> Table::prepare_root(Priority priority) {
 
 Task<Digest> Table::root(Bytes device_state, Priority priority) {
   co_await prepare_root(priority);
-  co_return co_await compute().run(
-      [&] { return hash_of(std::array{hash_of(branches_), sha256(device_state)}); }, priority);
+  co_return co_await compute().run([&] { return root_of(branches_, sha256(device_state)); },
+                                   priority);
+}
+
+Task<Digest> Table::root_with_digest(Digest of_device_state, Priority priority) {
+  co_await prepare_root(priority);
+  co_return co_await compute().run([&] { return root_of(branches_, of_device_state); }, priority);
 }
 
 Task<std::vector<PageNumber>> Table::sweep(MutableBytes memory, Priority priority,

@@ -37,6 +37,7 @@ class Table {
   // SHA-256 over every digest and the device state. It costs little when little has been set since
   // the last call. Nothing may be set meanwhile.
   Task<Digest> root(Bytes device_state, Priority priority);
+  Task<Digest> root_with_digest(Digest of_device_state, Priority priority);
 
   // Does most of root()'s work ahead of time. Pages may be set meanwhile, but no root be taken.
   Task<> prepare_root(Priority priority);

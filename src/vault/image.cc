@@ -93,8 +93,9 @@ Task<> ImageDraft::prepare() {
 
 Task<proto::Image> ImageDraft::finish(std::string device_state) {
   write_map();
-  manifest_.set_device_state(std::move(device_state));
   proto::Image image;
+  image.set_device_state_digest(digest_of(device_state));
+  manifest_.set_device_state(std::move(device_state));
   image.set_gang(writer_->log()->gang());
   image.set_memory_bytes(locations_.size() * kPageSize);
   image.set_log(writer_->log()->id());

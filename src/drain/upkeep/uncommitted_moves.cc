@@ -13,8 +13,11 @@ constexpr Duration kPollInterval = 250ms;
 // How long a commit waits for the check of a source that is away, and a cancelled drain for a
 // commit. A daemon's restart or a change of leader is over by then.
 constexpr Duration kOutageTimeout = 10s;
-// As long as a drain waits for a destination with disk space.
-constexpr Duration kNoReplicaTimeout = 2min;
+// How long a commit waits for the check of a live source, and a drain for a host with disk space
+// for the image. A drain waits as long for a destination.
+constexpr Duration kLongTimeout = 2min;
+
+Duration age_of(const MoveRecord& move) { return (unix_ms() - move.handed_over_unix_ms()) * 1ms; }
 
 }  // namespace
 
@@ -59,7 +62,8 @@ std::optional<Duration> UncommittedMoves::reconcile(const std::string& name) {
                         .text = fmt::format("on {}, from its paused copy, because {}",
                                             move.source(), reason)});
   } else if (move.source_check() == MoveRecord::NO_CHECK &&
-             (!source_loss.empty() || is_long_away(move.source()))) {
+             (!source_loss.empty() || is_long_away(move.source()) ||
+              age_of(move) >= kLongTimeout)) {
     chores_.write(name, ledger::end_source_check(*guest, MoveRecord::SKIPPED, unix_ms()));
   } else if (!guest->uncommitted().replicas().empty() &&
              (failed || cluster_.racks.away(guest->owner()))) {
@@ -85,13 +89,13 @@ std::string awaited_by_commit(const Cluster& cluster, const proto::GuestRecord& 
 
 bool is_commit_overdue(const Cluster& cluster, const proto::GuestRecord& guest,
                        const proto::DrainRecord& drain) {
-  const Duration age = (unix_ms() - guest.uncommitted().move().handed_over_unix_ms()) * 1ms;
+  const Duration age = age_of(guest.uncommitted().move());
   if (drain.state() == proto::DrainRecord::CANCELLING) return age >= kOutageTimeout;
   const auto can_save = [&](const std::string& host) {
     return cluster.racks.live(host) && cluster.has_disk_for(guest.definition(), host);
   };
-  return age >= kNoReplicaTimeout && !ledger::is_saved(guest) &&
-         cluster.racks.live(guest.owner()) && guest.uncommitted().replicas().empty() &&
+  return age >= kLongTimeout && !ledger::is_saved(guest) && cluster.racks.live(guest.owner()) &&
+         guest.uncommitted().replicas().empty() &&
          std::ranges::none_of(guest.image().wanted(), can_save);
 }
 

@@ -22,3 +22,6 @@ add_dependencies(tests bench-drain-model)
 add_test(NAME finite_hosts_fill_the_uplink
          COMMAND bench-drain-model --at-most 1.15 ${PROJECT_SOURCE_DIR}/scenarios/true-size.toml
                  ${PROJECT_SOURCE_DIR}/scenarios/incompressible.toml)
+
+add_executable(bench-codec corpus/codec.cc)
+target_link_libraries(bench-codec gangway_page CLI11::CLI11)

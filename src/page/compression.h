@@ -10,11 +10,16 @@ enum class Effort {
   kCore,   // for what crosses the core
 };
 
-// A zstd frame that is shorter than `plain`, or else `plain` itself. Each stands alone, so no two
-// guests ever share a compression context. Any thread.
+// A zstd frame that is shorter than `plain`, or else `plain` itself. It stands alone: its size says
+// nothing about any other data. Any thread.
 Buffer compress(const Buffer& plain, Effort effort);
 
 // `size` is the plain one. Throws Error::kCorrupt.
 Buffer decompress(const Buffer& packed, size_t size);
+
+// A zstd frame of the bytes that follow the first `prefix_bytes`, which it may refer to.
+Buffer compress_with_prefix(Bytes both, size_t prefix_bytes, int zstd_level);
+// Fills all of `both` that follows the prefix. Throws Error::kCorrupt.
+void decompress_with_prefix(Bytes packed, MutableBytes both, size_t prefix_bytes);
 
 }  // namespace gangway::page

@@ -25,3 +25,5 @@ fuzzer(vault 20000 vault vault/frame.cc vault/image.cc vault/reader.cc page/delt
        page/compression.cc)
 fuzzer(move 50000 move transfer/wire.cc transfer/page_codec.cc dedup/verified_pages.cc dedup/core_transfer_log.cc
        vault/reader.cc page/delta.cc page/compression.cc)
+fuzzer(similarity 20000 page page/similarity/decoder.cc page/similarity/pointer_filter.cc
+       page/compression.cc)

@@ -23,6 +23,17 @@ inline std::string pages_from(uint64_t first, size_t count) {
   return pages;
 }
 
+// Pages that pass for machine code. Those of one number differ only in a few words, which depend on
+// the address that they were relocated to.
+inline std::string code_from(uint64_t first, size_t count, uint32_t address) {
+  std::string pages = pages_from(first, count);
+  for (size_t at = 0; at < pages.size(); at += 64) pages.replace(at, 2, "\x48\x8b");
+  for (size_t at = 4; at < pages.size(); at += 512) {
+    store_at(reinterpret_cast<uint8_t*>(&pages[at]), address);
+  }
+  return pages;
+}
+
 inline std::string zero_pages(size_t count) { return std::string(count * kPageSize, '\0'); }
 
 // Compare this with nothing, rather than the two with each other, so that a failure can be read.

@@ -153,7 +153,7 @@ Task<proto::MoveEnded> Agent::send(proto::MoveOrder order) {
     throw Error(Error::kNotFound, "it is not running here");
   }
   copies_.note_move(*copies[0], order.id());
-  move::SourceMove sender(clerk_, member_, copies[0], order, departures_);
+  move::SourceMove sender(clerk_, member_, copies[0], order, departures_, similarity_);
   slot->move = {order.id(), [&](std::string reason) { sender.cancel(std::move(reason)); },
                 [&] { return sender.has_opened(); }};
   co_await conclude(copies[0], sender.run());

@@ -7,6 +7,10 @@
 #include "dedup/service.h"
 #include "proto/move.pb.h"
 
+namespace gangway::transfer {
+struct HostSimilarity;
+}
+
 namespace gangway::agent {
 
 struct Settings {
@@ -69,6 +73,7 @@ class Agent {
   Copies copies_;
   dedup::Service dedup_;
   dedup::SentLog departures_{member_};
+  std::weak_ptr<transfer::HostSimilarity> similarity_;
   Curator curator_;
   std::map<std::string, std::weak_ptr<Slot>> slots_;
   std::set<std::string> awaiting_commit_;  // guests whose records are polled until the move ends

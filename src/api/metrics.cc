@@ -125,7 +125,8 @@ void add_drain(Metrics& metrics, const Drain& drain) {
   for (const auto& [technique, bytes] :
        {std::pair("zero", savings.zero_bytes()), std::pair("host", savings.host_bytes()),
         std::pair("rack", savings.rack_bytes()),
-        std::pair("compression", savings.compression_bytes())}) {
+        std::pair("compression", savings.compression_bytes()),
+        std::pair("similarity", savings.similarity_bytes())}) {
     add("saved_bytes_total", "What did not cross the core.", bytes, {{"technique", technique}});
   }
 }

@@ -23,7 +23,7 @@ std::string places(const api::Drain& drain) {
 // A second attempt finds the pages of the first at its destination, which is no saving.
 uint64_t saved_bytes(const api::Savings& savings) {
   const uint64_t saved = savings.zero_bytes() + savings.host_bytes() + savings.rack_bytes() +
-                         savings.compression_bytes();
+                         savings.compression_bytes() + savings.similarity_bytes();
   return saved - std::min(saved, savings.retried_bytes());
 }
 
@@ -71,6 +71,7 @@ std::string describe_savings(const api::Savings& savings) {
   add("already on the host", "-", savings.host_bytes());
   add("already in the rack", "-", savings.rack_bytes());
   add("compression and deltas", "-", savings.compression_bytes());
+  add("similar pages", "-", savings.similarity_bytes());
   add("crossed the core, with headers", "", savings.wire_bytes());
   return columns.text("  ");
 }

@@ -126,7 +126,7 @@ Task<net::WithPayload<proto::Fetched>> DedupSession::fetch(const proto::Fetch& r
     co_return reply;
   }
 
-  co_await in_flight_.wait_until_pulled(names);
+  if (!request.without_waiting()) co_await in_flight_.wait_until_pulled(names);
   const Gate::Pass pass = co_await serving_.enter();
   const Priority priority = request.urgent() ? Priority::kUrgent : Priority::kNormal;
   const auto namer = page::Namer::with_seed(request.seed(), gang_.name_bytes());

@@ -12,7 +12,8 @@ namespace gangway::dedup {
 //
 // Waits can never form a circle. A transfer of this host may wait for a page in any stage, but only
 // while it holds none itself. A neighbour waits only in the first two stages, which depend on no
-// neighbour's pages.
+// page that is in flight anywhere: a pull may need bases from a neighbour, but never waits for
+// them.
 class InFlightPages {
  public:
   enum class Stage : uint8_t { kNone, kClaiming, kPulling, kCopying };

@@ -39,7 +39,9 @@ api::Savings savings_of(const proto::PageCounts& pages, uint64_t memory_bytes,
   savings.set_zero_bytes(pages.zero() * kPageSize);
   savings.set_host_bytes(pages.found_on_host() * kPageSize);
   savings.set_rack_bytes(pages.found_in_rack() * kPageSize);
-  savings.set_compression_bytes(crossed - std::min(crossed, pages.page_bytes()));
+  const uint64_t plainly_compressed = pages.page_bytes() + pages.similarity_saved_bytes();
+  savings.set_compression_bytes(crossed - std::min(crossed, plainly_compressed));
+  savings.set_similarity_bytes(pages.similarity_saved_bytes());
   savings.set_rewritten_bytes(pages.offered_again() * kPageSize);
   savings.set_retried_bytes(wire_bytes - pages.wire_bytes());
   savings.set_wire_bytes(wire_bytes);

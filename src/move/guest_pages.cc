@@ -14,6 +14,7 @@ class GuestSource : public transfer::PageSource {
  public:
   explicit GuestSource(std::shared_ptr<guest::Copy> copy) : copy_(std::move(copy)) {}
 
+  std::string_view tenant() const override { return copy_->definition().tenant(); }
   std::string_view isolated_tenant() const override { return copy_->isolated_tenant(); }
   const page::Table& table() const override { return copy_->table(); }
   const page::PageSet& stale() const override { return copy_->stale(); }

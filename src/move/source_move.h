@@ -16,7 +16,8 @@ namespace gangway::move {
 class SourceMove {
  public:
   SourceMove(Clerk& clerk, rack::Member& member, std::shared_ptr<guest::Copy> copy,
-             proto::MoveOrder order, dedup::SentLog& departures);
+             proto::MoveOrder order, dedup::SentLog& departures,
+             std::weak_ptr<transfer::HostSimilarity>& similarity);
 
   // With kRun the guest is running here. With kEnd it is the caller's to destroy, and with kKeep
   // to keep paused until the move has ended. It does not return while the outcome is unknown.
@@ -46,6 +47,7 @@ class SourceMove {
   Clerk& clerk_;
   rack::Member& member_;
   dedup::SentLog& departures_;
+  std::weak_ptr<transfer::HostSimilarity>& similarity_;
   const std::shared_ptr<guest::Copy> copy_;
   const proto::MoveOrder order_;
   const std::string label_;  // for logs

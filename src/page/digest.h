@@ -63,6 +63,7 @@ class Namer {
 
   Name operator()(const Digest& digest) const;
   Name completed(uint64_t lowest_bytes) const { return mark_ | lowest_bytes; }
+  bool could_give(Name name) const { return (name & ~mask_) == mark_; }
   uint64_t seed() const { return seed_; }
 
  private:

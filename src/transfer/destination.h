@@ -17,6 +17,12 @@ struct Destination {
   bool stopped = false;
 
   bool is_abandoned() const { return stopped || session->stopped(); }
+  void check_not_abandoned() const;  // throws Error::kFailed
+
+  // A neighbour that is slow or unreachable has not failed until the rack's lead says so. Then it
+  // is taken to have nothing.
+  Task<net::WithPayload<proto::Fetched>> call_neighbour(std::string host,
+                                                        proto::Fetch request) const;
 };
 
 }  // namespace gangway::transfer

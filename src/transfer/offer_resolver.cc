@@ -6,6 +6,8 @@
 #include <map>
 #include <numeric>
 
+#include "transfer/shared_bases.h"
+
 namespace gangway::transfer {
 
 using dedup::HolderMiss;
@@ -70,7 +72,7 @@ Task<> OfferResolver::run_pass(IndexList wanted) {
   vault::Writer& writer = *session_.writer();
   result_.congested |= !writer.has_room();
   co_await writer.room(offer_.priority);
-  check_not_abandoned();
+  destination_.check_not_abandoned();
   if (!session_.is_sharing()) co_return co_await pull(wanted, Origin::kCore);
 
   const bool rack_wide = session_.gang().dedup() == proto::Gang::RACK;
@@ -188,35 +190,56 @@ Task<> OfferResolver::pull(IndexList which, Origin origin) {
 
 // The source leaves out the pages that have changed since they were offered.
 Task<> OfferResolver::pull_frame(IndexList which, Origin origin) {
-  const PageSink& sink = destination_.sink;
-  const bool deltas = session_.gang().compress() && std::ranges::any_of(which, [&](uint32_t i) {
-                        return !sink.table().digest(offer_.pages[i]).is_zero();
-                      });
-  const bool within_rack = destination_.source->peer().rack == session_.rack();
   const auto get = [&]() -> Task<> {
-    const auto encode = [&] { return encode_pull(sink, offer_, which, deltas); };
-    const auto request = deltas ? co_await compute().run(encode, offer_.priority) : encode();
-    const auto reply = co_await destination_.source->bulk_lane().call_with<proto::Pulled>(
-        request.body, request.payload, 10min);
-    std::vector<std::pair<PagePlacer::Written, size_t>> parts;
-    const auto decode_and_write = [&] {
-      for (PulledPages& part : decode_pages(sink, offer_, which, reply)) {
-        parts.emplace_back(
-            placer_.write(std::move(part.pages), within_rack ? Origin::kRack : origin),
-            part.wire_bytes);
-      }
-    };
-    co_await compute().run(decode_and_write, offer_.priority);
-    for (const auto& [written, wire_bytes] : parts) {
-      placer_.record(written, wire_bytes);
-      finish(written.pages.which, State::kPlaced);
-    }
+    const IndexList lacking_bases = co_await pull_once(which, origin, /*again=*/false);
+    if (lacking_bases.empty()) co_return;
+    spdlog::warn("a base is missing or wrong; pulling {} pages again without: {}",
+                 lacking_bases.size(), destination_.label);
+    co_await pull_once(lacking_bases, origin, /*again=*/true);
   };
   // If it fails, neighbours must not wait until the offer's other pages have come.
   const auto error = co_await attempt(get());
   finish(those(which, State::kWanted), State::kChanged);
   if (error) throw Error(*error);
   result_.disturbed |= origin != Origin::kCore;
+}
+
+// Returns the pages that could not be decoded for want of their bases.
+Task<IndexList> OfferResolver::pull_once(const IndexList& which, Origin origin, bool again) {
+  const PageSink& sink = destination_.sink;
+  const bool deltas =
+      !again && session_.gang().compress() && std::ranges::any_of(which, [&](uint32_t i) {
+        return !sink.table().digest(offer_.pages[i]).is_zero();
+      });
+  const auto encode = [&] { return encode_pull(sink, offer_, which, deltas); };
+  auto request = deltas ? co_await compute().run(encode, offer_.priority) : encode();
+  request.body.set_lacked_bases(again);
+  const auto reply = co_await destination_.source->bulk_lane().call_with<proto::Pulled>(
+      request.body, request.payload, 10min);
+  if (again && reply.body.has_similar()) throw Error(Error::kInvalid, "it used bases again");
+
+  std::optional<SharedBases> shared_bases = SharedBases();
+  if (reply.body.similar().shared_bases_size() > 0) {
+    validate_reply(sink, offer_, which, reply);
+    shared_bases = co_await fetch_shared_bases(destination_, reply.body.similar(), offer_.priority);
+  }
+
+  const bool within_rack = destination_.source->peer().rack == session_.rack();
+  std::vector<std::pair<PagePlacer::Written, PulledSize>> parts;
+  const auto decode_and_write = [&] {
+    DecodedPull decoded = decode_pages(sink, offer_, which, reply, shared_bases);
+    for (PulledPages& part : decoded.parts) {
+      parts.emplace_back(placer_.write(std::move(part.pages), within_rack ? Origin::kRack : origin),
+                         part.size);
+    }
+    return std::move(decoded.lacking_bases);
+  };
+  IndexList lacking_bases = co_await compute().run(decode_and_write, offer_.priority);
+  for (const auto& [written, size] : parts) {
+    placer_.record(written, size);
+    finish(written.pages.which, State::kPlaced);
+  }
+  co_return lacking_bases;
 }
 
 // ---- Neighbours
@@ -284,8 +307,6 @@ Task<bool> OfferResolver::fetch_frame(std::string host, IndexList which) {
   co_return reply.body.damaged();
 }
 
-// A neighbour that is slow or unreachable has not failed until the rack's lead says so. Then it is
-// taken to have nothing.
 Task<net::WithPayload<proto::Fetched>> OfferResolver::call_neighbour(std::string host,
                                                                      IndexList which,
                                                                      bool only_ask) {
@@ -295,19 +316,7 @@ Task<net::WithPayload<proto::Fetched>> OfferResolver::call_neighbour(std::string
   request.set_only_ask(only_ask);
   request.set_urgent(offer_.priority == Priority::kUrgent);
   for (const uint32_t i : which) request.add_names(offer_.names[i]);
-
-  dedup::RackPeers& peers = session_.peers();
-  net::WithPayload<proto::Fetched> reply;
-  const auto call = [&]() -> Task<> {
-    reply =
-        co_await (only_ask || request.urgent() ? peers.call<proto::Fetched>(host, request)
-                                               : peers.call_in_bulk<proto::Fetched>(host, request));
-  };
-  for (;;) {
-    check_not_abandoned();
-    if (!peers.is_live(host) || !co_await attempt(call())) co_return reply;
-    if (peers.is_live(host)) co_await peers.back_off();
-  }
+  return destination_.call_neighbour(std::move(host), std::move(request));
 }
 
 // ---- The pages' states
@@ -323,10 +332,6 @@ IndexList OfferResolver::those(const IndexList& which, State state) const {
   std::ranges::copy_if(which, std::back_inserter(chosen),
                        [&](uint32_t i) { return states_[i] == state; });
   return chosen;
-}
-
-void OfferResolver::check_not_abandoned() const {
-  if (destination_.is_abandoned()) throw Error(Error::kFailed, "the move is over");
 }
 
 }  // namespace gangway::transfer

@@ -31,6 +31,7 @@ class OfferResolver {
   Task<> claim(IndexList which, std::optional<dedup::HolderMiss> miss, vault::Origin origin);
   Task<> pull(IndexList which, vault::Origin origin);
   Task<> pull_frame(IndexList which, vault::Origin origin);
+  Task<IndexList> pull_once(const IndexList& which, vault::Origin origin, bool again);
   Task<> fetch_from_holder(IndexList which, dedup::HolderMiss holder);
   Task<> fetch_from_anyone(IndexList which, const std::string& except);
   Task<bool> fetch_frame(std::string host, IndexList which);
@@ -39,7 +40,6 @@ class OfferResolver {
 
   void finish(const IndexList& which, State state);
   IndexList those(const IndexList& which, State state) const;
-  void check_not_abandoned() const;
 
   Destination& destination_;
   dedup::DedupSession& session_;

@@ -3,8 +3,46 @@
 #include <algorithm>
 
 #include "page/delta.h"
+#include "page/similarity/decoder.h"
 
 namespace gangway::transfer {
+namespace {
+
+// The own bases and then the shared ones. Nothing unless all are what the source took them to be.
+std::optional<Buffer> read_bases(const PageSink& sink, const proto::SimilarPages& layout,
+                                 const std::optional<SharedBases>& shared) {
+  if (!shared) return std::nullopt;
+  GANGWAY_CHECK(std::cmp_equal(shared->size(), layout.shared_bases_size()));
+  const std::vector<PageNumber> own(layout.own_bases().begin(), layout.own_bases().end());
+  Buffer bases((own.size() + shared->size()) * kPageSize);
+  sink.read(own, bases.span().first(own.size() * kPageSize));
+  std::vector<page::Digest> digests;
+  for (const PageNumber base : own) {
+    const Bytes content = page::page_at(bases.span(), digests.size());
+    if (page::tag_of(content.data()) != sink.table().tag(base)) return std::nullopt;
+    digests.push_back(sink.table().digest(base));
+  }
+  for (const SharedBase& base : *shared) {
+    page::copy_page(base.page.span(), page::page_at(bases.span(), digests.size()));
+    digests.push_back(base.digest);
+  }
+  if (page::check_of_bases(digests) != layout.bases_check()) return std::nullopt;
+  return bases;
+}
+
+// The pages are compressed once more, so that what the vault stores depends on no base.
+PulledPages decode_similar(const OfferRequest& offer, const IndexList& which,
+                           const proto::SimilarPages& layout, const Buffer& payload,
+                           const Buffer& bases) {
+  auto pages = dedup::VerifiedPages::verify(
+      page::decode_similar(layout, which.size(), payload.span(), bases.span()), which, offer.names,
+      offer.namer);
+  pages.packed = page::compress(pages.bytes, page::Effort::kCore);
+  const PulledSize size{payload.size() + layout.ByteSizeLong(), pages.packed.size()};
+  return {std::move(pages), size};
+}
+
+}  // namespace
 
 net::WithPayload<proto::Pull> encode_pull(const PageSink& sink, const OfferRequest& offer,
                                           const IndexList& which, bool allow_deltas) {
@@ -26,10 +64,9 @@ net::WithPayload<proto::Pull> encode_pull(const PageSink& sink, const OfferReque
   return request;
 }
 
-net::WithPayload<proto::Pulled> encode_pages(const PageSource& source,
-                                             std::span<const PageNumber> offered,
-                                             const proto::Pull& pull, Bytes outlines,
-                                             const IndexList& no_delta, page::Effort effort) {
+EncodedPull encode_pages(const PageSource& source, std::span<const PageNumber> offered,
+                         const proto::Pull& pull, Bytes outlines, const IndexList& no_delta,
+                         const Compression& compression) {
   constexpr size_t kLargestDelta = kPageSize * 3 / 4;
   const IndexList wanted = read_bitmap(pull.wanted(), offered.size());
   const IndexList outlined = read_bitmap(pull.outlined(), offered.size());
@@ -37,7 +74,8 @@ net::WithPayload<proto::Pulled> encode_pages(const PageSource& source,
     throw Error(Error::kInvalid, "a pull's outlines do not match its pages");
   }
 
-  net::WithPayload<proto::Pulled> reply;
+  EncodedPull encoded;
+  net::WithPayload<proto::Pulled>& reply = encoded.reply;
   const Buffer pages(wanted.size() * kPageSize);
   std::string blocks;
   IndexList whole;
@@ -66,39 +104,62 @@ net::WithPayload<proto::Pulled> encode_pages(const PageSource& source,
     whole.push_back(i);
   }
 
-  reply.payload = page::compress(pages.slice(0, whole.size() * kPageSize), effort);
+  const Buffer plain = pages.slice(0, whole.size() * kPageSize);
+  if (compression.encoder != nullptr && !whole.empty()) {
+    auto similar = compression.encoder->encode(plain.span(), compression.level);
+    *reply.body.mutable_similar() = std::move(similar.layout);
+    reply.payload = std::move(similar.payload);
+    encoded.candidates = std::move(similar.candidates);
+  } else {
+    reply.payload = page::compress(plain, compression.effort);
+  }
   reply.body.set_whole(write_bitmap(whole));
   reply.body.set_deltas(write_bitmap(deltas));
   reply.body.set_whole_bytes(reply.payload.size());
   if (!blocks.empty()) {
-    const Buffer tail = page::compress(Buffer::copy_of(as_bytes(blocks)), effort);
+    const Buffer tail = page::compress(Buffer::copy_of(as_bytes(blocks)), compression.effort);
     const Buffer both(reply.payload.size() + tail.size());
     std::ranges::copy(tail.span(), std::ranges::copy(reply.payload.span(), both.data()).out);
     reply.payload = both;
   }
-  return reply;
+  return encoded;
 }
 
-std::vector<PulledPages> decode_pages(const PageSink& sink, const OfferRequest& offer,
-                                      const IndexList& asked,
-                                      const net::WithPayload<proto::Pulled>& reply) {
+void validate_reply(const PageSink& sink, const OfferRequest& offer, const IndexList& asked,
+                    const net::WithPayload<proto::Pulled>& reply) {
   const IndexList whole = read_bitmap(reply.body.whole(), offer.pages.size());
   const IndexList deltas = read_bitmap(reply.body.deltas(), offer.pages.size());
   IndexList sent;
   std::ranges::merge(whole, deltas, std::back_inserter(sent));
   IndexList allowed = asked;
   std::ranges::sort(allowed);
-  const size_t whole_bytes = reply.body.whole_bytes();
-  if (!std::ranges::includes(allowed, sent) || whole_bytes > reply.payload.size() ||
+  if (!std::ranges::includes(allowed, sent) || reply.body.whole_bytes() > reply.payload.size() ||
       static_cast<size_t>(reply.body.blocks_size()) != deltas.size()) {
     throw Error(Error::kInvalid, "the source sent other pages than were pulled");
   }
+  if (!reply.body.has_similar()) return;
+  page::validate(reply.body.similar(), whole.size(), reply.body.whole_bytes(), sink.table().size());
+}
 
-  std::vector<PulledPages> crossed;
-  crossed.push_back({dedup::VerifiedPages::unpack(reply.payload.slice(0, whole_bytes), whole,
-                                                  offer.names, offer.namer),
-                     whole_bytes});
-  if (deltas.empty()) return crossed;
+DecodedPull decode_pages(const PageSink& sink, const OfferRequest& offer, const IndexList& asked,
+                         const net::WithPayload<proto::Pulled>& reply,
+                         const std::optional<SharedBases>& shared_bases) {
+  validate_reply(sink, offer, asked, reply);
+  const IndexList whole = read_bitmap(reply.body.whole(), offer.pages.size());
+  const IndexList deltas = read_bitmap(reply.body.deltas(), offer.pages.size());
+  const size_t whole_bytes = reply.body.whole_bytes();
+  const Buffer payload = reply.payload.slice(0, whole_bytes);
+
+  DecodedPull decoded;
+  if (!reply.body.has_similar()) {
+    decoded.parts.push_back(
+        {dedup::VerifiedPages::unpack(payload, whole, offer.names, offer.namer), {whole_bytes}});
+  } else if (const auto bases = read_bases(sink, reply.body.similar(), shared_bases)) {
+    decoded.parts.push_back(decode_similar(offer, whole, reply.body.similar(), payload, *bases));
+  } else {
+    decoded.lacking_bases = whole;
+  }
+  if (deltas.empty()) return decoded;
 
   size_t size = 0;
   for (const page::BlockMask mask : reply.body.blocks()) size += page::size_of(mask);
@@ -121,8 +182,8 @@ std::vector<PulledPages> decode_pages(const PageSink& sink, const OfferRequest& 
   dedup::VerifiedPages rebuilt =
       dedup::VerifiedPages::verify(pages, deltas, offer.names, offer.namer);
   for (const uint32_t i : rebuilt.which) rebuilt.changes.push_back(changes[i]);
-  crossed.push_back({std::move(rebuilt), packed.size()});
-  return crossed;
+  decoded.parts.push_back({std::move(rebuilt), {packed.size()}});
+  return decoded;
 }
 
 }  // namespace gangway::transfer

@@ -5,6 +5,7 @@
 #pragma once
 
 #include "page/compression.h"
+#include "page/similarity/encoder.h"
 #include "transfer/page_sink.h"
 #include "transfer/page_source.h"
 #include "transfer/wire.h"
@@ -21,26 +22,59 @@ struct OfferRequest {
   bool repeated = false;  // under new names, because the old ones collided
 };
 
+struct PulledSize {
+  size_t wire_bytes = 0;
+  size_t plain_bytes = 0;  // if they came as SimilarPages: what plain compression leaves of them
+};
+
 // Pages as they came from the source.
 struct PulledPages {
   dedup::VerifiedPages pages;
-  size_t wire_bytes = 0;
+  PulledSize size;
 };
 
 // Destination: asks for some of an offer's pages, with outlines of what they replace.
 net::WithPayload<proto::Pull> encode_pull(const PageSink& sink, const OfferRequest& offer,
                                           const IndexList& which, bool allow_deltas);
 
+// How whole pages are compressed: against bases if there is an encoder, or else with `effort`.
+struct Compression {
+  page::Effort effort = page::Effort::kCore;
+  page::SimilarityEncoder* encoder = nullptr;
+  page::SimilarityEncoder::Level level = {};
+};
+
+struct EncodedPull {
+  net::WithPayload<proto::Pulled> reply;
+  std::vector<page::SimilarityEncoder::Candidate> candidates;  // one for each whole page, or none
+};
+
 // Source: copies the pages, and packs those that are still what was offered, each whole or as a
 // delta. `offered` lists the offer's pages; those in `no_delta`, ascending, go whole.
-net::WithPayload<proto::Pulled> encode_pages(const PageSource& source,
-                                             std::span<const PageNumber> offered,
-                                             const proto::Pull& pull, Bytes outlines,
-                                             const IndexList& no_delta, page::Effort effort);
+EncodedPull encode_pages(const PageSource& source, std::span<const PageNumber> offered,
+                         const proto::Pull& pull, Bytes outlines, const IndexList& no_delta,
+                         const Compression& compression);
 
-// Destination: rebuilds and hashes them, and drops any that is not what was offered.
-std::vector<PulledPages> decode_pages(const PageSink& sink, const OfferRequest& offer,
-                                      const IndexList& asked,
-                                      const net::WithPayload<proto::Pulled>& reply);
+// Destination: throws Error::kInvalid unless the reply fits the pull and agrees with itself.
+void validate_reply(const PageSink& sink, const OfferRequest& offer, const IndexList& asked,
+                    const net::WithPayload<proto::Pulled>& reply);
+
+// The bases that a reply names in other guests, in its order.
+struct SharedBase {
+  Buffer page;
+  page::Digest digest;
+};
+using SharedBases = std::vector<SharedBase>;
+
+struct DecodedPull {
+  std::vector<PulledPages> parts;
+  IndexList lacking_bases;  // not decoded, because one of their bases is missing or wrong
+};
+
+// Destination: validates the reply, rebuilds and hashes its pages, and drops any that is not what
+// was offered. `shared_bases` is absent if one of them could not be found.
+DecodedPull decode_pages(const PageSink& sink, const OfferRequest& offer, const IndexList& asked,
+                         const net::WithPayload<proto::Pulled>& reply,
+                         const std::optional<SharedBases>& shared_bases);
 
 }  // namespace gangway::transfer

@@ -30,7 +30,7 @@ PagePlacer::Written PagePlacer::write(dedup::VerifiedPages pages,
   return written;
 }
 
-void PagePlacer::record(const Written& written, size_t wire_bytes) {
+void PagePlacer::record(const Written& written, PulledSize size) {
   if (!written.frame) return;
   dedup::DedupSession& session = *destination_.session;
   const dedup::VerifiedPages& pages = written.pages;
@@ -38,7 +38,7 @@ void PagePlacer::record(const Written& written, size_t wire_bytes) {
   vault::Receipts receipts;
   if (crossed) {
     receipts = session.audit_log().note(session.gang().id(), destination_.sink.isolated_tenant(),
-                                        pages, wire_bytes);
+                                        pages, size.wire_bytes);
   }
   vault::Writer& writer = *session.writer();
   const vault::Extent extent = writer.append(*written.frame, std::move(receipts));
@@ -48,6 +48,10 @@ void PagePlacer::record(const Written& written, size_t wire_bytes) {
     landed.set_which(write_bitmap(pages.which));
     landed.set_frame(dedup::CoreTransfer::id_of(key_.log, extent));
     landed.set_origin(static_cast<uint32_t>(written.label.origin));
+    if (size.plain_bytes > 0) {
+      landed.set_similar_bytes(size.wire_bytes);
+      landed.set_plain_bytes(size.plain_bytes);
+    }
     destination_.source->tell(landed);
   }
   const std::vector<PageNumber> numbers = select(offer_.pages, pages.which);

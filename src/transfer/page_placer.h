@@ -24,8 +24,8 @@ class PagePlacer {
   Written write(dedup::VerifiedPages pages, std::optional<vault::Origin> store_as) const;
 
   // Appends the frame, and makes its pages known to the image and the local store. If they crossed
-  // the core, in `wire_bytes`, it also tells the source and the audit log. Loop only.
-  void record(const Written& written, size_t wire_bytes = 0);
+  // the core, with that `size`, it also tells the source and the audit log. Loop only.
+  void record(const Written& written, PulledSize size = {});
   // The same for pages that have no frame, since they lie at `locations` (one for each name).
   void record_stored(const Written& written, std::span<const vault::Location> locations);
 

@@ -6,7 +6,8 @@ namespace gangway::transfer {
 
 PageSender::PageSender(std::unique_ptr<PageSource> source, proto::Gang gang,
                        const rack::Member& member, net::ConnectionPtr connection,
-                       std::shared_ptr<dedup::CoreTransferLog> record)
+                       std::shared_ptr<dedup::CoreTransferLog> record,
+                       std::weak_ptr<HostSimilarity>& host_similarity)
     : source_(std::move(source)),
       gang_(std::move(gang)),
       member_(member),
@@ -15,7 +16,8 @@ PageSender::PageSender(std::unique_ptr<PageSource> source, proto::Gang gang,
       unsent_(~page::PageSet(source_->table().size())),
       in_offer_(source_->table().size()),
       offered_(source_->table().size()),
-      no_delta_(source_->table().size()) {}
+      no_delta_(source_->table().size()),
+      similarity_(*source_, gang_, *connection_, host_similarity) {}
 
 void PageSender::route(net::Router& router) {
   router.on<proto::Pull>(net::Allow::kHosts,
@@ -70,7 +72,19 @@ Task<size_t> PageSender::send(Filter chosen) {
   co_return count;
 }
 
+// A page that is offered again must not overwrite a base that the destination has yet to read. The
+// offers that it waits for are open already, and wait for nothing that has not been offered.
+Task<> PageSender::withdraw_bases(std::span<const PageNumber> pages) {
+  if (!similarity_.remove_bases(pages)) co_return;
+  const auto is_in_the_way = [last_id = last_id_](const auto& entry) {
+    return entry.first <= last_id && entry.second->uses_bases;
+  };
+  co_await changed_.until([&] { return std::ranges::none_of(open_, is_in_the_way) || failure_; });
+  if (failure_) throw Error(*failure_);
+}
+
 Task<> PageSender::offer(std::vector<PageNumber> batch) {
+  co_await withdraw_bases(batch);
   std::vector<PageNumber> stale;
   std::ranges::copy_if(batch, std::back_inserter(stale),
                        [&](PageNumber page) { return source_->stale()[page]; });
@@ -112,6 +126,7 @@ Task<> PageSender::offer_hashed(std::vector<PageNumber> named, std::vector<PageN
     counts_.set_offer_bytes(counts_.offer_bytes() + offer.ByteSizeLong());
 
     const auto open = open_[offer.id()] = std::make_shared<Open>(named, std::move(names));
+    open->renamed = naming > 0;
     const auto accepted = co_await connection_->call<proto::Accepted>(offer, 10min);
     open_.erase(offer.id());
     window_.on_accepted({.pages = named.size(),
@@ -148,26 +163,51 @@ Task<proto::Pulled> PageSender::answer(const proto::Pull& pull, net::Call& call)
   for (size_t i = 0; i < open->pages.size(); ++i) {
     if (no_delta_[open->pages[i]]) no_delta.push_back(i);
   }
-  const page::Effort effort = gang_.compress() ? page::Effort::kCore : page::Effort::kNone;
+  const IndexList wanted = read_bitmap(pull.wanted(), open->pages.size());
+  if (pull.lacked_bases()) take_back(*open, wanted);
   const Gate::Pass pass = co_await packing_.enter();
-  auto reply = co_await compute().run(
+  const Compression compression = co_await similarity_.choose(wanted.size(), priority_);
+  open->uses_bases |= compression.encoder != nullptr;
+  auto [reply, candidates] = co_await compute().run(
       [&] {
-        return encode_pages(*source_, open->pages, pull, call.payload.span(), no_delta, effort);
+        return encode_pages(*source_, open->pages, pull, call.payload.span(), no_delta,
+                            compression);
       },
       priority_);
 
   const IndexList deltas = read_bitmap(reply.body.deltas(), open->pages.size());
-  const size_t pages = deltas.size() + read_bitmap(reply.body.whole(), open->pages.size()).size();
+  const IndexList whole = read_bitmap(reply.body.whole(), open->pages.size());
+  const size_t pages = deltas.size() + whole.size();
   open->pages_pulled += pages;
   if (open->pages_pulled > open->pages.size())
     throw Error(Error::kInvalid, "pages were pulled twice");
   open->deltas.insert(open->deltas.end(), deltas.begin(), deltas.end());
-  open->bytes += reply.payload.size();
+  for (size_t k = 0; k < candidates.size(); ++k) {
+    open->candidates.emplace(whole[k], std::move(candidates[k]));
+  }
+  const size_t bytes = reply.payload.size() + reply.body.similar().ByteSizeLong();
+  similarity_.on_reply(pages, bytes, priority_);
+  open->bytes += bytes;
   counts_.set_crossed(counts_.crossed() + pages);
   counts_.set_crossed_as_delta(counts_.crossed_as_delta() + deltas.size());
-  counts_.set_page_bytes(counts_.page_bytes() + reply.payload.size());
+  counts_.set_own_bases(counts_.own_bases() + reply.body.similar().own_bases_size());
+  counts_.set_shared_bases(counts_.shared_bases() + reply.body.similar().shared_bases_size());
+  counts_.set_page_bytes(counts_.page_bytes() + bytes);
   call.reply_payload = std::move(reply.payload);
   co_return std::move(reply.body);
+}
+
+// Those pages have not arrived after all. Each can be taken back only once.
+void PageSender::take_back(Open& open, const IndexList& lacking_bases) {
+  const auto forget = [&](uint32_t i) { return open.candidates.erase(i) == 1; };
+  if (lacking_bases.empty() || !std::ranges::all_of(lacking_bases, forget) ||
+      open.pages_landed + lacking_bases.size() > open.pages_pulled) {
+    throw Error(Error::kInvalid, "pages were pulled twice");
+  }
+  similarity_.on_missing_base();
+  open.pages_pulled -= lacking_bases.size();
+  counts_.set_crossed(counts_.crossed() - lacking_bases.size());
+  counts_.set_lacked_bases(counts_.lacked_bases() + lacking_bases.size());
 }
 
 void PageSender::note(const proto::Landed& landed) {
@@ -177,6 +217,15 @@ void PageSender::note(const proto::Landed& landed) {
     throw Error(Error::kInvalid, "other pages landed than were pulled");
   }
   open->pages_landed += which.size();
+  similarity_.on_landed(landed);
+  counts_.set_similarity_saved_bytes(counts_.similarity_saved_bytes() + landed.plain_bytes() -
+                                     std::min(landed.plain_bytes(), landed.similar_bytes()));
+  for (const uint32_t i : which) {
+    auto candidate = open->candidates.extract(i);
+    // Other guests would look for a base under its first name.
+    if (candidate && !open->renamed)
+      similarity_.add_base(open->pages[i], std::move(candidate.mapped()));
+  }
   std::vector<page::Name> names;
   names.reserve(which.size());
   for (const uint32_t i : which) names.push_back(open->names[i]);
@@ -201,6 +250,7 @@ Task<> PageSender::wind_down() {
 Task<> PageSender::finish() {
   counts_.set_wire_bytes(connection_->wire_bytes());
   connection_->close("the move is over");
+  similarity_.finish();
   co_await changed_.until([&] { return running_ == 0; });
   for (const auto& [id, open] : open_) {
     counts_.set_lost_in_flight(counts_.lost_in_flight() + open->pages_pulled - open->pages_landed);

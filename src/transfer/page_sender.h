@@ -1,11 +1,14 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <map>
 
 #include "dedup/core_transfer_log.h"
 #include "rack/member.h"
 #include "transfer/page_codec.h"
 #include "transfer/send_window.h"
+#include "transfer/similarity_sender.h"
 
 namespace gangway::transfer {
 
@@ -18,7 +21,8 @@ class PageSender : public std::enable_shared_from_this<PageSender> {
 
   // It adds to `record` each page that the destination says has landed.
   PageSender(std::unique_ptr<PageSource> source, proto::Gang gang, const rack::Member& member,
-             net::ConnectionPtr connection, std::shared_ptr<dedup::CoreTransferLog> record);
+             net::ConnectionPtr connection, std::shared_ptr<dedup::CoreTransferLog> record,
+             std::weak_ptr<HostSimilarity>& host_similarity);
 
   static void route(net::Router& router);
 
@@ -47,12 +51,18 @@ class PageSender : public std::enable_shared_from_this<PageSender> {
     size_t pages_pulled = 0;
     size_t pages_landed = 0;
     size_t bytes = 0;
+    bool renamed = false;     // after a collision of names
+    bool uses_bases = false;  // so they must not change until it has been accepted
+    // By index, for the pages that were sent with bases and have not landed yet.
+    absl::flat_hash_map<uint32_t, SimilaritySender::Candidate> candidates;
   };
 
   // The destination's calls. They throw Error::kInvalid if it strays from what is on offer.
   Task<proto::Pulled> answer(const proto::Pull& pull, net::Call& call);
   void note(const proto::Landed& landed);
 
+  void take_back(Open& open, const IndexList& lacking_bases);
+  Task<> withdraw_bases(std::span<const PageNumber> pages);
   page::PageSet due() const;
   std::shared_ptr<Open> find_open(uint64_t offer) const;
   Task<> offer(std::vector<PageNumber> batch);
@@ -73,6 +83,7 @@ class PageSender : public std::enable_shared_from_this<PageSender> {
   std::map<uint64_t, std::shared_ptr<Open>> open_;
   size_t running_ = 0;
   SendWindow window_;
+  SimilaritySender similarity_;
   std::optional<Error> failure_;
   Signal changed_;
   Gate packing_{32};

@@ -11,6 +11,8 @@ class PageSource {
  public:
   virtual ~PageSource() = default;
 
+  // The guest's owner. Guests that name none count as one tenant.
+  virtual std::string_view tenant() const = 0;
   // Empty if its pages may be shared with other tenants.
   virtual std::string_view isolated_tenant() const = 0;
 

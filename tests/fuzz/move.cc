@@ -104,7 +104,8 @@ std::vector<std::string> seeds() {
       transfer::encode_pull(ends().sink, ends().offer, ends().all, /*allow_deltas=*/true);
   const auto pulled = transfer::encode_pages(*move::as_source(ends().source), ends().all, pull.body,
                                              pull.payload.span(),
-                                             /*no_delta=*/{0, 1}, page::Effort::kCore);
+                                             /*no_delta=*/{0, 1}, {})
+                          .reply;
   proto::BeginMove begin;
   begin.set_blank(transfer::write_bitmap({0}));
   proto::Landed landed;
@@ -132,11 +133,12 @@ void try_input(Bytes input) {
   }
   if (proto::Pull pull; input[0] == 'p' && pull.ParseFromString(body)) {
     transfer::encode_pages(*move::as_source(ends().source), ends().all, pull, payload.span(), {},
-                           page::Effort::kNone);
+                           {.effort = page::Effort::kNone});
   }
   if (proto::Pulled pulled; input[0] == 'r' && pulled.ParseFromString(body)) {
-    for (const auto& crossed :
-         transfer::decode_pages(ends().sink, ends().offer, ends().all, {pulled, payload})) {
+    for (const auto& crossed : transfer::decode_pages(ends().sink, ends().offer, ends().all,
+                                                      {pulled, payload}, std::nullopt)
+                                   .parts) {
       for (size_t i = 0; i < crossed.pages.size(); ++i) {
         const Bytes original = page::page_at(ends().source->memory(), crossed.pages.which[i]);
         GANGWAY_CHECK(std::ranges::equal(crossed.pages[i], original));

@@ -231,6 +231,9 @@ void check_move(const std::string& before, const MoveRecord& after) {
   }
   if (after.account().pages().found_by_sweep() > 0) note("the sweep found a missed write");
   if (after.account().pages().crossed_as_delta() > 0) note("a page crossed as a delta");
+  if (after.account().pages().own_bases() > 0) note("a base was in the same guest");
+  if (after.account().pages().shared_bases() > 0) note("a base was in another guest");
+  if (after.account().pages().lacked_bases() > 0) note("a base was missing or wrong");
   if (after.account().pages().lost_in_flight() > 0) note("pages were lost in flight");
   if (after.outcome() == MoveRecord::COMMITTED && after.source_check() != MoveRecord::CHECKED) {
     const int64_t opened_ms = after.opened_unix_ms();

@@ -20,6 +20,9 @@ namespace {
 
 // A thousand seeds that miss one of these have not tested what they are thought to.
 constexpr std::array kRarePaths = {
+    "a base was in another guest",
+    "a base was in the same guest",
+    "a base was missing or wrong",
     "a copy of an image was made again",
     "a coordinator was asked after it had been replaced",
     "a drain filled a vault",

@@ -163,6 +163,8 @@ void run_story(uint64_t seed) {
   if (world().one_in(3)) drain("r2", "", cap, calm ? nullptr : &faults);
   require(!calm || !world().seen.contains("a move was aborted: FAULT"),
           "a move failed for nothing");
+  require(!calm || !world().seen.contains("a base was missing or wrong"),
+          "promise 5: pages were pulled again, with no fault");
   if (faults.wrong_store.has_backup()) {
     faults.serve_wrong_store();
     await_calm();

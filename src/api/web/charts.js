@@ -79,5 +79,6 @@ export function drawSavings(savings) {
       ...saved('Already on the host', savings.host_bytes),
       ...saved('Already in the rack', savings.rack_bytes),
       ...saved('Compression', savings.compression_bytes),
+      ...saved('Similar pages', savings.similarity_bytes),
       ...row('Crossed the core', 'leaving', 0, savings.wire_bytes));
 }

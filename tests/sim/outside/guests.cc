@@ -23,7 +23,15 @@ void fill(MutableBytes page, uint64_t id) {
   std::generate_n(page.begin(), 256 + id % 1536, [&] { return random() >> 8; });
 }
 
+// One of a few pages of machine code, relocated to an address of its own.
+void fill_with_code(MutableBytes page) {
+  fill(page, 1024 + world().below(kCommonPages / 4) * 7);
+  for (size_t at = 0; at < 1024; at += 32) store_at(&page[at], uint16_t{0x8b48});
+  for (size_t at = 8; at < 1024; at += 512) store_at(&page[at], world().random());
+}
+
 void fill_at_random(MutableBytes page) {
+  if (world().one_in(6)) return fill_with_code(page);
   switch (world().below(5)) {
     case 0:
       return static_cast<void>(std::ranges::fill(page, 0));

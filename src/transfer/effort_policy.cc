@@ -1,0 +1,39 @@
+#include "transfer/effort_policy.h"
+
+#include <algorithm>
+
+namespace gangway::transfer {
+namespace {
+
+// An idle uplink costs more than the next level saves, so the level holds only while at least
+// three replies in four have to queue.
+constexpr int64_t kFallsFasterBy = 3;
+// Real memory saves 6 to 10% even before there are bases. Memory with nothing to find saves 1%.
+constexpr double kMinSaving = 0.04;
+
+}  // namespace
+
+std::optional<EffortPolicy::Level> EffortPolicy::choose(size_t pages) {
+  const auto count = static_cast<int64_t>(pages);
+  if (effort_ < kPagesPerLevel) return std::nullopt;
+  if (trial_left_ > 0) {
+    trial_left_ -= count;
+    until_probe_ = count * kProbeRatio / 4;
+    return effort_ < 2 * kPagesPerLevel ? Level::kFast : Level::kThorough;
+  }
+  until_probe_ -= count;
+  if (until_probe_ > 0) return std::nullopt;
+  until_probe_ = count * kProbeRatio;
+  return Level::kFast;
+}
+
+void EffortPolicy::on_reply(size_t pages, bool queued) {
+  effort_ += static_cast<int64_t>(pages) * (queued ? 1 : -kFallsFasterBy);
+  effort_ = std::clamp<int64_t>(effort_, 0, 3 * kPagesPerLevel);
+}
+
+void EffortPolicy::on_landed(size_t bytes, size_t plain_bytes) {
+  if (bytes < (1 - kMinSaving) * plain_bytes) trial_left_ = kTrial;
+}
+
+}  // namespace gangway::transfer

@@ -1,0 +1,60 @@
+#include "transfer/shared_bases.h"
+
+#include <algorithm>
+
+namespace gangway::transfer {
+
+using dedup::VerifiedPages;
+
+Task<std::optional<SharedBases>> fetch_shared_bases(Destination& destination,
+                                                    const proto::SimilarPages& layout,
+                                                    Priority priority) {
+  dedup::DedupSession& session = *destination.session;
+  const page::Namer namer = session.namer(destination.sink.isolated_tenant(), /*attempt=*/0);
+  const std::vector<page::Name> names(layout.shared_bases().begin(), layout.shared_bases().end());
+  IndexList local;
+  std::vector<IndexList> by_holder(layout.holders_size());
+  for (uint32_t i = 0; i < names.size(); ++i) {
+    if (!namer.could_give(names[i])) throw Error(Error::kInvalid, "a base has a foreign name");
+    (session.store().find(names[i]).is_fast ? local : by_holder[layout.shared_holders(i)])
+        .push_back(i);
+  }
+
+  SharedBases bases(names.size());
+  const auto keep = [&](const VerifiedPages& pages) {
+    for (size_t k = 0; k < pages.size(); ++k) {
+      bases[pages.which[k]] = {pages.bytes.slice(k * kPageSize, kPageSize), pages.hashes[k].digest};
+    }
+  };
+  if (!local.empty()) {
+    bool damaged = false;
+    std::ranges::for_each(co_await session.store().read(names, local, namer, priority, damaged),
+                          keep);
+  }
+  for (const uint32_t i : local) {
+    if (bases[i].page.empty()) by_holder[layout.shared_holders(i)].push_back(i);
+  }
+
+  const auto fetch = [&](int holder) -> Task<> {
+    proto::Fetch request;
+    request.set_gang(session.gang().id());
+    request.set_seed(namer.seed());
+    request.set_without_waiting(true);
+    for (const uint32_t i : by_holder[holder]) request.add_names(names[i]);
+    const auto reply = co_await destination.call_neighbour(layout.holders(holder), request);
+    const IndexList listed(reply.body.which().begin(), reply.body.which().end());
+    const auto unpack = [&] {
+      return VerifiedPages::unpack_listed(reply.payload, listed, by_holder[holder], names, namer);
+    };
+    if (const auto pages = co_await compute().run(unpack, priority)) keep(*pages);
+  };
+  Group all;
+  for (int holder = 0; holder < layout.holders_size(); ++holder) {
+    if (!by_holder[holder].empty()) all.start(fetch(holder));
+  }
+  co_await all.join();
+  if (std::ranges::any_of(bases, &Buffer::empty, &SharedBase::page)) co_return std::nullopt;
+  co_return bases;
+}
+
+}  // namespace gangway::transfer

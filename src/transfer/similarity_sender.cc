@@ -1,0 +1,85 @@
+#include "transfer/similarity_sender.h"
+
+namespace gangway::transfer {
+namespace {
+
+// A host's next guest may have to wait for many of other hosts' guests before it moves.
+constexpr Duration kHostStateLife = 1min;
+
+std::shared_ptr<HostSimilarity> lock_or_make(std::weak_ptr<HostSimilarity>& host) {
+  std::shared_ptr<HostSimilarity> state = host.lock();
+  if (!state) host = state = std::make_shared<HostSimilarity>();
+  return state;
+}
+
+}  // namespace
+
+SimilaritySender::SimilaritySender(const PageSource& source, const proto::Gang& gang,
+                                   const net::Connection& connection,
+                                   std::weak_ptr<HostSimilarity>& host)
+    : source_(source), gang_(gang), connection_(connection), host_(lock_or_make(host)) {}
+
+// Urgent pages are few, and must not wait for bases. Inside a rack there is no cap to save.
+Task<Compression> SimilaritySender::choose(size_t pages, Priority priority) {
+  if (!gang_.compress()) co_return Compression{.effort = page::Effort::kNone};
+  if (priority == Priority::kUrgent || !connection_.is_paced() || missed_a_base_) {
+    co_return Compression();
+  }
+  const auto level = host_->effort.choose(pages);
+  if (!level) co_return Compression();
+  if (!encoder_) co_await make_encoder();
+  co_return Compression{.encoder = encoder_.get(), .level = *level};
+}
+
+// Clearing the encoder's index takes milliseconds, which the loop does not have.
+Task<> SimilaritySender::make_encoder() {
+  const Gate::Pass pass = co_await making_encoder_.enter();
+  if (encoder_) co_return;
+  std::optional<page::SimilarityEncoder::Sharing> sharing;
+  if (gang_.dedup() == proto::Gang::RACK) {
+    const page::BaseCache::Holder destination{
+        .scope = {.gang = gang_.id(),
+                  .rack = connection_.peer().rack,
+                  .tenant = std::string(source_.tenant()),
+                  .isolated = !source_.isolated_tenant().empty()},
+        .host = connection_.peer().name};
+    sharing = {.cache = {host_, &host_->bases},
+               .destination = std::make_shared<page::BaseCache::Holder>(destination),
+               .namer = page::Namer(gang_.secret(), gang_.name_bytes(), source_.isolated_tenant())};
+  }
+  const page::SimilarityEncoder::Memory memory{source_.table(),
+                                               std::bind_front(&PageSource::read, &source_)};
+  encoder_ = co_await compute().run(
+      [&] { return std::make_unique<page::SimilarityEncoder>(memory, sharing); });
+}
+
+void SimilaritySender::on_reply(size_t pages, size_t bytes, Priority priority) {
+  if (priority == Priority::kUrgent || !connection_.is_paced()) return;
+  host_->effort.on_reply(pages, /*queued=*/connection_.backlog() >= bytes / 2);
+}
+
+void SimilaritySender::on_landed(const proto::Landed& landed) {
+  host_->effort.on_landed(landed.similar_bytes(), landed.plain_bytes());
+}
+
+void SimilaritySender::add_base(PageNumber page, Candidate candidate) {
+  GANGWAY_CHECK(encoder_ != nullptr);
+  encoder_->add_base(page, std::move(candidate));
+}
+
+bool SimilaritySender::remove_bases(std::span<const PageNumber> pages) {
+  bool used = false;
+  for (const PageNumber page : pages) used |= encoder_ && encoder_->remove_base(page);
+  return used;
+}
+
+void SimilaritySender::on_missing_base() {
+  GANGWAY_CHECK(encoder_ != nullptr);
+  if (!std::exchange(missed_a_base_, true)) encoder_->erase_shared_bases();
+}
+
+void SimilaritySender::finish() {
+  spawn("keeping bases", [host = host_]() -> Task<> { co_await sleep(kHostStateLife); });
+}
+
+}  // namespace gangway::transfer

@@ -13,6 +13,7 @@ wrong guesses. [docs/](../docs/) says how it works now.
 | [speed.md](speed.md) | From the baseline towards the floor |
 | [large-guests.md](large-guests.md) | Pausing 8 GiB within 300 ms while others write 500 MB/s |
 | [placement.md](placement.md) | Placing guests by their content, and how many samples that takes |
+| [admission.md](admission.md) | Which moves start when, on hosts that are finite; a model of them; booking disks |
 | [orders.md](orders.md) | How many orders a rack is given, and how a coordinator takes office |
 | [coordinators.md](coordinators.md) | A coordinator that is late, stale or cut off; when a guest is refused |
 | [ledger-calls.md](ledger-calls.md) | A commit in one round trip, whatever arrives late |

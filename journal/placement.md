@@ -61,6 +61,8 @@ and 2.5 it said 21.6 s for 23.8 s. And it leaves out grants and the reserve, whi
 
 ## The order, and the end of a drain
 
+This section is about small guests. [Large ones](admission.md) led to another order, and another choice among the last moves.
+
 Moves went from those that send most to those that send least. On 27 separate machines that left nine guests that were
 nearly all shared pages for the end, all bound for one host, and the uplink idle for 4.7 s of 24.9. Such guests cost hosts
 as much as any, so they should move while others fill the uplink. Now the kinds are mixed evenly, and only long moves are

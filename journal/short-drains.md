@@ -17,6 +17,8 @@ would not do, since it calls a swapped page absent. The price is that a move no 
 
 ## How many at once
 
+The trials and the cuts that this section describes were [later removed](admission.md).
+
 Admission began with four moves and tried more every 0.6 s, judged by ticks that were mostly noise. The
 first guess was that it only had to begin higher. On an idle 32-core machine, at `8cf0746` with its
 constants changed:

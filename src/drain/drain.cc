@@ -116,6 +116,7 @@ void Drain::note_move(const proto::MoveRecord& move) {
     }
   } else {
     leaver.note_abort(move, is_undisturbed(move, leaver));
+    if (move.blame() == proto::MoveRecord::PAUSE) next_survey_ = now();  // will it ever fit?
     // Pauses overrun while hosts fail, which says nothing of what a guest can do afterwards.
     if (move.blame() == proto::MoveRecord::FAULT) {
       for (auto& [name, other] : leavers_) other.forgive_overruns();

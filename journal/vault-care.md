@@ -64,6 +64,8 @@ A wrong guess: that the disk would be the limit, and that the work on the loop w
 names in tables takes seconds, and at first the listing and the servers' questions took the loop for so long at a time
 that one move took 4 s. Both now go in small steps.
 
-**What is left.** The host whose mirror restarted sends its whole log to another, and moves to that one host wait:
-about 20 s at the real size, by arithmetic. The rest of the rack goes on. The remedy is to go on with the restarted
-mirror from its last synced frame, once it has shown that its disk is the same.
+**The host whose mirror restarted** sends its whole log to another: about 20 s at the real size, by arithmetic. At first
+it sent the frames in order, so moves to that host stood still for all that time. We could have gone on with the restarted
+mirror from its last synced frame, but it would have to show that its disk is the same, and that does not help when a
+mirror is lost for good. Instead new frames now overtake the backlog. That is possible only because a pause no longer waits
+for a sync: pages flow and guests resume, and only the report "committed" waits for the backlog.

@@ -15,6 +15,8 @@ constexpr uint64_t kMostUnmirrored = 32 * kMiB;
 constexpr uint64_t kUrgentReserve = 32 * kMiB;
 constexpr uint64_t kMostInMemory = 2 * kMostUnmirrored;
 constexpr uint64_t kMostBytesInFlight = kMostUnmirrored;
+// A new mirror's backlog shares the link with new frames, and must leave most of it to them.
+constexpr uint64_t kMaxBacklogInFlight = kMostBytesInFlight / 4;
 // In a wide rack an offer yields a short frame from each of many neighbours. They go together.
 constexpr uint64_t kMinBytesSent = 128 * kKiB;
 constexpr Duration kMaxSendDelay = 5ms;
@@ -85,14 +87,18 @@ Task<std::vector<std::string>> Writer::replicas() {
 
 bool Writer::has_room() const {
   return log_->has_room() && std::ranges::all_of(mirrors_, [&](const Mirror& mirror) {
-           return offset_of(extents_.size()) - offset_of(mirror.received) <= kMostUnmirrored;
+           return offset_of(extents_.size()) - offset_of(mirror.tail.received) <= kMostUnmirrored;
          });
 }
 
-Task<> Writer::mirrors_reach(uint64_t offset) {
+Task<> Writer::mirrors_reach(uint64_t offset, Backlog backlog) {
   const auto there = [&](const Mirror& mirror) {
     return mirror.is_up() && !picker_.is_cordoned(mirror.host) &&
-           offset_of(mirror.received) >= offset;
+           offset_of(mirror.tail.received) >= offset &&
+           (backlog == Backlog::kIgnore || !mirror.has_backlog());
+  };
+  const auto frames_at = [](const Mirror& mirror) {
+    return mirror.backlog.received + mirror.tail.received - mirror.joined_at;
   };
   // A mirror that is catching up is waited for as long as it makes progress.
   Time deadline = now() + 3 * member_.network().patience();
@@ -100,7 +106,7 @@ Task<> Writer::mirrors_reach(uint64_t offset) {
     if (stopped_) throw Error(Error::kConflict, "the drain is over");
     if (now() >= deadline) throw Error(Error::kFailed, "no host of the rack can mirror the vault");
     co_await progress_.wait(deadline);
-    const size_t slowest = std::ranges::min_element(mirrors_, {}, &Mirror::received)->received;
+    const size_t slowest = frames_at(*std::ranges::min_element(mirrors_, {}, frames_at));
     if (slowest > best) deadline = now() + 3 * member_.network().patience();
     best = std::max(best, slowest);
   }
@@ -116,7 +122,7 @@ Task<std::vector<std::string>> Writer::sync() {
   Group all;
   all.start(log_->sync());
   all.start([&]() -> Task<> {
-    co_await mirrors_reach(end);
+    co_await mirrors_reach(end, Backlog::kAwait);
     for (const Mirror& mirror : mirrors_) {
       hosts.push_back(mirror.host);
       all.start([&, connection = mirror.connection]() -> Task<> {
@@ -139,7 +145,7 @@ Task<std::vector<std::string>> Writer::sync() {
 Task<> Writer::sync_as_it_grows() {
   const auto sync_now = [&]() -> Task<> {
     const size_t frames = extents_.size();
-    if (std::ranges::all_of(mirrors_, &Mirror::is_up)) {
+    if (std::ranges::all_of(mirrors_, &Mirror::is_caught_up)) {
       co_await sync();
     } else {
       co_await log_->sync();
@@ -170,7 +176,10 @@ Task<> Writer::keep_mirror(Mirror& mirror) {
       co_await member_.permissions().changed().wait(now() + kMirrorRetryDelay);
       continue;
     }
-    mirror = {.host = connection->peer().name, .connection = connection};
+    mirror = {.host = connection->peer().name,
+              .connection = connection,
+              .joined_at = kept_.frames,
+              .tail = {kept_.frames, kept_.frames}};
     log_->add_twin(connection);
     progress_.notify();
     const auto error = co_await attempt(stream(mirror));
@@ -206,15 +215,14 @@ Task<> Writer::stream(Mirror& mirror) {
     throw Error(Error::kUnknown, "{}", reason);
   });
   while (connection->is_open() && !stopped_) {
-    const size_t index = mirror.sent;
-    if (index == extents_.size() || index - mirror.received >= kMostFramesInFlight ||
-        offset_of(index) - offset_of(mirror.received) >= kMostBytesInFlight) {
+    const bool from_tail = may_send(mirror.tail, extents_.size(), kMostBytesInFlight);
+    if (!from_tail && !may_send(mirror.backlog, mirror.joined_at, kMaxBacklogInFlight)) {
       co_await appended_.wait();
-      const uint64_t unsent = offset_of(extents_.size()) - offset_of(mirror.sent);
+      const uint64_t unsent = offset_of(extents_.size()) - offset_of(mirror.tail.sent);
       if (unsent > 0 && unsent < kMinBytesSent) co_await sleep(kMaxSendDelay);
       continue;
     }
-    ++mirror.sent;
+    const size_t index = (from_tail ? mirror.tail : mirror.backlog).sent++;
     try {
       const size_t from_end = extents_.size() - index;
       Frame frame = from_end <= latest_.size() ? latest_[latest_.size() - from_end]
@@ -228,6 +236,11 @@ Task<> Writer::stream(Mirror& mirror) {
   }
   connection->close("the gang is over");
   co_await calls.join();
+}
+
+bool Writer::may_send(const Cursor& cursor, size_t end, uint64_t max_bytes_in_flight) const {
+  return cursor.sent < end && cursor.sent - cursor.received < kMostFramesInFlight &&
+         offset_of(cursor.sent) - offset_of(cursor.received) < max_bytes_in_flight;
 }
 
 Task<> Writer::send(Mirror& mirror, net::ConnectionPtr connection, size_t index, Frame frame) {
@@ -245,10 +258,12 @@ Task<> Writer::send(Mirror& mirror, net::ConnectionPtr connection, size_t index,
 }
 
 void Writer::note_received(Mirror& mirror, size_t index) {
-  mirror.received_early.insert(index);
-  while (mirror.received_early.erase(mirror.received) != 0) ++mirror.received;
-  kept_.reach(mirror.received);
-  const size_t slowest = std::ranges::min_element(mirrors_, {}, &Mirror::received)->received;
+  Cursor& cursor = index < mirror.joined_at ? mirror.backlog : mirror.tail;
+  cursor.received_early.insert(index);
+  while (cursor.received_early.erase(cursor.received) != 0) ++cursor.received;
+  kept_.reach(mirror.tail.received);
+  size_t slowest = extents_.size();
+  for (const Mirror& each : mirrors_) slowest = std::min(slowest, each.tail.received);
   while (latest_.size() > extents_.size() - slowest) latest_.pop_front();
   appended_.notify();
   progress_.notify();

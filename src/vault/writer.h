@@ -14,7 +14,8 @@ struct Receipts {
 };
 
 // Appends to a new log of this host's, and streams it to mirrors as it grows. When a mirror is lost
-// or cordoned, the next that MirrorPicker finds gets the log from its start. Loop only.
+// or cordoned, the next that MirrorPicker finds gets the whole log. New frames do not wait
+// behind the older ones, so only a sync waits for all of that. Loop only.
 class Writer : public std::enable_shared_from_this<Writer> {
  public:
   static std::shared_ptr<Writer> start(Vault& vault, rack::Member& member, const proto::Gang& gang);
@@ -38,15 +39,24 @@ class Writer : public std::enable_shared_from_this<Writer> {
   const std::set<Extent>& lost() const { return lost_; }
 
  private:
+  // How far a series of frames has got on its way to a mirror. Each is a frame's index in the log.
+  struct Cursor {
+    size_t sent = 0;
+    size_t received = 0;  // it has all of the series before this one
+    std::set<size_t> received_early;
+  };
+
   struct Mirror {
     std::string host;
     net::ConnectionPtr connection;
-    size_t sent = 0;      // frames
-    size_t received = 0;  // frames, all of them from the first
-    std::set<size_t> received_early;
+    size_t joined_at = 0;  // the first frame of the tail; the backlog is all before it
+    Cursor backlog;
+    Cursor tail;
     bool refused_for_lead = false;  // see proto::PutFrame
 
     bool is_up() const { return connection && connection->is_open(); }
+    bool has_backlog() const { return backlog.received < joined_at; }
+    bool is_caught_up() const { return is_up() && !has_backlog(); }
   };
 
   // How many frames, from the first, have got so far, and who waits for later ones.
@@ -60,12 +70,14 @@ class Writer : public std::enable_shared_from_this<Writer> {
   Task<> keep_mirror(Mirror& mirror);
   Task<> leave_cordoned_mirrors();
   Task<> stream(Mirror& mirror);
+  bool may_send(const Cursor& cursor, size_t end, uint64_t max_bytes_in_flight) const;
   Task<> send(Mirror& mirror, net::ConnectionPtr connection, size_t index, Frame frame);
   void note_received(Mirror& mirror, size_t index);
   Task<> sync_as_it_grows();
   void note_synced(size_t frames);
   uint64_t offset_of(size_t frame) const;
-  Task<> mirrors_reach(uint64_t offset);
+  enum class Backlog { kIgnore, kAwait };
+  Task<> mirrors_reach(uint64_t offset, Backlog backlog = Backlog::kIgnore);
 
   rack::Member& member_;
   const std::shared_ptr<Log> log_;

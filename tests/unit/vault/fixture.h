@@ -36,6 +36,8 @@ class VaultRack : public testing::Test {
     Path directory;
     // A host that refuses frames is as good as lost to a writer.
     std::shared_ptr<bool> refusing = std::make_shared<bool>();
+    // It does not answer for frames before this offset.
+    std::shared_ptr<uint64_t> stalling_before = std::make_shared<uint64_t>();
 
     Path path_of(LogId log) const { return directory / fmt::format("gang.{:016x}.log", log); }
   };
@@ -48,9 +50,9 @@ class VaultRack : public testing::Test {
       const Path directory = members_.scratch / name;
       const Host& host =
           hosts_.emplace_back(members_.member(name), forever<Vault>(directory), directory);
-      serve(host.vault, host.member, [refusing = host.refusing](auto, auto, auto) -> Task<> {
-        if (*refusing) throw Error(Error::kFailed, "it is going down");
-        co_return;
+      serve(host.vault, host.member, [host](auto, Extent extent, auto) -> Task<> {
+        if (*host.refusing) throw Error(Error::kFailed, "it is going down");
+        while (extent.offset() < *host.stalling_before) co_await sleep(1ms);
       });
       spawn(name, host.member.run());
     }

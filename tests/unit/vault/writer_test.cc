@@ -47,6 +47,28 @@ TEST_F(Writers, GiveANewMirrorTheLogFromItsStart) {
   EXPECT_THAT(writer_->lost(), testing::IsEmpty());
 }
 
+TEST_F(Writers, TakeNewFramesWhileANewMirrorCatchesUp) {
+  start_writer();
+  Extent last;
+  for (int i = 0; i < 40; ++i) last = append(1, 256);  // more than may be unmirrored
+  result_of(writer_->sync());
+  *hosts_[2].stalling_before = last.end();
+  lose_mirror();
+
+  bool kept = false;
+  writer_->append(frame_of(key_of(log()), 1, 1), {.kept = [&] { kept = true; }});
+  result_of(writer_->room(Priority::kNormal));
+  run_until([&] { return kept; });
+
+  bool synced = false;
+  spawn("syncing", [&]() -> Task<> { synced = !(co_await writer_->sync()).empty(); });
+  result_of(sleep(100ms));
+  EXPECT_FALSE(synced);
+  *hosts_[2].stalling_before = 0;
+  run_until([&] { return synced; });
+  EXPECT_EQ(frames_on(2), 42);
+}
+
 TEST_F(Writers, KeepAFrameThatIsOnNeitherHostOutOfEveryImage) {
   start_writer();
   ImageDraft needing_it(writer_, 1);

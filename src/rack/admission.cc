@@ -23,6 +23,9 @@ constexpr int kMaxMovesPerHost = 4;
 // to converge where either would alone, so the second waits for the first.
 constexpr double kHeavyWriteShare = 0.125;
 
+// A move that is about to be critical starts this much early, since at the end all are critical.
+constexpr double kStartMargin = 1.25;
+
 // The coordinator needs a moment to learn that an order has been carried out.
 constexpr Duration kRepeatDelay = 1s;
 
@@ -93,7 +96,7 @@ const proto::MoveOrder* Admission::admit(Time now) {
   int least = 0;
   for (const proto::MoveOrder& order : orders_) {
     if (!is_waiting(order)) continue;
-    if (bulk >= limit_ && seconds_left(order, 1) <= left.of_uplink()) continue;
+    if (bulk >= limit_ && kStartMargin * seconds_left(order, 1) <= left.of_uplink()) continue;
     const std::optional<int> shared = contention(order);
     if (!shared || (best != nullptr && *shared >= least)) continue;
     best = &order;

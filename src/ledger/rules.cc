@@ -32,12 +32,6 @@ std::string shortened(std::string text) {
   return text;
 }
 
-void require_caller(const std::string& party, const GuestRecord& guest, const Circumstances& in) {
-  if (in.caller == party) return;
-  throw Error(Error::kDenied, "{} may not make that change to {}; only {} may", in.caller,
-              guest.definition().name(), party);
-}
-
 bool is_open(const GuestRecord& guest, uint64_t move) {
   return guest.has_move() && guest.move().id() == move;
 }
@@ -138,41 +132,6 @@ Effect hand_over(const GuestRecord& guest, const ChangeGuest::HandOver& request,
   return effect;
 }
 
-// Whether the destination of this uncommitted move is calling, in the boot in which it took the
-// guest. After a later boot its disk may be another.
-bool is_from_destination(const GuestRecord& guest, const auto& request, const Circumstances& in) {
-  if (!is_uncommitted(guest, request.id())) return false;
-  require_caller(guest.owner(), guest, in);
-  return request.boot_id() == guest.boot_id() && request.boot_id() == in.caller_boot_id;
-}
-
-Effect synced(const GuestRecord& guest, const ChangeGuest::ImageSynced& synced,
-              const Circumstances& in) {
-  if (!is_from_destination(guest, synced, in)) return {};
-  return end_first_sync(guest, {synced.hosts().begin(), synced.hosts().end()}, in.unix_ms);
-}
-
-Effect image_lost(const GuestRecord& guest, const ChangeGuest::ImageLost& lost,
-                  const Circumstances& in) {
-  if (!is_from_destination(guest, lost, in)) return {};
-  if (guest.state() != GuestRecord::RUNNING || !guest.image().hosts().empty()) return {};
-  return abort_uncommitted(
-      guest, MoveRecord::FAULT,
-      "its image was damaged before it was saved; the guest runs on " + guest.owner(), in.unix_ms);
-}
-
-Effect checked(GuestRecord guest, const ChangeGuest::SourceChecked& checked,
-               const Circumstances& in) {
-  if (!is_uncommitted(guest, checked.id())) return {};
-  MoveRecord& move = *guest.mutable_uncommitted()->mutable_move();
-  require_caller(move.source(), guest, in);
-  if (move.has_account()) return {};
-  if (checked.has_account()) *move.mutable_account() = checked.account();
-  move.set_source_check(checked.check() == MoveRecord::CHECKED ? checked.check()
-                                                               : MoveRecord::SKIPPED);
-  return commit_if_ready(std::move(guest), in.unix_ms);
-}
-
 Effect abort(const GuestRecord& guest, const ChangeGuest::AbortMove& abort,
              const Circumstances& in) {
   if (is_uncommitted(guest, abort.id())) return {};
@@ -258,6 +217,12 @@ Effect copy(const GuestRecord& guest, const ChangeGuest::Copy& copy, const Circu
 
 }  // namespace
 
+void require_caller(const std::string& party, const GuestRecord& guest, const Circumstances& in) {
+  if (in.caller == party) return;
+  throw Error(Error::kDenied, "{} may not make that change to {}; only {} may", in.caller,
+              guest.definition().name(), party);
+}
+
 Effect apply(const GuestRecord& guest, const ChangeGuest& change,
              const Circumstances& circumstances) {
   const size_t reasons = change.abort().reason().size() + change.report().reason().size();
@@ -270,11 +235,9 @@ Effect apply(const GuestRecord& guest, const ChangeGuest& change,
     case ChangeGuest::kHandOver:
       return hand_over(guest, change.hand_over(), circumstances);
     case ChangeGuest::kSynced:
-      return synced(guest, change.synced(), circumstances);
     case ChangeGuest::kImageLost:
-      return image_lost(guest, change.image_lost(), circumstances);
     case ChangeGuest::kChecked:
-      return checked(guest, change.checked(), circumstances);
+      return apply_to_uncommitted(guest, change, circumstances);
     case ChangeGuest::kAbort:
       return abort(guest, change.abort(), circumstances);
     case ChangeGuest::kReport:

@@ -47,6 +47,10 @@ struct Circumstances {
 Effect apply(const proto::GuestRecord& guest, const proto::ChangeGuest& change,
              const Circumstances& circumstances);
 
+// Throws Error::kDenied unless the caller is that host.
+void require_caller(const std::string& party, const proto::GuestRecord& guest,
+                    const Circumstances& in);
+
 // What a host is told of a guest that has no record. A store that knows the outcome of the move in
 // question has not been wiped, so the guest was deleted, and is shown as DELETING. Otherwise
 // nothing.

@@ -6,6 +6,7 @@
 namespace gangway::ledger {
 namespace {
 
+using proto::ChangeGuest;
 using proto::GuestRecord;
 using proto::MoveRecord;
 
@@ -16,6 +17,41 @@ Effect end_move(const GuestRecord& guest, MoveRecord::Outcome outcome, int64_t u
   effect.move->set_outcome(outcome);
   effect.move->set_decided_unix_ms(unix_ms);
   return effect;
+}
+
+// Whether the destination of this uncommitted move is calling, in the boot in which it took the
+// guest. After a later boot its disk may be another.
+bool is_from_destination(const GuestRecord& guest, const auto& request, const Circumstances& in) {
+  if (!is_uncommitted(guest, request.id())) return false;
+  require_caller(guest.owner(), guest, in);
+  return request.boot_id() == guest.boot_id() && request.boot_id() == in.caller_boot_id;
+}
+
+Effect synced(const GuestRecord& guest, const ChangeGuest::ImageSynced& synced,
+              const Circumstances& in) {
+  if (!is_from_destination(guest, synced, in)) return {};
+  return end_first_sync(guest, {synced.hosts().begin(), synced.hosts().end()}, in.unix_ms);
+}
+
+Effect image_lost(const GuestRecord& guest, const ChangeGuest::ImageLost& lost,
+                  const Circumstances& in) {
+  if (!is_from_destination(guest, lost, in)) return {};
+  if (guest.state() != GuestRecord::RUNNING || !guest.image().hosts().empty()) return {};
+  return abort_uncommitted(
+      guest, MoveRecord::FAULT,
+      "its image was damaged before it was saved; the guest runs on " + guest.owner(), in.unix_ms);
+}
+
+Effect checked(GuestRecord guest, const ChangeGuest::SourceChecked& checked,
+               const Circumstances& in) {
+  if (!is_uncommitted(guest, checked.id())) return {};
+  MoveRecord& move = *guest.mutable_uncommitted()->mutable_move();
+  require_caller(move.source(), guest, in);
+  if (move.has_account()) return {};
+  if (checked.has_account()) *move.mutable_account() = checked.account();
+  move.set_source_check(checked.check() == MoveRecord::CHECKED ? checked.check()
+                                                               : MoveRecord::SKIPPED);
+  return commit_if_ready(std::move(guest), in.unix_ms);
 }
 
 }  // namespace
@@ -61,6 +97,13 @@ void hide_others_images(GuestRecord& guest, const std::string& host) {
   if (!keeps(guest.image()) && !has(uncommitted.replicas(), host) && host != guest.owner()) {
     guest.clear_image();
   }
+}
+
+Effect apply_to_uncommitted(const GuestRecord& guest, const ChangeGuest& change,
+                            const Circumstances& in) {
+  if (change.has_synced()) return synced(guest, change.synced(), in);
+  if (change.has_image_lost()) return image_lost(guest, change.image_lost(), in);
+  return checked(guest, change.checked(), in);
 }
 
 Effect commit_if_ready(GuestRecord guest, int64_t unix_ms) {

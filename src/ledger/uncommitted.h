@@ -29,7 +29,13 @@ proto::Duties one_record_per_image(proto::Duties duties);
 // Hides each of an uncommitted move's two images from a host that has no part in that image.
 void hide_others_images(proto::GuestRecord& guest, const std::string& host);
 
-// ---- Changes. The guest must have an uncommitted move.
+// ---- Changes.
+
+// The part of apply() for ImageSynced, ImageLost and SourceChecked.
+Effect apply_to_uncommitted(const proto::GuestRecord& guest, const proto::ChangeGuest& change,
+                            const Circumstances& in);
+
+// For all that follow, the guest must have an uncommitted move.
 
 // Writes `guest`, and commits its move if nothing is missing. This is the only way to COMMITTED.
 Effect commit_if_ready(proto::GuestRecord guest, int64_t unix_ms);

@@ -30,7 +30,9 @@ Task<> requeue_unwritten(Path directory, Log& log) {
     rest = rest.subspan(sizeof(Extent));
     const Bytes bytes = rest.first(std::min(extent.size(), rest.size()));
     rest = rest.subspan(bytes.size());
-    if (!log.was_put(extent)) log.put(extent, Frame::check(log.key(), Buffer::copy_of(bytes)));
+    // A frame that is queued does not count as synced, even if the disk has it already.
+    const auto read = [&]() -> Task<> { co_await log.read(extent); };
+    if (co_await attempt(read())) log.put(extent, Frame::check(log.key(), Buffer::copy_of(bytes)));
   }
 }
 

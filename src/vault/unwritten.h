@@ -13,7 +13,7 @@ namespace gangway::vault {
 // Blocks, but waits for no disk.
 void save_unwritten(const Path& directory, const std::vector<Log::Write>& frames);
 
-// Queues the frames that an earlier daemon saved in `directory`, if any. Loop only.
+// Queues the frames that an earlier daemon saved in `directory` and that the log lacks. Loop only.
 Task<> requeue_unwritten(Path directory, Log& log);
 
 void remove_unwritten(const Path& directory);

@@ -173,6 +173,11 @@ Pool& background() {
   return *pool;
 }
 
+Pool& populating() {
+  static auto* pool = new Pool(std::clamp<size_t>(cores() * 3 / 8, 1, 8), 5, 5);
+  return *pool;
+}
+
 Pool& blocking() {
   static auto* pool = new Pool(32, kLoopNice, 0);
   return *pool;

@@ -72,6 +72,7 @@ void favour_the_loop();
 Pool& compute();     // hashing and compression
 Pool& background();  // the same, when nobody is waiting: it yields to guests
 Pool& sweeping();    // reading all of a guest's memory, which must not hold up short urgent work
+Pool& populating();  // having the kernel provide the memory of arriving guests
 Pool& blocking();    // disks and child processes
 
 }  // namespace gangway

@@ -122,8 +122,10 @@ std::vector<uint32_t> LocalGuest::blank_stretches() const {
 Task<> LocalGuest::fault_in(std::vector<uint32_t> blank, size_t first) {
   constexpr size_t kStretch = page::Table::kPagesInStretch;
   constexpr size_t kStretchesInJob = 4;
-  // Enough to stay ahead of the pages that are arriving. More would crowd them out.
-  const size_t lane_count = std::clamp<size_t>(memory_.size() / kGiB, 1, 4);
+  // A thread provides 0.4 GB/s or more. Three cores in eight stay ahead of the pages that the
+  // others can take in; more took the cores that those need (journal/transfer.md).
+  const size_t lane_count =
+      std::max<size_t>(std::min(memory_.size() / kGiB, populating().max_threads()), 1);
   const auto self = shared_from_this();
   const auto provide = [&](size_t begin, size_t end) {
     for (size_t step = begin; step < end; ++step) {
@@ -142,7 +144,7 @@ Task<> LocalGuest::fault_in(std::vector<uint32_t> blank, size_t first) {
       while (next < stretches() && !retired_) {
         const size_t begin = next;
         const size_t end = next = std::min(begin + kStretchesInJob, stretches());
-        co_await compute().run([&] { provide(begin, end); });
+        co_await populating().run([&] { provide(begin, end); });
       }
     });
   }

@@ -21,6 +21,7 @@ constexpr size_t kLoadBetweenChecks = 4 * kMiB;
 
 // Grants that may sit in the kernel unacknowledged. After a stall they all go at once.
 constexpr size_t kMostGrantsInFlight = 12;
+constexpr size_t kMaxBytesInGrant = 1000 * kKiB;
 constexpr Duration kDeliveryCheck = 2ms;
 constexpr Duration kOverdue = 100ms;  // half of TCP's shortest timeout
 constexpr Duration kOverdueAgain = 900ms;
@@ -342,7 +343,8 @@ Task<> Connection::write_messages() {
 
 Task<> Connection::write_granted() {
   const WireCost cost(stream_->tcp_info().segment_size);
-  const size_t granted = co_await pacer_->acquire(cost.of(backlog_));
+  // A grant counts against the cap until it has been delivered, so it should not wait for TCP.
+  const size_t granted = co_await pacer_->acquire(cost.of(std::min(backlog_, kMaxBytesInGrant)));
   wire_bytes_ += granted;
   for (size_t left = std::min(backlog_, cost.covered_by(granted)); left > 0 && is_open();) {
     const size_t size = std::min(left, kLargestChunk - sizeof(uint32_t));
@@ -398,7 +400,8 @@ void Connection::note_delivery() {
   size_t extra = kernel.wire_bytes > wire_bytes_ ? kernel.wire_bytes - wire_bytes_ : 0;
   wire_bytes_ += extra;
   // What is overdue is about to be sent again, and by then it would be too late to make room.
-  if (delivered > 0 || in_flight_.empty()) {
+  if (std::exchange(acknowledged_, kernel.acknowledged) != kernel.acknowledged ||
+      in_flight_.empty()) {
     overdue_at_ = now() + kOverdue;
   } else if (now() >= overdue_at_) {
     overdue_at_ = now() + kOverdueAgain;

@@ -160,7 +160,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
     size_t granted;  // by the pacer
   };
   std::deque<InFlight> in_flight_;
-  Time overdue_at_{};
+  uint64_t acknowledged_ = 0;
+  Time overdue_at_{};  // unless more is acknowledged by then
   Signal in_flight_changed_;
   uint64_t wire_bytes_ = 0;
   uint64_t wire_bytes_received_ = 0;

@@ -26,6 +26,19 @@ Manager make_manager() {
   return manager;
 }
 
+// Without AVX-512, two lanes of SHA instructions are faster than the eight of AVX2 that the library
+// would choose (journal/transfer.md). Only its code for SSE has them.
+Manager make_sha_manager() {
+  Manager manager = make_manager();
+  if (manager && (manager->features & IMB_FEATURE_SHANI) != 0 &&
+      !__builtin_cpu_supports("avx512f")) {
+    manager.reset(alloc_mb_mgr(0));
+    GANGWAY_CHECK(manager != nullptr);
+    init_mb_mgr_sse(manager.get());
+  }
+  return manager;
+}
+
 // The tag is GHASH under a random key: without the key, nobody can find two pages with one tag.
 class Tagger {
  public:
@@ -102,7 +115,7 @@ Tag tag_of(const uint8_t* page) {
 
 std::vector<Hashes> hash_pages(Bytes pages) {
   constexpr size_t kFewestForLanes = 8;  // multi-buffer hashing pays only with most lanes filled
-  thread_local const Manager manager = make_manager();
+  thread_local const Manager manager = make_sha_manager();
   std::vector<Hashes> hashes(pages.size() / kPageSize);
   const bool in_lanes = manager && hashes.size() >= kFewestForLanes;
   for (size_t i = 0; i < hashes.size(); ++i) {

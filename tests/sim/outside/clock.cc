@@ -68,6 +68,7 @@ Pool& compute() {
 }
 Pool& background() { return compute(); }
 Pool& sweeping() { return compute(); }
+Pool& populating() { return compute(); }
 Pool& blocking() { return compute(); }
 
 }  // namespace gangway

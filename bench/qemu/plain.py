@@ -14,9 +14,9 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from gangway_lab import configs, linux, network, processes, real, uplinks
+from gangway_lab import configs, linux, network, processes, qemu_guests, uplinks
 from gangway_lab.layout import read_lines
-from gangway_lab.street import Street
+from gangway_lab.guest_network import GuestNetwork
 
 
 @dataclasses.dataclass(frozen=True)
@@ -29,7 +29,7 @@ class Settings:
 class Qemu:
     def __init__(self, fleet, guest, host, incoming):
         layout, site = fleet.layout, fleet.network.site_of(host)
-        vm = real.definition(layout, fleet.scenario, guest, fleet.street)
+        vm = qemu_guests.definition(layout, fleet.scenario, guest, fleet.guest_network)
         ours, theirs = socket.socketpair()
         number = fleet.scenario.guests.index(guest)
         tap = f"tap{number}"
@@ -60,7 +60,7 @@ class Qemu:
             )
         self._monitor = ours.makefile("rw")
         self.execute("qmp_capabilities")
-        site.batch("ip", [f"link set {tap} master {Street.BRIDGE} up"])
+        site.batch("ip", [f"link set {tap} master {GuestNetwork.BRIDGE} up"])
 
     def execute(self, command, **arguments):
         arguments = {key.replace("_", "-"): value for key, value in arguments.items()}
@@ -101,18 +101,20 @@ class Fleet:
     def __init__(self, layout, scenario, cap, settings):
         self.layout, self.scenario, self.settings = layout, scenario, settings
         self.network = network.Network(dataclasses.replace(scenario, link=cap))
-        self.street = Street(self.network, scenario.racks, [g.name for g in scenario.guests])
+        self.guest_network = GuestNetwork(
+            self.network, scenario.racks, [g.name for g in scenario.guests]
+        )
         self._counters = uplinks.open_counters(self.network)[1::2]  # into each rack
         for rack in scenario.racks:
             with self.network.sites[rack].entered():
                 Path("/proc/sys/net/ipv4/tcp_wmem").write_text("4096 16384 524288")
         for host in scenario.hosts():
-            real.write_launcher(layout, host)
+            qemu_guests.write_launcher(layout, host)
         (layout.root / "keys.psk").write_text(f"qemu:{secrets.token_hex(32)}\n")
         configs.write_specs(layout, scenario, witness=False)
         self._copies = {g.name: Qemu(self, g, g.host, incoming=False) for g in scenario.guests}
-        real.wait_until_working(layout, scenario.guests)
-        self.street.call_everyone()
+        qemu_guests.wait_until_working(layout, scenario.guests)
+        self.guest_network.call_everyone()
         time.sleep(scenario.after)
 
     def drain(self):
@@ -174,8 +176,8 @@ class Fleet:
 
     def _all_intact(self):
         guests = self.scenario.guests
-        return len(real.wait_for_checks(self.layout, guests)) == len(guests) and all(
+        return len(qemu_guests.wait_for_checks(self.layout, guests)) == len(guests) and all(
             verdict == "ok"
             for guest in guests
-            for _, verdict in real.checks(self.layout, guest.name)
+            for _, verdict in qemu_guests.checks(self.layout, guest.name)
         )

@@ -5,7 +5,7 @@ import signal
 import sys
 from pathlib import Path
 
-from . import run, standing, units
+from . import persistent, run, units
 from .errors import LabError
 from .scenario import FAULTS, ROLES
 from .spread import driver, machine, packs, plan, probe
@@ -49,10 +49,12 @@ def _parser():
     sub.add_argument("--keep", type=Path, metavar="DIR", help="leave the logs there")
     sub.add_argument("--ext4", action="store_true", help="use the disks that power faults need")
 
-    command(standing.up, "start a cluster and leave it running", scenario, loopback, directory)
-    command(standing.down, "end a cluster that is up", directory)
+    command(persistent.up, "start a cluster and leave it running", scenario, loopback, directory)
+    command(persistent.down, "end a cluster that is up", directory)
 
-    sub = command(standing.strike, "strike a fault, and print the hosts that it struck", directory)
+    sub = command(
+        persistent.strike, "strike a fault, and print the hosts that it struck", directory
+    )
     sub.add_argument("do", choices=FAULTS, metavar="DO", help=", ".join(FAULTS))
     sub.add_argument("target", metavar="TARGET", help="a host, a rack, " + ", ".join(ROLES))
     sub.add_argument(
@@ -60,11 +62,11 @@ def _parser():
     )
     sub.add_argument("--wait", type=_time, default=30, metavar="TIME", help="for a target (30s)")
 
-    sub = command(standing.undo, "undo the faults in force, or those that match", directory)
+    sub = command(persistent.undo, "undo the faults in force, or those that match", directory)
     sub.add_argument("do", nargs="?", choices=FAULTS, metavar="DO")
     sub.add_argument("target", nargs="?", metavar="TARGET")
 
-    sub = command(standing.audit, "audit a lab that is up, or its logs", directory, report)
+    sub = command(persistent.audit, "audit a lab that is up, or its logs", directory, report)
     sub.add_argument("--wait", type=_time, default=90, metavar="TIME", help="for recovery (90s)")
 
     def logs(add):

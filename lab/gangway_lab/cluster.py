@@ -7,24 +7,34 @@ import threading
 import time
 from pathlib import Path
 
-from . import census, configs, isolation, linux, network, processes, real, tenants, uplinks
+from . import (
+    configs,
+    final_check,
+    isolation,
+    linux,
+    network,
+    processes,
+    qemu_guests,
+    tenants,
+    uplinks,
+)
 from .client import Client
 from .disks import LoopDisk, PlainDisk
 from .errors import LabError
 from .events import Events
+from .guest_network import GuestNetwork
 from .host import Host, deal_cores
 from .scenario import CONTROL_HOSTS
-from .street import Street
 
 _UNMEASURED_ON_LOOPBACK = (
     "no network namespaces: the uplinks' rate, tenants' traffic, core_bytes, the cap and partitions"
 )
-_UNMEASURED_WITHOUT_A_STREET = "no tap devices: the connections of QEMU guests"
+_UNMEASURED_WITHOUT_A_GUEST_NETWORK = "no tap devices: the connections of QEMU guests"
 _UNMEASURED_ON_PLAIN_DISKS = "no loop devices: the loss of unsynced writes, and full disks"
 
 
 class Cluster:
-    """Made by the worker (see keeper.py) while it has one thread. Nothing here cleans up.
+    """Made by the worker (see reaper.py) while it has one thread. Nothing here cleans up.
 
     Hold `lock` to start or end a host's processes.
     """
@@ -46,11 +56,11 @@ class Cluster:
             host = Host(name, scenario.rack_of(name), layout.host(name), entered, cores.get(name))
             host.disk_can_be_slowed = want_slow_disks
             self.hosts[name] = host
-        self._keeper = os.getppid()
+        self._reaper = os.getppid()
         if self.network.emulated:
             self._start_helpers()
-        self.real_guests = real.among(scenario)
-        self.street = self._lay_street() if self.real_guests else None
+        self.real_guests = qemu_guests.among(scenario)
+        self.guest_network = self._lay_guest_network() if self.real_guests else None
         isolation.provide_memory(layout.memory, may_mount=isolated.namespaces)
         self.disks = dict(zip(self.hosts, linux.in_parallel(self._equip, self.hosts.values())))
 
@@ -61,17 +71,19 @@ class Cluster:
             senders = tenants.open_sockets(self.network, self.scenario.drained)
             processes.in_background(tenants.send_forever, senders, self.scenario.tenants)
 
-    def _lay_street(self):
-        if not Street.available(self.network):
-            self.unmeasured.append(_UNMEASURED_WITHOUT_A_STREET)
+    def _lay_guest_network(self):
+        if not GuestNetwork.available(self.network):
+            self.unmeasured.append(_UNMEASURED_WITHOUT_A_GUEST_NETWORK)
             return None
-        return Street(self.network, self.scenario.racks, [guest.name for guest in self.real_guests])
+        return GuestNetwork(
+            self.network, self.scenario.racks, [guest.name for guest in self.real_guests]
+        )
 
     def _equip(self, host):
         addresses, ports = self.network.addresses, self.network.ports
         config = configs.for_host(self.layout, self.scenario, host.name, addresses, ports)
         if host.rack and self.real_guests:
-            config["guests"]["qemu_program"] = real.write_launcher(self.layout, host.name)
+            config["guests"]["qemu_program"] = qemu_guests.write_launcher(self.layout, host.name)
         configs.write_host(host.files, config)
         host.files.run_dir.mkdir()
         if not self.loop_disks:
@@ -89,7 +101,7 @@ class Cluster:
         configs.write_power_probe(layout)
         configs.write_client(layout, layout.inner_client_config, self.api_endpoints())
         configs.write_specs(layout, self.scenario, witness)
-        configs.write_definitions(layout, self.scenario, layout.guest_spec, self.street)
+        configs.write_definitions(layout, self.scenario, layout.guest_spec, self.guest_network)
         patience = 120 + len(self.hosts) / 4
         for name in CONTROL_HOSTS:
             self.hosts[name].start()
@@ -97,9 +109,9 @@ class Cluster:
         linux.in_parallel(Host.start, self.hosts.values())
         self.client.wait_for_hosts(len(self.scenario.hosts()), patience, self._check_started)
         self.client.create_guests(self.scenario, layout.definitions)
-        real.wait_until_working(layout, self.real_guests)
-        if self.street:
-            self.street.call_everyone()
+        qemu_guests.wait_until_working(layout, self.real_guests)
+        if self.guest_network:
+            self.guest_network.call_everyone()
         for what in self.unmeasured:
             print(f"lab: cannot emulate or measure, with {what}", flush=True)
         self.events.add(
@@ -136,11 +148,11 @@ class Cluster:
 
     def processes_by_host(self):
         """Every live process of each host: daemons, their children, and guests."""
-        parents = processes.descendants(self._keeper)
+        parents = processes.descendants(self._reaper)
         owners = {pid: host.name for host in self.hosts.values() for pid in host.pids()}
         found = collections.defaultdict(list)
         for pid, parent in parents.items():  # parents come before their children
-            if parent == self._keeper and pid != os.getpid():
+            if parent == self._reaper and pid != os.getpid():
                 owners[pid] = self._owner_of_orphan(pid)
             elif pid not in owners:
                 owners[pid] = owners.get(parent)
@@ -175,7 +187,7 @@ class Cluster:
         copies = {guest.name: [] for guest in self.scenario.guests}
         with self.lock:
             hosts = {pid: host for host, pids in self.processes_by_host().items() for pid in pids}
-        for name, pid in census.copies_among(hosts, self.layout, copies):
+        for name, pid in final_check.copies_among(hosts, self.layout, copies):
             copies[name].append({"host": hosts[pid], "pid": pid})
         return copies
 

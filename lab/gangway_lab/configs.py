@@ -4,7 +4,7 @@ import dataclasses
 import shlex
 import uuid
 
-from . import linux, real, tables
+from . import linux, qemu_guests, tables
 from .layout import program, write_json
 from .scenario import CONTROL_HOSTS
 
@@ -111,12 +111,12 @@ def write_specs(layout, scenario, witness):
         write_json(layout.guest_spec(guest.name), spec)
 
 
-def write_definitions(layout, scenario, spec_of, street=None):
+def write_definitions(layout, scenario, spec_of, guest_network=None):
     """The file for `gangway vm create`."""
 
     def kind(guest):
         if guest.family.qemu:
-            return {"qemu": real.definition(layout, scenario, guest, street)}
+            return {"qemu": qemu_guests.definition(layout, scenario, guest, guest_network)}
         return {"emulated": {"arguments": ["--spec", spec_of(guest.name)]}}
 
     definitions = [

@@ -12,7 +12,7 @@ Each line has "event" and "ns" (CLOCK_MONOTONIC), and:
     power-on    hosts
     crashed     host, program, status a daemon ended, and not by the lab's hand
     usage       hosts                 what each host's daemons have used
-    census      vms, copies           the ledger's list of guests, and the kernel's
+    final_check vms, copies           the ledger's list of guests, and the kernel's
 """
 
 import json

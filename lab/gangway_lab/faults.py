@@ -22,7 +22,7 @@ class Strike:
     mend: Callable[[], None]
 
 
-class Striker:
+class FaultInjector:
     """Any thread may call."""
 
     def __init__(self, cluster):

@@ -20,7 +20,7 @@ def program(name):
 def claim_directory(directory):
     """Makes it if need be, and removes the record of any earlier lab from it."""
     layout = Layout(directory)
-    if layout.keeper_pid.exists():
+    if layout.reaper_pid.exists():
         raise BadInput(
             f"a lab is up in {directory}; end it with `gangway-lab down --dir {directory}`"
         )
@@ -83,9 +83,9 @@ class Layout:
         self.uplink_samples = self.root / "uplinks.samples"
         self.drain_reports = self.root / "drains"
         self.report = self.root / "lab-report.json"
-        self.keeper_log = self.root / "keeper.log"
-        self.keeper_pid = self.root / "keeper.pid"
-        self.keeper_socket = self.root / "keeper.socket"
+        self.reaper_log = self.root / "reaper.log"
+        self.reaper_pid = self.root / "reaper.pid"
+        self.reaper_socket = self.root / "reaper.socket"
         self.disks = self.root / "disks"
         self.memory = self.root / "memory"
 

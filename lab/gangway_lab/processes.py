@@ -1,6 +1,6 @@
 """Finds, measures and ends the processes that a lab has started, and no others.
 
-The keeper adopts orphans, so everything that it starts stays among its descendants: guests too, which
+The reaper adopts orphans, so everything that it starts stays among its descendants: guests too, which
 outlive their daemons.
 """
 

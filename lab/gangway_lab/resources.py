@@ -5,7 +5,7 @@ import re
 import shutil
 from pathlib import Path
 
-from . import real
+from . import qemu_guests
 from .errors import LabError
 from .units import MIB, format_bytes
 
@@ -22,8 +22,8 @@ def check(scenario, directory):
     twice = min(leaving, max(leaving // 4, 2 * largest))  # a guest has two copies while it moves
     memory = everyone + twice + _FOR_THE_STORE
     memory += len(scenario.hosts()) * _FOR_EACH_HOST + len(scenario.guests) * _FOR_EACH_GUEST
-    if real_guests := real.among(scenario):
-        real.check_available()
+    if real_guests := qemu_guests.among(scenario):
+        qemu_guests.check_available()
         memory += sum(
             guest.family.memory + _FOR_EACH_QEMU for guest in real_guests
         )  # and a snapshot

@@ -7,10 +7,21 @@ import tempfile
 import time
 from pathlib import Path
 
-from . import census, drain, errors, isolation, keeper, linux, processes, real, report, resources
+from . import (
+    drain,
+    errors,
+    final_check,
+    isolation,
+    linux,
+    processes,
+    qemu_guests,
+    reaper,
+    report,
+    resources,
+)
 from . import scenario as scenarios
 from .cluster import Cluster
-from .faults import Striker
+from .faults import FaultInjector
 from .layout import Layout, claim_directory
 from .schedule import Schedule
 
@@ -33,11 +44,11 @@ def run(arguments):
     def keep_logs(status):
         return arguments.keep or status in (errors.ERROR, errors.VIOLATION)
 
-    linux.adopt_orphans()  # in case the keeper itself is killed
+    linux.adopt_orphans()  # in case the reaper itself is killed
     work = lambda: _work(layout, scenario, arguments)
-    status = keeper.wait(keeper.start(layout, work, outlive=False, keep_logs=keep_logs))
+    status = reaper.wait(reaper.start(layout, work, outlive=False, keep_logs=keep_logs))
     processes.kill_descendants()
-    keeper.remove_all_but_logs(layout)
+    reaper.remove_all_but_logs(layout)
     if not keep_logs(status):
         shutil.rmtree(layout.root, ignore_errors=True)
     return status
@@ -75,23 +86,23 @@ def _drain(cluster, arguments):
     command, terms = drain.command_for(
         scenario, arguments.witness, arguments.options, layout.drain_reports / "drain.json"
     )
-    striker = Striker(cluster)
+    injector = FaultInjector(cluster)
     time.sleep(scenario.after)
-    real.take_snapshots(layout, cluster.real_guests)
-    schedule = Schedule(cluster, striker)
+    qemu_guests.take_snapshots(layout, cluster.real_guests)
+    schedule = Schedule(cluster, injector)
     print(f"lab: gangway {' '.join(command[:-2])}", flush=True)
-    events.add("command", writes=census.count_writes(layout, scenario), **terms)
+    events.add("command", writes=final_check.count_writes(layout, scenario), **terms)
     process = cluster.client.start(*command)
     schedule.begin()
     status = drain.wait(process, scenario.deadline)
     events.add("returned", status=status)
     if status == errors.DRAINED:
         with cluster.lock:
-            striker.cut_power(
+            injector.cut_power(
                 [host for rack in scenario.drained for host in scenario.racks[rack].hosts]
             )
     elif status is None:
         print(f"lab: gave up on the drain after {scenario.deadline:.0f} s", file=sys.stderr)
     schedule.finish()
-    census.take(cluster, _RECOVERY_PATIENCE if status is not None else 0)
+    final_check.take(cluster, _RECOVERY_PATIENCE if status is not None else 0)
     cluster.note_usage()

@@ -5,9 +5,9 @@ import random
 import threading
 import time
 
+from .breakpoints import Breakpoints
 from .errors import LabError
 from .faults import NotYet
-from .holds import Holds
 from .layout import read_lines
 from .scenario import CONTROL_HOSTS, CONTROL_ROLES, MOMENTS_IN_A_MOVE
 from .targets import Targets
@@ -15,9 +15,9 @@ from .targets import Targets
 _POLL = 0.02
 
 
-def strike_now(cluster, striker, fault, random, known=None, **details):
-    hosts = Targets(cluster, striker, random, known).find(fault.target)
-    return striker.strike(fault.do, fault.target, hosts, **details)
+def strike_now(cluster, injector, fault, random, known=None, **details):
+    hosts = Targets(cluster, injector, random, known).find(fault.target)
+    return injector.strike(fault.do, fault.target, hosts, **details)
 
 
 class _Progress:
@@ -53,13 +53,13 @@ class _Progress:
 class Schedule:
     """Make it just before the command is given. Each fault has a thread of its own."""
 
-    def __init__(self, cluster, striker):
+    def __init__(self, cluster, injector):
         self._cluster = cluster
-        self._striker = striker
+        self._injector = injector
         self._scenario = scenario = cluster.scenario
         self._leaving = [guest.name for guest in scenario.leaving()]
         self._progress = _Progress(cluster.layout, scenario)
-        self._holds = Holds(cluster.layout)
+        self._breakpoints = Breakpoints(cluster.layout)
         self._returned = threading.Event()
         self._pool = concurrent.futures.ThreadPoolExecutor(len(scenario.faults) + 1)
         self._running = []
@@ -111,12 +111,12 @@ class Schedule:
             return
         if fault.lasts is not None:
             time.sleep(fault.lasts)
-            self._striker.undo(strike)
+            self._injector.undo(strike)
 
     def _strike(self, index, fault, known=None, **details):
         draw = self._draws[index]
         strike = strike_now(
-            self._cluster, self._striker, fault, draw, known, index=index, **details
+            self._cluster, self._injector, fault, draw, known, index=index, **details
         )
         print(f"lab: {fault.do} of {fault.target} ({', '.join(strike.hosts[:3])})", flush=True)
         return strike
@@ -162,19 +162,19 @@ class Schedule:
 
     def _hold(self, index, guests):
         for guest in set(guests).difference(self._held[index]):
-            self._holds.set(guest, self._scenario.faults[index].moment, index)
+            self._breakpoints.set(guest, self._scenario.faults[index].moment, index)
             self._held[index].append(guest)
 
     def _release(self, index, guests):
         for guest in list(guests):
-            self._holds.release(guest, self._scenario.faults[index].moment, index)
+            self._breakpoints.release(guest, self._scenario.faults[index].moment, index)
             self._held[index].remove(guest)
 
     def _strike_in_a_move(self, index, fault):
         def attempt():
             held = self._held[index]
             for guest in held:
-                if host := self._holds.caught_on(guest, fault.moment):
+                if host := self._breakpoints.caught_on(guest, fault.moment):
                     try:
                         return self._strike(
                             index, fault, self._ends(guest, host, fault), guest=guest

@@ -12,11 +12,11 @@ from .scenario import CONTROL_HOSTS
 class Targets:
     """One look at the cluster. It asks the coordinator only for what it needs."""
 
-    def __init__(self, cluster, striker, random, known=None):
+    def __init__(self, cluster, injector, random, known=None):
         """`known` gives the hosts that some targets must mean, such as the ends of one move."""
         self._cluster = cluster
         self._rack_of = cluster.scenario.rack_of
-        self._has_power = striker.has_power
+        self._has_power = injector.has_power
         self._random = random
         self._known = known or {}
 

@@ -5,8 +5,8 @@
 #include <string>
 #include <utility>
 
-#include "diary.h"
 #include "direct_reader.h"
+#include "event_log.h"
 #include "script.h"
 
 namespace lab {

@@ -11,7 +11,7 @@
 #include <utility>
 
 #include "busy_cores.h"
-#include "diary.h"
+#include "event_log.h"
 #include "machine.h"
 
 namespace lab {
@@ -53,7 +53,7 @@ class Copy {
  public:
   Copy(const Spec& spec, const std::string& host, bool boot)
       : machine_(spec, map_tracked_memory(), map_for_writing(kMemoryDescriptor)),
-        diary_(spec, host, machine_),
+        event_log_(spec, host, machine_),
         busy_(spec.busy),
         state_(boot ? State::kBooted : State::kEmpty),
         most_owed_(1 +
@@ -100,14 +100,14 @@ class Copy {
     if (owed_ == 0) return;
     do {
       for (uint64_t i = 0; i < 16 && owed_ > 0; ++i, --owed_) machine_.write();
-      diary_.wrote();
+      event_log_.wrote();
     } while (owed_ > 0 && seconds() < clock_ + kLongestBatch);
   }
 
   void hold(double share) {
     if (state_ != State::kRunning) return;
     keep_time();
-    if (share != held_) diary_.held(share);
+    if (share != held_) event_log_.held(share);
     held_ = share;
     busy_.set_pace(1 - share);
     held_until_ = clock_ + kHoldLapses;
@@ -119,16 +119,16 @@ class Copy {
     state_ = State::kPaused;
     owed_ = 0;
     busy_.set_pace(0);
-    diary_.paused(stop, [this] { machine_.finish_reads(); });
+    event_log_.paused(stop, [this] { machine_.finish_reads(); });
   }
 
   void resume(Stop after = Stop::kPause) {
     if (state_ == State::kRunning) return;
     if (state_ == State::kEmpty) throw std::runtime_error("it has no device state");
     if (state_ == State::kBooted) {
-      diary_.started();
+      event_log_.started();
     } else {
-      diary_.resumed(state_ == State::kLoaded, after);
+      event_log_.resumed(state_ == State::kLoaded, after);
     }
     machine_.prepare_reads();
     busy_.set_pace(1);
@@ -149,7 +149,7 @@ class Copy {
     if (read(signals_, &signal, sizeof signal) < 0) return;
     if (state_ == State::kRunning || state_ == State::kPaused) {
       machine_.finish_reads();
-      diary_.proved(machine_.is_intact(), state_ == State::kRunning);
+      event_log_.proved(machine_.is_intact(), state_ == State::kRunning);
     }
   }
 
@@ -197,7 +197,7 @@ class Copy {
   const int signals_ = listen_for_proof_signal();
   int connection_ = -1;
   Machine machine_;
-  Diary diary_;
+  EventLog event_log_;
   BusyCores busy_;
   State state_;
 

@@ -6,9 +6,9 @@ add_compile_options(-fno-sanitize=all -fvisibility=hidden)
 add_compile_definitions(OPENSSL_API_COMPAT=10101)
 include_directories(..)
 
-add_library(witness MODULE witness.cc ../guest/diary.cc ../guest/spec.cc ../guest/system.cc)
-target_link_libraries(witness crypto)
-set_target_properties(witness PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${folder})
+add_library(qemu_probe MODULE qemu_probe.cc ../guest/event_log.cc ../guest/spec.cc ../guest/system.cc)
+target_link_libraries(qemu_probe crypto)
+set_target_properties(qemu_probe PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${folder})
 
 add_executable(workload EXCLUDE_FROM_ALL workload.cc ../guest/content.cc ../guest/direct_reader.cc ../guest/layout.cc
                ../guest/machine.cc ../guest/script.cc ../guest/system.cc)

@@ -10,7 +10,7 @@ from pathlib import Path
 import pytest
 from gangway_lab import tables
 from gangway_lab.disks import LoopDisk
-from gangway_lab.holds import Holds
+from gangway_lab.breakpoints import Breakpoints
 from gangway_lab.layout import Layout, read_lines
 
 BIN = Path(os.environ.get("GANGWAY_BIN", Path(__file__).parents[2] / "build/bin"))
@@ -69,14 +69,14 @@ def wait_for(condition, seconds=120):
 
 @contextlib.contextmanager
 def paused_in_a_drain(lab, guest, *arguments):
-    holds = Holds(lab.layout)
-    holds.set(guest, "paused", None)
+    breakpoints = Breakpoints(lab.layout)
+    breakpoints.set(guest, "paused", None)
     drain = lab.start_drain("r01", *arguments)
     try:
-        wait_for(lambda: holds.caught_on(guest, "paused"))
+        wait_for(lambda: breakpoints.caught_on(guest, "paused"))
         yield
     finally:
-        holds.release(guest, "paused", None)
+        breakpoints.release(guest, "paused", None)
     assert drain.wait(300) == 0
 
 
@@ -110,7 +110,7 @@ class Lab:
         for drain in self._drains:
             drain.kill()
             drain.wait()
-        if self.layout.keeper_pid.exists():
+        if self.layout.reaper_pid.exists():
             self.command("down")
 
     def gangway(self, *arguments, status=0):

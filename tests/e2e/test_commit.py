@@ -5,7 +5,7 @@ import itertools
 import json
 
 import pytest
-from gangway_lab.holds import Holds
+from gangway_lab.breakpoints import Breakpoints
 from harness import needs_root, scenario, vms, wait_for
 
 GUEST = "web-0001"
@@ -20,14 +20,14 @@ def mirror_of(host):
 @contextlib.contextmanager
 def resumed_in_a_drain(lab, rack="r01"):
     """Holds the guest at its destination, which has not synced its image. Yields the drain."""
-    holds = Holds(lab.layout)
-    holds.set(GUEST, "resumed", None)
+    breakpoints = Breakpoints(lab.layout)
+    breakpoints.set(GUEST, "resumed", None)
     drain = lab.start_drain(rack)
     try:
-        wait_for(lambda: holds.caught_on(GUEST, "resumed"))
+        wait_for(lambda: breakpoints.caught_on(GUEST, "resumed"))
         yield drain
     finally:
-        holds.release(GUEST, "resumed", None)
+        breakpoints.release(GUEST, "resumed", None)
 
 
 def test_nobody_is_told_of_a_commit_before_the_image_is_synced(lab, tmp_path):

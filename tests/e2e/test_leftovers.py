@@ -4,7 +4,7 @@ import subprocess
 import time
 
 import pytest
-from harness import Holds, paused_in_a_drain, scenario, vms, wait_for
+from harness import Breakpoints, paused_in_a_drain, scenario, vms, wait_for
 
 GUEST = "web-0001"
 
@@ -21,15 +21,15 @@ def kill_destination_in_the_pause(lab):
 
 
 def kill_source_at_the_commit(lab):
-    holds = Holds(lab.layout)
-    holds.set(GUEST, "paused", None)
+    breakpoints = Breakpoints(lab.layout)
+    breakpoints.set(GUEST, "paused", None)
     lab.start_drain("r01")
-    wait_for(lambda: holds.caught_on(GUEST, "paused"))
-    holds.set(GUEST, "committed", None)
-    holds.release(GUEST, "paused", None)
-    wait_for(lambda: holds.caught_on(GUEST, "committed"))
+    wait_for(lambda: breakpoints.caught_on(GUEST, "paused"))
+    breakpoints.set(GUEST, "committed", None)
+    breakpoints.release(GUEST, "paused", None)
+    wait_for(lambda: breakpoints.caught_on(GUEST, "committed"))
     lab.command("strike", "kill", "r01-h01")
-    holds.release(GUEST, "committed", None)
+    breakpoints.release(GUEST, "committed", None)
     time.sleep(3)
 
 

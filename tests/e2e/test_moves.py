@@ -6,7 +6,7 @@ import mmap
 
 import pytest
 from gangway_lab import processes
-from gangway_lab.holds import Holds
+from gangway_lab.breakpoints import Breakpoints
 from harness import PAGES, execute, paused_in_a_drain, scenario, vms, wait_for
 
 GUEST = "web-0001"
@@ -34,7 +34,7 @@ def test_from_a_to_b_to_c_and_back(lab):
 
 def memory_of_the_new_copy(lab, guest):
     spec = str(lab.layout.guest_spec(guest))
-    for pid in processes.descendants(int(lab.layout.keeper_pid.read_text())):
+    for pid in processes.descendants(int(lab.layout.reaper_pid.read_text())):
         if {spec, "empty"} <= set(processes.arguments(pid)):
             return processes.memory_file(pid)
 
@@ -70,15 +70,15 @@ def test_a_change_that_a_pause_left_unread_is_reported_and_later_pauses_read_all
     """The page changes after the source has sent its root, as if the evidence had been wrong."""
     lab.up(scenario(vms(count=1, dirty="0B/s"), hosts=(2, 2)))
     memory = processes.memory_file(lab.log(GUEST)[0]["pid"])
-    holds = Holds(lab.layout)
-    holds.set(GUEST, "committed", None)
+    breakpoints = Breakpoints(lab.layout)
+    breakpoints.set(GUEST, "committed", None)
     drain = lab.start_drain("r01")
     try:
-        wait_for(lambda: holds.caught_on(GUEST, "committed"))
+        wait_for(lambda: breakpoints.caught_on(GUEST, "committed"))
         with open(memory, "r+b") as file:
             file.write(b"not what it was")
     finally:
-        holds.release(GUEST, "committed", None)
+        breakpoints.release(GUEST, "committed", None)
     drain.wait(300)
     lab.command("strike", "kill", "coordinator", "--for", "1s")
     lab.gangway("uncordon", "r01")

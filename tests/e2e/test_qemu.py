@@ -8,7 +8,7 @@ import time
 
 import pytest
 import slow_disk
-from gangway_lab.holds import Holds
+from gangway_lab.breakpoints import Breakpoints
 from gangway_lab.layout import read_lines
 from harness import BIN, needs_root, paused_in_a_drain, scenario, vms, wait_for
 
@@ -58,14 +58,14 @@ def test_linux_moves_from_a_to_b_to_c_and_survives_an_abort_with_its_connection_
 def test_linux_runs_on_from_a_pause_that_is_called_off_and_moves_at_a_later_one(lab):
     """QEMU's device state is saved in each pause, and the move goes on with the same copy."""
     lab.up(scenario(linux("memory"), hosts=(1, 2), host_memory="512MiB", cap="40Mbps"))
-    holds = Holds(lab.layout)
-    holds.set(GUEST, "paused", None)
+    breakpoints = Breakpoints(lab.layout)
+    breakpoints.set(GUEST, "paused", None)
     drain = lab.start_drain("r01", max_pause="4s")  # at this cap, a move worth keeping
     try:
-        wait_for(lambda: holds.caught_on(GUEST, "paused"))
+        wait_for(lambda: breakpoints.caught_on(GUEST, "paused"))
         time.sleep(4)
     finally:
-        holds.release(GUEST, "paused", None)
+        breakpoints.release(GUEST, "paused", None)
     assert drain.wait(300) == 0
 
     (move,) = json.loads((lab.layout.drain_reports / "0.json").read_text())["moves"]
@@ -108,12 +108,12 @@ def disk(lab):
 @contextlib.contextmanager
 def gate_at_the_next_stop(lab):
     """Yields a function that waits until the guest's processors have stopped."""
-    holds = Holds(lab.layout)
-    holds.set(GUEST, "stopping", None)
+    breakpoints = Breakpoints(lab.layout)
+    breakpoints.set(GUEST, "stopping", None)
     try:
-        yield lambda: wait_for(lambda: holds.caught_on(GUEST, "stopping"))
+        yield lambda: wait_for(lambda: breakpoints.caught_on(GUEST, "stopping"))
     finally:
-        holds.release(GUEST, "stopping", None)
+        breakpoints.release(GUEST, "stopping", None)
 
 
 def assert_arrived_byte_for_byte(lab, read_all):

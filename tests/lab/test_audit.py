@@ -111,22 +111,27 @@ def test_planted_in_an_uncommitted_move(lines, events, complaint):
     assert complaint in " ".join(follow_uncommitted(lines, *events).violations)
 
 
-def census(lines, alive, proof=True, listed=FIRST):
+def final_check(lines, alive, proof=True, listed=FIRST):
     vms = {GUEST: {"host": listed, "state": "running"}}
-    events = [event("returned", 5, status=0), event("census", 6, vms=vms, copies={GUEST: alive})]
+    events = [
+        event("returned", 5, status=0),
+        event("final_check", 6, vms=vms, copies={GUEST: alive}),
+    ]
     proofs = [] if proof is None else [lines[-1] | {"event": "proof", "ok": proof}]
-    return " ".join(outcome.check_census(Record(DEMO, events, {GUEST: lines}, {GUEST: proofs})))
+    return " ".join(
+        outcome.check_final_state(Record(DEMO, events, {GUEST: lines}, {GUEST: proofs}))
+    )
 
 
-def test_planted_in_the_census():
-    assert census(MOVED, [ARRIVE]) == ""
-    assert "is lost" in census(MOVED, [])
-    assert "is corrupt" in census(MOVED, [ARRIVE], proof=False)
-    assert "no proof" in census(MOVED, [ARRIVE], proof=None)
-    assert "left with copies" in census(MOVED, [ARRIVE, START])
-    assert "is listed as running on r02-h02" in census(MOVED, [ARRIVE], listed=SECOND)
-    assert "left paused" in census([*MOVED, line("pause", FIRST, 4, 60)], [ARRIVE])
-    assert "reported empty" in census([START], [START], listed=SOURCE)
+def test_planted_in_the_final_check():
+    assert final_check(MOVED, [ARRIVE]) == ""
+    assert "is lost" in final_check(MOVED, [])
+    assert "is corrupt" in final_check(MOVED, [ARRIVE], proof=False)
+    assert "no proof" in final_check(MOVED, [ARRIVE], proof=None)
+    assert "left with copies" in final_check(MOVED, [ARRIVE, START])
+    assert "is listed as running on r02-h02" in final_check(MOVED, [ARRIVE], listed=SECOND)
+    assert "left paused" in final_check([*MOVED, line("pause", FIRST, 4, 60)], [ARRIVE])
+    assert "reported empty" in final_check([START], [START], listed=SOURCE)
 
 
 def test_a_move_that_is_reported_aborted_must_not_have_happened():
@@ -138,7 +143,7 @@ def test_a_move_that_is_reported_aborted_must_not_have_happened():
 def test_slowdown_is_the_worst_five_seconds():
     shares = [(1, 0.5), (2, 0), (10, 0.2), (14, 0.4), (15, 0)]
     held = [line("held", SOURCE, at, 0, share=share) for at, share in shares]
-    record = Record(DEMO, [event("census", 30)], side_logs={GUEST: held})
+    record = Record(DEMO, [event("final_check", 30)], side_logs={GUEST: held})
     assert history.worst_slowdown(record, GUEST) == pytest.approx((4 * 0.2 + 0.4) / 5)
 
 

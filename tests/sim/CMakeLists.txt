@@ -1,6 +1,6 @@
-# The shipping libraries, with outside/ in the place of their files that touch the world. The linker
+# The shipping libraries, with fakes/ in the place of their files that touch the world. The linker
 # takes nothing from a library that the program has defined already.
-file(GLOB sources CONFIGURE_DEPENDS *.cc outside/*.cc)
+file(GLOB sources CONFIGURE_DEPENDS *.cc fakes/*.cc)
 add_executable(gangway-sim ${sources})
 target_include_directories(gangway-sim PRIVATE ..)
 target_link_libraries(gangway-sim gangway_agent gangway_drain CLI11::CLI11)

@@ -4,9 +4,9 @@
 
 #include "base/lists.h"
 #include "ledger/rules.h"
-#include "sim/outside/disk.h"
-#include "sim/outside/guests.h"
-#include "sim/outside/store.h"
+#include "sim/fakes/disk.h"
+#include "sim/fakes/guests.h"
+#include "sim/fakes/store.h"
 #include "sim/saved_image.h"
 
 namespace gangway::sim {
@@ -171,7 +171,7 @@ void check_move(const std::string& before, const MoveRecord& after) {
   if (after.account().pages().lost_in_flight() > 0) note("pages were lost in flight");
   if (after.outcome() == MoveRecord::COMMITTED && after.source_check() != MoveRecord::CHECKED) {
     const int64_t opened_ms = after.opened_unix_ms();
-    const Time opened(opened_ms * 1ms - std::chrono::years(50));  // as in outside/clock.cc
+    const Time opened(opened_ms * 1ms - std::chrono::years(50));  // as in fakes/clock.cc
     require(machine_named(after.source()).out_until >= opened,
             "promise 1: {} is committed without its source's check", after.guest());
     note("a source failed before its check");
@@ -193,7 +193,7 @@ void check_move(const std::string& before, const MoveRecord& after) {
 // is held to what the store saw.
 Time time_of_count(const api::Drain& drain) {
   const auto unix_ms = drain.started_unix_ms() + std::llround(drain.elapsed_seconds() * 1000);
-  const Time said(unix_ms * 1ms - std::chrono::years(50));  // as in outside/clock.cc
+  const Time said(unix_ms * 1ms - std::chrono::years(50));  // as in fakes/clock.cc
   require(said <= finished_at.at(drain.id()), "a drain says that it ended after it was recorded");
   require(std::ranges::all_of(committed_at[drain.id()], [&](Time at) { return at < said + 1ms; }),
           "a drain says that it ended before its last commit");

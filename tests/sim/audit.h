@@ -1,5 +1,5 @@
-// The promises that are not checked where guests resume (outside/guests.cc) or where bytes cross an
-// uplink (outside/wire.cc).
+// The promises that are not checked where guests resume (fakes/guests.cc) or where bytes cross an
+// uplink (fakes/wire.cc).
 #pragma once
 
 #include "proto/api.pb.h"

@@ -6,10 +6,10 @@
 
 #include "agent/agent.h"
 #include "ledger/service.h"
-#include "sim/outside/disk.h"
-#include "sim/outside/guests.h"
-#include "sim/outside/store.h"
-#include "sim/outside/wire.h"
+#include "sim/fakes/disk.h"
+#include "sim/fakes/guests.h"
+#include "sim/fakes/store.h"
+#include "sim/fakes/wire.h"
 
 namespace gangway::sim {
 namespace {

@@ -3,9 +3,9 @@
 #include <spdlog/spdlog.h>
 
 #include "sim/cluster.h"
-#include "sim/outside/disk.h"
-#include "sim/outside/guests.h"
-#include "sim/outside/store.h"
+#include "sim/fakes/disk.h"
+#include "sim/fakes/guests.h"
+#include "sim/fakes/store.h"
 
 namespace gangway::sim {
 namespace {

@@ -11,8 +11,8 @@
 #include <fstream>
 #include <thread>
 
-#include "sim/outside/heap.h"
-#include "sim/story.h"
+#include "sim/fakes/heap.h"
+#include "sim/workload.h"
 #include "sim/world.h"
 
 namespace gangway::sim {
@@ -90,7 +90,7 @@ Path directory_of(const Path& root, uint64_t seed) { return root / fmt::format("
   spdlog::set_formatter(std::move(formatter));
   spdlog::set_level(spdlog::level::debug);
 
-  run_story(seed);
+  run_workload(seed);
   std::ofstream paths("paths");
   for (const auto& [path, count] : world().seen) paths << path << '\n';
   paths.close();

@@ -1,7 +1,7 @@
 #include "sim/saved_image.h"
 
 #include "proto/vault.pb.h"
-#include "sim/outside/disk.h"
+#include "sim/fakes/disk.h"
 
 namespace gangway::sim {
 

@@ -3,7 +3,7 @@
 #include <set>
 
 #include "proto/ledger.pb.h"
-#include "sim/outside/guests.h"
+#include "sim/fakes/guests.h"
 #include "vault/frame.h"
 
 namespace gangway::sim {

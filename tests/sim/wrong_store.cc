@@ -4,7 +4,7 @@
 
 #include "proto/ledger.pb.h"
 #include "sim/cluster.h"
-#include "sim/outside/disk.h"
+#include "sim/fakes/disk.h"
 
 namespace gangway::sim {
 namespace {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "sim/outside/store.h"
+#include "sim/fakes/store.h"
 
 namespace gangway::sim {
 

@@ -26,7 +26,7 @@ def weigh(layout, record, batches, uplinks):
     network, network_violations = _network(record, uplinks, batches)
     violations = [
         *(violation for each in histories.values() for violation in each.violations),
-        *outcome.check_census(record),
+        *outcome.check_final_state(record),
         *outcome.check_decisions(record, histories),
         *outcome.check_daemons(record),
         *replay.check_witnesses(layout, record),

@@ -7,13 +7,13 @@ from ..errors import DRAINED
 from .history import copy_of
 
 
-def check_census(record):
-    census = record.last("census")
-    if not census:
+def check_final_state(record):
+    final_check = record.last("final_check")
+    if not final_check:
         yield "the lab ended before it had looked for the guests"
         return
-    lasting = [fault for fault in record.faults() if fault["until"] > census["ns"]]
-    if census["vms"] is None and not _store_is_struck(record, lasting):
+    lasting = [fault for fault in record.faults() if fault["until"] > final_check["ns"]]
+    if final_check["vms"] is None and not _store_is_struck(record, lasting):
         yield "at the end `gangway vm list` gave no answer"
     # Without its daemon or the store, a host may not know what it should resume or end. And a drain
     # that the lab gave up on is still moving guests.
@@ -21,10 +21,10 @@ def check_census(record):
         fault["do"] in ("kill", "pause", "partition", "one-way", "disk-full") for fault in lasting
     )
     excused = excused or _store_is_struck(record, lasting)
-    for name, copies in census["copies"].items():
-        lines = [line for line in record.logs[name] if line["monotonic_ns"] <= census["ns"]]
+    for name, copies in final_check["copies"].items():
+        lines = [line for line in record.logs[name] if line["monotonic_ns"] <= final_check["ns"]]
         if lines:
-            yield from _check_guest(record, census, name, lines[-1], copies, excused)
+            yield from _check_guest(record, final_check, name, lines[-1], copies, excused)
         for line in record.side_logs[name]:
             if line["event"] == "proof" and not line["ok"]:
                 yield f"{name} is corrupt on {line['host']}: its proof fails"
@@ -44,7 +44,7 @@ def _store_is_struck(record, faults):
     return sum(not record.scenario.rack_of(host) for host in struck) >= 2
 
 
-def _check_guest(record, census, name, last, copies, excused):
+def _check_guest(record, final_check, name, last, copies, excused):
     host = last["host"]
     alive = copy_of(last) in map(copy_of, copies)
     drained = record.last("returned").get("status") == DRAINED
@@ -70,8 +70,8 @@ def _check_guest(record, census, name, last, copies, excused):
         yield f"{name} was left paused on {host}"
     elif len(copies) > 1:
         yield f"{name} was left with copies on {', '.join(copy['host'] for copy in copies)}"
-    elif census["vms"] is not None:
-        vm = census["vms"].get(name, {"host": "no host", "state": "unknown"})
+    elif final_check["vms"] is not None:
+        vm = final_check["vms"].get(name, {"host": "no host", "state": "unknown"})
         if (vm["host"], vm["state"]) != (host, "running"):
             yield f"{name} runs on {host}, but is listed as {vm['state']} on {vm['host']}"
 

@@ -42,9 +42,9 @@ class Record:
         return next(reversed(self.all(kind)), {})
 
     def span(self):
-        """Of the drain; or, in a lab that gave no command itself, from `up` to the census."""
+        """Of the drain; or, in a lab that gave no command itself, from `up` to the final check."""
         begin = self.last("command") or self.last("up")
-        end = self.last("returned") or self.last("census")
+        end = self.last("returned") or self.last("final_check")
         return begin.get("ns", 0), end.get("ns", math.inf)
 
     def cap(self):

@@ -3,7 +3,7 @@
 import json
 import tempfile
 
-from .. import linux, real
+from .. import linux, qemu_guests
 from ..layout import program, write_json
 
 
@@ -33,7 +33,7 @@ def check_witnesses(layout, record):
 def floor(layout, record):
     """floor_bytes, floor_seconds and content, as docs/lab.md defines them."""
     scenario, command = record.scenario, record.last("command")
-    if not all(layout.guest_snapshot(guest.name).exists() for guest in real.among(scenario)):
+    if not all(layout.guest_snapshot(guest.name).exists() for guest in qemu_guests.among(scenario)):
         return dict.fromkeys(("floor_bytes", "floor_seconds", "content"))  # the lab is down
     guests = [
         {

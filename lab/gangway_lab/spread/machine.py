@@ -8,7 +8,7 @@ import signal
 import time
 from pathlib import Path
 
-from .. import configs, isolation, keeper, linux, network, processes, uplinks
+from .. import configs, isolation, linux, network, processes, reaper, uplinks
 from ..errors import BadInput, LabError
 from ..events import Events
 from ..host import Host, deal_cores
@@ -26,9 +26,9 @@ def boots(logs):
     return [Layout(folder) for folder in sorted(logs.glob("boot-*"))]
 
 
-def live_keeper(layout):
+def live_reaper(layout):
     """Its pid, or None if that boot is over."""
-    pid = int(layout.keeper_pid.read_text()) if layout.keeper_pid.exists() else None
+    pid = int(layout.reaper_pid.read_text()) if layout.reaper_pid.exists() else None
     return pid if pid and "host" in processes.arguments(pid) else None
 
 
@@ -42,13 +42,13 @@ def host(arguments):
         raise BadInput(f"--index {arguments.index}: there are {len(plan.addresses)} machines")
     earlier = boots(arguments.logs)
     for layout in earlier:
-        if live_keeper(layout):
+        if live_reaper(layout):
             raise LabError(f"a host is running already, with its logs in {layout.root}")
-        keeper.remove_all_but_logs(layout)
+        reaper.remove_all_but_logs(layout)
     layout = plan.layout(arguments.logs / f"boot-{len(earlier) + 1:03}")
     name = list(plan.addresses)[arguments.index]
     work = lambda: _boot(plan, layout, name, arguments.data.absolute())
-    return keeper.wait(keeper.start(layout, work, outlive=False, keep_logs=lambda _: True))
+    return reaper.wait(reaper.start(layout, work, outlive=False, keep_logs=lambda _: True))
 
 
 def _boot(plan, layout, name, data_dir):

@@ -10,7 +10,7 @@ import json
 import lzma
 import time
 
-from .. import arrivals, census, processes, report
+from .. import arrivals, final_check, processes, report
 from ..errors import BadInput
 from ..events import Events
 from ..layout import Layout, read_lines
@@ -40,7 +40,7 @@ def pack(arguments):
 
 
 def collate(arguments):
-    from . import collation  # with numpy, which the machines do not have
+    from . import merge  # with numpy, which the machines do not have
 
     packs = []
     for file in arguments.packs:
@@ -51,7 +51,7 @@ def collate(arguments):
     plan = Plan(arguments.dir)
     layout = plan.layout(arguments.dir / "collated")
     skew_ns = round(arguments.skew * SECOND_NS)
-    found = collation.examine(plan, layout, packs, arguments.struck, skew_ns)
+    found = merge.examine(plan, layout, packs, arguments.struck, skew_ns)
     return report.publish(layout, arguments.report, *found)
 
 
@@ -65,13 +65,13 @@ def _boot(plan, layout, one_in):
     events, common = _events(layout)
     host = events[0]["host"]
     files, names = layout.host(host), [guest.name for guest in plan.scenario.guests]
-    keeper, copies = machine.live_keeper(layout), {}
+    reaper, copies = machine.live_reaper(layout), {}
     asked = time.monotonic_ns()
-    for name, pid in census.copies_among(
-        processes.descendants(keeper) if keeper else [], layout, names
+    for name, pid in final_check.copies_among(
+        processes.descendants(reaper) if reaper else [], layout, names
     ):
         copies.setdefault(name, []).append({"host": host, "pid": pid})
-    census.ask_for_proofs(layout, copies)
+    final_check.ask_for_proofs(layout, copies)
 
     def lines(file_of):
         found = {name: read_lines(file_of(name)) for name in names}
@@ -84,8 +84,8 @@ def _boot(plan, layout, one_in):
     last = json.loads(machine.usage_file(layout).read_text())
     return {
         "host": host,
-        "running": bool(keeper),
-        "last_seen_ns": common(asked if keeper else last["ns"]),
+        "running": bool(reaper),
+        "last_seen_ns": common(asked if reaper else last["ns"]),
         "clock_error_ns": common.error_ns,
         "usage": last["usage"],
         "events": events,

@@ -46,7 +46,7 @@ class Lab:
         done = self.command("strike", do, target, "--wait", "3s", *lasting)
         self.note("strikes", [time.monotonic(), do, target, done.stdout, done.stderr])
         if "went down" in done.stderr:  # half struck, and not in its events: nothing can be judged
-            raise RuntimeError(f"{do} {target} broke the lab: see {self.folder}/keeper.log")
+            raise RuntimeError(f"{do} {target} broke the lab: see {self.folder}/reaper.log")
 
     def call(self, verb, *arguments, patience=90, digest=None, config=None):
         """Returns (status, reply). After `patience` seconds the client gets Ctrl-C."""

@@ -6,6 +6,6 @@ namespace gangway::sim {
 
 // One seed's run, in the current directory: makes a cluster and its guests, drains racks while
 // faults strike, and demands that all comes right once they stop. Ends the process if not.
-void run_story(uint64_t seed);
+void run_workload(uint64_t seed);
 
 }  // namespace gangway::sim

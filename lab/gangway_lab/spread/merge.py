@@ -133,7 +133,12 @@ def _ending(record, boots):
     unmeasured += [f"what {host} had logged" for host in record.unlogged]
     return [
         {"event": "up", "ns": 0, "unmeasured": unmeasured},
-        {"event": "census", "ns": end, "vms": record.last("listed").get("vms"), "copies": copies},
+        {
+            "event": "final_check",
+            "ns": end,
+            "vms": record.last("listed").get("vms"),
+            "copies": copies,
+        },
         {"event": "usage", "ns": end, "hosts": usage},
     ]
 

@@ -50,9 +50,9 @@ class Scribbler {
   std::jthread thread_;
 };
 
-class Crowd : public testing::TestWithParam<uint32_t> {};
+class ConcurrentMoves : public testing::TestWithParam<uint32_t> {};
 
-TEST_P(Crowd, OfBusyGuestsArrivesWhole) {
+TEST_P(ConcurrentMoves, OfBusyGuestsArrivesWhole) {
   SmallCluster cluster({"a1", "a2", "c1", "c2", "d1", "b1", "b2", "b3", "b4"});
   cluster.gang.set_name_bytes(GetParam());
   cluster.cap_bits_per_second = 400'000'000;
@@ -79,7 +79,7 @@ TEST_P(Crowd, OfBusyGuestsArrivesWhole) {
   EXPECT_EQ(cluster.resends('b'), 0);
   if (GetParam() == 8) EXPECT_EQ(cluster.arrivals('b'), cluster.distinct_arrivals('b'));
 }
-INSTANTIATE_TEST_SUITE_P(NameBytes, Crowd, testing::Values(2, 8));
+INSTANTIATE_TEST_SUITE_P(NameBytes, ConcurrentMoves, testing::Values(2, 8));
 
 }  // namespace
 }  // namespace gangway

@@ -1,9 +1,9 @@
-"""The keeper: the process that outlives all else in a lab, and then removes what the lab made.
+"""The reaper: the process that outlives all else in a lab, and then removes what the lab made.
 
-    gangway-lab --> keeper --> worker --> daemons --> guests (which the keeper adopts)
+    gangway-lab --> reaper --> worker --> daemons --> guests (which the reaper adopts)
 
-The worker never cleans up. However it ends, and whenever the keeper is told to stop or loses the
-command that started it, the keeper ends all its descendants and removes their mounts and disks.
+The worker never cleans up. However it ends, and whenever the reaper is told to stop or loses the
+command that started it, the reaper ends all its descendants and removes their mounts and disks.
 """
 
 import contextlib
@@ -21,18 +21,18 @@ STOP_SIGNALS = (signal.SIGINT, signal.SIGTERM, signal.SIGHUP)
 
 
 def start(layout, work, *, outlive, keep_logs):
-    """Runs work() in a worker, and returns the keeper's pid. Its exit status is work()'s result.
+    """Runs work() in a worker, and returns the reaper's pid. Its exit status is work()'s result.
 
     The record stays in the lab's directory only if keep_logs(status).
     """
     return _fork(lambda: _keep(layout, work, outlive, keep_logs))
 
 
-def wait(keeper):
-    """Passes stop signals on to the keeper, and returns its exit status."""
+def wait(reaper):
+    """Passes stop signals on to the reaper, and returns its exit status."""
     for number in STOP_SIGNALS:
-        signal.signal(number, lambda number, _: processes.send([keeper], number))
-    status = os.waitstatus_to_exitcode(os.waitpid(keeper, 0)[1])
+        signal.signal(number, lambda number, _: processes.send([reaper], number))
+    status = os.waitstatus_to_exitcode(os.waitpid(reaper, 0)[1])
     return status if status >= 0 else 128 - status
 
 
@@ -60,10 +60,10 @@ def _keep(layout, work, outlive, keep_logs):
     os.setsid()
     linux.adopt_orphans()
     if outlive:
-        _let_go_of_streams(layout.keeper_log)
+        _let_go_of_streams(layout.reaper_log)
     else:
         linux.signal_on_parents_death(signal.SIGTERM)
-    layout.keeper_pid.write_text(f"{os.getpid()}\n")
+    layout.reaper_pid.write_text(f"{os.getpid()}\n")
 
     def worker_main():
         linux.signal_on_parents_death(signal.SIGKILL)
@@ -110,5 +110,5 @@ def remove_all_but_logs(layout):
     linux.in_parallel(linux.unmount, ours + names)
     for folder in (layout.memory.resolve(), layout.disks):
         shutil.rmtree(folder, ignore_errors=True)
-    for file in (*names, layout.memory, layout.keeper_socket, layout.keeper_pid):
+    for file in (*names, layout.memory, layout.reaper_socket, layout.reaper_pid):
         file.unlink(missing_ok=True)

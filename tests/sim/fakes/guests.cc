@@ -1,5 +1,5 @@
 // Stands in for guest/guest.cc.
-#include "sim/outside/guests.h"
+#include "sim/fakes/guests.h"
 
 #include <sys/mman.h>
 
@@ -7,7 +7,7 @@
 
 #include "guest/guest.h"
 #include "page/digest.h"
-#include "sim/outside/store.h"
+#include "sim/fakes/store.h"
 
 namespace gangway::sim {
 namespace {

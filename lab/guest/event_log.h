@@ -8,7 +8,7 @@
 
 namespace lab {
 
-// Whom a diary is about.
+// Whom an event log is about.
 class Subject {
  public:
   virtual ~Subject() = default;
@@ -19,9 +19,9 @@ class Subject {
 enum class Stop { kPause, kQuiet };  // kQuiet: only to let its I/O finish
 
 // What a copy tells the lab: its log, its side log and its counter, as README.md describes them.
-class Diary {
+class EventLog {
  public:
-  Diary(const Spec& spec, std::string host, const Subject& subject)
+  EventLog(const Spec& spec, std::string host, const Subject& subject)
       : spec_(spec), host_(std::move(host)), subject_(subject) {}
 
   void started();

@@ -1,5 +1,5 @@
 // Stands in for store/etcd.cc.
-#include "sim/outside/store.h"
+#include "sim/fakes/store.h"
 
 #include "store/gateway.h"
 

@@ -11,10 +11,10 @@ import sys
 import threading
 import time
 
-from . import census, configs, errors, isolation, keeper, processes, relay, report, resources
+from . import configs, errors, final_check, isolation, processes, reaper, relay, report, resources
 from . import scenario as scenarios
 from .cluster import Cluster
-from .faults import NotYet, Striker
+from .faults import NotYet, FaultInjector
 from .layout import Layout, claim_directory, write_json
 from .network import UPLINK
 from .schedule import strike_now
@@ -26,18 +26,18 @@ def up(arguments):
     resources.check(scenario, arguments.dir)
     layout = Layout(arguments.dir)
     layout.save_scenario(arguments.scenario, scenario, arguments.witness)
-    layout.keeper_log.touch()
+    layout.reaper_log.touch()
     work = lambda: _serve(layout, scenario, arguments)
-    pid = keeper.start(layout, work, outlive=True, keep_logs=lambda _: True)
-    for number in keeper.STOP_SIGNALS:
+    pid = reaper.start(layout, work, outlive=True, keep_logs=lambda _: True)
+    for number in reaper.STOP_SIGNALS:
         signal.signal(number, lambda number, _: processes.send([pid], number))
     while not layout.description.exists():
         if os.waitpid(pid, os.WNOHANG)[0]:
-            sys.stderr.write(layout.keeper_log.read_text())
+            sys.stderr.write(layout.reaper_log.read_text())
             report.print_warnings(layout)
             return errors.ERROR
         time.sleep(0.05)
-    sys.stdout.write(layout.keeper_log.read_text())
+    sys.stdout.write(layout.reaper_log.read_text())
     print(f"lab: up; use GANGWAY_CONFIG={layout.client_config}")
     return 0
 
@@ -46,17 +46,17 @@ def down(arguments):
     """Leaves the record: logs, configurations and certificates."""
     layout = _existing(arguments.dir)
     with contextlib.suppress(FileNotFoundError):
-        pid = int(layout.keeper_pid.read_text())
+        pid = int(layout.reaper_pid.read_text())
         if "up" in processes.arguments(pid):  # and not some later owner of that id
             processes.send([pid], signal.SIGTERM)
             processes.wait_until(lambda pid: not processes.is_alive(pid), [pid])
     processes.kill(_strays(layout))
-    keeper.remove_all_but_logs(layout)
+    reaper.remove_all_but_logs(layout)
     return 0
 
 
 def _strays(layout):
-    """Its daemons and guests, if the keeper was killed or somebody restarted a daemon by hand."""
+    """Its daemons and guests, if the reaper was killed or somebody restarted a daemon by hand."""
 
     def is_ours(words):
         pairs = zip(words, words[1:])
@@ -89,8 +89,8 @@ def undo(arguments):
 
 def audit(arguments):
     layout = _existing(arguments.dir)
-    if layout.keeper_socket.exists():
-        _ask(layout, "census", patience=arguments.wait)
+    if layout.reaper_socket.exists():
+        _ask(layout, "final_check", patience=arguments.wait)
     return report.conclude(layout, arguments.report)
 
 
@@ -99,7 +99,7 @@ def _socket_path(layout):
     """A short name for it, however long the directory's is."""
     directory = os.open(layout.root, os.O_PATH)
     try:
-        yield f"/proc/self/fd/{directory}/{layout.keeper_socket.name}"
+        yield f"/proc/self/fd/{directory}/{layout.reaper_socket.name}"
     finally:
         os.close(directory)
 
@@ -134,7 +134,11 @@ def _serve(layout, scenario, arguments):
     class Handler(socketserver.StreamRequestHandler):
         def handle(self):
             verb, request = json.loads(self.rfile.readline())
-            verbs = {"strike": worker.strike, "undo": worker.undo, "census": worker.census}
+            verbs = {
+                "strike": worker.strike,
+                "undo": worker.undo,
+                "final_check": worker.final_check,
+            }
             try:
                 reply = [0, verbs[verb](**request)]
             except errors.LabError as error:
@@ -143,7 +147,7 @@ def _serve(layout, scenario, arguments):
 
     with _socket_path(layout) as path:
         server = socketserver.ThreadingUnixStreamServer(path, Handler)
-    layout.keeper_socket.chmod(0o600)
+    layout.reaper_socket.chmod(0o600)
     worker.describe()
     server.serve_forever()
 
@@ -151,7 +155,7 @@ def _serve(layout, scenario, arguments):
 class _Worker:
     def __init__(self, cluster):
         self._cluster = cluster
-        self._striker = Striker(cluster)
+        self._injector = FaultInjector(cluster)
         self._random = random.Random(cluster.scenario.seed)
 
     def strike(self, do, target, lasts, wait):
@@ -164,7 +168,7 @@ class _Worker:
         while True:
             try:
                 fault = scenarios.Fault(do, target)
-                strike = strike_now(self._cluster, self._striker, fault, self._random)
+                strike = strike_now(self._cluster, self._injector, fault, self._random)
                 break
             except NotYet:
                 if time.monotonic() > deadline:
@@ -178,17 +182,17 @@ class _Worker:
     def undo(self, do, target):
         self._undo(
             strike
-            for strike in list(self._striker.in_force)
+            for strike in list(self._injector.in_force)
             if do in (None, strike.do) and target in (None, strike.target, *strike.hosts)
         )
 
     def _undo(self, strikes):
         for strike in strikes:
-            self._striker.undo(strike)
+            self._injector.undo(strike)
         self.describe()
 
-    def census(self, patience):
-        census.take(self._cluster, patience)
+    def final_check(self, patience):
+        final_check.take(self._cluster, patience)
         self._cluster.note_usage()
 
     def describe(self):

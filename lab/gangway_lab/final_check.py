@@ -4,7 +4,7 @@ import signal
 import struct
 import time
 
-from . import processes, real
+from . import processes, qemu_guests
 from .errors import LabError
 from .layout import read_lines
 
@@ -31,8 +31,8 @@ def take(cluster, patience):
     asked = time.monotonic_ns()
     real_names = {guest.name for guest in cluster.real_guests}
     ask_for_proofs(cluster.layout, {n: each for n, each in copies.items() if n not in real_names})
-    real.write_proofs(cluster.layout, cluster.real_guests, copies, cluster.street)
-    cluster.events.add("census", ns=asked, vms=vms, copies=copies)
+    qemu_guests.write_proofs(cluster.layout, cluster.real_guests, copies, cluster.guest_network)
+    cluster.events.add("final_check", ns=asked, vms=vms, copies=copies)
 
 
 def _settled(layout, vms, copies):

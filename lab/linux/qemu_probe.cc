@@ -11,8 +11,8 @@
 #include <thread>
 #include <utility>
 
-#include "guest/diary.h"
 #include "guest/digest.h"
+#include "guest/event_log.h"
 
 // What QEMU exports for its own modules. Weak, since the library may pass through other programs.
 extern "C" {
@@ -35,12 +35,12 @@ struct Notifier {
 namespace lab {
 namespace {
 
-class Witness final : public Subject {
+class Probe final : public Subject {
  public:
-  explicit Witness(bool loaded)
+  explicit Probe(bool loaded)
       : spec_(read_spec(variable("GANGWAY_LAB_GUESTS") + "/" + qemu_name + ".spec.json")),
-        diary_(spec_, variable("GANGWAY_LAB_HOST"), *this) {
-    loaded ? diary_.resumed(true) : diary_.started();
+        event_log_(spec_, variable("GANGWAY_LAB_HOST"), *this) {
+    loaded ? event_log_.resumed(true) : event_log_.started();
     sigset_t all, before;  // QEMU decides which of its threads gets which signal
     sigfillset(&all);
     pthread_sigmask(SIG_SETMASK, &all, &before);
@@ -50,17 +50,17 @@ class Witness final : public Subject {
     pthread_sigmask(SIG_SETMASK, &before, nullptr);
   }
 
-  void stopping() const { diary_.stopping(); }
+  void stopping() const { event_log_.stopping(); }
   void changed(bool running) {
     running_ = running;
     note_throttle();
-    running ? diary_.resumed(false, stop_) : diary_.paused(Stop::kQuiet);
+    running ? event_log_.resumed(false, stop_) : event_log_.paused(Stop::kQuiet);
     stop_ = Stop::kQuiet;
   }
   // QEMU does not say why it stops. A stop is a move's pause once the device state is being saved.
   void migrating() {
     if (!running_ && std::exchange(stop_, Stop::kPause) == Stop::kQuiet)
-      diary_.wait_if_held_paused();
+      event_log_.wait_if_held_paused();
   }
 
   uint64_t writes() const override { return 0; }
@@ -79,12 +79,12 @@ class Witness final : public Subject {
   void note_throttle() {
     const std::lock_guard lock(mutex_);
     const int percent = running_ ? cpu_throttle_get_percentage() : 0;
-    if (percent != held_) diary_.held(percent / 100.0);
+    if (percent != held_) event_log_.held(percent / 100.0);
     held_ = percent;
   }
 
   Spec spec_;
-  Diary diary_;
+  EventLog event_log_;
   std::atomic<bool> running_ = true;
   Stop stop_ = Stop::kQuiet;
   std::mutex mutex_;
@@ -92,22 +92,22 @@ class Witness final : public Subject {
 };
 
 bool incoming = false;
-Witness* witness = nullptr;  // from the first run until the process ends
+Probe* probe = nullptr;  // from the first run until the process ends
 
 void on_change(void*, bool running, int) {
-  if (witness != nullptr) {
-    witness->changed(running);
+  if (probe != nullptr) {
+    probe->changed(running);
   } else if (running) {
-    witness = new Witness(incoming);
+    probe = new Probe(incoming);
   }
 }
 
 void on_stop(void*, bool running, int) {
-  if (witness != nullptr && !running) witness->stopping();
+  if (probe != nullptr && !running) probe->stopping();
 }
 
 Notifier on_migration{[](Notifier*, void*) {
-  if (witness != nullptr) witness->migrating();
+  if (probe != nullptr) probe->migrating();
 }};
 
 [[gnu::constructor]] void install(int argc, char** argv) {

@@ -17,7 +17,7 @@ _ECHO_PORT = 7
 _PATIENCE = 120  # seconds, which must outlast TCP's backing off during a long pause
 
 
-class Street:
+class GuestNetwork:
     BRIDGE = "guests"
 
     @staticmethod

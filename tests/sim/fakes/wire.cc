@@ -1,4 +1,4 @@
-#include "sim/outside/wire.h"
+#include "sim/fakes/wire.h"
 
 namespace gangway::sim {
 namespace {

@@ -17,7 +17,7 @@ using testing::IsEmpty;
 constexpr size_t kPages = 100;
 const std::string kContent = pages_from(1, kPages);
 
-class Trouble : public testing::Test {
+class Faults : public testing::Test {
  protected:
   // Moves a new guest, whose memory is then of no use to others.
   proto::PageCounts bring(const std::string& host, const std::string& content = kContent,
@@ -32,7 +32,7 @@ class Trouble : public testing::Test {
   SmallCluster cluster_{{"a1", "b1", "b2", "b3"}};
 };
 
-TEST_F(Trouble, GuestWhoseRoundsAreSlowIsStillPaused) {
+TEST_F(Faults, GuestWhoseRoundsAreSlowIsStillPaused) {
   auto& guest = cluster_.boot("a1", kContent);
   // The destination is ready long before each round ends.
   guest.cues.after_scan = [](int scan) {
@@ -43,7 +43,7 @@ TEST_F(Trouble, GuestWhoseRoundsAreSlowIsStillPaused) {
   EXPECT_EQ(move.outcome(), MoveRecord::COMMITTED) << move.reason();
 }
 
-TEST_F(Trouble, OverrunIsBlamedOnThePauseEvenIfTheSourceIsSlowToSaySo) {
+TEST_F(Faults, OverrunIsBlamedOnThePauseEvenIfTheSourceIsSlowToSaySo) {
   cluster_.gang.set_max_pause_us(to_microseconds(10ms));
   auto& guest = cluster_.boot("a1", kContent);
   guest.cues.before_pause = [] { std::this_thread::sleep_for(20ms); };
@@ -58,7 +58,7 @@ TEST_F(Trouble, OverrunIsBlamedOnThePauseEvenIfTheSourceIsSlowToSaySo) {
   EXPECT_EQ(move.account().pages().lost_in_flight(), 0);
 }
 
-TEST_F(Trouble, NoGuestIsPausedWhileTheLedgerIsAwayAndTheMoveCanBeCancelled) {
+TEST_F(Faults, NoGuestIsPausedWhileTheLedgerIsAwayAndTheMoveCanBeCancelled) {
   auto& guest = cluster_.boot("a1", kContent);
   int refusals = 0;
   cluster_.ledger.before_change = [&](const ChangeGuest&) {
@@ -75,7 +75,7 @@ TEST_F(Trouble, NoGuestIsPausedWhileTheLedgerIsAwayAndTheMoveCanBeCancelled) {
   EXPECT_EQ(guest.on("a1").pauses, 0);
 }
 
-TEST_F(Trouble, SourceStaysPausedUntilItKnowsTheOutcome) {
+TEST_F(Faults, SourceStaysPausedUntilItKnowsTheOutcome) {
   auto& guest = cluster_.boot("a1", kContent);
   int refusals = 0;
   std::atomic<bool> sealed = false;
@@ -94,7 +94,7 @@ TEST_F(Trouble, SourceStaysPausedUntilItKnowsTheOutcome) {
   EXPECT_EQ(cluster_.outcome(guest, order).outcome(), MoveRecord::ABORTED);
 }
 
-TEST_F(Trouble, OrderThatTheLedgerRefusesDoesNotHoldTheGuest) {
+TEST_F(Faults, OrderThatTheLedgerRefusesDoesNotHoldTheGuest) {
   auto& guest = cluster_.boot("a1", kContent);
   bool refused = false;
   cluster_.ledger.before_change = [&](const ChangeGuest& change) {
@@ -108,7 +108,7 @@ TEST_F(Trouble, OrderThatTheLedgerRefusesDoesNotHoldTheGuest) {
   run_until([&] { return !cluster_.ledger.guests.contains(guest.name); });
 }
 
-TEST_F(Trouble, CommitThatTheLedgerRefusesAbortsTheMove) {
+TEST_F(Faults, CommitThatTheLedgerRefusesAbortsTheMove) {
   auto& guest = cluster_.boot("a1", kContent);
   cluster_.ledger.before_change = [&](const ChangeGuest& change) {
     if (change.has_hand_over()) throw Error(Error::kInvalid, "malformed");
@@ -118,7 +118,7 @@ TEST_F(Trouble, CommitThatTheLedgerRefusesAbortsTheMove) {
   EXPECT_THAT(move.reason(), HasSubstr("malformed"));
 }
 
-TEST_F(Trouble, StoreThatForgetsAGuestDuringPreCopyDoesNotEndIt) {
+TEST_F(Faults, StoreThatForgetsAGuestDuringPreCopyDoesNotEndIt) {
   auto& guest = cluster_.boot("a1", kContent);
   cluster_.ledger.before_change = [&](const ChangeGuest&) {
     if (cluster_.arrivals('b') > 0) cluster_.ledger.guests.clear();
@@ -130,7 +130,7 @@ TEST_F(Trouble, StoreThatForgetsAGuestDuringPreCopyDoesNotEndIt) {
   EXPECT_TRUE(guest.runs_on("a1"));
 }
 
-TEST_F(Trouble, SourceStaysPausedWhileTheStoreHasForgottenAHandover) {
+TEST_F(Faults, SourceStaysPausedWhileTheStoreHasForgottenAHandover) {
   auto& guest = cluster_.boot("a1", kContent);
   std::optional<proto::GuestRecord> forgotten;
   cluster_.ledger.before_change = [&](const ChangeGuest& change) {
@@ -146,7 +146,7 @@ TEST_F(Trouble, SourceStaysPausedWhileTheStoreHasForgottenAHandover) {
   EXPECT_EQ(cluster_.outcome(guest, order).outcome(), MoveRecord::ABORTED);
 }
 
-TEST_F(Trouble, SourceEndsAGuestThatWasDeletedBeforeItHeardOfTheCommit) {
+TEST_F(Faults, SourceEndsAGuestThatWasDeletedBeforeItHeardOfTheCommit) {
   auto& guest = cluster_.boot("a1", kContent);
   cluster_.ledger.before_change = [&](const ChangeGuest& change) {
     if (!change.has_abort() || cluster_.ledger.guests.empty()) return;
@@ -157,7 +157,7 @@ TEST_F(Trouble, SourceEndsAGuestThatWasDeletedBeforeItHeardOfTheCommit) {
   run_until([&] { return guest.on("a1").state == ScriptedCopy::State::kDestroyed; });
 }
 
-TEST_F(Trouble, CopyThatOutlastsItsGuestIsEndedOnlyIfTheStoreRemembersItsLastMove) {
+TEST_F(Faults, CopyThatOutlastsItsGuestIsEndedOnlyIfTheStoreRemembersItsLastMove) {
   auto& guest = cluster_.boot("a1", kContent);
   guest.cues.on_load = [] { throw Error(Error::kFailed, "no such device"); };
   const MoveRecord move = cluster_.move(guest, "b1");
@@ -172,32 +172,32 @@ TEST_F(Trouble, CopyThatOutlastsItsGuestIsEndedOnlyIfTheStoreRemembersItsLastMov
   run_until([&] { return guest.on("a1").state == ScriptedCopy::State::kDestroyed; });
 }
 
-TEST_F(Trouble, NamesOfDifferentTenantsDoNotPassForDamageOrResends) {
+TEST_F(Faults, NamesOfDifferentTenantsDoNotPassForDamageOrResends) {
   cluster_.gang.set_name_bytes(2);
   for (const std::string tenant : {"bank", "clinic"}) bring("b1", pages_from(1, 1000), tenant);
   EXPECT_EQ(bring("b3", pages_from(1, 1000), "bank").crossed(), 0);
   EXPECT_EQ(cluster_.resends('b'), 0);
 }
 
-TEST_F(Trouble, HolderWithADamagedDiskIsReplacedByItsMirror) {
+TEST_F(Faults, HolderWithADamagedDiskIsReplacedByItsMirror) {
   bring("b1");
   cluster_.damage_vault("b1");
   EXPECT_EQ(bring("b3").crossed(), 0);
 }
 
-TEST_F(Trouble, MirrorReadsItsOwnCopyWhenTheHolderHasNone) {
+TEST_F(Faults, MirrorReadsItsOwnCopyWhenTheHolderHasNone) {
   bring("b1");
   cluster_.damage_vault("b1");
   EXPECT_EQ(bring("b2").found_on_host(), kPages);
 }
 
-TEST_F(Trouble, HostWithADamagedDiskGetsItsOwnPagesBackFromItsMirror) {
+TEST_F(Faults, HostWithADamagedDiskGetsItsOwnPagesBackFromItsMirror) {
   bring("b1");
   cluster_.damage_vault("b1");
   EXPECT_EQ(bring("b1").crossed(), 0);
 }
 
-TEST_F(Trouble, ImageDoesNotUseAFrameThatWasFoundDamaged) {
+TEST_F(Faults, ImageDoesNotUseAFrameThatWasFoundDamaged) {
   bring("b1");
   const Path mirrored = cluster_.logs_on("b2").at(0);
   bring("b2");
@@ -207,7 +207,7 @@ TEST_F(Trouble, ImageDoesNotUseAFrameThatWasFoundDamaged) {
   EXPECT_EQ(bring("b2").found_on_host(), kPages);
 }
 
-TEST_F(Trouble, PageWhoseCopiesAreAllDamagedIsResentAndCounted) {
+TEST_F(Faults, PageWhoseCopiesAreAllDamagedIsResentAndCounted) {
   bring("b1");
   cluster_.damage_vault("b1");
   cluster_.damage_vault("b2");
@@ -215,7 +215,7 @@ TEST_F(Trouble, PageWhoseCopiesAreAllDamagedIsResentAndCounted) {
   EXPECT_EQ(cluster_.resends('b'), kPages);
 }
 
-TEST_F(Trouble, ResendIsCountedThoughTheRackHasLostAllRecordOfTheFirstCrossing) {
+TEST_F(Faults, ResendIsCountedThoughTheRackHasLostAllRecordOfTheFirstCrossing) {
   bring("b1");
   const proto::Gang gang = cluster_.gang;
   for (const std::string host : {"b1", "b2"}) {
@@ -227,7 +227,7 @@ TEST_F(Trouble, ResendIsCountedThoughTheRackHasLostAllRecordOfTheFirstCrossing) 
   EXPECT_EQ(cluster_.resends('b'), kPages);
 }
 
-TEST_F(Trouble, PatchOutlivesItsGuestsImageAndDamageToOneCopyOfItsBase) {
+TEST_F(Faults, PatchOutlivesItsGuestsImageAndDamageToOneCopyOfItsBase) {
   auto& guest = cluster_.boot("a1", kContent);
   guest.cues.before_pause = [&] {
     for (PageNumber page = 0; page < kPages; ++page) guest.on("a1").write(page, "patched");
@@ -243,7 +243,7 @@ TEST_F(Trouble, PatchOutlivesItsGuestsImageAndDamageToOneCopyOfItsBase) {
   }
 }
 
-TEST_F(Trouble, PatchesGoOnTheRightBasesAmongNamesakes) {
+TEST_F(Faults, PatchesGoOnTheRightBasesAmongNamesakes) {
   constexpr size_t kMany = 2000;  // about 30 pairs of them share a name
   cluster_.gang.set_name_bytes(2);
   for (const std::string host : {"b1", "b1", "b2"}) {
@@ -257,7 +257,7 @@ TEST_F(Trouble, PatchesGoOnTheRightBasesAmongNamesakes) {
   }
 }
 
-TEST_F(Trouble, DamagedImageIsMendedFromItsMirrorAndReclaimedOncePruned) {
+TEST_F(Faults, DamagedImageIsMendedFromItsMirrorAndReclaimedOncePruned) {
   auto& guest = cluster_.boot("a1", kContent);
   cluster_.move(guest, "b1");
   cluster_.close_gang();
@@ -274,7 +274,7 @@ TEST_F(Trouble, DamagedImageIsMendedFromItsMirrorAndReclaimedOncePruned) {
   }
 }
 
-TEST_F(Trouble, GuestThatDiedIsRestoredOnAHostWithoutItsImage) {
+TEST_F(Faults, GuestThatDiedIsRestoredOnAHostWithoutItsImage) {
   auto& guest = cluster_.boot("a1", kContent + zero_pages(3));
   cluster_.move(guest, "b1");
   guest.on("b1").state = ScriptedCopy::State::kDestroyed;
@@ -290,7 +290,7 @@ TEST_F(Trouble, GuestThatDiedIsRestoredOnAHostWithoutItsImage) {
   EXPECT_THAT(cluster_.log(), HasSubstr("restoring"));
 }
 
-TEST_F(Trouble, GuestIsRestoredThoughItsFirstHolderForgesFrames) {
+TEST_F(Faults, GuestIsRestoredThoughItsFirstHolderForgesFrames) {
   auto& guest = cluster_.boot("a1", kContent);
   cluster_.move(guest, "b1");
   guest.on("b1").state = ScriptedCopy::State::kDestroyed;
@@ -316,7 +316,7 @@ TEST_F(Trouble, GuestIsRestoredThoughItsFirstHolderForgesFrames) {
   EXPECT_THAT(cluster_.log(), HasSubstr("the copy of an image on b1 is of no use"));
 }
 
-TEST_F(Trouble, HostThatIsNamedForAnImageWhichItNeverSawGetsIt) {
+TEST_F(Faults, HostThatIsNamedForAnImageWhichItNeverSawGetsIt) {
   auto& guest = cluster_.boot("a1", kContent);
   cluster_.move(guest, "b1");
   // As if b3 had mirrored it, and come back with an old disk before the commit landed.
@@ -326,7 +326,7 @@ TEST_F(Trouble, HostThatIsNamedForAnImageWhichItNeverSawGetsIt) {
   EXPECT_EQ(cluster_.read_image(guest, "b3"), kContent);
 }
 
-TEST_F(Trouble, ImageThatChangesHandsDuringARestoreIsNotLost) {
+TEST_F(Faults, ImageThatChangesHandsDuringARestoreIsNotLost) {
   auto& guest = cluster_.boot("a1", kContent);
   cluster_.move(guest, "b1");
   guest.on("b1").state = ScriptedCopy::State::kDestroyed;
@@ -347,7 +347,7 @@ TEST_F(Trouble, ImageThatChangesHandsDuringARestoreIsNotLost) {
   EXPECT_THAT(cluster_.log(), HasSubstr("changed hands"));
 }
 
-TEST_F(Trouble, GuestWhoseProcessDiesAsItIsRestoredIsStartedAgain) {
+TEST_F(Faults, GuestWhoseProcessDiesAsItIsRestoredIsStartedAgain) {
   auto& guest = cluster_.boot("a1", kContent);
   cluster_.move(guest, "b1");
   guest.on("b1").state = ScriptedCopy::State::kDestroyed;

@@ -3,7 +3,7 @@
 #include "net/network.h"
 
 #include "net/tls_stream.h"
-#include "sim/outside/wire.h"
+#include "sim/fakes/wire.h"
 
 namespace gangway::net {
 namespace {

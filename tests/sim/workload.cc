@@ -1,14 +1,14 @@
-#include "sim/story.h"
+#include "sim/workload.h"
 
 #include <spdlog/spdlog.h>
 
 #include "sim/audit.h"
 #include "sim/cluster.h"
+#include "sim/fakes/disk.h"
+#include "sim/fakes/guests.h"
+#include "sim/fakes/store.h"
+#include "sim/fakes/wire.h"
 #include "sim/faults.h"
-#include "sim/outside/disk.h"
-#include "sim/outside/guests.h"
-#include "sim/outside/store.h"
-#include "sim/outside/wire.h"
 
 namespace gangway::sim {
 namespace {
@@ -144,7 +144,7 @@ void drain(const std::string& rack, const std::string& to, uint64_t cap, Faults*
 
 }  // namespace
 
-void run_story(uint64_t seed) {
+void run_workload(uint64_t seed) {
   world().random.seed(seed);
   const bool crowded = world().one_in(3);  // so that the cap is what holds the drain back
   const uint64_t cap = (2 + world().below(crowded ? 4 : 40)) * 1'000'000;

@@ -27,7 +27,7 @@ std::string with_bit_flipped(std::string page) {
   return page;
 }
 
-class HardCases : public testing::Test {
+class ChangingPages : public testing::Test {
  protected:
   // Whether the offer that holds page 7 has been pulled.
   static bool is_pulled(ScriptedGuest& guest) {
@@ -37,7 +37,7 @@ class HardCases : public testing::Test {
   SmallCluster cluster_{{"a1", "b1", "b2", "b3"}};
 };
 
-TEST_F(HardCases, ZerosAndDuplicatesWithinAGuestDoNotCross) {
+TEST_F(ChangingPages, ZerosAndDuplicatesWithinAGuestDoNotCross) {
   auto& guest = cluster_.boot("a1", kContent + zero_pages(50) + kContent + kOld + kOld);
   const auto pages = committed(cluster_.move(guest, "b1"));
   EXPECT_EQ(pages.zero(), 50);
@@ -76,7 +76,7 @@ TEST(ManyHosts, ClaimTheSamePagesAtTheSameMoment) {
   EXPECT_EQ(cluster.resends('b'), 0);
 }
 
-TEST_F(HardCases, PageChangesBetweenHashingAndSending) {
+TEST_F(ChangingPages, PageChangesBetweenHashingAndSending) {
   auto& guest = cluster_.boot("a1", kContent);
   guest.cues.after_scan = [&](int scan) {
     if (scan == 1) guest.on("a1").write(7, kNew);
@@ -92,7 +92,7 @@ TEST_F(HardCases, PageChangesBetweenHashingAndSending) {
   EXPECT_EQ(cluster_.resends('b'), 0);
 }
 
-TEST_F(HardCases, PageChangesBeforeItIsPulledAndBackBeforeItIsHashedAgain) {
+TEST_F(ChangingPages, PageChangesBeforeItIsPulledAndBackBeforeItIsHashedAgain) {
   auto& guest = cluster_.boot("a1", kContent);
   guest.cues.after_scan = [&](int scan) {
     if (scan == 1) guest.on("a1").write(7, kNew);
@@ -105,7 +105,7 @@ TEST_F(HardCases, PageChangesBeforeItIsPulledAndBackBeforeItIsHashedAgain) {
   EXPECT_EQ(cluster_.arrivals('b', kNew), 0);
 }
 
-TEST_F(HardCases, PageIsSentChangedSentAgainAndChangedBack) {
+TEST_F(ChangingPages, PageIsSentChangedSentAgainAndChangedBack) {
   auto& guest = cluster_.boot("a1", kContent);
   std::atomic<bool> changed = false;
   guest.cues.after_scan = [&](int) {
@@ -123,7 +123,7 @@ TEST_F(HardCases, PageIsSentChangedSentAgainAndChangedBack) {
   EXPECT_EQ(cluster_.arrivals('b', kNew), 1);
 }
 
-TEST_F(HardCases, PageBecomesZerosOrADuplicateInThePause) {
+TEST_F(ChangingPages, PageBecomesZerosOrADuplicateInThePause) {
   auto& guest = cluster_.boot("a1", kContent);
   guest.cues.before_pause = [&] { guest.on("a1").write(20, zero_pages(1) + kOld); };
   const auto pages = committed(cluster_.move(guest, "b1"));
@@ -132,7 +132,7 @@ TEST_F(HardCases, PageBecomesZerosOrADuplicateInThePause) {
   EXPECT_EQ(cluster_.arrivals('b'), kPages);
 }
 
-TEST_F(HardCases, UntrackedWritesAreFoundByTheSweep) {
+TEST_F(ChangingPages, UntrackedWritesAreFoundByTheSweep) {
   auto& guest = cluster_.boot("a1", kContent + zero_pages(1));
   guest.cues.before_pause = [&] {
     guest.on("a1").write_untracked(7, with_bit_flipped(kOld));
@@ -144,7 +144,7 @@ TEST_F(HardCases, UntrackedWritesAreFoundByTheSweep) {
   EXPECT_EQ(pages.crossed_as_delta(), 1);
 }
 
-TEST_F(HardCases, KernelCannotTrackWrites) {
+TEST_F(ChangingPages, KernelCannotTrackWrites) {
   auto& guest = cluster_.boot("a1", kContent);
   guest.tracked = false;
   guest.on("a1").write_untracked(3, page_numbered(2000));
@@ -152,7 +152,7 @@ TEST_F(HardCases, KernelCannotTrackWrites) {
   EXPECT_EQ(committed(cluster_.move(guest, "b1")).crossed(), kPages + 1);
 }
 
-TEST_F(HardCases, PageIsNeededAfterItsFirstGuestHasResumedAndOverwrittenIt) {
+TEST_F(ChangingPages, PageIsNeededAfterItsFirstGuestHasResumedAndOverwrittenIt) {
   // On the host that brought it, on that host's mirror, and on a host with no copy of its own.
   for (const std::string host : {"b1", "b1", "b3", "b2"}) {
     auto& guest = cluster_.boot("a1", kContent);
@@ -165,7 +165,7 @@ TEST_F(HardCases, PageIsNeededAfterItsFirstGuestHasResumedAndOverwrittenIt) {
   EXPECT_EQ(cluster_.resends('b'), 0);
 }
 
-TEST_F(HardCases, ResidentLendsItsPagesButNotThoseThatItHasOverwritten) {
+TEST_F(ChangingPages, ResidentLendsItsPagesButNotThoseThatItHasOverwritten) {
   auto& resident = cluster_.boot("b2", kContent);
   resident.on("b2").write_untracked(7, kNew);
   const auto pages = committed(cluster_.move(cluster_.boot("a1", kContent), "b1"));
@@ -173,7 +173,7 @@ TEST_F(HardCases, ResidentLendsItsPagesButNotThoseThatItHasOverwritten) {
   EXPECT_EQ(pages.crossed(), 1);
 }
 
-TEST_F(HardCases, FlippedBitAtTheDestinationIsRepaired) {
+TEST_F(ChangingPages, FlippedBitAtTheDestinationIsRepaired) {
   auto& guest = cluster_.boot("a1", kContent + zero_pages(1));
   guest.cues.before_pause = [&] {
     guest.on("b1").write_untracked(7, with_bit_flipped(kOld));
@@ -184,7 +184,7 @@ TEST_F(HardCases, FlippedBitAtTheDestinationIsRepaired) {
   EXPECT_THAT(cluster_.log(), HasSubstr("3 pages of guest-0 changed after they had arrived"));
 }
 
-TEST_F(HardCases, FlippedBitThatCannotBeRepairedAbortsTheMove) {
+TEST_F(ChangingPages, FlippedBitThatCannotBeRepairedAbortsTheMove) {
   auto& guest = cluster_.boot("a1", kContent);
   guest.cues.before_pause = [&] {
     guest.on("b1").write_untracked(7, with_bit_flipped(kOld));
@@ -198,7 +198,7 @@ TEST_F(HardCases, FlippedBitThatCannotBeRepairedAbortsTheMove) {
   EXPECT_EQ(guest.on("a1").memory(), kContent);
 }
 
-TEST_F(HardCases, RetryAfterAnAbortSendsOnlyWhatHasChanged) {
+TEST_F(ChangingPages, RetryAfterAnAbortSendsOnlyWhatHasChanged) {
   auto& guest = cluster_.boot("a1", kContent);
   guest.cues.on_load = [] { throw Error(Error::kFailed, "it would not load"); };
   for (const std::string host : {"b1", "b1"}) {
@@ -229,7 +229,7 @@ TEST(ThreeRacks, GuestMovesFromAToBToCAndBack) {
   EXPECT_EQ(cluster.ledger.guests[guest.name].epoch(), 4);
 }
 
-class CollidingNames : public HardCases,
+class CollidingNames : public ChangingPages,
                        public testing::WithParamInterface<std::pair<uint32_t, size_t>> {};
 
 TEST_P(CollidingNames, NeverPutOnePageInAnothersPlace) {
@@ -246,7 +246,7 @@ TEST_P(CollidingNames, NeverPutOnePageInAnothersPlace) {
 }
 INSTANTIATE_TEST_SUITE_P(, CollidingNames, testing::Values(std::pair(1, 30), std::pair(2, 1500)));
 
-class Namesakes : public HardCases {
+class Namesakes : public ChangingPages {
  protected:
   Namesakes() {
     cluster_.gang.set_name_bytes(2);
@@ -281,7 +281,7 @@ std::pair<std::string, std::string> pages_with_one_outline() {
   }
 }
 
-TEST_F(HardCases, DeltaWhoseChecksumCollidesIsSentAgainWhole) {
+TEST_F(ChangingPages, DeltaWhoseChecksumCollidesIsSentAgainWhole) {
   const auto [before, after] = pages_with_one_outline();
   auto& guest = cluster_.boot("a1", kContent + before);
   guest.cues.before_pause = [&] { guest.on("a1").write(kPages, with_bit_flipped(after)); };
@@ -291,7 +291,7 @@ TEST_F(HardCases, DeltaWhoseChecksumCollidesIsSentAgainWhole) {
   EXPECT_EQ(cluster_.arrivals('b', with_bit_flipped(after)), 1);
 }
 
-TEST_F(HardCases, IsolatedTenantSharesWithNobodyElse) {
+TEST_F(ChangingPages, IsolatedTenantSharesWithNobodyElse) {
   const auto crossed = [&](const std::string& tenant, const std::string& host) {
     return committed(cluster_.move(cluster_.boot("a1", kContent, tenant), host)).crossed();
   };

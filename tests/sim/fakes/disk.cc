@@ -1,5 +1,5 @@
 // Stands in for the C library's calls that sync, fill and measure a disk.
-#include "sim/outside/disk.h"
+#include "sim/fakes/disk.h"
 
 #include <fcntl.h>
 #include <sys/stat.h>

@@ -1,4 +1,4 @@
-#include "sim/outside/heap.h"
+#include "sim/fakes/heap.h"
 
 #include <absl/hash/hash.h>
 #include <sys/mman.h>

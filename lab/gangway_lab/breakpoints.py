@@ -18,7 +18,7 @@ _SUFFIXES = {
 }
 
 
-class Holds:
+class Breakpoints:
     """Several faults may want the same guest held; it goes on once none of them does."""
 
     def __init__(self, layout):

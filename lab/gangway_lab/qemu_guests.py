@@ -1,6 +1,6 @@
 """Real guests: the Linux of lab/linux under stock QEMU, with software emulation.
 
-A witness inside QEMU keeps the same logs as an emulated guest does. The proof comes from the guest's
+A probe inside QEMU keeps the same logs as an emulated guest does. The proof comes from the guest's
 own checks on its console, and from a TCP connection that the lab keeps open to it.
 """
 
@@ -41,15 +41,15 @@ def write_launcher(layout, host):
     launcher.write_text(
         "#!/bin/sh\n"
         f"export GANGWAY_LAB_HOST={host} GANGWAY_LAB_GUESTS={quote(layout.guests)}\n"
-        f'export LD_PRELOAD="$LD_PRELOAD":{quote(folder() / "libwitness.so")}\n'
+        f'export LD_PRELOAD="$LD_PRELOAD":{quote(folder() / "libqemu_probe.so")}\n'
         f'exec qemu-system-x86_64 -D {quote(home / "qemu.log")} "$@"\n'
     )
     launcher.chmod(0o755)
     return launcher
 
 
-def definition(layout, scenario, guest, street):
-    """The `qemu` table for `gangway vm create`. Without a street, the guest has no network."""
+def definition(layout, scenario, guest, guest_network):
+    """The `qemu` table for `gangway vm create`. Without a guest network, the guest has no network."""
     role = guest.family.qemu
     seed = zlib.crc32(f"{scenario.seed} {guest.name}".encode())
     # Without no_timer_check, Linux may give up booting on a busy machine.
@@ -63,15 +63,15 @@ def definition(layout, scenario, guest, street):
         with open(layout.guest_disk(guest.name), "wb") as disk:
             disk.truncate(1 << 20)
         disks.append({"path": layout.guest_disk(guest.name), "format": "raw"})
-    if street:
-        words.append(f"lab_address={street.addresses[guest.name]}")
+    if guest_network:
+        words.append(f"lab_address={guest_network.addresses[guest.name]}")
     return {
         "accelerator": "tcg",
         "kernel": folder() / "kernel",
         "initrd": folder() / "initrd",
         "command_line": " ".join(words),
         "disks": disks,
-        "networks": [{"bridge": street.BRIDGE}] if street else None,
+        "networks": [{"bridge": guest_network.BRIDGE}] if guest_network else None,
         "console_log": layout.guest_console(guest.name),
     }
 
@@ -118,7 +118,7 @@ def _was_restarted(layout, name):
     return any("pause" not in pair for pair in zip(events, events[1:]))
 
 
-def write_proofs(layout, guests, copies, street):
+def write_proofs(layout, guests, copies, guest_network):
     """Adds the `proof` line that an emulated guest would write itself."""
     last = {guest.name: read_lines(layout.guest_log(guest.name))[-1] for guest in guests}
     running = [
@@ -129,12 +129,12 @@ def write_proofs(layout, guests, copies, street):
     ]
     # The second round is one that began after now.
     for guest in wait_for_checks(layout, running, rounds=2):
-        called = street and not _was_restarted(layout, guest.name)
+        called = guest_network and not _was_restarted(layout, guest.name)
         line = {key: last[guest.name][key] for key in ("host", "pid", "writes")} | {
             "event": "proof",
             "monotonic_ns": time.monotonic_ns(),
             "ok": all(verdict == "ok" for _, verdict in checks(layout, guest.name)),
-            "connection_kept": street.is_kept(guest.name) if called else None,
+            "connection_kept": guest_network.is_kept(guest.name) if called else None,
         }
         with open(layout.guest_side_log(guest.name), "a") as side_log:
             side_log.write(json.dumps(line) + "\n")

@@ -1,4 +1,4 @@
-#include "diary.h"
+#include "event_log.h"
 
 #include <fcntl.h>
 #include <sys/file.h>
@@ -27,9 +27,9 @@ uint64_t* map_counter(const std::string& path) {
 
 }  // namespace
 
-void Diary::started() { began("start", Json::object()); }
+void EventLog::started() { began("start", Json::object()); }
 
-void Diary::resumed(bool loaded, Stop after) {
+void EventLog::resumed(bool loaded, Stop after) {
   if (loaded) wait_at_gate(".hold-resume");
   Json line = {{"loaded", loaded}};
   if (after == Stop::kQuiet) line["quiet"] = true;
@@ -37,7 +37,7 @@ void Diary::resumed(bool loaded, Stop after) {
   if (loaded) wait_at_gate(".hold-resumed");
 }
 
-void Diary::began(const char* event, Json line) {
+void EventLog::began(const char* event, Json line) {
   if (spec_.witness) line["sha256"] = subject_.sha256();
   if (counter_ == nullptr && !spec_.counter.empty()) counter_ = map_counter(spec_.counter);
   if (counter_ != nullptr) counter_[kPid] = getpid();
@@ -45,7 +45,7 @@ void Diary::began(const char* event, Json line) {
   append(spec_.log, event, monotonic_ns(), std::move(line));
 }
 
-void Diary::paused(Stop stop, const std::function<void()>& finish_io) {
+void EventLog::paused(Stop stop, const std::function<void()>& finish_io) {
   const int64_t last_instant = monotonic_ns();
   finish_io();
   Json line = Json::object();
@@ -54,7 +54,7 @@ void Diary::paused(Stop stop, const std::function<void()>& finish_io) {
   if (stop == Stop::kPause) wait_if_held_paused();
 }
 
-void Diary::wait_at_gate(const char* suffix) const {
+void EventLog::wait_at_gate(const char* suffix) const {
   const std::string path = spec_.log + suffix;
   const int gate = spec_.log.empty() ? -1 : open(path.c_str(), O_WRONLY | O_APPEND | O_CLOEXEC);
   if (gate < 0) return;
@@ -63,21 +63,21 @@ void Diary::wait_at_gate(const char* suffix) const {
   close(gate);
 }
 
-void Diary::wrote() {
+void EventLog::wrote() {
   if (counter_ == nullptr) return;
   counter_[kWrites] = subject_.writes();
   counter_[kTime] = monotonic_ns();
 }
 
-void Diary::held(double share) {
+void EventLog::held(double share) {
   append(spec_.side_log, "held", monotonic_ns(), {{"share", share}});
 }
 
-void Diary::proved(bool intact, bool running) {
+void EventLog::proved(bool intact, bool running) {
   append(spec_.side_log, "proof", monotonic_ns(), {{"ok", intact}, {"running", running}});
 }
 
-void Diary::append(const std::string& path, const char* event, int64_t ns, Json line) const {
+void EventLog::append(const std::string& path, const char* event, int64_t ns, Json line) const {
   if (path.empty()) return;
   line.update({{"event", event},
                {"host", host_},

@@ -204,6 +204,27 @@ def test_after_a_power_loss_only_a_guest_without_a_writable_disk_is_restored(lab
     assert lab.log("writer-0001")[-1]["event"] == "start"
 
 
+@needs_root
+def test_before_its_commit_only_a_guest_without_a_writable_disk_returns_to_its_paused_copy(lab):
+    guests = GUEST, "writer-0001"
+    lab.up(cluster(linux("memory"), linux("memory", "writer", own_disk=True)))
+    holds = Holds(lab.layout)
+    for guest in guests:
+        holds.set(guest, "resumed", None)
+    drain = lab.start_drain("r01")
+    wait_for(lambda: all(holds.caught_on(guest, "resumed") for guest in guests))
+    lives = {guest: len(lab.log(guest)) for guest in guests}
+    lab.command("strike", "power-loss", "r02")
+    for guest in guests:
+        holds.release(guest, "resumed", None)
+    lab.command("undo", "power-loss")
+    assert drain.wait(300) == 0
+    lab.audit()
+    returned, rebooted = (lab.log(guest)[lives[guest]] for guest in guests)
+    assert (returned["event"], returned["host"]) == ("resume", "r01-h01")
+    assert rebooted["event"] == "start"
+
+
 def test_a_guest_that_could_not_be_moved_is_refused_when_it_is_created(lab):
     lab.up(cluster(vms(count=1)))
     file = lab.folder / "vm.toml"

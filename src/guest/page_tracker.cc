@@ -79,6 +79,14 @@ page::PageSet PageTracker::take_reported() {
   return std::exchange(reported_, page::PageSet(table_.size()));
 }
 
+size_t PageTracker::count_hot_and_stale() const {
+  size_t count = 0;
+  for (size_t page = stale_.find_first(); page != page::PageSet::npos; page = stale_.find_next(page)) {
+    count += is_hot(page);
+  }
+  return count;
+}
+
 // A count loses a quarter, so a page that is no longer written turns cold after a few calls.
 void PageTracker::age_write_counts() {
   for (uint8_t& count : write_counts_) count -= (count + 2) / 4;

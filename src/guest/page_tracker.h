@@ -28,6 +28,7 @@ class PageTracker {
 
   // A hot page is written again and again.
   bool is_hot(PageNumber page) const { return write_counts_[page] >= kMinWritesWhenHot; }
+  size_t count_hot_and_stale() const;
   void age_write_counts();
 
   Duration fastest_scan() const { return fastest_scan_.value_or(Duration()); }

@@ -14,9 +14,10 @@ constexpr size_t kPagesInSmallOffer = 16;    // fewer are no faster, whatever th
 constexpr size_t kPagesInWindow = 1024;      // about as many as travel together
 constexpr Duration kNegligiblePause = 10ms;  // final pages that take less are not worth a round
 constexpr double kProgress = 0.8;            // of the fewest pages that any round has left
+constexpr double kMinColdShare = 0.25;  // of the hot pages: fewer cold ones go along with those
 
 // Other moves come and go, so a guest is throttled only once it has got no nearer for a while.
-constexpr int kMinStalledRounds = 3;
+constexpr int kMinStalledRounds = 2;
 constexpr Duration kMinStall = 2s;
 constexpr Duration kMaxWaitForHosts = 10s;
 
@@ -24,6 +25,7 @@ constexpr Duration kMaxWaitForHosts = 10s;
 // no more of its time than many gentle ones.
 constexpr double kThrottledWriteShare = 1.0 / 3;
 constexpr double kMaxThrottle = 0.99;
+constexpr int kMaxRoundsAtStandstill = 6;
 
 // After a late pause. It is random, since two pauses that have made each other late must part.
 constexpr Duration kMaxBackOff = 1s;
@@ -34,6 +36,13 @@ bool PrecopyPolicy::should_check_ahead(size_t pages_sent, size_t pages_left,
                                        Duration elapsed) const {
   const double check_seconds = to_seconds(kCheckStartTime) + memory_bytes_ / kCheckBytesPerSecond;
   return pages_sent > 0 && to_seconds(elapsed) * pages_left / pages_sent <= check_seconds;
+}
+
+bool PrecopyPolicy::should_skip_hot_pages(size_t due, size_t hot) {
+  const size_t cold = due - std::min(hot, due);
+  const bool skip = hot > kPagesInWindow && cold > hot * kMinColdShare && cold < kProgress * last_cold_;
+  last_cold_ = skip ? cold : 0;
+  return skip;
 }
 
 PrecopyPolicy::Step PrecopyPolicy::after_round(const Round& round) {
@@ -79,20 +88,13 @@ PrecopyPolicy::Step PrecopyPolicy::when_stalled(const Round& round) {
   stalled_for_ += round.took;
   const double sent_per_written =
       round.sent / to_seconds(round.took) / std::max(round.written_per_second, 1.0);
-  const bool hopeless = sent_per_written < 0.5;
-  // If the uplink is not what holds it up, other moves' work on the hosts may be, and will pass. A
-  // move whose first pass was long can afford to wait for that.
-  const bool may_pass = !hopeless && round.left_at_cap < final_pages_time_ / 2;
-  Duration patience =
-      may_pass ? std::clamp(first_pass_ / 4, kMinStall, kMaxWaitForHosts) : kMinStall;
-  // So near the end, more rounds cost the uplink more than a throttle costs the guest.
-  if (final_pages_time_ < budget_.limit()) patience = kMinStall / 2;
-  if (throttle_ == 0 &&
-      ((stalled_rounds_ < kMinStalledRounds && !hopeless) || stalled_for_ < patience)) {
+  // Near the end, more rounds cost the uplink more than a throttle costs the guest.
+  const Duration patience = final_pages_time_ < budget_.limit() ? kMinStall / 2 : kMinStall;
+  if (throttle_ == 0 && (stalled_rounds_ < kMinStalledRounds || stalled_for_ < patience)) {
     return Step::kSendAgain;
   }
   if (throttle_ >= kMaxThrottle) {
-    return stalled_rounds_ > 2 * kMinStalledRounds ? Step::kGiveUp : Step::kSendAgain;
+    return stalled_rounds_ > kMaxRoundsAtStandstill ? Step::kGiveUp : Step::kSendAgain;
   }
   const double speed = (1 - throttle_) * kThrottledWriteShare * std::min(sent_per_written, 1.0);
   throttle_ = std::min(1 - speed, kMaxThrottle);

@@ -18,7 +18,9 @@ class PrecopyPolicy {
   // During the first pass: whether to check all memory now, so that both end at about the same
   // time.
   bool should_check_ahead(size_t pages_sent, size_t pages_left, Duration elapsed) const;
-  void after_first_pass(Duration took) { first_pass_ = took; }
+  // Before each round: whether it leaves out the hot pages, of all that are due. They would only be
+  // written again while the others are sent.
+  bool should_skip_hot_pages(size_t due, size_t hot);
 
   struct Round {
     size_t sent;  // pages
@@ -54,7 +56,7 @@ class PrecopyPolicy {
   const DowntimeBudget& budget_;
   const uint64_t memory_bytes_;
   std::minstd_rand random_;
-  Duration first_pass_{};
+  size_t last_cold_ = SIZE_MAX;  // pages in the last round that left out the hot ones; 0 once none may
   Duration final_pages_time_{};
   size_t fewest_left_ = SIZE_MAX;
   int stalled_rounds_ = 0;  // since it last got nearer

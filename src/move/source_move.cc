@@ -103,7 +103,6 @@ Task<> SourceMove::transfer() {
   co_await connect();
   co_await copy_->scan(Priority::kNormal);
   co_await with_chore(send_cold_pages(), [&] { return poll_guest(); });
-  policy_->after_first_pass(now() - began_);
   for (;;) {
     co_await with_chore(converge(), [&] { return poll_guest(); });
     const bool worth_keeping =
@@ -226,7 +225,9 @@ Task<PrecopyPolicy::Round> SourceMove::send_round() {
   const bool urgent = offers_->count_due() <= kMaxPagesInUrgentRound;
   offers_->set_priority(urgent ? Priority::kUrgent : Priority::kNormal);
   const Time began = now();
-  const size_t sent = co_await offers_->send();
+  const guest::PageTracker& tracker = copy_->tracker();
+  const bool skip_hot = policy_->should_skip_hot_pages(offers_->count_due(), tracker.count_hot_and_stale());
+  const size_t sent = co_await offers_->send([&](PageNumber page) { return !skip_hot || !tracker.is_hot(page); });
   co_await offers_->all_accepted();
   const Duration took = now() - began;
   co_await copy_->scan(Priority::kUrgent);

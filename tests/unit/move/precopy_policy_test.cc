@@ -88,6 +88,16 @@ TEST(PrecopyPolicy, ThrottlesAHeavyWriterBriefly) {
   EXPECT_LT(seconds_lost, 0.5);
 }
 
+TEST(PrecopyPolicy, SendsHotPagesOnlyOnceTheColdOnesAreFewOrGetNoFewer) {
+  PrecopyPolicy policy = make_policy();
+  EXPECT_TRUE(policy.should_skip_hot_pages(500'000, 100'000));
+  EXPECT_TRUE(policy.should_skip_hot_pages(160'000, 100'000));
+  EXPECT_FALSE(policy.should_skip_hot_pages(160'000, 100'000));
+  EXPECT_FALSE(policy.should_skip_hot_pages(130'000, 100'000)) << "the last rounds have begun";
+  EXPECT_FALSE(make_policy().should_skip_hot_pages(110'000, 100'000));
+  EXPECT_FALSE(make_policy().should_skip_hot_pages(5'000, 100));
+}
+
 TEST(PrecopyPolicy, PausesOnlyWhenBothEndsArePrepared) {
   PrecopyPolicy policy = make_policy();
   EXPECT_EQ(policy.after_round({.sent = 1, .took = 1ms, .left = 1, .prepared = false}),

@@ -128,31 +128,39 @@ class OtherProcessWatch final : public AccessWatch {
 
 }  // namespace
 
-Doubt inspect_process(pid_t pid, const FileId& memory, const procfs::Mapping& tracked) {
+Doubt ProcessInspector::inspect(const procfs::Mapping& tracked, Stage stage) {
   Doubt doubt;
   const auto examine = [&](const std::string& path, const struct statx& status) {
-    if (FileId::of(status) == memory) {
+    if (FileId::of(status) == memory_) {
       doubt = "its process keeps a descriptor of its memory";
     } else if (const auto what = describe_if_it_may_pin(path, status)) {
       doubt = fmt::format("its process has {} open, which may pin pages", *what);
     }
   };
-  const bool saw_descriptors = procfs::visit_descriptors(pid, examine);
-  const auto maps = procfs::read(pid, "maps");
-  const auto status = procfs::read(pid, "status");
+  const bool saw_descriptors = procfs::visit_descriptors(pid_, examine);
+  const auto maps = procfs::read(pid_, "maps");
+  const auto status = procfs::read(pid_, "status");
   if (!saw_descriptors || !maps || !status) return "its process cannot be inspected";
 
-  const std::vector<procfs::Mapping> mappings = procfs::mappings_of(memory, *maps);
-  if (mappings.size() > 1) return "its process has a second mapping of its memory";
-  if (mappings.empty() || mappings[0].begin != tracked.begin || mappings[0].end != tracked.end ||
-      mappings[0].offset != 0) {
-    return "its process has changed the mapping that was tracked";
-  }
+  std::vector<procfs::Mapping> others = procfs::mappings_of(memory_, *maps);
+  if (std::erase(others, tracked) != 1) return "its process has changed the mapping that was tracked";
+  if (!has_left_unused(others, stage)) return "its process has a second mapping of its memory";
   if (doubt) return doubt;
   // A ring lives on without its descriptor while it is mapped.
   if (maps->find("[io_uring]") != std::string::npos) return "its process has an io_uring";
   if (has_pinned_pages(*status)) return "its process has pinned pages";
   return std::nullopt;
+}
+
+// Entries can be removed again, so until the device state is loaded there must be no fault at all.
+bool ProcessInspector::has_left_unused(const std::vector<procfs::Mapping>& others, Stage stage) {
+  if (stage == Stage::kHasRun) return others.empty();
+  const auto faults = procfs::count_faults(pid_);
+  if (!first_) first_ = {others, faults};
+  if (others != first_->others) return false;
+  if (others.empty()) return true;
+  if (stage == Stage::kBeforeLoading && (!faults || faults != first_->faults)) return false;
+  return std::ranges::none_of(others, [&](auto& each) { return procfs::may_have_touched(pid_, each); });
 }
 
 std::unique_ptr<AccessWatch> watch_other_processes(pid_t guest, const File& memory,

@@ -8,9 +8,29 @@
 
 namespace gangway::guest {
 
-// Looks at the guest's own process: it must have no mapping of the file but the `tracked` one, no
-// descriptor of it, and nothing open that can pin pages.
-Doubt inspect_process(pid_t pid, const procfs::FileId& memory, const procfs::Mapping& tracked);
+// Looks at a guest's own process. It must have no descriptor of its memory file, nothing open that can
+// pin pages, and no mapping of the file but the tracked one. One call at a time.
+//
+// A process that has not run may have other mappings, as long as it has not used them. To write
+// through one takes a page fault, and leaves an entry in its page tables.
+class ProcessInspector {
+ public:
+  ProcessInspector(pid_t pid, procfs::FileId memory) : pid_(pid), memory_(memory) {}
+
+  Doubt inspect(const procfs::Mapping& tracked, Stage stage);
+
+ private:
+  bool has_left_unused(const std::vector<procfs::Mapping>& others, Stage stage);
+
+  struct FirstSight {
+    std::vector<procfs::Mapping> others;
+    std::optional<uint64_t> faults;
+  };
+
+  const pid_t pid_;
+  const procfs::FileId memory_;
+  std::optional<FirstSight> first_;
+};
 
 // Who holds the open file through which a guest has mapped its memory.
 enum class Holders {

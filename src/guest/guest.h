@@ -19,6 +19,9 @@ struct PageRange {
 // A reason why a guest's memory may be written without tracking seeing it, if there is one.
 using Doubt = std::optional<std::string>;
 
+// How far a copy has come. One that has not run may have ways into its memory that it has not used.
+enum class Stage { kBeforeLoading, kAfterLoading, kHasRun };
+
 // Notices other processes that have had a way into a guest's memory at any time since it was made.
 class AccessWatch {
  public:
@@ -55,7 +58,7 @@ class Guest {
   //
   // Whether the process has a second way into its memory, or could make one without a watch
   // noticing.
-  virtual Doubt inspect() { return "its hypervisor offers no evidence"; }
+  virtual Doubt inspect(Stage) { return "its hypervisor offers no evidence"; }
   virtual std::unique_ptr<AccessWatch> watch_access() { return nullptr; }
   // Stops the guest until its I/O in flight has ended, and lets it run on. False if that cannot be
   // done. If it throws, the guest may have been left paused.

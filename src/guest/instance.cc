@@ -80,7 +80,8 @@ Instance::Instance(Path directory, File memory, uint64_t memory_bytes, Process p
       holders_(holders),
       process_(std::move(process)),
       output_(open_output(directory_)),
-      tracker_(process_, file_, memory_bytes) {
+      tracker_(process_, file_, memory_bytes),
+      inspector_(process_.pid(), procfs::FileId::of(file_)) {
   void* address =
       ::mmap(nullptr, memory_bytes, PROT_READ | PROT_WRITE, MAP_SHARED, file_.descriptor(), 0);
   if (address == MAP_FAILED) throw system_error("mapping the memory in " + directory_.string());
@@ -116,13 +117,13 @@ bool Instance::provide(PageRange pages) const {
   return true;
 }
 
-Doubt Instance::inspect() const {
+Doubt Instance::inspect(Stage stage) {
   const auto tracked = tracker_.mapping();
   if (!tracked) return "the kernel does not track its writes";
   if (::access((directory_ / "confined").c_str(), F_OK) != 0) {
     return "it was started by an earlier version of Gangway";
   }
-  const Doubt doubt = inspect_process(process_.pid(), procfs::FileId::of(file_), *tracked);
+  const Doubt doubt = inspector_.inspect(*tracked, stage);
   return process_.is_alive() ? doubt : "its process has ended";
 }
 

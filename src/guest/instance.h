@@ -41,7 +41,7 @@ class Instance {
   MutableBytes memory() const { return memory_; }
   bool is_hole(PageRange pages) const;
   bool provide(PageRange pages) const;
-  Doubt inspect() const;
+  Doubt inspect(Stage stage);
   std::unique_ptr<AccessWatch> watch_access() const;
   const Process& process() const { return process_; }
   Tracker& tracker() { return tracker_; }
@@ -55,6 +55,7 @@ class Instance {
   Process process_;
   File output_;
   Tracker tracker_;
+  ProcessInspector inspector_;
   MutableBytes memory_;
 };
 
@@ -69,7 +70,7 @@ class InstanceGuest : public Guest {
   std::optional<std::vector<PageRange>> take_dirty(PageRange within) override {
     return instance_->tracker().take_dirty(within);
   }
-  Doubt inspect() final { return instance_->inspect(); }
+  Doubt inspect(Stage stage) final { return instance_->inspect(stage); }
   std::unique_ptr<AccessWatch> watch_access() final { return instance_->watch_access(); }
   bool is_alive() final { return instance_->process().is_alive(); }
   void destroy() final { instance_->process().kill(); }

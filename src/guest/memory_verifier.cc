@@ -4,8 +4,8 @@ namespace gangway::guest {
 
 using Pages = MemoryVerifier::Pages;
 
-MemoryVerifier::MemoryVerifier(LocalGuest& guest, Doubt doubt)
-    : guest_(guest), doubt_(std::move(doubt)), unchecked_(~page::PageSet(guest.pages())) {}
+MemoryVerifier::MemoryVerifier(LocalGuest& guest, Doubt doubt, Stage stage)
+    : guest_(guest), doubt_(std::move(doubt)), stage_(stage), unchecked_(~page::PageSet(guest.pages())) {}
 
 MemoryVerifier::~MemoryVerifier() {
   if (!watch_) return;
@@ -22,11 +22,11 @@ void MemoryVerifier::note_doubt(Doubt doubt) {
 Task<> MemoryVerifier::inspect(Priority priority) {
   if (!guest_.tracker().uses_kernel()) note_doubt("the kernel does not track its writes");
   if (doubt_) co_return;
-  note_doubt(co_await blocking().run([&] { return guest_.process().inspect(); }, priority));
+  note_doubt(co_await blocking().run([&] { return guest_.process().inspect(stage_); }, priority));
   if (watch_) note_doubt(watch_->doubt());
 }
 
-Task<Duration> MemoryVerifier::quiesce(Io io) {
+Task<Duration> MemoryVerifier::quiesce() {
   if (!doubt_ && !watch_) {
     watch_ = co_await blocking().run([&] { return guest_.process().watch_access(); });
   }
@@ -44,7 +44,7 @@ Task<Duration> MemoryVerifier::quiesce(Io io) {
     stop = now() - began;
     return quiet;
   };
-  if (io == Io::kMayBeInFlight && !co_await blocking().run(wait_for_io, Priority::kUrgent)) {
+  if (stage_ == Stage::kHasRun && !co_await blocking().run(wait_for_io, Priority::kUrgent)) {
     note_doubt("its I/O could not be quieted");
   }
   unchecked_ |= guest_.tracker().take_reported();
@@ -100,6 +100,7 @@ Task<> MemoryVerifier::check_before_loading() {
 // Without evidence, all memory has just been read, and tracking is all that shows what loading
 // wrote.
 Task<Pages> MemoryVerifier::check_after_loading() {
+  stage_ = Stage::kAfterLoading;
   const bool has_read_all = doubt_.has_value();
   Group both;
   both.start(guest_.tracker().scan(Priority::kUrgent));

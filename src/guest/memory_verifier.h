@@ -20,7 +20,7 @@ class MemoryVerifier {
   using Pages = std::vector<PageNumber>;
 
   // With a `doubt` it always reads all memory, for that reason. The guest must outlive it.
-  MemoryVerifier(LocalGuest& guest, Doubt doubt);
+  MemoryVerifier(LocalGuest& guest, Doubt doubt, Stage stage = Stage::kHasRun);
   ~MemoryVerifier();
 
   // Why all memory must be read in the pause, as far as is known yet. A doubt never goes away.
@@ -31,8 +31,7 @@ class MemoryVerifier {
 
   // Makes a quiet moment, and returns how long the guest stood still for it. The first scan must
   // be over. Repeating it spares the pause the pages that were written only before.
-  enum class Io { kMayBeInFlight, kNeverStarted };
-  Task<Duration> quiesce(Io io);
+  Task<Duration> quiesce();
   bool has_quiesced() const { return watch_ != nullptr; }
 
   // Reads what the pause would otherwise have to, at an ordinary priority, while the guest runs.
@@ -61,6 +60,7 @@ class MemoryVerifier {
 
   LocalGuest& guest_;
   Doubt doubt_;
+  Stage stage_;
   std::unique_ptr<AccessWatch> watch_;
   page::PageSet unchecked_;  // not read since the quiet moment, set again since, or found to differ
   std::atomic<bool> cancelled_ = false;

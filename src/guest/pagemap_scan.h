@@ -18,5 +18,7 @@ constexpr uint32_t kScan = _IOWR('f', 16, Scan);
 constexpr uint64_t kProtectMatching = 1 << 0;
 constexpr uint64_t kFailUnlessRegistered = 1 << 1;
 constexpr uint64_t kWritten = 1 << 1;
+constexpr uint64_t kPresent = 1 << 3;
+constexpr uint64_t kSwapped = 1 << 4;
 
 }  // namespace gangway::guest::pagemap

@@ -12,6 +12,7 @@
 #include <sstream>
 
 #include "base/error.h"
+#include "guest/pagemap_scan.h"
 
 namespace gangway::guest::procfs {
 namespace {
@@ -78,6 +79,30 @@ bool visit_descriptors(pid_t pid, const DescriptorVisitor& visit) {
     }
   }
   return true;
+}
+
+bool may_have_touched(pid_t pid, const Mapping& mapping) {
+  const File file(::open(fmt::format("/proc/{}/pagemap", pid).c_str(), O_RDONLY | O_CLOEXEC));
+  pagemap::Region region{};
+  pagemap::Scan request{.size = sizeof(request),
+                        .start = mapping.begin,
+                        .end = mapping.end,
+                        .vec = reinterpret_cast<uintptr_t>(&region),
+                        .vec_len = 1,
+                        .category_anyof_mask = pagemap::kPresent | pagemap::kSwapped,
+                        .return_mask = pagemap::kPresent | pagemap::kSwapped};
+  return ::ioctl(file.descriptor(), pagemap::kScan, &request) != 0 || request.walk_end != mapping.end;
+}
+
+std::optional<uint64_t> count_faults(pid_t pid) {
+  const auto stat = read(pid, "stat");
+  if (!stat) return std::nullopt;
+  std::istringstream fields(stat->substr(stat->rfind(')') + 1));
+  std::string skipped;
+  for (int field = 3; field < 10; ++field) fields >> skipped;
+  uint64_t minor = 0, major = 0;
+  if (!(fields >> minor >> skipped >> major)) return std::nullopt;
+  return minor + major;
 }
 
 std::vector<pid_t> all_processes() {

@@ -29,6 +29,8 @@ struct Mapping {
   uint64_t begin = 0;
   uint64_t end = 0;
   uint64_t offset = 0;
+
+  bool operator==(const Mapping&) const = default;
 };
 
 // The text of /proc/PID/NAME. Nothing if the process is gone, or may not be inspected.
@@ -41,6 +43,11 @@ std::vector<Mapping> mappings_of(const FileId& file, std::string_view maps);
 // false if it could not see them all.
 using DescriptorVisitor = std::function<void(const std::string& path, const struct statx&)>;
 bool visit_descriptors(pid_t pid, const DescriptorVisitor& visit);
+
+// Whether a process's page tables may map any page of this mapping.
+bool may_have_touched(pid_t pid, const Mapping& mapping);
+// The page faults of all its threads so far.
+std::optional<uint64_t> count_faults(pid_t pid);
 
 std::vector<pid_t> all_processes();
 // True of this process, and of a guest that it is starting, until that has executed its program.

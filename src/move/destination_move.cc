@@ -25,7 +25,7 @@ DestinationMove::DestinationMove(Clerk& clerk, std::shared_ptr<dedup::DedupSessi
       copy_(std::move(copy)),
       source_(std::move(source)),
       directory_(std::move(directory)),
-      verifier_(*copy_, ordered_doubt(supply->gang(), move)),
+      verifier_(*copy_, ordered_doubt(supply->gang(), move), guest::Stage::kBeforeLoading),
       sink_(copy_),
       pages_(std::move(supply), sink_, source_, "guest=" + copy_->name()),
       handover_(clerk.self(), copy_->name(), copy_->instance(), copy_->instance()) {}
@@ -65,7 +65,7 @@ void DestinationMove::begin(std::string blank) {
       self->cancel(error->what());
       throw Error(*error);
     }
-    co_await self->verifier_.quiesce(guest::MemoryVerifier::Io::kNeverStarted);
+    co_await self->verifier_.quiesce();
   });
   spawn("watching a move's source", [source = source_, weak = weak_from_this()]() -> Task<> {
     const std::string reason = co_await source->watch();

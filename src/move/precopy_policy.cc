@@ -27,7 +27,7 @@ constexpr double kThrottledWriteShare = 1.0 / 3;
 constexpr double kMaxThrottle = 0.99;
 constexpr int kMaxRoundsAtStandstill = 6;
 
-// After a late pause. It is random, since two pauses that have made each other late must part.
+// For each late pause so far. It is random, since two pauses that have made each other late must part.
 constexpr Duration kMaxBackOff = 1s;
 
 }  // namespace
@@ -110,7 +110,7 @@ Duration PrecopyPolicy::rest(const Round& round) const {
 }
 
 void PrecopyPolicy::after_cancellation(Time now) {
-  back_off_until_ = now + kMaxBackOff * static_cast<int>(random_() % 101) / 100;
+  back_off_until_ = now + ++cancellations_ * kMaxBackOff * static_cast<int>(random_() % 101) / 100;
   waited_for_hosts_ = {};
   has_quiesced_again_ = false;
   // The guest has stood still for a whole pause, and need not be throttled while the move backs

@@ -62,6 +62,7 @@ class PrecopyPolicy {
   int stalled_rounds_ = 0;  // since it last got nearer
   Duration stalled_for_{};
   Duration waited_for_hosts_{};
+  int cancellations_ = 0;
   Time back_off_until_{};
   bool has_quiesced_again_ = false;
   double throttle_ = 0;

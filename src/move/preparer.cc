@@ -56,7 +56,7 @@ Task<> Preparer::run_pass(Pass pass) {
 }
 
 Task<> Preparer::quiesce() {
-  budget_.charge_quiet_stop(co_await verifier_.quiesce(guest::MemoryVerifier::Io::kMayBeInFlight));
+  budget_.charge_quiet_stop(co_await verifier_.quiesce());
 }
 
 Task<> Preparer::prepare_source() {

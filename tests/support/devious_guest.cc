@@ -1,7 +1,9 @@
 // An emulated guest (src/guest/emulated/emulated.h) that tries to change its memory behind
 // tracking's back. "load TRICK" makes it try one, and is refused if the kernel refuses that.
 //
-//   devious-guest MEMORY_FILE DISK keep|close ...      whether it keeps its memory's descriptor
+//   devious-guest MEMORY_FILE DISK keep|close|map-twice ...
+//
+// It keeps its memory's descriptor, or closes it, or maps it once more and closes it.
 #include <fcntl.h>
 #include <linux/io_uring.h>
 #include <linux/userfaultfd.h>
@@ -29,6 +31,7 @@ constexpr size_t kStretch = 2 << 20;
 
 char** arguments;
 char* memory;
+char* second;
 size_t size;
 int faults;
 std::thread reader;
@@ -80,6 +83,9 @@ const std::map<std::string, std::function<bool()>> kTricks = {
     {"free", [] { return write_and_drop(MADV_FREE); }},
     {"remove", [] { return madvise(memory, kStretch, MADV_REMOVE) == 0; }},
     {"mmap", [] { return write_through(map(kMemory)); }},
+    {"second", [] { return ++second[kPage], true; }},
+    {"second-and-drop", [] { return ++second[kPage], madvise(second, kStretch / 4, MADV_DONTNEED) == 0; }},
+    {"second-and-unmap", [] { return write_through(second); }},
     {"pwrite", [] { return pwrite(kMemory, "new", 3, kPage) == 3; }},
     {"punch",
      [] {
@@ -133,7 +139,8 @@ int main(int, char** argv) {
   uffdio_api api{UFFD_API, kUnpopulatedAndAsync | UFFD_FEATURE_WP_HUGETLBFS_SHMEM};
   uffdio_register range{{reinterpret_cast<uintptr_t>(memory), size}, UFFDIO_REGISTER_MODE_WP};
   if (ioctl(faults, UFFDIO_API, &api) == 0) ioctl(faults, UFFDIO_REGISTER, &range);
-  if (std::string(argv[3]) == "close") dup2(STDIN_FILENO, kMemory);
+  if (std::string(argv[3]) == "map-twice") second = map(kMemory);
+  if (std::string(argv[3]) != "keep") dup2(STDIN_FILENO, kMemory);
 
   fcntl(kListener, F_SETFL, 0);  // so that accept waits
   for (int peer = 0; (peer = accept(kListener, nullptr, nullptr)) >= 0; close(peer)) {

@@ -83,7 +83,7 @@ class ScriptedProcess : public guest::Guest {
     return guest_.tracked ? std::optional(dirty) : std::nullopt;
   }
 
-  guest::Doubt inspect() override {
+  guest::Doubt inspect(guest::Stage) override {
     return guest_.has_second_mapping ? "it has a second mapping" : guest::Doubt();
   }
 

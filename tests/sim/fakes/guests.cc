@@ -209,7 +209,7 @@ class Handle : public guest::Guest {
       ranges.push_back({page, page + 1});
     return ranges;
   }
-  guest::Doubt inspect() override {
+  guest::Doubt inspect(guest::Stage) override {
     const bool has_one = process_.tenant().devices == Tenant::Devices::kSecondMapping;
     return has_one ? "it has a second mapping" : guest::Doubt();
   }

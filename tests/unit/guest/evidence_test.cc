@@ -30,7 +30,7 @@ class Evidence : public GuestFixture {
   ~Evidence() override { std::filesystem::remove(disk_); }
 
   // False on a kernel that cannot track writes.
-  bool boot(const char* descriptor = "close") {
+  bool boot(const char* descriptor = "close", Stage stage = Stage::kHasRun) {
     settings_.emulated_program = DEVIOUS_GUEST;
     definition_.set_memory_bytes(kBytes);
     for (const Path& argument : {memory_file(), disk_, Path(descriptor)}) {
@@ -38,7 +38,7 @@ class Evidence : public GuestFixture {
     }
     guest_ = std::make_shared<LocalGuest>(definition_, 1, start_copy(Start::kBoot), false);
     send_a_round();
-    verifier_.emplace(*guest_, std::nullopt);
+    verifier_.emplace(*guest_, std::nullopt, stage);
     return guest_->tracker().uses_kernel();
   }
 
@@ -49,7 +49,7 @@ class Evidence : public GuestFixture {
   }
 
   void check_ahead() {
-    result_of(verifier_->quiesce(MemoryVerifier::Io::kMayBeInFlight));
+    result_of(verifier_->quiesce());
     result_of(verifier_->check_ahead());
   }
 
@@ -187,11 +187,35 @@ TEST_F(Evidence, AnotherProcessThatHadTheMemoryBeforeTheMoveIsFound) {
   }
 }
 
+TEST_F(Evidence, ASecondMappingIsADoubtOnceAGuestHasRun) {
+  BOOT_OR_SKIP("map-twice");
+  check_ahead();
+  EXPECT_THAT(verifier_->doubt(), Optional(HasSubstr("second mapping")));
+}
+
+// The trick is tried before or while the device state is loaded.
+class ArrivingWithASecondMapping : public Evidence, public testing::WithParamInterface<std::pair<std::string, bool>> {};
+
+TEST_P(ArrivingWithASecondMapping, IsReadInFullOnlyIfItUsesThat) {
+  const auto& [trick, while_loading] = GetParam();
+  BOOT_OR_SKIP("map-twice", Stage::kBeforeLoading);
+  check_ahead();
+  EXPECT_TRUE(while_loading || tries(trick));
+  result_of(verifier_->check_before_loading());
+  EXPECT_TRUE(!while_loading || tries(trick));
+  EXPECT_EQ(result_of(verifier_->check_after_loading()).size(), 1);
+  EXPECT_EQ(verifier_->doubt().has_value(), trick != "store");
+}
+INSTANTIATE_TEST_SUITE_P(, ArrivingWithASecondMapping,
+                         testing::Values(std::pair("store", true), std::pair("second", false),
+                                         std::pair("second", true), std::pair("second-and-drop", false),
+                                         std::pair("second-and-unmap", true)));
+
 TEST_F(Evidence, AnAdoptedGuestHasItUnlessAnotherProcessHasItsMemory) {
   BOOT_OR_SKIP();
   const auto adopted = adopt(settings_, definition_, directory(0));
   take_dirty(*adopted);
-  EXPECT_EQ(adopted->inspect(), std::nullopt);
+  EXPECT_EQ(adopted->inspect(Stage::kHasRun), std::nullopt);
   EXPECT_EQ(adopted->watch_access()->doubt(), std::nullopt);
   const pid_t other = ::fork();
   while (other == 0) ::pause();
@@ -203,7 +227,7 @@ TEST_F(Evidence, AnAdoptedGuestHasItUnlessAnotherProcessHasItsMemory) {
 TEST_F(Evidence, AGuestThatAnEarlierVersionStartedIsReadInFull) {
   BOOT_OR_SKIP();
   std::filesystem::remove(directory(0) / "confined");
-  EXPECT_THAT(guest_->process().inspect(), Optional(HasSubstr("earlier version")));
+  EXPECT_THAT(guest_->process().inspect(Stage::kHasRun), Optional(HasSubstr("earlier version")));
 }
 
 // Gangway's own guests may not have one, but a process that another manager has started may.
@@ -214,7 +238,7 @@ TEST_F(Evidence, AnIoUringWithAFixedBufferIsFoundEvenWithoutItsDescriptor) {
   const auto id = procfs::FileId::of(*file);
   file.reset();
   const auto begin = reinterpret_cast<uintptr_t>(memory);
-  const auto inspect = [&] { return inspect_process(::getpid(), id, {begin, begin + kPageSize}); };
+  const auto inspect = [&] { return ProcessInspector(::getpid(), id).inspect({begin, begin + kPageSize}, Stage::kHasRun); };
 
   io_uring_params parameters{};
   std::optional<File> ring(File(static_cast<int>(::syscall(SYS_io_uring_setup, 1, &parameters))));

@@ -52,8 +52,9 @@ Task<Duration> MemoryVerifier::quiesce() {
 }
 
 Task<Pages> MemoryVerifier::check_ahead() {
-  if (doubt_) co_return Pages();
-  GANGWAY_CHECK(has_quiesced());
+  // Without evidence, one check still spares the pause the writes that tracking has missed so far.
+  if (doubt_ && (stage_ != Stage::kHasRun || !unchecked_.all())) co_return Pages();
+  GANGWAY_CHECK(doubt_ || has_quiesced());
   guest_.table().take_changed(unchecked_);
   // The reported pages must be read in the pause anyway, but to skip a few would slow a sweep down.
   Pages differing =

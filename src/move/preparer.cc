@@ -60,7 +60,16 @@ Task<> Preparer::quiesce() {
 }
 
 Task<> Preparer::prepare_source() {
-  for (const PageNumber page : co_await verifier_.check_ahead()) guest_.mark_stale(page);
+  const page::PageSet was_stale = guest_.stale();
+  const std::vector<PageNumber> differing = co_await verifier_.check_ahead();
+  // Most of them have simply been written meanwhile, which a scan shows.
+  if (!differing.empty()) co_await guest_.scan(Priority::kNormal);
+  proto::PageCounts& counts = pages_.counts();
+  for (const PageNumber page : differing) {
+    const bool missed = !was_stale[page] && !guest_.is_stale(page) && !guest_.tracker().reported()[page];
+    counts.set_found_by_sweep(counts.found_by_sweep() + missed);
+    guest_.mark_stale(page);
+  }
   co_await guest_.table().prepare_root(Priority::kNormal);
 }
 

@@ -211,14 +211,7 @@ Task<> SourceMove::prepay_for_pause(size_t pages_left) {
   constexpr size_t kSmallMessageBytes = 32 * kKiB;  // and the pages that are written until then
   constexpr Duration kMaxWait = 100ms;
   if (pages_left > kMaxPagesInUrgentRound) co_return;
-  const auto answered = std::make_shared<Signal>();
-  const auto done = std::make_shared<bool>(false);
-  spawn("asking for a grant", [=, pacer = pacer_]() -> Task<> {
-    co_await attempt(pacer->prepay(kSmallMessageBytes + pages_left * kPageSize / 2));
-    *done = true;
-    answered->notify();
-  });
-  co_await answered->until([&] { return *done; }, now() + kMaxWait);
+  co_await pacer_->prepay(kSmallMessageBytes + pages_left * kPageSize / 2, now() + kMaxWait);
 }
 
 Task<PrecopyPolicy::Round> SourceMove::send_round() {

@@ -71,11 +71,11 @@ Task<> Switchover::send_final_pages() {
   if (error) throw Error(*error);
 
   // Most of them were dirty, and have been hashed again meanwhile.
-  if (phase_ == Phase::kCancelled) co_return;
-  differing =
-      co_await guest_.table().compare(guest_.memory(), std::move(differing), Priority::kUrgent);
-  if (phase_ == Phase::kCancelled) co_return;
+  if (phase_ != Phase::kCancelled) {
+    differing = co_await guest_.table().compare(guest_.memory(), std::move(differing), Priority::kUrgent);
+  }
   for (const PageNumber page : differing) guest_.mark_stale(page);
+  if (phase_ == Phase::kCancelled) co_return;
   pages_.counts().set_found_by_sweep(pages_.counts().found_by_sweep() + differing.size());
   co_await send_due_pages();
 }

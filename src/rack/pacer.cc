@@ -11,14 +11,22 @@ std::shared_ptr<Pacer> Pacer::attach(Member& member, net::Connection& connection
   return pacer;
 }
 
-Task<> Pacer::prepay(size_t bytes) {
+Task<> Pacer::prepay(size_t bytes, Time deadline) {
+  if (to_rack_ == member_.network().identity().rack) co_return;
+  spawn("asking for a grant", [self = shared_from_this(), bytes]() -> Task<> {
+    co_await attempt(self->ask_ahead(bytes));
+  });
+  co_await prepaid_changed_.wait(deadline);
+}
+
+Task<> Pacer::ask_ahead(size_t bytes) {
   // No longer than the gap between two leads' grants, since a new lead does not know of it.
   constexpr Duration kPrepaidFor = 150ms;
-  if (to_rack_ == member_.network().identity().rack) co_return;
   const size_t granted = co_await ask_lead(bytes);
   if (prepaid_ > 0) delivered(prepaid_, 0, 0);
   prepaid_ = granted;
   prepaid_until_ = now() + kPrepaidFor;
+  prepaid_changed_.notify();
 }
 
 Task<size_t> Pacer::acquire(size_t wanted) {

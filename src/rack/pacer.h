@@ -5,7 +5,7 @@
 namespace gangway::rack {
 
 // Keeps one connection across the core within the grants of the rack's lead, whoever that is.
-class Pacer : public net::Pacer {
+class Pacer : public net::Pacer, public std::enable_shared_from_this<Pacer> {
  public:
   // Paces the connection if it leaves the rack and is not paced yet. Never null.
   static std::shared_ptr<Pacer> attach(Member& member, net::Connection& connection);
@@ -16,13 +16,15 @@ class Pacer : public net::Pacer {
 
   // Gets one grant ahead of time, from which acquire() is served at once for a short while. So the
   // few messages of a pause do not each wait for two leads.
-  Task<> prepay(size_t bytes);
+  // It returns at the deadline even if no lead has answered.
+  Task<> prepay(size_t bytes, Time deadline);
 
   Task<size_t> acquire(size_t wanted) override;
   void delivered(size_t bytes, size_t extra, size_t returned) override;
   void close() override;
 
  private:
+  Task<> ask_ahead(size_t bytes);
   Task<size_t> ask_lead(size_t wanted);
 
   Member& member_;
@@ -32,6 +34,7 @@ class Pacer : public net::Pacer {
   bool closed_ = false;
   size_t prepaid_ = 0;
   Time prepaid_until_{};
+  Signal prepaid_changed_;
   net::ConnectionPtr grantor_;
   size_t owed_to_grantor_ = 0;
   size_t owed_to_nobody_ = 0;  // granted by earlier leads

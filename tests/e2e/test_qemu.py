@@ -135,7 +135,7 @@ def test_a_direct_read_that_tracking_misses_arrives_byte_for_byte(lab, disk, ver
         wait_until_stopped()
         disk.release()
     assert drain.wait(300) == 0
-    assert found_by_sweep(lab, 0) > 0 or verify == "auto"  # which has found it before the pause
+    assert found_by_sweep(lab, 0) > 0
     assert_arrived_byte_for_byte(lab, read_all=verify == "full")
 
 

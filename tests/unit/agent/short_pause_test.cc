@@ -38,7 +38,9 @@ TEST_F(ShortPause, ReadsOnlyWhatWasWritten) {
 
 TEST_F(ShortPause, AReadThatBeganBeforeTheMoveLandsInTheQuietStop) {
   guest_.cues.on_quiesce = [&] { guest_.on("a1").write_untracked(7, page_numbered(1000)); };
-  EXPECT_EQ(move().pages().found_by_sweep(), 0) << "it was found while the guest ran";
+  const proto::MoveAccount account = move();
+  EXPECT_FALSE(account.pause().source().read_all());
+  EXPECT_GE(account.pages().found_by_sweep(), 1);
 }
 
 TEST_F(ShortPause, AReadThatAnEarlierScanReportedLandsInThePause) {

@@ -82,7 +82,8 @@ Task<std::vector<proto::GuestSurvey>> Survey::describe(const proto::DrainRecord&
   Group describing;
   for (auto& [rack, request] : requests) {
     request.set_one_in(one_in);
-    request.set_verify_full(drain.gang().verify_full() || !cluster_.ledger.broken_promises.all().empty());
+    request.set_verify_full(drain.gang().verify_full() ||
+                            !cluster_.ledger.broken_promises.all().empty());
     describing.start(describe(rack, std::move(request), surveyed));
   }
   co_await describing.join();

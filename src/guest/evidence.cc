@@ -143,7 +143,8 @@ Doubt ProcessInspector::inspect(const procfs::Mapping& tracked, Stage stage) {
   if (!saw_descriptors || !maps || !status) return "its process cannot be inspected";
 
   std::vector<procfs::Mapping> others = procfs::mappings_of(memory_, *maps);
-  if (std::erase(others, tracked) != 1) return "its process has changed the mapping that was tracked";
+  if (std::erase(others, tracked) != 1)
+    return "its process has changed the mapping that was tracked";
   if (!has_left_unused(others, stage)) return "its process has a second mapping of its memory";
   if (doubt) return doubt;
   // A ring lives on without its descriptor while it is mapped.
@@ -160,7 +161,8 @@ bool ProcessInspector::has_left_unused(const std::vector<procfs::Mapping>& other
   if (others != first_->others) return false;
   if (others.empty()) return true;
   if (stage == Stage::kBeforeLoading && (!faults || faults != first_->faults)) return false;
-  return std::ranges::none_of(others, [&](auto& each) { return procfs::may_have_touched(pid_, each); });
+  return std::ranges::none_of(others,
+                              [&](auto& each) { return procfs::may_have_touched(pid_, each); });
 }
 
 std::unique_ptr<AccessWatch> watch_other_processes(pid_t guest, const File& memory,

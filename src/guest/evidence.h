@@ -8,8 +8,8 @@
 
 namespace gangway::guest {
 
-// Looks at a guest's own process. It must have no descriptor of its memory file, nothing open that can
-// pin pages, and no mapping of the file but the tracked one. One call at a time.
+// Looks at a guest's own process. It must have no descriptor of its memory file, nothing open that
+// can pin pages, and no mapping of the file but the tracked one. One call at a time.
 //
 // A process that has not run may have other mappings, as long as it has not used them. To write
 // through one takes a page fault, and leaves an entry in its page tables.

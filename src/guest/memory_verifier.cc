@@ -5,7 +5,10 @@ namespace gangway::guest {
 using Pages = MemoryVerifier::Pages;
 
 MemoryVerifier::MemoryVerifier(LocalGuest& guest, Doubt doubt, Stage stage)
-    : guest_(guest), doubt_(std::move(doubt)), stage_(stage), unchecked_(~page::PageSet(guest.pages())) {}
+    : guest_(guest),
+      doubt_(std::move(doubt)),
+      stage_(stage),
+      unchecked_(~page::PageSet(guest.pages())) {}
 
 MemoryVerifier::~MemoryVerifier() {
   if (!watch_) return;

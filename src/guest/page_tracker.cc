@@ -81,7 +81,8 @@ page::PageSet PageTracker::take_reported() {
 
 size_t PageTracker::count_hot_and_stale() const {
   size_t count = 0;
-  for (size_t page = stale_.find_first(); page != page::PageSet::npos; page = stale_.find_next(page)) {
+  for (size_t page = stale_.find_first(); page != page::PageSet::npos;
+       page = stale_.find_next(page)) {
     count += is_hot(page);
   }
   return count;

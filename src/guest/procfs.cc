@@ -91,7 +91,8 @@ bool may_have_touched(pid_t pid, const Mapping& mapping) {
                         .vec_len = 1,
                         .category_anyof_mask = pagemap::kPresent | pagemap::kSwapped,
                         .return_mask = pagemap::kPresent | pagemap::kSwapped};
-  return ::ioctl(file.descriptor(), pagemap::kScan, &request) != 0 || request.walk_end != mapping.end;
+  return ::ioctl(file.descriptor(), pagemap::kScan, &request) != 0 ||
+         request.walk_end != mapping.end;
 }
 
 std::optional<uint64_t> count_faults(pid_t pid) {

@@ -27,7 +27,8 @@ constexpr double kThrottledWriteShare = 1.0 / 3;
 constexpr double kMaxThrottle = 0.99;
 constexpr int kMaxRoundsAtStandstill = 6;
 
-// For each late pause so far. It is random, since two pauses that have made each other late must part.
+// For each late pause so far. It is random, since two pauses that have made each other late must
+// part.
 constexpr Duration kMaxBackOff = 1s;
 
 }  // namespace
@@ -40,7 +41,8 @@ bool PrecopyPolicy::should_check_ahead(size_t pages_sent, size_t pages_left,
 
 bool PrecopyPolicy::should_skip_hot_pages(size_t due, size_t hot) {
   const size_t cold = due - std::min(hot, due);
-  const bool skip = hot > kPagesInWindow && cold > hot * kMinColdShare && cold < kProgress * last_cold_;
+  const bool skip =
+      hot > kPagesInWindow && cold > hot * kMinColdShare && cold < kProgress * last_cold_;
   last_cold_ = skip ? cold : 0;
   return skip;
 }

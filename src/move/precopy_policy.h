@@ -56,7 +56,8 @@ class PrecopyPolicy {
   const DowntimeBudget& budget_;
   const uint64_t memory_bytes_;
   std::minstd_rand random_;
-  size_t last_cold_ = SIZE_MAX;  // pages in the last round that left out the hot ones; 0 once none may
+  size_t last_cold_ =
+      SIZE_MAX;  // pages in the last round that left out the hot ones; 0 once none may
   Duration final_pages_time_{};
   size_t fewest_left_ = SIZE_MAX;
   int stalled_rounds_ = 0;  // since it last got nearer

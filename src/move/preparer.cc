@@ -55,9 +55,7 @@ Task<> Preparer::run_pass(Pass pass) {
   co_await both.join();
 }
 
-Task<> Preparer::quiesce() {
-  budget_.charge_quiet_stop(co_await verifier_.quiesce());
-}
+Task<> Preparer::quiesce() { budget_.charge_quiet_stop(co_await verifier_.quiesce()); }
 
 Task<> Preparer::prepare_source() {
   const page::PageSet was_stale = guest_.stale();
@@ -66,7 +64,8 @@ Task<> Preparer::prepare_source() {
   if (!differing.empty()) co_await guest_.scan(Priority::kNormal);
   proto::PageCounts& counts = pages_.counts();
   for (const PageNumber page : differing) {
-    const bool missed = !was_stale[page] && !guest_.is_stale(page) && !guest_.tracker().reported()[page];
+    const bool missed =
+        !was_stale[page] && !guest_.is_stale(page) && !guest_.tracker().reported()[page];
     counts.set_found_by_sweep(counts.found_by_sweep() + missed);
     guest_.mark_stale(page);
   }

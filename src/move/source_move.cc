@@ -219,8 +219,10 @@ Task<PrecopyPolicy::Round> SourceMove::send_round() {
   offers_->set_priority(urgent ? Priority::kUrgent : Priority::kNormal);
   const Time began = now();
   const guest::PageTracker& tracker = copy_->tracker();
-  const bool skip_hot = policy_->should_skip_hot_pages(offers_->count_due(), tracker.count_hot_and_stale());
-  const size_t sent = co_await offers_->send([&](PageNumber page) { return !skip_hot || !tracker.is_hot(page); });
+  const bool skip_hot =
+      policy_->should_skip_hot_pages(offers_->count_due(), tracker.count_hot_and_stale());
+  const size_t sent =
+      co_await offers_->send([&](PageNumber page) { return !skip_hot || !tracker.is_hot(page); });
   co_await offers_->all_accepted();
   const Duration took = now() - began;
   co_await copy_->scan(Priority::kUrgent);

@@ -208,15 +208,15 @@ def test_after_a_power_loss_only_a_guest_without_a_writable_disk_is_restored(lab
 def test_before_its_commit_only_a_guest_without_a_writable_disk_returns_to_its_paused_copy(lab):
     guests = GUEST, "writer-0001"
     lab.up(cluster(linux("memory"), linux("memory", "writer", own_disk=True)))
-    holds = Holds(lab.layout)
+    breakpoints = Breakpoints(lab.layout)
     for guest in guests:
-        holds.set(guest, "resumed", None)
+        breakpoints.set(guest, "resumed", None)
     drain = lab.start_drain("r01")
-    wait_for(lambda: all(holds.caught_on(guest, "resumed") for guest in guests))
+    wait_for(lambda: all(breakpoints.caught_on(guest, "resumed") for guest in guests))
     lives = {guest: len(lab.log(guest)) for guest in guests}
     lab.command("strike", "power-loss", "r02")
     for guest in guests:
-        holds.release(guest, "resumed", None)
+        breakpoints.release(guest, "resumed", None)
     lab.command("undo", "power-loss")
     assert drain.wait(300) == 0
     lab.audit()

@@ -194,7 +194,9 @@ TEST_F(Evidence, ASecondMappingIsADoubtOnceAGuestHasRun) {
 }
 
 // The trick is tried before or while the device state is loaded.
-class ArrivingWithASecondMapping : public Evidence, public testing::WithParamInterface<std::pair<std::string, bool>> {};
+class ArrivingWithASecondMapping
+    : public Evidence,
+      public testing::WithParamInterface<std::pair<std::string, bool>> {};
 
 TEST_P(ArrivingWithASecondMapping, IsReadInFullOnlyIfItUsesThat) {
   const auto& [trick, while_loading] = GetParam();
@@ -208,7 +210,8 @@ TEST_P(ArrivingWithASecondMapping, IsReadInFullOnlyIfItUsesThat) {
 }
 INSTANTIATE_TEST_SUITE_P(, ArrivingWithASecondMapping,
                          testing::Values(std::pair("store", true), std::pair("second", false),
-                                         std::pair("second", true), std::pair("second-and-drop", false),
+                                         std::pair("second", true),
+                                         std::pair("second-and-drop", false),
                                          std::pair("second-and-unmap", true)));
 
 TEST_F(Evidence, AnAdoptedGuestHasItUnlessAnotherProcessHasItsMemory) {
@@ -238,7 +241,9 @@ TEST_F(Evidence, AnIoUringWithAFixedBufferIsFoundEvenWithoutItsDescriptor) {
   const auto id = procfs::FileId::of(*file);
   file.reset();
   const auto begin = reinterpret_cast<uintptr_t>(memory);
-  const auto inspect = [&] { return ProcessInspector(::getpid(), id).inspect({begin, begin + kPageSize}, Stage::kHasRun); };
+  const auto inspect = [&] {
+    return ProcessInspector(::getpid(), id).inspect({begin, begin + kPageSize}, Stage::kHasRun);
+  };
 
   io_uring_params parameters{};
   std::optional<File> ring(File(static_cast<int>(::syscall(SYS_io_uring_setup, 1, &parameters))));

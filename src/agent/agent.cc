@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "agent/console.h"
+#include "agent/cpu_limit.h"
 #include "agent/survey.h"
 #include "base/names.h"
 #include "move/destination_move.h"
@@ -108,12 +109,20 @@ void Agent::route(net::Router& router) {
                                });
 }
 
+Task<> Agent::follow_cpu_limit() {
+  for (;;) {
+    settings_.cpu_throttle->set_limit(cpu_limit(member_.view(), usable_cores()));
+    co_await member_.changed().wait();
+  }
+}
+
 Task<> Agent::run() {
   co_await copies_.adopt_all();
   co_await registration_.make();
   started_ = true;
   for (const auto& copy : copies_.all()) reconcile_soon(copy->name());
   spawn("taking part in the rack", member_.run());
+  if (settings_.cpu_throttle != nullptr) spawn("limiting the CPU", follow_cpu_limit());
   spawn("staying registered", registration_.keep([this] {
     curator_.wake();
     return reconcile_all();
@@ -153,7 +162,7 @@ Task<proto::MoveEnded> Agent::send(proto::MoveOrder order) {
     throw Error(Error::kNotFound, "it is not running here");
   }
   copies_.note_move(*copies[0], order.id());
-  move::SourceMove sender(clerk_, member_, copies[0], order, departures_, similarity_);
+  move::SourceMove sender(clerk_, member_, copies[0], order, departures_, sender_context_);
   slot->move = {order.id(), [&](std::string reason) { sender.cancel(std::move(reason)); },
                 [&] { return sender.has_opened(); }};
   co_await conclude(copies[0], sender.run());

@@ -3,12 +3,13 @@
 #include "agent/copies.h"
 #include "agent/curator.h"
 #include "agent/registration.h"
+#include "base/cpu_throttle.h"
 #include "dedup/sent_log.h"
 #include "dedup/service.h"
 #include "proto/move.pb.h"
 
 namespace gangway::transfer {
-struct HostSimilarity;
+struct SenderContext;
 }
 
 namespace gangway::agent {
@@ -21,6 +22,7 @@ struct Settings {
   std::string boot_id;
   Path arrivals_log;  // optional
   guest::Settings guests;
+  CpuThrottle* cpu_throttle = nullptr;  // to keep at what the drains allow; optional
 };
 
 // Everything that a host with guests does. It keeps its guests as the ledger says, runs its ends of
@@ -52,6 +54,7 @@ class Agent {
   Task<> receive(proto::BeginMove request, net::ConnectionPtr source);
   Task<> conclude(std::shared_ptr<guest::Copy> copy, Task<move::Verdict> move);
 
+  Task<> follow_cpu_limit();
   void reconcile_soon(const std::string& guest);
   Task<> reconcile_all();
   Task<> reconcile(std::string guest);
@@ -73,7 +76,7 @@ class Agent {
   Copies copies_;
   dedup::Service dedup_;
   dedup::SentLog departures_{member_};
-  std::weak_ptr<transfer::HostSimilarity> similarity_;
+  std::weak_ptr<transfer::SenderContext> sender_context_;
   Curator curator_;
   std::map<std::string, std::weak_ptr<Slot>> slots_;
   std::set<std::string> awaiting_commit_;  // guests whose records are polled until the move ends

@@ -7,6 +7,7 @@
 #include "move/downtime_budget.h"
 #include "move/pause_forecast.h"
 #include "page/compression.h"
+#include "transfer/effort_policy.h"
 
 namespace gangway::agent {
 namespace {
@@ -35,7 +36,7 @@ proto::GuestSurvey sample(guest::Copy& copy, uint64_t one_in) {
   return found;
 }
 
-double compressed_share(guest::Copy& copy) {
+void sample_compression(guest::Copy& copy, proto::GuestSurvey& found) {
   constexpr size_t kPlaces = 128;
   const Buffer pages(kPlaces * kPageSize);
   size_t count = 0;
@@ -48,7 +49,17 @@ double compressed_share(guest::Copy& copy) {
     count += page::tag_of(to.data()) != page::Tag{};
   }
   const Buffer some = pages.slice(0, count * kPageSize);
-  return some.empty() ? 1 : 1.0 * page::compress(some, page::Effort::kCore).size() / some.size();
+  found.set_compressed_share(1);
+  if (some.empty()) return;
+  const double plain = page::compress(some, page::Effort::kCore).size();
+  found.set_compressed_share(plain / some.size());
+
+  // What bases would add cannot be seen in a sample.
+  const page::Table no_bases(1);
+  page::SimilarityEncoder encoder({no_bases, [](auto, auto) {}}, std::nullopt);
+  const double saving =
+      1 - encoder.encode(some.span(), page::SimilarityEncoder::Level::kFast).payload.size() / plain;
+  if (saving >= transfer::EffortPolicy::kMinSaving) found.set_similarity_saving(saving);
 }
 
 Task<> forecast_pause(guest::Copy& copy, bool verify_full, proto::GuestSurvey& found) {
@@ -73,7 +84,7 @@ Task<proto::SurveyReply> survey(std::vector<std::shared_ptr<guest::Copy>> copies
       const Gate::Pass pass = co_await copy->lock();
       proto::GuestSurvey found = co_await compute().run([&] {
         proto::GuestSurvey samples = sample(*copy, std::max(request.one_in(), 1U));
-        if (describe) samples.set_compressed_share(compressed_share(*copy));
+        if (describe) sample_compression(*copy, samples);
         return samples;
       });
       for (const uint32_t value : found.samples()) {

@@ -82,7 +82,7 @@ void Service::add_drain_routes() {
   // Gives a drain's progress, as soon as it has finished or after wait_ms.
   routes_.add<WatchDrain, Drain>("GET /v1/drains/{id}",
                                  [this](auto in, auto&) { return coordinator_.watch_drain(in); });
-  // Pauses, resumes or cancels a drain, or sets its cap.
+  // Pauses, resumes or cancels a drain, or sets its cap or its CPU limit.
   routes_.add<SteerDrain, Drain>("PATCH /v1/drains/{id}", [this](auto in, auto& request) {
     return coordinator_.steer_drain(in, request.caller.name);
   });

@@ -10,6 +10,8 @@
 #include <boost/asio/post.hpp>
 #include <thread>
 
+#include "base/cpu_throttle.h"
+
 namespace gangway {
 namespace {
 
@@ -36,11 +38,6 @@ void schedule_thread(int nice) {
   manner.nice = getpriority(PRIO_PROCESS, gettid());
   manner.turn_ns = nice <= kUrgentNice ? kShortTurn / 1ns : 0;
   if (sched_getscheduler(0) == SCHED_OTHER) syscall(SYS_sched_setattr, 0, &manner, 0);
-}
-
-size_t cores() {
-  cpu_set_t allowed;
-  return sched_getaffinity(0, sizeof allowed, &allowed) == 0 ? CPU_COUNT(&allowed) : 1;
 }
 
 bool start_thread(std::function<void()> body) {
@@ -145,7 +142,14 @@ void Pool::serve(Priority priority) {
       Job job = std::move(crew.queue.front());
       crew.queue.pop_front();
       call_one_more(priority, std::move(lock));
-      const bool again = job();
+      if (throttling_ == Throttling::kDelayed && priority == Priority::kNormal)
+        cpu_throttle().wait();
+      bool again = false;
+      if (throttling_ == Throttling::kExempt) {
+        cpu_throttle().run_exempt([&] { again = job(); });
+      } else {
+        again = job();
+      }
       lock = std::unique_lock(mutex_);
       if (again) crew.queue.push_back(std::move(job));
     }
@@ -159,22 +163,26 @@ void favour_the_loop() { schedule_thread(kLoopNice); }
 
 // The pools are never destroyed, since their threads are detached.
 Pool& compute() {
-  static auto* pool = new Pool(std::min<size_t>(cores(), 16), kUrgentNice, 5);
+  static auto* pool =
+      new Pool(std::min<size_t>(usable_cores(), 16), kUrgentNice, 5, Pool::Throttling::kDelayed);
   return *pool;
 }
 
 Pool& sweeping() {
-  static auto* pool = new Pool(std::min<size_t>(cores(), 16), -4, 5);
+  static auto* pool =
+      new Pool(std::min<size_t>(usable_cores(), 16), -4, 5, Pool::Throttling::kDelayed);
   return *pool;
 }
 
 Pool& background() {
-  static auto* pool = new Pool(std::clamp<size_t>(cores() / 4, 1, 4), 19, 19);
+  static auto* pool =
+      new Pool(std::clamp<size_t>(usable_cores() / 4, 1, 4), 19, 19, Pool::Throttling::kExempt);
   return *pool;
 }
 
 Pool& populating() {
-  static auto* pool = new Pool(std::clamp<size_t>(cores() * 3 / 8, 1, 8), 5, 5);
+  static auto* pool =
+      new Pool(std::clamp<size_t>(usable_cores() * 3 / 8, 1, 8), 5, 5, Pool::Throttling::kDelayed);
   return *pool;
 }
 

@@ -18,9 +18,13 @@ enum class Priority { kUrgent, kNormal };  // kUrgent: a guest is paused, or abo
 // from the loop only. The caller waits, so the work may refer to the caller's locals.
 class Pool {
  public:
+  // What cpu_throttle() does with the pool's work. Urgent work is never delayed.
+  enum class Throttling { kCounted, kDelayed, kExempt };
+
   // Each priority has threads of its own, which the kernel schedules at these nice values.
-  Pool(size_t most_threads, int urgent_nice, int normal_nice)
-      : most_threads_(most_threads), nice_{urgent_nice, normal_nice} {}
+  Pool(size_t most_threads, int urgent_nice, int normal_nice,
+       Throttling throttling = Throttling::kCounted)
+      : most_threads_(most_threads), nice_{urgent_nice, normal_nice}, throttling_(throttling) {}
 
   // Returns what the work returns, or throws what it throws.
   template <typename Work, typename Result = std::invoke_result_t<Work>>
@@ -60,6 +64,7 @@ class Pool {
 
   const size_t most_threads_;
   const std::array<int, 2> nice_;  // by Priority
+  const Throttling throttling_;
   std::mutex mutex_;
   std::array<Crew, 2> crews_;  // by Priority
 };

@@ -1,3 +1,4 @@
+#include <absl/strings/numbers.h>
 #include <fcntl.h>
 #include <unistd.h>
 
@@ -17,6 +18,7 @@ struct Options {
   std::vector<std::string> places;
   std::vector<std::string> to;
   std::optional<std::string> cap;
+  std::optional<double> cpu;
   std::optional<std::string> max_pause;
   std::optional<std::string> deadline;
   std::string dedup = "rack";
@@ -26,7 +28,7 @@ struct Options {
   bool dry_run = false;
   bool detach = false;
   std::string id;
-  std::vector<std::string> words;  // of set-cap: [DRAIN] RATE
+  std::vector<std::string> words;  // of set-cap and set-cpu: [DRAIN] VALUE
 };
 
 const std::map<std::string, proto::Gang::Dedup> kDedup = {
@@ -37,6 +39,7 @@ api::DrainRequest request_for(const Options& options) {
   request.mutable_places()->Add(options.places.begin(), options.places.end());
   request.mutable_to()->Add(options.to.begin(), options.to.end());
   if (options.cap) request.set_cap_bits_per_second(parse_bit_rate(*options.cap));
+  if (options.cpu) request.set_cpu_cores(*options.cpu);
   if (options.max_pause) {
     request.set_max_pause_us(to_microseconds(parse_duration(*options.max_pause)));
   }
@@ -130,15 +133,17 @@ auto steer(api::SteerDrain::Action action) {
     api::SteerDrain request;
     request.set_action(action);
     if (options.cap) request.set_cap_bits_per_second(parse_bit_rate(*options.cap));
+    if (options.cpu) request.set_cpu_cores(*options.cpu);
     auto drain =
         client.call<api::Drain>("PATCH /v1/drains/" + choose(client, options).id(), request);
     if (action == api::SteerDrain::CANCEL) {
       drain = watch(client, drain, Progress::kNone);
       return invocation.show(to_json(drain), describe_outcome(drain));
     }
-    invocation.show(to_json(drain),
-                    fmt::format("Drain {} is {}, with a cap of {}.", drain.id(), state_of(drain),
-                                format_bit_rate(drain.cap_bits_per_second())));
+    invocation.show(
+        to_json(drain),
+        fmt::format("Drain {} is {}, with a cap of {} and {}.", drain.id(), state_of(drain),
+                    format_bit_rate(drain.cap_bits_per_second()), cpu_limit_of(drain)));
   };
 }
 
@@ -146,6 +151,14 @@ void set_cap(Invocation& invocation, Options options) {
   options.cap = options.words.back();
   if (options.words.size() > 1) options.id = options.words.front();
   steer(api::SteerDrain::SET_CAP)(invocation, options);
+}
+
+void set_cpu(Invocation& invocation, Options options) {
+  if (!absl::SimpleAtod(options.words.back(), &options.cpu.emplace())) {
+    throw Error(Error::kInvalid, "{} is not a number of cores", options.words.back());
+  }
+  if (options.words.size() > 1) options.id = options.words.front();
+  steer(api::SteerDrain::SET_CPU)(invocation, options);
 }
 
 void list(Invocation& invocation, const Options&) {
@@ -172,6 +185,8 @@ void add_start_command(CLI::App& app, Invocation& invocation, std::shared_ptr<Op
       ->type_name("RACK");
   command->add_option("--cap", options->cap, "The most to put on any uplink, such as 25Gbps")
       ->type_name("RATE");
+  command->add_option("--cpu", options->cpu, "The cores of each host to use (default: 45% of them)")
+      ->type_name("CORES");
   command->add_option("--max-pause", options->max_pause, "The longest pause (default: 300ms)")
       ->type_name("TIME");
   command->add_option("--deadline", options->deadline, "Start only if it can end within this")
@@ -227,6 +242,11 @@ void add_drain_commands(CLI::App& app, Invocation& invocation) {
       steer(api::SteerDrain::CANCEL));
   add_command(drains, "set-cap", "Change a drain's cap", invocation, options, set_cap)
       ->add_option("RATE", options->words, "Such as 10Gbps; after DRAIN, if several are open")
+      ->expected(1, 2)
+      ->required();
+  add_command(drains, "set-cpu", "Change how many cores of each host a drain may use", invocation,
+              options, set_cpu)
+      ->add_option("CORES", options->words, "Such as 1.5; after DRAIN, if several are open")
       ->expected(1, 2)
       ->required();
 }

@@ -91,6 +91,11 @@ std::string verdict(const api::Drain& drain) {
 
 }  // namespace
 
+std::string cpu_limit_of(const api::Drain& drain) {
+  if (drain.cpu_cores() == 0) return "45% of each host's cores";
+  return fmt::format("{} of each host's cores", drain.cpu_cores());
+}
+
 std::string describe_plan(const api::Plan& plan) {
   Columns moves({"GUEST", "FROM", "TO", "MEMORY", "TO CROSS", "NOTE"});
   size_t refused = 0;
@@ -114,6 +119,10 @@ std::string describe_plan(const api::Plan& plan) {
       format_bytes(plan.memory_bytes()), percent(plan.zero_bytes(), plan.memory_bytes()),
       percent(plan.shared_bytes(), plan.memory_bytes()), format_bytes(plan.core_bytes()),
       seconds(plan.seconds()), format_bit_rate(plan.cap_bits_per_second()));
+  if (plan.similarity_bytes() > 0) {
+    text += fmt::format("Similar pages should save at least {} of that, if the cap is the limit.\n",
+                        format_bytes(plan.similarity_bytes()));
+  }
   if (plan.host_seconds() > plan.seconds()) {
     text +=
         fmt::format("The hosts, and not the cap, may be the limit: the busiest could need {}.\n",

@@ -22,7 +22,8 @@ Task<> run_guest_host(const Config& config, const GuestHostConfig& host) {
                                .run_dir = host.run_dir,
                                .boot_id = config.boot_id,
                                .arrivals_log = host.arrivals_log,
-                               .guests = host.guests});
+                               .guests = host.guests,
+                               .cpu_throttle = &cpu_throttle()});
   network.listen();
   spdlog::info("gangwayd {} runs guests as {} of {}, at {}", GANGWAY_VERSION, config.name,
                host.rack, config.address);

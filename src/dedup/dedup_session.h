@@ -5,6 +5,7 @@
 #include "dedup/index_server.h"
 #include "dedup/local_page_store.h"
 #include "dedup/receive_audit_log.h"
+#include "page/name_predictor.h"
 #include "vault/writer.h"
 
 namespace gangway::dedup {
@@ -28,6 +29,7 @@ class DedupSession : public std::enable_shared_from_this<DedupSession> {
   RackPeers& peers() { return peers_; }
   const std::string& rack() const { return member_.rack(); }
   ReceiveAuditLog& audit_log() { return audit_log_; }
+  page::NamePredictor& name_predictor() { return name_predictor_; }
   LocalPageStore& store() { return store_; }
   IndexClient& client() { return client_; }
   IndexServer& server();
@@ -50,6 +52,7 @@ class DedupSession : public std::enable_shared_from_this<DedupSession> {
   bool loading_ = false;
   Signal loaded_;
   LocalPageStore store_;
+  page::NamePredictor name_predictor_;
   IndexClient client_{peers_, gang_.id()};
   std::shared_ptr<IndexServer> server_;
   std::shared_ptr<vault::Writer> writer_;

@@ -36,8 +36,14 @@ std::string steer(proto::DrainRecord& drain, const api::SteerDrain& request) {
       if (drain.cap_bits_per_second() == request.cap_bits_per_second()) return "";
       drain.set_cap_bits_per_second(request.cap_bits_per_second());
       return "cap set to " + format_bit_rate(request.cap_bits_per_second());
+    case api::SteerDrain::SET_CPU:
+      check_cpu(request.cpu_cores());
+      if (drain.gang().cpu_cores() == request.cpu_cores()) return "";
+      drain.mutable_gang()->set_cpu_cores(request.cpu_cores());
+      return fmt::format("CPU set to {} cores of each host", request.cpu_cores());
     default:
-      throw Error(Error::kInvalid, "a drain can be paused, resumed, cancelled or given a new cap");
+      throw Error(Error::kInvalid,
+                  "a drain can be paused, resumed, cancelled or given a new cap or CPU limit");
   }
 }
 

@@ -56,6 +56,8 @@ class Planner {
       totals.set_memory_bytes(totals.memory_bytes() + mover.memory);
       totals.set_zero_bytes(totals.zero_bytes() + mover.memory - nonzero);
       totals.set_core_bytes(totals.core_bytes() + placed.core_bytes);
+      totals.set_similarity_bytes(totals.similarity_bytes() +
+                                  placed.core_bytes * mover.content->similarity_saving);
     }
     for (const int mover : placement.unplaced) plan.steps.push_back(refuse(mover));
     plan.steps.insert(plan.steps.end(), unfit_.begin(), unfit_.end());
@@ -181,6 +183,7 @@ class Planner {
     if (!drain_.gang().compress()) {
       Content raw = *mover.content;
       raw.compressed_share = 1;
+      raw.similarity_saving = 0;
       mover.content = std::make_shared<Content>(std::move(raw));
     }
     problem_.movers.push_back(std::move(mover));

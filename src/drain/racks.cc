@@ -19,8 +19,11 @@ constexpr size_t kMostPokes = 4096;
 
 bool same(const Wishes& a, const Wishes& b) {
   const auto same_id = [](const auto& x, const auto& y) { return x.id() == y.id(); };
+  const auto same_gang = [](const proto::Gang& x, const proto::Gang& y) {
+    return x.id() == y.id() && x.cpu_cores() == y.cpu_cores();
+  };
   return a.cap == b.cap && a.cordoned == b.cordoned &&
-         std::ranges::equal(a.gangs, b.gangs, same_id) &&
+         std::ranges::equal(a.gangs, b.gangs, same_gang) &&
          std::ranges::equal(a.orders, b.orders, same_id);
 }
 

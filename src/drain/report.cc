@@ -101,6 +101,7 @@ api::Drain summarise(const Records& records, const proto::DrainRecord& drain) {
   progress.set_cap_bits_per_second(drain.cap_bits_per_second());
   progress.set_max_pause_us(drain.gang().max_pause_us());
   progress.set_dedup(drain.gang().dedup());
+  progress.set_cpu_cores(drain.gang().cpu_cores());
   progress.set_compress(drain.gang().compress());
   progress.set_verify_full(drain.gang().verify_full());
   progress.set_started_by(drain.started_by());

@@ -5,6 +5,8 @@
 #include "ledger/proofs.h"
 #include "ledger/vault_keys.h"
 
+#include "base/cpu_budget.h"
+
 namespace gangway::drain {
 namespace {
 
@@ -66,6 +68,8 @@ proto::Gang draft_gang(const Settings& settings, const api::DrainRequest& reques
   gang.set_dedup(request.dedup());
   gang.set_verify_full(request.verify_full());
   gang.set_compress(!request.has_compress() || request.compress());
+  if (request.has_cpu_cores()) check_cpu(request.cpu_cores());
+  gang.set_cpu_cores(request.cpu_cores());
   gang.set_max_pause_us(pause);
   gang.set_copies(settings.copies);
   return gang;
@@ -77,6 +81,12 @@ void check_cap(uint64_t bits_per_second) {
   if (bits_per_second >= kLeastCap) return;
   throw Error(Error::kInvalid, "a cap of {} is too low: the least is {}, and 0 is not unlimited",
               format_bit_rate(bits_per_second), format_bit_rate(kLeastCap));
+}
+
+void check_cpu(double cores) {
+  if (cores >= CpuBudget::kMinCores && std::isfinite(cores)) return;
+  throw Error(Error::kInvalid, "{} cores will not do: the least is {}, and 0 is not unlimited",
+              cores, CpuBudget::kMinCores);
 }
 
 void check_max_pause(uint64_t microseconds) {

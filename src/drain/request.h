@@ -16,6 +16,7 @@ const proto::DrainRecord* same_drain(const Records& records, const proto::DrainR
 
 // Each throws an Error that says what would be accepted.
 void check_cap(uint64_t bits_per_second);
+void check_cpu(double cores);
 void check_max_pause(uint64_t microseconds);
 void check_rack(const Records& records, const std::string& rack);
 void check_place(const Records& records, const std::string& place);

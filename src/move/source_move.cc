@@ -28,11 +28,11 @@ constexpr int kMaxCancellations = 3;
 
 SourceMove::SourceMove(Clerk& clerk, rack::Member& member, std::shared_ptr<guest::Copy> copy,
                        proto::MoveOrder order, dedup::SentLog& departures,
-                       std::weak_ptr<transfer::HostSimilarity>& similarity)
+                       std::weak_ptr<transfer::SenderContext>& sender_context)
     : clerk_(clerk),
       member_(member),
       departures_(departures),
-      similarity_(similarity),
+      sender_context_(sender_context),
       copy_(std::move(copy)),
       order_(std::move(order)),
       label_(fmt::format("guest={} drain={} move={:016x}", order_.guest(), order_.gang(),
@@ -146,7 +146,7 @@ Task<> SourceMove::connect() {
   pacer_ = rack::Pacer::attach(member_, *connection_);
   pacer_->set_move(order_.id());
   offers_ = std::make_shared<transfer::PageSender>(as_source(copy_), gang_, member_, connection_,
-                                                   crossings_, similarity_);
+                                                   crossings_, sender_context_);
   connection_->session = std::weak_ptr(offers_);
   preparer_.emplace(*copy_, *verifier_, *budget_, *offers_, *connection_);
   if (failure_) throw Error(*failure_);

@@ -17,7 +17,7 @@ class SourceMove {
  public:
   SourceMove(Clerk& clerk, rack::Member& member, std::shared_ptr<guest::Copy> copy,
              proto::MoveOrder order, dedup::SentLog& departures,
-             std::weak_ptr<transfer::HostSimilarity>& similarity);
+             std::weak_ptr<transfer::SenderContext>& sender_context);
 
   // With kRun the guest is running here. With kEnd it is the caller's to destroy, and with kKeep
   // to keep paused until the move has ended. It does not return while the outcome is unknown.
@@ -47,7 +47,7 @@ class SourceMove {
   Clerk& clerk_;
   rack::Member& member_;
   dedup::SentLog& departures_;
-  std::weak_ptr<transfer::HostSimilarity>& similarity_;
+  std::weak_ptr<transfer::SenderContext>& sender_context_;
   const std::shared_ptr<guest::Copy> copy_;
   const proto::MoveOrder order_;
   const std::string label_;  // for logs

@@ -8,8 +8,6 @@ namespace {
 // An idle uplink costs more than the next level saves, so the level holds only while at least
 // three replies in four have to queue.
 constexpr int64_t kFallsFasterBy = 3;
-// Real memory saves 6 to 10% even before there are bases. Memory with nothing to find saves 1%.
-constexpr double kMinSaving = 0.04;
 
 }  // namespace
 

@@ -23,6 +23,9 @@ class EffortPolicy {
   // Pages that were sent in `bytes` have landed. Plain compression would have left `plain_bytes`.
   void on_landed(size_t bytes, size_t plain_bytes);
 
+  // Real memory saves 6 to 10% even before there are bases. Memory with nothing to find saves 1%.
+  static constexpr double kMinSaving = 0.04;
+
   // All in pages. journal/similarity.md has the measurements.
   static constexpr int64_t kPagesPerLevel = 8192;  // of replies that queue, to rise by one level
   static constexpr int64_t kFirstTrial = 2048;     // that may save nothing, at first

@@ -25,10 +25,15 @@ Task<proto::Accepted> PageReceiver::accept(const proto::Offer& offer) {
       std::ranges::any_of(zeros, is_open)) {
     throw Error(Error::kInvalid, "an offer came out of turn");
   }
+  proto::Accepted accepted;
+  std::optional<std::vector<page::Name>> names = names_of(offer, named.size());
+  accepted.set_needs_all_names(!names);
+  if (!names) co_return accepted;
   write_zeros(zeros);
 
-  proto::Accepted accepted;
-  const auto get = [&]() -> Task<> { accepted = co_await resolve(offer, named); };
+  const auto get = [&]() -> Task<> {
+    accepted = co_await resolve(offer, named, std::move(*names));
+  };
   for (const PageNumber page : named) open_pages_[page] = true;
   ++open_offers_;
   const auto error = co_await attempt(get());
@@ -41,6 +46,21 @@ Task<proto::Accepted> PageReceiver::accept(const proto::Offer& offer) {
   co_return accepted;
 }
 
+// Nothing if the offer has runs that this host does not know.
+std::optional<std::vector<page::Name>> PageReceiver::names_of(const proto::Offer& offer,
+                                                              size_t count) const {
+  dedup::DedupSession& session = *destination_.session;
+  const page::Namer namer = session.namer(destination_.sink.isolated_tenant(), offer.attempt());
+  const size_t name_bytes = session.gang().name_bytes();
+  if (!offer.has_name_runs()) return read_names(offer.names(), name_bytes, count, namer);
+
+  const size_t given = std::min(offer.names().size() / name_bytes, count);
+  auto names = session.name_predictor().expand(read_names(offer.names(), name_bytes, given, namer),
+                                               offer.name_runs(), count);
+  if (names) session.name_predictor().learn(*names);
+  return names;
+}
+
 void PageReceiver::write_zeros(std::span<const PageNumber> pages) {
   static constexpr std::array<uint8_t, kPageSize> kZeros{};
   const std::array<page::Hashes, 1> hashes{};
@@ -51,19 +71,19 @@ void PageReceiver::write_zeros(std::span<const PageNumber> pages) {
 }
 
 Task<proto::Accepted> PageReceiver::resolve(const proto::Offer& offer,
-                                            std::vector<PageNumber> pages) {
+                                            std::vector<PageNumber> pages,
+                                            std::vector<page::Name> names) {
   dedup::DedupSession& session = *destination_.session;
   const Priority priority = offer.urgent() ? Priority::kUrgent : Priority::kNormal;
   if (pages.empty())
     co_await session.writer()->room(priority);  // zeros too add to the image's maps
   const page::Namer namer = session.namer(destination_.sink.isolated_tenant(), offer.attempt());
-  const OfferRequest request{
-      .id = offer.id(),
-      .namer = namer,
-      .names = read_names(offer.names(), session.gang().name_bytes(), pages.size(), namer),
-      .pages = std::move(pages),
-      .priority = priority,
-      .repeated = offer.attempt() > 0};
+  const OfferRequest request{.id = offer.id(),
+                             .namer = namer,
+                             .names = std::move(names),
+                             .pages = std::move(pages),
+                             .priority = priority,
+                             .repeated = offer.attempt() > 0};
   OfferResolver resolver(destination_, request);
   const OfferResolver::Result result = co_await resolver.run();
 

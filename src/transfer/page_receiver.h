@@ -24,8 +24,10 @@ class PageReceiver {
   bool is_broken() const { return broken_; }
 
  private:
+  std::optional<std::vector<page::Name>> names_of(const proto::Offer& offer, size_t count) const;
   void write_zeros(std::span<const PageNumber> pages);
-  Task<proto::Accepted> resolve(const proto::Offer& offer, std::vector<PageNumber> pages);
+  Task<proto::Accepted> resolve(const proto::Offer& offer, std::vector<PageNumber> pages,
+                                std::vector<page::Name> names);
 
   Destination destination_;
   page::PageSet open_pages_;

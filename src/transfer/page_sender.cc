@@ -7,7 +7,7 @@ namespace gangway::transfer {
 PageSender::PageSender(std::unique_ptr<PageSource> source, proto::Gang gang,
                        const rack::Member& member, net::ConnectionPtr connection,
                        std::shared_ptr<dedup::CoreTransferLog> record,
-                       std::weak_ptr<HostSimilarity>& host_similarity)
+                       std::weak_ptr<SenderContext>& context)
     : source_(std::move(source)),
       gang_(std::move(gang)),
       member_(member),
@@ -17,7 +17,8 @@ PageSender::PageSender(std::unique_ptr<PageSource> source, proto::Gang gang,
       in_offer_(source_->table().size()),
       offered_(source_->table().size()),
       no_delta_(source_->table().size()),
-      similarity_(*source_, gang_, *connection_, host_similarity) {}
+      context_(SenderContext::lock_or_make(context)),
+      similarity_(*source_, gang_, *connection_, context_) {}
 
 void PageSender::route(net::Router& router) {
   router.on<proto::Pull>(net::Allow::kHosts,
@@ -120,15 +121,14 @@ Task<> PageSender::offer_hashed(std::vector<PageNumber> named, std::vector<PageN
     offer.set_id(++last_id_);
     write_runs(named, *offer.mutable_pages());
     write_runs(std::exchange(zeros, {}), *offer.mutable_zero_pages());
-    offer.set_names(write_names(names, gang_.name_bytes()));
     offer.set_attempt(naming);
     offer.set_urgent(priority_ == Priority::kUrgent);
-    counts_.set_offer_bytes(counts_.offer_bytes() + offer.ByteSizeLong());
 
     const auto open = open_[offer.id()] = std::make_shared<Open>(named, std::move(names));
     open->renamed = naming > 0;
-    const auto accepted = co_await connection_->call<proto::Accepted>(offer, 10min);
+    const proto::Accepted accepted = co_await call_with_names(offer, open->names);
     open_.erase(offer.id());
+    context_->names.on_accepted(named.size(), open->pages_pulled);
     window_.on_accepted({.pages = named.size(),
                          .wire_bytes = open->bytes + offer.ByteSizeLong(),
                          .open_offers = running_,
@@ -149,6 +149,20 @@ Task<> PageSender::offer_hashed(std::vector<PageNumber> named, std::vector<PageN
       co_return;
   }
   throw Error(Error::kCorrupt, "the destination keeps placing other pages than were offered");
+}
+
+Task<proto::Accepted> PageSender::call_with_names(proto::Offer& offer,
+                                                  std::span<const page::Name> names) {
+  context_->names.write(names, gang_.name_bytes(), offer);
+  for (;;) {
+    counts_.set_offer_bytes(counts_.offer_bytes() + offer.ByteSizeLong());
+    auto accepted = co_await connection_->call<proto::Accepted>(offer, 10min);
+    if (!accepted.needs_all_names()) co_return accepted;
+    if (offer.name_runs().lengths().empty()) throw Error(Error::kInvalid, "it has had all names");
+    offer.mutable_name_runs()->clear_lengths();  // the destination learns from what has runs
+    offer.set_names(write_names(names, gang_.name_bytes()));
+    counts_.set_offers_repeated(counts_.offers_repeated() + 1);
+  }
 }
 
 std::shared_ptr<PageSender::Open> PageSender::find_open(uint64_t offer) const {
@@ -250,7 +264,7 @@ Task<> PageSender::wind_down() {
 Task<> PageSender::finish() {
   counts_.set_wire_bytes(connection_->wire_bytes());
   connection_->close("the move is over");
-  similarity_.finish();
+  SenderContext::keep_for_the_next(context_);
   co_await changed_.until([&] { return running_ == 0; });
   for (const auto& [id, open] : open_) {
     counts_.set_lost_in_flight(counts_.lost_in_flight() + open->pages_pulled - open->pages_landed);

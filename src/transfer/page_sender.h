@@ -22,7 +22,7 @@ class PageSender : public std::enable_shared_from_this<PageSender> {
   // It adds to `record` each page that the destination says has landed.
   PageSender(std::unique_ptr<PageSource> source, proto::Gang gang, const rack::Member& member,
              net::ConnectionPtr connection, std::shared_ptr<dedup::CoreTransferLog> record,
-             std::weak_ptr<HostSimilarity>& host_similarity);
+             std::weak_ptr<SenderContext>& context);
 
   static void route(net::Router& router);
 
@@ -66,6 +66,7 @@ class PageSender : public std::enable_shared_from_this<PageSender> {
   page::PageSet due() const;
   std::shared_ptr<Open> find_open(uint64_t offer) const;
   Task<> offer(std::vector<PageNumber> batch);
+  Task<proto::Accepted> call_with_names(proto::Offer& offer, std::span<const page::Name> names);
   Task<> offer_hashed(std::vector<PageNumber> named, std::vector<PageNumber> zeros);
 
   const std::unique_ptr<PageSource> source_;
@@ -83,6 +84,7 @@ class PageSender : public std::enable_shared_from_this<PageSender> {
   std::map<uint64_t, std::shared_ptr<Open>> open_;
   size_t running_ = 0;
   SendWindow window_;
+  const std::shared_ptr<SenderContext> context_;
   SimilaritySender similarity_;
   std::optional<Error> failure_;
   Signal changed_;

@@ -1,23 +1,11 @@
 #include "transfer/similarity_sender.h"
 
 namespace gangway::transfer {
-namespace {
-
-// A host's next guest may have to wait for many of other hosts' guests before it moves.
-constexpr Duration kHostStateLife = 1min;
-
-std::shared_ptr<HostSimilarity> lock_or_make(std::weak_ptr<HostSimilarity>& host) {
-  std::shared_ptr<HostSimilarity> state = host.lock();
-  if (!state) host = state = std::make_shared<HostSimilarity>();
-  return state;
-}
-
-}  // namespace
 
 SimilaritySender::SimilaritySender(const PageSource& source, const proto::Gang& gang,
                                    const net::Connection& connection,
-                                   std::weak_ptr<HostSimilarity>& host)
-    : source_(source), gang_(gang), connection_(connection), host_(lock_or_make(host)) {}
+                                   std::shared_ptr<SenderContext> host)
+    : source_(source), gang_(gang), connection_(connection), host_(std::move(host)) {}
 
 // Urgent pages are few, and must not wait for bases. Inside a rack there is no cap to save.
 Task<Compression> SimilaritySender::choose(size_t pages, Priority priority) {
@@ -76,10 +64,6 @@ bool SimilaritySender::remove_bases(std::span<const PageNumber> pages) {
 void SimilaritySender::on_missing_base() {
   GANGWAY_CHECK(encoder_ != nullptr);
   if (!std::exchange(missed_a_base_, true)) encoder_->erase_shared_bases();
-}
-
-void SimilaritySender::finish() {
-  spawn("keeping bases", [host = host_]() -> Task<> { co_await sleep(kHostStateLife); });
 }
 
 }  // namespace gangway::transfer

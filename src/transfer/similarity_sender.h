@@ -2,16 +2,10 @@
 
 #include "net/connection.h"
 #include "proto/move.pb.h"
-#include "transfer/effort_policy.h"
 #include "transfer/page_codec.h"
+#include "transfer/sender_context.h"
 
 namespace gangway::transfer {
-
-// What the transfers out of one host have in common. It is freed soon after the last has ended.
-struct HostSimilarity {
-  EffortPolicy effort;
-  page::BaseCache bases;
-};
 
 // Decides which pulls of one transfer are compressed against bases, and keeps track of the bases
 // that the destination has. Loop only.
@@ -19,9 +13,9 @@ class SimilaritySender {
  public:
   using Candidate = page::SimilarityEncoder::Candidate;
 
-  // The source, the gang and the connection must outlive it. `host` is filled if it has expired.
+  // The source, the gang and the connection must outlive it.
   SimilaritySender(const PageSource& source, const proto::Gang& gang,
-                   const net::Connection& connection, std::weak_ptr<HostSimilarity>& host);
+                   const net::Connection& connection, std::shared_ptr<SenderContext> host);
 
   // For a pull of that many pages.
   Task<Compression> choose(size_t pages, Priority priority);
@@ -32,7 +26,6 @@ class SimilaritySender {
   bool remove_bases(std::span<const PageNumber> pages);
   // The destination lacked a base. That takes a failure, so this transfer uses no more of them.
   void on_missing_base();
-  void finish();
 
  private:
   Task<> make_encoder();
@@ -40,7 +33,7 @@ class SimilaritySender {
   const PageSource& source_;
   const proto::Gang& gang_;
   const net::Connection& connection_;
-  const std::shared_ptr<HostSimilarity> host_;
+  const std::shared_ptr<SenderContext> host_;
   std::unique_ptr<page::SimilarityEncoder> encoder_;  // made when it is first needed
   Gate making_encoder_;
   bool missed_a_base_ = false;

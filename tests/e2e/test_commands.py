@@ -81,6 +81,9 @@ def test_pause_resume_and_a_new_cap(lab):
     assert ask(lab, "drains", "pause")["state"] == "PAUSED"
     wait_for(lambda: ask(lab, "drains", "list")[0]["moves"]["moving"] == 0)
     assert ask(lab, "drains", "resume", drain)["state"] == "RUNNING"
+    for cores in ("0", "many", "nan"):
+        lab.gangway("drains", "set-cpu", cores, status=2)
+    assert ask(lab, "drains", "set-cpu", "1.5")["cpu_cores"] == 1.5
     lab.gangway("drains", "set-cap", "0Mbps", status=2)
     assert ask(lab, "drains", "set-cap", "80Mbps")["cap_bits_per_second"] == 80e6
     assert ask(lab, "drains", "watch")["result"] == "DRAINED"

@@ -168,6 +168,7 @@ void check_move(const std::string& before, const MoveRecord& after) {
   if (after.account().pages().own_bases() > 0) note("a base was in the same guest");
   if (after.account().pages().shared_bases() > 0) note("a base was in another guest");
   if (after.account().pages().lacked_bases() > 0) note("a base was missing or wrong");
+  if (after.account().pages().offers_repeated() > 0) note("an offer was repeated with all names");
   if (after.account().pages().lost_in_flight() > 0) note("pages were lost in flight");
   if (after.outcome() == MoveRecord::COMMITTED && after.source_check() != MoveRecord::CHECKED) {
     const int64_t opened_ms = after.opened_unix_ms();

@@ -45,6 +45,10 @@ class SimulatedRacks {
   uint64_t cap(const std::string& rack) const {
     return racks_.at(rack).direct.cap_bits_per_second();
   }
+  double cpu_cores(const std::string& rack) const {  // of its one open drain
+    const auto& gangs = racks_.at(rack).direct.gangs();
+    return gangs.empty() ? 0 : gangs[0].cpu_cores();
+  }
   size_t moving() const { return moving_; }
   size_t most_moving() const { return most_moving_; }
   size_t tallies() const { return tallies_; }

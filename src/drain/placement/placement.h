@@ -31,6 +31,7 @@ struct Content {
   double unsampled_bytes = 0;   // in no other guest, beyond what the samples show; may be negative
   double nonzero_bytes = 0;
   double compressed_share = 1;
+  double similarity_saving = 0;  // a share of the compressed bytes; only reported
   double dirty_bytes_per_second = 0;
 
   double compressed_bytes() const {

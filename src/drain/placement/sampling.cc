@@ -53,6 +53,7 @@ std::vector<Content> contents_of(const std::vector<proto::GuestSurvey>& guests, 
     content.nonzero_bytes = 1.0 * guest.nonzero_pages() * kPageSize;
     content.compressed_share =
         guest.compressed_share() > 0 ? within(guest.compressed_share(), 0, 1) : 1;
+    content.similarity_saving = within(guest.similarity_saving(), 0, 1);
     content.dirty_bytes_per_second = within(guest.dirty_bytes_per_second(), 0, 1e12);
 
     size_t own = 0;

@@ -101,5 +101,18 @@ TEST_F(Bases, ThatGoBadAtTheDestinationCostARetry) {
   EXPECT_EQ(cluster_.arrivals('b'), 6 * kPages);
 }
 
+TEST(RunsOfNames, CostLittleOnceBothEndsKnowThem) {
+  SmallCluster cluster({"a1", "b1", "b2"});
+  const auto clone_to = [&](const std::string& host) {
+    return committed(cluster.move(cluster.boot("a1", pages_from(1, kPages)), host));
+  };
+  const uint64_t in_full = clone_to("b1").offer_bytes();
+  clone_to("b1");
+  EXPECT_LT(clone_to("b1").offer_bytes(), in_full / 10);
+  EXPECT_EQ(clone_to("b2").offers_repeated(), 1);
+  EXPECT_LT(clone_to("b2").offer_bytes(), in_full / 10);
+  EXPECT_EQ(cluster.arrivals('b'), kPages);
+}
+
 }  // namespace
 }  // namespace gangway

@@ -249,6 +249,24 @@ TEST_F(DrainTest, RepeatingIsSafeAndOverlappingIsRefused) {
   });
 }
 
+TEST_F(DrainTest, ANewCpuLimitReachesBothRacks) {
+  test([&]() -> Task<> {
+    api::DrainRequest limited = request("r1", "r2");
+    limited.set_cpu_cores(2);
+    const api::Drain started = co_await start_held(limited);
+    EXPECT_EQ(racks_->cpu_cores("r1"), 2);
+    api::SteerDrain change;
+    change.set_id(started.id());
+    change.set_action(api::SteerDrain::SET_CPU);
+    change.set_cpu_cores(0.5);
+    co_await coordinator().steer_drain(change, "ada");
+    co_await eventually(
+        [&] { return racks_->cpu_cores("r1") == 0.5 && racks_->cpu_cores("r2") == 0.5; });
+    racks_->hold_moves = false;
+    co_await finish(started);
+  });
+}
+
 TEST_F(DrainTest, ARackHasTheLeastOfItsCaps) {
   test([&]() -> Task<> {
     api::SetRackCap own;

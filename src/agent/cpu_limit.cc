@@ -1,0 +1,29 @@
+#include "agent/cpu_limit.h"
+
+#include <algorithm>
+
+namespace gangway::agent {
+namespace {
+
+// By default the guests keep most of a host. Hosts of 8 cores used up to 35% in steady drains, and
+// 70% for their first 20 s, while they provided their new guests' memory.
+constexpr double kDefaultShare = 0.45;
+constexpr Duration kDefaultBurst = 20s;
+// An administrator's own limit should hold in each second.
+constexpr Duration kBurst = 100ms;
+
+}  // namespace
+
+std::optional<CpuBudget::Limit> cpu_limit(const proto::RackView& view, size_t cores) {
+  std::optional<CpuBudget::Limit> least;
+  for (const proto::Gang& gang : view.gangs()) {
+    const CpuBudget::Limit limit =
+        gang.cpu_cores() >= CpuBudget::kMinCores
+            ? CpuBudget::Limit{gang.cpu_cores(), kBurst}
+            : CpuBudget::Limit{std::max(1.0, kDefaultShare * cores), kDefaultBurst};
+    if (!least || limit.cores < least->cores) least = limit;
+  }
+  return least;
+}
+
+}  // namespace gangway::agent

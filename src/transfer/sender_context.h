@@ -1,0 +1,20 @@
+#pragma once
+
+#include "page/similarity/base_cache.h"
+#include "transfer/effort_policy.h"
+#include "transfer/name_sender.h"
+
+namespace gangway::transfer {
+
+// What the transfers out of one host have learned, for the next ones. The host keeps only a weak
+// pointer, so the memory is freed soon after its last transfer has ended. Loop only.
+struct SenderContext {
+  static std::shared_ptr<SenderContext> lock_or_make(std::weak_ptr<SenderContext>& host);
+  static void keep_for_the_next(std::shared_ptr<SenderContext> context);
+
+  EffortPolicy effort;
+  page::BaseCache bases;
+  NameSender names;
+};
+
+}  // namespace gangway::transfer

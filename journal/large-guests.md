@@ -1,5 +1,7 @@
 # Pausing 8 GiB within 300 ms while others write 500 MB/s
 
+The rehearsals and turns described here are gone: see [short-pause.md](short-pause.md).
+
 **The problem.** At `d6208a0` `deep` did not drain in 80 s on an idle machine, in three runs of three. Cold
 pages were across after 20 to 29 s. Then pauses overran, and each abort cost another pass of 16 s or more.
 Figures below are single runs on 32 Intel cores unless they say otherwise, made to choose between options;

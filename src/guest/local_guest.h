@@ -41,6 +41,12 @@ class LocalGuest : public std::enable_shared_from_this<LocalGuest> {
   Task<std::vector<PageNumber>> sweep(Priority priority, page::Table::Checkpoint checkpoint = {});
   // How fast an urgent sweep would read on this host, judging by a few stretches on one thread.
   Task<double> measure_read_bytes_per_second();
+  // A limit under which a move has lately failed again and again to read all memory in its pauses.
+  struct MissedLimit {
+    Duration limit{};
+    Time at{};
+  };
+  MissedLimit missed_limit;
   Task<size_t> count_pages_in_use();  // all but those of stretches that a sweep skips as holes
   // Hashes these pages (ascending) again, and returns those whose content has changed.
   Task<std::vector<PageNumber>> rehash(std::span<const PageNumber> pages, Pool& pool,

@@ -4,12 +4,17 @@ namespace gangway::move {
 
 Task<PauseForecast> PauseForecast::make(guest::LocalGuest& guest, guest::MemoryVerifier& verifier) {
   constexpr Duration kFastestHandover = 2ms;  // three round trips and a transaction
+  constexpr Duration kMissRemembered = 1min;  // longer than a drain asks before it refuses a guest
   if (guest.tracker().scanned_at() == Time()) co_await guest.scan(Priority::kNormal);
   co_await verifier.inspect(Priority::kNormal);
   PauseForecast forecast{co_await guest.measure_read_bytes_per_second()};
   forecast.shortest = kFastestHandover;
   if (verifier.doubt())
     forecast.shortest += forecast.time_to_read(co_await guest.count_pages_in_use());
+  // The sample knows nothing of what else keeps this host's cores and memory busy.
+  if (const auto& [limit, at] = guest.missed_limit; verifier.doubt() && limit > 0s && now() < at + kMissRemembered) {
+    forecast.shortest = std::max(forecast.shortest, limit + kFastestHandover);
+  }
   co_return forecast;
 }
 

@@ -274,6 +274,9 @@ Task<bool> SourceMove::switch_over(bool keep_move_if_late) {
   set_urgency(AskGrant::CATCHING_UP);
   co_await switchover.wind_down();
   *account_.mutable_pause() = switchover.account();
+  if (switchover.was_slow_to_read_all(budget_->limit()) && ++slow_reads_ > kMaxCancellations) {
+    copy_->missed_limit = {budget_->limit(), now()};
+  }
   if (paused_at_) fail(MoveRecord::FAULT, Error(Error::kFailed, "it would not resume"));
   if (failure_) throw Error(*failure_);
   spdlog::warn("called off a pause: {}: {}", overrun.what(), label_);

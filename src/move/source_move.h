@@ -67,6 +67,7 @@ class SourceMove {
   std::optional<Preparer> preparer_;
   PauseForecast forecast_;
   Time began_;
+  int slow_reads_ = 0;  // late pauses that were spent on reading all memory
   double throttle_ = 0;
   std::optional<Time> paused_at_;
   proto::MoveAccount account_;

@@ -35,6 +35,10 @@ Task<> Switchover::wind_down() {
   verifier_.set_cancelled(false);
 }
 
+bool Switchover::was_slow_to_read_all(Duration limit) const {
+  return verifier_.doubt() && read_time_ > limit / 2;
+}
+
 Task<> Switchover::check_destination(Time deadline) {
   *account_.mutable_destination() =
       bounded(co_await destination_.call<proto::Verification>(proto::Pausing(), deadline - now()));
@@ -65,7 +69,9 @@ Task<> Switchover::send_final_pages() {
     differing = co_await verifier_.check_in_pause([&] { sending.start(send_dirty_pages()); });
     account_.set_source_read_us(elapsed_us());
   };
+  const Time began = now();
   const auto error = co_await attempt(check());
+  read_time_ = now() - began;
   *account_.mutable_source() = describe(verifier_);
   co_await sending.join();
   if (error) throw Error(*error);

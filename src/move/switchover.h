@@ -21,6 +21,9 @@ class Switchover {
   Task<> wind_down();
   bool pages_were_late() const { return pages_were_late_; }
 
+  // After wind_down(): whether reading all memory here took more than half of this limit.
+  bool was_slow_to_read_all(Duration limit) const;
+
   Task<net::WithPayload<proto::Seal>> make_seal();  // once stop_and_copy() has returned true
 
   const proto::PauseAccount& account() const { return account_; }  // as far as it has come
@@ -43,6 +46,7 @@ class Switchover {
   Signal changed_;
   Group work_;
   std::optional<Error> failure_;
+  Duration read_time_{};  // until it ended or was cancelled
   bool pages_were_late_ = true;
   std::string device_state_;
   Buffer packed_state_;

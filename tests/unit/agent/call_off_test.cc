@@ -113,6 +113,15 @@ TEST_F(CallOff, MoveIsAbortedAtItsFourthLatePause) {
   EXPECT_EQ(move.account().called_off_us_size(), 3);
 }
 
+TEST_F(CallOff, GuestThatIsTooSlowToReadInFourPausesIsRefusedAtOnceTheNextTime) {
+  auto& guest = boot(pages_from(1, kPages), [](int) { return false; });
+  cluster_.gang.set_max_pause_us(to_microseconds(200ms));
+  guest.cues.on_paused_scan = [] { std::this_thread::sleep_for(200ms); };
+  EXPECT_EQ(cluster_.move(guest, "b1").blame(), MoveRecord::PAUSE);
+  EXPECT_THAT(cluster_.move(guest, "b1").reason(), testing::HasSubstr("--max-pause 600ms would do"));
+  EXPECT_EQ(guest.on("a1").pauses, 4);
+}
+
 TEST_F(CallOff, GuestThatWillNotResumeAtOnceIsResumedAfterTheAbort) {
   auto& guest = boot(pages_from(1, kPages), first);
   guest.cues.on_return = [&, refusals = 1]() mutable {

@@ -1,0 +1,91 @@
+# A pause that costs only what was written
+
+**The problem.** At `f0f4536` both ends read all memory in the pause. With 8 GiB on 8 cores that took the whole
+limit, and a guest of 32 GiB never moved. Rehearsals, turns and cuts in the number of moves had grown around that
+([large-guests.md](large-guests.md)). Figures here are single runs, made to choose between options.
+
+The new pause rests on one fact about write protection. After a moment with no I/O in flight, whatever writes a page is
+reported by some later scan, though not always by the last. [docs/guarantees.md](../docs/guarantees.md#what-a-pause-leaves-unread)
+has the rule. The hard part was to show that the memory has no other way into it.
+
+## The evidence
+
+| option | why, or why not |
+|---|---|
+| a sealed memfd | Its huge pages follow a machine-wide setting that is off by default; without them, mapping 8 GiB took 610 ms and not 4 ([guest-processes.md](guest-processes.md)). Seals also stop neither `fork` nor `mremap`, nor a mapping made before them |
+| `chattr +a` on the tmpfs file, which refuses new shared mappings | It needs a capability that an ordinary user lacks, and then nobody can remove the file. Not built |
+| look at `/proc/PID/maps` in the pause | It misses a mapping that was made and removed again |
+| **the guest closes its descriptor; seccomp refuses the other ways; inotify sees every open** | chosen |
+
+A process without a descriptor must open the file to get a second mapping, and inotify notes that however brief it is.
+What may pin pages is judged by a list of harmless kinds of descriptor, so an unknown kind means a full read. KVM is
+not on that list, since we had no hardware on which to try it.
+
+**Other processes.** The first version searched all of `/proc` for each move at each end. With 22 guests on one machine
+that was 3% of the daemons' CPU, and it grew with the square of the guests. A write lease answers the same question in one
+call, and for every namespace. It cannot see a descriptor that the guest has passed on, so emulated guests may not call
+`sendmsg`. QEMU needs that call, so for QEMU and for adopted guests the search remains. The lease is held for two system
+calls. A daemon that dies between them leaves its successor waiting up to 45 s for that file.
+
+**A freed page table.** `MADV_DONTNEED` over 2 MiB may free a page table. Linux 7.3 then reports those pages as written. From
+our memory of the source, 6.x does not. We could not try it, so the filter refuses that call for 1 MiB or more.
+
+**The destination.** At first a second mapping meant a full read at both ends. In `deep` those two reads share one memory
+bus, and without rehearsals the heavy writers had 14 pauses cancelled and 4 moves aborted. But a process that has not run has
+not used its mapping, and the kernel can show that: it has had no page fault, and the mapping has no page-table entries.
+The destination of such a guest now reads 4,000 to 35,000 pages and not 2 million. Making the emulated guest open its second
+mapping only when it first runs would have had the same effect, and was rejected: it shapes the guest to suit the migrator.
+
+## Where the time goes
+
+Separate machines of 8 cores, 2.6 ms apart. Times are milliseconds from the order to pause.
+
+| | scanned | source has read | final pages sent | destination verified | resumed |
+|---|---|---|---|---|---|
+| a quiet guest of 8 GiB, `fd4a538` | 2 | 4 to 7 | 16 to 25 | 25 to 54 | 43 to 79 |
+| the same at `532b7ee`, on other machines | 2 | 3 to 7 | 10 to 19 | 15 to 27 | 26 to 51 |
+| one that writes 500 MB/s, `532b7ee` | 3 | 78 | 53 | 88 | 108 |
+| 32 GiB, on one busy machine, `b1b0dab` | 4 | 19 | 18 | 39 | 47 |
+
+Reading is no longer the long part. Round trips are. Each of the source's messages waited for a grant from two leaders, which
+by counting was 8 of a pause's 13 round trips. The pacer now gets one grant just before the pause. The second row has that, and
+also no longer syncs the image in the pause, so the two gains were not measured apart.
+
+## `--verify auto` against `full`
+
+AUTO_FULL
+
+## The policy
+
+`PrecopyPolicy` and `DowntimeBudget` replace `Convergence`, `Rehearsals` and the fractions of the limit that were spread
+over three files.
+
+| rule | fate |
+|---|---|
+| rehearsals, and waiting for a calm moment | deleted. A guest that must be read in full backs off at random after a late pause |
+| heavy writers take turns | deleted |
+| a brief hard throttle near the end, beside a gentle one | one rule: let the guest write a third of what its move sends. A throttle costs about one round's time however hard it is |
+| wait up to 10 s in case other moves are the cause | deleted. On separate hosts they seldom are, and the wait was the tail of the drain |
+| hot pages go in every round | they now wait while many cold ones are due. In one run the first four rounds had 927,000 pages, of which about 400,000 were the same hot ones. The gain was not measured alone |
+| scan a moving guest for 5% of a core | 1%. The scans were a source's largest cost in the kernel |
+
+The check of all memory begins when the first pass has about as long to go as the check takes, so the uplink does not wait
+for it. One that began with the move would leave the pause every page that was written during the whole move.
+
+**Refusing.** A host times a few chunks on one thread, and refuses a guest at once if even that predicts too long a pause. On
+hosts that are half busy a full read of 8 GiB took 195 to 250 ms or more, which that sample did not foresee. So a host also
+remembers, for a minute, a move that spent four late pauses on reading. Such a guest is refused only after one first pass.
+
+## Is it ever wrong?
+
+`bench/verify-moves` has guests hash their memory at every pause and resume.
+
+VERIFY
+
+`evidence_test.cc` tries each known way past tracking on the real kernel. The simulator's guests have reads in flight and
+second mappings that come and go. Of 150 seeds, 52 caught trusting only the last scan, 62 skipping the quiet stop, 51 ignoring
+a second mapping, and 51 ignoring one that is made at the last moment.
+
+**Wrong guesses.** We expected the emulated guest's direct reads to land late often. They did so in only 10 moves of 1,000,
+since a read is over in milliseconds. The simulator, and a disk in `test_qemu.py` that holds a read for as long as the test
+likes, are the real check of that race. We also expected scanning 32 GiB to be the pause's largest part. On 16 threads it takes 4 ms.

@@ -19,7 +19,8 @@ mapping is `MADV_NOHUGEPAGE`. We did not try without that.
 A file on a tmpfs cannot be sealed. So only the daemon's user may open it, the guest inherits a
 descriptor, and a seccomp filter refuses `ftruncate`. That protects the daemon only if guests have a
 user of their own; without one they could signal it anyway. A guest can still write beyond the file's
-end and fill the tmpfs. That wants a control group, and is not done.
+end and fill the tmpfs. That wants a control group, and is not done. Guests now close the descriptor once they
+have mapped it: see [short-pause.md](short-pause.md).
 
 ## The process: an orphan, which records itself
 

@@ -53,7 +53,11 @@ also no longer syncs the image in the pause, so the two gains were not measured 
 
 ## `--verify auto` against `full`
 
-AUTO_FULL
+`busy-hosts` on separate machines: four guests of 8 GiB, on hosts of 8 cores that the guests keep half busy.
+
+With `full` at `0f8bcdd` and the limit of 300 ms, the source's read alone took 195 to 250 ms or more, and the destination's
+was often slower. One pause that fitted took 280 ms. After 100 s two guests had moved, and there had been 5 aborts and
+cancelled pauses. With `auto` the source read for 4 to 15 ms.
 
 ## The policy
 
@@ -65,9 +69,9 @@ over three files.
 | rehearsals, and waiting for a calm moment | deleted. A guest that must be read in full backs off at random after a late pause |
 | heavy writers take turns | deleted |
 | a brief hard throttle near the end, beside a gentle one | one rule: let the guest write a third of what its move sends. A throttle costs about one round's time however hard it is |
-| wait up to 10 s in case other moves are the cause | deleted. On separate hosts they seldom are, and the wait was the tail of the drain |
-| hot pages go in every round | they now wait while many cold ones are due. In one run the first four rounds had 927,000 pages, of which about 400,000 were the same hot ones. The gain was not measured alone |
-| scan a moving guest for 5% of a core | 1%. The scans were a source's largest cost in the kernel |
+| wait up to 10 s in case other moves are the cause | deleted. It was fitted to hosts that share one disk, and a heavy writer that waits is the tail of its drain |
+| hot pages go in every round | they now wait while many cold ones are due. In one run the first four rounds had 927,000 pages, of which by arithmetic about 400,000 were the same hot ones. The gain was not measured alone |
+| scan a moving guest for 5% of a core | 1%. At 5% the scans cost a source as much as all its tagging of pages |
 
 The check of all memory begins when the first pass has about as long to go as the check takes, so the uplink does not wait
 for it. One that began with the move would leave the pause every page that was written during the whole move.
@@ -80,7 +84,11 @@ remembers, for a minute, a move that spent four late pauses on reading. Such a g
 
 `bench/verify-moves` has guests hash their memory at every pause and resume.
 
-VERIFY
+| guests | moves | read in full | resumed with other memory |
+|---|---|---|---|
+| emulated, `direct` writes | 1,000 | 0 | 0 |
+| emulated, `untracked` writes | 1,000 | all | 0 |
+| Linux under QEMU, large reads of a `cache=none` disk | 100 | 0 | 0 |
 
 `evidence_test.cc` tries each known way past tracking on the real kernel. The simulator's guests have reads in flight and
 second mappings that come and go. Of 150 seeds, 52 caught trusting only the last scan, 62 skipping the quiet stop, 51 ignoring

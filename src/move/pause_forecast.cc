@@ -12,7 +12,8 @@ Task<PauseForecast> PauseForecast::make(guest::LocalGuest& guest, guest::MemoryV
   if (verifier.doubt())
     forecast.shortest += forecast.time_to_read(co_await guest.count_pages_in_use());
   // The sample knows nothing of what else keeps this host's cores and memory busy.
-  if (const auto& [limit, at] = guest.missed_limit; verifier.doubt() && limit > 0s && now() < at + kMissRemembered) {
+  if (const auto& [limit, at] = guest.missed_limit;
+      verifier.doubt() && limit > 0s && now() < at + kMissRemembered) {
     forecast.shortest = std::max(forecast.shortest, limit + kFastestHandover);
   }
   co_return forecast;

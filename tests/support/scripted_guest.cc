@@ -79,7 +79,8 @@ class ScriptedProcess : public guest::Guest {
       }
     }
     if (scan > 0 && guest_.cues.after_scan) guest_.cues.after_scan(scan);
-    if (copy_->state == State::kPaused && copy_->pauses > 0 && guest_.cues.on_paused_scan) guest_.cues.on_paused_scan();
+    if (copy_->state == State::kPaused && copy_->pauses > 0 && guest_.cues.on_paused_scan)
+      guest_.cues.on_paused_scan();
     ++copy_->scans;
     return guest_.tracked ? std::optional(dirty) : std::nullopt;
   }

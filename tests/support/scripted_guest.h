@@ -47,7 +47,7 @@ class ScriptedGuest {
   // them between moves.
   struct Cues {
     std::function<void(int scan)> after_scan;  // of the source; the first of each move is 1
-    std::function<void()> on_paused_scan;  // of a source in its pause
+    std::function<void()> on_paused_scan;      // of a source in its pause
     std::function<void()> on_quiesce;
     std::function<void()> before_pause;
     std::function<void()> on_save;     // of the source's device state

@@ -118,7 +118,8 @@ TEST_F(CallOff, GuestThatIsTooSlowToReadInFourPausesIsRefusedAtOnceTheNextTime) 
   cluster_.gang.set_max_pause_us(to_microseconds(200ms));
   guest.cues.on_paused_scan = [] { std::this_thread::sleep_for(200ms); };
   EXPECT_EQ(cluster_.move(guest, "b1").blame(), MoveRecord::PAUSE);
-  EXPECT_THAT(cluster_.move(guest, "b1").reason(), testing::HasSubstr("--max-pause 600ms would do"));
+  EXPECT_THAT(cluster_.move(guest, "b1").reason(),
+              testing::HasSubstr("--max-pause 600ms would do"));
   EXPECT_EQ(guest.on("a1").pauses, 4);
 }
 

@@ -15,6 +15,7 @@ wrong guesses. [docs/](../docs/) says how it works now.
 | [short-pause.md](short-pause.md) | A pause that reads only what was written, and the evidence that allows it |
 | [placement.md](placement.md) | Placing guests by their content, and how many samples that takes |
 | [admission.md](admission.md) | Which moves start when, on hosts that are finite; a model of them; booking disks |
+| [forecasts.md](forecasts.md) | How long a drain will take, and which guests cannot meet their pause |
 | [orders.md](orders.md) | How many orders a rack is given, and how a coordinator takes office |
 | [coordinators.md](coordinators.md) | A coordinator that is late, stale or cut off; when a guest is refused |
 | [ledger-calls.md](ledger-calls.md) | A commit in one round trip, whatever arrives late |

@@ -55,8 +55,8 @@ The rule about a rack's queue showed a fault of the old design too. A sender wai
 each side the whole queue is there, and a priority at the source's lead does nothing. The priority now goes with the request.
 
 **Gone without a test of their own**, since their cause is gone: the cut after an overrun, the trials and their back-off, and the
-estimate of moves a second. Admission had 29 tuned numbers, 14 of them without a name. It has 8: the tick, three bounds on
-the limit, the share of senders that should wait, the moves of one host, a heavy writer's share, and the delay before an order may be
+estimate of moves a second. Admission had 29 tuned numbers, 14 of them without a name. It has 9: the tick, three bounds on
+the limit, the share of senders that should wait, the moves of one host, a heavy writer's share, the margin of a critical start, and the delay before an order may be
 repeated. The budget's two for the last moves are now one.
 
 **What that gives up.** The trials kept the limit low where more moves did not help. Now hosts that cannot fill the
@@ -71,6 +71,17 @@ lead for. One is left: a guest whose writes would take an eighth of the cap does
 the floor. All moves but two ended by 78 s. The guest that writes 500 MB/s had its fair share, so its cold pages took 68 s, by when it had
 written a quarter of its memory again. Its rounds are bound by pages a second, not by the cap, and it ran alone for the last 10 s. The model's
 rounds had been three times too short. Now a guest that writes as fast as an equal share of the uplink has the highest priority.
+
+| `true-size` on 25 separate machines, one run each | drain | over the floor | that guest was done after | idle at the end |
+|---|---|---|---|---|
+| `532b7ee` | 92.4 s | 1.36 | 92 s | 12.9 s |
+| `9cdbd9c`, with that priority | 77.5 s | 1.15 | 30 s | 3.7 s |
+| about `cc2f5e3`, another seed | 78.9 s | 1.17 | 32 s | about 4 s |
+
+In the last run one move began at 57.5 s, as it became critical, and ended 2.5 s after all others. Critical moves now start a quarter earlier.
+
+**Also seen there:** a large move sends nothing for its first 0.4 s, so the limit doubles three times before the uplink is full, and 19 to 24 moves run at
+once where the model has 14. That costs little, since hot pages go last, and it fills the uplink within a second. It was left so.
 
 ## What a host can do
 

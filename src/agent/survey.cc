@@ -64,7 +64,7 @@ void sample_compression(guest::Copy& copy, proto::GuestSurvey& found) {
 
 Task<> forecast_pause(guest::Copy& copy, bool verify_full, proto::GuestSurvey& found) {
   guest::MemoryVerifier verifier(copy, verify_full ? guest::Doubt("--verify full") : std::nullopt);
-  const Duration shortest = (co_await move::PauseForecast::make(copy, verifier)).shortest;
+  const Duration shortest = co_await move::PauseForecast::find_shortest(copy, verifier);
   found.set_min_pause_us(to_microseconds(shortest));
   found.set_suggested_pause_us(to_microseconds(move::DowntimeBudget::suggest_limit(shortest)));
 }

@@ -9,6 +9,8 @@ namespace gangway::move {
 struct PauseForecast {
   // The caller holds the guest's lock.
   static Task<PauseForecast> make(guest::LocalGuest& guest, guest::MemoryVerifier& verifier);
+  // Returns only `shortest`. It reads none of the guest's memory unless the pause would have to.
+  static Task<Duration> find_shortest(guest::LocalGuest& guest, guest::MemoryVerifier& verifier);
 
   Duration time_to_read(size_t pages) const {
     return from_seconds(pages * kPageSize / read_bytes_per_second);

@@ -70,7 +70,7 @@ struct Problem {
   };
   struct Mover {
     int source_rack = 0;
-    int source_host = 0;  // only ever compared with other movers'
+    int source_host = 0;  // numbered from 0, apart from `hosts`
     uint64_t memory = 0;
     int group = kNoGroup;
     std::shared_ptr<const Content> content;

@@ -35,16 +35,18 @@ constexpr double kMaxHostHeadroom = 4;
 // The work that is left for each of several hosts or racks.
 class Backlog {
  public:
-  void add(int key, double work) {  // all of it first, and then negative amounts as it is done
+  void add(size_t key, double work) {  // all of it first, and then negative amounts as it is done
+    left_.resize(std::max(left_.size(), key + 1));
+    total_.resize(left_.size());
     left_[key] += work;
     total_[key] = std::max(total_[key], left_[key] + 1);
     most_ = std::max(most_, total_[key]);
   }
-  double over_the_largest(int key) const { return left_.at(key) / most_; }
-  double over_its_own(int key) const { return left_.at(key) / total_.at(key); }
+  double over_the_largest(size_t key) const { return left_[key] / most_; }
+  double over_its_own(size_t key) const { return left_[key] / total_[key]; }
 
  private:
-  absl::flat_hash_map<int, double> left_, total_;
+  std::vector<double> left_, total_;
   double most_ = 0;
 };
 
@@ -65,7 +67,7 @@ class Scheduler {
     weigh();
     std::map<int, std::vector<Move>> leaving;
     for (const Move& move : placement_.moves) leaving[guest(move).source_rack].push_back(move);
-    for (auto& [rack, moves] : leaving) order(std::move(moves));
+    for (const auto& [rack, moves] : leaving) order(moves);
     std::ranges::stable_sort(placement_.moves, {},
                              [&](const Move& move) { return position_[move.mover]; });
     estimate();
@@ -109,38 +111,44 @@ class Scheduler {
            (1 + kMovesAtOnce * write_share(move));
   }
 
-  // The share of a move's work that keeps the uplink busy. The rest only keeps its hosts busy.
-  double density(const Move& move) const {
-    return weight_[move.mover] / guest(move).content->host_work(weight_[move.mover]);
-  }
-
   // Gives each of one rack's moves a position from 0 to 1.
-  void order(std::vector<Move> moves) {
+  void order(const std::vector<Move>& moves) {
+    struct Candidate {
+      int mover, source, host, rack;
+      double length;
+      double uplink_work, host_work;  // the second is done even for pages that do not cross
+    };
     enum { kUplink, kHosts };
     Backlog sources, hosts, racks, kinds;
-    const auto count = [&](const Move& move, double sign) {
-      sources.add(guest(move).source_host, sign * length(move));
-      hosts.add(move.host, sign * length(move));
-      racks.add(destination(move), sign * weight_[move.mover]);
-      kinds.add(kUplink, sign * weight_[move.mover]);
-      kinds.add(kHosts, sign * guest(move).content->host_work(0));
+    const auto count = [&](const Candidate& move, double sign) {
+      sources.add(move.source, sign * move.length);
+      hosts.add(move.host, sign * move.length);
+      racks.add(move.rack, sign * move.uplink_work);
+      kinds.add(kUplink, sign * move.uplink_work);
+      kinds.add(kHosts, sign * move.host_work);
     };
+    std::vector<Candidate> waiting;
     double all = 0;
     for (const Move& move : moves) {
-      count(move, +1);
+      waiting.push_back({move.mover, guest(move).source_host, move.host, destination(move),
+                         length(move), weight_[move.mover], guest(move).content->host_work(0)});
+      count(waiting.back(), +1);
       all += length(move);
     }
-    for (double done = 0; !moves.empty();) {
+    std::vector<double> urgency;
+    for (double done = 0; !waiting.empty(); urgency.clear()) {
       const double uplink_lag = 1 - kinds.over_its_own(kHosts) / kinds.over_its_own(kUplink);
-      const auto next = std::ranges::max_element(moves, {}, [&](const Move& move) {
-        return kMovesAtOnce * (length(move) / (all - done) + uplink_lag * density(move)) +
-               sources.over_the_largest(guest(move).source_host) +
-               hosts.over_the_largest(move.host) + racks.over_its_own(destination(move));
-      });
+      for (const Candidate& move : waiting) {
+        const double density = move.uplink_work / (move.uplink_work + move.host_work);
+        urgency.push_back(kMovesAtOnce * (move.length / (all - done) + uplink_lag * density) +
+                          sources.over_the_largest(move.source) +
+                          hosts.over_the_largest(move.host) + racks.over_its_own(move.rack));
+      }
+      const auto next = waiting.begin() + (std::ranges::max_element(urgency) - urgency.begin());
       position_[next->mover] = done / all;
-      done += length(*next);
+      done += next->length;
       count(*next, -1);
-      moves.erase(next);
+      waiting.erase(next);
     }
   }
 

@@ -1,0 +1,51 @@
+# Forecasts that can be believed
+
+**Problem.** The progress line divided the planned bytes that were left by the cap, and took each open move to be half done. On a
+stalled drain it said "about 25.5 s left" for 100 s. It also counted each aborted attempt of a guest of 32 GiB as 35 GB "saved". And a guest
+whose pause could never fit was tried eight times, over minutes, before it was refused.
+
+## During the drain
+
+Each source now tells its lead what share of a guest's pages is still to be offered. That gives the time that the rest would take if the plan
+were right. The forecast divides this by the *pace*: how fast that time has been falling, over about the last third of the drain.
+
+| option, compared on paper | why not |
+|---|---|
+| divide by the uplink's recent rate | a writer that never converges keeps the uplink busy and makes no progress. It also misses pages that compress better than planned |
+| extrapolate each move, and take the latest | a move that waits for the uplink now is faster later, so it is far too high until the end |
+| **the pace of the planned work** | chosen: one figure corrects for compression, slow hosts and shared uplinks alike |
+
+A drain that stands still says at least as long as it has stood. Only committed moves count as savings.
+
+One run each at `41d3d34`, on an idle machine with 32 cores; `true-size` at `9cdbd9c` on 25 separate machines, and `incompressible` at `b3b7a1a` on a busy one. The aims are 20% for
+the plan and 10% half way.
+
+| | took, s | the plan | after a quarter | half way |
+|---|---|---|---|---|
+| `true-size` | 77.5 | -7% | -3% | -3% |
+| `giant` | 30.2 | +2% | -1% | +2% |
+| `standard` | 36.3 | -3% | 0% | 0% |
+| `wide` | 51.6 | -4% | +1% | 0% |
+| `incompressible` | 29.3 | +3% | -10% | -2% |
+| `nothing-shared` | 35.8 | 0% | 0% | 0% |
+| `funnel` | 26.9 | -4% | -3% | -2% |
+| `clones` | 31.2 | -14% | -10% | -4% |
+| `writers` | 22.9 | -8% | -17% | **-13%** |
+| `busy-hosts` | 42.6 | -12% | -13% | **-13%** |
+| `deep` | 43.1 | **-88%** | -49% | -3% |
+
+**The misses.** `busy-hosts` filled its cap until just past half way, and then ran at two thirds of it for 15 s. That machine did the same in `deep`
+after the same amount had been written, so its disk is suspected. No forecast could have seen it. In `writers` the plan underrates the rounds of the guests that have yet to
+move. The same made `deep` say 44 s half way through 73, in a run on an overloaded machine.
+
+**The plan does not know `deep`.** Its limit is one disk and one memory bus that seven hosts share, and no host can know that without loading all of them at
+once. A trial of that kind before each drain was rejected: it would delay the first byte of every drain, to correct a figure that the pace corrects anyway. Taking
+each host at its word (30 MB/s for each core) was rejected by arithmetic: it gives about 11 s for `deep`, and 60 s for `busy-hosts`, which needs 37. So the plan takes hosts to be up to four times
+as fast as they say. When hosts that are no faster than they say would be the limit, the dry run says so, and gives that time too.
+
+## A guest that cannot meet its pause
+
+The survey asks each host for the shortest pause that each guest could have. A guest that is over its limit is named by the dry run, and is not tried. The
+prediction rests on a timed sample, which an overloaded host would spoil. So the host is asked again every 3 s, and the guest is refused only after 15 s of the same answer.
+
+The first version timed a sample of every guest, 16 MiB each. For `wide` that was all 20 GiB, before the first byte. Now only a guest that must be read in full is timed.

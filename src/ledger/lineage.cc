@@ -7,8 +7,8 @@
 namespace gangway::ledger {
 namespace {
 
-// Each start of a control host's daemon adds one. These take 15 KB.
-constexpr int kMaxPastEras = 1000;
+using store::includes;
+using store::kMaxPastEras;
 
 // This key exists only during its era. Two stores may have written their histories at the same
 // revision, so a transaction that expected Lineage::kKey alone could succeed in the wrong one.
@@ -18,16 +18,6 @@ proto::HistoryRecord parse(const store::Entry& entry) {
   proto::HistoryRecord history;
   if (history.ParseFromString(entry.value)) return history;
   throw Error(Error::kCorrupt, "the store's record {} is unreadable", Lineage::kKey);
-}
-
-bool includes(const proto::HistoryRecord& history, store::Revision era_began,
-              const proto::StoreMark& mark) {
-  if (mark.store() != history.store()) return false;
-  if (mark.revision() >= era_began) return mark.era() == history.era();
-  for (auto era = history.past().rbegin(); era != history.past().rend(); ++era) {
-    if (mark.revision() >= era->began()) return mark.era() == era->id();
-  }
-  return history.past_size() == kMaxPastEras;  // it is older than all that is remembered
 }
 
 store::Transaction era_after(const store::Entry& entry, uint64_t era) {

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "proto/ledger.pb.h"
-#include "store/etcd.h"
+#include "store/history.h"
 
 namespace gangway::ledger {
 
@@ -14,7 +14,7 @@ namespace gangway::ledger {
 // it had seen. An era and a revision together name one moment of one history.
 class Lineage {
  public:
-  static constexpr std::string_view kKey = "/gangway/history";
+  static constexpr std::string_view kKey = store::kHistoryKey;
 
   explicit Lineage(store::Etcd& etcd) : etcd_(etcd) {}
 

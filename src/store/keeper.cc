@@ -3,6 +3,8 @@
 #include <spdlog/spdlog.h>
 
 #include "base/bytes.h"
+#include "base/pool.h"
+#include "store/history.h"
 #include "store/member.h"
 #include "store/membership.h"
 #include "store/reviver.h"
@@ -13,6 +15,7 @@ namespace {
 constexpr Duration kBusyTick = 50ms;
 constexpr Duration kQuietTick = 250ms;
 constexpr Duration kComplaintInterval = 10s;
+constexpr Duration kHistoryInterval = 2s;  // a backup that is younger than this may pass for the log
 
 // A member that dies this often without getting back on its feet has a damaged directory.
 constexpr int kMostRestarts = 3;
@@ -41,6 +44,7 @@ class Keeper {
     router.on<proto::StartMember>(kControl,
                                   [this](const auto& order, net::Call&) { return obey(order); });
     network_.listen();
+    spawn("saving the store's history", save_history());
     for (;; co_await sleep(serving_ && settled_ ? kQuietTick : kBusyTick)) {
       const auto trouble = co_await attempt(tend());
       if (serving_ && settled_) next_complaint_ = now() + settings_.patience;
@@ -87,11 +91,43 @@ class Keeper {
 
   Task<> rejoin() {
     const uint64_t ticket = turn_over();
+    co_await check_log_may_go();
+    if (ticket != ticket_) co_return;
     const Members cluster = co_await membership_.replace();
     if (ticket != ticket_) co_return;  // the majority has gone, and the reviver has taken charge
     spdlog::info("this disk may be an old one: rejoining the store as a new member");
     turn_over();
     member_.start_empty(cluster);
+  }
+
+  // The majority may serve an empty store or a backup, and this log may be the real one.
+  Task<> check_log_may_go() {
+    const proto::SeenHistory own = member_.seen_history();
+    if (!own.has_history() || descends_from(co_await membership_.history_of_majority(), own)) {
+      co_return;
+    }
+    throw Error(Error::kConflict,
+                "WRONG STORE: this disk has decisions of store {:016x} that the other members lack, "
+                "so it is left as it is; see docs/store.md",
+                own.history().store());
+  }
+
+  Task<> save_history() {
+    int64_t saved_revision = 0;
+    uint64_t saved_ticket = 0;  // a member that has rejoined has a new directory
+    const auto save = [&]() -> Task<> {
+      const uint64_t ticket = ticket_;
+      const proto::SeenHistory seen = co_await membership_.history_of_own_member();
+      if (ticket != ticket_ || (ticket == saved_ticket && seen.revision() == saved_revision)) {
+        co_return;
+      }
+      co_await blocking().run([&] { member_.save_seen_history(seen); });
+      saved_ticket = ticket;
+      saved_revision = seen.revision();
+    };
+    for (;; co_await sleep(kHistoryInterval)) {
+      if (serving_ && settled_) co_await attempt(save());
+    }
   }
 
   Task<> settle() {
@@ -133,6 +169,7 @@ class Keeper {
     halted.set_last_term(log.term);
     halted.set_last_index(log.index);
     halted.set_damaged(log.damaged);
+    *halted.mutable_seen() = member_.seen_history();
     if (log.damaged) spdlog::error("this member's log is damaged, so its disk counts as lost");
     co_return halted;
   }

@@ -206,6 +206,21 @@ LogEnd Member::log_end() const {
   return read_log_end(directory_ / "etcd");
 }
 
+// The file holds the record twice, so that damage shows.
+proto::SeenHistory Member::seen_history() const {
+  const Path path = directory_ / "etcd" / "history";
+  const std::string both = std::filesystem::exists(path) ? read_file(path) : "";
+  const std::string first = both.substr(0, both.size() / 2);
+  proto::SeenHistory seen;
+  if (both != first + first || !seen.ParseFromString(first)) seen.Clear();
+  return seen;
+}
+
+void Member::save_seen_history(const proto::SeenHistory& seen) const {
+  const std::string once = seen.SerializeAsString();
+  replace_file(directory_ / "etcd" / "history", once + once);
+}
+
 // A copy of the directory that is put back has another inode or another time of birth.
 std::string Member::stamp() const {
   struct statx log{};

@@ -2,6 +2,7 @@
 
 #include <sys/types.h>
 
+#include "proto/store.pb.h"
 #include "store/keeper.h"
 #include "store/wal.h"
 
@@ -15,7 +16,7 @@ std::string peer_url(const std::string& client_address);
 // This host's etcd: the child process and its directory, DATA_DIR/store.
 //
 //   lock            held by the keeper and its child
-//   etcd/           etcd's own
+//   etcd/           etcd's own, but for etcd/history: see seen_history()
 //   authority.pem   whose certificates etcd accepts
 //   current         see is_current()
 //
@@ -33,6 +34,11 @@ class Member {
   bool running();
 
   LogEnd log_end() const;  // only while it is stopped
+
+  // Which store the log belongs to, and how far that store had come. It is discarded with the log.
+  // Empty if it was never saved, or is damaged. Any thread may save it.
+  proto::SeenHistory seen_history() const;
+  void save_seen_history(const proto::SeenHistory& seen) const;
 
   // Whether the disk is known to be as etcd left it: the member was up to date earlier in this
   // boot, in this very directory. It may then start again as it is, like any Raft member.

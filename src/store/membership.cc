@@ -1,6 +1,7 @@
 #include "store/membership.h"
 
 #include "store/gateway.h"
+#include "store/history.h"
 #include "store/member.h"
 
 namespace gangway::store {
@@ -14,6 +15,19 @@ bool is_at(const Json& entry, const std::string& client_address) {
 
 // Fails if the turn is taken, and then says by whom.
 Transaction look_at_turn() { return {.expect = {{kTurnKey, 0}}}; }
+
+Task<proto::SeenHistory> read_history(Etcd& etcd) {
+  const std::string key(kHistoryKey);
+  Outcome outcome = co_await etcd.transact({.expect = {{key, 0}}});
+  proto::SeenHistory seen;
+  if (outcome.succeeded) co_return seen;
+  if (!seen.mutable_history()->ParseFromString(outcome.found[key].value)) {
+    throw Error(Error::kCorrupt, "the store's record {} is unreadable", key);
+  }
+  seen.set_era_began(outcome.found[key].revision);
+  seen.set_revision(outcome.revision);
+  co_return seen;
+}
 
 }  // namespace
 
@@ -77,6 +91,10 @@ Task<> Membership::settle() {
 }
 
 Task<Etcd::MemberHealth> Membership::health() { co_return (co_await own_.health()).front(); }
+
+Task<proto::SeenHistory> Membership::history_of_majority() { return read_history(all_); }
+
+Task<proto::SeenHistory> Membership::history_of_own_member() { return read_history(own_); }
 
 Task<Members> Membership::as_seen_by_others() {
   for (const auto& [name, address] : settings_.members) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "proto/store.pb.h"
 #include "store/keeper.h"
 
 namespace gangway::store {
@@ -22,6 +23,9 @@ class Membership {
   Task<> settle();
 
   Task<Etcd::MemberHealth> health();
+  // Both are never stale.
+  Task<proto::SeenHistory> history_of_majority();
+  Task<proto::SeenHistory> history_of_own_member();
   // The members as another sees them, even one that has no majority.
   Task<Members> as_seen_by_others();
 

@@ -4,8 +4,21 @@
 #include <vector>
 
 #include "base/error.h"
+#include "store/history.h"
 
 namespace gangway::store {
+
+void check_one_store(const std::map<std::string, proto::SeenHistory>& histories) {
+  for (const auto& [name, seen] : histories) {
+    for (const auto& [other_name, other] : histories) {
+      if (descends_from(seen, other) || descends_from(other, seen)) continue;
+      throw Error(Error::kConflict,
+                  "WRONG STORE: the disks of {} and {} each have decisions that the other lacks; "
+                  "see docs/store.md",
+                  name, other_name);
+    }
+  }
+}
 
 std::map<std::string, proto::StartMember::How> plan_revival(
     size_t members, const std::map<std::string, LogEnd>& logs,

@@ -17,6 +17,10 @@ namespace gangway::store {
 
 inline size_t majority_of(size_t members) { return members / 2 + 1; }
 
+// Terms and indexes compare only the logs of one store. Throws Error::kConflict if two of these
+// members are of different stores, or if one is of a backup that has gone its own way.
+void check_one_store(const std::map<std::string, proto::SeenHistory>& histories);
+
 // `logs` are those of the members that are halted: every member but perhaps the `abandoned`,
 // whose logs an administrator has given up. Each `round` tries other laggards, since one may turn
 // out to have no vote. Throws Error::kConflict, saying why, if it cannot be done safely.

@@ -91,11 +91,13 @@ Task<> Reviver::consider(const Roll& roll) {
 Task<> Reviver::revive(const Roll& roll) {
   std::map<std::string, uint64_t> tickets;
   std::map<std::string, LogEnd> logs;
+  std::map<std::string, proto::SeenHistory> histories;
   for (const auto& [name, state] : roll) {
     const auto halted =
         co_await (co_await keeper(name))->call<proto::HaltedMember>(proto::HaltMember());
     tickets[name] = halted.ticket();
     logs[name] = {halted.last_term(), halted.last_index(), halted.damaged()};
+    if (!abandoned_.contains(name)) histories[name] = halted.seen();
   }
   // The logs may be compared only if there was one moment at which all were halted.
   Roll again = co_await call_roll(network_, settings_.members);
@@ -104,6 +106,7 @@ Task<> Reviver::revive(const Roll& roll) {
       throw Error(Error::kUnknown, "{} did not stay halted", name);
   }
 
+  check_one_store(histories);
   const auto plan = plan_revival(settings_.members.size(), logs, abandoned_, rounds_);
   ++rounds_;
   for (const auto& [name, log] : logs) {

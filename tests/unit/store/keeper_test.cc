@@ -1,6 +1,7 @@
 #include <random>
 
 #include "store/gateway.h"
+#include "store/history.h"
 #include "support/store_cluster.h"
 
 namespace gangway::store {
@@ -136,6 +137,39 @@ TEST(Keeper, WaitsForAnAdministratorWhenAMajorityOfDisksIsGone) {
 }
 
 // Power cuts at any moment of founding, rejoining and reviving, under a stream of writes.
+// As a ledger does when it first uses a store. Returns once every member has saved that.
+Task<> name_store(StoreCluster& cluster, uint64_t id) {
+  proto::HistoryRecord history;
+  history.set_store(id);
+  co_await cluster.healthy(3);
+  co_await cluster.put(std::string(kHistoryKey), history.SerializeAsString());
+  for (const int member : {0, 1, 2}) {
+    const Path file = cluster.disk(member) / "store" / "etcd" / "history";
+    while (!exists(file) || file_size(file) == 0) co_await sleep(20ms);
+  }
+}
+
+TEST(Keeper, KeepsTheRealDisksThatReturnOneByOneToAStoreFoundedByAccident) {
+  StoreCluster cluster(3);
+  run([&]() -> Task<> {
+    co_await name_store(cluster, 1);
+    co_await cluster.put("key", "real");
+    for (const int member : {0, 1, 2}) cluster.cut_power(member);
+    for (const int member : {0, 1, 2}) cluster.back_up(member), cluster.wipe(member);
+    for (const int member : {0, 1, 2}) cluster.start(member);
+    co_await name_store(cluster, 2);
+
+    for (const int member : {0, 1, 2}) {
+      cluster.cut_power(member);
+      cluster.put_back_old_disk(member);
+      cluster.start(member);
+      if (member == 0) co_await sleep(3s);  // in which it would have rejoined
+      if (member == 1) co_await expect_no_answer(cluster);
+    }
+    EXPECT_EQ(co_await cluster.get("key"), "real");
+  });
+}
+
 TEST(Keeper, LosesNothingToPowerCutsAtRandomMoments) {
   StoreCluster cluster(3);
   run([&]() -> Task<> {

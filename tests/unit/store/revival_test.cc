@@ -12,6 +12,27 @@ TEST(Revival, ALaterTermBeatsALongerLog) {
   EXPECT_TRUE(plan.contains("a") && plan.contains("b") && !plan.contains("c"));
 }
 
+TEST(Revival, ComparesNoLogWithThatOfABackupWhichHasGoneItsOwnWay) {
+  proto::SeenHistory backup;
+  backup.mutable_history()->set_store(1);
+  backup.mutable_history()->set_era(10);
+  backup.set_era_began(1);
+  backup.set_revision(50);
+  proto::SeenHistory real = backup;
+  real.set_revision(90);
+  check_one_store({{"a", real}, {"b", backup}, {"c", {}}});
+
+  proto::SeenHistory used = backup;
+  proto::HistoryRecord::Era& ended = *used.mutable_history()->add_past();
+  ended.set_id(10);
+  ended.set_began(1);
+  used.mutable_history()->set_era(11);
+  used.set_era_began(51);
+  used.set_revision(200);
+  check_one_store({{"a", used}, {"b", backup}});
+  EXPECT_THROW(check_one_store({{"a", real}, {"b", used}}), Error);
+}
+
 TEST(Revival, FoundsAStoreOnlyIfNoLogHasHistory) {
   EXPECT_EQ(plan_revival(3, {{"a", {1, 3}}, {"b", {}}, {"c", {}}}, {}, 0).at("a"),
             proto::StartMember::FOUNDING);

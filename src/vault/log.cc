@@ -191,6 +191,15 @@ Task<> Log::flushed() {
 
 Task<> Log::sync() {
   co_await flushed();
+  co_await sync_written();
+}
+
+Task<> Log::sync(const std::set<Extent>& frames) {
+  const auto is_meant = [&](const Write& write) { return frames.contains(write.extent); };
+  return broken_ || std::ranges::any_of(queue_, is_meant) ? sync() : sync_written();
+}
+
+Task<> Log::sync_written() {
   co_await open(true);
   // After a failed sync the kernel may have dropped what it held, and a second would succeed.
   const auto sync_now = [this, is_first = !has_synced_] {

@@ -37,6 +37,8 @@ class Log : public std::enable_shared_from_this<Log> {
   const std::deque<Write>& queue() const { return queue_; }
   void check_writable() const;  // throws as room() does
   Task<> sync();                // all that has been put
+  // Only these frames. It succeeds even while the disk refuses others.
+  Task<> sync(const std::set<Extent>& frames);
   bool has_room() const;
   bool was_put(Extent extent) const { return put_.contains(extent); }  // by this process
 
@@ -65,6 +67,7 @@ class Log : public std::enable_shared_from_this<Log> {
 
  private:
   Task<> open(bool create);
+  Task<> sync_written();
   bool is_write_due() const;
   Task<> write_queue();
   Task<std::optional<Error>> write_some();

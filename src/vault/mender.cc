@@ -126,9 +126,9 @@ Task<> Mender::make_whole() {
 }
 
 Task<> Mender::copy_and_check() {
-  co_await for_each_frame_of(co_await open(),
-                             [&](Extent frame) -> Task<> { co_await read(frame); });
-  co_await log_->sync();
+  const Image image = co_await open();
+  co_await for_each_frame_of(image, [&](Extent frame) -> Task<> { co_await read(frame); });
+  co_await log_->sync(image.frames());
   if (unstored_) throw Error(Error::kNoRoom, "the disk did not take all of an image");
   // Any holder can give a wrong frame the right checksums. An earlier try may have stored one.
   if (fetched_ > 0 || !has(image_.hosts(), member_.name())) {

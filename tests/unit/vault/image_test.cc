@@ -1,5 +1,9 @@
 #include "vault/image.h"
 
+#include <sys/resource.h>
+
+#include <csignal>
+
 #include "unit/vault/fixture.h"
 
 namespace gangway::vault {
@@ -128,6 +132,20 @@ TEST_F(Images, AreGivenUpOnlyWhenEveryHolderHasSaidSo) {
   EXPECT_THAT([&] { result_of(mender_on(2, members_.next_address()).make_whole()); },
               Fails(Error::kUnknown, "b2"));
   EXPECT_THAT([&] { result_of(mender_on(2).make_whole()); }, Fails(Error::kCorrupt, "every host"));
+}
+
+TEST_F(Images, StayWholeWhileTheDiskRefusesLaterFramesOfTheirLog) {
+  rlimit before{};
+  getrlimit(RLIMIT_FSIZE, &before);
+  const rlimit full{Extent{record_.manifest()}.end(), before.rlim_max};
+  std::signal(SIGXFSZ, SIG_IGN);
+  setrlimit(RLIMIT_FSIZE, &full);
+  append(200, 4);
+  const auto refusal = result_of(attempt(writer_->log()->sync()));
+  const auto loss = result_of(attempt(mender_on(0).make_whole()));
+  setrlimit(RLIMIT_FSIZE, &before);
+  EXPECT_TRUE(refusal);
+  EXPECT_FALSE(loss);
 }
 
 TEST_F(Images, CanBeReadOnAHostWhoseDiskIsFullButDoNotCountAsHeld) {

@@ -45,6 +45,7 @@ def test_every_command_explains_itself_and_offers_json():
 def test_a_maintenance_window(lab):
     lab.up(scenario(vms(count=4)))
     assert "5 of 5 live" in lab.gangway("status").stdout
+    assert "BROKEN" not in lab.gangway("status").stdout
 
     plan = ask(lab, "drain", "r01", "--dry-run")
     assert {move["destination_rack"] for move in plan["moves"]} == {"r02"}

@@ -88,10 +88,15 @@ proto::Duties one_record_per_image(proto::Duties duties) {
 }
 
 void hide_others_images(GuestRecord& guest, const std::string& host) {
-  if (!guest.has_uncommitted()) return;
   const auto keeps = [&](const proto::Image& image) {
     return has(image.hosts(), host) || has(image.wanted(), host);
   };
+  if (!guest.has_uncommitted()) {
+    if (guest.has_image() && !keeps(guest.image()) && host != guest.owner()) {
+      guest.mutable_image()->clear_key();
+    }
+    return;
+  }
   proto::UncommittedMove& uncommitted = *guest.mutable_uncommitted();
   if (!keeps(uncommitted.previous_image())) uncommitted.clear_previous_image();
   if (!keeps(guest.image()) && !has(uncommitted.replicas(), host) && host != guest.owner()) {

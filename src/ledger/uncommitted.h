@@ -27,6 +27,7 @@ std::vector<const proto::Image*> images_of(const proto::GuestRecord& guest);
 // The same duties with one record for each image, in its `image`.
 proto::Duties one_record_per_image(proto::Duties duties);
 // Hides each of an uncommitted move's two images from a host that has no part in that image.
+// Without such a move, it hides the image's key.
 void hide_others_images(proto::GuestRecord& guest, const std::string& host);
 
 // ---- Changes.

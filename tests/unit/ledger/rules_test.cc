@@ -5,6 +5,7 @@
 #include <google/protobuf/text_format.h>
 
 #include "base/error.h"
+#include "ledger/uncommitted.h"
 
 namespace gangway::ledger {
 namespace {
@@ -112,6 +113,21 @@ TEST(Rules, IgnoresALateReportOfACopyThatHasBeenGivenUpSince) {
   for (const std::string other : {"c", "b"}) guest = *place_image(guest, {"a", other}).guest;
   EXPECT_TRUE(by("b", guest, "copy { log: 7 held: true boot_id: 'boot' }").empty());
   EXPECT_FALSE(by("b", guest, "copy { log: 7 held: true boot_id: 'boot' placement: 2 }").empty());
+}
+
+TEST(Rules, OnlyItsOwnerAndItsHoldersAreToldAnImagesKey) {
+  const auto is_told = [](const std::string& host) {
+    proto::GuestRecord guest;
+    guest.set_owner("owner");
+    guest.mutable_move()->set_destination("destination");
+    guest.mutable_image()->add_hosts("holder");
+    guest.mutable_image()->add_wanted("wanted");
+    guest.mutable_image()->set_key("key");
+    hide_others_images(guest, host);
+    return !guest.image().key().empty();
+  };
+  EXPECT_TRUE(is_told("owner") && is_told("holder") && is_told("wanted"));
+  EXPECT_FALSE(is_told("destination"));
 }
 
 TEST(Rules, CutsALongReasonBetweenCharacters) {

@@ -77,8 +77,11 @@ void Service::add_drain_routes() {
     return coordinator_.start_drain(in, request.caller.name);
   });
   // Lists the drains.
-  routes_.add<Empty, DrainList>(
-      "GET /v1/drains", [this](auto, auto&) { return at_once(coordinator_.list_drains()); });
+  routes_.add<Empty, DrainList>("GET /v1/drains", [this](auto, auto&) {
+    DrainList list = coordinator_.list_drains();
+    for (const Drain& drain : list.drains()) coordinator_.check_may_say(drain);
+    return at_once(std::move(list));
+  });
   // Gives a drain's progress, as soon as it has finished or after wait_ms.
   routes_.add<WatchDrain, Drain>("GET /v1/drains/{id}",
                                  [this](auto in, auto&) { return coordinator_.watch_drain(in); });

@@ -4,6 +4,7 @@
 #include "drain/report.h"
 #include "drain/request.h"
 #include "drain/understudy.h"
+#include "ledger/disputes.h"
 
 namespace gangway::drain {
 namespace {
@@ -11,6 +12,11 @@ namespace {
 using State = proto::DrainRecord;
 
 constexpr Duration kLongestWatch = 10s;
+constexpr Duration kProbationPollInterval = 250ms;
+
+bool may_say(const ledger::Ledger& ledger, const api::Drain& progress) {
+  return !progress.safe_to_switch_off() || !ledger::is_on_probation(ledger);
+}
 
 // Changes the record as asked, and says what was done; nothing if there is nothing to do.
 std::string steer(proto::DrainRecord& drain, const api::SteerDrain& request) {
@@ -82,8 +88,16 @@ Task<std::shared_ptr<Office>> Coordinator::confirmed_office() {
 }
 
 Task<api::Drain> Coordinator::confirmed_progress(std::string drain) {
-  co_await catch_up();
-  co_return office()->progress(drain);
+  for (;; co_await sleep(kProbationPollInterval)) {
+    co_await catch_up();
+    const api::Drain progress = office()->progress(drain);
+    if (may_say(ledger_, progress)) co_return progress;
+  }
+}
+
+void Coordinator::check_may_say(const api::Drain& progress) const {
+  if (may_say(ledger_, progress)) return;
+  throw Error(Error::kUnknown, "the store has only just been found, and hosts may yet dispute it");
 }
 
 Task<api::Drain> Coordinator::start_drain(api::DrainRequest request, std::string actor) {
@@ -172,7 +186,9 @@ api::DrainList Coordinator::list_drains() {
 }
 
 api::Report Coordinator::report(const std::string& drain) {
-  return make_report(records_, office()->progress(drain));
+  const api::Drain progress = office()->progress(drain);
+  check_may_say(progress);
+  return make_report(records_, progress);
 }
 
 }  // namespace gangway::drain

@@ -45,8 +45,12 @@ class Coordinator {
   Task<api::Plan> plan_drain(api::DrainRequest request);
   Task<api::Drain> watch_drain(api::WatchDrain request);
   Task<api::Drain> steer_drain(api::SteerDrain request, std::string actor);
-  api::DrainList list_drains();
+  api::DrainList list_drains();  // pass each to check_may_say() before a client sees it
   api::Report report(const std::string& drain);
+  // A backup of the store calls a place safe that has guests again, until hosts dispute it. Throws
+  // Error::kUnknown if the drain is called safe before they have had the time. A Task waits
+  // instead.
+  void check_may_say(const api::Drain& progress) const;
 
   Task<> cordon(api::Cordon request, std::string actor);
   Task<> set_rack_cap(api::SetRackCap request, std::string actor);

@@ -19,8 +19,9 @@ std::string describe_dispute(const proto::StoreMark& found, const proto::StoreMa
       "right "
       "one is back; see docs/store.md",
       found.store(),
-      found.store() == seen.store() ? "older than what this host has seen"
-                                    : fmt::format("not this host's, {:016x}", seen.store()));
+      seen.store() == 0               ? "disputed by other hosts"
+      : found.store() == seen.store() ? "older than what this host has seen"
+                                      : fmt::format("not this host's, {:016x}", seen.store()));
 }
 
 }  // namespace

@@ -18,6 +18,7 @@ bool same(const proto::StoreMark& a, const proto::StoreMark& b) {
 }  // namespace
 
 Task<bool> check_mark(Ledger& ledger, const net::Identity& caller, const proto::StoreMark& mark) {
+  if (mark.store() == 0 && is_disputed(ledger)) co_return false;
   const auto is_included = [&] { return mark.store() == 0 || ledger.lineage.has_seen(mark); };
   // The mark may come from a control host that is further ahead.
   if (!is_included()) co_await ledger.lineage.transact({});
@@ -41,6 +42,11 @@ Task<bool> check_mark(Ledger& ledger, const net::Identity& caller, const proto::
   co_return included || accepted;
 }
 
+void check_may_direct(const Ledger& ledger, const proto::StoreMark& mark) {
+  if (mark.store() != 0 || !is_on_probation(ledger)) return;
+  throw Error(Error::kUnknown, "this host has no mark, and others may yet dispute the store");
+}
+
 proto::StoreStamp stamp_for(const Ledger& ledger, const std::string& caller,
                             const proto::StoreMark& mark) {
   proto::StoreStamp stamp;
@@ -59,8 +65,9 @@ bool is_on_probation(const Ledger& ledger) {
   const auto was_found = [&](const auto& guest) {
     return guest.second.revision < ledger.lineage.opened_revision();
   };
+  const bool is_loading = ledger.replica.revision() < ledger.lineage.opened_revision();
   return now() < ledger.lineage.opened_at() + kProbation &&
-         std::ranges::any_of(ledger.guests.all(), was_found);
+         (is_loading || std::ranges::any_of(ledger.guests.all(), was_found));
 }
 
 bool is_disputed(const Ledger& ledger) {

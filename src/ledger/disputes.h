@@ -11,12 +11,16 @@ namespace gangway::ledger {
 // call may be carried out only if this returns true. Throws Error::kUnknown.
 Task<bool> check_mark(Ledger& ledger, const net::Identity& caller, const proto::StoreMark& mark);
 
+// A host without a mark cannot tell a wrong store. So it is told nothing of its guests and images
+// while the store is on probation. Throws Error::kUnknown.
+void check_may_direct(const Ledger& ledger, const proto::StoreMark& mark);
+
 // What goes back with the reply to that call. It is taken after the reply has been worked out.
 proto::StoreStamp stamp_for(const Ledger& ledger, const std::string& caller,
                             const proto::StoreMark& mark);
 
-// Whether so many hosts dispute the store that it must be the wrong one. Hosts that cannot tell,
-// because they were off or have lost their disks, are then given no mark and no guest to restart.
+// Whether so many hosts dispute the store that it must be the wrong one. Hosts that cannot tell
+// are then given no mark and no guest to restart, and those without a mark are not answered at all.
 bool is_disputed(const Ledger& ledger);
 
 // Whether this control host has only just found a store with guests in it, so that hosts have not

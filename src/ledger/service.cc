@@ -129,6 +129,9 @@ Task<Reply> Service::answer(Task<Reply> (Service::*handler)(const Request&, cons
   co_await ledger_.lineage.open();
   const uint64_t own_era = ledger_.lineage.own_era();
   const bool trusted = co_await check_mark(ledger_, call.caller(), mark);
+  if constexpr (std::is_same_v<Reply, proto::GuestReply> || std::is_same_v<Reply, proto::Duties>) {
+    check_may_direct(ledger_, mark);
+  }
   Reply reply;
   if (trusted) reply = co_await (this->*handler)(request, call.caller());
   if (ledger_.lineage.own_era() != own_era) throw Error(Error::kUnknown, "the store was replaced");

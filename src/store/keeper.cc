@@ -15,7 +15,8 @@ namespace {
 constexpr Duration kBusyTick = 50ms;
 constexpr Duration kQuietTick = 250ms;
 constexpr Duration kComplaintInterval = 10s;
-constexpr Duration kHistoryInterval = 2s;  // a backup that is younger than this may pass for the log
+constexpr Duration kHistoryInterval =
+    2s;  // a backup that is younger than this may pass for the log
 
 // A member that dies this often without getting back on its feet has a damaged directory.
 constexpr int kMostRestarts = 3;
@@ -106,10 +107,11 @@ class Keeper {
     if (!own.has_history() || descends_from(co_await membership_.history_of_majority(), own)) {
       co_return;
     }
-    throw Error(Error::kConflict,
-                "WRONG STORE: this disk has decisions of store {:016x} that the other members lack, "
-                "so it is left as it is; see docs/store.md",
-                own.history().store());
+    throw Error(
+        Error::kConflict,
+        "WRONG STORE: this disk has decisions of store {:016x} that the other members lack, "
+        "so it is left as it is; see docs/store.md",
+        own.history().store());
   }
 
   Task<> save_history() {

@@ -86,6 +86,35 @@ def test_an_older_store_is_obeyed_only_once_it_is_accepted(lab):
     assert (logs(lab), starts(lab)) == before
 
 
+def test_a_host_that_has_lost_its_disk_ends_no_guest_for_a_store_that_others_dispute(lab):
+    lab.up(scenario(vms(count=1, memory="2MiB"), hosts=(1, 2)))
+    exchange_store(lab, save_as="backup", put_back="backup")
+    lab.drain("r01")
+    await_marks(lab)
+    owner = lab.vms()["web-0001"]["host"]
+    mappings = Path(f"/proc/{lab.log('web-0001')[-1]['pid']}/maps")
+
+    exchange_store(lab, save_as="real", put_back="backup")
+    wait_for(lambda: len(disputing(lab)) == 3)
+    lab.command("strike", "kill", owner)
+    for name in ("store-mark", "epochs"):
+        Path(lab.hosts()[owner]["data_dir"], name).unlink(missing_ok=True)
+    log = Path(lab.hosts()[owner]["log"])
+    lab.command("undo")
+    wait_for(lambda: "disputed by other hosts" in log.read_text() or not mappings.exists())
+    assert mappings.read_text()
+
+
+def test_a_backup_calls_no_rack_safe_before_the_hosts_could_dispute_it(lab):
+    lab.up(scenario(vms(count=1, memory="2MiB"), hosts=(2, 2)))
+    lab.drain("r01")
+    exchange_store(lab, save_as="backup", put_back="backup")
+    lab.gangway("uncordon", "r01")
+    lab.drain("r02")
+    exchange_store(lab, save_as="real", put_back="backup")
+    assert "does not trust the store" in lab.gangway("drains", "watch", status=3).stdout
+
+
 def test_a_guest_whose_directory_has_gone_is_started_again_only_once_its_process_has_ended(lab):
     lab.up(scenario(vms(count=1, memory="2MiB"), hosts=(1, 2)))
     lab.command("strike", "kill", "r01-h01")

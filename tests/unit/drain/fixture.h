@@ -44,8 +44,10 @@ class CoordinatorTest : public testing::Test {
           SimulatedRacks::Settings{
               address.substr(0, address.find(':')), 22000, {address}, kPatience});
       for (const auto* rack : {"r1", "r2", "r3"}) co_await racks_->add_rack(rack, 3, kHost);
-      co_await racks_->add_guests("r1", 4, kGuest, group);
       control_ = &StoreCluster::forever<ControlHost>(store_, 21000, settings_);
+      // A store that is found with guests in it is on probation for a while.
+      co_await eventually([&] { return control_->ledger.replica.revision() != 0; });
+      co_await racks_->add_guests("r1", 4, kGuest, group);
       control_->election.start();
       co_await eventually([&] { return coordinator().leading() && racks_->cap("r3") > 0; });
       co_await body();

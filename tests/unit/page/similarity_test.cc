@@ -139,5 +139,12 @@ TEST(Similarity, LayoutsThatDoNotAddUpAreRefused) {
   }
 }
 
+TEST(CheckOfBases, IsNotTheCheckThatASourceIsToldOfAPageThatItNamed) {
+  Table table(1);
+  table.set(0, hash_pages(as_bytes(std::string(kPageSize, 'x')))[0]);
+  const Digest told = table.check(std::array<PageNumber, 1>{0});
+  EXPECT_FALSE(as_text(told.bytes).starts_with(check_of_bases({&table.digest(0), 1})));
+}
+
 }  // namespace
 }  // namespace gangway::page

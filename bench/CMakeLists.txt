@@ -3,7 +3,7 @@ target_link_libraries(bench-simulated-racks simulated_racks CLI11::CLI11)
 
 file(GLOB index_sources CONFIGURE_DEPENDS index/*.cc)
 add_executable(bench-index ${index_sources})
-target_link_libraries(bench-index gangway_dedup CLI11::CLI11)
+target_link_libraries(bench-index gangway_dedup gangway_ca CLI11::CLI11)
 add_dependencies(tests bench-index)
 add_test(NAME index_grants_each_name_once COMMAND bench-index --size 16GiB --racks 2 --hosts 5)
 

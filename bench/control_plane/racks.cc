@@ -14,14 +14,14 @@ constexpr uint64_t kGuestMemory = 8 * kGiB;
 
 Task<> serve(Path certs, std::string ip, int count) {
   SimulatedRacks::Settings settings{.ip = ip, .first_port = 10000};
-  store::Members members;
+  etcd::Members members;
   for (int i = 1; i <= 3; ++i) {
     settings.control_addresses.push_back(fmt::format("{}:{}", ip, 7420 + i));
     members[fmt::format("control-{}", i)] = fmt::format("{}:{}", ip, 7300 + 10 * i);
   }
-  const net::Authority authority(certs);
+  const ca::Authority authority(certs);
   net::Credentials credentials(authority.issue({"filler", net::Identity::Role::kControl}));
-  store::Etcd etcd(credentials, members);
+  etcd::Client etcd(credentials, members);
   SimulatedRacks racks(authority, etcd, settings);
   for (int i = 1; i <= count; ++i) {
     const std::string rack = fmt::format("r{:03}", i);

@@ -6,8 +6,8 @@
 #include <CLI/CLI.hpp>
 #include <csignal>
 
+#include "ca/authority.h"
 #include "host.h"
-#include "net/authority.h"
 
 namespace gangway::bench {
 namespace {
@@ -32,7 +32,7 @@ struct Totals {
 };
 
 Rack make_rack(const Options& options, const Path& directory) {
-  const auto authority = net::Authority::create(directory);
+  const auto authority = ca::Authority::create(directory);
   Rack rack{.servers = options.servers, .open_offers = options.open_offers};
   for (size_t i = 0; i < options.hosts; ++i) {
     const std::string name = fmt::format("h{:03}", i);

@@ -5,7 +5,6 @@
 #include "agent/console.h"
 #include "agent/cpu_limit.h"
 #include "agent/survey.h"
-#include "base/names.h"
 #include "move/destination_move.h"
 #include "move/source_move.h"
 #include "rack/pacer.h"
@@ -14,16 +13,14 @@
 namespace gangway::agent {
 namespace {
 
-using move::Verdict;
 using net::Allow;
 using net::Call;
 
-constexpr Duration kGuestCheck = 2s;
 // What one core sends or receives, with all the work of a move. The coordinator plans by it.
 constexpr uint64_t kBytesPerCoreSecond = 30'000'000;
-constexpr uint64_t kLeastFreeDisk = 8 * kMiB;
+constexpr uint64_t kMinFreeDisk = 8 * kMiB;
 
-dedup::Residents as_residents(const std::vector<std::shared_ptr<guest::Copy>>& copies) {
+dedup::Residents as_residents(const std::vector<std::shared_ptr<guest::LocalGuest>>& copies) {
   dedup::Residents residents;
   for (const auto& copy : copies) residents.push_back(move::as_resident(copy));
   return residents;
@@ -42,12 +39,12 @@ proto::HostRecord record_of(net::Network& network, const Settings& settings) {
 }  // namespace
 
 Agent::Agent(net::Network& network, Settings settings)
-    : network_(network),
-      settings_(std::move(settings)),
+    : settings_(std::move(settings)),
       ledger_(network, settings_.control_hosts, settings_.data_dir / "store-mark"),
       registration_(ledger_, record_of(network, settings_)),
       vault_(settings_.data_dir / "vault"),
-      clerk_(ledger_, {network.identity().name, settings_.boot_id}, settings_.data_dir / "epochs"),
+      fenced_ledger_(ledger_, {network.identity().name, settings_.boot_id},
+                     settings_.data_dir / "epochs"),
       member_(network, ledger_,
               [this] {
                 proto::HostHealth health;
@@ -56,10 +53,10 @@ Agent::Agent(net::Network& network, Settings settings)
                 health.set_bytes_per_second(compute().max_threads() * kBytesPerCoreSecond);
                 return health;
               }),
-      copies_(settings_.run_dir, settings_.guests, settings_.memory_bytes),
+      guests_(settings_.run_dir, settings_.guests, settings_.memory_bytes),
       dedup_(vault_, member_, settings_.arrivals_log,
-             [this] { return as_residents(copies_.running()); }),
-      curator_(vault_, member_, clerk_, copies_) {
+             [this] { return as_residents(guests_.running()); }),
+      vault_reconciler_(vault_, member_, fenced_ledger_, guests_) {
   vault::serve(vault_, member_, [this](auto log, auto extent, auto label) {
     return dedup_.note_mirrored(std::move(log), extent, std::move(label));
   });
@@ -91,10 +88,10 @@ void Agent::route(net::Router& router) {
   router.on<proto::Reconcile>(Allow::kOwnRack, [this](auto& poke, Call& call) -> Task<proto::Done> {
     member_.require_lead(call);
     if (poke.guest().empty()) {
-      curator_.wake();
-      co_await reconcile_all();
+      vault_reconciler_.wake();
+      co_await reconciler_.reconcile_all();
     } else {
-      reconcile_soon(poke.guest());
+      reconciler_.reconcile_soon(poke.guest());
     }
     co_return proto::Done();
   });
@@ -105,7 +102,7 @@ void Agent::route(net::Router& router) {
   router.on<proto::SurveyHost>(Allow::kOwnRack,
                                [this](auto& request, Call& call) -> Task<proto::SurveyReply> {
                                  member_.require_lead(call);
-                                 co_return co_await survey(copies_.running(), request.survey());
+                                 co_return co_await survey(guests_.running(), request.survey());
                                });
 }
 
@@ -117,55 +114,38 @@ Task<> Agent::follow_cpu_limit() {
 }
 
 Task<> Agent::run() {
-  co_await copies_.adopt_all();
+  co_await guests_.adopt_all();
   co_await registration_.make();
   started_ = true;
-  for (const auto& copy : copies_.all()) reconcile_soon(copy->name());
+  for (const auto& copy : guests_.all()) reconciler_.reconcile_soon(copy->name());
   spawn("taking part in the rack", member_.run());
   if (settings_.cpu_throttle != nullptr) spawn("limiting the CPU", follow_cpu_limit());
   spawn("staying registered", registration_.keep([this] {
-    curator_.wake();
-    return reconcile_all();
+    vault_reconciler_.wake();
+    return reconciler_.reconcile_all();
   }));
-  curator_.wake(/*verify_all=*/true);
-  while (co_await attempt(reconcile_all())) co_await sleep(250ms);
-  spdlog::info("ready, with {} guests", copies_.all().size());
-
-  for (;;) {
-    co_await sleep(kGuestCheck);
-    for (const auto& copy : copies_.running()) {
-      if (!copy->process().is_alive()) reconcile_soon(copy->name());
-    }
-    for (const std::string& guest : std::set(awaiting_commit_)) reconcile_soon(guest);
-    std::erase_if(slots_, [](const auto& slot) { return slot.second.expired(); });
-  }
+  vault_reconciler_.wake(/*verify_all=*/true);
+  while (co_await attempt(reconciler_.reconcile_all())) co_await sleep(250ms);
+  spdlog::info("ready, with {} guests", guests_.all().size());
+  co_await reconciler_.poll();
 }
-
-Agent::SlotPtr Agent::slot_of(const std::string& guest) {
-  check_name("a guest", guest);
-  SlotPtr slot = slots_[guest].lock();
-  if (!slot) slots_[guest] = slot = std::make_shared<Slot>();
-  return slot;
-}
-
-// ---- Moves
 
 Task<proto::MoveEnded> Agent::send(proto::MoveOrder order) {
-  const SlotPtr slot = slot_of(order.guest());
+  const auto slot = reconciler_.slot_of(order.guest());
   // A new lead repeats the orders that are running, and so comes to count them.
-  if (slot->move && slot->move->id != order.id()) reconcile_soon(order.guest());
-  const Gate::Pass turn = co_await slot->turn.enter();
-  const auto copies = copies_.of(order.guest());
+  if (slot->move && slot->move->id != order.id()) reconciler_.reconcile_soon(order.guest());
+  const Gate::Pass lock = co_await slot->lock.enter();
+  const auto copies = guests_.of(order.guest());
   if (copies.size() != 1 || !copies[0]->is_hashing_ahead() ||
-      awaiting_commit_.contains(order.guest())) {
-    reconcile_soon(order.guest());
+      reconciler_.is_awaiting_commit(order.guest())) {
+    reconciler_.reconcile_soon(order.guest());
     throw Error(Error::kNotFound, "it is not running here");
   }
-  copies_.note_move(*copies[0], order.id());
-  move::SourceMove sender(clerk_, member_, copies[0], order, departures_, sender_context_);
+  guests_.note_move(*copies[0], order.id());
+  move::SourceMove sender(fenced_ledger_, member_, copies[0], order, sent_log_, sender_context_);
   slot->move = {order.id(), [&](std::string reason) { sender.cancel(std::move(reason)); },
                 [&] { return sender.has_opened(); }};
-  co_await conclude(copies[0], sender.run());
+  co_await reconciler_.finish_move(copies[0], sender.run());
   co_return proto::MoveEnded();
 }
 
@@ -173,64 +153,48 @@ Task<> Agent::receive(proto::BeginMove request, net::ConnectionPtr source) {
   if (!started_ || source->session.has_value())
     throw Error(Error::kConflict, "it is not ready for a move");
   source->session = request.id();
-  const auto record = co_await clerk_.confirm(request.guest());
+  const auto record = co_await fenced_ledger_.confirm(request.guest());
   if (!record || !record->has_move() || record->move().id() != request.id() ||
       record->move().destination() != member_.name() || record->owner() != source->peer().name) {
     throw Error(Error::kDenied, "the ledger has no such move from {} to here", source->peer().name);
   }
-  if (vault_.free_bytes() < kLeastFreeDisk) throw Error(Error::kNoRoom, "its disk is full");
+  if (vault_.free_bytes() < kMinFreeDisk) throw Error(Error::kNoRoom, "its disk is full");
 
-  const SlotPtr slot = slot_of(request.guest());
+  const auto slot = reconciler_.slot_of(request.guest());
   if (slot->move) slot->move->cancel("a later move has been opened");
-  auto turn = std::make_shared<Gate::Pass>(co_await slot->turn.enter());
+  auto lock = std::make_shared<Gate::Pass>(co_await slot->lock.enter());
   // Whatever is here of this guest was an earlier move's, or this one's on an earlier daemon.
-  for (const auto& copy : copies_.of(request.guest())) {
-    if (move::judge(*record, clerk_.self(), copy->instance()) != Verdict::kEnd ||
+  for (const auto& copy : guests_.of(request.guest())) {
+    if (ledger::may_run(*record, fenced_ledger_.self(), copy->instance()) !=
+            ledger::RunDecision::kEnd ||
         copy->is_hashing_ahead()) {
-      reconcile_soon(request.guest());
+      reconciler_.reconcile_soon(request.guest());
       throw Error(Error::kConflict, "it has a copy of that guest already");
     }
-    co_await copies_.destroy(copy);
+    co_await guests_.destroy(copy);
   }
-  const auto supply = co_await dedup_.session(record->move().gang());
+  const auto session = co_await dedup_.session(record->move().gang());
   co_await vault_.unlock(ledger_, record->move().gang());
-  supply->writer();
+  session->writer();
   const auto copy =
-      co_await copies_.create(record->definition(), request.id(), guest::Start::kEmpty);
+      co_await guests_.create(record->definition(), request.id(), guest::Start::kEmpty);
   std::shared_ptr<move::DestinationMove> receiver;
   try {
-    receiver = std::make_shared<move::DestinationMove>(clerk_, supply, copy, source, record->move(),
-                                                       copies_.directory_of(request.id()));
+    receiver = std::make_shared<move::DestinationMove>(
+        fenced_ledger_, session, copy, source, record->move(), guests_.directory_of(request.id()));
   } catch (const Error&) {
-    reconcile_soon(request.guest());
+    reconciler_.reconcile_soon(request.guest());
     throw;
   }
   receiver->begin(request.blank());
   slot->move = {request.id(),
                 [receiver](std::string reason) { receiver->cancel(std::move(reason)); }};
-  spawn("receiving " + request.guest(), [this, slot, turn, copy, receiver]() -> Task<> {
-    const Gate::Pass pass = std::move(*turn);
-    co_await conclude(copy, receiver->run());
-    if (!copy->retired() && !co_await receiver->save_image()) reconcile_soon(copy->name());
+  spawn("receiving " + request.guest(), [this, slot, lock, copy, receiver]() -> Task<> {
+    const Gate::Pass pass = std::move(*lock);
+    co_await reconciler_.finish_move(copy, receiver->run());
+    if (!copy->retired() && !co_await receiver->save_image())
+      reconciler_.reconcile_soon(copy->name());
   });
-}
-
-Task<> Agent::conclude(std::shared_ptr<guest::Copy> copy, Task<Verdict> move) {
-  Verdict verdict = Verdict::kWait;
-  const auto decide = [&]() -> Task<> { verdict = co_await std::move(move); };
-  const auto error = co_await attempt(decide());
-  slot_of(copy->name())->move.reset();
-  if (error) {
-    reconcile_soon(copy->name());
-    throw Error(*error);
-  }
-  if (verdict == Verdict::kRun) {
-    copy->hash_ahead();
-  } else if (verdict == Verdict::kKeep) {
-    awaiting_commit_.insert(copy->name());
-  } else {
-    co_await copies_.destroy(copy);
-  }
 }
 
 }  // namespace gangway::agent

@@ -62,7 +62,7 @@ Task<> ImageRepairer::repair_one(const proto::GuestRecord& record, const proto::
   const bool is_destination = record.has_uncommitted() && record.owner() == member_.name();
   if (is_destination) {
     const auto log = vault_.log(image);
-    co_await attempt(vault::requeue_unwritten(copies_.directory_of(record.instance()), *log));
+    co_await attempt(vault::requeue_unwritten(guests_.directory_of(record.instance()), *log));
   }
   vault::Mender mender(vault_, member_, image, holders_of(image, duties));
   const auto error = co_await attempt(mender.make_whole());
@@ -79,12 +79,12 @@ Task<> ImageRepairer::repair_one(const proto::GuestRecord& record, const proto::
     change.mutable_copy()->set_manifest(image.manifest());
     change.mutable_copy()->set_placement(image.placement());
     change.mutable_copy()->set_held(whole);
-    change.mutable_copy()->set_boot_id(clerk_.self().boot_id);
+    change.mutable_copy()->set_boot_id(ledger_.self().boot_id);
     change.mutable_copy()->set_pages_from_afar(off_rack_pages_[id_of(image)]);
-    co_await clerk_.ask(change);
+    co_await ledger_.ask(change);
   }
   if (is_destination && error && error->kind() == Error::kCorrupt) {
-    co_await clerk_.ask(move::image_lost_request(clerk_.self(), guest, record.instance()));
+    co_await ledger_.ask(ledger::image_lost_request(ledger_.self(), guest, record.instance()));
   }
   if (error) throw Error(error->kind(), "the image of {}: {}", guest, error->what());
 }

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "agent/copies.h"
-#include "move/clerk.h"
+#include "agent/local_guests.h"
+#include "ledger/fenced_client.h"
 #include "vault/image.h"
 
 namespace gangway::agent {
@@ -13,8 +13,9 @@ std::vector<proto::HostRecord> holders_of(const proto::Image& image, const proto
 // has and which it has lost. It reads only replicas that are missing or unverified. Loop only.
 class ImageRepairer {
  public:
-  ImageRepairer(vault::Vault& vault, rack::Member& member, move::Clerk& clerk, const Copies& copies)
-      : vault_(vault), member_(member), clerk_(clerk), copies_(copies) {}
+  ImageRepairer(vault::Vault& vault, rack::Member& member, ledger::FencedLedgerClient& ledger,
+                const LocalGuests& copies)
+      : vault_(vault), member_(member), ledger_(ledger), guests_(copies) {}
 
   void mark_unverified(const proto::Image& image) { unverified_.insert(id_of(image)); }
   // Works out which replicas need repair(). With `verify_all`, that is every one.
@@ -34,8 +35,8 @@ class ImageRepairer {
 
   vault::Vault& vault_;
   rack::Member& member_;
-  move::Clerk& clerk_;
-  const Copies& copies_;
+  ledger::FencedLedgerClient& ledger_;
+  const LocalGuests& guests_;
   std::vector<proto::Image> held_;
   std::set<ImageId> unverified_;
   std::map<ImageId, uint32_t> off_rack_pages_;  // fetched for those, and not yet reported

@@ -6,7 +6,7 @@
 namespace gangway::agent {
 namespace {
 
-Task<> fill(vault::Mender& mender, std::string root, guest::Copy& copy) {
+Task<> fill(vault::Mender& mender, std::string root, guest::LocalGuest& copy) {
   const vault::Image image = co_await mender.open();
   if (image.pages() != copy.pages()) throw Error(Error::kCorrupt, "the image is of another size");
   co_await copy.fault_in();
@@ -31,7 +31,7 @@ Task<> fill(vault::Mender& mender, std::string root, guest::Copy& copy) {
 
 }  // namespace
 
-Task<> restore_image(vault::Mender& mender, std::string root, guest::Copy& copy) {
+Task<> restore_image(vault::Mender& mender, std::string root, guest::LocalGuest& copy) {
   const auto error = co_await attempt(fill(mender, std::move(root), copy));
   if (!error) co_return;
   if (error->kind() != Error::kCorrupt || mender.is_lost()) throw Error(*error);

@@ -12,7 +12,7 @@
 namespace gangway::agent {
 namespace {
 
-proto::GuestSurvey sample(guest::Copy& copy, uint64_t one_in) {
+proto::GuestSurvey sample(guest::LocalGuest& copy, uint64_t one_in) {
   proto::GuestSurvey found;
   const uint64_t circle =
       copy.isolated_tenant().empty() ? 0 : page::hash_text(copy.isolated_tenant());
@@ -36,7 +36,7 @@ proto::GuestSurvey sample(guest::Copy& copy, uint64_t one_in) {
   return found;
 }
 
-void sample_compression(guest::Copy& copy, proto::GuestSurvey& found) {
+void sample_compression(guest::LocalGuest& copy, proto::GuestSurvey& found) {
   constexpr size_t kPlaces = 128;
   const Buffer pages(kPlaces * kPageSize);
   size_t count = 0;
@@ -62,7 +62,7 @@ void sample_compression(guest::Copy& copy, proto::GuestSurvey& found) {
   if (saving >= transfer::EffortPolicy::kMinSaving) found.set_similarity_saving(saving);
 }
 
-Task<> forecast_pause(guest::Copy& copy, bool verify_full, proto::GuestSurvey& found) {
+Task<> forecast_pause(guest::LocalGuest& copy, bool verify_full, proto::GuestSurvey& found) {
   guest::MemoryVerifier verifier(copy, verify_full ? guest::Doubt("--verify full") : std::nullopt);
   const Duration shortest = co_await move::PauseForecast::find_shortest(copy, verifier);
   found.set_min_pause_us(to_microseconds(shortest));
@@ -71,7 +71,7 @@ Task<> forecast_pause(guest::Copy& copy, bool verify_full, proto::GuestSurvey& f
 
 }  // namespace
 
-Task<proto::SurveyReply> survey(std::vector<std::shared_ptr<guest::Copy>> copies,
+Task<proto::SurveyReply> survey(std::vector<std::shared_ptr<guest::LocalGuest>> copies,
                                 proto::Survey request) {
   const absl::flat_hash_set<std::string> asked(request.guests().begin(), request.guests().end());
   const absl::flat_hash_set<uint32_t> wanted(request.wanted().begin(), request.wanted().end());

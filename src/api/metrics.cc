@@ -1,5 +1,8 @@
 #include "api/metrics.h"
 
+#include "drain/cluster_api.h"
+#include "drain/drain_api.h"
+
 #include <absl/strings/ascii.h>
 
 #include "base/names.h"
@@ -146,8 +149,8 @@ Task<Response> scrape(net::Credentials& credentials, drain::Coordinator* coordin
   if (coordinator != nullptr) {
     metrics.add("gangway_coordinator", "Whether this host is it.", coordinator->leading());
     if (coordinator->leading()) {
-      add_cluster(metrics, co_await coordinator->status());
-      add_drains(metrics, coordinator->list_drains());
+      add_cluster(metrics, co_await drain::ClusterApi(*coordinator).status());
+      add_drains(metrics, drain::DrainApi(*coordinator).list_drains());
     }
   }
   co_return Response{"text/plain; version=0.0.4", metrics.text()};

@@ -7,7 +7,7 @@
 #include "api/image.h"
 #include "api/metrics.h"
 #include "api/web.h"
-#include "guest/qemu/definition.h"
+#include "definition/qemu.h"
 
 namespace gangway::api {
 namespace {
@@ -40,7 +40,7 @@ Task<> Service::keep_history() {
   for (;;) {
     co_await sleep(1s);
     if (!coordinator_.leading()) continue;
-    const DrainList list = coordinator_.list_drains();
+    const DrainList list = drains_.list_drains();
     for (const Drain& drain : list.drains()) {
       if (drain.state() != proto::DrainRecord::FINISHED) history_.record(drain);
     }
@@ -71,28 +71,27 @@ Task<Response> Service::answer(const Request& request) {
 void Service::add_drain_routes() {
   // Says what a drain would do, and changes nothing.
   routes_.add<DrainRequest, Plan>("POST /v1/plans",
-                                  [this](auto in, auto&) { return coordinator_.plan_drain(in); });
+                                  [this](auto in, auto&) { return drains_.plan_drain(in); });
   // Starts a drain, or finds the one that is emptying the same places.
   routes_.add<DrainRequest, Drain>("POST /v1/drains", [this](auto in, auto& request) {
-    return coordinator_.start_drain(in, request.caller.name);
+    return drains_.start_drain(in, request.caller.name);
   });
   // Lists the drains.
   routes_.add<Empty, DrainList>("GET /v1/drains", [this](auto, auto&) {
-    DrainList list = coordinator_.list_drains();
-    for (const Drain& drain : list.drains()) coordinator_.check_may_say(drain);
+    DrainList list = drains_.list_drains();
+    for (const Drain& drain : list.drains()) drains_.check_may_say(drain);
     return at_once(std::move(list));
   });
   // Gives a drain's progress, as soon as it has finished or after wait_ms.
   routes_.add<WatchDrain, Drain>("GET /v1/drains/{id}",
-                                 [this](auto in, auto&) { return coordinator_.watch_drain(in); });
+                                 [this](auto in, auto&) { return drains_.watch_drain(in); });
   // Pauses, resumes or cancels a drain, or sets its cap or its CPU limit.
   routes_.add<SteerDrain, Drain>("PATCH /v1/drains/{id}", [this](auto in, auto& request) {
-    return coordinator_.steer_drain(in, request.caller.name);
+    return drains_.steer_drain(in, request.caller.name);
   });
   // Gives a drain's report, with every attempt at a move so far.
-  routes_.add<DrainId, Report>("GET /v1/drains/{id}/report", [this](auto in, auto&) {
-    return at_once(coordinator_.report(in.id()));
-  });
+  routes_.add<DrainId, Report>("GET /v1/drains/{id}/report",
+                               [this](auto in, auto&) { return at_once(drains_.report(in.id())); });
   // Gives the use of a drain's uplinks over time.
   routes_.add<DrainId, UplinkHistory>("GET /v1/drains/{id}/history", [this](auto in, auto&) {
     return at_once(history_.of(in.id()));
@@ -102,50 +101,50 @@ void Service::add_drain_routes() {
 void Service::add_place_routes() {
   // Cordons or uncordons racks and hosts.
   routes_.add<Cordon, Empty>("POST /v1/cordons", [this](auto in, auto& request) {
-    return with_empty_reply(coordinator_.cordon(in, request.caller.name));
+    return with_empty_reply(cluster_.cordon(in, request.caller.name));
   });
   // Gives a rack a cap of its own, or takes it away.
   routes_.add<SetRackCap, Empty>("PUT /v1/racks/{rack}/cap", [this](auto in, auto& request) {
-    return with_empty_reply(coordinator_.set_rack_cap(in, request.caller.name));
+    return with_empty_reply(cluster_.set_rack_cap(in, request.caller.name));
   });
   // Vouches that a host has no power, so that its guests are started elsewhere.
   routes_.add<ConfirmOff, Empty>("POST /v1/hosts/{host}/off", [this](auto in, auto& request) {
-    return with_empty_reply(coordinator_.confirm_off(in, request.caller.name));
+    return with_empty_reply(cluster_.confirm_off(in, request.caller.name));
   });
   // Lists the groups' rules.
-  routes_.add<Empty, GroupList>(
-      "GET /v1/groups", [this](auto, auto&) { return at_once(coordinator_.list_groups()); });
+  routes_.add<Empty, GroupList>("GET /v1/groups",
+                                [this](auto, auto&) { return at_once(cluster_.list_groups()); });
   // Sets a group's rules.
   routes_.add<proto::GroupRecord, Empty>("PUT /v1/groups/{name}", [this](auto in, auto& request) {
-    return with_empty_reply(coordinator_.set_group(in, request.caller.name));
+    return with_empty_reply(cluster_.set_group(in, request.caller.name));
   });
   // Removes a group's rules.
   routes_.add<Named, Empty>("DELETE /v1/groups/{name}", [this](auto in, auto& request) {
-    return with_empty_reply(coordinator_.delete_group(in.name(), request.caller.name));
+    return with_empty_reply(cluster_.delete_group(in.name(), request.caller.name));
   });
 }
 
 void Service::add_guest_routes() {
   // Lists the guests.
   routes_.add<Empty, VmList>("GET /v1/vms",
-                             [this](auto, auto&) { return at_once(coordinator_.list_vms()); });
+                             [this](auto, auto&) { return at_once(guests_.list_vms()); });
   // Creates guests, and waits up to a minute for them to run.
   routes_.add<CreateVms, VmList>("POST /v1/vms", [this](auto in, auto& request) {
     for (NewVm& vm : *in.mutable_vms()) {
       if (!vm.definition().has_qemu()) continue;
-      guest::qemu::add_defaults(*vm.mutable_definition());
-      guest::qemu::check(vm.definition());
+      definition::add_qemu_defaults(*vm.mutable_definition());
+      definition::check_qemu(vm.definition());
     }
-    return coordinator_.create_vms(in, request.caller.name);
+    return guests_.create_vms(in, request.caller.name);
   });
   // Deletes guests, and waits up to a minute for them to be gone. One that is gone already is no
   // error.
   routes_.add<VmNames, VmList>("POST /v1/vms/delete", [this](auto in, auto& request) {
-    return coordinator_.delete_vms(in, request.caller.name);
+    return guests_.delete_vms(in, request.caller.name);
   });
   // Starts stranded guests afresh from their definitions.
   routes_.add<VmNames, VmList>("POST /v1/vms/reboot", [this](auto in, auto& request) {
-    return coordinator_.reboot_vms(in, request.caller.name);
+    return guests_.reboot_vms(in, request.caller.name);
   });
   // Gives the memory of a guest's committed image, raw. For administrators only.
   routes_.add("GET /v1/vms/{name}/image", [this](const Request& request) {
@@ -153,7 +152,7 @@ void Service::add_guest_routes() {
       throw Error(Error::kDenied, "only an administrator may read a guest's memory");
     }
     const std::string guest = Path(request.path()).parent_path().filename();
-    ImageSource source = coordinator_.locate_image(guest);
+    ImageSource source = guests_.locate_image(guest);
     spdlog::info("{} exports the image of guest={}", request.caller.name, guest);
     return stream_image(network_, std::move(source));
   });
@@ -162,11 +161,11 @@ void Service::add_guest_routes() {
     if (request.caller.role != net::Identity::Role::kAdmin) {
       throw Error(Error::kDenied, "only an administrator may read a guest's console");
     }
-    return read_console(network_, coordinator_.locate_console(in.name()), in);
+    return read_console(network_, guests_.locate_console(in.name()), in);
   });
   // Forgets committed images, so that the vaults can reclaim their space.
   routes_.add<PruneImages, Pruned>("POST /v1/images/prune", [this](auto in, auto& request) {
-    return coordinator_.prune_images(in, request.caller.name);
+    return guests_.prune_images(in, request.caller.name);
   });
 }
 
@@ -177,15 +176,14 @@ void Service::add_health_routes() {
     co_return Response{"text/plain", "ok\n"};
   });
   // Gives the health of the store, the racks, the hosts and the images.
-  routes_.add<Empty, Status>("GET /v1/status",
-                             [this](auto, auto&) { return coordinator_.status(); });
+  routes_.add<Empty, Status>("GET /v1/status", [this](auto, auto&) { return cluster_.status(); });
   // Tells the hosts that dispute the store to follow it, although it lacks what they have seen.
   routes_.add<AcceptStore, AcceptedStore>("POST /v1/store/accept", [this](auto in, auto& request) {
-    return coordinator_.accept_store(in, request.caller.name);
+    return cluster_.accept_store(in, request.caller.name);
   });
   // Says who did what.
   routes_.add<ListEvents, EventList>(
-      "GET /v1/events", [this](auto in, auto&) { return at_once(coordinator_.list_events(in)); });
+      "GET /v1/events", [this](auto in, auto&) { return at_once(cluster_.list_events(in)); });
 }
 
 }  // namespace gangway::api

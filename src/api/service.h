@@ -2,7 +2,9 @@
 
 #include "api/history.h"
 #include "api/routes.h"
-#include "drain/coordinator.h"
+#include "drain/cluster_api.h"
+#include "drain/drain_api.h"
+#include "drain/guest_api.h"
 #include "ledger/election.h"
 #include "net/network.h"
 
@@ -26,6 +28,9 @@ class Service {
   Task<> keep_history();
 
   drain::Coordinator& coordinator_;
+  drain::DrainApi drains_{coordinator_};
+  drain::GuestApi guests_{coordinator_};
+  drain::ClusterApi cluster_{coordinator_};
   ledger::Ledger& ledger_;
   const ledger::Election& election_;
   net::Network& network_;

@@ -2,13 +2,13 @@
 #include <fmt/format.h>
 
 #include "base/error.h"
+#include "ca/authority.h"
 #include "cli/command.h"
-#include "net/authority.h"
 
 namespace gangway::cli {
 namespace {
 
-using net::Authority;
+using ca::Authority;
 using Role = net::Identity::Role;
 
 struct Options {

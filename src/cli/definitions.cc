@@ -3,7 +3,7 @@
 #include <set>
 
 #include "base/table.h"
-#include "guest/qemu/definition.h"
+#include "definition/qemu.h"
 
 namespace gangway::cli {
 namespace {
@@ -56,8 +56,8 @@ api::NewVm read_definition(const Table& table) {
   }
   if (table.has("qemu")) {
     fill(*definition.mutable_qemu(), table.table("qemu"));
-    guest::qemu::add_defaults(definition);
-    table.blame("qemu", [&] { guest::qemu::check(definition); });
+    definition::add_qemu_defaults(definition);
+    table.blame("qemu", [&] { definition::check_qemu(definition); });
   }
   if (table.has("emulated")) fill(*definition.mutable_emulated(), table.table("emulated"));
   return vm;

@@ -60,10 +60,10 @@ GuestHostConfig read_guest_host(const Table& root) {
   return host;
 }
 
-store::Members read_members(const Table& store, const std::string& own_name) {
+etcd::Members read_members(const Table& store, const std::string& own_name) {
   store.allow_only({"members"});
   const Table table = store.table("members");
-  store::Members members;
+  etcd::Members members;
   for (const std::string& name : table.keys()) {
     table.blame(name, [&] { check_name("a control host", name); });
     members[name] = net::read_address(table, name);

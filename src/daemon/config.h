@@ -5,9 +5,9 @@
 
 #include "daemon/log.h"
 #include "drain/coordinator.h"
+#include "etcd/client.h"
 #include "guest/guest.h"
 #include "net/identity.h"
-#include "store/etcd.h"
 
 namespace gangway::daemon {
 
@@ -24,7 +24,7 @@ struct GuestHostConfig {
 struct ControlHostConfig {
   std::string api_address;
   drain::Settings coordinator;
-  store::Members members;
+  etcd::Members members;
 };
 
 struct Config {

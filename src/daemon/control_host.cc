@@ -2,9 +2,9 @@
 
 #include "api/service.h"
 #include "daemon/roles.h"
+#include "etcd/supervisor/supervisor.h"
 #include "ledger/election.h"
 #include "ledger/service.h"
-#include "store/keeper.h"
 
 namespace gangway::daemon {
 
@@ -12,7 +12,7 @@ Task<> run_control_host(const Config& config, const ControlHostConfig& host) {
   net::Credentials credentials(config.tls);
   net::Network network(credentials, config.address, config.failure_timeout);
   network.peers().limit_memory(config.daemon_memory);
-  store::Etcd etcd(credentials, host.members);
+  etcd::Client etcd(credentials, host.members);
   ledger::Ledger ledger(etcd);
   const ledger::Service ledger_service(ledger, network.router());
   proto::CoordinatorRecord self;
@@ -34,13 +34,13 @@ Task<> run_control_host(const Config& config, const ControlHostConfig& host) {
 
 Task<> run_store(const Config& config, const ControlHostConfig& host,
                  std::vector<std::string> abandon) {
-  return store::keep({.name = config.name,
-                      .members = host.members,
-                      .data_dir = config.data_dir,
-                      .tls = config.tls,
-                      .boot_id = config.boot_id,
-                      .patience = config.failure_timeout,
-                      .abandon = std::move(abandon)});
+  return etcd::supervise({.name = config.name,
+                          .members = host.members,
+                          .data_dir = config.data_dir,
+                          .tls = config.tls,
+                          .boot_id = config.boot_id,
+                          .patience = config.failure_timeout,
+                          .abandon = std::move(abandon)});
 }
 
 }  // namespace gangway::daemon

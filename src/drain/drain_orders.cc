@@ -24,7 +24,7 @@ constexpr size_t kFewestPerDestination = 6;  // moves, where destinations are th
 Task<> bury(Cluster& cluster, proto::MoveOrder order) {
   const ledger::Ledger& ledger = cluster.ledger;
   const std::string name = ledger::move_name(order.id());
-  co_await cluster.tenure.change([&](store::Transaction& transaction) -> std::optional<Event> {
+  co_await cluster.tenure.change([&](etcd::Transaction& transaction) -> std::optional<Event> {
     const auto* guest = ledger.guests.find(order.guest());
     if (guest == nullptr || guest->move().id() == order.id() || ledger.moves.find(name) ||
         ledger::is_uncommitted(*guest, order.id())) {

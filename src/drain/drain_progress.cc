@@ -284,7 +284,7 @@ Task<> Drain::close() {
     co_await counting.join();
   }
   // Judged on the ledger as it is now, and written only if the record is still the same.
-  const store::Revision revision = cluster_.ledger.drains.revision(id());
+  const etcd::Revision revision = cluster_.ledger.drains.revision(id());
   const auto* current = cluster_.ledger.drains.find(id());
   if (current == nullptr || current->state() != record_.state() || !obstacle().empty()) co_return;
   proto::DrainRecord record = *current;
@@ -310,7 +310,7 @@ Task<> Drain::close() {
   summary.mutable_forecasts()->Add(forecast_.history().begin(), forecast_.history().end());
   record.set_summary(summary.SerializeAsString());
 
-  store::Transaction transaction;
+  etcd::Transaction transaction;
   cluster_.ledger.drains.put(transaction, id(), revision, record);
   const Event event{.kind = "finished",
                     .subject = listed(record.places()),

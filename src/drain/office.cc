@@ -122,7 +122,7 @@ void Office::tell_of_silence() {
   proto::SilenceRecord silence;
   silence.set_term(cluster.tenure.term());
   silence.mutable_racks()->Add(racks.begin(), racks.end());
-  store::Transaction transaction;
+  etcd::Transaction transaction;
   cluster.records.silences.put(transaction, kSilentRacks, revision, silence);
   telling_ = true;
   cluster.tenure.start("telling of silent racks", [this, transaction]() -> Task<> {

@@ -87,7 +87,7 @@ void Racks::disconnect(Link& link) {
   link.stirred.notify();
 }
 
-Task<> Racks::follow(std::string rack, store::Revision lead, proto::LeadRecord record) {
+Task<> Racks::follow(std::string rack, etcd::Revision lead, proto::LeadRecord record) {
   Link& link = links_[rack];
   const auto replaced = [&] { return link.lead != lead || tenure_.over(); };
   for (Duration pause = 20ms; !replaced(); pause = std::min<Duration>(2 * pause, kIdleBeat)) {
@@ -106,7 +106,7 @@ Task<> Racks::follow(std::string rack, store::Revision lead, proto::LeadRecord r
   }
 }
 
-Task<> Racks::converse(std::string rack, store::Revision lead, proto::LeadRecord record) {
+Task<> Racks::converse(std::string rack, etcd::Revision lead, proto::LeadRecord record) {
   Link& link = links_[rack];
   const net::ConnectionPtr connection = co_await network_.dial(record.host(), record.address());
   if (link.lead != lead || tenure_.over()) {

@@ -79,7 +79,7 @@ class Racks {
  private:
   struct Link {
     std::string lead_host;
-    store::Revision lead = 0;  // the revision of the LeadRecord that is being followed
+    etcd::Revision lead = 0;  // the revision of the LeadRecord that is being followed
     net::ConnectionPtr connection;
     bool reachable = false;
     bool tried = false;
@@ -104,8 +104,8 @@ class Racks {
   const Link& link(const std::string& rack) const { return value_at(links_, rack); }
   Link& open_link(const std::string& rack);
   void follow_leads();
-  Task<> follow(std::string rack, store::Revision lead, proto::LeadRecord record);
-  Task<> converse(std::string rack, store::Revision lead, proto::LeadRecord record);
+  Task<> follow(std::string rack, etcd::Revision lead, proto::LeadRecord record);
+  Task<> converse(std::string rack, etcd::Revision lead, proto::LeadRecord record);
   proto::Direct compose(Link& link) const;
   void absorb(const std::string& rack, const proto::Direct& sent, const proto::RackReport& report);
   void call_roll(const std::string& rack);

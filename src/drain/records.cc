@@ -100,7 +100,7 @@ void Records::count(const std::string& name, const proto::GuestRecord& guest, in
   }
 }
 
-void Records::stage(store::Transaction& to, const std::string& guest, store::Revision revision,
+void Records::stage(etcd::Transaction& to, const std::string& guest, etcd::Revision revision,
                     const ledger::Effect& effect) const {
   ledger.stage(to, guest, revision, effect);
   if (!effect.guest) return;

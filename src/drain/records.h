@@ -38,7 +38,7 @@ class Records {
 
   // As Ledger::stage(), and safe however late the transaction arrives: it cannot give work to a
   // host that a drain has since found empty. Takes up to three more keys for each such host.
-  void stage(store::Transaction& to, const std::string& guest, store::Revision revision,
+  void stage(etcd::Transaction& to, const std::string& guest, etcd::Revision revision,
              const ledger::Effect& effect) const;
 
   struct Load {

@@ -3,7 +3,7 @@
 #include <string>
 #include <vector>
 
-#include "store/etcd.h"
+#include "etcd/client.h"
 
 namespace gangway::drain {
 
@@ -13,7 +13,7 @@ struct Settings {
   uint64_t default_cap = 0;  // bits a second
   uint32_t copies = 2;
   std::vector<std::string> power_probe;  // a command, or empty
-  store::Members store_members;          // so that no drain takes a majority of them away
+  etcd::Members store_members;           // so that no drain takes a majority of them away
 };
 
 }  // namespace gangway::drain

@@ -16,7 +16,7 @@ Tenure::Tenure(Records& records, ledger::Election& election, ledger::Term term)
   if (!events.empty()) last_event_ = events.rbegin()->second.record.sequence();
 }
 
-Task<bool> Tenure::write(store::Transaction transaction, std::optional<Event> event) {
+Task<bool> Tenure::write(etcd::Transaction transaction, std::optional<Event> event) {
   if (over()) throw deposed();  // a store from a backup may still hold this term
   if (event) {
     proto::EventRecord record;
@@ -43,17 +43,17 @@ Task<bool> Tenure::write(store::Transaction transaction, std::optional<Event> ev
   co_return written;
 }
 
-Task<bool> Tenure::write(std::string guest, store::Revision revision, ledger::Effect effect,
+Task<bool> Tenure::write(std::string guest, etcd::Revision revision, ledger::Effect effect,
                          std::optional<Event> event) {
   if (effect.empty()) co_return false;
-  store::Transaction transaction;
+  etcd::Transaction transaction;
   records_.stage(transaction, guest, revision, effect);
   co_return co_await write(std::move(transaction), std::move(event));
 }
 
 Task<> Tenure::change(Decide decide) {
   for (int tries = 0; tries < kMostTries; ++tries) {
-    store::Transaction transaction;
+    etcd::Transaction transaction;
     std::optional<Event> event = decide(transaction);
     if (transaction.writes.empty()) co_return;
     if (co_await write(std::move(transaction), std::move(event))) co_return;
@@ -63,7 +63,7 @@ Task<> Tenure::change(Decide decide) {
 
 void Tenure::announce(Event event) {
   start("logging an event",
-        [this, event]() -> Task<> { co_await write(store::Transaction(), event); });
+        [this, event]() -> Task<> { co_await write(etcd::Transaction(), event); });
 }
 
 void Tenure::start(std::string what, std::function<Task<>()> body) {

@@ -22,12 +22,12 @@ class Tenure {
 
   // As Ledger::write(), but the end of the term is Error::kUnknown: ask the next coordinator. The
   // event is logged if and only if the transaction succeeds.
-  Task<bool> write(store::Transaction transaction, std::optional<Event> event = {});
-  Task<bool> write(std::string guest, store::Revision revision, ledger::Effect effect,
+  Task<bool> write(etcd::Transaction transaction, std::optional<Event> event = {});
+  Task<bool> write(std::string guest, etcd::Revision revision, ledger::Effect effect,
                    std::optional<Event> event = {});
   // Calls `decide` to fill a transaction from the replica, until one succeeds or is left empty.
   // `decide` returns the event to log with it.
-  using Decide = std::function<std::optional<Event>(store::Transaction&)>;
+  using Decide = std::function<std::optional<Event>(etcd::Transaction&)>;
   Task<> change(Decide decide);
   void announce(Event event);  // on its own, if the store allows
 

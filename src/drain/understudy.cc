@@ -46,7 +46,7 @@ Task<> consider_taking_over(net::Network& network, Records& records, ledger::Ele
   const size_t silent = co_await count_silent(network, ledger, {all.begin(), all.end()});
   if (silent >= missed.size()) co_return;
   spdlog::warn("the coordinator cannot reach {}, and this host can do better", listed(missed));
-  store::Transaction grounds;
+  etcd::Transaction grounds;
   records.silences.expect(grounds, kSilentRacks, revision);
   co_await election.take_over(ledger::Term{silence.term()}, std::move(grounds));
 }

@@ -15,7 +15,7 @@ Task<Revision> Attempt::run(Lineage& lineage, std::function<void(Attempt&)> deci
     decide(attempt);
     const bool writes = !attempt.transaction.writes.empty();
     if (!writes && !attempt.guessed_) co_return 0;
-    store::Outcome outcome = co_await lineage.transact(std::exchange(attempt.transaction, {}));
+    etcd::Outcome outcome = co_await lineage.transact(std::exchange(attempt.transaction, {}));
     if (outcome.succeeded) co_return writes ? outcome.revision : 0;
     attempt.found_ = std::move(outcome.found);
   }

@@ -31,10 +31,10 @@ class Attempt {
     return stored;
   }
 
-  store::Transaction transaction;
+  etcd::Transaction transaction;
 
  private:
-  std::map<std::string, store::Entry> found_;
+  std::map<std::string, etcd::Entry> found_;
   bool guessed_ = false;
 };
 

@@ -4,10 +4,10 @@
 #include <set>
 #include <vector>
 
+#include "etcd/hedge.h"
 #include "ledger/mark_file.h"
 #include "net/network.h"
 #include "proto/ledger.pb.h"
-#include "store/hedge.h"
 
 namespace gangway::ledger {
 
@@ -54,7 +54,7 @@ class Client {
 
   net::Network& network_;
   std::vector<std::string> addresses_;
-  store::Hedge hedge_;
+  etcd::Hedge hedge_;
   MarkFile mark_;
   uint64_t store_ = 0;  // that answered last
   bool disputed_ = false;

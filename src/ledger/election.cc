@@ -46,7 +46,7 @@ Task<> Election::take_part() {
 }
 
 Task<> Election::beat(Term term) {
-  store::Transaction transaction;
+  etcd::Transaction transaction;
   transaction.writes[ledger_.offices.key(kPulseName)] = "";
   co_await ledger_.write(term, std::move(transaction));
 }
@@ -55,7 +55,7 @@ Task<> Election::beat(Term term) {
 Task<> Election::stand() {
   const Table<proto::CoordinatorRecord>& offices = ledger_.offices;
   const Revision pulse = offices.revision(kPulseName);
-  store::Transaction transaction;
+  etcd::Transaction transaction;
   offices.expect(transaction, kPulseName, pulse);
   const Term term{offices.revision(Ledger::kCoordinator)};
 
@@ -75,12 +75,12 @@ Task<> Election::stand() {
   co_await take_over(term, std::move(transaction));
 }
 
-Task<> Election::take_over(Term term, store::Transaction grounds) {
+Task<> Election::take_over(Term term, etcd::Transaction grounds) {
   // So no term outlives this process, nor the store in which it was won.
   self_.set_process(ledger_.lineage.own_era());
   ledger_.offices.put(grounds, Ledger::kCoordinator, static_cast<Revision>(term), self_);
   grounds.writes[ledger_.offices.key(kPulseName)] = "";
-  const store::Outcome outcome = co_await ledger_.lineage.transact(std::move(grounds));
+  const etcd::Outcome outcome = co_await ledger_.lineage.transact(std::move(grounds));
   co_await ledger_.replica.reach(outcome.revision);
   if (const auto won = this->term()) {
     spdlog::info("elected coordinator, term {}", static_cast<Revision>(*won));

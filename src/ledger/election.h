@@ -24,7 +24,7 @@ class Election {
   const proto::CoordinatorRecord* coordinator() const;
 
   // One try to end `term` although its pulse beats, if what `grounds` expects still holds.
-  Task<> take_over(Term term, store::Transaction grounds);
+  Task<> take_over(Term term, etcd::Transaction grounds);
 
   // When the store was last slow to take this host's pulse, or did not.
   Time last_stumble() const;

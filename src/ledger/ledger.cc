@@ -4,7 +4,7 @@ namespace gangway::ledger {
 
 std::string move_name(uint64_t id) { return fmt::format("{:016x}", id); }
 
-Ledger::Ledger(store::Etcd& etcd) : etcd(etcd) {
+Ledger::Ledger(etcd::Client& etcd) : etcd(etcd) {
   guests.observe([this](const std::string& name, const proto::GuestRecord* before,
                         const proto::GuestRecord* after) {
     for (const std::string& host : before ? parties(*before) : std::vector<std::string>()) {
@@ -24,7 +24,7 @@ const std::set<std::string>& Ledger::guests_of(std::string_view host) const {
   return found == guests_by_host_.end() ? kNone : found->second;
 }
 
-void Ledger::stage(store::Transaction& to, std::string_view guest, Revision revision,
+void Ledger::stage(etcd::Transaction& to, std::string_view guest, Revision revision,
                    const Effect& effect) const {
   guests.expect(to, guest, revision);
   if (effect.guest) guests.put(to, guest, revision, *effect.guest);
@@ -35,9 +35,9 @@ void Ledger::stage(store::Transaction& to, std::string_view guest, Revision revi
   }
 }
 
-Task<bool> Ledger::write(Term term, store::Transaction transaction) {
+Task<bool> Ledger::write(Term term, etcd::Transaction transaction) {
   offices.expect(transaction, kCoordinator, static_cast<Revision>(term));
-  const store::Outcome outcome = co_await lineage.transact(std::move(transaction));
+  const etcd::Outcome outcome = co_await lineage.transact(std::move(transaction));
   co_await replica.reach(outcome.revision);
   if (!outcome.succeeded && Term{offices.revision(kCoordinator)} != term) {
     throw Error(Error::kConflict, "this control host is no longer the coordinator");
@@ -46,7 +46,7 @@ Task<bool> Ledger::write(Term term, store::Transaction transaction) {
 }
 
 Task<bool> Ledger::write(Term term, std::string guest, Revision revision, Effect effect) {
-  store::Transaction transaction;
+  etcd::Transaction transaction;
   stage(transaction, guest, revision, effect);
   return write(term, std::move(transaction));
 }

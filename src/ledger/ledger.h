@@ -17,7 +17,7 @@ std::string move_name(uint64_t id);
 
 // The ledger as a control host sees it. It lives as long as the loop runs. Loop only.
 //
-//   store::Etcd etcd(credentials, members);
+//   etcd::Client etcd(credentials, members);
 //   Ledger ledger(etcd);
 //   Service service(ledger, network.router());
 //   Election election(ledger, self);
@@ -26,9 +26,9 @@ std::string move_name(uint64_t id);
 //   election.start();
 class Ledger {
  public:
-  explicit Ledger(store::Etcd& etcd);
+  explicit Ledger(etcd::Client& etcd);
 
-  store::Etcd& etcd;  // transactions go through `lineage`
+  etcd::Client& etcd;  // transactions go through `lineage`
   Lineage lineage{etcd};
   Replica replica{etcd, lineage};
   Table<proto::GuestRecord> guests{replica, "guests"};
@@ -48,7 +48,7 @@ class Ledger {
 
   // Adds an effect to a transaction, if the guest's record is still at `revision` (0: absent).
   // It takes one expected key, and at most two written ones.
-  void stage(store::Transaction& to, std::string_view guest, Revision revision,
+  void stage(etcd::Transaction& to, std::string_view guest, Revision revision,
              const Effect& effect) const;
 
   // The coordinator's way to write. Takes effect only while `term` is the current one, and uses
@@ -57,7 +57,7 @@ class Ledger {
   // False means that a record had changed, perhaps by an earlier try of this very transaction:
   // look again and decide again. Throws Error::kConflict if the term is over, and Error::kUnknown
   // if the store did not answer, in which case it may yet take effect.
-  Task<bool> write(Term term, store::Transaction transaction);
+  Task<bool> write(Term term, etcd::Transaction transaction);
   // The same for one effect.
   Task<bool> write(Term term, std::string guest, Revision revision, Effect effect);
 

@@ -7,22 +7,22 @@
 namespace gangway::ledger {
 namespace {
 
-using store::includes;
-using store::kMaxPastEras;
+using etcd::includes;
+using etcd::kMaxPastEras;
 
 // This key exists only during its era. Two stores may have written their histories at the same
 // revision, so a transaction that expected Lineage::kKey alone could succeed in the wrong one.
 std::string key_of_era(uint64_t era) { return fmt::format("/gangway/eras/{:016x}", era); }
 
-proto::HistoryRecord parse(const store::Entry& entry) {
+proto::HistoryRecord parse(const etcd::Entry& entry) {
   proto::HistoryRecord history;
   if (history.ParseFromString(entry.value)) return history;
   throw Error(Error::kCorrupt, "the store's record {} is unreadable", Lineage::kKey);
 }
 
-store::Transaction era_after(const store::Entry& entry, uint64_t era) {
+etcd::Transaction era_after(const etcd::Entry& entry, uint64_t era) {
   proto::HistoryRecord history = parse(entry);
-  store::Transaction transaction;
+  etcd::Transaction transaction;
   if (entry.revision == 0) {
     history.set_store(random_id());
   } else {
@@ -46,7 +46,7 @@ Error replaced() { return {Error::kUnknown, "the store was replaced during the r
 Task<> Lineage::open() {
   if (own_era_ != 0) co_return;
   if (std::exchange(opening_, true)) {
-    co_await opened_.until([&] { return !opening_; }, now() + store::Etcd::kTimeout);
+    co_await opened_.until([&] { return !opening_; }, now() + etcd::Client::kTimeout);
     if (own_era_ == 0) throw Error(Error::kUnknown, "the store has not answered yet");
     co_return;
   }
@@ -58,10 +58,10 @@ Task<> Lineage::open() {
 
 // Each failure but the first means that another era has just begun.
 Task<> Lineage::begin_era() {
-  for (store::Entry entry{std::string(kKey)};;) {
+  for (etcd::Entry entry{std::string(kKey)};;) {
     const uint64_t era = random_id();
-    store::Transaction transaction = era_after(entry, era);
-    store::Outcome outcome = co_await etcd_.transact(transaction);
+    etcd::Transaction transaction = era_after(entry, era);
+    etcd::Outcome outcome = co_await etcd_.transact(transaction);
     if (outcome.succeeded) {
       observe({entry.key, transaction.writes[entry.key].value_or(""), outcome.revision});
       own_era_ = era;
@@ -73,18 +73,18 @@ Task<> Lineage::begin_era() {
   }
 }
 
-Task<store::Outcome> Lineage::transact(store::Transaction transaction) {
+Task<etcd::Outcome> Lineage::transact(etcd::Transaction transaction) {
   co_await open();
   const uint64_t own_era = own_era_;
   for (;;) {
     const proto::StoreMark seen = latest();
-    const store::Entry expected = entry_;
-    store::Transaction guarded = transaction;
+    const etcd::Entry expected = entry_;
+    etcd::Transaction guarded = transaction;
     guarded.expect[expected.key] = guarded.expect[key_of_era(seen.era())] = expected.revision;
-    store::Outcome outcome = co_await etcd_.transact(std::move(guarded));
+    etcd::Outcome outcome = co_await etcd_.transact(std::move(guarded));
     if (own_era_ != own_era) throw replaced();
 
-    const store::Entry& found = outcome.succeeded ? expected : outcome.found[expected.key];
+    const etcd::Entry& found = outcome.succeeded ? expected : outcome.found[expected.key];
     const bool same_era = found.value == expected.value;
     if (outcome.revision < seen.revision() ||
         (!same_era && !includes(parse(found), found.revision, seen))) {
@@ -97,7 +97,7 @@ Task<store::Outcome> Lineage::transact(store::Transaction transaction) {
   }
 }
 
-void Lineage::observe(const store::Entry& entry) {
+void Lineage::observe(const etcd::Entry& entry) {
   if (entry.key == kKey && entry.revision > entry_.revision) {
     proto::HistoryRecord history = parse(entry);
     // Other keys of the transaction that began the era may have been observed already.

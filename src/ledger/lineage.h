@@ -1,7 +1,7 @@
 #pragma once
 
+#include "etcd/supervisor/history.h"
 #include "proto/ledger.pb.h"
-#include "store/history.h"
 
 namespace gangway::ledger {
 
@@ -14,24 +14,24 @@ namespace gangway::ledger {
 // it had seen. An era and a revision together name one moment of one history.
 class Lineage {
  public:
-  static constexpr std::string_view kKey = store::kHistoryKey;
+  static constexpr std::string_view kKey = etcd::kHistoryKey;
 
-  explicit Lineage(store::Etcd& etcd) : etcd_(etcd) {}
+  explicit Lineage(etcd::Client& etcd) : etcd_(etcd) {}
 
   // Begins this process's era, unless it has one. Throws Error::kUnknown if the store is silent.
   Task<> open();
-  // As Etcd::transact(), with two more expected keys. Also throws Error::kUnknown, after calling
-  // `on_replaced`, if the store no longer includes latest().
-  Task<store::Outcome> transact(store::Transaction transaction);
+  // As etcd::Client::transact(), with two more expected keys. Also throws Error::kUnknown, after
+  // calling `on_replaced`, if the store no longer includes latest().
+  Task<etcd::Outcome> transact(etcd::Transaction transaction);
   // Takes note of a key that was read or watched. The caller skips no change to kKey. Throws like
   // transact() if the key shows another store.
-  void observe(const store::Entry& entry);
+  void observe(const etcd::Entry& entry);
 
   // 0 before open(), and from a replacement of the store until the next open().
   uint64_t own_era() const { return own_era_; }
   // When that era began, by the clock and by the store.
   Time opened_at() const { return opened_at_; }
-  store::Revision opened_revision() const { return opened_revision_; }
+  etcd::Revision opened_revision() const { return opened_revision_; }
   proto::StoreMark latest() const;  // that this process has seen
   bool has_seen(const proto::StoreMark& mark) const;
 
@@ -41,13 +41,13 @@ class Lineage {
   Task<> begin_era();
   void forget();
 
-  store::Etcd& etcd_;
-  store::Entry entry_;
+  etcd::Client& etcd_;
+  etcd::Entry entry_;
   proto::HistoryRecord history_;  // parsed from `entry_`
-  store::Revision revision_ = 0;
+  etcd::Revision revision_ = 0;
   uint64_t own_era_ = 0;
   Time opened_at_;
-  store::Revision opened_revision_ = 0;
+  etcd::Revision opened_revision_ = 0;
   bool opening_ = false;
   Signal opened_;
 };

@@ -26,7 +26,7 @@ struct Replica::Barrier {
   Signal passed;
 };
 
-Replica::Replica(store::Etcd& etcd, Lineage& lineage) : etcd_(etcd), lineage_(lineage) {
+Replica::Replica(etcd::Client& etcd, Lineage& lineage) : etcd_(etcd), lineage_(lineage) {
   lineage.on_replaced = [this] { clear(); };
 }
 
@@ -53,9 +53,9 @@ Task<> Replica::follow() {
 Task<> Replica::watch() {
   const uint64_t own_era = lineage_.own_era();
   co_await lineage_.transact({});
-  co_await etcd_.watch(revision_, kSilence, [&](const std::vector<store::Etcd::Change>& changes) {
+  co_await etcd_.watch(revision_, kSilence, [&](const std::vector<etcd::Client::Change>& changes) {
     if (lineage_.own_era() != own_era) throw Error(Error::kUnknown, "the store was replaced");
-    for (const store::Etcd::Change& change : changes) apply(change);
+    for (const etcd::Client::Change& change : changes) apply(change);
     revision_ = changes.back().entry.revision;
     changed_.notify();
   });
@@ -73,14 +73,14 @@ void Replica::clear() {
 Task<> Replica::load() {
   co_await lineage_.open();
   const uint64_t own_era = lineage_.own_era();
-  std::vector<store::Etcd::Change> entries;
-  const Revision revision = co_await etcd_.read_all([&](std::vector<store::Entry> page) {
-    for (store::Entry& entry : page) entries.push_back({std::move(entry)});
+  std::vector<etcd::Client::Change> entries;
+  const Revision revision = co_await etcd_.read_all([&](std::vector<etcd::Entry> page) {
+    for (etcd::Entry& entry : page) entries.push_back({std::move(entry)});
   });
   co_await lineage_.transact({});
   if (lineage_.own_era() != own_era) throw Error(Error::kUnknown, "the store was replaced");
   absl::flat_hash_set<std::string_view> present;
-  for (const store::Etcd::Change& change : entries) {
+  for (const etcd::Client::Change& change : entries) {
     apply(change);
     present.insert(change.entry.key);
   }
@@ -93,7 +93,7 @@ Task<> Replica::load() {
   changed_.notify();
 }
 
-void Replica::apply(const store::Etcd::Change& change) {
+void Replica::apply(const etcd::Client::Change& change) {
   lineage_.observe(change.entry);
   const std::string& key = change.entry.key;
   const size_t length = key.find('/', kRoot.size()) + 1;
@@ -127,7 +127,7 @@ Task<> Replica::catch_up() {
 }
 
 Task<> Replica::reach(Revision revision) {
-  const Time deadline = now() + store::Etcd::kTimeout;
+  const Time deadline = now() + etcd::Client::kTimeout;
   if (co_await changed_.until([&] { return revision_ >= revision; }, deadline)) co_return;
   throw Error(Error::kUnknown, "this control host has the ledger only up to revision {} of {}",
               revision_, revision);

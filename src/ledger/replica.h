@@ -10,7 +10,7 @@
 
 namespace gangway::ledger {
 
-using store::Revision;
+using etcd::Revision;
 
 class Replica;
 
@@ -38,7 +38,7 @@ class Folder {
 // is emptied and loaded again. Loop only.
 class Replica {
  public:
-  Replica(store::Etcd& etcd, Lineage& lineage);
+  Replica(etcd::Client& etcd, Lineage& lineage);
   void start();  // once, after every Table has been made
 
   Revision revision() const { return revision_; }  // 0 until it is loaded
@@ -58,9 +58,9 @@ class Replica {
   Task<> watch();
   Task<> load();
   void clear();
-  void apply(const store::Etcd::Change& change);
+  void apply(const etcd::Client::Change& change);
 
-  store::Etcd& etcd_;
+  etcd::Client& etcd_;
   Lineage& lineage_;
   std::map<std::string, Folder*, std::less<>> folders_;  // by prefix
   bool started_ = false;
@@ -101,15 +101,15 @@ class Table : public Folder {
   void observe(Observer observer) { observers_.push_back(std::move(observer)); }
 
   // Each adds to a transaction, which is to succeed only if the record is still at `revision`.
-  void expect(store::Transaction& to, std::string_view name, Revision revision) const {
+  void expect(etcd::Transaction& to, std::string_view name, Revision revision) const {
     to.expect[key(name)] = revision;
   }
-  void put(store::Transaction& to, std::string_view name, Revision revision,
+  void put(etcd::Transaction& to, std::string_view name, Revision revision,
            const Record& record) const {
     expect(to, name, revision);
     to.writes[key(name)] = record.SerializeAsString();
   }
-  void erase(store::Transaction& to, std::string_view name, Revision revision) const {
+  void erase(etcd::Transaction& to, std::string_view name, Revision revision) const {
     expect(to, name, revision);
     to.writes[key(name)] = std::nullopt;
   }

@@ -16,8 +16,8 @@ Task<proto::Image> finish_image(vault::ImageDraft& draft, std::string device_sta
   co_return image;
 }
 
-Task<bool> save_image(Clerk& clerk, vault::ImageDraft& draft, const guest::Copy& copy,
-                      Path directory) {
+Task<bool> save_image(ledger::FencedLedgerClient& ledger, vault::ImageDraft& draft,
+                      const guest::Copy& copy, Path directory) {
   std::vector<std::string> hosts;
   const auto sync = [&]() -> Task<> { hosts = co_await draft.sync(); };
   if (const auto error = co_await attempt(sync())) {
@@ -26,30 +26,34 @@ Task<bool> save_image(Clerk& clerk, vault::ImageDraft& draft, const guest::Copy&
     vault::remove_unwritten(directory);
   }
   const auto tell = [&]() -> Task<> {
-    co_await clerk.insist(synced_request(clerk.self(), copy.name(), copy.instance(), hosts));
+    co_await ledger.retry_until_answered(
+        ledger::synced_request(ledger.self(), copy.name(), copy.instance(), hosts));
   };
   co_return !co_await attempt(tell()) && !hosts.empty();
 }
 
-Task<Verdict> report_check(Clerk& clerk, const guest::Copy& copy, uint64_t move,
-                           proto::MoveAccount account) {
-  proto::ChangeGuest change = checked_request(copy.name(), move, proto::MoveRecord::CHECKED);
+Task<ledger::RunDecision> report_check(ledger::FencedLedgerClient& ledger, const guest::Copy& copy,
+                                       uint64_t move, proto::MoveAccount account) {
+  proto::ChangeGuest change =
+      ledger::checked_request(copy.name(), move, proto::MoveRecord::CHECKED);
   *change.mutable_checked()->mutable_account() = account;
-  const auto record = co_await clerk.insist(change);
-  if (record && record->uncommitted().move().has_account()) co_return Verdict::kKeep;
+  const auto record = co_await ledger.retry_until_answered(change);
+  if (record && record->uncommitted().move().has_account()) co_return ledger::RunDecision::kKeep;
   // The move may have ended before the report arrived.
-  co_await report_account(clerk, move, std::move(account));
-  const bool ended = record && judge(*record, clerk.self(), copy.instance()) == Verdict::kEnd;
-  co_return ended ? Verdict::kEnd : Verdict::kKeep;
+  co_await report_account(ledger, move, std::move(account));
+  const bool ended = record && ledger::may_run(*record, ledger.self(), copy.instance()) ==
+                                   ledger::RunDecision::kEnd;
+  co_return ended ? ledger::RunDecision::kEnd : ledger::RunDecision::kKeep;
 }
 
-Task<> check_after_restart(Clerk& clerk, const proto::GuestRecord& record, guest::Copy* copy) {
+Task<> check_after_restart(ledger::FencedLedgerClient& ledger, const proto::GuestRecord& record,
+                           guest::Copy* copy) {
   const proto::UncommittedMove& uncommitted = record.uncommitted();
   const std::string& state_digest = uncommitted.device_state_digest();
   const bool can_check = copy != nullptr && state_digest.size() == sizeof(page::Digest);
   proto::ChangeGuest change =
-      checked_request(record.definition().name(), uncommitted.move().id(),
-                      can_check ? proto::MoveRecord::CHECKED : proto::MoveRecord::SKIPPED);
+      ledger::checked_request(record.definition().name(), uncommitted.move().id(),
+                              can_check ? proto::MoveRecord::CHECKED : proto::MoveRecord::SKIPPED);
   if (can_check) {
     const Gate::Pass pass = co_await copy->lock();
     std::vector<PageNumber> pages(copy->pages());
@@ -64,14 +68,15 @@ Task<> check_after_restart(Clerk& clerk, const proto::GuestRecord& record, guest
       change.mutable_checked()->mutable_account()->mutable_pause()->set_pages_wrongly_unread(1);
     }
   }
-  co_await clerk.insist(change);
+  co_await ledger.retry_until_answered(change);
 }
 
-Task<> report_account(Clerk& clerk, uint64_t move, proto::MoveAccount account) {
+Task<> report_account(ledger::FencedLedgerClient& ledger, uint64_t move,
+                      proto::MoveAccount account) {
   proto::AccountForMove entry;
   entry.set_id(move);
   *entry.mutable_account() = std::move(account);
-  co_await attempt(clerk.ledger().account_for(entry));
+  co_await attempt(ledger.unfenced().account_for(entry));
 }
 
 }  // namespace gangway::move

@@ -3,7 +3,7 @@
 #pragma once
 
 #include "guest/copy.h"
-#include "move/clerk.h"
+#include "ledger/fenced_client.h"
 #include "vault/image.h"
 
 namespace gangway::move {
@@ -14,19 +14,21 @@ Task<proto::Image> finish_image(vault::ImageDraft& draft, std::string device_sta
 
 // Destination, once the guest runs: syncs the image, and tells the ledger which hosts have it.
 // Returns false if the ledger does not count this host's copy, which is then left for repair.
-Task<bool> save_image(Clerk& clerk, vault::ImageDraft& draft, const guest::Copy& copy,
-                      Path directory);
+Task<bool> save_image(ledger::FencedLedgerClient& ledger, vault::ImageDraft& draft,
+                      const guest::Copy& copy, Path directory);
 
-// Source, on Verdict::kKeep: tells the ledger that the paused copy has been checked, and gives the
-// move's account. Returns kEnd if the move has committed, and otherwise kKeep.
-Task<Verdict> report_check(Clerk& clerk, const guest::Copy& copy, uint64_t move,
-                           proto::MoveAccount account);
+// Source, on RunDecision::kKeep: tells the ledger that the paused copy has been checked, and gives
+// the move's account. Returns kEnd if the move has committed, and otherwise kKeep.
+Task<ledger::RunDecision> report_check(ledger::FencedLedgerClient& ledger, const guest::Copy& copy,
+                                       uint64_t move, proto::MoveAccount account);
 
 // Source, after its daemon has restarted: hashes all of the paused copy, compares that with the
 // root that was handed over, and tells the ledger. `copy` is null if its process has gone.
-Task<> check_after_restart(Clerk& clerk, const proto::GuestRecord& record, guest::Copy* copy);
+Task<> check_after_restart(ledger::FencedLedgerClient& ledger, const proto::GuestRecord& record,
+                           guest::Copy* copy);
 
 // Source, on any other verdict. A failure is ignored.
-Task<> report_account(Clerk& clerk, uint64_t move, proto::MoveAccount account);
+Task<> report_account(ledger::FencedLedgerClient& ledger, uint64_t move,
+                      proto::MoveAccount account);
 
 }  // namespace gangway::move

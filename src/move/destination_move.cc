@@ -18,17 +18,18 @@ constexpr std::array<uint8_t, kPageSize> kZeros{};
 
 }  // namespace
 
-DestinationMove::DestinationMove(Clerk& clerk, std::shared_ptr<dedup::DedupSession> supply,
+DestinationMove::DestinationMove(ledger::FencedLedgerClient& ledger,
+                                 std::shared_ptr<dedup::DedupSession> supply,
                                  std::shared_ptr<guest::Copy> copy, net::ConnectionPtr source,
                                  const proto::OpenedMove& move, Path directory)
-    : clerk_(clerk),
+    : ledger_(ledger),
       copy_(std::move(copy)),
       source_(std::move(source)),
       directory_(std::move(directory)),
       verifier_(*copy_, ordered_doubt(supply->gang(), move), guest::Stage::kBeforeLoading),
       sink_(copy_),
       pages_(std::move(supply), sink_, source_, "guest=" + copy_->name()),
-      handover_(clerk.self(), copy_->name(), copy_->instance(), copy_->instance()) {}
+      handover_(ledger.self(), copy_->name(), copy_->instance(), copy_->instance()) {}
 
 void DestinationMove::route(net::Router& router) {
   router.on<proto::Offer>(Allow::kHosts, [](auto& offer, Call& call) -> Task<proto::Accepted> {
@@ -73,11 +74,11 @@ void DestinationMove::begin(std::string blank) {
   });
 }
 
-Task<Verdict> DestinationMove::run() {
+Task<ledger::RunDecision> DestinationMove::run() {
   co_await changed_.until([&] { return handover_.is_sealed() || handover_.has_given_up(); });
-  const Verdict verdict = co_await clerk_.settle(handover_);
+  const ledger::RunDecision verdict = co_await ledger_.await_outcome(handover_);
   std::optional<Error> error;
-  if (verdict == Verdict::kRun) {
+  if (verdict == ledger::RunDecision::kRun) {
     error = co_await attempt(blocking().run([&] { copy_->process().resume(); }, Priority::kUrgent));
   }
   settled_ = true;
@@ -87,7 +88,7 @@ Task<Verdict> DestinationMove::run() {
 }
 
 Task<bool> DestinationMove::save_image() {
-  return move::save_image(clerk_, image_, *copy_, directory_);
+  return move::save_image(ledger_, image_, *copy_, directory_);
 }
 
 void DestinationMove::cancel(std::string reason) {
@@ -112,7 +113,8 @@ Task<proto::Prepared> DestinationMove::prepare(const proto::Prepare& request) {
   // No guest is paused for a move that the store could not decide.
   const auto try_the_store = [&]() -> Task<> {
     const Time began = now();
-    const auto record = co_await clerk_.insist(Clerk::confirmation_of(copy_->name()));
+    const auto record = co_await ledger_.retry_until_answered(
+        ledger::FencedLedgerClient::confirmation_of(copy_->name()));
     if (!record || record->move().id() != copy_->instance()) {
       throw Error(Error::kConflict, "the move has been aborted");
     }

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "move/clerk.h"
+#include "ledger/fenced_client.h"
 #include "move/guest_pages.h"
 #include "move/verification.h"
 #include "transfer/page_receiver.h"
@@ -11,7 +11,7 @@ namespace gangway::move {
 class DestinationMove : public std::enable_shared_from_this<DestinationMove> {
  public:
   // `copy` was started empty, and its instance id is the move's. `directory` is the copy's.
-  DestinationMove(Clerk& clerk, std::shared_ptr<dedup::DedupSession> supply,
+  DestinationMove(ledger::FencedLedgerClient& ledger, std::shared_ptr<dedup::DedupSession> supply,
                   std::shared_ptr<guest::Copy> copy, net::ConnectionPtr source,
                   const proto::OpenedMove& move, Path directory);
   static void route(net::Router& router);
@@ -20,7 +20,7 @@ class DestinationMove : public std::enable_shared_from_this<DestinationMove> {
   void begin(std::string blank);
   // With kRun the guest is running here. With kEnd it is the caller's to destroy. It does not
   // return while the outcome is unknown.
-  Task<Verdict> run();
+  Task<ledger::RunDecision> run();
   // Once run() has returned kRun. Returns false if the image is left for the repair of images.
   Task<bool> save_image();
   void cancel(std::string reason);
@@ -43,7 +43,7 @@ class DestinationMove : public std::enable_shared_from_this<DestinationMove> {
   Task<> verify(const proto::Seal& seal, const std::string& device_state);
   Task<> repair(PageNumber page);
 
-  Clerk& clerk_;
+  ledger::FencedLedgerClient& ledger_;
   const std::shared_ptr<guest::Copy> copy_;
   const net::ConnectionPtr source_;
   const Path directory_;
@@ -51,7 +51,7 @@ class DestinationMove : public std::enable_shared_from_this<DestinationMove> {
   GuestSink sink_;
   transfer::PageReceiver pages_;
   vault::ImageDraft& image_ = pages_.image();
-  Handover handover_;
+  ledger::Handover handover_;
   Signal changed_;
 
   Group starting_;    // the guest's process, and the tracking of it

@@ -26,10 +26,11 @@ constexpr int kMaxCancellations = 3;
 
 }  // namespace
 
-SourceMove::SourceMove(Clerk& clerk, rack::Member& member, std::shared_ptr<guest::Copy> copy,
-                       proto::MoveOrder order, dedup::SentLog& departures,
+SourceMove::SourceMove(ledger::FencedLedgerClient& ledger, rack::Member& member,
+                       std::shared_ptr<guest::Copy> copy, proto::MoveOrder order,
+                       dedup::SentLog& departures,
                        std::weak_ptr<transfer::SenderContext>& sender_context)
-    : clerk_(clerk),
+    : ledger_(ledger),
       member_(member),
       departures_(departures),
       sender_context_(sender_context),
@@ -37,9 +38,9 @@ SourceMove::SourceMove(Clerk& clerk, rack::Member& member, std::shared_ptr<guest
       order_(std::move(order)),
       label_(fmt::format("guest={} drain={} move={:016x}", order_.guest(), order_.gang(),
                          order_.id())),
-      handover_(clerk.self(), order_.guest(), order_.id(), copy_->instance()) {}
+      handover_(ledger.self(), order_.guest(), order_.id(), copy_->instance()) {}
 
-Task<Verdict> SourceMove::run() {
+Task<ledger::RunDecision> SourceMove::run() {
   gang_ = co_await member_.gang(order_.gang());
   budget_.emplace(std::chrono::microseconds(order_.max_pause_us() > 0 ? order_.max_pause_us()
                                                                       : gang_.max_pause_us()));
@@ -53,7 +54,7 @@ Task<Verdict> SourceMove::run() {
   open.mutable_open()->set_term(order_.term());
   open.mutable_open()->set_max_pause_us(order_.max_pause_us());
   open.mutable_open()->set_signature(order_.signature());
-  const auto record = co_await clerk_.insist(open);
+  const auto record = co_await ledger_.retry_until_answered(open);
   // A hostile lead may repeat the id of an open move, in an order that names another destination.
   if (!record || record->move().id() != order_.id() ||
       record->move().destination() != order_.destination()) {
@@ -70,20 +71,21 @@ Task<Verdict> SourceMove::run() {
     fail(error->kind() == Error::kNoRoom ? MoveRecord::NO_ROOM : MoveRecord::FAULT, *error);
   }
   if (preparer_ && co_await preparer_->wait_for_quiet_stop()) paused_at_ = now();
-  if (handover_.alone() == Verdict::kRun) co_await resume();
+  if (handover_.local_decision() == ledger::RunDecision::kRun) co_await resume();
   if (offers_ && !handover_.is_sealed()) co_await offers_->wind_down();
   // The connection stays open meanwhile, or the destination might abort first, for a wrong reason.
-  const Verdict verdict = co_await clerk_.settle(handover_);
-  if (verdict == Verdict::kRun) co_await resume();
+  const ledger::RunDecision verdict = co_await ledger_.await_outcome(handover_);
+  if (verdict == ledger::RunDecision::kRun) co_await resume();
   if (offers_) co_await offers_->finish();
   if (preparer_) co_await preparer_->finish();
-  if (verdict != Verdict::kRun && handover_.is_sealed()) co_await check_paused_copy();
+  if (verdict != ledger::RunDecision::kRun && handover_.is_sealed()) co_await check_paused_copy();
   copy_->leaving = false;
   close_account(verdict);
-  if (verdict == Verdict::kKeep)
-    co_return co_await report_check(clerk_, *copy_, order_.id(), account_);
-  co_await report_account(clerk_, order_.id(), account_);
-  if (verdict == Verdict::kRun && paused_at_) throw Error(Error::kFailed, "it would not resume");
+  if (verdict == ledger::RunDecision::kKeep)
+    co_return co_await report_check(ledger_, *copy_, order_.id(), account_);
+  co_await report_account(ledger_, order_.id(), account_);
+  if (verdict == ledger::RunDecision::kRun && paused_at_)
+    throw Error(Error::kFailed, "it would not resume");
   co_return verdict;
 }
 
@@ -343,13 +345,13 @@ void SourceMove::set_urgency(AskGrant::Urgency urgency) {
   offers_->set_priority(urgency == AskGrant::PAUSED ? Priority::kUrgent : Priority::kNormal);
 }
 
-void SourceMove::close_account(Verdict verdict) {
+void SourceMove::close_account(ledger::RunDecision verdict) {
   if (paused_at_ && account_.pause_us() == 0) account_.set_pause_us(pause_so_far_us());
   if (offers_) {
     *account_.mutable_pages() = offers_->counts();
     account_.set_disturbed(offers_->disturbed());
   }
-  if (verdict == Verdict::kRun || (failure_ && !handover_.is_sealed())) {
+  if (verdict == ledger::RunDecision::kRun || (failure_ && !handover_.is_sealed())) {
     spdlog::warn("aborted: {}: {}", failure_ ? failure_->what() : "by another", label_);
   } else {
     spdlog::info("moved to {} in {} rounds, paused for {} ms: {}", order_.destination(),

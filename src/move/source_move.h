@@ -2,7 +2,7 @@
 
 #include "dedup/sent_log.h"
 #include "guest/copy.h"
-#include "move/clerk.h"
+#include "ledger/fenced_client.h"
 #include "move/pause_forecast.h"
 #include "move/precopy_policy.h"
 #include "move/preparer.h"
@@ -15,13 +15,13 @@ namespace gangway::move {
 // The source's end of one move, from opening it to knowing its outcome. Loop only.
 class SourceMove {
  public:
-  SourceMove(Clerk& clerk, rack::Member& member, std::shared_ptr<guest::Copy> copy,
-             proto::MoveOrder order, dedup::SentLog& departures,
+  SourceMove(ledger::FencedLedgerClient& ledger, rack::Member& member,
+             std::shared_ptr<guest::Copy> copy, proto::MoveOrder order, dedup::SentLog& departures,
              std::weak_ptr<transfer::SenderContext>& sender_context);
 
   // With kRun the guest is running here. With kEnd it is the caller's to destroy, and with kKeep
   // to keep paused until the move has ended. It does not return while the outcome is unknown.
-  Task<Verdict> run();
+  Task<ledger::RunDecision> run();
   bool has_opened() const { return opened_; }
   void cancel(std::string reason);
 
@@ -42,9 +42,9 @@ class SourceMove {
   Task<> resume();
   void fail(proto::MoveRecord::Blame blame, const Error& error);
   void set_urgency(proto::AskGrant::Urgency urgency);
-  void close_account(Verdict verdict);
+  void close_account(ledger::RunDecision verdict);
 
-  Clerk& clerk_;
+  ledger::FencedLedgerClient& ledger_;
   rack::Member& member_;
   dedup::SentLog& departures_;
   std::weak_ptr<transfer::SenderContext>& sender_context_;
@@ -52,7 +52,7 @@ class SourceMove {
   const proto::MoveOrder order_;
   const std::string label_;  // for logs
   proto::Gang gang_;
-  Handover handover_;
+  ledger::Handover handover_;
   bool opened_ = false;
 
   net::ConnectionPtr connection_;

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "rack/lead.h"
+
 #include <algorithm>
 
 #include "base/names.h"

@@ -1,9 +1,11 @@
 #pragma once
 
 #include "ledger/permissions.h"
-#include "rack/lead.h"
+#include "proto/rack.pb.h"
 
 namespace gangway::rack {
+
+class Lead;
 
 // A host's place in its rack: it keeps a connection to the lead, becomes the lead if there is none,
 // and knows which hosts are live. It lives as long as the loop runs. Loop only.

@@ -1,13 +1,13 @@
 // The daemon's configuration, and files of guests' definitions.
+#include "ca/authority.h"
 #include "cli/definitions.h"
 #include "daemon/config.h"
 #include "fuzz/fuzzer.h"
-#include "net/authority.h"
 
 namespace gangway::fuzz {
 
 std::vector<std::string> seeds() {
-  const auto authority = net::Authority::create(scratch() / "pki");
+  const auto authority = ca::Authority::create(scratch() / "pki");
   authority.issue({"h1", net::Identity::Role::kHost, "r1"});
   authority.issue({"c1", net::Identity::Role::kControl});
   return {R"(name = "h1"

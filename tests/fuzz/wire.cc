@@ -1,8 +1,8 @@
 // What a peer with a valid certificate may send on a connection: chunks, frames and envelopes.
 #include <sys/socket.h>
 
+#include "ca/authority.h"
 #include "fuzz/fuzzer.h"
-#include "net/authority.h"
 #include "net/router.h"
 #include "net/tls_stream.h"
 #include "proto/ledger.pb.h"
@@ -27,7 +27,7 @@ struct Daemon {
                                   });
   }
   net::Credentials credentials{
-      net::Authority::create(scratch() / "certs").issue({"h1", net::Identity::Role::kHost, "r1"})};
+      ca::Authority::create(scratch() / "certs").issue({"h1", net::Identity::Role::kHost, "r1"})};
   net::Router router{"r1"};
 };
 

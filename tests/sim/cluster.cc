@@ -23,7 +23,7 @@ Path off_marker(const Machine& machine) { return machine.name + ".off"; }
 Task<> run_control_host(Machine& machine, uint64_t default_cap) {
   net::Credentials credentials({});
   net::Network network(credentials, machine.name, kPatience);
-  store::Etcd etcd(credentials, {});
+  etcd::Client etcd(credentials, {});
   ledger::Ledger ledger(etcd);
   const ledger::Service service(ledger, network.router());
   proto::CoordinatorRecord self;

@@ -1,7 +1,9 @@
 // Starts and ends the shipping daemons on the world's machines, and gives them orders.
 #pragma once
 
-#include "drain/coordinator.h"
+#include "drain/cluster_api.h"
+#include "drain/drain_api.h"
+#include "drain/guest_api.h"
 #include "sim/world.h"
 
 namespace gangway::sim {

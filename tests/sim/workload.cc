@@ -60,8 +60,8 @@ void create_guests(bool large) {
           group.set_name("pair");
           group.set_separate_hosts(true);
           group.set_most_moving(1);
-          co_await coordinator.set_group(group, "sim");
-          co_await coordinator.create_vms(request, "sim");
+          co_await drain::ClusterApi(coordinator).set_group(group, "sim");
+          co_await drain::GuestApi(coordinator).create_vms(request, "sim");
         }),
         "creating the guests");
   await_calm();
@@ -71,7 +71,7 @@ void create_guests(bool large) {
 Task<> drain_rack(drain::Coordinator& coordinator, api::DrainRequest request, api::Drain& drain) {
   if (drain.id().empty()) {
     const Time asked = now();
-    const api::Drain started = co_await coordinator.start_drain(request, "sim");
+    const api::Drain started = co_await drain::DrainApi(coordinator).start_drain(request, "sim");
     audit_freshness(started, asked);
     if (started.safe_to_switch_off()) audit_drained(started);
     if (drain.id().empty()) drain = started;  // a later attempt may have been answered first
@@ -81,7 +81,7 @@ Task<> drain_rack(drain::Coordinator& coordinator, api::DrainRequest request, ap
   watch.set_wait_ms(1000);
   for (api::Drain latest; drain.state() != proto::DrainRecord::FINISHED;) {
     const Time asked = now();
-    latest = co_await coordinator.watch_drain(watch);
+    latest = co_await drain::DrainApi(coordinator).watch_drain(watch);
     audit_freshness(latest, asked + watch.wait_ms() * 1ms);
     if (drain.state() == proto::DrainRecord::FINISHED) co_return;
     drain = latest;
@@ -102,14 +102,14 @@ void look_on(const std::shared_ptr<const api::Drain>& drain,
       api::WatchDrain watch;
       watch.set_id(drain->id());
       watch.set_wait_ms(world().below(2000));
-      const api::Drain answer = co_await coordinator.watch_drain(watch);
+      const api::Drain answer = co_await drain::DrainApi(coordinator).watch_drain(watch);
       audit_freshness(answer, asked + watch.wait_ms() * 1ms);
     } else {
       api::SteerDrain steer;
       steer.set_id(drain->id());
       steer.set_action(api::SteerDrain::SET_CAP);
       steer.set_cap_bits_per_second(drain->cap_bits_per_second());
-      audit_freshness(co_await coordinator.steer_drain(steer, "sim"), asked);
+      audit_freshness(co_await drain::DrainApi(coordinator).steer_drain(steer, "sim"), asked);
     }
   });
 }

@@ -3,7 +3,7 @@
 #include <spdlog/sinks/ringbuffer_sink.h>
 #include <spdlog/spdlog.h>
 
-#include "net/authority.h"
+#include "ca/authority.h"
 #include "net/network.h"
 #include "support/scratch.h"
 #include "support/waiting.h"
@@ -52,7 +52,7 @@ class Loopback {
   const CapturedLog log;
 
  private:
-  const net::Authority authority_ = net::Authority::create(scratch / "authority");
+  const ca::Authority authority_ = ca::Authority::create(scratch / "authority");
   const std::string ip_ =
       fmt::format("127.{}.{}.{}", 1 + random_id() % 250, random_id() % 250, 1 + random_id() % 250);
   int next_port_ = 21000;

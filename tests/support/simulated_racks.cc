@@ -25,7 +25,7 @@ ChangeGuest confirm() {
 
 }  // namespace
 
-SimulatedRacks::SimulatedRacks(const net::Authority& authority, store::Etcd& etcd,
+SimulatedRacks::SimulatedRacks(const ca::Authority& authority, etcd::Client& etcd,
                                Settings settings)
     : authority_(authority), ledger_(etcd), settings_(std::move(settings)) {}
 
@@ -57,7 +57,7 @@ Task<> SimulatedRacks::add_rack(std::string name, int hosts, uint64_t host_memor
   lead.set_address(fmt::format("{}:{}", settings_.ip, settings_.first_port + racks_.size()));
   Rack& rack = racks_[name];
   rack.host_memory = host_memory;
-  store::Transaction transaction;
+  etcd::Transaction transaction;
   for (int i = 1; i <= hosts; ++i) {
     const std::string& host = rack.hosts.emplace_back(fmt::format("{}-h{:02}", name, i));
     hosts_[host].rack = name;
@@ -85,7 +85,7 @@ Task<> SimulatedRacks::add_rack(std::string name, int hosts, uint64_t host_memor
 
 Task<> SimulatedRacks::add_guests(std::string rack, int per_host, uint64_t memory,
                                   std::string group) {
-  store::Transaction transaction;
+  etcd::Transaction transaction;
   for (const auto& host : racks_.at(rack).hosts) {
     for (int i = 1; i <= per_host; ++i) {
       proto::GuestDefinition definition;
@@ -98,7 +98,7 @@ Task<> SimulatedRacks::add_guests(std::string rack, int per_host, uint64_t memor
       ledger_.stage(transaction, definition.name(), 0, effect);
       racks_.at(rack).residents.push_back(definition.name());
       memory_[definition.name()] = memory;
-      if (transaction.writes.size() == store::Transaction::kMostKeys) {
+      if (transaction.writes.size() == etcd::Transaction::kMaxKeys) {
         co_await ledger_.etcd.transact(std::exchange(transaction, {}), 60s);
       }
     }

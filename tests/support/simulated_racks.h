@@ -2,9 +2,9 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include "ca/authority.h"
 #include "ledger/client.h"
 #include "ledger/ledger.h"
-#include "net/authority.h"
 #include "proto/rack.pb.h"
 #include "support/sampled_guests.h"
 
@@ -21,7 +21,7 @@ class SimulatedRacks {
     std::vector<std::string> control_addresses;
     Duration patience = 2s;
   };
-  SimulatedRacks(const net::Authority& authority, store::Etcd& etcd, Settings settings);
+  SimulatedRacks(const ca::Authority& authority, etcd::Client& etcd, Settings settings);
 
   // These two write straight to the store. Hosts are named RACK-h01, ..., and guests HOST-g01, ...
   Task<> add_rack(std::string rack, int hosts, uint64_t host_memory);
@@ -91,7 +91,7 @@ class SimulatedRacks {
   Task<std::optional<proto::GuestRecord>> change(std::string host, std::string guest,
                                                  proto::ChangeGuest request);
 
-  const net::Authority& authority_;
+  const ca::Authority& authority_;
   ledger::Ledger ledger_;  // only to make transactions: its replica is never started
   const Settings settings_;
   std::map<std::string, Host> hosts_;

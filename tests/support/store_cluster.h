@@ -7,8 +7,8 @@
 #include <csignal>
 
 #include "base/bytes.h"
-#include "net/authority.h"
-#include "store/etcd.h"
+#include "ca/authority.h"
+#include "etcd/client.h"
 
 namespace gangway {
 
@@ -39,9 +39,9 @@ class StoreCluster {
   static std::string name(int member) { return fmt::format("c{}", member); }
   std::string address(int port) const { return fmt::format("{}:{}", ip_, port); }
   Path disk(int member) const { return root_ / name(member); }
-  const store::Members& members() const { return members_; }
-  const net::Authority& authority() const { return authority_; }
-  store::Etcd& etcd() { return *client_; }
+  const etcd::Members& members() const { return members_; }
+  const ca::Authority& authority() const { return authority_; }
+  etcd::Client& etcd() { return *client_; }
 
   net::Credentials& credentials(const net::Identity& holder) {
     return forever<net::Credentials>(authority_.issue(holder, {ip_}));
@@ -51,10 +51,10 @@ class StoreCluster {
     return forever<net::Credentials>(net::TlsFiles{
         certs / "ca.pem", certs / (name(member) + ".pem"), certs / (name(member) + ".key")});
   }
-  store::Etcd& connect(int member) { return forever<store::Etcd>(credentials(member), members_); }
+  etcd::Client& connect(int member) { return forever<etcd::Client>(credentials(member), members_); }
 
   void start(int member, const std::string& abandon = "") {
-    std::vector<std::string> command{TEST_KEEPER, root_, name(member),
+    std::vector<std::string> command{TEST_SUPERVISOR, root_, name(member),
                                      std::to_string(boots_[member]), abandon};
     for (const auto& [name, at] : members_) command.push_back(name + "=" + at);
     std::vector<char*> arguments;
@@ -126,11 +126,11 @@ class StoreCluster {
   const Path root_ = make_root();
   const std::string ip_ =
       fmt::format("127.{}.{}.{}", 1 + random_id() % 250, random_id() % 250, 1 + random_id() % 250);
-  const net::Authority authority_ = net::Authority::create(root_ / "certs");
-  store::Members members_;
+  const ca::Authority authority_ = ca::Authority::create(root_ / "certs");
+  etcd::Members members_;
   std::vector<pid_t> keepers_;
   std::vector<int> boots_;
-  store::Etcd* client_;
+  etcd::Client* client_;
 };
 
 }  // namespace gangway

@@ -39,7 +39,7 @@ void Chores::step() {
 void Chores::write(const std::string& guest, ledger::Effect effect, std::optional<Event> event,
                    Cluster::Booking held) {
   writing_.insert(guest);
-  const store::Revision revision = cluster_.ledger.guests.revision(guest);
+  const etcd::Revision revision = cluster_.ledger.guests.revision(guest);
   cluster_.tenure.start("changing the record of " + guest, [=, this]() mutable -> Task<> {
     bool written = false;
     try {

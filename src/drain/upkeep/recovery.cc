@@ -121,7 +121,7 @@ Recovery::Again Recovery::mind_move(const std::string& name, const proto::GuestR
 
 Recovery::Again Recovery::remind_owner(const std::string& name, const proto::GuestRecord& guest) {
   Case& known = cases_[name];
-  const store::Revision revision = cluster_.ledger.guests.revision(name);
+  const etcd::Revision revision = cluster_.ledger.guests.revision(name);
   if (known.poked_at != revision || now() >= known.poked + kPokeAgain) {
     known.poked_at = revision;
     known.poked = now();

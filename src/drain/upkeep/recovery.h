@@ -28,7 +28,7 @@ class Recovery {
     Time restarted;
     std::optional<Time> stuck_since;
     std::optional<Time> unstarted_since;  // its open move is not among its lead's
-    store::Revision poked_at = 0;
+    etcd::Revision poked_at = 0;
     Time poked;
   };
 

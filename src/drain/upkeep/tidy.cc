@@ -12,7 +12,7 @@ template <typename Record>
 Task<bool> remove(Cluster& cluster, const ledger::Table<Record>& table,
                   std::vector<std::string> names) {
   for (size_t first = 0; first < names.size(); first += kBatch) {
-    store::Transaction transaction;
+    etcd::Transaction transaction;
     for (size_t i = first; i < std::min(first + kBatch, names.size()); ++i) {
       table.erase(transaction, names[i], table.revision(names[i]));
     }
@@ -38,7 +38,7 @@ Task<> tidy(Cluster& cluster) {
 
   if (cluster.records.open_drains().empty()) co_await remove_moves(cluster, "");
 
-  std::vector<std::pair<store::Revision, std::string>> finished;
+  std::vector<std::pair<etcd::Revision, std::string>> finished;
   for (const auto& [id, drain] : cluster.ledger.drains.all()) {
     if (drain.record.state() == proto::DrainRecord::FINISHED)
       finished.emplace_back(drain.revision, id);
@@ -47,7 +47,7 @@ Task<> tidy(Cluster& cluster) {
   const std::string oldest = std::ranges::min(finished).second;
   if (!co_await remove_moves(cluster, oldest)) co_return;
   // A host keeps the logs of a drain of which the store knows nothing.
-  store::Transaction transaction;
+  etcd::Transaction transaction;
   cluster.ledger.drains.erase(transaction, oldest, cluster.ledger.drains.revision(oldest));
   cluster.ledger.retired.put(transaction, oldest, 0, {});
   co_await cluster.tenure.write(std::move(transaction));

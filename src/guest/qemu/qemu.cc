@@ -10,8 +10,9 @@
 #include <thread>
 
 #include "base/error.h"
+#include "definition/qemu.h"
 #include "guest/instance.h"
-#include "guest/qemu/definition.h"
+#include "guest/qemu/arguments.h"
 #include "guest/qemu/monitor.h"
 #include "guest/qemu/tap.h"
 
@@ -240,7 +241,7 @@ class QemuGuest final : public InstanceGuest {
 
 std::unique_ptr<Guest> start(const Settings& settings, const proto::GuestDefinition& definition,
                              const Path& directory, Start how) {
-  check(definition);
+  definition::check_qemu(definition);
   Launch launch{.command = arguments_for(definition, how),
                 .environment = {"LD_PRELOAD=" + preload_library().string()},
                 .user = settings.user,

@@ -1,7 +1,7 @@
-// Stands in for store/etcd.cc.
+// Stands in for etcd/client.cc.
 #include "sim/fakes/store.h"
 
-#include "store/gateway.h"
+#include "etcd/gateway.h"
 
 namespace gangway::sim {
 
@@ -17,12 +17,12 @@ Store*& serving_store() {
 
 static auto& watchers = *new std::map<Process*, Signal>;
 
-store::Outcome Store::apply(const store::Transaction& transaction) {
-  require(std::max(transaction.expect.size(), transaction.writes.size()) <= transaction.kMostKeys,
+etcd::Outcome Store::apply(const etcd::Transaction& transaction) {
+  require(std::max(transaction.expect.size(), transaction.writes.size()) <= transaction.kMaxKeys,
           "a transaction has too many keys");
-  store::Outcome outcome{.succeeded = true, .revision = revision};
+  etcd::Outcome outcome{.succeeded = true, .revision = revision};
   for (const auto& [key, expected] : transaction.expect) {
-    outcome.found[key] = entries.contains(key) ? entries[key] : store::Entry{key};
+    outcome.found[key] = entries.contains(key) ? entries[key] : etcd::Entry{key};
     outcome.succeeded &= outcome.found[key].revision == expected;
   }
   if (!outcome.succeeded) return outcome;
@@ -41,7 +41,7 @@ store::Outcome Store::apply(const store::Transaction& transaction) {
 
 }  // namespace gangway::sim
 
-namespace gangway::store {
+namespace gangway::etcd {
 namespace {
 
 using sim::serving_store;
@@ -87,10 +87,10 @@ void deliver(const std::shared_ptr<Request>& request) {
 Gateway::~Gateway() = default;
 struct Gateway::Link {};
 
-Etcd::Etcd(net::Credentials&, const Members&) : watched_(0), hedge_(1, 0) {}
-Etcd::~Etcd() = default;
+Client::Client(net::Credentials&, const Members&) : watched_(0), hedge_(1, 0) {}
+Client::~Client() = default;
 
-Task<Outcome> Etcd::transact(Transaction transaction, Duration timeout) {
+Task<Outcome> Client::transact(Transaction transaction, Duration timeout) {
   const auto request = std::make_shared<Request>(std::move(transaction));
   for (const Time deadline = now() + timeout; now() < deadline;) {
     world().after(world().delay(2ms, 5s), nullptr, [=] { deliver(request); });
@@ -101,7 +101,7 @@ Task<Outcome> Etcd::transact(Transaction transaction, Duration timeout) {
   throw Error(Error::kUnknown, "the store did not answer");
 }
 
-Task<Revision> Etcd::read_all(std::function<void(std::vector<Entry>)> page) {
+Task<Revision> Client::read_all(std::function<void(std::vector<Entry>)> page) {
   const sim::Store* store = serving_store();
   co_await transact({});
   std::vector<Entry> entries;
@@ -110,8 +110,8 @@ Task<Revision> Etcd::read_all(std::function<void(std::vector<Entry>)> page) {
   co_return store->revision;
 }
 
-Task<> Etcd::watch(Revision after, Duration silence,
-                   std::function<void(std::vector<Change>)> changes) {
+Task<> Client::watch(Revision after, Duration silence,
+                     std::function<void(std::vector<Change>)> changes) {
   Signal& written = sim::watchers[world().current];
   const sim::Store* store = serving_store();
   for (Time deadline = now() + silence; now() < deadline; co_await written.wait(deadline)) {
@@ -129,6 +129,6 @@ Task<> Etcd::watch(Revision after, Duration silence,
   throw Error(Error::kUnknown, "the store was silent");
 }
 
-Task<std::vector<Etcd::MemberHealth>> Etcd::health() { co_return std::vector<MemberHealth>(); }
+Task<std::vector<Client::MemberHealth>> Client::health() { co_return std::vector<MemberHealth>(); }
 
-}  // namespace gangway::store
+}  // namespace gangway::etcd

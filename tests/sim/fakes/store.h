@@ -1,14 +1,14 @@
 #pragma once
 
+#include "etcd/client.h"
 #include "sim/world.h"
-#include "store/etcd.h"
 
 namespace gangway::sim {
 
 // etcd as its clients may rely on it: one history, which they reach late, twice or not at all. What
-// makes real members behave so is tested with real members, in tests/unit/store.
+// makes real members behave so is tested with real members, in tests/unit/etcd.
 struct Store {
-  store::Outcome apply(const store::Transaction& transaction);
+  etcd::Outcome apply(const etcd::Transaction& transaction);
 
   // The records under /gangway/FOLDER/, by name.
   template <typename Record>
@@ -23,10 +23,10 @@ struct Store {
   }
 
   bool has_majority = true;
-  store::Revision revision = 1;
-  store::Revision compacted = 0;
-  std::map<std::string, store::Entry> entries;
-  std::vector<store::Etcd::Change> history;
+  etcd::Revision revision = 1;
+  etcd::Revision compacted = 0;
+  std::map<std::string, etcd::Entry> entries;
+  std::vector<etcd::Client::Change> history;
   // Told of each write just before it is made; `before` is empty if the key is absent.
   std::function<void(const std::string& key, const std::string& before, const std::string& after)>
       observer;

@@ -2,7 +2,7 @@
 
 #include <absl/strings/str_replace.h>
 
-#include "net/authority.h"
+#include "ca/authority.h"
 #include "support/scratch.h"
 
 namespace gangway::daemon {
@@ -32,7 +32,7 @@ store.members = { c1 = "10.0.0.1:7379" }
 class ConfigTest : public testing::Test {
  protected:
   ConfigTest() {
-    const auto authority = net::Authority::create(scratch_ / "pki");
+    const auto authority = ca::Authority::create(scratch_ / "pki");
     authority.issue({"h1", net::Identity::Role::kHost, "r1"});
     authority.issue({"c1", net::Identity::Role::kControl});
   }

@@ -17,7 +17,7 @@ class DrainTest : public CoordinatorTest {
     request.set_id(drain.id());
     request.set_action(action);
     request.set_cap_bits_per_second(cap);
-    return coordinator().steer_drain(request, "ada");
+    return drain_api().steer_drain(request, "ada");
   }
   Task<api::Drain> start_held(api::DrainRequest request) {
     racks_->hold_moves = true;
@@ -34,7 +34,7 @@ TEST_F(DrainTest, EmptiesARackAndCordonsIt) {
     EXPECT_TRUE(done.safe_to_switch_off());
     EXPECT_EQ(done.moves().committed(), 12);
     EXPECT_EQ(guests_in("r1"), 0);
-    EXPECT_TRUE((co_await coordinator().status()).racks(0).cordoned());
+    EXPECT_TRUE((co_await cluster_api().status()).racks(0).cordoned());
     EXPECT_EQ((co_await drain("r1")).result(), DrainRecord::DRAINED);
   });
 }
@@ -44,7 +44,7 @@ TEST_F(DrainTest, LeavesNoImageBehindInADrainedHost) {
     co_await drain("r1", "r2");
     EXPECT_TRUE((co_await drain("r2-h02")).safe_to_switch_off());
     EXPECT_TRUE(control_->ledger.guests_of("r2-h02").empty());
-    const api::VmList list = coordinator().list_vms();
+    const api::VmList list = guest_api().list_vms();
     for (const auto& vm : list.vms()) EXPECT_EQ(vm.image_hosts_size(), 2);
   });
 }
@@ -57,12 +57,12 @@ TEST_F(DrainTest, AMoveThatChoseItsMirrorEarlierCannotCommitOntoASafeHost) {
     definition.set_name("filler");
     definition.set_memory_bytes(kHost);
     definition.mutable_emulated();
-    co_await coordinator().create_vms(filler, "ada");
+    co_await guest_api().create_vms(filler, "ada");
     const api::Drain rack = co_await start_held(request("r1-h01", "r2"));
     co_await eventually([&] { return racks_->moving() == 4; });
     api::VmNames names;
     names.add_names("filler");
-    co_await coordinator().delete_vms(names, "ada");
+    co_await guest_api().delete_vms(names, "ada");
     EXPECT_TRUE((co_await drain("r2-h01")).safe_to_switch_off());
     racks_->hold_moves = false;
     const api::Drain done = co_await finish(rack);
@@ -79,7 +79,7 @@ TEST_F(DrainTest, RefusesBadInput) {
     api::DrainRequest bad = request("r1");
     bad.set_cap_bits_per_second(0);
     EXPECT_EQ(co_await failure_of(start(bad)), Error::kInvalid);
-    EXPECT_TRUE(coordinator().list_drains().drains().empty());
+    EXPECT_TRUE(drain_api().list_drains().drains().empty());
   });
 }
 
@@ -97,12 +97,12 @@ TEST_F(DrainTest, ADeadlineIsJudgedBeforeAnythingMoves) {
     api::DrainRequest slow = request("r1");
     slow.set_cap_bits_per_second(10'000'000);
     slow.set_deadline_seconds(10);
-    const api::Plan plan = co_await coordinator().plan_drain(slow);
+    const api::Plan plan = co_await drain_api().plan_drain(slow);
     EXPECT_EQ(plan.moves_size(), 12);
     EXPECT_FALSE(plan.meets_deadline());
     EXPECT_EQ(co_await failure_of(start(slow)), Error::kConflict);
     slow.set_cap_bits_per_second(plan.cap_for_deadline());
-    EXPECT_TRUE((co_await coordinator().plan_drain(slow)).meets_deadline());
+    EXPECT_TRUE((co_await drain_api().plan_drain(slow)).meets_deadline());
     EXPECT_EQ(guests_in("r1"), 12);
   });
 }
@@ -115,7 +115,7 @@ TEST_F(DrainTest, MovesWhatFitsAndSaysWhyNotTheRest) {
     cordon.add_places("r2-h01");
 
     cordon.set_cordoned(true);
-    co_await coordinator().cordon(cordon, "ada");
+    co_await cluster_api().cordon(cordon, "ada");
     const api::Drain done = co_await drain("r1", "r2");
     EXPECT_EQ(done.result(), DrainRecord::INCOMPLETE);
     EXPECT_FALSE(done.safe_to_switch_off());
@@ -130,13 +130,11 @@ TEST_F(DrainTest, BooksTheDisksThatOpenMovesWillFillAndLaterBelievesTheirReports
     // An image takes 9.6 to 13.8 MiB by its samples, on both of these hosts.
     co_await cordon("r2-h03");
     for (const auto* host : {"r2-h01", "r2-h02"}) racks_->set_disk(host, 32 * kMiB);
-    while ((co_await coordinator().status()).hosts(3).disk_free_bytes() > kGiB) co_await sleep(5ms);
+    while ((co_await cluster_api().status()).hosts(3).disk_free_bytes() > kGiB) co_await sleep(5ms);
     const api::Drain first = co_await start_held(request("r1-h01", "r2"));
     co_await eventually([&] { return racks_->moving() == 2; });
     const api::Drain second = co_await start(request("r1-h02", "r2"));
-    const auto waiting_for = [&] {
-      return coordinator().report(second.id()).drain().waiting_for();
-    };
+    const auto waiting_for = [&] { return drain_api().report(second.id()).drain().waiting_for(); };
     co_await eventually(
         [&] { return waiting_for().find("disk") != std::string::npos || racks_->moving() > 2; });
     EXPECT_EQ(racks_->moving(), 2);
@@ -152,9 +150,9 @@ TEST_F(DrainTest, AGroupsPauseLimitReplacesTheDrains) {
         proto::GroupRecord group;
         group.set_name("giants");
         group.set_max_pause_us(0);
-        EXPECT_EQ(co_await failure_of(coordinator().set_group(group, "ada")), Error::kInvalid);
+        EXPECT_EQ(co_await failure_of(cluster_api().set_group(group, "ada")), Error::kInvalid);
         group.set_max_pause_us(2'000'000);
-        co_await coordinator().set_group(group, "ada");
+        co_await cluster_api().set_group(group, "ada");
         racks_->objection = [&](const proto::MoveOrder& order) {
           EXPECT_EQ(order.max_pause_us(), 2'000'000);
           return std::nullopt;
@@ -167,7 +165,7 @@ TEST_F(DrainTest, AGroupsPauseLimitReplacesTheDrains) {
 TEST_F(DrainTest, AGuestWhosePauseCannotFitIsNamedAndRefusedWithoutAnAttempt) {
   test([&]() -> Task<> {
     racks_->min_pauses = {{"r1-h01-g01", 400ms}, {"r1-h01-g02", 400ms}};
-    const api::Plan plan = co_await coordinator().plan_drain(request("r1-h01"));
+    const api::Plan plan = co_await drain_api().plan_drain(request("r1-h01"));
     EXPECT_EQ(plan.moves(3).guest(), "r1-h01-g02");
     EXPECT_THAT(plan.moves(3).refused(), HasSubstr("--max-pause 800ms"));
 
@@ -229,7 +227,7 @@ TEST_F(DrainTest, WaitsForHostsThatAreOnlyAway) {
     for (const auto* host : {"r2-h01", "r2-h02"}) racks_->set_away(host, true);
     const api::Drain started = co_await start(request("r1", "r2"));
     co_await eventually([&] {
-      return coordinator().report(started.id()).drain().waiting_for().find("away") !=
+      return drain_api().report(started.id()).drain().waiting_for().find("away") !=
              std::string::npos;
     });
     for (const auto* host : {"r2-h01", "r2-h02"}) racks_->set_away(host, false);
@@ -259,7 +257,7 @@ TEST_F(DrainTest, ANewCpuLimitReachesBothRacks) {
     change.set_id(started.id());
     change.set_action(api::SteerDrain::SET_CPU);
     change.set_cpu_cores(0.5);
-    co_await coordinator().steer_drain(change, "ada");
+    co_await drain_api().steer_drain(change, "ada");
     co_await eventually(
         [&] { return racks_->cpu_cores("r1") == 0.5 && racks_->cpu_cores("r2") == 0.5; });
     racks_->hold_moves = false;
@@ -272,7 +270,7 @@ TEST_F(DrainTest, ARackHasTheLeastOfItsCaps) {
     api::SetRackCap own;
     own.set_rack("r2");
     own.set_cap_bits_per_second(kDefaultCap / 4);
-    co_await coordinator().set_rack_cap(own, "ada");
+    co_await cluster_api().set_rack_cap(own, "ada");
     api::DrainRequest capped = request("r1", "r2");
     capped.set_cap_bits_per_second(kDefaultCap / 2);
     const api::Drain started = co_await start_held(capped);
@@ -294,7 +292,7 @@ TEST_F(DrainTest, PausesResumesAndCancels) {
     const api::Drain started = co_await start_held(request("r1"));
     co_await steer(started, api::SteerDrain::PAUSE);
     co_await eventually([&] {
-      const auto moves = coordinator().report(started.id()).drain().moves();
+      const auto moves = drain_api().report(started.id()).drain().moves();
       return moves.aborted() > 0 && moves.moving() == 0;
     });
     // Orders that were listed but not started can never be opened.
@@ -331,7 +329,7 @@ TEST_F(DrainTest, ARefusalMustStandForASecondHoweverOftenThePlanIsMadeAgain) {
     co_await control_->ledger.replica.catch_up();
     const api::Drain started = co_await start(request("r1", "r2"));
     const auto is_open = [&] {
-      return coordinator().report(started.id()).drain().state() != DrainRecord::FINISHED;
+      return drain_api().report(started.id()).drain().state() != DrainRecord::FINISHED;
     };
     bool cordoned = false;
     for (const Time end = now() + 30s; is_open() && now() < end; co_await sleep(200ms)) {
@@ -351,7 +349,7 @@ TEST_F(DrainTest, KeepsToAGroupsRules) {
         group.set_name("replicas");
         group.set_separate_hosts(true);
         group.set_most_moving(1);
-        co_await coordinator().set_group(group, "ada");
+        co_await cluster_api().set_group(group, "ada");
         const api::Drain done = co_await drain("r1");
         EXPECT_EQ(done.moves().committed(), 6);
         EXPECT_THAT(done.refusals(0).reason(), HasSubstr("replicas"));
@@ -366,13 +364,13 @@ TEST_F(DrainTest, ARefusedGuestGetsThePlaceOfOneThatLeftAnotherWay) {
         proto::GroupRecord group;
         group.set_name("replicas");
         group.set_separate_hosts(true);
-        co_await coordinator().set_group(group, "ada");
+        co_await cluster_api().set_group(group, "ada");
         racks_->hold_orders = true;
         const api::Drain started = co_await start(request("r1-h01", "r2"));
         co_await eventually([&] { return racks_->held_orders.size() == 3; });
         api::VmNames names;
         names.add_names(racks_->held_orders[0].guest());
-        co_await coordinator().delete_vms(names, "ada");
+        co_await guest_api().delete_vms(names, "ada");
         racks_->hold_orders = false;
         EXPECT_EQ((co_await finish(started)).result(), DrainRecord::DRAINED);
       },

@@ -1,6 +1,8 @@
 #pragma once
 
-#include "drain/coordinator.h"
+#include "drain/cluster_api.h"
+#include "drain/drain_api.h"
+#include "drain/guest_api.h"
 #include "ledger/service.h"
 #include "support/simulated_racks.h"
 #include "support/store_cluster.h"
@@ -32,6 +34,9 @@ class CoordinatorTest : public testing::Test {
     ledger::Service service;
     ledger::Election election;
     Coordinator coordinator;
+    DrainApi drains{coordinator};
+    GuestApi guests{coordinator};
+    ClusterApi cluster{coordinator};
   };
 
   // Runs the body once every host is live.
@@ -87,13 +92,13 @@ class CoordinatorTest : public testing::Test {
     return request;
   }
   Task<api::Drain> start(api::DrainRequest request) {
-    return coordinator().start_drain(std::move(request), "ada");
+    return drain_api().start_drain(std::move(request), "ada");
   }
   Task<api::Drain> finish(api::Drain drain) {
     co_await eventually([&] {
       return control_->ledger.drains.find(drain.id())->state() == proto::DrainRecord::FINISHED;
     });
-    co_return coordinator().report(drain.id()).drain();
+    co_return drain_api().report(drain.id()).drain();
   }
   Task<api::Drain> drain(const std::string& place, const std::string& to = "") {
     co_return co_await finish(co_await start(request(place, to)));
@@ -103,21 +108,24 @@ class CoordinatorTest : public testing::Test {
     api::Cordon request;
     request.add_places(place);
     request.set_cordoned(cordoned);
-    return coordinator().cordon(request, "ada");
+    return cluster_api().cordon(request, "ada");
   }
 
   Coordinator& coordinator() { return control_->coordinator; }
+  DrainApi& drain_api() { return control_->drains; }
+  GuestApi& guest_api() { return control_->guests; }
+  ClusterApi& cluster_api() { return control_->cluster; }
   const proto::GuestRecord& guest(const std::string& name) {
     return *control_->ledger.guests.find(name);
   }
   size_t guests_in(const std::string& place) {
-    const api::VmList list = coordinator().list_vms();
+    const api::VmList list = guest_api().list_vms();
     return std::ranges::count_if(list.vms(), [&](const api::Vm& vm) {
       return vm.state() == "running" && (vm.rack() == place || vm.host() == place);
     });
   }
   size_t events(const std::string& kind) {
-    const api::EventList list = coordinator().list_events({});
+    const api::EventList list = cluster_api().list_events({});
     return std::ranges::count(list.events(), kind, &proto::EventRecord::kind);
   }
 

@@ -8,17 +8,17 @@ class RecoveryTest : public CoordinatorTest {
   Task<> confirm_off(const std::string& host) {
     api::ConfirmOff request;
     request.set_host(host);
-    return coordinator().confirm_off(request, "ada");
+    return cluster_api().confirm_off(request, "ada");
   }
   Task<> go_away(std::string host) {
     racks_->set_away(host, true);
     for (;; co_await sleep(20ms)) {
-      const api::Status status = co_await coordinator().status();
+      const api::Status status = co_await cluster_api().status();
       if (!std::ranges::find(status.hosts(), host, &api::HostStatus::name)->live()) co_return;
     }
   }
   bool all_images_have_two_copies_without(const std::string& host) {
-    const api::VmList list = coordinator().list_vms();
+    const api::VmList list = guest_api().list_vms();
     return std::ranges::all_of(list.vms(), [&](const api::Vm& vm) {
       return vm.image_hosts_size() == 2 && !has(vm.image_hosts(), host);
     });
@@ -68,7 +68,7 @@ TEST_F(RecoveryTest, WaitsForAnImageRatherThanReboot) {
     for (const auto* host : {"r2-h01", "r2-h02", "r2-h03"}) racks_->set_away(host, true);
     co_await confirm_off("r2-h02");
     co_await eventually([&] { return events("down") == lost; });
-    EXPECT_EQ((co_await coordinator().status()).images().unreachable(), 12);
+    EXPECT_EQ((co_await cluster_api().status()).images().unreachable(), 12);
 
     racks_->set_away("r2-h03", false);
     co_await eventually([&] { return events("restored") == lost; });
@@ -86,7 +86,7 @@ TEST_F(RecoveryTest, AGuestLostDuringADrainIsRestartedOutsideIt) {
     EXPECT_TRUE(done.safe_to_switch_off());
     EXPECT_EQ(done.moves().committed(), 8);
     EXPECT_EQ(done.moves().rebooted(), 4);
-    EXPECT_EQ(coordinator().report(done.id()).restarts_size(), 4);
+    EXPECT_EQ(drain_api().report(done.id()).restarts_size(), 4);
   });
 }
 
@@ -111,11 +111,11 @@ TEST_F(RecoveryTest, NoCopyIsMadeOnAHostThatWasDeclaredSafe) {
     api::Cordon cordon;
     cordon.add_places("r2");
     cordon.set_cordoned(true);
-    co_await coordinator().cordon(cordon, "ada");
+    co_await cluster_api().cordon(cordon, "ada");
     co_await go_away("r2-h01");
     co_await sleep(2s);
     EXPECT_TRUE(control_->ledger.guests_of("r2-h03").empty());
-    EXPECT_GT((co_await coordinator().status()).images().short_of_copies(), 0);
+    EXPECT_GT((co_await cluster_api().status()).images().short_of_copies(), 0);
   });
 }
 
@@ -138,11 +138,11 @@ TEST_F(RecoveryTest, ACopyThatHadToLeaveItsRackIsReportedAndBroughtBack) {
     EXPECT_EQ(image_hosts(stays), Names({"r2-h01", "r3-h02"}));
     EXPECT_EQ(events("astray"), guests_in("r2"));
     EXPECT_EQ(done.pages_astray(), guests_in("r2") * kGuest / kPageSize);
-    EXPECT_EQ((co_await coordinator().status()).images().astray(), guests_in("r2"));
+    EXPECT_EQ((co_await cluster_api().status()).images().astray(), guests_in("r2"));
 
     co_await cordon("r2-h03", false);
     for (const Time end = now() + 1min; image_hosts(stays).contains("r3-h02") && now() < end;) {
-      const api::Status status = co_await coordinator().status();
+      const api::Status status = co_await cluster_api().status();
       EXPECT_TRUE(status.images().astray() > 0 || !image_hosts(stays).contains("r3-h02"));
     }
     co_await eventually([&] { return image_hosts(stays) == Names({"r2-h01", "r2-h03"}); });
@@ -158,7 +158,7 @@ TEST_F(RecoveryTest, ACoordinatorsOwnLateWriteCannotPutACopyOnASafeHost) {
     const std::string name = "r1-h01-g01";
     co_await eventually(
         [&] { return ledger.replica.revision() >= control_->ledger.guests.revision(name); });
-    store::Transaction late;
+    etcd::Transaction late;
     records.stage(late, name, ledger.guests.revision(name),
                   ledger::place_image(guest(name), {guest(name).owner(), "r3-h01"}));
     EXPECT_TRUE((co_await drain("r3-h01")).safe_to_switch_off());
@@ -172,9 +172,9 @@ TEST_F(RecoveryTest, PruningSparesAGuestThatMayBeDownUnlessItIsNamed) {
     const std::string host = guest("r1-h01-g01").owner();
     co_await go_away(host);
     api::PruneImages prune;
-    EXPECT_EQ((co_await coordinator().prune_images(prune, "ada")).images(), 12 - guests_in(host));
+    EXPECT_EQ((co_await guest_api().prune_images(prune, "ada")).images(), 12 - guests_in(host));
     prune.add_guests("r1-h01-g01");
-    EXPECT_EQ((co_await coordinator().prune_images(prune, "ada")).images(), 1);
+    EXPECT_EQ((co_await guest_api().prune_images(prune, "ada")).images(), 1);
   });
 }
 
@@ -183,7 +183,7 @@ TEST_F(RecoveryTest, AnImageThatCanNeverBeRestoredIsErasedWhenItsDrainEnds) {
     racks_->with_writable_disk = {"r1-h01-g01"};
     co_await drain("r1");
     co_await eventually([&] { return !guest("r1-h01-g01").has_image(); });
-    EXPECT_EQ((co_await coordinator().prune_images({}, "ada")).images(), 11);
+    EXPECT_EQ((co_await guest_api().prune_images({}, "ada")).images(), 11);
   });
 }
 
@@ -194,22 +194,22 @@ TEST_F(RecoveryTest, CreatesDeletesAndPrunes) {
     definition.set_name("new");
     definition.set_memory_bytes(kHost + kPageSize);
     definition.mutable_emulated();
-    EXPECT_EQ(co_await failure_of(coordinator().create_vms(create, "ada")), Error::kNoRoom);
+    EXPECT_EQ(co_await failure_of(guest_api().create_vms(create, "ada")), Error::kNoRoom);
     definition.set_memory_bytes(kGuest);
     for (int repeat = 0; repeat < 2; ++repeat) {
-      const api::VmList created = co_await coordinator().create_vms(create, "ada");
+      const api::VmList created = co_await guest_api().create_vms(create, "ada");
       EXPECT_EQ(created.vms(0).state(), "running");
       EXPECT_EQ(created.vms(0).epoch(), 1);
     }
     api::VmNames names;
     names.add_names("new");
-    EXPECT_TRUE((co_await coordinator().delete_vms(names, "ada")).vms().empty());
+    EXPECT_TRUE((co_await guest_api().delete_vms(names, "ada")).vms().empty());
 
     co_await drain("r1");
     api::PruneImages prune;
     prune.set_older_than_seconds(3600);
-    EXPECT_EQ((co_await coordinator().prune_images(prune, "ada")).images(), 0);
-    EXPECT_EQ((co_await coordinator().prune_images({}, "ada")).images(), 12);
+    EXPECT_EQ((co_await guest_api().prune_images(prune, "ada")).images(), 0);
+    EXPECT_EQ((co_await guest_api().prune_images({}, "ada")).images(), 12);
   });
 }
 

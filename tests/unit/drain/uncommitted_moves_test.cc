@@ -28,13 +28,13 @@ TEST_F(UncommittedMovesTest, KeepTheirDrainOpenUnderAnyCoordinator) {
   test([&]() -> Task<> {
     const api::Drain started = co_await hand_all_over();
     co_await depose();
-    const auto progress = [&] { return coordinator().report(started.id()).drain(); };
+    const auto progress = [&] { return drain_api().report(started.id()).drain(); };
     co_await eventually([&] { return !progress().waiting_for().empty(); });
     EXPECT_THAT(progress().waiting_for(), testing::HasSubstr("its image to be saved"));
     EXPECT_EQ(progress().moves().guests(), 4);
     EXPECT_EQ(progress().moves().moving(), 4);
     EXPECT_EQ(progress().moves().committed(), 0);
-    EXPECT_EQ((co_await coordinator().status()).images().images(), 0);
+    EXPECT_EQ((co_await cluster_api().status()).images().images(), 0);
 
     const api::Drain done = co_await sync_and_finish(started);
     EXPECT_EQ(done.moves().committed(), 4);
@@ -48,7 +48,7 @@ TEST_F(UncommittedMovesTest, OutlastACancelledDrainWhichIsNotSafe) {
     api::SteerDrain cancel;
     cancel.set_id(started.id());
     cancel.set_action(api::SteerDrain::CANCEL);
-    co_await coordinator().steer_drain(cancel, "ada");
+    co_await drain_api().steer_drain(cancel, "ada");
     const api::Drain cancelled = co_await finish(started);
     EXPECT_EQ(cancelled.moves().committed(), 0);
     EXPECT_FALSE(cancelled.safe_to_switch_off());
@@ -89,9 +89,9 @@ TEST_F(UncommittedMovesTest, OnlyANamedPruneGivesUpTheImage) {
   test([&]() -> Task<> {
     const api::Drain started = co_await hand_all_over();
     api::PruneImages prune;
-    EXPECT_EQ((co_await coordinator().prune_images(prune, "ada")).images(), 0);
+    EXPECT_EQ((co_await guest_api().prune_images(prune, "ada")).images(), 0);
     prune.add_guests(kName);
-    EXPECT_EQ((co_await coordinator().prune_images(prune, "ada")).images(), 1);
+    EXPECT_EQ((co_await guest_api().prune_images(prune, "ada")).images(), 1);
     const api::Drain done = co_await sync_and_finish(started);
     EXPECT_EQ(done.moves().aborted(), 1);
     EXPECT_EQ(guests_in("r2"), 4);

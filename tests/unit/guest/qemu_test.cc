@@ -1,8 +1,8 @@
 #include <gmock/gmock.h>
 #include <sys/socket.h>
 
+#include "definition/qemu.h"
 #include "guest/process.h"
-#include "guest/qemu/definition.h"
 #include "guest/qemu/monitor.h"
 #include "unit/guest/fixture.h"
 
@@ -32,7 +32,7 @@ class Qemu : public GuestFixture {
     disk.set_format(format);
     disk.set_cache("writeback");
     disk.set_read_only(read_only);
-    qemu::add_defaults(definition_);
+    definition::add_qemu_defaults(definition_);
   }
 
   // In place of Linux.
@@ -259,8 +259,9 @@ TEST_F(Qemu, WhatCannotBeMovedSafelyIsRefusedWithTheReason) {
   const auto expect_refusal = [&](const char* reason, const auto& spoil) {
     proto::GuestDefinition definition = definition_;
     spoil(*definition.mutable_qemu());
-    qemu::add_defaults(definition);
-    EXPECT_THAT([&] { qemu::check(definition); }, ThrowsMessage<Error>(HasSubstr(reason)));
+    definition::add_qemu_defaults(definition);
+    EXPECT_THAT([&] { definition::check_qemu(definition); },
+                ThrowsMessage<Error>(HasSubstr(reason)));
   };
   expect_refusal("may lack", [](auto& q) { q.set_cpu_model("host"); });
   expect_refusal("may lack", [](auto& q) { q.set_cpu_model("qemu64,+invtsc"); });

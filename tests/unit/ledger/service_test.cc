@@ -61,7 +61,7 @@ class ServiceTest : public testing::Test {
     definition.set_name("g");
     Effect effect = create(definition, record_of("source"), kInstance);
     effect.guest->set_state(GuestRecord::RUNNING);
-    store::Transaction transaction;
+    etcd::Transaction transaction;
     ledger().stage(transaction, "g", 0, effect);
     ledger().drains.put(transaction, "d", 0, drain_record());
     co_await cluster_.etcd().transact(transaction, 60s);
@@ -206,7 +206,7 @@ TEST_F(ServiceTest, OnlyTheLogsOfADrainThatIsKnownToHaveFinishedMayGo) {
     co_await prepare();
     proto::DrainRecord finished;
     finished.set_state(proto::DrainRecord::FINISHED);
-    store::Transaction transaction;
+    etcd::Transaction transaction;
     ledger().drains.put(transaction, "finished", 0, finished);
     ledger().retired.put(transaction, "retired", 0, {});
     co_await cluster_.etcd().transact(transaction, 60s);
@@ -236,7 +236,7 @@ TEST_F(ServiceTest, AControlHostThatIsBehindStillHeedsTermsAndCordons) {
     Client* destination = co_await host("destination", {2});
     proto::PlaceRecord cordon;
     cordon.set_cordoned(true);
-    store::Transaction transaction;
+    etcd::Transaction transaction;
     ledger().places.put(transaction, "mirror", 0, cordon);
     ledger().offices.put(transaction, Ledger::kCoordinator, 0, {});
     co_await cluster_.etcd().transact(transaction, 60s);
@@ -360,7 +360,7 @@ TEST_F(ServiceTest, ADeposedCoordinatorCannotWrite) {
     // One that was elected and has since stopped: its pulse stands still.
     proto::CoordinatorRecord self;
     self.set_name("stopped");
-    store::Transaction elect;
+    etcd::Transaction elect;
     ledger().offices.put(elect, Ledger::kCoordinator, 0, self);
     co_await cluster_.etcd().transact(elect, 60s);
     co_await catch_up();

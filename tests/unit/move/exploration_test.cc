@@ -1,5 +1,6 @@
-// Every interleaving of one guest's handovers between two hosts, on the shipping Handover, judge()
-// and ledger rules. Only the agent's glue between them is modelled; tests/sim runs the real one.
+// Every interleaving of one guest's handovers between two hosts, on the shipping Handover,
+// may_run() and ledger rules. Only the agent's glue between them is modelled; tests/sim runs the
+// real one.
 //
 // A request, once made, may take effect at any later time and any number of times. Its answer may
 // be any of those, and arrive at any time or never. Either end may give up at any moment.
@@ -11,10 +12,10 @@
 #include <bitset>
 
 #include "base/error.h"
+#include "ledger/handover.h"
 #include "ledger/uncommitted.h"
-#include "move/handover.h"
 
-namespace gangway::move {
+namespace gangway::ledger {
 namespace {
 
 using proto::ChangeGuest;
@@ -98,7 +99,7 @@ class Explorer {
     State first;
     first.hosts[0].copy = kFirstInstance;
     first.hosts[0].running = true;
-    GuestRecord record = *ledger::create({}, host_record(first, 0), kFirstInstance).guest;
+    GuestRecord record = *create({}, host_record(first, 0), kFirstInstance).guest;
     record.set_state(GuestRecord::RUNNING);
     first.record = records_.number(record);
     reach(first);
@@ -163,12 +164,11 @@ class Explorer {
     }
     const GuestRecord& guest = record(state.record);
     step([&](State& next) {
-      write(next, ledger::abort_move(guest, guest.move().id(), MoveRecord::FAULT, "", 0));
+      write(next, abort_move(guest, guest.move().id(), MoveRecord::FAULT, "", 0));
     });
     const bool owner_is_gone = guest.boot_id() != self(state, guest.owner() == name(1)).boot_id;
     if (guest.has_uncommitted()) {
-      if (owner_is_gone && !ledger::is_saved(guest))
-        step([&](State& next) { fall_back(next, guest); });
+      if (owner_is_gone && !is_saved(guest)) step([&](State& next) { fall_back(next, guest); });
       for (uint64_t move = 1; move <= state.moves; ++move) {
         for (int choice = 0; choice < kChoices; ++choice)
           step([&](State& next) { report(next, guest, move, choice); });
@@ -178,8 +178,8 @@ class Explorer {
       if (owner_is_gone && !guest.has_uncommitted() &&
           state.hosts[i].boot == state.hosts[i].registered_boot) {
         step([&](State& next) {
-          write(next, ledger::recover(guest, host_record(state, i), kFirstInstance + guest.epoch(),
-                                      ledger::Start::kReboot, 0));
+          write(next, recover(guest, host_record(state, i), kFirstInstance + guest.epoch(),
+                              Start::kReboot, 0));
         });
       }
       for (const bool power_too : {false, true}) {
@@ -195,8 +195,8 @@ class Explorer {
   void fall_back(State& state, const GuestRecord& guest) {
     const int source = guest.uncommitted().move().source() == name(1);
     write(state, guest.uncommitted().source_boot_id() != self(state, source).boot_id
-                     ? ledger::abort_uncommitted(guest, MoveRecord::FAULT, "", 0)
-                     : ledger::return_to_source(guest, "", 0));
+                     ? abort_uncommitted(guest, MoveRecord::FAULT, "", 0)
+                     : return_to_source(guest, "", 0));
   }
 
   // What is said of a move after its handover may arrive at any time, since the coordinator says it
@@ -205,8 +205,8 @@ class Explorer {
   void report(State& state, const GuestRecord& guest, uint64_t move, int choice) {
     const Self owner{guest.owner(), guest.boot_id()};
     const auto by = [&](const std::string& caller, const ChangeGuest& change) {
-      write(state, ledger::apply(record(state.record), change,
-                                 {.caller = caller, .caller_boot_id = owner.boot_id}));
+      write(state, apply(record(state.record), change,
+                         {.caller = caller, .caller_boot_id = owner.boot_id}));
     };
     if (choice == 0) {
       by(guest.uncommitted().move().source(), checked_request("", move, MoveRecord::CHECKED));
@@ -229,17 +229,17 @@ class Explorer {
     const auto [known, is_new] = effects_.try_emplace(
         {state.record, request, state.hosts[caller].registered_boot, state.decided[move]});
     if (is_new) {
-      known->second = ledger::apply(record(state.record), change,
-                                    {.caller = name(caller),
-                                     .caller_boot_id = host_record(state, caller).boot_id(),
-                                     .move_decided = state.decided[move],
-                                     .drain_running = true});
+      known->second = apply(record(state.record), change,
+                            {.caller = name(caller),
+                             .caller_boot_id = host_record(state, caller).boot_id(),
+                             .move_decided = state.decided[move],
+                             .drain_running = true});
     }
     write(state, known->second);
     if (state.hosts[caller].asking == request) state.hosts[caller].answer = state.record;
   }
 
-  void write(State& state, const ledger::Effect& effect) {
+  void write(State& state, const Effect& effect) {
     const uint64_t source_instance = record(state.record).uncommitted().source_instance();
     if (effect.guest) state.record = records_.number(*effect.guest);
     if (!effect.move) return;
@@ -273,14 +273,14 @@ class Explorer {
     state.requests.set(state.hosts[i].asking);
   }
 
-  void follow(State& state, int i, Verdict verdict) const {
+  void follow(State& state, int i, RunDecision verdict) const {
     Host& host = state.hosts[i];
-    if (verdict == Verdict::kEnd) {
+    if (verdict == RunDecision::kEnd) {
       EXPECT_FALSE(host.running) << "a running guest is ended";
       EXPECT_NE(record(state.record).uncommitted().source_instance(), host.copy)
           << "the guest loses its paused copy before its move has ended";
       host.copy = 0;
-    } else if (verdict == Verdict::kRun && host.copy != 0) {
+    } else if (verdict == RunDecision::kRun && host.copy != 0) {
       const Host& other = state.hosts[1 - i];
       EXPECT_FALSE(other.running) << "the guest runs in two places";
       EXPECT_FALSE(state.superseded[host.copy]) << "the guest goes back in time";
@@ -296,7 +296,7 @@ class Explorer {
 
   static constexpr int kChoices = 3;
 
-  // What the agent may do next, as in agent/agent.cc, agent/reconcile.cc and move/.
+  // What the agent may do next, as in agent/agent.cc, agent/guest_reconciler.cc and move/.
   void act(State& state, int i, int choice) {
     Host& host = state.hosts[i];
     if (host.registered_boot != host.boot) {
@@ -357,11 +357,11 @@ class Explorer {
       image.set_restorable(true);
       std::ignore = handover.verified(image);
     } else if (choice == 2 && host.answer != kNone) {
-      const Verdict verdict = handover.on_answer(record(host.answer));
+      const RunDecision verdict = handover.on_answer(record(host.answer));
       follow(state, i, verdict);
-      verdict == Verdict::kWait ? ask(state, i, handover.request()) : finish(host);
+      verdict == RunDecision::kWait ? ask(state, i, handover.request()) : finish(host);
     } else if (choice == 2 && (handover.is_sealed() || handover.has_given_up())) {
-      if (is_source) follow(state, i, handover.alone());
+      if (is_source) follow(state, i, handover.local_decision());
       ask(state, i, handover.request());
     }
   }
@@ -374,8 +374,8 @@ class Explorer {
       change.mutable_abort()->set_id(guest.move().id());
       return ask(state, i, change);
     }
-    if (host.copy != 0) follow(state, i, judge(guest, self(state, i), host.copy));
-    if (!is_owner || judge(guest, self(state, i), guest.instance()) != Verdict::kWait)
+    if (host.copy != 0) follow(state, i, may_run(guest, self(state, i), host.copy));
+    if (!is_owner || may_run(guest, self(state, i), guest.instance()) != RunDecision::kWait)
       return finish(host);
     host.copy = guest.instance();
     change.mutable_report()->set_instance(guest.instance());
@@ -388,7 +388,7 @@ class Explorer {
   Numbered<GuestRecord> records_;
   Numbered<ChangeGuest> requests_;  // with the caller
   // The rules are pure, so each is worked out once: by record, request, boot and move_decided.
-  absl::flat_hash_map<std::tuple<int, int, int, bool>, ledger::Effect> effects_;
+  absl::flat_hash_map<std::tuple<int, int, int, bool>, Effect> effects_;
 
   absl::flat_hash_map<std::string, size_t> seen_;  // numbered in the order of the queue
   std::deque<State> queue_;
@@ -406,4 +406,4 @@ TEST(Handover, EveryInterleavingOfThreeMoves) {
 }
 
 }  // namespace
-}  // namespace gangway::move
+}  // namespace gangway::ledger

@@ -1,11 +1,11 @@
-#include "move/handover.h"
+#include "ledger/handover.h"
 
 #include <gmock/gmock.h>
 
 #include "base/error.h"
 #include "ledger/uncommitted.h"
 
-namespace gangway::move {
+namespace gangway::ledger {
 namespace {
 
 using proto::GuestRecord;
@@ -27,9 +27,8 @@ class Handovers : public testing::Test {
     record_.mutable_move()->set_destination("b");
   }
 
-  Verdict ask(const Handover& end, const Self& self) {
-    const ledger::Effect effect =
-        ledger::apply(record_, end.request(), {self.host, "boot", decided_.has_value()});
+  RunDecision ask(const Handover& end, const Self& self) {
+    const Effect effect = apply(record_, end.request(), {self.host, "boot", decided_.has_value()});
     if (effect.guest) record_ = *effect.guest;
     if (effect.move) decided_ = effect.move;
     return end.on_answer(record_);
@@ -50,20 +49,20 @@ class Handovers : public testing::Test {
 TEST_F(Handovers, HandoverThatComesFirstWins) {
   seal_and_verify();
   destination_.give_up(MoveRecord::FAULT, "too late to matter");
-  EXPECT_EQ(ask(destination_, kDestination), Verdict::kRun);
-  EXPECT_EQ(ask(source_, kSource), Verdict::kKeep);
-  EXPECT_EQ(ask(destination_, kDestination), Verdict::kRun) << "asking again changes nothing";
-  record_ = *ledger::end_first_sync(record_, {"b"}, 0).guest;
-  record_ = *ledger::end_source_check(record_, MoveRecord::CHECKED, 0).guest;
-  EXPECT_EQ(ask(source_, kSource), Verdict::kEnd);
+  EXPECT_EQ(ask(destination_, kDestination), RunDecision::kRun);
+  EXPECT_EQ(ask(source_, kSource), RunDecision::kKeep);
+  EXPECT_EQ(ask(destination_, kDestination), RunDecision::kRun) << "asking again changes nothing";
+  record_ = *end_first_sync(record_, {"b"}, 0).guest;
+  record_ = *end_source_check(record_, MoveRecord::CHECKED, 0).guest;
+  EXPECT_EQ(ask(source_, kSource), RunDecision::kEnd);
 }
 
 TEST_F(Handovers, AbortThatComesFirstWinsWithItsFirstReason) {
   seal_and_verify();
   source_.give_up(MoveRecord::PAUSE, "first");
   source_.give_up(MoveRecord::FAULT, "second");
-  EXPECT_EQ(ask(source_, kSource), Verdict::kRun);
-  EXPECT_EQ(ask(destination_, kDestination), Verdict::kEnd);
+  EXPECT_EQ(ask(source_, kSource), RunDecision::kRun);
+  EXPECT_EQ(ask(destination_, kDestination), RunDecision::kEnd);
   EXPECT_EQ(decided_->blame(), MoveRecord::PAUSE);
   EXPECT_EQ(decided_->reason(), "first");
 }
@@ -77,35 +76,35 @@ TEST_F(Handovers, NeitherEndActsAloneOnceTheRootIsSent) {
   seal_and_verify();
   for (Handover* end : {&source_, &destination_}) {
     end->give_up(MoveRecord::FAULT, "silence");
-    EXPECT_EQ(end->alone(), Verdict::kWait);
-    EXPECT_EQ(end->on_answer(record_), Verdict::kWait) << "the move is still open";
+    EXPECT_EQ(end->local_decision(), RunDecision::kWait);
+    EXPECT_EQ(end->on_answer(record_), RunDecision::kWait) << "the move is still open";
   }
 }
 
 TEST_F(Handovers, EndThatGaveUpBeforeTheRootNeverGoesOn) {
   source_.give_up(MoveRecord::FAULT, "silence");
   destination_.give_up(MoveRecord::FAULT, "silence");
-  EXPECT_EQ(source_.alone(), Verdict::kRun);
-  EXPECT_EQ(destination_.alone(), Verdict::kEnd);
+  EXPECT_EQ(source_.local_decision(), RunDecision::kRun);
+  EXPECT_EQ(destination_.local_decision(), RunDecision::kEnd);
   EXPECT_FALSE(source_.seal());
   EXPECT_FALSE(destination_.verified({}));
   EXPECT_TRUE(destination_.request().has_abort());
 }
 
 TEST_F(Handovers, CopyRunsOnlyIfTheRecordNamesItsInstanceHostAndBoot) {
-  EXPECT_EQ(judge(record_, kSource, kInstance), Verdict::kWait);
-  EXPECT_EQ(judge(record_, kDestination, kMove), Verdict::kWait);
+  EXPECT_EQ(may_run(record_, kSource, kInstance), RunDecision::kWait);
+  EXPECT_EQ(may_run(record_, kDestination, kMove), RunDecision::kWait);
   record_.clear_move();
-  EXPECT_EQ(judge(record_, kSource, kInstance), Verdict::kRun);
-  EXPECT_EQ(judge(record_, kSource, kMove), Verdict::kEnd);
-  EXPECT_EQ(judge(record_, kDestination, kInstance), Verdict::kEnd);
-  EXPECT_EQ(judge(record_, {"a", "a later boot"}, kInstance), Verdict::kEnd);
+  EXPECT_EQ(may_run(record_, kSource, kInstance), RunDecision::kRun);
+  EXPECT_EQ(may_run(record_, kSource, kMove), RunDecision::kEnd);
+  EXPECT_EQ(may_run(record_, kDestination, kInstance), RunDecision::kEnd);
+  EXPECT_EQ(may_run(record_, {"a", "a later boot"}, kInstance), RunDecision::kEnd);
   for (const auto state : {GuestRecord::STOPPED, GuestRecord::STRANDED, GuestRecord::DELETING,
                            GuestRecord::BOOTING, GuestRecord::RESTORING}) {
     record_.set_state(state);
-    EXPECT_NE(judge(record_, kSource, kInstance), Verdict::kRun);
+    EXPECT_NE(may_run(record_, kSource, kInstance), RunDecision::kRun);
   }
 }
 
 }  // namespace
-}  // namespace gangway::move
+}  // namespace gangway::ledger

@@ -2,7 +2,7 @@
 
 #include <thread>
 
-#include "net/authority.h"
+#include "ca/authority.h"
 #include "support/scratch.h"
 
 namespace gangway::net {
@@ -36,7 +36,7 @@ class CredentialsTest : public testing::Test {
   static void let_files_be_noticed() { std::this_thread::sleep_for(1050ms); }
 
   Scratch scratch_;
-  Authority authority_ = Authority::create(scratch_ / "pki");
+  ca::Authority authority_ = ca::Authority::create(scratch_ / "pki");
   Credentials host_ = issue({"h1", Role::kHost, "r1"});
   Credentials control_ = issue({"c1", Role::kControl});
 };
@@ -48,7 +48,7 @@ TEST_F(CredentialsTest, PeersLearnNameRoleAndRack) {
 }
 
 TEST_F(CredentialsTest, RefusesAnotherAuthoritysCertificate) {
-  TlsFiles files = Authority::create(scratch_ / "other").issue({"alice", Role::kAdmin});
+  TlsFiles files = ca::Authority::create(scratch_ / "other").issue({"alice", Role::kAdmin});
   files.authority = host_.files().authority;
   Credentials stranger(files);
   EXPECT_FALSE(shake_hands(stranger, control_));
@@ -69,7 +69,7 @@ TEST_F(CredentialsTest, RevocationReachesOldAndNewConnectionsOfEitherSigner) {
 TEST_F(CredentialsTest, RotationNeedsNoRestart) {
   const Identity before = *shake_hands(host_, control_);
   authority_.issue({"h1", Role::kHost, "r1"});
-  EXPECT_EQ(authority_.revoke("h1", Authority::Which::kSuperseded), 1);
+  EXPECT_EQ(authority_.revoke("h1", ca::Authority::Which::kSuperseded), 1);
   let_files_be_noticed();
   EXPECT_TRUE(control_.is_revoked(before));
   EXPECT_TRUE(shake_hands(host_, control_));
@@ -89,7 +89,7 @@ TEST_F(CredentialsTest, BadFilesLeaveTheOldOnesInForce) {
 }
 
 TEST_F(CredentialsTest, TheAuthorityGuardsItsOwnFiles) {
-  EXPECT_THAT([&] { Authority::create(scratch_ / "pki"); }, Fails(Error::kConflict, "already"));
+  EXPECT_THAT([&] { ca::Authority::create(scratch_ / "pki"); }, Fails(Error::kConflict, "already"));
   for (const char* name : {"ca", "control-ca", "revoked", "../x", ""}) {
     EXPECT_THAT([&] { authority_.issue({name, Role::kViewer}); }, Fails(Error::kInvalid, name));
   }

@@ -1,0 +1,255 @@
+#include "agent/guest_reconciler.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/names.h"
+#include "guest/orphans.h"
+#include "move/commit.h"
+#include "vault/unwritten.h"
+
+namespace gangway::agent {
+
+using ledger::RunDecision;
+using proto::GuestRecord;
+using Report = proto::ChangeGuest::Report;
+
+constexpr Duration kPollInterval = 2s;
+constexpr int kMaxStarts = 3;
+constexpr Duration kUnmanagedRetryDelay = 5s;  // only an administrator can end that
+
+std::shared_ptr<GuestReconciler::Slot> GuestReconciler::slot_of(const std::string& guest) {
+  check_name("a guest", guest);
+  auto slot = slots_[guest].lock();
+  if (!slot) slots_[guest] = slot = std::make_shared<Slot>();
+  return slot;
+}
+
+Task<> GuestReconciler::poll() {
+  for (;;) {
+    co_await sleep(kPollInterval);
+    for (const auto& copy : guests_.running()) {
+      if (!copy->process().is_alive()) reconcile_soon(copy->name());
+    }
+    for (const std::string& guest : std::set(awaiting_commit_)) reconcile_soon(guest);
+    std::erase_if(slots_, [](const auto& slot) { return slot.second.expired(); });
+  }
+}
+
+Task<> GuestReconciler::finish_move(std::shared_ptr<guest::LocalGuest> copy,
+                                    Task<RunDecision> move) {
+  RunDecision decision = RunDecision::kWait;
+  const auto decide = [&]() -> Task<> { decision = co_await std::move(move); };
+  const auto error = co_await attempt(decide());
+  slot_of(copy->name())->move.reset();
+  if (error) {
+    reconcile_soon(copy->name());
+    throw Error(*error);
+  }
+  if (decision == RunDecision::kRun) {
+    copy->hash_ahead();
+  } else if (decision == RunDecision::kKeep) {
+    awaiting_commit_.insert(copy->name());
+  } else {
+    co_await guests_.destroy(copy);
+  }
+}
+
+void GuestReconciler::reconcile_soon(const std::string& guest) {
+  const auto slot = slot_of(guest);
+  if (slot->move && slot->move->is_open()) {
+    // A move settles itself, but may not know yet that another has aborted it.
+    spawn("checking a move of " + guest, [this, slot, guest, id = slot->move->id]() -> Task<> {
+      const auto record = co_await ledger_.confirm(guest);
+      if (slot->move && slot->move->id == id && (!record || record->move().id() != id)) {
+        slot->move->cancel("it was decided elsewhere");
+      }
+    });
+  }
+  if (std::exchange(slot->reconcile_wanted, true)) return;
+  spawn("reconciling " + guest, [this, slot, guest]() -> Task<> {
+    std::optional<Error> error;
+    {
+      const Gate::Pass lock = co_await slot->lock.enter();
+      slot->reconcile_wanted = false;
+      error = co_await attempt(reconcile(guest));
+    }
+    // With no answer from the ledger, nothing new is known.
+    const bool unmanaged = error && error->kind() == Error::kCorrupt;
+    if (!error || unmanaged) registration_.set_unmanaged(guest, unmanaged);
+    if (!error) co_return;
+    if (unmanaged) {
+      spdlog::error("{}; leaving it as it is: guest={}", error->what(), guest);
+    } else {
+      spdlog::warn("will try again: {}: guest={}", error->what(), guest);
+    }
+    co_await sleep(unmanaged ? kUnmanagedRetryDelay : 1s);
+    reconcile_soon(guest);
+  });
+}
+
+Task<> GuestReconciler::reconcile_all() {
+  std::set<std::string> unsettled;
+  for (const auto& copy : guests_.all()) unsettled.insert(copy->name());
+  const proto::Duties duties = co_await ledger_.unfenced().duties();
+  for (const GuestRecord& record : duties.guests()) {
+    if (record.uncommitted().move().source() == self_.host) {
+      unsettled.insert(record.definition().name());
+    }
+    if (record.owner() != self_.host) continue;
+    const auto copies = guests_.of(record.definition().name());
+    if (copies.size() == 1 && copies[0]->is_hashing_ahead() &&
+        ledger::may_run(record, self_, copies[0]->instance()) == RunDecision::kRun) {
+      unsettled.erase(record.definition().name());
+    } else {
+      unsettled.insert(record.definition().name());
+    }
+  }
+  for (const std::string& guest : unsettled) reconcile_soon(guest);
+}
+
+// Throws Error::kCorrupt if the ledger and this host contradict each other.
+Task<> GuestReconciler::reconcile(std::string guest) {
+  auto record = co_await ledger_.confirm(guest);
+  if (record && record->has_move()) {
+    const auto copies = guests_.of(guest);
+    const uint64_t move = record->move().id();
+    if (record->owner() == self_.host ||
+        std::ranges::count(copies, move, &guest::LocalGuest::instance) != 0) {
+      proto::ChangeGuest abort;
+      abort.set_guest(guest);
+      abort.mutable_abort()->set_id(move);
+      abort.mutable_abort()->set_reason(self_.host + " was no longer running its end of the move");
+      record = co_await ledger_.ask(abort);
+    }
+  }
+  // A copy that a move left behind may outlast its guest. If the store knows how that move ended,
+  // it has not been wiped, and says that the guest was deleted.
+  for (const auto& copy : guests_.of(guest)) {
+    if (record) break;
+    proto::ChangeGuest abort;
+    abort.set_guest(guest);
+    abort.mutable_abort()->set_id(guests_.last_move(*copy));
+    record = co_await ledger_.ask(abort);
+  }
+  if (!record) {
+    if (guests_.of(guest).empty()) awaiting_commit_.erase(guest);
+    // A deletion asks the owner first, so this may be a store that has lost everything.
+    for (const auto& copy : guests_.of(guest)) {
+      if (!copy->process().is_alive()) co_await guests_.destroy(copy);
+    }
+    if (guests_.of(guest).empty()) co_return;
+    throw Error(Error::kCorrupt, "the ledger does not know a guest that is here");
+  }
+  if (std::ranges::count(record->image().wanted(), self_.host) != 0) vault_reconciler_.wake();
+  co_await apply_record(*record);
+  co_await follow_commit(*record);
+}
+
+// That this daemon has no copy of a guest does not show that its process has ended.
+Task<> GuestReconciler::check_is_gone(const GuestRecord& record) {
+  const Path directory = guests_.directory_of(record.instance());
+  const auto process = co_await blocking().run([&] { return guest::find_orphan(directory); });
+  if (!process) co_return;
+  throw Error(Error::kCorrupt,
+              "it still runs as process {}, but {} has gone. Put run_dir back and restart this "
+              "daemon, or end that process to have the guest started again",
+              *process, directory.string());
+}
+
+Task<> GuestReconciler::apply_record(GuestRecord record) {
+  const auto copies = guests_.of(record.definition().name());
+  const bool may_have_run =
+      record.state() == GuestRecord::RUNNING || record.state() == GuestRecord::DELETING;
+  if (may_have_run && record.owner() == self_.host && record.boot_id() == self_.boot_id &&
+      std::ranges::count(copies, record.instance(), &guest::LocalGuest::instance) == 0) {
+    co_await check_is_gone(record);
+  }
+
+  std::shared_ptr<guest::LocalGuest> own;
+  for (const auto& copy : copies) {
+    if (ledger::may_run(record, self_, copy->instance()) == RunDecision::kEnd ||
+        !copy->process().is_alive()) {
+      co_await guests_.destroy(copy);
+    } else if (copy->instance() == record.instance()) {
+      own = copy;
+    }
+  }
+  if (record.owner() != self_.host) co_return;
+  if (record.state() == GuestRecord::DELETING) {
+    co_await report(record, Report::DELETED);
+    co_return vault_reconciler_.wake();
+  }
+
+  const RunDecision decision = ledger::may_run(record, self_, record.instance());
+  if (decision == RunDecision::kEnd)
+    co_return;  // from an earlier boot, say: the coordinator's business
+  if (record.has_move()) throw Error(Error::kConflict, "a move is still open");
+  if (decision == RunDecision::kWait) {
+    auto error = own ? std::nullopt : co_await attempt(start(record));
+    // A process that dies as it starts may not do so again, and to give up takes an administrator.
+    for (int tries = 1; error && error->kind() == Error::kFailed && tries < kMaxStarts; ++tries) {
+      error = co_await attempt(start(record));
+    }
+    if (error && (error->kind() == Error::kUnknown || error->kind() == Error::kNoRoom))
+      throw Error(*error);
+    if (error)
+      spdlog::error("cannot start: {}: guest={}", error->what(), record.definition().name());
+    const auto after = co_await report(record, error ? Report::FAILED : Report::STARTED,
+                                       error ? error->what() : "");
+    if (after && after->SerializeAsString() != record.SerializeAsString())
+      co_await apply_record(*after);
+  } else if (own) {
+    co_await blocking().run([&] { own->process().resume(); }, Priority::kUrgent);
+    own->hash_ahead();
+    if (record.starting() != GuestRecord::RUNNING) co_await report(record, Report::RESUMED);
+  } else {
+    spdlog::error("its process has died: guest={}", record.definition().name());
+    co_await report(record, Report::DIED, "its process died");
+  }
+}
+
+// Runs after the host has been made to agree with the record. The guest's lock is held, so no move
+// is syncing its image or checking its copy here.
+Task<> GuestReconciler::follow_commit(const GuestRecord& record) {
+  const std::string& guest = record.definition().name();
+  const proto::MoveRecord& move = record.uncommitted().move();
+  const bool is_source = move.source() == self_.host;
+  if (!is_source && move.destination() != self_.host) {
+    awaiting_commit_.erase(guest);
+    co_return vault::remove_unwritten(guests_.directory_of(record.instance()));
+  }
+  awaiting_commit_.insert(guest);
+  if (is_source && move.source_check() == proto::MoveRecord::NO_CHECK) {
+    // The paused copy is the only one that the record lets this host keep.
+    const auto copies = guests_.of(guest);
+    co_await move::check_after_restart(ledger_, record, copies.empty() ? nullptr : copies[0].get());
+  } else if (!is_source && !record.uncommitted().replicas().empty()) {
+    co_await ledger_.ask(ledger::synced_request(self_, guest, move.id(), {}));
+    vault_reconciler_.wake();
+  }
+}
+
+Task<> GuestReconciler::start(const GuestRecord& record) {
+  const bool restoring = record.state() == GuestRecord::RESTORING;
+  spdlog::info("{}: guest={}", restoring ? "restoring" : "booting", record.definition().name());
+  co_await guests_.create(record.definition(), record.instance(),
+                          restoring ? guest::Start::kEmpty : guest::Start::kBoot,
+                          [&](guest::LocalGuest& copy) -> Task<> {
+                            if (restoring) co_await vault_reconciler_.restore(copy, record.image());
+                          });
+}
+
+Task<std::optional<GuestRecord>> GuestReconciler::report(const GuestRecord& record,
+                                                         Report::What what, std::string reason) {
+  proto::ChangeGuest change;
+  change.set_guest(record.definition().name());
+  change.mutable_report()->set_what(what);
+  change.mutable_report()->set_instance(record.instance());
+  change.mutable_report()->set_boot_id(self_.boot_id);
+  change.mutable_report()->set_reason(std::move(reason));
+  return ledger_.ask(std::move(change));
+}
+
+}  // namespace gangway::agent

@@ -1,0 +1,64 @@
+#pragma once
+
+#include "agent/local_guests.h"
+#include "agent/registration.h"
+#include "agent/vault_reconciler.h"
+
+namespace gangway::agent {
+
+// Makes this host's guests agree with the ledger. It is the only path by which a guest is booted or
+// restored, or is resumed or ended after a daemon has died. It lives as long as the loop runs. Loop
+// only.
+class GuestReconciler {
+ public:
+  GuestReconciler(ledger::FencedLedgerClient& ledger, LocalGuests& guests,
+                  VaultReconciler& vault_reconciler, Registration& registration)
+      : ledger_(ledger),
+        guests_(guests),
+        vault_reconciler_(vault_reconciler),
+        registration_(registration) {}
+
+  // The work in progress on one guest. A move and a reconciliation each hold the lock from start to
+  // end, so a later move's pause cannot overtake an answer from the ledger.
+  struct Move {
+    uint64_t id;
+    std::function<void(std::string)> cancel;
+    std::function<bool()> is_open = [] { return true; };  // in the ledger, as far as this end knows
+  };
+  struct Slot {
+    Gate lock;
+    std::optional<Move> move;
+    bool reconcile_wanted = false;
+  };
+  std::shared_ptr<Slot> slot_of(const std::string& guest);
+
+  void reconcile_soon(const std::string& guest);
+  Task<> reconcile_all();
+  Task<> poll();  // notices processes that die and moves that commit; never returns
+  // Runs one end of a move, and then does with the copy what was decided. The caller holds the
+  // lock.
+  Task<> finish_move(std::shared_ptr<guest::LocalGuest> copy, Task<ledger::RunDecision> move);
+  bool is_awaiting_commit(const std::string& guest) const {
+    return awaiting_commit_.contains(guest);
+  }
+
+ private:
+  Task<> reconcile(std::string guest);
+  Task<> apply_record(proto::GuestRecord record);
+  Task<> check_is_gone(const proto::GuestRecord& record);
+  Task<> follow_commit(const proto::GuestRecord& record);
+  Task<> start(const proto::GuestRecord& record);
+  Task<std::optional<proto::GuestRecord>> report(const proto::GuestRecord& record,
+                                                 proto::ChangeGuest::Report::What what,
+                                                 std::string reason = "");
+
+  ledger::FencedLedgerClient& ledger_;
+  const ledger::Self& self_ = ledger_.self();
+  LocalGuests& guests_;
+  VaultReconciler& vault_reconciler_;
+  Registration& registration_;
+  std::map<std::string, std::weak_ptr<Slot>> slots_;
+  std::set<std::string> awaiting_commit_;  // guests whose records are polled until the move ends
+};
+
+}  // namespace gangway::agent

@@ -1,0 +1,144 @@
+#include "agent/local_guests.h"
+
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+
+#include <charconv>
+
+namespace gangway::agent {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr const char* kDefinition = "definition";
+constexpr const char* kLastMove = "last-move";
+constexpr const char* kUnfinished = "unfinished";
+
+}  // namespace
+
+LocalGuests::LocalGuests(Path run_dir, guest::Settings settings, uint64_t memory_bytes)
+    : run_dir_(std::move(run_dir)), settings_(std::move(settings)), memory_bytes_(memory_bytes) {
+  fs::create_directories(run_dir_);
+}
+
+Path LocalGuests::directory_of(uint64_t instance) const {
+  return run_dir_ / fmt::format("{:016x}", instance);
+}
+
+Task<> LocalGuests::adopt_all() {
+  std::vector<Path> directories;
+  for (const auto& entry : fs::directory_iterator(run_dir_)) directories.push_back(entry);
+  for (const Path& directory : directories) {
+    // A copy that cannot be adopted may still be running, so nothing is done without it.
+    std::shared_ptr<guest::LocalGuest> copy;
+    const auto take_over = [&]() -> Task<> {
+      copy = co_await blocking().run([&] { return adopt(directory); });
+    };
+    while (const auto error = co_await attempt(take_over())) {
+      spdlog::error("adopting the guest in {}: {}", directory.string(), error->what());
+      co_await sleep(1s);
+    }
+    if (!copy) continue;
+    used_bytes_ += copy->definition().memory_bytes();
+    guests_[copy->instance()] = copy;
+  }
+}
+
+std::shared_ptr<guest::LocalGuest> LocalGuests::adopt(const Path& directory) const {
+  const std::string name = directory.filename();
+  uint64_t instance = 0;
+  std::from_chars(name.data(), name.data() + name.size(), instance, 16);
+  if (directory != directory_of(instance)) return nullptr;
+
+  proto::GuestDefinition definition;
+  std::unique_ptr<guest::Guest> process;
+  if (fs::exists(directory / kDefinition) &&
+      definition.ParseFromString(read_file(directory / kDefinition))) {
+    process = guest::adopt(settings_, definition, directory);
+  }
+  if (process && !fs::exists(directory / kUnfinished)) {
+    return std::make_shared<guest::LocalGuest>(definition, instance, std::move(process), false);
+  }
+  if (process) process->destroy();
+  fs::remove_all(directory);
+  return nullptr;
+}
+
+Task<std::shared_ptr<guest::LocalGuest>> LocalGuests::create(proto::GuestDefinition definition,
+                                                             uint64_t instance, guest::Start how,
+                                                             Fill fill) {
+  const uint64_t size = definition.memory_bytes();
+  if (size > memory_bytes_ || used_bytes_ > memory_bytes_ - size) {
+    throw Error(Error::kNoRoom, "{} needs {}, and guests here already hold {} of {}",
+                definition.name(), format_bytes(size), format_bytes(used_bytes_),
+                format_bytes(memory_bytes_));
+  }
+  const Path directory = directory_of(instance);
+  if (!fs::create_directory(directory))
+    throw Error(Error::kConflict, "that instance is here already");
+  used_bytes_ += size;
+
+  std::shared_ptr<guest::LocalGuest> copy;
+  const auto start = [&]() -> Task<> {
+    copy = co_await blocking().run([&] {
+      if (fill) File::open(directory / kUnfinished, O_WRONLY | O_CREAT);
+      replace_unsynced_file(directory / kDefinition, definition.SerializeAsString());
+      return std::make_shared<guest::LocalGuest>(
+          definition, instance, guest::start(settings_, definition, directory, how),
+          how == guest::Start::kEmpty);
+    });
+    guests_[instance] = copy;
+    if (!fill) co_return;
+    co_await fill(*copy);
+    fs::remove(directory / kUnfinished);
+  };
+  const auto error = co_await attempt(start());
+  if (!error) co_return copy;
+  if (copy) {
+    co_await destroy(copy);
+  } else {
+    used_bytes_ -= size;
+    fs::remove_all(directory);
+  }
+  throw Error(*error);
+}
+
+Task<> LocalGuests::destroy(std::shared_ptr<guest::LocalGuest> copy) {
+  copy->retire();
+  co_await blocking().run([&] {
+    copy->process().destroy();
+    fs::remove_all(directory_of(copy->instance()));
+  });
+  if (guests_.erase(copy->instance()) != 0) used_bytes_ -= copy->definition().memory_bytes();
+}
+
+void LocalGuests::note_move(const guest::LocalGuest& copy, uint64_t move) const {
+  replace_unsynced_file(directory_of(copy.instance()) / kLastMove, std::to_string(move));
+}
+
+uint64_t LocalGuests::last_move(const guest::LocalGuest& copy) const {
+  const Path file = directory_of(copy.instance()) / kLastMove;
+  return fs::exists(file) ? std::stoull(read_file(file)) : copy.instance();
+}
+
+std::vector<std::shared_ptr<guest::LocalGuest>> LocalGuests::all() const {
+  std::vector<std::shared_ptr<guest::LocalGuest>> all;
+  all.reserve(guests_.size());
+  for (const auto& [instance, copy] : guests_) all.push_back(copy);
+  return all;
+}
+
+std::vector<std::shared_ptr<guest::LocalGuest>> LocalGuests::of(const std::string& guest) const {
+  auto some = all();
+  std::erase_if(some, [&](const auto& copy) { return copy->name() != guest; });
+  return some;
+}
+
+std::vector<std::shared_ptr<guest::LocalGuest>> LocalGuests::running() const {
+  auto some = all();
+  std::erase_if(some,
+                [](const auto& copy) { return !copy->is_hashing_ahead() || copy->retired(); });
+  return some;
+}
+
+}  // namespace gangway::agent

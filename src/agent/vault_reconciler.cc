@@ -1,0 +1,130 @@
+#include "agent/vault_reconciler.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "agent/restore_image.h"
+#include "base/lists.h"
+#include "ledger/uncommitted.h"
+
+namespace gangway::agent {
+namespace {
+
+constexpr Duration kMinInterval = 100ms;  // between two readings of the duties
+constexpr Duration kRetryInterval = 2s;
+constexpr Duration kOpenGangPollInterval = 3s;
+constexpr Duration kIdlePollInterval = 1min;
+
+// The same image, with its holders as they are now.
+proto::Image latest(const proto::Image& image, const proto::Duties& duties) {
+  for (const proto::GuestRecord& guest : duties.guests()) {
+    if (guest.image().root() == image.root() && guest.image().log() == image.log()) {
+      return guest.image();
+    }
+  }
+  return image;
+}
+
+std::vector<proto::Image> images_in(const proto::Duties& duties) {
+  std::vector<proto::Image> images;
+  for (const proto::GuestRecord& guest : duties.guests()) {
+    if (guest.has_image()) images.push_back(guest.image());
+  }
+  return images;
+}
+
+}  // namespace
+
+VaultReconciler::VaultReconciler(vault::Vault& vault, rack::Member& member,
+                                 ledger::FencedLedgerClient& ledger, const LocalGuests& copies)
+    : vault_(vault), member_(member), ledger_(ledger), repairer_(vault, member, ledger, copies) {
+  spawn("keeping images", follow_duties());
+  spawn("polling for duties", poll());
+  spawn("scrubbing images", scrubber_.run([this] { wake(/*verify_all=*/true); }));
+}
+
+void VaultReconciler::wake(bool verify_all) {
+  woken_ = true;
+  verify_all_ |= verify_all;
+  waking_.notify();
+}
+
+Task<> VaultReconciler::restore(guest::LocalGuest& copy, proto::Image image) {
+  const proto::Duties duties = co_await ledger_.unfenced().duties();
+  image = latest(image, duties);
+  std::optional<Error> error;
+  {
+    vault::Mender mender(vault_, member_, image, holders_of(image, duties));
+    ++restoring_;
+    error = co_await attempt(restore_image(mender, image.root(), copy));
+    --restoring_;
+  }
+  repairer_.mark_unverified(image);  // what was repaired on the way is not synced yet
+  wake();
+  if (!error) co_return;
+  // A new holder may have been asked too early, and the old one too late.
+  if (error->kind() == Error::kCorrupt &&
+      latest(image, co_await ledger_.unfenced().duties()).SerializeAsString() !=
+          image.SerializeAsString()) {
+    throw Error(Error::kUnknown, "its image changed hands while it was being read");
+  }
+  throw Error(*error);
+}
+
+Task<> VaultReconciler::follow_duties() {
+  for (;;) {
+    co_await waking_.until([&] { return woken_; });
+    woken_ = false;
+    if (const auto error = co_await attempt(reconcile())) {
+      spdlog::warn("keeping images: {}", error->what());
+      co_await waking_.until([&] { return woken_; }, now() + kRetryInterval);
+      woken_ = true;
+    }
+    co_await sleep(kMinInterval);
+  }
+}
+
+// Nobody tells a host that an image has been committed in one of its logs, or that a gang is over.
+// It is told when an image is dropped, but that message may be lost.
+Task<> VaultReconciler::poll() {
+  for (Time polled = now();;) {
+    co_await sleep(kOpenGangPollInterval);
+    if (gc_.has_uncollected_logs() || (vault_.size() > 0 && now() >= polled + kIdlePollInterval)) {
+      polled = now();
+      wake();
+    }
+  }
+}
+
+Task<> VaultReconciler::reconcile() {
+  // Listed first, since a log that is made after the duties are read may be of a newer gang.
+  const Logs logs = vault_.logs();
+  const bool verify_all = verify_all_;
+  const proto::Duties duties = ledger::one_record_per_image(co_await ledger_.unfenced().duties());
+  if (verify_all) verify_all_ = false;
+
+  repairer_.take_duties(duties, verify_all);
+  const auto is_open = [&](const auto& log) { return has(duties.open_gangs(), log->gang()); };
+  scrubber_.set_images(repairer_.held(), std::ranges::any_of(logs, is_open));
+  // Garbage goes first, since a repair may need its space.
+  const auto gc_failure = co_await attempt(collect_garbage(logs, duties));
+  if (repairer_.has_work()) {
+    co_await repairer_.repair(duties);
+    woken_ = true;  // the repairs have changed the duties, and may let a log be trimmed
+  }
+  if (gc_failure) throw Error(*gc_failure);
+}
+
+Task<> VaultReconciler::collect_garbage(const Logs& logs, const proto::Duties& duties) {
+  const std::vector<proto::Image> images = images_in(duties);
+  std::optional<Error> failure;
+  for (const auto& log : logs) {
+    // A restore may be storing the frames of an image that these duties do not name yet.
+    if (has(duties.open_gangs(), log->gang()) || restoring_ > 0) continue;
+    if (auto error = co_await attempt(gc_.collect(log, images))) failure = std::move(error);
+  }
+  if (failure) throw Error(*failure);
+}
+
+}  // namespace gangway::agent

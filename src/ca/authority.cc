@@ -1,0 +1,220 @@
+#include "ca/authority.h"
+
+#include <arpa/inet.h>
+#include <fcntl.h>
+#include <openssl/pem.h>
+#include <openssl/x509v3.h>
+
+#include <sstream>
+
+#include "base/error.h"
+#include "base/names.h"
+
+namespace gangway::ca {
+namespace {
+
+constexpr int kAuthorityDays = 20 * 365;
+constexpr long kClockSlackSeconds = 24 * 3600;  // valid from yesterday, for hosts with slow clocks
+
+void require(bool worked) {
+  if (!worked) throw Error(Error::kFailed, "making a certificate: {}", net::tls_error());
+}
+
+template <typename T>
+std::shared_ptr<T> own(T* object, void (*release)(T*)) {
+  require(object != nullptr);
+  return {object, release};
+}
+
+template <typename T>
+std::shared_ptr<T> read_pem(const Path& path, T* (*read)(BIO*, T**, pem_password_cb*, void*),
+                            void (*release)(T*)) {
+  const std::string text = read_file(path);
+  const auto input = own(BIO_new_mem_buf(text.data(), text.size()), BIO_free_all);
+  T* object = read(input.get(), nullptr, nullptr, nullptr);
+  if (object == nullptr)
+    throw Error(Error::kInvalid, "reading {}: {}", path.string(), net::tls_error());
+  return {object, release};
+}
+
+template <typename Write, typename... Arguments>
+std::string to_pem(Write write, Arguments... arguments) {
+  const auto output = own(BIO_new(BIO_s_mem()), BIO_free_all);
+  require(write(output.get(), arguments...) == 1);
+  char* text = nullptr;
+  const size_t size = BIO_get_mem_data(output.get(), &text);
+  return {text, size};
+}
+
+std::string key_to_pem(const EVP_PKEY* key) {
+  return to_pem(PEM_write_bio_PrivateKey, key, nullptr, nullptr, 0, nullptr, nullptr);
+}
+
+// Not synced: thousands are made at a time, and a lost one can be issued again.
+void put_file(const Path& path, std::string_view content, int mode) {
+  const Path draft = path.string() + ".new";
+  File::open(draft, O_WRONLY | O_CREAT | O_TRUNC, mode).write(as_bytes(content));
+  std::filesystem::rename(draft, path);
+}
+
+std::shared_ptr<EVP_PKEY> new_key() { return own(EVP_EC_gen("P-256"), EVP_PKEY_free); }
+
+std::shared_ptr<X509> new_certificate(EVP_PKEY* key, uint64_t serial, int days) {
+  auto certificate = own(X509_new(), X509_free);
+  require(X509_set_version(certificate.get(), X509_VERSION_3) &&
+          ASN1_INTEGER_set_uint64(X509_get_serialNumber(certificate.get()), serial) &&
+          X509_gmtime_adj(X509_getm_notBefore(certificate.get()), -kClockSlackSeconds) &&
+          X509_time_adj_ex(X509_getm_notAfter(certificate.get()), days, 0, nullptr) &&
+          X509_set_pubkey(certificate.get(), key));
+  return certificate;
+}
+
+void add_to_subject(X509* certificate, int field, std::string_view text) {
+  require(X509_NAME_add_entry_by_NID(X509_get_subject_name(certificate), field, MBSTRING_UTF8,
+                                     as_bytes(text).data(), text.size(), -1, 0));
+}
+
+void add_extension(X509* certificate, int kind, const std::string& text) {
+  const auto extension =
+      own(X509V3_EXT_nconf_nid(nullptr, nullptr, kind, text.c_str()), X509_EXTENSION_free);
+  require(X509_add_ext(certificate, extension.get(), -1));
+}
+
+void sign(X509* certificate, const X509* issuer, EVP_PKEY* key) {
+  require(X509_set_issuer_name(certificate, X509_get_subject_name(issuer)) &&
+          X509_sign(certificate, key, EVP_sha256()));
+}
+
+void publish(X509_CRL* list, const X509* issuer, EVP_PKEY* key, const Path& path) {
+  const auto since = own(X509_gmtime_adj(nullptr, -kClockSlackSeconds), ASN1_TIME_free);
+  // It lasts as long as the authority: a list that expired would cut every host off at once.
+  require(X509_CRL_set_version(list, X509_CRL_VERSION_2) &&
+          X509_CRL_set_issuer_name(list, X509_get_subject_name(issuer)) &&
+          X509_CRL_set1_lastUpdate(list, since.get()) &&
+          X509_CRL_set1_nextUpdate(list, X509_get0_notAfter(issuer)) && X509_CRL_sort(list) &&
+          X509_CRL_sign(list, key, EVP_sha256()));
+  replace_file(path, to_pem(PEM_write_bio_X509_CRL, list), 0644);
+}
+
+std::string alternative_names(const std::vector<std::string>& addresses) {
+  std::vector<std::string> names;
+  for (const std::string& address : addresses) {
+    in6_addr parsed{};
+    if (inet_pton(AF_INET, address.c_str(), &parsed) == 1 ||
+        inet_pton(AF_INET6, address.c_str(), &parsed) == 1) {
+      names.push_back("IP:" + address);
+      continue;
+    }
+    check_name("an address", address);
+    names.push_back("DNS:" + address);
+  }
+  return fmt::format("{}", fmt::join(names, ","));
+}
+
+}  // namespace
+
+Authority::Signer Authority::make_signer(const Path& directory, const std::string& name,
+                                         const Signer* parent) {
+  Signer made{.key = new_key()};
+  made.certificate = new_certificate(made.key.get(), random_id(), kAuthorityDays);
+  X509* certificate = made.certificate.get();
+  // A name of its own lets hosts trust two authorities while one replaces the other.
+  add_to_subject(certificate, NID_commonName,
+                 fmt::format("gangway-{:08x}", static_cast<uint32_t>(random_id())));
+  add_extension(certificate, NID_basic_constraints, "critical,CA:TRUE");
+  add_extension(certificate, NID_key_usage, "critical,keyCertSign,cRLSign");
+  const Signer& signer = parent != nullptr ? *parent : made;
+  sign(certificate, signer.certificate.get(), signer.key.get());
+  replace_file(directory / (name + ".pem"), to_pem(PEM_write_bio_X509, certificate), 0644);
+  replace_file(directory / (name + ".key"), key_to_pem(made.key.get()));
+  return made;
+}
+
+Authority::Signer Authority::load_signer(const Path& directory, const std::string& name) {
+  if (!std::filesystem::exists(directory / (name + ".key"))) {
+    throw Error(Error::kInvalid, "{0} holds no authority; make one with: gangway certs init {0}",
+                directory.string());
+  }
+  return {read_pem(directory / (name + ".pem"), PEM_read_bio_X509, X509_free),
+          read_pem(directory / (name + ".key"), PEM_read_bio_PrivateKey, EVP_PKEY_free)};
+}
+
+Authority Authority::create(const Path& directory) {
+  if (std::filesystem::exists(directory / "ca.key")) {
+    throw Error(Error::kConflict, "{} already holds an authority", directory.string());
+  }
+  std::filesystem::create_directories(directory);
+  const Signer root = make_signer(directory, "ca", nullptr);
+  make_signer(directory, "control-ca", &root);
+  publish(own(X509_CRL_new(), X509_CRL_free).get(), root.certificate.get(), root.key.get(),
+          directory / "revoked.pem");
+  replace_file(directory / "issued.txt", "", 0644);
+  return Authority(directory);
+}
+
+Authority::Authority(Path directory)
+    : directory_(std::move(directory)),
+      root_(load_signer(directory_, "ca")),
+      control_(load_signer(directory_, "control-ca")) {}
+
+net::TlsFiles Authority::issue(const net::Identity& holder,
+                               const std::vector<std::string>& addresses, int days) const {
+  check_name("a certificate's holder", holder.name);
+  if (holder.name == "ca" || holder.name == "control-ca" || holder.name == "revoked") {
+    throw Error(Error::kInvalid, "the name \"{}\" is the authority's own", holder.name);
+  }
+  const uint64_t serial = random_id();
+  const auto key = new_key();
+  const auto certificate = new_certificate(key.get(), serial, days);
+  if (holder.role == net::Identity::Role::kHost) {
+    check_name("a host's rack", holder.rack);
+    add_to_subject(certificate.get(), NID_localityName, holder.rack);
+  }
+  add_to_subject(certificate.get(), NID_organizationalUnitName, net::name_of(holder.role));
+  add_to_subject(certificate.get(), NID_commonName, holder.name);
+  add_extension(certificate.get(), NID_ext_key_usage, "serverAuth,clientAuth");
+  if (const std::string names = alternative_names(addresses); !names.empty()) {
+    add_extension(certificate.get(), NID_subject_alt_name, names);
+  }
+  const Signer& signer = holder.role == net::Identity::Role::kControl ? control_ : root_;
+  sign(certificate.get(), signer.certificate.get(), signer.key.get());
+  std::string chain = to_pem(PEM_write_bio_X509, certificate.get());
+  if (&signer != &root_) chain += to_pem(PEM_write_bio_X509, signer.certificate.get());
+
+  File::open(directory_ / "issued.txt", O_WRONLY | O_CREAT | O_APPEND, 0644)
+      .write(as_bytes(fmt::format("{:016x} {}\n", serial, holder.name)));
+  net::TlsFiles files{directory_ / "ca.pem", directory_ / (holder.name + ".pem"),
+                      directory_ / (holder.name + ".key")};
+  put_file(files.key, key_to_pem(key.get()), 0600);
+  put_file(files.certificate, chain, 0644);
+  return files;
+}
+
+size_t Authority::revoke(const std::string& name, Which which) const {
+  std::vector<uint64_t> serials;
+  std::istringstream issued(read_file(directory_ / "issued.txt"));
+  std::string holder;
+  for (uint64_t serial = 0; issued >> std::hex >> serial >> holder;) {
+    if (holder == name) serials.push_back(serial);
+  }
+  if (serials.empty()) throw Error(Error::kNotFound, "no certificate was issued to \"{}\"", name);
+  if (which == Which::kSuperseded) serials.pop_back();
+
+  const auto list = read_pem(revocation_list(), PEM_read_bio_X509_CRL, X509_CRL_free);
+  const auto today = own(X509_gmtime_adj(nullptr, 0), ASN1_TIME_free);
+  size_t added = 0;
+  for (const uint64_t serial : serials) {
+    const auto number = own(ASN1_INTEGER_new(), ASN1_INTEGER_free);
+    require(ASN1_INTEGER_set_uint64(number.get(), serial));
+    if (X509_CRL_get0_by_serial(list.get(), nullptr, number.get()) != 0) continue;
+    X509_REVOKED* entry = X509_REVOKED_new();  // the list will own it
+    require(entry != nullptr && X509_REVOKED_set_serialNumber(entry, number.get()) &&
+            X509_REVOKED_set_revocationDate(entry, today.get()) &&
+            X509_CRL_add0_revoked(list.get(), entry));
+    ++added;
+  }
+  publish(list.get(), root_.certificate.get(), root_.key.get(), revocation_list());
+  return added;
+}
+
+}  // namespace gangway::ca

@@ -1,0 +1,97 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <nlohmann/json_fwd.hpp>
+#include <optional>
+#include <vector>
+
+#include "base/async.h"
+#include "etcd/hedge.h"
+#include "net/identity.h"
+
+namespace gangway::etcd {
+
+class Gateway;
+
+// Counts the store's writing transactions. A key's revision is that of its last write, or 0 if it
+// is absent.
+using Revision = int64_t;
+
+// Each member's name and its address for clients.
+using Members = std::map<std::string, std::string>;
+
+struct Entry {
+  std::string key;
+  std::string value;
+  Revision revision = 0;
+};
+
+// If every key in `expect` is at its revision, makes the writes. Otherwise reads those keys.
+struct Transaction {
+  static constexpr size_t kMaxKeys = 128;  // in each of the two; etcd's limit, as is 1.5 MiB
+
+  std::map<std::string, Revision> expect;
+  std::map<std::string, std::optional<std::string>> writes;  // no value: remove the key
+};
+
+struct Outcome {
+  bool succeeded = false;
+  Revision revision = 0;               // the store's, just afterwards
+  std::map<std::string, Entry> found;  // if it did not succeed: every expected key
+};
+
+// A client of etcd, through its v3 JSON gateway. It keeps its connections open, and turns to the
+// next member when one fails or is slow. It lives as long as the loop runs. Loop only.
+//
+// etcd 3.4 can serve stale reads after a pause, so only transact() may decide anything.
+class Client {
+ public:
+  static constexpr Duration kTimeout = 3s;
+
+  // Prefers the member that bears the certificate's name.
+  Client(net::Credentials& credentials, const Members& members);
+  ~Client();
+
+  // Always goes through the log, even with nothing to write, so its outcome is never stale.
+  // Throws Error::kUnknown if no member answered: it may still take effect, at any later time.
+  // It may be sent more than once, so a transaction that did not succeed may have been beaten by
+  // its own twin: look at what was found. For the same reason, expect every key that is written.
+  Task<Outcome> transact(Transaction transaction, Duration timeout = kTimeout);
+
+  // Hands over the whole store as of one revision, a page at a time, and returns that revision.
+  Task<Revision> read_all(std::function<void(std::vector<Entry>)> page);
+
+  struct Change {
+    Entry entry;  // its revision is that of the change
+    bool removed = false;
+  };
+  // Hands over every change after a revision, in order and in whole transactions. Ends only by
+  // throwing: Error::kNotFound if those changes have been compacted away, or Error::kUnknown if
+  // the member failed or had nothing to say for `silence`.
+  Task<> watch(Revision after, Duration silence, std::function<void(std::vector<Change>)> changes);
+
+  struct MemberHealth {
+    std::string name;
+    std::string address;
+    bool voting = false;   // it answers, has a vote, and knows of a leader
+    bool healthy = false;  // and has raised no alarm
+    bool leader = false;
+    bool learner = false;  // it is rejoining
+    std::string trouble;   // why it is not healthy
+    Revision revision = 0;
+    uint64_t database_bytes = 0;
+  };
+  // Asks every member. Takes at most a second, and does not throw.
+  Task<std::vector<MemberHealth>> health();
+
+  // Any other request of etcd's API, to whichever member answers. It may be sent more than once.
+  Task<nlohmann::json> call(std::string path, std::string request, Duration timeout = kTimeout);
+
+ private:
+  std::vector<std::unique_ptr<Gateway>> members_;
+  size_t watched_;
+  Hedge hedge_;
+};
+
+}  // namespace gangway::etcd

@@ -1,0 +1,155 @@
+#include "etcd/gateway.h"
+
+#include <absl/strings/numbers.h>
+#include <poll.h>
+
+#include <boost/asio/redirect_error.hpp>
+#include <boost/asio/ssl/stream.hpp>
+#include <boost/beast/core/flat_buffer.hpp>
+#include <boost/beast/core/tcp_stream.hpp>
+#include <boost/beast/http.hpp>
+
+#include "net/network.h"
+
+namespace gangway::etcd {
+namespace {
+
+namespace beast = boost::beast;
+namespace http = beast::http;
+
+constexpr uint64_t kMaxReply = 256 * kMiB;
+
+Error::Kind kind_of(int grpc_code) {
+  constexpr int kInvalidArgument = 3;
+  constexpr int kOutOfRange = 11;
+  if (grpc_code == kInvalidArgument) return Error::kInvalid;
+  return grpc_code == kOutOfRange ? Error::kNotFound : Error::kUnknown;
+}
+
+asio::ssl::context share(SSL_CTX* context) {
+  SSL_CTX_up_ref(context);
+  return asio::ssl::context(context);
+}
+
+}  // namespace
+
+struct Gateway::Link {
+  explicit Link(SSL_CTX* settings) : context(share(settings)), tls(loop(), context) {}
+  beast::tcp_stream& tcp() { return tls.next_layer(); }
+  // A member says nothing between calls, unless it is hanging up.
+  bool hung_up() {
+    pollfd socket{.fd = tcp().socket().native_handle(), .events = POLLIN};
+    return poll(&socket, 1, 0) != 0;
+  }
+
+  asio::ssl::context context;
+  asio::ssl::stream<beast::tcp_stream> tls;
+  beast::flat_buffer buffer;
+};
+
+Gateway::Gateway(net::Credentials& credentials, std::string name, std::string address)
+    : credentials_(credentials), name_(std::move(name)), address_(std::move(address)) {}
+
+Gateway::~Gateway() = default;
+
+Error Gateway::failure(const std::exception& cause) const {
+  const auto* system = dynamic_cast<const boost::system::system_error*>(&cause);
+  return {Error::kUnknown, "asking the store's member {} at {}: {}", name_, address_,
+          system != nullptr ? system->code().message() : cause.what()};
+}
+
+Task<std::unique_ptr<Gateway::Link>> Gateway::connect(Time deadline) {
+  auto link = std::make_unique<Link>(credentials_.context());
+  link->buffer.reserve(64 * kKiB);  // Beast reads no more at a time than there is room for
+  link->tcp().expires_at(deadline);
+  co_await link->tcp().async_connect(net::parse_address(address_), asio::use_awaitable);
+  link->tcp().socket().set_option(asio::ip::tcp::no_delay(true));
+  co_await link->tls.async_handshake(asio::ssl::stream_base::client, asio::use_awaitable);
+  const net::Identity peer = net::peer_identity(link->tls.native_handle());
+  if (peer.role != net::Identity::Role::kControl) {
+    throw Error(Error::kDenied, "its certificate is that of {}, not a control host", peer.name);
+  }
+  co_return link;
+}
+
+Task<> Gateway::send(Link& link, const std::string& path, std::string request) {
+  // In one piece: asio::ssl makes a record, and a system call, of each buffer.
+  const std::string message =
+      fmt::format("{} {} HTTP/1.1\r\nHost: {}\r\nContent-Length: {}\r\n\r\n{}",
+                  request.empty() ? "GET" : "POST", path, address_, request.size(), request);
+  co_await asio::async_write(link.tls, asio::buffer(message), asio::use_awaitable);
+}
+
+Task<Json> Gateway::call(std::string path, std::string request, Time deadline) {
+  const Gate::Pass pass = co_await links_.enter();
+  if (now() >= deadline) throw Error(Error::kUnknown, "the store's member {} is too busy", name_);
+  http::response_parser<http::string_body> parser;
+  parser.body_limit(kMaxReply);
+  try {
+    while (!idle_.empty() && idle_.back()->hung_up()) idle_.pop_back();
+    std::unique_ptr<Link> link;
+    if (idle_.empty()) {
+      link = co_await connect(deadline);
+    } else {
+      link = std::move(idle_.back());
+      idle_.pop_back();
+    }
+    link->tcp().expires_at(deadline);
+    co_await send(*link, path, std::move(request));
+    co_await http::async_read(link->tls, link->buffer, parser, asio::use_awaitable);
+    if (parser.keep_alive()) idle_.push_back(std::move(link));
+  } catch (const std::exception& cause) {
+    idle_.clear();  // they have most likely gone the same way
+    throw failure(cause);
+  }
+
+  const std::string& body = parser.get().body();
+  Json reply = Json::parse(body, nullptr, /*allow_exceptions=*/false);
+  if (parser.get().result() == http::status::ok && !reply.is_discarded()) co_return reply;
+  if (!reply.is_object()) reply = Json::object();
+  throw Error(kind_of(reply.value("code", 0)), "the store's member {} says: {:.300}", name_,
+              reply.value("message", body));
+}
+
+Task<> Gateway::stream(std::string path, std::string request, Duration silence,
+                       std::function<void(const Json&)> line) {
+  std::string text;
+  auto gather = [&](uint64_t, beast::string_view chunk, beast::error_code&) {
+    text.append(chunk.data(), chunk.size());
+    return chunk.size();
+  };
+  http::response_parser<http::string_body> parser;
+  parser.body_limit(std::numeric_limits<uint64_t>::max());
+  parser.on_chunk_body(gather);
+  try {
+    const std::unique_ptr<Link> link = co_await connect(now() + silence);
+    co_await send(*link, path, std::move(request));
+    while (!parser.is_done() && text.size() < kMaxReply) {
+      size_t searched = text.size();
+      link->tcp().expires_after(silence);
+      co_await http::async_read_some(link->tls, link->buffer, parser, asio::use_awaitable);
+      for (size_t end = 0; (end = text.find('\n', searched)) != std::string::npos; searched = 0) {
+        line(Json::parse(std::string_view(text).substr(0, end)));
+        text.erase(0, end + 1);
+      }
+    }
+    throw Error(Error::kUnknown, "it ended the stream");
+  } catch (const std::exception& cause) {
+    const auto* ours = dynamic_cast<const Error*>(&cause);
+    if (ours != nullptr && ours->kind() == Error::kNotFound) throw;
+    throw failure(cause);
+  }
+}
+
+uint64_t number_in(const Json& object, const char* field) {
+  const auto found = object.find(field);
+  if (found == object.end()) return 0;
+  if (found->is_number()) return found->get<uint64_t>();
+  uint64_t number = 0;
+  if (!found->is_string() || !absl::SimpleAtoi(found->get_ref<const std::string&>(), &number)) {
+    throw Error(Error::kUnknown, "the store sent a {} that is not a number", field);
+  }
+  return number;
+}
+
+}  // namespace gangway::etcd

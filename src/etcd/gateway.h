@@ -1,0 +1,49 @@
+#pragma once
+
+#include <nlohmann/json.hpp>
+#include <vector>
+
+#include "base/async.h"
+#include "net/identity.h"
+
+namespace gangway::etcd {
+
+using Json = nlohmann::json;
+
+// JSON over HTTPS to one address of one etcd member. Loop only.
+//
+// Throws Error::kInvalid if etcd finds a request malformed, Error::kNotFound if it asks for a
+// compacted revision, and otherwise Error::kUnknown.
+class Gateway {
+ public:
+  Gateway(net::Credentials& credentials, std::string name, std::string address);
+  ~Gateway();
+
+  // POSTs the request, or GETs if that is empty.
+  Task<Json> call(std::string path, std::string request, Time deadline);
+  // For a reply that is an endless series of lines. Ends only by throwing.
+  Task<> stream(std::string path, std::string request, Duration silence,
+                std::function<void(const Json&)> line);
+
+  const std::string& name() const { return name_; }
+  const std::string& address() const { return address_; }
+
+ private:
+  struct Link;
+  static constexpr size_t kMaxLinks = 64;
+
+  Task<std::unique_ptr<Link>> connect(Time deadline);
+  Task<> send(Link& link, const std::string& path, std::string request);
+  Error failure(const std::exception& cause) const;
+
+  net::Credentials& credentials_;
+  const std::string name_;
+  const std::string address_;
+  Gate links_{kMaxLinks};
+  std::vector<std::unique_ptr<Link>> idle_;
+};
+
+// The gateway writes 64-bit integers as text, and leaves out those that are zero.
+uint64_t number_in(const Json& object, const char* field);
+
+}  // namespace gangway::etcd

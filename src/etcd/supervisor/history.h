@@ -1,0 +1,22 @@
+// Tells whether one store descends from another. ledger/lineage.h explains eras, and writes the
+// history. No I/O.
+#pragma once
+
+#include "etcd/client.h"
+#include "proto/store.pb.h"
+
+namespace gangway::etcd {
+
+inline constexpr std::string_view kHistoryKey = "/gangway/history";
+
+// Each start of a control host's daemon adds one. These take 15 KB.
+constexpr int kMaxPastEras = 1000;
+
+// Whether the mark lies in this history, or will once its latest era has reached that revision.
+bool includes(const proto::HistoryRecord& history, Revision era_began,
+              const proto::StoreMark& mark);
+
+// Whether a store that has come as far as `later` holds all that `earlier` held.
+bool descends_from(const proto::SeenHistory& later, const proto::SeenHistory& earlier);
+
+}  // namespace gangway::etcd

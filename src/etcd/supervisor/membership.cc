@@ -1,0 +1,112 @@
+#include "etcd/supervisor/membership.h"
+
+#include "etcd/gateway.h"
+#include "etcd/supervisor/history.h"
+#include "etcd/supervisor/member.h"
+
+namespace gangway::etcd {
+namespace {
+
+const char* const kTurnKey = "/gangway/store/rejoining";  // its value is a member's name
+
+bool is_at(const Json& entry, const std::string& client_address) {
+  return entry.value("peerURLs", Json()) == Json::array({peer_url(client_address)});
+}
+
+// Fails if the turn is taken, and then says by whom.
+Transaction look_at_turn() { return {.expect = {{kTurnKey, 0}}}; }
+
+Task<proto::SeenHistory> read_history(Client& etcd) {
+  const std::string key(kHistoryKey);
+  Outcome outcome = co_await etcd.transact({.expect = {{key, 0}}});
+  proto::SeenHistory seen;
+  if (outcome.succeeded) co_return seen;
+  if (!seen.mutable_history()->ParseFromString(outcome.found[key].value)) {
+    throw Error(Error::kCorrupt, "the store's record {} is unreadable", key);
+  }
+  seen.set_era_began(outcome.found[key].revision);
+  seen.set_revision(outcome.revision);
+  co_return seen;
+}
+
+}  // namespace
+
+Membership::Membership(const SupervisorSettings& settings, net::Credentials& credentials)
+    : settings_(settings),
+      credentials_(credentials),
+      all_(credentials, settings.members),
+      own_(credentials, {{settings.name, settings.members.at(settings.name)}}) {}
+
+Members Membership::configured(const Json& entries) const {
+  Members members;
+  for (const Json& entry : entries) {
+    const auto found = std::ranges::find_if(
+        settings_.members, [&](const auto& member) { return is_at(entry, member.second); });
+    if (found == settings_.members.end()) {
+      throw Error(Error::kConflict, "the store has a member that store.members does not name: {}",
+                  entry.dump());
+    }
+    members.insert(*found);
+  }
+  return members;
+}
+
+Task<Json> Membership::own_entry() {
+  const Json list = co_await all_.call("/v3/cluster/member/list", "{}");
+  for (const Json& entry : list.value("members", Json::array())) {
+    if (is_at(entry, settings_.members.at(settings_.name))) co_return entry;
+  }
+  co_return Json();
+}
+
+Task<Members> Membership::replace() {
+  // This write also puts all that the old member ever acknowledged on a majority without it.
+  Transaction take_turn = look_at_turn();
+  take_turn.writes[kTurnKey] = settings_.name;
+  Outcome turn = co_await all_.transact(take_turn);
+  if (!turn.succeeded && turn.found[kTurnKey].value != settings_.name) {
+    throw Error(Error::kConflict, "waiting for {} to rejoin first", turn.found[kTurnKey].value);
+  }
+
+  if (const Json old = co_await own_entry(); !old.is_null()) {
+    co_await all_.call("/v3/cluster/member/remove", Json{{"ID", old.at("ID")}}.dump());
+  }
+  const Json learner = {{"peerURLs", {peer_url(settings_.members.at(settings_.name))}},
+                        {"isLearner", true}};
+  const Json added = co_await all_.call("/v3/cluster/member/add", learner.dump());
+  co_return configured(added.at("members"));
+}
+
+Task<> Membership::promote() {
+  const Json entry = co_await own_entry();
+  if (entry.is_null() || !entry.value("isLearner", false)) co_return;
+  co_await all_.call("/v3/cluster/member/promote", Json{{"ID", entry.at("ID")}}.dump());
+}
+
+Task<> Membership::settle() {
+  Outcome turn = co_await own_.transact(look_at_turn(), 1s);
+  if (turn.succeeded || turn.found[kTurnKey].value != settings_.name) co_return;
+  co_await own_.transact({.expect = {{kTurnKey, turn.found[kTurnKey].revision}},
+                          .writes = {{kTurnKey, std::nullopt}}});
+}
+
+Task<Client::MemberHealth> Membership::health() { co_return (co_await own_.health()).front(); }
+
+Task<proto::SeenHistory> Membership::history_of_majority() { return read_history(all_); }
+
+Task<proto::SeenHistory> Membership::history_of_own_member() { return read_history(own_); }
+
+Task<Members> Membership::as_seen_by_others() {
+  for (const auto& [name, address] : settings_.members) {
+    if (name == settings_.name) continue;
+    Gateway peer(credentials_, name, address_of(address, Port::kPeers));
+    try {
+      co_return configured(co_await peer.call("/members", "", now() + 1s));
+    } catch (const Error& error) {
+      if (error.kind() != Error::kUnknown) throw;
+    }
+  }
+  throw Error(Error::kUnknown, "no other member of the store is running");
+}
+
+}  // namespace gangway::etcd

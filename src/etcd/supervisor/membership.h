@@ -1,0 +1,42 @@
+#pragma once
+
+#include "etcd/supervisor/supervisor.h"
+#include "proto/store.pb.h"
+
+namespace gangway::etcd {
+
+// The changes that a supervisor makes to the store's membership, all about its own member and all
+// through a healthy majority. Each throws Error, and is safe to repeat. Loop only.
+class Membership {
+ public:
+  Membership(const SupervisorSettings& settings, net::Credentials& credentials);
+
+  // Removes this host's member, which must be stopped, and adds a learner in its place. Returns
+  // the members that the store then has.
+  //
+  // Members take turns at this, from here until settle(), so that the store is never more than
+  // one voter short. plan_recovery() counts on that.
+  Task<Members> replace();
+  // Gives the member its vote if it is a learner; that fails until it has caught up.
+  Task<> promote();
+  // Succeeds only once the member has applied a write of its own, and ends its turn.
+  Task<> settle();
+
+  Task<Client::MemberHealth> health();
+  // Both are never stale.
+  Task<proto::SeenHistory> history_of_majority();
+  Task<proto::SeenHistory> history_of_own_member();
+  // The members as another sees them, even one that has no majority.
+  Task<Members> as_seen_by_others();
+
+ private:
+  Task<nlohmann::json> own_entry();
+  Members configured(const nlohmann::json& entries) const;
+
+  const SupervisorSettings& settings_;
+  net::Credentials& credentials_;
+  Client all_;
+  Client own_;
+};
+
+}  // namespace gangway::etcd

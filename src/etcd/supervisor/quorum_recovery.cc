@@ -1,0 +1,131 @@
+#include "etcd/supervisor/quorum_recovery.h"
+
+#include <spdlog/spdlog.h>
+
+#include "etcd/supervisor/member.h"
+#include "etcd/supervisor/recovery_plan.h"
+
+namespace gangway::etcd {
+namespace {
+
+// For a majority that is running to elect a leader. It grows, as a large store is slow to load.
+constexpr Duration kElectionPatience = 5s;
+constexpr Duration kRest = 500ms;
+
+Task<net::ConnectionPtr> dial(net::Network& network, const Members& members,
+                              const std::string& name) {
+  return network.shared(name, address_of(members.at(name), Port::kSupervisor));
+}
+
+Task<> ask(net::Network& network, const Members& members, std::string name, PeerStates& peers) {
+  const net::ConnectionPtr supervisor = co_await dial(network, members, name);
+  const auto state = co_await supervisor->call<proto::KeeperState>(proto::AskKeeper());
+  peers[name] = state;
+}
+
+}  // namespace
+
+Task<PeerStates> poll_peers(net::Network& network, const Members& members) {
+  PeerStates peers;
+  Group asking;
+  for (const auto& [name, address] : members) asking.start(ask(network, members, name, peers));
+  co_await attempt(asking.join());
+  co_return peers;
+}
+
+QuorumRecovery::QuorumRecovery(const SupervisorSettings& settings, net::Network& network)
+    : settings_(settings),
+      network_(network),
+      abandoned_(settings.abandon.begin(), settings.abandon.end()) {
+  for (const std::string& name : abandoned_) {
+    if (settings.members.contains(name)) continue;
+    throw Error(Error::kInvalid, "cannot abandon {}: store.members does not name it", name);
+  }
+  if (abandoned_.size() == settings.members.size()) {
+    throw Error(Error::kInvalid, "cannot abandon every member of the store");
+  }
+}
+
+const std::string& QuorumRecovery::leader() const {
+  return std::ranges::find_if(
+             settings_.members,
+             [&](const auto& member) { return !abandoned_.contains(member.first); })
+      ->first;
+}
+
+void QuorumRecovery::store_serves() {
+  abandoned_.clear();
+  rounds_ = 0;
+  waiting_since_.reset();
+}
+
+Task<net::ConnectionPtr> QuorumRecovery::supervisor(const std::string& name) {
+  return dial(network_, settings_.members, name);
+}
+
+Task<> QuorumRecovery::consider(const PeerStates& peers) {
+  if (!waiting_since_) waiting_since_ = now();
+  for (const auto& [name, address] : settings_.members) {
+    if (peers.contains(name) || abandoned_.contains(name)) continue;
+    throw Error(Error::kConflict,
+                "{} does not answer, and may hold decisions that no other member has; if it will "
+                "not come back, see --abandon in docs/store.md",
+                name);
+  }
+  if (leader() != settings_.name) co_return;
+  const size_t running = std::ranges::count_if(
+      peers, [](const auto& supervisor) { return supervisor.second.running(); });
+  const Duration waited = now() - *waiting_since_;
+  if (running >= majority_of(settings_.members.size()) &&
+      (running == peers.size() || waited < kElectionPatience * static_cast<int>(rounds_ + 1))) {
+    co_return;
+  }
+  if (rounds_ > 0 && waited < kRest) co_return;
+  const auto failure = co_await attempt(recover(peers));
+  waiting_since_ = now();
+  if (!failure) co_return;
+  co_await sleep(kRest);
+  throw Error(*failure);
+}
+
+Task<> QuorumRecovery::recover(const PeerStates& peers) {
+  std::map<std::string, uint64_t> tickets;
+  std::map<std::string, LogEnd> logs;
+  std::map<std::string, proto::SeenHistory> histories;
+  for (const auto& [name, state] : peers) {
+    const auto halted =
+        co_await (co_await supervisor(name))->call<proto::HaltedMember>(proto::HaltMember());
+    tickets[name] = halted.ticket();
+    logs[name] = {halted.last_term(), halted.last_index(), halted.damaged()};
+    if (!abandoned_.contains(name)) histories[name] = halted.seen();
+  }
+  // The logs may be compared only if there was one moment at which all were halted.
+  PeerStates again = co_await poll_peers(network_, settings_.members);
+  for (const auto& [name, ticket] : tickets) {
+    if (again[name].ticket() != ticket)
+      throw Error(Error::kUnknown, "{} did not stay halted", name);
+  }
+
+  check_one_store(histories);
+  const auto plan = plan_recovery(settings_.members.size(), logs, abandoned_, rounds_);
+  ++rounds_;
+  for (const auto& [name, log] : logs) {
+    spdlog::info("{} has a log up to term {}, index {}, and {}", name, log.term, log.index,
+                 plan.contains(name) ? "starts" : "is to rejoin as a new member");
+  }
+  const auto start = [&](std::string name) -> Task<> {
+    proto::StartMember order;
+    order.set_ticket(tickets.at(name));
+    order.set_how(plan.at(name));
+    co_await (co_await supervisor(name))->call<proto::Done>(order);
+  };
+  Group starting;
+  for (const auto& [name, how] : plan) {
+    starting.start(start(name));
+    // A founder spends a second on each peer that is listening but not yet answering.
+    if (how == proto::StartMember::FOUNDING) co_await sleep(100ms);
+  }
+  co_await starting.join();
+}
+
+}  // namespace gangway::etcd

@@ -1,0 +1,31 @@
+// Who may vote when the store has no majority and any disk may be an old one. No I/O.
+//
+// Every acknowledged write reached a majority of the logs. Unless all of those were lost, the most
+// advanced log therefore holds it (Raft's own argument). A member that lags may have forgotten
+// what it promised, so those that lag are started only as a minority, which cannot elect one of
+// its own. The rest rejoin afterwards as new members.
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+
+#include "etcd/supervisor/wal.h"
+#include "proto/store.pb.h"
+
+namespace gangway::etcd {
+
+inline size_t majority_of(size_t members) { return members / 2 + 1; }
+
+// Terms and indexes compare only the logs of one store. Throws Error::kConflict if two of these
+// members are of different stores, or if one is of a backup that has gone its own way.
+void check_one_store(const std::map<std::string, proto::SeenHistory>& histories);
+
+// `logs` are those of the members that are halted: every member but perhaps the `abandoned`,
+// whose logs an administrator has given up. Each `round` tries other laggards, since one may turn
+// out to have no vote. Throws Error::kConflict, saying why, if it cannot be done safely.
+std::map<std::string, proto::StartMember::How> plan_recovery(
+    size_t members, const std::map<std::string, LogEnd>& logs,
+    const std::set<std::string>& abandoned, size_t round);
+
+}  // namespace gangway::etcd

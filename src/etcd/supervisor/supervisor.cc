@@ -1,0 +1,230 @@
+#include "etcd/supervisor/supervisor.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/bytes.h"
+#include "base/pool.h"
+#include "etcd/supervisor/history.h"
+#include "etcd/supervisor/member.h"
+#include "etcd/supervisor/membership.h"
+#include "etcd/supervisor/quorum_recovery.h"
+
+namespace gangway::etcd {
+namespace {
+
+constexpr Duration kBusyTick = 50ms;
+constexpr Duration kQuietTick = 250ms;
+constexpr Duration kComplaintInterval = 10s;
+constexpr Duration kHistoryInterval =
+    2s;  // a backup that is younger than this may pass for the log
+
+// A member that dies this often without getting back on its feet has a damaged directory.
+constexpr int kMaxRestarts = 3;
+// One that takes longer than this to catch up while the others serve starts afresh.
+constexpr Duration kMaxCatchUp = 10min;
+
+// A member starts in one of three ways: as it is, if its disk is known to be current; as a new
+// member, through a healthy majority; or on the recovery leader's order, when there is no majority.
+class Supervisor {
+ public:
+  explicit Supervisor(SupervisorSettings settings)
+      : settings_(std::move(settings)),
+        credentials_(settings_.tls),
+        network_(credentials_, address_of(settings_.members.at(settings_.name), Port::kSupervisor),
+                 settings_.patience),
+        recovery_(settings_, network_),
+        member_(settings_),
+        membership_(settings_, credentials_) {}
+
+  Task<> run() {
+    net::Router& router = network_.router();
+    constexpr auto kControl = net::Allow::kControl;
+    router.on<proto::AskKeeper>(kControl, [this](const auto&, net::Call&) { return state(); });
+    router.on<proto::HaltMember>(
+        kControl, [this](const auto&, net::Call& call) { return halt(call.caller().name); });
+    router.on<proto::StartMember>(
+        kControl, [this](const auto& order, net::Call&) { return start_member(order); });
+    network_.listen();
+    spawn("saving the store's history", save_history());
+    for (;; co_await sleep(serving_ && settled_ ? kQuietTick : kBusyTick)) {
+      const auto trouble = co_await attempt(reconcile());
+      if (serving_ && settled_) next_complaint_ = now() + settings_.patience;
+      if (!trouble || now() < next_complaint_) continue;
+      spdlog::warn("this member of the store is not serving: {}", trouble->what());
+      next_complaint_ = now() + kComplaintInterval;
+    }
+  }
+
+ private:
+  Task<> reconcile() {
+    if (!member_.running() && member_.is_current()) restart();
+    const uint64_t ticket = ticket_;
+    Client::MemberHealth health;
+    if (member_.running()) health = co_await membership_.health();
+    serving_ = health.voting && ticket == ticket_;
+    if (serving_) {
+      recovery_.store_serves();
+      if (!settled_) co_await settle();
+      co_return;
+    }
+
+    const PeerStates peers = co_await poll_peers(network_, settings_.members);
+    if (std::ranges::none_of(peers,
+                             [](const auto& supervisor) { return supervisor.second.serving(); })) {
+      co_return co_await recovery_.consider(peers);
+    }
+    recovery_.store_serves();
+    if (ticket != ticket_) co_return;
+    if (!member_.running()) {
+      if (!member_.is_current()) co_await rejoin();
+    } else if (!member_.is_current() && !settled_ && now() > started_ + kMaxCatchUp) {
+      member_.stop();
+    } else if (health.learner) {
+      co_await membership_.promote();
+    }
+  }
+
+  void restart() {
+    if (++restarts_ > kMaxRestarts) return member_.set_current(false);
+    spdlog::info("starting etcd again: its disk is as it left it");
+    renew_ticket();
+    member_.start_from_log();
+  }
+
+  Task<> rejoin() {
+    const uint64_t ticket = renew_ticket();
+    co_await check_log_may_go();
+    if (ticket != ticket_) co_return;
+    const Members cluster = co_await membership_.replace();
+    if (ticket != ticket_)
+      co_return;  // the majority has gone, and the recovery leader has taken charge
+    spdlog::info("this disk may be an old one: rejoining the store as a new member");
+    renew_ticket();
+    member_.start_empty(cluster);
+  }
+
+  // The majority may serve an empty store or a backup, and this log may be the real one.
+  Task<> check_log_may_go() {
+    const proto::SeenHistory own = member_.seen_history();
+    if (!own.has_history() || descends_from(co_await membership_.history_of_majority(), own)) {
+      co_return;
+    }
+    throw Error(
+        Error::kConflict,
+        "WRONG STORE: this disk has decisions of store {:016x} that the other members lack, "
+        "so it is left as it is; see docs/store.md",
+        own.history().store());
+  }
+
+  Task<> save_history() {
+    int64_t saved_revision = 0;
+    uint64_t saved_ticket = 0;  // a member that has rejoined has a new directory
+    const auto save = [&]() -> Task<> {
+      const uint64_t ticket = ticket_;
+      const proto::SeenHistory seen = co_await membership_.history_of_own_member();
+      if (ticket != ticket_ || (ticket == saved_ticket && seen.revision() == saved_revision)) {
+        co_return;
+      }
+      co_await blocking().run([&] { member_.save_seen_history(seen); });
+      saved_ticket = ticket;
+      saved_revision = seen.revision();
+    };
+    for (;; co_await sleep(kHistoryInterval)) {
+      if (serving_ && settled_) co_await attempt(save());
+    }
+  }
+
+  Task<> settle() {
+    const uint64_t ticket = ticket_;
+    co_await membership_.settle();
+    if (ticket != ticket_) co_return;
+    member_.set_current(true);
+    settled_ = true;
+    restarts_ = 0;
+    spdlog::info("this member of the store is up to date, and votes");
+  }
+
+  // Voids every order that was given, and every step that was begun, before now.
+  uint64_t renew_ticket() {
+    serving_ = settled_ = false;
+    started_ = now();
+    return ticket_ = random_id();
+  }
+
+  Task<proto::KeeperState> state() {
+    proto::KeeperState state;
+    state.set_running(member_.running());
+    state.set_serving(state.running() && serving_);
+    state.set_ticket(ticket_);
+    co_return state;
+  }
+
+  Task<proto::HaltedMember> halt(std::string caller) {
+    if (caller != recovery_.leader()) {
+      throw Error(Error::kConflict,
+                  "{} takes orders from {}, not {}; give every keeper the same --abandon",
+                  settings_.name, recovery_.leader(), caller);
+    }
+    member_.stop();
+    member_.set_current(false);  // or it would start by itself, and might vote with a laggard
+    proto::HaltedMember halted;
+    halted.set_ticket(renew_ticket());
+    const LogEnd log = member_.log_end();
+    halted.set_last_term(log.term);
+    halted.set_last_index(log.index);
+    halted.set_damaged(log.damaged);
+    *halted.mutable_seen() = member_.seen_history();
+    if (log.damaged) spdlog::error("this member's log is damaged, so its disk counts as lost");
+    co_return halted;
+  }
+
+  Task<proto::Done> start_member(proto::StartMember order) {
+    // An empty etcd asks the others who it is, and gives up if they are not there yet.
+    Members cluster;
+    const auto find_cluster = [&]() -> Task<> {
+      cluster = co_await membership_.as_seen_by_others();
+    };
+    while (order.how() == proto::StartMember::EMPTY && order.ticket() == ticket_) {
+      const auto failure = co_await attempt(find_cluster());
+      if (!failure) break;
+      if (now() > started_ + net::Connection::kDefaultTimeout / 2) throw Error(*failure);
+      co_await sleep(kBusyTick);
+    }
+    if (order.ticket() != ticket_) throw Error(Error::kConflict, "that order is out of date");
+    renew_ticket();
+    if (order.how() == proto::StartMember::FOUNDING) {
+      member_.start_bootstrap();
+    } else if (order.how() == proto::StartMember::EMPTY) {
+      member_.start_empty(cluster);
+    } else {
+      member_.start_from_log();
+    }
+    co_return proto::Done();
+  }
+
+  const SupervisorSettings settings_;
+  net::Credentials credentials_;
+  net::Network network_;
+  QuorumRecovery recovery_;
+  Member member_;
+  Membership membership_;
+
+  uint64_t ticket_ = random_id();
+  Time started_ = now();
+  bool serving_ = false;
+  bool settled_ = false;  // it has been up to date since it was started
+  int restarts_ = 0;
+  Time next_complaint_ = now() + settings_.patience;
+};
+
+}  // namespace
+
+Task<> supervise(SupervisorSettings settings) {
+  if (!settings.members.contains(settings.name)) {
+    throw Error(Error::kInvalid, "store.members does not name this host, {}", settings.name);
+  }
+  Supervisor supervisor(std::move(settings));
+  co_await supervisor.run();
+}
+
+}  // namespace gangway::etcd

@@ -1,0 +1,143 @@
+#include "etcd/supervisor/wal.h"
+
+#include <fcntl.h>
+
+#include <boost/crc.hpp>
+#include <set>
+
+#include "base/error.h"
+#include "proto/store.pb.h"
+
+namespace gangway::etcd {
+namespace {
+
+// tests/unit/etcd must pass with another release before it is named here.
+constexpr std::string_view kTestedRelease = "3.4";
+
+enum RecordType { kMetadata = 1, kEntry = 2, kState = 3, kCrc = 4, kSnapshot = 5 };
+constexpr size_t kSectorSize = 512;
+constexpr size_t kMaxRecordSize = 10 << 20;  // etcd takes no request over 1.5 MiB
+constexpr size_t kMaxRecordHeader = 13;      // its type, its checksum, and the length of its data
+
+// One CRC-32C runs through the data of all records.
+uint32_t extend_crc(uint32_t crc, const std::string& data) {
+  // Boost takes its initial remainder with the bits in the other order.
+  boost::crc_optimal<32, 0x1edc6f41, 0, 0xffff'ffff, true, true> sum(__builtin_bitreverse32(~crc));
+  sum.process_bytes(data.data(), data.size());
+  return sum.checksum();
+}
+
+// Whether one of the disk's sectors holds only zeros of these bytes, which begin at `offset` in the
+// file. etcd writes into zeroed space, so that is what a write that never arrived leaves behind.
+// Only sectors that hold one of the first `within` bytes count.
+bool lacks_a_sector(std::string_view bytes, uint64_t offset, size_t within) {
+  for (size_t at = 0; at < std::min(bytes.size(), within);) {
+    const std::string_view part = bytes.substr(at, kSectorSize - (offset + at) % kSectorSize);
+    if (part.find_first_not_of('\0') == std::string_view::npos) return true;
+    at += part.size();
+  }
+  return false;
+}
+
+class LogReader {
+ public:
+  enum class Ending { kClean, kTorn, kDamaged };
+
+  // A frame is 8 bytes (the length in 7, the padding in 3 bits of the last), a record and padding.
+  Ending read(const File& file) {
+    const uint64_t size = file.size();
+    std::string bytes;
+    for (uint64_t offset = 0; offset + 8 <= size;) {
+      std::array<uint8_t, 8> head{};
+      file.read_at(offset, head);
+      offset += head.size();
+      const uint64_t length = load<uint64_t>(head.data()) & 0x00ff'ffff'ffff'ffff;
+      const uint64_t padding = head[7] & 7;
+      if (length == 0) return head[7] == 0 ? Ending::kClean : Ending::kDamaged;
+      if (length > kMaxRecordSize || (length + padding) % 8 != 0) return Ending::kDamaged;
+      if (length > size - offset) return Ending::kTorn;
+      bytes.resize(length);
+      file.read_at(offset, {reinterpret_cast<uint8_t*>(bytes.data()), length});
+      proto::WalRecord record;
+      // Zeros in a record's data do not stop it from being parsed. A wrong length does.
+      if (!record.ParseFromString(bytes)) {
+        return lacks_a_sector(bytes, offset, kMaxRecordHeader) ? Ending::kTorn : Ending::kDamaged;
+      }
+      if (!follows(record)) {
+        return lacks_a_sector(bytes, offset, length) ? Ending::kTorn : Ending::kDamaged;
+      }
+      if (!take(record)) return Ending::kDamaged;
+      offset += length + padding;
+    }
+    return Ending::kClean;
+  }
+
+  LogEnd end() const {
+    // etcd ignores a snapshot until a later record says that it was committed.
+    return snapshot_.index <= commit_ ? std::max(last_entry_, snapshot_) : last_entry_;
+  }
+
+ private:
+  // Each segment begins by repeating the checksum of all before it.
+  bool follows(const proto::WalRecord& record) {
+    crc_ = record.type() == kCrc && crc_ == 0 ? record.crc() : extend_crc(crc_, record.data());
+    return crc_ == record.crc();
+  }
+
+  // Returns whether the record was understood.
+  bool take(const proto::WalRecord& record) {
+    if (proto::WalEntry entry; record.type() == kEntry && entry.ParseFromString(record.data())) {
+      last_entry_ = {entry.term(), entry.index()};  // it replaces any at or after its index
+      return true;
+    }
+    if (proto::WalState state; record.type() == kState && state.ParseFromString(record.data())) {
+      commit_ = state.commit();
+      return true;
+    }
+    if (proto::WalSnapshot at; record.type() == kSnapshot && at.ParseFromString(record.data())) {
+      snapshot_ = {at.term(), at.index()};
+      return true;
+    }
+    return record.type() == kMetadata || record.type() == kCrc;
+  }
+
+  uint32_t crc_ = 0;
+  LogEnd last_entry_;
+  LogEnd snapshot_;
+  uint64_t commit_ = 0;
+};
+
+}  // namespace
+
+void check_etcd_version(std::string_view printed) {
+  if (printed.starts_with(fmt::format("etcd Version: {}.", kTestedRelease))) return;
+  throw Error(Error::kInvalid,
+              "Gangway must read etcd's log after a loss of power, and can do that only for etcd "
+              "{}, but `etcd --version` says \"{:.80}\"; install Debian 12's package etcd-server",
+              kTestedRelease, printed.substr(0, printed.find('\n')));
+}
+
+LogEnd read_log_end(const Path& etcd_data) {
+  const Path folder = etcd_data / "member" / "wal";
+  if (!std::filesystem::exists(folder)) return {};
+  std::set<Path> segments;  // their names begin with their number
+  for (const auto& entry : std::filesystem::directory_iterator(folder)) {
+    if (entry.path().extension() == ".wal") segments.insert(entry.path());
+  }
+  // The last may be too new to hold an entry, but the one before it is full.
+  while (segments.size() > 2) segments.erase(segments.begin());
+  LogReader reader;
+  for (const Path& segment : segments) {
+    const File file = File::open(segment, O_RDONLY);
+    file.sync();
+    const LogReader::Ending ending = reader.read(file);
+    // A segment is synced before the next is begun, so only the last can be torn.
+    const bool is_last = segment == *segments.rbegin();
+    if (ending == LogReader::Ending::kDamaged || (ending == LogReader::Ending::kTorn && !is_last)) {
+      return {.damaged = true};
+    }
+  }
+  return reader.end();
+}
+
+}  // namespace gangway::etcd

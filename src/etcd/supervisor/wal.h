@@ -1,0 +1,30 @@
+#pragma once
+
+#include <compare>
+#include <cstdint>
+
+#include "base/file.h"
+
+namespace gangway::etcd {
+
+// The last entry of a member's log, ordered as Raft orders logs in an election.
+struct LogEnd {
+  uint64_t term = 0;
+  uint64_t index = 0;
+  bool damaged = false;  // there is a log, but its end cannot be known; the others are 0
+
+  auto operator<=>(const LogEnd&) const = default;
+  // Founding a store writes entries of term 1, and the first leader has term 2.
+  bool has_history() const { return term > 1; }
+};
+
+// Throws Error::kInvalid unless read_log_end() has been tested with this etcd, whose log format is
+// private. The argument is what `etcd --version` printed.
+void check_etcd_version(std::string_view printed);
+
+// What a stopped etcd will find in its data directory: zeros if there is no log, and nothing past
+// a write that a loss of power has torn. Any other bad record makes the log `damaged`. It syncs the
+// log first, so that the answer survives a loss of power. Blocks.
+LogEnd read_log_end(const Path& etcd_data);
+
+}  // namespace gangway::etcd

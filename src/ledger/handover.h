@@ -1,0 +1,74 @@
+// When a copy of a guest may run. State machines without I/O.
+//
+// The whole rule: a copy runs only if the ledger's record names its instance, on this host and in
+// this boot, in the answer to a writing transaction. The one exception is a source that has not yet
+// sent its root, since nobody can have taken the guest over without it.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "proto/ledger.pb.h"
+
+namespace gangway::ledger {
+
+struct Self {
+  std::string host;
+  std::string boot_id;
+};
+
+enum class RunDecision {
+  kRun,
+  kWait,  // stay as it is: a move is open, or its start has not been recorded
+  kKeep,  // stay paused: the guest has been handed over, but the move is not committed
+  kEnd,   // it can never run again
+};
+
+RunDecision may_run(const proto::GuestRecord& record, const Self& self, uint64_t instance);
+
+// What the destination and the source tell the ledger after the handover.
+proto::ChangeGuest synced_request(const Self& self, std::string guest, uint64_t move,
+                                  const std::vector<std::string>& hosts);
+proto::ChangeGuest image_lost_request(const Self& self, std::string guest, uint64_t move);
+proto::ChangeGuest checked_request(std::string guest, uint64_t move,
+                                   proto::MoveRecord::SourceCheck check);
+
+// One end's part in deciding one move.
+class Handover {
+ public:
+  // The source's copy is the running instance, and the destination's is the move's id.
+  Handover(Self self, std::string guest, uint64_t move, uint64_t instance)
+      : self_(std::move(self)), guest_(std::move(guest)), move_(move), instance_(instance) {}
+
+  // Source: just before the root is sent. Returns false if it must not be.
+  [[nodiscard]] bool seal();
+  // Destination: the roots are equal and the image is finished. Returns false if it is too late.
+  [[nodiscard]] bool verified(proto::Image image);
+  // Either end. The first reason stands. A destination that has verified goes on asking for the
+  // guest.
+  void give_up(proto::MoveRecord::Blame blame, std::string reason);
+
+  uint64_t move() const { return move_; }
+  bool is_sealed() const { return sealed_; }
+  bool has_given_up() const { return abort_.has_value(); }
+  // What this end may do with its copy before the ledger has answered.
+  RunDecision local_decision() const;
+
+  // What to ask of the ledger, again and again, until on_answer() is not kWait.
+  proto::ChangeGuest request() const;
+  RunDecision on_answer(const std::optional<proto::GuestRecord>& record) const;
+
+ private:
+  bool is_source() const { return instance_ != move_; }
+
+  Self self_;
+  std::string guest_;
+  uint64_t move_;
+  uint64_t instance_;
+  bool sealed_ = false;
+  std::optional<proto::Image> image_;
+  std::optional<proto::ChangeGuest::AbortMove> abort_;
+};
+
+}  // namespace gangway::ledger

@@ -1,0 +1,74 @@
+#include "etcd/supervisor/recovery_plan.h"
+
+#include <gtest/gtest.h>
+
+#include "base/error.h"
+
+namespace gangway::etcd {
+namespace {
+
+TEST(Revival, ALaterTermBeatsALongerLog) {
+  const auto plan = plan_recovery(3, {{"a", {2, 90}}, {"b", {3, 10}}, {"c", {2, 80}}}, {}, 0);
+  EXPECT_TRUE(plan.contains("a") && plan.contains("b") && !plan.contains("c"));
+}
+
+TEST(Revival, ComparesNoLogWithThatOfABackupWhichHasGoneItsOwnWay) {
+  proto::SeenHistory backup;
+  backup.mutable_history()->set_store(1);
+  backup.mutable_history()->set_era(10);
+  backup.set_era_began(1);
+  backup.set_revision(50);
+  proto::SeenHistory real = backup;
+  real.set_revision(90);
+  check_one_store({{"a", real}, {"b", backup}, {"c", {}}});
+
+  proto::SeenHistory used = backup;
+  proto::HistoryRecord::Era& ended = *used.mutable_history()->add_past();
+  ended.set_id(10);
+  ended.set_began(1);
+  used.mutable_history()->set_era(11);
+  used.set_era_began(51);
+  used.set_revision(200);
+  check_one_store({{"a", used}, {"b", backup}});
+  EXPECT_THROW(check_one_store({{"a", real}, {"b", used}}), Error);
+}
+
+TEST(Revival, FoundsAStoreOnlyIfNoLogHasHistory) {
+  EXPECT_EQ(plan_recovery(3, {{"a", {1, 3}}, {"b", {}}, {"c", {}}}, {}, 0).at("a"),
+            proto::StartMember::FOUNDING);
+  EXPECT_THROW(plan_recovery(3, {{"a", {2, 4}}, {"b", {}}, {"c", {}}}, {}, 0), Error);
+  EXPECT_THROW(plan_recovery(3, {{"b", {}}, {"c", {}}}, {"a"}, 0), Error);
+}
+
+TEST(Revival, ADamagedLogCountsAsALostDiskButNeverAsANewOne) {
+  const LogEnd damaged{.damaged = true};
+  EXPECT_NO_THROW(plan_recovery(3, {{"a", damaged}, {"b", {2, 9}}, {"c", {2, 9}}}, {}, 0));
+  EXPECT_THROW(plan_recovery(3, {{"a", damaged}, {"b", damaged}, {"c", {2, 9}}}, {}, 0), Error);
+  EXPECT_THROW(plan_recovery(3, {{"a", damaged}, {"b", {}}, {"c", {}}}, {}, 0), Error);
+}
+
+TEST(Revival, StartsAMajorityInWhichLaggardsAreAMinority) {
+  const std::vector<LogEnd> choices{{}, {2, 5}, {2, 9}, {3, 7}};
+  for (const size_t size : {3, 5}) {
+    for (unsigned draw = 0; draw < 1U << (2 * size); ++draw) {
+      std::map<std::string, LogEnd> logs;
+      LogEnd best;
+      size_t empty = 0;
+      for (size_t i = 0; i < size; ++i) {
+        best = std::max(best, logs[std::to_string(i)] = choices[draw >> (2 * i) & 3]);
+        empty += (draw >> (2 * i) & 3) == 0;
+      }
+      if (empty >= majority_of(size)) continue;
+      for (size_t round = 0; round < size; ++round) {
+        const auto plan = plan_recovery(size, logs, {}, round);
+        const size_t laggards = std::ranges::count_if(
+            plan, [&](const auto& started) { return logs[started.first] < best; });
+        EXPECT_GE(plan.size(), majority_of(size));
+        EXPECT_LT(laggards, majority_of(size - 1));  // even while one member is rejoining
+      }
+    }
+  }
+}
+
+}  // namespace
+}  // namespace gangway::etcd

@@ -17,7 +17,7 @@ target_link_libraries(bench-vault-restart gangway_agent memory_ledger GTest::gmo
 
 file(GLOB model_sources CONFIGURE_DEPENDS drain_model/*.cc)
 add_executable(bench-drain-model ${model_sources})
-target_link_libraries(bench-drain-model gangway_drain gangway_rack CLI11::CLI11)
+target_link_libraries(bench-drain-model gangway_placement gangway_rack CLI11::CLI11)
 add_dependencies(tests bench-drain-model)
 add_test(NAME finite_hosts_fill_the_uplink
          COMMAND bench-drain-model --at-most 1.15 ${PROJECT_SOURCE_DIR}/scenarios/true-size.toml

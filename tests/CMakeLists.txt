@@ -2,7 +2,7 @@ find_package(GTest REQUIRED)
 include(GoogleTest)
 add_custom_target(tests)
 add_custom_target(quick-tests)  # `make check`
-set(slow_folders agent drain etcd guest lab_guest ledger)  # they start etcd, QEMU or whole clusters
+set(slow_folders agent control etcd guest lab_guest ledger)  # they start etcd, QEMU or whole clusters
 
 add_library(test_headers OBJECT support/precompiled.cc)
 target_link_libraries(test_headers gangway_base GTest::gmock)
@@ -41,7 +41,7 @@ target_compile_definitions(guest_test PRIVATE DEVIOUS_GUEST="$<TARGET_FILE:devio
 add_executable(test-supervisor support/supervisor_main.cc)
 target_link_libraries(test-supervisor gangway_etcd)
 set_target_properties(test-supervisor PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
-foreach(program etcd_test ledger_test drain_test)
+foreach(program etcd_test ledger_test control_test)
   add_dependencies(${program} test-supervisor)
   target_compile_definitions(${program} PRIVATE TEST_SUPERVISOR="$<TARGET_FILE:test-supervisor>")
 endforeach()
@@ -50,7 +50,7 @@ add_library(simulated_racks STATIC support/simulated_racks.cc)
 target_include_directories(simulated_racks PUBLIC ${CMAKE_CURRENT_SOURCE_DIR})
 target_link_libraries(simulated_racks PUBLIC gangway_ledger gangway_ca)
 target_precompile_headers(simulated_racks REUSE_FROM gangway_base)
-target_link_libraries(drain_test simulated_racks)
+target_link_libraries(control_test simulated_racks)
 
 add_library(memory_ledger STATIC support/memory_ledger.cc)
 target_include_directories(memory_ledger PUBLIC ${CMAKE_CURRENT_SOURCE_DIR})

@@ -39,7 +39,7 @@ class Player {
       : scenario_(scenario),
         problem_(scenario.problem),
         machines_(machines),
-        placement_(drain::place(problem_)),
+        placement_(placement::place(problem_)),
         racks_(problem_.racks.size()),
         stored_(problem_.hosts.size()) {
     for (size_t rack = 0; rack < racks_.size(); ++rack) {
@@ -87,7 +87,7 @@ class Player {
     std::map<Budget::Ticket, Move*> asking_out, asking_in;
     std::list<proto::MoveOrder> queue;
     size_t guests = 0;
-    absl::flat_hash_set<drain::Sample> held;
+    absl::flat_hash_set<placement::Sample> held;
     double waiting = 0, used = 0;  // in this tick
   };
   struct Move {
@@ -210,7 +210,7 @@ class Player {
 
   void next_batch(Move& move) {
     const Scenario::Guest& guest = scenario_.guests[move.mover];
-    const drain::Content& content = *problem_.movers[move.mover].content;
+    const placement::Content& content = *problem_.movers[move.mover].content;
     const size_t count = std::min(kPiecesInBatch, guest.pieces.size() - move.next_piece);
     proto::MoveProgress progress;
     progress.set_id(move.order.id());
@@ -264,11 +264,11 @@ class Player {
   }
 
   const Scenario& scenario_;
-  const drain::Problem& problem_;
+  const placement::Problem& problem_;
   const Machines machines_;
-  const drain::Placement placement_;
+  const placement::Placement placement_;
   std::vector<Rack> racks_;
-  std::vector<absl::flat_hash_set<drain::Sample>> stored_;  // by host
+  std::vector<absl::flat_hash_set<placement::Sample>> stored_;  // by host
   std::list<Move> moves_;
   size_t ended_ = 0;
   Time now_ = kStart;

@@ -10,7 +10,7 @@
 namespace gangway::model {
 namespace {
 
-using drain::Problem;
+using placement::Problem;
 using Node = toml::node_view<const toml::node>;
 
 constexpr double kPiecesPerGuest = 256;
@@ -73,9 +73,9 @@ class Reader {
   // Popular pages are the likelier to be among the first that a guest takes.
   void draw_from_pool(std::string_view name, double bytes, Scenario::Guest& guest) {
     const Node pool = file_["pools"][name];
-    const drain::Sample first =
+    const placement::Sample first =
         pools_.try_emplace(std::string(name), pools_.size() << 20).first->second;
-    std::vector<std::pair<double, drain::Sample>> race;
+    std::vector<std::pair<double, placement::Sample>> race;
     for (int i = 0; i < size_of(pool["size"]) / piece_; ++i) {
       const double popularity = std::pow(i + 1, -pool["skew"].value_or(1.0));
       race.emplace_back(std::exponential_distribution(popularity)(random_), first + i);
@@ -102,10 +102,10 @@ class Reader {
     }
     std::ranges::shuffle(guest.pieces, random_);
 
-    drain::Content content{.bytes_per_sample = piece_,
-                           .nonzero_bytes = guest.pieces.size() * piece_,
-                           .compressed_share = 0,
-                           .dirty_bytes_per_second = byte_rate(family["dirty"].value_or("0"))};
+    placement::Content content{.bytes_per_sample = piece_,
+                               .nonzero_bytes = guest.pieces.size() * piece_,
+                               .compressed_share = 0,
+                               .dirty_bytes_per_second = byte_rate(family["dirty"].value_or("0"))};
     for (const auto& piece : guest.pieces) {
       content.samples.push_back(piece.sample);
       content.compressed_share += piece.compressed_bytes / content.nonzero_bytes;
@@ -117,7 +117,7 @@ class Reader {
       problem.movers.push_back({.source_rack = rack.number,
                                 .source_host = host,
                                 .memory = memory,
-                                .content = std::make_shared<drain::Content>(content),
+                                .content = std::make_shared<placement::Content>(content),
                                 .source_bytes_per_second = host_speed_});
       scenario_.guests.push_back(std::move(guest));
     } else {
@@ -129,7 +129,7 @@ class Reader {
   // As docs/lab.md defines it.
   void add_floor() {
     const Problem& problem = scenario_.problem;
-    std::map<drain::Sample, std::pair<double, std::set<int>>> leaving;
+    std::map<placement::Sample, std::pair<double, std::set<int>>> leaving;
     for (size_t mover = 0; mover < problem.movers.size(); ++mover) {
       for (const auto& piece : scenario_.guests[mover].pieces) {
         leaving[piece.sample].first = piece.compressed_bytes;
@@ -137,7 +137,7 @@ class Reader {
       }
     }
     for (const auto& rack : problem.racks) {
-      for (const drain::Sample sample : rack.held) leaving.erase(sample);
+      for (const placement::Sample sample : rack.held) leaving.erase(sample);
     }
     double all = 0;
     std::vector<double> only_in(problem.racks.size());
@@ -156,8 +156,8 @@ class Reader {
   std::mt19937_64 random_;
   double piece_ = 0;  // bytes of memory
   std::map<std::string, Rack> racks_;
-  std::map<std::string, drain::Sample> pools_;  // the first sample of each
-  drain::Sample last_private_ = 1U << 31;
+  std::map<std::string, placement::Sample> pools_;  // the first sample of each
+  placement::Sample last_private_ = 1U << 31;
   Scenario scenario_;
 };
 

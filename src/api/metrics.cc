@@ -1,7 +1,7 @@
 #include "api/metrics.h"
 
-#include "drain/cluster_api.h"
-#include "drain/drain_api.h"
+#include "control/cluster_api.h"
+#include "control/drain_api.h"
 
 #include <absl/strings/ascii.h>
 
@@ -143,14 +143,14 @@ void add_drains(Metrics& metrics, const DrainList& list) {
   }
 }
 
-Task<Response> scrape(net::Credentials& credentials, drain::Coordinator* coordinator) {
+Task<Response> scrape(net::Credentials& credentials, control::Coordinator* coordinator) {
   Metrics metrics;
   add_process(metrics, credentials);
   if (coordinator != nullptr) {
     metrics.add("gangway_coordinator", "Whether this host is it.", coordinator->leading());
     if (coordinator->leading()) {
-      add_cluster(metrics, co_await drain::ClusterApi(*coordinator).status());
-      add_drains(metrics, drain::DrainApi(*coordinator).list_drains());
+      add_cluster(metrics, co_await control::ClusterApi(*coordinator).status());
+      add_drains(metrics, control::DrainApi(*coordinator).list_drains());
     }
   }
   co_return Response{"text/plain; version=0.0.4", metrics.text()};
@@ -159,7 +159,7 @@ Task<Response> scrape(net::Credentials& credentials, drain::Coordinator* coordin
 }  // namespace
 
 void add_monitoring(Routes& routes, net::Credentials& credentials,
-                    drain::Coordinator* coordinator) {
+                    control::Coordinator* coordinator) {
   // Answers whenever the daemon runs.
   routes.add("GET /healthz", Response{"text/plain", "ok\n"});
   // Gives Prometheus metrics: the daemon's own, and at the coordinator the cluster's too.

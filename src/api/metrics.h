@@ -2,12 +2,13 @@
 #pragma once
 
 #include "api/routes.h"
-#include "drain/coordinator.h"
+#include "control/coordinator.h"
 
 namespace gangway::api {
 
 // Adds what every daemon that serves HTTPS answers for itself: /healthz and /metrics. The metrics
 // are the process's own, and the cluster's too while `coordinator`, which may be null, is leading.
-void add_monitoring(Routes& routes, net::Credentials& credentials, drain::Coordinator* coordinator);
+void add_monitoring(Routes& routes, net::Credentials& credentials,
+                    control::Coordinator* coordinator);
 
 }  // namespace gangway::api

@@ -24,7 +24,7 @@ Task<Empty> with_empty_reply(Task<> task) {
 
 }  // namespace
 
-Service::Service(drain::Coordinator& coordinator, ledger::Ledger& ledger,
+Service::Service(control::Coordinator& coordinator, ledger::Ledger& ledger,
                  const ledger::Election& election, net::Network& network)
     : coordinator_(coordinator), ledger_(ledger), election_(election), network_(network) {
   add_drain_routes();

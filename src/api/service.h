@@ -2,9 +2,9 @@
 
 #include "api/history.h"
 #include "api/routes.h"
-#include "drain/cluster_api.h"
-#include "drain/drain_api.h"
-#include "drain/guest_api.h"
+#include "control/cluster_api.h"
+#include "control/drain_api.h"
+#include "control/guest_api.h"
 #include "ledger/election.h"
 #include "net/network.h"
 
@@ -15,8 +15,8 @@ namespace gangway::api {
 // as the loop runs. Loop only.
 class Service {
  public:
-  Service(drain::Coordinator& coordinator, ledger::Ledger& ledger, const ledger::Election& election,
-          net::Network& network);
+  Service(control::Coordinator& coordinator, ledger::Ledger& ledger,
+          const ledger::Election& election, net::Network& network);
 
   Task<Response> answer(const Request& request);
 
@@ -27,10 +27,10 @@ class Service {
   void add_health_routes();
   Task<> keep_history();
 
-  drain::Coordinator& coordinator_;
-  drain::DrainApi drains_{coordinator_};
-  drain::GuestApi guests_{coordinator_};
-  drain::ClusterApi cluster_{coordinator_};
+  control::Coordinator& coordinator_;
+  control::DrainApi drains_{coordinator_};
+  control::GuestApi guests_{coordinator_};
+  control::ClusterApi cluster_{coordinator_};
   ledger::Ledger& ledger_;
   const ledger::Election& election_;
   net::Network& network_;

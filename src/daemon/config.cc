@@ -80,7 +80,7 @@ ControlHostConfig read_control_host(const Table& root) {
   control.allow_only({"api", "default_cap", "copies", "power_probe"});
   ControlHostConfig host{.api_address = net::read_address(control, "api"),
                          .members = read_members(root.table("store"), root.name("name"))};
-  host.coordinator.default_cap = control.bit_rate("default_cap", drain::kLeastCap);
+  host.coordinator.default_cap = control.bit_rate("default_cap", control::kLeastCap);
   host.coordinator.store_members = host.members;
   if (control.has("copies")) host.coordinator.copies = control.integer("copies", 1, 8);
   if (control.has("power_probe")) host.coordinator.power_probe = control.texts("power_probe");

@@ -3,8 +3,8 @@
 
 #include <variant>
 
+#include "control/coordinator.h"
 #include "daemon/log.h"
-#include "drain/coordinator.h"
 #include "etcd/client.h"
 #include "guest/guest.h"
 #include "net/identity.h"
@@ -23,7 +23,7 @@ struct GuestHostConfig {
 
 struct ControlHostConfig {
   std::string api_address;
-  drain::Settings coordinator;
+  control::Settings coordinator;
   etcd::Members members;
 };
 

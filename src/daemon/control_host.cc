@@ -19,7 +19,7 @@ Task<> run_control_host(const Config& config, const ControlHostConfig& host) {
   self.set_name(config.name);
   self.set_api_address(host.api_address);
   ledger::Election election(ledger, self);
-  drain::Coordinator coordinator(network, ledger, election, host.coordinator);
+  control::Coordinator coordinator(network, ledger, election, host.coordinator);
   api::Service service(coordinator, ledger, election, network);
   api::Server server(credentials, std::bind_front(&api::Service::answer, &service));
 

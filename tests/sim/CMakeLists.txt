@@ -3,7 +3,7 @@
 file(GLOB sources CONFIGURE_DEPENDS *.cc fakes/*.cc)
 add_executable(gangway-sim ${sources})
 target_include_directories(gangway-sim PRIVATE ..)
-target_link_libraries(gangway-sim gangway_agent gangway_drain CLI11::CLI11)
+target_link_libraries(gangway-sim gangway_agent gangway_control CLI11::CLI11)
 target_precompile_headers(gangway-sim REUSE_FROM gangway_base)
 target_link_options(gangway-sim PRIVATE -no-pie)
 set_target_properties(gangway-sim PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})

@@ -16,7 +16,7 @@ namespace {
 
 constexpr Duration kPatience = 2s;
 
-auto& coordinators = *new std::map<const Process*, drain::Coordinator*>;
+auto& coordinators = *new std::map<const Process*, control::Coordinator*>;
 
 Path off_marker(const Machine& machine) { return machine.name + ".off"; }
 
@@ -29,7 +29,7 @@ Task<> run_control_host(Machine& machine, uint64_t default_cap) {
   proto::CoordinatorRecord self;
   self.set_name(machine.name);
   ledger::Election election(ledger, self);
-  drain::Coordinator coordinator(
+  control::Coordinator coordinator(
       network, ledger, election,
       {.default_cap = default_cap, .power_probe = {"/bin/sh", "-c", "[ ! -e $0.off ] || exit 2"}});
   coordinators[machine.daemon] = &coordinator;

@@ -1,9 +1,9 @@
 // Starts and ends the shipping daemons on the world's machines, and gives them orders.
 #pragma once
 
-#include "drain/cluster_api.h"
-#include "drain/drain_api.h"
-#include "drain/guest_api.h"
+#include "control/cluster_api.h"
+#include "control/drain_api.h"
+#include "control/guest_api.h"
 #include "sim/world.h"
 
 namespace gangway::sim {
@@ -20,7 +20,7 @@ Machine* coordinator_machine();  // as the store has it; null if there is none
 
 // As an administrator's client does: gives the order to whoever coordinates, again and again, until
 // one has carried it out, and then sets the flag.
-using Order = std::function<Task<>(drain::Coordinator&)>;
+using Order = std::function<Task<>(control::Coordinator&)>;
 std::shared_ptr<const bool> give_order(Order order);
 // Once, and whether or not they are right.
 void ask_all_who_think_they_lead(const Order& order);

@@ -36,14 +36,14 @@ bool has_spare_host(const Machine& machine) {
 }
 
 void steer_drains(api::SteerDrain::Action action) {
-  give_order([action](drain::Coordinator& coordinator) -> Task<> {
-    const api::DrainList list = drain::DrainApi(coordinator).list_drains();
+  give_order([action](control::Coordinator& coordinator) -> Task<> {
+    const api::DrainList list = control::DrainApi(coordinator).list_drains();
     for (const api::Drain& drain : list.drains()) {
       if (drain.state() > proto::DrainRecord::PAUSED) continue;
       api::SteerDrain request;
       request.set_id(drain.id());
       request.set_action(action);
-      co_await drain::DrainApi(coordinator).steer_drain(request, "sim");
+      co_await control::DrainApi(coordinator).steer_drain(request, "sim");
     }
   });
 }

@@ -55,23 +55,23 @@ void create_guests(bool large) {
     vm.mutable_definition()->mutable_emulated();
     if (guest < 2 && grouped) vm.mutable_definition()->set_group("pair");
   }
-  await(give_order([request](drain::Coordinator& coordinator) -> Task<> {
+  await(give_order([request](control::Coordinator& coordinator) -> Task<> {
           proto::GroupRecord group;
           group.set_name("pair");
           group.set_separate_hosts(true);
           group.set_most_moving(1);
-          co_await drain::ClusterApi(coordinator).set_group(group, "sim");
-          co_await drain::GuestApi(coordinator).create_vms(request, "sim");
+          co_await control::ClusterApi(coordinator).set_group(group, "sim");
+          co_await control::GuestApi(coordinator).create_vms(request, "sim");
         }),
         "creating the guests");
   await_calm();
 }
 
 // Whatever an administrator does again is safe, so this may be begun many times.
-Task<> drain_rack(drain::Coordinator& coordinator, api::DrainRequest request, api::Drain& drain) {
+Task<> drain_rack(control::Coordinator& coordinator, api::DrainRequest request, api::Drain& drain) {
   if (drain.id().empty()) {
     const Time asked = now();
-    const api::Drain started = co_await drain::DrainApi(coordinator).start_drain(request, "sim");
+    const api::Drain started = co_await control::DrainApi(coordinator).start_drain(request, "sim");
     audit_freshness(started, asked);
     if (started.safe_to_switch_off()) audit_drained(started);
     if (drain.id().empty()) drain = started;  // a later attempt may have been answered first
@@ -81,7 +81,7 @@ Task<> drain_rack(drain::Coordinator& coordinator, api::DrainRequest request, ap
   watch.set_wait_ms(1000);
   for (api::Drain latest; drain.state() != proto::DrainRecord::FINISHED;) {
     const Time asked = now();
-    latest = co_await drain::DrainApi(coordinator).watch_drain(watch);
+    latest = co_await control::DrainApi(coordinator).watch_drain(watch);
     audit_freshness(latest, asked + watch.wait_ms() * 1ms);
     if (drain.state() == proto::DrainRecord::FINISHED) co_return;
     drain = latest;
@@ -96,20 +96,20 @@ void look_on(const std::shared_ptr<const api::Drain>& drain,
   if (*done) return;
   world().after(world().between(0s, 1s), nullptr, [=] { look_on(drain, done); });
   if (drain->id().empty()) return;
-  ask_all_who_think_they_lead([drain](drain::Coordinator& coordinator) -> Task<> {
+  ask_all_who_think_they_lead([drain](control::Coordinator& coordinator) -> Task<> {
     const Time asked = now();
     if (world().one_in(2)) {
       api::WatchDrain watch;
       watch.set_id(drain->id());
       watch.set_wait_ms(world().below(2000));
-      const api::Drain answer = co_await drain::DrainApi(coordinator).watch_drain(watch);
+      const api::Drain answer = co_await control::DrainApi(coordinator).watch_drain(watch);
       audit_freshness(answer, asked + watch.wait_ms() * 1ms);
     } else {
       api::SteerDrain steer;
       steer.set_id(drain->id());
       steer.set_action(api::SteerDrain::SET_CAP);
       steer.set_cap_bits_per_second(drain->cap_bits_per_second());
-      audit_freshness(co_await drain::DrainApi(coordinator).steer_drain(steer, "sim"), asked);
+      audit_freshness(co_await control::DrainApi(coordinator).steer_drain(steer, "sim"), asked);
     }
   });
 }
@@ -124,7 +124,7 @@ void drain(const std::string& rack, const std::string& to, uint64_t cap, Faults*
   const Time began = now();
   const auto drain = std::make_shared<api::Drain>();
   const auto done = give_order(
-      [=](drain::Coordinator& coordinator) { return drain_rack(coordinator, request, *drain); });
+      [=](control::Coordinator& coordinator) { return drain_rack(coordinator, request, *drain); });
   look_on(drain, done);
   if (faults != nullptr) {
     faults->begin();

@@ -4,7 +4,7 @@
 #include <cmath>
 #include <random>
 
-#include "drain/placement/placement.h"
+#include "placement/placement.h"
 
 namespace gangway {
 
@@ -27,13 +27,13 @@ inline const Kind kWindows{90, {{4, 192, 115}}, 0.52};
 inline const Kind kBuilder{56, {{1, 96, 36}, {5, 160, 128}}, 0.38};
 
 // The same seed gives the same guest. A pool's first samples are its most popular.
-inline std::vector<drain::Sample> draw_samples(const Kind& kind, uint64_t seed) {
+inline std::vector<placement::Sample> draw_samples(const Kind& kind, uint64_t seed) {
   std::mt19937_64 random(seed);
-  std::vector<drain::Sample> samples;
+  std::vector<placement::Sample> samples;
   samples.reserve(256);
   for (int i = 0; i < kind.own; ++i) samples.push_back(random() | 1U << 31);
   for (const auto& [pool, size, taken] : kind.pools) {
-    std::vector<std::pair<double, drain::Sample>> race;
+    std::vector<std::pair<double, placement::Sample>> race;
     race.reserve(size);
     for (int i = 0; i < size; ++i) {
       race.emplace_back(std::exponential_distribution(1.0 / (i + 1))(random), pool << 16 | i);

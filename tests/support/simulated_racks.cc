@@ -145,15 +145,15 @@ const Kind& SimulatedRacks::kind_of(const std::string& guest) {
   return draw < 5 ? kWeb : draw < 7 ? kDatabase : draw < 9 ? kWindows : kBuilder;
 }
 
-std::vector<drain::Sample> SimulatedRacks::samples_of(const std::string& guest) {
+std::vector<placement::Sample> SimulatedRacks::samples_of(const std::string& guest) {
   return draw_samples(kind_of(guest), std::hash<std::string>()(guest));
 }
 
 // A few residents stand for them all: between them they hold nearly all of their pools.
-absl::flat_hash_set<drain::Sample>& SimulatedRacks::held_in(Rack& rack) {
+absl::flat_hash_set<placement::Sample>& SimulatedRacks::held_in(Rack& rack) {
   rack.residents.resize(std::min<size_t>(rack.residents.size(), 32));
   for (const auto& guest : std::exchange(rack.residents, {})) {
-    for (const drain::Sample sample : samples_of(guest)) rack.held.insert(sample);
+    for (const placement::Sample sample : samples_of(guest)) rack.held.insert(sample);
   }
   return rack.held;
 }
@@ -193,7 +193,7 @@ proto::SurveyReply SimulatedRacks::survey(Rack& rack, const proto::Survey& reque
     proto::GuestSurvey& guest = *reply.add_guests();
     guest.set_guest(name);
     const double each = memory_[name] / kPageSize / kSamplesPerGuest;
-    for (const drain::Sample sample : samples) {
+    for (const placement::Sample sample : samples) {
       for (uint32_t part = 0; part < each / request.one_in(); ++part)
         guest.add_samples(sample * kMostParts + part);
     }
@@ -202,7 +202,7 @@ proto::SurveyReply SimulatedRacks::survey(Rack& rack, const proto::Survey& reque
     guest.set_nonzero_pages(guest.samples_size() * request.one_in());
     guest.set_compressed_share(kind_of(name).compressed_share);
   }
-  for (const drain::Sample sample : request.wanted()) {
+  for (const placement::Sample sample : request.wanted()) {
     if (held_in(rack).contains(sample / kMostParts)) reply.add_held(sample);
   }
   return reply;
@@ -293,7 +293,7 @@ Task<> SimulatedRacks::move(Rack& from, proto::MoveOrder order) {
 
 Task<> SimulatedRacks::transfer(Rack& from, Rack& to, proto::MoveOrder order) {
   double left = 0;
-  for (const drain::Sample sample : samples_of(order.guest()))
+  for (const placement::Sample sample : samples_of(order.guest()))
     left += held_in(to).insert(sample).second;
   left *= kind_of(order.guest()).compressed_share * memory_[order.guest()] / kSamplesPerGuest;
   while (hold_moves) co_await sleep(kSlice);

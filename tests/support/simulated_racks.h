@@ -68,7 +68,7 @@ class SimulatedRacks {
     std::vector<std::string> hosts;
     uint64_t host_memory = 0;
     std::vector<std::string> residents;  // until their samples are in `held`
-    absl::flat_hash_set<drain::Sample> held;
+    absl::flat_hash_set<placement::Sample> held;
     proto::Direct direct;
     int health_version = 1;
     std::map<uint64_t, std::string> running;  // each move's destination rack
@@ -80,8 +80,8 @@ class SimulatedRacks {
   Host& awake(const std::string& name, const std::string& address = "");
   proto::HostRecord record_of(const std::string& host) const;
   static const Kind& kind_of(const std::string& guest);
-  static std::vector<drain::Sample> samples_of(const std::string& guest);
-  static absl::flat_hash_set<drain::Sample>& held_in(Rack& rack);
+  static std::vector<placement::Sample> samples_of(const std::string& guest);
+  static absl::flat_hash_set<placement::Sample>& held_in(Rack& rack);
   proto::RackReport direct(Rack& rack, const proto::Direct& request, net::Connection& caller);
   proto::SurveyReply survey(Rack& rack, const proto::Survey& request);
   void admit(Rack& rack);

@@ -1,0 +1,228 @@
+#include "control/cluster_api.h"
+
+#include "base/names.h"
+#include "control/drain/report.h"
+#include "control/drain/request.h"
+#include "control/reconciler.h"
+
+namespace gangway::control {
+namespace {
+
+constexpr uint32_t kDefaultEvents = 100;
+constexpr Duration kRecoveryWait = 5s;
+constexpr Duration kConfirmationWait = 1s;  // the status is most needed when the store is silent
+
+std::string store_name(uint64_t id) { return fmt::format("{:016x}", id); }
+
+void check_not_draining(const Records& records, const std::string& place) {
+  for (const auto& id : records.open_drains()) {
+    const auto& drain = *records.ledger.drains.find(id);
+    if (!has(drain.places(), place) && !has(drain.places(), records.rack_of(place))) continue;
+    throw Error(Error::kConflict, "{} is being drained; run `gangway drains cancel {}` first",
+                place, id);
+  }
+}
+
+void add_rack(const ClusterView& cluster, const std::string& name, api::Status& status) {
+  const Records& records = cluster.records;
+  api::RackStatus& rack = *status.add_racks();
+  rack.set_name(name);
+  if (const auto* lead = cluster.ledger.leads.find(name)) rack.set_lead(lead->host());
+  rack.set_reachable(cluster.racks.reachable(name));
+  rack.set_cordoned(records.place(name).cordoned());
+  rack.set_own_cap_bits_per_second(records.place(name).cap_bits_per_second());
+  *rack.mutable_uplink() = cluster.racks.uplink(name);
+  for (const auto& host_name : records.hosts_in(name)) {
+    const proto::HostRecord& record = *cluster.ledger.hosts.find(host_name);
+    api::HostStatus& host = *status.add_hosts();
+    host.set_name(host_name);
+    host.set_rack(name);
+    host.set_address(record.address());
+    host.set_live(cluster.racks.live(host_name));
+    host.set_cordoned(records.cordoned(host_name));
+    host.set_guests(records.load(host_name).guests);
+    host.set_memory_bytes(record.memory_bytes());
+    host.set_used_bytes(records.load(host_name).memory);
+    host.set_disk_free_bytes(cluster.racks.health(host_name).disk_free);
+    *host.mutable_unmanaged_guests() = record.unmanaged_guests();
+    rack.set_hosts(rack.hosts() + 1);
+    rack.set_live_hosts(rack.live_hosts() + host.live());
+    rack.set_guests(rack.guests() + host.guests());
+  }
+}
+
+}  // namespace
+
+Task<> ClusterApi::cordon(api::Cordon request, std::string actor) {
+  const auto reconciler = co_await coordinator_.confirmed_reconciler();
+  const auto pass = co_await reconciler->one_change.enter();
+  if (request.places().empty()) throw Error(Error::kInvalid, "name at least one rack or host");
+  for (const auto& place : request.places()) {
+    check_place(records_, place);
+    if (request.cordoned()) continue;
+    check_not_draining(records_, place);
+    const std::string& rack = records_.rack_of(place);
+    if (records_.place(rack).cordoned() && !has(request.places(), rack)) {
+      throw Error(Error::kConflict, "{} is cordoned with its whole rack; uncordon {}", place, rack);
+    }
+  }
+  for (const auto& place : request.places()) {
+    co_await reconciler->cluster.term.change([&](etcd::Transaction& transaction) {
+      proto::PlaceRecord record = records_.place(place);
+      if (record.cordoned() != request.cordoned()) {
+        record.set_cordoned(request.cordoned());
+        ledger_.places.put(transaction, place, ledger_.places.revision(place), record);
+      }
+      return request.cordoned() ? Event{actor, "cordon", place, "", "takes no more guests"}
+                                : Event{actor, "uncordon", place, "", "takes guests again"};
+    });
+  }
+}
+
+Task<> ClusterApi::set_rack_cap(api::SetRackCap request, std::string actor) {
+  const auto reconciler = co_await coordinator_.confirmed_reconciler();
+  const std::string& rack = request.rack();
+  const uint64_t cap = request.cap_bits_per_second();
+  check_rack(records_, rack);
+  if (request.has_cap_bits_per_second()) check_cap(cap);
+  co_await reconciler->cluster.term.change([&](etcd::Transaction& transaction) {
+    proto::PlaceRecord record = records_.place(rack);
+    if (record.cap_bits_per_second() != cap) {
+      record.set_cap_bits_per_second(cap);
+      ledger_.places.put(transaction, rack, ledger_.places.revision(rack), record);
+    }
+    return Event{actor, "cap", rack, "", cap > 0 ? "set to " + format_bit_rate(cap) : "removed"};
+  });
+}
+
+Task<> ClusterApi::confirm_off(api::ConfirmOff request, std::string actor) {
+  const auto reconciler = co_await coordinator_.confirmed_reconciler();
+  ClusterView& cluster = reconciler->cluster;
+  const std::string& host = request.host();
+  const auto* record = ledger_.hosts.find(host);
+  if (record == nullptr) throw Error(Error::kNotFound, "there is no host {}", host);
+  const std::string boot_id = record->boot_id();
+  // Its lead may be about to notice.
+  if (!co_await cluster.term.until([&] { return cluster.racks.away(host); },
+                                   RackLinks::kPatience + reconciler->cluster.network.patience())) {
+    throw Error(Error::kConflict, "{} is not off: its rack's lead still hears from it", host);
+  }
+  co_await cluster.term.write(etcd::Transaction(),
+                              Event{actor, "confirm-off", host, "", "has no power"});
+  reconciler->fencing.confirm_off(host, boot_id, actor);
+  co_await cluster.term.until([&] { return records_.load(host).guests == 0; }, kRecoveryWait);
+}
+
+Task<api::AcceptedStore> ClusterApi::accept_store(api::AcceptStore request, std::string actor) {
+  const auto reconciler = co_await coordinator_.confirmed_reconciler();
+  const std::string id = store_name(ledger_.lineage.latest().store());
+  if (request.store_id() != id) {
+    throw Error(Error::kConflict, "this is store {}, not {:.64}; see `gangway status`", id,
+                request.store_id());
+  }
+  api::AcceptedStore reply;
+  for (const auto& [host, dispute] : ledger_.disputes.all()) reply.add_hosts(host);
+  for (const std::string& host : reply.hosts()) {
+    co_await reconciler->cluster.term.change([&](etcd::Transaction& transaction) {
+      auto [dispute, revision] = value_at(ledger_.disputes.all(), host);
+      if (revision != 0 && !dispute.accepted()) {
+        dispute.set_accepted(true);
+        ledger_.disputes.put(transaction, host, revision, dispute);
+      }
+      return Event{actor, "accept-store", host, "", "is to follow store " + id};
+    });
+  }
+  co_return reply;
+}
+
+Task<> ClusterApi::set_group(proto::GroupRecord group, std::string actor) {
+  const auto reconciler = co_await coordinator_.confirmed_reconciler();
+  check_name("a group", group.name());
+  if (group.has_max_pause_us()) check_max_pause(group.max_pause_us());
+  co_await reconciler->cluster.term.change([&](etcd::Transaction& transaction) {
+    records_.groups.put(transaction, group.name(), records_.groups.revision(group.name()), group);
+    const uint32_t most = group.most_moving();
+    const std::string pause = group.has_max_pause_us()
+                                  ? ", pauses up to " + format_duration(group.max_pause_us() * 1us)
+                                  : "";
+    return Event{
+        actor, "group", group.name(), "",
+        fmt::format("on {} hosts, {} moving at once{}", group.separate_hosts() ? "separate" : "any",
+                    most > 0 ? fmt::format("at most {}", most) : "any number", pause)};
+  });
+}
+
+Task<> ClusterApi::delete_group(std::string name, std::string actor) {
+  const auto reconciler = co_await coordinator_.confirmed_reconciler();
+  co_await reconciler->cluster.term.change([&](etcd::Transaction& transaction) {
+    if (const auto revision = records_.groups.revision(name)) {
+      records_.groups.erase(transaction, name, revision);
+    }
+    return Event{actor, "group", name, "", "deleted"};
+  });
+}
+
+api::GroupList ClusterApi::list_groups() {
+  const auto reconciler = coordinator_.reconciler();
+  api::GroupList list;
+  for (const auto& [name, group] : records_.groups.all()) *list.add_groups() = group.record;
+  return list;
+}
+
+Task<api::Status> ClusterApi::status() {
+  const auto reconciler = coordinator_.reconciler();
+  LeaderTerm& term = reconciler->cluster.term;
+  const auto confirmed = std::make_shared<bool>(false);
+  const Time asked = now();
+  term.start("confirming the term", [this, confirmed, &term]() -> Task<> {
+    *confirmed = !co_await attempt(coordinator_.catch_up());
+    term.wake();
+  });
+  api::Status status;
+  for (const auto& health : co_await ledger_.etcd.health()) {
+    api::StoreMember& member = *status.add_store();
+    member.set_name(health.name);
+    member.set_address(health.address);
+    member.set_healthy(health.healthy);
+    member.set_leader(health.leader);
+    member.set_learner(health.learner);
+    member.set_trouble(health.trouble);
+  }
+  co_await term.until([&] { return *confirmed; }, asked + kConfirmationWait - now());
+  status.set_unconfirmed(!*confirmed);
+  status.set_coordinator(reconciler->cluster.network.identity().name);
+  status.set_term(term.number());
+  status.set_store_id(store_name(ledger_.lineage.latest().store()));
+  if (const auto* broken = ledger_.broken_promises.find(ledger::Ledger::kByteForByte)) {
+    *status.mutable_broken_promise() = *broken;
+  }
+  for (const auto& [host, stored] : ledger_.disputes.all()) {
+    if (stored.record.accepted()) continue;
+    api::StoreDispute& dispute = *status.add_disputes();
+    dispute.set_host(host);
+    dispute.set_store_id(store_name(stored.record.mark().store()));
+  }
+  for (const auto& [rack, hosts] : records_.racks()) add_rack(reconciler->cluster, rack, status);
+  for (const auto& [state, guests] : records_.states()) {
+    if (guests > 0) (*status.mutable_guests())[state_name(state)] = guests;
+  }
+  *status.mutable_images() = reconciler->images.health();
+  status.mutable_open_drains()->Add(records_.open_drains().begin(), records_.open_drains().end());
+  co_return status;
+}
+
+api::EventList ClusterApi::list_events(const api::ListEvents& request) {
+  const auto reconciler = coordinator_.reconciler();
+  const uint32_t limit = request.limit() > 0 ? request.limit() : kDefaultEvents;
+  api::EventList list;
+  const auto& events = records_.events.all();
+  for (auto event = events.rbegin(); event != events.rend(); ++event) {
+    const proto::EventRecord& record = event->second.record;
+    if (record.sequence() <= request.after() || std::cmp_equal(list.events_size(), limit)) break;
+    if (request.drain().empty() || record.drain() == request.drain()) *list.add_events() = record;
+  }
+  std::reverse(list.mutable_events()->pointer_begin(), list.mutable_events()->pointer_end());
+  return list;
+}
+
+}  // namespace gangway::control

@@ -1,0 +1,29 @@
+#pragma once
+
+#include "control/coordinator.h"
+
+namespace gangway::control {
+
+// The requests about racks, hosts, groups and events. coordinator.h has the rules for every call.
+class ClusterApi {
+ public:
+  explicit ClusterApi(Coordinator& coordinator) : coordinator_(coordinator) {}
+
+  Task<> cordon(api::Cordon request, std::string actor);
+  Task<> set_rack_cap(api::SetRackCap request, std::string actor);
+  Task<> confirm_off(api::ConfirmOff request, std::string actor);
+  Task<api::AcceptedStore> accept_store(api::AcceptStore request, std::string actor);
+  Task<> set_group(proto::GroupRecord group, std::string actor);
+  Task<> delete_group(std::string name, std::string actor);
+  api::GroupList list_groups();
+
+  Task<api::Status> status();  // answers without the store too, and then says so
+  api::EventList list_events(const api::ListEvents& request);
+
+ private:
+  Coordinator& coordinator_;
+  Records& records_ = coordinator_.records();
+  ledger::Ledger& ledger_ = records_.ledger;
+};
+
+}  // namespace gangway::control

@@ -1,0 +1,107 @@
+#include "control/cluster_view.h"
+
+namespace gangway::control {
+namespace {
+
+constexpr double kTypicalImageShare = 0.3;  // of a guest's memory
+constexpr uint64_t kFullDisk = kMiB;  // with less free than this, a host fails as a mirror at once
+
+}  // namespace
+
+ClusterView::Reservation ClusterView::reserve(const std::string& host,
+                                              const proto::GuestDefinition& guest,
+                                              Purpose purpose) {
+  const auto add = [this, host, purpose, memory = static_cast<int64_t>(guest.memory_bytes()),
+                    group = guest.group()](int sign) {
+    Records::Load& load = booked_[host];
+    load.memory += sign * memory;
+    load.guests += sign;
+    add_count(load.groups, group, sign);
+    if (load.guests == 0) booked_.erase(host);
+    if (purpose == Purpose::kMove) add_count(ordered_in_group_, group, sign);
+    if (purpose == Purpose::kStart) starts_booked_ += sign;
+  };
+  add(+1);
+  return {this, [add](void*) { add(-1); }};
+}
+
+ClusterView::Reservation ClusterView::reserve_disks(const std::string& host, uint32_t copies,
+                                                    double bytes) {
+  std::vector<std::string> hosts = mirrors_of(host, copies);
+  hosts.push_back(host);
+  if (std::ranges::any_of(hosts, [&](const auto& each) { return free_disk(each) < bytes; })) {
+    return nullptr;
+  }
+  for (const std::string& each : hosts)
+    disks_.book(each, racks.health(each).disk_free, bytes, now());
+  return {this, [this, hosts](void*) {
+            for (const std::string& each : hosts) disks_.release(each, now());
+          }};
+}
+
+double ClusterView::free_disk(const std::string& host) const {
+  return disks_.free_bytes(host, racks.health(host).disk_free, now());
+}
+
+// A vault's writer takes the next hosts by name, and passes over those that fail.
+std::vector<std::string> ClusterView::mirrors_of(const std::string& host, uint32_t copies) const {
+  const Names& rack = records.hosts_in(records.rack_of(host));
+  std::vector<std::string> mirrors(rack.upper_bound(host), rack.end());
+  mirrors.insert(mirrors.end(), rack.begin(), rack.lower_bound(host));
+  std::erase_if(mirrors, [&](const std::string& other) { return !takes_guests(other); });
+  std::ranges::stable_partition(mirrors, [&](const std::string& other) {
+    return racks.health(other).disk_free >= kFullDisk;
+  });
+  mirrors.resize(std::min<size_t>(mirrors.size(), std::max(copies, 1U) - 1));
+  return mirrors;
+}
+
+uint64_t ClusterView::free_memory(const std::string& host) const {
+  const auto* record = ledger.hosts.find(host);
+  if (record == nullptr) return 0;
+  const uint64_t taken = records.load(host).memory + value_at(booked_, host).memory;
+  return record->memory_bytes() - std::min(taken, record->memory_bytes());
+}
+
+bool ClusterView::fits(const proto::GuestDefinition& guest, const std::string& host) const {
+  return free_memory(host) >= guest.memory_bytes() &&
+         !(is_exclusive(guest.group()) && exclusive_groups(host).contains(guest.group()));
+}
+
+bool ClusterView::has_disk_for(const proto::GuestDefinition& guest, const std::string& host) const {
+  return racks.health(host).disk_free >= kTypicalImageShare * guest.memory_bytes();
+}
+
+bool ClusterView::takes_guests(const std::string& host) const {
+  return racks.live(host) && !records.cordoned(host);
+}
+
+Names ClusterView::exclusive_groups(const std::string& host) const {
+  Names groups;
+  for (const auto* load : {&records.load(host), &value_at(booked_, host)}) {
+    for (const auto& [group, guests] : load->groups) {
+      if (is_exclusive(group)) groups.insert(group);
+    }
+  }
+  return groups;
+}
+
+bool ClusterView::is_exclusive(const std::string& group) const {
+  const auto* record = records.groups.find(group);
+  return record != nullptr && record->separate_hosts();
+}
+
+bool ClusterView::may_move_more(const std::string& group) const {
+  const auto* record = records.groups.find(group);
+  return record == nullptr || record->most_moving() == 0 ||
+         records.moving_in(group) + value_at(ordered_in_group_, group) < record->most_moving();
+}
+
+Duration ClusterView::max_pause(const proto::GuestDefinition& guest,
+                                const proto::Gang& gang) const {
+  const auto* group = records.groups.find(guest.group());
+  const bool has_own = group != nullptr && group->has_max_pause_us();
+  return std::chrono::microseconds(has_own ? group->max_pause_us() : gang.max_pause_us());
+}
+
+}  // namespace gangway::control

@@ -1,0 +1,77 @@
+#pragma once
+
+#include "control/disk_bookings.h"
+#include "control/rack_links.h"
+#include "control/settings.h"
+
+namespace gangway::control {
+
+// What every part of the coordinator works from in one term: the ledger, the racks' reports, and
+// the room that has been promised to guests whose records do not show it yet. Loop only.
+class ClusterView {
+ public:
+  ClusterView(const Settings& settings, Records& records, ledger::Election& election,
+              ledger::Term term, net::Network& network)
+      : settings(settings),
+        records(records),
+        ledger(records.ledger),
+        network(network),
+        term(records, election, term),
+        racks(records, term, network) {}
+
+  const Settings& settings;
+  Records& records;
+  ledger::Ledger& ledger;
+  net::Network& network;
+  LeaderTerm term;
+  RackLinks racks;
+
+  // Holds room on a host for as long as it lives, which must not be longer than the ClusterView.
+  using Reservation = std::shared_ptr<void>;
+  enum class Purpose { kMove, kStart };
+  Reservation reserve(const std::string& host, const proto::GuestDefinition& guest,
+                      Purpose purpose);
+
+  // Books `bytes` on each vault that a move to this host writes to. Null if one lacks the room.
+  Reservation reserve_disks(const std::string& host, uint32_t copies, double bytes);
+  double free_disk(const std::string& host) const;  // that a drain may still book
+  // The hosts that are expected to mirror this host's vault.
+  std::vector<std::string> mirrors_of(const std::string& host, uint32_t copies) const;
+
+  uint64_t free_memory(const std::string& host) const;
+  bool fits(const proto::GuestDefinition& guest, const std::string& host) const;
+  bool has_disk_for(const proto::GuestDefinition& guest,
+                    const std::string& host) const;  // an image
+  bool takes_guests(const std::string& host) const;  // live, and not cordoned
+  // The groups that want separate hosts and have a guest on this one, or on its way there.
+  Names exclusive_groups(const std::string& host) const;
+  bool is_exclusive(const std::string& group) const;
+  bool may_move_more(const std::string& group) const;
+  // The limit of the guest's group, if it has one, and otherwise the drain's.
+  Duration max_pause(const proto::GuestDefinition& guest, const proto::Gang& gang) const;
+
+  bool may_receive_guest(const std::string& host) const { return booked_.contains(host); }
+  // Until its restart is in the ledger, a guest takes room and its group's place on two hosts.
+  bool is_starting_guests() const { return starts_booked_ > 0; }
+
+ private:
+  absl::flat_hash_map<std::string, Records::Load> booked_;
+  absl::flat_hash_map<std::string, uint32_t> ordered_in_group_;
+  int starts_booked_ = 0;
+  DiskBookings disks_;
+};
+
+// Of the hosts that `suits` accepts, the one with the most free memory. Empty if there is none.
+std::string roomiest(const ClusterView& cluster, const auto& hosts, const auto& suits) {
+  const std::string* best = nullptr;
+  uint64_t most = 0;
+  for (const std::string& host : hosts) {
+    const uint64_t free = cluster.free_memory(host);
+    if ((best != nullptr && free <= most) || !suits(host)) continue;
+    best = &host;
+    most = free;
+  }
+  return best != nullptr ? *best : "";
+}
+
+}  // namespace gangway::control

@@ -1,0 +1,30 @@
+#pragma once
+
+#include "control/cluster_view.h"
+
+namespace gangway::control {
+
+// Checks a lead's word that a host is away, by dialling that host. A hostile lead could otherwise
+// report an image's holder as away, and be given the new copy. Loop only.
+class AbsenceCheck {
+ public:
+  explicit AbsenceCheck(ClusterView& cluster) : cluster_(cluster) {}
+
+  // Whether the host has failed to answer since its lead lost it, and has not answered since. It
+  // does not wait, but starts another try if one is due.
+  bool confirms(const std::string& host);
+
+ private:
+  struct Probe {
+    Time last_start;
+    std::optional<Time> silent_at;  // the start of the last try, if that failed
+    bool running = false;
+  };
+
+  Task<> try_to_reach(proto::HostRecord host);
+
+  ClusterView& cluster_;
+  std::map<std::string, Probe> probes_;
+};
+
+}  // namespace gangway::control

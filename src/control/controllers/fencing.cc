@@ -1,0 +1,92 @@
+#include "control/controllers/fencing.h"
+
+#include <poll.h>
+#include <spawn.h>
+#include <sys/syscall.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <csignal>
+
+#include "base/pool.h"
+
+namespace gangway::control {
+namespace {
+
+constexpr int kPowerIsOff = 2;  // as fence-agents' status action exits
+constexpr Duration kProbeTimeout = 20s;
+constexpr Duration kPauseStep = 250ms;
+constexpr Duration kLongestPause = 5s;
+
+// Blocks. Any failure of the probe counts as "cannot tell".
+bool says_off(std::vector<std::string> command) {
+  std::vector<char*> arguments;
+  arguments.reserve(command.size() + 1);
+  for (auto& word : command) arguments.push_back(word.data());
+  arguments.push_back(nullptr);
+  pid_t child = 0;
+  if (const int code =
+          posix_spawnp(&child, arguments[0], nullptr, nullptr, arguments.data(), environ)) {
+    spdlog::error("running the power probe {}: {}", command[0],
+                  std::generic_category().message(code));
+    return false;
+  }
+  const File process(syscall(SYS_pidfd_open, child, 0));
+  pollfd exited{.fd = process.descriptor(), .events = POLLIN};
+  if (process && poll(&exited, 1, kProbeTimeout / 1ms) <= 0) kill(child, SIGKILL);
+  int status = 0;
+  pid_t reaped = 0;
+  do reaped = waitpid(child, &status, 0);
+  while (reaped < 0 && errno == EINTR);
+  return reaped == child && WIFEXITED(status) && WEXITSTATUS(status) == kPowerIsOff;
+}
+
+}  // namespace
+
+std::string Fencing::evidence(const std::string& host, const std::string& boot_id) const {
+  const auto* record = cluster_.ledger.hosts.find(host);
+  if (record == nullptr) return "";
+  if (record->boot_id() != boot_id) return host + " has rebooted";
+  const Ended& ended = value_at(ended_, host);
+  return ended.boot_id == boot_id ? ended.evidence : "";
+}
+
+void Fencing::probe(const std::string& host) {
+  const auto* record = cluster_.ledger.hosts.find(host);
+  if (cluster_.settings.power_probe.empty() || record == nullptr) return;
+  if (now() < probing_[host].next) return;
+  probing_[host].next = Time::max();
+  cluster_.term.start("probing " + host, [this, host, boot_id = record->boot_id()]() -> Task<> {
+    const auto pass = co_await probes_.enter();
+    if (cluster_.term.over()) co_return;
+    auto command = cluster_.settings.power_probe;
+    command.push_back(host);
+    const bool off = co_await blocking().run([&] { return says_off(command); });
+    Probing& probing = probing_[host];
+    probing.pause = std::min(probing.pause + kPauseStep, kLongestPause);
+    probing.next = now() + probing.pause;
+    if (off) note_ended(host, {boot_id, fmt::format("the power probe found {} off", host)});
+  });
+}
+
+void Fencing::confirm_off(const std::string& host, const std::string& boot_id,
+                          const std::string& actor) {
+  note_ended(host, {boot_id, fmt::format("{} confirmed that {} is off", actor, host)});
+}
+
+void Fencing::note_ended(const std::string& host, Ended ended) {
+  ended_[host] = std::move(ended);
+  found_off_.insert(host);
+  cluster_.term.wake();
+}
+
+void Fencing::step(Changes& changes) {
+  for (const auto& host : changes.hosts) {
+    if (!cluster_.racks.live(host)) continue;
+    ended_.erase(host);  // either a new boot, which is evidence itself, or the evidence was false
+    if (value_at(probing_, host).next != Time::max()) probing_.erase(host);
+  }
+  changes.hosts.merge(std::exchange(found_off_, {}));
+}
+
+}  // namespace gangway::control

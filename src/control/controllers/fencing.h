@@ -1,0 +1,48 @@
+#pragma once
+
+#include "control/cluster_view.h"
+
+namespace gangway::control {
+
+// Evidence that a host's guests cannot be running. A host that is merely silent gives none.
+//
+// Evidence is always about one boot of a host, whose id is read before the evidence is sought. A
+// boot that has ended never resumes, so the evidence does not go stale, and says nothing of a guest
+// that the host took after it came back. Loop only.
+class Fencing {
+ public:
+  explicit Fencing(ClusterView& cluster) : cluster_(cluster) {}
+
+  // Why the boot in which the guest's owner took it is known to be over; empty if it is not known.
+  std::string evidence(const proto::GuestRecord& guest) const {
+    return evidence(guest.owner(), guest.boot_id());
+  }
+  std::string evidence(const std::string& host, const std::string& boot_id) const;
+
+  // Asks the power probe about a host that is away, unless that has just been done.
+  void probe(const std::string& host);
+  void confirm_off(const std::string& host, const std::string& boot_id, const std::string& actor);
+
+  // Adds to `changes` the hosts that have been found to be off.
+  void step(Changes& changes);
+
+ private:
+  struct Ended {
+    std::string boot_id;
+    std::string evidence;
+  };
+  struct Probing {
+    Time next;
+    Duration pause{};
+  };
+
+  void note_ended(const std::string& host, Ended ended);
+
+  ClusterView& cluster_;
+  std::map<std::string, Ended> ended_;
+  std::map<std::string, Probing> probing_;
+  Gate probes_{16};
+  Names found_off_;
+};
+
+}  // namespace gangway::control

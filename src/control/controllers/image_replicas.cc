@@ -1,0 +1,266 @@
+#include "control/controllers/image_replicas.h"
+
+#include "control/drain/report.h"
+
+namespace gangway::control {
+namespace {
+
+// After its lead has given a host up. A daemon that is only being restarted is back by then.
+constexpr Duration kGrace = 1s;
+// A host that has only just come back may not have checked its disk yet.
+constexpr Duration kSettling = 3s;
+constexpr Duration kLookAgain = 500ms;
+constexpr Duration kPokeAgain = 2s;
+constexpr Duration kReclaimEvery = 1s;
+
+// Whether no host has a whole copy of an uncommitted image yet. Each that is wanted may have frames
+// that no other has.
+bool is_unsaved(const proto::GuestRecord& guest) {
+  return guest.has_uncommitted() && guest.image().hosts().empty();
+}
+
+}  // namespace
+
+ImageReplicas::ImageReplicas(ClusterView& cluster)
+    : cluster_(cluster),
+      queue_(cluster, [this](const std::string& name) { return reconcile(name); }) {}
+
+void ImageReplicas::step(const Changes& changes, const std::vector<const std::string*>& affected) {
+  const auto consider = [&](const std::string& name) {
+    const auto* guest = cluster_.ledger.guests.find(name);
+    if (guest != nullptr && !is_healthy(*guest)) queue_.add(name);
+  };
+  for (const std::string* name : affected) consider(*name);
+  if (changes.drains) {
+    for (const auto& [name, guest] : cluster_.ledger.guests.all()) {
+      if (is_useless(guest.record)) queue_.add(name);
+    }
+    for (const auto& id : cluster_.records.open_drains()) {
+      for (const auto& host : cluster_.records.hosts_in(*cluster_.ledger.drains.find(id))) {
+        for (const auto& name : cluster_.ledger.guests_of(host)) consider(name);
+      }
+    }
+  }
+  queue_.step();
+
+  released_.insert(changes.released.begin(), changes.released.end());
+  if (released_.empty() || now() < next_reclaim_) return;
+  next_reclaim_ = now() + kReclaimEvery;
+  for (const auto& host : std::exchange(released_, {})) cluster_.racks.request_reconcile(host);
+}
+
+// The image of a guest that is itself about to be moved will be replaced, and need not be copied.
+// An uncommitted image stays with its replicas until its move has committed.
+bool ImageReplicas::is_leaving(const proto::GuestRecord& guest, const std::string& replica) const {
+  const proto::Image& image = guest.image();
+  if (guest.has_uncommitted() && (has(image.hosts(), replica) || has(image.wanted(), replica))) {
+    return false;
+  }
+  const auto* drain = cluster_.records.drain_of(replica);
+  return drain != nullptr && !cluster_.records.covers(*drain, guest.owner());
+}
+
+bool ImageReplicas::can_keep(const proto::GuestRecord& guest, const std::string& host) const {
+  const RackLinks::Health& health = cluster_.racks.health(host);
+  const bool lost = health.presence == RackLinks::Health::kAway && absence_.confirms(host) &&
+                    now() >= health.since + kGrace;
+  return !lost && !is_leaving(guest, host);
+}
+
+// Once a guest has been restored in another rack and all its copies have followed it, they stay.
+const std::string& ImageReplicas::home_of(const proto::GuestRecord& guest) const {
+  const std::string& rack = cluster_.records.rack_of(guest.owner());
+  const auto is_there = [&](const auto& host) { return cluster_.records.rack_of(host) == rack; };
+  return std::ranges::all_of(guest.image().hosts(), is_there) ? rack : guest.image().rack();
+}
+
+bool ImageReplicas::is_astray(const proto::GuestRecord& guest, const std::string& host) const {
+  return cluster_.records.rack_of(host) != home_of(guest);
+}
+
+bool ImageReplicas::has_copy_astray(const proto::GuestRecord& guest) const {
+  return std::ranges::any_of(guest.image().hosts(),
+                             [&](const std::string& host) { return is_astray(guest, host); });
+}
+
+bool ImageReplicas::is_settled(const std::string& host) const {
+  return now() >= cluster_.racks.health(host).since + kSettling;
+}
+
+// Its guest has run with a writable disk, so it holds the tenant's secrets for no purpose.
+bool ImageReplicas::is_useless(const proto::GuestRecord& guest) const {
+  if (!guest.has_image() || guest.image().restorable() || guest.has_uncommitted()) return false;
+  const proto::DrainRecord* drain = cluster_.ledger.drains.find(guest.image().gang());
+  return drain == nullptr || drain->state() == proto::DrainRecord::FINISHED;
+}
+
+bool ImageReplicas::is_healthy(const proto::GuestRecord& guest) const {
+  if (!guest.has_image() || guest.state() == proto::GuestRecord::DELETING) return true;
+  if (!guest.uncommitted().replicas().empty()) return true;  // its destination is syncing it
+  if (is_useless(guest)) return false;
+  const proto::Image& image = guest.image();
+  return image.wanted().empty() && std::cmp_equal(image.hosts_size(), cluster_.settings.copies) &&
+         !has_copy_astray(guest) &&
+         std::ranges::none_of(image.hosts(), [&](const std::string& host) {
+           return cluster_.racks.away(host) || is_leaving(guest, host);
+         });
+}
+
+std::optional<Duration> ImageReplicas::reconcile(const std::string& name) {
+  const auto* guest = cluster_.ledger.guests.find(name);
+  if (guest == nullptr || is_healthy(*guest)) return {};
+  if (is_useless(*guest)) {
+    ledger::Effect effect = ledger::prune_image(*guest, unix_ms());
+    if (effect.empty()) return kLookAgain;
+    queue_.write(name, std::move(effect));
+    return {};
+  }
+  const proto::Image& image = guest->image();
+  if (!is_unsaved(*guest) &&
+      std::ranges::none_of(image.hosts(), [&](auto& host) { return cluster_.racks.live(host); })) {
+    return kPokeAgain;  // there is nothing to copy from
+  }
+  const auto replicas = choose_replicas(*guest);
+  Names before(image.hosts().begin(), image.hosts().end());
+  before.insert(image.wanted().begin(), image.wanted().end());
+  if (before != Names(replicas.begin(), replicas.end())) {
+    ledger::Effect effect = ledger::place_image(*guest, replicas);
+    const std::optional<Event> straying = report_straying(*guest, replicas);
+    if (effect.guest && straying && straying->drain != image.astray().drain()) {
+      proto::Image::Astray& astray = *effect.guest->mutable_image()->mutable_astray();
+      astray.set_drain(straying->drain);
+      astray.set_pages(0);
+    }
+    queue_.write(name, std::move(effect), straying);
+    return {};
+  }
+  for (const auto& host : image.wanted()) cluster_.racks.request_reconcile(host, name);
+  return image.wanted().empty() && !has_copy_astray(*guest) ? kLookAgain : kPokeAgain;
+}
+
+// No copy is forgotten until enough others are whole and within reach.
+std::vector<std::string> ImageReplicas::choose_replicas(const proto::GuestRecord& guest) const {
+  const proto::Image& image = guest.image();
+  const size_t copies = cluster_.settings.copies;
+  std::vector<std::string> replicas;
+  for (const auto& host : image.hosts()) {
+    if (cluster_.racks.live(host) && !is_leaving(guest, host)) replicas.push_back(host);
+  }
+  if (replicas.size() >= copies) {
+    std::ranges::stable_sort(replicas, {}, [&](auto& host) {
+      return std::pair(is_astray(guest, host) || !is_settled(host),
+                       cluster_.racks.health(host).since);
+    });
+    replicas.resize(copies);
+    bring_home(guest, replicas);
+    return replicas;
+  }
+  replicas.assign(image.hosts().begin(), image.hosts().end());
+  size_t good = std::ranges::count_if(replicas, [&](auto& host) { return can_keep(guest, host); });
+  for (const auto& host : image.wanted()) {
+    const bool is_good = can_keep(guest, host) && cluster_.has_disk_for(guest.definition(), host);
+    if (is_good || is_unsaved(guest)) replicas.push_back(host);
+    good += is_good;
+  }
+  // Only the destination of an uncommitted move is sure to have had every frame.
+  if (guest.has_uncommitted() && !has(replicas, guest.owner())) replicas.push_back(guest.owner());
+  for (; good < copies; ++good) {
+    std::string another = choose_another(guest, replicas);
+    if (another.empty()) break;
+    replicas.push_back(std::move(another));
+  }
+  return replicas;
+}
+
+// Adds a host at home for one copy that is astray, which is dropped once that host has the image.
+void ImageReplicas::bring_home(const proto::GuestRecord& guest,
+                               std::vector<std::string>& replicas) const {
+  if (std::ranges::none_of(replicas, [&](auto& host) { return is_astray(guest, host); })) return;
+  const auto& wanted = guest.image().wanted();
+  const auto under_way = std::ranges::find_if(wanted, [&](const std::string& host) {
+    return !is_astray(guest, host) && can_keep(guest, host) &&
+           cluster_.has_disk_for(guest.definition(), host);
+  });
+  std::string host =
+      under_way != wanted.end() ? *under_way : choose_in(home_of(guest), guest, replicas);
+  if (!host.empty() && is_settled(host)) replicas.push_back(std::move(host));
+}
+
+// At home, or else where it need not cross the core. It leaves for another rack only to get off a
+// host that is being drained.
+std::string ImageReplicas::choose_another(const proto::GuestRecord& guest,
+                                          const std::vector<std::string>& replicas) const {
+  const Records& records = cluster_.records;
+  std::vector<std::string> racks{home_of(guest)};
+  bool must_leave = false;
+  for (const auto& holder : guest.image().hosts()) {
+    must_leave |= is_leaving(guest, holder);
+    if (cluster_.racks.live(holder)) racks.push_back(records.rack_of(holder));
+  }
+  if (must_leave) {
+    racks.push_back(records.rack_of(guest.owner()));
+    for (const auto& [rack, hosts] : records.racks()) racks.push_back(rack);
+  }
+  for (const std::string& rack : racks) {
+    if (auto host = choose_in(rack, guest, replicas); !host.empty()) return host;
+  }
+  return "";
+}
+
+// The owner, or else the next host by name after a holder, so that images which share pages stay
+// together.
+std::string ImageReplicas::choose_in(const std::string& rack, const proto::GuestRecord& guest,
+                                     const std::vector<std::string>& replicas) const {
+  const Records& records = cluster_.records;
+  const bool owner_is_there = records.rack_of(guest.owner()) == rack;
+  const auto suits = [&](const std::string& host) {
+    return cluster_.racks.live(host) && !has(replicas, host) &&
+           cluster_.has_disk_for(guest.definition(), host) && !is_leaving(guest, host) &&
+           (!records.cordoned(host) || (owner_is_there && records.cordoned(guest.owner()) &&
+                                        !records.may_be_switched_off(host)));
+  };
+  if (owner_is_there && suits(guest.owner())) return guest.owner();
+  const Names& hosts = records.hosts_in(rack);
+  const auto& holders = guest.image().hosts();
+  const auto holder = std::ranges::find_if(holders, [&](const std::string& host) {
+    return hosts.contains(host) && cluster_.racks.live(host);
+  });
+  auto found = std::find_if(hosts.upper_bound(holder != holders.end() ? *holder : guest.owner()),
+                            hosts.end(), suits);
+  if (found == hosts.end()) found = std::ranges::find_if(hosts, suits);
+  return found == hosts.end() ? "" : *found;
+}
+
+std::optional<Event> ImageReplicas::report_straying(
+    const proto::GuestRecord& guest, const std::vector<std::string>& replicas) const {
+  const proto::Image& image = guest.image();
+  const auto stray = std::ranges::find_if(replicas, [&](const std::string& host) {
+    return is_astray(guest, host) && !has(image.hosts(), host) && !has(image.wanted(), host);
+  });
+  if (stray == replicas.end()) return {};
+  Event event{.kind = std::string(kAstray),
+              .subject = guest.definition().name(),
+              .text = fmt::format("a copy of its image goes to {}, until {} has a host for it",
+                                  *stray, home_of(guest))};
+  for (const std::string& holder : image.hosts()) {
+    if (is_leaving(guest, holder)) event.drain = cluster_.records.drain_of(holder)->gang().id();
+  }
+  return event;
+}
+
+api::ImageHealth ImageReplicas::health() const {
+  api::ImageHealth health;
+  health.set_images(cluster_.records.images());
+  for (const std::string& name : queue_.pending()) {
+    const auto* guest = cluster_.ledger.guests.find(name);
+    if (guest == nullptr || !guest->has_image() || guest->has_uncommitted()) continue;
+    const size_t live = std::ranges::count_if(
+        guest->image().hosts(), [&](const std::string& host) { return cluster_.racks.live(host); });
+    if (live < cluster_.settings.copies) health.set_short_of_copies(health.short_of_copies() + 1);
+    if (has_copy_astray(*guest)) health.set_astray(health.astray() + 1);
+    if (live == 0) health.set_unreachable(health.unreachable() + 1);
+  }
+  return health;
+}
+
+}  // namespace gangway::control

@@ -1,0 +1,50 @@
+#pragma once
+
+#include "control/controllers/absence_check.h"
+#include "control/controllers/work_queue.h"
+#include "proto/api.pb.h"
+
+namespace gangway::control {
+
+// Keeps `copies` copies of every committed image on live hosts that are not being drained
+// (promise 4), and has hosts reclaim the space of those that are no longer needed. An image that
+// can never be restored is erased when its drain ends. Loop only.
+//
+// An image's copies belong in one rack, its home. A copy is made elsewhere only so that a host can
+// be drained when the home has no other for it. It is then *astray*: that is reported, and it is
+// brought back as soon as there is a host.
+class ImageReplicas {
+ public:
+  explicit ImageReplicas(ClusterView& cluster);
+
+  // `affected` are the guests that changed, and those of the hosts that did.
+  void step(const Changes& changes, const std::vector<const std::string*>& affected);
+  api::ImageHealth health() const;
+
+ private:
+  bool is_leaving(const proto::GuestRecord& guest, const std::string& replica) const;
+  bool can_keep(const proto::GuestRecord& guest, const std::string& host) const;
+  const std::string& home_of(const proto::GuestRecord& guest) const;
+  bool is_astray(const proto::GuestRecord& guest, const std::string& host) const;
+  bool has_copy_astray(const proto::GuestRecord& guest) const;
+  bool is_settled(const std::string& host) const;
+  bool is_useless(const proto::GuestRecord& guest) const;
+  bool is_healthy(const proto::GuestRecord& guest) const;
+  std::optional<Duration> reconcile(const std::string& name);
+  std::vector<std::string> choose_replicas(const proto::GuestRecord& guest) const;
+  void bring_home(const proto::GuestRecord& guest, std::vector<std::string>& replicas) const;
+  std::string choose_another(const proto::GuestRecord& guest,
+                             const std::vector<std::string>& replicas) const;
+  std::string choose_in(const std::string& rack, const proto::GuestRecord& guest,
+                        const std::vector<std::string>& replicas) const;
+  std::optional<Event> report_straying(const proto::GuestRecord& guest,
+                                       const std::vector<std::string>& replicas) const;
+
+  ClusterView& cluster_;
+  mutable AbsenceCheck absence_{cluster_};
+  WorkQueue queue_;
+  Names released_;
+  Time next_reclaim_;
+};
+
+}  // namespace gangway::control

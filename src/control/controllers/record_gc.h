@@ -1,0 +1,10 @@
+#pragma once
+
+#include "control/cluster_view.h"
+
+namespace gangway::control {
+
+// Keeps the store bounded: removes old events, old drains with their moves, and tombstones.
+Task<> gc_records(ClusterView& cluster);
+
+}  // namespace gangway::control

@@ -1,0 +1,102 @@
+#include "control/controllers/uncommitted_moves.h"
+
+#include "control/drain/report.h"
+#include "ledger/disputes.h"
+#include "ledger/uncommitted.h"
+
+namespace gangway::control {
+namespace {
+
+using proto::MoveRecord;
+
+constexpr Duration kPollInterval = 250ms;
+// How long a commit waits for the check of a source that is away, and a cancelled drain for a
+// commit. A daemon's restart or a change of leader is over by then.
+constexpr Duration kOutageTimeout = 10s;
+// How long a commit waits for the check of a live source, and a drain for a host with disk space
+// for the image. A drain waits as long for a destination.
+constexpr Duration kLongTimeout = 2min;
+
+Duration age_of(const MoveRecord& move) { return (unix_ms() - move.handed_over_unix_ms()) * 1ms; }
+
+}  // namespace
+
+UncommittedMoves::UncommittedMoves(ClusterView& cluster, Fencing& fencing)
+    : cluster_(cluster),
+      fencing_(fencing),
+      queue_(cluster, [this](const std::string& name) { return reconcile(name); }) {}
+
+void UncommittedMoves::step(const Changes& changes) {
+  for (const std::string& name : cluster_.records.uncommitted()) {
+    if (changes.guests.contains(name) || !changes.hosts.empty()) queue_.add(name);
+  }
+  if (cluster_.racks.all_polled()) queue_.step();
+}
+
+bool UncommittedMoves::is_long_away(const std::string& host) const {
+  return cluster_.racks.away(host) && now() >= cluster_.racks.health(host).since + kOutageTimeout;
+}
+
+std::optional<Duration> UncommittedMoves::reconcile(const std::string& name) {
+  const auto* guest = cluster_.ledger.guests.find(name);
+  if (guest == nullptr || !guest->has_uncommitted()) return {};
+  if (ledger::is_disputed(cluster_.ledger)) return kPollInterval;
+  const MoveRecord& move = guest->uncommitted().move();
+  const std::string source_loss =
+      fencing_.evidence(move.source(), guest->uncommitted().source_boot_id());
+  const std::string loss = guest->state() == proto::GuestRecord::STOPPED
+                               ? "its process died"
+                               : fencing_.evidence(*guest);
+  if (source_loss.empty() && cluster_.racks.away(move.source())) fencing_.probe(move.source());
+
+  // An image that has all its copies is as good as the paused copy, so that move still commits.
+  const bool failed = !loss.empty() && !ledger::is_saved(*guest);
+  const std::string reason = loss + " before its image was saved";
+  if (failed && (!guest->image().restorable() || !source_loss.empty())) {
+    queue_.write(name, ledger::abort_uncommitted(*guest, MoveRecord::FAULT, reason, unix_ms()));
+  } else if (failed && cluster_.racks.live(move.source())) {
+    queue_.write(name, ledger::return_to_source(*guest, reason, unix_ms()),
+                 Event{.kind = std::string(kRestored),
+                       .subject = name,
+                       .drain = move.gang(),
+                       .text = fmt::format("on {}, from its paused copy, because {}", move.source(),
+                                           reason)});
+  } else if (move.source_check() == MoveRecord::NO_CHECK &&
+             (!source_loss.empty() || is_long_away(move.source()) ||
+              age_of(move) >= kLongTimeout)) {
+    queue_.write(name, ledger::end_source_check(*guest, MoveRecord::SKIPPED, unix_ms()));
+  } else if (!guest->uncommitted().replicas().empty() &&
+             (failed || cluster_.racks.away(guest->owner()))) {
+    // The mirror may have all of the image.
+    queue_.write(name, ledger::end_first_sync(*guest, {}, unix_ms()));
+  }
+  return kPollInterval;
+}
+
+std::string awaited_by_commit(const ClusterView& cluster, const proto::GuestRecord& guest) {
+  const std::string& source = guest.uncommitted().move().source();
+  if (ledger::is_saved(guest)) return source + " to check its paused copy";
+  for (const std::string& host : {guest.owner(), source}) {
+    if (!cluster.racks.away(host)) continue;
+    return fmt::format(
+        "its image to be saved; {0} is away, and if it has lost power, run `gangway host "
+        "confirm-off {0}`",
+        host);
+  }
+  return fmt::format("its image to be saved on {} hosts of {}", guest.uncommitted().copies(),
+                     guest.image().rack());
+}
+
+bool is_commit_overdue(const ClusterView& cluster, const proto::GuestRecord& guest,
+                       const proto::DrainRecord& drain) {
+  const Duration age = age_of(guest.uncommitted().move());
+  if (drain.state() == proto::DrainRecord::CANCELLING) return age >= kOutageTimeout;
+  const auto can_save = [&](const std::string& host) {
+    return cluster.racks.live(host) && cluster.has_disk_for(guest.definition(), host);
+  };
+  return age >= kLongTimeout && !ledger::is_saved(guest) && cluster.racks.live(guest.owner()) &&
+         guest.uncommitted().replicas().empty() &&
+         std::ranges::none_of(guest.image().wanted(), can_save);
+}
+
+}  // namespace gangway::control

@@ -1,0 +1,33 @@
+#pragma once
+
+#include "control/controllers/fencing.h"
+#include "control/controllers/work_queue.h"
+
+namespace gangway::control {
+
+// Ends the moves that have been handed over but not committed (ledger/uncommitted.h), when one of
+// their two hosts has failed. Without a failure the hosts commit a move by themselves. Loop only.
+class UncommittedMoves {
+ public:
+  UncommittedMoves(ClusterView& cluster, Fencing& fencing);
+
+  void step(const Changes& changes);
+
+ private:
+  std::optional<Duration> reconcile(const std::string& name);
+  bool is_long_away(const std::string& host) const;
+
+  ClusterView& cluster_;
+  Fencing& fencing_;
+  WorkQueue queue_;
+};
+
+// What the guest's uncommitted move is waiting for, in words for an administrator.
+std::string awaited_by_commit(const ClusterView& cluster, const proto::GuestRecord& guest);
+
+// Whether the guest's uncommitted move has waited for so long that a drain ends without it, as not
+// safe to switch off. The move goes on waiting.
+bool is_commit_overdue(const ClusterView& cluster, const proto::GuestRecord& guest,
+                       const proto::DrainRecord& drain);
+
+}  // namespace gangway::control

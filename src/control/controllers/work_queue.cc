@@ -1,0 +1,57 @@
+#include "control/controllers/work_queue.h"
+
+namespace gangway::control {
+namespace {
+
+constexpr Duration kLongestStep = 5ms;  // orders must not wait behind a mass recovery
+constexpr size_t kMostWrites = 32;
+constexpr Duration kAfterFailure = 200ms;
+
+}  // namespace
+
+void WorkQueue::add(const std::string& guest, Duration after) {
+  const Time when = now() + after;
+  const auto [entry, added] = due_.try_emplace(guest, when);
+  if (!added) {
+    if (entry->second <= when) return;
+    by_time_.erase({std::exchange(entry->second, when), guest});
+  }
+  by_time_.emplace(when, guest);
+}
+
+Names WorkQueue::pending() const {
+  Names guests = writing_;
+  for (const auto& [guest, when] : due_) guests.insert(guest);
+  return guests;
+}
+
+void WorkQueue::step() {
+  const Time start = now();
+  while (!by_time_.empty() && by_time_.begin()->first <= start && writing_.size() < kMostWrites) {
+    if (now() > start + kLongestStep) return cluster_.term.wake();
+    const std::string guest = by_time_.extract(by_time_.begin()).value().second;
+    due_.erase(guest);
+    if (writing_.contains(guest)) continue;
+    if (const auto again = reconcile_(guest)) add(guest, *again);
+  }
+}
+
+void WorkQueue::write(const std::string& guest, ledger::Effect effect, std::optional<Event> event,
+                      ClusterView::Reservation held) {
+  writing_.insert(guest);
+  const etcd::Revision revision = cluster_.ledger.guests.revision(guest);
+  cluster_.term.start("changing the record of " + guest, [=, this]() mutable -> Task<> {
+    bool written = false;
+    try {
+      written = co_await cluster_.term.write(guest, revision, effect, event);
+    } catch (const Error& error) {
+      spdlog::warn("changing the record of {}: {}", guest, error.what());
+    }
+    held.reset();
+    writing_.erase(guest);
+    add(guest, written ? 0s : kAfterFailure);
+    cluster_.term.wake();
+  });
+}
+
+}  // namespace gangway::control

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "control/records.h"
+#include "control/settings.h"
+#include "ledger/election.h"
+#include "net/network.h"
+#include "proto/api.pb.h"
+
+namespace gangway::control {
+
+class Reconciler;
+
+// Campaigns to be the coordinator, and runs an Reconciler for each term that this host wins. Loop
+// only.
+//
+// DrainApi, GuestApi and ClusterApi serve the requests of proto/api.proto from it, by these rules:
+//  - `actor` is the name on the caller's certificate, for the event log. They check no permission.
+//  - Every call throws Error::kUnknown unless this host is the coordinator from start to end. Every
+//    call is safe to repeat at the next coordinator. Bad input is kInvalid or kNotFound.
+//  - A coordinator that was cut off may not know that it has been replaced. So a call that is a
+//  Task
+//    asks the store before it trusts its records, and again after it has waited. Before any other
+//    call, use catch_up().
+class Coordinator {
+ public:
+  // Before the replica starts. It lives as long as the loop runs.
+  Coordinator(net::Network& network, ledger::Ledger& ledger, ledger::Election& election,
+              Settings settings);
+  Task<> run();          // serves each term that this host wins; never returns
+  bool leading() const;  // as far as this host knows
+  // After this, leading() and all reads are no older than the call. Throws Error::kUnknown if the
+  // store does not answer.
+  Task<> catch_up() { return records_.ledger.replica.catch_up(); }
+
+  std::shared_ptr<Reconciler> reconciler() const;            // throws unless leading
+  Task<std::shared_ptr<Reconciler>> confirmed_reconciler();  // the same, after catch_up()
+  Records& records() { return records_; }
+
+ private:
+  net::Network& network_;
+  ledger::Election& election_;
+  const Settings settings_;
+  Records records_;
+  std::shared_ptr<Reconciler> reconciler_;
+};
+
+}  // namespace gangway::control

@@ -1,0 +1,334 @@
+#include "control/drain/plan.h"
+
+#include <cmath>
+#include <numeric>
+
+#include "base/pool.h"
+
+namespace gangway::control {
+namespace {
+
+using placement::Problem;
+
+constexpr double kDeadlineMargin = 1.05;  // for the error of the estimate
+constexpr double kMinHostSpeed = 10e6;    // bytes a second; a host that says less is not believed
+
+// Gives names consecutive numbers.
+class Numbering {
+ public:
+  int add(const std::string& name) {
+    const auto [entry, added] = numbers_.try_emplace(name, names_.size());
+    if (added) names_.push_back(name);
+    return entry->second;
+  }
+  int find(const std::string& name) const {
+    const auto found = numbers_.find(name);
+    return found == numbers_.end() ? placement::kNowhere : found->second;
+  }
+  const std::string& name(int number) const { return names_[number]; }
+
+ private:
+  absl::flat_hash_map<std::string, int> numbers_;
+  std::vector<std::string> names_;
+};
+
+// Translates from the cluster to a Problem, and from its Placement back.
+class Planner {
+ public:
+  Planner(const ClusterView& cluster, const Survey& survey, const PlanRequest& request)
+      : cluster_(cluster), survey_(survey), request_(request), drain_(request.drain) {
+    problem_.dedup = drain_.gang().dedup();
+    for (const auto& [rack, hosts] : cluster.records.racks()) add_rack(rack, hosts);
+    for (const auto& move : request.underway) add_underway(move);
+    for (const auto& waiting : request.waiting) {
+      if (!refuse_for_pause(waiting.guest)) add_mover(waiting);
+    }
+  }
+
+  const Problem& problem() const { return problem_; }
+
+  Plan interpret(const placement::Placement& placement) {
+    Plan plan;
+    for (const auto& placed : placement.moves) {
+      plan.steps.push_back({describe(placed), placed.host_seconds});
+      candidates_.at(hosts_.name(placed.host)).take(problem_.movers[placed.mover]);
+      const auto& mover = problem_.movers[placed.mover];
+      auto& totals = plan.totals;
+      const auto nonzero = std::min<uint64_t>(mover.memory, mover.content->nonzero_bytes);
+      totals.set_memory_bytes(totals.memory_bytes() + mover.memory);
+      totals.set_zero_bytes(totals.zero_bytes() + mover.memory - nonzero);
+      totals.set_core_bytes(totals.core_bytes() + placed.core_bytes);
+      totals.set_similarity_bytes(totals.similarity_bytes() +
+                                  placed.core_bytes * mover.content->similarity_saving);
+    }
+    for (const int mover : placement.unplaced) plan.steps.push_back(refuse(mover));
+    plan.steps.insert(plan.steps.end(), unfit_.begin(), unfit_.end());
+    add_totals(placement, plan.totals);
+    return plan;
+  }
+
+ private:
+  // A host that the drain is permitted to use, even if it cannot just now.
+  struct Candidate {
+    uint64_t free_memory = 0;
+    std::vector<int> groups;
+
+    void take(const Problem::Mover& mover) {
+      free_memory -= mover.memory;
+      if (mover.group != placement::kNoGroup) groups.push_back(mover.group);
+    }
+  };
+
+  uint64_t cap_of(const std::string& rack) const {
+    uint64_t cap = cluster_.records.cap_within(rack, drain_.cap_bits_per_second());
+    for (const uint64_t other : value_at(request_.others.caps, rack)) cap = std::min(cap, other);
+    return cap;
+  }
+
+  double speed_of(const std::string& host) const {
+    const uint64_t speed = cluster_.racks.health(host).bytes_per_second;
+    return speed == 0 ? placement::kAmpleSpeed
+                      : std::clamp<double>(speed, kMinHostSpeed, placement::kAmpleSpeed);
+  }
+
+  void add_rack(const std::string& name, const Names& hosts) {
+    const int rack = racks_.add(name);
+    const size_t drains = 1 + value_at(request_.others.caps, name).size();
+    caps_.push_back(cap_of(name));
+    problem_.racks.push_back({.bytes_per_second = caps_.back() / 8.0 / drains,
+                              .held = {survey_.held(name).begin(), survey_.held(name).end()}});
+    if (!drain_.to().empty() && !has(drain_.to(), name)) return;
+
+    const auto staying = [&](const std::string& host) {
+      return !cluster_.records.covers(drain_, host) && !cluster_.records.cordoned(host);
+    };
+    const int copies = drain_.gang().copies();
+    if (std::ranges::count_if(hosts, staying) < copies) return;
+    const bool usable = std::ranges::count_if(hosts, [&](const std::string& host) {
+                          return cluster_.racks.live(host) && staying(host);
+                        }) >= copies;
+
+    bool has_room = false;
+    for (const auto& host : hosts) {
+      if (!staying(host)) continue;
+      const Candidate& room = candidates_[host] = room_on(host);
+      has_room |= room.free_memory > 0 && cluster_.racks.live(host);
+    }
+    if (usable && has_room) add_hosts(rack, hosts);
+  }
+
+  void add_hosts(int rack, const Names& hosts) {
+    const int first = problem_.hosts.size();
+    for (const auto& host : hosts) {
+      if (!cluster_.racks.live(host) || !candidates_.contains(host)) continue;
+      const Candidate& room = candidates_[host];
+      hosts_.add(host);
+      problem_.hosts.push_back({.rack = rack,
+                                .free_memory = room.free_memory,
+                                .free_disk = cluster_.free_disk(host),
+                                .groups = room.groups,
+                                .bytes_per_second = speed_of(host)});
+    }
+    for (int host = first; host < std::ssize(problem_.hosts); ++host) {
+      for (const auto& name : cluster_.mirrors_of(hosts_.name(host), drain_.gang().copies())) {
+        // A dry run has cordoned nothing, so a host that it would empty may be among them.
+        const int mirror = hosts_.find(name);
+        if (mirror != placement::kNowhere) problem_.hosts[host].mirrors.push_back(mirror);
+      }
+    }
+  }
+
+  Candidate room_on(const std::string& host) {
+    Candidate room{cluster_.free_memory(host)};
+    room.free_memory -= std::min(room.free_memory, value_at(request_.others.memory, host));
+    for (const auto& group : cluster_.exclusive_groups(host)) {
+      room.groups.push_back(groups_.add(group));
+    }
+    return room;
+  }
+
+  void add_underway(const PlanRequest::Underway& move) {
+    const proto::GuestRecord& guest = *cluster_.ledger.guests.find(move.guest);
+    const int from = racks_.find(cluster_.records.rack_of(guest.owner()));
+    const int to = racks_.find(cluster_.records.rack_of(move.destination));
+    if (from == kNowhere || to == placement::kNowhere) return;
+    problem_.promised[{from, to}] += move.bytes_left;
+    const auto content = survey_.content(guest.definition());
+    auto& held = problem_.racks[to].held;
+    held.insert(held.end(), content->samples.begin(), content->samples.end());
+  }
+
+  bool refuse_for_pause(const std::string& name) {
+    const proto::GuestRecord& guest = *cluster_.ledger.guests.find(name);
+    const std::string reason =
+        survey_.why_pause_cannot_fit(name, cluster_.max_pause(guest.definition(), drain_.gang()));
+    if (reason.empty()) return false;
+    Plan::Step& step = unfit_.emplace_back();
+    step.pause_unfit = true;
+    step.move.set_guest(name);
+    step.move.set_source(guest.owner());
+    step.move.set_memory_bytes(guest.definition().memory_bytes());
+    step.move.set_refused(reason);
+    return true;
+  }
+
+  void add_mover(const PlanRequest::Waiting& waiting) {
+    const proto::GuestRecord& guest = *cluster_.ledger.guests.find(waiting.guest);
+    const proto::GuestDefinition& definition = guest.definition();
+    Problem::Mover mover{.source_rack = racks_.find(cluster_.records.rack_of(guest.owner())),
+                         .source_host = sources_.add(guest.owner()),
+                         .memory = definition.memory_bytes(),
+                         .content = survey_.content(definition),
+                         .tried_rack = racks_.find(waiting.tried_rack),
+                         .source_bytes_per_second = speed_of(guest.owner())};
+    if (cluster_.is_exclusive(definition.group())) mover.group = groups_.add(definition.group());
+    for (const auto& host : waiting.avoid) mover.avoid.push_back(hosts_.find(host));
+    if (!drain_.gang().compress()) {
+      Content raw = *mover.content;
+      raw.compressed_share = 1;
+      raw.similarity_saving = 0;
+      mover.content = std::make_shared<Content>(std::move(raw));
+    }
+    problem_.movers.push_back(std::move(mover));
+    movers_.add(waiting.guest);
+    unsurveyed_ += !survey_.knows(waiting.guest);
+  }
+
+  api::PlannedMove begin_move(int mover) const {
+    api::PlannedMove move;
+    move.set_guest(movers_.name(mover));
+    move.set_source(sources_.name(problem_.movers[mover].source_host));
+    move.set_memory_bytes(problem_.movers[mover].memory);
+    return move;
+  }
+
+  api::PlannedMove describe(const placement::Placement::Move& placed) const {
+    api::PlannedMove move = begin_move(placed.mover);
+    move.set_destination(hosts_.name(placed.host));
+    move.set_destination_rack(racks_.name(problem_.hosts[placed.host].rack));
+    move.set_core_bytes(placed.core_bytes);
+    if (placed.slowed) {
+      const auto& mover = problem_.movers[placed.mover];
+      move.set_slowed(fmt::format("it writes {}/s, and a cap of {} may not keep up with that",
+                                  format_bytes(mover.content->dirty_bytes_per_second),
+                                  format_bit_rate(caps_[mover.source_rack])));
+    }
+    return move;
+  }
+
+  Plan::Step refuse(int number) const {
+    const Problem::Mover& mover = problem_.movers[number];
+    Plan::Step step{begin_move(number)};
+    step.may_fit_later = guests_are_starting_;
+    bool crowded_by_group = false;
+    for (const auto& [host, room] : candidates_) {
+      if (room.free_memory < mover.memory) continue;
+      if (has(room.groups, mover.group)) {
+        crowded_by_group = true;
+        continue;
+      }
+      step.may_fit_later = true;
+      step.move.set_refused(
+          "every host with memory for it is away, is short of disk or of live neighbours to keep "
+          "copies, or has just failed to take it");
+      return step;
+    }
+    if (candidates_.empty()) {
+      step.move.set_refused(
+          fmt::format("no permitted rack has {} uncordoned hosts to keep copies of its image",
+                      drain_.gang().copies()));
+    } else if (crowded_by_group) {
+      step.move.set_refused(fmt::format("every host with room for it has a guest of its group, {}",
+                                        groups_.name(mover.group)));
+    } else {
+      step.move.set_refused(fmt::format("no permitted host has {} of memory left for it",
+                                        format_bytes(mover.memory)));
+    }
+    return step;
+  }
+
+  void add_totals(const placement::Placement& placement, api::Plan& totals) const {
+    double shared = 0;
+    for (const auto& move : placement.moves) shared += move.shared_bytes;
+    totals.set_shared_bytes(std::max(0.0, shared));
+    totals.set_seconds(placement.seconds);
+    totals.set_host_seconds(placement.host_seconds);
+    totals.set_cap_bits_per_second(drain_.cap_bits_per_second());
+    totals.set_unsurveyed(unsurveyed_);
+    for (size_t rack = 0; rack < caps_.size(); ++rack) {
+      if (placement.bytes_out[rack] + placement.bytes_in[rack] == 0) continue;
+      auto* uplink = totals.add_uplinks();
+      uplink->set_rack(racks_.name(rack));
+      uplink->set_cap_bits_per_second(caps_[rack]);
+      uplink->set_bytes_out(placement.bytes_out[rack]);
+      uplink->set_bytes_in(placement.bytes_in[rack]);
+    }
+  }
+
+  // These two only while the Planner is being made: they change afterwards.
+  const ClusterView& cluster_;
+  const Survey& survey_;
+
+  const PlanRequest& request_;
+  const proto::DrainRecord& drain_;
+  const bool guests_are_starting_ = cluster_.is_starting_guests();
+  Problem problem_;
+  Numbering racks_, hosts_, sources_, groups_, movers_;
+  std::vector<Plan::Step> unfit_;
+  std::vector<uint64_t> caps_;  // by rack
+  absl::flat_hash_map<std::string, Candidate> candidates_;
+  uint32_t unsurveyed_ = 0;
+};
+
+// A drain's time is inversely proportional to its cap, unless racks' own caps stand in the way.
+void judge_deadline(api::Plan& plan, double deadline) {
+  plan.set_deadline_seconds(deadline);
+  plan.set_meets_deadline(plan.seconds() <= deadline);
+  uint64_t tightest = 0;
+  double longest = -1;
+  for (const auto& uplink : plan.uplinks()) {
+    const double time =
+        1.0 * std::max(uplink.bytes_in(), uplink.bytes_out()) / uplink.cap_bits_per_second();
+    if (time <= longest) continue;
+    longest = time;
+    tightest = uplink.cap_bits_per_second();
+  }
+  const double megabits = kDeadlineMargin * tightest * plan.seconds() / deadline / 1e6;
+  plan.set_cap_for_deadline(std::clamp(std::ceil(megabits), kLeastCap / 1e6, 1e9) * 1e6);
+}
+
+}  // namespace
+
+Task<Plan> make_plan(const ClusterView& cluster, const Survey& survey, PlanRequest request) {
+  Planner planner(cluster, survey, request);
+  co_return co_await compute().run(
+      [&] { return planner.interpret(placement::place(planner.problem())); });
+}
+
+Task<api::Plan> dry_run(ClusterView& cluster, proto::DrainRecord drain, OtherDrains others,
+                        double deadline_seconds) {
+  Survey survey(cluster);
+  co_await survey.take(drain, cluster.records.guests_in(drain));
+
+  PlanRequest request{.drain = drain, .others = std::move(others)};
+  std::vector<api::PlannedMove> stranded;
+  for (const auto& name : cluster.records.guests_in(drain)) {
+    const proto::GuestRecord& guest = *cluster.ledger.guests.find(name);
+    if (guest.state() == proto::GuestRecord::STRANDED) {
+      auto& move = stranded.emplace_back();
+      move.set_guest(name);
+      move.set_source(guest.owner());
+      move.set_memory_bytes(guest.definition().memory_bytes());
+      move.set_refused("it is stranded: " + guest.trouble());
+    } else if (guest.state() != proto::GuestRecord::DELETING) {
+      request.waiting.push_back({name});
+    }
+  }
+  Plan plan = co_await make_plan(cluster, survey, std::move(request));
+  for (auto& step : plan.steps) *plan.totals.add_moves() = std::move(step.move);
+  plan.totals.mutable_moves()->Add(stranded.begin(), stranded.end());
+  if (deadline_seconds > 0) judge_deadline(plan.totals, deadline_seconds);
+  co_return std::move(plan.totals);
+}
+
+}  // namespace gangway::control

@@ -1,0 +1,48 @@
+#pragma once
+
+#include "control/drain/survey.h"
+#include "proto/api.pb.h"
+
+namespace gangway::control {
+
+// What other drains mean to use.
+struct OtherDrains {
+  absl::flat_hash_map<std::string, uint64_t> memory;  // by host, beyond their bookings
+  std::map<std::string, std::vector<uint64_t>> caps;  // by rack: that of each drain that uses it
+};
+
+struct PlanRequest {
+  struct Waiting {
+    std::string guest;
+    std::string tried_rack;
+    Names avoid;  // hosts
+  };
+  struct Underway {  // not to be changed, but the rest must be planned around it
+    std::string guest, destination;
+    double bytes_left = 0;
+  };
+  proto::DrainRecord drain;
+  std::vector<Waiting> waiting;
+  std::vector<Underway> underway;
+  OtherDrains others;
+};
+
+struct Plan {
+  struct Step {
+    api::PlannedMove move;
+    double host_seconds = 0;     // as in Placement::Move
+    bool may_fit_later = false;  // it is refused only for want of something that may come back
+    bool pause_unfit = false;    // it is refused because its host predicts too long a pause
+  };
+  std::vector<Step> steps;  // one for each waiting guest, in order
+  api::Plan totals;         // without its moves
+};
+
+// Puts the cluster as it is now to place(), off the loop. Every guest named must exist.
+Task<Plan> make_plan(const ClusterView& cluster, const Survey& survey, PlanRequest request);
+
+// A survey and a plan, for a drain that has not been started.
+Task<api::Plan> dry_run(ClusterView& cluster, proto::DrainRecord drain, OtherDrains others,
+                        double deadline_seconds);
+
+}  // namespace gangway::control

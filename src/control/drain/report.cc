@@ -1,0 +1,150 @@
+#include "control/drain/report.h"
+
+#include <cmath>
+
+#include "control/drain/safety.h"
+
+namespace gangway::control {
+namespace {
+
+void add(proto::PageCounts& sum, const proto::PageCounts& more) {
+  const auto* descriptor = proto::PageCounts::descriptor();
+  const auto* reflection = proto::PageCounts::GetReflection();
+  for (int i = 0; i < descriptor->field_count(); ++i) {
+    const auto* field = descriptor->field(i);
+    reflection->SetUInt64(&sum, field,
+                          reflection->GetUInt64(sum, field) + reflection->GetUInt64(more, field));
+  }
+}
+
+api::Pauses summarise_pauses(std::vector<uint64_t> microseconds) {
+  api::Pauses pauses;
+  if (microseconds.empty()) return pauses;
+  std::ranges::sort(microseconds);
+  const auto nearest_rank = [&](double share) {
+    return microseconds[std::ceil(share * microseconds.size()) - 1] / 1e3;
+  };
+  pauses.set_p50_ms(nearest_rank(0.5));
+  pauses.set_p99_ms(nearest_rank(0.99));
+  pauses.set_max_ms(nearest_rank(1));
+  return pauses;
+}
+
+// Only committed moves save anything. `wire_bytes` is what all attempts have sent.
+api::Savings savings_of(const proto::PageCounts& pages, uint64_t memory_bytes,
+                        uint64_t wire_bytes) {
+  const uint64_t crossed = pages.crossed() * kPageSize;
+  api::Savings savings;
+  savings.set_memory_bytes(memory_bytes);
+  savings.set_zero_bytes(pages.zero() * kPageSize);
+  savings.set_host_bytes(pages.found_on_host() * kPageSize);
+  savings.set_rack_bytes(pages.found_in_rack() * kPageSize);
+  const uint64_t plainly_compressed = pages.page_bytes() + pages.similarity_saved_bytes();
+  savings.set_compression_bytes(crossed - std::min(crossed, plainly_compressed));
+  savings.set_similarity_bytes(pages.similarity_saved_bytes());
+  savings.set_rewritten_bytes(pages.offered_again() * kPageSize);
+  savings.set_retried_bytes(wire_bytes - pages.wire_bytes());
+  savings.set_wire_bytes(wire_bytes);
+  return savings;
+}
+
+void add_moves(const Records& records, api::Drain& progress) {
+  auto& totals = *progress.mutable_moves();
+  std::vector<uint64_t> pauses;
+  uint64_t memory = 0;
+  proto::PageCounts committed;
+  for (const auto& name : records.moves_of(progress.id())) {
+    const proto::MoveRecord& move = *records.ledger.moves.find(name);
+    const proto::MoveAccount& account = move.account();
+    add(*progress.mutable_pages(), account.pages());
+    if (account.pause_us() > 0) pauses.push_back(account.pause_us());
+    pauses.insert(pauses.end(), account.called_off_us().begin(), account.called_off_us().end());
+    totals.set_pauses_called_off(totals.pauses_called_off() + account.called_off_us_size());
+    progress.set_worst_slowdown(std::max(progress.worst_slowdown(), account.slowed()));
+    const proto::PauseAccount& pause = account.pause();
+    totals.set_broken_promises(totals.broken_promises() + (pause.pages_wrongly_unread() > 0));
+    if (move.outcome() != proto::MoveRecord::COMMITTED) {
+      totals.set_aborted(totals.aborted() + 1);
+      continue;
+    }
+    add(committed, account.pages());
+    totals.set_committed(totals.committed() + 1);
+    totals.set_read_in_full(totals.read_in_full() +
+                            (pause.source().read_all() || pause.destination().read_all()));
+    if (const auto* guest = records.ledger.guests.find(move.guest())) {
+      memory += guest->definition().memory_bytes();
+    }
+  }
+  *progress.mutable_pause() = summarise_pauses(std::move(pauses));
+  *progress.mutable_savings() = savings_of(committed, memory, progress.pages().wire_bytes());
+}
+
+std::vector<const proto::EventRecord*> restarts_in(const Records& records, const std::string& id) {
+  std::vector<const proto::EventRecord*> restarts;
+  for (const auto& [name, stored] : records.events.all()) {
+    const proto::EventRecord& event = stored.record;
+    if (event.drain() == id && (event.kind() == kRestored || event.kind() == kRebooted)) {
+      restarts.push_back(&event);
+    }
+  }
+  return restarts;
+}
+
+}  // namespace
+
+api::Drain summarise(const Records& records, const proto::DrainRecord& drain) {
+  api::Drain progress;
+  progress.set_id(drain.gang().id());
+  progress.set_state(drain.state());
+  *progress.mutable_places() = drain.places();
+  *progress.mutable_to() = drain.to();
+  progress.set_cap_bits_per_second(drain.cap_bits_per_second());
+  progress.set_max_pause_us(drain.gang().max_pause_us());
+  progress.set_dedup(drain.gang().dedup());
+  progress.set_cpu_cores(drain.gang().cpu_cores());
+  progress.set_compress(drain.gang().compress());
+  progress.set_verify_full(drain.gang().verify_full());
+  progress.set_started_by(drain.started_by());
+  progress.set_started_unix_ms(drain.started_unix_ms());
+  progress.set_elapsed_seconds(std::max<int64_t>(0, unix_ms() - drain.started_unix_ms()) / 1e3);
+  add_moves(records, progress);
+  const auto restarts = restarts_in(records, progress.id());
+  const auto restored = std::ranges::count(restarts, kRestored, &proto::EventRecord::kind);
+  progress.mutable_moves()->set_restored(restored);
+  progress.mutable_moves()->set_rebooted(restarts.size() - restored);
+  return progress;
+}
+
+std::string state_name(proto::GuestRecord::State state) {
+  std::string name = proto::GuestRecord::State_Name(state);
+  for (char& letter : name) letter = std::tolower(letter);
+  return name;
+}
+
+api::Drain final_progress(const Records& records, const proto::DrainRecord& drain) {
+  api::Drain progress;
+  if (!progress.ParseFromString(drain.summary())) {
+    throw Error(Error::kCorrupt, "the summary of drain {} is unreadable", drain.gang().id());
+  }
+  std::string reason = why_not_safe(records, drain);
+  // Only the transaction that closes a drain shuts out the writes that are still on their way.
+  if (reason.empty() && !progress.safe_to_switch_off()) reason = "this drain did not empty it";
+  progress.set_safe_to_switch_off(reason.empty());
+  progress.set_not_safe_because(std::move(reason));
+  return progress;
+}
+
+api::Report make_report(const Records& records, api::Drain progress) {
+  api::Report report;
+  for (const auto& name : records.moves_of(progress.id())) {
+    *report.add_moves() = *records.ledger.moves.find(name);
+  }
+  std::sort(
+      report.mutable_moves()->pointer_begin(), report.mutable_moves()->pointer_end(),
+      [](const auto* a, const auto* b) { return a->decided_unix_ms() < b->decided_unix_ms(); });
+  for (const auto* event : restarts_in(records, progress.id())) *report.add_restarts() = *event;
+  *report.mutable_drain() = std::move(progress);
+  return report;
+}
+
+}  // namespace gangway::control

@@ -1,0 +1,23 @@
+#pragma once
+
+#include "control/records.h"
+#include "proto/api.pb.h"
+
+namespace gangway::control {
+
+// What the ledger alone says of an open drain: its settings, and sums over its decided moves.
+api::Drain summarise(const Records& records, const proto::DrainRecord& drain);
+
+// The progress that was stored when it finished, and whether its places are still safe.
+api::Drain final_progress(const Records& records, const proto::DrainRecord& drain);
+
+api::Report make_report(const Records& records, api::Drain progress);
+
+std::string state_name(proto::GuestRecord::State state);  // as in api.Vm
+
+// The kinds of event that a restart is logged as.
+constexpr std::string_view kAstray = "astray";
+constexpr std::string_view kRestored = "restored";
+constexpr std::string_view kRebooted = "rebooted";
+
+}  // namespace gangway::control

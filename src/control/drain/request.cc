@@ -1,0 +1,156 @@
+#include "control/drain/request.h"
+
+#include <cmath>
+
+#include "ledger/proofs.h"
+#include "ledger/vault_keys.h"
+
+#include "base/cpu_budget.h"
+
+namespace gangway::control {
+namespace {
+
+constexpr Duration kDefaultPause = 300ms;
+constexpr Duration kShortestPause = 1ms;
+constexpr Duration kLongestPause = 24h;
+constexpr size_t kMostPlaces = 100;  // they are cordoned in the transaction that starts the drain
+
+std::string_view machine_of(std::string_view address) {
+  return address.substr(0, address.rfind(':'));
+}
+
+// A control host may be a host for guests too, and is then known by its name or its address.
+void check_store_survives(const Records& records, const Settings& settings,
+                          const proto::DrainRecord& drain) {
+  Names lost;
+  const Names hosts = records.hosts_in(drain);
+  for (const auto& [member, address] : settings.store_members) {
+    if (has(drain.places(), member)) lost.insert(member);
+    if (machine_of(address).starts_with("127.")) continue;  // no sign of which machine it is
+    for (const auto& [name, host] : records.ledger.hosts.all()) {
+      const bool same = name == member || machine_of(host.record.address()) == machine_of(address);
+      if (same && (hosts.contains(name) || records.drain_of(name))) lost.insert(member);
+    }
+  }
+  if (!lost.empty() && 2 * lost.size() >= settings.store_members.size()) {
+    throw Error(Error::kConflict,
+                "switching off {} would leave the store without a majority; drain fewer of them",
+                listed(lost));
+  }
+}
+
+// The fewest bytes with which two pages of a rack share a name in under one drain in a hundred. A
+// collision is harmless, but the tally of resends goes by names.
+uint32_t name_bytes(const Records& records, const proto::DrainRecord& drain) {
+  double leaving = 0;
+  double resident = 0;
+  for (const auto& [rack, hosts] : records.racks()) {
+    double staying = 0;
+    for (const auto& host : hosts) {
+      (records.covers(drain, host) ? leaving : staying) += records.load(host).memory;
+    }
+    resident = std::max(resident, staying);
+  }
+  const double pages = (leaving + resident) / kPageSize + 1;
+  return std::clamp(std::ceil(std::log2(100 * pages * pages / 2) / 8), 4.0, 8.0);
+}
+
+proto::Gang draft_gang(const Settings& settings, const api::DrainRequest& request) {
+  if (!proto::Gang::Dedup_IsValid(request.dedup())) {
+    throw Error(Error::kInvalid, "deduplication must be rack, host or off");
+  }
+  const uint64_t pause =
+      request.has_max_pause_us() ? request.max_pause_us() : to_microseconds(kDefaultPause);
+  check_max_pause(pause);
+  proto::Gang gang;
+  gang.set_id(fmt::format("d-{:010x}", random_id() >> 24));
+  gang.set_secret(random_id());
+  gang.set_dedup(request.dedup());
+  gang.set_verify_full(request.verify_full());
+  gang.set_compress(!request.has_compress() || request.compress());
+  if (request.has_cpu_cores()) check_cpu(request.cpu_cores());
+  gang.set_cpu_cores(request.cpu_cores());
+  gang.set_max_pause_us(pause);
+  gang.set_copies(settings.copies);
+  return gang;
+}
+
+}  // namespace
+
+void check_cap(uint64_t bits_per_second) {
+  if (bits_per_second >= kLeastCap) return;
+  throw Error(Error::kInvalid, "a cap of {} is too low: the least is {}, and 0 is not unlimited",
+              format_bit_rate(bits_per_second), format_bit_rate(kLeastCap));
+}
+
+void check_cpu(double cores) {
+  if (cores >= CpuBudget::kMinCores && std::isfinite(cores)) return;
+  throw Error(Error::kInvalid, "{} cores will not do: the least is {}, and 0 is not unlimited",
+              cores, CpuBudget::kMinCores);
+}
+
+void check_max_pause(uint64_t microseconds) {
+  if (std::cmp_less(microseconds, kShortestPause / 1us) ||
+      std::cmp_greater(microseconds, kLongestPause / 1us)) {
+    throw Error(Error::kInvalid, "the longest pause must be between 1ms and 24h");
+  }
+}
+
+void check_rack(const Records& records, const std::string& rack) {
+  if (!records.hosts_in(rack).empty()) return;
+  throw Error(Error::kNotFound, "there is no rack {}; `gangway rack list` lists them", rack);
+}
+
+void check_place(const Records& records, const std::string& place) {
+  if (!records.hosts_in(place).empty() || !records.rack_of(place).empty()) return;
+  throw Error(Error::kNotFound, "there is no rack or host {}; `gangway host list` lists them",
+              place);
+}
+
+proto::DrainRecord draft_drain(const Records& records, const Settings& settings,
+                               const api::DrainRequest& request) {
+  const Names places(request.places().begin(), request.places().end());
+  if (places.empty() || places.size() > kMostPlaces) {
+    throw Error(Error::kInvalid, "name from 1 to {} racks or hosts to drain", kMostPlaces);
+  }
+  if (!(request.deadline_seconds() >= 0)) throw Error(Error::kInvalid, "a deadline cannot be past");
+  proto::DrainRecord drain;
+  drain.set_vault_key(ledger::new_drain_key());
+  drain.mutable_places()->Add(places.begin(), places.end());
+  check_store_survives(records, settings, drain);
+  for (const auto& place : places) check_place(records, place);
+  for (const auto& rack : Names(request.to().begin(), request.to().end())) {
+    check_rack(records, rack);
+    if (places.contains(rack)) {
+      throw Error(Error::kInvalid, "{} cannot be both drained and a destination", rack);
+    }
+    drain.add_to(rack);
+  }
+  drain.set_cap_bits_per_second(request.has_cap_bits_per_second() ? request.cap_bits_per_second()
+                                                                  : settings.default_cap);
+  check_cap(drain.cap_bits_per_second());
+  drain.set_order_key(ledger::new_order_key());
+  *drain.mutable_gang() = draft_gang(settings, request);
+  drain.mutable_gang()->set_name_bytes(name_bytes(records, drain));
+  return drain;
+}
+
+const proto::DrainRecord* same_drain(const Records& records, const proto::DrainRecord& draft) {
+  const Names hosts = records.hosts_in(draft);
+  for (const auto& id : records.open_drains()) {
+    const auto* open = records.ledger.drains.find(id);
+    const auto covered = [&](const std::string& host) { return records.covers(*open, host); };
+    if (std::ranges::none_of(hosts, covered)) continue;
+    if (open->state() == proto::DrainRecord::CANCELLING) {
+      throw Error(Error::kUnknown, "drain {} of {} is still being cancelled; try again", id,
+                  listed(open->places()));
+    }
+    if (std::ranges::all_of(hosts, covered)) return open;
+    throw Error(Error::kConflict,
+                "drain {} is emptying {} already; leave that out, or wait for it, or cancel it", id,
+                listed(open->places()));
+  }
+  return nullptr;
+}
+
+}  // namespace gangway::control

@@ -1,0 +1,24 @@
+#pragma once
+
+#include "control/records.h"
+#include "control/settings.h"
+#include "proto/api.pb.h"
+
+namespace gangway::control {
+
+// Checks an administrator's request, and makes the record of a new drain for it.
+proto::DrainRecord draft_drain(const Records& records, const Settings& settings,
+                               const api::DrainRequest& request);
+
+// The open drain that already empties all of the draft's places, if there is one. Throws
+// Error::kConflict if one empties only some of them.
+const proto::DrainRecord* same_drain(const Records& records, const proto::DrainRecord& draft);
+
+// Each throws an Error that says what would be accepted.
+void check_cap(uint64_t bits_per_second);
+void check_cpu(double cores);
+void check_max_pause(uint64_t microseconds);
+void check_rack(const Records& records, const std::string& rack);
+void check_place(const Records& records, const std::string& place);
+
+}  // namespace gangway::control

@@ -1,0 +1,34 @@
+#include "control/drain/safety.h"
+
+#include "ledger/disputes.h"
+
+namespace gangway::control {
+
+std::string why_not_safe(const Records& records, const proto::DrainRecord& drain) {
+  const ledger::Ledger& ledger = records.ledger;
+  for (const auto& [host, dispute] : ledger.disputes.all()) {
+    if (ledger::is_disputed(ledger) || has(drain.places(), host) ||
+        has(drain.places(), dispute.record.rack())) {
+      return fmt::format("{} does not trust the store; see `gangway status`", host);
+    }
+  }
+  const Names hosts = records.hosts_in(drain);
+  if (hosts.empty()) return "the ledger knows of no host there";
+  if (const size_t guests = records.guests_in(drain).size(); guests > 0) {
+    return fmt::format("{} {} there", guests, guests == 1 ? "guest is" : "guests are");
+  }
+  for (const std::string& host : hosts) {
+    if (const Names& guests = ledger.guests_of(host); !guests.empty()) {
+      return fmt::format("{} needs {}", *guests.begin(), host);
+    }
+    if (const auto& guests = ledger.hosts.find(host)->unmanaged_guests(); !guests.empty()) {
+      return fmt::format("{} runs {}, which the ledger does not manage", host, guests[0]);
+    }
+    if (!records.cordoned(host)) {
+      return fmt::format("{} has been uncordoned, and may be given a guest at any moment", host);
+    }
+  }
+  return "";
+}
+
+}  // namespace gangway::control

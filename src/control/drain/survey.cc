@@ -1,0 +1,186 @@
+#include "control/drain/survey.h"
+
+#include "base/pool.h"
+
+namespace gangway::control {
+namespace {
+
+constexpr Duration kTimeout = 4s;
+
+// A guest that should have this many samples, and has none, has not been hashed.
+constexpr double kSurelySampled = 16;
+
+// The question to each destination takes a few milliseconds of its cap, and all of them together a
+// negligible share of the drain's bytes.
+constexpr double kAskingSeconds = 0.005;
+constexpr double kAskingShare = 0.001;
+constexpr double kFewestWanted = 256;
+constexpr double kMostWanted = 16384;
+constexpr size_t kMostRacksAsked = 64;
+
+// Typical of real memory, for a guest whose host did not answer.
+constexpr double kGuessedNonzero = 0.7;
+constexpr double kGuessedCompressed = 0.5;
+
+}  // namespace
+
+Task<> Survey::take(proto::DrainRecord drain, std::vector<std::string> guests) {
+  Names sources;
+  uint64_t pages = 0;
+  for (const auto& name : guests) {
+    const auto* guest = cluster_.ledger.guests.find(name);
+    if (guest == nullptr) continue;
+    sources.insert(cluster_.records.rack_of(guest->owner()));
+    pages += guest->definition().memory_bytes() / kPageSize;
+  }
+  if (sources.empty()) co_return;
+  if (sampling_.one_in == 0) {
+    sampling_ = choose_sampling(guests.size(), pages, sources.size() * drain.cap_bits_per_second());
+  }
+  const std::vector<proto::GuestSurvey> surveyed =
+      co_await describe(drain, guests, sampling_.one_in);
+  auto contents = co_await compute().run([&] { return contents_of(surveyed, sampling_); });
+  for (size_t i = 0; i < contents.size(); ++i) {
+    contents_[surveyed[i].guest()] = std::make_shared<Content>(std::move(contents[i]));
+  }
+
+  const auto racks = racks_worth_asking(drain);
+  const bool dirty = std::ranges::any_of(guests, [&](const auto& guest) { return knows(guest); });
+  if (drain.gang().dedup() != proto::Gang::RACK || racks.empty() || !dirty) {
+    co_return;
+  }
+  double bytes = 0;
+  for (const auto& [name, content] : contents_) bytes += content->compressed_bytes();
+  const double affordable = std::min(drain.cap_bits_per_second() / 8.0 * kAskingSeconds,
+                                     bytes * kAskingShare / racks.size());
+  const auto wanted =
+      most_common_samples(std::clamp(affordable / sizeof(Sample), kFewestWanted, kMostWanted));
+  if (wanted.empty()) co_return;
+  proto::Survey request;
+  request.set_one_in(sampling_.one_in);
+  request.mutable_wanted()->Add(wanted.begin(), wanted.end());
+  Group looking;
+  for (const auto& rack : racks) looking.start(look_for(rack, request));
+  co_await looking.join();
+}
+
+Task<> Survey::take_pauses(proto::DrainRecord drain, std::vector<std::string> guests) {
+  constexpr uint32_t kNoSamples = 1U << 31;
+  co_await describe(drain, guests, kNoSamples);
+}
+
+Task<std::vector<proto::GuestSurvey>> Survey::describe(const proto::DrainRecord& drain,
+                                                       const std::vector<std::string>& guests,
+                                                       uint32_t one_in) {
+  std::map<std::string, proto::Survey> requests;
+  for (const auto& name : guests) {
+    if (const auto* guest = cluster_.ledger.guests.find(name)) {
+      requests[cluster_.records.rack_of(guest->owner())].add_guests(name);
+    }
+  }
+  std::vector<proto::GuestSurvey> surveyed;
+  Group describing;
+  for (auto& [rack, request] : requests) {
+    request.set_one_in(one_in);
+    request.set_verify_full(drain.gang().verify_full() ||
+                            !cluster_.ledger.broken_promises.all().empty());
+    describing.start(describe(rack, std::move(request), surveyed));
+  }
+  co_await describing.join();
+  for (const auto& guest : surveyed) {
+    pauses_[guest.guest()] = {guest.min_pause_us(), guest.suggested_pause_us()};
+  }
+  co_return surveyed;
+}
+
+Task<> Survey::describe(std::string rack, proto::Survey request,
+                        std::vector<proto::GuestSurvey>& surveyed) {
+  try {
+    const auto reply = co_await cluster_.racks.ask<proto::SurveyReply>(rack, request, kTimeout);
+    const Names asked(request.guests().begin(), request.guests().end());
+    for (const auto& guest : reply.guests()) {
+      if (asked.contains(guest.guest())) surveyed.push_back(guest);
+    }
+  } catch (const Error& error) {
+    spdlog::warn("sampling the guests of rack {}: {}", rack, error.what());
+  }
+}
+
+Task<> Survey::look_for(std::string rack, proto::Survey request) {
+  try {
+    const auto reply = co_await cluster_.racks.ask<proto::SurveyReply>(rack, request, kTimeout);
+    held_[rack].insert(reply.held().begin(), reply.held().end());
+  } catch (const Error& error) {
+    spdlog::warn("asking rack {} what it holds: {}", rack, error.what());
+  }
+}
+
+// Those that have guests to lend pages, and the most room for more.
+std::vector<std::string> Survey::racks_worth_asking(const proto::DrainRecord& drain) const {
+  std::vector<std::pair<uint64_t, std::string>> rooms;
+  for (const auto& [rack, hosts] : cluster_.records.racks()) {
+    if (!drain.to().empty() && !has(drain.to(), rack)) continue;
+    uint64_t room = 0;
+    uint32_t residents = 0;
+    for (const auto& host : hosts) {
+      residents += cluster_.records.load(host).guests;
+      if (cluster_.takes_guests(host) && !cluster_.records.covers(drain, host)) {
+        room += cluster_.free_memory(host);
+      }
+    }
+    if (room > 0 && residents > 0) rooms.emplace_back(room, rack);
+  }
+  std::ranges::sort(rooms, std::greater());
+  rooms.resize(std::min(rooms.size(), kMostRacksAsked));
+  std::vector<std::string> racks;
+  racks.reserve(rooms.size());
+  for (auto& [room, rack] : rooms) racks.push_back(std::move(rack));
+  return racks;
+}
+
+std::vector<Sample> Survey::most_common_samples(size_t most) const {
+  absl::flat_hash_map<Sample, int> times;
+  for (const auto& [name, content] : contents_) {
+    for (const Sample sample : content->samples) ++times[sample];
+  }
+  std::vector<std::pair<int, Sample>> ranked;
+  ranked.reserve(times.size());
+  for (const auto& [sample, count] : times) ranked.emplace_back(count, sample);
+  most = std::min(most, ranked.size());
+  std::ranges::nth_element(ranked, ranked.begin() + most, std::greater());
+  std::vector<Sample> samples(most);
+  for (size_t i = 0; i < most; ++i) samples[i] = ranked[i].second;
+  return samples;
+}
+
+std::string Survey::why_pause_cannot_fit(const std::string& guest, Duration limit) const {
+  const Pause& pause = value_at(pauses_, guest);
+  if (std::cmp_less_equal(pause.min_us, to_microseconds(limit))) return "";
+  return fmt::format(
+      "its host predicts a pause of at least {} ms, and its limit is {}; --max-pause {}ms would "
+      "do, "
+      "for the drain or for its group",
+      (pause.min_us + 999) / 1000, format_duration(limit), pause.suggested_us / 1000);
+}
+
+bool Survey::knows(const std::string& guest) const {
+  const auto& content = value_at(contents_, guest);
+  return content && (!content->samples.empty() ||
+                     content->nonzero_bytes <= kSurelySampled * content->bytes_per_sample);
+}
+
+std::shared_ptr<const Content> Survey::content(const proto::GuestDefinition& guest) const {
+  if (const auto& known = value_at(contents_, guest.name())) return known;
+  const double nonzero = kGuessedNonzero * guest.memory_bytes();
+  return std::make_shared<Content>(Content{.unsampled_bytes = nonzero,
+                                           .nonzero_bytes = nonzero,
+                                           .compressed_share = kGuessedCompressed});
+}
+
+void Survey::note_arrival(const std::string& guest, const std::string& rack) {
+  if (const auto& known = value_at(contents_, guest)) {
+    held_[rack].insert(known->samples.begin(), known->samples.end());
+  }
+}
+
+}  // namespace gangway::control

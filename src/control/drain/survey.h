@@ -1,0 +1,55 @@
+#pragma once
+
+#include "control/cluster_view.h"
+#include "placement/sampling.h"
+
+namespace gangway::control {
+
+using placement::Content;
+using placement::Sample;
+
+// What one drain has learned of its guests' content, and of what other racks hold. It may be read
+// while take() is still gathering. Loop only.
+class Survey {
+ public:
+  explicit Survey(ClusterView& cluster) : cluster_(cluster) {}
+
+  // Samples these guests, then asks the racks that they may enter which samples they have. Whoever
+  // does not answer is left out. One at a time.
+  Task<> take(proto::DrainRecord drain, std::vector<std::string> guests);
+
+  // Asks only how long these guests' pauses would be now. One at a time, with take().
+  Task<> take_pauses(proto::DrainRecord drain, std::vector<std::string> guests);
+
+  // Empty unless the guest's host has last predicted a longer pause than this.
+  std::string why_pause_cannot_fit(const std::string& guest, Duration limit) const;
+  bool knows(const std::string& guest) const;  // not if it was too young to have been hashed
+  // For a guest that it does not know: a guess.
+  std::shared_ptr<const Content> content(const proto::GuestDefinition& guest) const;
+  const absl::flat_hash_set<Sample>& held(const std::string& rack) const {
+    return value_at(held_, rack);
+  }
+  void note_arrival(const std::string& guest, const std::string& rack);
+
+ private:
+  struct Pause {
+    uint64_t min_us = 0, suggested_us = 0;
+  };
+
+  Task<std::vector<proto::GuestSurvey>> describe(const proto::DrainRecord& drain,
+                                                 const std::vector<std::string>& guests,
+                                                 uint32_t one_in);
+  Task<> describe(std::string rack, proto::Survey request,
+                  std::vector<proto::GuestSurvey>& surveyed);
+  Task<> look_for(std::string rack, proto::Survey request);
+  std::vector<std::string> racks_worth_asking(const proto::DrainRecord& drain) const;
+  std::vector<Sample> most_common_samples(size_t most) const;
+
+  ClusterView& cluster_;
+  placement::Sampling sampling_;
+  absl::flat_hash_map<std::string, std::shared_ptr<const Content>> contents_;
+  absl::flat_hash_map<std::string, Pause> pauses_;
+  std::map<std::string, absl::flat_hash_set<Sample>> held_;
+};
+
+}  // namespace gangway::control

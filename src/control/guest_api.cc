@@ -1,0 +1,320 @@
+#include "control/guest_api.h"
+
+#include <google/protobuf/util/message_differencer.h>
+
+#include <ranges>
+
+#include "base/names.h"
+#include "control/drain/report.h"
+#include "control/reconciler.h"
+#include "ledger/uncommitted.h"
+
+namespace gangway::control {
+namespace {
+
+using State = proto::GuestRecord;
+
+constexpr Duration kSettling = 60s;
+constexpr size_t kGuestsPerTransaction = 30;  // each may take four keys
+constexpr size_t kLargestDefinition = 16 * kKiB;
+constexpr uint64_t kMostPages = std::numeric_limits<PageNumber>::max();
+
+void check_definition(const proto::GuestDefinition& guest) {
+  check_name("a guest", guest.name());
+  if (!guest.group().empty()) check_name("a group", guest.group());
+  const uint64_t memory = guest.memory_bytes();
+  if (memory == 0 || memory % kPageSize != 0 || memory / kPageSize > kMostPages) {
+    throw Error(Error::kInvalid,
+                "the memory of {} must be a whole number of 4KiB pages, under 16TiB", guest.name());
+  }
+  if (guest.kind_case() == proto::GuestDefinition::KIND_NOT_SET) {
+    throw Error(Error::kInvalid, "{} must be either an emulated or a QEMU guest", guest.name());
+  }
+  if (guest.isolated() && guest.tenant().empty()) {
+    throw Error(Error::kInvalid, "{} is isolated, so it must name its tenant", guest.name());
+  }
+  if (guest.ByteSizeLong() > kLargestDefinition) {
+    throw Error(Error::kInvalid, "the definition of {} is too long", guest.name());
+  }
+}
+
+std::string host_for(const ClusterView& cluster, const api::NewVm& vm) {
+  const proto::GuestDefinition& guest = vm.definition();
+  const Records& records = cluster.records;
+  if (!vm.host().empty()) {
+    if (records.rack_of(vm.host()).empty()) {
+      throw Error(Error::kNotFound, "there is no host {} for {}", vm.host(), guest.name());
+    }
+    if (records.cordoned(vm.host())) {
+      throw Error(Error::kConflict, "{} is cordoned, so {} cannot go there", vm.host(),
+                  guest.name());
+    }
+    if (cluster.fits(guest, vm.host())) return vm.host();
+    throw Error(Error::kNoRoom, "{} has {} free, or a guest of the same group: no room for {}",
+                vm.host(), format_bytes(cluster.free_memory(vm.host())), guest.name());
+  }
+  if (!vm.rack().empty() && records.hosts_in(vm.rack()).empty()) {
+    throw Error(Error::kNotFound, "there is no rack {} for {}", vm.rack(), guest.name());
+  }
+  const auto suits = [&](const std::string& host) {
+    return cluster.takes_guests(host) && cluster.fits(guest, host);
+  };
+  std::string host = vm.rack().empty()
+                         ? roomiest(cluster, std::views::keys(cluster.ledger.hosts.all()), suits)
+                         : roomiest(cluster, records.hosts_in(vm.rack()), suits);
+  if (!host.empty()) return host;
+  throw Error(Error::kNoRoom, "no live, uncordoned host has room for {} ({})", guest.name(),
+              format_bytes(guest.memory_bytes()));
+}
+
+// Applies `effect` to each of the guests, a batch at a time, with one event for each batch.
+Task<> change_each(
+    ClusterView& cluster, const Names& guests, Event event,
+    std::function<ledger::Effect(const std::string&, const proto::GuestRecord*)> effect) {
+  const std::vector<std::string> names(guests.begin(), guests.end());
+  for (size_t first = 0; first < names.size(); first += kGuestsPerTransaction) {
+    co_await cluster.term.change([&](etcd::Transaction& transaction) {
+      std::vector<std::string> changed;
+      for (size_t i = first; i < std::min(first + kGuestsPerTransaction, names.size()); ++i) {
+        const ledger::Effect change = effect(names[i], cluster.ledger.guests.find(names[i]));
+        if (change.empty()) continue;
+        cluster.records.stage(transaction, names[i], cluster.ledger.guests.revision(names[i]),
+                              change);
+        changed.push_back(names[i]);
+      }
+      event.subject = changed.size() == 1 ? changed[0] : fmt::format("{} guests", changed.size());
+      event.text = listed(changed);
+      return event;
+    });
+  }
+}
+
+const proto::GuestRecord& existing(const ledger::Ledger& ledger, const std::string& name) {
+  if (const auto* guest = ledger.guests.find(name)) return *guest;
+  throw Error(Error::kNotFound, "there is no guest {}; `gangway vm list` lists them", name);
+}
+
+// To an administrator a guest runs only once it really does, not when it has leave to.
+State::State seen_state(const proto::GuestRecord& guest) {
+  return guest.state() == State::RUNNING ? guest.starting() : guest.state();
+}
+
+void describe_guest(const Records& records, const proto::GuestRecord& guest, api::Vm& vm) {
+  const proto::GuestDefinition& definition = guest.definition();
+  vm.set_name(definition.name());
+  vm.set_rack(records.rack_of(guest.owner()));
+  vm.set_host(guest.owner());
+  vm.set_state(state_name(seen_state(guest)));
+  vm.set_epoch(guest.epoch());
+  vm.set_destination(guest.move().destination());
+  vm.set_memory_bytes(definition.memory_bytes());
+  vm.set_tenant(definition.tenant());
+  vm.set_group(definition.group());
+  vm.set_kind(definition.has_qemu() ? "qemu" : "emulated");
+  if (const auto* image = ledger::committed_image(guest))
+    *vm.mutable_image_hosts() = image->hosts();
+  vm.set_uncommitted_source(guest.uncommitted().move().source());
+  vm.set_trouble(guest.trouble());
+}
+
+}  // namespace
+
+Task<api::VmList> GuestApi::create_vms(api::CreateVms request, std::string actor) {
+  const auto reconciler = co_await coordinator_.confirmed_reconciler();
+  ClusterView& cluster = reconciler->cluster;
+  co_await cluster.term.until([&] { return cluster.racks.all_polled(); }, RackLinks::kPatience);
+  auto pass = co_await reconciler->one_change.enter();
+
+  // Room is found for all before any is created; first for those that have no choice of host.
+  struct Newcomer {
+    const proto::GuestDefinition* definition;
+    std::string host;
+    ClusterView::Reservation reservation;
+  };
+  std::map<std::string, Newcomer> newcomers;
+  Names names;
+  std::stable_partition(request.mutable_vms()->pointer_begin(),
+                        request.mutable_vms()->pointer_end(),
+                        [](const api::NewVm* vm) { return !vm->host().empty(); });
+  for (const auto& vm : request.vms()) {
+    const proto::GuestDefinition& guest = vm.definition();
+    check_definition(guest);
+    if (!names.insert(guest.name()).second) {
+      throw Error(Error::kInvalid, "{} is defined twice", guest.name());
+    }
+    if (const auto* known = ledger_.guests.find(guest.name())) {
+      if (known->state() != State::DELETING &&
+          google::protobuf::util::MessageDifferencer::Equals(known->definition(), guest)) {
+        continue;
+      }
+      throw Error(Error::kConflict, "another guest is named {}; delete it first", guest.name());
+    }
+    const std::string host = host_for(cluster, vm);
+    newcomers[guest.name()] = {&guest, host,
+                               cluster.reserve(host, guest, ClusterView::Purpose::kStart)};
+  }
+  co_await change_each(cluster, names, {.actor = actor, .kind = "create"},
+                       [&](const std::string& name, const proto::GuestRecord* known) {
+                         const Newcomer& guest = value_at(newcomers, name);
+                         if (known != nullptr || guest.host.empty()) return ledger::Effect();
+                         return ledger::create(*guest.definition, *ledger_.hosts.find(guest.host),
+                                               random_id());
+                       });
+  newcomers.clear();
+  pass.reset();
+  co_return co_await settled(*reconciler, names);
+}
+
+Task<api::VmList> GuestApi::delete_vms(api::VmNames request, std::string actor) {
+  const auto reconciler = co_await coordinator_.confirmed_reconciler();
+  const Names names(request.names().begin(), request.names().end());
+  co_await change_each(reconciler->cluster, names, {.actor = actor, .kind = "delete"},
+                       [](const std::string&, const proto::GuestRecord* guest) {
+                         return guest ? ledger::begin_delete(*guest, unix_ms()) : ledger::Effect();
+                       });
+  co_return co_await settled(*reconciler, names);
+}
+
+Task<api::VmList> GuestApi::reboot_vms(api::VmNames request, std::string actor) {
+  const auto reconciler = co_await coordinator_.confirmed_reconciler();
+  const Names names(request.names().begin(), request.names().end());
+  for (const auto& name : names) {
+    const auto state = existing(ledger_, name).state();
+    if (state == State::STRANDED || state == State::BOOTING) continue;
+    throw Error(Error::kConflict, "{} is {}; only a stranded guest can be rebooted", name,
+                state_name(state));
+  }
+  for (const auto& name : names) {
+    ClusterView::Reservation reservation;
+    co_await reconciler->cluster.term.change(
+        [&](etcd::Transaction& transaction) -> std::optional<Event> {
+          const proto::GuestRecord& guest = existing(ledger_, name);
+          if (guest.state() != State::STRANDED) return {};
+          reservation.reset();
+          const std::string host =
+              reconciler->recovery.choose_host(guest, ledger::Start::kReboot, false);
+          if (host.empty())
+            throw Error(Error::kNoRoom, "no live, uncordoned host has room for {}", name);
+          reservation =
+              reconciler->cluster.reserve(host, guest.definition(), ClusterView::Purpose::kStart);
+          auto effect = ledger::recover(guest, *ledger_.hosts.find(host), random_id(),
+                                        ledger::Start::kReboot, unix_ms());
+          effect.guest->clear_image();  // it belongs to a life that has been given up
+          records_.stage(transaction, name, ledger_.guests.revision(name), effect);
+          return Event{actor, std::string(kRebooted), name, reconciler->drain_of(name),
+                       fmt::format("on {}, because it was stranded: {}", host, guest.trouble())};
+        });
+  }
+  co_return co_await settled(*reconciler, names);
+}
+
+Task<api::VmList> GuestApi::settled(Reconciler& reconciler, Names guests) {
+  auto next = guests.begin();
+  const auto at_rest = [&] {
+    next = std::find_if(next, guests.end(), [&](const std::string& name) {
+      const auto* guest = ledger_.guests.find(name);
+      return guest && seen_state(*guest) != State::RUNNING && guest->state() != State::STRANDED;
+    });
+    return next == guests.end();
+  };
+  co_await reconciler.cluster.term.until(at_rest, kSettling);
+  co_await coordinator_.confirmed_reconciler();
+  api::VmList list;
+  for (const auto& name : guests) {
+    if (const auto* guest = ledger_.guests.find(name))
+      describe_guest(records_, *guest, *list.add_vms());
+  }
+  co_return list;
+}
+
+api::VmList GuestApi::list_vms() {
+  const auto reconciler = coordinator_.reconciler();
+  api::VmList list;
+  for (const auto& [name, guest] : ledger_.guests.all()) {
+    describe_guest(records_, guest.record, *list.add_vms());
+  }
+  return list;
+}
+
+api::ImageSource GuestApi::locate_image(const std::string& name) {
+  const auto reconciler = coordinator_.reconciler();
+  const proto::GuestRecord& guest = existing(ledger_, name);
+  const proto::Image* image = ledger::committed_image(guest);
+  if (image == nullptr) {
+    throw Error(Error::kNotFound, "{} has no image: {}", name,
+                guest.has_uncommitted() ? "its move is not committed yet"
+                                        : "it has never moved, or it was pruned, or it was erased "
+                                          "since the guest has a writable disk");
+  }
+  api::ImageSource source;
+  *source.mutable_image() = *image;
+  source.set_memory_bytes(guest.definition().memory_bytes());
+  for (const auto& host : image->hosts()) {
+    if (!reconciler->cluster.racks.live(host)) continue;
+    auto& holder = *source.add_holders();
+    holder.set_name(host);
+    holder.set_address(ledger_.hosts.find(host)->address());
+  }
+  if (source.holders().empty()) {
+    throw Error(Error::kConflict, "no host that has the image of {} is live ({})", name,
+                listed(image->hosts()));
+  }
+  return source;
+}
+
+api::ConsoleSource GuestApi::locate_console(const std::string& name) {
+  const auto reconciler = coordinator_.reconciler();
+  const proto::GuestRecord& guest = existing(ledger_, name);
+  if (!reconciler->cluster.racks.live(guest.owner())) {
+    throw Error(Error::kConflict, "{} is on no live host, so none can read its console", name);
+  }
+  api::ConsoleSource source;
+  source.set_host(guest.owner());
+  source.set_address(ledger_.hosts.find(guest.owner())->address());
+  source.set_path(guest.definition().qemu().console_log());
+  return source;
+}
+
+Task<api::Pruned> GuestApi::prune_images(api::PruneImages request, std::string actor) {
+  const auto reconciler = co_await coordinator_.confirmed_reconciler();
+  Names names(request.guests().begin(), request.guests().end());
+  const bool all = names.empty();
+  for (const auto& name : names) existing(ledger_, name);
+  if (all) {
+    for (const auto& [name, guest] : ledger_.guests.all()) {
+      if (guest.record.has_image()) names.insert(name);
+    }
+  }
+  // An image whose move has been forgotten is older than any that is remembered.
+  Names young;
+  for (const auto& [name, move] : ledger_.moves.all()) {
+    const double age = (unix_ms() - move.record.decided_unix_ms()) / 1e3;
+    if (move.record.outcome() == proto::MoveRecord::COMMITTED && request.older_than_seconds() > 0 &&
+        age < request.older_than_seconds()) {
+      young.insert(move.record.guest());
+    }
+  }
+  Names pruned;
+  co_await change_each(reconciler->cluster, names, {.actor = actor, .kind = "prune"},
+                       [&](const std::string& name, const proto::GuestRecord* guest) {
+                         if (guest == nullptr || !guest->has_image() || young.contains(name))
+                           return ledger::Effect();
+                         // The image of a guest that may be down is about to be needed, so it goes
+                         // only if it is named.
+                         if (all && (guest->state() != State::RUNNING || guest->has_uncommitted() ||
+                                     reconciler->cluster.racks.away(guest->owner()))) {
+                           return ledger::Effect();
+                         }
+                         if (guest->state() == State::RESTORING) {
+                           throw Error(Error::kConflict, "{} is being restored from its image",
+                                       name);
+                         }
+                         pruned.insert(name);
+                         return ledger::prune_image(*guest, unix_ms());
+                       });
+  api::Pruned reply;
+  reply.set_images(pruned.size());
+  co_return reply;
+}
+
+}  // namespace gangway::control

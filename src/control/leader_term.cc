@@ -1,0 +1,92 @@
+#include "control/leader_term.h"
+
+namespace gangway::control {
+
+namespace {
+
+constexpr int kMostTries = 20;
+
+}  // namespace
+
+Error not_leader() { return {Error::kUnknown, "this control host is not the coordinator"}; }
+
+LeaderTerm::LeaderTerm(Records& records, ledger::Election& election, ledger::Term term)
+    : records_(records), election_(election), term_(term) {
+  const auto& events = records.events.all();
+  if (!events.empty()) last_event_ = events.rbegin()->second.record.sequence();
+}
+
+Task<bool> LeaderTerm::write(etcd::Transaction transaction, std::optional<Event> event) {
+  if (over()) throw not_leader();  // a store from a backup may still hold this term
+  if (event) {
+    proto::EventRecord record;
+    record.set_sequence(++last_event_);
+    record.set_unix_ms(unix_ms());
+    record.set_actor(event->actor);
+    record.set_kind(event->kind);
+    record.set_subject(event->subject);
+    record.set_drain(event->drain);
+    record.set_text(event->text);
+    records_.events.put(transaction, event_name(last_event_), 0, record);
+  }
+  bool written = false;
+  try {
+    written = co_await records_.ledger.write(term_, std::move(transaction));
+  } catch (const Error& error) {
+    if (error.kind() == Error::kConflict) throw not_leader();
+    throw;
+  }
+  if (written && event) {
+    spdlog::info("{} {}: {} (actor={}{}{})", event->kind, event->subject, event->text, event->actor,
+                 event->drain.empty() ? "" : " drain=", event->drain);
+  }
+  co_return written;
+}
+
+Task<bool> LeaderTerm::write(std::string guest, etcd::Revision revision, ledger::Effect effect,
+                             std::optional<Event> event) {
+  if (effect.empty()) co_return false;
+  etcd::Transaction transaction;
+  records_.stage(transaction, guest, revision, effect);
+  co_return co_await write(std::move(transaction), std::move(event));
+}
+
+Task<> LeaderTerm::change(Decide decide) {
+  for (int tries = 0; tries < kMostTries; ++tries) {
+    etcd::Transaction transaction;
+    std::optional<Event> event = decide(transaction);
+    if (transaction.writes.empty()) co_return;
+    if (co_await write(std::move(transaction), std::move(event))) co_return;
+  }
+  throw Error(Error::kUnknown, "the records kept changing; try again");
+}
+
+void LeaderTerm::announce(Event event) {
+  start("logging an event",
+        [this, event]() -> Task<> { co_await write(etcd::Transaction(), event); });
+}
+
+void LeaderTerm::start(std::string what, std::function<Task<>()> body) {
+  if (over()) return;
+  tasks_.start([this, what = std::move(what), body = std::move(body)]() -> Task<> {
+    const auto error = co_await attempt(body());
+    if (error && !over()) spdlog::warn("{}: {}", what, error->what());
+  });
+}
+
+void LeaderTerm::wake() {
+  if (!std::exchange(woken_, true)) waking_.notify();
+}
+
+Task<> LeaderTerm::rest(Duration longest) {
+  co_await waking_.until([this] { return woken_; }, now() + longest);
+  woken_ = false;
+}
+
+Task<bool> LeaderTerm::until(std::function<bool()> condition, Duration longest) {
+  const bool met = co_await stepped.until([&] { return over() || condition(); }, now() + longest);
+  if (over()) throw not_leader();
+  co_return met;
+}
+
+}  // namespace gangway::control

@@ -1,0 +1,58 @@
+#pragma once
+
+#include "control/records.h"
+#include "ledger/election.h"
+
+namespace gangway::control {
+
+struct Event {
+  std::string actor = "coordinator";
+  std::string kind, subject, drain, text;  // as in proto::EventRecord
+};
+
+// One term as coordinator: the right to write, and the tasks that end with it. Loop only.
+class LeaderTerm {
+ public:
+  LeaderTerm(Records& records, ledger::Election& election, ledger::Term term);
+
+  int64_t number() const { return static_cast<int64_t>(term_); }
+  bool over() const { return election_.term() != term_; }
+
+  Time last_slow_store() const { return election_.last_stumble(); }
+
+  // As Ledger::write(), but the end of the term is Error::kUnknown: ask the next coordinator. The
+  // event is logged if and only if the transaction succeeds.
+  Task<bool> write(etcd::Transaction transaction, std::optional<Event> event = {});
+  Task<bool> write(std::string guest, etcd::Revision revision, ledger::Effect effect,
+                   std::optional<Event> event = {});
+  // Calls `decide` to fill a transaction from the replica, until one succeeds or is left empty.
+  // `decide` returns the event to log with it.
+  using Decide = std::function<std::optional<Event>(etcd::Transaction&)>;
+  Task<> change(Decide decide);
+  void announce(Event event);  // on its own, if the store allows
+
+  // Starts a task, unless the term is over. It must end soon after that; join() waits for it.
+  void start(std::string what, std::function<Task<>()> body);
+  Task<> join() { return tasks_.join(); }
+
+  // The reconcile loop takes a step after wake(), and then notifies `stepped`.
+  void wake();
+  Task<> rest(Duration longest);
+  Signal stepped;
+
+  // Waits until the condition holds after a step. Throws Error::kUnknown if the term ends first.
+  Task<bool> until(std::function<bool()> condition, Duration longest);
+
+ private:
+  Records& records_;
+  ledger::Election& election_;
+  const ledger::Term term_;
+  uint64_t last_event_ = 0;
+  Group tasks_;
+  bool woken_ = false;
+  Signal waking_;
+};
+
+Error not_leader();
+
+}  // namespace gangway::control

@@ -1,0 +1,167 @@
+#include "control/reconciler.h"
+
+#include "control/controllers/record_gc.h"
+#include "control/drain/report.h"
+
+namespace gangway::control {
+namespace {
+
+constexpr Duration kTick = 50ms;
+constexpr size_t kGuestsPerStep = 1000;
+constexpr Duration kGcInterval = 5s;
+
+}  // namespace
+
+Reconciler::Reconciler(const Settings& settings, Records& records, ledger::Election& election,
+                       ledger::Term term, net::Network& network)
+    : cluster(settings, records, election, term, network),
+      recovery(cluster, fencing, [this](const std::string& guest) { return drain_of(guest); }) {}
+
+Task<> Reconciler::serve() {
+  LeaderTerm& term = cluster.term;
+  cluster.records.follow([&term] { term.wake(); });
+  Changes changes{.places = true, .drains = true, .leads = true};
+  for (const auto& [name, host] : cluster.ledger.hosts.all()) changes.hosts.insert(name);
+  while (!term.over()) {
+    const Time start = now();
+    step(std::move(changes));
+    term.stepped.notify();
+    // Under load, changes are taken in batches, and half the time is left for hosts' calls.
+    co_await sleep(std::min<Duration>(now() - start, kTick));
+    co_await term.rest(kTick);
+    changes = cluster.records.take_changes();
+  }
+  cluster.records.follow(nullptr);
+  cluster.racks.close();
+  term.stepped.notify();
+}
+
+void Reconciler::step(Changes changes) {
+  cluster.racks.step(changes);
+  fencing.step(changes);
+  step_drains(changes);
+  sync_racks();
+  publish_silent_racks();
+
+  const auto affected = affected_guests(changes);
+  uncommitted_moves.step(changes);
+  recovery.step(changes, affected);
+  images.step(changes, affected);
+
+  if (gc_ || now() < next_gc_) return;
+  gc_ = true;
+  cluster.term.start("tidying the store", [this]() -> Task<> {
+    co_await attempt(gc_records(cluster));  // what fails is tried again next time
+    gc_ = false;
+    next_gc_ = now() + kGcInterval;
+  });
+}
+
+// When a term begins every host has changed. To look at all their guests in one step would stop
+// the election's pulse for long enough to lose the office again.
+std::vector<const std::string*> Reconciler::affected_guests(const Changes& changes) {
+  for (const auto& host : changes.hosts) {
+    if (cluster.racks.away(host)) {
+      unexamined_.push_front(host);
+    } else if (cluster.racks.live(host)) {
+      unexamined_.push_back(host);
+    }
+  }
+  std::vector<const std::string*> guests;
+  guests.reserve(changes.guests.size());
+  for (const auto& guest : changes.guests) guests.push_back(&guest);
+  for (; !unexamined_.empty() && guests.size() < kGuestsPerStep; unexamined_.pop_front()) {
+    for (const auto& guest : cluster.ledger.guests_of(unexamined_.front()))
+      guests.push_back(&guest);
+  }
+  if (!unexamined_.empty()) cluster.term.wake();
+  return guests;
+}
+
+void Reconciler::step_drains(const Changes& changes) {
+  const Names& open = cluster.records.open_drains();
+  std::erase_if(drains_, [&](const auto& entry) {
+    if (open.contains(entry.first)) return false;
+    entry.second->reclaim_space();
+    return true;
+  });
+  for (const auto& id : open) {
+    auto& drain = drains_[id];
+    if (drain) {
+      drain->step(changes);
+      continue;
+    }
+    drain = std::make_shared<Drain>(cluster, *cluster.ledger.drains.find(id),
+                                    [this, id] { return other_drains(id); });
+    drain->step({});
+  }
+}
+
+void Reconciler::sync_racks() {
+  std::map<std::string, RackSpec> specs;
+  for (const auto& [id, drain] : drains_) drain->add_specs(specs);
+  for (const auto& [place, stored] : cluster.ledger.places.all()) {
+    const std::string& rack = cluster.records.rack_of(place);
+    if (stored.record.cordoned() && !rack.empty()) specs[rack].cordoned.insert(place);
+  }
+  for (const auto& [rack, lead] : cluster.ledger.leads.all()) {
+    auto asked = specs.extract(rack);
+    RackSpec spec = asked ? std::move(asked.mapped()) : RackSpec();
+    spec.cap =
+        cluster.records.cap_within(rack, spec.cap > 0 ? spec.cap : cluster.settings.default_cap);
+    cluster.racks.set_spec(rack, std::move(spec));
+  }
+}
+
+// For the other control hosts: see standby.h.
+void Reconciler::publish_silent_racks() {
+  const Names racks = cluster.racks.silent();
+  const auto& [told, revision] = value_at(cluster.records.silences.all(), kSilentRacks);
+  const bool is_ours = told.term() == cluster.term.number();
+  if (publishing_ || (is_ours ? std::ranges::equal(racks, told.racks()) : racks.empty())) return;
+  proto::SilenceRecord silence;
+  silence.set_term(cluster.term.number());
+  silence.mutable_racks()->Add(racks.begin(), racks.end());
+  etcd::Transaction transaction;
+  cluster.records.silences.put(transaction, kSilentRacks, revision, silence);
+  publishing_ = true;
+  cluster.term.start("telling of silent racks", [this, transaction]() -> Task<> {
+    const auto tell = [&]() -> Task<> { co_await cluster.term.write(transaction); };
+    co_await attempt(tell());  // the next step sees whether it must be told again
+    publishing_ = false;
+  });
+}
+
+OtherDrains Reconciler::other_drains(const std::string& drain) const {
+  OtherDrains others;
+  for (const auto& [id, other] : drains_) {
+    if (id != drain) other->add_reservations(others);
+  }
+  return others;
+}
+
+std::string Reconciler::drain_of(const std::string& guest) const {
+  for (const auto& [id, drain] : drains_) {
+    if (drain->includes(guest)) return id;
+  }
+  return "";
+}
+
+bool Reconciler::has_taken_up(const std::string& drain) const {
+  return drains_.contains(drain) || !cluster.records.open_drains().contains(drain);
+}
+
+const proto::DrainRecord& Reconciler::record_of(const std::string& drain) const {
+  if (const auto* record = cluster.ledger.drains.find(drain)) return *record;
+  throw Error(Error::kNotFound, "there is no drain {}; see `gangway drains list`", drain);
+}
+
+api::Drain Reconciler::progress(const std::string& drain) const {
+  const proto::DrainRecord& record = record_of(drain);
+  if (record.state() == proto::DrainRecord::FINISHED)
+    return final_progress(cluster.records, record);
+  const auto& known = value_at(drains_, drain);
+  return known ? known->progress(record) : summarise(cluster.records, record);
+}
+
+}  // namespace gangway::control

@@ -1,0 +1,48 @@
+#pragma once
+
+#include "control/controllers/image_replicas.h"
+#include "control/controllers/recovery.h"
+#include "control/controllers/uncommitted_moves.h"
+#include "control/drain/drain.h"
+
+namespace gangway::control {
+
+// The coordinator for one term: a loop that compares the ledger with what the racks report, and
+// lets each part act on what has changed. A step never waits, and costs only as much as there are
+// changes, racks and guests still to be moved. Loop only.
+class Reconciler {
+ public:
+  Reconciler(const Settings& settings, Records& records, ledger::Election& election,
+             ledger::Term term, net::Network& network);
+
+  Task<> serve();  // until the term is over; then LeaderTerm::join() before destroying it
+
+  ClusterView cluster;
+  Fencing fencing{cluster};
+  UncommittedMoves uncommitted_moves{cluster, fencing};
+  Recovery recovery;
+  ImageReplicas images{cluster};
+  Gate one_change;  // administrators' changes are checked against each other's results
+
+  OtherDrains other_drains(const std::string& drain) const;
+  std::string drain_of(const std::string& guest) const;  // the open one, or nothing
+  bool has_taken_up(const std::string& drain) const;
+  // These two throw Error::kNotFound.
+  const proto::DrainRecord& record_of(const std::string& drain) const;
+  api::Drain progress(const std::string& drain) const;
+
+ private:
+  void step(Changes changes);
+  void step_drains(const Changes& changes);
+  void sync_racks();
+  void publish_silent_racks();
+  std::vector<const std::string*> affected_guests(const Changes& changes);
+
+  std::map<std::string, std::shared_ptr<Drain>> drains_;  // the open ones
+  std::deque<std::string> unexamined_;                    // hosts that have changed
+  bool publishing_ = false;
+  bool gc_ = false;
+  Time next_gc_;
+};
+
+}  // namespace gangway::control

@@ -1,0 +1,197 @@
+#include "control/records.h"
+
+#include "ledger/uncommitted.h"
+
+namespace gangway::control {
+namespace {
+
+// Debian's Abseil has a string_view of its own.
+absl::string_view as_key(std::string_view name) { return {name.data(), name.size()}; }
+
+bool still_keeps(const proto::GuestRecord* guest, const proto::Image& image,
+                 const std::string& host) {
+  if (guest == nullptr) return false;
+  return std::ranges::any_of(ledger::images_of(*guest), [&](const proto::Image* current) {
+    return current->log() == image.log() && current->manifest() == image.manifest() &&
+           (has(current->hosts(), host) || has(current->wanted(), host));
+  });
+}
+
+}  // namespace
+
+Records::Records(ledger::Ledger& ledger) : ledger(ledger) {
+  observe_guests();
+  observe_others();
+}
+
+void Records::observe_guests() {
+  ledger.guests.observe([this](const std::string& name, const auto* before, const auto* after) {
+    if (before) count(name, *before, -1);
+    if (after) count(name, *after, +1);
+    note([&](Changes& changes) {
+      changes.guests.insert(name);
+      if (!before) return;
+      for (const proto::Image* image : ledger::images_of(*before)) {
+        for (const auto* replicas : {&image->hosts(), &image->wanted()}) {
+          for (const auto& host : *replicas) {
+            if (!still_keeps(after, *image, host)) changes.released.insert(host);
+          }
+        }
+      }
+    });
+  });
+  ledger.moves.observe([this](const std::string& name, const auto* before, const auto* after) {
+    if (after) {
+      moves_of_[after->gang()].insert(name);
+    } else if (Names& moves = moves_of_[before->gang()]; moves.erase(name) && moves.empty()) {
+      moves_of_.erase(before->gang());
+    }
+    note([&](Changes& changes) {
+      if (!before) changes.moves.push_back(name);
+    });
+  });
+}
+
+void Records::observe_others() {
+  ledger.hosts.observe([this](const std::string& name, const auto* before, const auto* after) {
+    if (before) {
+      racks_[before->rack()].erase(name);
+      if (racks_[before->rack()].empty()) racks_.erase(before->rack());
+      rack_of_.erase(name);
+    }
+    if (after) {
+      racks_[after->rack()].insert(name);
+      rack_of_[name] = after->rack();
+    }
+    note([&](Changes& changes) { changes.hosts.insert(name); });
+  });
+  ledger.drains.observe([this](const std::string& name, const auto*, const auto* after) {
+    open_drains_.erase(name);
+    if (after && after->state() != proto::DrainRecord::FINISHED) open_drains_.insert(name);
+    note([](Changes& changes) { changes.drains = true; });
+  });
+  const auto sets = [this](bool Changes::* flag) {
+    return [this, flag](auto&&...) { note([&](Changes& changes) { changes.*flag = true; }); };
+  };
+  ledger.leads.observe(sets(&Changes::leads));
+  ledger.places.observe(sets(&Changes::places));
+  groups.observe(sets(&Changes::places));
+}
+
+void Records::count(const std::string& name, const proto::GuestRecord& guest, int sign) {
+  const std::string& group = guest.definition().group();
+  const auto occupy = [&](const std::string& host) {
+    Load& load = loads_[host];
+    load.memory += sign * static_cast<int64_t>(guest.definition().memory_bytes());
+    if (!group.empty()) add_count(load.groups, group, sign);
+  };
+  occupy(guest.owner());
+  loads_[guest.owner()].guests += sign;
+  states_[guest.state()] += sign;
+  if (ledger::committed_image(guest) != nullptr) images_ += sign;
+  if (!guest.has_move() && !guest.has_uncommitted()) return;
+  occupy(guest.has_move() ? guest.move().destination() : guest.uncommitted().move().source());
+  add_count(moving_in_, group, sign);
+  Names& names = guest.has_move() ? moving_ : uncommitted_;
+  if (sign > 0) {
+    names.insert(name);
+  } else {
+    names.erase(name);
+  }
+}
+
+void Records::stage(etcd::Transaction& to, const std::string& guest, etcd::Revision revision,
+                    const ledger::Effect& effect) const {
+  ledger.stage(to, guest, revision, effect);
+  if (!effect.guest) return;
+  for (const std::string& host : ledger::parties(*effect.guest)) {
+    if (ledger.guests_of(host).contains(guest)) continue;
+    // A drain writes to its places as it starts, and expects its own record as it ends.
+    for (const std::string& place : {host, rack_of(host)}) {
+      ledger.places.expect(to, place, ledger.places.revision(place));
+    }
+    if (const proto::DrainRecord* drain = drain_of(host)) {
+      ledger.drains.put(to, drain->gang().id(), ledger.drains.revision(drain->gang().id()), *drain);
+    }
+  }
+}
+
+void Records::follow(std::function<void()> wake) {
+  wake_ = std::move(wake);
+  changes_ = {};
+}
+
+void Records::note(const std::function<void(Changes&)>& change) {
+  if (!wake_) return;
+  change(changes_);
+  wake_();
+}
+
+const Records::Load& Records::load(std::string_view host) const {
+  return value_at(loads_, as_key(host));
+}
+
+const Names& Records::hosts_in(std::string_view rack) const { return value_at(racks_, rack); }
+
+const std::string& Records::rack_of(std::string_view host) const {
+  return value_at(rack_of_, as_key(host));
+}
+
+Names Records::hosts_in(const proto::DrainRecord& drain) const {
+  Names hosts;
+  for (const auto& place : drain.places()) {
+    hosts.insert(hosts_in(place).begin(), hosts_in(place).end());
+    if (rack_of_.contains(place)) hosts.insert(place);
+  }
+  return hosts;
+}
+
+std::vector<std::string> Records::guests_in(const proto::DrainRecord& drain) const {
+  std::vector<std::string> guests;
+  for (const auto& host : hosts_in(drain)) {
+    for (const auto& guest : ledger.guests_of(host)) {
+      if (ledger.guests.find(guest)->owner() == host) guests.push_back(guest);
+    }
+  }
+  return guests;
+}
+
+bool Records::covers(const proto::DrainRecord& drain, std::string_view host) const {
+  return has(drain.places(), host) || has(drain.places(), rack_of(host));
+}
+
+const proto::DrainRecord* Records::drain_of(std::string_view host) const {
+  for (const auto& id : open_drains_) {
+    if (const auto* drain = ledger.drains.find(id); covers(*drain, host)) return drain;
+  }
+  return nullptr;
+}
+
+const proto::PlaceRecord& Records::place(std::string_view name) const {
+  return value_at(ledger.places.all(), name).record;
+}
+
+bool Records::cordoned(std::string_view host) const {
+  return place(host).cordoned() || place(rack_of(host)).cordoned() || drain_of(host) != nullptr;
+}
+
+bool Records::may_be_switched_off(std::string_view host) const {
+  return cordoned(host) && ledger.guests_of(host).empty();
+}
+
+uint64_t Records::cap_within(std::string_view rack, uint64_t cap) const {
+  const uint64_t own = place(rack).cap_bits_per_second();
+  return own == 0 ? cap : std::min(cap, own);
+}
+
+uint32_t Records::moving_in(std::string_view group) const {
+  return value_at(moving_in_, as_key(group));
+}
+
+const Names& Records::moves_of(std::string_view gang) const {
+  return value_at(moves_of_, as_key(gang));
+}
+
+std::string event_name(uint64_t sequence) { return fmt::format("{:012}", sequence); }
+
+}  // namespace gangway::control

@@ -1,0 +1,117 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/node_hash_map.h>
+
+#include <set>
+
+#include "base/lists.h"
+#include "ledger/ledger.h"
+
+namespace gangway::control {
+
+using Names = std::set<std::string>;
+
+constexpr std::string_view kSilentRacks = "racks";
+
+// What to look at again.
+struct Changes {
+  Names guests;
+  std::vector<std::string> moves;  // newly decided
+  Names hosts;                     // registered, rebooted, lost or found again
+  Names released;                  // hosts that no longer need to keep some image
+  bool places = false;             // a cordon, a rack's cap or a group
+  bool drains = false;
+  bool leads = false;
+};
+
+// The ledger with the coordinator's own tables, and indexes that spare it from scanning them. It is
+// kept up on every control host, so that any of them can take over at once. Loop only.
+class Records {
+ public:
+  explicit Records(ledger::Ledger& ledger);  // before the replica starts
+
+  ledger::Ledger& ledger;
+  ledger::Table<proto::SilenceRecord> silences{ledger.replica, "silences"};  // only kSilentRacks
+  ledger::Table<proto::GroupRecord> groups{ledger.replica, "groups"};
+  ledger::Table<proto::EventRecord> events{ledger.replica, "events"};  // by event_name()
+
+  // As Ledger::stage(), and safe however late the transaction arrives: it cannot give work to a
+  // host that a drain has since found empty. Takes up to three more keys for each such host.
+  void stage(etcd::Transaction& to, const std::string& guest, etcd::Revision revision,
+             const ledger::Effect& effect) const;
+
+  struct Load {
+    uint32_t guests = 0;
+    uint64_t memory = 0;                     // of those, and of the other copies that moves keep
+    std::map<std::string, uint32_t> groups;  // likewise
+  };
+  const Load& load(std::string_view host) const;
+
+  const std::map<std::string, Names, std::less<>>& racks() const { return racks_; }
+  const Names& hosts_in(std::string_view rack) const;
+  const std::string& rack_of(std::string_view host) const;  // empty if there is no such host
+  // Of a drain's places, which are racks or hosts.
+  Names hosts_in(const proto::DrainRecord& drain) const;
+  std::vector<std::string> guests_in(const proto::DrainRecord& drain) const;  // owned there
+  bool covers(const proto::DrainRecord& drain, std::string_view host) const;
+
+  const Names& open_drains() const { return open_drains_; }
+  const proto::DrainRecord* drain_of(std::string_view host) const;  // the open one that empties it
+  const proto::PlaceRecord& place(std::string_view name) const;     // empty if absent
+  bool cordoned(std::string_view host) const;                       // or being drained
+  // Cordoned and not needed for anything, as a drain leaves it. Nothing may be put there.
+  bool may_be_switched_off(std::string_view host) const;
+  uint64_t cap_within(std::string_view rack, uint64_t cap) const;  // lowered to the rack's own
+
+  const Names& moving() const { return moving_; }            // guests with an open move
+  const Names& uncommitted() const { return uncommitted_; }  // guests with an uncommitted move
+  uint32_t moving_in(std::string_view group) const;
+  const Names& moves_of(std::string_view gang) const;  // tombstones are under ""
+
+  const std::map<proto::GuestRecord::State, uint32_t>& states() const { return states_; }
+  uint32_t images() const { return images_; }
+
+  // Changes are noted, and `wake` is called, only while it is set.
+  void follow(std::function<void()> wake);
+  Changes take_changes() { return std::exchange(changes_, {}); }
+
+ private:
+  void count(const std::string& name, const proto::GuestRecord& guest, int sign);
+  void note(const std::function<void(Changes&)>& change);
+  void observe_guests();
+  void observe_others();
+
+  absl::node_hash_map<std::string, Load> loads_;
+  std::map<std::string, Names, std::less<>> racks_;
+  absl::node_hash_map<std::string, std::string> rack_of_;
+  Names open_drains_;
+  Names moving_;
+  Names uncommitted_;
+  absl::flat_hash_map<std::string, uint32_t> moving_in_;
+  absl::node_hash_map<std::string, Names> moves_of_;
+  std::map<proto::GuestRecord::State, uint32_t> states_;
+  uint32_t images_ = 0;
+  std::function<void()> wake_;
+  Changes changes_;
+};
+
+std::string listed(const auto& names) { return fmt::format("{}", fmt::join(names, " ")); }
+
+std::string event_name(uint64_t sequence);
+
+// Adds to one count in a map, which keeps no zeros.
+void add_count(auto& counts, const std::string& key, int change) {
+  counts[key] += change;
+  if (counts[key] == 0) counts.erase(key);
+}
+
+// The map's value for a key, or an empty value.
+template <typename Map>
+const typename Map::mapped_type& value_at(const Map& map, const auto& key) {
+  static const typename Map::mapped_type kEmpty{};
+  const auto found = map.find(key);
+  return found == map.end() ? kEmpty : found->second;
+}
+
+}  // namespace gangway::control

@@ -1,0 +1,19 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "etcd/client.h"
+
+namespace gangway::control {
+
+constexpr uint64_t kLeastCap = 2'000'000;  // below it, heartbeats alone would crowd an uplink
+
+struct Settings {
+  uint64_t default_cap = 0;  // bits a second
+  uint32_t copies = 2;
+  std::vector<std::string> power_probe;  // a command, or empty
+  etcd::Members store_members;           // so that no drain takes a majority of them away
+};
+
+}  // namespace gangway::control

@@ -1,0 +1,114 @@
+// Where each leaving guest goes, and in what order. No I/O and no clock: the same problem always
+// gets the same answer. journal/placement.md has the reasoning and the measurements.
+//
+//   search.cc    chooses racks, for the shortest drain and then the fewest bytes on the core
+//   spread.cc    chooses hosts within each rack
+//   schedule.cc  orders the moves, and estimates what each will send
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "proto/ledger.pb.h"
+
+namespace gangway::placement {
+
+constexpr int kNowhere = -1;  // in place of an index
+constexpr int kNoGroup = -1;
+constexpr double kAmpleSpeed = 1e12;  // of a host that has not said how fast it is
+
+// Stands for one page's content. A page is sampled in every guest that holds it, or in none.
+using Sample = uint32_t;
+
+// What is known of a guest's memory.
+struct Content {
+  std::vector<Sample> samples;
+  double bytes_per_sample = 0;  // of memory
+  double unsampled_bytes = 0;   // in no other guest, beyond what the samples show; may be negative
+  double nonzero_bytes = 0;
+  double compressed_share = 1;
+  double similarity_saving = 0;  // a share of the compressed bytes; only reported
+  double dirty_bytes_per_second = 0;
+
+  double compressed_bytes() const {
+    return (samples.size() * bytes_per_sample + unsampled_bytes) * compressed_share;
+  }
+  // What its move adds to a vault. Pages that it writes meanwhile are stored again.
+  double disk_bytes() const {
+    constexpr double kMoveSeconds = 60;
+    const double rewritten = dirty_bytes_per_second * kMoveSeconds * compressed_share;
+    return compressed_bytes() + std::min(rewritten, compressed_bytes());
+  }
+  // The work of a host that sends, receives or stores so many of this guest's bytes, in bytes. A
+  // page that need not travel still has to be hashed, looked up and written.
+  double host_work(double bytes) const {
+    constexpr double kWorkPerMemoryByte = 0.15;
+    return bytes + kWorkPerMemoryByte * nonzero_bytes;
+  }
+  // What its writes put on the uplink during its last rounds, at most.
+  double write_bytes_per_second() const { return dirty_bytes_per_second * compressed_share; }
+};
+
+using Flows = std::map<std::pair<int, int>, double>;  // bytes from one rack to another
+
+struct Problem {
+  struct Rack {
+    double bytes_per_second = 0;  // its cap, each way
+    std::vector<Sample> held;     // there already, or on their way
+  };
+  struct Host {  // one that may take guests
+    int rack = 0;
+    uint64_t free_memory = 0;
+    double free_disk = 0;
+    std::vector<int> mirrors;  // the hosts whose disks get a copy of all that this one receives
+    std::vector<int> groups;   // of its guests, where those must be on separate hosts
+    double bytes_per_second = kAmpleSpeed;  // of work; see Content::host_work()
+  };
+  struct Mover {
+    int source_rack = 0;
+    int source_host = 0;  // numbered from 0, apart from `hosts`
+    uint64_t memory = 0;
+    int group = kNoGroup;
+    std::shared_ptr<const Content> content;
+    int tried_rack = kNowhere;  // an aborted attempt left some of its pages there
+    std::vector<int> avoid;     // hosts
+    double source_bytes_per_second = kAmpleSpeed;
+  };
+
+  std::vector<Rack> racks;  // sources and destinations
+  std::vector<Host> hosts;
+  std::vector<Mover> movers;
+  Flows promised;  // what moves outside this problem have yet to send
+  proto::Gang::Dedup dedup = proto::Gang::RACK;
+};
+
+struct Placement {
+  struct Move {
+    int mover = 0;
+    int host = kNowhere;
+    double core_bytes = 0;
+    double host_seconds = 0;  // that it takes if it has the slower of its hosts to itself
+    double shared_bytes = 0;  // of its memory: found at the destination
+    bool slowed = false;      // it writes so fast that it may not converge
+  };
+  std::vector<Move> moves;                  // in order
+  std::vector<int> unplaced;                // movers that fit nowhere
+  std::vector<double> bytes_out, bytes_in;  // by rack, promised bytes included
+  double seconds = 0;
+  double host_seconds = 0;  // that the busiest host needs, if it is no faster than it has said
+};
+
+// Its effort grows with the drain's expected time, up to about a second.
+Placement place(const Problem& problem);
+
+// The steps of place(). An Assignment has each mover's host, or kNowhere.
+using Assignment = std::vector<int>;
+Assignment search(const Problem& problem);
+Assignment spread(const Problem& problem, const Assignment& packed);
+Placement schedule(const Problem& problem, const Assignment& assignment);
+
+}  // namespace gangway::placement

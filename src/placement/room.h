@@ -1,0 +1,57 @@
+#pragma once
+
+#include <algorithm>
+
+#include "placement/placement.h"
+
+namespace gangway::placement {
+
+// What is left of each host's memory and disk as movers are put there and taken away.
+class Room {
+ public:
+  explicit Room(const Problem& problem)
+      : problem_(problem), hosts_(problem.hosts), by_rack_(problem.racks.size()) {
+    for (size_t host = 0; host < hosts_.size(); ++host) by_rack_[hosts_[host].rack].push_back(host);
+  }
+
+  const std::vector<int>& hosts_of(int rack) const { return by_rack_[rack]; }
+  uint64_t free_memory(int host) const { return hosts_[host].free_memory; }
+
+  bool fits(int mover, int host) const {
+    const auto& guest = problem_.movers[mover];
+    const auto& room = hosts_[host];
+    if (room.free_memory < guest.memory) return false;
+    const double disk = guest.content->disk_bytes();
+    return room.free_disk >= disk &&
+           std::ranges::all_of(room.mirrors,
+                               [&](int mirror) { return hosts_[mirror].free_disk >= disk; }) &&
+           (guest.group == kNoGroup || std::ranges::count(room.groups, guest.group) == 0) &&
+           std::ranges::count(guest.avoid, host) == 0;
+  }
+
+  void take(int mover, int host) {
+    const auto& guest = problem_.movers[mover];
+    hosts_[host].free_memory -= guest.memory;
+    add_disk(host, -guest.content->disk_bytes());
+    if (guest.group != kNoGroup) hosts_[host].groups.push_back(guest.group);
+  }
+
+  void give_back(int mover, int host) {
+    const auto& guest = problem_.movers[mover];
+    hosts_[host].free_memory += guest.memory;
+    add_disk(host, guest.content->disk_bytes());
+    if (guest.group != kNoGroup) std::erase(hosts_[host].groups, guest.group);
+  }
+
+ private:
+  void add_disk(int host, double bytes) {
+    hosts_[host].free_disk += bytes;
+    for (const int mirror : hosts_[host].mirrors) hosts_[mirror].free_disk += bytes;
+  }
+
+  const Problem& problem_;
+  std::vector<Problem::Host> hosts_;
+  std::vector<std::vector<int>> by_rack_;
+};
+
+}  // namespace gangway::placement

@@ -38,6 +38,7 @@ layer(agent gangway_move)
 layer(placement gangway_base)
 layer(control gangway_ledger gangway_placement)
 # Clang finds a deprecated call inside libstdc++ 12's own std::stable_sort.
+target_compile_options(gangway_placement PRIVATE -Wno-deprecated-declarations)
 target_compile_options(gangway_control PRIVATE -Wno-deprecated-declarations)
 layer(api gangway_control gangway_definition gangway_page)
 layer(daemon gangway_agent gangway_api)

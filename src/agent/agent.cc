@@ -135,6 +135,7 @@ Task<proto::MoveEnded> Agent::send(proto::MoveOrder order) {
   // A new lead repeats the orders that are running, and so comes to count them.
   if (slot->move && slot->move->id != order.id()) reconciler_.reconcile_soon(order.guest());
   const Gate::Pass lock = co_await slot->lock.enter();
+  GANGWAY_CHECK(!slot->move);
   const auto copies = guests_.of(order.guest());
   if (copies.size() != 1 || !copies[0]->is_hashing_ahead() ||
       reconciler_.is_awaiting_commit(order.guest())) {
@@ -163,6 +164,7 @@ Task<> Agent::receive(proto::BeginMove request, net::ConnectionPtr source) {
   const auto slot = reconciler_.slot_of(request.guest());
   if (slot->move) slot->move->cancel("a later move has been opened");
   auto lock = std::make_shared<Gate::Pass>(co_await slot->lock.enter());
+  GANGWAY_CHECK(!slot->move);
   // Whatever is here of this guest was an earlier move's, or this one's on an earlier daemon.
   for (const auto& copy : guests_.of(request.guest())) {
     if (ledger::may_run(*record, fenced_ledger_.self(), copy->instance()) !=

@@ -42,7 +42,9 @@ Task<> GuestReconciler::finish_move(std::shared_ptr<guest::LocalGuest> copy,
   RunDecision decision = RunDecision::kWait;
   const auto decide = [&]() -> Task<> { decision = co_await std::move(move); };
   const auto error = co_await attempt(decide());
-  slot_of(copy->name())->move.reset();
+  const auto slot = slot_of(copy->name());
+  GANGWAY_CHECK(slot->move.has_value());
+  slot->move.reset();
   if (error) {
     reconcile_soon(copy->name());
     throw Error(*error);
@@ -72,6 +74,7 @@ void GuestReconciler::reconcile_soon(const std::string& guest) {
     std::optional<Error> error;
     {
       const Gate::Pass lock = co_await slot->lock.enter();
+      GANGWAY_CHECK(!slot->move && slot->reconcile_wanted);
       slot->reconcile_wanted = false;
       error = co_await attempt(reconcile(guest));
     }

@@ -109,7 +109,9 @@ Task<> LocalGuests::destroy(std::shared_ptr<guest::LocalGuest> copy) {
     copy->process().destroy();
     fs::remove_all(directory_of(copy->instance()));
   });
-  if (guests_.erase(copy->instance()) != 0) used_bytes_ -= copy->definition().memory_bytes();
+  if (guests_.erase(copy->instance()) == 0) co_return;
+  GANGWAY_CHECK(used_bytes_ >= copy->definition().memory_bytes());
+  used_bytes_ -= copy->definition().memory_bytes();
 }
 
 void LocalGuests::note_move(const guest::LocalGuest& copy, uint64_t move) const {

@@ -13,13 +13,14 @@ ClusterView::Reservation ClusterView::reserve(const std::string& host,
                                               Purpose purpose) {
   const auto add = [this, host, purpose, memory = static_cast<int64_t>(guest.memory_bytes()),
                     group = guest.group()](int sign) {
-    Records::Load& load = booked_[host];
+    Records::Load& load = reserved_[host];
+    GANGWAY_CHECK(sign > 0 || (load.guests > 0 && std::cmp_greater_equal(load.memory, memory)));
     load.memory += sign * memory;
     load.guests += sign;
     add_count(load.groups, group, sign);
-    if (load.guests == 0) booked_.erase(host);
+    if (load.guests == 0) reserved_.erase(host);
     if (purpose == Purpose::kMove) add_count(ordered_in_group_, group, sign);
-    if (purpose == Purpose::kStart) starts_booked_ += sign;
+    if (purpose == Purpose::kStart) starts_reserved_ += sign;
   };
   add(+1);
   return {this, [add](void*) { add(-1); }};
@@ -33,7 +34,7 @@ ClusterView::Reservation ClusterView::reserve_disks(const std::string& host, uin
     return nullptr;
   }
   for (const std::string& each : hosts)
-    disks_.book(each, racks.health(each).disk_free, bytes, now());
+    disks_.reserve(each, racks.health(each).disk_free, bytes, now());
   return {this, [this, hosts](void*) {
             for (const std::string& each : hosts) disks_.release(each, now());
           }};
@@ -59,7 +60,7 @@ std::vector<std::string> ClusterView::mirrors_of(const std::string& host, uint32
 uint64_t ClusterView::free_memory(const std::string& host) const {
   const auto* record = ledger.hosts.find(host);
   if (record == nullptr) return 0;
-  const uint64_t taken = records.load(host).memory + value_at(booked_, host).memory;
+  const uint64_t taken = records.load(host).memory + value_at(reserved_, host).memory;
   return record->memory_bytes() - std::min(taken, record->memory_bytes());
 }
 
@@ -78,7 +79,7 @@ bool ClusterView::takes_guests(const std::string& host) const {
 
 Names ClusterView::exclusive_groups(const std::string& host) const {
   Names groups;
-  for (const auto* load : {&records.load(host), &value_at(booked_, host)}) {
+  for (const auto* load : {&records.load(host), &value_at(reserved_, host)}) {
     for (const auto& [group, guests] : load->groups) {
       if (is_exclusive(group)) groups.insert(group);
     }

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "control/disk_bookings.h"
+#include "control/disk_reservations.h"
 #include "control/rack_links.h"
 #include "control/settings.h"
 
@@ -11,12 +11,12 @@ namespace gangway::control {
 class ClusterView {
  public:
   ClusterView(const Settings& settings, Records& records, ledger::Election& election,
-              ledger::Term term, net::Network& network)
+              ledger::Term number, net::Network& network)
       : settings(settings),
         records(records),
         ledger(records.ledger),
         network(network),
-        term(records, election, term),
+        term(records, election, number),
         racks(records, term, network) {}
 
   const Settings& settings;
@@ -32,9 +32,9 @@ class ClusterView {
   Reservation reserve(const std::string& host, const proto::GuestDefinition& guest,
                       Purpose purpose);
 
-  // Books `bytes` on each vault that a move to this host writes to. Null if one lacks the room.
+  // Reserves `bytes` on each vault that a move to this host writes to. Null if one lacks the room.
   Reservation reserve_disks(const std::string& host, uint32_t copies, double bytes);
-  double free_disk(const std::string& host) const;  // that a drain may still book
+  double free_disk(const std::string& host) const;  // that a drain may still reserve
   // The hosts that are expected to mirror this host's vault.
   std::vector<std::string> mirrors_of(const std::string& host, uint32_t copies) const;
 
@@ -50,15 +50,15 @@ class ClusterView {
   // The limit of the guest's group, if it has one, and otherwise the drain's.
   Duration max_pause(const proto::GuestDefinition& guest, const proto::Gang& gang) const;
 
-  bool may_receive_guest(const std::string& host) const { return booked_.contains(host); }
+  bool may_receive_guest(const std::string& host) const { return reserved_.contains(host); }
   // Until its restart is in the ledger, a guest takes room and its group's place on two hosts.
-  bool is_starting_guests() const { return starts_booked_ > 0; }
+  bool is_starting_guests() const { return starts_reserved_ > 0; }
 
  private:
-  absl::flat_hash_map<std::string, Records::Load> booked_;
+  absl::flat_hash_map<std::string, Records::Load> reserved_;
   absl::flat_hash_map<std::string, uint32_t> ordered_in_group_;
-  int starts_booked_ = 0;
-  DiskBookings disks_;
+  int starts_reserved_ = 0;
+  DiskReservations disks_;
 };
 
 // Of the hosts that `suits` accepts, the one with the most free memory. Empty if there is none.

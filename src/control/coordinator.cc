@@ -18,7 +18,7 @@ Task<> Coordinator::run() {
     reconciler_ = reconciler;
     co_await reconciler->serve();
     reconciler_.reset();
-    spawn("leaving office", [reconciler] { return reconciler->cluster.term.join(); });
+    spawn("ending a term", [reconciler] { return reconciler->cluster.term.join(); });
   }
 }
 

@@ -13,7 +13,7 @@ namespace gangway::control {
 
 class Reconciler;
 
-// Campaigns to be the coordinator, and runs an Reconciler for each term that this host wins. Loop
+// Campaigns to be the coordinator, and runs a Reconciler for each term that this host wins. Loop
 // only.
 //
 // DrainApi, GuestApi and ClusterApi serve the requests of proto/api.proto from it, by these rules:

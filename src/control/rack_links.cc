@@ -14,8 +14,8 @@ constexpr Duration kLeastGap = 50ms;
 constexpr double kShareOfCap = 0.005;
 constexpr Duration kBurst = 4 * kLeastGap;
 
-constexpr size_t kPokesPerDirect = 128;
-constexpr size_t kMostPokes = 4096;
+constexpr size_t kReconcileRequestsPerSync = 128;
+constexpr size_t kMaxReconcileRequests = 4096;
 
 bool same(const RackSpec& a, const RackSpec& b) {
   const auto same_id = [](const auto& x, const auto& y) { return x.id() == y.id(); };
@@ -145,13 +145,13 @@ proto::Direct RackLinks::compose(Link& link) const {
   direct.mutable_orders()->Add(link.spec.orders.begin(), link.spec.orders.end());
   direct.mutable_cordoned()->Add(link.spec.cordoned.begin(), link.spec.cordoned.end());
   direct.set_unordered_bytes(link.spec.unordered_bytes);
-  for (size_t n = 0; n < kPokesPerDirect && !link.pokes.empty(); ++n) {
-    const auto [host, guest] = link.pokes.extract(link.pokes.begin()).value();
+  for (size_t n = 0; n < kReconcileRequestsPerSync && !link.to_reconcile.empty(); ++n) {
+    const auto [host, guest] = link.to_reconcile.extract(link.to_reconcile.begin()).value();
     auto* reconcile = direct.add_reconcile();
     reconcile->set_host(host);
     reconcile->set_guest(guest);
   }
-  link.dirty = !link.pokes.empty();
+  link.dirty = !link.to_reconcile.empty();
   return direct;
 }
 
@@ -221,7 +221,7 @@ void RackLinks::set_spec(const std::string& rack, RackSpec spec) {
 void RackLinks::request_reconcile(const std::string& host, const std::string& guest) {
   if (away(host) || records_.rack_of(host).empty()) return;
   Link& link = open_link(records_.rack_of(host));
-  link.pokes.emplace(host, link.pokes.size() < kMostPokes ? guest : "");
+  link.to_reconcile.emplace(host, link.to_reconcile.size() < kMaxReconcileRequests ? guest : "");
   link.dirty = true;
   link.changed.notify();
 }

@@ -35,7 +35,7 @@ class RackLinks {
 
   void set_spec(const std::string& rack, RackSpec spec);
   // Has the host reconcile one guest, or everything. Best effort; a host that was away is always
-  // poked about everything on its return.
+  // asked to reconcile everything on its return.
   void request_reconcile(const std::string& host, const std::string& guest = {});
 
   // A host is neither live nor away until its rack has been heard from or given up on.
@@ -89,7 +89,7 @@ class RackLinks {
     Time failed_at;
 
     RackSpec spec;
-    std::set<std::pair<std::string, std::string>> pokes;
+    std::set<std::pair<std::string, std::string>> to_reconcile;
     bool dirty = false;  // in either of those
     Signal changed;
 

@@ -58,7 +58,7 @@ void Reconciler::step(Changes changes) {
 }
 
 // When a term begins every host has changed. To look at all their guests in one step would stop
-// the election's pulse for long enough to lose the office again.
+// the election's heartbeat for long enough to lose the term.
 std::vector<const std::string*> Reconciler::affected_guests(const Changes& changes) {
   for (const auto& host : changes.hosts) {
     if (cluster.racks.away(host)) {

@@ -117,6 +117,7 @@ void Records::stage(etcd::Transaction& to, const std::string& guest, etcd::Revis
 }
 
 void Records::follow(std::function<void()> wake) {
+  GANGWAY_CHECK(!wake || !wake_);  // one term at a time
   wake_ = std::move(wake);
   changes_ = {};
 }

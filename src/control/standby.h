@@ -6,10 +6,10 @@
 
 namespace gangway::control {
 
-// A coordinator can have the store, and so keep its pulse, and yet have lost its way to the racks.
-// It cannot tell that from racks that are off, so it does not resign: it says in the ledger which
-// leads are silent, and this takes the office from it if more leads answer here than there.
-// RackLinks that nobody can reach thus cause no elections. Never returns. Loop only.
+// Replaces a coordinator that can reach the store but not the racks. That coordinator cannot tell
+// its state from racks that are off, so it does not resign. It only writes to the ledger which
+// racks' leaders are silent. This host takes over if more of them answer here. A rack that no host
+// can reach therefore causes no election. Never returns. Loop only.
 Task<> stand_by(net::Network& network, Records& records, ledger::Election& election);
 
 }  // namespace gangway::control

@@ -82,6 +82,7 @@ Task<> Uplink::serve_budgets() {
       for (const Direction direction : {kOut, kIn}) {
         for (const Budget::Grant& grant : budgets_[direction].grant(instant)) {
           Waiter& waiter = *waiters_[direction].at(grant.ticket);
+          GANGWAY_CHECK(waiter.bytes == 0 && grant.bytes > 0);
           waiter.bytes = grant.bytes;
           waiter.granted.notify();
         }

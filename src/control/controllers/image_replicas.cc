@@ -10,7 +10,7 @@ constexpr Duration kGrace = 1s;
 // A host that has only just come back may not have checked its disk yet.
 constexpr Duration kSettling = 3s;
 constexpr Duration kLookAgain = 500ms;
-constexpr Duration kPokeAgain = 2s;
+constexpr Duration kRemindInterval = 2s;
 constexpr Duration kReclaimEvery = 1s;
 
 // Whether no host has a whole copy of an uncommitted image yet. Each that is wanted may have frames
@@ -118,7 +118,7 @@ std::optional<Duration> ImageReplicas::reconcile(const std::string& name) {
   const proto::Image& image = guest->image();
   if (!is_unsaved(*guest) &&
       std::ranges::none_of(image.hosts(), [&](auto& host) { return cluster_.racks.live(host); })) {
-    return kPokeAgain;  // there is nothing to copy from
+    return kRemindInterval;  // there is nothing to copy from
   }
   const auto replicas = choose_replicas(*guest);
   Names before(image.hosts().begin(), image.hosts().end());
@@ -135,7 +135,7 @@ std::optional<Duration> ImageReplicas::reconcile(const std::string& name) {
     return {};
   }
   for (const auto& host : image.wanted()) cluster_.racks.request_reconcile(host, name);
-  return image.wanted().empty() && !has_copy_astray(*guest) ? kLookAgain : kPokeAgain;
+  return image.wanted().empty() && !has_copy_astray(*guest) ? kLookAgain : kRemindInterval;
 }
 
 // No copy is forgotten until enough others are whole and within reach.

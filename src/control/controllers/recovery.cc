@@ -11,7 +11,7 @@ namespace {
 using State = proto::GuestRecord;
 
 constexpr Duration kLookAgain = 250ms;
-constexpr Duration kPokeAgain = 2s;
+constexpr Duration kRemindInterval = 2s;
 constexpr Duration kUnstarted = 3s;
 // After a power cut hosts come back one by one, and a better one may be about to.
 constexpr Duration kBeforeDesperate = 10s;
@@ -122,9 +122,9 @@ Recovery::Again Recovery::mind_move(const std::string& name, const proto::GuestR
 Recovery::Again Recovery::remind_owner(const std::string& name, const proto::GuestRecord& guest) {
   Case& known = cases_[name];
   const etcd::Revision revision = cluster_.ledger.guests.revision(name);
-  if (known.poked_at != revision || now() >= known.poked + kPokeAgain) {
-    known.poked_at = revision;
-    known.poked = now();
+  if (known.reminded_revision != revision || now() >= known.reminded_at + kRemindInterval) {
+    known.reminded_revision = revision;
+    known.reminded_at = now();
     cluster_.racks.request_reconcile(guest.owner(), name);
   }
   return kLookAgain;

@@ -28,8 +28,8 @@ class Recovery {
     Time restarted;
     std::optional<Time> stuck_since;
     std::optional<Time> unstarted_since;  // its open move is not among its lead's
-    etcd::Revision poked_at = 0;
-    Time poked;
+    etcd::Revision reminded_revision = 0;
+    Time reminded_at;
   };
 
   bool is_healthy(const proto::GuestRecord& guest) const;

@@ -31,6 +31,7 @@ void WorkQueue::step() {
     if (now() > start + kLongestStep) return cluster_.term.wake();
     const std::string guest = by_time_.extract(by_time_.begin()).value().second;
     due_.erase(guest);
+    GANGWAY_CHECK(due_.size() == by_time_.size());
     if (writing_.contains(guest)) continue;
     if (const auto again = reconcile_(guest)) add(guest, *again);
   }
@@ -38,7 +39,8 @@ void WorkQueue::step() {
 
 void WorkQueue::write(const std::string& guest, ledger::Effect effect, std::optional<Event> event,
                       ClusterView::Reservation held) {
-  writing_.insert(guest);
+  const bool is_only_write = writing_.insert(guest).second;
+  GANGWAY_CHECK(is_only_write);
   const etcd::Revision revision = cluster_.ledger.guests.revision(guest);
   cluster_.term.start("changing the record of " + guest, [=, this]() mutable -> Task<> {
     bool written = false;

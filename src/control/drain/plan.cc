@@ -8,6 +8,7 @@
 namespace gangway::control {
 namespace {
 
+using placement::kNowhere;
 using placement::Problem;
 
 constexpr double kDeadlineMargin = 1.05;  // for the error of the estimate
@@ -23,7 +24,7 @@ class Numbering {
   }
   int find(const std::string& name) const {
     const auto found = numbers_.find(name);
-    return found == numbers_.end() ? placement::kNowhere : found->second;
+    return found == numbers_.end() ? kNowhere : found->second;
   }
   const std::string& name(int number) const { return names_[number]; }
 
@@ -133,7 +134,7 @@ class Planner {
       for (const auto& name : cluster_.mirrors_of(hosts_.name(host), drain_.gang().copies())) {
         // A dry run has cordoned nothing, so a host that it would empty may be among them.
         const int mirror = hosts_.find(name);
-        if (mirror != placement::kNowhere) problem_.hosts[host].mirrors.push_back(mirror);
+        if (mirror != kNowhere) problem_.hosts[host].mirrors.push_back(mirror);
       }
     }
   }
@@ -151,7 +152,7 @@ class Planner {
     const proto::GuestRecord& guest = *cluster_.ledger.guests.find(move.guest);
     const int from = racks_.find(cluster_.records.rack_of(guest.owner()));
     const int to = racks_.find(cluster_.records.rack_of(move.destination));
-    if (from == kNowhere || to == placement::kNowhere) return;
+    if (from == kNowhere || to == kNowhere) return;
     problem_.promised[{from, to}] += move.bytes_left;
     const auto content = survey_.content(guest.definition());
     auto& held = problem_.racks[to].held;

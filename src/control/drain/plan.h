@@ -7,7 +7,7 @@ namespace gangway::control {
 
 // What other drains mean to use.
 struct OtherDrains {
-  absl::flat_hash_map<std::string, uint64_t> memory;  // by host, beyond their bookings
+  absl::flat_hash_map<std::string, uint64_t> memory;  // by host, beyond their reservations
   std::map<std::string, std::vector<uint64_t>> caps;  // by rack: that of each drain that uses it
 };
 

@@ -35,7 +35,8 @@ Task<> Survey::take(proto::DrainRecord drain, std::vector<std::string> guests) {
   }
   if (sources.empty()) co_return;
   if (sampling_.one_in == 0) {
-    sampling_ = choose_sampling(guests.size(), pages, sources.size() * drain.cap_bits_per_second());
+    sampling_ = placement::choose_sampling(guests.size(), pages,
+                                           sources.size() * drain.cap_bits_per_second());
   }
   const std::vector<proto::GuestSurvey> surveyed =
       co_await describe(drain, guests, sampling_.one_in);

@@ -1,0 +1,102 @@
+#include "control/drain/closer.h"
+
+#include "control/drain/progress.h"
+#include "control/drain/report.h"
+#include "control/drain/resend_counter.h"
+#include "control/drain/safety.h"
+
+namespace gangway::control {
+namespace {
+
+using Phase = DrainState::Phase;
+
+constexpr Duration kAccountWait = 1s;
+// Pages that were being pulled go on crossing for a while, and the count of resends must follow
+// them.
+constexpr Duration kAccountWaitAfterAbort = 6s;
+constexpr Duration kRefusalStands = 1s;
+
+}  // namespace
+
+void Closer::step() {
+  if (state_.phase == Phase::kClosing || now() < next_attempt_ || state_.count(Stage::kOrdered) > 0)
+    return;
+  // A refusal stands only if it is the verdict of a plan that knew of every change.
+  const bool planning_due = state_.record.state() == proto::DrainRecord::RUNNING &&
+                            replanner_.is_stale() && state_.count(Stage::kWaiting) > 0;
+  if (planning_due || !blocked_on(state_, replanner_).empty()) {
+    if (!planning_due && !replanner_.is_planning())
+      refusing_since_.reset();  // plans recur while room is lacking
+    return;
+  }
+  // Recoveries that are under way may have reserved the very room that the plan found lacking.
+  if (state_.record.state() == proto::DrainRecord::RUNNING &&
+      state_.count(Stage::kGone) < state_.guests.size()) {
+    if (!refusing_since_) refusing_since_ = now();
+    if (now() < *refusing_since_ + kRefusalStands) return;
+  }
+  if (now() < state_.last_decision + kAccountWaitAfterAbort && !has_all_accounts()) return;
+  state_.phase = Phase::kClosing;
+  state_.start_task("closing drain " + state_.id(), [this]() -> Task<> {
+    const auto error = co_await attempt(close());
+    state_.phase = Phase::kActive;
+    next_attempt_ = now() + 50ms;
+    if (error) throw Error(*error);
+  });
+}
+
+bool Closer::has_all_accounts() const {
+  return std::ranges::all_of(cluster_.records.moves_of(state_.id()), [&](const std::string& name) {
+    const proto::MoveRecord& move = *cluster_.ledger.moves.find(name);
+    const bool winding_down =
+        move.outcome() == proto::MoveRecord::ABORTED && cluster_.racks.live(move.source());
+    const Duration wait = winding_down ? kAccountWaitAfterAbort : kAccountWait;
+    return move.has_account() || unix_ms() > move.decided_unix_ms() + wait / 1ms;
+  });
+}
+
+Task<> Closer::close() {
+  const api::Drain resends = co_await count_resends(state_);
+  // Judged on the ledger as it is now, and written only if the record is still the same.
+  const etcd::Revision revision = cluster_.ledger.drains.revision(state_.id());
+  const auto* current = cluster_.ledger.drains.find(state_.id());
+  if (current == nullptr || current->state() != state_.record.state() ||
+      !blocked_on(state_, replanner_).empty())
+    co_return;
+  GANGWAY_CHECK(state_.count(Stage::kOrdered) == 0 && state_.moving.empty());
+  proto::DrainRecord record = *current;
+
+  api::Drain summary = progress_of(state_, replanner_, record);
+  summary.MergeFrom(resends);
+  const bool empty = std::ranges::all_of(cluster_.records.hosts_in(record), [&](const auto& host) {
+    return cluster_.ledger.guests_of(host).empty();
+  });
+  const bool cancelled = record.state() == proto::DrainRecord::CANCELLING;
+  if (!empty && !cancelled && summary.moves().refused() == 0) co_return;
+  record.set_result(cancelled ? proto::DrainRecord::CANCELLED
+                    : empty   ? proto::DrainRecord::DRAINED
+                              : proto::DrainRecord::INCOMPLETE);
+  record.set_state(proto::DrainRecord::FINISHED);
+  record.clear_vault_key();  // from now on a log's key lasts only as long as an image in it
+  summary.set_state(record.state());
+  summary.set_result(record.result());
+  const bool safe = why_not_safe(cluster_.records, record).empty();
+  summary.set_safe_to_switch_off(safe);
+  summary.set_seconds_left(0);
+  summary.clear_stragglers();
+  summary.mutable_forecasts()->Add(state_.forecast.history().begin(),
+                                   state_.forecast.history().end());
+  record.set_summary(summary.SerializeAsString());
+
+  etcd::Transaction transaction;
+  cluster_.ledger.drains.put(transaction, state_.id(), revision, record);
+  const Event event{.kind = "finished",
+                    .subject = listed(record.places()),
+                    .drain = state_.id(),
+                    .text = fmt::format("{} of {} guests moved in {:.1f} s; {} to switch off",
+                                        summary.moves().committed(), summary.moves().guests(),
+                                        summary.elapsed_seconds(), safe ? "safe" : "NOT safe")};
+  co_await cluster_.term.write(std::move(transaction), event);
+}
+
+}  // namespace gangway::control

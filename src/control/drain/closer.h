@@ -1,0 +1,24 @@
+#pragma once
+
+#include "control/drain/replanner.h"
+
+namespace gangway::control {
+
+// Ends a drain once nothing is left to wait for, and writes its result and summary. Loop only.
+class Closer {
+ public:
+  Closer(DrainState& state, const Replanner& replanner) : state_(state), replanner_(replanner) {}
+  void step();
+
+ private:
+  bool has_all_accounts() const;  // that may still be expected
+  Task<> close();
+
+  DrainState& state_;
+  ClusterView& cluster_ = state_.cluster;
+  const Replanner& replanner_;
+  Time next_attempt_;
+  std::optional<Time> refusing_since_;  // with nothing else left to wait for
+};
+
+}  // namespace gangway::control

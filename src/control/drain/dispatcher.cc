@@ -1,0 +1,233 @@
+#include "control/drain/dispatcher.h"
+
+#include <cmath>
+#include <numeric>
+
+#include "ledger/proofs.h"
+#include "ledger/uncommitted.h"
+
+namespace gangway::control {
+namespace {
+
+// A short list of orders leaves more guests to be planned again, and a long one gives the lead
+// more choice, and enough to do between two Directs when guests are small.
+constexpr size_t kMinOrders = 8;
+constexpr size_t kMaxOrders = 24;
+constexpr size_t kGuestsPerOrder = 6;
+constexpr uint64_t kThinCap = 20'000'000;
+// By then, a rack that has not heard of the drain is in trouble, and is not waited for.
+constexpr Duration kNewsTravels = 2s;
+constexpr size_t kMinPerDestination = 6;  // moves, where destinations are the bottleneck
+
+// Afterwards the move has been opened, or can never be opened.
+Task<> write_tombstone(ClusterView& cluster, proto::MoveOrder order) {
+  const ledger::Ledger& ledger = cluster.ledger;
+  const std::string name = ledger::move_name(order.id());
+  co_await cluster.term.change([&](etcd::Transaction& transaction) -> std::optional<Event> {
+    const auto* guest = ledger.guests.find(order.guest());
+    if (guest == nullptr || guest->move().id() == order.id() || ledger.moves.find(name) ||
+        ledger::is_uncommitted(*guest, order.id())) {
+      return {};
+    }
+    proto::MoveRecord tombstone;
+    tombstone.set_id(order.id());
+    tombstone.set_guest(order.guest());
+    tombstone.set_source(order.source());
+    tombstone.set_outcome(proto::MoveRecord::NEVER_OPENED);
+    tombstone.set_reason("its order was withdrawn");
+    tombstone.set_decided_unix_ms(unix_ms());
+    ledger.guests.expect(transaction, order.guest(), ledger.guests.revision(order.guest()));
+    ledger.moves.put(transaction, name, 0, tombstone);
+    return {};
+  });
+}
+
+}  // namespace
+
+// Where sources can send more than destinations can take, their leads cannot tell how many moves
+// to run, and would share the destinations equally. The largest source would then be left to finish
+// alone, on its one uplink. So each gets a number of moves in proportion to what it has left.
+void Dispatcher::step() {
+  double bytes_left = 0;
+  uint64_t sending = 0;
+  for (auto& [rack, source] : state_.sources) {
+    prune_queue(rack, source);
+    bytes_left += source.bytes_left;
+    if (source.bytes_left > 0)
+      sending += cluster_.records.cap_within(rack, state_.record.cap_bits_per_second());
+  }
+  if (solo_ != nullptr && solo_->is_solo_retry &&
+      (solo_->stage == Stage::kOrdered || solo_->stage == Stage::kMoving)) {
+    return;
+  }
+  const auto& caps = replanner_.destination_caps();
+  const size_t destinations = caps.size();
+  const bool funnel = destinations > 0 && sending > std::reduce(caps.begin(), caps.end());
+  const size_t moves = std::clamp(state_.guests.size() / (2 * kGuestsPerOrder),
+                                  destinations * kMinPerDestination, destinations * kMaxOrders);
+  for (auto& [rack, source] : state_.sources) {
+    size_t most = state_.record.cap_bits_per_second() < kThinCap
+                      ? kMinOrders
+                      : std::clamp(source.guests / kGuestsPerOrder, kMinOrders, kMaxOrders);
+    if (funnel) {
+      const size_t share = std::max(1.0, std::round(moves * source.bytes_left / bytes_left));
+      most = std::min(most, share - std::min(share, source.moving));
+    }
+    give_orders(source, most);
+  }
+  if (state_.count(Stage::kOrdered) == 0 && state_.moving.empty() && state_.withdrawing == 0)
+    consider_solo_retry();
+}
+
+void Dispatcher::give_orders(Source& source, size_t most) {
+  bool crowded_out = false;
+  // Or the first rack to hear of the drain would get every order, and the others would be idle.
+  size_t places_kept = 0;
+  for (GuestProgress* entry : source.queue) {
+    if (source.ordered.size() + places_kept >= most) break;
+    if (entry->retry.needs_solo_retry() || !is_due(*entry)) continue;
+    if (!cluster_.racks.expects(cluster_.records.rack_of(entry->destination), state_.id(),
+                                state_.record.cap_bits_per_second())) {
+      places_kept += now() < state_.began + kNewsTravels;
+    } else if (order(*entry)) {
+      source.ordered.push_back(entry);
+    } else {
+      crowded_out = true;
+    }
+  }
+  // Orders given during a plan take room that it counted on. To plan again at once would only
+  // repeat that, so it waits until there is nothing else to order.
+  if (crowded_out && source.ordered.size() < most) replanner_.invalidate();
+}
+
+void Dispatcher::consider_solo_retry() {
+  for (auto& [rack, source] : state_.sources) {
+    for (GuestProgress* entry : source.queue) {
+      if (!entry->retry.needs_solo_retry() || !is_due(*entry)) continue;
+      if (state_.is_busy(rack) || state_.is_busy(cluster_.records.rack_of(entry->destination)))
+        continue;
+      if (!order(*entry)) {
+        replanner_.invalidate();
+        continue;
+      }
+      source.ordered.push_back(entry);
+      solo_ = entry;
+      return;
+    }
+  }
+}
+
+// Withdraws what can no longer be done, and drops from the queue whatever has left it.
+void Dispatcher::prune_queue(const std::string& rack, Source& source) {
+  source.ordered.clear();
+  source.bytes_left = 0;
+  source.moving = 0;
+  for (auto next = source.queue.begin(); next != source.queue.end();) {
+    GuestProgress& entry = **next;
+    if (entry.stage == Stage::kOrdered && !is_possible(entry)) withdraw(entry);
+    if (entry.stage == Stage::kOrdered) {
+      source.ordered.push_back(&entry);
+    } else if (entry.stage != Stage::kWaiting || entry.destination.empty()) {
+      next = source.queue.erase(next);
+      continue;
+    }
+    source.bytes_left += entry.bytes_left();
+    ++next;
+  }
+  for (GuestProgress* entry : state_.moving) {
+    if (cluster_.records.rack_of(entry->source) != rack) continue;
+    ++source.moving;
+    if (const auto* guest = cluster_.ledger.guests.find(entry->name)) {
+      // Pages that are written again are no progress when they are sent again.
+      entry->share_left =
+          std::min(entry->share_left, cluster_.racks.share_left(rack, guest->move().id()));
+    }
+    source.bytes_left += entry->bytes_left();
+  }
+  // A rack that cannot send must not keep its share from the others.
+  if (source.moving == 0 && !cluster_.racks.reachable(rack)) source.bytes_left = 0;
+}
+
+bool Dispatcher::is_possible(const GuestProgress& entry) const {
+  return state_.record.state() == proto::DrainRecord::RUNNING &&
+         state_.phase == DrainState::Phase::kActive && cluster_.racks.live(entry.source) &&
+         cluster_.takes_guests(entry.destination) &&
+         cluster_.racks.reachable(cluster_.records.rack_of(entry.destination));
+}
+
+bool Dispatcher::is_due(const GuestProgress& entry) const {
+  return entry.stage == Stage::kWaiting && !entry.retry.given_up() &&
+         now() >= entry.retry.not_before && is_possible(entry) &&
+         cluster_.may_move_more(entry.definition.group()) &&
+         (state_.survey.knows(entry.name) || !replanner_.awaits_survey());
+}
+
+bool Dispatcher::order(GuestProgress& entry) {
+  GANGWAY_CHECK(entry.stage == Stage::kWaiting && state_.phase == DrainState::Phase::kActive);
+  if (!cluster_.fits(entry.definition, entry.destination)) return false;
+  const auto content = state_.survey.content(entry.definition);
+  entry.disk_reservation = cluster_.reserve_disks(entry.destination, state_.record.gang().copies(),
+                                                  content->disk_bytes());
+  if (!entry.disk_reservation) return false;
+
+  const proto::HostRecord& destination = *cluster_.ledger.hosts.find(entry.destination);
+  entry.order.set_id(random_id());
+  entry.order.set_gang(state_.id());
+  entry.order.set_guest(entry.name);
+  entry.order.set_source(entry.source);
+  entry.order.set_destination(destination.name());
+  entry.order.set_destination_rack(destination.rack());
+  entry.order.set_destination_address(destination.address());
+  entry.order.set_term(cluster_.term.number());
+  entry.is_solo_retry = entry.retry.needs_solo_retry();
+  entry.order.set_core_bytes(entry.core_bytes);
+  entry.order.set_host_seconds(entry.host_seconds);
+  entry.order.set_write_bytes_per_second(entry.core_bytes > 0 ? content->write_bytes_per_second()
+                                                              : 0);
+  entry.order.set_max_pause_us(
+      to_microseconds(cluster_.max_pause(entry.definition, state_.record.gang())));
+  ledger::sign_order(state_.record, entry.order);
+  state_.set_stage(entry, Stage::kOrdered);
+  entry.reservation =
+      cluster_.reserve(destination.name(), entry.definition, ClusterView::Purpose::kMove);
+  return true;
+}
+
+// The source may have the order already, and open it at any later time. So its room, and its
+// group's turn, stay reserved until a tombstone rules that out.
+void Dispatcher::withdraw(GuestProgress& entry) {
+  GANGWAY_CHECK(entry.stage == Stage::kOrdered && entry.reservation);
+  ++state_.withdrawing;
+  state_.start_task(
+      "withdrawing an order",
+      [this, order = entry.order, reservation = entry.reservation]() mutable -> Task<> {
+        while (co_await attempt(write_tombstone(cluster_, order)) && !cluster_.term.over())
+          co_await sleep(100ms);
+        reservation.reset();
+        --state_.withdrawing;
+        replanner_.note_freed_room();
+        cluster_.term.wake();
+      });
+  state_.set_stage(entry, Stage::kWaiting);
+}
+
+void Dispatcher::add_specs(std::map<std::string, RackSpec>& specs) const {
+  for (const auto& [rack, counters] : state_.uplinks_at_start) {
+    RackSpec& spec = specs[rack];
+    const uint64_t cap = state_.record.cap_bits_per_second();
+    spec.cap = spec.cap == 0 ? cap : std::min(spec.cap, cap);
+    spec.gangs.push_back(state_.record.gang());
+  }
+  // Drains that leave the same rack take turns in its list.
+  for (const auto& [rack, source] : state_.sources) {
+    for (const GuestProgress* entry : source.queue) {
+      if (entry->stage == Stage::kWaiting) specs[rack].unordered_bytes += entry->core_bytes;
+    }
+    auto& orders = specs[rack].orders;
+    for (size_t i = 0; i < source.ordered.size(); ++i) {
+      orders.insert(orders.begin() + std::min(2 * i + 1, orders.size()), source.ordered[i]->order);
+    }
+  }
+}
+
+}  // namespace gangway::control

@@ -1,0 +1,33 @@
+#pragma once
+
+#include "control/drain/replanner.h"
+
+namespace gangway::control {
+
+// Turns a drain's plan into orders, a few at a time for each source rack, and withdraws the orders
+// that can no longer be carried out. Loop only.
+class Dispatcher {
+ public:
+  Dispatcher(DrainState& state, Replanner& replanner) : state_(state), replanner_(replanner) {}
+
+  void step();
+  void add_specs(std::map<std::string, RackSpec>& specs) const;
+
+ private:
+  using Source = DrainState::Source;
+
+  void prune_queue(const std::string& rack, Source& source);
+  void give_orders(Source& source, size_t most);
+  void consider_solo_retry();
+  bool is_due(const GuestProgress& entry) const;
+  bool is_possible(const GuestProgress& entry) const;
+  bool order(GuestProgress& entry);  // false if its destination no longer has the room
+  void withdraw(GuestProgress& entry);
+
+  DrainState& state_;
+  ClusterView& cluster_ = state_.cluster;
+  Replanner& replanner_;
+  const GuestProgress* solo_ = nullptr;  // the last guest that was retried alone
+};
+
+}  // namespace gangway::control

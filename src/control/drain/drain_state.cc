@@ -1,0 +1,151 @@
+#include "control/drain/drain_state.h"
+
+#include "control/drain/report.h"
+
+namespace gangway::control {
+
+DrainState::DrainState(ClusterView& cluster, const proto::DrainRecord& drain, StartTask start_task)
+    : cluster(cluster), start_task(std::move(start_task)), record(drain) {
+  for (const auto& host : cluster.records.hosts_in(record)) {
+    use_rack(sources.try_emplace(cluster.records.rack_of(host)).first->first);
+  }
+  for (const auto& guest : cluster.records.guests_in(record)) note_guest(guest);
+  for (const auto& move : cluster.records.moves_of(id()))
+    note_move(*cluster.ledger.moves.find(move));
+  for (const auto& [name, event] : cluster.records.events.all()) {
+    if (event.record.kind() == kAstray) note_guest(event.record.subject());
+  }
+  for (const auto& guest : cluster.records.uncommitted()) {
+    const proto::MoveRecord& move = cluster.ledger.guests.find(guest)->uncommitted().move();
+    if (move.gang() == id()) note_guest_of(move);
+  }
+}
+
+DrainState::Followed DrainState::follow(const Changes& changes) {
+  GANGWAY_CHECK(cluster.records.open_drains().contains(id()));
+  record = *cluster.ledger.drains.find(id());
+  for (const auto& guest : changes.guests) note_guest(guest);
+  for (const auto& name : changes.moves) {
+    if (const auto* move = cluster.ledger.moves.find(name)) note_move(*move);
+  }
+  followed_.needs_plan |= !changes.hosts.empty() || changes.places || changes.drains;
+  followed_.needs_survey |= !changes.hosts.empty();
+  return std::exchange(followed_, {});
+}
+
+void DrainState::use_rack(const std::string& rack) {
+  if (!uplinks_at_start.contains(rack)) uplinks_at_start[rack] = cluster.racks.uplink(rack);
+}
+
+void DrainState::note_guest(const std::string& name) {
+  const auto* guest = cluster.ledger.guests.find(name);
+  if (guest != nullptr && guest->image().astray().drain() == id()) {
+    off_rack_pages[name] = guest->image().astray().pages();
+  }
+  const auto known = guests.find(name);
+  followed_.guests_changed |= known != guests.end();
+  if (guest == nullptr || !cluster.records.covers(record, guest->owner())) {
+    if (known != guests.end()) set_stage(known->second, Stage::kGone);
+    return;
+  }
+  GuestProgress& entry = guests[name];
+  if (known == guests.end()) {
+    ++in_stage_[static_cast<int>(entry.stage)];
+    ++sources[cluster.records.rack_of(guest->owner())].guests;
+  }
+  if (entry.source != guest->owner()) set_stage(entry, Stage::kGone);
+  entry.name = name;
+  entry.source = guest->owner();
+  entry.definition = guest->definition();
+  entry.definition.clear_kind();
+  entry.stranded.clear();
+  if (guest->has_move()) {
+    set_stage(entry, Stage::kMoving);
+    entry.destination = guest->move().destination();
+    use_rack(*entered.insert(cluster.records.rack_of(entry.destination)).first);
+  } else if (guest->state() != proto::GuestRecord::RUNNING || guest->has_uncommitted()) {
+    set_stage(entry, Stage::kDown);
+    if (guest->state() == proto::GuestRecord::STRANDED) {
+      entry.stranded = guest->trouble().empty() ? "no reason was given" : guest->trouble();
+    }
+  } else if (entry.stage != Stage::kWaiting && entry.stage != Stage::kOrdered) {
+    set_stage(entry, Stage::kWaiting);
+    entry.destination.clear();
+    followed_.needs_plan = true;
+  }
+}
+
+GuestProgress& DrainState::note_guest_of(const proto::MoveRecord& move) {
+  use_rack(*entered.insert(cluster.records.rack_of(move.destination())).first);
+  if (!guests.contains(move.guest())) ++in_stage_[static_cast<int>(Stage::kGone)];
+  return guests[move.guest()];
+}
+
+void DrainState::note_move(const proto::MoveRecord& move) {
+  const auto known = guests.find(move.guest());
+  if (known != guests.end() && known->second.stage == Stage::kOrdered &&
+      known->second.order.id() == move.id()) {
+    set_stage(known->second, Stage::kWaiting);
+    known->second.retry.not_before = now() + 100ms;
+  }
+  if (move.gang() != id()) return;
+  last_decision = now();
+  const std::string& rack = cluster.records.rack_of(move.destination());
+  GuestProgress& entry = note_guest_of(move);
+  if (move.outcome() == proto::MoveRecord::COMMITTED) {
+    survey.note_arrival(move.guest(), rack);
+    // The move may have taken less disk than it had reserved, which the next reports will show.
+    for (auto& [name, other] : guests) {
+      if (!other.may_fit_later) continue;
+      other.placement_deadline =
+          std::max(other.placement_deadline, now() + 2 * DiskReservations::kReportDelay);
+    }
+  } else {
+    entry.note_abort(move, is_undisturbed(move, entry));
+    if (move.blame() == proto::MoveRecord::PAUSE)
+      followed_.needs_survey = true;  // will it ever fit?
+    // Pauses overrun while hosts fail, which says nothing of what a guest can do afterwards.
+    if (move.blame() == proto::MoveRecord::FAULT) {
+      for (auto& [name, other] : guests) other.retry.reset_overruns();
+    }
+    followed_.needs_plan = true;
+  }
+}
+
+// A slow store excuses only the attempt that it slowed: some are slow every now and then for ever.
+bool DrainState::is_undisturbed(const proto::MoveRecord& move, const GuestProgress& entry) const {
+  const auto is_calm = [&](const std::string& host) {
+    const std::string& rack = cluster.records.rack_of(host);
+    return cluster.racks.live(host) && cluster.racks.reachable(rack) &&
+           cluster.racks.last_failure_at(rack) < entry.retry.failed_at && !is_busy(rack);
+  };
+  return cluster.term.last_slow_store() < entry.retry.not_before && is_calm(move.source()) &&
+         is_calm(move.destination());
+}
+
+bool DrainState::is_busy(const std::string& rack) const {
+  const Records& records = cluster.records;
+  return std::ranges::any_of(records.moving(), [&](const std::string& name) {
+    const proto::GuestRecord& guest = *records.ledger.guests.find(name);
+    return records.rack_of(guest.owner()) == rack ||
+           records.rack_of(guest.move().destination()) == rack;
+  });
+}
+
+void DrainState::set_stage(GuestProgress& entry, Stage stage) {
+  GANGWAY_CHECK(count(entry.stage) > 0);
+  --in_stage_[static_cast<int>(entry.stage)];
+  ++in_stage_[static_cast<int>(stage)];
+  entry.stage = stage;
+  if (stage != Stage::kMoving) entry.share_left = 1;
+  if (stage != Stage::kOrdered) entry.reservation.reset();
+  if (stage != Stage::kOrdered && stage != Stage::kMoving) entry.disk_reservation.reset();
+  if (stage == Stage::kMoving) {
+    moving.insert(&entry);
+  } else {
+    moving.erase(&entry);
+  }
+  GANGWAY_CHECK(moving.size() == count(Stage::kMoving));
+}
+
+}  // namespace gangway::control

@@ -1,0 +1,69 @@
+#pragma once
+
+#include <list>
+#include "control/drain/forecast.h"
+#include "control/drain/guest_progress.h"
+#include "control/drain/survey.h"
+
+namespace gangway::control {
+
+// What the parts of one open drain know. follow() keeps it in step with the ledger, from which a
+// new coordinator rebuilds it. Loop only.
+class DrainState {
+ public:
+  // Starts a task of the term, which keeps the whole drain alive.
+  using StartTask = std::function<void(std::string what, std::function<Task<>()> body)>;
+  DrainState(ClusterView& cluster, const proto::DrainRecord& drain, StartTask start_task);
+
+  struct Followed {
+    bool needs_plan = false;
+    bool needs_survey = false;
+    bool guests_changed = false;
+  };
+  Followed follow(const Changes& changes);
+
+  const std::string& id() const { return record.gang().id(); }
+  size_t count(Stage stage) const { return in_stage_[static_cast<int>(stage)]; }
+  void set_stage(GuestProgress& entry, Stage stage);
+  void use_rack(const std::string& rack);
+  bool is_busy(const std::string& rack) const;  // with the moves of any drain
+
+  // The guests that are to leave one rack.
+  struct Source {
+    std::list<GuestProgress*> queue;  // those ordered or waiting with a destination, in order
+    size_t guests = 0;
+    // As of the last step.
+    std::vector<const GuestProgress*> ordered;
+    size_t moving = 0;
+    double bytes_left = 0;
+  };
+  enum class Phase { kActive, kClosing };
+
+  ClusterView& cluster;
+  const StartTask start_task;
+  const Time began = now();
+  proto::DrainRecord record;
+  Phase phase = Phase::kActive;
+  std::map<std::string, GuestProgress> guests;  // never removed
+  std::set<GuestProgress*> moving;
+  std::map<std::string, Source> sources;
+  size_t withdrawing = 0;                               // orders that may still be opened
+  std::map<std::string, api::Uplink> uplinks_at_start;  // of every rack that the drain uses
+  Names entered;                                        // the racks that a move was opened into
+  std::map<std::string, uint64_t> off_rack_pages;       // by guest
+  Time last_decision;
+  Survey survey{cluster};
+  Forecast forecast;
+  double planned_seconds = 0;  // by the first plan, if this coordinator began the drain
+
+ private:
+  void note_guest(const std::string& name);
+  GuestProgress& note_guest_of(const proto::MoveRecord& move);
+  void note_move(const proto::MoveRecord& move);
+  bool is_undisturbed(const proto::MoveRecord& move, const GuestProgress& entry) const;
+
+  std::array<size_t, static_cast<int>(Stage::kDown) + 1> in_stage_{};
+  Followed followed_;
+};
+
+}  // namespace gangway::control

@@ -1,0 +1,170 @@
+#include "control/drain/progress.h"
+
+#include "control/controllers/uncommitted_moves.h"
+#include "control/drain/report.h"
+
+namespace gangway::control {
+namespace {
+
+constexpr size_t kMaxStragglers = 8;
+constexpr size_t kMaxRefusals = 2000;  // the summary must fit in one record of the store
+
+// What the busiest uplink needs. Moves within a rack use none, and count as if they ran one by one.
+double planned_seconds_left(const DrainState& state) {
+  std::map<std::string_view, std::pair<double, double>> bytes;  // out of and into each rack
+  double within_racks = 0;
+  for (const auto& [name, entry] : state.guests) {
+    if (entry.stage == Stage::kGone || entry.stage == Stage::kDown || entry.retry.given_up())
+      continue;
+    if (entry.core_bytes == 0) within_racks += entry.host_seconds * entry.share_left;
+    bytes[state.cluster.records.rack_of(entry.source)].first += entry.bytes_left();
+    bytes[state.cluster.records.rack_of(entry.destination)].second += entry.bytes_left();
+  }
+  double seconds = within_racks;
+  for (const auto& [rack, both] : bytes) {
+    const uint64_t cap = state.cluster.records.cap_within(rack, state.record.cap_bits_per_second());
+    seconds = std::max(seconds, 8 * std::max(both.first, both.second) / cap);
+  }
+  return seconds;
+}
+
+api::Straggler describe(const DrainState& state, const GuestProgress& entry) {
+  api::Straggler straggler;
+  straggler.set_guest(entry.name);
+  straggler.set_source(entry.source);
+  straggler.set_attempts(entry.retry.attempts);
+  straggler.set_reason(entry.retry.last_failure);
+  if (entry.stage == Stage::kMoving) {
+    straggler.set_destination(entry.destination);
+    const auto* guest = state.cluster.ledger.guests.find(entry.name);
+    if (guest != nullptr && guest->has_move()) {
+      straggler.set_seconds(std::max<int64_t>(0, unix_ms() - guest->move().opened_unix_ms()) / 1e3);
+    }
+  } else if (state.cluster.racks.away(entry.source)) {
+    straggler.set_reason(
+        fmt::format("its host is away; if that has lost power, run `gangway host confirm-off {}`",
+                    entry.source));
+  } else if (entry.stage == Stage::kDown) {
+    straggler.set_reason("it is not running");
+  } else if (!entry.pause_unfit.empty()) {
+    straggler.set_reason(entry.pause_unfit);
+  } else if (!entry.no_place.empty()) {
+    straggler.set_reason(entry.why_no_place());
+  } else if (entry.retry.needs_solo_retry()) {
+    straggler.set_reason("it will be tried alone, after a rest: " + entry.retry.last_failure);
+  }
+  return straggler;
+}
+
+// The guests whose commits the drain needs.
+std::vector<const proto::GuestRecord*> uncommitted(const DrainState& state) {
+  std::vector<const proto::GuestRecord*> guests;
+  for (const std::string& name : state.cluster.records.uncommitted()) {
+    const proto::GuestRecord* guest = state.cluster.ledger.guests.find(name);
+    if (state.cluster.records.covers(state.record, guest->uncommitted().move().source()) ||
+        state.cluster.records.covers(state.record, guest->owner())) {
+      guests.push_back(guest);
+    }
+  }
+  return guests;
+}
+
+void add_guests(const DrainState& state, api::Drain& progress) {
+  auto& totals = *progress.mutable_moves();
+  std::vector<api::Straggler> stragglers;
+  for (const auto& [name, entry] : state.guests) {
+    if (entry.stage == Stage::kGone || state.cluster.records.uncommitted().contains(name)) continue;
+    api::Straggler straggler = describe(state, entry);
+    if (const std::string refusal = entry.refusal(); !refusal.empty()) {
+      totals.set_refused(totals.refused() + 1);
+      straggler.set_reason(refusal);
+      if (totals.refused() <= kMaxRefusals) *progress.add_refusals() = std::move(straggler);
+    } else if (entry.stage == Stage::kMoving || !straggler.reason().empty()) {
+      stragglers.push_back(std::move(straggler));
+    }
+  }
+  totals.set_guests(state.guests.size());
+  totals.set_moving(state.moving.size());
+  totals.set_waiting(state.guests.size() - state.count(Stage::kGone) - state.moving.size() -
+                     totals.refused());
+  for (const proto::GuestRecord* guest : uncommitted(state)) {
+    if (!is_commit_overdue(state.cluster, *guest, state.record)) {
+      totals.set_moving(totals.moving() + (guest->uncommitted().move().gang() == state.id()));
+      continue;
+    }
+    totals.set_refused(totals.refused() + 1);
+    api::Straggler& refusal = *progress.add_refusals();
+    refusal.set_guest(guest->definition().name());
+    refusal.set_source(guest->uncommitted().move().source());
+    refusal.set_reason(fmt::format("its move to {} is not committed, and waits for {}",
+                                   guest->owner(), awaited_by_commit(state.cluster, *guest)));
+  }
+  std::ranges::stable_sort(stragglers, std::greater(), [](const api::Straggler& straggler) {
+    return std::pair(!straggler.reason().empty(), straggler.seconds());
+  });
+  stragglers.resize(std::min(stragglers.size(), kMaxStragglers));
+  progress.mutable_stragglers()->Add(stragglers.begin(), stragglers.end());
+}
+
+}  // namespace
+
+api::Drain progress_of(const DrainState& state, const Replanner& replanner,
+                       const proto::DrainRecord& current) {
+  api::Drain progress = summarise(state.cluster.records, current);
+  if (state.phase == DrainState::Phase::kClosing) progress.set_state(proto::DrainRecord::CLOSING);
+  add_guests(state, progress);
+  for (const auto& [name, pages] : state.off_rack_pages) {
+    progress.set_pages_astray(progress.pages_astray() + pages);
+  }
+
+  for (const auto& [rack, at_first] : state.uplinks_at_start) {
+    api::Uplink& uplink = *progress.add_uplinks() = state.cluster.racks.uplink(rack);
+    uplink.set_bytes_out(uplink.bytes_out() - at_first.bytes_out());
+    uplink.set_bytes_in(uplink.bytes_in() - at_first.bytes_in());
+    uplink.set_idle_seconds(uplink.idle_seconds() - at_first.idle_seconds());
+  }
+  progress.set_seconds_left(state.forecast.seconds_left());
+  progress.set_planned_seconds(state.planned_seconds);
+  if (state.moving.empty() && state.count(Stage::kOrdered) == 0)
+    progress.set_waiting_for(blocked_on(state, replanner));
+  return progress;
+}
+
+std::string blocked_on(const DrainState& state, const Replanner& replanner) {
+  if (!state.moving.empty() || state.withdrawing > 0) return "open moves";
+  bool refusing = false;
+  for (const proto::GuestRecord* guest : uncommitted(state)) {
+    refusing = is_commit_overdue(state.cluster, *guest, state.record);
+    if (refusing) continue;
+    return fmt::format("{}: {}", guest->definition().name(),
+                       awaited_by_commit(state.cluster, *guest));
+  }
+  if (state.record.state() == proto::DrainRecord::CANCELLING) return "";
+  if (state.record.state() == proto::DrainRecord::PAUSED) return "an administrator to resume it";
+  for (const auto& [name, entry] : state.guests) {
+    if (entry.stage == Stage::kGone || state.cluster.records.uncommitted().contains(name)) continue;
+    if (entry.refusal().empty()) {
+      const std::string reason = describe(state, entry).reason();
+      return reason.empty() ? "the next move" : fmt::format("{}: {}", name, reason);
+    }
+    refusing = true;
+  }
+  if (refusing) return state.count(Stage::kWaiting) > 0 && replanner.is_planning() ? "a plan" : "";
+  for (const auto& host : state.cluster.records.hosts_in(state.record)) {
+    if (const auto& guests = state.cluster.ledger.guests_of(host); !guests.empty()) {
+      return fmt::format("the image of {} to be copied away from {}", *guests.begin(), host);
+    }
+    if (state.cluster.may_receive_guest(host)) return "guests that were bound for " + host;
+  }
+  return "";
+}
+
+void update_forecast(DrainState& state) {
+  if (state.record.state() != proto::DrainRecord::RUNNING) return;
+  const double left = planned_seconds_left(state);
+  if (left == 0 && state.forecast.history().empty()) return;  // the first plan is not ready
+  state.forecast.observe(left, now());
+  state.forecast.record(std::max<int64_t>(0, unix_ms() - state.record.started_unix_ms()) / 1e3);
+}
+
+}  // namespace gangway::control

@@ -1,0 +1,16 @@
+#pragma once
+
+#include "control/drain/replanner.h"
+
+namespace gangway::control {
+
+// How far an open drain has come. `current` is its record, which may be newer than the last step.
+api::Drain progress_of(const DrainState& state, const Replanner& replanner,
+                       const proto::DrainRecord& current);
+
+// What keeps a drain from ending, in words for an administrator. It is empty if nothing does.
+std::string blocked_on(const DrainState& state, const Replanner& replanner);
+
+void update_forecast(DrainState& state);
+
+}  // namespace gangway::control

@@ -1,0 +1,120 @@
+#include "control/drain/resend_counter.h"
+
+namespace gangway::control {
+namespace {
+
+constexpr Duration kTallyTimeout = 60s;
+constexpr Duration kTallyRetryPeriod = 30s;
+
+// A crossing is recorded in `copies` logs, and a host that is out may lose its log or the end of
+// it.
+bool may_have_lost_record(const DrainState& state, const std::string& rack) {
+  const auto has_been_out = [&](const std::string& host) {
+    return state.cluster.racks.health(host).left > state.began ||
+           state.cluster.ledger.hosts.revision(host) > state.record.started_after();
+  };
+  // One that is still out may have been cut off from its mirror first.
+  const auto is_still_out = [&](const std::string& host) {
+    return has_been_out(host) && !state.cluster.racks.live(host);
+  };
+  const auto& hosts = state.cluster.records.hosts_in(rack);
+  // An earlier coordinator's knowledge of who was away has gone with it.
+  return state.record.coordinator_term() != state.cluster.term.number() ||
+         std::ranges::any_of(hosts, is_still_out) ||
+         std::ranges::count_if(hosts, has_been_out) >= state.record.gang().copies();
+}
+
+// Only a failure allows a resend, and counting them takes a pass over the vaults.
+bool may_have_resent(const DrainState& state) {
+  if (state.record.gang().dedup() != proto::Gang::RACK) return false;
+  const auto troubled = [&](const std::string& name) {
+    const proto::MoveRecord& move = *state.cluster.ledger.moves.find(name);
+    return move.outcome() != proto::MoveRecord::COMMITTED || !move.has_account() ||
+           move.account().disturbed();
+  };
+  const auto saw_failure = [&](const auto& rack) {
+    return state.cluster.racks.last_failure_at(rack) > state.began ||
+           may_have_lost_record(state, rack);
+  };
+  return std::ranges::any_of(state.entered, saw_failure) ||
+         std::ranges::any_of(state.cluster.records.moves_of(state.id()), troubled);
+}
+
+std::vector<const proto::MoveRecord*> moves_into(const DrainState& state, const std::string& rack) {
+  std::vector<const proto::MoveRecord*> moves;
+  for (const std::string& name : state.cluster.records.moves_of(state.id())) {
+    const proto::MoveRecord* move = state.cluster.ledger.moves.find(name);
+    if (std::ranges::count(state.cluster.records.hosts_in(rack), move->destination()) != 0) {
+      moves.push_back(move);
+    }
+  }
+  return moves;
+}
+
+// Of the sources, those that are live: nobody waits for a dead host.
+proto::Tally tally_of(const DrainState& state, const std::string& rack) {
+  Names sources;
+  for (const proto::MoveRecord* move : moves_into(state, rack)) sources.insert(move->source());
+  proto::Tally request;
+  request.set_gang(state.id());
+  for (const std::string& name : sources) {
+    const proto::HostRecord* host = state.cluster.ledger.hosts.find(name);
+    if (host == nullptr || !state.cluster.racks.live(name)) continue;
+    proto::Tally::Source& source = *request.add_sources();
+    source.set_name(name);
+    source.set_address(host->address());
+  }
+  return request;
+}
+
+// The count is exact if the rack has forgotten nothing, or if the sources know all that arrived.
+bool is_exact(const DrainState& state, const std::string& rack, const proto::TallyReply& tally) {
+  const std::set<uint64_t> witnessed(tally.witnessed().begin(), tally.witnessed().end());
+  const auto is_known = [&](const proto::MoveRecord* move) {
+    return witnessed.contains(move->id()) && move->has_account() &&
+           move->account().pages().lost_in_flight() == 0;
+  };
+  return !may_have_lost_record(state, rack) ||
+         std::ranges::all_of(moves_into(state, rack), is_known);
+}
+
+Task<> count_in_rack(const DrainState& state, std::string rack, api::Drain& summary) {
+  for (const Time give_up = now() + kTallyRetryPeriod; !state.cluster.term.over();) {
+    try {
+      const Time asked = now();
+      const auto reply = co_await state.cluster.racks.ask<proto::TallyReply>(
+          rack, tally_of(state, rack), kTallyTimeout);
+      co_await state.cluster.racks.refresh(rack);  // the lead may have lost a host just before
+      // A host that has come back meanwhile may know of more.
+      if (state.cluster.racks.last_failure_at(rack) > asked && now() < give_up) continue;
+      for (const auto& [cause, pages] : reply.resent()) {
+        (*summary.mutable_resent_by_cause())[cause] += pages;
+        summary.set_resent(summary.resent() + pages);
+      }
+      if (!is_exact(state, rack, reply)) summary.add_uncounted_racks(rack);
+      co_return;
+    } catch (const Error& error) {
+      if (now() >= give_up) {
+        spdlog::warn("counting resends into rack {}: {} (drain={})", rack, error.what(),
+                     state.id());
+        summary.add_uncounted_racks(rack);
+        co_return;
+      }
+    }
+    co_await sleep(100ms);
+  }
+}
+
+}  // namespace
+
+Task<api::Drain> count_resends(const DrainState& state) {
+  api::Drain resends;
+  if (may_have_resent(state)) {
+    Group counting;
+    for (const auto& rack : state.entered) counting.start(count_in_rack(state, rack, resends));
+    co_await counting.join();
+  }
+  co_return resends;
+}
+
+}  // namespace gangway::control

@@ -1,0 +1,71 @@
+#include "control/drain/retry_policy.h"
+
+namespace gangway::control {
+namespace {
+
+constexpr uint32_t kMaxOverruns = 5;
+constexpr uint32_t kMaxAttempts = 50;
+constexpr Duration kFirstBackoff = 50ms;
+constexpr Duration kMaxBackoff = 4s;
+constexpr std::array<Duration, 3> kSoloRetryDelays = {2s, 8s, 30s};
+constexpr Duration kAvoidance = 10s;
+
+}  // namespace
+
+bool RetryPolicy::note_abort(const proto::MoveRecord& move, bool solo, bool undisturbed) {
+  const bool same_host = std::exchange(last_destination, move.destination()) == move.destination();
+  if (move.blame() == proto::MoveRecord::CANCELLED) return false;
+  last_failure = move.reason();
+  not_before = now() + std::min(kMaxBackoff, kFirstBackoff * (1 << std::min(attempts, 10U)));
+  ++attempts;
+  bool avoid = false;
+  if (move.blame() == proto::MoveRecord::PAUSE) {
+    ++overruns;
+  } else if (move.blame() == proto::MoveRecord::NO_ROOM || same_host) {
+    avoid_until_[move.destination()] = now() + kAvoidance;
+    avoid = true;
+  }
+  failed_at = now();
+  if (solo) {
+    ++solo_retries_;
+    const bool counts = move.blame() == proto::MoveRecord::PAUSE || attempts > kMaxAttempts;
+    solo_failures_ = undisturbed && counts ? solo_failures_ + 1 : 0;
+  }
+  if (needs_solo_retry()) {
+    not_before =
+        now() + kSoloRetryDelays[std::min<size_t>(solo_retries_, kSoloRetryDelays.size() - 1)];
+  }
+  return avoid;
+}
+
+void RetryPolicy::reset_overruns() {
+  if (attempts >= kMaxAttempts) return;
+  overruns = solo_retries_ = solo_failures_ = 0;
+  not_before = std::min(not_before, now() + kMaxBackoff);
+}
+
+Names RetryPolicy::hosts_to_avoid() const {
+  Names hosts;
+  for (const auto& [host, until] : avoid_until_) {
+    if (now() < until) hosts.insert(host);
+  }
+  return hosts;
+}
+
+bool RetryPolicy::needs_solo_retry() const {
+  return overruns >= kMaxOverruns || attempts >= kMaxAttempts;
+}
+
+bool RetryPolicy::given_up() const { return solo_failures_ >= kSoloRetryDelays.size(); }
+
+std::string RetryPolicy::why_given_up() const {
+  if (overruns < kMaxOverruns) {
+    return fmt::format("{} attempts failed, the last {} alone ({})", attempts, solo_failures_,
+                       last_failure);
+  }
+  return fmt::format(
+      "{} attempts would have overrun the pause, the last {} alone; try a longer --max-pause ({})",
+      overruns, solo_failures_, last_failure);
+}
+
+}  // namespace gangway::control

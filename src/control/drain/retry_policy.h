@@ -1,0 +1,36 @@
+#pragma once
+
+#include "control/records.h"
+
+namespace gangway::control {
+
+// Decides when a guest whose move was aborted is tried again, and when the drain gives up on it.
+//
+// Failed attempts do not show that a guest cannot be moved: the cause may be other moves, a fault
+// or a passing overload. So a guest that keeps failing waits for the others, and is then retried
+// alone, after ever longer delays. The drain gives up after three such failures in a row, if there
+// was no sign of trouble during them or between them.
+class RetryPolicy {
+ public:
+  // Returns whether that destination is to be avoided for a while.
+  bool note_abort(const proto::MoveRecord& move, bool solo, bool undisturbed);
+  void reset_overruns();
+  Names hosts_to_avoid() const;
+  bool needs_solo_retry() const;
+  bool given_up() const;  // whatever a plan might say
+  std::string why_given_up() const;
+
+  uint32_t attempts = 0;
+  uint32_t overruns = 0;
+  std::string last_failure;
+  std::string last_destination;
+  Time failed_at;
+  Time not_before;
+
+ private:
+  std::map<std::string, Time> avoid_until_;
+  uint32_t solo_retries_ = 0;
+  uint32_t solo_failures_ = 0;  // in a row, and with no excuse
+};
+
+}  // namespace gangway::control

@@ -3,7 +3,6 @@
 #include "base/json.h"
 #include "net/config.h"
 #include "net/https.h"
-#include "net/network.h"
 
 #include <boost/asio/redirect_error.hpp>
 #include <boost/beast/http.hpp>
@@ -109,29 +108,19 @@ Task<> Client::connect(Duration timeout) {
   const std::string& address = addresses_[current_];
   stream_ = std::make_unique<net::HttpsStream>(asio::ip::tcp::socket(loop()), *credentials_);
   stream_->allow(timeout);
-  co_await stream_->tls.next_layer().async_connect(net::parse_address(address), use_awaitable);
-  stream_->tls.next_layer().socket().set_option(asio::ip::tcp::no_delay(true));
-  co_await stream_->tls.async_handshake(asio::ssl::stream_base::client, use_awaitable);
-  const net::Identity peer = net::peer_identity(stream_->tls.native_handle());
+  const net::Identity peer = co_await stream_->connect(address);
   if (peer.role != net::Identity::Role::kControl) {
     throw Error(Error::kDenied, "{} is {}, which is not a control host", address, peer.name);
   }
 }
 
 Task<> Client::ask(Exchange& exchange) {
-  const size_t space = exchange.route.find(' ');
-  http::request<http::string_body> request(http::string_to_verb(exchange.route.substr(0, space)),
-                                           exchange.route.substr(space + 1), 11, exchange.request);
-  request.set(http::field::host, addresses_[current_]);
-  request.set(http::field::content_type, "application/json");
-  request.prepare_payload();
   stream_->allow(exchange.waits.reply);
-  co_await http::async_write(stream_->tls, request, use_awaitable);
+  co_await stream_->send(exchange.route, addresses_[current_], exchange.request);
 
   http::response_parser<http::buffer_body> parser;
   parser.body_limit(std::numeric_limits<uint64_t>::max());
   const Buffer piece(256 * kKiB);
-  stream_->buffer.reserve(64 * kKiB);  // Beast reads no more at a time than there is room for
   co_await http::async_read_header(stream_->tls, stream_->buffer, parser, use_awaitable);
   exchange.status = parser.get().result();
   exchange.reply.clear();

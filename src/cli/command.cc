@@ -1,5 +1,11 @@
 #include "cli/command.h"
 
+#include <CLI/App.hpp>
+#include <CLI/Config.hpp>
+#include <CLI/Formatter.hpp>
+#include <csignal>
+
+#include "base/error.h"
 #include "base/names.h"
 
 namespace gangway::cli {
@@ -23,6 +29,58 @@ void Invocation::show(const Json& result, std::string_view words) const {
   fmt::print("{}{}", json ? print_json(result, 2) : printable(words),
              json || !words.ends_with('\n') ? "\n" : "");
   std::fflush(stdout);
+}
+
+CLI::App* add_command(CLI::App& parent, const std::string& name, const std::string& summary,
+                      Invocation& invocation, std::function<void()> action) {
+  CLI::App* command = parent.add_subcommand(name, summary);
+  command->add_flag_callback("--json", [&] { invocation.json = true; }, "Print JSON");
+  return command->callback(std::move(action));
+}
+
+CLI::App& add_family(CLI::App& app, const std::string& name, const std::string& summary) {
+  return *app.add_subcommand(name, summary)->require_subcommand(1);
+}
+
+int run_command_line(int argc, char** argv) {
+  std::signal(SIGPIPE, SIG_IGN);
+
+  Invocation invocation;
+  CLI::App app("Gangway empties racks of running virtual machines for maintenance.", "gangway");
+  app.require_subcommand(1)->fallthrough();
+  app.set_version_flag("--version", "gangway " GANGWAY_VERSION);
+  app.add_option("--config", invocation.config, "Where the cluster is, and who you are")
+      ->envname("GANGWAY_CONFIG")
+      ->type_name("FILE");
+  app.add_option("--timeout", invocation.timeout, "How long to look for a coordinator")
+      ->capture_default_str()
+      ->type_name("TIME");
+  app.add_flag("--json", invocation.json, "Print JSON");
+  add_drain_commands(app, invocation);
+  add_status_commands(app, invocation);
+  add_place_commands(app, invocation);
+  add_vm_commands(app, invocation);
+  add_certs_commands(app, invocation);
+  app.footer(  // last, or the subcommands would inherit it
+      "A maintenance window:\n"
+      "  gangway drain r07 --dry-run   what would happen, and how long it would take\n"
+      "  gangway drain r07             returns when r07 may be switched off\n"
+      "  gangway uncordon r07          afterwards\n\n"
+      "`gangway COMMAND --help` says more.");
+
+  try {
+    app.parse(argc, argv);
+    return invocation.status;
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error) == 0 ? kSuccess : kBadInput;
+  } catch (const Error& error) {
+    fmt::print(stderr, "gangway: {}\n", printable(error.what()));
+    const bool bad_input = error.kind() == Error::kInvalid || error.kind() == Error::kNotFound;
+    return bad_input ? kBadInput : kError;
+  } catch (const std::exception& error) {
+    fmt::print(stderr, "gangway: {}\n", error.what());
+    return kError;
+  }
 }
 
 }  // namespace gangway::cli

@@ -2,8 +2,6 @@
 #pragma once
 
 #include <CLI/App.hpp>
-#include <CLI/Config.hpp>
-#include <CLI/Formatter.hpp>
 
 #include "base/json.h"
 #include "cli/client.h"
@@ -28,19 +26,18 @@ class Invocation {
   std::optional<Client> client_;
 };
 
-// Adds a subcommand that calls action(invocation, *options), and lists the common flags.
-template <typename Options, typename Action>
+// Adds a subcommand that calls `action`, and lists the common flags. Only command.cc makes a
+// CLI::App, because each file that does so compiles most of CLI11.
 CLI::App* add_command(CLI::App& parent, const std::string& name, const std::string& summary,
-                      Invocation& invocation, std::shared_ptr<Options> options, Action action) {
-  CLI::App* command = parent.add_subcommand(name, summary);
-  command->add_flag_callback("--json", [&] { invocation.json = true; }, "Print JSON");
-  return command->callback([&invocation, options, action] { action(invocation, *options); });
+                      Invocation& invocation, std::function<void()> action);
+// The same, for action(invocation, *options).
+CLI::App* add_command(CLI::App& parent, const std::string& name, const std::string& summary,
+                      Invocation& invocation, auto options, auto action) {
+  return add_command(parent, name, summary, invocation,
+                     [&invocation, options, action] { action(invocation, *options); });
 }
-
 // Adds a subcommand that only holds others.
-inline CLI::App& add_family(CLI::App& app, const std::string& name, const std::string& summary) {
-  return *app.add_subcommand(name, summary)->require_subcommand(1);
-}
+CLI::App& add_family(CLI::App& app, const std::string& name, const std::string& summary);
 
 // Each is in the file of its name.
 void add_drain_commands(CLI::App& app, Invocation& invocation);

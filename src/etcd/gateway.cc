@@ -3,13 +3,9 @@
 #include <absl/strings/numbers.h>
 #include <poll.h>
 
-#include <boost/asio/redirect_error.hpp>
-#include <boost/asio/ssl/stream.hpp>
-#include <boost/beast/core/flat_buffer.hpp>
-#include <boost/beast/core/tcp_stream.hpp>
 #include <boost/beast/http.hpp>
 
-#include "net/network.h"
+#include "net/https.h"
 
 namespace gangway::etcd {
 namespace {
@@ -26,26 +22,13 @@ Error::Kind kind_of(int grpc_code) {
   return grpc_code == kOutOfRange ? Error::kNotFound : Error::kUnknown;
 }
 
-asio::ssl::context share(SSL_CTX* context) {
-  SSL_CTX_up_ref(context);
-  return asio::ssl::context(context);
+// A member says nothing between calls, unless it is hanging up.
+bool has_hung_up(net::HttpsStream& link) {
+  pollfd socket{.fd = link.tls.next_layer().socket().native_handle(), .events = POLLIN};
+  return poll(&socket, 1, 0) != 0;
 }
 
 }  // namespace
-
-struct Gateway::Link {
-  explicit Link(SSL_CTX* settings) : context(share(settings)), tls(loop(), context) {}
-  beast::tcp_stream& tcp() { return tls.next_layer(); }
-  // A member says nothing between calls, unless it is hanging up.
-  bool hung_up() {
-    pollfd socket{.fd = tcp().socket().native_handle(), .events = POLLIN};
-    return poll(&socket, 1, 0) != 0;
-  }
-
-  asio::ssl::context context;
-  asio::ssl::stream<beast::tcp_stream> tls;
-  beast::flat_buffer buffer;
-};
 
 Gateway::Gateway(net::Credentials& credentials, std::string name, std::string address)
     : credentials_(credentials), name_(std::move(name)), address_(std::move(address)) {}
@@ -59,25 +42,13 @@ Error Gateway::failure(const std::exception& cause) const {
 }
 
 Task<std::unique_ptr<Gateway::Link>> Gateway::connect(Time deadline) {
-  auto link = std::make_unique<Link>(credentials_.context());
-  link->buffer.reserve(64 * kKiB);  // Beast reads no more at a time than there is room for
-  link->tcp().expires_at(deadline);
-  co_await link->tcp().async_connect(net::parse_address(address_), asio::use_awaitable);
-  link->tcp().socket().set_option(asio::ip::tcp::no_delay(true));
-  co_await link->tls.async_handshake(asio::ssl::stream_base::client, asio::use_awaitable);
-  const net::Identity peer = net::peer_identity(link->tls.native_handle());
+  auto link = std::make_unique<Link>(asio::ip::tcp::socket(loop()), credentials_);
+  link->allow(deadline - now());
+  const net::Identity peer = co_await link->connect(address_);
   if (peer.role != net::Identity::Role::kControl) {
     throw Error(Error::kDenied, "its certificate is that of {}, not a control host", peer.name);
   }
   co_return link;
-}
-
-Task<> Gateway::send(Link& link, const std::string& path, std::string request) {
-  // In one piece: asio::ssl makes a record, and a system call, of each buffer.
-  const std::string message =
-      fmt::format("{} {} HTTP/1.1\r\nHost: {}\r\nContent-Length: {}\r\n\r\n{}",
-                  request.empty() ? "GET" : "POST", path, address_, request.size(), request);
-  co_await asio::async_write(link.tls, asio::buffer(message), asio::use_awaitable);
 }
 
 Task<Json> Gateway::call(std::string path, std::string request, Time deadline) {
@@ -86,7 +57,7 @@ Task<Json> Gateway::call(std::string path, std::string request, Time deadline) {
   http::response_parser<http::string_body> parser;
   parser.body_limit(kMaxReply);
   try {
-    while (!idle_.empty() && idle_.back()->hung_up()) idle_.pop_back();
+    while (!idle_.empty() && has_hung_up(*idle_.back())) idle_.pop_back();
     std::unique_ptr<Link> link;
     if (idle_.empty()) {
       link = co_await connect(deadline);
@@ -94,8 +65,8 @@ Task<Json> Gateway::call(std::string path, std::string request, Time deadline) {
       link = std::move(idle_.back());
       idle_.pop_back();
     }
-    link->tcp().expires_at(deadline);
-    co_await send(*link, path, std::move(request));
+    link->allow(deadline - now());
+    co_await link->send((request.empty() ? "GET " : "POST ") + path, address_, request);
     co_await http::async_read(link->tls, link->buffer, parser, asio::use_awaitable);
     if (parser.keep_alive()) idle_.push_back(std::move(link));
   } catch (const std::exception& cause) {
@@ -123,10 +94,10 @@ Task<> Gateway::stream(std::string path, std::string request, Duration silence,
   parser.on_chunk_body(gather);
   try {
     const std::unique_ptr<Link> link = co_await connect(now() + silence);
-    co_await send(*link, path, std::move(request));
+    co_await link->send((request.empty() ? "GET " : "POST ") + path, address_, request);
     while (!parser.is_done() && text.size() < kMaxReply) {
       size_t searched = text.size();
-      link->tcp().expires_after(silence);
+      link->allow(silence);
       co_await http::async_read_some(link->tls, link->buffer, parser, asio::use_awaitable);
       for (size_t end = 0; (end = text.find('\n', searched)) != std::string::npos; searched = 0) {
         line(Json::parse(std::string_view(text).substr(0, end)));

@@ -6,6 +6,10 @@
 #include "base/async.h"
 #include "net/identity.h"
 
+namespace gangway::net {
+struct HttpsStream;
+}
+
 namespace gangway::etcd {
 
 using Json = nlohmann::json;
@@ -29,11 +33,10 @@ class Gateway {
   const std::string& address() const { return address_; }
 
  private:
-  struct Link;
+  using Link = net::HttpsStream;
   static constexpr size_t kMaxLinks = 64;
 
   Task<std::unique_ptr<Link>> connect(Time deadline);
-  Task<> send(Link& link, const std::string& path, std::string request);
   Error failure(const std::exception& cause) const;
 
   net::Credentials& credentials_;

@@ -1,5 +1,9 @@
 #include "net/https.h"
 
+#include "net/network.h"
+
+#include <boost/asio/write.hpp>
+
 namespace gangway::net {
 namespace {
 
@@ -18,6 +22,22 @@ constexpr std::pair<Error::Kind, http::status> kStatuses[] = {
 
 HttpsStream::HttpsStream(asio::ip::tcp::socket socket, Credentials& credentials)
     : tls(std::move(socket), SSL_new(credentials.context())) {}
+
+Task<Identity> HttpsStream::connect(std::string address) {
+  buffer.reserve(64 * kKiB);  // Beast reads no more at a time than there is room for
+  co_await tls.next_layer().async_connect(parse_address(address), asio::use_awaitable);
+  tls.next_layer().socket().set_option(asio::ip::tcp::no_delay(true));
+  co_await tls.async_handshake(asio::ssl::stream_base::client, asio::use_awaitable);
+  co_return peer_identity(tls.native_handle());
+}
+
+// In one piece, because asio::ssl makes a record and a system call of each buffer.
+Task<> HttpsStream::send(std::string_view route, std::string_view host, std::string_view json) {
+  const std::string message = fmt::format(
+      "{} HTTP/1.1\r\nHost: {}\r\nContent-Type: application/json\r\nContent-Length: {}\r\n\r\n{}",
+      route, host, json.size(), json);
+  co_await asio::async_write(tls, asio::buffer(message), asio::use_awaitable);
+}
 
 http::status status_for(Error::Kind kind) {
   for (const auto& pair : kStatuses) {

@@ -1,4 +1,4 @@
-// What the two ends of the administrators' API share: the stream, and how an Error crosses it.
+// HTTPS for the administrators' API and for etcd: the stream, and how an Error crosses it.
 #pragma once
 
 #include "base/async.h"
@@ -17,6 +17,10 @@ namespace http = boost::beast::http;
 
 struct HttpsStream {
   HttpsStream(asio::ip::tcp::socket socket, Credentials& credentials);
+
+  // These two are for a client. connect() returns who has answered.
+  Task<Identity> connect(std::string address);
+  Task<> send(std::string_view route, std::string_view host, std::string_view json);
 
   // Whatever is begun from now on fails once this has passed, and closes the stream.
   void allow(Duration time) { tls.next_layer().expires_after(time); }

@@ -41,6 +41,8 @@ etcd::Outcome Store::apply(const etcd::Transaction& transaction) {
 
 }  // namespace gangway::sim
 
+struct gangway::net::HttpsStream {};  // never made
+
 namespace gangway::etcd {
 namespace {
 
@@ -85,7 +87,6 @@ void deliver(const std::shared_ptr<Request>& request) {
 }  // namespace
 
 Gateway::~Gateway() = default;
-struct Gateway::Link {};
 
 Client::Client(net::Credentials&, const Members&) : watched_(0), hedge_(1, 0) {}
 Client::~Client() = default;

@@ -60,15 +60,14 @@ GuestHostConfig read_guest_host(const Table& root) {
   return host;
 }
 
-etcd::Members read_members(const Table& store, const std::string& own_name) {
-  store.allow_only({"members"});
+etcd::Members read_members(const Table& store) {
   const Table table = store.table("members");
   etcd::Members members;
   for (const std::string& name : table.keys()) {
     table.blame(name, [&] { check_name("a control host", name); });
     members[name] = net::read_address(table, name);
   }
-  if (!members.contains(own_name)) store.reject("members", "must include this host, " + own_name);
+  if (members.empty()) store.reject("members", "must name at least one member");
   return members;
 }
 
@@ -78,8 +77,14 @@ ControlHostConfig read_control_host(const Table& root) {
   if (root.has("log")) root.table("log").allow_only({"level", "format"});
   const Table control = root.table("control");
   control.allow_only({"api", "default_cap", "copies", "power_probe"});
+  const Table store = root.table("store");
+  store.allow_only({"members", "external"});
   ControlHostConfig host{.api_address = net::read_address(control, "api"),
-                         .members = read_members(root.table("store"), root.name("name"))};
+                         .members = read_members(store),
+                         .external_store = store.has("external") && store.flag("external")};
+  if (!host.external_store && !host.members.contains(root.name("name"))) {
+    store.reject("members", "must include this host, " + root.name("name"));
+  }
   host.coordinator.default_cap = control.bit_rate("default_cap", control::kLeastCap);
   host.coordinator.store_members = host.members;
   if (control.has("copies")) host.coordinator.copies = control.integer("copies", 1, 8);

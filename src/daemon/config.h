@@ -25,6 +25,7 @@ struct ControlHostConfig {
   std::string api_address;
   control::Settings coordinator;
   etcd::Members members;
+  bool external_store = false;  // the operator runs etcd, and `gangwayd store` is not used
 };
 
 struct Config {

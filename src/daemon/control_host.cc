@@ -34,6 +34,9 @@ Task<> run_control_host(const Config& config, const ControlHostConfig& host) {
 
 Task<> run_store(const Config& config, const ControlHostConfig& host,
                  std::vector<std::string> abandon) {
+  if (host.external_store) {
+    throw Error(Error::kInvalid, "store.external is set, so this host runs no member of the store");
+  }
   return etcd::supervise({.name = config.name,
                           .members = host.members,
                           .data_dir = config.data_dir,

@@ -142,7 +142,7 @@ Task<proto::MoveEnded> Agent::send(proto::MoveOrder order) {
     reconciler_.reconcile_soon(order.guest());
     throw Error(Error::kNotFound, "it is not running here");
   }
-  guests_.note_move(*copies[0], order.id());
+  guests_.note_move(*copies[0], MoveId{order.id()});
   move::SourceMove sender(fenced_ledger_, member_, copies[0], order, sent_log_, sender_context_);
   slot->move = {order.id(), [&](std::string reason) { sender.cancel(std::move(reason)); },
                 [&] { return sender.has_opened(); }};
@@ -178,12 +178,12 @@ Task<> Agent::receive(proto::BeginMove request, net::ConnectionPtr source) {
   const auto session = co_await dedup_.session(record->move().gang());
   co_await vault_.unlock(ledger_, record->move().gang());
   session->writer();
-  const auto copy =
-      co_await guests_.create(record->definition(), request.id(), guest::Start::kEmpty);
+  const InstanceId instance = instance_made_by(MoveId{request.id()});
+  const auto copy = co_await guests_.create(record->definition(), instance, guest::Start::kEmpty);
   std::shared_ptr<move::DestinationMove> receiver;
   try {
     receiver = std::make_shared<move::DestinationMove>(
-        fenced_ledger_, session, copy, source, record->move(), guests_.directory_of(request.id()));
+        fenced_ledger_, session, copy, source, record->move(), guests_.directory_of(instance));
   } catch (const Error&) {
     reconciler_.reconcile_soon(request.guest());
     throw;

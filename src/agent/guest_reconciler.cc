@@ -152,7 +152,7 @@ Task<> GuestReconciler::reconcile(std::string guest) {
 
 // That this daemon has no copy of a guest does not show that its process has ended.
 Task<> GuestReconciler::check_is_gone(const GuestRecord& record) {
-  const Path directory = guests_.directory_of(record.instance());
+  const Path directory = guests_.directory_of(InstanceId{record.instance()});
   const auto process = co_await blocking().run([&] { return guest::find_orphan(directory); });
   if (!process) co_return;
   throw Error(Error::kCorrupt,
@@ -185,7 +185,7 @@ Task<> GuestReconciler::apply_record(GuestRecord record) {
     co_return vault_reconciler_.wake();
   }
 
-  const RunDecision decision = ledger::may_run(record, self_, record.instance());
+  const RunDecision decision = ledger::may_run(record, self_, InstanceId{record.instance()});
   if (decision == RunDecision::kEnd)
     co_return;  // from an earlier boot, say: the coordinator's business
   if (record.has_move()) throw Error(Error::kConflict, "a move is still open");
@@ -221,7 +221,7 @@ Task<> GuestReconciler::follow_commit(const GuestRecord& record) {
   const bool is_source = move.source() == self_.host;
   if (!is_source && move.destination() != self_.host) {
     awaiting_commit_.erase(guest);
-    co_return vault::remove_unwritten(guests_.directory_of(record.instance()));
+    co_return vault::remove_unwritten(guests_.directory_of(InstanceId{record.instance()}));
   }
   awaiting_commit_.insert(guest);
   if (is_source && move.source_check() == proto::MoveRecord::NO_CHECK) {
@@ -229,7 +229,7 @@ Task<> GuestReconciler::follow_commit(const GuestRecord& record) {
     const auto copies = guests_.of(guest);
     co_await move::check_after_restart(ledger_, record, copies.empty() ? nullptr : copies[0].get());
   } else if (!is_source && !record.uncommitted().replicas().empty()) {
-    co_await ledger_.ask(ledger::synced_request(self_, guest, move.id(), {}));
+    co_await ledger_.ask(ledger::synced_request(self_, guest, MoveId{move.id()}, {}));
     vault_reconciler_.wake();
   }
 }
@@ -237,7 +237,7 @@ Task<> GuestReconciler::follow_commit(const GuestRecord& record) {
 Task<> GuestReconciler::start(const GuestRecord& record) {
   const bool restoring = record.state() == GuestRecord::RESTORING;
   spdlog::info("{}: guest={}", restoring ? "restoring" : "booting", record.definition().name());
-  co_await guests_.create(record.definition(), record.instance(),
+  co_await guests_.create(record.definition(), InstanceId{record.instance()},
                           restoring ? guest::Start::kEmpty : guest::Start::kBoot,
                           [&](guest::LocalGuest& copy) -> Task<> {
                             if (restoring) co_await vault_reconciler_.restore(copy, record.image());

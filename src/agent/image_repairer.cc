@@ -62,7 +62,8 @@ Task<> ImageRepairer::repair_one(const proto::GuestRecord& record, const proto::
   const bool is_destination = record.has_uncommitted() && record.owner() == member_.name();
   if (is_destination) {
     const auto log = vault_.log(image);
-    co_await attempt(vault::requeue_unwritten(guests_.directory_of(record.instance()), *log));
+    co_await attempt(
+        vault::requeue_unwritten(guests_.directory_of(InstanceId{record.instance()}), *log));
   }
   vault::Mender mender(vault_, member_, image, holders_of(image, duties));
   const auto error = co_await attempt(mender.make_whole());
@@ -84,7 +85,8 @@ Task<> ImageRepairer::repair_one(const proto::GuestRecord& record, const proto::
     co_await ledger_.ask(change);
   }
   if (is_destination && error && error->kind() == Error::kCorrupt) {
-    co_await ledger_.ask(ledger::image_lost_request(ledger_.self(), guest, record.instance()));
+    co_await ledger_.ask(
+        ledger::image_lost_request(ledger_.self(), guest, MoveId{record.instance()}));
   }
   if (error) throw Error(error->kind(), "the image of {}: {}", guest, error->what());
 }

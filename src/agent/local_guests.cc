@@ -21,8 +21,8 @@ LocalGuests::LocalGuests(Path run_dir, guest::Settings settings, uint64_t memory
   fs::create_directories(run_dir_);
 }
 
-Path LocalGuests::directory_of(uint64_t instance) const {
-  return run_dir_ / fmt::format("{:016x}", instance);
+Path LocalGuests::directory_of(InstanceId instance) const {
+  return run_dir_ / fmt::format("{:016x}", uint64_t{instance});
 }
 
 Task<> LocalGuests::adopt_all() {
@@ -46,8 +46,9 @@ Task<> LocalGuests::adopt_all() {
 
 std::shared_ptr<guest::LocalGuest> LocalGuests::adopt(const Path& directory) const {
   const std::string name = directory.filename();
-  uint64_t instance = 0;
-  std::from_chars(name.data(), name.data() + name.size(), instance, 16);
+  uint64_t number = 0;
+  std::from_chars(name.data(), name.data() + name.size(), number, 16);
+  const InstanceId instance{number};
   if (directory != directory_of(instance)) return nullptr;
 
   proto::GuestDefinition definition;
@@ -65,7 +66,7 @@ std::shared_ptr<guest::LocalGuest> LocalGuests::adopt(const Path& directory) con
 }
 
 Task<std::shared_ptr<guest::LocalGuest>> LocalGuests::create(proto::GuestDefinition definition,
-                                                             uint64_t instance, guest::Start how,
+                                                             InstanceId instance, guest::Start how,
                                                              Fill fill) {
   const uint64_t size = definition.memory_bytes();
   if (size > memory_bytes_ || used_bytes_ > memory_bytes_ - size) {
@@ -114,13 +115,13 @@ Task<> LocalGuests::destroy(std::shared_ptr<guest::LocalGuest> copy) {
   used_bytes_ -= copy->definition().memory_bytes();
 }
 
-void LocalGuests::note_move(const guest::LocalGuest& copy, uint64_t move) const {
-  replace_unsynced_file(directory_of(copy.instance()) / kLastMove, std::to_string(move));
+void LocalGuests::note_move(const guest::LocalGuest& copy, MoveId move) const {
+  replace_unsynced_file(directory_of(copy.instance()) / kLastMove, std::to_string(uint64_t{move}));
 }
 
 uint64_t LocalGuests::last_move(const guest::LocalGuest& copy) const {
   const Path file = directory_of(copy.instance()) / kLastMove;
-  return fs::exists(file) ? std::stoull(read_file(file)) : copy.instance();
+  return fs::exists(file) ? std::stoull(read_file(file)) : uint64_t{copy.instance()};
 }
 
 std::vector<std::shared_ptr<guest::LocalGuest>> LocalGuests::all() const {

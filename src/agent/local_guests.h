@@ -18,18 +18,18 @@ class LocalGuests {
   // copy unless that has returned.
   using Fill = std::function<Task<>(guest::LocalGuest&)>;
   Task<std::shared_ptr<guest::LocalGuest>> create(proto::GuestDefinition definition,
-                                                  uint64_t instance, guest::Start how,
+                                                  InstanceId instance, guest::Start how,
                                                   Fill fill = {});
   Task<> destroy(std::shared_ptr<guest::LocalGuest> copy);
 
   // The last move that the copy was an end of, or else its instance. It outlives this daemon.
-  void note_move(const guest::LocalGuest& copy, uint64_t move) const;
+  void note_move(const guest::LocalGuest& copy, MoveId move) const;
   uint64_t last_move(const guest::LocalGuest& copy) const;
 
   std::vector<std::shared_ptr<guest::LocalGuest>> all() const;
   std::vector<std::shared_ptr<guest::LocalGuest>> of(const std::string& guest) const;
   std::vector<std::shared_ptr<guest::LocalGuest>> running() const;
-  Path directory_of(uint64_t instance) const;
+  Path directory_of(InstanceId instance) const;
 
  private:
   std::shared_ptr<guest::LocalGuest> adopt(const Path& directory) const;
@@ -38,7 +38,7 @@ class LocalGuests {
   const guest::Settings settings_;
   const uint64_t memory_bytes_;
   uint64_t used_bytes_ = 0;
-  std::map<uint64_t, std::shared_ptr<guest::LocalGuest>> guests_;
+  std::map<InstanceId, std::shared_ptr<guest::LocalGuest>> guests_;
 };
 
 }  // namespace gangway::agent

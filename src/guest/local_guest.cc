@@ -12,7 +12,7 @@ constexpr size_t kPagesInBatch = 128;
 
 }  // namespace
 
-LocalGuest::LocalGuest(proto::GuestDefinition definition, uint64_t instance,
+LocalGuest::LocalGuest(proto::GuestDefinition definition, InstanceId instance,
                        std::unique_ptr<Guest> process, bool empty)
     : definition_(std::move(definition)),
       isolated_tenant_(definition_.isolated() ? "tenant " + definition_.tenant() : ""),

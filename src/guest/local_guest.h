@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/ids.h"
 #include "guest/guest.h"
 #include "guest/page_tracker.h"
 #include "page/table.h"
@@ -10,14 +11,14 @@ namespace gangway::guest {
 class LocalGuest : public std::enable_shared_from_this<LocalGuest> {
  public:
   // A copy that was started empty is known to be all zeros. Of any other, nothing is known yet.
-  LocalGuest(proto::GuestDefinition definition, uint64_t instance, std::unique_ptr<Guest> process,
+  LocalGuest(proto::GuestDefinition definition, InstanceId instance, std::unique_ptr<Guest> process,
              bool empty);
   ~LocalGuest();
 
   const proto::GuestDefinition& definition() const { return definition_; }
   const std::string& name() const { return definition_.name(); }
   std::string_view isolated_tenant() const { return isolated_tenant_; }  // empty if it may share
-  uint64_t instance() const { return instance_; }
+  InstanceId instance() const { return instance_; }
   Guest& process() { return *process_; }
   MutableBytes memory() const { return memory_; }
   size_t pages() const { return table_.size(); }
@@ -69,7 +70,7 @@ class LocalGuest : public std::enable_shared_from_this<LocalGuest> {
  private:
   const proto::GuestDefinition definition_;
   const std::string isolated_tenant_;
-  const uint64_t instance_;
+  const InstanceId instance_;
   std::unique_ptr<Guest> process_;
   const MutableBytes memory_;
   Gate lock_;

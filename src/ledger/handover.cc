@@ -2,7 +2,7 @@
 
 namespace gangway::ledger {
 
-RunDecision may_run(const proto::GuestRecord& record, const Self& self, uint64_t instance) {
+RunDecision may_run(const proto::GuestRecord& record, const Self& self, InstanceId instance) {
   if (record.has_move() && record.move().id() == instance) return RunDecision::kWait;
   if (record.has_uncommitted() && record.uncommitted().source_instance() == instance) {
     return RunDecision::kKeep;
@@ -22,7 +22,7 @@ RunDecision may_run(const proto::GuestRecord& record, const Self& self, uint64_t
   }
 }
 
-proto::ChangeGuest synced_request(const Self& self, std::string guest, uint64_t move,
+proto::ChangeGuest synced_request(const Self& self, std::string guest, MoveId move,
                                   const std::vector<std::string>& hosts) {
   proto::ChangeGuest change;
   change.set_guest(std::move(guest));
@@ -32,7 +32,7 @@ proto::ChangeGuest synced_request(const Self& self, std::string guest, uint64_t 
   return change;
 }
 
-proto::ChangeGuest image_lost_request(const Self& self, std::string guest, uint64_t move) {
+proto::ChangeGuest image_lost_request(const Self& self, std::string guest, MoveId move) {
   proto::ChangeGuest change;
   change.set_guest(std::move(guest));
   change.mutable_image_lost()->set_id(move);
@@ -40,7 +40,7 @@ proto::ChangeGuest image_lost_request(const Self& self, std::string guest, uint6
   return change;
 }
 
-proto::ChangeGuest checked_request(std::string guest, uint64_t move,
+proto::ChangeGuest checked_request(std::string guest, MoveId move,
                                    proto::MoveRecord::SourceCheck check) {
   proto::ChangeGuest change;
   change.set_guest(std::move(guest));

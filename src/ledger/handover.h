@@ -9,6 +9,7 @@
 #include <string>
 #include <vector>
 
+#include "base/ids.h"
 #include "proto/ledger.pb.h"
 
 namespace gangway::ledger {
@@ -25,20 +26,21 @@ enum class RunDecision {
   kEnd,   // it can never run again
 };
 
-RunDecision may_run(const proto::GuestRecord& record, const Self& self, uint64_t instance);
+RunDecision may_run(const proto::GuestRecord& record, const Self& self, InstanceId instance);
 
 // What the destination and the source tell the ledger after the handover.
-proto::ChangeGuest synced_request(const Self& self, std::string guest, uint64_t move,
+proto::ChangeGuest synced_request(const Self& self, std::string guest, MoveId move,
                                   const std::vector<std::string>& hosts);
-proto::ChangeGuest image_lost_request(const Self& self, std::string guest, uint64_t move);
-proto::ChangeGuest checked_request(std::string guest, uint64_t move,
+proto::ChangeGuest image_lost_request(const Self& self, std::string guest, MoveId move);
+proto::ChangeGuest checked_request(std::string guest, MoveId move,
                                    proto::MoveRecord::SourceCheck check);
 
 // One end's part in deciding one move.
 class Handover {
  public:
-  // The source's copy is the running instance, and the destination's is the move's id.
-  Handover(Self self, std::string guest, uint64_t move, uint64_t instance)
+  // At the source, `instance` is the one that runs. At the destination it is
+  // instance_made_by(move).
+  Handover(Self self, std::string guest, MoveId move, InstanceId instance)
       : self_(std::move(self)), guest_(std::move(guest)), move_(move), instance_(instance) {}
 
   // Source: just before the root is sent. Returns false if it must not be.
@@ -49,7 +51,7 @@ class Handover {
   // guest.
   void give_up(proto::MoveRecord::Blame blame, std::string reason);
 
-  uint64_t move() const { return move_; }
+  MoveId move() const { return move_; }
   bool is_sealed() const { return sealed_; }
   bool has_given_up() const { return abort_.has_value(); }
   // What this end may do with its copy before the ledger has answered.
@@ -60,12 +62,12 @@ class Handover {
   RunDecision on_answer(const std::optional<proto::GuestRecord>& record) const;
 
  private:
-  bool is_source() const { return instance_ != move_; }
+  bool is_source() const { return instance_ != instance_made_by(move_); }
 
   Self self_;
   std::string guest_;
-  uint64_t move_;
-  uint64_t instance_;
+  MoveId move_;
+  InstanceId instance_;
   bool sealed_ = false;
   std::optional<proto::Image> image_;
   std::optional<proto::ChangeGuest::AbortMove> abort_;

@@ -27,13 +27,13 @@ Task<bool> save_image(ledger::FencedLedgerClient& ledger, vault::ImageDraft& dra
   }
   const auto tell = [&]() -> Task<> {
     co_await ledger.retry_until_answered(
-        ledger::synced_request(ledger.self(), copy.name(), copy.instance(), hosts));
+        ledger::synced_request(ledger.self(), copy.name(), move_that_made(copy.instance()), hosts));
   };
   co_return !co_await attempt(tell()) && !hosts.empty();
 }
 
 Task<ledger::RunDecision> report_check(ledger::FencedLedgerClient& ledger, const guest::Copy& copy,
-                                       uint64_t move, proto::MoveAccount account) {
+                                       MoveId move, proto::MoveAccount account) {
   proto::ChangeGuest change =
       ledger::checked_request(copy.name(), move, proto::MoveRecord::CHECKED);
   *change.mutable_checked()->mutable_account() = account;
@@ -52,7 +52,7 @@ Task<> check_after_restart(ledger::FencedLedgerClient& ledger, const proto::Gues
   const std::string& state_digest = uncommitted.device_state_digest();
   const bool can_check = copy != nullptr && state_digest.size() == sizeof(page::Digest);
   proto::ChangeGuest change =
-      ledger::checked_request(record.definition().name(), uncommitted.move().id(),
+      ledger::checked_request(record.definition().name(), MoveId{uncommitted.move().id()},
                               can_check ? proto::MoveRecord::CHECKED : proto::MoveRecord::SKIPPED);
   if (can_check) {
     const Gate::Pass pass = co_await copy->lock();
@@ -71,8 +71,7 @@ Task<> check_after_restart(ledger::FencedLedgerClient& ledger, const proto::Gues
   co_await ledger.retry_until_answered(change);
 }
 
-Task<> report_account(ledger::FencedLedgerClient& ledger, uint64_t move,
-                      proto::MoveAccount account) {
+Task<> report_account(ledger::FencedLedgerClient& ledger, MoveId move, proto::MoveAccount account) {
   proto::AccountForMove entry;
   entry.set_id(move);
   *entry.mutable_account() = std::move(account);

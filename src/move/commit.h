@@ -20,7 +20,7 @@ Task<bool> save_image(ledger::FencedLedgerClient& ledger, vault::ImageDraft& dra
 // Source, on RunDecision::kKeep: tells the ledger that the paused copy has been checked, and gives
 // the move's account. Returns kEnd if the move has committed, and otherwise kKeep.
 Task<ledger::RunDecision> report_check(ledger::FencedLedgerClient& ledger, const guest::Copy& copy,
-                                       uint64_t move, proto::MoveAccount account);
+                                       MoveId move, proto::MoveAccount account);
 
 // Source, after its daemon has restarted: hashes all of the paused copy, compares that with the
 // root that was handed over, and tells the ledger. `copy` is null if its process has gone.
@@ -28,7 +28,6 @@ Task<> check_after_restart(ledger::FencedLedgerClient& ledger, const proto::Gues
                            guest::Copy* copy);
 
 // Source, on any other verdict. A failure is ignored.
-Task<> report_account(ledger::FencedLedgerClient& ledger, uint64_t move,
-                      proto::MoveAccount account);
+Task<> report_account(ledger::FencedLedgerClient& ledger, MoveId move, proto::MoveAccount account);
 
 }  // namespace gangway::move

@@ -29,7 +29,8 @@ DestinationMove::DestinationMove(ledger::FencedLedgerClient& ledger,
       verifier_(*copy_, ordered_doubt(supply->gang(), move), guest::Stage::kBeforeLoading),
       sink_(copy_),
       pages_(std::move(supply), sink_, source_, "guest=" + copy_->name()),
-      handover_(ledger.self(), copy_->name(), copy_->instance(), copy_->instance()) {}
+      handover_(ledger.self(), copy_->name(), move_that_made(copy_->instance()),
+                copy_->instance()) {}
 
 void DestinationMove::route(net::Router& router) {
   router.on<proto::Offer>(Allow::kHosts, [](auto& offer, Call& call) -> Task<proto::Accepted> {

@@ -38,7 +38,7 @@ SourceMove::SourceMove(ledger::FencedLedgerClient& ledger, rack::Member& member,
       order_(std::move(order)),
       label_(fmt::format("guest={} drain={} move={:016x}", order_.guest(), order_.gang(),
                          order_.id())),
-      handover_(ledger.self(), order_.guest(), order_.id(), copy_->instance()) {}
+      handover_(ledger.self(), order_.guest(), MoveId{order_.id()}, copy_->instance()) {}
 
 Task<ledger::RunDecision> SourceMove::run() {
   gang_ = co_await member_.gang(order_.gang());
@@ -82,8 +82,8 @@ Task<ledger::RunDecision> SourceMove::run() {
   copy_->leaving = false;
   close_account(verdict);
   if (verdict == ledger::RunDecision::kKeep)
-    co_return co_await report_check(ledger_, *copy_, order_.id(), account_);
-  co_await report_account(ledger_, order_.id(), account_);
+    co_return co_await report_check(ledger_, *copy_, MoveId{order_.id()}, account_);
+  co_await report_account(ledger_, MoveId{order_.id()}, account_);
   if (verdict == ledger::RunDecision::kRun && paused_at_)
     throw Error(Error::kFailed, "it would not resume");
   co_return verdict;

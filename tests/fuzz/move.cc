@@ -33,7 +33,7 @@ class StillGuest : public guest::InertGuest {
 };
 
 std::shared_ptr<guest::Copy> hashed_copy(int version) {
-  const auto copy = std::make_shared<guest::Copy>(proto::GuestDefinition(), 1,
+  const auto copy = std::make_shared<guest::Copy>(proto::GuestDefinition(), InstanceId{1},
                                                   std::make_unique<StillGuest>(version), false);
   const auto hashes = page::hash_pages(copy->memory());
   for (PageNumber page = 0; page < kPages; ++page) copy->table().set(page, hashes[page]);

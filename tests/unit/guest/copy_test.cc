@@ -41,7 +41,7 @@ class SlowStarter final : public InertGuest {
 TEST(Copy, OnlyOneThreadWaitsForALargeGuestsProcessToComeUp) {
   auto process = std::make_unique<SlowStarter>();
   const SlowStarter& starter = *process;
-  Copy copy({}, 1, std::move(process), /*empty=*/true);
+  Copy copy({}, InstanceId{1}, std::move(process), /*empty=*/true);
   result_of(copy.scan(Priority::kNormal));
   EXPECT_EQ(starter.waiters, 1);
   EXPECT_EQ(starter.pages_scanned, copy.pages());

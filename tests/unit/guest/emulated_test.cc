@@ -113,7 +113,8 @@ TEST_F(Emulated, MovesFromAToBToC) {
 
 TEST_F(Emulated, IsSweptWithoutFillingItsHolesOrMissingAWriteToOne) {
   constexpr PageNumber kStretch = page::Table::kPagesInStretch;
-  const auto copy = std::make_shared<Copy>(definition_, 1, start_copy(Start::kEmpty), true);
+  const auto copy =
+      std::make_shared<Copy>(definition_, InstanceId{1}, start_copy(Start::kEmpty), true);
   ASSERT_EQ(copy->blank_stretches().size(), 8);
   result_of(copy->fault_in({1, 2, 3, 4, 5, 6, 7}));
   const PageNumber written = 3 * kStretch - 1;
@@ -129,7 +130,8 @@ TEST_F(Emulated, IsSweptWithoutFillingItsHolesOrMissingAWriteToOne) {
 
 TEST_F(Emulated, IsHashedWithoutFillingItsHoles) {
   constexpr PageNumber kStretch = page::Table::kPagesInStretch;
-  const auto copy = std::make_shared<Copy>(definition_, 1, start_copy(Start::kEmpty), false);
+  const auto copy =
+      std::make_shared<Copy>(definition_, InstanceId{1}, start_copy(Start::kEmpty), false);
   const PageNumber written = 3 * kStretch - 1;
   page::page_at(copy->memory(), written).back() = 1;
 

@@ -36,7 +36,8 @@ class Evidence : public GuestFixture {
     for (const Path& argument : {memory_file(), disk_, Path(descriptor)}) {
       definition_.mutable_emulated()->add_arguments(argument);
     }
-    guest_ = std::make_shared<LocalGuest>(definition_, 1, start_copy(Start::kBoot), false);
+    guest_ =
+        std::make_shared<LocalGuest>(definition_, InstanceId{1}, start_copy(Start::kBoot), false);
     send_a_round();
     verifier_.emplace(*guest_, std::nullopt, stage);
     return guest_->tracker().uses_kernel();

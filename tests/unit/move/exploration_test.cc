@@ -171,7 +171,7 @@ class Explorer {
       if (owner_is_gone && !is_saved(guest)) step([&](State& next) { fall_back(next, guest); });
       for (uint64_t move = 1; move <= state.moves; ++move) {
         for (int choice = 0; choice < kChoices; ++choice)
-          step([&](State& next) { report(next, guest, move, choice); });
+          step([&](State& next) { report(next, guest, MoveId{move}, choice); });
       }
     }
     for (const int i : {0, 1}) {
@@ -191,7 +191,7 @@ class Explorer {
     }
   }
 
-  // As drain/upkeep/uncommitted_moves.cc.
+  // As control/controllers/uncommitted_moves.cc.
   void fall_back(State& state, const GuestRecord& guest) {
     const int source = guest.uncommitted().move().source() == name(1);
     write(state, guest.uncommitted().source_boot_id() != self(state, source).boot_id
@@ -202,7 +202,7 @@ class Explorer {
   // What is said of a move after its handover may arrive at any time, since the coordinator says it
   // for a host that seems to have failed. A late report of an earlier move tells nothing of this
   // one.
-  void report(State& state, const GuestRecord& guest, uint64_t move, int choice) {
+  void report(State& state, const GuestRecord& guest, MoveId move, int choice) {
     const Self owner{guest.owner(), guest.boot_id()};
     const auto by = [&](const std::string& caller, const ChangeGuest& change) {
       write(state, apply(record(state.record), change,
@@ -327,7 +327,7 @@ class Explorer {
     } else if (choice == 1 && host.running && state.moves < most_moves_) {
       host.job = Job::kOpening;
       host.move = ++state.moves;
-      host.handover.emplace(self(state, i), "", host.move, host.copy);
+      host.handover.emplace(self(state, i), "", MoveId{host.move}, InstanceId{host.copy});
       change.mutable_open()->set_id(host.move);
       change.mutable_open()->set_instance(host.copy);
       change.mutable_open()->set_destination(name(1 - i));
@@ -336,7 +336,7 @@ class Explorer {
                state.begun[guest.move().id()]) {
       host.job = Job::kMoving;
       host.copy = host.move = guest.move().id();
-      host.handover.emplace(self(state, i), "", host.move, host.copy);
+      host.handover.emplace(self(state, i), "", MoveId{host.move}, InstanceId{host.copy});
       state.begun[host.move] = false;
     }
   }
@@ -374,8 +374,9 @@ class Explorer {
       change.mutable_abort()->set_id(guest.move().id());
       return ask(state, i, change);
     }
-    if (host.copy != 0) follow(state, i, may_run(guest, self(state, i), host.copy));
-    if (!is_owner || may_run(guest, self(state, i), guest.instance()) != RunDecision::kWait)
+    if (host.copy != 0) follow(state, i, may_run(guest, self(state, i), InstanceId{host.copy}));
+    if (!is_owner ||
+        may_run(guest, self(state, i), InstanceId{guest.instance()}) != RunDecision::kWait)
       return finish(host);
     host.copy = guest.instance();
     change.mutable_report()->set_instance(guest.instance());

@@ -11,8 +11,9 @@ namespace {
 using proto::GuestRecord;
 using proto::MoveRecord;
 
-constexpr uint64_t kInstance = 1;
-constexpr uint64_t kMove = 2;
+constexpr InstanceId kInstance{1};
+constexpr MoveId kMove{2};
+constexpr InstanceId kNewInstance = instance_made_by(kMove);
 const Self kSource{"a", "boot"};
 const Self kDestination{"b", "boot"};
 
@@ -43,7 +44,7 @@ class Handovers : public testing::Test {
   GuestRecord record_;
   std::optional<MoveRecord> decided_;
   Handover source_{kSource, "guest", kMove, kInstance};
-  Handover destination_{kDestination, "guest", kMove, kMove};
+  Handover destination_{kDestination, "guest", kMove, kNewInstance};
 };
 
 TEST_F(Handovers, HandoverThatComesFirstWins) {
@@ -93,10 +94,10 @@ TEST_F(Handovers, EndThatGaveUpBeforeTheRootNeverGoesOn) {
 
 TEST_F(Handovers, CopyRunsOnlyIfTheRecordNamesItsInstanceHostAndBoot) {
   EXPECT_EQ(may_run(record_, kSource, kInstance), RunDecision::kWait);
-  EXPECT_EQ(may_run(record_, kDestination, kMove), RunDecision::kWait);
+  EXPECT_EQ(may_run(record_, kDestination, kNewInstance), RunDecision::kWait);
   record_.clear_move();
   EXPECT_EQ(may_run(record_, kSource, kInstance), RunDecision::kRun);
-  EXPECT_EQ(may_run(record_, kSource, kMove), RunDecision::kEnd);
+  EXPECT_EQ(may_run(record_, kSource, kNewInstance), RunDecision::kEnd);
   EXPECT_EQ(may_run(record_, kDestination, kInstance), RunDecision::kEnd);
   EXPECT_EQ(may_run(record_, {"a", "a later boot"}, kInstance), RunDecision::kEnd);
   for (const auto state : {GuestRecord::STOPPED, GuestRecord::STRANDED, GuestRecord::DELETING,

@@ -21,7 +21,7 @@ int main(int argc, char** argv) try {
   app.add_option("--host-memory", machines.host_memory, "What a host's cores get through");
   app.add_option("--move-wire", machines.move_wire, "What one move can send");
   app.add_option("--move-memory", machines.move_memory, "What one move gets through");
-  app.add_option("--slow-host", machines.slow_host, "The share that one destination achieves");
+  app.add_option("--slow-host", machines.slow_host, "The share that one host in 16 achieves");
   app.add_option("--host-speed", host_speed, "What hosts tell the coordinator of themselves");
   app.add_option("--at-most", at_most, "Fail if a drain takes more than this times its floor");
   CLI11_PARSE(app, argc, argv);

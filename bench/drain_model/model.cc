@@ -24,14 +24,14 @@ constexpr double kHeaders = 1.012;
 // A move sends nothing while it starts, and from its pause until its source's copy is gone.
 constexpr Duration kStarting = 80ms;
 constexpr Duration kEnding = 120ms;
-constexpr double kStartingBytesPerSecond = 40e9;
+constexpr double kStartingBytesPerSecond = 12e9;
 constexpr double kEndingBytesPerSecond = 10e9;
 
 // As the lab's guests write.
 constexpr double kColdWrites = 0.1;
 constexpr double kRewrittenShare = 0.2;  // of a written page: what crosses
 constexpr double kHotRounds = 10;
-constexpr double kRoundSpeed = 0.5;  // of the first pass's, since each page is hashed again
+constexpr double kRoundBytesPerSecond = 400e6;  // of memory: each page is hashed again
 
 class Player {
  public:
@@ -151,13 +151,13 @@ class Player {
     for (Move& move : moves_) {
       const double room = cap() * to_seconds(kWindow) - move.backlog;
       if (move.memory_left <= 0 || room <= 0) continue;
-      const double rate = std::min(machines_.move_memory * (move.in_rounds ? kRoundSpeed : 1),
+      const double rate = std::min(move.in_rounds ? kRoundBytesPerSecond : machines_.move_memory,
                                    machines_.move_wire / move.wire);
       Demand& demand = demands.emplace_back(
           &move, std::min({rate * seconds, room / move.wire, move.memory_left}));
       const auto use = [&](int host, Resource resource, double cost) {
         const double capacity = resource == kCores ? machines_.host_memory : machines_.link;
-        const double speed = host == 1 ? machines_.slow_host : 1;
+        const double speed = host % 16 == 1 ? machines_.slow_host : 1;
         demand.costs.emplace_back(host * kResources + resource,
                                   cost / (capacity * speed * seconds));
       };

@@ -10,7 +10,7 @@ struct Machines {
   double host_memory = 1.5e9;  // the guest memory that a host's cores get through
   double move_wire = 200e6;    // what one move can put on the uplink
   double move_memory = 700e6;
-  double slow_host = 1;  // the share of those that the first destination host achieves
+  double slow_host = 1;  // the share of those that one host in 16 achieves
 };
 
 struct Outcome {

@@ -23,8 +23,9 @@ constexpr int kMaxMovesPerHost = 4;
 // to converge where either would alone, so the second waits for the first.
 constexpr double kHeavyWriteShare = 0.125;
 
-// A move that is about to be critical starts this much early, since at the end all are critical.
-constexpr double kStartMargin = 1.25;
+// A move starts this many times earlier than its hosts say that it must. In a rack of 32 hosts,
+// moves that had all the uplink they wanted took up to three times as long as planned.
+constexpr double kStartMargin = 3;
 
 // The coordinator needs a moment to learn that an order has been carried out.
 constexpr Duration kRepeatDelay = 1s;
@@ -90,7 +91,6 @@ const proto::MoveOrder* Admission::admit(Time now) {
   const Backlog left = backlog();
   set_priorities(left);
   const size_t bulk = count_bulk();
-  if (bulk >= max_moves()) return nullptr;
 
   const proto::MoveOrder* best = nullptr;
   int least = 0;

@@ -16,9 +16,9 @@ namespace gangway::rack {
 // idle. More would only make each move last longer, while its guest goes on writing. A move that is
 // slow, for whatever reason, leaves room on the uplink, and so another is started beside it.
 //
-// A move is *critical* if its hosts need longer for it than the uplink needs for the whole
-// rest of the drain. It would then end last, so it starts even if the uplink is full, and is served
-// first.
+// A move is *critical* if its hosts may need as long for it as the uplink needs for the whole rest
+// of the drain. It would then end last, so it starts even if the uplink is full. The uplink serves
+// first the moves that have most left to do.
 class Admission {
  public:
   static constexpr Duration kTick = 200ms;

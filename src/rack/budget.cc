@@ -10,7 +10,10 @@ constexpr Duration kResolution = 1ms;
 constexpr Duration kGrantLength = 3ms;  // of the uplink's time
 constexpr Duration kBurst = 12ms;
 constexpr uint64_t kGrantOnThinCaps = 8 * kKiB;
-constexpr Duration kMaxBulkHeadStart = 100ms;  // less than the urgent get
+// The head start of the highest priority among bulk senders. It is less than the urgent get. All
+// head starts grow with the queue, or they would count for little in a long one.
+constexpr Duration kMaxBulkHeadStart = 100ms;
+constexpr double kHeadStartPerQueueLength = 3;
 
 // For what nobody asks leave for: handshakes, pings, and hosts' calls to the ledger.
 double reserve(double cap) { return std::max(0.003 * cap, std::min(0.25 * cap, 128e3)); }
@@ -43,8 +46,14 @@ uint64_t Budget::largest_grant() const {
 Budget::Ticket Budget::ask(uint64_t bytes, proto::AskGrant::Urgency urgency, Time now,
                            double priority) {
   priority = priority >= 0 ? std::min(priority, 1.0) : 0;  // it may have come from another rack
-  const Duration ahead =
-      std::max(head_start(urgency), from_seconds(priority * to_seconds(kMaxBulkHeadStart)));
+  const double queue = kHeadStartPerQueueLength * waiting_bytes_ / std::max(rate_, 1.0);
+  const double bulk = to_seconds(kMaxBulkHeadStart);
+  const double extra = std::clamp(queue - bulk, 0.0, to_seconds(kWindow));
+  const Duration ahead = urgency == proto::AskGrant::BULK
+                             ? from_seconds(priority * (bulk + extra))
+                             : head_start(urgency) + from_seconds(extra);
+  bytes = std::min(bytes, largest_grant());
+  waiting_bytes_ += bytes;
   waiting_.emplace(now - ahead, Grant{++last_ticket_, bytes});
   return last_ticket_;
 }
@@ -56,6 +65,7 @@ std::vector<Budget::Grant> Budget::grant(Time now) {
     Grant next = waiting_.begin()->second;
     next.bytes = std::min(next.bytes, largest_grant());
     if (spent_bytes_ + outstanding_ + next.bytes > rate_ * to_seconds(kWindow)) break;
+    waiting_bytes_ -= waiting_.begin()->second.bytes;
     waiting_.erase(waiting_.begin());
     tokens_ -= next.bytes;
     outstanding_ += next.bytes;

@@ -48,6 +48,7 @@ class Budget {
   double tokens_ = 0;
   Time refilled_{};
   std::multimap<Time, Grant> waiting_;  // by turn
+  uint64_t waiting_bytes_ = 0;
   Ticket last_ticket_ = 0;
   uint64_t outstanding_ = 0;
   std::deque<std::pair<Time, uint64_t>> spent_;  // each until that time

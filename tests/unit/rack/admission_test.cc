@@ -102,11 +102,11 @@ TEST_F(Admissions, BoundTheMovesOfAHostEvenIfNoneOfThemEnds) {
 
 TEST_F(Admissions, StartACriticalMoveBeyondTheLimitAndServeItFirst) {
   order(10);
-  order_of(10).set_host_seconds(17);  // as long again for mirroring, and a margin
+  order_of(10).set_host_seconds(7);  // as long again for mirroring, and a margin
   EXPECT_EQ(admit_all(), 4) << "the uplink needs 43 s";
   tell(1, 0);
   EXPECT_EQ(admit_all(), 5);
-  EXPECT_GT(priority(10), 0.8);
+  EXPECT_GT(priority(10), 0.3);
   EXPECT_EQ(priority(2), 0);
   EXPECT_EQ(admission_.priority(10, "another host"), 0);
 }
@@ -122,7 +122,7 @@ TEST_F(Admissions, ServeAFastWriterFirstHoweverLittleItHasLeft) {
 
 TEST_F(Admissions, CountTheMovesThatHaveNotBeenOrderedYet) {
   order(10);
-  order_of(10).set_host_seconds(80);
+  order_of(10).set_host_seconds(30);
   direct_.set_unordered_bytes(200 * kCap);
   EXPECT_EQ(admit_all(), 4);
 }

@@ -116,6 +116,17 @@ TEST(Budgets, ServeAHigherPrioritySoonerButNotBeforeTheUrgent) {
   EXPECT_THAT(order, testing::ElementsAre(catching_up, much, little));
 }
 
+TEST(Budgets, LetPriorityAndUrgencyPassALongQueue) {
+  Budget budget;
+  budget.set_cap(800e6);
+  for (int i = 0; i < 100; ++i) budget.ask(kGiB, AskGrant::BULK, kStart + 3ms * i);
+  const auto favoured = budget.ask(1, AskGrant::BULK, kStart + 300ms, 1);
+  const auto catching_up = budget.ask(1, AskGrant::CATCHING_UP, kStart + 300ms);
+  const auto grants = budget.grant(kStart + 300ms);
+  EXPECT_EQ(grants.at(0).ticket, catching_up);
+  EXPECT_EQ(grants.at(1).ticket, favoured);
+}
+
 TEST(Budgets, MakeUpForWhatCrossedWithoutAGrant) {
   Budget budget;
   budget.set_cap(80e6);

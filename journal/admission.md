@@ -57,10 +57,10 @@ each side the whole queue is there, and a priority at the source's lead does not
 **Gone without a test of their own**, since their cause is gone: the cut after an overrun, the trials and their back-off, and the
 estimate of moves a second. Admission had 29 tuned numbers, 14 of them without a name. It has 9: the tick, three bounds on
 the limit, the share of senders that should wait, the moves of one host, a heavy writer's share, the margin of a critical start, and the delay before an order may be
-repeated. The budget's two for the last moves are now one.
+repeated. The budget still has two for priorities.
 
 **What that gives up.** The trials kept the limit low where more moves did not help. Now hosts that cannot fill the
-uplink get up to four moves each, and a rack up to 16 and one more for each 50 MB/s of its cap.
+uplink get up to four moves each, and a rack up to 16 and one more for each 50 MB/s of its cap, besides those that are critical.
 
 ## Heavy writers
 
@@ -78,10 +78,27 @@ rounds had been three times too short. Now a guest that writes as fast as an equ
 | `9cdbd9c`, with that priority | 77.5 s | 1.15 | 30 s | 3.7 s |
 | about `cc2f5e3`, another seed | 78.9 s | 1.17 | 32 s | about 4 s |
 
-In the last run one move began at 57.5 s, as it became critical, and ended 2.5 s after all others. Critical moves now start a quarter earlier.
+In the last run one move began at 57.5 s, as it became critical, and ended 2.5 s after all others. So critical moves got a margin.
 
 **Also seen there:** a large move sends nothing for its first 0.4 s, so the limit doubles three times before the uplink is full, and 19 to 24 moves run at
 once where the model has 14. That costs little, since hot pages go last, and it fills the uplink within a second. It was left so.
+
+## A rack of 32 hosts
+
+`terabyte` on 110 separate machines took 111 s at `df2f8d3`, about 1.43 times its floor. The limit let 78 of the 128 moves run, and the others began after 31 to 67 s. There a move took 24 to 45 s even
+with the uplink free, where its hosts had said 19. The last 25 s were a tail. The model showed the same tail once a move was held to 240 MB/s of memory, and to 130 MB/s on the wire:
+
+| in that model | `terabyte` | `true-size`, with somewhat faster moves |
+|---|---|---|
+| as it was | 1.29 | 1.15 |
+| all moves start early (one seed) | 1.34 | |
+| head starts that grow with the queue | 1.26 | 1.13 |
+| **both** | **1.12** | **1.13** |
+| both, and priority partly by the share that a move has left | 1.12 | 1.12 |
+
+**Starting everything early was not enough.** With 128 moves waiting, a head start of 100 ms is little, so the largest guests got hardly more than an equal share, and
+they became the tail. The head start of a guest in its rounds was as weak. Now all head starts grow with the time that the queue takes to serve, and a move starts three times as early as
+its hosts say that it must, whatever the limit. The last row was not kept, since it gained nothing that could be seen.
 
 ## What a host can do
 

@@ -38,6 +38,10 @@ the plan and 10% half way.
 after the same amount had been written, so its disk is suspected. No forecast could have seen it. In `writers` the plan underrates the rounds of the guests that have yet to
 move. The same made `deep` say 44 s half way through 73, in a run on an overloaded machine.
 
+**A wrong guess: that one pace is enough.** On 110 machines `terabyte` said "under 1 s left" for its last 14 s. A few slow moves had little left against the cap, and the
+pace still remembered a full uplink. So the rejected option came back for the end: while an uplink has room, the forecast is no shorter than any of its moves at that move's own
+average speed. That run's plan said 82 s of 111, and half way it said 88: both misses, caused by [its tail](admission.md#a-rack-of-32-hosts).
+
 **The plan does not know `deep`.** Its limit is one disk and one memory bus that seven hosts share, and no host can know that without loading all of them at
 once. A trial of that kind before each drain was rejected: it would delay the first byte of every drain, to correct a figure that the pace corrects anyway. Taking
 each host at its word (30 MB/s for each core) was rejected by arithmetic: it gives about 11 s for `deep`, and 60 s for `busy-hosts`, which needs 37. So the plan takes hosts to be up to four times

@@ -28,7 +28,7 @@ void Forecast::observe(double planned_seconds_left, Time now) {
 
 // A drain that has stood still for some time is likely to do so for as long again.
 double Forecast::seconds_left() const {
-  return std::max(planned_left_ / std::max(done_ / took_, kMinPace), stalled_);
+  return std::max({planned_left_ / std::max(done_ / took_, kMinPace), slowest_move_, stalled_});
 }
 
 void Forecast::record(double elapsed_seconds) {

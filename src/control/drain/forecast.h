@@ -18,6 +18,8 @@ class Forecast {
   // Call often while the drain runs. A drain that has been paused or planned again, or whose caps
   // have changed, must call rebase() first.
   void observe(double planned_seconds_left, Time now);
+  // The drain lasts at least as long as its slowest move, however little that has left to send.
+  void set_slowest_move(double seconds_left) { slowest_move_ = seconds_left; }
   // The next change of the planned time says nothing of the pace.
   void rebase() { last_.reset(); }
   double seconds_left() const;  // 0 before the first observation
@@ -32,6 +34,7 @@ class Forecast {
 
   std::optional<Time> last_;
   double planned_left_ = 0;
+  double slowest_move_ = 0;
   double observed_ = 0;  // seconds, in all
   double stalled_ = 0;   // seconds since the last progress
   // Planned seconds of work that were done, and the seconds that they took. Both fade with age.

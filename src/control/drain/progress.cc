@@ -28,6 +28,25 @@ double planned_seconds_left(const DrainState& state) {
   return seconds;
 }
 
+// What the slowest open move needs at its own average speed. A move's speed says nothing while it
+// has hardly begun, or while it shares a full uplink, since it will then be faster later.
+double slowest_move_seconds(const DrainState& state) {
+  constexpr double kMaxShareLeft = 0.75;
+  constexpr double kFullUplink = 0.8;
+  const ClusterView& cluster = state.cluster;
+  double slowest = 0;
+  for (const GuestProgress* entry : state.moving) {
+    const auto* guest = cluster.ledger.guests.find(entry->name);
+    if (guest == nullptr || !guest->has_move() || entry->share_left > kMaxShareLeft ||
+        cluster.racks.uplink(cluster.records.rack_of(entry->source)).share_of_cap() > kFullUplink) {
+      continue;
+    }
+    const double seconds = (unix_ms() - guest->move().opened_unix_ms()) / 1e3;
+    slowest = std::max(slowest, seconds * entry->share_left / (1 - entry->share_left));
+  }
+  return slowest;
+}
+
 api::Straggler describe(const DrainState& state, const GuestProgress& entry) {
   api::Straggler straggler;
   straggler.set_guest(entry.name);
@@ -164,6 +183,7 @@ void update_forecast(DrainState& state) {
   const double left = planned_seconds_left(state);
   if (left == 0 && state.forecast.history().empty()) return;  // the first plan is not ready
   state.forecast.observe(left, now());
+  state.forecast.set_slowest_move(slowest_move_seconds(state));
   state.forecast.record(std::max<int64_t>(0, unix_ms() - state.record.started_unix_ms()) / 1e3);
 }
 

@@ -40,6 +40,12 @@ TEST_F(ForecastTest, AdmitsThatItsLastMomentIsLong) {
   EXPECT_GE(forecast_.seconds_left(), 10);
 }
 
+TEST_F(ForecastTest, WaitsForTheSlowestMove) {
+  run(99s, 1);
+  forecast_.set_slowest_move(14);
+  EXPECT_EQ(forecast_.seconds_left(), 14);
+}
+
 TEST_F(ForecastTest, TakesNeitherANewCapNorAnAbortForAChangeOfPace) {
   run(20s, 1);
   forecast_.rebase();

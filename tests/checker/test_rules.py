@@ -34,7 +34,7 @@ def honest():
     drain.update(moves=dict(committed=1, aborted=0, moving=0), pages=dict(lost_in_flight=0))
     move = dict(id="1", gang="d", guest=GUEST, source="r1-h1", destination="r2-h1")
     move.update(outcome="COMMITTED", opened_unix_ms=11_000, decided_unix_ms=15_300)
-    move.update(handed_over_unix_ms=15_100)
+    move.update(handed_over_unix_ms=15_100, source_check="CHECKED")
     move.update(account=dict(pause_us=200_000, called_off_us=[]))
     vm = dict(name=GUEST, host="r2-h1", epoch=2, image_hosts=["r2-h1", "r2-h2"], group="pair")
     calls = [
@@ -73,6 +73,8 @@ def tell(record, **values):
     """Changes the drain, in every reply alike."""
     for call in record.said("drain", "drains report"):
         call.reply.get("drain", call.reply).update(values)
+    for call in record.said("drains report"):
+        call.status = 0 if call.reply["drain"]["safe_to_switch_off"] else 3
 
 
 def tell_of_move(record, **values):
@@ -185,7 +187,7 @@ def refuse(record, *starts, beside=None):
         dict(facts, id=at, guest=guest, opened_unix_ms=at * 1000, decided_unix_ms=at * 1000 + 1000)
         for guest, at in tries
     ]
-    record.calls.append(Call("drains report", ["e"], 161, 162, 0, {"drain": drain, "moves": moves}))
+    record.calls.append(Call("drains report", ["e"], 161, 162, 3, {"drain": drain, "moves": moves}))
 
 
 def refuse_on_a_prediction(record, ms, *starts):
@@ -274,9 +276,63 @@ def reboot_elsewhere(record):
     reboot(record)
 
 
+def account(record, **values):
+    tell_of_move(record, account=dict(pause_us=200_000, called_off_us=[], **values))
+
+
+def read_in_the_pause(record, source, destination):
+    tell(record, verify_full=True)
+    account(record, pause=dict(source={"read_all": source}, destination={"read_all": destination}))
+
+
+def commit_slowly(record, at):
+    record.faults.append(Fault("slow-disk", ["r2-h1", "r2-h2"], 12, 19))
+    tell_of_move(record, decided_unix_ms=1000 * at)
+
+
+def list_before_the_commit(record, source):
+    vm = dict(record.calls[4].reply[0], uncommitted_source=source)
+    record.calls.append(Call("vm list", [], 15.21, 15.25, 0, [vm]))
+
+
+def move_again_too_soon(record):
+    for report in record.said("drains report"):
+        moves = report.reply["moves"]
+        again = dict(id="2", outcome="ABORTED", opened_unix_ms=15_250, handed_over_unix_ms=0)
+        moves.append(moves[0] | again)
+
+
+def answer_late_in_a_group(record, limit):
+    record.late_answers.append([GUEST, 15, 15.9])
+    call(record, "group set", 0, "isolated", "--max-pause", limit)
+
+
+def skip_the_check(record, struck):
+    tell_of_move(record, source_check="SKIPPED")
+    record.faults.append(Fault("partition", [struck], 15.1, 16))
+
+
+def report_a_restore(record, host):
+    events = last(record, "events").reply
+    events.append(dict(events[0], unix_ms=41_000, text=f"on {host}, from its paused copy"))
+    events[0].update(unix_ms=44_000, text="on r2-h2, because r2-h1 is off")
+
+
 OVERRUNS = (100, 101, 102, 103, 104)
 
 DOCTORINGS = {
+    "a restore that never was": (11, lambda r: report_a_restore(r, "r1-h2")),
+    "safe before the commit": (16, lambda r: tell_of_move(r, decided_unix_ms=20_500)),
+    "safe after an uncordon": (16, lambda r: call(r, "uncordon", 30, "r1")),
+    "a report's status denies safety": (25, lambda r: change(r.calls[3], status=3)),
+    "late for its group": (41, lambda r: answer_late_in_a_group(r, "500ms")),
+    "committed before a sync": (47, lambda r: commit_slowly(r, 15.9)),
+    "listed as committed too soon": (47, lambda r: list_before_the_commit(r, "")),
+    "moved again before its commit": (47, move_again_too_soon),
+    "full verification at one end": (48, lambda r: read_in_the_pause(r, True, False)),
+    "a change left unread": (48, lambda r: account(r, pause=dict(pages_wrongly_unread=1))),
+    "check skipped for nothing": (49, lambda r: skip_the_check(r, "r1-h2")),
+    "a missing base": (18, lambda r: account(r, pages=dict(lacked_bases=1))),
     "other memory": (1, lambda r: change(line(r, 2), sha256="other")),
     "other device state": (1, lambda r: change(line(r, 2), writes=49)),
     "failed proof": (1, lambda r: r.proofs.append((GUEST, 61, False))),
@@ -385,6 +441,12 @@ DOCTORINGS = {
 }
 
 ALLOWED = {
+    "a restore on a host that was off": lambda r: report_a_restore(r, "r2-h1"),
+    "in time for its group": lambda r: answer_late_in_a_group(r, "1000ms"),
+    "committed after a slow sync": lambda r: commit_slowly(r, 16.2),
+    "listed as uncommitted": lambda r: list_before_the_commit(r, "r1-h1"),
+    "full verification": lambda r: read_in_the_pause(r, True, True),
+    "no check by a source that is away": lambda r: skip_the_check(r, "r1-h1"),
     "nothing changed": lambda r: None,
     "restored from the paused copy": undo_the_handover,
     "reboot after a prune": lambda r: (reboot(r), call(r, "image prune", 30, GUEST)),

@@ -85,6 +85,7 @@ def follow_uncommitted(lines, *events):
 
 
 BACK = line("resume", SOURCE, 9, 50, loaded=False)
+ONWARD = [line("pause", FIRST, 6, 70), line("resume", SECOND, 7, 70, loaded=True)]
 ANEW = line("start", SECOND, 9, 0)
 
 
@@ -100,6 +101,7 @@ def test_an_uncommitted_move_may_end_at_its_source_or_if_that_is_lost_too_in_a_r
     "lines, events, complaint",
     [
         (MOVED, [], "is reported aborted"),
+        ([*MOVED, *ONWARD], [power_off(FIRST, 20)], "is reported aborted"),
         ([*MOVED, BACK], [], "two places"),
         ([*MOVED, BACK | {"writes": 51}], [power_off(FIRST, 5)], "with writes 50"),
         ([*MOVED, ANEW], [power_off(FIRST, 5)], "had its paused copy"),

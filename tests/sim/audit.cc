@@ -302,7 +302,8 @@ void audit_drained(const api::Drain& drain) {
     require(!is_drained(record.owner()), "promise 4: {} is still in a drained rack", name);
     require(!record.has_uncommitted() || !is_drained(record.uncommitted().move().source()),
             "promise 4: the move of {} from a drained rack is not committed", name);
-    require(std::ranges::none_of(record.image().hosts(), is_drained),
+    require(std::ranges::none_of(record.image().hosts(), is_drained) &&
+                std::ranges::none_of(record.uncommitted().previous_image().hosts(), is_drained),
             "promise 4: a copy of the image of {} is in a drained rack", name);
   }
 }

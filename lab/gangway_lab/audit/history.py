@@ -129,7 +129,10 @@ class _Follower:
         """The guest has stayed at the destination of an aborted move."""
         pause, self._paused_copy = self._paused_copy, None
         faults = (fault for fault in self._record.faults() if fault["do"] == "corrupt")
-        died = self._record.lost_power(line["host"], line["monotonic_ns"], math.inf)
+        # A destination from which it has moved on did not lose it, whatever happened there later.
+        died = line is self._record.logs[self._name][-1] and self._record.lost_power(
+            line["host"], line["monotonic_ns"], math.inf
+        )
         if pause and not died and not any(line["host"] in fault["hosts"] for fault in faults):
             self._violation(f"ran on at {line['host']}, though its move there is reported aborted")
 

@@ -3,7 +3,9 @@
 import os
 import signal
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import nullcontext, suppress
+from dataclasses import replace
 from random import Random
 
 from . import aims
@@ -12,6 +14,8 @@ from .record import json_lines
 
 # What a host's launcher does in the place of starting an empty QEMU.
 FAILURES = ("exit 1", "sleep 1; exit 1", 'set -- "$@" -device nonsense')
+GATES = {"paused": "pause", "committed": "resume", "resumed": "resumed"}
+AFTER_THE_RESUME = ("resumed", "arrived", "listed as committed")
 
 
 class AimedCampaign(Campaign):
@@ -43,12 +47,15 @@ class AimedCampaign(Campaign):
         self.answer_late(strike, drained)
         if not strike.do:
             return
-        if strike.when in ("paused", "committed"):
-            gate = self.held(strike.guest, {"paused": "pause"}.get(strike.when, "resume"), drained)
+        if strike.when in GATES:
+            gate = self.held(strike.guest, GATES[strike.when], drained)
+        elif strike.when == "listed as committed":
+            gate = nullcontext(self.await_commit(strike.guest, begin, drained))
         else:
             reached = {
                 "running": lambda: self.last_line(strike.guest)["event"] != "pause",
                 "copied": lambda: self.empty_copy(strike.guest),
+                "arrived": lambda: self.arrived_since(strike.guest, begin),
                 "slowed": lambda: self.slowed_since(strike.guest, begin),
             }[strike.when]
             while not reached() and not drained.wait(0.05):
@@ -61,14 +68,28 @@ class AimedCampaign(Campaign):
     def last_line(self, guest):
         return json_lines(self.lab.folder / "guests" / f"{guest}.jsonl")[-1]
 
+    def arrived_since(self, guest, begin):
+        lines = json_lines(self.lab.folder / "guests" / f"{guest}.jsonl")
+        return any(line.get("loaded") and line["monotonic_ns"] / 1e9 > begin for line in lines)
+
+    def await_commit(self, guest, begin, drained):
+        while not drained.wait(0.02):
+            if self.arrived_since(guest, begin):
+                vms = self.lab.call("vm list", patience=3)[1] or []
+                if any(vm["name"] == guest and not vm["uncommitted_source"] for vm in vms):
+                    return True
+        return False
+
     def slowed_since(self, guest, begin):
         lines = json_lines(self.lab.folder / "guests" / f"{guest}.side")
         return any(line.get("share") and line["monotonic_ns"] / 1e9 > begin for line in lines)
 
     def empty_copy(self, guest):
-        """[host, pid] of its copy on another host than the one where it last ran."""
+        """[host, pid] of its copy that has never run."""
         copies = self.lab.guest_processes().get(guest, [])
-        return next((copy for copy in copies if copy[0] != self.last_line(guest)["host"]), None)
+        lines = json_lines(self.lab.folder / "guests" / f"{guest}.jsonl")
+        ran = [[line["host"], line["pid"]] for line in lines]
+        return next((copy for copy in copies if copy not in ran), None)
 
     def inflict(self, strike, random):
         lab = self.lab
@@ -81,14 +102,21 @@ class AimedCampaign(Campaign):
             self.kill_empty_copy(strike)
         elif strike.do == "no-start":
             self.break_launchers(strike, random)
+        elif strike.do == "prune":
+            lab.call("image prune", strike.guest, patience=3)
         else:
-            lab.strike(strike.do, self.find(strike), strike.seconds)
+            targets = [self.find(replace(strike, target=one)) for one in strike.target.split("+")]
+            with ThreadPoolExecutor() as pool:
+                list(pool.map(lambda one: lab.strike(strike.do, one, strike.seconds), targets))
 
     def find(self, strike):
         if strike.target.startswith("lead of "):
             racks = (self.lab.call("status", patience=3)[1] or {}).get("racks", [])
             leads = (r["lead"] for r in racks if strike.target.endswith(r["name"]) and r["lead"])
             return next(leads, "rack-lead")
+        if strike.when in AFTER_THE_RESUME and strike.target in ("source", "destination"):
+            lines = json_lines(self.lab.folder / "guests" / f"{strike.guest}.jsonl")
+            return lines[-min(len(lines), 2 if strike.target == "source" else 1)]["host"]
         if strike.guest and strike.target == "source":
             return self.last_line(strike.guest)["host"]
         if strike.guest and strike.target == "destination":
@@ -99,7 +127,8 @@ class AimedCampaign(Campaign):
         """Only before the source has answered its pause: later, the copy may be the guest."""
         copy, last = self.empty_copy(strike.guest), self.last_line(strike.guest)
         undecided = strike.when == "paused" or last["event"] != "pause"
-        if copy and copy[0] != last["host"] and undecided and strike.when != "committed":
+        handed_over = strike.when in ("committed", *AFTER_THE_RESUME)
+        if copy and copy[0] != last["host"] and undecided and not handed_over:
             at = time.monotonic()
             with suppress(ProcessLookupError):
                 os.kill(copy[1], signal.SIGKILL)

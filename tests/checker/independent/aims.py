@@ -1,6 +1,7 @@
 """Rounds whose faults are aimed at one part of a move. Each function fills in a Round."""
 
 from .plan import CONTROL_ROLES, Round, Strike
+from .record import DISK_FAULTS
 
 SILENCES = ("pause", "pause", "partition", "one-way")
 LOSSES = ("kill", "power-loss", *SILENCES)
@@ -87,4 +88,38 @@ def starts(random, kind, plan, guests, source, destination):
         plan.steering.append((random.uniform(1, 8), "set-cap", random.choice(kind.caps)))
 
 
-AIMS = {aim.__name__: aim for aim in (leads, holders, writers, large, starts)}
+def commits(random, kind, plan, guests, source, destination):
+    """Faults and orders come after a guest has resumed: before its commit, or just after it."""
+    if random.random() < 0.6:
+        plan.strikes.append(Strike(0, "slow-disk", destination, random.uniform(10, 30)))
+    for guest in guests[: random.randint(2, 4)]:
+        do = random.choice(("power-loss",) * 5 + (*LOSSES, "disk-full", "cancel", "prune"))
+        ends = random.sample(("source", "destination"), random.choice((1, 1, 2)))
+        others = [destination] if do == "disk-full" else [destination, source, *CONTROL_ROLES]
+        targets = ends + random.sample(others, random.randrange(2))
+        when = random.choice(("resumed", "resumed", "arrived", "listed as committed"))
+        plan.strikes.append(Strike(when, do, "+".join(targets), random.uniform(0.3, 12), guest))
+    if guests[4:] and random.random() < 0.4:
+        do, when = random.choice(DISK_FAULTS), random.choice(("resumed", "listed as committed"))
+        plan.strikes.append(Strike(when, do, "destination", random.uniform(0.3, 4), guests[4]))
+    plan.blackout = not plan.restore and random.random() < 0.5
+
+
+def unread(random, kind, plan, guests, source, destination):
+    """Pauses that read little or all, with few cores, late answers and groups' own limits."""
+    options = plan.drains[0][2]  # the drains share this list
+    options += ["--verify", random.choice(("auto", "auto", "full"))]
+    options += ["--cpu", random.choice(("0.3", "1"))] if random.random() < 0.5 else []
+    plan.steering.append((random.uniform(1, 6), "set-cpu", random.choice(("0.2", "2"))))
+    # One is late for its group's limit but not for the drain's, and the other the reverse.
+    plan.strikes.append(Strike("paused", "", "", 0, "strict-1", (1.1,) * random.randint(1, 2)))
+    plan.strikes.append(Strike("paused", "", "", 0, "patient-1", (2.3,) * 40))
+    for guest in guests[:4]:
+        when = random.choice(("running", "copied", "paused", "committed", "resumed"))
+        plan.strikes.append(trouble(random, when, guest, (2.2,) * random.randrange(3)))
+    if random.random() < 0.4:
+        slow = random.choice((source, destination, "store-leader"))
+        plan.strikes.append(Strike(random.uniform(0, 5), "slow-disk", slow, random.uniform(3, 15)))
+
+
+AIMS = {aim.__name__: aim for aim in (leads, holders, writers, large, starts, commits, unread)}

@@ -7,7 +7,9 @@ is given time to come to rest, its state is written down, and the places are unc
 import fcntl
 import json
 import os
+import shutil
 import signal
+import tempfile
 import threading
 import time
 from collections import Counter
@@ -18,6 +20,7 @@ from pathlib import Path
 from random import Random
 
 from . import plan as plans
+from . import similar
 from .lab import Lab, Unsupported
 from .record import json_lines
 from .watch import watch_uplinks, watch_writers
@@ -44,7 +47,11 @@ def run(folder, seed, rounds, exports=2, kind=plans.KINDS["small"], player=None)
         raise Unsupported("reading the uplinks' counters needs root")
     lab = Lab(folder)
     scenario = Path(__file__).with_name("clusters") / f"{kind.cluster or kind.name}.toml"
+    inputs = Path(tempfile.mkdtemp(prefix="gangway-checker-"))
     try:
+        if kind.cluster == "evidence":
+            similar.write_images(inputs, seed)
+        scenario = shutil.copy(scenario, inputs)
         lab.command("up", scenario, "--seed", str(seed), "--witness", check=True)
         layout = lab.layout()
         if layout["unmeasured"] or layout["uplinks"][0]["netns"].startswith("/"):
@@ -55,6 +62,7 @@ def run(folder, seed, rounds, exports=2, kind=plans.KINDS["small"], player=None)
         (player or Campaign)(lab, kind, seed, exports).run(rounds)
     finally:
         lab.command("down")
+        shutil.rmtree(inputs)
 
 
 class Campaign:
@@ -74,6 +82,10 @@ class Campaign:
                 self.lab.call("group set", "pair", "--separate-hosts", "--most-moving", 1)
                 for name in ("pair-1", "pair-2"):
                     self.lab.call("vm create", self.define(name, 'rack = "r01"\ngroup = "pair"'))
+                for group, limit in self.kind.group_pauses:
+                    self.lab.call("group set", group, "--max-pause", f"{limit}ms")
+                    keys = f'rack = "r01"\ngroup = "{group}"'
+                    self.lab.call("vm create", self.define(f"{group}-1", keys))
                 vms = self.rest()
                 for number in range(rounds):
                     random = Random(f"{self.seed}/{number}" + self.hard * self.kind.name)
@@ -213,8 +225,8 @@ class Campaign:
                 f"{drain} to resume",
                 lambda: lab.call("drains resume", drain)[0] == 0 or drain not in self.open_drains(),
             )
-        elif action == "set-cap":
-            lab.call("drains set-cap", drain, argument)
+        elif action in ("set-cap", "set-cpu"):
+            lab.call(f"drains {action}", drain, argument)
         elif action == "rack-cap":
             lab.call("rack set-cap", argument, f"{self.kind.mbps // 2}Mbps")
             time.sleep(5)

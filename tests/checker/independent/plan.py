@@ -21,6 +21,7 @@ class Kind:
     tight_pauses: tuple = ()  # in milliseconds. With any, its rounds are hardened
     aimed: bool = False  # its rounds are those of aims.py
     cluster: str = ""
+    group_pauses: tuple = ()  # (group, milliseconds). Each group has one guest
 
     @property
     def caps(self):
@@ -36,12 +37,16 @@ KINDS = {
     "writers": Kind("writers", 6, 300, 400, (400, 600), aimed=True),
     "large": Kind("large", 4, 400, 400, (1900,), aimed=True),
     "starts": Kind("starts", 4, 80, 300, (1500,), aimed=True, cluster="real"),
+    "commits": Kind("commits", 6, 60, 300, (2000,), aimed=True, cluster="evidence"),
+    "unread": Kind(
+        "unread", 6, 60, 300, (2000,), True, "evidence", (("strict", 700), ("patient", 6000))
+    ),
 }
 
 
 @dataclass
 class Strike:
-    when: float | str  # seconds into the round, or "paused" or "committed"
+    when: float | str  # seconds into the round, or a moment such as "paused"
     do: str  # or "", for none but the late pauses
     target: str
     seconds: float

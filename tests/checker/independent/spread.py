@@ -48,7 +48,7 @@ def load(files, struck=()):
         drain = report["drain"]
         status = events["returned"]["status"]
         record.calls.append(Call("drain", drain["places"], begin, end, status, drain))
-        record.calls.append(Call("drains report", [drain["id"]], end, end, 0, report))
+        record.calls.append(Call("drains report", [drain["id"]], end, end, status, report))
     return record
 
 

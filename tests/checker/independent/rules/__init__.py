@@ -3,7 +3,7 @@
 from collections import Counter
 from typing import NamedTuple
 
-from . import answers, cap, commands, conduct, guests, images, outcomes, pages, pauses
+from . import answers, cap, commands, conduct, guests, handovers, images, outcomes, pages, pauses
 from .story import Story
 
 
@@ -18,7 +18,7 @@ class Violation(NamedTuple):
 
 def check(record):
     story = Story(record)
-    modules = (guests, outcomes, images, pages, cap, commands, answers, pauses, conduct)
+    modules = (guests, outcomes, images, pages, cap, commands, answers, pauses, conduct, handovers)
     found = {Violation(*seen) for m in modules for rule in m.RULES for seen in rule(record, story)}
     return sorted(found, key=lambda violation: violation.at)
 
@@ -34,6 +34,10 @@ def summary(record):
         "drains": len(story.drains),
         "committed": outcomes["COMMITTED"],
         "aborted": outcomes["ABORTED"],
+        "aborted after the handover": len(story.undone()),
+        "with pages unread": sum(
+            d["moves"]["committed"] - d["moves"].get("read_in_full", 0) for d in drains
+        ),
         "pauses called off": sum(d["moves"].get("pauses_called_off", 0) for d in drains),
         "refused": sum(len(drain["refusals"]) for drain in drains),
         "faults": len(record.faults),
@@ -41,6 +45,7 @@ def summary(record):
         "exports": sum(call.ok for call in record.said("vm export-image")),
         "astray": sum(event["kind"] == "astray" for event in story.events),
         "pages": sum(len(batch.pages) for batch in record.batches),
+        "bases in other guests": sum(int(d["pages"].get("shared_bases", 0)) for d in drains),
         "resent": sum(drain["resent"] for drain in drains),
     }
     return ", ".join(f"{count} {name}" for name, count in counts.items())

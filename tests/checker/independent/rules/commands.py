@@ -3,7 +3,7 @@
 import math
 from itertools import combinations
 
-ROOMY = 2_000_000  # microseconds: a pause that every guest of a campaign fits. For less, see 37
+ROOMY = 2  # seconds: a pause that every guest of a campaign fits. For less, see 37
 
 
 def exit_status_tells(record, story):
@@ -16,12 +16,16 @@ def exit_status_tells(record, story):
         cordoned = all(reopened(record, story, p, call.begin) > call.end for p in drain["places"])
         if call.status != due or (drain["result"] == "DRAINED" and cordoned and not call.ok):
             yield 25, call.end, f"{drain['id']} ended {drain['result']}, with status {call.status}"
+    for call in story.reports:
+        if (call.status == 0) != call.reply["drain"]["safe_to_switch_off"]:
+            yield 25, call.end, f"the report of {call.arguments[0]} has the status {call.status}"
     for name, drain in story.drains.items():
         result = drain.last["result"]
         if result == "CANCELLED" and not story.may_have("drains cancel", name, 0, drain.end):
             yield 26, drain.end, f"{name} was cancelled by nobody"
         # A campaign always leaves room for every guest, and undoes every fault.
-        roomy = record.rests and drain.last["max_pause_us"] >= ROOMY
+        limits = (story.pause_limit(drain, each["guest"]) for each in drain.last["refusals"])
+        roomy = record.rests and any(limit >= ROOMY for limit in limits)
         if result == "INCOMPLETE" and (roomy or not drain.last["refusals"]):
             yield 26, drain.end, f"{name} left guests behind: {drain.last['refusals'][:2]}"
 
@@ -46,26 +50,60 @@ def only_the_refused_are_left(record, story):
                     yield 26, drain.end, f"{name} left {guest} in {place}, and did not refuse it"
 
 
+def safe_spans(record, story, drain, place):
+    """From each answer that calls the place safe until the next `uncordon`, the earliest first."""
+    spans = {}
+    for call, seen in drain.sightings:
+        if seen["safe_to_switch_off"]:
+            spans.setdefault(reopened(record, story, place, call.begin), call.end)
+    return [(told, until) for until, told in spans.items() if told < until]
+
+
+def needs_between(record, story, place, told, until):
+    for guest, lines in record.guests.items():
+        for line, following in zip(lines, lines[1:] + [None]):
+            if line.event == "pause" or not record.within(line.host, [place]):
+                continue
+            if line.at > until or (following and following.at < told):
+                continue
+            ended = record.lost_power(line.host, line.at, told)
+            if not ended and not story.may_have("vm delete", guest, 0, told):
+                yield f"{guest} ran on {line.host}"
+    for call in record.said("vm list"):
+        for vm in call.reply if call.ok and told < call.begin and call.end < until else []:
+            hosts = [vm["host"], vm.get("uncommitted_source"), *vm["image_hosts"]]
+            if any(record.within(host, [place]) for host in hosts):
+                yield f"{vm['name']} needed {place}"
+    for move in story.moves.values():
+        if move.handed_over and record.within(move.source, [place]):
+            if move.opened < until and told < move.decided - record.skew:
+                yield f"the move of {move.guest} from {place} was uncommitted"
+
+
 def drained_places_are_empty(record, story):
     for name, drain in story.drains.items():
-        if not any(seen["safe_to_switch_off"] for _, seen in drain.sightings):
-            continue
         for place in drain.last["places"]:
-            told = min(call.end for call, seen in drain.sightings if seen["safe_to_switch_off"])
-            until = reopened(record, story, place, drain.begin)
-            for guest, lines in record.guests.items():
-                for line, following in zip(lines, lines[1:] + [None]):
-                    if line.event == "pause" or not record.within(line.host, [place]):
-                        continue
-                    if line.at > until or (following and following.at < told):
-                        continue
-                    ended = record.lost_power(line.host, line.at, told)
-                    if not ended and not story.may_have("vm delete", guest, 0, told):
-                        yield 16, told, f"{guest} ran on {line.host} after {name} called it safe"
-            for call in record.said("vm list"):
-                for vm in call.reply if call.ok and told < call.begin and call.end < until else []:
-                    if any(record.within(h, [place]) for h in [vm["host"], *vm["image_hosts"]]):
-                        yield 16, told, f"{vm['name']} needs {place} after {name} called it safe"
+            for told, until in safe_spans(record, story, drain, place):
+                for need in needs_between(record, story, place, told, until):
+                    yield 16, told, f"{need} after {name} called it safe"
+
+
+def safe_ends_with_uncordon(record, story):
+    """Only another drain of those hosts can cordon them again, in a campaign."""
+    for lift in (call for call in record.said("uncordon") if call.ok):
+        for name, drain in story.drains.items():
+            for place in set(drain.last["places"]) & set(lift.arguments):
+                rack = record.racks.get(place, place)
+                again = [
+                    call.begin
+                    for call in record.said("drain")
+                    if call.end > lift.begin
+                    and any(record.racks.get(word, word) == rack for word in call.arguments)
+                ]
+                for call, seen in drain.sightings:
+                    later = lift.end < call.begin and call.end < min(again, default=math.inf)
+                    if later and drain.begin < lift.begin and seen["safe_to_switch_off"]:
+                        yield 16, lift.end, f"{name} calls {place} safe after its uncordon"
 
 
 def reopened(record, story, place, after):
@@ -78,7 +116,7 @@ def moves_go_where_allowed(record, story):
     for name, drain in story.drains.items():
         told, to = drain.sightings[0][0].end, drain.last["to"]
         for move in story.moves.values():
-            if move.outcome != "COMMITTED":
+            if not move.handed_over:
                 continue
             if move.gang == name and to and not record.within(move.destination, to):
                 yield 28, move.opened, f"{name} moved {move.guest} to {move.destination}, not {to}"
@@ -95,17 +133,17 @@ def steering_is_obeyed(record, story):
         if call.verb == "drains pause":
             until = story.next_call("drains resume", name, call.begin)
         for move in story.moves.values() if call.ok else []:
-            if move.gang == name and move.outcome == "COMMITTED" and call.end < move.opened < until:
+            if move.gang == name and move.handed_over and call.end < move.opened < until:
                 yield 29, move.opened, f"{name} moved {move.guest} after `{call.verb}`"
 
 
 def groups_are_respected(record, story):
-    """The campaign's one group is kept on separate hosts, and moves one at a time."""
+    """The group `pair` is kept on separate hosts, and moves one at a time."""
     for rest in record.rests:
-        hosts = [vm["host"] for vm in rest["vms"] if vm["group"]]
+        hosts = [vm["host"] for vm in rest["vms"] if vm["group"] == "pair"]
         if len(set(hosts)) < len(hosts):
             yield 30, rest["at"], f"two guests of one group are on {hosts}"
-    members = {vm["name"] for rest in record.rests for vm in rest["vms"] if vm["group"]}
+    members = {vm["name"] for rest in record.rests for vm in rest["vms"] if vm["group"] == "pair"}
     moves = [m for m in story.moves.values() if m.guest in members and m.outcome != "NEVER_OPENED"]
     for one, other in combinations(moves, 2):
         if max(one.opened, other.opened) + record.skew < min(one.decided, other.decided):
@@ -192,6 +230,7 @@ RULES = (
     exit_status_tells,
     only_the_refused_are_left,
     drained_places_are_empty,
+    safe_ends_with_uncordon,
     moves_go_where_allowed,
     steering_is_obeyed,
     groups_are_respected,

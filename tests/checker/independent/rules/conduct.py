@@ -30,10 +30,10 @@ def dead_copies_abort(record, story):
 def overruns_are_called_off(record, story):
     for guest, begin, end in record.late_answers:
         for move in open_at(story, guest, begin):
-            limit = story.drains[move.gang].last["max_pause_us"] / 1e6
+            limit = story.pause_limit(story.drains[move.gang], guest)
             in_it = move.pause and move.pause.at <= begin
-            if move.outcome == "COMMITTED" and in_it and end - begin > limit + NOTICEABLE:
-                yield 41, begin, f"{guest} was committed in a pause of over {end - begin:.2f} s"
+            if move.handed_over and in_it and end - begin > limit + NOTICEABLE:
+                yield 41, begin, f"{guest} was handed over in a pause of over {end - begin:.2f} s"
 
 
 def slowing_is_reported(record, story):

@@ -61,9 +61,28 @@ def restarts_are_reported(record, story):
             yield 11, restart.line.at, f"{restart.guest} was {kind}, and no event says so"
 
 
+def reported_restarts_happen(record, story):
+    """An event is written with the decision. Only a fault on the chosen host may overtake it."""
+    events = [event for event in story.events if event["kind"] in ("restored", "rebooted")]
+    for event in (event for event in events if record.rests and "text" in event):
+        guest, at = event["subject"], record.time(event["unix_ms"])
+        host = event["text"].split()[1].rstrip(",")
+        later = (record.time(other["unix_ms"]) for other in events if other["subject"] == guest)
+        until = min((then for then in later if then > at), default=record.rests[-1]["at"])
+        if any(
+            (restart.guest, restart.line.host, restart.kind) == (guest, host, event["kind"])
+            and at - record.skew < restart.line.at < until
+            for restart in story.restarts
+        ):
+            continue
+        struck = any(host in fault.hosts for fault in record.faults_in(at, until))
+        if at < until and not struck and not story.may_have("vm delete", guest, 0, until):
+            yield 11, at, f"{guest} is said to be {event['kind']} on {host}, and never ran there"
+
+
 def long_pauses_have_a_cause(record, story):
-    limit = STALL + max((d.last["max_pause_us"] / 1e6 for d in story.drains.values()), default=0)
     for guest, lines in record.guests.items():
+        limit = STALL + max((story.pause_limit(d, guest) for d in story.drains.values()), default=0)
         for line, following in zip(lines, lines[1:]):
             seconds = following.at - line.at
             if line.event == "pause" and seconds > limit:
@@ -105,6 +124,7 @@ RULES = (
     memory_is_unchanged,
     restarts_have_a_cause,
     restarts_are_reported,
+    reported_restarts_happen,
     long_pauses_have_a_cause,
     all_run_in_the_end,
     daemons_last,

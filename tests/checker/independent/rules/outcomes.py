@@ -54,9 +54,10 @@ def commits_happened(record, story):
                 if line.at > move.pause.at and line.copy == move.pause.copy:
                     yield 6, line.at, f"{guest} ran on at the source of committed move {move.id}"
                     break
-            following = next((line for line in lines if line.at > move.pause.at), None)
-            if following and following.at < move.closed - record.skew:
-                yield 6, following.at, f"{guest} ran before move {move.id} had handed it over"
+    for move in (move for move in story.moves.values() if move.handed_over and move.pause):
+        following = next((n for n in record.guests[move.guest] if n.at > move.pause.at), None)
+        if following and following.at < move.closed - record.skew:
+            yield 6, following.at, f"{move.guest} ran before move {move.id} had handed it over"
 
 
 def lists_never_go_back(record, story):

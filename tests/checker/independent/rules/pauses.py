@@ -51,7 +51,7 @@ def refusals_have_evidence(record, story):
             if said := re.search(
                 r"predicts a pause of at least (\d+) ms", refusal.get("reason", "")
             ):
-                if int(said[1]) * 1000 <= drain.last["max_pause_us"]:
+                if int(said[1]) / 1000 <= story.pause_limit(drain, guest):
                     yield 37, drain.end, f"{guest} was refused for a pause that fits: {refusal}"
                 since = max([drain.begin, *(move.opened for move in tries)])
                 if drain.end - since < PREDICTION_STANDS - record.skew:

@@ -126,6 +126,14 @@ class Story:
             elif line.host != move.destination or not line.loaded:
                 self.restarts.append(Restart(guest, before, line, move.destination, before.at))
 
+    def pause_limit(self, drain, guest):
+        """In seconds. A campaign sets a group's limit once, and names its guests after it."""
+        for call in self.record.said("group set"):
+            group, *options = call.arguments
+            if guest.startswith(group) and "--max-pause" in options:
+                return int(options[options.index("--max-pause") + 1].removesuffix("ms")) / 1000
+        return drain.last["max_pause_us"] / 1e6
+
     def last_commit(self, guest, at):
         earlier = [m for m in self.commits.get(guest, []) if m.decided <= at + self.record.skew]
         return earlier[-1] if earlier else None

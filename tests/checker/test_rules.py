@@ -181,7 +181,10 @@ def refuse(record, *starts, beside=None):
     drain = dict(record.calls[2].reply, id="e", places=["r2"], result="INCOMPLETE")
     drain.update(started_unix_ms=100_000, elapsed_seconds=60, safe_to_switch_off=False)
     tries = [(GUEST, at) for at in starts] + ([("other", beside)] if beside else [])
-    drain.update(refusals=[{"guest": GUEST}], moves=dict(committed=0, aborted=len(tries), moving=0))
+    drain.update(
+        refusals=[dict(guest=GUEST, reason="")],
+        moves=dict(committed=0, aborted=len(tries), moving=0),
+    )
     facts = dict(gang="e", source="r2-h2", destination="r1-h1", outcome="ABORTED", blame="PAUSE")
     moves = [
         dict(facts, id=at, guest=guest, opened_unix_ms=at * 1000, decided_unix_ms=at * 1000 + 1000)
@@ -318,9 +321,20 @@ def report_a_restore(record, host):
     events[0].update(unix_ms=44_000, text="on r2-h2, because r2-h1 is off")
 
 
+def cancel_before_the_commit(record, seconds, reason="its move to r2-h1 is not committed"):
+    tell(record, result="CANCELLED", safe_to_switch_off=False, elapsed_seconds=5.1 + seconds)
+    tell(record, moves=dict(committed=0, aborted=0, moving=0))
+    tell(record, refusals=[dict(guest=GUEST, reason=reason)] * bool(reason))
+    tell_of_move(record, decided_unix_ms=27_000)
+    record.calls = record.said("vm create", "events") + record.said("drains report")[1:]
+    call(record, "drains cancel", 16, "d")
+
+
 OVERRUNS = (100, 101, 102, 103, 104)
 
 DOCTORINGS = {
+    "a late commit that nobody foretold": (4, lambda r: cancel_before_the_commit(r, 11, "")),
+    "no wait for the commit": (37, lambda r: cancel_before_the_commit(r, 9)),
     "a restore that never was": (11, lambda r: report_a_restore(r, "r1-h2")),
     "safe before the commit": (16, lambda r: tell_of_move(r, decided_unix_ms=20_500)),
     "safe after an uncordon": (16, lambda r: call(r, "uncordon", 30, "r1")),
@@ -441,6 +455,7 @@ DOCTORINGS = {
 }
 
 ALLOWED = {
+    "a commit after its drain": lambda r: cancel_before_the_commit(r, 11),
     "a restore on a host that was off": lambda r: report_a_restore(r, "r2-h1"),
     "in time for its group": lambda r: answer_late_in_a_group(r, "1000ms"),
     "committed after a slow sync": lambda r: commit_slowly(r, 16.2),

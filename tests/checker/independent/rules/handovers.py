@@ -48,7 +48,8 @@ def pauses_read_what_they_must(record, story):
         pause = (told.get("account") or {}).get("pause") or {}
         if int(pause.get("pages_wrongly_unread", 0)):
             yield 48, move.decided, f"the pause of {move.id} left changed pages unread"
-        if not (move.handed_over and pause.get("source")):
+        # A source that lost power before its check has given no account.
+        if not (move.handed_over and pause.get("source") and told["account"]["pause_us"]):
             continue
         due = ["source"] if move.guest.startswith("untracked") else []
         if story.drains[move.gang].last.get("verify_full"):

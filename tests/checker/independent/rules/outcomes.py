@@ -3,6 +3,7 @@
 from collections import Counter
 
 from .commands import reopened
+from .pauses import UNCOMMITTED
 
 
 def outcomes_stay(record, story):
@@ -37,7 +38,14 @@ def totals_add_up(record, story):
     for call in story.reports:
         drain = call.reply["drain"]
         if drain["state"] == "FINISHED":
-            listed, totals = Counter(m["outcome"] for m in call.reply["moves"]), drain["moves"]
+            # A move that the drain did not wait for is listed once it ends, but never counted.
+            left = {each["guest"] for each in drain["refusals"] if UNCOMMITTED in each["reason"]}
+            moves = call.reply["moves"]
+            end = story.drains[drain["id"]].end - record.skew
+            in_time = (
+                m for m in moves if m["guest"] not in left or story.moves[m["id"]].decided < end
+            )
+            listed, totals = Counter(m["outcome"] for m in in_time), drain["moves"]
             counted = {"committed": listed["COMMITTED"], "aborted": listed["ABORTED"], "moving": 0}
             if any(totals[key] != count for key, count in counted.items()):
                 at = story.drains[drain["id"]].end

@@ -7,6 +7,8 @@ from .pages import undisturbed
 
 OVERRUNS, FAILURES, RESTS = 5, 50, (2, 8, 30)  # docs/guarantees.md
 PREDICTION_STANDS = 15  # seconds
+UNCOMMITTED = "is not committed"  # in the reason for leaving a guest
+COMMIT_WAITS = {"CANCELLED": 10, "INCOMPLETE": 120}  # seconds from the handover
 
 
 def pauses_are_reported(record, story):
@@ -48,9 +50,12 @@ def refusals_have_evidence(record, story):
             guest = refusal["guest"]
             tries = [m for m in story.moves.values() if m.gang == name and m.guest == guest]
             tries.sort(key=lambda move: move.opened)
-            if said := re.search(
-                r"predicts a pause of at least (\d+) ms", refusal.get("reason", "")
-            ):
+            if UNCOMMITTED in refusal["reason"]:
+                due = drain.end - COMMIT_WAITS[drain.last["result"]] + record.skew
+                if not any(move.handed_over and move.handed_over < due for move in tries[-1:]):
+                    yield 37, drain.end, f"{name} did not wait for the commit of {guest}"
+                continue
+            if said := re.search(r"predicts a pause of at least (\d+) ms", refusal["reason"]):
                 if int(said[1]) / 1000 <= story.pause_limit(drain, guest):
                     yield 37, drain.end, f"{guest} was refused for a pause that fits: {refusal}"
                 since = max([drain.begin, *(move.opened for move in tries)])

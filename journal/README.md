@@ -9,6 +9,7 @@ wrong guesses. [docs/](../docs/) says how it works now.
 | [claims.md](claims.md) | A claim is never released; whoever is disappointed takes it over |
 | [resends.md](resends.md) | Counting resends: three hosts know of each crossing |
 | [deltas.md](deltas.md) | Deltas without a cache of old pages |
+| [similarity.md](similarity.md) | Below the floor: a corpus of real memory, bases, effort, `--cpu`, and runs of names |
 | [budget.md](budget.md) | The cap: a grant counts until a second after it is acknowledged |
 | [speed.md](speed.md) | From the baseline towards the floor |
 | [large-guests.md](large-guests.md) | Pausing 8 GiB within 300 ms while others write 500 MB/s |

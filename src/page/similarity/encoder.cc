@@ -15,9 +15,11 @@ namespace {
 // A base in another guest may cost a fetch, so one feature in common is not enough.
 constexpr uint32_t kMinSharedFeatures = 2;
 
-// Words gain least from a slower search, and it takes longest on them.
+// Text gains most from a slower search, and words least. Level 6 for all but words would save 1.5%
+// more, but a drain would then take twice its former CPU rather than one and a half times.
 int zstd_level(SimilarityEncoder::Level level, Content content) {
-  return level == SimilarityEncoder::Level::kThorough && content != Content::kWords ? 6 : 3;
+  if (level == SimilarityEncoder::Level::kFast || content == Content::kWords) return 3;
+  return content == Content::kText ? 6 : 4;
 }
 
 }  // namespace

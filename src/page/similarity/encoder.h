@@ -18,7 +18,7 @@ class SimilarityEncoder {
  public:
   enum class Level {
     kFast,
-    kThorough,  // with a slower search, for about twice the CPU
+    kThorough,  // with a slower search, for about half as much CPU again
   };
 
   // The guest's memory. It may be written at any time.

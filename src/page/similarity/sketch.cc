@@ -11,7 +11,7 @@ namespace gangway::page {
 namespace {
 
 constexpr size_t kFeatureBytes = 32;
-constexpr int kMeanDistance = 256;  // between features; half of it saves 0.4% more bytes
+constexpr int kMeanDistance = 160;  // between features, so that a page nearly fills its sketch
 
 // A bit for each of the 16 places from `at` on: whether a feature begins there. A rolling hash
 // would do, but takes several times as long as this 16-bit hash of the next 8 bytes.

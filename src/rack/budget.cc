@@ -58,6 +58,11 @@ Budget::Ticket Budget::ask(uint64_t bytes, proto::AskGrant::Urgency urgency, Tim
   return last_ticket_;
 }
 
+bool Budget::is_exhausted(Time now) {
+  advance(now);
+  return tokens_ < 0 || !waiting_.empty();
+}
+
 std::vector<Budget::Grant> Budget::grant(Time now) {
   advance(now);
   std::vector<Grant> grants;

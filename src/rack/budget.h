@@ -26,6 +26,8 @@ class Budget {
 
   // Among bulk senders, one with a higher `priority`, from 0 to 1, gets a larger share.
   Ticket ask(uint64_t bytes, proto::AskGrant::Urgency urgency, Time now, double priority = 0);
+  // Whether a new ask would have to wait.
+  bool is_exhausted(Time now);
   // The grants that are due, each for at most what was asked.
   std::vector<Grant> grant(Time now);
   // When to call grant() again, if nothing else happens first.

@@ -52,7 +52,9 @@ Task<size_t> Pacer::ask_lead(size_t wanted) {
     request.set_move(move_);
     size_t granted = 0;
     try {
-      granted = (co_await lead->call<proto::Grant>(request, 24h)).bytes();
+      const auto grant = co_await lead->call<proto::Grant>(request, 24h);
+      granted = grant.bytes();
+      last_grant_queued_ = grant.queued();
     } catch (const Error&) {
       continue;  // one of the two racks is between leads
     }

@@ -22,6 +22,7 @@ class Pacer : public net::Pacer, public std::enable_shared_from_this<Pacer> {
   Task<size_t> acquire(size_t wanted) override;
   void delivered(size_t bytes, size_t extra, size_t returned) override;
   void close() override;
+  bool is_at_cap() const override { return last_grant_queued_; }
 
  private:
   Task<> ask_ahead(size_t bytes);
@@ -32,6 +33,7 @@ class Pacer : public net::Pacer, public std::enable_shared_from_this<Pacer> {
   proto::AskGrant::Urgency urgency_ = proto::AskGrant::BULK;
   uint64_t move_ = 0;
   bool closed_ = false;
+  bool last_grant_queued_ = false;
   size_t prepaid_ = 0;
   Time prepaid_until_{};
   Signal prepaid_changed_;

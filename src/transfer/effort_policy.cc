@@ -8,6 +8,8 @@ namespace {
 // An idle uplink costs more than the next level saves, so the level holds only while at least
 // three replies in four have to queue.
 constexpr int64_t kFallsFasterBy = 3;
+// Plain compression has no lower level to fall to, so the way back from it is short.
+constexpr int64_t kMinEffort = EffortPolicy::kPagesPerLevel * 3 / 4;
 
 }  // namespace
 
@@ -27,7 +29,7 @@ std::optional<EffortPolicy::Level> EffortPolicy::choose(size_t pages) {
 
 void EffortPolicy::on_reply(size_t pages, bool queued) {
   effort_ += static_cast<int64_t>(pages) * (queued ? 1 : -kFallsFasterBy);
-  effort_ = std::clamp<int64_t>(effort_, 0, 3 * kPagesPerLevel);
+  effort_ = std::clamp<int64_t>(effort_, kMinEffort, 3 * kPagesPerLevel);
 }
 
 void EffortPolicy::on_landed(size_t bytes, size_t plain_bytes) {

@@ -18,7 +18,7 @@ class EffortPolicy {
   // For a pull of that many pages. Nothing means plain compression, without bases.
   std::optional<Level> choose(size_t pages);
 
-  // A reply is ready. `queued` says whether earlier ones are still waiting to be sent.
+  // A reply is ready. `queued` says whether the last one had to queue for the uplink.
   void on_reply(size_t pages, bool queued);
   // Pages that were sent in `bytes` have landed. Plain compression would have left `plain_bytes`.
   void on_landed(size_t bytes, size_t plain_bytes);

@@ -200,7 +200,7 @@ Task<proto::Pulled> PageSender::answer(const proto::Pull& pull, net::Call& call)
     open->candidates.emplace(whole[k], std::move(candidates[k]));
   }
   const size_t bytes = reply.payload.size() + reply.body.similar().ByteSizeLong();
-  similarity_.on_reply(pages, bytes, priority_);
+  similarity_.on_reply(pages, priority_);
   open->bytes += bytes;
   counts_.set_crossed(counts_.crossed() + pages);
   counts_.set_crossed_as_delta(counts_.crossed_as_delta() + deltas.size());

@@ -41,9 +41,9 @@ Task<> SimilaritySender::make_encoder() {
       [&] { return std::make_unique<page::SimilarityEncoder>(memory, sharing); });
 }
 
-void SimilaritySender::on_reply(size_t pages, size_t bytes, Priority priority) {
+void SimilaritySender::on_reply(size_t pages, Priority priority) {
   if (priority == Priority::kUrgent || !connection_.is_paced()) return;
-  host_->effort.on_reply(pages, /*queued=*/connection_.backlog() >= bytes / 2);
+  host_->effort.on_reply(pages, connection_.is_at_cap());
 }
 
 void SimilaritySender::on_landed(const proto::Landed& landed) {

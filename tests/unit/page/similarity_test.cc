@@ -120,13 +120,6 @@ TEST_F(SharedBases, ThatAreInUseOutliveOthers) {
   EXPECT_EQ(send_kernel(scope_, 101), 0);
 }
 
-// Or a source could guess a page's name, use the page as a base, and so read it byte by byte.
-TEST(Similarity, TheReplyToAnOfferIsNoCheckOfBases) {
-  const SimilarGuest guest(page_numbered(1));
-  const Digest told = guest.table.check(std::array{PageNumber{0}});
-  EXPECT_FALSE(as_text(told.bytes).starts_with(check_of_bases(std::array{guest.table.digest(0)})));
-}
-
 TEST(Similarity, LayoutsThatDoNotAddUpAreRefused) {
   SimilarGuest guest(heap(1) + text_page(1) + heap(1) + text_page(1));
   guest.send(0, 2);

@@ -147,5 +147,15 @@ TEST(Budgets, GrantAgainWithinTwoSecondsOfAMuchLowerCap) {
   EXPECT_THAT(budget.grant(kStart + 2s), testing::Not(testing::IsEmpty()));
 }
 
+TEST(Budget, IsExhaustedOnlyWhileAnAskWouldWait) {
+  Budget budget;
+  budget.set_cap(80e6);
+  const Time start = Time() + 1h;
+  EXPECT_FALSE(budget.is_exhausted(start));
+  budget.charge(1'000'000, start);
+  EXPECT_TRUE(budget.is_exhausted(start));
+  EXPECT_FALSE(budget.is_exhausted(start + 1s));
+}
+
 }  // namespace
 }  // namespace gangway::rack

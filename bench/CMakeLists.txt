@@ -10,6 +10,9 @@ add_test(NAME index_grants_each_name_once COMMAND bench-index --size 16GiB --rac
 add_executable(bench-hash-and-compress limits/hash_and_compress.cc)
 target_link_libraries(bench-hash-and-compress gangway_page gangway_lab_guest)
 
+add_executable(bench-own-or-library EXCLUDE_FROM_ALL limits/own_or_library.cc)
+target_link_libraries(bench-own-or-library gangway_base)
+
 find_package(GTest REQUIRED)
 add_executable(bench-vault-restart vault_restart.cc ../tests/support/scripted_guest.cc
                ../tests/support/small_cluster.cc)

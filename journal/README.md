@@ -36,4 +36,5 @@ wrong guesses. [docs/](../docs/) says how it works now.
 | [first-impression.md](first-impression.md) | The README and the operations guide, followed in a clean Debian 12 |
 | [vault-encryption.md](vault-encryption.md) | Where the vault's keys are, and what the cipher costs |
 | [vault-care.md](vault-care.md) | A vault that is full, or of the real size: reclaiming, scrubbing and restarts |
+| [structure.md](structure.md) | Splitting the large classes; our thread pool and JSON printer against the libraries' |
 | [building.md](building.md) | Making builds and tests quicker |

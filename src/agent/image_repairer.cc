@@ -85,8 +85,8 @@ Task<> ImageRepairer::repair_one(const proto::GuestRecord& record, const proto::
     co_await ledger_.ask(change);
   }
   if (is_destination && error && error->kind() == Error::kCorrupt) {
-    co_await ledger_.ask(
-        ledger::image_lost_request(ledger_.self(), guest, MoveId{record.instance()}));
+    co_await ledger_.ask(ledger::image_lost_request(ledger_.self(), guest,
+                                                    move_that_made(InstanceId{record.instance()})));
   }
   if (error) throw Error(error->kind(), "the image of {}: {}", guest, error->what());
 }

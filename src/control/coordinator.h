@@ -21,9 +21,8 @@ class Reconciler;
 //  - Every call throws Error::kUnknown unless this host is the coordinator from start to end. Every
 //    call is safe to repeat at the next coordinator. Bad input is kInvalid or kNotFound.
 //  - A coordinator that was cut off may not know that it has been replaced. So a call that is a
-//  Task
-//    asks the store before it trusts its records, and again after it has waited. Before any other
-//    call, use catch_up().
+//    Task asks the store before it trusts its records, and again after it has waited. Before any
+//    other call, use catch_up().
 class Coordinator {
  public:
   // Before the replica starts. It lives as long as the loop runs.

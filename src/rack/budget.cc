@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/error.h"
+
 namespace gangway::rack {
 namespace {
 
@@ -113,6 +115,7 @@ void Budget::advance(Time now) {
   for (; !spent_.empty() && spent_.front().first <= now; spent_.pop_front()) {
     spent_bytes_ -= spent_.front().second;
   }
+  GANGWAY_CHECK(!spent_.empty() || spent_bytes_ == 0);
 }
 
 }  // namespace gangway::rack

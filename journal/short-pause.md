@@ -53,11 +53,22 @@ also no longer syncs the image in the pause, so the two gains were not measured 
 
 ## `--verify auto` against `full`
 
-`busy-hosts` on separate machines: four guests of 8 GiB, on hosts of 8 cores that the guests keep half busy.
+`busy-hosts` has four guests of 8 GiB, on hosts of 8 cores that the guests keep half busy. One run each at `e8eaa3e`, on one idle
+machine of 32 cores, with the limit lifted to 1 s for `full`:
 
-With `full` at `0f8bcdd` and the limit of 300 ms, the source's read alone took 195 to 250 ms or more, and the destination's
-was often slower. One pause that fitted took 280 ms. After 100 s two guests had moved, and there had been 5 aborts and
-cancelled pauses. With `auto` the source read for 4 to 15 ms.
+| | median pause | worst | pages that a source read in it | drain | CPU |
+|---|---|---|---|---|---|
+| `auto` | 30 ms | 65 ms | 1,300 to 41,000 | 43.3 s | 400 s |
+| `full` | 494 ms | 557 ms | 2,097,152 | 44.0 s | 384 s |
+
+Those four moves ended within two seconds, so their reads shared one memory bus. On separate machines at `0f8bcdd`, with
+`full` and the limit of 300 ms, a source's read took 195 to 250 ms or more. One pause that fitted took 280 ms. After 100 s two
+guests had moved, and there had been 5 aborts.
+
+`deep`, twice on that idle machine, took 47 and 50 s with no throttling and no aborted move. Its heavy writers paused for 201 to
+282 ms, after no and after two cancelled pauses. **It misses its limit of 300 ms**: in both runs a quiet guest paused for 456 or
+664 ms. Its root had been sent within 50 ms, so the rest was the handover. We believe that the store was waiting for the disk,
+which all hosts of the lab share, but did not show it.
 
 ## The policy
 
@@ -82,7 +93,8 @@ remembers, for a minute, a move that spent four late pauses on reading. Such a g
 
 ## Is it ever wrong?
 
-`bench/verify-moves` has guests hash their memory at every pause and resume.
+`bench/verify-moves` has guests hash their memory at every pause and resume. It was run twice, at `fd4a538` and `9796e96`,
+with these results each time:
 
 | guests | moves | read in full | resumed with other memory |
 |---|---|---|---|
@@ -94,6 +106,6 @@ remembers, for a minute, a move that spent four late pauses on reading. Such a g
 second mappings that come and go. Of 150 seeds, 52 caught trusting only the last scan, 62 skipping the quiet stop, 51 ignoring
 a second mapping, and 51 ignoring one that is made at the last moment.
 
-**Wrong guesses.** We expected the emulated guest's direct reads to land late often. They did so in only 10 moves of 1,000,
+**Wrong guesses.** We expected the emulated guest's direct reads to land late often. Tracking missed one in fewer than one move of ten,
 since a read is over in milliseconds. The simulator, and a disk in `test_qemu.py` that holds a read for as long as the test
 likes, are the real check of that race. We also expected scanning 32 GiB to be the pause's largest part. On 16 threads it takes 4 ms.

@@ -16,7 +16,7 @@ class Network;
 // long as the loop runs. Loop only.
 class Lanes {
  public:
-  static constexpr size_t kMaxLanes = 4;
+  static constexpr size_t kMaxLanes = 8;
 
   Lanes(Network& network, Router& router);
 

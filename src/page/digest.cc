@@ -110,7 +110,9 @@ Digest sha256(Bytes bytes) {
 
 Tag tag_of(const uint8_t* page) {
   static const Tagger* const tagger = new Tagger;  // outlives the pools' threads
-  return (*tagger)(page);
+  // A fifth of memory is zeros, and most other pages are told from those by their first bytes.
+  static constexpr std::array<uint8_t, kPageSize> kZeros{};
+  return std::memcmp(page, kZeros.data(), kPageSize) == 0 ? Tag{} : (*tagger)(page);
 }
 
 std::vector<Hashes> hash_pages(Bytes pages) {

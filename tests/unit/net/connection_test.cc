@@ -112,7 +112,7 @@ TEST_F(Connections, WithLanesCountAsOne) {
     co_return Done();
   });
   const ConnectionPtr connection = dial(client_);
-  for (int i = 0; i < 3; ++i) result_of(client_.lanes().widen(connection, server_.address()));
+  for (size_t i = 0; i < Lanes::kMaxLanes; ++i) result_of(client_.lanes().widen(connection, server_.address()));
   ASSERT_EQ(connection->lane_count(), Lanes::kMaxLanes);
 
   std::set<Connection*> used;

@@ -13,6 +13,7 @@ wrong guesses. [docs/](../docs/) says how it works now.
 | [budget.md](budget.md) | The cap: a grant counts until a second after it is acknowledged |
 | [speed.md](speed.md) | From the baseline towards the floor |
 | [large-guests.md](large-guests.md) | Pausing 8 GiB within 300 ms while others write 500 MB/s |
+| [transfer.md](transfer.md) | One move that fills its hosts: the window, lanes, and where the CPU goes |
 | [short-pause.md](short-pause.md) | A pause that reads only what was written, and the evidence that allows it |
 | [placement.md](placement.md) | Placing guests by their content, and how many samples that takes |
 | [admission.md](admission.md) | Which moves start when, on hosts that are finite; a model of them; booking disks |

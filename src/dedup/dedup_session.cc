@@ -127,7 +127,7 @@ Task<net::WithPayload<proto::Fetched>> DedupSession::fetch(const proto::Fetch& r
   }
 
   if (!request.without_waiting()) co_await in_flight_.wait_until_pulled(names);
-  const Gate::Pass pass = co_await serving_.enter();
+  const Gate::Pass pass = co_await (request.urgent() ? serving_urgent_ : serving_).enter();
   const Priority priority = request.urgent() ? Priority::kUrgent : Priority::kNormal;
   const auto namer = page::Namer::with_seed(request.seed(), gang_.name_bytes());
   bool damaged = false;

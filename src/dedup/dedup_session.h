@@ -57,7 +57,9 @@ class DedupSession : public std::enable_shared_from_this<DedupSession> {
   std::shared_ptr<IndexServer> server_;
   std::shared_ptr<vault::Writer> writer_;
   InFlightPages in_flight_;
+  // Fetches that hold pages in memory. A paused guest's do not wait behind the others.
   Gate serving_{32};
+  Gate serving_urgent_{32};
 };
 
 }  // namespace gangway::dedup

@@ -28,20 +28,21 @@ struct IndexClient::Part {
 };
 
 Task<Claimed> IndexClient::claim(std::span<const page::Name> names, const HolderMiss* miss,
-                                 const std::function<bool()>& abandoned) {
+                                 const std::function<bool()>& abandoned, Priority priority) {
+  const bool alone = miss != nullptr || priority == Priority::kUrgent;
   for (;;) {
     if (peers_.view().hosts().empty()) {
       throw Error(Error::kConflict, "the rack has no live hosts");
     }
-    const bool joins = miss == nullptr && forming_ && forming_->names.size() < kMaxNamesInRound;
+    const bool joins = !alone && forming_ && forming_->names.size() < kMaxNamesInRound;
     const auto round = joins ? forming_ : std::make_shared<Round>(miss);
     const size_t first = round->names.size();
     round->names.insert(round->names.end(), names.begin(), names.end());
     if (joins) {
       co_await round->ended.until([&] { return round->over; });
     } else {
-      if (miss == nullptr) forming_ = round;
-      co_await run(*round);
+      if (!alone) forming_ = round;
+      co_await run(*round, priority);
     }
 
     const bool same_view = round->view == peers_.view().id();
@@ -53,8 +54,9 @@ Task<Claimed> IndexClient::claim(std::span<const page::Name> names, const Holder
   }
 }
 
-Task<> IndexClient::run(Round& round) {
-  const Gate::Pass pass = co_await in_flight_.enter();
+Task<> IndexClient::run(Round& round, Priority priority) {
+  Gate::Pass pass;
+  if (priority != Priority::kUrgent) pass = co_await in_flight_.enter();
   if (forming_.get() == &round) forming_.reset();
   round.failed = (co_await attempt(send(round))).has_value();
   round.over = true;

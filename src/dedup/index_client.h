@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/pool.h"
 #include "dedup/rack_peers.h"
 
 namespace gangway::dedup {
@@ -26,7 +27,8 @@ struct Claimed {
 // only.
 //
 // One offer has only a few names for each server, and a message costs as much as a hundred names.
-// So claims that have to wait for earlier ones go together, in one round.
+// So claims that have to wait for earlier ones go together, in one round. An urgent claim goes
+// alone and at once, since a round takes as long as the slowest server of the rack.
 class IndexClient {
  public:
   IndexClient(RackPeers& peers, std::string gang) : peers_(peers), gang_(std::move(gang)) {}
@@ -35,13 +37,14 @@ class IndexClient {
   // waits, so that a new server that collects from this host hears of it. Throws once `abandoned`
   // says so.
   Task<Claimed> claim(std::span<const page::Name> names, const HolderMiss* miss,
-                      const std::function<bool()>& abandoned);
+                      const std::function<bool()>& abandoned,
+                      Priority priority = Priority::kNormal);
 
  private:
   struct Round;
   struct Part;
 
-  Task<> run(Round& round);
+  Task<> run(Round& round, Priority priority);
   Task<> send(Round& round);
   Task<> ask(std::string server, const Part& part, Round& round);
 

@@ -149,7 +149,7 @@ Task<> OfferResolver::claim(IndexList which, std::optional<HolderMiss> miss, Ori
   const std::vector<page::Name> names = select(offer_.names, which);
   reservation_.set_stage(which, Stage::kClaiming);
   const dedup::Claimed claimed = co_await session_.client().claim(
-      names, miss ? &*miss : nullptr, [&] { return destination_.is_abandoned(); });
+      names, miss ? &*miss : nullptr, [&] { return destination_.is_abandoned(); }, offer_.priority);
   IndexList mine;
   std::map<std::string_view, std::pair<IndexList, std::vector<uint16_t>>> theirs;
   for (size_t k = 0; k < which.size(); ++k) {

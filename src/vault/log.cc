@@ -140,7 +140,8 @@ Task<std::optional<Error>> Log::write_some() {
                     [](const Write& each) { return std::pair(each.extent, each.number); });
   const auto write_runs = [&] {
     for (auto first = writes.begin(), last = first; first != writes.end(); first = last) {
-      while (++last != writes.end() && last->extent.offset() == last[-1].extent.end()) continue;
+      last = first + 1;
+      while (last != writes.end() && last->extent.offset() == last[-1].extent.end()) ++last;
       write({first, last});
     }
   };

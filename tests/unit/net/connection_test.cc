@@ -112,7 +112,8 @@ TEST_F(Connections, WithLanesCountAsOne) {
     co_return Done();
   });
   const ConnectionPtr connection = dial(client_);
-  for (size_t i = 0; i < Lanes::kMaxLanes; ++i) result_of(client_.lanes().widen(connection, server_.address()));
+  for (size_t i = 0; i < Lanes::kMaxLanes; ++i)
+    result_of(client_.lanes().widen(connection, server_.address()));
   ASSERT_EQ(connection->lane_count(), Lanes::kMaxLanes);
 
   std::set<Connection*> used;

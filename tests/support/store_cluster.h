@@ -89,6 +89,7 @@ class StoreCluster {
     std::filesystem::copy(disk(member), backup(member), std::filesystem::copy_options::recursive);
     signal(member, SIGCONT);
   }
+  void unplug_disk(int member) { std::filesystem::rename(disk(member), backup(member)); }
   void put_back_old_disk(int member) {
     std::filesystem::remove_all(disk(member));
     std::filesystem::rename(backup(member), disk(member));

@@ -57,7 +57,8 @@ class Supervisor {
 
  private:
   Task<> reconcile() {
-    if (!member_.running() && member_.is_current()) restart();
+    std::optional<Error> held_back;
+    if (!member_.running() && member_.is_current()) held_back = co_await attempt(restart());
     const uint64_t ticket = ticket_;
     Client::MemberHealth health;
     if (member_.running()) health = co_await membership_.health();
@@ -76,6 +77,7 @@ class Supervisor {
     recovery_.store_serves();
     if (ticket != ticket_) co_return;
     if (!member_.running()) {
+      if (held_back) throw Error(*held_back);
       if (!member_.is_current()) co_await rejoin();
     } else if (!member_.is_current() && !settled_ && now() > started_ + kMaxCatchUp) {
       member_.stop();
@@ -84,11 +86,32 @@ class Supervisor {
     }
   }
 
-  void restart() {
-    if (++restarts_ > kMaxRestarts) return member_.set_current(false);
+  Task<> restart() {
+    const uint64_t ticket = ticket_;
+    co_await check_no_other_store_runs();
+    if (ticket != ticket_) co_return;
+    if (++restarts_ > kMaxRestarts) co_return member_.set_current(false);
     spdlog::info("starting etcd again: its disk is as it left it");
     renew_ticket();
     member_.start_from_log();
+  }
+
+  // This disk may have been away while a store was founded or restored. The members of both stores
+  // have the same ids, so Raft would mix their logs.
+  Task<> check_no_other_store_runs() {
+    const proto::SeenHistory own = member_.seen_history();
+    if (!own.has_history()) co_return;
+    for (const auto& [name, peer] : co_await poll_peers(network_, settings_.members)) {
+      const bool is_same_store =
+          peer.seen().has_history()
+              ? descends_from(peer.seen(), own) || descends_from(own, peer.seen())
+              : !peer.serving();
+      if (!peer.running() || is_same_store) continue;
+      throw Error(Error::kConflict,
+                  "WRONG STORE: this disk has decisions of store {:016x} that {} lacks, so it is "
+                  "left as it is; see docs/store.md",
+                  own.history().store(), name);
+    }
   }
 
   Task<> rejoin() {
@@ -156,6 +179,7 @@ class Supervisor {
     state.set_running(member_.running());
     state.set_serving(state.running() && serving_);
     state.set_ticket(ticket_);
+    *state.mutable_seen() = member_.seen_history();
     co_return state;
   }
 

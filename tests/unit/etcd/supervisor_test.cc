@@ -136,7 +136,6 @@ TEST(Supervisor, WaitsForAnAdministratorWhenAMajorityOfDisksIsGone) {
   });
 }
 
-// Power cuts at any moment of founding, rejoining and reviving, under a stream of writes.
 // As a ledger does when it first uses a store. Returns once every member has saved that.
 Task<> name_store(StoreCluster& cluster, uint64_t id) {
   proto::HistoryRecord history;
@@ -170,6 +169,29 @@ TEST(Supervisor, KeepsTheRealDisksThatReturnOneByOneToAStoreFoundedByAccident) {
   });
 }
 
+TEST(Supervisor, StartsNoDiskBesideAStoreThatWasFoundedWhileItWasAwayWithinOneBoot) {
+  StoreCluster cluster(3);
+  run([&]() -> Task<> {
+    co_await name_store(cluster, 1);
+    co_await cluster.put("key", "real");
+    for (const int member : {0, 1, 2}) cluster.kill(member);
+    for (const int member : {0, 1, 2}) cluster.unplug_disk(member), cluster.start(member);
+    co_await name_store(cluster, 2);
+    // The accidental store's log is the longer one, so Raft would prefer it.
+    for (int i = 0; i < 50; ++i) co_await cluster.put("key", "accidental");
+
+    for (const int member : {0, 1, 2}) {
+      cluster.kill(member);
+      cluster.put_back_old_disk(member);
+      cluster.start(member);
+      if (member == 0) co_await sleep(3s);  // in which it would have followed the others
+      if (member == 1) co_await expect_no_answer(cluster);
+    }
+    EXPECT_EQ(co_await cluster.get("key"), "real");
+  });
+}
+
+// Power cuts at any moment of founding, rejoining and reviving, under a stream of writes.
 TEST(Supervisor, LosesNothingToPowerCutsAtRandomMoments) {
   StoreCluster cluster(3);
   run([&]() -> Task<> {

@@ -228,7 +228,7 @@ def test_a_page_is_served_only_to_a_host_that_receives_a_guest_which_may_share_i
         """Names that the holder lists, and the gang's terms."""
         member = join(lab, thief, "r02")
         view = member.heard["RackView"]
-        question = {"gang": gang, "view": view.id, "shares": range(16)}
+        question = {"gang": gang, "view": view.id, "shards": range(16)}
         with contextlib.suppress(Refusal):
             names = Peer(lab, thief, holder).call("Collect", "Collected", **question)[0].lent
             return names and (names[:256], view.gangs[0])

@@ -41,7 +41,8 @@ proto::HostRecord record_of(net::Network& network, const Settings& settings) {
 Agent::Agent(net::Network& network, Settings settings)
     : settings_(std::move(settings)),
       ledger_(network, settings_.control_hosts, settings_.data_dir / "store-mark"),
-      registration_(ledger_, record_of(network, settings_)),
+      registration_(ledger_, record_of(network, settings_),
+                    [this] { return reconciler_.find_unmanaged(); }),
       vault_(settings_.data_dir / "vault"),
       fenced_ledger_(ledger_, {network.identity().name, settings_.boot_id},
                      settings_.data_dir / "epochs"),
@@ -68,7 +69,7 @@ Agent::Agent(net::Network& network, Settings settings)
   };
   ledger_.on_store_changed = [this] {
     member_.leave();
-    registration_.renew_soon();
+    registration_.on_store_changed();
   };
 }
 

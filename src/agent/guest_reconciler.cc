@@ -109,7 +109,24 @@ Task<> GuestReconciler::reconcile_all() {
       unsettled.insert(record.definition().name());
     }
   }
+  unsettled.insert(registration_.unmanaged().begin(), registration_.unmanaged().end());
   for (const std::string& guest : unsettled) reconcile_soon(guest);
+}
+
+Task<std::set<std::string>> GuestReconciler::find_unmanaged() {
+  std::set<std::string> unmanaged;
+  const auto check = [&](std::string guest) -> Task<> {
+    try {
+      if (co_await ledger_.confirm(guest)) co_return;
+    } catch (const Error& error) {
+      if (error.kind() != Error::kCorrupt) throw;
+    }
+    unmanaged.insert(guest);
+  };
+  Group checks;
+  for (const auto& copy : guests_.all()) checks.start(check(copy->name()));
+  co_await checks.join();
+  co_return unmanaged;
 }
 
 // Throws Error::kCorrupt if the ledger and this host contradict each other.

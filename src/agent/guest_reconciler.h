@@ -34,6 +34,7 @@ class GuestReconciler {
 
   void reconcile_soon(const std::string& guest);
   Task<> reconcile_all();
+  Task<std::set<std::string>> find_unmanaged();  // only asks the ledger, and changes no guest
   Task<> poll();  // notices processes that die and moves that commit; never returns
   // Runs one end of a move, and then does with the copy what was decided. The caller holds the
   // lock.

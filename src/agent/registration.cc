@@ -11,11 +11,19 @@ constexpr int kMaxUnmanagedNames = 16;  // the ledger limits a record's size
 }  // namespace
 
 Task<> Registration::make() {
-  for (int failures = 0; const auto error = co_await attempt(ledger_.register_host(record()));
-       ++failures) {
+  for (int failures = 0; const auto error = co_await attempt(try_to_register()); ++failures) {
     if (failures % 20 == 4) spdlog::warn("registering this host: {}", error->what());
     co_await sleep(kRetryInterval);
   }
+}
+
+Task<> Registration::try_to_register() {
+  while (searched_at_ != store_changes_) {
+    const int began_at = store_changes_;
+    unmanaged_.merge(co_await find_unmanaged_());
+    searched_at_ = began_at;
+  }
+  co_await ledger_.register_host(record());
 }
 
 Task<> Registration::keep(std::function<Task<>()> catch_up) {
@@ -35,6 +43,12 @@ Task<> Registration::renew_if_due(const std::function<Task<>()>& catch_up) {
     due_ = true;
     co_await sleep(kRetryInterval);
   }
+  if (!due_) co_await ledger_.check_in();  // ends this host's dispute, if it had one
+}
+
+void Registration::on_store_changed() {
+  ++store_changes_;
+  renew_soon();
 }
 
 void Registration::renew_soon() {

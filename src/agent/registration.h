@@ -10,26 +10,35 @@ namespace gangway::agent {
 // loop runs. Loop only.
 class Registration {
  public:
-  Registration(ledger::Client& ledger, proto::HostRecord host)
-      : ledger_(ledger), host_(std::move(host)) {
+  // `find_unmanaged` asks the store which guests of this host it does not manage. A store gets no
+  // record from this daemon before that, since a record that named none might be called safe.
+  using FindUnmanaged = std::function<Task<std::set<std::string>>()>;
+  Registration(ledger::Client& ledger, proto::HostRecord host, FindUnmanaged find_unmanaged)
+      : ledger_(ledger), host_(std::move(host)), find_unmanaged_(std::move(find_unmanaged)) {
     host_.set_unmarked(!ledger.has_mark());
   }
 
   Task<> make();  // returns once the ledger has the record
   // Never returns. Whenever it has had to register again, it calls `catch_up` until that succeeds.
   Task<> keep(std::function<Task<>()> catch_up);
-  void renew_soon();
+  void on_store_changed();
 
   // See HostRecord.unmanaged_guests.
   void set_unmanaged(const std::string& guest, bool unmanaged);
+  const std::set<std::string>& unmanaged() const { return unmanaged_; }
 
  private:
+  Task<> try_to_register();
+  void renew_soon();
   Task<> renew_if_due(const std::function<Task<>()>& catch_up);
   proto::HostRecord record() const;
 
   ledger::Client& ledger_;
   proto::HostRecord host_;
+  const FindUnmanaged find_unmanaged_;
   std::set<std::string> unmanaged_;
+  int store_changes_ = 0;
+  std::optional<int> searched_at_;  // `store_changes_` when the last complete search began
   bool due_ = false;
   Signal changed_;
 };

@@ -17,13 +17,14 @@ bool same(const proto::StoreMark& a, const proto::StoreMark& b) {
 
 }  // namespace
 
-Task<bool> check_mark(Ledger& ledger, const net::Identity& caller, const proto::StoreMark& mark) {
+Task<bool> check_mark(Ledger& ledger, const net::Identity& caller, const proto::StoreMark& mark,
+                      bool is_check_in) {
   if (mark.store() == 0 && is_disputed(ledger)) co_return false;
   const auto is_included = [&] { return mark.store() == 0 || ledger.lineage.has_seen(mark); };
   // The mark may come from a control host that is further ahead.
   if (!is_included()) co_await ledger.lineage.transact({});
   const bool included = is_included();
-  if (included && ledger.disputes.find(caller.name) == nullptr) co_return true;
+  if (included && (!is_check_in || ledger.disputes.find(caller.name) == nullptr)) co_return true;
 
   bool accepted = false;
   co_await Attempt::run(ledger.lineage, [&](Attempt& attempt) {

@@ -9,7 +9,11 @@ namespace gangway::ledger {
 
 // Checks the mark that came with a host's call, and keeps that host's DisputeRecord up to date. The
 // call may be carried out only if this returns true. Throws Error::kUnknown.
-Task<bool> check_mark(Ledger& ledger, const net::Identity& caller, const proto::StoreMark& mark);
+//
+// A dispute keeps its host from being called safe. So it ends only with a check-in, which a host
+// sends once it has registered the guests that this store does not manage.
+Task<bool> check_mark(Ledger& ledger, const net::Identity& caller, const proto::StoreMark& mark,
+                      bool is_check_in);
 
 // A host without a mark cannot tell a wrong store. So it is told nothing of its guests and images
 // while the store is on probation. Throws Error::kUnknown.

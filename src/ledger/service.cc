@@ -128,7 +128,8 @@ Task<Reply> Service::answer(Task<Reply> (Service::*handler)(const Request&, cons
   mark.DiscardUnknownFields();
   co_await ledger_.lineage.open();
   const uint64_t own_era = ledger_.lineage.own_era();
-  const bool trusted = co_await check_mark(ledger_, call.caller(), mark);
+  const bool trusted =
+      co_await check_mark(ledger_, call.caller(), mark, std::is_same_v<Request, proto::CheckIn>);
   if constexpr (std::is_same_v<Reply, proto::GuestReply> || std::is_same_v<Reply, proto::Duties>) {
     check_may_direct(ledger_, mark);
   }

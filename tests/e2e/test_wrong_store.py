@@ -1,12 +1,15 @@
 """A store that is empty or older, and a run_dir that has gone: nothing is taken for dead."""
 
+import base64
 import json
 import os
 import shutil
 import signal
 from pathlib import Path
 
-from harness import scenario, vms, wait_for
+from harness import execute, scenario, vms, wait_for
+from https import Api
+from peer import message_types
 
 CONTROL = ["control-1", "control-2", "control-3"]
 DESTINATIONS = ["r02-h01", "r02-h02"]
@@ -84,6 +87,40 @@ def test_an_older_store_is_obeyed_only_once_it_is_accepted(lab):
     wait_for(lambda: all(host["live"] for host in status(lab)["hosts"]))
     assert not disputing(lab)
     assert (logs(lab), starts(lab)) == before
+
+
+def test_no_revision_of_an_accepted_store_hides_an_unmanaged_guest(lab):
+    file = lab.write(scenario(vms(count=1, memory="2MiB"), hosts=(1, 2)))
+    execute("gangway-lab", "up", file, "--dir", lab.layout.root, "--witness", "--loopback")
+    exchange_store(lab, save_as="backup", put_back="backup")
+    lab.drain("r01")
+    await_marks(lab)
+    owner = lab.vms()["web-0001"]["host"]
+    exchange_store(lab, save_as="real", put_back="backup")
+    wait_for(lambda: len(disputing(lab)) == 3)
+    port = json.loads(lab.layout.description.read_text())["ports"]["store"]
+    etcd = Api(lab, "control-1", f"{lab.hosts()['control-1']['address']}:{port}")
+
+    def read(table, revision=0):
+        """The owner's record, and the store's latest revision."""
+        key = base64.b64encode(f"/gangway/{table}/{owner}".encode()).decode()
+        reply = etcd.json("POST /v3/kv/range", {"key": key, "revision": revision})
+        value = reply.get("kvs", [{}])[0].get("value", "")
+        return base64.b64decode(value), int(reply["header"]["revision"])
+
+    def is_named(revision=0):
+        return message_types()["HostRecord"].FromString(read("hosts", revision)[0]).unmanaged_guests
+
+    _, first = read("disputes")
+    lab.gangway("store", "accept", status(lab)["store_id"])
+    wait_for(lambda: is_named() and not read("disputes")[0])
+    log = Path(lab.hosts()[owner]["log"])
+    lab.command("strike", "kill", owner)
+    lab.command("undo")
+    wait_for(lambda: log.read_text().count("ready, with") == 2 and is_named())
+    revisions = range(first, read("hosts")[1] + 1)
+    hidden = [each for each in revisions if not is_named(each) and not read("disputes", each)[0]]
+    assert not hidden
 
 
 def test_a_host_that_has_lost_its_disk_ends_no_guest_for_a_store_that_others_dispute(lab):

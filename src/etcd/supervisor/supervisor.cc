@@ -102,10 +102,9 @@ class Supervisor {
     const proto::SeenHistory own = member_.seen_history();
     if (!own.has_history()) co_return;
     for (const auto& [name, peer] : co_await poll_peers(network_, settings_.members)) {
-      const bool is_same_store =
-          peer.seen().has_history()
-              ? descends_from(peer.seen(), own) || descends_from(own, peer.seen())
-              : !peer.serving();
+      const bool is_same_store = peer.seen().has_history() ? descends_from(peer.seen(), own) ||
+                                                                 descends_from(own, peer.seen())
+                                                           : !peer.serving();
       if (!peer.running() || is_same_store) continue;
       throw Error(Error::kConflict,
                   "WRONG STORE: this disk has decisions of store {:016x} that {} lacks, so it is "

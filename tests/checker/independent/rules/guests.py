@@ -3,6 +3,8 @@
 import math
 from collections import Counter
 
+from .images import RETURN
+
 STALL = 5  # seconds beyond max_pause: a busy machine explains less, and only a fault more
 RECOVERY = 30  # seconds after a fault has been undone for which it may still hold things up
 
@@ -75,7 +77,7 @@ def reported_restarts_happen(record, story):
             for restart in story.restarts
         ):
             continue
-        struck = any(host in fault.hosts for fault in record.faults_in(at, until))
+        struck = any(host in fault.hosts for fault in record.faults_in(at - RETURN, until))
         if at < until and not struck and not story.may_have("vm delete", guest, 0, until):
             yield 11, at, f"{guest} is said to be {event['kind']} on {host}, and never ran there"
 

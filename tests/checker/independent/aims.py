@@ -21,7 +21,7 @@ def draw(random, kind, racks, vms, calm):
     leaving = [vm for vm in vms if vm["rack"] == source and vm["memory_bytes"] > 16 << 20]
     guests = random.sample([vm["name"] for vm in leaving], len(leaving))
     plan.restore = random.random() < 0.5
-    AIMS[kind.name](random, kind, plan, guests, source, destination)
+    AIMS[kind.name.removeprefix("real-")](random, kind, plan, guests, source, destination)
     if calm:
         plan.strikes = [strike for strike in plan.strikes if strike.do in ("", *ORDERS[1:])]
     return plan

@@ -38,6 +38,7 @@ KINDS = {
     "large": Kind("large", 4, 400, 400, (1900,), aimed=True),
     "starts": Kind("starts", 4, 80, 300, (1500,), aimed=True, cluster="real"),
     "commits": Kind("commits", 6, 60, 300, (2000,), aimed=True, cluster="evidence"),
+    "real-commits": Kind("real-commits", 4, 80, 300, (1500,), aimed=True, cluster="real"),
     "unread": Kind(
         "unread", 6, 60, 300, (2000,), True, "evidence", (("strict", 700), ("patient", 6000))
     ),

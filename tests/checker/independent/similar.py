@@ -17,7 +17,8 @@ def write_images(folder, seed):
     for number in range(IMAGES):
         random = Random(f"{seed}/{number}")
         with open(folder / f"similar-{number}.raw", "wb") as image:
-            for original in random.choices(originals, k=PAGES):
+            # Image 0 has no two pages that are nearly equal.
+            for original in random.choices(originals, k=PAGES) if number else originals:
                 page = bytearray(original)
                 for pointer in range(POINTERS if random.random() < 0.9 else 0):
                     page[256 * pointer : 256 * pointer + 3] = random.randbytes(3)

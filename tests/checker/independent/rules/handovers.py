@@ -6,6 +6,7 @@ from .images import RETURN
 from .pages import undisturbed
 
 SLOW_SYNC = 1  # seconds: docs/scenarios.md
+ALONE_PAGES = 768  # of the guest `isolated-alone`
 
 
 def last_told(story):
@@ -74,7 +75,9 @@ def bases_are_there_and_allowed(record, story):
             yield 18, move.decided, f"with no fault, {move.id} sent pages in vain"
         first = (move.gang, move.guest) not in tried
         tried.add((move.gang, move.guest))
-        if first and move.guest.startswith("isolated-alone") and int(pages.get("shared_bases", 0)):
+        # The count includes a guest's own earlier pages, and a few of those are alike by chance.
+        many = int(pages.get("shared_bases", 0)) > ALONE_PAGES / 4
+        if first and many and move.guest.startswith("isolated-alone"):
             yield 21, move.decided, f"{move.guest} was compressed against others' pages"
 
 

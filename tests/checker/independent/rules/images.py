@@ -10,10 +10,12 @@ RETURN = 5  # seconds after a fault has been undone in which its host may still 
 
 
 def may_be_gone(record, story, move, at):
-    """Whether the move's image was pruned, or lost in a way that is not covered."""
+    """Whether the move's image was pruned, erased as useless, or lost in a way that is not covered."""
     if any(
         story.may_have(verb, move.guest, move.decided, at) for verb in ("image prune", "vm delete")
     ):
+        return True
+    if move.guest.startswith("linux-writable") and at > story.drains[move.gang].end:
         return True
     losses = [f for f in record.faults_in(move.opened, at) if f.do in DISK_FAULTS]
     disks = [(host, f.begin) for f in losses for host in f.hosts if host in record.racks]
@@ -132,6 +134,13 @@ def images_have_two_copies(record, story):
                     yield 15, rest["at"], f"the image of {vm['name']} is on {sorted(holders)}"
 
 
+def useless_images_are_erased(record, story):
+    for rest in record.rests:
+        for vm in rest["vms"]:
+            if vm["name"].startswith("linux-writable") and vm["image_hosts"]:
+                yield 38, rest["at"], f"{vm['name']} has an image, which can never be restored"
+
+
 def strays(record, story, at, vms):
     """Yields each guest with a copy outside the rack of its commit, that commit, and their racks."""
     for vm in vms:
@@ -165,6 +174,7 @@ RULES = (
     handovers_are_undone_only_by_a_loss,
     exports_are_the_image,
     images_have_two_copies,
+    useless_images_are_erased,
     strays_are_reported,
     strays_come_home,
 )

@@ -45,16 +45,19 @@ bool ReadPermit::is_for(const std::string& gang, LogId log, uint64_t manifest) c
 }
 
 Task<> ReadPermit::ask_ledger(const std::string& reader) {
-  const proto::Duties duties = ledger::one_record_per_image(co_await member_.ledger().duties());
+  const proto::Duties duties = co_await member_.ledger().duties();
   for (const proto::GuestRecord& guest : duties.guests()) {
-    const proto::Image& image = guest.image();
-    if (!guest.has_image() || !is_for(image.gang(), image.log(), image.manifest())) continue;
-    if (guest.owner() != reader && !is_holder(image, reader)) continue;
-    for (const proto::HostRecord& host : duties.hosts()) {
-      if (is_holder(image, host.name())) holders_.push_back(host);
+    for (const proto::Image* image : ledger::images_of(guest)) {
+      if (!is_for(image->gang(), image->log(), image->manifest())) continue;
+      // A destination owns the guest before its move commits, but not the guest's previous image.
+      const bool is_owner = guest.owner() == reader && image == &guest.image();
+      if (!is_owner && !is_holder(*image, reader)) continue;
+      for (const proto::HostRecord& host : duties.hosts()) {
+        if (is_holder(*image, host.name())) holders_.push_back(host);
+      }
+      image_ = *image;
+      co_return;
     }
-    image_ = image;
-    co_return;
   }
   throw Error(Error::kDenied, "the ledger does not name {} for that image", reader);
 }

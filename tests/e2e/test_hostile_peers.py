@@ -6,6 +6,7 @@ host is told, since knowing an id must never be a permission.
 
 import contextlib
 import ctypes
+import hmac
 import json
 import random
 import re
@@ -281,6 +282,31 @@ def test_no_id_opens_an_image_and_no_lead_reopens_a_drain(lab):
                     return refusal.kind == DENIED
 
             wait_for(is_denied)
+
+
+def test_a_destination_that_has_taken_a_guest_over_cannot_read_its_previous_image(lab):
+    file = lab.write(scenario(vms(count=1, **STILL), hosts=(1, 2, 2)))
+    execute("gangway-lab", "up", file, "--dir", lab.layout.root, "--loopback")
+    lab.drain("r01", "--to", "r02")
+    ask(lab, "drain", "r02", "--to", "r03", "--cap", "2Mbps", "--max-pause", "60s", "--detach")
+    destination = wait_for(lambda: lab.vms()["web-0001"]["destination"])
+    [guest] = duties_of(lab, destination)
+    previous, gang = guest.image, guest.move.gang
+    readers = [Peer(lab, destination, holder) for holder in previous.hosts]
+
+    ledger = Peer(lab, destination, "control-1")
+    [own_log] = struct.unpack_from("<I", hmac.digest(gang.encode(), destination.encode(), "sha256"))
+    hand_over = {
+        "id": guest.move.id,
+        "boot_id": ledger.call("CheckIn", "Registration")[0].host.boot_id,
+        "image": {"gang": gang, "log": own_log, "wanted": [destination]},
+    }
+    reply, _ = ledger.call("ChangeGuest", "GuestReply", guest="web-0001", hand_over=hand_over)
+    assert reply.record.owner == destination
+    ids = {"gang": previous.gang, "log": previous.log, "manifest": previous.manifest}
+    for reader in readers:
+        with denied():
+            reader.call("GetFrame", extent=previous.manifest, **ids)
 
 
 def test_a_lead_gets_no_copy_of_an_image_by_hiding_its_holder(lab):

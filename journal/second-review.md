@@ -37,13 +37,56 @@ are refused, which clients repeat. The price is up to 8 s for a drain that ends 
 - **A pulled disk** showed no page, digest or key, and no nonce twice. The API showed no key.
 - **By reading only:** who may read or write a frame, lanes, fetches under another tenant's seed, predicted fingerprints,
   the rules between handover and commit, the evidence for a short pause, the budget, admission, and the TLS stream.
-  No new attack on a running cluster was made on these.
+  The first of these and the fetches were attacked later; see below.
+
+## The open defects, mended by another engineer
+
+| | what happened | how it was known | the fix, and its test |
+|---|---|---|---|
+| 9 | **The real store was lost.** Its disks came back one at a time, within one boot, to a store that had been founded meanwhile. Each counted as current and started. The members of both stores have the same ids, and Raft preferred the longer log | with real etcd: a read gave the accidental store's value | Before it restarts its member, a supervisor compares its history with those of the members that run. `StartsNoDiskBesideAStore...` |
+| 10 | **A host with an unmanaged guest looked safe** for three revisions of the store after `gangway store accept`, and for one after its daemon restarted | on a cluster, by reading every revision | A daemon looks for such guests before it registers. A dispute ends only with the check-in that follows. `test_no_revision_of_an_accepted_store...` |
+| 11 | A suspended QEMU guest was refused after 53 attempts and 4 minutes | on a cluster | The source asks the hypervisor before it sends a page, and the drain gives up at once. `test_a_suspended_guest...` |
+| 12 | **A destination could read the frames of its guest's previous image** between its handover and the commit. It was not given the key, but has it if it was in that rack during the earlier drain | on a cluster, with a forged handover | Owning a guest permits only its current image. `test_a_destination_that_has_taken_a_guest_over...` |
+
+**Options for 9.** A random cluster token for each store would keep an accidental store apart, but not a restored backup.
+Keeping the file `current` in `/run`, off the disk, would cover both, even with silent peers. It needs a new directory on every
+control host, so it was left for later. Asking the peers needs no setting. A restart now waits up to 2 s for a silent peer.
+
+**Options for 10.** Naming every guest as unmanaged until it has been checked would raise the alert at each restart, and the names
+would stay for good if the host then died. Asking first costs one call for each guest, all at once.
+
+**Number 8 stays.** A complete fix needs a digest of each frame that a holder of the key cannot forge, which is one more hash of every stored byte.
+Checking the root of every image that shares a repaired frame would be forgotten at a restart. Either would only
+tell sooner that the image is lost.
+
+## One hostile host, on a running cluster
+
+Seven hosts in the destination rack, guests of 2 MiB that share no page, two isolated tenants, and a drain that was held open.
+Each host in turn used its own certificate. It was handed every fingerprint, seed, log, extent and manifest, and the rack's key.
+It asked every other host for all of them. The figures are the share of a guest's pages that it got in the clear.
+
+| the host is | by fingerprints from the index | by those of pages that crossed the core | by frames |
+|---|---|---|---|
+| a neighbour that receives no guest; the source; a host of another rack | nothing | nothing | nothing |
+| the destination of an ordinary guest | **100% of every guest in the rack that is not isolated**, moving or not | **100% of those that had arrived** | its own log, and the one that it mirrors |
+| the destination of an isolated guest | that tenant only, even with other tenants' fingerprints under its own seed | the same | its own log |
+| the mirror of an isolated guest's host | nothing of that guest | the same | all of that guest, whose replica it holds |
+| a neighbour, a destination, a mirror or the source, 11 s after the drain | nothing (one fingerprint in 40 was tried) | not tried | only images that it holds |
+
+- A mirror's frames name only pages that they also contain, so they add no fingerprint that is worth fetching.
+- A host that was given replicas later read 9 of its log's 27 frames under each of three manifests. Other hosts read none.
+- No host changed a byte of another's log by putting sound frames at wrong places, during the drain or after it. Frames were replayed, not forged.
+- A leader said that its neighbours were full and had rebooted, and then that it was alone. In 27 s it was given no guest and no replica.
+- A fetch under the wrong seed makes a holder forget those fingerprints. A destination can so make any tenant's pages cross twice.
+
+The second row is a real limit: **a destination can read the pages of an image that it does not hold, while the drain is open.**
+Every host serves a part of the index, so the fingerprints cannot be hidden from it. They had 4 bytes here, so it could also guess them.
+Only a signature by the source over each offer would prove that a destination needs a page. That costs bytes on the core for
+each page or proof, and was not tried. `docs/security.md` now says so plainly, and names `isolated` as the remedy.
 
 ## What is left
 
-- A member's disk that returns within one boot counts as current, and starts beside a store that was created meanwhile.
-  Both have the same etcd cluster id. `docs/store.md` warns of it. Not reproduced.
-- A daemon that restarts registers with no unmanaged guests, and names them again after it has asked the ledger about each.
-  For that moment its host can be called safe. The same holds just after `gangway store accept`. Not reproduced.
+- A disk that returns within one boot still starts beside another store whose supervisors are silent at that moment. `docs/store.md` warns of it.
 - A backup is believed after 8 s if no host can reach it.
+- No hostile leader was run while pages were moving. Only `MirrorTest` covers its effect on the choice of a mirror.
 - The placement's search was not read. Its result passes through the ledger's rules, which were.

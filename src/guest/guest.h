@@ -72,6 +72,8 @@ class Guest {
   // is repeated within two seconds, so that a daemon's death cannot leave a guest slowed.
   virtual void slow_down(double share) = 0;
 
+  // Why no move could succeed while the guest stays as it is. Empty if one could.
+  virtual std::string why_unmovable() { return ""; }
   // Once for each pause. resume() must still work afterwards.
   virtual std::string save_device_state() = 0;
   // Once, on a copy started as Start::kEmpty whose memory has been filled. It stays paused.

@@ -101,6 +101,7 @@ void SourceMove::fail(MoveRecord::Blame blame, const Error& error) {
 
 Task<> SourceMove::transfer() {
   began_ = now();
+  co_await refuse_if_unmovable();
   co_await refuse_if_pause_cannot_fit();
   co_await connect();
   co_await copy_->scan(Priority::kNormal);
@@ -111,6 +112,15 @@ Task<> SourceMove::transfer() {
         now() - began_ >= kWorthKeeping && account_.called_off_us_size() < kMaxCancellations;
     if (co_await switch_over(worth_keeping)) co_return;
   }
+}
+
+Task<> SourceMove::refuse_if_unmovable() {
+  const std::string reason =
+      co_await blocking().run([&] { return copy_->process().why_unmovable(); }, Priority::kUrgent);
+  if (reason.empty()) co_return;
+  const Error error(Error::kConflict, "{}", reason);
+  fail(MoveRecord::UNMOVABLE, error);
+  throw Error(error);
 }
 
 Task<> SourceMove::refuse_if_pause_cannot_fit() {

@@ -27,6 +27,7 @@ class SourceMove {
 
  private:
   Task<> transfer();
+  Task<> refuse_if_unmovable();
   Task<> refuse_if_pause_cannot_fit();
   Task<> connect();
   Task<> send_cold_pages();

@@ -8,6 +8,7 @@ import time
 
 import pytest
 import slow_disk
+from gangway_lab import tables
 from gangway_lab.breakpoints import Breakpoints
 from gangway_lab.layout import read_lines
 from harness import BIN, needs_root, paused_in_a_drain, scenario, vms, wait_for
@@ -234,3 +235,23 @@ def test_a_guest_that_could_not_be_moved_is_refused_when_it_is_created(lab):
     complaint = lab.gangway("vm", "create", file, status=2).stderr
     assert "vm.toml:4" in complaint and "its next host may lack" in complaint
     assert "db" not in lab.vms()
+
+
+def test_a_suspended_guest_is_refused_at_the_first_attempt(lab):
+    lab.up(cluster(vms(count=1)))
+    # A boot sector that prints "S", and writes "sleep in S3" to the ACPI control register.
+    code = bytes.fromhex("fa baf803 b053 ee ba0406 b80024 ef ebfe")
+    disk, console = lab.folder / "boot.img", lab.folder / "console"
+    disk.write_bytes(code.ljust(510, b"\0") + b"\x55\xaa" + bytes(1 << 20))
+    disks = [{"path": disk, "format": "raw", "cache": "writeback"}]
+    qemu = {"accelerator": "tcg", "disks": disks, "console_log": console}
+    sleeper = {"name": "sleeper", "rack": "r01", "memory": "32MiB", "qemu": qemu}
+    (lab.folder / "vm.toml").write_text(tables.dumps({"vm": [sleeper]}))
+    lab.gangway("vm", "create", lab.folder / "vm.toml")
+    wait_for(lambda: console.exists() and console.read_bytes().endswith(b"S"))
+
+    assert lab.start_drain("r01").wait(600) == 3
+    report = json.loads((lab.layout.drain_reports / "0.json").read_text())
+    [move] = (move for move in report["moves"] if move["guest"] == "sleeper")
+    assert "suspended itself" in move["reason"]
+    assert lab.vms()["sleeper"]["state"] == "running"

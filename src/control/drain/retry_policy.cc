@@ -16,6 +16,7 @@ bool RetryPolicy::note_abort(const proto::MoveRecord& move, bool solo, bool undi
   const bool same_host = std::exchange(last_destination, move.destination()) == move.destination();
   if (move.blame() == proto::MoveRecord::CANCELLED) return false;
   last_failure = move.reason();
+  is_unmovable_ = move.blame() == proto::MoveRecord::UNMOVABLE;
   not_before = now() + std::min(kMaxBackoff, kFirstBackoff * (1 << std::min(attempts, 10U)));
   ++attempts;
   bool avoid = false;
@@ -56,9 +57,12 @@ bool RetryPolicy::needs_solo_retry() const {
   return overruns >= kMaxOverruns || attempts >= kMaxAttempts;
 }
 
-bool RetryPolicy::given_up() const { return solo_failures_ >= kSoloRetryDelays.size(); }
+bool RetryPolicy::given_up() const {
+  return is_unmovable_ || solo_failures_ >= kSoloRetryDelays.size();
+}
 
 std::string RetryPolicy::why_given_up() const {
+  if (is_unmovable_) return last_failure;
   if (overruns < kMaxOverruns) {
     return fmt::format("{} attempts failed, the last {} alone ({})", attempts, solo_failures_,
                        last_failure);

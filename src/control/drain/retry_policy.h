@@ -9,7 +9,8 @@ namespace gangway::control {
 // Failed attempts do not show that a guest cannot be moved: the cause may be other moves, a fault
 // or a passing overload. So a guest that keeps failing waits for the others, and is then retried
 // alone, after ever longer delays. The drain gives up after three such failures in a row, if there
-// was no sign of trouble during them or between them.
+// was no sign of trouble during them or between them. It gives up at once if the source says that
+// no move could succeed.
 class RetryPolicy {
  public:
   // Returns whether that destination is to be avoided for a while.
@@ -31,6 +32,7 @@ class RetryPolicy {
   std::map<std::string, Time> avoid_until_;
   uint32_t solo_retries_ = 0;
   uint32_t solo_failures_ = 0;  // in a row, and with no excuse
+  bool is_unmovable_ = false;
 };
 
 }  // namespace gangway::control

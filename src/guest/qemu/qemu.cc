@@ -19,6 +19,8 @@
 namespace gangway::guest::qemu {
 namespace {
 
+// "stop" does nothing to such a guest, and its device state does not say that it sleeps.
+constexpr const char* kSuspended = "it has suspended itself, and a move would wake it";
 using Json = Monitor::Json;
 
 constexpr Duration kPatience = 60s;  // a pause waits for the guest's disks
@@ -179,6 +181,12 @@ class QemuGuest final : public InstanceGuest {
     }
   }
 
+  std::string why_unmovable() override {
+    std::string status;
+    converse([&](Monitor& monitor) { status = monitor.query("query-status", "status"); });
+    return status == "suspended" ? kSuspended : "";
+  }
+
   std::string save_device_state() override {
     std::string state;
     converse([&](Monitor& monitor) {
@@ -188,10 +196,7 @@ class QemuGuest final : public InstanceGuest {
       if (status == "running") {
         throw Error(Error::kConflict, "a running guest's device state cannot be saved");
       }
-      // "stop" does nothing to it, and the state does not say that it sleeps.
-      if (status == "suspended") {
-        throw Error(Error::kConflict, "it has suspended itself, and a move would wake it");
-      }
+      if (status == "suspended") throw Error(Error::kConflict, "{}", kSuspended);
       const File file = make_room_for_state();
       begin_migration(monitor, "migrate", file);
       std::string outcome;

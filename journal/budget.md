@@ -58,3 +58,11 @@ at 2.85 to 3.1 s. Only a shorter `failure_timeout` would bring it well under.
 
 **What checks it.** Some 700 of 3,000 simulated runs had a challenge, and none passed a cap. But neither did 2,000
 in which a lead was let ignore challenges, so for that rule the check is `ServiceTest`, on real etcd.
+
+## The reserve on a very thin cap
+
+One simulated run in 55,000, at `2a41d44`, put 250,042 bytes into a rack in a second, under a cap of 250,000. Six guests were
+being restored there at once, after three losses of power. Grants were held to three quarters of the cap, so we take it that handshakes and the
+ledger's answers used more than the quarter that was kept for them; we did not count them. Hosts now ask the ledger more than they did, for
+permissions and keys. The reserve is now a third. That changes only caps under 4 Mbps. The reserve remains an estimate and not a bound, as
+the guarantees say.

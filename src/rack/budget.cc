@@ -18,7 +18,7 @@ constexpr Duration kMaxBulkHeadStart = 100ms;
 constexpr double kHeadStartPerQueueLength = 3;
 
 // For what nobody asks leave for: handshakes, pings, and hosts' calls to the ledger.
-double reserve(double cap) { return std::max(0.003 * cap, std::min(0.25 * cap, 128e3)); }
+double reserve(double cap) { return std::max(0.003 * cap, std::min(cap / 3, 128e3)); }
 
 // The urgent go first, but only by so much: a neighbour may be waiting for a bulk sender's pages.
 Duration head_start(proto::AskGrant::Urgency urgency) {

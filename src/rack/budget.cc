@@ -18,7 +18,10 @@ constexpr Duration kMaxBulkHeadStart = 100ms;
 constexpr double kHeadStartPerQueueLength = 3;
 
 // For what nobody asks leave for: handshakes, pings, and hosts' calls to the ledger.
-double reserve(double cap) { return std::max(0.003 * cap, std::min(cap / 3, 128e3)); }
+// It leaves room for one grant a second.
+double reserve(double cap) {
+  return std::max(0.003 * cap, std::min({cap / 3, 128e3, cap - kGrantOnThinCaps}));
+}
 
 // The urgent go first, but only by so much: a neighbour may be waiting for a bulk sender's pages.
 Duration head_start(proto::AskGrant::Urgency urgency) {

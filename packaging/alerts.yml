@@ -7,7 +7,7 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: "No control host is the coordinator. Guests run on, but nothing moves or recovers."
+          summary: "No control host is the coordinator. Guests keep running, but nothing moves or recovers."
       - alert: GangwayStoreMemberDown
         expr: gangway_store_member_up == 0
         for: 5m
@@ -35,7 +35,7 @@ groups:
         for: 2m
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.host }} is silent and owns guests, which wait until it is known to be off."
+          summary: "{{ $labels.host }} is unreachable and owns guests, which wait until it is known to be off."
       - alert: GangwayGuestsDown
         expr: gangway_guests{state=~"stopped|stranded"} > 0
         for: 2m

@@ -119,7 +119,7 @@ Task<> Agent::run() {
   co_await registration_.make();
   started_ = true;
   for (const auto& copy : guests_.all()) reconciler_.reconcile_soon(copy->name());
-  spawn("taking part in the rack", member_.run());
+  spawn("joining the rack", member_.run());
   if (settings_.cpu_throttle != nullptr) spawn("limiting the CPU", follow_cpu_limit());
   spawn("staying registered", registration_.keep([this] {
     vault_reconciler_.wake();
@@ -133,7 +133,7 @@ Task<> Agent::run() {
 
 Task<proto::MoveEnded> Agent::send(proto::MoveOrder order) {
   const auto slot = reconciler_.slot_of(order.guest());
-  // A new lead repeats the orders that are running, and so comes to count them.
+  // A new leader repeats the orders that are running, and learns of them from this reply.
   if (slot->move && slot->move->id != order.id()) reconciler_.reconcile_soon(order.guest());
   const Gate::Pass lock = co_await slot->lock.enter();
   GANGWAY_CHECK(!slot->move);
@@ -141,7 +141,7 @@ Task<proto::MoveEnded> Agent::send(proto::MoveOrder order) {
   if (copies.size() != 1 || !copies[0]->is_hashing_ahead() ||
       reconciler_.is_awaiting_commit(order.guest())) {
     reconciler_.reconcile_soon(order.guest());
-    throw Error(Error::kNotFound, "it is not running here");
+    throw Error(Error::kNotFound, "the guest is not running on this host");
   }
   guests_.note_move(*copies[0], MoveId{order.id()});
   move::SourceMove sender(fenced_ledger_, member_, copies[0], order, sent_log_, sender_context_);
@@ -153,26 +153,28 @@ Task<proto::MoveEnded> Agent::send(proto::MoveOrder order) {
 
 Task<> Agent::receive(proto::BeginMove request, net::ConnectionPtr source) {
   if (!started_ || source->session.has_value())
-    throw Error(Error::kConflict, "it is not ready for a move");
+    throw Error(Error::kConflict, "the guest is not ready for a move");
   source->session = request.id();
   const auto record = co_await fenced_ledger_.confirm(request.guest());
   if (!record || !record->has_move() || record->move().id() != request.id() ||
       record->move().destination() != member_.name() || record->owner() != source->peer().name) {
     throw Error(Error::kDenied, "the ledger has no such move from {} to here", source->peer().name);
   }
-  if (vault_.free_bytes() < kMinFreeDisk) throw Error(Error::kNoRoom, "its disk is full");
+  if (vault_.free_bytes() < kMinFreeDisk)
+    throw Error(Error::kNoRoom, "the destination's vault disk is full");
 
   const auto slot = reconciler_.slot_of(request.guest());
   if (slot->move) slot->move->cancel("a later move has been opened");
   auto lock = std::make_shared<Gate::Pass>(co_await slot->lock.enter());
   GANGWAY_CHECK(!slot->move);
-  // Whatever is here of this guest was an earlier move's, or this one's on an earlier daemon.
+  // Any instance of this guest that is here belongs to an earlier move, or to this move under an
+  // earlier daemon.
   for (const auto& copy : guests_.of(request.guest())) {
     if (ledger::may_run(*record, fenced_ledger_.self(), copy->instance()) !=
             ledger::RunDecision::kEnd ||
         copy->is_hashing_ahead()) {
       reconciler_.reconcile_soon(request.guest());
-      throw Error(Error::kConflict, "it has a copy of that guest already");
+      throw Error(Error::kConflict, "the destination already has an instance of that guest");
     }
     co_await guests_.destroy(copy);
   }

@@ -23,8 +23,9 @@ struct Settings {
   CpuThrottle* cpu_throttle = nullptr;  // to keep at what the drains allow; optional
 };
 
-// Everything that a host with guests does. It keeps its guests as the ledger says, runs its ends of
-// moves, and plays its parts in the rack. It lives as long as the loop runs. Loop only.
+// The daemon of a host with guests. It makes the host's guests agree with the ledger, runs this
+// host's end of each move, and is a member of the rack. It lives as long as the loop runs. Loop
+// only.
 class Agent {
  public:
   Agent(net::Network& network, Settings settings);

@@ -5,7 +5,8 @@
 
 namespace gangway::agent {
 
-// A piece of a guest's console log. The guest chose those bytes: make them printable before use.
+// Reads a piece of a guest's console log. The guest chose those bytes, so make them printable
+// before use.
 Task<proto::ConsoleOutput> read_console(proto::ReadConsole request);
 
 }  // namespace gangway::agent

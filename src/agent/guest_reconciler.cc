@@ -61,11 +61,11 @@ Task<> GuestReconciler::finish_move(std::shared_ptr<guest::LocalGuest> copy,
 void GuestReconciler::reconcile_soon(const std::string& guest) {
   const auto slot = slot_of(guest);
   if (slot->move && slot->move->is_open()) {
-    // A move settles itself, but may not know yet that another has aborted it.
+    // A move finds its own outcome, but may not know yet that somebody else has aborted it.
     spawn("checking a move of " + guest, [this, slot, guest, id = slot->move->id]() -> Task<> {
       const auto record = co_await ledger_.confirm(guest);
       if (slot->move && slot->move->id == id && (!record || record->move().id() != id)) {
-        slot->move->cancel("it was decided elsewhere");
+        slot->move->cancel("another host has decided the move");
       }
     });
   }
@@ -167,7 +167,7 @@ Task<> GuestReconciler::reconcile(std::string guest) {
   co_await follow_commit(*record);
 }
 
-// That this daemon has no copy of a guest does not show that its process has ended.
+// A guest's process may still exist although this daemon does not know of it.
 Task<> GuestReconciler::check_is_gone(const GuestRecord& record) {
   const Path directory = guests_.directory_of(InstanceId{record.instance()});
   const auto process = co_await blocking().run([&] { return guest::find_orphan(directory); });
@@ -208,7 +208,8 @@ Task<> GuestReconciler::apply_record(GuestRecord record) {
   if (record.has_move()) throw Error(Error::kConflict, "a move is still open");
   if (decision == RunDecision::kWait) {
     auto error = own ? std::nullopt : co_await attempt(start(record));
-    // A process that dies as it starts may not do so again, and to give up takes an administrator.
+    // A process that died as it started may succeed next time. Giving up would need an
+    // administrator, so this is reported as a death.
     for (int tries = 1; error && error->kind() == Error::kFailed && tries < kMaxStarts; ++tries) {
       error = co_await attempt(start(record));
     }

@@ -11,7 +11,7 @@
 namespace gangway::agent {
 
 std::vector<proto::HostRecord> holders_of(const proto::Image& image, const proto::Duties& duties) {
-  // One that is only wanted may have a part that the others have lost.
+  // A host in `wanted` may have frames that the holders have lost.
   std::vector<proto::HostRecord> holders;
   for (const auto* list : {&image.hosts(), &image.wanted()}) {
     for (const proto::HostRecord& host : duties.hosts()) {

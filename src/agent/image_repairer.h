@@ -6,7 +6,8 @@
 
 namespace gangway::agent {
 
-// The hosts that may have frames of an image: first those that hold it, then those told to.
+// Returns the hosts that may have frames of an image: first its holders, then the hosts that have
+// been told to make a replica.
 std::vector<proto::HostRecord> holders_of(const proto::Image& image, const proto::Duties& duties);
 
 // Makes this host's replicas of images whole, from the other holders, and tells the ledger which it
@@ -18,7 +19,7 @@ class ImageRepairer {
       : vault_(vault), member_(member), ledger_(ledger), guests_(copies) {}
 
   void mark_unverified(const proto::Image& image) { unverified_.insert(id_of(image)); }
-  // Works out which replicas need repair(). With `verify_all`, that is every one.
+  // Decides which replicas need repair(). With `verify_all`, all of them do.
   void take_duties(const proto::Duties& duties, bool verify_all);
   const std::vector<proto::Image>& held() const { return held_; }  // as the ledger says
   bool has_work() const { return !unverified_.empty(); }

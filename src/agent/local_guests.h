@@ -6,23 +6,24 @@
 
 namespace gangway::agent {
 
-// The guests' processes on this host, each in a directory named for its instance, from which a
-// later daemon can take it over. Loop only.
+// Starts, adopts and destroys the instances on this host. Each has a directory named after its id,
+// from which a later daemon can adopt it. Loop only.
 class LocalGuests {
  public:
   LocalGuests(Path run_dir, guest::Settings settings, uint64_t memory_bytes);
 
   Task<> adopt_all();
 
-  // Starts a copy, paused. Throws Error::kNoRoom. If there is a `fill`, no daemon will adopt the
-  // copy unless that has returned.
+  // Starts an instance, paused. Throws Error::kNoRoom. If `fill` is given, a later daemon adopts
+  // the instance only if `fill` has returned.
   using Fill = std::function<Task<>(guest::LocalGuest&)>;
   Task<std::shared_ptr<guest::LocalGuest>> create(proto::GuestDefinition definition,
                                                   InstanceId instance, guest::Start how,
                                                   Fill fill = {});
   Task<> destroy(std::shared_ptr<guest::LocalGuest> copy);
 
-  // The last move that the copy was an end of, or else its instance. It outlives this daemon.
+  // Records the last move in which the instance took part, for later daemons too. Until then,
+  // last_move() returns the instance's id.
   void note_move(const guest::LocalGuest& copy, MoveId move) const;
   uint64_t last_move(const guest::LocalGuest& copy) const;
 

@@ -6,7 +6,7 @@
 
 namespace gangway::agent {
 
-// Keeps this host's record in the ledger, whichever store comes and goes. It lives as long as the
+// Keeps this host registered in the ledger, even if the store is replaced. It lives as long as the
 // loop runs. Loop only.
 class Registration {
  public:

@@ -5,7 +5,7 @@
 
 namespace gangway::agent {
 
-// This host's part of the samples from which the coordinator places guests.
+// Samples the pages of this host's guests. The coordinator places guests by these samples.
 Task<proto::SurveyReply> survey(std::vector<std::shared_ptr<guest::LocalGuest>> copies,
                                 proto::Survey request);
 

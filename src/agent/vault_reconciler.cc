@@ -40,7 +40,7 @@ VaultReconciler::VaultReconciler(vault::Vault& vault, rack::Member& member,
                                  ledger::FencedLedgerClient& ledger, const LocalGuests& copies)
     : vault_(vault), member_(member), ledger_(ledger), repairer_(vault, member, ledger, copies) {
   spawn("keeping images", follow_duties());
-  spawn("polling for duties", poll());
+  spawn("polling for replica assignments", poll());
   spawn("scrubbing images", scrubber_.run([this] { wake(/*verify_all=*/true); }));
 }
 
@@ -63,11 +63,12 @@ Task<> VaultReconciler::restore(guest::LocalGuest& copy, proto::Image image) {
   repairer_.mark_unverified(image);  // what was repaired on the way is not synced yet
   wake();
   if (!error) co_return;
-  // A new holder may have been asked too early, and the old one too late.
+  // The image may be moving between holders. The new one may have been asked before it had a frame,
+  // and the old one after it had dropped it.
   if (error->kind() == Error::kCorrupt &&
       latest(image, co_await ledger_.unfenced().duties()).SerializeAsString() !=
           image.SerializeAsString()) {
-    throw Error(Error::kUnknown, "its image changed hands while it was being read");
+    throw Error(Error::kUnknown, "its image moved to other holders while it was being read");
   }
   throw Error(*error);
 }
@@ -77,7 +78,7 @@ Task<> VaultReconciler::follow_duties() {
     co_await waking_.until([&] { return woken_; });
     woken_ = false;
     if (const auto error = co_await attempt(reconcile())) {
-      spdlog::warn("keeping images: {}", error->what());
+      spdlog::warn("maintaining images: {}", error->what());
       co_await waking_.until([&] { return woken_; }, now() + kRetryInterval);
       woken_ = true;
     }

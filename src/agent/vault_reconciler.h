@@ -7,20 +7,20 @@
 
 namespace gangway::agent {
 
-// Keeps this host's vault as the ledger says. It reads the host's duties and hands them to the
-// garbage collector, the repairer and the scrubber, and it restores guests from their images. It
-// lives as long as the loop runs. Loop only.
+// Makes this host's vault agree with the ledger. It reads which replicas the host must hold, and
+// passes that to the garbage collector, the repairer and the scrubber. It also restores guests from
+// their images. It lives as long as the loop runs. Loop only.
 class VaultReconciler {
  public:
   VaultReconciler(vault::Vault& vault, rack::Member& member, ledger::FencedLedgerClient& ledger,
                   const LocalGuests& copies);
 
-  // Has it read its duties again. `verify_all` is for when the disk may have lost anything.
+  // Asks it to read its assignments again. Set `verify_all` if the disk may have lost data.
   void wake(bool verify_all = false);
 
-  // Fills an empty copy, and proves it equal to the guest at its commit. Throws Error::kCorrupt if
-  // every holder has been asked and no whole image can be had, and otherwise something that is
-  // worth another try.
+  // Fills an empty instance, and proves that it equals the guest at its commit. Throws
+  // Error::kCorrupt if every holder has answered and none has a whole image. After any other error,
+  // another try may succeed.
   Task<> restore(guest::LocalGuest& copy, proto::Image image);
 
  private:

@@ -5,7 +5,7 @@
 
 namespace gangway::api {
 
-// Has the guest's host read its console log.
+// Asks the guest's host for a piece of its console log.
 Task<Console> read_console(net::Network& network, ConsoleSource source, ReadConsole request);
 
 }  // namespace gangway::api

@@ -6,8 +6,9 @@
 
 namespace gangway::api {
 
-// The use of the uplinks over time, for the latest few drains. It is only in the coordinator's
-// memory, so the next one starts afresh. A long drain's points are averaged, to bound their number.
+// Records the use of the uplinks over time, for the latest few drains. It is kept only in the
+// coordinator's memory, so the next coordinator starts without it. The points of a long drain are
+// averaged, to bound their number.
 class History {
  public:
   static constexpr int kMostPoints = 256;

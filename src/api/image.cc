@@ -16,16 +16,16 @@ class ImageReader {
     if (connection_) connection_->close("the image has been read");
   }
 
-  // Makes sure that the next piece is at hand.
+  // Fetches the next piece, unless it is already here.
   Task<> read_ahead() {
     while (piece_.empty()) {
       const std::optional<Error> failure = co_await attempt(ask_holder());
       if (!failure) break;
       if (connection_) std::exchange(connection_, nullptr)->close(failure->what());
       if (++holder_ < source_.holders_size()) continue;
-      // Not the holder's own kind of error: that it has no such log does not mean that there is no
-      // image, which may have been copied elsewhere since this began.
-      throw Error(Error::kConflict, "no host that had the image would give it ({}); try again",
+      // The holder's error kind is not passed on. That this holder lacks the log does not mean that
+      // there is no image: it may have moved to another holder meanwhile.
+      throw Error(Error::kConflict, "no holder of the image could send it ({}); try again",
                   failure->what());
     }
   }
@@ -60,7 +60,7 @@ class ImageReader {
   Task<> check_root(const std::string& device_state) {
     const page::Digest root = co_await table_.root(as_bytes(device_state), Priority::kNormal);
     if (as_text(root.bytes) == source_.image().root()) co_return;
-    throw Error(Error::kCorrupt, "what its holders gave does not match its root");
+    throw Error(Error::kCorrupt, "the image that the holders sent does not match its root");
   }
 
   net::Network& network_;

@@ -6,8 +6,8 @@
 
 namespace gangway::api {
 
-// A response that streams an image's memory from its holders, turning to the next if one fails.
-// Throws Error::kConflict if none can give the first pages.
+// Returns a response that streams an image's memory from a holder, and from the next holder if that
+// one fails. Throws Error::kConflict if no holder can give the first pages.
 Task<Response> stream_image(net::Network& network, ImageSource source);
 
 }  // namespace gangway::api

@@ -41,8 +41,8 @@ class Metrics {
 void add_process(Metrics& metrics, net::Credentials& credentials) {
   metrics.add("gangway_build_info", "The daemon's version.", 1,
               {{"version", GANGWAY_VERSION}, {"protocol", std::to_string(net::kProtocolVersion)}});
-  metrics.add("gangway_certificate_expiry_timestamp_seconds", "When its certificate expires.",
-              credentials.expiry_unix_seconds());
+  metrics.add("gangway_certificate_expiry_timestamp_seconds",
+              "When the daemon's certificate expires.", credentials.expiry_unix_seconds());
   metrics.add("process_cpu_seconds_total", "Processor time that the daemon has used.",
               static_cast<double>(std::clock()) / CLOCKS_PER_SEC);
   metrics.add("gangway_private_memory_bytes", "The daemon's own memory, without its guests'.",
@@ -66,7 +66,8 @@ void add_rack(Metrics& metrics, const RackStatus& rack) {
 
 void add_host(Metrics& metrics, const HostStatus& host) {
   const Labels labels{{"rack", host.rack()}, {"host", host.name()}};
-  metrics.add("gangway_host_up", "Whether its rack's lead hears the host.", host.live(), labels);
+  metrics.add("gangway_host_up", "Whether the host's rack leader can reach it.", host.live(),
+              labels);
   metrics.add("gangway_host_guests", "Guests that the host owns.", host.guests(), labels);
   metrics.add("gangway_host_memory_bytes", "Memory for guests.", host.memory_bytes(), labels);
   metrics.add("gangway_host_used_memory_bytes", "Memory held by guests and by moves to the host.",
@@ -74,8 +75,8 @@ void add_host(Metrics& metrics, const HostStatus& host) {
   metrics.add("gangway_host_unmanaged_guests", "Guests there that Gangway does not control.",
               host.unmanaged_guests_size(), labels);
   if (!host.live()) return;
-  metrics.add("gangway_host_disk_free_bytes", "Room for the vault.", host.disk_free_bytes(),
-              labels);
+  metrics.add("gangway_host_disk_free_bytes", "Free disk space for the vault.",
+              host.disk_free_bytes(), labels);
 }
 
 void add_cluster(Metrics& metrics, const Status& status) {
@@ -85,7 +86,8 @@ void add_cluster(Metrics& metrics, const Status& status) {
   }
   metrics.add("gangway_promise_broken", "Whether a pause has ever left a changed page unread.",
               status.has_broken_promise());
-  metrics.add("gangway_store_disputes", "Hosts that have seen more than the store holds.",
+  metrics.add("gangway_store_disputes",
+              "Hosts that dispute the store, since they have seen a later state.",
               status.disputes_size());
   for (const RackStatus& rack : status.racks()) add_rack(metrics, rack);
   for (const HostStatus& host : status.hosts()) add_host(metrics, host);
@@ -118,19 +120,22 @@ void add_drain(Metrics& metrics, const Drain& drain) {
   add("aborts_total", "Attempts at moves that were aborted.", moves.aborted());
   add("resent_pages_total", "Pages that crossed into a rack again.", drain.resent());
   add("elapsed_seconds", "How long the drain has taken.", drain.elapsed_seconds());
-  add("remaining_seconds", "How much longer it should take.", drain.seconds_left());
-  add("pause_p99_seconds", "The 99th percentile of its pauses.", drain.pause().p99_ms() / 1e3);
-  add("pause_max_seconds", "Its longest pause.", drain.pause().max_ms() / 1e3);
+  add("remaining_seconds", "The drain's estimated remaining time.", drain.seconds_left());
+  add("pause_p99_seconds", "The 99th percentile of the drain's pauses.",
+      drain.pause().p99_ms() / 1e3);
+  add("pause_max_seconds", "The drain's longest pause.", drain.pause().max_ms() / 1e3);
   add("pause_limit_seconds", "The longest pause allowed.", drain.max_pause_us() / 1e6);
-  add("slowdown_ratio", "The most that a guest was held back.", drain.worst_slowdown());
+  add("slowdown_ratio", "The largest share of time for which a guest was throttled.",
+      drain.worst_slowdown());
   const Savings& savings = drain.savings();
-  add("sent_bytes_total", "What the sources of its decided moves sent.", savings.wire_bytes());
+  add("sent_bytes_total", "Bytes sent by the drain's decided moves.", savings.wire_bytes());
   for (const auto& [technique, bytes] :
        {std::pair("zero", savings.zero_bytes()), std::pair("host", savings.host_bytes()),
         std::pair("rack", savings.rack_bytes()),
         std::pair("compression", savings.compression_bytes()),
         std::pair("similarity", savings.similarity_bytes())}) {
-    add("saved_bytes_total", "What did not cross the core.", bytes, {{"technique", technique}});
+    add("saved_bytes_total", "Bytes that did not have to cross the core.", bytes,
+        {{"technique", technique}});
   }
 }
 
@@ -147,7 +152,8 @@ Task<Response> scrape(net::Credentials& credentials, control::Coordinator* coord
   Metrics metrics;
   add_process(metrics, credentials);
   if (coordinator != nullptr) {
-    metrics.add("gangway_coordinator", "Whether this host is it.", coordinator->leading());
+    metrics.add("gangway_coordinator", "Whether this host is the coordinator.",
+                coordinator->leading());
     if (coordinator->leading()) {
       add_cluster(metrics, co_await control::ClusterApi(*coordinator).status());
       add_drains(metrics, control::DrainApi(*coordinator).list_drains());

@@ -22,8 +22,8 @@ using Message = http::request<http::string_body>;
 constexpr Duration kHandshakeTime = 10s;
 constexpr Duration kIdleTime = 60s;  // to send a request, or to take a piece of a reply
 
-// A browser shows its certificate whichever page asks. But it names a foreign page in Origin, and
-// will not send JSON for one without our leave, which we never give.
+// A browser sends its certificate for a request from any site. But it names that site in Origin,
+// and sends JSON for it only with a CORS permission, which we never give.
 void check_origin(const Message& message) {
   const std::string_view origin = message[http::field::origin];
   if (!origin.empty() && !origin.ends_with("://" + std::string(message[http::field::host]))) {

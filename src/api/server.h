@@ -31,9 +31,9 @@ struct Response {
   std::function<Task<Buffer>()> next_piece;
 };
 
-// HTTPS for administrators, viewers and their browsers. It lets in nobody else, lets viewers only
-// GET, and refuses what another site's page makes a browser send. What the handler throws becomes
-// a status and {"error": TEXT}. It lives as long as the loop runs. Loop only.
+// The HTTPS server for administrators, viewers and their browsers. It refuses all other callers,
+// allows viewers only GET, and refuses cross-site requests. An Error from the handler becomes a
+// status and {"error": TEXT}. It lives as long as the loop runs. Loop only.
 class Server {
  public:
   using Handler = std::function<Task<Response>(const Request&)>;

@@ -10,9 +10,9 @@
 
 namespace gangway::api {
 
-// All that a control host serves over HTTPS; docs/api.md describes it. One that is not the
-// coordinator answers for its own health and metrics, and redirects the rest. It lives as long
-// as the loop runs. Loop only.
+// The HTTP API of a control host, which docs/api.md describes. A control host that is not the
+// coordinator answers only for its own health and metrics, and redirects other requests. It lives
+// as long as the loop runs. Loop only.
 class Service {
  public:
   Service(control::Coordinator& coordinator, ledger::Ledger& ledger,

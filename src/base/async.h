@@ -44,7 +44,8 @@ Task<> sleep(Duration duration);
 // Runs a task and returns what it threw, if anything: C++ allows no co_await in a catch block.
 Task<std::optional<Error>> attempt(Task<> task);
 
-// Runs `work`, and `chore` beside it again and again, each time after the rest that it returns.
+// Runs `work`. Meanwhile it runs `periodic` repeatedly, and waits between the runs for the delay
+// that `periodic` returns.
 Task<> with_chore(Task<> work, std::function<Task<Duration>()> chore);
 
 // A condition variable for coroutines.
@@ -55,7 +56,7 @@ class Signal {
   Signal& operator=(const Signal&) = delete;
 
   void notify();  // wakes all who are waiting now
-  // Returns after a notify() or at the deadline. The signal must outlive the wait.
+  // Returns after a notify() or at the deadline. This object must outlive the wait.
   Task<> wait(Time deadline = Time::max());
 
   // Returns whether the condition came true before the deadline.
@@ -72,7 +73,7 @@ class Signal {
   std::list<asio::steady_timer> waiters_;
 };
 
-// Lets a bounded number of coroutines in at a time, in the order of their arrival.
+// A counting semaphore for coroutines. Waiters get their permits in the order of arrival.
 class Gate {
  public:
   struct Leave {
@@ -89,8 +90,8 @@ class Gate {
   Signal changed_;
 };
 
-// Tasks that run side by side. They may refer to the caller's locals only if the caller always
-// reaches join(), so it must not throw in between.
+// A set of tasks that run concurrently. They may refer to the caller's locals only if the caller
+// always reaches join(), so the caller must not throw before that.
 class Group {
  public:
   void start(Task<> task);

@@ -30,7 +30,7 @@ void store_at(uint8_t* to, const T& value) {
   std::memcpy(to, &value, sizeof value);
 }
 
-// Bulk bytes. Copies and slices share them, so whoever fills a buffer does so before passing it on.
+// A reference-counted buffer. Copies and slices share its bytes, so fill it before passing it on.
 class Buffer {
  public:
   Buffer() = default;
@@ -49,7 +49,7 @@ class Buffer {
   size_t size_ = 0;
 };
 
-// From the system's secure generator. Never zero.
+// Returns a random number from the system's secure generator. It is never zero.
 uint64_t random_id();
 
 }  // namespace gangway

@@ -51,7 +51,7 @@ inline Error system_error(std::string_view doing) {
 
 }  // namespace gangway
 
-// For what only a bug of ours could make false. Checked in release builds too: a daemon's death
-// never harms a guest, but carrying on might.
+// Asserts an invariant that only a bug of ours could break. It is checked in release builds too,
+// because a daemon's crash never harms a guest, but continuing might.
 #define GANGWAY_CHECK(condition) \
   ((condition) ? (void)0 : ::gangway::invariant_failed(#condition, __FILE__, __LINE__))

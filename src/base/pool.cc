@@ -121,7 +121,8 @@ void Pool::call_one_more(Priority priority, std::unique_lock<std::mutex> lock) {
       ++crew.threads;
       ++crew.coming;
     } else if (crew.threads == 0) {
-      // Better a slow loop than a guest left paused. With no thread, this is the only job.
+      // No thread could be started, so the job runs on the loop. That is better than leaving a
+      // guest paused. With no thread, this is the only job in the queue.
       const Job job = std::move(crew.queue.back());
       crew.queue.pop_back();
       lock.unlock();

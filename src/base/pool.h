@@ -14,8 +14,9 @@ namespace gangway {
 
 enum class Priority { kUrgent, kNormal };  // kUrgent: a guest is paused, or about to be
 
-// Threads for work that must stay off the loop. They start when needed and end when idle. Called
-// from the loop only. The caller waits, so the work may refer to the caller's locals.
+// A thread pool for work that must not run on the loop. Threads start when they are needed, and end
+// when they are idle. Only the loop may call it. The caller waits, so the work may refer to the
+// caller's locals.
 class Pool {
  public:
   // What cpu_throttle() does with the pool's work. Urgent work is never delayed.
@@ -50,7 +51,7 @@ class Pool {
   struct Crew {
     std::deque<Job> queue;
     size_t threads = 0;
-    // The last to rest is the first to be woken: its caches are warm, and the others can end.
+    // The thread that became idle last is woken first: its caches are warm, and the others can end.
     std::vector<std::shared_ptr<std::condition_variable>> resting;
     size_t coming = 0;  // called, and not yet running
     Time last_called;

@@ -83,11 +83,11 @@ void add_certs_commands(CLI::App& app, Invocation& invocation) {
 
   CLI::App* command = add("issue", "Make DIR/NAME.pem and DIR/NAME.key for each name", issue);
   command->add_option("NAME", options->names, "NAME, or NAME=ADDRESS[,ADDRESS...]")->required();
-  command->add_option("--role", options->role, "What the holders may do")
+  command->add_option("--role", options->role, "The role, which decides what the holders may do")
       ->required()
       ->check(CLI::IsMember(kRoles));
   command->add_option("--rack", options->rack, "The hosts' rack");
-  command->add_option("--days", options->days, "How long they last")
+  command->add_option("--days", options->days, "How many days they are valid")
       ->capture_default_str()
       ->check(CLI::Range(1, 7300));
   command->footer(
@@ -99,7 +99,8 @@ void add_certs_commands(CLI::App& app, Invocation& invocation) {
 
   command = add("revoke", "Add names' certificates to DIR/revoked.pem", revoke);
   command->add_option("NAME", options->names, "Whose certificates")->required();
-  command->add_flag("--superseded", options->superseded, "Spare each name's latest certificate");
+  command->add_flag("--superseded", options->superseded,
+                    "Keep each name's latest certificate valid");
 }
 
 }  // namespace gangway::cli

@@ -12,9 +12,10 @@ struct HttpsStream;
 
 namespace gangway::cli {
 
-// The way to the coordinator. Every request of the API is safe to repeat, so a call goes round the
-// control hosts until the coordinator answers. It then returns the reply or throws the
-// coordinator's Error; if `patience` runs out first, it throws Error::kUnknown. Calls block.
+// The client of the coordinator's API. Every request is safe to repeat, so a call tries the control
+// hosts in turn until the coordinator answers. It then returns the reply, or throws the
+// coordinator's Error. If there is no answer within `give_up_after`, it throws Error::kUnknown.
+// Calls block.
 class Client {
  public:
   struct Waits {
@@ -40,7 +41,8 @@ class Client {
   // Writes the reply's body to the file, and returns its length.
   uint64_t download(const std::string& route, const File& file);
 
-  // Told what is wrong once a call has been held up for a while. By default, standard error.
+  // Is called with the reason when a call has been delayed for a while. By default it prints to
+  // standard error.
   std::function<void(const std::string&)> on_delay;
 
  private:

@@ -49,10 +49,11 @@ int run_command_line(int argc, char** argv) {
   CLI::App app("Gangway empties racks of running virtual machines for maintenance.", "gangway");
   app.require_subcommand(1)->fallthrough();
   app.set_version_flag("--version", "gangway " GANGWAY_VERSION);
-  app.add_option("--config", invocation.config, "Where the cluster is, and who you are")
+  app.add_option("--config", invocation.config,
+                 "The file with the cluster's addresses and your certificate")
       ->envname("GANGWAY_CONFIG")
       ->type_name("FILE");
-  app.add_option("--timeout", invocation.timeout, "How long to look for a coordinator")
+  app.add_option("--timeout", invocation.timeout, "How long to wait for a coordinator to answer")
       ->capture_default_str()
       ->type_name("TIME");
   app.add_flag("--json", invocation.json, "Print JSON");

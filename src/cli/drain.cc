@@ -183,13 +183,19 @@ void add_start_command(CLI::App& app, Invocation& invocation, std::shared_ptr<Op
   command->add_option("PLACE", options->places, "The racks or hosts to empty")->required();
   command->add_option("--to", options->to, "The racks that may take the guests (default: any)")
       ->type_name("RACK");
-  command->add_option("--cap", options->cap, "The most to put on any uplink, such as 25Gbps")
+  command
+      ->add_option("--cap", options->cap,
+                   "The bandwidth limit on each rack's uplink, such as 25Gbps")
       ->type_name("RATE");
   command->add_option("--cpu", options->cpu, "The cores of each host to use (default: 45% of them)")
       ->type_name("CORES");
-  command->add_option("--max-pause", options->max_pause, "The longest pause (default: 300ms)")
+  command
+      ->add_option("--max-pause", options->max_pause,
+                   "The longest downtime of a guest (default: 300ms)")
       ->type_name("TIME");
-  command->add_option("--deadline", options->deadline, "Start only if it can end within this")
+  command
+      ->add_option("--deadline", options->deadline,
+                   "Start only if the drain can end within this time")
       ->type_name("TIME");
   auto* report = command->add_option("--report", options->report, "Write the report here, as JSON")
                      ->type_name("FILE");
@@ -211,7 +217,7 @@ void add_start_command(CLI::App& app, Invocation& invocation, std::shared_ptr<Op
       ->capture_default_str()
       ->group("For comparison");
   command->footer(
-      "The places are cordoned first, and stay so until `gangway uncordon`. Ctrl-C leaves the\n"
+      "The racks and hosts stay cordoned until `gangway uncordon`. Ctrl-C leaves the\n"
       "drain running, and repeating the command attaches to it again.\n\n"
       "Exit status: 0 drained, 1 error, 2 bad input, 3 some guests left behind.\n\n"
       "Examples:\n"
@@ -225,11 +231,12 @@ void add_drain_commands(CLI::App& app, Invocation& invocation) {
   const auto options = std::make_shared<Options>();
   add_start_command(app, invocation, options);
 
-  CLI::App& drains = add_family(app, "drains", "Watch and steer drains");
+  CLI::App& drains = add_family(app, "drains", "Watch and control drains");
   add_command(drains, "list", "List the drains, oldest first", invocation, options, list);
   const auto add = [&](const char* name, const char* summary, auto action) {
     CLI::App* command = add_command(drains, name, summary, invocation, options, action);
-    command->add_option("DRAIN", options->id, "Which (default: the open one, or else the latest)");
+    command->add_option("DRAIN", options->id,
+                        "The drain's id (default: the open drain, or else the latest)");
     return command;
   };
   add("watch", "Show a drain's progress until it ends", attach)
@@ -237,7 +244,7 @@ void add_drain_commands(CLI::App& app, Invocation& invocation) {
       ->type_name("FILE");
   add("report", "Show every move, pause, abort, resend and restart of a drain", report);
   add("pause", "Abort the open moves, and start no more for now", steer(api::SteerDrain::PAUSE));
-  add("resume", "Carry on after a pause", steer(api::SteerDrain::RESUME));
+  add("resume", "Continue a paused drain", steer(api::SteerDrain::RESUME));
   add("cancel", "End a drain, leaving every guest running where it is",
       steer(api::SteerDrain::CANCEL));
   add_command(drains, "set-cap", "Change a drain's cap", invocation, options, set_cap)

@@ -206,7 +206,7 @@ std::string describe_outcome(const api::Drain& drain) {
                         counted(moves.broken_promises(), "move"));
   }
   if (moves.pauses_called_off() > 0) {
-    text += fmt::format("Called off and tried again: {}.\n",
+    text += fmt::format("Cancelled and tried again: {}.\n",
                         counted(moves.pauses_called_off(), "pause"));
   }
   if (drain.worst_slowdown() > 0) {
@@ -223,7 +223,7 @@ std::string describe_outcome(const api::Drain& drain) {
                         fmt::join(drain.uncounted_racks(), ", "));
   }
   if (drain.pages_astray() > 0) {
-    text += fmt::format("  {} crossed besides, in copies of images that had to leave their rack\n",
+    text += fmt::format("  {} also crossed, in image replicas that had to leave their rack\n",
                         counted(drain.pages_astray(), "page"));
   }
   for (const api::Straggler& guest : drain.refusals()) {

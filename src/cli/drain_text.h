@@ -1,4 +1,4 @@
-// A drain in words: before, during and after.
+// These functions describe a drain for a person: before, during and after it.
 #pragma once
 
 #include <string>

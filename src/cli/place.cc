@@ -125,9 +125,9 @@ void add_place_commands(CLI::App& app, Invocation& invocation) {
   command->add_option("RATE", options->cap, "Such as 10Gbps, or none")->required();
   command->footer("The cap in effect is the least of the rack's own and those of its drains.");
 
-  CLI::App& host = add_family(app, "host", "List hosts, and say that one is off");
+  CLI::App& host = add_family(app, "host", "List hosts, or confirm that one is off");
   add(host, "list", "List the hosts", list_hosts);
-  command = add(host, "confirm-off", "Vouch that a silent host has no power", confirm_off);
+  command = add(host, "confirm-off", "Confirm that an unreachable host has no power", confirm_off);
   command->add_option("HOST", options->name, "The host")->required();
   command->footer(
       "Its guests are then started elsewhere. If the host is only cut off, they will run in two\n"
@@ -136,12 +136,17 @@ void add_place_commands(CLI::App& app, Invocation& invocation) {
   CLI::App& group = add_family(app, "group", "Set rules for groups of guests");
   add(group, "list", "List the groups' rules", list_groups);
   command = add(group, "set", "Replace a group's rules", set_group);
-  command->add_option("GROUP", options->name, "As its guests' definitions name it")->required();
-  command->add_flag("--separate-hosts", options->separate_hosts, "Keep them on different hosts");
-  command->add_option("--most-moving", options->most_moving, "How many may move at once")
+  command->add_option("GROUP", options->name, "The group, as the guests' definitions name it")
+      ->required();
+  command->add_flag("--separate-hosts", options->separate_hosts,
+                    "Anti-affinity: keep the group's guests on different hosts");
+  command
+      ->add_option("--most-moving", options->most_moving,
+                   "Disruption budget: how many of its guests may move at once")
       ->check(CLI::Range(1, 1'000'000));
   command
-      ->add_option("--max-pause", options->max_pause, "Their longest pause, in place of a drain's")
+      ->add_option("--max-pause", options->max_pause,
+                   "The longest downtime of its guests, instead of the drain's limit")
       ->type_name("TIME");
   add(group, "delete", "Remove a group's rules", delete_group)
       ->add_option("GROUP", options->name, "The group")

@@ -13,7 +13,7 @@ struct Options {
   std::string store_id;
 };
 
-// " (silent: a, b)", or nothing if there are no names.
+// " (unreachable: a, b)", or nothing if there are no names.
 std::string aside(std::string_view what, std::vector<std::string> names) {
   if (names.empty()) return "";
   if (const size_t count = names.size(); count > kMostNamesShown) {
@@ -32,7 +32,7 @@ std::vector<std::string> names_where(const Items& items, Test test) {
   return names;
 }
 
-// "3 of 4 live (silent: d)"
+// "3 of 4 live (unreachable: d)"
 template <typename Items, typename Test>
 std::string census(const Items& items, std::string_view good, std::string_view bad, Test is_good) {
   const auto others = names_where(items, std::not_fn(is_good));
@@ -116,7 +116,7 @@ void status(Invocation& invocation, const Options&) {
       {"Images", fmt::format("{} saved, {} short of copies, {} unreachable", images.images(),
                              images.short_of_copies(), images.unreachable())});
   if (images.astray() > 0) {
-    columns.add({"", fmt::format("{} with a copy outside their rack", images.astray())});
+    columns.add({"", fmt::format("{} with an off-rack replica", images.astray())});
   }
   columns.add({"Drains", status.open_drains().empty()
                              ? "none open"
@@ -144,14 +144,16 @@ void add_status_commands(CLI::App& app, Invocation& invocation) {
   add_command(app, "status", "Show the health of the store, hosts and images", invocation, options,
               status);
   CLI::App* command = add_command(app, "events", "Show who did what", invocation, options, events);
-  command->add_option("--limit", options->limit, "How many of the latest")
+  command->add_option("--limit", options->limit, "How many of the latest events to show")
       ->capture_default_str()
       ->check(CLI::Range(1, 10'000));
-  command->add_option("--drain", options->drain, "Only this drain's")->type_name("DRAIN");
+  command->add_option("--drain", options->drain, "Show only this drain's events")
+      ->type_name("DRAIN");
 
-  CLI::App& store = add_family(app, "store", "Settle a dispute about the store");
-  command = add_command(store, "accept", "Make hosts follow a store that lacks what they have seen",
-                        invocation, options, accept_store);
+  CLI::App& store = add_family(app, "store", "Resolve a dispute between hosts and the store");
+  command =
+      add_command(store, "accept", "Make hosts obey a store that is older than what they have seen",
+                  invocation, options, accept_store);
   command->add_option("STORE", options->store_id, "Its id, from `gangway status`")->required();
   command->footer(
       "Use it only if the right store is lost for good. Guests that have moved since this store's\n"

@@ -1,4 +1,4 @@
-// Small helps for printing to people.
+// Helpers that format text for people.
 #pragma once
 
 #include <string>

@@ -22,7 +22,7 @@ struct Options {
   bool follow = false;
 };
 
-// Repeats a request until none of its guests is on its way in or out any more.
+// Repeats a request until none of its guests is still starting or being deleted.
 api::VmList settle(Client& client, const std::string& route,
                    const google::protobuf::Message& request) {
   const auto is_unsettled = [](const api::Vm& vm) {
@@ -178,23 +178,25 @@ void add_vm_commands(CLI::App& app, Invocation& invocation) {
       "It returns once they all run. A guest that exists with the same definition is left as it\n"
       "is, so the command is safe to repeat.");
   add(vm, "list", "List the guests", list);
-  add(vm, "delete", "End guests, and forget them and their images", remove_guests)
+  add(vm, "delete", "Stop guests, and delete them and their images", remove_guests)
       ->add_option("NAME", options->names, "The guests")
       ->required();
-  add(vm, "reboot", "Start stranded guests afresh from their definitions", reboot)
+  add(vm, "reboot", "Boot failed guests again from their definitions", reboot)
       ->add_option("NAME", options->names, "The guests")
       ->required();
   command = add(vm, "console", "Print the last 64 KiB of a guest's serial console", console);
   command->add_option("NAME", options->name, "The guest")->required();
-  command->add_flag("--follow", options->follow, "Go on printing, across moves, until Ctrl-C");
+  command->add_flag("--follow", options->follow, "Keep printing, across moves, until Ctrl-C");
   command = add(vm, "export-image", "Save a guest's memory as of its last move, raw", export_image);
   command->add_option("NAME", options->name, "The guest")->required();
-  command->add_option("FILE", options->file, "Where to put it")->required();
+  command->add_option("FILE", options->file, "The file to write")->required();
 
   CLI::App& image = add_family(app, "image", "Manage the images that moves leave in the vaults");
-  command = add(image, "prune", "Forget images, and reclaim their space", prune);
-  auto* names = command->add_option("NAME", options->names, "Only these guests'");
-  auto* age = command->add_option("--older-than", options->older_than, "Only those this old")
+  command = add(image, "prune", "Delete images, and free their space", prune);
+  auto* names = command->add_option("NAME", options->names, "Only the images of these guests");
+  auto* age = command
+                  ->add_option("--older-than", options->older_than,
+                               "Only images that are at least this old")
                   ->type_name("TIME");
   command->add_flag("--all", options->all, "Every image")->excludes(names, age);
   command->footer("A guest without an image is rebooted, not restored, if its host loses power.");

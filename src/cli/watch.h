@@ -10,8 +10,9 @@ enum class Progress {
   kNone,
 };
 
-// Shows a drain's progress until it has finished, however long the coordinator may be away, and
-// returns its last state. Ctrl-C ends the program, saying that the drain goes on.
+// Shows a drain's progress until it has finished, and returns its last state. It waits for an
+// unreachable coordinator without limit. Ctrl-C ends the program, with a message that the drain
+// continues.
 api::Drain watch(Client& client, api::Drain drain, Progress progress);
 
 }  // namespace gangway::cli

@@ -102,7 +102,7 @@ Task<> ClusterApi::confirm_off(api::ConfirmOff request, std::string actor) {
   const auto* record = ledger_.hosts.find(host);
   if (record == nullptr) throw Error(Error::kNotFound, "there is no host {}", host);
   const std::string boot_id = record->boot_id();
-  // Its lead may be about to notice.
+  // The host's leader may be about to notice that it is gone.
   if (!co_await cluster.term.until([&] { return cluster.racks.away(host); },
                                    RackLinks::kPatience + reconciler->cluster.network.patience())) {
     throw Error(Error::kConflict, "{} is not off: its rack's lead still hears from it", host);

@@ -6,8 +6,8 @@
 
 namespace gangway::control {
 
-// What every part of the coordinator works from in one term: the ledger, the racks' reports, and
-// the room that has been promised to guests whose records do not show it yet. Loop only.
+// The state that all parts of the coordinator share in one term: the ledger, the racks' reports,
+// and the room that is reserved for guests whose records do not show it yet. Loop only.
 class ClusterView {
  public:
   ClusterView(const Settings& settings, Records& records, ledger::Election& election,

@@ -135,7 +135,7 @@ Task<api::Drain> DrainApi::steer_drain(api::SteerDrain request, std::string acto
     }
     return Event{actor, "drain", listed(drain.places()), request.id(), done};
   });
-  // A cancellation is worth reporting only once every guest is back at rest.
+  // A cancellation is reported only when no guest is moving any more.
   const bool cancelling = request.action() == api::SteerDrain::CANCEL;
   co_await reconciler->cluster.term.until(
       [&] { return !cancelling || !records_.open_drains().contains(request.id()); }, 5s);

@@ -94,7 +94,8 @@ const proto::GuestRecord& existing(const ledger::Ledger& ledger, const std::stri
   throw Error(Error::kNotFound, "there is no guest {}; `gangway vm list` lists them", name);
 }
 
-// To an administrator a guest runs only once it really does, not when it has leave to.
+// An administrator is told that a guest runs only when it really does, and not when it is merely
+// allowed to.
 State::State seen_state(const proto::GuestRecord& guest) {
   return guest.state() == State::RUNNING ? guest.starting() : guest.state();
 }

@@ -43,7 +43,7 @@ void RackLinks::step(Changes& changes) {
   }
   if (changes.leads) follow_leads();
   const Time long_ago = now() - kPatience;
-  // If it is this process that has stood still, the racks are not to blame for the silence.
+  // If this process itself was stopped, the racks' silence is no sign that they have failed.
   const bool stalled = now() > std::exchange(last_step_, now()) + kIdleBeat;
   for (auto& [rack, link] : links_) {
     if (stalled) link.heard = now();
@@ -185,7 +185,7 @@ void RackLinks::update_health(const std::string& rack) {
     if (heard != link.heard_hosts.end() && !link.given_up) {
       hosts_[host].disk_free = heard->disk_free_bytes();
       hosts_[host].bytes_per_second = heard->bytes_per_second();
-      // It may have been back before it was missed.
+      // The host may have restarted so quickly that its absence was not noticed.
       const std::string boot_id = std::exchange(hosts_[host].boot_id, heard->boot_id());
       if (!boot_id.empty() && boot_id != heard->boot_id()) links_[rack].failed_at = now();
       mark(host, Health::kLive);

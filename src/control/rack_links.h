@@ -19,8 +19,8 @@ struct RackSpec {
   double unordered_bytes = 0;
 };
 
-// The coordinator's line to every rack's lead: it keeps each told of its RackSpec, and remembers
-// what each reports. Loop only.
+// The coordinator's connections to all racks' leaders. It sends each leader its RackSpec, and keeps
+// each leader's last report. Loop only.
 class RackLinks {
  public:
   // Long enough for a rack to replace its lead. Meanwhile its hosts are taken to be as they were.
@@ -34,8 +34,8 @@ class RackLinks {
   void close();
 
   void set_spec(const std::string& rack, RackSpec spec);
-  // Has the host reconcile one guest, or everything. Best effort; a host that was away is always
-  // asked to reconcile everything on its return.
+  // Asks a host to reconcile one guest, or all. The request may be lost. A host that was
+  // unreachable is always asked to reconcile all when it returns.
   void request_reconcile(const std::string& host, const std::string& guest = {});
 
   // A host is neither live nor away until its rack has been heard from or given up on.

@@ -14,7 +14,7 @@ using Names = std::set<std::string>;
 
 constexpr std::string_view kSilentRacks = "racks";
 
-// What to look at again.
+// The records that have changed since the last step.
 struct Changes {
   Names guests;
   std::vector<std::string> moves;  // newly decided
@@ -25,8 +25,8 @@ struct Changes {
   bool leads = false;
 };
 
-// The ledger with the coordinator's own tables, and indexes that spare it from scanning them. It is
-// kept up on every control host, so that any of them can take over at once. Loop only.
+// The ledger, with the coordinator's own tables and with indexes that avoid full scans. Every
+// control host keeps it current, so that any of them can take over at once. Loop only.
 class Records {
  public:
   explicit Records(ledger::Ledger& ledger);  // before the replica starts

@@ -13,7 +13,7 @@ Task<> hail(net::Network& network, proto::LeadRecord lead) {
   const net::ConnectionPtr connection = co_await network.dial(lead.host(), lead.address());
   const auto call = [&]() -> Task<> { co_await connection->call<proto::Done>(proto::Hail()); };
   const auto error = co_await attempt(call());
-  connection->close("it has been hailed");
+  connection->close("the ping has been answered");
   if (error) throw Error(*error);
 }
 

@@ -35,8 +35,8 @@ void raise_descriptor_limit() {
   setrlimit(RLIMIT_NOFILE, &limit);
 }
 
-// There is no orderly shutdown to get wrong. Guests are processes of their own, and all that a
-// daemon promises must hold after a crash anyway.
+// There is no orderly shutdown. Guests are separate processes, and all of the daemon's promises
+// must hold after a crash anyway.
 Task<> exit_when_asked() {
   asio::signal_set signals(loop(), SIGTERM, SIGINT);
   const int signal = co_await signals.async_wait(asio::use_awaitable);
@@ -83,7 +83,7 @@ int main(int argc, char** argv) {
   app.add_subcommand("store", "Run this control host's member of the store")
       ->callback([&] { options.store = true; })
       ->add_option("--abandon", options.abandon,
-                   "Go on without this absent member, and any decision that only it holds")
+                   "Continue without this lost member, and without any decision that only it has")
       ->type_name("MEMBER");
   app.footer("Stopping or restarting the daemon leaves its guests running.");
 

@@ -1,4 +1,5 @@
-// The three things that gangwayd can be. Each builds its parts, and runs until the process ends.
+// The three roles of gangwayd. Each function builds the parts of its role, and runs until the
+// process ends.
 #pragma once
 
 #include "base/async.h"

@@ -23,7 +23,7 @@ struct CoreTransfer {
   static uint64_t id_of(vault::LogId log, vault::Extent frame) { return log + frame.bits; }
 };
 
-// What one host knows of one gang's crossings into one rack.
+// One host's record of one gang's transfers across the core into one rack.
 class CoreTransferLog {
  public:
   void add(CoreTransfer crossing) { known_.push_back(std::move(crossing)); }

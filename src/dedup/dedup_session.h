@@ -10,8 +10,8 @@
 
 namespace gangway::dedup {
 
-// All that this host does for one gang as a member of a destination rack: what it has, what it is
-// getting, its log, and its shards of the index. Loop only.
+// A destination host's state for one gang: the pages that it has, the pages that it is getting, its
+// log, and its shards of the index. Loop only.
 class DedupSession : public std::enable_shared_from_this<DedupSession> {
  public:
   DedupSession(proto::Gang gang, vault::Vault& vault, rack::Member& member, RackPeers& peers,

@@ -7,7 +7,7 @@
 
 namespace gangway::dedup {
 
-// The pages that some transfer on this host has undertaken to get, so that nobody gets one twice.
+// Tracks the pages that some transfer on this host is getting, so that no page is requested twice.
 // Loop only.
 //
 // Waits can never form a circle. A transfer of this host may wait for a page in any stage, but only

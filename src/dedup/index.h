@@ -39,11 +39,11 @@ class ByName {
   std::vector<Shard> shards_{kShards};
 };
 
-// A dedup server's shards of one gang's index: which host has, or is bringing, each page. A state
-// machine without I/O.
+// A dedup server's shards of one gang's index. It says which host has each page, or is pulling it.
+// A state machine without I/O.
 //
-// Nothing is ever released. A host that is named and turns out not to have the page is replaced by
-// whoever found that out, and the generation lets only the first of them succeed.
+// A claim is never released. If a listed host turns out not to have the page, the host that found
+// this out takes its place. The generation ensures that only the first such host succeeds.
 class Index {
  public:
   using Host = uint16_t;  // from 1
@@ -53,11 +53,12 @@ class Index {
     bool operator==(const Entry&) const = default;
   };
 
-  // Who has the page; or nothing, if it is now the claimant's to bring. A claimant can be told that
-  // it has the page itself, as when it has lost its disk, and should then ask its mirror.
+  // Returns the host that has the page, or nothing if the claimant must now pull it. The answer can
+  // be the claimant itself, for example if it has lost its disk. It should then ask its mirror.
   std::optional<Entry> claim(page::Name name, Host claimant, std::optional<Entry> failed = {});
 
-  // For filling a shard. A stored page is a better answer than one that a guest may overwrite.
+  // Adds a page while a shard is being rebuilt. A stored page replaces one that is only in a guest,
+  // since the guest may overwrite that.
   void announce(page::Name name, Host holder, bool stored);
   void drop(size_t shard);
 

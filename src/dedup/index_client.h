@@ -6,11 +6,11 @@
 namespace gangway::dedup {
 
 struct Answer {
-  std::string_view holder;  // empty: the page is this host's to bring
+  std::string_view holder;  // empty: the page is this host's to pull
   uint16_t generation = 0;
 };
 
-// What a holder that was named turned out not to have.
+// Reports that a holder from the index did not have some pages.
 struct HolderMiss {
   std::string holder;
   uint64_t view = 0;  // in which it was named
@@ -23,7 +23,7 @@ struct Claimed {
   std::shared_ptr<const void> owner;  // of the answers
 };
 
-// Claims one gang's pages at the servers of their shards, and rides out the loss of a server. Loop
+// Claims one gang's pages at the servers of their shards, and retries when a server is lost. Loop
 // only.
 //
 // One offer has only a few names for each server, and a message costs as much as a hundred names.
@@ -33,9 +33,9 @@ class IndexClient {
  public:
   IndexClient(RackPeers& peers, std::string gang) : peers_(peers), gang_(std::move(gang)) {}
 
-  // Every answer is from the present view: the caller must note what is its to bring before it next
-  // waits, so that a new server that collects from this host hears of it. Throws once `abandoned`
-  // says so.
+  // Every answer is from the current view. The caller must record which pages it is to pull before
+  // its next co_await, so that a new server learns of them when it rebuilds a shard. Throws when
+  // `abandoned` returns true.
   Task<Claimed> claim(std::span<const page::Name> names, const HolderMiss* miss,
                       const std::function<bool()>& abandoned,
                       Priority priority = Priority::kNormal);

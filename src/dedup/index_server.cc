@@ -7,7 +7,8 @@
 namespace gangway::dedup {
 namespace {
 
-// Between two replies that no claim waits for. Each takes both loops for some tens of milliseconds.
+// The delay between two replies that no claim waits for. Each reply keeps both hosts' loops busy
+// for some tens of milliseconds.
 constexpr Duration kRestInCatchUp = 500ms;
 
 }  // namespace

@@ -7,9 +7,10 @@
 
 namespace gangway::dedup {
 
-// This host's part of one gang's index. Before it answers for a shard that is new to it, it
-// collects that shard from every live host: at the start of the gang, and whenever another server
-// is lost. What a host that has restarted holds is added later, while claims go on. Loop only.
+// Serves this host's shards of one gang's index. Before it answers for a new shard, it rebuilds
+// that shard from the pages of every live host. That happens at the start of the gang, and whenever
+// another server is lost. The pages of a host that has restarted are added later, while claims
+// continue. Loop only.
 class IndexServer : public std::enable_shared_from_this<IndexServer> {
  public:
   IndexServer(RackPeers& peers, std::string gang) : peers_(peers), gang_(std::move(gang)) {}

@@ -75,7 +75,8 @@ void LocalPageStore::add_other(const std::shared_ptr<vault::Log>& log, vault::Ex
 }
 
 void LocalPageStore::note_placed(page::Name name, ResidentId resident, PageNumber page) {
-  // A reference that has held so far is likely to be to a cold page, and a new one to a hot page.
+  // The old reference is kept. One that has stayed valid so far is probably to a cold page, and a
+  // new one to a hot page.
   Own* own = find_own(name);
   if (own != nullptr && own->ref.resident == 0) own->ref = {resident, page};
 }
@@ -134,7 +135,7 @@ std::pair<LogIndex*, vault::Location> LocalPageStore::find_stored(page::Name nam
 Task<std::vector<VerifiedPages>> LocalPageStore::read(std::span<const page::Name> names,
                                                       IndexList which, const page::Namer& namer,
                                                       Priority priority, bool& damaged) {
-  // Each turn tries the best place left for every page, and forgets the places that fail.
+  // Each pass tries the best remaining source of every page, and forgets the sources that fail.
   Reading reading{names, namer, priority, damaged, {}, std::move(which)};
   while (!reading.unresolved.empty()) {
     std::ranges::sort(reading.unresolved);

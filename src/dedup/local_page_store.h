@@ -8,17 +8,18 @@
 
 namespace gangway::dedup {
 
-// The pages that this host can produce for one gang, by name: from the memory of its guests, which
-// is quick but may have been overwritten, or else from its logs. Loop only.
+// Finds the pages that this host can supply for one gang, by fingerprint. It reads them from a
+// guest's memory if it can, which is fast, but the guest may have overwritten them. Otherwise it
+// reads them from the logs. Loop only.
 class LocalPageStore {
  public:
-  // Makes known the pages of a guest that runs here. Before anything else is called.
+  // Adds the pages of a guest that runs here. Call it before any other method.
   Task<> add_pages_of(std::shared_ptr<ResidentMemory> memory, page::Namer namer);
-  // For note_placed(). Null gives 0.
+  // Registers memory for note_placed(), and returns its id. The id of null is 0.
   ResidentId add_resident(std::shared_ptr<ResidentMemory> memory);
 
-  // Makes known the pages of a frame of the log that this host is writing now. They have been put
-  // at `pages` of `resident`.
+  // Adds the pages of a frame of the log that this host is writing. They have also been written to
+  // `pages` of `resident`.
   void add_own(const std::shared_ptr<vault::Log>& log, vault::Extent extent,
                const vault::Frame::Label& label, std::span<const page::Hashes> hashes,
                ResidentId resident, std::span<const PageNumber> pages);
@@ -39,8 +40,9 @@ class LocalPageStore {
   bool has(page::Name name) { return find(name).is_fast || has_in_other_log(name); }
   void evict(page::Name name);  // the own log's copy is damaged
 
-  // Those of `which` that it really has. It forgets the others, and sets `damaged` if a log failed.
-  // Where the own log has a page of that name, it is that very page and not a namesake.
+  // Returns those pages of `which` that this host really has, and forgets the others. It sets
+  // `damaged` if a log could not be read. If the own log has a page with that fingerprint, the
+  // result is that very page, and not another with an equal fingerprint.
   Task<std::vector<VerifiedPages>> read(std::span<const page::Name> names, IndexList which,
                                         const page::Namer& namer, Priority priority, bool& damaged);
 

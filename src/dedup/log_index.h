@@ -8,9 +8,9 @@
 
 namespace gangway::dedup {
 
-// Which pages one log holds, by name, and where. A host lists every page of its own log and of the
-// one that it mirrors, so the names lie in one dense list for each frame, and the hash tables hold
-// only four bytes that point into those. Loop only.
+// Maps a fingerprint to its location in one log. A host indexes every page of its own log and of
+// the log that it mirrors, so this must be small. The fingerprints are in one dense list for each
+// frame, and the hash tables hold only four bytes that point into those lists. Loop only.
 class LogIndex {
  public:
   struct Entry {

@@ -22,7 +22,7 @@ class RackPeers {
   // An index in names(), which must not be empty.
   size_t server_of(size_t shard);
 
-  // Waits a moment for that view to arrive. Throws Error::kConflict.
+  // Waits briefly until this host has that view. Throws Error::kConflict if it does not come.
   Task<> agree_on(uint64_t view);
   // After a failed call: returns when it is worth another try.
   Task<> back_off() { return changed_.wait(now() + 50ms); }

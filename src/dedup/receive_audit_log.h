@@ -12,7 +12,7 @@ class ReceiveAuditLog {
  public:
   explicit ReceiveAuditLog(const Path& path);  // an empty path turns it off
 
-  // The receipts log the batch's further progress.
+  // Logs a batch. The callbacks that it returns log when the batch is replicated and synced.
   vault::Receipts note(const std::string& gang, std::string_view isolated_tenant,
                        const VerifiedPages& pages, size_t wire_bytes);
 

@@ -23,9 +23,9 @@ constexpr size_t kCostOfFrame = 100;
 const char* cause(vault::Origin origin) {
   switch (origin) {
     case vault::Origin::kCoreAfterLostHost:
-      return "the host that had brought it was lost";
+      return "the host that had pulled it was lost";
     case vault::Origin::kCoreAfterDamage:
-      return "its stored copies were damaged";
+      return "its stored replicas were damaged";
     default:
       return "its first holder was away, or had lost it, when it was claimed again";
   }
@@ -51,8 +51,9 @@ Task<FrameIds> read_record(RackPeers& peers, const proto::ListCrossings& request
   co_return seen;
 }
 
-// Names cross the core only for the frames that the rack has forgotten, which are mostly none. A
-// source that has more to say than can be kept is not believed, and so vouches for nothing.
+// Fingerprints cross the core only for the frames that the rack has forgotten, and usually there
+// are none. If a source's list is too long to keep, it is ignored, and that source confirms
+// nothing.
 Task<> merge_source_log(net::Connection& source, const std::string& gang, const FrameIds& known,
                         CoreTransferLog& record, proto::TallyReply& result) {
   size_t heard = 0;

@@ -1,9 +1,9 @@
 // Counts a gang's resends into this rack.
 //
-// Whoever pulls a page after a failure cannot always know whether it had crossed before. The record
-// of crossings does (core_transfer_log.h). First one host completes the rack's record from the
-// sources'. Then the hosts divide the names among them, and each counts those that crossed in
-// several frames.
+// A host that pulls a page after a failure cannot always know whether the page has crossed before.
+// The records of core transfers do know (core_transfer_log.h). First, one host completes the rack's
+// records from the sources' records. Then the hosts divide the fingerprints among them, and each
+// counts those that crossed in several frames.
 #pragma once
 
 #include "dedup/core_transfer_log.h"

@@ -5,13 +5,13 @@
 
 namespace gangway::dedup {
 
-// What this host has sent, kept in memory until a while after its gang has closed. It lives as long
-// as the loop runs. Loop only.
+// Records the pages that this host has sent, in memory, until a while after their gang has closed.
+// It lives as long as the loop runs. Loop only.
 class SentLog {
  public:
   explicit SentLog(rack::Member& member);
 
-  // Where to note all that a move gets across, from before it sends its first page.
+  // Returns the log in which a move records its transfers. Call it before the move sends a page.
   std::shared_ptr<CoreTransferLog> open_move(const proto::MoveOrder& order);
 
  private:

@@ -18,8 +18,8 @@ struct VerifiedPages {
   Buffer packed;                         // `bytes` compressed, if they came that way
   std::vector<page::BlockMask> changes;  // if they came as deltas: against what the table says
 
-  // Keeps those of `bytes` that are what `which` says, and have the low half of a tag where one
-  // other than 0 is given. Any thread.
+  // Hashes `bytes`, and keeps the pages that have the fingerprints that `which` selects. Where
+  // `tags` has a value other than 0, the low half of the page's tag must equal it too. Any thread.
   static VerifiedPages verify(Buffer bytes, IndexList which, std::span<const page::Name> names,
                               const page::Namer& namer, std::span<const uint64_t> tags = {});
   // The same for pages that came compressed. Throws Error::kCorrupt.

@@ -4,8 +4,9 @@
 
 namespace gangway::etcd {
 
-// Asks one of several equivalent servers, and races it against the next whenever it fails or is
-// slow. The request must be safe to repeat. It must outlive every request. Loop only.
+// Sends a hedged request: it asks one of several equivalent servers, and also the next whenever one
+// fails or is slow. The request must be safe to repeat. This object must outlive every request.
+// Loop only.
 class Hedge {
  public:
   Hedge(size_t servers, size_t first) : servers_(servers), preferred_(first) {}

@@ -31,7 +31,7 @@ Task<> hash_cold_pages(LocalGuest& guest) {
 
 Task<> hash_in_background(std::shared_ptr<LocalGuest> guest) {
   for (Duration rest = kMinRest; !guest->retired(); rest = std::min(rest + rest / 4, kMaxRest)) {
-    // A guest that has died is the agent's business.
+    // The agent deals with a guest that has died.
     if (co_await attempt(hash_cold_pages(*guest)) && !guest->process().is_alive()) break;
     co_await guest->wait_until_retired(
         now() + std::max(rest, kRestPerScanCost * guest->tracker().scan_cost()));

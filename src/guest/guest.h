@@ -29,8 +29,8 @@ class AccessWatch {
   virtual Doubt doubt() const = 0;  // does not block
 };
 
-// One copy of a guest: a process of its own, which outlives the daemon and this object. This is
-// all that the engine knows of emulated guests and QEMU alike.
+// The virtual machine monitor of one instance. It is a separate process, which outlives the daemon
+// and this object. The rest of Gangway knows emulated guests and QEMU only through this interface.
 //
 // Every call but memory() may block, for a bounded time, and throws Error. Any thread may call;
 // take_dirty() may overlap itself and the others, and waits only for the process to come up.
@@ -41,16 +41,18 @@ class Guest {
   // All of its memory, mapped shared. Valid while this object lives, even if the process has died.
   virtual MutableBytes memory() = 0;
 
-  // Whether the kernel has yet to provide any of these pages. That proves them zero, and to read
-  // them would make it provide them.
+  // Returns whether the kernel has allocated none of these pages. Such pages are zero, and reading
+  // them would allocate them.
   virtual bool is_hole(PageRange) { return false; }
 
-  // Has the kernel provide these pages, and leaves their content alone. False if it has no room.
+  // Makes the kernel allocate these pages, without changing their content. Returns false if it has
+  // no memory.
   virtual bool provide(PageRange) { return true; }
 
-  // Those of these pages that the process may have written since the last call, in order. The first
-  // call starts the tracking, and may report anything. It reports a direct read when that starts,
-  // and does not see writes through memory(). Nothing if the kernel cannot track at all.
+  // Returns those of these pages that the process may have written since the last call, in order.
+  // The first call starts the tracking, and may report anything. A direct read is reported when it
+  // starts. Writes through memory() are not reported. Returns nothing if the kernel cannot track
+  // writes at all.
   virtual std::optional<std::vector<PageRange>> take_dirty(PageRange within) = 0;
 
   // The evidence that take_dirty() misses nothing else, which MemoryVerifier puts together. It must
@@ -68,8 +70,9 @@ class Guest {
   virtual void pause() = 0;
   virtual void resume() = 0;
 
-  // Holds the guest back for this share of its time; 0 lifts that. It lapses by itself unless it
-  // is repeated within two seconds, so that a daemon's death cannot leave a guest slowed.
+  // Throttles the guest for this share of its time; 0 ends the throttle. The throttle expires
+  // unless the call is repeated within two seconds, so that a daemon's death cannot leave a guest
+  // throttled.
   virtual void slow_down(double share) = 0;
 
   // Why no move could succeed while the guest stays as it is. Empty if one could.

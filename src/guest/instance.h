@@ -10,8 +10,8 @@
 
 namespace gangway::guest {
 
-// What every kind of guest is made of: a process and a memory file, found again through the files
-// of its directory.
+// The process and the memory file that every kind of guest has. A later daemon finds them through
+// the files in the instance's directory.
 //
 //   memory    its RAM. Only the daemon's user may open it; the process inherits a descriptor
 //   process   who the process is: see Process
@@ -33,8 +33,8 @@ class Instance {
   Instance& operator=(const Instance&) = delete;
   ~Instance();
 
-  // Once, after start(). `talk` returns when the process is ready for use. If it throws, the
-  // process is ended and the error includes what that had printed.
+  // Call this once, after start(). `talk` must return when the process is ready for use. If it
+  // throws, the process is ended, and the error includes the process's output.
   void greet(const std::function<void()>& talk) const;
 
   const Path& directory() const { return directory_; }
@@ -45,7 +45,7 @@ class Instance {
   std::unique_ptr<AccessWatch> watch_access() const;
   const Process& process() const { return process_; }
   Tracker& tracker() { return tracker_; }
-  // To follow an error's text: what the process has printed since the last call, if anything.
+  // Returns what the process has printed since the last call, to be appended to an error's text.
   std::string last_words() const;
 
  private:
@@ -59,7 +59,7 @@ class Instance {
   MutableBytes memory_;
 };
 
-// The half of Guest that does not depend on the kind.
+// The part of Vmm that is the same for every kind of guest.
 class InstanceGuest : public Guest {
  public:
   explicit InstanceGuest(std::unique_ptr<Instance> instance) : instance_(std::move(instance)) {}

@@ -7,7 +7,7 @@
 
 namespace gangway::guest {
 
-// A guest's process on this host, with what is known of its pages. Loop only.
+// One instance on this host, with the hashes and the dirty state of its pages. Loop only.
 class LocalGuest : public std::enable_shared_from_this<LocalGuest> {
  public:
   // A copy that was started empty is known to be all zeros. Of any other, nothing is known yet.
@@ -24,7 +24,7 @@ class LocalGuest : public std::enable_shared_from_this<LocalGuest> {
   size_t pages() const { return table_.size(); }
   size_t stretches() const { return (pages() - 1) / page::Table::kPagesInStretch + 1; }
 
-  // Whoever uses the table, or anything below, holds this while the guest runs here.
+  // While the guest runs here, a caller must hold this lock to use the table or any method below.
   Task<Gate::Pass> lock() { return lock_.enter(); }
   bool leaving = false;  // a move holds the lock, and will for long
   page::Table& table() { return table_; }
@@ -38,7 +38,8 @@ class LocalGuest : public std::enable_shared_from_this<LocalGuest> {
   void mark_stale(PageNumber page) { tracker_.set_stale(page); }
   double dirty_bytes_per_second() const { return tracker_.dirty_bytes_per_second(); }
 
-  // The pages that are not what the table says, whatever tracking has seen.
+  // Reads all memory, and returns the pages that differ from the table. It does not rely on dirty
+  // tracking.
   Task<std::vector<PageNumber>> sweep(Priority priority, page::Table::Checkpoint checkpoint = {});
   // How fast an urgent sweep would read on this host, judging by a few stretches on one thread.
   Task<double> measure_read_bytes_per_second();
@@ -56,8 +57,8 @@ class LocalGuest : public std::enable_shared_from_this<LocalGuest> {
   void place(PageNumber page, Bytes content, const page::Hashes& hashes);
   // The stretches that held only zeros when they were last hashed, in order.
   std::vector<uint32_t> blank_stretches() const;
-  // Has the kernel provide all but those, so that neither a move nor its pause waits for memory. It
-  // goes from stretch `first` to the end, and then on from the beginning.
+  // Makes the kernel allocate all chunks except `zero_chunks`, so that neither a move nor its pause
+  // waits for memory. It goes from chunk `first` to the end, and then continues from the beginning.
   Task<> fault_in(std::vector<uint32_t> blank = {}, size_t first = 0);
 
   // Starts hash_in_background(), which goes on until retire().

@@ -34,7 +34,7 @@ Task<Duration> MemoryVerifier::quiesce() {
     watch_ = co_await blocking().run([&] { return guest_.process().watch_access(); });
   }
   // A page that is pinned after the inspection loses its protection. No scan may protect it again
-  // before the quiet moment, or the pin would go unnoticed.
+  // before the quiet stop, or the pin would go unnoticed.
   const Gate::Pass no_scans = co_await guest_.tracker().hold_scans();
   co_await inspect(Priority::kNormal);
   if (!watch_) note_doubt("its hypervisor offers no evidence");
@@ -48,7 +48,7 @@ Task<Duration> MemoryVerifier::quiesce() {
     return quiet;
   };
   if (stage_ == Stage::kHasRun && !co_await blocking().run(wait_for_io, Priority::kUrgent)) {
-    note_doubt("its I/O could not be quieted");
+    note_doubt("the guest's I/O could not be quiesced");
   }
   unchecked_ |= guest_.tracker().take_reported();
   co_return stop;

@@ -7,11 +7,11 @@ namespace gangway::guest {
 // Finds the pages of one end of a move that differ from their hashes in the table. In the pause it
 // reads only what could have changed, if it has evidence of that, and otherwise all memory.
 //
-// The evidence begins at a quiet moment, when no I/O is in flight and the memory has no way into it
+// The evidence begins at a quiet stop, when no I/O is in flight and the memory has no way into it
 // but the tracked mapping. From then on, whatever writes a page either breaks its protection or
 // finds it broken, so some later scan reports the page. It need not be the last scan: a direct read
 // is reported when it starts, and lands later. A page may therefore go unread in the pause if it
-// was read after the quiet moment, no scan has reported it since, and its hashes have not been set
+// was read after the quiet stop, no scan has reported it since, and its hashes have not been set
 // again.
 //
 // Loop only, one call at a time. Its user is the only user of the guest's table.
@@ -29,7 +29,7 @@ class MemoryVerifier {
   // Looks at the guest's own process for a doubt. It is quick.
   Task<> inspect(Priority priority);
 
-  // Makes a quiet moment, and returns how long the guest stood still for it. The first scan must
+  // Makes a quiet stop, and returns how long the guest stood still for it. The first scan must
   // be over. Repeating it spares the pause the pages that were written only before.
   Task<Duration> quiesce();
   bool has_quiesced() const { return watch_ != nullptr; }
@@ -62,7 +62,7 @@ class MemoryVerifier {
   Doubt doubt_;
   Stage stage_;
   std::unique_ptr<AccessWatch> watch_;
-  page::PageSet unchecked_;  // not read since the quiet moment, set again since, or found to differ
+  page::PageSet unchecked_;  // not read since the quiet stop, set again since, or found to differ
   std::atomic<bool> cancelled_ = false;
   size_t pages_read_in_pause_ = 0;
 };

@@ -5,7 +5,7 @@
 
 namespace gangway::guest {
 
-// Which pages of a guest have been written, as far as the kernel's tracking has seen. Loop only.
+// Tracks which pages of a guest have been written, according to the kernel. Loop only.
 class PageTracker {
  public:
   // Both must outlive it. With `all_stale`, no page has been hashed yet.

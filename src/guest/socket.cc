@@ -48,7 +48,8 @@ void Socket::wait_for(short events) const {
   pollfd event{file_.descriptor(), events};
   for (;;) {
     const auto left = std::chrono::ceil<std::chrono::milliseconds>(deadline_ - now());
-    // Past the deadline only what is ready counts: it may be we who were stopped.
+    // After the deadline, data that is ready is still accepted, since it may be this daemon that
+    // was stopped.
     const int count = ::poll(&event, 1, static_cast<int>(std::max(0L, left.count())));
     if (count > 0) return;
     if (count == 0) throw Error(Error::kUnknown, "the guest's process did not answer in time");

@@ -12,8 +12,8 @@ namespace gangway::guest {
 // passes the socket's deadline throws Error::kUnknown.
 class Socket {
  public:
-  // For a guest to inherit, so that it needs no access to its directory. The path may be of any
-  // length. `type` is SOCK_STREAM or SOCK_SEQPACKET.
+  // Makes a listening socket for a guest to inherit, so that the guest needs no access to its
+  // directory. The path may be of any length. `type` is SOCK_STREAM or SOCK_SEQPACKET.
   static File listen(const Path& path, int type);
   static Socket connect(const Path& path, int type, Time deadline);
 
@@ -31,7 +31,7 @@ class Socket {
   Time deadline_;
 };
 
-// A guest's own words, made fit for a log or a terminal.
+// Returns a guest's output without the characters that could harm a log or a terminal.
 std::string printable(std::string text);
 
 }  // namespace gangway::guest

@@ -11,11 +11,12 @@
 
 namespace gangway::ledger {
 
-// A host's way to the ledger, through whichever control host answers. proto/ledger.proto says what
-// each call does. It lives as long as the loop runs. Loop only.
+// A host's client of the ledger. It uses whichever control host answers. proto/ledger.proto says
+// what each call does. It lives as long as the loop runs. Loop only.
 //
-// A control host that is slow is raced against the next, since a guest may be paused meanwhile.
-// If none has answered within `timeout`, a call throws Error::kUnknown: it may still take effect.
+// If a control host is slow, the call is sent to the next one too, since a guest may be paused
+// meanwhile. If none has answered within `timeout`, the call throws Error::kUnknown. It may still
+// take effect.
 //
 // Every call carries the host's mark. A store that does not include it is empty, older or another
 // cluster's, and counts as one that does not answer. So no caller needs a check of its own.

@@ -51,7 +51,7 @@ Task<> Election::beat(Term term) {
   co_await ledger_.write(term, std::move(transaction));
 }
 
-// Returns when the pulse has beaten, or after one try to take over.
+// Returns after the next heartbeat, or after one try to take over.
 Task<> Election::stand() {
   const Table<proto::CoordinatorRecord>& offices = ledger_.offices;
   const Revision pulse = offices.revision(kPulseName);
@@ -63,7 +63,7 @@ Task<> Election::stand() {
   if (coordinator() != nullptr && coordinator()->name() != self_.name()) {
     const auto has_beaten = [&] { return offices.revision(kPulseName) != pulse; };
     if (co_await ledger_.replica.changed().until(has_beaten, now() + kPatience)) co_return;
-    // If it is the store that was away, the coordinator deserves its patience afresh.
+    // If the store itself was unreachable, the coordinator gets a whole new timeout.
     const Time asked = now();
     co_await ledger_.replica.catch_up();
     if (has_beaten()) co_return;

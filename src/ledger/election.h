@@ -4,9 +4,10 @@
 
 namespace gangway::ledger {
 
-// Chooses the coordinator among the control hosts. The coordinator keeps rewriting a pulse, and
-// another takes over by compare-and-swap when that has stood still for kPatience. Time decides
-// only when to try: what makes a deposed coordinator harmless is Ledger::write(). Loop only.
+// Elects the coordinator among the control hosts. The coordinator keeps rewriting a heartbeat key.
+// When that key has not changed for kTimeout, another host takes over by compare-and-swap. Timing
+// decides only when a host tries. It is Ledger::write() that makes a replaced coordinator harmless.
+// Loop only.
 class Election {
  public:
   static constexpr Duration kPulse = 250ms;
@@ -20,13 +21,15 @@ class Election {
   Task<Term> win();
   // This host's term, if as far as it knows it is the coordinator.
   std::optional<Term> term() const;
-  // Whoever is, as far as this host knows; null if nobody. Lasts until the next co_await.
+  // Returns the coordinator as far as this host knows, or null if there is none. The pointer is
+  // valid until the next co_await.
   const proto::CoordinatorRecord* coordinator() const;
 
-  // One try to end `term` although its pulse beats, if what `grounds` expects still holds.
+  // Tries once to take over from `term`, although its heartbeat continues. It succeeds only if the
+  // expectations of `grounds` still hold.
   Task<> take_over(Term term, etcd::Transaction grounds);
 
-  // When the store was last slow to take this host's pulse, or did not.
+  // Returns when this host's heartbeat last failed, or was slow.
   Time last_stumble() const;
 
  private:

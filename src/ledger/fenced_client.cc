@@ -24,7 +24,8 @@ FencedLedgerClient::FencedLedgerClient(Client& ledger, Self self, Path epochs_fi
 }
 
 Task<std::optional<proto::GuestRecord>> FencedLedgerClient::ask(proto::ChangeGuest change) {
-  // Calls about one guest may overlap, so only what was seen before this one began can refute it.
+  // Calls about one guest may overlap. So the answer is compared only with the epoch that was seen
+  // before this call began.
   const auto known = epochs_.find(change.guest());
   const auto seen = known != epochs_.end() ? known->second : std::pair<uint64_t, uint64_t>();
   auto record = co_await ledger_.change(change);

@@ -93,7 +93,7 @@ RunDecision Handover::on_answer(const std::optional<proto::GuestRecord>& record)
   if (!record && !is_source()) return RunDecision::kEnd;
   if (!record) return sealed_ ? RunDecision::kWait : RunDecision::kRun;
   if (record->has_move() && record->move().id() == move_) return RunDecision::kWait;
-  // Any other open move is a stray of this host's own, which has sent no root and never will.
+  // Any other open move is a leftover of this host, which has sent no root for it and never will.
   proto::GuestRecord decided = *record;
   decided.clear_move();
   return may_run(decided, self_, instance_);

@@ -1,8 +1,8 @@
-// When a copy of a guest may run. State machines without I/O.
+// Decides when an instance of a guest may run. State machines without I/O.
 //
-// The whole rule: a copy runs only if the ledger's record names its instance, on this host and in
-// this boot, in the answer to a writing transaction. The one exception is a source that has not yet
-// sent its root, since nobody can have taken the guest over without it.
+// This is the whole rule. An instance runs only if the ledger's record names it, on this host and
+// in this boot, in the answer to a writing transaction. The one exception is a source that has not
+// yet sent its root, because no destination can take the guest over without the root.
 #pragma once
 
 #include <optional>

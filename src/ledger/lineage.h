@@ -5,8 +5,8 @@
 
 namespace gangway::ledger {
 
-// A control host's knowledge of which store it talks to. All of the ledger's transactions go
-// through it. It lives as long as the loop runs. Loop only.
+// Tracks which store a control host is talking to. All transactions of the ledger go through it. It
+// lives as long as the loop runs. Loop only.
 //
 // A revision alone does not name a moment, since a store that was restored from a backup counts the
 // same revisions again. So a store's history is divided into eras with random ids. A control host

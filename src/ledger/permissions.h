@@ -7,9 +7,9 @@
 
 namespace gangway::ledger {
 
-// What the ledger says of each open gang that this host takes part in: its terms, the hosts of this
-// rack, and what each of them may fetch. Any host can become its rack's lead, so nothing that
-// guards memory is taken from a lead. It lives as long as the loop runs. Loop only.
+// Caches what the ledger says about each open gang of this host: its settings, the hosts of this
+// rack, and what each of them may fetch. Any host can become its rack's leader, so no permission to
+// read memory is taken from a leader. It lives as long as the loop runs. Loop only.
 //
 // Answers are kept and renewed in the background, so a call that is allowed seldom waits for the
 // ledger. While the store is away, the last answer stands.
@@ -20,7 +20,7 @@ class Permissions {
 
   explicit Permissions(Client& ledger);
 
-  // Has the ledger asked about a gang in the background.
+  // Asks the ledger about a gang, in the background.
   void renew(const std::string& gang);
 
   // The last answer, or null if there is none or the gang has closed.

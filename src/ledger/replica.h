@@ -33,9 +33,9 @@ class Folder {
   const std::string prefix_;
 };
 
-// A control host's copy of the store, in memory, kept up by a watch. Between two co_awaits it is
-// the store as it was at one revision, which may be long past. If the store is replaced, the copy
-// is emptied and loaded again. Loop only.
+// A control host's in-memory cache of the store, which a watch keeps up to date. Between two
+// co_awaits it shows the store at one revision, which may be old. If the store is replaced, the
+// cache is emptied and loaded again. Loop only.
 class Replica {
  public:
   Replica(etcd::Client& etcd, Lineage& lineage);

@@ -51,9 +51,9 @@ Effect apply(const proto::GuestRecord& guest, const proto::ChangeGuest& change,
 void require_caller(const std::string& party, const proto::GuestRecord& guest,
                     const Circumstances& in);
 
-// What a host is told of a guest that has no record. A store that knows the outcome of the move in
-// question has not been wiped, so the guest was deleted, and is shown as DELETING. Otherwise
-// nothing.
+// Returns the record that a host is shown for a guest that has none. If the store knows the outcome
+// of the move in the request, it has not been wiped. The guest was then deleted, and is shown as
+// DELETING. Otherwise this returns nothing.
 std::optional<proto::GuestRecord> remains(const proto::ChangeGuest& change,
                                           const Circumstances& circumstances);
 
@@ -86,8 +86,9 @@ Effect recover(const proto::GuestRecord& guest, const proto::HostRecord& owner, 
 // Makes it STRANDED, and aborts any open move. The rule of recover() applies.
 Effect strand(const proto::GuestRecord& guest, const std::string& trouble, int64_t unix_ms);
 
-// Says which hosts are to have the image. Those that hold it stay in `hosts`, the others become
-// `wanted`, and any not named are dropped. Nothing, if that would drop the last whole copy.
+// Sets the hosts that are to have the image. Those that hold it stay in `hosts`, the others become
+// `wanted`, and hosts that are not listed are dropped. It does nothing if that would drop the last
+// whole replica.
 Effect place_image(const proto::GuestRecord& guest, const std::vector<std::string>& keepers);
 
 // Forgets the image, and aborts any uncommitted move. Nothing, while the guest is being restored.

@@ -19,8 +19,8 @@ void check_size(const google::protobuf::MessageLite& request) {
   throw Error(Error::kInvalid, "a record may take at most {} bytes", kLargestRecord);
 }
 
-// A rack hears of a cordon late, or from a coordinator that has been replaced. The ledger is where
-// nothing can slip in after a drain has found its places empty.
+// A rack hears of a cordon late, or from a coordinator that has been replaced. Only this check in
+// the ledger ensures that nothing enters a rack or host after a drain has found it empty.
 std::string cordoned_place(Attempt& attempt, const Ledger& ledger, const proto::Image& image,
                            const net::Identity& caller) {
   if (image.hosts_size() + image.wanted_size() > kMostKeepers) {
@@ -266,7 +266,7 @@ Task<proto::Duties> Service::duties(const proto::ListDuties& request, const net:
   for (const auto& [id, drain] : ledger_.drains.all()) {
     if (drain.record.state() != proto::DrainRecord::FINISHED) reply.add_open_gangs(id);
   }
-  // A host deletes logs only on the store's word that their drain has finished.
+  // A host deletes logs only if the store says that their drain has finished.
   for (const std::string& gang : request.gangs()) {
     if (ledger_.drains.find(gang) == nullptr && ledger_.retired.find(gang) == nullptr) {
       reply.add_open_gangs(gang);

@@ -7,10 +7,10 @@
 
 namespace gangway::ledger {
 
-// Keeps a flood of calls from drowning the store. Loop only.
+// Limits the number of concurrent calls to the store. Loop only.
 //
-// A few go in at a time, and then the newest. Hosts repeat a call that is slow, so in a queue that
-// served the oldest, every call would be slow, and most of the work would go into repeats.
+// The newest waiter is served first. Hosts repeat a call that is slow. If the oldest were served
+// first, every call would be slow, and most of the work would go into repeats.
 class Turnstile {
  public:
   struct Leave {

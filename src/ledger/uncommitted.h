@@ -41,8 +41,8 @@ Effect apply_to_uncommitted(const proto::GuestRecord& guest, const proto::Change
 // Writes `guest`, and commits its move if nothing is missing. This is the only way to COMMITTED.
 Effect commit_if_ready(proto::GuestRecord guest, int64_t unix_ms);
 
-// Ends the destination's own attempt to save the image. Those of its replicas that are in `synced`
-// hold the image, and the others are told to make their copies whole. Nothing, the second time.
+// Ends the destination's own attempt to save the image. The hosts in `synced` now hold the image,
+// and the other hosts in `replicas` are told to repair their replicas. A second call does nothing.
 Effect end_first_sync(const proto::GuestRecord& guest, const std::vector<std::string>& synced,
                       int64_t unix_ms);
 

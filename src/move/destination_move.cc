@@ -99,7 +99,8 @@ void DestinationMove::cancel(std::string reason) {
 }
 
 Task<proto::Accepted> DestinationMove::accept(const proto::Offer& offer) {
-  if (phase_ == Phase::kFinalizing) throw Error(Error::kInvalid, "an offer came out of turn");
+  if (phase_ == Phase::kFinalizing)
+    throw Error(Error::kInvalid, "an offer arrived in the wrong phase of the move");
   return pages_.accept(offer);
 }
 
@@ -108,7 +109,7 @@ Task<proto::Accepted> DestinationMove::accept(const proto::Offer& offer) {
 Task<proto::Prepared> DestinationMove::prepare(const proto::Prepare& request) {
   co_await changed_.until([&] { return phase_ != Phase::kCancelling; });
   if (phase_ != Phase::kPrecopy || std::exchange(preparing_, true)) {
-    throw Error(Error::kInvalid, "a preparation came out of turn");
+    throw Error(Error::kInvalid, "a Prepare arrived in the wrong phase of the move");
   }
   proto::Prepared prepared;
   // No guest is paused for a move that the store could not decide.
@@ -147,7 +148,7 @@ Task<> DestinationMove::check_ahead() {
 
 Task<proto::Verification> DestinationMove::check_in_pause() {
   if (phase_ != Phase::kPrecopy || preparing_)
-    throw Error(Error::kInvalid, "a pause came out of turn");
+    throw Error(Error::kInvalid, "a Pausing arrived in the wrong phase of the move");
   phase_ = Phase::kChecking;
   const auto check = [&]() -> Task<> {
     co_await starting_.join();
@@ -169,14 +170,14 @@ void DestinationMove::cancel_switchover() {
   } else if (phase_ == Phase::kChecked) {
     phase_ = Phase::kPrecopy;
   } else {
-    throw Error(Error::kInvalid, "there is no pause to call off");
+    throw Error(Error::kInvalid, "there is no switchover to cancel");
   }
 }
 
 Task<proto::Sealed> DestinationMove::seal(const proto::Seal& seal, Buffer packed_state) {
   if (phase_ != Phase::kChecked || !pages_.is_idle() || pages_.is_broken() ||
       seal.device_state_bytes() > kLargestDeviceState) {
-    throw Error(Error::kInvalid, "the seal came out of turn");
+    throw Error(Error::kInvalid, "a Finalize arrived in the wrong phase of the move");
   }
   phase_ = Phase::kFinalizing;
   const Time began = now();

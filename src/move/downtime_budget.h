@@ -4,7 +4,8 @@
 
 namespace gangway::move {
 
-// Shares out the limit on one guest's pause (its downtime). Nothing else divides that limit.
+// Divides the limit on one guest's pause (its downtime) among the steps of the pause. No other code
+// divides that limit.
 //
 //   |- quiet stops -|  ...  |- final pages, and reading memory -|- handover -|- margin -|
 //                           the guest pauses                    cancel       abort      limit

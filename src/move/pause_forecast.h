@@ -4,8 +4,8 @@
 
 namespace gangway::move {
 
-// How long a guest's pause on this host would be at best, if it had no pages left to send. A guest
-// whose limit is shorter cannot be moved.
+// Predicts the shortest pause that a guest can have on this host, with no pages left to send. A
+// guest whose limit is shorter cannot be moved.
 struct PauseForecast {
   // The caller holds the guest's lock.
   static Task<PauseForecast> make(guest::LocalGuest& guest, guest::MemoryVerifier& verifier);

@@ -16,7 +16,8 @@ constexpr Duration kNegligiblePause = 10ms;  // final pages that take less are n
 constexpr double kProgress = 0.8;            // of the fewest pages that any round has left
 constexpr double kMinColdShare = 0.25;  // of the hot pages: fewer cold ones go along with those
 
-// Other moves come and go, so a guest is throttled only once it has got no nearer for a while.
+// Other moves come and go, so a guest is throttled only when its rounds have not shrunk for a
+// while.
 constexpr int kMinStalledRounds = 2;
 constexpr Duration kMinStall = 2s;
 constexpr Duration kMaxWaitForHosts = 10s;

@@ -30,14 +30,14 @@ class PrecopyPolicy {
     double written_per_second;
     Duration left_at_cap = Duration::max();  // if the uplink were all that those pages waited for
     Duration read_time{};                    // predicted, for the memory that the pause must read
-    bool reads_all = false;                  // so another quiet moment would not shorten that
+    bool reads_all = false;                  // so another quiet stop would not shorten that
     bool prepared = true;                    // both ends are ready for a switchover
     Time now{};
   };
   enum class Step {
     kSendAgain,
     kWait,     // the pages left would fit, but something else does not yet: rest, and send again
-    kQuiesce,  // make another quiet moment, and send again
+    kQuiesce,  // make another quiet stop, and send again
     kSwitchOver,
     kGiveUp,
   };

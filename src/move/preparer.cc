@@ -48,7 +48,7 @@ Task<> Preparer::run_pass(Pass pass) {
     changed_.notify();
     if (error) throw Error(*error);
   }
-  if (quiet_ != Quiet::kDone) throw Error(Error::kFailed, "its I/O could not be quieted");
+  if (quiet_ != Quiet::kDone) throw Error(Error::kFailed, "the guest's I/O could not be quiesced");
   Group both;
   both.start(prepare_source());
   both.start(prepare_destination(pass));

@@ -6,9 +6,9 @@
 
 namespace gangway::move {
 
-// Has both ends of a move do ahead of time all that its pause would otherwise have to: the quiet
-// moment, checking memory, and hashing the Merkle tree. It works in passes, beside the transfer. An
-// error fails the transfer. Loop only.
+// Makes both ends of a move do some of the pause's work in advance: the quiet stop, the check of
+// memory, and hashing the Merkle tree. It works in passes, concurrently with the transfer. An error
+// fails the transfer. Loop only.
 class Preparer {
  public:
   // They must all outlive it.

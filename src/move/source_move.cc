@@ -85,7 +85,7 @@ Task<ledger::RunDecision> SourceMove::run() {
     co_return co_await report_check(ledger_, *copy_, MoveId{order_.id()}, account_);
   co_await report_account(ledger_, MoveId{order_.id()}, account_);
   if (verdict == ledger::RunDecision::kRun && paused_at_)
-    throw Error(Error::kFailed, "it would not resume");
+    throw Error(Error::kFailed, "the guest could not be resumed");
   co_return verdict;
 }
 
@@ -174,7 +174,8 @@ Task<> SourceMove::connect() {
   spdlog::debug("began: {}", label_);
 }
 
-// First the pages that were hashed ahead of time, by when it is clear which of the others are hot.
+// Sends the pages that were hashed in advance first. Meanwhile the scans show which of the other
+// pages are hot.
 Task<> SourceMove::send_cold_pages() {
   const size_t first = first_stretch(order_.id(), *copy_) * page::Table::kPagesInStretch;
   const auto go_round = [&](transfer::PageSender::Filter chosen) -> Task<> {
@@ -202,11 +203,11 @@ Task<> SourceMove::converge() {
     if (step == Step::kQuiesce) preparer_->quiesce_again();
     if (step == Step::kGiveUp) {
       const Duration needed = policy_->final_pages_time();
-      fail(
-          MoveRecord::PAUSE,
-          Error(Error::kFailed,
-                "even at a standstill its last pages would take {}; --max-pause {}ms would do",
-                format_duration(needed), DowntimeBudget::suggest_limit(needed + needed / 2) / 1ms));
+      fail(MoveRecord::PAUSE,
+           Error(
+               Error::kFailed,
+               "even when fully throttled, its last pages would take {}; --max-pause {}ms would do",
+               format_duration(needed), DowntimeBudget::suggest_limit(needed + needed / 2) / 1ms));
       throw Error(*failure_);
     }
     if (policy_->throttle() != throttle_) co_await set_throttle(policy_->throttle());
@@ -289,7 +290,7 @@ Task<bool> SourceMove::switch_over(bool keep_move_if_late) {
   if (switchover.was_slow_to_read_all(budget_->limit()) && ++slow_reads_ > kMaxCancellations) {
     copy_->missed_limit = {budget_->limit(), now()};
   }
-  if (paused_at_) fail(MoveRecord::FAULT, Error(Error::kFailed, "it would not resume"));
+  if (paused_at_) fail(MoveRecord::FAULT, Error(Error::kFailed, "the guest could not be resumed"));
   if (failure_) throw Error(*failure_);
   spdlog::warn("called off a pause: {}: {}", overrun.what(), label_);
   spdlog::debug("its times were {}: {}", account_.pause().ShortDebugString(), label_);

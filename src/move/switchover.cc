@@ -88,7 +88,7 @@ Task<> Switchover::send_final_pages() {
 }
 
 Task<> Switchover::send_due_pages() {
-  // What is left once the guest runs again has no right to go before other moves' pages.
+  // Once the guest runs again, its remaining pages must not go before other moves' pages.
   const auto still_paused = [&](PageNumber) { return phase_ != Phase::kCancelled; };
   while (co_await pages_.send(still_paused) > 0) co_await pages_.all_accepted();
 }

@@ -5,8 +5,8 @@
 
 namespace gangway::move {
 
-// The source's work in one pause, up to the point where it can send its root. Until then nothing
-// binds it, and it may cancel the switchover and let the guest run on. Loop only.
+// Does the source's work in one pause, until the root can be sent. Until then the source may cancel
+// the switchover and resume the guest. Loop only.
 class Switchover {
  public:
   // They must all outlive it. No offer may be open, and nobody else may be using the verifier.

@@ -1,4 +1,4 @@
-// Which way one end of a move checks its memory, as the ledger orders and records that.
+// Helpers for the ledger's orders and records about how much memory a pause reads.
 #pragma once
 
 #include "guest/memory_verifier.h"

@@ -35,7 +35,8 @@ constexpr int kLanePatience = 5;
 constexpr double kBusyBytesPerSecond = 50e6;
 constexpr size_t kBytesInSample = 16 * kMiB;
 
-// Between bytes of the stream of messages and bytes on the wire, erring towards the cap.
+// Converts between bytes of messages and bytes on the wire. It rounds so that the cap is never
+// exceeded.
 class WireCost {
  public:
   explicit WireCost(size_t segment_size)
@@ -155,7 +156,8 @@ Task<std::string> Connection::watch() {
   co_return *close_reason_;
 }
 
-// Counts checks rather than time, so that a daemon that was itself stopped blames nobody.
+// Counts checks rather than time, so that a daemon that was itself stopped does not take its peers
+// for dead.
 Task<> Connection::mind_peer() {
   const auto expecting = [&] { return watchers_ > 0 || !pending_.empty() || !in_flight_.empty(); };
   const auto arrived_on_any = [&] {
@@ -311,7 +313,7 @@ Task<> Connection::read_stream(MutableBytes into) {
 // ---- Sending
 
 void Connection::send(const proto::Envelope& envelope, Buffer payload) {
-  if (backlog_ > 2 * kMostBytes) close("it does not take what is sent to it");
+  if (backlog_ > 2 * kMostBytes) close("it does not read what is sent to it");
   if (!is_open()) return;
   const std::array<uint32_t, 2> sizes{static_cast<uint32_t>(envelope.ByteSizeLong()),
                                       static_cast<uint32_t>(payload.size())};
@@ -399,7 +401,8 @@ void Connection::note_delivery() {
   }
   size_t extra = kernel.wire_bytes > wire_bytes_ ? kernel.wire_bytes - wire_bytes_ : 0;
   wire_bytes_ += extra;
-  // What is overdue is about to be sent again, and by then it would be too late to make room.
+  // TCP is about to retransmit the overdue bytes. They are charged now, because afterwards it would
+  // be too late.
   if (std::exchange(acknowledged_, kernel.acknowledged) != kernel.acknowledged ||
       in_flight_.empty()) {
     overdue_at_ = now() + kOverdue;

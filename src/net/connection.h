@@ -17,15 +17,15 @@ namespace gangway::net {
 class Router;
 class TlsStream;
 
-// Holds a connection's sending to what the uplinks on its path allow.
+// Limits a connection's sending to what the uplinks on its path allow.
 class Pacer {
  public:
   virtual ~Pacer() = default;
-  // Waits for leave to put bytes on the wire, headers included, and says how many: some, and at
-  // most `wanted`. If it throws, the connection closes.
+  // Waits for permission to put bytes on the wire, headers included. Returns how many: at least
+  // one, and at most `wanted`. If it throws, the connection closes.
   virtual Task<size_t> acquire(size_t wanted) = 0;
-  // That many more of the acquired bytes have been acknowledged by the peer. `extra` bytes were
-  // sent without leave, as retransmissions, and `returned` bytes came the other way.
+  // Reports that the peer has acknowledged `bytes` more of the acquired bytes. `extra` bytes were
+  // sent without permission, as retransmissions. `returned` bytes came from the peer.
   virtual void delivered(size_t bytes, size_t extra, size_t returned) = 0;
   // Nothing more will be sent. Ends any acquire().
   virtual void close() = 0;
@@ -43,8 +43,9 @@ struct WithPayload {
 // An authenticated connection on which either end may call the other, many calls at a time. Calls
 // are handed to their handlers in the order in which they were made. Loop only.
 //
-// A peer that owes a reply and stops answering pings is given up after Network::patience(), so a
-// call needs a deadline only against a peer that is alive but stuck.
+// If a peer owes a reply and stops answering pings, the connection closes after
+// Network::failure_timeout(). So a call needs its own timeout only for a peer that is alive but
+// stuck.
 class Connection : public std::enable_shared_from_this<Connection> {
  public:
   static constexpr size_t kLargestMessage = 32 * kMiB;

@@ -149,7 +149,7 @@ void Credentials::follow_files() {
       }
       context_ = std::move(context);
       identity_.serial = holder.serial;
-      spdlog::info("took up the new {}", files_.certificate.string());
+      spdlog::info("loaded the new {}", files_.certificate.string());
     }
   } catch (const Error& error) {
     spdlog::warn("keeping the TLS files that were loaded before: {}", error.what());

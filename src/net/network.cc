@@ -12,7 +12,7 @@ namespace {
 
 using asio::ip::tcp;
 
-// Those who have not yet shown a certificate get this much of a daemon, and no more.
+// These limit what peers can use of the daemon before they have shown a certificate.
 constexpr size_t kMostHandshakes = 512;
 
 // Calls `expire` unless it is destroyed in time.

@@ -15,7 +15,8 @@ constexpr int kProtocolVersion = 4;
 // "10.0.0.1:7420" or "name:7420". Throws Error::kInvalid.
 asio::ip::tcp::endpoint parse_address(const std::string& address);
 
-// A daemon's door to the others. It lives as long as the loop runs. Loop only.
+// Accepts and dials a daemon's connections to other daemons. It lives as long as the loop runs.
+// Loop only.
 class Network {
  public:
   // Connections are made from `address` too, so that a host's traffic is recognisably its own.

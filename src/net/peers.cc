@@ -46,7 +46,8 @@ void Peers::check_memory(Connection& latest) {
     if (private_memory_bytes() <= memory_limit_) return;
   }
 
-  // Blame the host whose messages fill a good part of it, or else the one that is adding to it.
+  // Disconnects the host whose messages fill a large part of the memory, or else the host that is
+  // adding to it.
   const std::vector<ConnectionPtr> open = open_connections();
   std::map<std::string, size_t> held;
   std::string culprit = latest.peer().name;
@@ -56,7 +57,7 @@ void Peers::check_memory(Connection& latest) {
     const size_t sum = held[connection->peer().name] += connection->held_bytes();
     if (sum > most) std::tie(most, culprit) = std::pair(sum, connection->peer().name);
   }
-  spdlog::warn("hanging up on {}: this daemon is over its daemon_memory of {}", culprit,
+  spdlog::warn("disconnecting {}: this daemon is over its daemon_memory of {}", culprit,
                format_bytes(memory_limit_));
   for (const ConnectionPtr& connection : open) {
     if (connection->peer().name == culprit) connection->close("this daemon is short of memory");

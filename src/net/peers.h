@@ -15,9 +15,9 @@ class Peers {
   // Throws Error::kDenied if the peer is no daemon, or Error::kNoRoom if it has had enough.
   void admit(const ConnectionPtr& connection);
 
-  // The last defence of the guests' memory, whatever a hostile host finds to make the daemon keep.
-  // While the daemon's own memory is over this, hosts that add to it are hung up on. Control hosts
-  // never are, so moves can always be settled.
+  // Limits the daemon's own memory, to protect the guests' memory from a hostile host. While the
+  // daemon is over the limit, it disconnects the hosts that add to it. It never disconnects control
+  // hosts, so that moves can always be decided.
   void limit_memory(uint64_t bytes) { memory_limit_ = bytes; }
 
   // Closes the connections of revoked certificates as they come to be so. Never returns.

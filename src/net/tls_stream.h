@@ -13,8 +13,8 @@ namespace gangway::net {
 // go in one system call and their size on the wire is known. Failures are Error::kUnknown, or
 // Error::kDenied for a certificate. One reader and one sender at a time; loop only.
 //
-// While the daemon's streams together carry a great deal, each is lent to a pool thread for its
-// large pieces, or encryption and the kernel's copying would take all of the loop.
+// While the daemon's streams together carry much traffic, each stream offloads its large reads and
+// writes to a pool thread. Otherwise encryption and the kernel's copying would use up the loop.
 class TlsStream {
  public:
   enum class Side { kClient, kServer };

@@ -1,6 +1,6 @@
-// Deltas in the manner of rsync. Whoever holds the old page describes it, and whoever holds the new
-// one sends the blocks that differ, so neither keeps old pages for the purpose. The result is only
-// believed once it has been hashed.
+// Block deltas, as in rsync. The host with the old page sends a checksum of each block, and the
+// host with the new page sends the blocks that differ. So neither keeps old pages for this purpose.
+// The result is trusted only after it has been hashed.
 #pragma once
 
 #include <array>

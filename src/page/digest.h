@@ -48,10 +48,12 @@ inline void copy_page(Bytes from, MutableBytes to) {
 
 using Name = uint64_t;  // never 0
 
-// Gives equal pages equal names, within one gang and one circle of tenants that may share.
+// Gives equal pages equal fingerprints, within one gang and one dedup domain: a set of tenants that
+// may share pages.
 //
-// Only a name's lowest `name_bytes` come from the page. The others mark the circle and the attempt,
-// or one tenant's page would pass for a damaged copy of another's, and be sent again.
+// Only the lowest `fingerprint_bytes` of a fingerprint come from the page. The other bytes identify
+// the domain and the attempt. Without them, one tenant's page could be taken for a damaged copy of
+// another tenant's page, and be sent again.
 class Namer {
  public:
   static constexpr uint32_t kMaxAttempts = 16;

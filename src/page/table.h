@@ -43,7 +43,7 @@ class Table {
   Task<> prepare_root(Priority priority);
 
   // Reads all of `memory`, and returns the pages whose tags differ from the table's, in order. A
-  // stretch that should be zero is not read if `is_hole` vouches for it.
+  // chunk that should be zero is not read if `is_hole` returns true for it.
   using Checkpoint = std::function<void()>;  // called often, on any thread; it may throw, to stop
   struct Sweep {
     std::function<bool(PageNumber begin, PageNumber end)> is_hole;

@@ -1,5 +1,5 @@
-// Where each leaving guest goes, and in what order. No I/O and no clock: the same problem always
-// gets the same answer. journal/placement.md has the reasoning and the measurements.
+// Decides where each leaving guest goes, and in what order. It has no I/O and no clock, so the same
+// problem always gets the same answer. journal/placement.md has the reasoning and the measurements.
 //
 //   search.cc    chooses racks, for the shortest drain and then the fewest bytes on the core
 //   spread.cc    chooses hosts within each rack

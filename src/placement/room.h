@@ -6,7 +6,7 @@
 
 namespace gangway::placement {
 
-// What is left of each host's memory and disk as movers are put there and taken away.
+// Tracks each host's free memory and disk while guests are assigned to it and removed again.
 class Room {
  public:
   explicit Room(const Problem& problem)

@@ -1,7 +1,7 @@
-// Ruin and recreate. Moving one guest at a time cannot free a rack of its copy of an operating
-// system, since the saving comes only when the last such guest leaves. So each step takes out a
-// whole family (the movers that have one shared sample), puts it back greedily, and keeps the
-// result if it is better.
+// The search is "ruin and recreate". Moving one guest at a time cannot save a rack its copy of an
+// operating system, because the saving comes only when the last such guest leaves. So each step
+// takes out a whole family (the guests that have one shared sample), puts it back greedily, and
+// keeps the result if it is better.
 #include <numeric>
 #include <random>
 #include <tuple>

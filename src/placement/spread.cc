@@ -53,9 +53,9 @@ class Workloads {
   absl::flat_hash_map<int, double> work_;
 };
 
-// Fills the hosts' memory evenly, and within that evens out their work. Like comes to lie beside
-// like, since a page that is on the host already is neither fetched nor stored again. Returns
-// whether all the movers fitted.
+// Fills the hosts' memory evenly, and within that evens out their work. Similar guests go to the
+// same host, since a page that is already on the host is neither fetched nor stored again. Returns
+// whether all the guests fitted.
 bool spread_over(const Problem& problem, Room& room, int rack, const std::vector<int>& movers,
                  Assignment& assignment) {
   const auto& hosts = room.hosts_of(rack);

@@ -23,7 +23,8 @@ double reserve(double cap) {
   return std::max(0.003 * cap, std::min({cap / 3, 128e3, cap - kGrantOnThinCaps}));
 }
 
-// The urgent go first, but only by so much: a neighbour may be waiting for a bulk sender's pages.
+// Urgent senders go first, but their head start is limited, because a neighbour may be waiting for
+// a bulk sender's pages.
 Duration head_start(proto::AskGrant::Urgency urgency) {
   switch (urgency) {
     case proto::AskGrant::PAUSED:

@@ -9,11 +9,13 @@
 
 namespace gangway::rack {
 
-// One direction of one uplink: who may send how much, and when. A state machine without I/O.
+// Decides who may send how much, and when, in one direction of one uplink. A state machine without
+// I/O.
 //
 // A granted byte counts against the cap from its grant until one second after it is known to have
-// been delivered. Whenever in between it really crossed, no second can then hold more than the cap.
-// A token bucket spreads the grants evenly, so that a paused guest never meets a spent second.
+// been delivered. So no second holds more than the cap, no matter when the byte really crossed. A
+// token bucket spreads the grants evenly, so that a paused guest never finds the whole second's
+// budget spent.
 class Budget {
  public:
   using Ticket = uint64_t;
@@ -33,9 +35,9 @@ class Budget {
   // When to call grant() again, if nothing else happens first.
   Time next_chance(Time now) const;
 
-  // Granted bytes that have been delivered, or now never will be.
+  // Reports granted bytes that have been delivered, or never will be.
   void settle(uint64_t bytes, Time now);
-  // Bytes that crossed without a grant.
+  // Reports bytes that crossed without a grant.
   void charge(uint64_t bytes, Time now);
 
   double bytes_per_second() const { return rate_; }  // the cap, less the reserve

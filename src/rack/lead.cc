@@ -173,7 +173,7 @@ void Lead::publish() {
 
 proto::RackReport Lead::direct(const proto::Direct& request, net::Connection& coordinator) {
   if (request.term() < coordinator_term_) {
-    throw Error(Error::kConflict, "a newer coordinator has spoken");
+    throw Error(Error::kConflict, "a newer coordinator has taken over");
   }
   coordinator_term_ = request.term();
   uplink_->set_cap(request.cap_bits_per_second(), !request.gangs().empty());

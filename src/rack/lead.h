@@ -5,8 +5,9 @@
 
 namespace gangway::rack {
 
-// A rack's lead, for one term: it says which hosts are live, passes on the coordinator's wishes,
-// admits moves and divides the uplink. It holds nothing that its successor needs. Loop only.
+// A rack's leader, for one term. It tracks which hosts are live, passes on the coordinator's
+// requests, starts moves and divides the uplink. It has no state that the next leader needs. Loop
+// only.
 class Lead : public std::enable_shared_from_this<Lead> {
  public:
   // `inherited` is the last view that this host saw, whose hosts are given time to join.

@@ -80,7 +80,7 @@ Task<int64_t> Member::serve_one_lead(int64_t lost_term) {
 
 // Throws if the lead cannot be joined, and otherwise returns when it is lost.
 Task<> Member::follow(const proto::Lead& lead, bool in_haste) {
-  // A lead that has just been silent for the whole of our patience gets little more.
+  // A leader that has just been silent for the whole failure timeout gets only a short extra wait.
   const Duration allowed = in_haste ? network_.patience() / 4 : network_.patience();
   const net::ConnectionPtr connection =
       co_await network_.dial(lead.record().host(), lead.record().address(), allowed);
@@ -90,7 +90,7 @@ Task<> Member::follow(const proto::Lead& lead, bool in_haste) {
   join.set_incarnation(incarnation_);
   connection_ = connection;
   connection->on_lull = [this, term = lead.term()] {
-    if (!view_.gangs().empty()) spawn("challenging the lead", challenge(term));
+    if (!view_.gangs().empty()) spawn("writing a takeover notice", challenge(term));
   };
   try {
     co_await connection->call<proto::Done>(join);
@@ -113,8 +113,8 @@ Task<> Member::follow(const proto::Lead& lead, bool in_haste) {
   spdlog::warn("lost the rack's lead {}: {}", lead.record().host(), reason);
 }
 
-// This deposes nobody. But if the lead is replaced later, and has not answered, its successor has
-// that much less to wait before it grants.
+// A takeover notice replaces nobody. But if the leader does not answer it, and is replaced later,
+// the next leader can start granting that much sooner.
 Task<> Member::challenge(int64_t term) {
   proto::ContestLead request;
   request.set_action(proto::ContestLead::CHALLENGE);
@@ -162,7 +162,8 @@ void Member::adopt(const proto::RackView& view) {
   const proto::RackView old = std::exchange(view_, view);
   for (const proto::RackView::Host& host : old.hosts()) {
     const proto::RackView::Host* still = find_host(host.name());
-    if (still == nullptr) network_.hang_up(host.name(), host.address(), "the lead has lost it");
+    if (still == nullptr)
+      network_.hang_up(host.name(), host.address(), "the leader no longer lists this host as live");
   }
   for (const proto::Gang& gang : view.gangs()) permissions_.renew(gang.id());
   changed_.notify();

@@ -7,13 +7,14 @@ namespace gangway::rack {
 
 class Lead;
 
-// A host's place in its rack: it keeps a connection to the lead, becomes the lead if there is none,
-// and knows which hosts are live. It lives as long as the loop runs. Loop only.
+// A host's membership of its rack. It keeps a connection to the leader, becomes the leader if there
+// is none, and knows which hosts are live. It lives as long as the loop runs. Loop only.
 class Member {
  public:
   Member(net::Network& network, ledger::Client& ledger, std::function<proto::HostHealth()> health);
   Task<> run();
-  // Gives up the lead, or the connection to it. Terms of one store mean nothing in another.
+  // Stops being the leader, or disconnects from the leader. This is needed when the store changes,
+  // since the terms of one store mean nothing in another.
   void leave();
 
   const std::string& name() const { return network_.identity().name; }
@@ -22,12 +23,13 @@ class Member {
   ledger::Client& ledger() { return ledger_; }
   ledger::Permissions& permissions() { return permissions_; }
 
-  // The last that a lead said. It may be out of date, or lack this very host.
+  // Returns the last view that a leader sent. It may be out of date, and may even lack this host.
   const proto::RackView& view() const { return view_; }
   Signal& changed() { return changed_; }  // the view, or the lead
   const proto::RackView::Host* find_host(std::string_view name) const;
-  // A gang's terms, as the ledger has them. Waits a little for the lead to announce the gang, and
-  // throws Error::kNotFound if it does not. Otherwise throws as ledger::Permissions::get() does.
+  // Returns a gang's settings, from the ledger. It waits briefly for the leader to announce the
+  // gang, and throws Error::kNotFound if that does not happen. Otherwise it throws as
+  // ledger::Permissions::get() does.
   Task<proto::Gang> gang(std::string id);
 
   net::ConnectionPtr lead() const;                 // null if there is none just now

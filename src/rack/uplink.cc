@@ -6,8 +6,8 @@ namespace gangway::rack {
 namespace {
 
 constexpr Duration kConfirmationLasts = 1200ms;
-// The silence between two leads' grants, which makes up for the new one's not knowing the old
-// one's.
+// The gap between two leaders' grants. It is needed because the new leader does not know what the
+// old one granted.
 constexpr Duration kGapBetweenLeads = 150ms;
 constexpr Duration kConfirmWhenBusy = 400ms;
 constexpr Duration kConfirmWhenIdle = 10s;
@@ -171,7 +171,7 @@ Task<net::ConnectionPtr> Uplink::reach_lead_of(const std::string& rack) {
   OtherLead& lead = other_leads_[rack];
   const Gate::Pass pass = co_await lead.dialling.enter();
   if (!lead.connection || !lead.connection->is_open()) {
-    // One attempt answers for all who queued behind it.
+    // The result of one attempt to dial holds for all callers that waited for it.
     if (now() < lead.next_attempt) throw Error(Error::kUnknown, "{} has no lead just now", rack);
     const auto dial = [&]() -> Task<> {
       proto::ContestLead look;

@@ -7,9 +7,9 @@
 
 namespace gangway::rack {
 
-// A lead's charge of its rack's uplink, for one term. It grants only while it has just been
-// confirmed as lead, and begins only when its predecessor's last confirmation has run out. Loop
-// only.
+// Gives out the grants for a rack's uplink, during one leader's term. It grants only while the
+// ledger has recently confirmed this leader. It begins only when the previous leader's last
+// confirmation has expired. Loop only.
 class Uplink : public std::enable_shared_from_this<Uplink> {
  public:
   enum Direction { kOut, kIn };
@@ -28,7 +28,7 @@ class Uplink : public std::enable_shared_from_this<Uplink> {
   Task<proto::Grant> ask(proto::AskGrant request, net::ConnectionPtr asker);
   void settle(const proto::SettleGrant& settlement, const net::ConnectionPtr& asker);
 
-  // For the lead's own talk with the coordinator.
+  // These two are for the leader's own traffic with the coordinator.
   void charge(Direction direction, uint64_t bytes);
   Task<> spend(Direction direction, uint64_t bytes);
 

@@ -17,8 +17,8 @@ using Stage = dedup::InFlightPages::Stage;
 
 namespace {
 
-// What is got in one piece is stored as one frame. So this calls `get` for even parts of `count`
-// pages that each fit one, side by side.
+// The pages of one reply are stored as one frame. So this splits `count` pages into equal parts
+// that each fit a frame, and calls `get` for them concurrently.
 Task<> in_frames(size_t count, std::function<Task<>(size_t begin, size_t end)> get) {
   const size_t parts = (count + vault::kMostPagesInFrame - 1) / vault::kMostPagesInFrame;
   if (parts == 1) co_return co_await get(0, count);
@@ -46,7 +46,7 @@ OfferResolver::OfferResolver(Destination& destination, const OfferRequest& offer
 Task<OfferResolver::Result> OfferResolver::run() {
   IndexList all(offer_.names.size());
   std::iota(all.begin(), all.end(), 0);
-  // A page that is already there needs nothing: so it is with most of an offer that is repeated.
+  // A page that the sink has already needs no work. That is true of most pages of a repeated offer.
   for (const uint32_t i : offer_.repeated ? all : IndexList()) {
     const page::Digest& digest = destination_.sink.table().digest(offer_.pages[i]);
     if (!digest.is_zero() && offer_.namer(digest) == offer_.names[i]) states_[i] = State::kPlaced;
@@ -55,7 +55,7 @@ Task<OfferResolver::Result> OfferResolver::run() {
   for (IndexList wanted = those(all, State::kWanted); !wanted.empty();) {
     co_await run_pass(wanted);
     reservation_.release_all();
-    // Only now, with nobody waiting for this offer, is it safe to wait for others.
+    // It is safe to wait for other offers only now, when nobody is waiting for this one.
     wanted = those(wanted, State::kWanted);
     for (const uint32_t i : wanted) {
       const page::Name name = offer_.names[i];

@@ -4,7 +4,8 @@
 
 namespace gangway::transfer {
 
-// Gets each page of one offer from the nearest place that has it, and has it placed. Loop only.
+// Gets each page of one offer from the nearest host that has it, and passes it to a PagePlacer.
+// Loop only.
 //
 //   this host ──no──▶ claim at the index ──"yours"──▶ pull from the source
 //                           ▲     └──"theirs"──▶ fetch from that holder

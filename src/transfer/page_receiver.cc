@@ -23,7 +23,7 @@ Task<proto::Accepted> PageReceiver::accept(const proto::Offer& offer) {
   const auto is_open = [&](PageNumber page) -> bool { return open_pages_[page]; };
   if (open_offers_ >= kMaxOpenOffers || std::ranges::any_of(named, is_open) ||
       std::ranges::any_of(zeros, is_open)) {
-    throw Error(Error::kInvalid, "an offer came out of turn");
+    throw Error(Error::kInvalid, "an offer arrived in the wrong phase of the move");
   }
   proto::Accepted accepted;
   std::optional<std::vector<page::Name>> names = names_of(offer, named.size());

@@ -148,7 +148,8 @@ Task<> PageSender::offer_hashed(std::vector<PageNumber> named, std::vector<PageN
     if (accepted.check() == as_text(source_->table().check(named).bytes).substr(0, kCheckBytes))
       co_return;
   }
-  throw Error(Error::kCorrupt, "the destination keeps placing other pages than were offered");
+  throw Error(Error::kCorrupt,
+              "the destination's pages keep differing from those that were offered");
 }
 
 Task<proto::Accepted> PageSender::call_with_names(proto::Offer& offer,
@@ -228,7 +229,7 @@ void PageSender::note(const proto::Landed& landed) {
   const std::shared_ptr<Open> open = find_open(landed.offer());
   const IndexList which = read_bitmap(landed.which(), open->names.size());
   if (which.empty() || open->pages_landed + which.size() > open->pages_pulled) {
-    throw Error(Error::kInvalid, "other pages landed than were pulled");
+    throw Error(Error::kInvalid, "the destination acknowledged other pages than it pulled");
   }
   open->pages_landed += which.size();
   similarity_.on_landed(landed);

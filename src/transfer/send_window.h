@@ -4,7 +4,8 @@
 
 namespace gangway::transfer {
 
-// How long a transfer's offers are, and how many may be open. A state machine without I/O.
+// Decides how many pages a transfer's offers have, and how many offers may be open. A state machine
+// without I/O.
 //
 // The window is as wide as it takes to keep a short queue of bytes waiting at the source, for a
 // grant or for the network. So it covers whatever delay the path has, at the destination, at its

@@ -15,7 +15,8 @@ Task<std::optional<SharedBases>> fetch_shared_bases(Destination& destination,
   IndexList local;
   std::vector<IndexList> by_holder(layout.holders_size());
   for (uint32_t i = 0; i < names.size(); ++i) {
-    if (!namer.could_give(names[i])) throw Error(Error::kInvalid, "a base has a foreign name");
+    if (!namer.could_give(names[i]))
+      throw Error(Error::kInvalid, "a base has a fingerprint of another dedup domain");
     (session.store().find(names[i]).is_fast ? local : by_holder[layout.shared_holders(i)])
         .push_back(i);
   }

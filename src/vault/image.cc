@@ -181,7 +181,8 @@ Task<Image> Image::open(proto::Image image, FrameSource source) {
 // A forged patch could name any frame as its base, and so make the image seem lost.
 ContentsSource Image::contents() const {
   const auto own_frames = [this](Extent extent) {
-    if (!frames_.contains(extent)) throw Error(Error::kCorrupt, "a patch goes on a foreign frame");
+    if (!frames_.contains(extent))
+      throw Error(Error::kCorrupt, "a patch's base is in a frame that the image does not list");
     return source_(extent);
   };
   return unpacking(own_frames, Priority::kNormal);

@@ -1,4 +1,5 @@
-// A committed image is a manifest, which names maps, which say where in the same log each page is.
+// A committed image is a manifest, which lists maps. The maps say where each page is in the same
+// log.
 #pragma once
 
 #include <absl/container/flat_hash_set.h>

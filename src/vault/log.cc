@@ -13,8 +13,8 @@ namespace gangway::vault {
 namespace {
 
 constexpr size_t kMostQueued = 16 * kMiB;
-// A write costs a thread's wake-up and an interrupt however short it is. So frames wait for each
-// other, unless somebody waits for them (journal/transfer.md).
+// Even a short write costs a thread's wake-up and an interrupt. So frames are batched, unless
+// somebody waits for them (journal/transfer.md).
 constexpr size_t kMinWrite = 2 * kMiB;
 constexpr Duration kMaxWriteDelay = 50ms;
 constexpr size_t kLargestWrite = 8 * kMiB;

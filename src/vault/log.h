@@ -42,8 +42,9 @@ class Log : public std::enable_shared_from_this<Log> {
   bool has_room() const;
   bool was_put(Extent extent) const { return put_.contains(extent); }  // by this process
 
-  // As put(), for a frame from another host, which must not be able to spoil what is here. A sound
-  // frame at this very extent is kept in its place. False if one lies across the extent.
+  // As put(), for a frame from another host, which must not be able to overwrite good data. If an
+  // undamaged frame is already at this extent, that frame is kept. Returns false if another frame
+  // overlaps the extent.
   Task<bool> put_if_vacant(Extent extent, Frame frame);
 
   // All three throw Error::kCorrupt. The last needs no key, and leaves the check to the caller.
@@ -53,15 +54,16 @@ class Log : public std::enable_shared_from_this<Log> {
   // Searches the whole file, and shows each frame to `visit`, in no certain order.
   Task<> list(std::function<void(Extent, const Frame::Label&)> visit);
 
-  // While a log grows, new images may come to use any of its frames. So until then its twins (its
-  // mirrors, or its writer) make good whichever frames are damaged here, in an image or not.
+  // While a log grows, a new image may use any of its frames. So until the log is closed, its peers
+  // (its mirrors, or its writer) repair every frame that is damaged here, even one that no image
+  // uses yet.
   void add_twin(const net::ConnectionPtr& twin);
   bool is_twin(const std::string& host) const;
   std::vector<Extent> shared_with_twins() const;  // none once they have all hung up
   Task<> mend_from_twins(Extent extent);          // throws Error::kCorrupt, and gives that frame up
 
-  // Give space back, even if the disk is full: neither waits for frames that it has refused. A
-  // crash may leave either undone, and nothing worse.
+  // These two free space. They work on a full disk too, since neither waits for the frames that the
+  // disk has refused. A crash can leave their work unfinished, but does no other harm.
   Task<> keep_only(std::set<Extent> needed);
   Task<> remove();
 

@@ -80,7 +80,7 @@ Task<Frame> Mender::read(Extent extent) {
               "a part of the image is missing or damaged on every host that held it");
 }
 
-// A label tells of a crossing into the image's rack, which another rack must not count.
+// A label records a transfer into the image's own rack, which another rack must not count.
 Frame Mender::relabelled(const Frame& frame) const {
   return image_.rack() == member_.rack() ? frame : frame.with_origin(Origin::kRack);
 }

@@ -6,9 +6,9 @@ namespace gangway::vault {
 
 // Finds a mirror for a log: the next host of the rack by name that answers and is not cordoned.
 //
-// A mirror reads all of the log, so the rack's lead must have no say in who it is. Hosts and
-// cordons come from the ledger, and a host is passed over only if it fails this very host. Loop
-// only.
+// A mirror can read all of the log, so the rack's leader must not be able to choose it. The hosts
+// and cordons come from the ledger, and a host is skipped only if this host has itself seen it
+// fail. Loop only.
 class MirrorPicker {
  public:
   using IsTaken = std::function<bool(const std::string& host)>;

@@ -55,7 +55,7 @@ std::vector<Want> serve(const Frame::Contents& frame, std::span<const Want> want
     const page::BlockMask missing = blocks & ~stored.blocks;
     if (missing == 0) continue;
     if (!stored.base || stored.base.frame().offset() >= at.frame().offset()) {
-      throw Error(Error::kCorrupt, "a patch has no earlier page to go on");
+      throw Error(Error::kCorrupt, "a patch has no earlier page as its base");
     }
     if (depth == kMostPatchesOnPage) throw Error(Error::kCorrupt, "a page has too many patches");
     left.push_back({stored.base, index, missing, static_cast<uint8_t>(depth + 1)});

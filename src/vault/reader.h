@@ -1,4 +1,4 @@
-// Pages from their locations in a log, whether they lie there whole or as patches.
+// Reads pages from their locations in a log, whether they are stored whole or as patches.
 #pragma once
 
 #include "base/pool.h"

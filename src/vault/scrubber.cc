@@ -41,7 +41,7 @@ Task<> Scrubber::run(std::function<void()> verify_images) {
     if (!schedule_.is_due(now())) continue;
     schedule_.begin_pass();
     if (const auto error = co_await attempt(scrub())) {
-      // Damage seldom comes alone, and the other replica may be the next to go.
+      // Damage is seldom in only one place, and the other replica may be damaged next.
       spdlog::warn("checking all of the vault at once, since {}", error->what());
       verify_images();
       for (const LogPtr& log : vault_.logs()) co_await repair_growing_log(log);

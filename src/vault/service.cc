@@ -33,8 +33,8 @@ std::shared_ptr<Log> mirror_log(Vault& vault, const std::string& gang, LogId id)
   return vault.size() >= kMostLogs ? vault.find(gang, id) : vault.log(gang, id);
 }
 
-// A host that was given up adds to the rack's pages only once it has joined again, so that a count
-// of resends cannot miss them unawares.
+// A host that the leader has lost may add pages only after it has joined again. Otherwise a count
+// of resends could miss those pages without knowing it.
 Task<> require_announced(rack::Member& member, const std::string& gang, const std::string& host) {
   const auto is_announced = [&] {
     return member.find_host(host) != nullptr &&
@@ -78,7 +78,7 @@ void serve(Vault& vault, rack::Member& member, FrameListener listener) {
         log->add_twin(call.connection);
         co_await log->room();
         if (!co_await log->put_if_vacant(extent, frame)) {
-          throw Error(Error::kDenied, "another frame lies there");
+          throw Error(Error::kDenied, "another frame overlaps that extent");
         }
         co_await require_announced(member, request.gang(), call.caller().name);  // as it listens
         co_await listener(log, extent, *Frame::read_label(log->key(), frame.bytes().span()));

@@ -4,7 +4,7 @@
 
 namespace gangway::vault {
 
-// Told of each frame that this host mirrors, before its writer is.
+// Is called for each frame that this host mirrors, before the frame's writer gets its reply.
 using FrameListener = std::function<Task<>(std::shared_ptr<Log>, Extent, Frame::Label)>;
 
 // Answers the calls of proto/vault.proto, for as long as the loop runs.

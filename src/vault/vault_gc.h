@@ -4,8 +4,8 @@
 
 namespace gangway::vault {
 
-// Gives back the space that no image needs. It alone deletes anything from the vault, and it never
-// touches the logs of a gang that is open. Loop only.
+// Frees the space that no image needs. No other code deletes from the vault. It never touches the
+// logs of an open gang. Loop only.
 class VaultGc {
  public:
   explicit VaultGc(Vault& vault) : vault_(vault) {}

@@ -149,8 +149,9 @@ Task<> Writer::sync_as_it_grows() {
       co_await sync();
     } else {
       co_await log_->sync();
-      // A host that is cut off keeps nothing for its rack. If it led the rack, its own view will
-      // say that the others have gone, so only an answer from outside shows that they have.
+      // A host that is cut off cannot keep pages for its rack. If it was the leader, its own view
+      // says that all other hosts are gone. So only an answer from outside the rack shows that they
+      // really are.
       if (member_.view().hosts_size() != 1) co_return;
       co_await member_.permissions().get_new(log_->gang());
       note_synced(frames);
@@ -186,7 +187,8 @@ Task<> Writer::keep_mirror(Mirror& mirror) {
     if (error && !stopped_)
       spdlog::warn("mirroring the vault on {}: {}", mirror.host, error->what());
     const Mirror lost = std::exchange(mirror, {});
-    // Or a hostile lead could turn each mirror against its writer, until its own turn came.
+    // Otherwise a hostile leader could make each mirror refuse its writer, until the leader itself
+    // became the mirror.
     if (lost.refused_for_lead) {
       co_await sleep(kMirrorRetryDelay);
     } else {

@@ -7,7 +7,8 @@
 
 namespace gangway::vault {
 
-// What to call as a frame gets safer. Both come soon, whether or not anybody asks for a sync.
+// Callbacks for the two levels of a frame's durability. Both are called soon, even if nobody asks
+// for a sync.
 struct Receipts {
   std::function<void()> kept;    // a mirror has it; or this host's disk, if there can be no mirror
   std::function<void()> synced;  // here and on the mirrors
@@ -59,7 +60,8 @@ class Writer : public std::enable_shared_from_this<Writer> {
     bool is_caught_up() const { return is_up() && !has_backlog(); }
   };
 
-  // How many frames, from the first, have got so far, and who waits for later ones.
+  // Counts the frames, from the first, that have reached one level of durability. It also holds the
+  // callbacks of later frames.
   struct Milestone {
     size_t frames = 0;
     std::deque<std::pair<size_t, std::function<void()>>> waiting;

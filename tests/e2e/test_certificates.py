@@ -32,7 +32,7 @@ def test_every_certificate_is_replaced_without_a_restart(lab):
 
     wait_for(lambda: old.status("GET /healthz") == 403)
     logs = [lab.layout.host(name).log for name in hosts]
-    wait_for(lambda: all("took up the new" in log.read_text() for log in logs))
+    wait_for(lambda: all("loaded the new" in log.read_text() for log in logs))
     wait_for(lambda: not silent_hosts(lab))
     lab.drain("r01")
     report = lab.audit()

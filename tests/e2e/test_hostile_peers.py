@@ -409,7 +409,7 @@ def test_a_hostile_host_cannot_exhaust_a_daemons_memory(lab):
                 attack(peers[-1])
     status = Path(f"/proc/{lab.hosts()[victim]['pid']}/status").read_text()
     assert int(re.search(r"VmHWM:\s*(\d+) kB", status)[1]) * 1024 < 256 * MIB
-    assert f"hanging up on {thief}" in lab.layout.host(victim).log.read_text()
+    assert f"disconnecting {thief}" in lab.layout.host(victim).log.read_text()
 
     for peer in peers:
         peer.socket.close()

@@ -4,8 +4,8 @@
 
 namespace gangway::control {
 
-// Checks a lead's word that a host is away, by dialling that host. A hostile lead could otherwise
-// report an image's holder as away, and be given the new copy. Loop only.
+// Checks a leader's report that a host is unreachable, by dialling that host. Otherwise a hostile
+// leader could report an image's holder as unreachable, in order to get the new replica. Loop only.
 class AbsenceCheck {
  public:
   explicit AbsenceCheck(ClusterView& cluster) : cluster_(cluster) {}

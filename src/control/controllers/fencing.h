@@ -4,16 +4,17 @@
 
 namespace gangway::control {
 
-// Evidence that a host's guests cannot be running. A host that is merely silent gives none.
+// Collects proof that a host's guests cannot be running. That a host is unreachable is no proof.
 //
-// Evidence is always about one boot of a host, whose id is read before the evidence is sought. A
-// boot that has ended never resumes, so the evidence does not go stale, and says nothing of a guest
-// that the host took after it came back. Loop only.
+// A proof is always about one boot of a host. The boot id is read before the proof is sought. A
+// boot that has ended never resumes, so the proof stays true. It says nothing about a guest that
+// the host took in a later boot. Loop only.
 class Fencing {
  public:
   explicit Fencing(ClusterView& cluster) : cluster_(cluster) {}
 
-  // Why the boot in which the guest's owner took it is known to be over; empty if it is not known.
+  // Returns the proof that the boot in which the owner took the guest has ended. It is empty if
+  // there is none.
   std::string evidence(const proto::GuestRecord& guest) const {
     return evidence(guest.owner(), guest.boot_id());
   }

@@ -5,7 +5,8 @@
 namespace gangway::control {
 namespace {
 
-// After its lead has given a host up. A daemon that is only being restarted is back by then.
+// How long to wait after a leader has lost a host. A daemon that is only restarting is back by
+// then.
 constexpr Duration kGrace = 1s;
 // A host that has only just come back may not have checked its disk yet.
 constexpr Duration kSettling = 3s;
@@ -172,7 +173,8 @@ std::vector<std::string> ImageReplicas::choose_replicas(const proto::GuestRecord
   return replicas;
 }
 
-// Adds a host at home for one copy that is astray, which is dropped once that host has the image.
+// Adds a host in the home rack for one off-rack replica. That replica is dropped when the new host
+// has the image.
 void ImageReplicas::bring_home(const proto::GuestRecord& guest,
                                std::vector<std::string>& replicas) const {
   if (std::ranges::none_of(replicas, [&](auto& host) { return is_astray(guest, host); })) return;
@@ -186,8 +188,8 @@ void ImageReplicas::bring_home(const proto::GuestRecord& guest,
   if (!host.empty() && is_settled(host)) replicas.push_back(std::move(host));
 }
 
-// At home, or else where it need not cross the core. It leaves for another rack only to get off a
-// host that is being drained.
+// Chooses a host in the home rack, or else in a rack that has a replica already. The image goes to
+// a new rack only to leave a host that is being drained.
 std::string ImageReplicas::choose_another(const proto::GuestRecord& guest,
                                           const std::vector<std::string>& replicas) const {
   const Records& records = cluster_.records;

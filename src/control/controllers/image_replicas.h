@@ -6,13 +6,13 @@
 
 namespace gangway::control {
 
-// Keeps `copies` copies of every committed image on live hosts that are not being drained
-// (promise 4), and has hosts reclaim the space of those that are no longer needed. An image that
-// can never be restored is erased when its drain ends. Loop only.
+// Keeps `copies` replicas of every committed image on live hosts that are not being drained
+// (promise 4). It tells hosts to free the replicas that are no longer needed. An image that can
+// never be restored is erased when its drain ends. Loop only.
 //
-// An image's copies belong in one rack, its home. A copy is made elsewhere only so that a host can
-// be drained when the home has no other for it. It is then *astray*: that is reported, and it is
-// brought back as soon as there is a host.
+// An image's replicas belong in one rack, its home. A replica goes to another rack only if its host
+// is being drained and the home rack has no other host for it. It is then *off-rack*. That is
+// reported, and the replica returns as soon as the home rack has a host for it.
 class ImageReplicas {
  public:
   explicit ImageReplicas(ClusterView& cluster);

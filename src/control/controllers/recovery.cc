@@ -138,7 +138,9 @@ Recovery::Again Recovery::restart(const std::string& name, const proto::GuestRec
     // UncommittedMoves ends that move, at once unless the source is away.
     const std::string& source = guest.uncommitted().move().source();
     if (!cluster_.racks.away(source)) return kLookAgain;
-    return wait_for(name, fmt::format("news of {}, which has its paused copy", source));
+    return wait_for(
+        name,
+        fmt::format("{}, which has its paused instance, to answer or be known to be off", source));
   }
   Case& known = cases_[name];
   if (known.restarts > 0) {
@@ -157,8 +159,8 @@ Recovery::Again Recovery::restart(const std::string& name, const proto::GuestRec
         Event{.kind = "stranded", .subject = name, .drain = drain_of_(name), .text = trouble});
     return {};
   }
-  // While a rack is between leads none of its hosts can be chosen, and to choose one elsewhere
-  // would send the whole image across the core for the sake of a moment.
+  // While a rack has no leader, none of its hosts can be chosen. It is worth a short wait, because
+  // a host in another rack would need the whole image across the core.
   const auto can_serve = [&](const std::string& host) {
     return cluster_.racks.live(host) && cluster_.racks.reachable(cluster_.records.rack_of(host));
   };

@@ -5,8 +5,8 @@
 
 namespace gangway::control {
 
-// Keeps every guest runnable (promise 3): starts again those whose process or host has died, sees
-// that owners do what their records ask, and aborts the moves that cannot finish. Loop only.
+// Keeps every guest runnable (promise 3). It restarts the guests whose process or host has died,
+// reminds owners to do what their records ask, and aborts the moves that cannot finish. Loop only.
 class Recovery {
  public:
   // Names the open drain that a guest belongs to, or nothing.

@@ -4,10 +4,12 @@
 
 namespace gangway::control {
 
-// Guests that need looking at, each at a time of its own and by one task at a time. Loop only.
+// A queue of guests to reconcile. Each guest has its own due time, and is handled by one task at a
+// time. Loop only.
 class WorkQueue {
  public:
-  // Looks at one guest, and says when to look again, if at all. It may call write().
+  // Reconciles one guest, and returns the delay until the next time, if there is to be one. It may
+  // call write().
   using Reconcile = std::function<std::optional<Duration>(const std::string& guest)>;
 
   WorkQueue(ClusterView& cluster, Reconcile reconcile)
@@ -16,8 +18,8 @@ class WorkQueue {
   void add(const std::string& guest, Duration after = {});
   void step();  // does a bounded part of what is due
 
-  // Changes the record of the guest being looked at, if it is still as it is now. Afterwards,
-  // whatever the outcome, the guest is looked at again and `held` is let go.
+  // Changes the record of the guest that is being reconciled, unless it has changed meanwhile.
+  // Afterwards, whatever the outcome, the guest is reconciled again and `held` is released.
   void write(const std::string& guest, ledger::Effect effect, std::optional<Event> event = {},
              ClusterView::Reservation held = {});
 

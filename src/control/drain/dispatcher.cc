@@ -81,7 +81,8 @@ void Dispatcher::step() {
 
 void Dispatcher::give_orders(Source& source, size_t most) {
   bool crowded_out = false;
-  // Or the first rack to hear of the drain would get every order, and the others would be idle.
+  // Without this wait, the first rack to hear of the drain would get every order, and the others
+  // would be idle.
   size_t places_kept = 0;
   for (GuestProgress* entry : source.queue) {
     if (source.ordered.size() + places_kept >= most) break;
@@ -95,8 +96,8 @@ void Dispatcher::give_orders(Source& source, size_t most) {
       crowded_out = true;
     }
   }
-  // Orders given during a plan take room that it counted on. To plan again at once would only
-  // repeat that, so it waits until there is nothing else to order.
+  // Orders that are given while a plan is being made take room that the plan counted on. A new plan
+  // would have the same problem, so planning waits until there is nothing else to order.
   if (crowded_out && source.ordered.size() < most) replanner_.invalidate();
 }
 
@@ -193,8 +194,8 @@ bool Dispatcher::order(GuestProgress& entry) {
   return true;
 }
 
-// The source may have the order already, and open it at any later time. So its room, and its
-// group's turn, stay reserved until a tombstone rules that out.
+// The source may have the order already, and may open the move at any later time. So the move's
+// room, and its place in its group's limit, stay reserved until a tombstone prevents that.
 void Dispatcher::withdraw(GuestProgress& entry) {
   GANGWAY_CHECK(entry.stage == Stage::kOrdered && entry.reservation);
   ++state_.withdrawing;

@@ -112,7 +112,8 @@ void DrainState::note_move(const proto::MoveRecord& move) {
   }
 }
 
-// A slow store excuses only the attempt that it slowed: some are slow every now and then for ever.
+// A slow store excuses only the attempt that it delayed, because some stores are always slow now
+// and then.
 bool DrainState::is_undisturbed(const proto::MoveRecord& move, const GuestProgress& entry) const {
   const auto is_calm = [&](const std::string& host) {
     const std::string& rack = cluster.records.rack_of(host);

@@ -13,7 +13,7 @@ enum class Stage {
   kDown,     // not running, so it cannot be moved
 };
 
-// One guest's way through a drain.
+// The state of one guest in a drain.
 //
 // A guest whose own host predicts too long a pause is not tried. It is refused once the host has
 // kept saying so for kPauseUnfitWait, which a passing overload would not last.
@@ -46,7 +46,8 @@ struct GuestProgress {
   RetryPolicy retry;
   std::string stranded;  // why, if it is
 
-  // `undisturbed`: nothing but the guest is known to have been in the way since it last failed.
+  // `undisturbed` means that no other cause than the guest itself has been seen since its last
+  // failure.
   void note_abort(const proto::MoveRecord& move, bool undisturbed);
   void note_pause_unfit(const std::string& reason);  // empty if it fits
   void note_no_place(const std::string& reason, bool may_pass);

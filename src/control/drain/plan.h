@@ -5,7 +5,7 @@
 
 namespace gangway::control {
 
-// What other drains mean to use.
+// The memory and uplinks that other drains plan to use.
 struct OtherDrains {
   absl::flat_hash_map<std::string, uint64_t> memory;  // by host, beyond their reservations
   std::map<std::string, std::vector<uint64_t>> caps;  // by rack: that of each drain that uses it
@@ -38,7 +38,8 @@ struct Plan {
   api::Plan totals;         // without its moves
 };
 
-// Puts the cluster as it is now to place(), off the loop. Every guest named must exist.
+// Builds a placement problem from the cluster's current state, and solves it off the loop. Every
+// guest in the request must exist.
 Task<Plan> make_plan(const ClusterView& cluster, const Survey& survey, PlanRequest request);
 
 // A survey and a plan, for a drain that has not been started.

@@ -70,7 +70,7 @@ api::Straggler describe(const DrainState& state, const GuestProgress& entry) {
   } else if (!entry.no_place.empty()) {
     straggler.set_reason(entry.why_no_place());
   } else if (entry.retry.needs_solo_retry()) {
-    straggler.set_reason("it will be tried alone, after a rest: " + entry.retry.last_failure);
+    straggler.set_reason("it will be tried alone, after a delay: " + entry.retry.last_failure);
   }
   return straggler;
 }

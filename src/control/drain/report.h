@@ -5,7 +5,8 @@
 
 namespace gangway::control {
 
-// What the ledger alone says of an open drain: its settings, and sums over its decided moves.
+// Returns what the ledger alone knows of an open drain: its settings, and sums over its decided
+// moves.
 api::Drain summarise(const Records& records, const proto::DrainRecord& drain);
 
 // The progress that was stored when it finished, and whether its places are still safe.

@@ -8,8 +8,8 @@ namespace gangway::control {
 using placement::Content;
 using placement::Sample;
 
-// What one drain has learned of its guests' content, and of what other racks hold. It may be read
-// while take() is still gathering. Loop only.
+// Samples the pages of a drain's guests, and finds out which of them other racks have. It may be
+// read while take() is still running. Loop only.
 class Survey {
  public:
   explicit Survey(ClusterView& cluster) : cluster_(cluster) {}
@@ -24,7 +24,7 @@ class Survey {
   // Empty unless the guest's host has last predicted a longer pause than this.
   std::string why_pause_cannot_fit(const std::string& guest, Duration limit) const;
   bool knows(const std::string& guest) const;  // not if it was too young to have been hashed
-  // For a guest that it does not know: a guess.
+  // Returns a guess if the guest has not been sampled.
   std::shared_ptr<const Content> content(const proto::GuestDefinition& guest) const;
   const absl::flat_hash_set<Sample>& held(const std::string& rack) const {
     return value_at(held_, rack);

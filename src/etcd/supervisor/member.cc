@@ -25,7 +25,7 @@ constexpr std::array kTuning = {
     "--auto-compaction-retention=20000",
     "--quota-backend-bytes=8589934592",
     "--snapshot-count=20000",
-    // It would hold up every rejoin for five seconds. Keepers take turns instead.
+    // This check would delay every rejoin by five seconds. The supervisors take turns instead.
     "--strict-reconfig-check=false",
     "--client-cert-auth",
     "--peer-client-cert-auth",
@@ -144,7 +144,7 @@ void Member::start(const Members& cluster, const char* state) {
 }
 
 void Member::start_from_log() {
-  // Without one, etcd would make a log and take up its old identity.
+  // Without a log, etcd would make a new one and use its old identity.
   if (!std::filesystem::exists(directory_ / "etcd" / "member" / "wal")) {
     set_current(false);
     throw Error(Error::kNotFound, "the log in {} has gone", directory_.string());

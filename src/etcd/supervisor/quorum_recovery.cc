@@ -122,7 +122,8 @@ Task<> QuorumRecovery::recover(const PeerStates& peers) {
   Group starting;
   for (const auto& [name, how] : plan) {
     starting.start(start(name));
-    // A founder spends a second on each peer that is listening but not yet answering.
+    // While it bootstraps, etcd waits a second for each peer that is listening but not yet
+    // answering.
     if (how == proto::StartMember::FOUNDING) co_await sleep(100ms);
   }
   co_await starting.join();

@@ -1,4 +1,5 @@
-// Who may vote when the store has no majority and any disk may be an old one. No I/O.
+// Decides which members may vote when the store has no majority and any disk may be an old one. No
+// I/O.
 //
 // Every acknowledged write reached a majority of the logs. Unless all of those were lost, the most
 // advanced log therefore holds it (Raft's own argument). A member that lags may have forgotten

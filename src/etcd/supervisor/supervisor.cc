@@ -18,9 +18,10 @@ constexpr Duration kComplaintInterval = 10s;
 constexpr Duration kHistoryInterval =
     2s;  // a backup that is younger than this may pass for the log
 
-// A member that dies this often without getting back on its feet has a damaged directory.
+// A member that dies this often without recovering has a damaged directory.
 constexpr int kMaxRestarts = 3;
-// One that takes longer than this to catch up while the others serve starts afresh.
+// A member that takes longer than this to catch up, while the others serve, rejoins with an empty
+// log.
 constexpr Duration kMaxCatchUp = 10min;
 
 // A member starts in one of three ways: as it is, if its disk is known to be current; as a new
@@ -166,7 +167,7 @@ class Supervisor {
     spdlog::info("this member of the store is up to date, and votes");
   }
 
-  // Voids every order that was given, and every step that was begun, before now.
+  // Cancels every order that was given, and every step that was begun, before now.
   uint64_t renew_ticket() {
     serving_ = settled_ = false;
     started_ = now();

@@ -22,9 +22,10 @@ struct LogEnd {
 // private. The argument is what `etcd --version` printed.
 void check_etcd_version(std::string_view printed);
 
-// What a stopped etcd will find in its data directory: zeros if there is no log, and nothing past
-// a write that a loss of power has torn. Any other bad record makes the log `damaged`. It syncs the
-// log first, so that the answer survives a loss of power. Blocks.
+// Returns the end of the log that a stopped etcd will find in its data directory. It is all zeros
+// if there is no log. A write that a loss of power interrupted ends the log. Any other bad record
+// makes the log `damaged`. The log is synced first, so that the answer survives a loss of power.
+// Blocks.
 LogEnd read_log_end(const Path& etcd_data);
 
 }  // namespace gangway::etcd

@@ -16,7 +16,7 @@ std::string call(const Path& directory, std::string_view request, Duration limit
   Socket socket = Socket::connect(directory / "control", SOCK_SEQPACKET, now() + limit);
   socket.send(request);
   std::string reply;
-  if (!socket.receive(reply)) throw Error(Error::kUnknown, "the guest's process hung up");
+  if (!socket.receive(reply)) throw Error(Error::kUnknown, "the guest's process closed its socket");
   if (reply[0] != '+') {
     throw Error(Error::kFailed, "the guest refused to {}: {}", request.substr(0, request.find(' ')),
                 printable(reply.substr(1, 200)));

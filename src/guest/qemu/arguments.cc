@@ -56,7 +56,7 @@ std::vector<std::string> arguments_for(const proto::GuestDefinition& definition,
         {"read-only", disk.read_only()},
         {"cache", {{"direct", disk.cache() == "none"}}},
         {"file", {{"driver", is_device ? "host_device" : "file"}, {"filename", disk.path()}}}};
-    // Or QEMU would open whatever file the image's header names.
+    // Without this, QEMU would open any file that the disk image's header names.
     if (disk.format() == "qcow2") node["backing"] = nullptr;
     add("-blockdev", node.dump());
     add("-device", fmt::format("virtio-blk-pci,drive=disk{0},bootindex={1}", i, i + 1));

@@ -32,8 +32,10 @@ void Monitor::set_deadline(Time deadline) {
 Monitor::Json Monitor::next_message() {
   size_t end = 0;
   while ((end = received_.find('\n')) == std::string::npos) {
-    if (received_.size() > kLongestMessage) throw Error(Error::kUnknown, "QEMU talks nonsense");
-    if (!socket_.receive(received_)) throw Error(Error::kUnknown, "QEMU has hung up");
+    if (received_.size() > kLongestMessage)
+      throw Error(Error::kUnknown, "QEMU sent a malformed message");
+    if (!socket_.receive(received_))
+      throw Error(Error::kUnknown, "QEMU closed its monitor connection");
   }
   const auto shallow = [](int depth, Json::parse_event_t, Json&) {
     return depth < kDeepestMessage;

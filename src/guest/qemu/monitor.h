@@ -7,8 +7,8 @@
 
 namespace gangway::guest::qemu {
 
-// A conversation with QEMU in its machine protocol, QMP. It ends, with Error::kUnknown, at the
-// deadline. QEMU holds one at a time.
+// A session with QEMU in its machine protocol, QMP. At the deadline, calls throw Error::kUnknown.
+// QEMU accepts one session at a time.
 class Monitor {
  public:
   using Json = nlohmann::json;

@@ -191,7 +191,8 @@ class QemuGuest final : public InstanceGuest {
     std::string state;
     converse([&](Monitor& monitor) {
       just_loaded_ = false;
-      // Of a running guest, QEMU would choose the pause itself, and end it if we died.
+      // For a running guest, QEMU would choose the time of the pause itself, and would end the
+      // pause if this daemon died.
       const std::string status = monitor.query("query-status", "status");
       if (status == "running") {
         throw Error(Error::kConflict, "a running guest's device state cannot be saved");

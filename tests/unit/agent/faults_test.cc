@@ -332,7 +332,7 @@ TEST_F(Faults, ImageThatChangesHandsDuringARestoreIsNotLost) {
   guest.on("b1").state = ScriptedCopy::State::kDestroyed;
   // Until one try has failed, each answer names other holders, which have nothing.
   cluster_.ledger.alter_duties = [&, answers = 0](proto::Duties& duties) mutable {
-    if (cluster_.log().find("changed hands") != std::string::npos) return;
+    if (cluster_.log().find("moved to other holders") != std::string::npos) return;
     for (proto::GuestRecord& listed : *duties.mutable_guests()) {
       listed.mutable_image()->clear_hosts();
       listed.mutable_image()->add_hosts(fmt::format("gone-{}", ++answers));
@@ -344,7 +344,7 @@ TEST_F(Faults, ImageThatChangesHandsDuringARestoreIsNotLost) {
   cluster_.poke("b3", guest.name);
   run_until([&] { return record.state() != proto::GuestRecord::RESTORING; });
   ASSERT_EQ(record.state(), proto::GuestRecord::RUNNING) << record.trouble();
-  EXPECT_THAT(cluster_.log(), HasSubstr("changed hands"));
+  EXPECT_THAT(cluster_.log(), HasSubstr("moved to other holders"));
 }
 
 TEST_F(Faults, GuestWhoseProcessDiesAsItIsRestoredIsStartedAgain) {

@@ -67,10 +67,10 @@ TEST_F(HostileSource, CannotHaveMemoryCheckedManyTimesAtOnceOrInAPause) {
   result_of(prepare());
   Group many;
   for (int i = 0; i < 1000; ++i) many.start(prepare());
-  EXPECT_THAT([&] { result_of(many.join()); }, Fails(Error::kInvalid, "out of turn"));
+  EXPECT_THAT([&] { result_of(many.join()); }, Fails(Error::kInvalid, "in the wrong phase"));
   result_of(pause());
-  EXPECT_THAT([&] { result_of(prepare()); }, Fails(Error::kInvalid, "out of turn"));
-  EXPECT_THAT([&] { result_of(pause()); }, Fails(Error::kInvalid, "out of turn"));
+  EXPECT_THAT([&] { result_of(prepare()); }, Fails(Error::kInvalid, "in the wrong phase"));
+  EXPECT_THAT([&] { result_of(pause()); }, Fails(Error::kInvalid, "in the wrong phase"));
   destination->tell(proto::CallOff());
   result_of(prepare());
 }
@@ -80,7 +80,7 @@ TEST_F(HostileSource, CannotSealAPauseThatItHasCalledOff) {
   result_of(destination->call<proto::Verification>(proto::Pausing()));
   destination->tell(proto::CallOff());
   EXPECT_THAT([&] { result_of(destination->call<proto::Done>(proto::Seal())); },
-              Fails(Error::kInvalid, "out of turn"));
+              Fails(Error::kInvalid, "in the wrong phase"));
 }
 
 TEST_F(HostileSource, HarmsNothingByMessagesInAnyOrder) {

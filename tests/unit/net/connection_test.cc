@@ -177,9 +177,9 @@ TEST_F(Connections, HangingUpReleasesThoseWhoWaitForASilentPeer) {
     });
   }
   result_of(sleep(1ms));
-  client_.hang_up("silent", address, "the lead has lost it");
+  client_.hang_up("silent", address, "the leader no longer lists this host as live");
   run_until([&] { return failures.size() == 2; });
-  EXPECT_THAT(failures, testing::Each(HasSubstr("the lead has lost it")));
+  EXPECT_THAT(failures, testing::Each(HasSubstr("the leader no longer lists this host as live")));
 }
 
 TEST_F(Connections, CarryErrorsAcrossAndStayOpen) {

@@ -76,7 +76,8 @@ TEST_F(HostileHolder, AsMirrorCannotWriteToTheLog) {
 TEST_F(HostileHolder, AsWriterCannotChangeWhatItsMirrorHas) {
   put(0, 1, shared_.offset(), forged(zero_pages(2)));
   for (const uint64_t offset : {shared_.offset(), shared_.offset() + kBlockSize}) {
-    EXPECT_THAT([&] { put(0, 1, offset, forged(zero_pages(1))); }, Fails(Error::kDenied, "lies"));
+    EXPECT_THAT([&] { put(0, 1, offset, forged(zero_pages(1))); },
+                Fails(Error::kDenied, "overlaps"));
   }
   EXPECT_TRUE(is_right(1, 0));
 

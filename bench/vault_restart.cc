@@ -18,8 +18,8 @@ namespace {
 
 constexpr size_t kStoredPageSize = 2 * kKiB;
 
-uint64_t setting(const char* name, uint64_t otherwise) {
-  const char* text = std::getenv(name);
+uint64_t setting(const char* fingerprint, uint64_t otherwise) {
+  const char* text = std::getenv(fingerprint);
   return text != nullptr ? std::stoul(text) : otherwise;
 }
 
@@ -34,13 +34,14 @@ uint64_t write_log(SmallCluster& cluster, vault::LogId id) {
                                O_WRONLY | O_CREAT);
   const std::string packed(frame_size - vault::kBlockSize / 2 - 256, 'x');
   const size_t written = setting("FULL", 0) != 0 ? frame_size : vault::kBlockSize;
-  vault::Frame::Label label{.names = std::vector<page::Name>(frame_size / kStoredPageSize)};
+  vault::Frame::Label label{.fingerprints =
+                                std::vector<page::Fingerprint>(frame_size / kStoredPageSize)};
   std::mt19937_64 random(id);
   uint64_t frames = 0;
   for (; frames * frame_size < log_size; ++frames) {
-    std::ranges::generate(label.names, std::ref(random));
+    std::ranges::generate(label.fingerprints, std::ref(random));
     const auto frame =
-        vault::Frame::make(key, label, as_bytes(packed), label.names.size() * kPageSize);
+        vault::Frame::make(key, label, as_bytes(packed), label.fingerprints.size() * kPageSize);
     file.write_at(frames * frame_size, frame.bytes().span().first(written));
   }
   file.sync();

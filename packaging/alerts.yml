@@ -30,30 +30,30 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.host }} runs guests that Gangway does not control. See its log."
-      - alert: GangwayHostSilent
+      - alert: GangwayHostUnreachable
         expr: gangway_host_up == 0 and gangway_host_guests > 0
         for: 2m
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.host }} is unreachable and owns guests, which wait until it is known to be off."
       - alert: GangwayGuestsDown
-        expr: gangway_guests{state=~"stopped|stranded"} > 0
+        expr: gangway_guests{state=~"stopped|failed"} > 0
         for: 2m
         labels: {severity: critical}
         annotations:
           summary: "{{ $value }} guests are {{ $labels.state }}. See gangway vm list."
-      - alert: GangwayImagesShortOfCopies
-        expr: gangway_images_short_of_copies > 0
+      - alert: GangwayImagesUnderReplicated
+        expr: gangway_images_under_replicated > 0
         for: 15m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $value }} images have too few copies on live hosts."
+          summary: "{{ $value }} images have too few replicas on live hosts."
       - alert: GangwayImagesUnreachable
         expr: gangway_images_unreachable > 0
         for: 5m
         labels: {severity: critical}
         annotations:
-          summary: "{{ $value }} images have no copy on a live host."
+          summary: "{{ $value }} images have no replica on a live host."
       - alert: GangwayVaultDiskLow
         expr: gangway_host_disk_free_bytes < 0.1 * gangway_host_memory_bytes
         for: 15m

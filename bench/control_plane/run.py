@@ -43,7 +43,7 @@ class Cluster:
         self.root, self.stack = root, stack
         self.ip = "127.%d.%d.%d" % tuple(random.randint(1, 250) for _ in range(3))
         self.configure()
-        self.keepers = {name: self.start_daemon(name, "store") for name in CONTROL}
+        self.supervisors = {name: self.start_daemon(name, "store") for name in CONTROL}
         self.daemons = {name: self.start_daemon(name) for name in CONTROL}
 
     def configure(self):
@@ -101,7 +101,7 @@ class Cluster:
     def roles(self):
         """The process ids of the coordinator, the other control hosts, and the store."""
         leader = self.gangway("status")["coordinator"]
-        tasks = [Path(f"/proc/{keeper.pid}/task") for keeper in self.keepers.values()]
+        tasks = [Path(f"/proc/{supervisor.pid}/task") for supervisor in self.supervisors.values()]
         children = [file.read_text() for task in tasks for file in task.glob("*/children")]
         return {
             "coordinator": [self.daemons[leader].pid],

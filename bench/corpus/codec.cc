@@ -23,12 +23,12 @@ constexpr size_t kPagesInFrame = 256;
 constexpr size_t kFramesInFlight = 4;  // a page is no base until this many more have been sent
 constexpr size_t kFloorBatchBytes = 256 << 10;
 constexpr size_t kSourceHosts = 3;  // the guests are dealt over them, and each is one thread
-const Namer kNamer(1, 8, "");
+const Fingerprinter kFingerprinter(1, 8, "");
 
 struct Guest {
   std::string kind;
   MutableBytes memory;
-  std::unique_ptr<Table> table;
+  std::unique_ptr<DigestTable> table;
   std::vector<PageNumber> crossing;  // neither zero, nor in the rack already
 
   void read(std::span<const PageNumber> pages, MutableBytes into) const {
@@ -36,7 +36,7 @@ struct Guest {
       copy_page(page_at(memory, pages[i]), page_at(into, i));
   }
 };
-using Rack = absl::flat_hash_map<Name, const uint8_t*>;
+using Rack = absl::flat_hash_map<Fingerprint, const uint8_t*>;
 
 Guest load_guest(const std::filesystem::path& file, Rack& rack) {
   const size_t size = std::filesystem::file_size(file);
@@ -47,12 +47,13 @@ Guest load_guest(const std::filesystem::path& file, Rack& rack) {
   const std::string name = file.stem();
   Guest guest{.kind = name.substr(0, name.rfind('-')),
               .memory = {static_cast<uint8_t*>(memory), size},
-              .table = std::make_unique<Table>(size / kPageSize)};
+              .table = std::make_unique<DigestTable>(size / kPageSize)};
   const std::vector<Hashes> hashes = hash_pages(guest.memory);
   for (PageNumber page = 0; page < hashes.size(); ++page) {
     guest.table->set(page, hashes[page]);
     if (!hashes[page].digest.is_zero() &&
-        rack.emplace(kNamer(hashes[page].digest), page_at(guest.memory, page).data()).second) {
+        rack.emplace(kFingerprinter(hashes[page].digest), page_at(guest.memory, page).data())
+            .second) {
       guest.crossing.push_back(page);
     }
   }
@@ -153,7 +154,7 @@ class SimilarityCodec {
     Buffer bases((layout.own_bases_size() + layout.shared_bases_size()) * kPageSize);
     guest_.read({layout.own_bases().data(), layout.own_bases().size() + 0U}, bases.span());
     size_t next = layout.own_bases_size();
-    for (const Name name : layout.shared_bases()) {
+    for (const Fingerprint name : layout.shared_bases()) {
       copy_page({rack_.at(name), kPageSize}, page_at(bases.span(), next++));
     }
     return bases;
@@ -172,7 +173,8 @@ enum class Bases { kNone, kOwn, kShared };
 Scheme similarity(std::string name, const Rack& rack, SimilarityEncoder::Level level, Bases bases) {
   const auto start = [=, &rack](const Guest& guest, const std::shared_ptr<BaseCache>& cache) {
     std::optional<SimilarityEncoder::Sharing> sharing;
-    if (bases == Bases::kShared) sharing = {cache, std::make_shared<BaseCache::Holder>(), kNamer};
+    if (bases == Bases::kShared)
+      sharing = {cache, std::make_shared<BaseCache::Holder>(), kFingerprinter};
     const auto codec =
         std::make_shared<SimilarityCodec>(guest, rack, level, sharing, bases != Bases::kNone);
     return Codec(std::bind_front(&SimilarityCodec::send, codec));

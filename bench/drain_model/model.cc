@@ -18,7 +18,7 @@ constexpr Duration kStep = 500us;   // also the time that a message takes
 constexpr Duration kWindow = 20ms;  // of the cap: what a move may have waiting for grants
 constexpr Duration kOrderInterval = 100ms;
 constexpr size_t kPiecesInBatch = 8;
-constexpr double kNameShare = 8.0 / kPageSize;
+constexpr double kFingerprintShare = 8.0 / kPageSize;
 constexpr double kHeaders = 1.012;
 
 // A move sends nothing while it starts, and from its pause until its source's copy is gone.
@@ -65,7 +65,7 @@ class Player {
   Outcome play() {
     outcome_.planned_seconds = placement_.seconds;
     for (; ended_ < placement_.moves.size(); now_ += kStep) {
-      for (Rack& rack : racks_) lead(rack);
+      for (Rack& rack : racks_) leader(rack);
       produce();
       for (Move& move : moves_) advance(move);
       for (Rack& rack : racks_) grant(rack);
@@ -108,20 +108,20 @@ class Player {
   double cap() const { return problem_.racks[0].bytes_per_second; }
   bool is_every(Duration interval) const { return (now_ - kStart) % interval == 0s; }
 
-  void lead(Rack& rack) {
+  void leader(Rack& rack) {
     if (rack.guests == 0) return;
     if (is_every(kOrderInterval)) {
       const size_t listed = std::clamp<size_t>(rack.guests / 6, 8, 24);  // as a drain does
-      proto::Direct direct;
-      direct.set_cap_bits_per_second(8 * cap());
+      proto::SyncRack sync_request;
+      sync_request.set_cap_bits_per_second(8 * cap());
       for (const proto::MoveOrder& order : rack.queue) {
-        if (std::cmp_less(direct.orders_size(), listed)) {
-          *direct.add_orders() = order;
+        if (std::cmp_less(sync_request.orders_size(), listed)) {
+          *sync_request.add_orders() = order;
         } else {
-          direct.set_unordered_bytes(direct.unordered_bytes() + order.core_bytes());
+          sync_request.set_unordered_bytes(sync_request.unordered_bytes() + order.core_bytes());
         }
       }
-      rack.admission.set_orders(direct);
+      rack.admission.set_orders(sync_request);
     }
     if (is_every(Admission::kTick) && now_ > kStart) {
       rack.admission.observe(std::exchange(rack.waiting, 0), std::exchange(rack.used, 0));
@@ -227,7 +227,7 @@ class Player {
       return;
     }
     move.memory_left = count * content.bytes_per_sample;
-    move.wire = kNameShare;
+    move.wire = kFingerprintShare;
     move.stored = 0;
     for (const auto& piece : std::span(guest.pieces).subspan(move.next_piece, count)) {
       const double share = piece.compressed_bytes / move.memory_left;
@@ -241,7 +241,7 @@ class Player {
     return move.in_rounds ? proto::AskGrant::CATCHING_UP : proto::AskGrant::BULK;
   }
 
-  // The destination's lead grants first, and then the source's.
+  // The destination's leader grants first, and then the source's.
   void grant(Rack& rack) {
     const double weight = to_seconds(kStep) / to_seconds(Admission::kTick);
     for (const Budget::Grant& grant : rack.in.grant(now_)) {

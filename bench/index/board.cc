@@ -54,20 +54,20 @@ Referee::Ruling Referee::rule() const {
   return ruling;
 }
 
-Vaults::Vaults(size_t hosts, size_t most_on_host)
-    : room_(most_on_host / dedup::kShards * 5 / 4 + 64),
-      names_(hosts * dedup::kShards * room_),
+Vaults::Vaults(size_t hosts, size_t max_on_host)
+    : room_(max_on_host / dedup::kShards * 5 / 4 + 64),
+      fingerprints_(hosts * dedup::kShards * room_),
       counts_(hosts * dedup::kShards) {}
 
-void Vaults::add(size_t host, page::Name name) {
-  const size_t shelf = host * dedup::kShards + dedup::shard_of(name);
+void Vaults::add(size_t host, page::Fingerprint fingerprint) {
+  const size_t shelf = host * dedup::kShards + dedup::shard_of(fingerprint);
   GANGWAY_CHECK(counts_[shelf] < room_);
-  names_[shelf * room_ + counts_[shelf]++] = name;
+  fingerprints_[shelf * room_ + counts_[shelf]++] = fingerprint;
 }
 
-std::span<const page::Name> Vaults::list(size_t host, size_t share) const {
+std::span<const page::Fingerprint> Vaults::list(size_t host, size_t share) const {
   const size_t shelf = host * dedup::kShards + share;
-  return names_.all().subspan(shelf * room_, counts_[shelf]);
+  return fingerprints_.all().subspan(shelf * room_, counts_[shelf]);
 }
 
 Board::Board(size_t hosts, const Fleet& fleet)

@@ -57,7 +57,7 @@ struct Figures {
 // Hears every answer that any host gets, and shares nothing with the index.
 class Referee {
  public:
-  static constexpr size_t kMostHosts = 127;
+  static constexpr size_t kMaxHosts = 127;
 
   explicit Referee(PageId ids) : verdicts_(ids) {}
 
@@ -80,17 +80,17 @@ class Referee {
   Shared<std::atomic<uint64_t>> wrong_holders_{1};
 };
 
-// Stands for the hosts' vaults: the names that each has, by share.
+// Stands for the hosts' vaults: the fingerprints that each has, by share.
 class Vaults {
  public:
-  Vaults(size_t hosts, size_t most_on_host);
+  Vaults(size_t hosts, size_t max_on_host);
 
-  void add(size_t host, page::Name name);
-  std::span<const page::Name> list(size_t host, size_t share) const;
+  void add(size_t host, page::Fingerprint fingerprint);
+  std::span<const page::Fingerprint> list(size_t host, size_t share) const;
 
  private:
   const size_t room_;  // in one share of one host
-  Shared<page::Name> names_;
+  Shared<page::Fingerprint> fingerprints_;
   Shared<uint32_t> counts_;
 };
 

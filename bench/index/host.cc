@@ -11,7 +11,7 @@ namespace gangway::bench {
 namespace {
 
 constexpr const char* kGang = "bench";
-constexpr Duration kPatience = 60s;  // nobody fails unannounced, however busy the machine is
+constexpr Duration kTimeout = 60s;  // nobody fails unannounced, however busy the machine is
 
 uint64_t own_memory() {
   const std::string status = read_file("/proc/self/status");
@@ -36,7 +36,7 @@ class Host {
         board_(board),
         figures_(board.figures[number]),
         credentials_(rack.hosts[number].tls),
-        network_(credentials_, rack.hosts[number].address, kPatience),
+        network_(credentials_, rack.hosts[number].address, kTimeout),
         has_(fleet.pool_pages()) {}
 
   Task<> play() {
@@ -78,7 +78,7 @@ class Host {
     view_.clear_hosts();
     for (size_t i = 0; i < hosts; ++i) {
       proto::RackView::Host& host = *view_.add_hosts();
-      host.set_name(rack_.hosts[i].name);
+      host.set_name(rack_.hosts[i].fingerprint);
       host.set_address(rack_.hosts[i].address);
     }
     view_changed_.notify();
@@ -87,24 +87,24 @@ class Host {
   // As dedup::Service does.
   void route() {
     network_.router().on<proto::Claim>(net::Allow::kOwnRack, [this](auto& claim, net::Call& call) {
-      figures_.claims_served += counting_ ? claim.names_size() : 0;
+      figures_.claims_served += counting_ ? claim.fingerprints_size() : 0;
       figures_.messages_served += counting_;
       return server_->claim(claim, call.caller().name);
     });
-    network_.router().on<proto::Collect>(net::Allow::kOwnRack,
-                                         [this](auto& request, auto&) { return collect(request); });
+    network_.router().on<proto::ListShards>(
+        net::Allow::kOwnRack, [this](auto& request, auto&) { return collect(request); });
   }
 
   // A host has its own log, and the mirror of the one before it.
-  Task<proto::Collected> collect(const proto::Collect& request) {
+  Task<proto::ShardContents> collect(const proto::ListShards& request) {
     co_await neighbours_.agree_on(request.view());
     const size_t mirrored = (number_ + rack_.hosts.size() - 1) % rack_.hosts.size();
-    proto::Collected reply;
+    proto::ShardContents reply;
     for (const uint32_t share : request.shards()) {
       if (view_.previous_id() == 0) break;  // other hosts may be adding to their vaults
       for (const size_t host : {number_, mirrored}) {
-        const auto names = board_.vaults.list(host, share);
-        reply.mutable_stored()->Add(names.begin(), names.end());
+        const auto fingerprints = board_.vaults.list(host, share);
+        reply.mutable_stored()->Add(fingerprints.begin(), fingerprints.end());
       }
     }
     reply.set_shards(request.shards_size());
@@ -113,11 +113,11 @@ class Host {
 
   Task<> receive(size_t guest) {
     Stream stream(fleet_, guest);
-    Group lanes;
+    TaskGroup lanes;
     for (size_t lane = 0; lane < rack_.open_offers; ++lane) {
       lanes.start([&]() -> Task<> {
         for (;;) {
-          std::vector<PageId> pages = stream.next_offer(vault::kMostPagesInFrame);
+          std::vector<PageId> pages = stream.next_offer(vault::kMaxPagesInFrame);
           if (pages.empty()) break;
           co_await accept(std::move(pages));
         }
@@ -133,42 +133,43 @@ class Host {
       return page < has_.size() && std::exchange(has_[page], 1) != 0;
     });
     if (pages.empty()) co_return;
-    std::vector<page::Name> names(pages.size());
-    std::ranges::transform(pages, names.begin(), name_of);
+    std::vector<page::Fingerprint> fingerprints(pages.size());
+    std::ranges::transform(pages, fingerprints.begin(), name_of);
     const Time asked = now();
-    const auto claimed = co_await claim(names);
+    const auto claimed = co_await claim(fingerprints);
     figures_.batches.note(now() - asked);
-    figures_.claims += names.size();
+    figures_.claims += fingerprints.size();
     for (size_t i = 0; i < pages.size(); ++i) {
       const std::string_view holder = claimed.answers[i].holder;
       board_.referee.note(pages[i], holder.empty() ? number_ : number_in(holder), holder.empty());
-      board_.vaults.add(number_, names[i]);
+      board_.vaults.add(number_, fingerprints[i]);
     }
   }
 
   // The first claim waits for the refill. It asks for pages that only another host and its mirror
-  // have, so the refilled index must name one of the two.
+  // have, so the refilled index must fingerprint one of the two.
   Task<> lose_a_server() {
     const size_t hosts = rack_.hosts.size();
     const size_t other = (number_ + 1) % hosts;
     const size_t mirror = (other + 1) % hosts;
-    std::vector<page::Name> names;
+    std::vector<page::Fingerprint> fingerprints;
     for (const PageId page : Stream(fleet_, other).next_offer(16 * dedup::kShards)) {
-      if (page >= fleet_.pool_pages() && mirror != number_) names.push_back(name_of(page));
+      if (page >= fleet_.pool_pages() && mirror != number_) fingerprints.push_back(name_of(page));
     }
     const Time lost = now();
     adopt_view(hosts - 1);
-    const auto claimed = co_await claim(names);
+    const auto claimed = co_await claim(fingerprints);
     figures_.refill = now() - lost;
     for (const dedup::Answer& answer : claimed.answers) {
-      if (answer.holder != rack_.hosts[other].name && answer.holder != rack_.hosts[mirror].name) {
+      if (answer.holder != rack_.hosts[other].fingerprint &&
+          answer.holder != rack_.hosts[mirror].fingerprint) {
         throw Error(Error::kFailed, "the refilled index has lost a page of host {}", other);
       }
     }
   }
 
-  Task<dedup::Claimed> claim(std::span<const page::Name> names) {
-    co_return co_await client_.claim(names, nullptr, [] { return false; });
+  Task<dedup::Claimed> claim(std::span<const page::Fingerprint> fingerprints) {
+    co_return co_await client_.claim(fingerprints, nullptr, [] { return false; });
   }
 
   const Rack& rack_;
@@ -182,7 +183,7 @@ class Host {
   net::Credentials credentials_;
   net::Network network_;
   proto::RackView view_;
-  Signal view_changed_;
+  CondVar view_changed_;
   dedup::RackPeers neighbours_{network_, view_, view_changed_};
   dedup::IndexClient client_{neighbours_, kGang};
   const std::shared_ptr<dedup::IndexServer> server_ =

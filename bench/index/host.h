@@ -8,7 +8,7 @@ namespace gangway::bench {
 
 struct Rack {
   struct Host {
-    std::string name;
+    std::string fingerprint;
     std::string address;
     net::TlsFiles tls;
   };

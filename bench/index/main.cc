@@ -35,11 +35,12 @@ Rack make_rack(const Options& options, const Path& directory) {
   const auto authority = ca::Authority::create(directory);
   Rack rack{.servers = options.servers, .open_offers = options.open_offers};
   for (size_t i = 0; i < options.hosts; ++i) {
-    const std::string name = fmt::format("h{:03}", i);
+    const std::string fingerprint = fmt::format("h{:03}", i);
     // Addresses of its own, so that several benchmarks can run at once.
     rack.hosts.push_back(
-        {name, fmt::format("127.{}.{}.{}:7420", getpid() / 256 % 256, getpid() % 256, 100 + i),
-         authority.issue({name, net::Identity::Role::kHost, "rack"})});
+        {fingerprint,
+         fmt::format("127.{}.{}.{}:7420", getpid() / 256 % 256, getpid() % 256, 100 + i),
+         authority.issue({fingerprint, net::Identity::Role::kHost, "rack"})});
   }
   return rack;
 }
@@ -155,7 +156,7 @@ int main(int argc, char** argv) {
   app.add_option("--guests", options.guests)->check(CLI::PositiveNumber);
   app.add_option("--racks", options.racks, "Destination racks")->check(CLI::PositiveNumber);
   app.add_option("--hosts", options.hosts, "In each rack")
-      ->check(CLI::Range(size_t{1}, bench::Referee::kMostHosts));
+      ->check(CLI::Range(size_t{1}, bench::Referee::kMaxHosts));
   app.add_option("--servers", options.servers, "Hosts that serve the index; by default all");
   app.add_option("--open", options.open_offers, "Offers that a host has open")
       ->check(CLI::PositiveNumber);
@@ -167,7 +168,8 @@ int main(int argc, char** argv) {
   bool passed = false;
   try {
     passed = bench::measure(options, directory);
-    fmt::print("{}\n", passed ? "each name was granted exactly once in each rack" : "FAILED");
+    fmt::print("{}\n",
+               passed ? "each fingerprint was granted exactly once in each rack" : "FAILED");
   } catch (const Error& error) {
     fmt::print(stderr, "{}\n", error.what());
   }

@@ -44,11 +44,11 @@ std::vector<float> chances_of(size_t runs, double skew, double taken) {
 
 }  // namespace
 
-page::Name name_of(PageId id) {
-  uint64_t name = id + 1;  // SplitMix64's finish, which maps only 0 to 0
-  name = (name ^ (name >> 30)) * 0xbf58'476d'1ce4'e5b9;
-  name = (name ^ (name >> 27)) * 0x94d0'49bb'1331'11eb;
-  return name ^ (name >> 31);
+page::Fingerprint name_of(PageId id) {
+  uint64_t fingerprint = id + 1;  // SplitMix64's finish, which maps only 0 to 0
+  fingerprint = (fingerprint ^ (fingerprint >> 30)) * 0xbf58'476d'1ce4'e5b9;
+  fingerprint = (fingerprint ^ (fingerprint >> 27)) * 0x94d0'49bb'1331'11eb;
+  return fingerprint ^ (fingerprint >> 31);
 }
 
 Fleet::Fleet(size_t guests, size_t pages_per_guest, uint64_t seed)

@@ -11,8 +11,8 @@ namespace gangway::bench {
 // Stands for a page's content: equal pages have equal ids. They are dense within one rack.
 using PageId = uint64_t;
 
-// One to one, so that names never collide, and as evenly spread as real ones.
-page::Name name_of(PageId id);
+// One to one, so that fingerprints never collide, and as evenly spread as real ones.
+page::Fingerprint name_of(PageId id);
 
 // The guests that go to one rack, with the mix and the pools of scenarios/standard.toml. Pools grow
 // with the guests.

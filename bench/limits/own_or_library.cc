@@ -37,7 +37,7 @@ Task<> measure(const char* name, int callers, Duration length,
   std::vector<Duration> waits;
   double work_us = 0;
   const double start = cpu_us();
-  Group group;
+  TaskGroup group;
   for (int i = 0; i < callers; ++i) {
     group.start([&]() -> Task<> {
       for (int job = 0; job < kJobs / callers; ++job) {

@@ -102,12 +102,12 @@ class Cluster:
         configs.write_client(layout, layout.inner_client_config, self.api_endpoints())
         configs.write_specs(layout, self.scenario, witness)
         configs.write_definitions(layout, self.scenario, layout.guest_spec, self.guest_network)
-        patience = 120 + len(self.hosts) / 4
+        timeout = 120 + len(self.hosts) / 4
         for name in CONTROL_HOSTS:
             self.hosts[name].start()
-        self.client.wait_for_hosts(0, patience, self._check_started)
+        self.client.wait_for_hosts(0, timeout, self._check_started)
         linux.in_parallel(Host.start, self.hosts.values())
-        self.client.wait_for_hosts(len(self.scenario.hosts()), patience, self._check_started)
+        self.client.wait_for_hosts(len(self.scenario.hosts()), timeout, self._check_started)
         self.client.create_guests(self.scenario, layout.definitions)
         qemu_guests.wait_until_working(layout, self.real_guests)
         if self.guest_network:

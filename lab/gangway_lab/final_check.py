@@ -16,9 +16,9 @@ def count_writes(layout, scenario):
     }
 
 
-def take(cluster, patience):
-    """Waits up to `patience` seconds for recovery to end, and then records what there is."""
-    deadline = time.monotonic() + patience
+def take(cluster, timeout):
+    """Waits up to `timeout` seconds for recovery to end, and then records what there is."""
+    deadline = time.monotonic() + timeout
     while True:
         try:
             vms = {vm["name"]: vm for vm in cluster.client.vms()}

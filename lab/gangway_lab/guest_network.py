@@ -14,7 +14,7 @@ from .network import Namespace
 
 _NETWORK = ipaddress.ip_network("172.16.0.0/16")
 _ECHO_PORT = 7
-_PATIENCE = 120  # seconds, which must outlast TCP's backing off during a long pause
+_TIMEOUT = 120  # seconds, which must outlast TCP's backing off during a long pause
 
 
 class GuestNetwork:
@@ -44,7 +44,7 @@ class GuestNetwork:
         for name, address in self.addresses.items():
             with self._site.entered():
                 endpoint = (address.partition("/")[0], _ECHO_PORT)
-                self._calls[name] = _Call(socket.create_connection(endpoint, _PATIENCE))
+                self._calls[name] = _Call(socket.create_connection(endpoint, _TIMEOUT))
 
     def is_kept(self, name):
         """Whether the first connection to that guest still works, and has never lost a byte."""

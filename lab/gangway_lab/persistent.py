@@ -90,7 +90,7 @@ def undo(arguments):
 def audit(arguments):
     layout = _existing(arguments.dir)
     if layout.reaper_socket.exists():
-        _ask(layout, "final_check", patience=arguments.wait)
+        _ask(layout, "final_check", timeout=arguments.wait)
     return report.conclude(layout, arguments.report)
 
 
@@ -191,8 +191,8 @@ class _Worker:
             self._injector.undo(strike)
         self.describe()
 
-    def final_check(self, patience):
-        final_check.take(self._cluster, patience)
+    def final_check(self, timeout):
+        final_check.take(self._cluster, timeout)
         self._cluster.note_usage()
 
     def describe(self):

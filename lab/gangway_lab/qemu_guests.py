@@ -15,7 +15,7 @@ from . import linux, processes
 from .errors import LabError
 from .layout import program, read_lines
 
-_PATIENCE = 300  # seconds, for a guest to boot and finish a round of its work
+_TIMEOUT = 300  # seconds, for a guest to boot and finish a round of its work
 
 
 def folder():
@@ -90,7 +90,7 @@ def wait_for_checks(layout, guests, rounds=1):
         jobs = [job for job, _ in checks(layout, guest.name)[before[guest.name] :]]
         return min(jobs.count("memory"), jobs.count(guest.family.qemu)) >= rounds
 
-    deadline = time.monotonic() + _PATIENCE
+    deadline = time.monotonic() + _TIMEOUT
     while not all(map(reported, guests)) and time.monotonic() < deadline:
         time.sleep(0.2)
     return [guest for guest in guests if reported(guest)]

@@ -25,7 +25,7 @@ from .faults import FaultInjector
 from .layout import Layout, claim_directory
 from .schedule import Schedule
 
-_RECOVERY_PATIENCE = 90  # seconds, after the last fault has been undone
+_RECOVERY_TIMEOUT = 90  # seconds, after the last fault has been undone
 
 
 def run(arguments):
@@ -104,5 +104,5 @@ def _drain(cluster, arguments):
     elif status is None:
         print(f"lab: gave up on the drain after {scenario.deadline:.0f} s", file=sys.stderr)
     schedule.finish()
-    final_check.take(cluster, _RECOVERY_PATIENCE if status is not None else 0)
+    final_check.take(cluster, _RECOVERY_TIMEOUT if status is not None else 0)
     cluster.note_usage()

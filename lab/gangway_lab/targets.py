@@ -50,7 +50,9 @@ class Targets:
                 return [host for rack in self._filling() for host in racks[rack].hosts]
             case "rack-lead":
                 busy = {*self._filling(), *(vm["rack"] for vm in self._moving)}
-                return [rack.get("lead") for rack in self._status["racks"] if rack["name"] in busy]
+                return [
+                    rack.get("leader") for rack in self._status["racks"] if rack["name"] in busy
+                ]
             case "coordinator":
                 return [self._status["coordinator"]]
             case "store-leader":

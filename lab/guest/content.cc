@@ -15,7 +15,7 @@ constexpr std::array kRatios = {1.000, 1.026, 1.071,  1.118,  1.174,  1.237, 1.3
                                 3.165, 3.363, 3.601,  3.880,  4.216,  4.630, 5.137, 5.766, 6.591,
                                 7.676, 9.297, 11.875, 16.372, 26.957, 76.029};
 
-constexpr size_t kLongestStretch = 384;
+constexpr size_t kMaxStretch = 384;
 constexpr size_t kOverrun = 64;  // a stretch is written in whole items, so it may run on this far
 
 void put(uint8_t* to, uint64_t word) { std::memcpy(to, &word, sizeof word); }
@@ -101,9 +101,9 @@ void Texture::fill(uint64_t key, std::span<uint8_t> bytes) const {
   const uint64_t usual_kind = random.below(4);
   // Stepping by the golden ratio keeps each page, and so each batch, close to the shares.
   auto pick = static_cast<uint16_t>(random.next());
-  std::array<uint8_t, kLongestStretch + kOverrun> stretch;
+  std::array<uint8_t, kMaxStretch + kOverrun> stretch;
   while (!bytes.empty()) {
-    const size_t size = std::min(bytes.size(), 16 * (4 + random.below(kLongestStretch / 16 - 3)));
+    const size_t size = std::min(bytes.size(), 16 * (4 + random.below(kMaxStretch / 16 - 3)));
     uint8_t* const to = stretch.data();
     pick += 40503;
     if (pick <= random_) {

@@ -6,10 +6,10 @@
 namespace lab {
 namespace {
 
-constexpr uint64_t kLongestRun = 64;
+constexpr uint64_t kMaxRun = 64;
 
 uint64_t run_length(Random& random, uint64_t most) {
-  return std::min(most, 1 + random.below(kLongestRun));
+  return std::min(most, 1 + random.below(kMaxRun));
 }
 
 // Consecutive pages of a guest that come from one place.
@@ -52,7 +52,7 @@ std::vector<Pool::Run> Pool::take(uint64_t count, Random& random) const {
 
 uint64_t Pool::pick(Random& random) const {
   // Zipf's law over the runs, in its continuous form, which needs no table.
-  constexpr double kMeanRun = (kLongestRun + 1) / 2.0;
+  constexpr double kMeanRun = (kMaxRun + 1) / 2.0;
   const double end = 1 + static_cast<double>(pages_) / kMeanRun;
   const double power = 1 - skew_;
   const double rank = std::abs(power) < 1e-6

@@ -19,12 +19,12 @@ namespace {
 
 constexpr int kMemoryDescriptor = 3;
 constexpr int kListenerDescriptor = 4;
-constexpr size_t kLargestRequest = 65536;
+constexpr size_t kMaxRequestBytes = 65536;
 
 // All in seconds.
-constexpr double kShortestSleep = 0.001;  // a fast writer writes in batches
-constexpr double kLongestBatch = 0.002;   // after which it looks for requests
-constexpr double kLongestBacklog = 0.25;  // a guest that the machine starves loses older writes
+constexpr double kMinSleep = 0.001;   // a fast writer writes in batches
+constexpr double kMaxBatch = 0.002;   // after which it looks for requests
+constexpr double kMaxBacklog = 0.25;  // a guest that the machine starves loses older writes
 constexpr double kHoldLapses = 2;
 
 double seconds() { return static_cast<double>(monotonic_ns()) * 1e-9; }
@@ -49,15 +49,14 @@ bool has_untracked_writes(const Spec& spec) {
   return spec.writes[static_cast<size_t>(WriteKind::kUntracked)] > 0;
 }
 
-class Copy {
+class Instance {
  public:
-  Copy(const Spec& spec, const std::string& host, bool boot)
+  Instance(const Spec& spec, const std::string& host, bool boot)
       : machine_(spec, map_tracked_memory(), map_for_writing(kMemoryDescriptor)),
         event_log_(spec, host, machine_),
         busy_(spec.busy),
         state_(boot ? State::kBooted : State::kEmpty),
-        most_owed_(1 +
-                   std::llround(kLongestBacklog * (spec.dirty + spec.burst.dirty) / kPageSize)) {
+        max_owed_(1 + std::llround(kMaxBacklog * (spec.dirty + spec.burst.dirty) / kPageSize)) {
     if (boot) machine_.boot();
     if (!has_untracked_writes(spec)) unmap(machine_.give_up_untracked_mapping());
     close(kMemoryDescriptor);
@@ -83,14 +82,14 @@ class Copy {
   double time_to_sleep() const {
     if (state_ != State::kRunning) return INFINITY;
     if (owed_ > 0) return 0;
-    double wake = clock_ + std::max(kShortestSleep, machine_.seconds_to_next_write() / (1 - held_));
+    double wake = clock_ + std::max(kMinSleep, machine_.seconds_to_next_write() / (1 - held_));
     if (held_ > 0) wake = std::min(wake, held_until_);
     return std::max(0.0, wake - seconds());
   }
 
   void keep_time() {
     const double now = seconds();
-    owed_ = std::min(most_owed_, owed_ + machine_.pass((now - clock_) * (1 - held_)));
+    owed_ = std::min(max_owed_, owed_ + machine_.pass((now - clock_) * (1 - held_)));
     clock_ = now;
   }
 
@@ -101,7 +100,7 @@ class Copy {
     do {
       for (uint64_t i = 0; i < 16 && owed_ > 0; ++i, --owed_) machine_.write();
       event_log_.wrote();
-    } while (owed_ > 0 && seconds() < clock_ + kLongestBatch);
+    } while (owed_ > 0 && seconds() < clock_ + kMaxBatch);
   }
 
   void hold(double share) {
@@ -179,7 +178,7 @@ class Copy {
   void serve() {
     if (connection_ < 0) connection_ = accept4(kListenerDescriptor, nullptr, nullptr, SOCK_CLOEXEC);
     if (connection_ < 0) return;
-    char request[kLargestRequest];
+    char request[kMaxRequestBytes];
     const ssize_t size = recv(connection_, request, sizeof request, MSG_DONTWAIT);
     if (size < 0 && errno == EAGAIN) return;
     if (size > 0) {
@@ -203,7 +202,7 @@ class Copy {
 
   double clock_ = 0;   // up to when the machine's time has been advanced
   uint64_t owed_ = 0;  // writes that are due
-  const uint64_t most_owed_;
+  const uint64_t max_owed_;
   double held_ = 0;
   double held_until_ = 0;
 };
@@ -211,7 +210,7 @@ class Copy {
 }  // namespace
 
 void run_guest(const Spec& spec, const std::string& host, bool boot) {
-  Copy(spec, host, boot).run();
+  Instance(spec, host, boot).run();
 }
 
 }  // namespace lab

@@ -7,8 +7,8 @@
 namespace lab {
 namespace {
 
-constexpr size_t kLongestPatch = 64;
-constexpr uint32_t kLongestRun = 4096;  // pages in one direct read
+constexpr size_t kMaxPatch = 64;
+constexpr uint32_t kMaxRun = 4096;  // pages in one direct read
 constexpr double kHotWrites = 0.9;
 constexpr double kRevertSeconds = 0.1;
 constexpr double kEchoSpreadSeconds = 10;  // how far apart the guests of a table are in its series
@@ -36,7 +36,7 @@ void Edit::apply(Page content) const {
     return;
   }
   Random random(origin.key);
-  const size_t size = 1 + random.below(kLongestPatch);
+  const size_t size = 1 + random.below(kMaxPatch);
   const auto bytes = content.subspan(random.below(kPageSize - size + 1), size);
   if (kind == kPatch) {
     // The first byte changes for certain, and unpredictably, even where zeros land on zeros.
@@ -52,7 +52,7 @@ Script::Script(const Spec& spec)
       seed_(derive(derive(spec.seed, "writes"), spec.name)),
       echo_seed_(derive(derive(spec.seed, "echo"), spec.table)),
       direct_seed_(derive(derive(spec.seed, "direct"), spec.name)),
-      longest_run_(std::min(kLongestRun, spec.pages)),
+      longest_run_(std::min(kMaxRun, spec.pages)),
       step_shares_(spec.writes),
       texture_(Texture::with_ratio(spec.compress)),
       hot_pages_(static_cast<uint64_t>(std::ceil(spec.hot * spec.pages))),
@@ -72,8 +72,7 @@ Script::Script(const Spec& spec)
 
   const double mean_rate =
       (spec.dirty + spec.burst.dirty * spec.burst.lasts / spec.burst.every) / kPageSize;
-  revert_writes_ =
-      std::clamp<uint64_t>(std::llround(mean_rate * kRevertSeconds), 1, kLongestRevert);
+  revert_writes_ = std::clamp<uint64_t>(std::llround(mean_rate * kRevertSeconds), 1, kMaxRevert);
   const double echo_rate = mean_rate * spec.writes[static_cast<size_t>(WriteKind::kEcho)];
   position_.echoes = random.below(1 + std::llround(echo_rate * kEchoSpreadSeconds));
 }

@@ -43,11 +43,11 @@ class Script {
     uint64_t writes = 0;
     uint64_t echoes = 0;
     uint64_t direct_reads = 0;
-    std::vector<Revert> reverts;  // at most kLongestRevert
+    std::vector<Revert> reverts;  // at most kMaxRevert
   };
   // A revert puts the old bytes back within this many writes, and within about 100 ms, or else
   // just before the next write to its page. That is not counted as another write.
-  static constexpr uint64_t kLongestRevert = 1024;
+  static constexpr uint64_t kMaxRevert = 1024;
 
   explicit Script(const Spec& spec);
 

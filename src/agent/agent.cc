@@ -20,9 +20,9 @@ using net::Call;
 constexpr uint64_t kBytesPerCoreSecond = 30'000'000;
 constexpr uint64_t kMinFreeDisk = 8 * kMiB;
 
-dedup::Residents as_residents(const std::vector<std::shared_ptr<guest::LocalGuest>>& copies) {
+dedup::Residents as_residents(const std::vector<std::shared_ptr<guest::LocalGuest>>& local_guests) {
   dedup::Residents residents;
-  for (const auto& copy : copies) residents.push_back(move::as_resident(copy));
+  for (const auto& local_guest : local_guests) residents.push_back(move::as_resident(local_guest));
   return residents;
 }
 
@@ -78,7 +78,7 @@ void Agent::route(net::Router& router) {
   move::DestinationMove::route(router);
   router.on<proto::MoveOrder>(Allow::kOwnRack,
                               [this](auto& order, Call& call) -> Task<proto::MoveEnded> {
-                                member_.require_lead(call);
+                                member_.require_leader(call);
                                 co_return co_await send(order);
                               });
   router.on<proto::BeginMove>(Allow::kHosts,
@@ -87,7 +87,7 @@ void Agent::route(net::Router& router) {
                                 co_return proto::Done();
                               });
   router.on<proto::Reconcile>(Allow::kOwnRack, [this](auto& poke, Call& call) -> Task<proto::Done> {
-    member_.require_lead(call);
+    member_.require_leader(call);
     if (poke.guest().empty()) {
       vault_reconciler_.wake();
       co_await reconciler_.reconcile_all();
@@ -102,7 +102,7 @@ void Agent::route(net::Router& router) {
   });
   router.on<proto::SurveyHost>(Allow::kOwnRack,
                                [this](auto& request, Call& call) -> Task<proto::SurveyReply> {
-                                 member_.require_lead(call);
+                                 member_.require_leader(call);
                                  co_return co_await survey(guests_.running(), request.survey());
                                });
 }
@@ -118,7 +118,7 @@ Task<> Agent::run() {
   co_await guests_.adopt_all();
   co_await registration_.make();
   started_ = true;
-  for (const auto& copy : guests_.all()) reconciler_.reconcile_soon(copy->name());
+  for (const auto& local_guest : guests_.all()) reconciler_.reconcile_soon(local_guest->name());
   spawn("joining the rack", member_.run());
   if (settings_.cpu_throttle != nullptr) spawn("limiting the CPU", follow_cpu_limit());
   spawn("staying registered", registration_.keep([this] {
@@ -126,7 +126,7 @@ Task<> Agent::run() {
     return reconciler_.reconcile_all();
   }));
   vault_reconciler_.wake(/*verify_all=*/true);
-  while (co_await attempt(reconciler_.reconcile_all())) co_await sleep(250ms);
+  while (co_await try_await(reconciler_.reconcile_all())) co_await sleep(250ms);
   spdlog::info("ready, with {} guests", guests_.all().size());
   co_await reconciler_.poll();
 }
@@ -135,19 +135,20 @@ Task<proto::MoveEnded> Agent::send(proto::MoveOrder order) {
   const auto slot = reconciler_.slot_of(order.guest());
   // A new leader repeats the orders that are running, and learns of them from this reply.
   if (slot->move && slot->move->id != order.id()) reconciler_.reconcile_soon(order.guest());
-  const Gate::Pass lock = co_await slot->lock.enter();
+  const Semaphore::Permit lock = co_await slot->lock.acquire();
   GANGWAY_CHECK(!slot->move);
-  const auto copies = guests_.of(order.guest());
-  if (copies.size() != 1 || !copies[0]->is_hashing_ahead() ||
+  const auto local_guests = guests_.of(order.guest());
+  if (local_guests.size() != 1 || !local_guests[0]->has_run_here() ||
       reconciler_.is_awaiting_commit(order.guest())) {
     reconciler_.reconcile_soon(order.guest());
     throw Error(Error::kNotFound, "the guest is not running on this host");
   }
-  guests_.note_move(*copies[0], MoveId{order.id()});
-  move::SourceMove sender(fenced_ledger_, member_, copies[0], order, sent_log_, sender_context_);
+  guests_.note_move(*local_guests[0], MoveId{order.id()});
+  move::SourceMove sender(fenced_ledger_, member_, local_guests[0], order, sent_log_,
+                          sender_context_);
   slot->move = {order.id(), [&](std::string reason) { sender.cancel(std::move(reason)); },
                 [&] { return sender.has_opened(); }};
-  co_await reconciler_.finish_move(copies[0], sender.run());
+  co_await reconciler_.finish_move(local_guests[0], sender.run());
   co_return proto::MoveEnded();
 }
 
@@ -165,40 +166,42 @@ Task<> Agent::receive(proto::BeginMove request, net::ConnectionPtr source) {
 
   const auto slot = reconciler_.slot_of(request.guest());
   if (slot->move) slot->move->cancel("a later move has been opened");
-  auto lock = std::make_shared<Gate::Pass>(co_await slot->lock.enter());
+  auto lock = std::make_shared<Semaphore::Permit>(co_await slot->lock.acquire());
   GANGWAY_CHECK(!slot->move);
   // Any instance of this guest that is here belongs to an earlier move, or to this move under an
   // earlier daemon.
-  for (const auto& copy : guests_.of(request.guest())) {
-    if (ledger::may_run(*record, fenced_ledger_.self(), copy->instance()) !=
+  for (const auto& local_guest : guests_.of(request.guest())) {
+    if (ledger::may_run(*record, fenced_ledger_.self(), local_guest->instance()) !=
             ledger::RunDecision::kEnd ||
-        copy->is_hashing_ahead()) {
+        local_guest->has_run_here()) {
       reconciler_.reconcile_soon(request.guest());
       throw Error(Error::kConflict, "the destination already has an instance of that guest");
     }
-    co_await guests_.destroy(copy);
+    co_await guests_.destroy(local_guest);
   }
   const auto session = co_await dedup_.session(record->move().gang());
   co_await vault_.unlock(ledger_, record->move().gang());
   session->writer();
   const InstanceId instance = instance_made_by(MoveId{request.id()});
-  const auto copy = co_await guests_.create(record->definition(), instance, guest::Start::kEmpty);
+  const auto local_guest =
+      co_await guests_.create(record->definition(), instance, guest::Start::kEmpty);
   std::shared_ptr<move::DestinationMove> receiver;
   try {
-    receiver = std::make_shared<move::DestinationMove>(
-        fenced_ledger_, session, copy, source, record->move(), guests_.directory_of(instance));
+    receiver =
+        std::make_shared<move::DestinationMove>(fenced_ledger_, session, local_guest, source,
+                                                record->move(), guests_.directory_of(instance));
   } catch (const Error&) {
     reconciler_.reconcile_soon(request.guest());
     throw;
   }
-  receiver->begin(request.blank());
+  receiver->begin(request.zero_chunks());
   slot->move = {request.id(),
                 [receiver](std::string reason) { receiver->cancel(std::move(reason)); }};
-  spawn("receiving " + request.guest(), [this, slot, lock, copy, receiver]() -> Task<> {
-    const Gate::Pass pass = std::move(*lock);
-    co_await reconciler_.finish_move(copy, receiver->run());
-    if (!copy->retired() && !co_await receiver->save_image())
-      reconciler_.reconcile_soon(copy->name());
+  spawn("receiving " + request.guest(), [this, slot, lock, local_guest, receiver]() -> Task<> {
+    const Semaphore::Permit pass = std::move(*lock);
+    co_await reconciler_.finish_move(local_guest, receiver->run());
+    if (!local_guest->retired() && !co_await receiver->save_image())
+      reconciler_.reconcile_soon(local_guest->name());
   });
 }
 

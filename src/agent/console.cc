@@ -8,8 +8,8 @@
 namespace gangway::agent {
 namespace {
 
-constexpr uint64_t kLargestPiece = 64 * kKiB;
-constexpr Duration kLongestWait = 2s;
+constexpr uint64_t kMaxPieceBytes = 64 * kKiB;
+constexpr Duration kMaxWait = 2s;
 constexpr Duration kLookAgain = 100ms;
 
 proto::ConsoleOutput read_piece(const proto::ReadConsole& request) {
@@ -18,8 +18,8 @@ proto::ConsoleOutput read_piece(const proto::ReadConsole& request) {
   const File log = File::open(request.path(), O_RDONLY | O_NOFOLLOW | O_NONBLOCK);
   const uint64_t size = log.size();
   uint64_t offset = request.offset() <= size ? request.offset() : 0;  // or it has been rotated
-  if (request.tail()) offset = size - std::min(size, kLargestPiece);
-  const Buffer piece(kLargestPiece);
+  if (request.tail()) offset = size - std::min(size, kMaxPieceBytes);
+  const Buffer piece(kMaxPieceBytes);
   proto::ConsoleOutput output;
   output.set_output(std::string(as_text(piece.span().first(log.read_at(offset, piece.span())))));
   output.set_next_offset(offset + output.output().size());
@@ -29,7 +29,7 @@ proto::ConsoleOutput read_piece(const proto::ReadConsole& request) {
 }  // namespace
 
 Task<proto::ConsoleOutput> read_console(proto::ReadConsole request) {
-  const Time deadline = now() + std::min<Duration>(request.wait_ms() * 1ms, kLongestWait);
+  const Time deadline = now() + std::min<Duration>(request.wait_ms() * 1ms, kMaxWait);
   for (;; co_await sleep(kLookAgain)) {
     const auto output = co_await blocking().run([&] { return read_piece(request); });
     if (!output.output().empty() || now() >= deadline) co_return output;

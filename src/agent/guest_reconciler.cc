@@ -29,32 +29,32 @@ std::shared_ptr<GuestReconciler::Slot> GuestReconciler::slot_of(const std::strin
 Task<> GuestReconciler::poll() {
   for (;;) {
     co_await sleep(kPollInterval);
-    for (const auto& copy : guests_.running()) {
-      if (!copy->process().is_alive()) reconcile_soon(copy->name());
+    for (const auto& local_guest : guests_.running()) {
+      if (!local_guest->vmm().is_alive()) reconcile_soon(local_guest->name());
     }
     for (const std::string& guest : std::set(awaiting_commit_)) reconcile_soon(guest);
     std::erase_if(slots_, [](const auto& slot) { return slot.second.expired(); });
   }
 }
 
-Task<> GuestReconciler::finish_move(std::shared_ptr<guest::LocalGuest> copy,
+Task<> GuestReconciler::finish_move(std::shared_ptr<guest::LocalGuest> local_guest,
                                     Task<RunDecision> move) {
   RunDecision decision = RunDecision::kWait;
   const auto decide = [&]() -> Task<> { decision = co_await std::move(move); };
-  const auto error = co_await attempt(decide());
-  const auto slot = slot_of(copy->name());
+  const auto error = co_await try_await(decide());
+  const auto slot = slot_of(local_guest->name());
   GANGWAY_CHECK(slot->move.has_value());
   slot->move.reset();
   if (error) {
-    reconcile_soon(copy->name());
+    reconcile_soon(local_guest->name());
     throw Error(*error);
   }
   if (decision == RunDecision::kRun) {
-    copy->hash_ahead();
+    local_guest->note_running();
   } else if (decision == RunDecision::kKeep) {
-    awaiting_commit_.insert(copy->name());
+    awaiting_commit_.insert(local_guest->name());
   } else {
-    co_await guests_.destroy(copy);
+    co_await guests_.destroy(local_guest);
   }
 }
 
@@ -73,10 +73,10 @@ void GuestReconciler::reconcile_soon(const std::string& guest) {
   spawn("reconciling " + guest, [this, slot, guest]() -> Task<> {
     std::optional<Error> error;
     {
-      const Gate::Pass lock = co_await slot->lock.enter();
+      const Semaphore::Permit lock = co_await slot->lock.acquire();
       GANGWAY_CHECK(!slot->move && slot->reconcile_wanted);
       slot->reconcile_wanted = false;
-      error = co_await attempt(reconcile(guest));
+      error = co_await try_await(reconcile(guest));
     }
     // With no answer from the ledger, nothing new is known.
     const bool unmanaged = error && error->kind() == Error::kCorrupt;
@@ -94,16 +94,16 @@ void GuestReconciler::reconcile_soon(const std::string& guest) {
 
 Task<> GuestReconciler::reconcile_all() {
   std::set<std::string> unsettled;
-  for (const auto& copy : guests_.all()) unsettled.insert(copy->name());
-  const proto::Duties duties = co_await ledger_.unfenced().duties();
-  for (const GuestRecord& record : duties.guests()) {
+  for (const auto& local_guest : guests_.all()) unsettled.insert(local_guest->name());
+  const proto::HostAssignments assignments = co_await ledger_.unfenced().assignments();
+  for (const GuestRecord& record : assignments.guests()) {
     if (record.uncommitted().move().source() == self_.host) {
       unsettled.insert(record.definition().name());
     }
     if (record.owner() != self_.host) continue;
-    const auto copies = guests_.of(record.definition().name());
-    if (copies.size() == 1 && copies[0]->is_hashing_ahead() &&
-        ledger::may_run(record, self_, copies[0]->instance()) == RunDecision::kRun) {
+    const auto local_guests = guests_.of(record.definition().name());
+    if (local_guests.size() == 1 && local_guests[0]->has_run_here() &&
+        ledger::may_run(record, self_, local_guests[0]->instance()) == RunDecision::kRun) {
       unsettled.erase(record.definition().name());
     } else {
       unsettled.insert(record.definition().name());
@@ -123,8 +123,8 @@ Task<std::set<std::string>> GuestReconciler::find_unmanaged() {
     }
     unmanaged.insert(guest);
   };
-  Group checks;
-  for (const auto& copy : guests_.all()) checks.start(check(copy->name()));
+  TaskGroup checks;
+  for (const auto& local_guest : guests_.all()) checks.start(check(local_guest->name()));
   co_await checks.join();
   co_return unmanaged;
 }
@@ -133,10 +133,10 @@ Task<std::set<std::string>> GuestReconciler::find_unmanaged() {
 Task<> GuestReconciler::reconcile(std::string guest) {
   auto record = co_await ledger_.confirm(guest);
   if (record && record->has_move()) {
-    const auto copies = guests_.of(guest);
+    const auto local_guests = guests_.of(guest);
     const uint64_t move = record->move().id();
     if (record->owner() == self_.host ||
-        std::ranges::count(copies, move, &guest::LocalGuest::instance) != 0) {
+        std::ranges::count(local_guests, move, &guest::LocalGuest::instance) != 0) {
       proto::ChangeGuest abort;
       abort.set_guest(guest);
       abort.mutable_abort()->set_id(move);
@@ -144,20 +144,20 @@ Task<> GuestReconciler::reconcile(std::string guest) {
       record = co_await ledger_.ask(abort);
     }
   }
-  // A copy that a move left behind may outlast its guest. If the store knows how that move ended,
-  // it has not been wiped, and says that the guest was deleted.
-  for (const auto& copy : guests_.of(guest)) {
+  // An instance that a move left behind may outlast its guest. If the store knows how that move
+  // ended, it has not been wiped, and says that the guest was deleted.
+  for (const auto& local_guest : guests_.of(guest)) {
     if (record) break;
     proto::ChangeGuest abort;
     abort.set_guest(guest);
-    abort.mutable_abort()->set_id(guests_.last_move(*copy));
+    abort.mutable_abort()->set_id(guests_.last_move(*local_guest));
     record = co_await ledger_.ask(abort);
   }
   if (!record) {
     if (guests_.of(guest).empty()) awaiting_commit_.erase(guest);
     // A deletion asks the owner first, so this may be a store that has lost everything.
-    for (const auto& copy : guests_.of(guest)) {
-      if (!copy->process().is_alive()) co_await guests_.destroy(copy);
+    for (const auto& local_guest : guests_.of(guest)) {
+      if (!local_guest->vmm().is_alive()) co_await guests_.destroy(local_guest);
     }
     if (guests_.of(guest).empty()) co_return;
     throw Error(Error::kCorrupt, "the ledger does not know a guest that is here");
@@ -179,21 +179,21 @@ Task<> GuestReconciler::check_is_gone(const GuestRecord& record) {
 }
 
 Task<> GuestReconciler::apply_record(GuestRecord record) {
-  const auto copies = guests_.of(record.definition().name());
+  const auto local_guests = guests_.of(record.definition().name());
   const bool may_have_run =
       record.state() == GuestRecord::RUNNING || record.state() == GuestRecord::DELETING;
   if (may_have_run && record.owner() == self_.host && record.boot_id() == self_.boot_id &&
-      std::ranges::count(copies, record.instance(), &guest::LocalGuest::instance) == 0) {
+      std::ranges::count(local_guests, record.instance(), &guest::LocalGuest::instance) == 0) {
     co_await check_is_gone(record);
   }
 
   std::shared_ptr<guest::LocalGuest> own;
-  for (const auto& copy : copies) {
-    if (ledger::may_run(record, self_, copy->instance()) == RunDecision::kEnd ||
-        !copy->process().is_alive()) {
-      co_await guests_.destroy(copy);
-    } else if (copy->instance() == record.instance()) {
-      own = copy;
+  for (const auto& local_guest : local_guests) {
+    if (ledger::may_run(record, self_, local_guest->instance()) == RunDecision::kEnd ||
+        !local_guest->vmm().is_alive()) {
+      co_await guests_.destroy(local_guest);
+    } else if (local_guest->instance() == record.instance()) {
+      own = local_guest;
     }
   }
   if (record.owner() != self_.host) co_return;
@@ -207,11 +207,11 @@ Task<> GuestReconciler::apply_record(GuestRecord record) {
     co_return;  // from an earlier boot, say: the coordinator's business
   if (record.has_move()) throw Error(Error::kConflict, "a move is still open");
   if (decision == RunDecision::kWait) {
-    auto error = own ? std::nullopt : co_await attempt(start(record));
+    auto error = own ? std::nullopt : co_await try_await(start(record));
     // A process that died as it started may succeed next time. Giving up would need an
     // administrator, so this is reported as a death.
     for (int tries = 1; error && error->kind() == Error::kFailed && tries < kMaxStarts; ++tries) {
-      error = co_await attempt(start(record));
+      error = co_await try_await(start(record));
     }
     if (error && (error->kind() == Error::kUnknown || error->kind() == Error::kNoRoom))
       throw Error(*error);
@@ -222,8 +222,8 @@ Task<> GuestReconciler::apply_record(GuestRecord record) {
     if (after && after->SerializeAsString() != record.SerializeAsString())
       co_await apply_record(*after);
   } else if (own) {
-    co_await blocking().run([&] { own->process().resume(); }, Priority::kUrgent);
-    own->hash_ahead();
+    co_await blocking().run([&] { own->vmm().resume(); }, Priority::kUrgent);
+    own->note_running();
     if (record.starting() != GuestRecord::RUNNING) co_await report(record, Report::RESUMED);
   } else {
     spdlog::error("its process has died: guest={}", record.definition().name());
@@ -232,7 +232,7 @@ Task<> GuestReconciler::apply_record(GuestRecord record) {
 }
 
 // Runs after the host has been made to agree with the record. The guest's lock is held, so no move
-// is syncing its image or checking its copy here.
+// is syncing its image or checking its instance here.
 Task<> GuestReconciler::follow_commit(const GuestRecord& record) {
   const std::string& guest = record.definition().name();
   const proto::MoveRecord& move = record.uncommitted().move();
@@ -243,9 +243,10 @@ Task<> GuestReconciler::follow_commit(const GuestRecord& record) {
   }
   awaiting_commit_.insert(guest);
   if (is_source && move.source_check() == proto::MoveRecord::NO_CHECK) {
-    // The paused copy is the only one that the record lets this host keep.
-    const auto copies = guests_.of(guest);
-    co_await move::check_after_restart(ledger_, record, copies.empty() ? nullptr : copies[0].get());
+    // The paused instance is the only one that the record lets this host keep.
+    const auto local_guests = guests_.of(guest);
+    co_await move::check_after_restart(ledger_, record,
+                                       local_guests.empty() ? nullptr : local_guests[0].get());
   } else if (!is_source && !record.uncommitted().replicas().empty()) {
     co_await ledger_.ask(ledger::synced_request(self_, guest, MoveId{move.id()}, {}));
     vault_reconciler_.wake();
@@ -257,8 +258,9 @@ Task<> GuestReconciler::start(const GuestRecord& record) {
   spdlog::info("{}: guest={}", restoring ? "restoring" : "booting", record.definition().name());
   co_await guests_.create(record.definition(), InstanceId{record.instance()},
                           restoring ? guest::Start::kEmpty : guest::Start::kBoot,
-                          [&](guest::LocalGuest& copy) -> Task<> {
-                            if (restoring) co_await vault_reconciler_.restore(copy, record.image());
+                          [&](guest::LocalGuest& local_guest) -> Task<> {
+                            if (restoring)
+                              co_await vault_reconciler_.restore(local_guest, record.image());
                           });
 }
 

@@ -26,7 +26,7 @@ class GuestReconciler {
     std::function<bool()> is_open = [] { return true; };  // in the ledger, as far as this end knows
   };
   struct Slot {
-    Gate lock;
+    Semaphore lock;
     std::optional<Move> move;
     bool reconcile_wanted = false;
   };
@@ -36,9 +36,10 @@ class GuestReconciler {
   Task<> reconcile_all();
   Task<std::set<std::string>> find_unmanaged();  // only asks the ledger, and changes no guest
   Task<> poll();  // notices processes that die and moves that commit; never returns
-  // Runs one end of a move, and then does with the copy what was decided. The caller holds the
+  // Runs one end of a move, and then does with the instance what was decided. The caller holds the
   // lock.
-  Task<> finish_move(std::shared_ptr<guest::LocalGuest> copy, Task<ledger::RunDecision> move);
+  Task<> finish_move(std::shared_ptr<guest::LocalGuest> local_guest,
+                     Task<ledger::RunDecision> move);
   bool is_awaiting_commit(const std::string& guest) const {
     return awaiting_commit_.contains(guest);
   }

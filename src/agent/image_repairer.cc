@@ -5,32 +5,34 @@
 #include <algorithm>
 
 #include "base/lists.h"
-#include "vault/mender.h"
+#include "vault/repairing_reader.h"
 #include "vault/unwritten.h"
 
 namespace gangway::agent {
 
-std::vector<proto::HostRecord> holders_of(const proto::Image& image, const proto::Duties& duties) {
+std::vector<proto::HostRecord> holders_of(const proto::Image& image,
+                                          const proto::HostAssignments& assignments) {
   // A host in `wanted` may have frames that the holders have lost.
   std::vector<proto::HostRecord> holders;
   for (const auto* list : {&image.hosts(), &image.wanted()}) {
-    for (const proto::HostRecord& host : duties.hosts()) {
+    for (const proto::HostRecord& host : assignments.hosts()) {
       if (has(*list, host.name())) holders.push_back(host);
     }
   }
   return holders;
 }
 
-void ImageRepairer::take_duties(const proto::Duties& duties, bool verify_all) {
+void ImageRepairer::take_assignments(const proto::HostAssignments& assignments, bool verify_all) {
   std::set<ImageId> held_before;
   for (const proto::Image& image : std::exchange(held_, {})) held_before.insert(id_of(image));
   const std::set<ImageId> unverified_before = std::exchange(unverified_, {});
-  for (const proto::GuestRecord& record : duties.guests()) {
+  for (const proto::GuestRecord& record : assignments.guests()) {
     const proto::Image& image = record.image();
     if (has(image.wanted(), member_.name())) mark_unverified(image);
     if (!has(image.hosts(), member_.name())) continue;
     held_.push_back(image);
-    // A commit may land after this host has lost what it synced for it, and has checked its duties.
+    // A commit may land after this host has lost what it synced for it, and has checked its
+    // assignments.
     const bool known = held_before.contains(id_of(image)) || was_written_here(image);
     if (verify_all || !known || unverified_before.contains(id_of(image))) mark_unverified(image);
   }
@@ -44,44 +46,47 @@ bool ImageRepairer::was_written_here(const proto::Image& image) const {
   });
 }
 
-Task<> ImageRepairer::repair(const proto::Duties& duties) {
+Task<> ImageRepairer::repair(const proto::HostAssignments& assignments) {
   const std::set<ImageId> due = unverified_;
   std::optional<Error> failure;
-  for (const proto::GuestRecord& record : duties.guests()) {
+  for (const proto::GuestRecord& record : assignments.guests()) {
     const proto::Image& image = record.image();
     const bool assigned = has(image.hosts(), member_.name()) || has(image.wanted(), member_.name());
     if (!assigned || !due.contains(id_of(image))) continue;
-    if (auto error = co_await attempt(repair_one(record, duties))) failure = std::move(error);
+    if (auto error = co_await try_await(repair_one(record, assignments)))
+      failure = std::move(error);
   }
   if (failure) throw Error(*failure);
 }
 
-Task<> ImageRepairer::repair_one(const proto::GuestRecord& record, const proto::Duties& duties) {
+Task<> ImageRepairer::repair_one(const proto::GuestRecord& record,
+                                 const proto::HostAssignments& assignments) {
   const proto::Image& image = record.image();
   const std::string& guest = record.definition().name();
   const bool is_destination = record.has_uncommitted() && record.owner() == member_.name();
   if (is_destination) {
     const auto log = vault_.log(image);
-    co_await attempt(
+    co_await try_await(
         vault::requeue_unwritten(guests_.directory_of(InstanceId{record.instance()}), *log));
   }
-  vault::Mender mender(vault_, member_, image, holders_of(image, duties));
-  const auto error = co_await attempt(mender.make_whole());
+  vault::RepairingReader repairing_reader(vault_, member_, image, holders_of(image, assignments));
+  const auto error = co_await try_await(repairing_reader.repair());
   const bool whole = !error;
-  off_rack_pages_[id_of(image)] += mender.pages_from_afar();
+  off_rack_pages_[id_of(image)] += repairing_reader.pages_from_other_rack();
   if (whole) unverified_.erase(id_of(image));
-  if (mender.frames_fetched() > 0) {
-    spdlog::info("copied {} frames of an image here: guest={}", mender.frames_fetched(), guest);
+  if (repairing_reader.frames_fetched() > 0) {
+    spdlog::info("copied {} frames of an image here: guest={}", repairing_reader.frames_fetched(),
+                 guest);
   }
   if (whole != has(image.hosts(), member_.name())) {
     proto::ChangeGuest change;
     change.set_guest(guest);
-    change.mutable_copy()->set_log(image.log());
-    change.mutable_copy()->set_manifest(image.manifest());
-    change.mutable_copy()->set_placement(image.placement());
-    change.mutable_copy()->set_held(whole);
-    change.mutable_copy()->set_boot_id(ledger_.self().boot_id);
-    change.mutable_copy()->set_pages_from_afar(off_rack_pages_[id_of(image)]);
+    change.mutable_replica_status()->set_log(image.log());
+    change.mutable_replica_status()->set_manifest(image.manifest());
+    change.mutable_replica_status()->set_placement(image.placement());
+    change.mutable_replica_status()->set_held(whole);
+    change.mutable_replica_status()->set_boot_id(ledger_.self().boot_id);
+    change.mutable_replica_status()->set_pages_from_other_rack(off_rack_pages_[id_of(image)]);
     co_await ledger_.ask(change);
   }
   if (is_destination && error && error->kind() == Error::kCorrupt) {

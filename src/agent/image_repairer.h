@@ -8,31 +8,32 @@ namespace gangway::agent {
 
 // Returns the hosts that may have frames of an image: first its holders, then the hosts that have
 // been told to make a replica.
-std::vector<proto::HostRecord> holders_of(const proto::Image& image, const proto::Duties& duties);
+std::vector<proto::HostRecord> holders_of(const proto::Image& image,
+                                          const proto::HostAssignments& assignments);
 
 // Makes this host's replicas of images whole, from the other holders, and tells the ledger which it
 // has and which it has lost. It reads only replicas that are missing or unverified. Loop only.
 class ImageRepairer {
  public:
   ImageRepairer(vault::Vault& vault, rack::Member& member, ledger::FencedLedgerClient& ledger,
-                const LocalGuests& copies)
-      : vault_(vault), member_(member), ledger_(ledger), guests_(copies) {}
+                const LocalGuests& local_guests)
+      : vault_(vault), member_(member), ledger_(ledger), guests_(local_guests) {}
 
   void mark_unverified(const proto::Image& image) { unverified_.insert(id_of(image)); }
   // Decides which replicas need repair(). With `verify_all`, all of them do.
-  void take_duties(const proto::Duties& duties, bool verify_all);
+  void take_assignments(const proto::HostAssignments& assignments, bool verify_all);
   const std::vector<proto::Image>& held() const { return held_; }  // as the ledger says
   bool has_work() const { return !unverified_.empty(); }
 
   // Tries each of those replicas, and then throws if one is still not whole.
-  Task<> repair(const proto::Duties& duties);
+  Task<> repair(const proto::HostAssignments& assignments);
 
  private:
   using ImageId = std::pair<vault::LogId, uint64_t>;  // and the manifest
   static ImageId id_of(const proto::Image& image) { return {image.log(), image.manifest()}; }
 
   bool was_written_here(const proto::Image& image) const;
-  Task<> repair_one(const proto::GuestRecord& record, const proto::Duties& duties);
+  Task<> repair_one(const proto::GuestRecord& record, const proto::HostAssignments& assignments);
 
   vault::Vault& vault_;
   rack::Member& member_;

@@ -29,18 +29,18 @@ Task<> LocalGuests::adopt_all() {
   std::vector<Path> directories;
   for (const auto& entry : fs::directory_iterator(run_dir_)) directories.push_back(entry);
   for (const Path& directory : directories) {
-    // A copy that cannot be adopted may still be running, so nothing is done without it.
-    std::shared_ptr<guest::LocalGuest> copy;
+    // An instance that cannot be adopted may still be running, so nothing is done without it.
+    std::shared_ptr<guest::LocalGuest> local_guest;
     const auto take_over = [&]() -> Task<> {
-      copy = co_await blocking().run([&] { return adopt(directory); });
+      local_guest = co_await blocking().run([&] { return adopt(directory); });
     };
-    while (const auto error = co_await attempt(take_over())) {
+    while (const auto error = co_await try_await(take_over())) {
       spdlog::error("adopting the guest in {}: {}", directory.string(), error->what());
       co_await sleep(1s);
     }
-    if (!copy) continue;
-    used_bytes_ += copy->definition().memory_bytes();
-    guests_[copy->instance()] = copy;
+    if (!local_guest) continue;
+    used_bytes_ += local_guest->definition().memory_bytes();
+    guests_[local_guest->instance()] = local_guest;
   }
 }
 
@@ -52,7 +52,7 @@ std::shared_ptr<guest::LocalGuest> LocalGuests::adopt(const Path& directory) con
   if (directory != directory_of(instance)) return nullptr;
 
   proto::GuestDefinition definition;
-  std::unique_ptr<guest::Guest> process;
+  std::unique_ptr<guest::Vmm> process;
   if (fs::exists(directory / kDefinition) &&
       definition.ParseFromString(read_file(directory / kDefinition))) {
     process = guest::adopt(settings_, definition, directory);
@@ -79,24 +79,24 @@ Task<std::shared_ptr<guest::LocalGuest>> LocalGuests::create(proto::GuestDefinit
     throw Error(Error::kConflict, "that instance is here already");
   used_bytes_ += size;
 
-  std::shared_ptr<guest::LocalGuest> copy;
+  std::shared_ptr<guest::LocalGuest> local_guest;
   const auto start = [&]() -> Task<> {
-    copy = co_await blocking().run([&] {
+    local_guest = co_await blocking().run([&] {
       if (fill) File::open(directory / kUnfinished, O_WRONLY | O_CREAT);
       replace_unsynced_file(directory / kDefinition, definition.SerializeAsString());
       return std::make_shared<guest::LocalGuest>(
           definition, instance, guest::start(settings_, definition, directory, how),
           how == guest::Start::kEmpty);
     });
-    guests_[instance] = copy;
+    guests_[instance] = local_guest;
     if (!fill) co_return;
-    co_await fill(*copy);
+    co_await fill(*local_guest);
     fs::remove(directory / kUnfinished);
   };
-  const auto error = co_await attempt(start());
-  if (!error) co_return copy;
-  if (copy) {
-    co_await destroy(copy);
+  const auto error = co_await try_await(start());
+  if (!error) co_return local_guest;
+  if (local_guest) {
+    co_await destroy(local_guest);
   } else {
     used_bytes_ -= size;
     fs::remove_all(directory);
@@ -104,43 +104,45 @@ Task<std::shared_ptr<guest::LocalGuest>> LocalGuests::create(proto::GuestDefinit
   throw Error(*error);
 }
 
-Task<> LocalGuests::destroy(std::shared_ptr<guest::LocalGuest> copy) {
-  copy->retire();
+Task<> LocalGuests::destroy(std::shared_ptr<guest::LocalGuest> local_guest) {
+  local_guest->retire();
   co_await blocking().run([&] {
-    copy->process().destroy();
-    fs::remove_all(directory_of(copy->instance()));
+    local_guest->vmm().destroy();
+    fs::remove_all(directory_of(local_guest->instance()));
   });
-  if (guests_.erase(copy->instance()) == 0) co_return;
-  GANGWAY_CHECK(used_bytes_ >= copy->definition().memory_bytes());
-  used_bytes_ -= copy->definition().memory_bytes();
+  if (guests_.erase(local_guest->instance()) == 0) co_return;
+  GANGWAY_CHECK(used_bytes_ >= local_guest->definition().memory_bytes());
+  used_bytes_ -= local_guest->definition().memory_bytes();
 }
 
-void LocalGuests::note_move(const guest::LocalGuest& copy, MoveId move) const {
-  replace_unsynced_file(directory_of(copy.instance()) / kLastMove, std::to_string(uint64_t{move}));
+void LocalGuests::note_move(const guest::LocalGuest& local_guest, MoveId move) const {
+  replace_unsynced_file(directory_of(local_guest.instance()) / kLastMove,
+                        std::to_string(uint64_t{move}));
 }
 
-uint64_t LocalGuests::last_move(const guest::LocalGuest& copy) const {
-  const Path file = directory_of(copy.instance()) / kLastMove;
-  return fs::exists(file) ? std::stoull(read_file(file)) : uint64_t{copy.instance()};
+uint64_t LocalGuests::last_move(const guest::LocalGuest& local_guest) const {
+  const Path file = directory_of(local_guest.instance()) / kLastMove;
+  return fs::exists(file) ? std::stoull(read_file(file)) : uint64_t{local_guest.instance()};
 }
 
 std::vector<std::shared_ptr<guest::LocalGuest>> LocalGuests::all() const {
   std::vector<std::shared_ptr<guest::LocalGuest>> all;
   all.reserve(guests_.size());
-  for (const auto& [instance, copy] : guests_) all.push_back(copy);
+  for (const auto& [instance, local_guest] : guests_) all.push_back(local_guest);
   return all;
 }
 
 std::vector<std::shared_ptr<guest::LocalGuest>> LocalGuests::of(const std::string& guest) const {
   auto some = all();
-  std::erase_if(some, [&](const auto& copy) { return copy->name() != guest; });
+  std::erase_if(some, [&](const auto& local_guest) { return local_guest->name() != guest; });
   return some;
 }
 
 std::vector<std::shared_ptr<guest::LocalGuest>> LocalGuests::running() const {
   auto some = all();
-  std::erase_if(some,
-                [](const auto& copy) { return !copy->is_hashing_ahead() || copy->retired(); });
+  std::erase_if(some, [](const auto& local_guest) {
+    return !local_guest->has_run_here() || local_guest->retired();
+  });
   return some;
 }
 

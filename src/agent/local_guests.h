@@ -20,12 +20,12 @@ class LocalGuests {
   Task<std::shared_ptr<guest::LocalGuest>> create(proto::GuestDefinition definition,
                                                   InstanceId instance, guest::Start how,
                                                   Fill fill = {});
-  Task<> destroy(std::shared_ptr<guest::LocalGuest> copy);
+  Task<> destroy(std::shared_ptr<guest::LocalGuest> local_guest);
 
   // Records the last move in which the instance took part, for later daemons too. Until then,
   // last_move() returns the instance's id.
-  void note_move(const guest::LocalGuest& copy, MoveId move) const;
-  uint64_t last_move(const guest::LocalGuest& copy) const;
+  void note_move(const guest::LocalGuest& local_guest, MoveId move) const;
+  uint64_t last_move(const guest::LocalGuest& local_guest) const;
 
   std::vector<std::shared_ptr<guest::LocalGuest>> all() const;
   std::vector<std::shared_ptr<guest::LocalGuest>> of(const std::string& guest) const;

@@ -11,7 +11,7 @@ constexpr int kMaxUnmanagedNames = 16;  // the ledger limits a record's size
 }  // namespace
 
 Task<> Registration::make() {
-  for (int failures = 0; const auto error = co_await attempt(try_to_register()); ++failures) {
+  for (int failures = 0; const auto error = co_await try_await(try_to_register()); ++failures) {
     if (failures % 20 == 4) spdlog::warn("registering this host: {}", error->what());
     co_await sleep(kRetryInterval);
   }
@@ -29,7 +29,7 @@ Task<> Registration::try_to_register() {
 Task<> Registration::keep(std::function<Task<>()> catch_up) {
   for (;;) {
     co_await changed_.until([&] { return due_; }, now() + ledger::Client::kCheckInInterval);
-    if (co_await attempt(renew_if_due(catch_up))) co_await sleep(kRetryInterval);
+    if (co_await try_await(renew_if_due(catch_up))) co_await sleep(kRetryInterval);
   }
 }
 
@@ -39,7 +39,7 @@ Task<> Registration::renew_if_due(const std::function<Task<>()>& catch_up) {
   }
   due_ = false;
   co_await make();
-  if (co_await attempt(catch_up())) {
+  if (co_await try_await(catch_up())) {
     due_ = true;
     co_await sleep(kRetryInterval);
   }

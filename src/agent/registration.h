@@ -40,7 +40,7 @@ class Registration {
   int store_changes_ = 0;
   std::optional<int> searched_at_;  // `store_changes_` when the last complete search began
   bool due_ = false;
-  Signal changed_;
+  CondVar changed_;
 };
 
 }  // namespace gangway::agent

@@ -1,12 +1,13 @@
 #pragma once
 
 #include "guest/local_guest.h"
-#include "vault/mender.h"
+#include "vault/repairing_reader.h"
 
 namespace gangway::agent {
 
-// Fills an empty copy of a guest from its image, and proves that the result has the committed
-// `root`. Throws Error::kCorrupt if it has not, and whatever the mender throws. Loop only.
-Task<> restore_image(vault::Mender& mender, std::string root, guest::LocalGuest& copy);
+// Fills an empty instance of a guest from its image, and proves that the result has the committed
+// `root`. Throws Error::kCorrupt if it has not, and whatever the reader throws. Loop only.
+Task<> restore_image(vault::RepairingReader& repairing_reader, std::string root,
+                     guest::LocalGuest& local_guest);
 
 }  // namespace gangway::agent

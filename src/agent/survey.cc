@@ -12,17 +12,17 @@
 namespace gangway::agent {
 namespace {
 
-proto::GuestSurvey sample(guest::LocalGuest& copy, uint64_t one_in) {
+proto::GuestSurvey sample(guest::LocalGuest& local_guest, uint64_t one_in) {
   proto::GuestSurvey found;
   const uint64_t circle =
-      copy.isolated_tenant().empty() ? 0 : page::hash_text(copy.isolated_tenant());
+      local_guest.isolated_tenant().empty() ? 0 : page::hash_text(local_guest.isolated_tenant());
   absl::flat_hash_set<uint32_t> samples;
   uint64_t hashed = 0;
   uint64_t unhashed = 0;
-  for (PageNumber page = 0; page < copy.pages(); ++page) {
-    const page::Digest& digest = copy.table().digest(page);
+  for (PageNumber page = 0; page < local_guest.pages(); ++page) {
+    const page::Digest& digest = local_guest.table().digest(page);
     if (digest.is_zero()) {
-      unhashed += copy.is_stale(page);
+      unhashed += local_guest.is_stale(page);
       continue;
     }
     ++hashed;
@@ -30,22 +30,23 @@ proto::GuestSurvey sample(guest::LocalGuest& copy, uint64_t one_in) {
     if ((value & (one_in - 1)) == 0) samples.insert(value >> 32);
   }
   // Samples of only a part would make the guest look smaller than it is.
-  if (unhashed < copy.pages() / 4) found.mutable_samples()->Add(samples.begin(), samples.end());
-  found.set_guest(copy.name());
+  if (unhashed < local_guest.pages() / 4)
+    found.mutable_samples()->Add(samples.begin(), samples.end());
+  found.set_guest(local_guest.name());
   found.set_nonzero_pages(hashed + unhashed);
   return found;
 }
 
-void sample_compression(guest::LocalGuest& copy, proto::GuestSurvey& found) {
+void sample_compression(guest::LocalGuest& local_guest, proto::GuestSurvey& found) {
   constexpr size_t kPlaces = 128;
   const Buffer pages(kPlaces * kPageSize);
   size_t count = 0;
   for (size_t place = 0; place < kPlaces; ++place) {
-    const PageNumber page = page::hash_text("", place) % copy.pages();
+    const PageNumber page = page::hash_text("", place) % local_guest.pages();
     // In a guest that has moved before, such a page may be a hole, which reading would fill.
-    if (!copy.is_stale(page) && copy.table().digest(page).is_zero()) continue;
+    if (!local_guest.is_stale(page) && local_guest.table().digest(page).is_zero()) continue;
     const MutableBytes to = page::page_at(pages.span(), count);
-    page::copy_page(page::page_at(copy.memory(), page), to);
+    page::copy_page(page::page_at(local_guest.memory(), page), to);
     count += page::tag_of(to.data()) != page::Tag{};
   }
   const Buffer some = pages.slice(0, count * kPageSize);
@@ -55,43 +56,44 @@ void sample_compression(guest::LocalGuest& copy, proto::GuestSurvey& found) {
   found.set_compressed_share(plain / some.size());
 
   // What bases would add cannot be seen in a sample.
-  const page::Table no_bases(1);
+  const page::DigestTable no_bases(1);
   page::SimilarityEncoder encoder({no_bases, [](auto, auto) {}}, std::nullopt);
   const double saving =
       1 - encoder.encode(some.span(), page::SimilarityEncoder::Level::kFast).payload.size() / plain;
   if (saving >= transfer::EffortPolicy::kMinSaving) found.set_similarity_saving(saving);
 }
 
-Task<> forecast_pause(guest::LocalGuest& copy, bool verify_full, proto::GuestSurvey& found) {
-  guest::MemoryVerifier verifier(copy, verify_full ? guest::Doubt("--verify full") : std::nullopt);
-  const Duration shortest = co_await move::PauseForecast::find_shortest(copy, verifier);
+Task<> forecast_pause(guest::LocalGuest& local_guest, bool verify_full, proto::GuestSurvey& found) {
+  guest::MemoryVerifier verifier(local_guest,
+                                 verify_full ? guest::Doubt("--verify full") : std::nullopt);
+  const Duration shortest = co_await move::PauseForecast::find_shortest(local_guest, verifier);
   found.set_min_pause_us(to_microseconds(shortest));
   found.set_suggested_pause_us(to_microseconds(move::DowntimeBudget::suggest_limit(shortest)));
 }
 
 }  // namespace
 
-Task<proto::SurveyReply> survey(std::vector<std::shared_ptr<guest::LocalGuest>> copies,
+Task<proto::SurveyReply> survey(std::vector<std::shared_ptr<guest::LocalGuest>> local_guests,
                                 proto::Survey request) {
   const absl::flat_hash_set<std::string> asked(request.guests().begin(), request.guests().end());
   const absl::flat_hash_set<uint32_t> wanted(request.wanted().begin(), request.wanted().end());
   proto::SurveyReply reply;
-  Group guests;
-  for (const auto& copy : copies) {
-    const bool describe = asked.contains(copy->name());
-    if (copy->leaving || (!describe && wanted.empty())) continue;
-    guests.start([&, copy, describe]() -> Task<> {
-      const Gate::Pass pass = co_await copy->lock();
+  TaskGroup guests;
+  for (const auto& local_guest : local_guests) {
+    const bool describe = asked.contains(local_guest->name());
+    if (local_guest->leaving || (!describe && wanted.empty())) continue;
+    guests.start([&, local_guest, describe]() -> Task<> {
+      const Semaphore::Permit permit = co_await local_guest->lock();
       proto::GuestSurvey found = co_await compute().run([&] {
-        proto::GuestSurvey samples = sample(*copy, std::max(request.one_in(), 1U));
-        if (describe) sample_compression(*copy, samples);
+        proto::GuestSurvey samples = sample(*local_guest, std::max(request.one_in(), 1U));
+        if (describe) sample_compression(*local_guest, samples);
         return samples;
       });
       for (const uint32_t value : found.samples()) {
         if (wanted.contains(value)) reply.add_held(value);
       }
-      found.set_dirty_bytes_per_second(copy->dirty_bytes_per_second());
-      if (describe) co_await attempt(forecast_pause(*copy, request.verify_full(), found));
+      found.set_dirty_bytes_per_second(local_guest->dirty_bytes_per_second());
+      if (describe) co_await try_await(forecast_pause(*local_guest, request.verify_full(), found));
       if (describe) *reply.add_guests() = std::move(found);
     });
   }

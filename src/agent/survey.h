@@ -6,7 +6,7 @@
 namespace gangway::agent {
 
 // Samples the pages of this host's guests. The coordinator places guests by these samples.
-Task<proto::SurveyReply> survey(std::vector<std::shared_ptr<guest::LocalGuest>> copies,
+Task<proto::SurveyReply> survey(std::vector<std::shared_ptr<guest::LocalGuest>> local_guests,
                                 proto::Survey request);
 
 }  // namespace gangway::agent

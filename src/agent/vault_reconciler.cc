@@ -11,14 +11,14 @@
 namespace gangway::agent {
 namespace {
 
-constexpr Duration kMinInterval = 100ms;  // between two readings of the duties
+constexpr Duration kMinInterval = 100ms;  // between two readings of the assignments
 constexpr Duration kRetryInterval = 2s;
 constexpr Duration kOpenGangPollInterval = 3s;
 constexpr Duration kIdlePollInterval = 1min;
 
 // The same image, with its holders as they are now.
-proto::Image latest(const proto::Image& image, const proto::Duties& duties) {
-  for (const proto::GuestRecord& guest : duties.guests()) {
+proto::Image latest(const proto::Image& image, const proto::HostAssignments& assignments) {
+  for (const proto::GuestRecord& guest : assignments.guests()) {
     if (guest.image().root() == image.root() && guest.image().log() == image.log()) {
       return guest.image();
     }
@@ -26,9 +26,9 @@ proto::Image latest(const proto::Image& image, const proto::Duties& duties) {
   return image;
 }
 
-std::vector<proto::Image> images_in(const proto::Duties& duties) {
+std::vector<proto::Image> images_in(const proto::HostAssignments& assignments) {
   std::vector<proto::Image> images;
-  for (const proto::GuestRecord& guest : duties.guests()) {
+  for (const proto::GuestRecord& guest : assignments.guests()) {
     if (guest.has_image()) images.push_back(guest.image());
   }
   return images;
@@ -37,9 +37,13 @@ std::vector<proto::Image> images_in(const proto::Duties& duties) {
 }  // namespace
 
 VaultReconciler::VaultReconciler(vault::Vault& vault, rack::Member& member,
-                                 ledger::FencedLedgerClient& ledger, const LocalGuests& copies)
-    : vault_(vault), member_(member), ledger_(ledger), repairer_(vault, member, ledger, copies) {
-  spawn("keeping images", follow_duties());
+                                 ledger::FencedLedgerClient& ledger,
+                                 const LocalGuests& local_guests)
+    : vault_(vault),
+      member_(member),
+      ledger_(ledger),
+      repairer_(vault, member, ledger, local_guests) {
+  spawn("keeping images", follow_assignments());
   spawn("polling for replica assignments", poll());
   spawn("scrubbing images", scrubber_.run([this] { wake(/*verify_all=*/true); }));
 }
@@ -50,14 +54,14 @@ void VaultReconciler::wake(bool verify_all) {
   waking_.notify();
 }
 
-Task<> VaultReconciler::restore(guest::LocalGuest& copy, proto::Image image) {
-  const proto::Duties duties = co_await ledger_.unfenced().duties();
-  image = latest(image, duties);
+Task<> VaultReconciler::restore(guest::LocalGuest& local_guest, proto::Image image) {
+  const proto::HostAssignments assignments = co_await ledger_.unfenced().assignments();
+  image = latest(image, assignments);
   std::optional<Error> error;
   {
-    vault::Mender mender(vault_, member_, image, holders_of(image, duties));
+    vault::RepairingReader repairing_reader(vault_, member_, image, holders_of(image, assignments));
     ++restoring_;
-    error = co_await attempt(restore_image(mender, image.root(), copy));
+    error = co_await try_await(restore_image(repairing_reader, image.root(), local_guest));
     --restoring_;
   }
   repairer_.mark_unverified(image);  // what was repaired on the way is not synced yet
@@ -66,18 +70,18 @@ Task<> VaultReconciler::restore(guest::LocalGuest& copy, proto::Image image) {
   // The image may be moving between holders. The new one may have been asked before it had a frame,
   // and the old one after it had dropped it.
   if (error->kind() == Error::kCorrupt &&
-      latest(image, co_await ledger_.unfenced().duties()).SerializeAsString() !=
+      latest(image, co_await ledger_.unfenced().assignments()).SerializeAsString() !=
           image.SerializeAsString()) {
     throw Error(Error::kUnknown, "its image moved to other holders while it was being read");
   }
   throw Error(*error);
 }
 
-Task<> VaultReconciler::follow_duties() {
+Task<> VaultReconciler::follow_assignments() {
   for (;;) {
     co_await waking_.until([&] { return woken_; });
     woken_ = false;
-    if (const auto error = co_await attempt(reconcile())) {
+    if (const auto error = co_await try_await(reconcile())) {
       spdlog::warn("maintaining images: {}", error->what());
       co_await waking_.until([&] { return woken_; }, now() + kRetryInterval);
       woken_ = true;
@@ -99,31 +103,33 @@ Task<> VaultReconciler::poll() {
 }
 
 Task<> VaultReconciler::reconcile() {
-  // Listed first, since a log that is made after the duties are read may be of a newer gang.
+  // Listed first, since a log that is made after the assignments are read may be of a newer gang.
   const Logs logs = vault_.logs();
   const bool verify_all = verify_all_;
-  const proto::Duties duties = ledger::one_record_per_image(co_await ledger_.unfenced().duties());
+  const proto::HostAssignments assignments =
+      ledger::one_record_per_image(co_await ledger_.unfenced().assignments());
   if (verify_all) verify_all_ = false;
 
-  repairer_.take_duties(duties, verify_all);
-  const auto is_open = [&](const auto& log) { return has(duties.open_gangs(), log->gang()); };
+  repairer_.take_assignments(assignments, verify_all);
+  const auto is_open = [&](const auto& log) { return has(assignments.open_gangs(), log->gang()); };
   scrubber_.set_images(repairer_.held(), std::ranges::any_of(logs, is_open));
   // Garbage goes first, since a repair may need its space.
-  const auto gc_failure = co_await attempt(collect_garbage(logs, duties));
+  const auto gc_failure = co_await try_await(collect_garbage(logs, assignments));
   if (repairer_.has_work()) {
-    co_await repairer_.repair(duties);
-    woken_ = true;  // the repairs have changed the duties, and may let a log be trimmed
+    co_await repairer_.repair(assignments);
+    woken_ = true;  // the repairs have changed the assignments, and may let a log be trimmed
   }
   if (gc_failure) throw Error(*gc_failure);
 }
 
-Task<> VaultReconciler::collect_garbage(const Logs& logs, const proto::Duties& duties) {
-  const std::vector<proto::Image> images = images_in(duties);
+Task<> VaultReconciler::collect_garbage(const Logs& logs,
+                                        const proto::HostAssignments& assignments) {
+  const std::vector<proto::Image> images = images_in(assignments);
   std::optional<Error> failure;
   for (const auto& log : logs) {
-    // A restore may be storing the frames of an image that these duties do not name yet.
-    if (has(duties.open_gangs(), log->gang()) || restoring_ > 0) continue;
-    if (auto error = co_await attempt(gc_.collect(log, images))) failure = std::move(error);
+    // A restore may be storing the frames of an image that these assignments do not name yet.
+    if (has(assignments.open_gangs(), log->gang()) || restoring_ > 0) continue;
+    if (auto error = co_await try_await(gc_.collect(log, images))) failure = std::move(error);
   }
   if (failure) throw Error(*failure);
 }

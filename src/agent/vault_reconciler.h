@@ -13,7 +13,7 @@ namespace gangway::agent {
 class VaultReconciler {
  public:
   VaultReconciler(vault::Vault& vault, rack::Member& member, ledger::FencedLedgerClient& ledger,
-                  const LocalGuests& copies);
+                  const LocalGuests& local_guests);
 
   // Asks it to read its assignments again. Set `verify_all` if the disk may have lost data.
   void wake(bool verify_all = false);
@@ -21,15 +21,15 @@ class VaultReconciler {
   // Fills an empty instance, and proves that it equals the guest at its commit. Throws
   // Error::kCorrupt if every holder has answered and none has a whole image. After any other error,
   // another try may succeed.
-  Task<> restore(guest::LocalGuest& copy, proto::Image image);
+  Task<> restore(guest::LocalGuest& local_guest, proto::Image image);
 
  private:
   using Logs = std::vector<std::shared_ptr<vault::Log>>;
 
-  Task<> follow_duties();
+  Task<> follow_assignments();
   Task<> poll();
   Task<> reconcile();
-  Task<> collect_garbage(const Logs& logs, const proto::Duties& duties);
+  Task<> collect_garbage(const Logs& logs, const proto::HostAssignments& assignments);
 
   vault::Vault& vault_;
   rack::Member& member_;
@@ -41,7 +41,7 @@ class VaultReconciler {
   int restoring_ = 0;
   bool woken_ = false;
   bool verify_all_ = false;
-  Signal waking_;
+  CondVar waking_;
 };
 
 }  // namespace gangway::agent

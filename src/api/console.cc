@@ -20,7 +20,7 @@ Task<Console> read_console(net::Network& network, ConsoleSource source, ReadCons
     console.set_output(reply.output());
     console.set_next_offset(reply.next_offset());
   };
-  const auto error = co_await attempt(ask());
+  const auto error = co_await try_await(ask());
   host->close("the console has been read");
   if (error) throw Error(*error);
   console.set_logged(true);

@@ -26,7 +26,7 @@ UplinkHistory::Series& series_for(UplinkHistory& history, const std::string& rac
 void History::record(const Drain& drain) {
   auto entry = std::ranges::find(entries_, drain.id(), &Entry::drain);
   if (entry == entries_.end()) {
-    if (entries_.size() == kMostDrains) entries_.pop_front();
+    if (entries_.size() == kMaxDrains) entries_.pop_front();
     entry = entries_.insert(entries_.end(), {drain.id()});
   }
   if (drain.elapsed_seconds() < entry->last_seconds + entry->step_seconds) return;
@@ -34,8 +34,8 @@ void History::record(const Drain& drain) {
 
   for (const Uplink& uplink : drain.uplinks()) {
     UplinkHistory::Series& series = series_for(entry->history, uplink.rack());
-    if (series.seconds_size() == kMostPoints) {
-      entry->step_seconds = 2 * (drain.elapsed_seconds() - series.seconds(0)) / kMostPoints;
+    if (series.seconds_size() == kMaxPoints) {
+      entry->step_seconds = 2 * (drain.elapsed_seconds() - series.seconds(0)) / kMaxPoints;
       average_pairs(*series.mutable_seconds());
       average_pairs(*series.mutable_out_bits_per_second());
       average_pairs(*series.mutable_in_bits_per_second());

@@ -11,8 +11,8 @@ namespace gangway::api {
 // averaged, to bound their number.
 class History {
  public:
-  static constexpr int kMostPoints = 256;
-  static constexpr size_t kMostDrains = 16;
+  static constexpr int kMaxPoints = 256;
+  static constexpr size_t kMaxDrains = 16;
 
   void record(const Drain& drain);  // about once a second
   UplinkHistory of(const std::string& drain) const;

@@ -1,6 +1,6 @@
 #include "api/image.h"
 
-#include "page/table.h"
+#include "page/digest_table.h"
 #include "proto/vault.pb.h"
 
 namespace gangway::api {
@@ -19,7 +19,7 @@ class ImageReader {
   // Fetches the next piece, unless it is already here.
   Task<> read_ahead() {
     while (piece_.empty()) {
-      const std::optional<Error> failure = co_await attempt(ask_holder());
+      const std::optional<Error> failure = co_await try_await(ask_holder());
       if (!failure) break;
       if (connection_) std::exchange(connection_, nullptr)->close(failure->what());
       if (++holder_ < source_.holders_size()) continue;
@@ -65,7 +65,7 @@ class ImageReader {
 
   net::Network& network_;
   const ImageSource source_;
-  page::Table table_;
+  page::DigestTable table_;
   int holder_ = 0;
   net::ConnectionPtr connection_;
   PageNumber next_page_ = 0;

@@ -53,7 +53,7 @@ void add_process(Metrics& metrics, net::Credentials& credentials) {
 
 void add_rack(Metrics& metrics, const RackStatus& rack) {
   const Labels labels{{"rack", rack.name()}};
-  metrics.add("gangway_rack_up", "Whether the rack's lead answers.", rack.reachable(), labels);
+  metrics.add("gangway_rack_up", "Whether the rack's leader answers.", rack.reachable(), labels);
   metrics.add("gangway_rack_cordoned", "Whether the rack is cordoned.", rack.cordoned(), labels);
   metrics.add("gangway_uplink_cap_bytes_per_second", "The cap in effect on the rack's uplink.",
               rack.uplink().cap_bits_per_second() / 8.0, labels);
@@ -95,12 +95,12 @@ void add_cluster(Metrics& metrics, const Status& status) {
     metrics.add("gangway_guests", "Guests, by state.", count, {{"state", state}});
   }
   metrics.add("gangway_images", "Committed images.", status.images().images());
-  metrics.add("gangway_images_short_of_copies", "Images with too few copies on live hosts.",
-              status.images().short_of_copies());
-  metrics.add("gangway_images_unreachable", "Images with no copy on a live host.",
+  metrics.add("gangway_images_under_replicated", "Images with too few replicas on live hosts.",
+              status.images().under_replicated());
+  metrics.add("gangway_images_unreachable", "Images with no replica on a live host.",
               status.images().unreachable());
-  metrics.add("gangway_images_astray", "Images with a copy outside their rack.",
-              status.images().astray());
+  metrics.add("gangway_images_off_rack", "Images with a replica outside their rack.",
+              status.images().off_rack());
 }
 
 void add_drain(Metrics& metrics, const Drain& drain) {

@@ -91,28 +91,28 @@ void Server::listen(const std::string& address) {
       }
       std::ignore = socket.set_option(tcp::no_delay(true), failed);
       spawn("an HTTPS connection",
-            converse(std::make_shared<net::HttpsStream>(std::move(socket), credentials_)));
+            serve_connection(std::make_shared<net::HttpsStream>(std::move(socket), credentials_)));
     }
   });
 }
 
-Task<> Server::converse(std::shared_ptr<net::HttpsStream> stream) {
-  if (const auto failure = co_await attempt(shake_hands(*stream))) {
+Task<> Server::serve_connection(std::shared_ptr<net::HttpsStream> stream) {
+  if (const auto failure = co_await try_await(handshake(*stream))) {
     std::erase(handshakes_, stream.get());
     spdlog::debug("refused an HTTPS connection: {}", failure->what());
     co_return;
   }
   std::erase(handshakes_, stream.get());
   const net::Identity caller = net::peer_identity(stream->tls.native_handle());
-  if (++connections_[caller.name] <= kMostConnectionsEach) {
-    const auto ending = co_await attempt(answer_all(*stream, caller));
+  if (++connections_[caller.name] <= kMaxConnectionsEach) {
+    const auto ending = co_await try_await(answer_all(*stream, caller));
     if (ending) spdlog::debug("{}'s HTTPS connection ended: {}", caller.name, ending->what());
   }
   if (--connections_[caller.name] == 0) connections_.erase(caller.name);
 }
 
-Task<> Server::shake_hands(net::HttpsStream& stream) {
-  if (handshakes_.size() == kMostHandshakes) {
+Task<> Server::handshake(net::HttpsStream& stream) {
+  if (handshakes_.size() == kMaxHandshakes) {
     handshakes_.front()->tls.next_layer().close();
     handshakes_.pop_front();
   }
@@ -124,7 +124,7 @@ Task<> Server::shake_hands(net::HttpsStream& stream) {
 Task<> Server::answer_all(net::HttpsStream& stream, const net::Identity& caller) {
   for (bool keep_alive = true; keep_alive;) {
     http::request_parser<http::string_body> parser;
-    parser.body_limit(caller.role == Role::kAdmin ? kLargestBody : 64 * kKiB);
+    parser.body_limit(caller.role == Role::kAdmin ? kMaxBodyBytes : 64 * kKiB);
     boost::system::error_code failed;
     stream.allow(kIdleTime);
     co_await http::async_read(stream.tls, stream.buffer, parser,
@@ -150,7 +150,7 @@ Task<> Server::answer_all(net::HttpsStream& stream, const net::Identity& caller)
       response = co_await handler_(request);
     };
     http::status status = http::status::ok;
-    if (const auto error = co_await attempt(handle())) {
+    if (const auto error = co_await try_await(handle())) {
       status = net::status_for(error->kind());
       response = response_to(*error);
     } else if (!response.redirect.empty()) {

@@ -38,9 +38,9 @@ class Server {
  public:
   using Handler = std::function<Task<Response>(const Request&)>;
 
-  static constexpr size_t kLargestBody = 4 * kMiB;
-  static constexpr size_t kMostHandshakes = 64;  // a newcomer displaces the oldest
-  static constexpr size_t kMostConnectionsEach = 32;
+  static constexpr size_t kMaxBodyBytes = 4 * kMiB;
+  static constexpr size_t kMaxHandshakes = 64;  // a newcomer displaces the oldest
+  static constexpr size_t kMaxConnectionsEach = 32;
 
   Server(net::Credentials& credentials, Handler handler)
       : credentials_(credentials), handler_(std::move(handler)) {}
@@ -48,8 +48,8 @@ class Server {
   void listen(const std::string& address);
 
  private:
-  Task<> converse(std::shared_ptr<net::HttpsStream> stream);
-  Task<> shake_hands(net::HttpsStream& stream);
+  Task<> serve_connection(std::shared_ptr<net::HttpsStream> stream);
+  Task<> handshake(net::HttpsStream& stream);
   Task<> answer_all(net::HttpsStream& stream, const net::Identity& caller);
 
   net::Credentials& credentials_;

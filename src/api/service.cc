@@ -86,8 +86,8 @@ void Service::add_drain_routes() {
   routes_.add<WatchDrain, Drain>("GET /v1/drains/{id}",
                                  [this](auto in, auto&) { return drains_.watch_drain(in); });
   // Pauses, resumes or cancels a drain, or sets its cap or its CPU limit.
-  routes_.add<SteerDrain, Drain>("PATCH /v1/drains/{id}", [this](auto in, auto& request) {
-    return drains_.steer_drain(in, request.caller.name);
+  routes_.add<UpdateDrain, Drain>("PATCH /v1/drains/{id}", [this](auto in, auto& request) {
+    return drains_.update_drain(in, request.caller.name);
   });
   // Gives a drain's report, with every attempt at a move so far.
   routes_.add<DrainId, Report>("GET /v1/drains/{id}/report",
@@ -107,7 +107,7 @@ void Service::add_place_routes() {
   routes_.add<SetRackCap, Empty>("PUT /v1/racks/{rack}/cap", [this](auto in, auto& request) {
     return with_empty_reply(cluster_.set_rack_cap(in, request.caller.name));
   });
-  // Vouches that a host has no power, so that its guests are started elsewhere.
+  // Confirms that a host has no power, so that its guests are started elsewhere.
   routes_.add<ConfirmOff, Empty>("POST /v1/hosts/{host}/off", [this](auto in, auto& request) {
     return with_empty_reply(cluster_.confirm_off(in, request.caller.name));
   });
@@ -142,7 +142,7 @@ void Service::add_guest_routes() {
   routes_.add<VmNames, VmList>("POST /v1/vms/delete", [this](auto in, auto& request) {
     return guests_.delete_vms(in, request.caller.name);
   });
-  // Starts stranded guests afresh from their definitions.
+  // Starts failed guests afresh from their definitions.
   routes_.add<VmNames, VmList>("POST /v1/vms/reboot", [this](auto in, auto& request) {
     return guests_.reboot_vms(in, request.caller.name);
   });
@@ -172,7 +172,7 @@ void Service::add_guest_routes() {
 void Service::add_health_routes() {
   // Answers 200 if this control host can reach a majority of the store, or else 503.
   routes_.add("GET /readyz", [this](const Request&) -> Task<Response> {
-    co_await ledger_.replica.catch_up();
+    co_await ledger_.cache.catch_up();
     co_return Response{"text/plain", "ok\n"};
   });
   // Gives the health of the store, the racks, the hosts and the images.

@@ -12,7 +12,7 @@ Task<> keep_alive(std::function<Task<>()> body) { co_await body(); }
 }  // namespace
 
 void spawn(std::string what, Task<> task) {
-  asio::co_spawn(loop(), attempt(std::move(task)),
+  asio::co_spawn(loop(), try_await(std::move(task)),
                  [what = std::move(what)](const std::exception_ptr&, std::optional<Error> error) {
                    if (error) spdlog::warn("{}: {}", what, error->what());
                  });
@@ -33,7 +33,7 @@ void run(std::function<Task<>()> body) {
   if (failure) std::rethrow_exception(failure);
 }
 
-Task<std::optional<Error>> attempt(Task<> task) {
+Task<std::optional<Error>> try_await(Task<> task) {
   try {
     co_await std::move(task);
   } catch (const Error& error) {
@@ -44,22 +44,22 @@ Task<std::optional<Error>> attempt(Task<> task) {
   co_return std::nullopt;
 }
 
-void Signal::notify() {
+void CondVar::notify() {
   for (asio::steady_timer& waiter : waiters_) waiter.cancel();
 }
 
-void Gate::Leave::operator()(Gate* gate) const {
-  ++gate->admitted_;
-  gate->changed_.notify();
+void Semaphore::Release::operator()(Semaphore* semaphore) const {
+  ++semaphore->admitted_;
+  semaphore->changed_.notify();
 }
 
-Task<Gate::Pass> Gate::enter() {
+Task<Semaphore::Permit> Semaphore::acquire() {
   const uint64_t ticket = tickets_++;
   co_await changed_.until([&] { return ticket < admitted_; });
-  co_return Pass(this);
+  co_return Permit(this);
 }
 
-void Group::start(Task<> task) {
+void TaskGroup::start(Task<> task) {
   ++state_->running;
   asio::co_spawn(loop(), std::move(task), [state = state_](const std::exception_ptr& thrown) {
     if (!state->failure) state->failure = thrown;
@@ -67,24 +67,24 @@ void Group::start(Task<> task) {
   });
 }
 
-void Group::start(std::function<Task<>()> body) { start(keep_alive(std::move(body))); }
+void TaskGroup::start(std::function<Task<>()> body) { start(keep_alive(std::move(body))); }
 
-Task<> Group::join() {
+Task<> TaskGroup::join() {
   co_await state_->finished.until([&] { return state_->running == 0; });
   if (state_->failure) std::rethrow_exception(std::exchange(state_->failure, nullptr));
 }
 
-Task<> with_chore(Task<> work, std::function<Task<Duration>()> chore) {
+Task<> with_periodic(Task<> work, std::function<Task<Duration>()> periodic) {
   bool done = false;
-  Signal finished;
-  Group beside;
+  CondVar finished;
+  TaskGroup beside;
   beside.start([&]() -> Task<> {
     while (!done) {
-      const Duration rest = co_await chore();
-      co_await finished.until([&] { return done; }, now() + rest);
+      const Duration delay = co_await periodic();
+      co_await finished.until([&] { return done; }, now() + delay);
     }
   });
-  const auto error = co_await attempt(std::move(work));
+  const auto error = co_await try_await(std::move(work));
   done = true;
   finished.notify();
   co_await beside.join();

@@ -42,18 +42,18 @@ void run(std::function<Task<>()> body);
 Task<> sleep(Duration duration);
 
 // Runs a task and returns what it threw, if anything: C++ allows no co_await in a catch block.
-Task<std::optional<Error>> attempt(Task<> task);
+Task<std::optional<Error>> try_await(Task<> task);
 
 // Runs `work`. Meanwhile it runs `periodic` repeatedly, and waits between the runs for the delay
 // that `periodic` returns.
-Task<> with_chore(Task<> work, std::function<Task<Duration>()> chore);
+Task<> with_periodic(Task<> work, std::function<Task<Duration>()> periodic);
 
 // A condition variable for coroutines.
-class Signal {
+class CondVar {
  public:
-  Signal() = default;
-  Signal(const Signal&) = delete;
-  Signal& operator=(const Signal&) = delete;
+  CondVar() = default;
+  CondVar(const CondVar&) = delete;
+  CondVar& operator=(const CondVar&) = delete;
 
   void notify();  // wakes all who are waiting now
   // Returns after a notify() or at the deadline. This object must outlive the wait.
@@ -74,25 +74,25 @@ class Signal {
 };
 
 // A counting semaphore for coroutines. Waiters get their permits in the order of arrival.
-class Gate {
+class Semaphore {
  public:
-  struct Leave {
-    void operator()(Gate* gate) const;
+  struct Release {
+    void operator()(Semaphore* semaphore) const;
   };
-  using Pass = std::unique_ptr<Gate, Leave>;
+  using Permit = std::unique_ptr<Semaphore, Release>;
 
-  explicit Gate(size_t capacity = 1) : admitted_(capacity) {}
-  Task<Pass> enter();
+  explicit Semaphore(size_t capacity = 1) : admitted_(capacity) {}
+  Task<Permit> acquire();
 
  private:
   uint64_t tickets_ = 0;
   uint64_t admitted_;
-  Signal changed_;
+  CondVar changed_;
 };
 
 // A set of tasks that run concurrently. They may refer to the caller's locals only if the caller
 // always reaches join(), so the caller must not throw before that.
-class Group {
+class TaskGroup {
  public:
   void start(Task<> task);
   void start(std::function<Task<>()> body);
@@ -105,7 +105,7 @@ class Group {
   struct State {
     size_t running = 0;
     std::exception_ptr failure;
-    Signal finished;
+    CondVar finished;
   };
   std::shared_ptr<State> state_ = std::make_shared<State>();
 };

@@ -16,7 +16,7 @@ Task<> sleep(Duration duration) {
   co_await timer.async_wait(asio::use_awaitable);
 }
 
-Task<> Signal::wait(Time deadline) {
+Task<> CondVar::wait(Time deadline) {
   const auto waiter = waiters_.emplace(waiters_.end(), loop(), deadline);
   boost::system::error_code woken;
   co_await waiter->async_wait(asio::redirect_error(asio::use_awaitable, woken));

@@ -88,8 +88,8 @@ Task<> Pool::for_slices(size_t count, size_t grain, std::function<void(size_t, s
     if (begin < count) work(begin, std::min(count, begin + grain));
     return next < count;
   };
-  Group lanes;
-  for (size_t lane = 0; lane < most_threads_ && lane * grain < count; ++lane) {
+  TaskGroup lanes;
+  for (size_t lane = 0; lane < max_threads_ && lane * grain < count; ++lane) {
     lanes.start(repeat(one_slice, priority));
   }
   co_await lanes.join();
@@ -97,7 +97,7 @@ Task<> Pool::for_slices(size_t count, size_t grain, std::function<void(size_t, s
 
 void Pool::submit(Job job, Priority priority) {
   std::unique_lock lock(mutex_);
-  crews_[static_cast<int>(priority)].queue.push_back(std::move(job));
+  workers_[static_cast<int>(priority)].queue.push_back(std::move(job));
   call_one_more(priority, std::move(lock));
 }
 
@@ -105,26 +105,26 @@ void Pool::submit(Job job, Priority priority) {
 // work is left by then. But on a busy host that one may be waiting for a core, while others are
 // free.
 void Pool::call_one_more(Priority priority, std::unique_lock<std::mutex> lock) {
-  Crew& crew = crews_[static_cast<int>(priority)];
-  if (crew.coming >= crew.queue.size()) return;
+  Workers& workers = workers_[static_cast<int>(priority)];
+  if (workers.coming >= workers.queue.size()) return;
   const Time instant = now();
-  if (crew.coming > 0 && instant < crew.last_called + kPromptWaking) return;
-  crew.last_called = instant;
-  if (!crew.resting.empty()) {
-    const auto bell = std::move(crew.resting.back());
-    crew.resting.pop_back();
-    ++crew.coming;
+  if (workers.coming > 0 && instant < workers.last_called + kPromptWaking) return;
+  workers.last_called = instant;
+  if (!workers.idle.empty()) {
+    const auto bell = std::move(workers.idle.back());
+    workers.idle.pop_back();
+    ++workers.coming;
     lock.unlock();
     bell->notify_one();
-  } else if (crew.threads < most_threads_) {
+  } else if (workers.threads < max_threads_) {
     if (start_thread([this, priority] { serve(priority); })) {
-      ++crew.threads;
-      ++crew.coming;
-    } else if (crew.threads == 0) {
+      ++workers.threads;
+      ++workers.coming;
+    } else if (workers.threads == 0) {
       // No thread could be started, so the job runs on the loop. That is better than leaving a
       // guest paused. With no thread, this is the only job in the queue.
-      const Job job = std::move(crew.queue.back());
-      crew.queue.pop_back();
+      const Job job = std::move(workers.queue.back());
+      workers.queue.pop_back();
       lock.unlock();
       while (job()) continue;
     }
@@ -133,15 +133,15 @@ void Pool::call_one_more(Priority priority, std::unique_lock<std::mutex> lock) {
 
 void Pool::serve(Priority priority) {
   schedule_thread(nice_[static_cast<int>(priority)]);
-  Crew& crew = crews_[static_cast<int>(priority)];
+  Workers& workers = workers_[static_cast<int>(priority)];
   const auto bell = std::make_shared<std::condition_variable>();
-  const auto called = [&] { return std::ranges::count(crew.resting, bell) == 0; };
+  const auto called = [&] { return std::ranges::count(workers.idle, bell) == 0; };
   std::unique_lock lock(mutex_);
   do {
-    --crew.coming;
-    while (!crew.queue.empty()) {
-      Job job = std::move(crew.queue.front());
-      crew.queue.pop_front();
+    --workers.coming;
+    while (!workers.queue.empty()) {
+      Job job = std::move(workers.queue.front());
+      workers.queue.pop_front();
       call_one_more(priority, std::move(lock));
       if (throttling_ == Throttling::kDelayed && priority == Priority::kNormal)
         cpu_throttle().wait();
@@ -152,12 +152,12 @@ void Pool::serve(Priority priority) {
         again = job();
       }
       lock = std::unique_lock(mutex_);
-      if (again) crew.queue.push_back(std::move(job));
+      if (again) workers.queue.push_back(std::move(job));
     }
-    crew.resting.push_back(bell);
+    workers.idle.push_back(bell);
   } while (bell->wait_for(lock, kIdleThreadLife, called));
-  std::erase(crew.resting, bell);
-  --crew.threads;
+  std::erase(workers.idle, bell);
+  --workers.threads;
 }
 
 void favour_the_loop() { schedule_thread(kLoopNice); }

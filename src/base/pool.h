@@ -23,9 +23,9 @@ class Pool {
   enum class Throttling { kCounted, kDelayed, kExempt };
 
   // Each priority has threads of its own, which the kernel schedules at these nice values.
-  Pool(size_t most_threads, int urgent_nice, int normal_nice,
+  Pool(size_t max_threads, int urgent_nice, int normal_nice,
        Throttling throttling = Throttling::kCounted)
-      : most_threads_(most_threads), nice_{urgent_nice, normal_nice}, throttling_(throttling) {}
+      : max_threads_(max_threads), nice_{urgent_nice, normal_nice}, throttling_(throttling) {}
 
   // Returns what the work returns, or throws what it throws.
   template <typename Work, typename Result = std::invoke_result_t<Work>>
@@ -43,16 +43,16 @@ class Pool {
   Task<> for_slices(size_t count, size_t grain, std::function<void(size_t, size_t)> work,
                     Priority priority = Priority::kNormal);
 
-  size_t max_threads() const { return most_threads_; }
+  size_t max_threads() const { return max_threads_; }
 
  private:
   using Job = std::function<bool()>;  // true: it goes to the back of the queue, and runs again
 
-  struct Crew {
+  struct Workers {
     std::deque<Job> queue;
     size_t threads = 0;
     // The thread that became idle last is woken first: its caches are warm, and the others can end.
-    std::vector<std::shared_ptr<std::condition_variable>> resting;
+    std::vector<std::shared_ptr<std::condition_variable>> idle;
     size_t coming = 0;  // called, and not yet running
     Time last_called;
   };
@@ -63,11 +63,11 @@ class Pool {
   void call_one_more(Priority priority, std::unique_lock<std::mutex> lock);
   void serve(Priority priority);
 
-  const size_t most_threads_;
+  const size_t max_threads_;
   const std::array<int, 2> nice_;  // by Priority
   const Throttling throttling_;
   std::mutex mutex_;
-  std::array<Crew, 2> crews_;  // by Priority
+  std::array<Workers, 2> workers_;  // by Priority
 };
 
 // The kernel serves the loop first, then a paused guest's last pages, then its sweeps, then running

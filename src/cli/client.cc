@@ -18,7 +18,7 @@ constexpr Duration kQuietDelay = 3s;  // an election takes less, and is not wort
 // Why one control host gave no answer.
 struct Miss {
   std::string reason;
-  bool over_certificates = false;  // which waiting will not mend
+  bool over_certificates = false;  // which waiting will not repair
 };
 
 Miss miss_for(const boost::system::error_code& code) {
@@ -44,10 +44,10 @@ struct Client::Exchange {
   }
 };
 
-Client::Client(const Path& config, Duration patience)
+Client::Client(const Path& config, Duration give_up_after)
     : on_delay([](const std::string& text) { fmt::print(stderr, "gangway: {}\n", text); }),
-      patience_(patience) {
-  const Table table = Table::load(config);
+      give_up_after_(give_up_after) {
+  const ConfigTable table = ConfigTable::load(config);
   table.allow_only({"api", "tls"});
   addresses_ = net::read_addresses(table, "api");
   credentials_.emplace(net::read_tls_files(table.table("tls")));
@@ -93,9 +93,9 @@ Task<> Client::persist(Exchange& exchange) {
     if (std::ranges::all_of(misses, &Miss::over_certificates)) {
       throw Error(Error::kDenied, "{}", summary);
     }
-    if (now() - start > patience_ && !exchange.waits.for_ever) {
+    if (now() - start > give_up_after_ && !exchange.waits.for_ever) {
       throw Error(Error::kUnknown, "no coordinator answered within {} ({}). It is safe to repeat",
-                  format_duration(patience_), summary);
+                  format_duration(give_up_after_), summary);
     }
     if (now() - start > kQuietDelay && !std::exchange(told, true)) {
       on_delay("waiting for a coordinator (" + summary + ")");

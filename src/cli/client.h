@@ -23,7 +23,7 @@ class Client {
     bool for_ever = false;
   };
 
-  Client(const Path& config, Duration patience);
+  Client(const Path& config, Duration give_up_after);
   ~Client();
 
   // `route` is such as "GET /v1/vms".
@@ -54,7 +54,7 @@ class Client {
   Task<> connect(Duration timeout);
   Task<> ask(Exchange& exchange);
 
-  const Duration patience_;
+  const Duration give_up_after_;
   std::vector<std::string> addresses_;
   std::optional<net::Credentials> credentials_;
   size_t current_ = 0;  // of addresses_

@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "base/table.h"
+#include "base/config_table.h"
 #include "definition/qemu.h"
 
 namespace gangway::cli {
@@ -11,7 +11,7 @@ namespace {
 using Field = google::protobuf::FieldDescriptor;
 
 // The keys of a kind of guest are the fields of its message, so that the .proto defines both.
-void fill(google::protobuf::Message& message, const Table& table) {
+void fill(google::protobuf::Message& message, const ConfigTable& table) {
   const google::protobuf::Reflection* reflection = message.GetReflection();
   for (const std::string& key : table.keys()) {
     const Field* field = message.GetDescriptor()->FindFieldByName(key);
@@ -22,7 +22,7 @@ void fill(google::protobuf::Message& message, const Table& table) {
     } else if (type == Field::TYPE_STRING) {
       reflection->SetString(&message, field, table.text(key));
     } else if (type == Field::TYPE_MESSAGE && field->is_repeated()) {
-      for (const Table& item : table.tables(key)) {
+      for (const ConfigTable& item : table.tables(key)) {
         fill(*reflection->AddMessage(&message, field), item);
       }
     } else if (type == Field::TYPE_MESSAGE) {
@@ -36,7 +36,7 @@ void fill(google::protobuf::Message& message, const Table& table) {
   }
 }
 
-api::NewVm read_definition(const Table& table) {
+api::NewVm read_definition(const ConfigTable& table) {
   table.allow_only(
       {"name", "host", "rack", "memory", "tenant", "isolated", "group", "emulated", "qemu"});
   api::NewVm vm;
@@ -57,7 +57,7 @@ api::NewVm read_definition(const Table& table) {
   if (table.has("qemu")) {
     fill(*definition.mutable_qemu(), table.table("qemu"));
     definition::add_qemu_defaults(definition);
-    table.blame("qemu", [&] { definition::check_qemu(definition); });
+    table.check_value("qemu", [&] { definition::check_qemu(definition); });
   }
   if (table.has("emulated")) fill(*definition.mutable_emulated(), table.table("emulated"));
   return vm;
@@ -66,12 +66,12 @@ api::NewVm read_definition(const Table& table) {
 }  // namespace
 
 std::vector<api::NewVm> read_definitions(const Path& file) {
-  const Table root = Table::load(file);
+  const ConfigTable root = ConfigTable::load(file);
   root.allow_only({"vm"});
   std::vector<api::NewVm> vms;
   std::set<std::string> names;
   if (!root.has("vm")) return vms;
-  for (const Table& table : root.tables("vm")) {
+  for (const ConfigTable& table : root.tables("vm")) {
     vms.push_back(read_definition(table));
     if (!names.insert(table.name("name")).second) table.reject("name", "is used twice");
   }

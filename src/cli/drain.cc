@@ -127,16 +127,16 @@ api::Drain choose(Client& client, const Options& options) {
   return open != nullptr ? *open : *list.drains().rbegin();
 }
 
-auto steer(api::SteerDrain::Action action) {
+auto update_drain(api::UpdateDrain::Action action) {
   return [action](Invocation& invocation, const Options& options) {
     Client& client = invocation.client();
-    api::SteerDrain request;
+    api::UpdateDrain request;
     request.set_action(action);
     if (options.cap) request.set_cap_bits_per_second(parse_bit_rate(*options.cap));
     if (options.cpu) request.set_cpu_cores(*options.cpu);
     auto drain =
         client.call<api::Drain>("PATCH /v1/drains/" + choose(client, options).id(), request);
-    if (action == api::SteerDrain::CANCEL) {
+    if (action == api::UpdateDrain::CANCEL) {
       drain = watch(client, drain, Progress::kNone);
       return invocation.show(to_json(drain), describe_outcome(drain));
     }
@@ -150,7 +150,7 @@ auto steer(api::SteerDrain::Action action) {
 void set_cap(Invocation& invocation, Options options) {
   options.cap = options.words.back();
   if (options.words.size() > 1) options.id = options.words.front();
-  steer(api::SteerDrain::SET_CAP)(invocation, options);
+  update_drain(api::UpdateDrain::SET_CAP)(invocation, options);
 }
 
 void set_cpu(Invocation& invocation, Options options) {
@@ -158,7 +158,7 @@ void set_cpu(Invocation& invocation, Options options) {
     throw Error(Error::kInvalid, "{} is not a number of cores", options.words.back());
   }
   if (options.words.size() > 1) options.id = options.words.front();
-  steer(api::SteerDrain::SET_CPU)(invocation, options);
+  update_drain(api::UpdateDrain::SET_CPU)(invocation, options);
 }
 
 void list(Invocation& invocation, const Options&) {
@@ -243,10 +243,11 @@ void add_drain_commands(CLI::App& app, Invocation& invocation) {
       ->add_option("--report", options->report, "Write the report here, as JSON")
       ->type_name("FILE");
   add("report", "Show every move, pause, abort, resend and restart of a drain", report);
-  add("pause", "Abort the open moves, and start no more for now", steer(api::SteerDrain::PAUSE));
-  add("resume", "Continue a paused drain", steer(api::SteerDrain::RESUME));
+  add("pause", "Abort the open moves, and start no more for now",
+      update_drain(api::UpdateDrain::PAUSE));
+  add("resume", "Continue a paused drain", update_drain(api::UpdateDrain::RESUME));
   add("cancel", "End a drain, leaving every guest running where it is",
-      steer(api::SteerDrain::CANCEL));
+      update_drain(api::UpdateDrain::CANCEL));
   add_command(drains, "set-cap", "Change a drain's cap", invocation, options, set_cap)
       ->add_option("RATE", options->words, "Such as 10Gbps; after DRAIN, if several are open")
       ->expected(1, 2)

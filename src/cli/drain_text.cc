@@ -13,7 +13,7 @@ namespace {
 
 using proto::DrainRecord;
 
-constexpr size_t kMostUplinksShown = 8;
+constexpr size_t kMaxUplinksShown = 8;
 
 std::string seconds(double time) { return format_duration(from_seconds(time)); }
 std::string places(const api::Drain& drain) {
@@ -31,15 +31,15 @@ uint64_t rate_of(const api::Uplink& uplink) {
   return std::max(uplink.out_bits_per_second(), uplink.in_bits_per_second());
 }
 
-std::vector<api::Uplink> busiest_uplinks(const api::Drain& drain, size_t most) {
+std::vector<api::Uplink> busiest_uplinks(const api::Drain& drain, size_t max) {
   std::vector<api::Uplink> uplinks(drain.uplinks().begin(), drain.uplinks().end());
   std::ranges::sort(uplinks, std::greater(), rate_of);
-  uplinks.resize(std::min(uplinks.size(), most));
+  uplinks.resize(std::min(uplinks.size(), max));
   std::ranges::sort(uplinks, {}, &api::Uplink::rack);
   return uplinks;
 }
 
-std::string tally(const api::MoveTotals& moves) {
+std::string describe_moves(const api::MoveTotals& moves) {
   std::string text =
       fmt::format("{}/{} moved, {} moving", moves.committed(), moves.guests(), moves.moving());
   if (moves.aborted() > 0) text += ", " + counted(moves.aborted(), "abort");
@@ -103,9 +103,9 @@ std::string describe_plan(const api::Plan& plan) {
     refused += move.refused().empty() ? 0 : 1;
     moves.add({move.guest(), move.source(), move.refused().empty() ? move.destination() : "-",
                format_bytes(move.memory_bytes()), format_bytes(move.core_bytes()),
-               !move.refused().empty()  ? "refused: " + move.refused()
-               : !move.slowed().empty() ? "slowed: " + move.slowed()
-                                        : ""});
+               !move.refused().empty()     ? "refused: " + move.refused()
+               : !move.throttled().empty() ? "slowed: " + move.throttled()
+                                           : ""});
   }
   Columns uplinks({"UPLINK", "CAP", "OUT", "IN"});
   for (const api::PlannedUplink& uplink : plan.uplinks()) {
@@ -155,7 +155,8 @@ std::string headline(const api::Drain& drain) {
 }
 
 std::string progress_line(const api::Drain& drain) {
-  std::string text = fmt::format("{:6.1f} s  {}", drain.elapsed_seconds(), tally(drain.moves()));
+  std::string text =
+      fmt::format("{:6.1f} s  {}", drain.elapsed_seconds(), describe_moves(drain.moves()));
   for (const api::Uplink& uplink : busiest_uplinks(drain, 1)) {
     text += fmt::format("; {} at {} of its cap", uplink.rack(), percent(uplink.share_of_cap(), 1));
   }
@@ -165,9 +166,9 @@ std::string progress_line(const api::Drain& drain) {
 
 std::string progress_screen(const api::Drain& drain) {
   Columns gauges;
-  gauges.add(
-      {"guests", bar(drain.moves().committed(), drain.moves().guests(), 24), tally(drain.moves())});
-  for (const api::Uplink& uplink : busiest_uplinks(drain, kMostUplinksShown)) {
+  gauges.add({"guests", bar(drain.moves().committed(), drain.moves().guests(), 24),
+              describe_moves(drain.moves())});
+  for (const api::Uplink& uplink : busiest_uplinks(drain, kMaxUplinksShown)) {
     const bool leaving = uplink.bytes_out() >= uplink.bytes_in();
     gauges.add({uplink.rack() + (leaving ? " out" : " in"), bar(uplink.share_of_cap(), 1, 24),
                 fmt::format("{}, cap {}", format_bit_rate(rate_of(uplink)),
@@ -205,9 +206,9 @@ std::string describe_outcome(const api::Drain& drain) {
     text += fmt::format("BROKEN PROMISE: {} left changed pages unread. See `gangway status`.\n",
                         counted(moves.broken_promises(), "move"));
   }
-  if (moves.pauses_called_off() > 0) {
-    text += fmt::format("Cancelled and tried again: {}.\n",
-                        counted(moves.pauses_called_off(), "pause"));
+  if (moves.pauses_cancelled() > 0) {
+    text +=
+        fmt::format("Cancelled and tried again: {}.\n", counted(moves.pauses_cancelled(), "pause"));
   }
   if (drain.worst_slowdown() > 0) {
     text += fmt::format("Worst slowdown of a guest: {}.\n", percent(drain.worst_slowdown(), 1));
@@ -222,9 +223,9 @@ std::string describe_outcome(const api::Drain& drain) {
     text += fmt::format("  the count of resends may be too low for {}\n",
                         fmt::join(drain.uncounted_racks(), ", "));
   }
-  if (drain.pages_astray() > 0) {
+  if (drain.pages_off_rack() > 0) {
     text += fmt::format("  {} also crossed, in image replicas that had to leave their rack\n",
-                        counted(drain.pages_astray(), "page"));
+                        counted(drain.pages_off_rack(), "page"));
   }
   for (const api::Straggler& guest : drain.refusals()) {
     text += fmt::format("  {} stays on {}: {}\n", guest.guest(), guest.source(), guest.reason());
@@ -235,17 +236,17 @@ std::string describe_outcome(const api::Drain& drain) {
 std::string describe_report(const api::Report& report) {
   Columns moves({"GUEST", "FROM", "TO", "OUTCOME", "TOOK", "SENT", "PAUSE", "MOVE", "NOTE"});
   for (const proto::MoveRecord& move : report.moves()) {
-    const proto::MoveAccount& account = move.account();
+    const proto::MoveStats& stats = move.stats();
     std::string note = move.reason();
-    if (account.slowed() > 0) {
-      note += fmt::format("{}slowed by {}: {}", note.empty() ? "" : "; ",
-                          percent(account.slowed(), 1), account.slowed_reason());
+    if (stats.throttled() > 0) {
+      note += fmt::format("{}throttled by {}: {}", note.empty() ? "" : "; ",
+                          percent(stats.throttled(), 1), stats.throttle_reason());
     }
     moves.add({move.guest(), move.source(), move.destination(),
                absl::AsciiStrToLower(proto::MoveRecord::Outcome_Name(move.outcome())),
                format_duration((move.decided_unix_ms() - move.opened_unix_ms()) * 1ms),
-               format_bytes(account.pages().wire_bytes()),
-               account.pause_us() > 0 ? format_duration(account.pause_us() * 1us) : "-",
+               format_bytes(stats.pages().wire_bytes()),
+               stats.pause_us() > 0 ? format_duration(stats.pause_us() * 1us) : "-",
                fmt::format("{:016x}", move.id()), note});
   }
   Columns restarts;

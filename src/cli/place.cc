@@ -11,7 +11,7 @@ struct Options {
   std::string name;
   std::string cap;
   bool separate_hosts = false;
-  uint32_t most_moving = 0;
+  uint32_t max_moving = 0;
   std::optional<std::string> max_pause;
 };
 
@@ -46,13 +46,13 @@ void confirm_off(Invocation& invocation, const Options& options) {
 
 void list_racks(Invocation& invocation, const Options&) {
   const auto status = invocation.client().call<api::Status>("GET /v1/status");
-  Columns columns({"RACK", "STATE", "LEAD", "HOSTS", "GUESTS", "OWN CAP", "OUT", "IN"});
+  Columns columns({"RACK", "STATE", "LEADER", "HOSTS", "GUESTS", "OWN CAP", "OUT", "IN"});
   for (const api::RackStatus& rack : status.racks()) {
     const uint64_t cap = rack.own_cap_bits_per_second();
     columns.add({rack.name(),
                  fmt::format("{}{}", rack.reachable() ? "live" : "silent",
                              rack.cordoned() ? ",cordoned" : ""),
-                 rack.lead(), fmt::format("{}/{}", rack.live_hosts(), rack.hosts()),
+                 rack.leader(), fmt::format("{}/{}", rack.live_hosts(), rack.hosts()),
                  std::to_string(rack.guests()), cap > 0 ? format_bit_rate(cap) : "none",
                  format_bit_rate(rack.uplink().out_bits_per_second()),
                  format_bit_rate(rack.uplink().in_bits_per_second())});
@@ -80,7 +80,7 @@ void list_groups(Invocation& invocation, const Options&) {
   for (const proto::GroupRecord& group : list.groups()) {
     columns.add(
         {group.name(), group.separate_hosts() ? "yes" : "no",
-         group.most_moving() > 0 ? std::to_string(group.most_moving()) : "any",
+         group.max_moving() > 0 ? std::to_string(group.max_moving()) : "any",
          group.has_max_pause_us() ? format_duration(group.max_pause_us() * 1us) : "the drain's"});
   }
   invocation.show(to_json(list)["groups"], columns.text());
@@ -91,7 +91,7 @@ void set_group(Invocation& invocation, const Options& options) {
   proto::GroupRecord group;
   group.set_name(options.name);
   group.set_separate_hosts(options.separate_hosts);
-  group.set_most_moving(options.most_moving);
+  group.set_max_moving(options.max_moving);
   if (options.max_pause)
     group.set_max_pause_us(to_microseconds(parse_duration(*options.max_pause)));
   invocation.client().call<api::Empty>("PUT /v1/groups/" + options.name, group);
@@ -141,7 +141,7 @@ void add_place_commands(CLI::App& app, Invocation& invocation) {
   command->add_flag("--separate-hosts", options->separate_hosts,
                     "Anti-affinity: keep the group's guests on different hosts");
   command
-      ->add_option("--most-moving", options->most_moving,
+      ->add_option("--max-moving", options->max_moving,
                    "Disruption budget: how many of its guests may move at once")
       ->check(CLI::Range(1, 1'000'000));
   command

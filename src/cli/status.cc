@@ -5,7 +5,7 @@
 namespace gangway::cli {
 namespace {
 
-constexpr size_t kMostNamesShown = 8;
+constexpr size_t kMaxNamesShown = 8;
 
 struct Options {
   uint32_t limit = 50;
@@ -16,9 +16,9 @@ struct Options {
 // " (unreachable: a, b)", or nothing if there are no names.
 std::string aside(std::string_view what, std::vector<std::string> names) {
   if (names.empty()) return "";
-  if (const size_t count = names.size(); count > kMostNamesShown) {
-    names.resize(kMostNamesShown);
-    names.push_back(fmt::format("and {} more", count - kMostNamesShown));
+  if (const size_t count = names.size(); count > kMaxNamesShown) {
+    names.resize(kMaxNamesShown);
+    names.push_back(fmt::format("and {} more", count - kMaxNamesShown));
   }
   return fmt::format(" ({}: {})", what, fmt::join(names, ", "));
 }
@@ -98,7 +98,7 @@ void status(Invocation& invocation, const Options&) {
       {"Store", census(status.store(), "healthy", "not", std::mem_fn(&api::StoreMember::healthy)) +
                     aside("catching up", learners) + aside("leader", leaders)});
   for (const api::StoreMember& member : status.store()) {
-    if (!member.trouble().empty()) columns.add({"", member.name() + ": " + member.trouble()});
+    if (!member.last_error().empty()) columns.add({"", member.name() + ": " + member.last_error()});
   }
   columns.add(
       {"Racks", census(status.racks(), "live", "silent", std::mem_fn(&api::RackStatus::reachable)) +
@@ -113,10 +113,10 @@ void status(Invocation& invocation, const Options&) {
                                  fmt::join(host.unmanaged_guests(), ", "))});
   }
   columns.add(
-      {"Images", fmt::format("{} saved, {} short of copies, {} unreachable", images.images(),
-                             images.short_of_copies(), images.unreachable())});
-  if (images.astray() > 0) {
-    columns.add({"", fmt::format("{} with an off-rack replica", images.astray())});
+      {"Images", fmt::format("{} saved, {} under-replicated, {} unreachable", images.images(),
+                             images.under_replicated(), images.unreachable())});
+  if (images.off_rack() > 0) {
+    columns.add({"", fmt::format("{} with an off-rack replica", images.off_rack())});
   }
   columns.add({"Drains", status.open_drains().empty()
                              ? "none open"

@@ -11,7 +11,7 @@ namespace {
 
 constexpr size_t kGuestsInOneRequest = 2000;
 constexpr Client::Waits kStarting{.reply = 75s};  // the coordinator waits a minute for guests
-constexpr int kMostRounds = 10;                   // of such a minute
+constexpr int kMaxRounds = 10;                    // of such a minute
 
 struct Options {
   std::string file;
@@ -23,19 +23,19 @@ struct Options {
 };
 
 // Repeats a request until none of its guests is still starting or being deleted.
-api::VmList settle(Client& client, const std::string& route,
-                   const google::protobuf::Message& request) {
-  const auto is_unsettled = [](const api::Vm& vm) {
+api::VmList wait_for_guests(Client& client, const std::string& route,
+                            const google::protobuf::Message& request) {
+  const auto is_pending = [](const api::Vm& vm) {
     return vm.state() == "booting" || vm.state() == "deleting";
   };
   for (int round = 1;; ++round) {
     auto list = client.call<api::VmList>(route, request, kStarting);
-    const auto late = std::ranges::find_if(list.vms(), is_unsettled);
+    const auto late = std::ranges::find_if(list.vms(), is_pending);
     if (late == list.vms().end()) return list;
-    const std::string trouble =
+    const std::string last_error =
         fmt::format("{} is still {} on {}", late->name(), late->state(), late->host());
-    if (round == kMostRounds) throw Error(Error::kFailed, "{}; see `gangway status`", trouble);
-    client.on_delay(trouble);
+    if (round == kMaxRounds) throw Error(Error::kFailed, "{}; see `gangway status`", last_error);
+    client.on_delay(last_error);
   }
 }
 
@@ -47,9 +47,9 @@ void show_started(Invocation& invocation, const api::VmList& list) {
       ++running;
       continue;
     }
-    words += fmt::format("{} is {} on {}: {}\n", vm.name(), vm.state(), vm.host(), vm.trouble());
-    if (vm.state() == "stranded") {
-      words += fmt::format("  Once that is mended, run `gangway vm reboot {}`.\n", vm.name());
+    words += fmt::format("{} is {} on {}: {}\n", vm.name(), vm.state(), vm.host(), vm.last_error());
+    if (vm.state() == "failed") {
+      words += fmt::format("  Once that is repaired, run `gangway vm reboot {}`.\n", vm.name());
     }
     invocation.status = kError;
   }
@@ -69,14 +69,14 @@ void create(Invocation& invocation, const Options& options) {
     api::CreateVms request;
     request.mutable_vms()->Add(vms.begin() + first,
                                vms.begin() + std::min(first + kGuestsInOneRequest, vms.size()));
-    created.MergeFrom(settle(invocation.client(), "POST /v1/vms", request));
+    created.MergeFrom(wait_for_guests(invocation.client(), "POST /v1/vms", request));
   }
   show_started(invocation, created);
 }
 
 std::string note_on(const api::Vm& vm) {
   if (!vm.destination().empty()) return "moving to " + vm.destination();
-  if (vm.uncommitted_source().empty()) return vm.trouble();
+  if (vm.uncommitted_source().empty()) return vm.last_error();
   return fmt::format("its move from {} is not committed yet", vm.uncommitted_source());
 }
 
@@ -100,7 +100,7 @@ void remove_guests(Invocation& invocation, const Options& options) {
     if (std::ranges::count(known.vms(), name, &api::Vm::name) > 0) continue;
     throw Error(Error::kNotFound, "there is no guest {}; `gangway vm list` lists them", name);
   }
-  settle(invocation.client(), "POST /v1/vms/delete", names_in(options));
+  wait_for_guests(invocation.client(), "POST /v1/vms/delete", names_in(options));
   invocation.show({{"deleted", options.names}},
                   fmt::format("Deleted {}.", counted(options.names.size(), "guest")));
 }

@@ -52,8 +52,8 @@ api::Drain watch(Client& client, api::Drain drain, Progress progress) {
   Screen screen;
   const auto usual_notice = client.on_delay;
   if (progress == Progress::kScreen) {
-    client.on_delay = [&](const std::string& trouble) {
-      screen.draw(progress_screen(drain) + "\n  " + trouble + "\n");
+    client.on_delay = [&](const std::string& last_error) {
+      screen.draw(progress_screen(drain) + "\n  " + last_error + "\n");
       std::fflush(stdout);
     };
   }

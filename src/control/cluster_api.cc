@@ -27,7 +27,7 @@ void add_rack(const ClusterView& cluster, const std::string& name, api::Status& 
   const Records& records = cluster.records;
   api::RackStatus& rack = *status.add_racks();
   rack.set_name(name);
-  if (const auto* lead = cluster.ledger.leads.find(name)) rack.set_lead(lead->host());
+  if (const auto* leader = cluster.ledger.leaders.find(name)) rack.set_leader(leader->host());
   rack.set_reachable(cluster.racks.reachable(name));
   rack.set_cordoned(records.place(name).cordoned());
   rack.set_own_cap_bits_per_second(records.place(name).cap_bits_per_second());
@@ -55,7 +55,7 @@ void add_rack(const ClusterView& cluster, const std::string& name, api::Status& 
 
 Task<> ClusterApi::cordon(api::Cordon request, std::string actor) {
   const auto reconciler = co_await coordinator_.confirmed_reconciler();
-  const auto pass = co_await reconciler->one_change.enter();
+  const auto permit = co_await reconciler->one_change.acquire();
   if (request.places().empty()) throw Error(Error::kInvalid, "name at least one rack or host");
   for (const auto& place : request.places()) {
     check_place(records_, place);
@@ -103,9 +103,10 @@ Task<> ClusterApi::confirm_off(api::ConfirmOff request, std::string actor) {
   if (record == nullptr) throw Error(Error::kNotFound, "there is no host {}", host);
   const std::string boot_id = record->boot_id();
   // The host's leader may be about to notice that it is gone.
-  if (!co_await cluster.term.until([&] { return cluster.racks.away(host); },
-                                   RackLinks::kPatience + reconciler->cluster.network.patience())) {
-    throw Error(Error::kConflict, "{} is not off: its rack's lead still hears from it", host);
+  if (!co_await cluster.term.until(
+          [&] { return cluster.racks.unreachable(host); },
+          RackLinks::kTimeout + reconciler->cluster.network.failure_timeout())) {
+    throw Error(Error::kConflict, "{} is not off: its rack's leader still hears from it", host);
   }
   co_await cluster.term.write(etcd::Transaction(),
                               Event{actor, "confirm-off", host, "", "has no power"});
@@ -141,7 +142,7 @@ Task<> ClusterApi::set_group(proto::GroupRecord group, std::string actor) {
   if (group.has_max_pause_us()) check_max_pause(group.max_pause_us());
   co_await reconciler->cluster.term.change([&](etcd::Transaction& transaction) {
     records_.groups.put(transaction, group.name(), records_.groups.revision(group.name()), group);
-    const uint32_t most = group.most_moving();
+    const uint32_t most = group.max_moving();
     const std::string pause = group.has_max_pause_us()
                                   ? ", pauses up to " + format_duration(group.max_pause_us() * 1us)
                                   : "";
@@ -175,7 +176,7 @@ Task<api::Status> ClusterApi::status() {
   const auto confirmed = std::make_shared<bool>(false);
   const Time asked = now();
   term.start("confirming the term", [this, confirmed, &term]() -> Task<> {
-    *confirmed = !co_await attempt(coordinator_.catch_up());
+    *confirmed = !co_await try_await(coordinator_.catch_up());
     term.wake();
   });
   api::Status status;
@@ -186,7 +187,7 @@ Task<api::Status> ClusterApi::status() {
     member.set_healthy(health.healthy);
     member.set_leader(health.leader);
     member.set_learner(health.learner);
-    member.set_trouble(health.trouble);
+    member.set_last_error(health.last_error);
   }
   co_await term.until([&] { return *confirmed; }, asked + kConfirmationWait - now());
   status.set_unconfirmed(!*confirmed);

@@ -94,8 +94,8 @@ bool ClusterView::is_exclusive(const std::string& group) const {
 
 bool ClusterView::may_move_more(const std::string& group) const {
   const auto* record = records.groups.find(group);
-  return record == nullptr || record->most_moving() == 0 ||
-         records.moving_in(group) + value_at(ordered_in_group_, group) < record->most_moving();
+  return record == nullptr || record->max_moving() == 0 ||
+         records.moving_in(group) + value_at(ordered_in_group_, group) < record->max_moving();
 }
 
 Duration ClusterView::max_pause(const proto::GuestDefinition& guest,

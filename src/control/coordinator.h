@@ -25,14 +25,14 @@ class Reconciler;
 //    other call, use catch_up().
 class Coordinator {
  public:
-  // Before the replica starts. It lives as long as the loop runs.
+  // Before the cache starts. It lives as long as the loop runs.
   Coordinator(net::Network& network, ledger::Ledger& ledger, ledger::Election& election,
               Settings settings);
   Task<> run();          // serves each term that this host wins; never returns
   bool leading() const;  // as far as this host knows
   // After this, leading() and all reads are no older than the call. Throws Error::kUnknown if the
   // store does not answer.
-  Task<> catch_up() { return records_.ledger.replica.catch_up(); }
+  Task<> catch_up() { return records_.ledger.cache.catch_up(); }
 
   std::shared_ptr<Reconciler> reconciler() const;            // throws unless leading
   Task<std::shared_ptr<Reconciler>> confirmed_reconciler();  // the same, after catch_up()

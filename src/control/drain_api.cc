@@ -10,7 +10,7 @@ namespace {
 
 using State = proto::DrainRecord;
 
-constexpr Duration kLongestWatch = 10s;
+constexpr Duration kMaxWatch = 10s;
 constexpr Duration kProbationPollInterval = 250ms;
 
 bool may_say(const ledger::Ledger& ledger, const api::Drain& progress) {
@@ -18,30 +18,30 @@ bool may_say(const ledger::Ledger& ledger, const api::Drain& progress) {
 }
 
 // Changes the record as asked, and says what was done; nothing if there is nothing to do.
-std::string steer(proto::DrainRecord& drain, const api::SteerDrain& request) {
+std::string apply_update(proto::DrainRecord& drain, const api::UpdateDrain& request) {
   const auto enter = [&](State::State state, std::string done) {
     if (drain.state() == state) return std::string();
     drain.set_state(state);
     return done;
   };
   if (drain.state() != State::RUNNING && drain.state() != State::PAUSED) {
-    if (request.action() == api::SteerDrain::CANCEL) return "";
+    if (request.action() == api::UpdateDrain::CANCEL) return "";
     throw Error(Error::kConflict, "drain {} has {}", request.id(),
                 drain.state() == State::CANCELLING ? "been cancelled" : "finished");
   }
   switch (request.action()) {
-    case api::SteerDrain::PAUSE:
+    case api::UpdateDrain::PAUSE:
       return enter(State::PAUSED, "paused");
-    case api::SteerDrain::RESUME:
+    case api::UpdateDrain::RESUME:
       return enter(State::RUNNING, "resumed");
-    case api::SteerDrain::CANCEL:
+    case api::UpdateDrain::CANCEL:
       return enter(State::CANCELLING, "cancelled");
-    case api::SteerDrain::SET_CAP:
+    case api::UpdateDrain::SET_CAP:
       check_cap(request.cap_bits_per_second());
       if (drain.cap_bits_per_second() == request.cap_bits_per_second()) return "";
       drain.set_cap_bits_per_second(request.cap_bits_per_second());
       return "cap set to " + format_bit_rate(request.cap_bits_per_second());
-    case api::SteerDrain::SET_CPU:
+    case api::UpdateDrain::SET_CPU:
       check_cpu(request.cpu_cores());
       if (drain.gang().cpu_cores() == request.cpu_cores()) return "";
       drain.mutable_gang()->set_cpu_cores(request.cpu_cores());
@@ -83,10 +83,10 @@ Task<api::Drain> DrainApi::start_drain(api::DrainRequest request, std::string ac
   }
   drain.set_started_by(actor);
   drain.set_started_unix_ms(unix_ms());
-  drain.set_started_after(ledger_.replica.revision());
+  drain.set_started_after(ledger_.cache.revision());
   drain.set_coordinator_term(term.number());
 
-  const auto pass = co_await reconciler->one_change.enter();
+  const auto permit = co_await reconciler->one_change.acquire();
   std::string id = drain.gang().id();
   co_await term.change([&](etcd::Transaction& transaction) -> std::optional<Event> {
     if (ledger_.drains.find(id) != nullptr) return {};
@@ -111,7 +111,7 @@ Task<api::Plan> DrainApi::plan_drain(api::DrainRequest request) {
   const auto reconciler = co_await coordinator_.confirmed_reconciler();
   ClusterView& cluster = reconciler->cluster;
   const proto::DrainRecord drain = draft_drain(records_, reconciler->cluster.settings, request);
-  co_await cluster.term.until([&] { return cluster.racks.all_polled(); }, RackLinks::kPatience);
+  co_await cluster.term.until([&] { return cluster.racks.all_polled(); }, RackLinks::kTimeout);
   const auto* same = same_drain(records_, drain);
   OtherDrains others = reconciler->other_drains(same != nullptr ? same->gang().id() : "");
   co_return co_await dry_run(cluster, drain, std::move(others), request.deadline_seconds());
@@ -121,22 +121,22 @@ Task<api::Drain> DrainApi::watch_drain(api::WatchDrain request) {
   const auto reconciler = coordinator_.reconciler();
   co_await reconciler->cluster.term.until(
       [&] { return !records_.open_drains().contains(request.id()); },
-      std::min<Duration>(request.wait_ms() * 1ms, kLongestWatch));
+      std::min<Duration>(request.wait_ms() * 1ms, kMaxWatch));
   co_return co_await confirmed_progress(request.id());
 }
 
-Task<api::Drain> DrainApi::steer_drain(api::SteerDrain request, std::string actor) {
+Task<api::Drain> DrainApi::update_drain(api::UpdateDrain request, std::string actor) {
   const auto reconciler = co_await coordinator_.confirmed_reconciler();
   co_await reconciler->cluster.term.change([&](etcd::Transaction& transaction) {
     proto::DrainRecord drain = reconciler->record_of(request.id());
-    const std::string done = steer(drain, request);
+    const std::string done = apply_update(drain, request);
     if (!done.empty()) {
       ledger_.drains.put(transaction, request.id(), ledger_.drains.revision(request.id()), drain);
     }
     return Event{actor, "drain", listed(drain.places()), request.id(), done};
   });
   // A cancellation is reported only when no guest is moving any more.
-  const bool cancelling = request.action() == api::SteerDrain::CANCEL;
+  const bool cancelling = request.action() == api::UpdateDrain::CANCEL;
   co_await reconciler->cluster.term.until(
       [&] { return !cancelling || !records_.open_drains().contains(request.id()); }, 5s);
   co_return co_await confirmed_progress(request.id());

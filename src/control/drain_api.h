@@ -13,7 +13,7 @@ class DrainApi {
   Task<api::Drain> start_drain(api::DrainRequest request, std::string actor);
   Task<api::Plan> plan_drain(api::DrainRequest request);
   Task<api::Drain> watch_drain(api::WatchDrain request);
-  Task<api::Drain> steer_drain(api::SteerDrain request, std::string actor);
+  Task<api::Drain> update_drain(api::UpdateDrain request, std::string actor);
   api::DrainList list_drains();  // pass each to check_may_say() before a client sees it
   api::Report report(const std::string& drain);
   // A backup of the store calls a place safe that has guests again, until hosts dispute it. Throws

@@ -16,14 +16,14 @@ using State = proto::GuestRecord;
 
 constexpr Duration kSettling = 60s;
 constexpr size_t kGuestsPerTransaction = 30;  // each may take four keys
-constexpr size_t kLargestDefinition = 16 * kKiB;
-constexpr uint64_t kMostPages = std::numeric_limits<PageNumber>::max();
+constexpr size_t kMaxDefinitionBytes = 16 * kKiB;
+constexpr uint64_t kMaxPages = std::numeric_limits<PageNumber>::max();
 
 void check_definition(const proto::GuestDefinition& guest) {
   check_name("a guest", guest.name());
   if (!guest.group().empty()) check_name("a group", guest.group());
   const uint64_t memory = guest.memory_bytes();
-  if (memory == 0 || memory % kPageSize != 0 || memory / kPageSize > kMostPages) {
+  if (memory == 0 || memory % kPageSize != 0 || memory / kPageSize > kMaxPages) {
     throw Error(Error::kInvalid,
                 "the memory of {} must be a whole number of 4KiB pages, under 16TiB", guest.name());
   }
@@ -33,7 +33,7 @@ void check_definition(const proto::GuestDefinition& guest) {
   if (guest.isolated() && guest.tenant().empty()) {
     throw Error(Error::kInvalid, "{} is isolated, so it must name its tenant", guest.name());
   }
-  if (guest.ByteSizeLong() > kLargestDefinition) {
+  if (guest.ByteSizeLong() > kMaxDefinitionBytes) {
     throw Error(Error::kInvalid, "the definition of {} is too long", guest.name());
   }
 }
@@ -115,7 +115,7 @@ void describe_guest(const Records& records, const proto::GuestRecord& guest, api
   if (const auto* image = ledger::committed_image(guest))
     *vm.mutable_image_hosts() = image->hosts();
   vm.set_uncommitted_source(guest.uncommitted().move().source());
-  vm.set_trouble(guest.trouble());
+  vm.set_last_error(guest.last_error());
 }
 
 }  // namespace
@@ -123,8 +123,8 @@ void describe_guest(const Records& records, const proto::GuestRecord& guest, api
 Task<api::VmList> GuestApi::create_vms(api::CreateVms request, std::string actor) {
   const auto reconciler = co_await coordinator_.confirmed_reconciler();
   ClusterView& cluster = reconciler->cluster;
-  co_await cluster.term.until([&] { return cluster.racks.all_polled(); }, RackLinks::kPatience);
-  auto pass = co_await reconciler->one_change.enter();
+  co_await cluster.term.until([&] { return cluster.racks.all_polled(); }, RackLinks::kTimeout);
+  auto pass = co_await reconciler->one_change.acquire();
 
   // Room is found for all before any is created; first for those that have no choice of host.
   struct Newcomer {
@@ -163,7 +163,7 @@ Task<api::VmList> GuestApi::create_vms(api::CreateVms request, std::string actor
                        });
   newcomers.clear();
   pass.reset();
-  co_return co_await settled(*reconciler, names);
+  co_return co_await wait_for_guests(*reconciler, names);
 }
 
 Task<api::VmList> GuestApi::delete_vms(api::VmNames request, std::string actor) {
@@ -173,7 +173,7 @@ Task<api::VmList> GuestApi::delete_vms(api::VmNames request, std::string actor) 
                        [](const std::string&, const proto::GuestRecord* guest) {
                          return guest ? ledger::begin_delete(*guest, unix_ms()) : ledger::Effect();
                        });
-  co_return co_await settled(*reconciler, names);
+  co_return co_await wait_for_guests(*reconciler, names);
 }
 
 Task<api::VmList> GuestApi::reboot_vms(api::VmNames request, std::string actor) {
@@ -181,8 +181,8 @@ Task<api::VmList> GuestApi::reboot_vms(api::VmNames request, std::string actor) 
   const Names names(request.names().begin(), request.names().end());
   for (const auto& name : names) {
     const auto state = existing(ledger_, name).state();
-    if (state == State::STRANDED || state == State::BOOTING) continue;
-    throw Error(Error::kConflict, "{} is {}; only a stranded guest can be rebooted", name,
+    if (state == State::FAILED || state == State::BOOTING) continue;
+    throw Error(Error::kConflict, "{} is {}; only a failed guest can be rebooted", name,
                 state_name(state));
   }
   for (const auto& name : names) {
@@ -190,7 +190,7 @@ Task<api::VmList> GuestApi::reboot_vms(api::VmNames request, std::string actor) 
     co_await reconciler->cluster.term.change(
         [&](etcd::Transaction& transaction) -> std::optional<Event> {
           const proto::GuestRecord& guest = existing(ledger_, name);
-          if (guest.state() != State::STRANDED) return {};
+          if (guest.state() != State::FAILED) return {};
           reservation.reset();
           const std::string host =
               reconciler->recovery.choose_host(guest, ledger::Start::kReboot, false);
@@ -203,18 +203,18 @@ Task<api::VmList> GuestApi::reboot_vms(api::VmNames request, std::string actor) 
           effect.guest->clear_image();  // it belongs to a life that has been given up
           records_.stage(transaction, name, ledger_.guests.revision(name), effect);
           return Event{actor, std::string(kRebooted), name, reconciler->drain_of(name),
-                       fmt::format("on {}, because it was stranded: {}", host, guest.trouble())};
+                       fmt::format("on {}, because it had failed: {}", host, guest.last_error())};
         });
   }
-  co_return co_await settled(*reconciler, names);
+  co_return co_await wait_for_guests(*reconciler, names);
 }
 
-Task<api::VmList> GuestApi::settled(Reconciler& reconciler, Names guests) {
+Task<api::VmList> GuestApi::wait_for_guests(Reconciler& reconciler, Names guests) {
   auto next = guests.begin();
   const auto at_rest = [&] {
     next = std::find_if(next, guests.end(), [&](const std::string& name) {
       const auto* guest = ledger_.guests.find(name);
-      return guest && seen_state(*guest) != State::RUNNING && guest->state() != State::STRANDED;
+      return guest && seen_state(*guest) != State::RUNNING && guest->state() != State::FAILED;
     });
     return next == guests.end();
   };
@@ -303,7 +303,7 @@ Task<api::Pruned> GuestApi::prune_images(api::PruneImages request, std::string a
                          // The image of a guest that may be down is about to be needed, so it goes
                          // only if it is named.
                          if (all && (guest->state() != State::RUNNING || guest->has_uncommitted() ||
-                                     reconciler->cluster.racks.away(guest->owner()))) {
+                                     reconciler->cluster.racks.unreachable(guest->owner()))) {
                            return ledger::Effect();
                          }
                          if (guest->state() == State::RESTORING) {

@@ -4,7 +4,7 @@ namespace gangway::control {
 
 namespace {
 
-constexpr int kMostTries = 20;
+constexpr int kMaxTries = 20;
 
 }  // namespace
 
@@ -52,7 +52,7 @@ Task<bool> LeaderTerm::write(std::string guest, etcd::Revision revision, ledger:
 }
 
 Task<> LeaderTerm::change(Decide decide) {
-  for (int tries = 0; tries < kMostTries; ++tries) {
+  for (int tries = 0; tries < kMaxTries; ++tries) {
     etcd::Transaction transaction;
     std::optional<Event> event = decide(transaction);
     if (transaction.writes.empty()) co_return;
@@ -69,7 +69,7 @@ void LeaderTerm::announce(Event event) {
 void LeaderTerm::start(std::string what, std::function<Task<>()> body) {
   if (over()) return;
   tasks_.start([this, what = std::move(what), body = std::move(body)]() -> Task<> {
-    const auto error = co_await attempt(body());
+    const auto error = co_await try_await(body());
     if (error && !over()) spdlog::warn("{}: {}", what, error->what());
   });
 }
@@ -78,13 +78,13 @@ void LeaderTerm::wake() {
   if (!std::exchange(woken_, true)) waking_.notify();
 }
 
-Task<> LeaderTerm::rest(Duration longest) {
-  co_await waking_.until([this] { return woken_; }, now() + longest);
+Task<> LeaderTerm::wait_for_wake(Duration timeout) {
+  co_await waking_.until([this] { return woken_; }, now() + timeout);
   woken_ = false;
 }
 
-Task<bool> LeaderTerm::until(std::function<bool()> condition, Duration longest) {
-  const bool met = co_await stepped.until([&] { return over() || condition(); }, now() + longest);
+Task<bool> LeaderTerm::until(std::function<bool()> condition, Duration timeout) {
+  const bool met = co_await stepped.until([&] { return over() || condition(); }, now() + timeout);
   if (over()) throw not_leader();
   co_return met;
 }

@@ -18,14 +18,14 @@ class LeaderTerm {
   int64_t number() const { return static_cast<int64_t>(term_); }
   bool over() const { return election_.term() != term_; }
 
-  Time last_slow_store() const { return election_.last_stumble(); }
+  Time last_slow_store() const { return election_.last_slow_heartbeat(); }
 
   // As Ledger::write(), but the end of the term is Error::kUnknown: ask the next coordinator. The
   // event is logged if and only if the transaction succeeds.
   Task<bool> write(etcd::Transaction transaction, std::optional<Event> event = {});
   Task<bool> write(std::string guest, etcd::Revision revision, ledger::Effect effect,
                    std::optional<Event> event = {});
-  // Calls `decide` to fill a transaction from the replica, until one succeeds or is left empty.
+  // Calls `decide` to fill a transaction from the cache, until one succeeds or is left empty.
   // `decide` returns the event to log with it.
   using Decide = std::function<std::optional<Event>(etcd::Transaction&)>;
   Task<> change(Decide decide);
@@ -37,20 +37,20 @@ class LeaderTerm {
 
   // The reconcile loop takes a step after wake(), and then notifies `stepped`.
   void wake();
-  Task<> rest(Duration longest);
-  Signal stepped;
+  Task<> wait_for_wake(Duration timeout);
+  CondVar stepped;
 
   // Waits until the condition holds after a step. Throws Error::kUnknown if the term ends first.
-  Task<bool> until(std::function<bool()> condition, Duration longest);
+  Task<bool> until(std::function<bool()> condition, Duration timeout);
 
  private:
   Records& records_;
   ledger::Election& election_;
   const ledger::Term term_;
   uint64_t last_event_ = 0;
-  Group tasks_;
+  TaskGroup tasks_;
   bool woken_ = false;
-  Signal waking_;
+  CondVar waking_;
 };
 
 Error not_leader();

@@ -3,16 +3,16 @@
 namespace gangway::control {
 namespace {
 
-constexpr Duration kBusyBeat = 250ms;
-constexpr Duration kIdleBeat = 1s;
+constexpr Duration kBusyInterval = 250ms;
+constexpr Duration kIdleInterval = 1s;
 constexpr Duration kCallTimeout = 4s;
-constexpr Duration kRollCallSilence = 300ms;  // then the rest are not about to answer
+constexpr Duration kPollTimeout = 300ms;  // then the rest are not about to answer
 
-// Directs cross the capped uplink. On average they are this far apart, and take no more than this
+// SyncRacks cross the capped uplink. On average they are this far apart, and take no more than this
 // share of the cap; but a few may follow each other at once, as when a drain begins.
-constexpr Duration kLeastGap = 50ms;
+constexpr Duration kMinGap = 50ms;
 constexpr double kShareOfCap = 0.005;
-constexpr Duration kBurst = 4 * kLeastGap;
+constexpr Duration kBurst = 4 * kMinGap;
 
 constexpr size_t kReconcileRequestsPerSync = 128;
 constexpr size_t kMaxReconcileRequests = 4096;
@@ -27,9 +27,10 @@ bool same(const RackSpec& a, const RackSpec& b) {
          std::ranges::equal(a.orders, b.orders, same_id);
 }
 
-Duration gap_after(const proto::Direct& direct) {
-  const double seconds = 8.0 * direct.ByteSizeLong() / (kShareOfCap * direct.cap_bits_per_second());
-  return std::clamp(from_seconds(seconds), kLeastGap, kIdleBeat);
+Duration gap_after(const proto::SyncRack& sync_request) {
+  const double seconds =
+      8.0 * sync_request.ByteSizeLong() / (kShareOfCap * sync_request.cap_bits_per_second());
+  return std::clamp(from_seconds(seconds), kMinGap, kIdleInterval);
 }
 
 }  // namespace
@@ -39,19 +40,19 @@ void RackLinks::step(Changes& changes) {
     const std::string& rack = records_.rack_of(host);
     if (rack.empty() || health(host).presence != Health::kUnknown) continue;
     const Link& known = open_link(rack);
-    if (known.settled || known.given_up) update_health(rack);
+    if (known.hosts_complete || known.given_up) update_health(rack);
   }
-  if (changes.leads) follow_leads();
-  const Time long_ago = now() - kPatience;
+  if (changes.leaders) follow_leaders();
+  const Time long_ago = now() - kTimeout;
   // If this process itself was stopped, the racks' silence is no sign that they have failed.
-  const bool stalled = now() > std::exchange(last_step_, now()) + kIdleBeat;
+  const bool stalled = now() > std::exchange(last_step_, now()) + kIdleInterval;
   for (auto& [rack, link] : links_) {
     if (stalled) link.heard = now();
     if (link.given_up || link.heard > long_ago) continue;
     link.given_up = true;
     update_health(rack);
   }
-  all_polled_ = all_polled_ || now() > last_first_answer_ + kRollCallSilence ||
+  all_polled_ = all_polled_ || now() > last_first_answer_ + kPollTimeout ||
                 std::ranges::all_of(links_, [](const auto& entry) { return entry.second.tried; });
   changes.hosts.merge(std::exchange(changed_, {}));
 }
@@ -66,18 +67,18 @@ RackLinks::Link& RackLinks::open_link(const std::string& rack) {
   return entry->second;
 }
 
-void RackLinks::follow_leads() {
-  for (const auto& [rack, lead] : records_.ledger.leads.all()) {
+void RackLinks::follow_leaders() {
+  for (const auto& [rack, leader] : records_.ledger.leaders.all()) {
     Link& link = open_link(rack);
-    if (link.lead == lead.revision) continue;
-    if (std::exchange(link.lead, lead.revision) != 0) {
+    if (link.leader == leader.revision) continue;
+    if (std::exchange(link.leader, leader.revision) != 0) {
       link.failed_at = link.heard = now();
-      hosts_[link.lead_host].left = now();  // even if it is back before the next roll call
+      hosts_[link.leader_host].left = now();  // even if it is back before the next roll call
       disconnect(link);
     }
-    link.lead_host = lead.record.host();
+    link.leader_host = leader.record.host();
     term_.start("following rack " + rack,
-                [this, rack, lead] { return follow(rack, lead.revision, lead.record); });
+                [this, rack, leader] { return follow(rack, leader.revision, leader.record); });
   }
 }
 
@@ -87,14 +88,14 @@ void RackLinks::disconnect(Link& link) {
   link.changed.notify();
 }
 
-Task<> RackLinks::follow(std::string rack, etcd::Revision lead, proto::LeadRecord record) {
+Task<> RackLinks::follow(std::string rack, etcd::Revision leader, proto::LeaderRecord record) {
   Link& link = links_[rack];
-  const auto replaced = [&] { return link.lead != lead || term_.over(); };
-  for (Duration pause = 20ms; !replaced(); pause = std::min<Duration>(2 * pause, kIdleBeat)) {
-    const auto error = co_await attempt(converse(rack, lead, record));
+  const auto replaced = [&] { return link.leader != leader || term_.over(); };
+  for (Duration pause = 20ms; !replaced(); pause = std::min<Duration>(2 * pause, kIdleInterval)) {
+    const auto error = co_await try_await(keep_in_sync(rack, leader, record));
     if (replaced()) break;
     if (link.reachable) {
-      spdlog::warn("lost {}, the lead of rack {}: {}", record.host(), rack,
+      spdlog::warn("lost {}, the leader of rack {}: {}", record.host(), rack,
                    error ? error->what() : "");
       link.failed_at = now();
       pause = 20ms;
@@ -106,56 +107,58 @@ Task<> RackLinks::follow(std::string rack, etcd::Revision lead, proto::LeadRecor
   }
 }
 
-Task<> RackLinks::converse(std::string rack, etcd::Revision lead, proto::LeadRecord record) {
+Task<> RackLinks::keep_in_sync(std::string rack, etcd::Revision leader,
+                               proto::LeaderRecord record) {
   Link& link = links_[rack];
   const net::ConnectionPtr connection = co_await network_.dial(record.host(), record.address());
-  if (link.lead != lead || term_.over()) {
+  if (link.leader != leader || term_.over()) {
     connection->close("it is no longer needed");
     co_return;
   }
   link.connection = connection;
   const auto dropped = [&] { return link.connection != connection; };
   for (Time due; !dropped();) {
-    const proto::Direct direct = compose(link);
+    const proto::SyncRack sync_request = compose(link);
     const Time sent = now();
-    due = std::max(due, sent - kBurst) + gap_after(direct);
+    due = std::max(due, sent - kBurst) + gap_after(sync_request);
     proto::RackReport report;
     try {
-      report = co_await connection->call<proto::RackReport>(direct, kCallTimeout);
+      report = co_await connection->call<proto::RackReport>(sync_request, kCallTimeout);
     } catch (const Error&) {
-      for (const auto& lost : direct.reconcile()) request_reconcile(lost.host(), lost.guest());
+      for (const auto& lost : sync_request.reconcile())
+        request_reconcile(lost.host(), lost.guest());
       throw;
     }
     if (dropped()) break;
-    absorb(rack, direct, report);
+    absorb(rack, sync_request, report);
     link.asked = sent;
-    const bool busy = !direct.gangs().empty() || !report.settled() ||
+    const bool busy = !sync_request.gangs().empty() || !report.hosts_complete() ||
                       link.heard_hosts.size() < records_.hosts_in(rack).size();
     co_await link.changed.until([&] { return dropped() || link.dirty; },
-                                sent + (busy ? kBusyBeat : kIdleBeat));
+                                sent + (busy ? kBusyInterval : kIdleInterval));
     co_await link.changed.until(dropped, due);
   }
 }
 
-proto::Direct RackLinks::compose(Link& link) const {
-  proto::Direct direct;
-  direct.set_term(term_.number());
-  direct.set_cap_bits_per_second(link.spec.cap);
-  direct.mutable_gangs()->Add(link.spec.gangs.begin(), link.spec.gangs.end());
-  direct.mutable_orders()->Add(link.spec.orders.begin(), link.spec.orders.end());
-  direct.mutable_cordoned()->Add(link.spec.cordoned.begin(), link.spec.cordoned.end());
-  direct.set_unordered_bytes(link.spec.unordered_bytes);
+proto::SyncRack RackLinks::compose(Link& link) const {
+  proto::SyncRack sync_request;
+  sync_request.set_term(term_.number());
+  sync_request.set_cap_bits_per_second(link.spec.cap);
+  sync_request.mutable_gangs()->Add(link.spec.gangs.begin(), link.spec.gangs.end());
+  sync_request.mutable_orders()->Add(link.spec.orders.begin(), link.spec.orders.end());
+  sync_request.mutable_cordoned()->Add(link.spec.cordoned.begin(), link.spec.cordoned.end());
+  sync_request.set_unordered_bytes(link.spec.unordered_bytes);
   for (size_t n = 0; n < kReconcileRequestsPerSync && !link.to_reconcile.empty(); ++n) {
     const auto [host, guest] = link.to_reconcile.extract(link.to_reconcile.begin()).value();
-    auto* reconcile = direct.add_reconcile();
+    auto* reconcile = sync_request.add_reconcile();
     reconcile->set_host(host);
     reconcile->set_guest(guest);
   }
   link.dirty = !link.to_reconcile.empty();
-  return direct;
+  return sync_request;
 }
 
-void RackLinks::absorb(const std::string& rack, const proto::Direct& sent,
+void RackLinks::absorb(const std::string& rack, const proto::SyncRack& sent,
                        const proto::RackReport& report) {
   Link& link = links_[rack];
   Names gangs;
@@ -164,7 +167,7 @@ void RackLinks::absorb(const std::string& rack, const proto::Direct& sent,
     term_.wake();
   }
   link.gangs = std::move(gangs);
-  // The lead takes up a new cap at the instant of its report.
+  // The leader takes up a new cap at the instant of its report.
   link.meter.note(report, std::exchange(link.cap, sent.cap_bits_per_second()), now());
   link.reachable = true;
   if (!std::exchange(link.tried, true)) last_first_answer_ = now();
@@ -173,9 +176,10 @@ void RackLinks::absorb(const std::string& rack, const proto::Direct& sent,
   link.started.clear();
   for (const proto::MoveProgress& move : report.started()) link.started[move.id()] = move;
 
-  const bool was_settled = std::exchange(link.settled, report.settled());
+  const bool was_complete = std::exchange(link.hosts_complete, report.hosts_complete());
   if (!report.hosts_unchanged()) link.heard_hosts = {report.hosts().begin(), report.hosts().end()};
-  if (!report.hosts_unchanged() || was_settled != link.settled || was_given_up) update_health(rack);
+  if (!report.hosts_unchanged() || was_complete != link.hosts_complete || was_given_up)
+    update_health(rack);
 }
 
 void RackLinks::update_health(const std::string& rack) {
@@ -189,8 +193,8 @@ void RackLinks::update_health(const std::string& rack) {
       const std::string boot_id = std::exchange(hosts_[host].boot_id, heard->boot_id());
       if (!boot_id.empty() && boot_id != heard->boot_id()) links_[rack].failed_at = now();
       mark(host, Health::kLive);
-    } else if (link.settled || link.given_up) {
-      mark(host, Health::kAway);
+    } else if (link.hosts_complete || link.given_up) {
+      mark(host, Health::kUnreachable);
     }
   }
 }
@@ -200,12 +204,12 @@ void RackLinks::mark(const std::string& host, Health::Presence presence) {
   const auto before = std::exchange(health.presence, presence);
   if (before == presence) return;
   health.since = now();
-  if (presence == Health::kAway) health.left = now();
+  if (presence == Health::kUnreachable) health.left = now();
   changed_.insert(host);
   term_.wake();
   if (before == Health::kUnknown) return;
   links_[records_.rack_of(host)].failed_at = now();
-  spdlog::info("host {} is {}", host, presence == Health::kLive ? "live" : "away");
+  spdlog::info("host {} is {}", host, presence == Health::kLive ? "live" : "unreachable");
   request_reconcile(host);
 }
 
@@ -219,7 +223,7 @@ void RackLinks::set_spec(const std::string& rack, RackSpec spec) {
 }
 
 void RackLinks::request_reconcile(const std::string& host, const std::string& guest) {
-  if (away(host) || records_.rack_of(host).empty()) return;
+  if (unreachable(host) || records_.rack_of(host).empty()) return;
   Link& link = open_link(records_.rack_of(host));
   link.to_reconcile.emplace(host, link.to_reconcile.size() < kMaxReconcileRequests ? guest : "");
   link.dirty = true;
@@ -231,13 +235,13 @@ Task<> RackLinks::refresh(std::string rack) {
   const Time called = now();
   link.dirty = true;
   link.changed.notify();
-  while (link.asked < called && now() < called + 2 * kIdleBeat) co_await sleep(5ms);
+  while (link.asked < called && now() < called + 2 * kIdleInterval) co_await sleep(5ms);
 }
 
 Names RackLinks::silent() const {
   Names racks;
   for (const auto& [rack, link] : links_) {
-    if (link.given_up && link.lead != 0) racks.insert(rack);
+    if (link.given_up && link.leader != 0) racks.insert(rack);
   }
   return racks;
 }

@@ -15,7 +15,7 @@ struct RackSpec {
   uint64_t cap = 0;
   std::vector<proto::Gang> gangs;
   std::vector<proto::MoveOrder> orders;
-  Names cordoned;  // these two as in proto::Direct
+  Names cordoned;  // these two as in proto::SyncRack
   double unordered_bytes = 0;
 };
 
@@ -23,13 +23,14 @@ struct RackSpec {
 // each leader's last report. Loop only.
 class RackLinks {
  public:
-  // Long enough for a rack to replace its lead. Meanwhile its hosts are taken to be as they were.
-  static constexpr Duration kPatience = 5s;
+  // Long enough for a rack to replace its leader. Meanwhile its hosts are taken to be as they were.
+  static constexpr Duration kTimeout = 5s;
 
   RackLinks(Records& records, LeaderTerm& term, net::Network& network)
       : records_(records), term_(term), network_(network) {}
 
-  // Follows new leads, gives up on silent racks, and adds the hosts that came or went to `changes`.
+  // Follows new leaders, gives up on silent racks, and adds the hosts that came or went to
+  // `changes`.
   void step(Changes& changes);
   void close();
 
@@ -38,48 +39,50 @@ class RackLinks {
   // unreachable is always asked to reconcile all when it returns.
   void request_reconcile(const std::string& host, const std::string& guest = {});
 
-  // A host is neither live nor away until its rack has been heard from or given up on.
+  // A host is neither live nor unreachable until its rack has been heard from or given up on.
   struct Health {
-    enum Presence { kUnknown, kLive, kAway };
+    enum Presence { kUnknown, kLive, kUnreachable };
     Presence presence = kUnknown;
     Time since;
-    Time left;  // when it last went away
+    Time left;  // when it last became unreachable
     uint64_t disk_free = 0;
     uint64_t bytes_per_second = 0;
     std::string boot_id;
   };
   const Health& health(const std::string& host) const { return value_at(hosts_, host); }
   bool live(const std::string& host) const { return health(host).presence == Health::kLive; }
-  bool away(const std::string& host) const { return health(host).presence == Health::kAway; }
+  bool unreachable(const std::string& host) const {
+    return health(host).presence == Health::kUnreachable;
+  }
   bool all_polled() const { return all_polled_; }  // all that will answer promptly have
 
   bool reachable(const std::string& rack) const { return link(rack).reachable; }
-  Names silent() const;  // the racks that have a lead, and have been given up on
-  // Whether the present lead has acknowledged the gang, and a cap no higher than this one.
+  Names silent() const;  // the racks that have a leader, and have been given up on
+  // Whether the present leader has acknowledged the gang, and a cap no higher than this one.
   bool expects(const std::string& rack, const std::string& gang, uint64_t cap) const;
   bool started(const std::string& rack, uint64_t move) const;
   double share_left(const std::string& rack, uint64_t move) const;  // 1 if it has not started
   Time last_failure_at(const std::string& rack) const {
     return link(rack).failed_at;
-  }  // a host or lead lost
+  }  // a host or leader lost
   api::Uplink uplink(const std::string& rack) const;  // with totals since this term began
 
   // Waits briefly for a report that was asked for after this call.
   Task<> refresh(std::string rack);
 
-  // A call to the rack's lead. Throws Error::kUnknown if there is none within reach.
+  // A call to the rack's leader. Throws Error::kUnknown if there is none within reach.
   template <typename Reply>
   Task<Reply> ask(std::string rack, const google::protobuf::MessageLite& request,
                   Duration timeout) {
     const net::ConnectionPtr connection = link(rack).connection;
-    if (!connection) throw Error(Error::kUnknown, "the lead of rack {} cannot be reached", rack);
+    if (!connection) throw Error(Error::kUnknown, "the leader of rack {} cannot be reached", rack);
     co_return co_await connection->call<Reply>(request, timeout);
   }
 
  private:
   struct Link {
-    std::string lead_host;
-    etcd::Revision lead = 0;  // the revision of the LeadRecord that is being followed
+    std::string leader_host;
+    etcd::Revision leader = 0;  // the revision of the LeaderRecord that is being followed
     net::ConnectionPtr connection;
     bool reachable = false;
     bool tried = false;
@@ -91,23 +94,24 @@ class RackLinks {
     RackSpec spec;
     std::set<std::pair<std::string, std::string>> to_reconcile;
     bool dirty = false;  // in either of those
-    Signal changed;
+    CondVar changed;
 
     Names gangs;  // these two as last acknowledged
     uint64_t cap = 0;
     absl::flat_hash_map<uint64_t, proto::MoveProgress> started;
     std::vector<proto::HostHealth> heard_hosts;
-    bool settled = false;
+    bool hosts_complete = false;
     UplinkMeter meter;
   };
 
   const Link& link(const std::string& rack) const { return value_at(links_, rack); }
   Link& open_link(const std::string& rack);
-  void follow_leads();
-  Task<> follow(std::string rack, etcd::Revision lead, proto::LeadRecord record);
-  Task<> converse(std::string rack, etcd::Revision lead, proto::LeadRecord record);
-  proto::Direct compose(Link& link) const;
-  void absorb(const std::string& rack, const proto::Direct& sent, const proto::RackReport& report);
+  void follow_leaders();
+  Task<> follow(std::string rack, etcd::Revision leader, proto::LeaderRecord record);
+  Task<> keep_in_sync(std::string rack, etcd::Revision leader, proto::LeaderRecord record);
+  proto::SyncRack compose(Link& link) const;
+  void absorb(const std::string& rack, const proto::SyncRack& sent,
+              const proto::RackReport& report);
   void update_health(const std::string& rack);
   void mark(const std::string& host, Health::Presence presence);
   static void disconnect(Link& link);

@@ -20,7 +20,7 @@ Reconciler::Reconciler(const Settings& settings, Records& records, ledger::Elect
 Task<> Reconciler::serve() {
   LeaderTerm& term = cluster.term;
   cluster.records.follow([&term] { term.wake(); });
-  Changes changes{.places = true, .drains = true, .leads = true};
+  Changes changes{.places = true, .drains = true, .leaders = true};
   for (const auto& [name, host] : cluster.ledger.hosts.all()) changes.hosts.insert(name);
   while (!term.over()) {
     const Time start = now();
@@ -28,7 +28,7 @@ Task<> Reconciler::serve() {
     term.stepped.notify();
     // Under load, changes are taken in batches, and half the time is left for hosts' calls.
     co_await sleep(std::min<Duration>(now() - start, kTick));
-    co_await term.rest(kTick);
+    co_await term.wait_for_wake(kTick);
     changes = cluster.records.take_changes();
   }
   cluster.records.follow(nullptr);
@@ -51,7 +51,7 @@ void Reconciler::step(Changes changes) {
   if (gc_ || now() < next_gc_) return;
   gc_ = true;
   cluster.term.start("tidying the store", [this]() -> Task<> {
-    co_await attempt(gc_records(cluster));  // what fails is tried again next time
+    co_await try_await(gc_records(cluster));  // what fails is tried again next time
     gc_ = false;
     next_gc_ = now() + kGcInterval;
   });
@@ -61,7 +61,7 @@ void Reconciler::step(Changes changes) {
 // the election's heartbeat for long enough to lose the term.
 std::vector<const std::string*> Reconciler::affected_guests(const Changes& changes) {
   for (const auto& host : changes.hosts) {
-    if (cluster.racks.away(host)) {
+    if (cluster.racks.unreachable(host)) {
       unexamined_.push_front(host);
     } else if (cluster.racks.live(host)) {
       unexamined_.push_back(host);
@@ -104,7 +104,7 @@ void Reconciler::sync_racks() {
     const std::string& rack = cluster.records.rack_of(place);
     if (stored.record.cordoned() && !rack.empty()) specs[rack].cordoned.insert(place);
   }
-  for (const auto& [rack, lead] : cluster.ledger.leads.all()) {
+  for (const auto& [rack, leader] : cluster.ledger.leaders.all()) {
     auto asked = specs.extract(rack);
     RackSpec spec = asked ? std::move(asked.mapped()) : RackSpec();
     spec.cap =
@@ -116,18 +116,19 @@ void Reconciler::sync_racks() {
 // For the other control hosts: see standby.h.
 void Reconciler::publish_silent_racks() {
   const Names racks = cluster.racks.silent();
-  const auto& [told, revision] = value_at(cluster.records.silences.all(), kSilentRacks);
+  const auto& [told, revision] =
+      value_at(cluster.records.unreachable_racks.all(), kUnreachableRacks);
   const bool is_ours = told.term() == cluster.term.number();
   if (publishing_ || (is_ours ? std::ranges::equal(racks, told.racks()) : racks.empty())) return;
-  proto::SilenceRecord silence;
+  proto::UnreachableRacks silence;
   silence.set_term(cluster.term.number());
   silence.mutable_racks()->Add(racks.begin(), racks.end());
   etcd::Transaction transaction;
-  cluster.records.silences.put(transaction, kSilentRacks, revision, silence);
+  cluster.records.unreachable_racks.put(transaction, kUnreachableRacks, revision, silence);
   publishing_ = true;
   cluster.term.start("telling of silent racks", [this, transaction]() -> Task<> {
     const auto tell = [&]() -> Task<> { co_await cluster.term.write(transaction); };
-    co_await attempt(tell());  // the next step sees whether it must be told again
+    co_await try_await(tell());  // the next step sees whether it must be told again
     publishing_ = false;
   });
 }

@@ -22,7 +22,7 @@ class Reconciler {
   UncommittedMoves uncommitted_moves{cluster, fencing};
   Recovery recovery;
   ImageReplicas images{cluster};
-  Gate one_change;  // administrators' changes are checked against each other's results
+  Semaphore one_change;  // administrators' changes are checked against each other's results
 
   OtherDrains other_drains(const std::string& drain) const;
   std::string drain_of(const std::string& guest) const;  // the open one, or nothing

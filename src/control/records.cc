@@ -73,7 +73,7 @@ void Records::observe_others() {
   const auto sets = [this](bool Changes::* flag) {
     return [this, flag](auto&&...) { note([&](Changes& changes) { changes.*flag = true; }); };
   };
-  ledger.leads.observe(sets(&Changes::leads));
+  ledger.leaders.observe(sets(&Changes::leaders));
   ledger.places.observe(sets(&Changes::places));
   groups.observe(sets(&Changes::places));
 }
@@ -104,7 +104,7 @@ void Records::stage(etcd::Transaction& to, const std::string& guest, etcd::Revis
                     const ledger::Effect& effect) const {
   ledger.stage(to, guest, revision, effect);
   if (!effect.guest) return;
-  for (const std::string& host : ledger::parties(*effect.guest)) {
+  for (const std::string& host : ledger::hosts_named_by(*effect.guest)) {
     if (ledger.guests_of(host).contains(guest)) continue;
     // A drain writes to its places as it starts, and expects its own record as it ends.
     for (const std::string& place : {host, rack_of(host)}) {

@@ -12,7 +12,7 @@ namespace gangway::control {
 
 using Names = std::set<std::string>;
 
-constexpr std::string_view kSilentRacks = "racks";
+constexpr std::string_view kUnreachableRacks = "racks";
 
 // The records that have changed since the last step.
 struct Changes {
@@ -22,19 +22,20 @@ struct Changes {
   Names released;                  // hosts that no longer need to keep some image
   bool places = false;             // a cordon, a rack's cap or a group
   bool drains = false;
-  bool leads = false;
+  bool leaders = false;
 };
 
 // The ledger, with the coordinator's own tables and with indexes that avoid full scans. Every
 // control host keeps it current, so that any of them can take over at once. Loop only.
 class Records {
  public:
-  explicit Records(ledger::Ledger& ledger);  // before the replica starts
+  explicit Records(ledger::Ledger& ledger);  // before the cache starts
 
   ledger::Ledger& ledger;
-  ledger::Table<proto::SilenceRecord> silences{ledger.replica, "silences"};  // only kSilentRacks
-  ledger::Table<proto::GroupRecord> groups{ledger.replica, "groups"};
-  ledger::Table<proto::EventRecord> events{ledger.replica, "events"};  // by event_name()
+  ledger::Table<proto::UnreachableRacks> unreachable_racks{ledger.cache,
+                                                           "silences"};  // only kUnreachableRacks
+  ledger::Table<proto::GroupRecord> groups{ledger.cache, "groups"};
+  ledger::Table<proto::EventRecord> events{ledger.cache, "events"};  // by event_name()
 
   // As Ledger::stage(), and safe however late the transaction arrives: it cannot give work to a
   // host that a drain has since found empty. Takes up to three more keys for each such host.
@@ -43,7 +44,7 @@ class Records {
 
   struct Load {
     uint32_t guests = 0;
-    uint64_t memory = 0;                     // of those, and of the other copies that moves keep
+    uint64_t memory = 0;                     // of those, and of the other instances that moves keep
     std::map<std::string, uint32_t> groups;  // likewise
   };
   const Load& load(std::string_view host) const;

@@ -7,7 +7,7 @@
 
 namespace gangway::control {
 
-constexpr uint64_t kLeastCap = 2'000'000;  // below it, heartbeats alone would crowd an uplink
+constexpr uint64_t kMinCap = 2'000'000;  // below it, heartbeats alone would crowd an uplink
 
 struct Settings {
   uint64_t default_cap = 0;  // bits a second

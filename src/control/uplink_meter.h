@@ -8,11 +8,11 @@
 
 namespace gangway::control {
 
-// Turns the counters that one rack's leads report into its uplink's totals and rates. A state
+// Turns the counters that one rack's leaders report into its uplink's totals and rates. A state
 // machine without I/O.
 class UplinkMeter {
  public:
-  // `cap` is the one that the lead has kept to since its last report.
+  // `cap` is the one that the leader has kept to since its last report.
   void note(const proto::RackReport& report, uint64_t cap, Time now);
 
   void add_totals(api::Uplink& uplink) const;  // since the first report
@@ -26,8 +26,8 @@ class UplinkMeter {
   };
 
   int64_t term_ = 0;
-  Totals counted_;              // that lead's counters at its last report
-  std::deque<Totals> history_;  // sums across leads, for about the last second
+  Totals counted_;              // that leader's counters at its last report
+  std::deque<Totals> history_;  // sums across leaders, for about the last second
 };
 
 }  // namespace gangway::control

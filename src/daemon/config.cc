@@ -13,7 +13,7 @@ using Role = net::Identity::Role;
 
 constexpr char kKernelBootId[] = "/proc/sys/kernel/random/boot_id";
 
-LogSettings read_log(const Table& table) {
+LogSettings read_log(const ConfigTable& table) {
   LogSettings log;
   if (table.has("level")) log.level = table.one_of("level", {"debug", "info", "warning", "error"});
   if (table.has("format")) log.json = table.one_of("format", {"text", "json"}) == "json";
@@ -21,12 +21,12 @@ LogSettings read_log(const Table& table) {
 }
 
 // A bare name is looked for in PATH.
-Path read_program(const Table& table, std::string_view key) {
+Path read_program(const ConfigTable& table, std::string_view key) {
   const Path program = table.text(key);
   return program.has_parent_path() ? table.path(key) : program;
 }
 
-guest::Settings read_guests(const Table& table) {
+guest::Settings read_guests(const ConfigTable& table) {
   table.allow_only({"emulated_program", "qemu_program", "user"});
   guest::Settings guests;
   if (table.has("emulated_program")) {
@@ -37,7 +37,7 @@ guest::Settings read_guests(const Table& table) {
   return guests;
 }
 
-GuestHostConfig read_guest_host(const Table& root) {
+GuestHostConfig read_guest_host(const ConfigTable& root) {
   root.allow_only({"name", "rack", "address", "control_hosts", "memory", "data_dir", "run_dir",
                    "boot_id_file", "failure_timeout", "daemon_memory", "metrics", "tls", "guests",
                    "log"});
@@ -49,7 +49,7 @@ GuestHostConfig read_guest_host(const Table& root) {
   if (root.has("guests")) host.guests = read_guests(root.table("guests"));
   host.guests.host = root.name("name");
   if (root.has("log")) {
-    const Table log = root.table("log");
+    const ConfigTable log = root.table("log");
     log.allow_only({"level", "format", "arrivals"});
     if (log.has("arrivals")) host.arrivals_log = log.path("arrivals");
     const Path within = host.arrivals_log.lexically_relative(root.path("data_dir"));
@@ -60,24 +60,24 @@ GuestHostConfig read_guest_host(const Table& root) {
   return host;
 }
 
-etcd::Members read_members(const Table& store) {
-  const Table table = store.table("members");
+etcd::Members read_members(const ConfigTable& store) {
+  const ConfigTable table = store.table("members");
   etcd::Members members;
   for (const std::string& name : table.keys()) {
-    table.blame(name, [&] { check_name("a control host", name); });
+    table.check_value(name, [&] { check_name("a control host", name); });
     members[name] = net::read_address(table, name);
   }
   if (members.empty()) store.reject("members", "must name at least one member");
   return members;
 }
 
-ControlHostConfig read_control_host(const Table& root) {
+ControlHostConfig read_control_host(const ConfigTable& root) {
   root.allow_only({"name", "address", "data_dir", "boot_id_file", "failure_timeout",
                    "daemon_memory", "tls", "log", "control", "store"});
   if (root.has("log")) root.table("log").allow_only({"level", "format"});
-  const Table control = root.table("control");
+  const ConfigTable control = root.table("control");
   control.allow_only({"api", "default_cap", "copies", "power_probe"});
-  const Table store = root.table("store");
+  const ConfigTable store = root.table("store");
   store.allow_only({"members", "external"});
   ControlHostConfig host{.api_address = net::read_address(control, "api"),
                          .members = read_members(store),
@@ -85,16 +85,16 @@ ControlHostConfig read_control_host(const Table& root) {
   if (!host.external_store && !host.members.contains(root.name("name"))) {
     store.reject("members", "must include this host, " + root.name("name"));
   }
-  host.coordinator.default_cap = control.bit_rate("default_cap", control::kLeastCap);
+  host.coordinator.default_cap = control.bit_rate("default_cap", control::kMinCap);
   host.coordinator.store_members = host.members;
   if (control.has("copies")) host.coordinator.copies = control.integer("copies", 1, 8);
   if (control.has("power_probe")) host.coordinator.power_probe = control.texts("power_probe");
   return host;
 }
 
-std::string read_boot_id(const Table& root) {
+std::string read_boot_id(const ConfigTable& root) {
   const Path file = root.has("boot_id_file") ? root.path("boot_id_file") : kKernelBootId;
-  const std::string text = root.blame("boot_id_file", [&] { return read_file(file); });
+  const std::string text = root.check_value("boot_id_file", [&] { return read_file(file); });
   std::string id(absl::StripAsciiWhitespace(text));
   if (id.empty()) root.reject("boot_id_file", file.string() + " is empty");
   return id;
@@ -107,9 +107,9 @@ uint64_t usual_daemon_memory(const Config& config) {
   return std::max<uint64_t>(kGiB, sysconf(_SC_PHYS_PAGES) * kPageSize / 2);
 }
 
-void check_certificate(const Table& root, const Config& config) {
+void check_certificate(const ConfigTable& root, const Config& config) {
   const net::Identity holder =
-      root.blame("tls", [&] { return net::Credentials(config.tls).identity(); });
+      root.check_value("tls", [&] { return net::Credentials(config.tls).identity(); });
   const auto* guest_host = std::get_if<GuestHostConfig>(&config.role);
   const Role role = guest_host != nullptr ? Role::kHost : Role::kControl;
   if (holder.role != role) {
@@ -125,7 +125,7 @@ void check_certificate(const Table& root, const Config& config) {
 }  // namespace
 
 Config read_config(const Path& file) {
-  const Table root = Table::load(file);
+  const ConfigTable root = ConfigTable::load(file);
   Config config;
   if (root.has("control") || root.has("store")) {
     config.role = read_control_host(root);

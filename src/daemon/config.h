@@ -6,7 +6,7 @@
 #include "control/coordinator.h"
 #include "daemon/log.h"
 #include "etcd/client.h"
-#include "guest/guest.h"
+#include "guest/vmm.h"
 #include "net/identity.h"
 
 namespace gangway::daemon {

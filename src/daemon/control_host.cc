@@ -25,7 +25,7 @@ Task<> run_control_host(const Config& config, const ControlHostConfig& host) {
 
   network.listen();
   server.listen(host.api_address);
-  ledger.replica.start();
+  ledger.cache.start();
   election.start();
   spdlog::info("gangwayd {} is control host {}, at {} and https://{}", GANGWAY_VERSION, config.name,
                config.address, host.api_address);
@@ -42,7 +42,7 @@ Task<> run_store(const Config& config, const ControlHostConfig& host,
                           .data_dir = config.data_dir,
                           .tls = config.tls,
                           .boot_id = config.boot_id,
-                          .patience = config.failure_timeout,
+                          .failure_timeout = config.failure_timeout,
                           .abandon = std::move(abandon)});
 }
 

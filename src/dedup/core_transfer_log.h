@@ -9,16 +9,16 @@
 
 namespace gangway::dedup {
 
-using SharedNames = std::shared_ptr<const std::vector<page::Name>>;
-inline SharedNames share_names(std::vector<page::Name> names) {
-  return std::make_shared<const std::vector<page::Name>>(std::move(names));
+using SharedFingerprints = std::shared_ptr<const std::vector<page::Fingerprint>>;
+inline SharedFingerprints share_fingerprints(std::vector<page::Fingerprint> fingerprints) {
+  return std::make_shared<const std::vector<page::Fingerprint>>(std::move(fingerprints));
 }
 
 // The pages of one frame that came across the core.
 struct CoreTransfer {
   uint64_t frame;  // the same in a log and its mirror
   vault::Origin origin;
-  SharedNames names;
+  SharedFingerprints fingerprints;
 
   static uint64_t id_of(vault::LogId log, vault::Extent frame) { return log + frame.bits; }
 };
@@ -26,8 +26,8 @@ struct CoreTransfer {
 // One host's record of one gang's transfers across the core into one rack.
 class CoreTransferLog {
  public:
-  void add(CoreTransfer crossing) { known_.push_back(std::move(crossing)); }
-  proto::Crossings list(const proto::ListCrossings& request) const;
+  void add(CoreTransfer core_transfer) { known_.push_back(std::move(core_transfer)); }
+  proto::CoreTransfers list(const proto::ListCoreTransfers& request) const;
 
  private:
   std::deque<CoreTransfer> known_;

@@ -28,7 +28,7 @@ DedupSession::DedupSession(proto::Gang gang, vault::Vault& vault, rack::Member& 
 Task<> DedupSession::start(Residents residents) {
   if (gang_.dedup() == proto::Gang::OFF) co_return;
   for (const auto& memory : residents) {
-    co_await store_.add_pages_of(memory, namer(memory->isolated_tenant(), 0));
+    co_await store_.add_pages_of(memory, fingerprinter(memory->isolated_tenant(), 0));
   }
   auto logs = vault_.logs();
   std::erase_if(logs, [&](const auto& log) { return log->gang() != gang_.id(); });
@@ -41,7 +41,7 @@ Task<> DedupSession::start(Residents residents) {
 }
 
 Task<> DedupSession::load_logs(std::vector<std::shared_ptr<vault::Log>> logs) {
-  while (!stopped_ && co_await attempt(vault_.unlock(member_.ledger(), gang_.id()))) {
+  while (!stopped_ && co_await try_await(vault_.unlock(member_.ledger(), gang_.id()))) {
     co_await peers_.back_off();
   }
   const Time began = now();
@@ -52,7 +52,7 @@ Task<> DedupSession::load_logs(std::vector<std::shared_ptr<vault::Log>> logs) {
       store_.add_other(log, extent, label);
       ++frames;
     };
-    if (const auto error = co_await attempt(log->list(add))) {
+    if (const auto error = co_await try_await(log->list(add))) {
       spdlog::debug("listing a log: {}", error->what());  // as when it has no frame on disk yet
     }
   }
@@ -74,8 +74,9 @@ void DedupSession::stop() {
   if (writer_) writer_->stop();
 }
 
-page::Namer DedupSession::namer(std::string_view isolated_tenant, uint32_t attempt) const {
-  return {gang_.secret(), gang_.name_bytes(), isolated_tenant, attempt};
+page::Fingerprinter DedupSession::fingerprinter(std::string_view isolated_tenant,
+                                                uint32_t attempt) const {
+  return {gang_.secret(), gang_.fingerprint_bytes(), isolated_tenant, attempt};
 }
 
 IndexServer& DedupSession::server() {
@@ -93,46 +94,48 @@ const std::shared_ptr<vault::Writer>& DedupSession::writer() {
   return writer_;
 }
 
-proto::Collected DedupSession::collect(const proto::Collect& request) {
-  constexpr int kNamesInReply = 200'000;
-  proto::Collected reply;
+proto::ShardContents DedupSession::list_shards(const proto::ListShards& request) {
+  constexpr int kFingerprintsInReply = 200'000;
+  proto::ShardContents reply;
   reply.set_loading(loading_);
   std::vector<bool> covered(kShards);
   for (const uint32_t shard : request.shards()) {
     if (shard >= kShards) throw Error(Error::kInvalid, "there is no shard {}", shard);
-    if (reply.stored_size() + reply.lent_size() >= kNamesInReply) break;
+    if (reply.stored_size() + reply.resident_size() >= kFingerprintsInReply) break;
     store_.list(shard, reply);
     covered[shard] = true;
     reply.set_shards(reply.shards() + 1);
   }
-  for (const page::Name name : in_flight_.being_pulled()) {
-    if (covered[shard_of(name)]) reply.add_stored(name);
+  for (const page::Fingerprint fingerprint : in_flight_.being_pulled()) {
+    if (covered[shard_of(fingerprint)]) reply.add_stored(fingerprint);
   }
   return reply;
 }
 
 Task<net::WithPayload<proto::Fetched>> DedupSession::fetch(const proto::Fetch& request) {
-  if (request.names_size() > int{vault::kMostPagesInFrame}) {
+  if (request.fingerprints_size() > int{vault::kMaxPagesInFrame}) {
     throw Error(Error::kInvalid, "too many pages in one fetch");
   }
-  const std::span<const page::Name> names(request.names().data(), request.names_size());
+  const std::span<const page::Fingerprint> fingerprints(request.fingerprints().data(),
+                                                        request.fingerprints_size());
   net::WithPayload<proto::Fetched> reply;
-  IndexList wanted(names.size());
+  IndexList wanted(fingerprints.size());
   std::iota(wanted.begin(), wanted.end(), 0);
   if (request.only_ask()) {
     for (const uint32_t i : wanted) {
-      if (store_.has(names[i])) reply.body.add_which(i);
+      if (store_.has(fingerprints[i])) reply.body.add_which(i);
     }
     co_return reply;
   }
 
-  if (!request.without_waiting()) co_await in_flight_.wait_until_pulled(names);
-  const Gate::Pass pass = co_await (request.urgent() ? serving_urgent_ : serving_).enter();
+  if (!request.without_waiting()) co_await in_flight_.wait_until_pulled(fingerprints);
+  const Semaphore::Permit pass = co_await (request.urgent() ? serving_urgent_ : serving_).acquire();
   const Priority priority = request.urgent() ? Priority::kUrgent : Priority::kNormal;
-  const auto namer = page::Namer::with_seed(request.seed(), gang_.name_bytes());
+  const auto fingerprinter =
+      page::Fingerprinter::with_seed(request.seed(), gang_.fingerprint_bytes());
   bool damaged = false;
   const std::vector<VerifiedPages> found =
-      co_await store_.read(names, wanted, namer, priority, damaged);
+      co_await store_.read(fingerprints, wanted, fingerprinter, priority, damaged);
   reply.body.set_damaged(damaged);
   for (const VerifiedPages& pages : found)
     reply.body.mutable_which()->Add(pages.which.begin(), pages.which.end());

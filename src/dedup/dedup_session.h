@@ -5,7 +5,7 @@
 #include "dedup/index_server.h"
 #include "dedup/local_page_store.h"
 #include "dedup/receive_audit_log.h"
-#include "page/name_predictor.h"
+#include "page/fingerprint_predictor.h"
 #include "vault/writer.h"
 
 namespace gangway::dedup {
@@ -25,11 +25,11 @@ class DedupSession : public std::enable_shared_from_this<DedupSession> {
 
   const proto::Gang& gang() const { return gang_; }
   bool is_sharing() const { return gang_.dedup() != proto::Gang::OFF; }
-  page::Namer namer(std::string_view isolated_tenant, uint32_t attempt) const;
+  page::Fingerprinter fingerprinter(std::string_view isolated_tenant, uint32_t attempt) const;
   RackPeers& peers() { return peers_; }
   const std::string& rack() const { return member_.rack(); }
   ReceiveAuditLog& audit_log() { return audit_log_; }
-  page::NamePredictor& name_predictor() { return name_predictor_; }
+  page::FingerprintPredictor& fingerprint_predictor() { return fingerprint_predictor_; }
   LocalPageStore& store() { return store_; }
   IndexClient& client() { return client_; }
   IndexServer& server();
@@ -37,7 +37,7 @@ class DedupSession : public std::enable_shared_from_this<DedupSession> {
   InFlightPages& in_flight() { return in_flight_; }
 
   // Neighbours' calls.
-  proto::Collected collect(const proto::Collect& request);
+  proto::ShardContents list_shards(const proto::ListShards& request);
   Task<net::WithPayload<proto::Fetched>> fetch(const proto::Fetch& request);
 
  private:
@@ -50,16 +50,16 @@ class DedupSession : public std::enable_shared_from_this<DedupSession> {
   ReceiveAuditLog& audit_log_;
   bool stopped_ = false;
   bool loading_ = false;
-  Signal loaded_;
+  CondVar loaded_;
   LocalPageStore store_;
-  page::NamePredictor name_predictor_;
+  page::FingerprintPredictor fingerprint_predictor_;
   IndexClient client_{peers_, gang_.id()};
   std::shared_ptr<IndexServer> server_;
   std::shared_ptr<vault::Writer> writer_;
   InFlightPages in_flight_;
   // Fetches that hold pages in memory. A paused guest's do not wait behind the others.
-  Gate serving_{32};
-  Gate serving_urgent_{32};
+  Semaphore serving_{32};
+  Semaphore serving_urgent_{32};
 };
 
 }  // namespace gangway::dedup

@@ -2,18 +2,19 @@
 
 namespace gangway::dedup {
 
-Task<> InFlightPages::wait_until_released(page::Name name) {
-  for (auto found = pages_.find(name); found != pages_.end(); found = pages_.find(name)) {
+Task<> InFlightPages::wait_until_released(page::Fingerprint fingerprint) {
+  for (auto found = pages_.find(fingerprint); found != pages_.end();
+       found = pages_.find(fingerprint)) {
     const auto holder = found->second.holder->shared_from_this();
     co_await holder->changed.wait();
   }
 }
 
-Task<> InFlightPages::wait_until_pulled(std::span<const page::Name> names) {
-  while (!names.empty()) {
-    const auto found = pages_.find(names.front());
+Task<> InFlightPages::wait_until_pulled(std::span<const page::Fingerprint> fingerprints) {
+  while (!fingerprints.empty()) {
+    const auto found = pages_.find(fingerprints.front());
     if (found == pages_.end() || found->second.stage() == Stage::kCopying) {
-      names = names.subspan(1);
+      fingerprints = fingerprints.subspan(1);
     } else {
       const auto holder = found->second.holder->shared_from_this();
       co_await holder->changed.wait();
@@ -21,21 +22,23 @@ Task<> InFlightPages::wait_until_pulled(std::span<const page::Name> names) {
   }
 }
 
-std::vector<page::Name> InFlightPages::being_pulled() const {
-  std::vector<page::Name> names;
-  for (const auto& [name, entry] : pages_) {
-    if (entry.stage() == Stage::kPulling) names.push_back(name);
+std::vector<page::Fingerprint> InFlightPages::being_pulled() const {
+  std::vector<page::Fingerprint> fingerprints;
+  for (const auto& [fingerprint, entry] : pages_) {
+    if (entry.stage() == Stage::kPulling) fingerprints.push_back(fingerprint);
   }
-  return names;
+  return fingerprints;
 }
 
-InFlightPages::Reservation::Reservation(InFlightPages& all, std::span<const page::Name> names)
-    : all_(all), names_(names) {
-  holder_->stages.resize(names.size(), Stage::kNone);
+InFlightPages::Reservation::Reservation(InFlightPages& all,
+                                        std::span<const page::Fingerprint> fingerprints)
+    : all_(all), fingerprints_(fingerprints) {
+  holder_->stages.resize(fingerprints.size(), Stage::kNone);
 }
 
 bool InFlightPages::Reservation::try_add(uint32_t index, Stage stage) {
-  if (!all_.pages_.try_emplace(names_[index], Entry{holder_.get(), index}).second) return false;
+  if (!all_.pages_.try_emplace(fingerprints_[index], Entry{holder_.get(), index}).second)
+    return false;
   holder_->stages[index] = stage;
   return true;
 }
@@ -54,13 +57,13 @@ void InFlightPages::Reservation::release(const IndexList& which) {
 }
 
 void InFlightPages::Reservation::release_all() {
-  for (uint32_t index = 0; index < names_.size(); ++index) remove(index);
+  for (uint32_t index = 0; index < fingerprints_.size(); ++index) remove(index);
   holder_->changed.notify();
 }
 
 void InFlightPages::Reservation::remove(uint32_t index) {
   if (std::exchange(holder_->stages[index], Stage::kNone) != Stage::kNone) {
-    all_.pages_.erase(names_[index]);
+    all_.pages_.erase(fingerprints_[index]);
   }
 }
 

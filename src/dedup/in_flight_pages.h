@@ -19,19 +19,19 @@ class InFlightPages {
   enum class Stage : uint8_t { kNone, kClaiming, kPulling, kCopying };
   class Reservation;
 
-  bool contains(page::Name name) const { return pages_.contains(name); }
+  bool contains(page::Fingerprint fingerprint) const { return pages_.contains(fingerprint); }
 
   // For a transfer of this host: returns once the page is not in flight.
-  Task<> wait_until_released(page::Name name);
+  Task<> wait_until_released(page::Fingerprint fingerprint);
   // For a neighbour: returns once none of the pages is being claimed or pulled.
-  Task<> wait_until_pulled(std::span<const page::Name> names);
+  Task<> wait_until_pulled(std::span<const page::Fingerprint> fingerprints);
 
-  std::vector<page::Name> being_pulled() const;
+  std::vector<page::Fingerprint> being_pulled() const;
 
  private:
   struct Holder : std::enable_shared_from_this<Holder> {
     std::vector<Stage> stages;
-    Signal changed;
+    CondVar changed;
   };
   struct Entry {
     Holder* holder;
@@ -39,18 +39,20 @@ class InFlightPages {
     Stage stage() const { return holder->stages[index]; }
   };
 
-  absl::flat_hash_map<page::Name, Entry> pages_;
+  absl::flat_hash_map<page::Fingerprint, Entry> pages_;
 };
 
-// One offer's pages in flight, by their indexes in its names. It releases the rest when it ends.
+// One offer's pages in flight, by their indexes in its fingerprints. It releases the rest when it
+// ends.
 class InFlightPages::Reservation {
  public:
-  Reservation(InFlightPages& all, std::span<const page::Name> names);  // both must outlive it
+  Reservation(InFlightPages& all,
+              std::span<const page::Fingerprint> fingerprints);  // both must outlive it
   Reservation(const Reservation&) = delete;
   Reservation& operator=(const Reservation&) = delete;
   ~Reservation() { release_all(); }
 
-  // Returns false if a page of that name is in flight already.
+  // Returns false if a page of that fingerprint is in flight already.
   bool try_add(uint32_t index, Stage stage);
   bool holds(uint32_t index) const { return holder_->stages[index] != Stage::kNone; }
   void set_stage(const IndexList& held, Stage stage);
@@ -61,7 +63,7 @@ class InFlightPages::Reservation {
   void remove(uint32_t index);
 
   InFlightPages& all_;
-  const std::span<const page::Name> names_;
+  const std::span<const page::Fingerprint> fingerprints_;
   const std::shared_ptr<Holder> holder_ = std::make_shared<Holder>();
 };
 

@@ -5,14 +5,14 @@ namespace gangway::dedup {
 // Rendezvous hashing with bounded loads.
 std::vector<uint16_t> assign_shards(const std::vector<std::string>& hosts) {
   if (hosts.empty()) return {};
-  const size_t most = kShards * 9 / 8 / hosts.size() + 1;
+  const size_t max = kShards * 9 / 8 / hosts.size() + 1;
   std::vector<size_t> load(hosts.size());
   std::vector<uint16_t> owners(kShards);
   for (size_t shard = 0; shard < kShards; ++shard) {
     uint64_t best = 0;
     for (size_t host = 0; host < hosts.size(); ++host) {
       const uint64_t score = page::hash_text(hosts[host], shard);
-      if (load[host] < most && score >= best) {
+      if (load[host] < max && score >= best) {
         best = score;
         owners[shard] = host;
       }
@@ -22,19 +22,19 @@ std::vector<uint16_t> assign_shards(const std::vector<std::string>& hosts) {
   return owners;
 }
 
-std::optional<Index::Entry> Index::claim(page::Name name, Host claimant,
+std::optional<Index::Entry> Index::claim(page::Fingerprint fingerprint, Host claimant,
                                          std::optional<Entry> failed) {
-  Entry& entry = entries_[name];
+  Entry& entry = entries_[fingerprint];
   if (entry.holder != 0 && entry != failed) return entry;
   entry = {claimant, static_cast<uint16_t>(entry.generation + 1)};
   return std::nullopt;
 }
 
-void Index::announce(page::Name name, Host holder, bool stored) {
-  Entry& entry = entries_[name];
+void Index::announce(page::Fingerprint fingerprint, Host holder, bool stored) {
+  Entry& entry = entries_[fingerprint];
   if (entry.holder == 0 || stored) entry.holder = holder;
 }
 
-void Index::drop(size_t shard) { ByName<Entry>::Shard().swap(entries_.shard(shard)); }
+void Index::drop(size_t shard) { ByFingerprint<Entry>::Shard().swap(entries_.shard(shard)); }
 
 }  // namespace gangway::dedup

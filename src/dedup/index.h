@@ -10,30 +10,34 @@
 
 namespace gangway::dedup {
 
-// A rack's index is split by name into shards, which are assigned to its live hosts.
+// A rack's index is split by fingerprint into shards, which are assigned to its live hosts.
 constexpr size_t kShards = 1024;
-inline size_t shard_of(page::Name name) { return name % kShards; }
+inline size_t shard_of(page::Fingerprint fingerprint) { return fingerprint % kShards; }
 
 // For each shard, an index in `hosts`. No host gets much more than its part, and few shards move
 // when a host comes or goes.
 std::vector<uint16_t> assign_shards(const std::vector<std::string>& hosts);
 
-// A table by name that can be listed or dropped a shard at a time, and never grows in one long
-// step.
+// A table by fingerprint that can be listed or dropped a shard at a time, and never grows in one
+// long step.
 template <typename Value>
-class ByName {
+class ByFingerprint {
  public:
-  using Shard = absl::flat_hash_map<page::Name, Value>;
+  using Shard = absl::flat_hash_map<page::Fingerprint, Value>;
 
   Shard& shard(size_t number) { return shards_[number]; }
-  Value& operator[](page::Name name) { return shards_[shard_of(name)][name]; }
-  Value* find(page::Name name) {
-    Shard& shard = shards_[shard_of(name)];
-    const auto found = shard.find(name);
+  Value& operator[](page::Fingerprint fingerprint) {
+    return shards_[shard_of(fingerprint)][fingerprint];
+  }
+  Value* find(page::Fingerprint fingerprint) {
+    Shard& shard = shards_[shard_of(fingerprint)];
+    const auto found = shard.find(fingerprint);
     return found == shard.end() ? nullptr : &found->second;
   }
-  void erase(page::Name name) { shards_[shard_of(name)].erase(name); }
-  void prefetch(page::Name name) const { shards_[shard_of(name)].prefetch(name); }
+  void erase(page::Fingerprint fingerprint) { shards_[shard_of(fingerprint)].erase(fingerprint); }
+  void prefetch(page::Fingerprint fingerprint) const {
+    shards_[shard_of(fingerprint)].prefetch(fingerprint);
+  }
 
  private:
   std::vector<Shard> shards_{kShards};
@@ -55,17 +59,18 @@ class Index {
 
   // Returns the host that has the page, or nothing if the claimant must now pull it. The answer can
   // be the claimant itself, for example if it has lost its disk. It should then ask its mirror.
-  std::optional<Entry> claim(page::Name name, Host claimant, std::optional<Entry> failed = {});
+  std::optional<Entry> claim(page::Fingerprint fingerprint, Host claimant,
+                             std::optional<Entry> failed = {});
 
   // Adds a page while a shard is being rebuilt. A stored page replaces one that is only in a guest,
   // since the guest may overwrite that.
-  void announce(page::Name name, Host holder, bool stored);
+  void announce(page::Fingerprint fingerprint, Host holder, bool stored);
   void drop(size_t shard);
 
-  void prefetch(page::Name name) const { entries_.prefetch(name); }
+  void prefetch(page::Fingerprint fingerprint) const { entries_.prefetch(fingerprint); }
 
  private:
-  ByName<Entry> entries_;
+  ByFingerprint<Entry> entries_;
 };
 
 }  // namespace gangway::dedup

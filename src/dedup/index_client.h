@@ -18,7 +18,7 @@ struct HolderMiss {
 };
 
 struct Claimed {
-  std::span<const Answer> answers;    // one for each name
+  std::span<const Answer> answers;    // one for each fingerprint
   uint64_t view = 0;                  // the current one, until the caller next waits
   std::shared_ptr<const void> owner;  // of the answers
 };
@@ -26,9 +26,9 @@ struct Claimed {
 // Claims one gang's pages at the servers of their shards, and retries when a server is lost. Loop
 // only.
 //
-// One offer has only a few names for each server, and a message costs as much as a hundred names.
-// So claims that have to wait for earlier ones go together, in one round. An urgent claim goes
-// alone and at once, since a round takes as long as the slowest server of the rack.
+// One offer has only a few fingerprints for each server, and a message costs as much as a hundred
+// fingerprints. So claims that have to wait for earlier ones go together, in one round. An urgent
+// claim goes alone and at once, since a round takes as long as the slowest server of the rack.
 class IndexClient {
  public:
   IndexClient(RackPeers& peers, std::string gang) : peers_(peers), gang_(std::move(gang)) {}
@@ -36,7 +36,7 @@ class IndexClient {
   // Every answer is from the current view. The caller must record which pages it is to pull before
   // its next co_await, so that a new server learns of them when it rebuilds a shard. Throws when
   // `abandoned` returns true.
-  Task<Claimed> claim(std::span<const page::Name> names, const HolderMiss* miss,
+  Task<Claimed> claim(std::span<const page::Fingerprint> fingerprints, const HolderMiss* miss,
                       const std::function<bool()>& abandoned,
                       Priority priority = Priority::kNormal);
 
@@ -50,8 +50,9 @@ class IndexClient {
 
   RackPeers& peers_;
   const std::string gang_;
-  Gate in_flight_{2};
-  std::shared_ptr<Round> forming_;  // it waits at the gate, and takes more names meanwhile
+  Semaphore in_flight_{2};
+  std::shared_ptr<Round>
+      forming_;  // it waits at the semaphore, and takes more fingerprints meanwhile
 };
 
 }  // namespace gangway::dedup

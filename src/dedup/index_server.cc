@@ -9,7 +9,7 @@ namespace {
 
 // The delay between two replies that no claim waits for. Each reply keeps both hosts' loops busy
 // for some tens of milliseconds.
-constexpr Duration kRestInCatchUp = 500ms;
+constexpr Duration kDelayInCatchUp = 500ms;
 
 }  // namespace
 
@@ -30,20 +30,21 @@ Task<proto::Answers> IndexServer::claim(const proto::Claim& request, const std::
   if (!agreed() || stopped_) throw Error(Error::kConflict, "the rack's hosts have changed");
 
   const Index::Host asker = number_of(claimant);
-  const bool again = request.generations_size() == request.names_size();
+  const bool again = request.generations_size() == request.fingerprints_size();
   const Index::Host failed_holder =
       1 + std::ranges::find(hosts_, request.failed_holder()) - hosts_.begin();
-  for (const page::Name name : request.names()) {
-    if (!filled_[shard_of(name)]) throw Error(Error::kInvalid, "that shard is another server's");
-    index_.prefetch(name);
+  for (const page::Fingerprint fingerprint : request.fingerprints()) {
+    if (!filled_[shard_of(fingerprint)])
+      throw Error(Error::kInvalid, "that shard is another server's");
+    index_.prefetch(fingerprint);
   }
   proto::Answers reply;
-  reply.mutable_answers()->Reserve(request.names_size());
+  reply.mutable_answers()->Reserve(request.fingerprints_size());
   std::vector<uint32_t> listed_as(hosts_.size() + 1);
-  for (int i = 0; i < request.names_size(); ++i) {
+  for (int i = 0; i < request.fingerprints_size(); ++i) {
     std::optional<Index::Entry> failed;
     if (again) failed = {failed_holder, static_cast<uint16_t>(request.generations(i))};
-    const std::optional<Index::Entry> entry = index_.claim(request.names(i), asker, failed);
+    const std::optional<Index::Entry> entry = index_.claim(request.fingerprints(i), asker, failed);
     if (entry && listed_as[entry->holder] == 0) {
       reply.add_holders(hosts_[entry->holder - 1]);
       listed_as[entry->holder] = reply.holders_size();
@@ -57,16 +58,16 @@ Task<> IndexServer::follow_views() {
   while (!stopped_) {
     const uint64_t view = peers_.view().id();
     const std::vector<uint32_t> shards = shards_to_fill();
-    Group hosts;
+    TaskGroup hosts;
     const auto live = peers_.view().hosts();
     std::erase_if(collected_, [&](uint64_t daemon) {
       return std::ranges::count(live, daemon, &proto::RackView::Host::incarnation) == 0;
     });
-    if (filled_shares().empty()) {
+    if (filled_shards().empty()) {
       for (const auto& host : live) collected_.insert(host.incarnation());
     }
     for (const auto& host : live) hosts.start(collect(host, view, shards));
-    const auto error = co_await attempt(hosts.join());
+    const auto error = co_await try_await(hosts.join());
     if (!error && view == peers_.view().id()) {
       for (const uint32_t shard : shards) filled_[shard] = true;
       ready_view_ = view;
@@ -101,7 +102,7 @@ std::vector<uint32_t> IndexServer::shards_to_fill() {
   return shards;
 }
 
-std::vector<uint32_t> IndexServer::filled_shares() const {
+std::vector<uint32_t> IndexServer::filled_shards() const {
   std::vector<uint32_t> shards;
   for (uint32_t shard = 0; shard < kShards; ++shard) {
     if (filled_[shard]) shards.push_back(shard);
@@ -110,16 +111,16 @@ std::vector<uint32_t> IndexServer::filled_shares() const {
 }
 
 Task<> IndexServer::catch_up_with(proto::RackView::Host host, uint64_t view) {
-  proto::Collect probe;
+  proto::ListShards probe;
   probe.set_gang(gang_);
   probe.set_view(view);
   bool loaded = false;
   const auto collect_once_loaded = [&]() -> Task<> {
-    loaded = !(co_await peers_.call<proto::Collected>(host.name(), probe)).body.loading();
-    if (loaded) co_await collect(host, view, filled_shares(), kRestInCatchUp);
+    loaded = !(co_await peers_.call<proto::ShardContents>(host.name(), probe)).body.loading();
+    if (loaded) co_await collect(host, view, filled_shards(), kDelayInCatchUp);
   };
   while (!stopped_ && view == peers_.view().id()) {
-    if (!co_await attempt(collect_once_loaded()) && loaded) {
+    if (!co_await try_await(collect_once_loaded()) && loaded) {
       if (view == peers_.view().id()) collected_.insert(host.incarnation());
       co_return;
     }
@@ -128,19 +129,21 @@ Task<> IndexServer::catch_up_with(proto::RackView::Host host, uint64_t view) {
 }
 
 Task<> IndexServer::collect(proto::RackView::Host host, uint64_t view, std::vector<uint32_t> shards,
-                            Duration rest) {
+                            Duration delay) {
   const Index::Host holder = number_of(host.name());
-  proto::Collect request;
+  proto::ListShards request;
   request.set_gang(gang_);
   request.set_view(view);
   for (size_t done = 0; done < shards.size();) {
     request.mutable_shards()->Assign(shards.begin() + done, shards.end());
-    const auto reply = (co_await peers_.call<proto::Collected>(host.name(), request)).body;
+    const auto reply = (co_await peers_.call<proto::ShardContents>(host.name(), request)).body;
     if (reply.loading()) collected_.erase(host.incarnation());
-    for (const page::Name name : reply.stored()) index_.announce(name, holder, true);
-    for (const page::Name name : reply.lent()) index_.announce(name, holder, false);
+    for (const page::Fingerprint fingerprint : reply.stored())
+      index_.announce(fingerprint, holder, true);
+    for (const page::Fingerprint fingerprint : reply.resident())
+      index_.announce(fingerprint, holder, false);
     done += std::max(reply.shards(), 1U);
-    if (rest > 0s && done < shards.size()) co_await sleep(rest);
+    if (delay > 0s && done < shards.size()) co_await sleep(delay);
   }
 }
 

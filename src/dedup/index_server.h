@@ -22,9 +22,9 @@ class IndexServer : public std::enable_shared_from_this<IndexServer> {
  private:
   Task<> follow_views();
   std::vector<uint32_t> shards_to_fill();
-  std::vector<uint32_t> filled_shares() const;
+  std::vector<uint32_t> filled_shards() const;
   Task<> collect(proto::RackView::Host host, uint64_t view, std::vector<uint32_t> shards,
-                 Duration rest = {});
+                 Duration delay = {});
   Task<> catch_up_with(proto::RackView::Host host, uint64_t view);
   Index::Host number_of(const std::string& host);
 
@@ -34,10 +34,10 @@ class IndexServer : public std::enable_shared_from_this<IndexServer> {
   Index index_;
   std::vector<std::string> hosts_;  // by number, less one
   std::vector<bool> filled_ = std::vector<bool>(kShards);
-  std::set<uint64_t> collected_;  // the daemons whose names are in every filled shard
+  std::set<uint64_t> collected_;  // the daemons whose fingerprints are in every filled shard
   uint64_t seen_view_ = 0;
   uint64_t ready_view_ = 0;
-  Signal ready_;
+  CondVar ready_;
 };
 
 }  // namespace gangway::dedup

@@ -8,8 +8,8 @@
 namespace gangway::dedup {
 
 struct LocalPageStore::Reading {
-  std::span<const page::Name> names;
-  const page::Namer& namer;
+  std::span<const page::Fingerprint> fingerprints;
+  const page::Fingerprinter& fingerprinter;
   Priority priority;
   bool& damaged;
   std::vector<VerifiedPages> found;
@@ -27,18 +27,19 @@ struct LocalPageStore::Reading {
   }
 };
 
-Task<> LocalPageStore::add_pages_of(std::shared_ptr<ResidentMemory> memory, page::Namer namer) {
+Task<> LocalPageStore::add_pages_of(std::shared_ptr<ResidentMemory> memory,
+                                    page::Fingerprinter fingerprinter) {
   const ResidentId resident = add_resident(memory);
   has_resident_pages_ = true;
-  co_await memory->visit_hashes([&](const page::Table& table, const page::PageSet& stale) {
+  co_await memory->visit_hashes([&](const page::DigestTable& table, const page::PageSet& stale) {
     // Each thread fills its own shards.
     return compute().for_slices(kShards, kShards / 4, [&](size_t first_shard, size_t end_shard) {
       for (PageNumber page = 0; page < table.size(); ++page) {
         const page::Digest& digest = table.digest(page);
         if (digest.is_zero() || stale[page]) continue;
-        const page::Name name = namer(digest);
-        if (shard_of(name) >= first_shard && shard_of(name) < end_shard)
-          resident_pages_[name] = {resident, page};
+        const page::Fingerprint fingerprint = fingerprinter(digest);
+        if (shard_of(fingerprint) >= first_shard && shard_of(fingerprint) < end_shard)
+          resident_pages_[fingerprint] = {resident, page};
       }
     });
   });
@@ -51,10 +52,10 @@ ResidentId LocalPageStore::add_resident(std::shared_ptr<ResidentMemory> memory) 
 }
 
 void LocalPageStore::add(LogIndex& index, vault::Extent extent, const vault::Frame::Label& label) {
-  const SharedNames names = share_names(label.names);
-  index.add(extent, label.kind, names);
+  const SharedFingerprints fingerprints = share_fingerprints(label.fingerprints);
+  index.add(extent, label.kind, fingerprints);
   if (label.origin == vault::Origin::kRack) return;
-  core_transfers_.add({CoreTransfer::id_of(index.log().id(), extent), label.origin, names});
+  core_transfers_.add({CoreTransfer::id_of(index.log().id(), extent), label.origin, fingerprints});
 }
 
 void LocalPageStore::add_own(const std::shared_ptr<vault::Log>& log, vault::Extent extent,
@@ -74,77 +75,78 @@ void LocalPageStore::add_other(const std::shared_ptr<vault::Log>& log, vault::Ex
   add(known != other_logs_.end() ? *known : other_logs_.emplace_back(log), extent, label);
 }
 
-void LocalPageStore::note_placed(page::Name name, ResidentId resident, PageNumber page) {
+void LocalPageStore::note_placed(page::Fingerprint fingerprint, ResidentId resident,
+                                 PageNumber page) {
   // The old reference is kept. One that has stayed valid so far is probably to a cold page, and a
   // new one to a hot page.
-  Own* own = find_own(name);
+  Own* own = find_own(fingerprint);
   if (own != nullptr && own->ref.resident == 0) own->ref = {resident, page};
 }
 
-void LocalPageStore::prefetch(page::Name name) const {
-  if (own_log_) own_log_->prefetch(name);
-  if (has_resident_pages_) resident_pages_.prefetch(name);
+void LocalPageStore::prefetch(page::Fingerprint fingerprint) const {
+  if (own_log_) own_log_->prefetch(fingerprint);
+  if (has_resident_pages_) resident_pages_.prefetch(fingerprint);
 }
 
-LocalPageStore::Found LocalPageStore::find(page::Name name) {
-  if (const auto entry = own_entry(name)) {
+LocalPageStore::Found LocalPageStore::find(page::Fingerprint fingerprint) {
+  if (const auto entry = own_entry(fingerprint)) {
     return {true, own_log_->is_whole(*entry) ? own_log_->location(*entry) : vault::Location()};
   }
-  const ResidentPageRef* ref = has_resident_pages_ ? resident_pages_.find(name) : nullptr;
+  const ResidentPageRef* ref = has_resident_pages_ ? resident_pages_.find(fingerprint) : nullptr;
   return {.is_fast = ref != nullptr && ref->resident != 0};
 }
 
-void LocalPageStore::prefetch_other_logs(page::Name name) const {
-  for (const LogIndex& other : other_logs_) other.prefetch(name);
+void LocalPageStore::prefetch_other_logs(page::Fingerprint fingerprint) const {
+  for (const LogIndex& other : other_logs_) other.prefetch(fingerprint);
 }
 
-bool LocalPageStore::has_in_other_log(page::Name name) const {
-  return std::ranges::any_of(other_logs_,
-                             [&](const LogIndex& log) { return log.find(name).has_value(); });
+bool LocalPageStore::has_in_other_log(page::Fingerprint fingerprint) const {
+  return std::ranges::any_of(
+      other_logs_, [&](const LogIndex& log) { return log.find(fingerprint).has_value(); });
 }
 
-void LocalPageStore::evict(page::Name name) {
-  if (own_log_) own_log_->erase(name);
+void LocalPageStore::evict(page::Fingerprint fingerprint) {
+  if (own_log_) own_log_->erase(fingerprint);
 }
 
-std::optional<LogIndex::Entry> LocalPageStore::own_entry(page::Name name) const {
-  return own_log_ ? own_log_->find(name) : std::nullopt;
+std::optional<LogIndex::Entry> LocalPageStore::own_entry(page::Fingerprint fingerprint) const {
+  return own_log_ ? own_log_->find(fingerprint) : std::nullopt;
 }
 
-LocalPageStore::Own* LocalPageStore::find_own(page::Name name) {
-  const auto entry = own_entry(name);
+LocalPageStore::Own* LocalPageStore::find_own(page::Fingerprint fingerprint) {
+  const auto entry = own_entry(fingerprint);
   return entry ? &own_[entry->frame][entry->slot] : nullptr;
 }
 
-LocalPageStore::ResidentPageRef* LocalPageStore::find_resident(page::Name name) {
-  if (Own* own = find_own(name); own != nullptr && own->ref.resident != 0) return &own->ref;
-  ResidentPageRef* ref = resident_pages_.find(name);
+LocalPageStore::ResidentPageRef* LocalPageStore::find_resident(page::Fingerprint fingerprint) {
+  if (Own* own = find_own(fingerprint); own != nullptr && own->ref.resident != 0) return &own->ref;
+  ResidentPageRef* ref = resident_pages_.find(fingerprint);
   return ref != nullptr && ref->resident != 0 ? ref : nullptr;
 }
 
-std::pair<LogIndex*, vault::Location> LocalPageStore::find_stored(page::Name name) {
-  if (const auto entry = own_entry(name)) {
+std::pair<LogIndex*, vault::Location> LocalPageStore::find_stored(page::Fingerprint fingerprint) {
+  if (const auto entry = own_entry(fingerprint)) {
     return {&*own_log_, own_log_->location(*entry)};
   }
   for (LogIndex& other : other_logs_) {
-    if (const auto entry = other.find(name)) return {&other, other.location(*entry)};
+    if (const auto entry = other.find(fingerprint)) return {&other, other.location(*entry)};
   }
   return {};
 }
 
-Task<std::vector<VerifiedPages>> LocalPageStore::read(std::span<const page::Name> names,
-                                                      IndexList which, const page::Namer& namer,
-                                                      Priority priority, bool& damaged) {
+Task<std::vector<VerifiedPages>> LocalPageStore::read(
+    std::span<const page::Fingerprint> fingerprints, IndexList which,
+    const page::Fingerprinter& fingerprinter, Priority priority, bool& damaged) {
   // Each pass tries the best remaining source of every page, and forgets the sources that fail.
-  Reading reading{names, namer, priority, damaged, {}, std::move(which)};
+  Reading reading{fingerprints, fingerprinter, priority, damaged, {}, std::move(which)};
   while (!reading.unresolved.empty()) {
     std::ranges::sort(reading.unresolved);
     IndexList in_memory;
     std::map<LogIndex*, std::pair<IndexList, Locations>> in_logs;
     for (const uint32_t i : std::exchange(reading.unresolved, {})) {
-      if (find_resident(names[i]) != nullptr) {
+      if (find_resident(fingerprints[i]) != nullptr) {
         in_memory.push_back(i);
-      } else if (const auto [log, location] = find_stored(names[i]); log != nullptr) {
+      } else if (const auto [log, location] = find_stored(fingerprints[i]); log != nullptr) {
         in_logs[log].first.push_back(i);
         in_logs[log].second.push_back(location);
       }
@@ -166,7 +168,7 @@ Task<> LocalPageStore::read_resident(Reading& reading, IndexList which) {
   };
   std::map<ResidentId, Batch> batches;
   for (const uint32_t i : which) {
-    const ResidentPageRef ref = *find_resident(reading.names[i]);
+    const ResidentPageRef ref = *find_resident(reading.fingerprints[i]);
     Batch& batch = batches[ref.resident];
     if (!batch.memory) batch = {residents_[ref.resident - 1], residents_[ref.resident - 1]->pin()};
     if (!batch.pin) continue;
@@ -177,7 +179,7 @@ Task<> LocalPageStore::read_resident(Reading& reading, IndexList which) {
   IndexList copied;
   for (const auto& [resident, batch] : batches) {
     for (const uint32_t i : batch.which) {
-      const Own* own = find_own(reading.names[i]);
+      const Own* own = find_own(reading.fingerprints[i]);
       stored_tags.push_back(own != nullptr ? own->tag : 0);
       copied.push_back(i);
     }
@@ -189,11 +191,12 @@ Task<> LocalPageStore::read_resident(Reading& reading, IndexList which) {
       if (batch.pin) batch.memory->read(batch.pages, rest);
       rest = rest.subspan(batch.pages.size() * kPageSize);
     }
-    return VerifiedPages::verify(bytes, copied, reading.names, reading.namer, stored_tags);
+    return VerifiedPages::verify(bytes, copied, reading.fingerprints, reading.fingerprinter,
+                                 stored_tags);
   };
   for (const uint32_t i :
        reading.keep(co_await compute().run(copy_and_hash, reading.priority), which)) {
-    if (ResidentPageRef* ref = find_resident(reading.names[i])) *ref = {};
+    if (ResidentPageRef* ref = find_resident(reading.fingerprints[i])) *ref = {};
   }
 }
 
@@ -202,25 +205,27 @@ Task<> LocalPageStore::read_stored(Reading& reading, LogIndex& stored, IndexList
                                    Locations locations) {
   const Buffer bytes(which.size() * kPageSize);
   std::ranges::fill(bytes.span(), 0);
-  if (const auto error = co_await attempt(
+  if (const auto error = co_await try_await(
           vault::read_pages(locations, bytes.span(),
                             cache_.frames_of(stored.log(), reading.priority), reading.priority))) {
     spdlog::warn("reading {} stored pages: {}", which.size(), error->what());
   }
   VerifiedPages pages = co_await compute().run(
-      [&] { return VerifiedPages::verify(bytes, which, reading.names, reading.namer); },
+      [&] {
+        return VerifiedPages::verify(bytes, which, reading.fingerprints, reading.fingerprinter);
+      },
       reading.priority);
   for (const uint32_t i : reading.keep(std::move(pages), which)) {
-    stored.erase(reading.names[i]);
+    stored.erase(reading.fingerprints[i]);
     reading.damaged = true;
   }
 }
 
-void LocalPageStore::list(size_t shard, proto::Collected& into) {
+void LocalPageStore::list(size_t shard, proto::ShardContents& into) {
   if (own_log_) own_log_->list(shard, into);
   for (const LogIndex& other : other_logs_) other.list(shard, into);
-  for (const auto& [name, ref] : resident_pages_.shard(shard)) {
-    if (ref.resident != 0) into.add_lent(name);
+  for (const auto& [fingerprint, ref] : resident_pages_.shard(shard)) {
+    if (ref.resident != 0) into.add_resident(fingerprint);
   }
 }
 

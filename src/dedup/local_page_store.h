@@ -14,7 +14,7 @@ namespace gangway::dedup {
 class LocalPageStore {
  public:
   // Adds the pages of a guest that runs here. Call it before any other method.
-  Task<> add_pages_of(std::shared_ptr<ResidentMemory> memory, page::Namer namer);
+  Task<> add_pages_of(std::shared_ptr<ResidentMemory> memory, page::Fingerprinter fingerprinter);
   // Registers memory for note_placed(), and returns its id. The id of null is 0.
   ResidentId add_resident(std::shared_ptr<ResidentMemory> memory);
 
@@ -27,26 +27,29 @@ class LocalPageStore {
   void add_other(const std::shared_ptr<vault::Log>& log, vault::Extent extent,
                  const vault::Frame::Label& label);
   // Notes that a page of the own log has been put in a guest.
-  void note_placed(page::Name name, ResidentId resident, PageNumber page);
+  void note_placed(page::Fingerprint fingerprint, ResidentId resident, PageNumber page);
 
   struct Found {
     bool is_fast = false;      // it is in memory or in the own log
     vault::Location location;  // nowhere, unless the own log has it whole
   };
-  void prefetch(page::Name name) const;  // for find()
-  Found find(page::Name name);
-  void prefetch_other_logs(page::Name name) const;
-  bool has_in_other_log(page::Name name) const;
-  bool has(page::Name name) { return find(name).is_fast || has_in_other_log(name); }
-  void evict(page::Name name);  // the own log's copy is damaged
+  void prefetch(page::Fingerprint fingerprint) const;  // for find()
+  Found find(page::Fingerprint fingerprint);
+  void prefetch_other_logs(page::Fingerprint fingerprint) const;
+  bool has_in_other_log(page::Fingerprint fingerprint) const;
+  bool has(page::Fingerprint fingerprint) {
+    return find(fingerprint).is_fast || has_in_other_log(fingerprint);
+  }
+  void evict(page::Fingerprint fingerprint);  // the own log's copy is damaged
 
   // Returns those pages of `which` that this host really has, and forgets the others. It sets
   // `damaged` if a log could not be read. If the own log has a page with that fingerprint, the
   // result is that very page, and not another with an equal fingerprint.
-  Task<std::vector<VerifiedPages>> read(std::span<const page::Name> names, IndexList which,
-                                        const page::Namer& namer, Priority priority, bool& damaged);
+  Task<std::vector<VerifiedPages>> read(std::span<const page::Fingerprint> fingerprints,
+                                        IndexList which, const page::Fingerprinter& fingerprinter,
+                                        Priority priority, bool& damaged);
 
-  void list(size_t shard, proto::Collected& into);
+  void list(size_t shard, proto::ShardContents& into);
   CoreTransferLog& core_transfers() { return core_transfers_; }
 
  private:
@@ -62,15 +65,16 @@ class LocalPageStore {
   using Locations = std::vector<vault::Location>;
 
   void add(LogIndex& index, vault::Extent extent, const vault::Frame::Label& label);
-  std::optional<LogIndex::Entry> own_entry(page::Name name) const;
-  Own* find_own(page::Name name);
-  ResidentPageRef* find_resident(page::Name name);
-  std::pair<LogIndex*, vault::Location> find_stored(page::Name name);
+  std::optional<LogIndex::Entry> own_entry(page::Fingerprint fingerprint) const;
+  Own* find_own(page::Fingerprint fingerprint);
+  ResidentPageRef* find_resident(page::Fingerprint fingerprint);
+  std::pair<LogIndex*, vault::Location> find_stored(page::Fingerprint fingerprint);
   Task<> read_resident(Reading& reading, IndexList which);
   Task<> read_stored(Reading& reading, LogIndex& stored, IndexList which, Locations locations);
 
   Residents residents_;
-  ByName<ResidentPageRef> resident_pages_;  // by the guests that ran here when the gang began
+  ByFingerprint<ResidentPageRef>
+      resident_pages_;  // by the guests that ran here when the gang began
   bool has_resident_pages_ = false;
   std::optional<LogIndex> own_log_;
   std::vector<std::vector<Own>> own_;  // by its frames and their slots

@@ -24,34 +24,36 @@ class LogIndex {
 
   vault::Log& log() const { return *log_; }
 
-  // A name that is known already stands for the new page from now on.
-  void add(vault::Extent extent, vault::Kind kind, SharedNames names);
-  void erase(page::Name name) { shards_[shard_of(name)].erase(name); }
+  // A fingerprint that is known already stands for the new page from now on.
+  void add(vault::Extent extent, vault::Kind kind, SharedFingerprints fingerprints);
+  void erase(page::Fingerprint fingerprint) { shards_[shard_of(fingerprint)].erase(fingerprint); }
 
-  void prefetch(page::Name name) const { shards_[shard_of(name)].prefetch(name); }
-  std::optional<Entry> find(page::Name name) const;
+  void prefetch(page::Fingerprint fingerprint) const {
+    shards_[shard_of(fingerprint)].prefetch(fingerprint);
+  }
+  std::optional<Entry> find(page::Fingerprint fingerprint) const;
   vault::Location location(Entry entry) const;
   bool is_whole(Entry entry) const { return frames_[entry.frame].kind == vault::Kind::kPages; }
-  void list(size_t shard, proto::Collected& into) const;
+  void list(size_t shard, proto::ShardContents& into) const;
 
  private:
   struct Frame {
     vault::Extent extent;
     vault::Kind kind;
-    SharedNames names;
-    const page::Name* first;  // of those
+    SharedFingerprints fingerprints;
+    const page::Fingerprint* first;  // of those
   };
-  // Hashes and compares an entry as its name.
-  struct AsName {
+  // Hashes and compares an entry as its fingerprint.
+  struct AsFingerprint {
     using is_transparent = void;
     const std::vector<Frame>* frames;
 
-    page::Name of(page::Name name) const { return name; }
-    page::Name of(Entry entry) const { return (*frames)[entry.frame].first[entry.slot]; }
-    size_t operator()(auto key) const { return absl::Hash<page::Name>()(of(key)); }
+    page::Fingerprint of(page::Fingerprint fingerprint) const { return fingerprint; }
+    page::Fingerprint of(Entry entry) const { return (*frames)[entry.frame].first[entry.slot]; }
+    size_t operator()(auto key) const { return absl::Hash<page::Fingerprint>()(of(key)); }
     bool operator()(auto a, auto b) const { return of(a) == of(b); }
   };
-  using Shard = absl::flat_hash_set<Entry, AsName, AsName>;
+  using Shard = absl::flat_hash_set<Entry, AsFingerprint, AsFingerprint>;
 
   const std::shared_ptr<vault::Log> log_;
   std::vector<Frame> frames_;

@@ -20,7 +20,7 @@ size_t RackPeers::server_of(size_t shard) {
   if (assigned_for_ != view_.id() || servers_.empty()) {
     std::vector<std::string> servers;
     std::vector<uint16_t> positions;
-    const bool all_late = std::ranges::all_of(view_.hosts(), &Host::late);  // from a hostile lead
+    const bool all_late = std::ranges::all_of(view_.hosts(), &Host::late);  // from a hostile leader
     for (int i = 0; i < view_.hosts_size(); ++i) {
       if (view_.hosts(i).late() && !all_late) continue;
       servers.push_back(view_.hosts(i).name());

@@ -6,16 +6,16 @@
 
 namespace gangway::dedup {
 
-// The live hosts of this rack, this one included, as its lead last listed them. Loop only.
+// The live hosts of this rack, this one included, as its leader last listed them. Loop only.
 class RackPeers {
  public:
   // `changed` is notified whenever `view` has been replaced.
-  RackPeers(net::Network& network, const proto::RackView& view, Signal& changed)
+  RackPeers(net::Network& network, const proto::RackView& view, CondVar& changed)
       : network_(network), view_(view), changed_(changed) {}
 
   const std::string& own_name() const { return network_.identity().name; }
   const proto::RackView& view() const { return view_; }
-  Signal& changed() { return changed_; }
+  CondVar& changed() { return changed_; }
   std::vector<std::string> names() const;
   bool is_live(const std::string& name) const;
 
@@ -46,7 +46,7 @@ class RackPeers {
 
   net::Network& network_;
   const proto::RackView& view_;
-  Signal& changed_;
+  CondVar& changed_;
   uint64_t assigned_for_ = 0;
   std::vector<uint16_t> servers_;
 };

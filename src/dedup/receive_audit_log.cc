@@ -44,8 +44,9 @@ ReceiveAuditLog::ReceiveAuditLog(const Path& path) {
   }
 }
 
-vault::Receipts ReceiveAuditLog::note(const std::string& gang, std::string_view isolated_tenant,
-                                      const VerifiedPages& pages, size_t wire_bytes) {
+vault::DurabilityCallbacks ReceiveAuditLog::note(const std::string& gang,
+                                                 std::string_view isolated_tenant,
+                                                 const VerifiedPages& pages, size_t wire_bytes) {
   if (!file_) return {};
   Record record{.kind = Record::kArrived,
                 .batch = random_id(),
@@ -53,11 +54,11 @@ vault::Receipts ReceiveAuditLog::note(const std::string& gang, std::string_view 
                 .gang = page::hash_text(gang),
                 .tenant = isolated_tenant.empty() ? 0 : page::hash_text(isolated_tenant)};
   append(file_, record, pages.hashes);
-  const auto receipt = [&](Record::Kind kind) {
+  const auto callback = [&](Record::Kind kind) {
     record.kind = kind;
     return [this, record] { append(file_, record, {}); };
   };
-  return {.kept = receipt(Record::kKept), .synced = receipt(Record::kSynced)};
+  return {.replicated = callback(Record::kKept), .synced = callback(Record::kSynced)};
 }
 
 }  // namespace gangway::dedup

@@ -13,8 +13,8 @@ class ReceiveAuditLog {
   explicit ReceiveAuditLog(const Path& path);  // an empty path turns it off
 
   // Logs a batch. The callbacks that it returns log when the batch is replicated and synced.
-  vault::Receipts note(const std::string& gang, std::string_view isolated_tenant,
-                       const VerifiedPages& pages, size_t wire_bytes);
+  vault::DurabilityCallbacks note(const std::string& gang, std::string_view isolated_tenant,
+                                  const VerifiedPages& pages, size_t wire_bytes);
 
  private:
   File file_;

@@ -11,12 +11,12 @@
 namespace gangway::dedup {
 namespace {
 
-using Frame = proto::Crossings::Frame;
+using Frame = proto::CoreTransfers::Frame;
 using FrameIds = absl::flat_hash_set<uint64_t>;
 
 constexpr size_t kSourcesAtOnce = 4;  // their handshakes ask no grant
-// From one source: enough for the names of some 50 GiB of pages that the rack has forgotten.
-constexpr size_t kMaxRecalled = 128 * kMiB;
+// From one source: enough for the fingerprints of some 50 GiB of pages that the rack has forgotten.
+constexpr size_t kMaxMerged = 128 * kMiB;
 constexpr size_t kMinCostOfReply = 16 * kKiB;
 constexpr size_t kCostOfFrame = 100;
 
@@ -27,19 +27,19 @@ const char* cause(vault::Origin origin) {
     case vault::Origin::kCoreAfterDamage:
       return "its stored replicas were damaged";
     default:
-      return "its first holder was away, or had lost it, when it was claimed again";
+      return "its first holder was unreachable, or had lost it, when it was claimed again";
   }
 }
 
 // Visits each frame that the live hosts know of, once, and returns them all.
-Task<FrameIds> read_record(RackPeers& peers, const proto::ListCrossings& request,
+Task<FrameIds> read_record(RackPeers& peers, const proto::ListCoreTransfers& request,
                            const std::function<void(const Frame&)>& visit) {
   FrameIds seen;
-  Group all;
+  TaskGroup all;
   for (const std::string& host : peers.names()) {
     all.start([&, host, request = request]() mutable -> Task<> {
       do {
-        const auto reply = (co_await peers.call<proto::Crossings>(host, request)).body;
+        const auto reply = (co_await peers.call<proto::CoreTransfers>(host, request)).body;
         for (const Frame& frame : reply.frames()) {
           if (seen.insert(frame.id()).second) visit(frame);
         }
@@ -55,18 +55,18 @@ Task<FrameIds> read_record(RackPeers& peers, const proto::ListCrossings& request
 // are none. If a source's list is too long to keep, it is ignored, and that source confirms
 // nothing.
 Task<> merge_source_log(net::Connection& source, const std::string& gang, const FrameIds& known,
-                        CoreTransferLog& record, proto::TallyReply& result) {
+                        CoreTransferLog& record, proto::ResendCount& result) {
   size_t heard = 0;
-  const auto ask = [&](const proto::ListDepartures& request) -> Task<proto::Crossings> {
-    proto::Crossings reply = co_await source.call<proto::Crossings>(request);
+  const auto ask = [&](const proto::ListSent& request) -> Task<proto::CoreTransfers> {
+    proto::CoreTransfers reply = co_await source.call<proto::CoreTransfers>(request);
     heard += kMinCostOfReply + reply.ByteSizeLong() + kCostOfFrame * reply.frames_size();
-    if (heard > kMaxRecalled) throw Error(Error::kInvalid, "its list is too long");
+    if (heard > kMaxMerged) throw Error(Error::kInvalid, "its list is too long");
     co_return reply;
   };
   std::vector<CoreTransfer> forgotten;
-  proto::Crossings listed;
+  proto::CoreTransfers listed;
   do {
-    proto::ListDepartures request;
+    proto::ListSent request;
     request.mutable_list()->set_gang(gang);
     request.mutable_list()->set_cursor(listed.cursor());
     listed = co_await ask(request);
@@ -75,30 +75,31 @@ Task<> merge_source_log(net::Connection& source, const std::string& gang, const 
     }
     if (request.list().only().empty()) continue;
     request.mutable_list()->set_parts(1);
-    const proto::Crossings named = co_await ask(request);
+    const proto::CoreTransfers named = co_await ask(request);
     for (const Frame& frame : named.frames()) {
-      forgotten.push_back({frame.id(), static_cast<vault::Origin>(frame.origin()),
-                           share_names({frame.names().begin(), frame.names().end()})});
+      forgotten.push_back(
+          {frame.id(), static_cast<vault::Origin>(frame.origin()),
+           share_fingerprints({frame.fingerprints().begin(), frame.fingerprints().end()})});
     }
   } while (listed.cursor() != 0);
-  for (CoreTransfer& crossing : forgotten) record.add(std::move(crossing));
-  result.mutable_witnessed()->MergeFrom(listed.moves());
+  for (CoreTransfer& core_transfer : forgotten) record.add(std::move(core_transfer));
+  result.mutable_confirmed_moves()->MergeFrom(listed.moves());
 }
 
 }  // namespace
 
-Task<proto::TallyReply> merge_source_logs(rack::Member& member, RackPeers& peers,
-                                          CoreTransferLog& record, proto::Tally request) {
-  proto::ListCrossings ids;
+Task<proto::ResendCount> merge_source_logs(rack::Member& member, RackPeers& peers,
+                                           CoreTransferLog& record, proto::CountResends request) {
+  proto::ListCoreTransfers ids;
   ids.set_gang(request.gang());
   const FrameIds known = co_await read_record(peers, ids, [](const Frame&) {});
 
-  proto::TallyReply result;
-  Gate asking(kSourcesAtOnce);
-  Group all;
-  for (const proto::Tally::Source& source : request.sources()) {
+  proto::ResendCount result;
+  Semaphore asking(kSourcesAtOnce);
+  TaskGroup all;
+  for (const proto::CountResends::Source& source : request.sources()) {
     all.start([&]() -> Task<> {
-      const Gate::Pass pass = co_await asking.enter();
+      const Semaphore::Permit permit = co_await asking.acquire();
       net::ConnectionPtr connection;
       try {
         connection = co_await member.network().dial(source.name(), source.address());
@@ -115,26 +116,26 @@ Task<proto::TallyReply> merge_source_logs(rack::Member& member, RackPeers& peers
   co_return result;
 }
 
-Task<proto::TallyReply> count_resends(RackPeers& peers, std::string gang) {
+Task<proto::ResendCount> count_resends(RackPeers& peers, std::string gang) {
   const std::vector<std::string> hosts = peers.names();
-  proto::ListCrossings request;
+  proto::ListCoreTransfers request;
   request.set_gang(gang);
   request.set_parts(hosts.size());
   request.set_part(std::ranges::find(hosts, peers.own_name()) - hosts.begin());
 
-  std::vector<std::pair<page::Name, vault::Origin>> crossings;
+  std::vector<std::pair<page::Fingerprint, vault::Origin>> core_transfers;
   co_await read_record(peers, request, [&](const Frame& frame) {
-    for (const page::Name name : frame.names()) {
-      crossings.emplace_back(name, static_cast<vault::Origin>(frame.origin()));
+    for (const page::Fingerprint fingerprint : frame.fingerprints()) {
+      core_transfers.emplace_back(fingerprint, static_cast<vault::Origin>(frame.origin()));
     }
   });
 
   co_return co_await compute().run([&] {
-    std::ranges::sort(crossings);
-    proto::TallyReply reply;
-    for (size_t i = 1; i < crossings.size(); ++i) {
-      if (crossings[i].first == crossings[i - 1].first) {
-        ++(*reply.mutable_resent())[cause(crossings[i].second)];
+    std::ranges::sort(core_transfers);
+    proto::ResendCount reply;
+    for (size_t i = 1; i < core_transfers.size(); ++i) {
+      if (core_transfers[i].first == core_transfers[i - 1].first) {
+        ++(*reply.mutable_resent())[cause(core_transfers[i].second)];
       }
     }
     return reply;

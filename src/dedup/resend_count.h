@@ -14,10 +14,10 @@ namespace gangway::dedup {
 
 // Adds to `record` what the sources know and no live host of this rack does. Returns the moves
 // whose sources answered for them.
-Task<proto::TallyReply> merge_source_logs(rack::Member& member, RackPeers& peers,
-                                          CoreTransferLog& record, proto::Tally request);
+Task<proto::ResendCount> merge_source_logs(rack::Member& member, RackPeers& peers,
+                                           CoreTransferLog& record, proto::CountResends request);
 
 // This host's part of the count.
-Task<proto::TallyReply> count_resends(RackPeers& peers, std::string gang);
+Task<proto::ResendCount> count_resends(RackPeers& peers, std::string gang);
 
 }  // namespace gangway::dedup

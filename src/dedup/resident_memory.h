@@ -1,6 +1,6 @@
 #pragma once
 
-#include "page/table.h"
+#include "page/digest_table.h"
 
 namespace gangway::dedup {
 
@@ -9,7 +9,7 @@ namespace gangway::dedup {
 // read().
 class ResidentMemory {
  public:
-  using Visitor = std::function<Task<>(const page::Table& table, const page::PageSet& stale)>;
+  using Visitor = std::function<Task<>(const page::DigestTable& table, const page::PageSet& stale)>;
 
   virtual ~ResidentMemory() = default;
 

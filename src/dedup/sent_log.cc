@@ -7,12 +7,12 @@
 namespace gangway::dedup {
 
 SentLog::SentLog(rack::Member& member) : member_(member) {
-  member.network().router().on<proto::ListDepartures>(
-      net::Allow::kHosts, [this](auto& request, net::Call& call) -> Task<proto::Crossings> {
+  member.network().router().on<proto::ListSent>(
+      net::Allow::kHosts, [this](auto& request, net::Call& call) -> Task<proto::CoreTransfers> {
         const auto found = sent_.find({request.list().gang(), call.caller().rack});
-        if (found == sent_.end()) co_return proto::Crossings();
+        if (found == sent_.end()) co_return proto::CoreTransfers();
         rack::Pacer::attach(member_, *call.connection);
-        proto::Crossings reply = found->second.crossings->list(request.list());
+        proto::CoreTransfers reply = found->second.core_transfers->list(request.list());
         if (reply.cursor() == 0) {
           reply.mutable_moves()->Assign(found->second.moves.begin(), found->second.moves.end());
         }
@@ -26,10 +26,10 @@ std::shared_ptr<CoreTransferLog> SentLog::open_move(const proto::MoveOrder& orde
   sent.moves.push_back(order.id());
   sent.last_open = now();
   if (was_empty) spawn("forgetting departures", forget_closed_gangs());
-  return sent.crossings;
+  return sent.core_transfers;
 }
 
-// A new lead or coordinator may announce no gangs for a while.
+// A new leader or coordinator may announce no gangs for a while.
 Task<> SentLog::forget_closed_gangs() {
   constexpr Duration kKept = 5min;
   while (!sent_.empty()) {

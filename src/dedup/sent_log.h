@@ -16,7 +16,7 @@ class SentLog {
 
  private:
   struct ToRack {
-    std::shared_ptr<CoreTransferLog> crossings = std::make_shared<CoreTransferLog>();
+    std::shared_ptr<CoreTransferLog> core_transfers = std::make_shared<CoreTransferLog>();
     std::vector<uint64_t> moves;
     Time last_open;
   };

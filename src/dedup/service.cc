@@ -26,12 +26,12 @@ void Service::route(net::Router& router) {
                             const auto held = co_await session(request.gang());
                             co_return co_await held->server().claim(request, call.caller().name);
                           });
-  router.on<proto::Collect>(Allow::kOwnRack,
-                            [this](auto& request, Call&) -> Task<proto::Collected> {
-                              const auto held = co_await session(request.gang());
-                              co_await peers_.agree_on(request.view());
-                              co_return held->collect(request);
-                            });
+  router.on<proto::ListShards>(Allow::kOwnRack,
+                               [this](auto& request, Call&) -> Task<proto::ShardContents> {
+                                 const auto held = co_await session(request.gang());
+                                 co_await peers_.agree_on(request.view());
+                                 co_return held->list_shards(request);
+                               });
   router.on<proto::Fetch>(Allow::kOwnRack,
                           [this](auto& request, Call& call) -> Task<proto::Fetched> {
                             const auto held = co_await session(request.gang());
@@ -40,32 +40,33 @@ void Service::route(net::Router& router) {
                             call.reply_payload = std::move(reply.payload);
                             co_return std::move(reply.body);
                           });
-  router.on<proto::ListCrossings>(Allow::kOwnRack,
-                                  [this](auto& request, Call&) -> Task<proto::Crossings> {
-                                    const auto held = co_await session(request.gang());
-                                    co_await held->logs_loaded();
-                                    co_return held->store().core_transfers().list(request);
-                                  });
-  router.on<proto::TallyHost>(
-      Allow::kOwnRack, [this](auto& request, Call& call) -> Task<proto::TallyReply> {
-        member_.require_lead(call);
+  router.on<proto::ListCoreTransfers>(Allow::kOwnRack,
+                                      [this](auto& request, Call&) -> Task<proto::CoreTransfers> {
+                                        const auto held = co_await session(request.gang());
+                                        co_await held->logs_loaded();
+                                        co_return held->store().core_transfers().list(request);
+                                      });
+  router.on<proto::CountResendsOnHost>(
+      Allow::kOwnRack, [this](auto& request, Call& call) -> Task<proto::ResendCount> {
+        member_.require_leader(call);
         co_await peers_.agree_on(request.view());
-        if (!request.recall()) co_return co_await count_resends(peers_, request.tally().gang());
-        const auto held = co_await session(request.tally().gang());
+        if (!request.merge_sources())
+          co_return co_await count_resends(peers_, request.resends().gang());
+        const auto held = co_await session(request.resends().gang());
         co_return co_await merge_source_logs(member_, peers_, held->store().core_transfers(),
-                                             request.tally());
+                                             request.resends());
       });
 }
 
 Task<std::shared_ptr<DedupSession>> Service::session(std::string gang) {
-  // A hostile lead may go on announcing a gang that the ledger has closed.
+  // A hostile leader may go on announcing a gang that the ledger has closed.
   if (!entries_.contains(gang) || !member_.permissions().last(gang)) {
     const proto::Gang terms = co_await member_.gang(gang);
     if (const auto [at, is_new] = entries_.try_emplace(gang); is_new) {
       const auto entry = at->second = std::make_shared<Entry>(
           std::make_shared<DedupSession>(terms, vault_, member_, peers_, audit_log_));
       spawn("joining a gang", [this, entry]() -> Task<> {
-        const auto error = co_await attempt(entry->session->start(residents_()));
+        const auto error = co_await try_await(entry->session->start(residents_()));
         entry->started = true;
         started_.notify();
         if (error) throw Error(*error);
@@ -77,16 +78,18 @@ Task<std::shared_ptr<DedupSession>> Service::session(std::string gang) {
   co_return entry->session;
 }
 
-// A page is served only under its own tenant's names, so the seed says whose pages are asked for.
+// A page is served only under its own tenant's fingerprints, so the seed says whose pages are asked
+// for.
 Task<> Service::require_permitted(const proto::Fetch& request, const std::string& caller) {
   const auto permits = [&](const proto::GangAccess& access) {
     const auto host = std::ranges::find(access.hosts(), caller, &proto::GangAccess::Host::name);
     if (host == access.hosts().end()) return false;
     const proto::Gang& gang = access.gang();
-    for (uint32_t attempt = 0; attempt < page::Namer::kMaxAttempts; ++attempt) {
+    for (uint32_t attempt = 0; attempt < page::Fingerprinter::kMaxAttempts; ++attempt) {
       for (const std::string& domain : host->dedup_domains()) {
-        const page::Namer namer(gang.secret(), gang.name_bytes(), domain, attempt);
-        if (namer.seed() == request.seed()) return true;
+        const page::Fingerprinter fingerprinter(gang.secret(), gang.fingerprint_bytes(), domain,
+                                                attempt);
+        if (fingerprinter.seed() == request.seed()) return true;
       }
     }
     return false;

@@ -35,7 +35,7 @@ class Service {
   ReceiveAuditLog audit_log_;
   const ListResidents residents_;
   std::map<std::string, std::shared_ptr<Entry>> entries_;
-  Signal started_;
+  CondVar started_;
 };
 
 }  // namespace gangway::dedup

@@ -6,12 +6,15 @@
 namespace gangway::dedup {
 
 VerifiedPages VerifiedPages::verify(Buffer bytes, IndexList which,
-                                    std::span<const page::Name> names, const page::Namer& namer,
+                                    std::span<const page::Fingerprint> fingerprints,
+                                    const page::Fingerprinter& fingerprinter,
                                     std::span<const uint64_t> tags) {
   std::vector<page::Hashes> hashes = page::hash_pages(bytes.span());
   size_t good = 0;
   for (size_t i = 0; i < which.size(); ++i) {
-    if (which[i] >= names.size() || namer(hashes[i].digest) != names[which[i]]) continue;
+    if (which[i] >= fingerprints.size() ||
+        fingerprinter(hashes[i].digest) != fingerprints[which[i]])
+      continue;
     if (!tags.empty() && tags[i] != 0 && tags[i] != hashes[i].tag.low) continue;
     if (good != i) {
       page::copy_page(page::page_at(bytes.span(), i), page::page_at(bytes.span(), good));
@@ -26,18 +29,18 @@ VerifiedPages VerifiedPages::verify(Buffer bytes, IndexList which,
 }
 
 VerifiedPages VerifiedPages::unpack(Buffer packed, IndexList which,
-                                    std::span<const page::Name> names, const page::Namer& namer) {
+                                    std::span<const page::Fingerprint> fingerprints,
+                                    const page::Fingerprinter& fingerprinter) {
   const size_t count = which.size();
-  VerifiedPages pages =
-      verify(page::decompress(packed, count * kPageSize), std::move(which), names, namer);
+  VerifiedPages pages = verify(page::decompress(packed, count * kPageSize), std::move(which),
+                               fingerprints, fingerprinter);
   if (pages.size() == count) pages.packed = std::move(packed);
   return pages;
 }
 
-std::optional<VerifiedPages> VerifiedPages::unpack_listed(Buffer packed, const IndexList& listed,
-                                                          const IndexList& asked,
-                                                          std::span<const page::Name> names,
-                                                          const page::Namer& namer) {
+std::optional<VerifiedPages> VerifiedPages::unpack_listed(
+    Buffer packed, const IndexList& listed, const IndexList& asked,
+    std::span<const page::Fingerprint> fingerprints, const page::Fingerprinter& fingerprinter) {
   IndexList sent;
   std::vector<bool> seen(asked.size());
   for (const uint32_t k : listed) {
@@ -46,7 +49,7 @@ std::optional<VerifiedPages> VerifiedPages::unpack_listed(Buffer packed, const I
     sent.push_back(asked[k]);
   }
   try {
-    return unpack(std::move(packed), std::move(sent), names, namer);
+    return unpack(std::move(packed), std::move(sent), fingerprints, fingerprinter);
   } catch (const Error&) {
     return std::nullopt;
   }

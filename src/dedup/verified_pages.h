@@ -8,9 +8,9 @@
 
 namespace gangway::dedup {
 
-using IndexList = std::vector<uint32_t>;  // indexes in some list of wanted names
+using IndexList = std::vector<uint32_t>;  // indexes in some list of wanted fingerprints
 
-// Pages that have been hashed on this host, and found to have the names that were wanted.
+// Pages that have been hashed on this host, and found to have the fingerprints that were wanted.
 struct VerifiedPages {
   Buffer bytes;
   std::vector<page::Hashes> hashes;
@@ -20,17 +20,20 @@ struct VerifiedPages {
 
   // Hashes `bytes`, and keeps the pages that have the fingerprints that `which` selects. Where
   // `tags` has a value other than 0, the low half of the page's tag must equal it too. Any thread.
-  static VerifiedPages verify(Buffer bytes, IndexList which, std::span<const page::Name> names,
-                              const page::Namer& namer, std::span<const uint64_t> tags = {});
+  static VerifiedPages verify(Buffer bytes, IndexList which,
+                              std::span<const page::Fingerprint> fingerprints,
+                              const page::Fingerprinter& fingerprinter,
+                              std::span<const uint64_t> tags = {});
   // The same for pages that came compressed. Throws Error::kCorrupt.
-  static VerifiedPages unpack(Buffer packed, IndexList which, std::span<const page::Name> names,
-                              const page::Namer& namer);
+  static VerifiedPages unpack(Buffer packed, IndexList which,
+                              std::span<const page::Fingerprint> fingerprints,
+                              const page::Fingerprinter& fingerprinter);
 
   // The same for a neighbour's reply, which lists indexes in `asked`. Nothing if it is garbled.
   static std::optional<VerifiedPages> unpack_listed(Buffer packed, const IndexList& listed,
                                                     const IndexList& asked,
-                                                    std::span<const page::Name> names,
-                                                    const page::Namer& namer);
+                                                    std::span<const page::Fingerprint> fingerprints,
+                                                    const page::Fingerprinter& fingerprinter);
 
   size_t size() const { return which.size(); }
   Bytes operator[](size_t i) const { return page::page_at(bytes.span(), i); }

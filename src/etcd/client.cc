@@ -79,15 +79,15 @@ Task<> ask_health(Gateway& member, Client::MemberHealth& health) {
     health.learner = status.value("isLearner", false);
     health.voting = !health.learner && leader != 0;
     if (health.learner) {
-      health.trouble = "it is catching up, and has no vote yet";
+      health.last_error = "it is catching up, and has no vote yet";
     } else if (leader == 0) {
-      health.trouble = "it knows of no leader";
+      health.last_error = "it knows of no leader";
     } else if (status.contains("errors")) {
-      health.trouble = status["errors"].dump();
+      health.last_error = status["errors"].dump();
     }
-    health.healthy = health.trouble.empty();
+    health.healthy = health.last_error.empty();
   } catch (const std::exception& failure) {
-    health.trouble = failure.what();
+    health.last_error = failure.what();
   }
 }
 
@@ -167,7 +167,7 @@ Task<> Client::watch(Revision after, Duration silence,
 
 Task<std::vector<Client::MemberHealth>> Client::health() {
   std::vector<MemberHealth> health(members_.size());
-  Group asking;
+  TaskGroup asking;
   for (size_t i = 0; i < members_.size(); ++i) asking.start(ask_health(*members_[i], health[i]));
   co_await asking.join();
   co_return health;

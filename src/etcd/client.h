@@ -77,8 +77,8 @@ class Client {
     bool voting = false;   // it answers, has a vote, and knows of a leader
     bool healthy = false;  // and has raised no alarm
     bool leader = false;
-    bool learner = false;  // it is rejoining
-    std::string trouble;   // why it is not healthy
+    bool learner = false;    // it is rejoining
+    std::string last_error;  // why it is not healthy
     Revision revision = 0;
     uint64_t database_bytes = 0;
   };

@@ -52,7 +52,7 @@ Task<std::unique_ptr<Gateway::Link>> Gateway::connect(Time deadline) {
 }
 
 Task<Json> Gateway::call(std::string path, std::string request, Time deadline) {
-  const Gate::Pass pass = co_await links_.enter();
+  const Semaphore::Permit permit = co_await links_.acquire();
   if (now() >= deadline) throw Error(Error::kUnknown, "the store's member {} is too busy", name_);
   http::response_parser<http::string_body> parser;
   parser.body_limit(kMaxReply);

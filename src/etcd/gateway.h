@@ -42,7 +42,7 @@ class Gateway {
   net::Credentials& credentials_;
   const std::string name_;
   const std::string address_;
-  Gate links_{kMaxLinks};
+  Semaphore links_{kMaxLinks};
   std::vector<std::unique_ptr<Link>> idle_;
 };
 

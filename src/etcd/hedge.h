@@ -22,7 +22,8 @@ class Hedge {
     for (size_t tries = 0; !race->over() && now() < deadline; ++tries) {
       if (tries > 0 && tries % servers_ == 0) {
         if (tries > servers_) slow *= 2;  // all are in trouble, and more requests would add to it
-        co_await race->news.until([&] { return race->over(); }, std::min(deadline, now() + kRest));
+        co_await race->news.until([&] { return race->over(); },
+                                  std::min(deadline, now() + kRetryDelay));
         if (race->over()) break;
       }
       const size_t server = (first + tries) % servers_;
@@ -32,21 +33,21 @@ class Hedge {
                                 std::min(deadline, now() + slow));
     }
     if (race->refusal) throw Error(*race->refusal);
-    if (!race->answer) throw Error(Error::kUnknown, "{}", race->trouble);
+    if (!race->answer) throw Error(Error::kUnknown, "{}", race->last_error);
     preferred_ = race->winner;
     co_return std::move(*race->answer);
   }
 
  private:
-  static constexpr Duration kRest = 100ms;
+  static constexpr Duration kRetryDelay = 100ms;
 
   template <typename Answer>
   struct Race {
     std::optional<Answer> answer;
     std::optional<Error> refusal;
     size_t winner = 0;
-    std::string trouble = "no answer in time";
-    Signal news;
+    std::string last_error = "no answer in time";
+    CondVar news;
 
     bool over() const { return answer || refusal; }
   };
@@ -64,7 +65,7 @@ class Hedge {
       const bool refused =
           kind == Error::kInvalid || kind == Error::kNotFound || kind == Error::kDenied;
       if (refused && !race->over()) race->refusal = error;
-      race->trouble = error.what();
+      race->last_error = error.what();
       *failed = true;
     }
     race->news.notify();

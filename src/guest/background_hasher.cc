@@ -5,13 +5,13 @@
 namespace gangway::guest {
 namespace {
 
-constexpr int kRestPerScanCost = 200;  // so scans take half a percent of one core
-constexpr Duration kMinRest = 2s;
-constexpr Duration kMaxRest = 20s;     // which it grows to while nothing costly forces more
+constexpr int kDelayPerScanCost = 200;  // so scans take half a percent of one core
+constexpr Duration kMinDelay = 2s;
+constexpr Duration kMaxDelay = 20s;    // which it grows to while nothing costly forces more
 constexpr size_t kPagesInTurn = 2048;  // for which a move may have to wait
 
 Task<> hash_cold_pages(LocalGuest& guest) {
-  Gate::Pass pass = co_await guest.lock();
+  Semaphore::Permit pass = co_await guest.lock();
   if (guest.retired()) co_return;
   PageTracker& tracker = guest.tracker();
   tracker.age_write_counts();
@@ -30,11 +30,12 @@ Task<> hash_cold_pages(LocalGuest& guest) {
 }  // namespace
 
 Task<> hash_in_background(std::shared_ptr<LocalGuest> guest) {
-  for (Duration rest = kMinRest; !guest->retired(); rest = std::min(rest + rest / 4, kMaxRest)) {
+  for (Duration delay = kMinDelay; !guest->retired();
+       delay = std::min(delay + delay / 4, kMaxDelay)) {
     // The agent deals with a guest that has died.
-    if (co_await attempt(hash_cold_pages(*guest)) && !guest->process().is_alive()) break;
+    if (co_await try_await(hash_cold_pages(*guest)) && !guest->vmm().is_alive()) break;
     co_await guest->wait_until_retired(
-        now() + std::max(rest, kRestPerScanCost * guest->tracker().scan_cost()));
+        now() + std::max(delay, kDelayPerScanCost * guest->tracker().scan_cost()));
   }
 }
 

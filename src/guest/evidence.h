@@ -3,8 +3,8 @@
 // may call; every call blocks.
 #pragma once
 
-#include "guest/guest.h"
 #include "guest/procfs.h"
+#include "guest/vmm.h"
 
 namespace gangway::guest {
 

@@ -13,26 +13,26 @@ constexpr size_t kPagesInBatch = 128;
 }  // namespace
 
 LocalGuest::LocalGuest(proto::GuestDefinition definition, InstanceId instance,
-                       std::unique_ptr<Guest> process, bool empty)
+                       std::unique_ptr<Vmm> vmm, bool empty)
     : definition_(std::move(definition)),
       isolated_tenant_(definition_.isolated() ? "tenant " + definition_.tenant() : ""),
       instance_(instance),
-      process_(std::move(process)),
-      memory_(process_->memory()),
+      vmm_(std::move(vmm)),
+      memory_(vmm_->memory()),
       table_(memory_.size() / kPageSize),
-      tracker_(*process_, table_, /*all_stale=*/!empty) {}
+      tracker_(*vmm_, table_, /*all_stale=*/!empty) {}
 
 LocalGuest::~LocalGuest() {
   // Unmapping gigabytes would stop the loop for as long as a pause.
-  spawn("unmapping a guest", [](std::unique_ptr<Guest> process) -> Task<> {
-    co_await blocking().run([&] { process.reset(); });
-  }(std::move(process_)));
+  spawn("unmapping a guest", [](std::unique_ptr<Vmm> vmm) -> Task<> {
+    co_await blocking().run([&] { vmm.reset(); });
+  }(std::move(vmm_)));
 }
 
 Task<std::vector<PageNumber>> LocalGuest::sweep(Priority priority,
-                                                page::Table::Checkpoint checkpoint) {
+                                                page::DigestTable::Checkpoint checkpoint) {
   const auto is_hole = [this](PageNumber begin, PageNumber end) {
-    return process_->is_hole({begin, end});
+    return vmm_->is_hole({begin, end});
   };
   return table_.sweep(memory_, priority, {is_hole, std::move(checkpoint)});
 }
@@ -44,10 +44,10 @@ Task<double> LocalGuest::measure_read_bytes_per_second() {
   constexpr double kParallelEfficiency = 0.5;
   const auto fastest_sample = [&] {
     double fastest = 0;
-    for (size_t stretch = 0; stretch < stretches(); stretch += (stretches() - 1) / kSamples + 1) {
-      const PageNumber begin = stretch * page::Table::kPagesInStretch;
-      const PageNumber end = std::min(begin + page::Table::kPagesInStretch, pages());
-      if (process_->is_hole({begin, end})) continue;
+    for (size_t chunk = 0; chunk < chunks(); chunk += (chunks() - 1) / kSamples + 1) {
+      const PageNumber begin = chunk * page::DigestTable::kPagesInChunk;
+      const PageNumber end = std::min(begin + page::DigestTable::kPagesInChunk, pages());
+      if (vmm_->is_hole({begin, end})) continue;
       const Time began = now();
       for (PageNumber page = begin; page < end; ++page) {
         page::tag_of(page::page_at(memory_, page).data());
@@ -64,9 +64,9 @@ Task<double> LocalGuest::measure_read_bytes_per_second() {
 Task<size_t> LocalGuest::count_pages_in_use() {
   co_return co_await compute().run([&] {
     size_t count = 0;
-    for (size_t begin = 0; begin < pages(); begin += page::Table::kPagesInStretch) {
-      const PageNumber end = std::min(begin + page::Table::kPagesInStretch, pages());
-      if (!process_->is_hole({static_cast<PageNumber>(begin), end})) count += end - begin;
+    for (size_t begin = 0; begin < pages(); begin += page::DigestTable::kPagesInChunk) {
+      const PageNumber end = std::min(begin + page::DigestTable::kPagesInChunk, pages());
+      if (!vmm_->is_hole({static_cast<PageNumber>(begin), end})) count += end - begin;
     }
     return count;
   });
@@ -80,7 +80,7 @@ Task<std::vector<PageNumber>> LocalGuest::rehash(std::span<const PageNumber> pag
     // To read memory that the guest has never touched would make the kernel provide it.
     const PageRange span{pages[begin], pages[end - 1] + 1};
     if (span.end - span.begin == end - begin && table_.is_zero(span.begin, span.end) &&
-        process_->is_hole(span)) {
+        vmm_->is_hole(span)) {
       return;
     }
     // The digest and the tag must come from the same bytes, which the guest cannot touch.
@@ -107,52 +107,52 @@ void LocalGuest::place(PageNumber page, Bytes content, const page::Hashes& hashe
   table_.set(page, hashes);
 }
 
-std::vector<uint32_t> LocalGuest::blank_stretches() const {
-  std::vector<uint32_t> blank;
-  for (uint32_t stretch = 0; stretch < stretches(); ++stretch) {
-    const size_t begin = stretch * page::Table::kPagesInStretch;
-    const size_t end = std::min(begin + page::Table::kPagesInStretch, pages());
+std::vector<uint32_t> LocalGuest::zero_chunks() const {
+  std::vector<uint32_t> zero_chunks;
+  for (uint32_t chunk = 0; chunk < chunks(); ++chunk) {
+    const size_t begin = chunk * page::DigestTable::kPagesInChunk;
+    const size_t end = std::min(begin + page::DigestTable::kPagesInChunk, pages());
     bool known = table_.is_zero(begin, end);
     for (size_t page = begin; known && page < end; ++page) known = !is_stale(page);
-    if (known) blank.push_back(stretch);
+    if (known) zero_chunks.push_back(chunk);
   }
-  return blank;
+  return zero_chunks;
 }
 
-Task<> LocalGuest::fault_in(std::vector<uint32_t> blank, size_t first) {
-  constexpr size_t kStretch = page::Table::kPagesInStretch;
-  constexpr size_t kStretchesInJob = 4;
+Task<> LocalGuest::prefault(std::vector<uint32_t> zero_chunks, size_t first) {
+  constexpr size_t kChunk = page::DigestTable::kPagesInChunk;
+  constexpr size_t kChunksInJob = 4;
   // A thread provides 0.4 GB/s or more. Three cores in eight stay ahead of the pages that the
   // others can take in; more took the cores that those need (journal/transfer.md).
   const size_t lane_count =
       std::max<size_t>(std::min(memory_.size() / kGiB, populating().max_threads()), 1);
   const auto self = shared_from_this();
-  const auto provide = [&](size_t begin, size_t end) {
+  const auto populate = [&](size_t begin, size_t end) {
     for (size_t step = begin; step < end; ++step) {
-      const size_t stretch = (first + step) % stretches();
-      if (std::ranges::binary_search(blank, stretch)) continue;
-      const PageNumber page = stretch * kStretch;
-      if (!process_->provide({page, static_cast<PageNumber>(std::min(page + kStretch, pages()))})) {
+      const size_t chunk = (first + step) % chunks();
+      if (std::ranges::binary_search(zero_chunks, chunk)) continue;
+      const PageNumber page = chunk * kChunk;
+      if (!vmm_->populate({page, static_cast<PageNumber>(std::min(page + kChunk, pages()))})) {
         throw Error(Error::kNoRoom, "this host has no memory left for {}", name());
       }
     }
   };
   size_t next = 0;
-  Group lanes;
+  TaskGroup lanes;
   for (size_t lane = 0; lane < lane_count; ++lane) {
     lanes.start([&]() -> Task<> {
-      while (next < stretches() && !retired_) {
+      while (next < chunks() && !retired_) {
         const size_t begin = next;
-        const size_t end = next = std::min(begin + kStretchesInJob, stretches());
-        co_await populating().run([&] { provide(begin, end); });
+        const size_t end = next = std::min(begin + kChunksInJob, chunks());
+        co_await populating().run([&] { populate(begin, end); });
       }
     });
   }
   co_await lanes.join();
 }
 
-void LocalGuest::hash_ahead() {
-  if (std::exchange(hashing_ahead_, true)) return;
+void LocalGuest::note_running() {
+  if (std::exchange(has_run_here_, true)) return;
   spawn("hashing " + name(), hash_in_background(shared_from_this()));
 }
 

@@ -1,17 +1,18 @@
 #pragma once
 
 #include "base/ids.h"
-#include "guest/guest.h"
 #include "guest/page_tracker.h"
-#include "page/table.h"
+#include "guest/vmm.h"
+#include "page/digest_table.h"
 
 namespace gangway::guest {
 
 // One instance on this host, with the hashes and the dirty state of its pages. Loop only.
 class LocalGuest : public std::enable_shared_from_this<LocalGuest> {
  public:
-  // A copy that was started empty is known to be all zeros. Of any other, nothing is known yet.
-  LocalGuest(proto::GuestDefinition definition, InstanceId instance, std::unique_ptr<Guest> process,
+  // An instance that was started empty is known to be all zeros. Of any other, nothing is known
+  // yet.
+  LocalGuest(proto::GuestDefinition definition, InstanceId instance, std::unique_ptr<Vmm> vmm,
              bool empty);
   ~LocalGuest();
 
@@ -19,15 +20,15 @@ class LocalGuest : public std::enable_shared_from_this<LocalGuest> {
   const std::string& name() const { return definition_.name(); }
   std::string_view isolated_tenant() const { return isolated_tenant_; }  // empty if it may share
   InstanceId instance() const { return instance_; }
-  Guest& process() { return *process_; }
+  Vmm& vmm() { return *vmm_; }
   MutableBytes memory() const { return memory_; }
   size_t pages() const { return table_.size(); }
-  size_t stretches() const { return (pages() - 1) / page::Table::kPagesInStretch + 1; }
+  size_t chunks() const { return (pages() - 1) / page::DigestTable::kPagesInChunk + 1; }
 
   // While the guest runs here, a caller must hold this lock to use the table or any method below.
-  Task<Gate::Pass> lock() { return lock_.enter(); }
+  Task<Semaphore::Permit> lock() { return lock_.acquire(); }
   bool leaving = false;  // a move holds the lock, and will for long
-  page::Table& table() { return table_; }
+  page::DigestTable& table() { return table_; }
 
   PageTracker& tracker() { return tracker_; }
 
@@ -40,8 +41,9 @@ class LocalGuest : public std::enable_shared_from_this<LocalGuest> {
 
   // Reads all memory, and returns the pages that differ from the table. It does not rely on dirty
   // tracking.
-  Task<std::vector<PageNumber>> sweep(Priority priority, page::Table::Checkpoint checkpoint = {});
-  // How fast an urgent sweep would read on this host, judging by a few stretches on one thread.
+  Task<std::vector<PageNumber>> sweep(Priority priority,
+                                      page::DigestTable::Checkpoint checkpoint = {});
+  // How fast an urgent sweep would read on this host, judging by a few chunks on one thread.
   Task<double> measure_read_bytes_per_second();
   // A limit under which a move has lately failed again and again to read all memory in its pauses.
   struct MissedLimit {
@@ -49,21 +51,21 @@ class LocalGuest : public std::enable_shared_from_this<LocalGuest> {
     Time at{};
   };
   MissedLimit missed_limit;
-  Task<size_t> count_pages_in_use();  // all but those of stretches that a sweep skips as holes
+  Task<size_t> count_pages_in_use();  // all but those of chunks that a sweep skips as holes
   // Hashes these pages (ascending) again, and returns those whose content has changed.
   Task<std::vector<PageNumber>> rehash(std::span<const PageNumber> pages, Pool& pool,
                                        Priority priority);
   // Writes pages that have been hashed into the guest. Any thread, for different pages.
   void place(PageNumber page, Bytes content, const page::Hashes& hashes);
-  // The stretches that held only zeros when they were last hashed, in order.
-  std::vector<uint32_t> blank_stretches() const;
+  // The chunks that held only zeros when they were last hashed, in order.
+  std::vector<uint32_t> zero_chunks() const;
   // Makes the kernel allocate all chunks except `zero_chunks`, so that neither a move nor its pause
   // waits for memory. It goes from chunk `first` to the end, and then continues from the beginning.
-  Task<> fault_in(std::vector<uint32_t> blank = {}, size_t first = 0);
+  Task<> prefault(std::vector<uint32_t> zero_chunks = {}, size_t first = 0);
 
-  // Starts hash_in_background(), which goes on until retire().
-  void hash_ahead();
-  bool is_hashing_ahead() const { return hashing_ahead_; }  // so: it has run here
+  // Notes that the guest has resumed here, and starts hash_in_background() until retire().
+  void note_running();
+  bool has_run_here() const { return has_run_here_; }
   void retire();
   bool retired() const { return retired_; }
   Task<bool> wait_until_retired(Time deadline);
@@ -72,14 +74,14 @@ class LocalGuest : public std::enable_shared_from_this<LocalGuest> {
   const proto::GuestDefinition definition_;
   const std::string isolated_tenant_;
   const InstanceId instance_;
-  std::unique_ptr<Guest> process_;
+  std::unique_ptr<Vmm> vmm_;
   const MutableBytes memory_;
-  Gate lock_;
-  page::Table table_;
+  Semaphore lock_;
+  page::DigestTable table_;
   PageTracker tracker_;
-  bool hashing_ahead_ = false;
+  bool has_run_here_ = false;
   bool retired_ = false;
-  Signal retiring_;
+  CondVar retiring_;
 };
 
 }  // namespace gangway::guest

@@ -25,17 +25,17 @@ void MemoryVerifier::note_doubt(Doubt doubt) {
 Task<> MemoryVerifier::inspect(Priority priority) {
   if (!guest_.tracker().uses_kernel()) note_doubt("the kernel does not track its writes");
   if (doubt_) co_return;
-  note_doubt(co_await blocking().run([&] { return guest_.process().inspect(stage_); }, priority));
+  note_doubt(co_await blocking().run([&] { return guest_.vmm().inspect(stage_); }, priority));
   if (watch_) note_doubt(watch_->doubt());
 }
 
 Task<Duration> MemoryVerifier::quiesce() {
   if (!doubt_ && !watch_) {
-    watch_ = co_await blocking().run([&] { return guest_.process().watch_access(); });
+    watch_ = co_await blocking().run([&] { return guest_.vmm().watch_access(); });
   }
   // A page that is pinned after the inspection loses its protection. No scan may protect it again
   // before the quiet stop, or the pin would go unnoticed.
-  const Gate::Pass no_scans = co_await guest_.tracker().hold_scans();
+  const Semaphore::Permit no_scans = co_await guest_.tracker().hold_scans();
   co_await inspect(Priority::kNormal);
   if (!watch_) note_doubt("its hypervisor offers no evidence");
   if (doubt_) co_return Duration();
@@ -43,7 +43,7 @@ Task<Duration> MemoryVerifier::quiesce() {
   Duration stop{};
   const auto wait_for_io = [&] {
     const Time began = now();
-    const bool quiet = guest_.process().quiesce();
+    const bool quiet = guest_.vmm().quiesce();
     stop = now() - began;
     return quiet;
   };
@@ -80,7 +80,7 @@ Task<Pages> MemoryVerifier::check_in_pause(const std::function<void()>& after_sc
     after_scan();
   };
   Pages differing;
-  Group both;
+  TaskGroup both;
   both.start(scan());
   both.start([&]() -> Task<> {
     co_await inspect(Priority::kUrgent);
@@ -106,7 +106,7 @@ Task<> MemoryVerifier::check_before_loading() {
 Task<Pages> MemoryVerifier::check_after_loading() {
   stage_ = Stage::kAfterLoading;
   const bool has_read_all = doubt_.has_value();
-  Group both;
+  TaskGroup both;
   both.start(guest_.tracker().scan(Priority::kUrgent));
   both.start(inspect(Priority::kUrgent));
   co_await both.join();

@@ -2,8 +2,8 @@
 
 #include <fmt/format.h>
 
-#include "guest/instance.h"
 #include "guest/procfs.h"
+#include "guest/vmm_process.h"
 
 namespace gangway::guest {
 
@@ -14,7 +14,7 @@ std::optional<pid_t> find_orphan(const Path& directory) {
   for (const pid_t pid : procfs::all_processes()) {
     std::error_code ignored;  // it has ended, or belongs to a user that guests cannot run as
     const std::string target = std::filesystem::read_symlink(
-        fmt::format("/proc/{}/fd/{}", pid, Instance::kMemoryDescriptor), ignored);
+        fmt::format("/proc/{}/fd/{}", pid, VmmProcess::kMemoryDescriptor), ignored);
     if (target.find(memory) != std::string::npos) return pid;
     // The daemon itself may still have mapped the memory of a guest that has ended.
     if (procfs::shares_our_memory(pid)) continue;

@@ -10,13 +10,14 @@ constexpr Duration kFaultCost = 2us;  // to the guest, for the first write to a 
 
 }  // namespace
 
-PageTracker::PageTracker(Guest& process, const page::Table& table, bool all_stale)
-    : process_(process), table_(table), reported_(table.size()), write_counts_(table.size()) {
+PageTracker::PageTracker(Vmm& vmm, const page::DigestTable& table, bool all_stale)
+    : vmm_(vmm), table_(table), reported_(table.size()), write_counts_(table.size()) {
   stale_.resize(table.size(), all_stale);
 }
 
 Task<> PageTracker::scan(Priority priority) {
-  const Gate::Pass pass = co_await scanning_.enter();  // or one could miss what the other has taken
+  const Semaphore::Permit permit =
+      co_await scanning_.acquire();  // or one could miss what the other has taken
   const Time began = now();
   Duration cost{};
   const std::vector<PageRange> dirty = co_await take_dirty(priority, cost);
@@ -42,7 +43,7 @@ Task<> PageTracker::scan(Priority priority) {
 Task<std::vector<PageRange>> PageTracker::take_dirty(Priority priority, Duration& cost) {
   // The first call may wait for the process to come up, so it runs alone, on a thread that may
   // block.
-  if (!scanned_at_) co_await blocking().run([&] { process_.take_dirty({0, 0}); }, priority);
+  if (!scanned_at_) co_await blocking().run([&] { vmm_.take_dirty({0, 0}); }, priority);
 
   std::mutex mutex;
   std::vector<PageRange> dirty;
@@ -50,25 +51,23 @@ Task<std::vector<PageRange>> PageTracker::take_dirty(Priority priority, Duration
   const auto take = [&](size_t begin, size_t end) {
     const Time began = now();
     const auto part =
-        process_.take_dirty({static_cast<PageNumber>(begin), static_cast<PageNumber>(end)});
+        vmm_.take_dirty({static_cast<PageNumber>(begin), static_cast<PageNumber>(end)});
     const std::lock_guard lock(mutex);
     cost += now() - began;
     tracked &= part.has_value();
     if (part) dirty.insert(dirty.end(), part->begin(), part->end());
   };
   const auto error =
-      co_await attempt(compute().for_slices(table_.size(), kPagesInScan, take, priority));
+      co_await try_await(compute().for_slices(table_.size(), kPagesInScan, take, priority));
   // A scan that failed has taken reports that nobody will see.
   uses_kernel_ &= tracked && !error;
   if (error) throw Error(*error);
   if (tracked || !scanned_at_) co_return dirty;
 
   const Time began = now();
-  const auto is_hole = [&](PageNumber begin, PageNumber end) {
-    return process_.is_hole({begin, end});
-  };
+  const auto is_hole = [&](PageNumber begin, PageNumber end) { return vmm_.is_hole({begin, end}); };
   dirty.clear();
-  for (const PageNumber page : co_await table_.sweep(process_.memory(), priority, {is_hole})) {
+  for (const PageNumber page : co_await table_.sweep(vmm_.memory(), priority, {is_hole})) {
     dirty.push_back({page, page + 1});
   }
   cost = (now() - began) * static_cast<int64_t>(sweeping().max_threads());

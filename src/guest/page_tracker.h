@@ -1,7 +1,7 @@
 #pragma once
 
-#include "guest/guest.h"
-#include "page/table.h"
+#include "guest/vmm.h"
+#include "page/digest_table.h"
 
 namespace gangway::guest {
 
@@ -9,13 +9,13 @@ namespace gangway::guest {
 class PageTracker {
  public:
   // Both must outlive it. With `all_stale`, no page has been hashed yet.
-  PageTracker(Guest& process, const page::Table& table, bool all_stale);
+  PageTracker(Vmm& vmm, const page::DigestTable& table, bool all_stale);
 
   // Notes the pages that have been written since the last scan. If the kernel cannot track writes,
   // it reads all memory instead.
   Task<> scan(Priority priority);
   // No scan runs while the result is held.
-  Task<Gate::Pass> hold_scans() { return scanning_.enter(); }
+  Task<Semaphore::Permit> hold_scans() { return scanning_.acquire(); }
   bool uses_kernel() const { return scanned_at_ && uses_kernel_; }
 
   // A stale page may have been written since it was hashed.
@@ -42,9 +42,9 @@ class PageTracker {
 
   Task<std::vector<PageRange>> take_dirty(Priority priority, Duration& cost);
 
-  Guest& process_;
-  const page::Table& table_;
-  Gate scanning_;
+  Vmm& vmm_;
+  const page::DigestTable& table_;
+  Semaphore scanning_;
   bool uses_kernel_ = true;
   page::PageSet stale_;
   page::PageSet reported_;

@@ -28,14 +28,14 @@ namespace gangway::guest {
 namespace {
 
 constexpr size_t kStackSize = 64 * kKiB;
-constexpr size_t kMostDescriptors = 16;
+constexpr size_t kMaxDescriptors = 16;
 
 // All that the two clones need, prepared beforehand, and what they report back.
 struct Plan {
   char** arguments;
   char** environment;
   int record;
-  int descriptors[kMostDescriptors];  // by the number that each is to have
+  int descriptors[kMaxDescriptors];  // by the number that each is to have
   int descriptor_count;
   uint8_t* stack;
   sock_fprog filter;
@@ -66,7 +66,7 @@ GANGWAY_BEFORE_EXEC int become_guest(void* argument) {
   syscall(SYS_ioctl, syscall(SYS_openat, AT_FDCWD, "/dev/tty", O_RDWR | O_CLOEXEC), TIOCNOTTY);
 
   // By way of higher numbers, since one may stand where another has to go.
-  long moved[kMostDescriptors];
+  long moved[kMaxDescriptors];
   for (int i = 0; i < plan.descriptor_count; ++i) {
     moved[i] = syscall(SYS_fcntl, plan.descriptors[i], F_DUPFD, plan.descriptor_count);
   }
@@ -157,7 +157,7 @@ Spawned spawn(const Launch& launch, const File& record) {
             3,
             stacks.data(),
             {static_cast<uint16_t>(filter.size()), filter.data()}};
-  GANGWAY_CHECK(3 + launch.descriptors.size() <= kMostDescriptors);
+  GANGWAY_CHECK(3 + launch.descriptors.size() <= kMaxDescriptors);
   for (const int each : launch.descriptors) plan.descriptors[plan.descriptor_count++] = each;
 
   sigset_t all, before;

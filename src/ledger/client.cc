@@ -7,11 +7,11 @@ namespace {
 
 // When to ask a second control host. Every copy of a call, and its reply, crosses the uplink.
 constexpr Duration kSlowForGuest = 100ms;
-constexpr Duration kSlowForLead = 200ms;
+constexpr Duration kSlowForLeader = 200ms;
 constexpr Duration kSlowOtherwise = 1s;
 // A dispute lasts until an administrator acts, and callers repeat a call that got no answer at
 // once.
-constexpr Duration kRestInDispute = 1s;
+constexpr Duration kDelayInDispute = 1s;
 
 std::string describe_dispute(const proto::StoreMark& found, const proto::StoreMark& seen) {
   return fmt::format(
@@ -51,7 +51,7 @@ Task<Reply> Client::call(Request request, Duration slow, Duration timeout) {
   }
   note(stamp, mark);
   if (!stamp.disputed()) co_return std::move(answer.body);
-  co_await sleep(std::min(timeout, kRestInDispute));
+  co_await sleep(std::min(timeout, kDelayInDispute));
   throw Error(Error::kUnknown, "{}", describe_dispute(stamp.latest(), mark));
 }
 
@@ -82,8 +82,8 @@ Task<std::optional<proto::GuestRecord>> Client::change(proto::ChangeGuest change
   co_return std::move(*reply.mutable_record());
 }
 
-Task<> Client::account_for(proto::AccountForMove account) {
-  co_await call<proto::Done>(std::move(account), kSlowOtherwise, kTimeout);
+Task<> Client::send_stats(proto::ReportMoveStats stats) {
+  co_await call<proto::Done>(std::move(stats), kSlowOtherwise, kTimeout);
 }
 
 Task<> Client::register_host(proto::HostRecord host) {
@@ -100,26 +100,26 @@ Task<proto::HostRecord> Client::check_in() {
   co_return (co_await call<proto::Registration>(proto::CheckIn(), kSlowOtherwise, kTimeout)).host();
 }
 
-Task<proto::Duties> Client::duties() {
-  proto::ListDuties request;
+Task<proto::HostAssignments> Client::assignments() {
+  proto::ListAssignments request;
   for (const std::string& gang : stored_gangs()) request.add_gangs(gang);
-  return call<proto::Duties>(std::move(request), kSlowOtherwise, kTimeout);
+  return call<proto::HostAssignments>(std::move(request), kSlowOtherwise, kTimeout);
 }
 
 Task<proto::GangAccess> Client::check_gang(std::string gang) {
   proto::CheckGang request;
   request.set_gang(std::move(gang));
-  return call<proto::GangAccess>(std::move(request), kSlowForLead, kTimeout);
+  return call<proto::GangAccess>(std::move(request), kSlowForLeader, kTimeout);
 }
 
 Task<std::string> Client::vault_key(std::string gang) {
   proto::GetVaultKey request;
   request.set_gang(std::move(gang));
-  co_return (co_await call<proto::VaultKey>(request, kSlowForLead, kTimeout)).rack_key();
+  co_return (co_await call<proto::VaultKey>(request, kSlowForLeader, kTimeout)).rack_key();
 }
 
-Task<proto::Lead> Client::contest_lead(proto::ContestLead contest, Duration timeout) {
-  return call<proto::Lead>(std::move(contest), kSlowForLead, timeout);
+Task<proto::Leader> Client::elect_leader(proto::ElectLeader election, Duration timeout) {
+  return call<proto::Leader>(std::move(election), kSlowForLeader, timeout);
 }
 
 }  // namespace gangway::ledger

@@ -32,19 +32,20 @@ class Client {
   // The guest's record afterwards, or nothing if there is no such guest.
   Task<std::optional<proto::GuestRecord>> change(proto::ChangeGuest change,
                                                  Duration timeout = kTimeout);
-  Task<> account_for(proto::AccountForMove account);
+  Task<> send_stats(proto::ReportMoveStats stats);
   Task<> register_host(proto::HostRecord host);
   Task<proto::HostRecord> check_in();  // this host's record, perhaps stale; empty if it has none
-  Task<proto::Duties> duties();
+  Task<proto::HostAssignments> assignments();
   Task<proto::GangAccess> check_gang(std::string gang);
   Task<std::string> vault_key(std::string gang);
-  Task<proto::Lead> contest_lead(proto::ContestLead contest, Duration timeout = kTimeout);
+  Task<proto::Leader> elect_leader(proto::ElectLeader election, Duration timeout = kTimeout);
 
   bool has_mark() const { return mark_.get().store() != 0; }
 
   // Called when another store answers than before, and when a dispute begins or ends.
   std::function<void()> on_store_changed = [] {};
-  // The gangs of which this host has logs. duties() lists as open those that the store never knew.
+  // The gangs of which this host has logs. assignments() lists as open those that the store never
+  // knew.
   std::function<std::set<std::string>()> stored_gangs = [] { return std::set<std::string>(); };
 
  private:

@@ -1,7 +1,7 @@
 #include "ledger/disputes.h"
 
-#include "ledger/attempt.h"
 #include "ledger/client.h"
+#include "ledger/optimistic_update.h"
 
 namespace gangway::ledger {
 namespace {
@@ -27,17 +27,17 @@ Task<bool> check_mark(Ledger& ledger, const net::Identity& caller, const proto::
   if (included && (!is_check_in || ledger.disputes.find(caller.name) == nullptr)) co_return true;
 
   bool accepted = false;
-  co_await Attempt::run(ledger.lineage, [&](Attempt& attempt) {
-    const auto [known, revision] = attempt.read(ledger.disputes, caller.name);
+  co_await OptimisticUpdate::run(ledger.lineage, [&](OptimisticUpdate& update) {
+    const auto [known, revision] = update.read(ledger.disputes, caller.name);
     const bool is_known = revision != 0 && same(known.mark(), mark);
     accepted = is_known && known.accepted();
     if (included && revision != 0) {
-      ledger.disputes.erase(attempt.transaction, caller.name, revision);
+      ledger.disputes.erase(update.transaction, caller.name, revision);
     } else if (!included && !is_known) {
       proto::DisputeRecord dispute;
       dispute.set_rack(caller.rack);
       *dispute.mutable_mark() = mark;
-      ledger.disputes.put(attempt.transaction, caller.name, revision, dispute);
+      ledger.disputes.put(update.transaction, caller.name, revision, dispute);
     }
   });
   co_return included || accepted;
@@ -66,7 +66,7 @@ bool is_on_probation(const Ledger& ledger) {
   const auto was_found = [&](const auto& guest) {
     return guest.second.revision < ledger.lineage.opened_revision();
   };
-  const bool is_loading = ledger.replica.revision() < ledger.lineage.opened_revision();
+  const bool is_loading = ledger.cache.revision() < ledger.lineage.opened_revision();
   return now() < ledger.lineage.opened_at() + kProbation &&
          (is_loading || std::ranges::any_of(ledger.guests.all(), was_found));
 }

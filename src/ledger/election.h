@@ -10,13 +10,13 @@ namespace gangway::ledger {
 // Loop only.
 class Election {
  public:
-  static constexpr Duration kPulse = 250ms;
-  static constexpr Duration kPatience = 1500ms;
+  static constexpr Duration kHeartbeatInterval = 250ms;
+  static constexpr Duration kTimeout = 1500ms;
 
   Election(Ledger& ledger, proto::CoordinatorRecord self);
   void start();
 
-  // Waits until this host is the coordinator. The replica then holds all that any earlier
+  // Waits until this host is the coordinator. The cache then holds all that any earlier
   // coordinator wrote.
   Task<Term> win();
   // This host's term, if as far as it knows it is the coordinator.
@@ -30,17 +30,17 @@ class Election {
   Task<> take_over(Term term, etcd::Transaction grounds);
 
   // Returns when this host's heartbeat last failed, or was slow.
-  Time last_stumble() const;
+  Time last_slow_heartbeat() const;
 
  private:
   Task<> take_part();
-  Task<> beat(Term term);
+  Task<> send_heartbeat(Term term);
   Task<> stand();
 
   Ledger& ledger_;
   proto::CoordinatorRecord self_;
   std::optional<Time> beating_since_;
-  Time last_stumble_;
+  Time last_slow_heartbeat_;
 };
 
 }  // namespace gangway::ledger

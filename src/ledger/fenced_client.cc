@@ -72,7 +72,7 @@ Task<RunDecision> FencedLedgerClient::await_outcome(const Handover& handover) {
     const auto ask = [&]() -> Task<> {
       record = co_await retry_until_answered(abort ? *abort : handover.request());
     };
-    if (const auto refusal = co_await attempt(ask())) {
+    if (const auto refusal = co_await try_await(ask())) {
       spdlog::error("the ledger refused to decide a move: {}: guest={}", refusal->what(),
                     handover.request().guest());
       if (abort) co_await sleep(1s);
@@ -107,7 +107,7 @@ Task<> FencedLedgerClient::save_epochs() {
   std::string text;
   for (const auto& [guest, seen] : saved)
     text += fmt::format("{} {} {}\n", guest, seen.first, seen.second);
-  const auto error = co_await attempt(blocking().run([&] { replace_file(epochs_file_, text); }));
+  const auto error = co_await try_await(blocking().run([&] { replace_file(epochs_file_, text); }));
   saving_ = error || saved != epochs_;
   if (saving_) spawn("saving guests' epochs", save_epochs());
 }

@@ -49,26 +49,26 @@ proto::ChangeGuest checked_request(std::string guest, MoveId move,
   return change;
 }
 
-bool Handover::seal() {
-  sealed_ = sealed_ || !abort_;
-  return sealed_;
+bool Handover::mark_root_sent() {
+  root_sent_ = root_sent_ || !abort_;
+  return root_sent_;
 }
 
 bool Handover::verified(proto::Image image) {
-  if (!seal()) return false;
+  if (!mark_root_sent()) return false;
   image_ = std::move(image);
   return true;
 }
 
-void Handover::give_up(proto::MoveRecord::Blame blame, std::string reason) {
+void Handover::give_up(proto::MoveRecord::AbortCause abort_cause, std::string reason) {
   if (abort_) return;
   abort_.emplace();
-  abort_->set_blame(blame);
+  abort_->set_abort_cause(abort_cause);
   abort_->set_reason(std::move(reason));
 }
 
 RunDecision Handover::local_decision() const {
-  if (sealed_ || !abort_) return RunDecision::kWait;
+  if (root_sent_ || !abort_) return RunDecision::kWait;
   return is_source() ? RunDecision::kRun : RunDecision::kEnd;
 }
 
@@ -89,9 +89,9 @@ proto::ChangeGuest Handover::request() const {
 
 RunDecision Handover::on_answer(const std::optional<proto::GuestRecord>& record) const {
   // A deletion shows as a DELETING record, so a store that has none has lost it. If the root has
-  // been sent, the source's copy may be the only one or a second one, and nobody can say which.
+  // been sent, the source's instance may be the only one or a second one, and nobody can say which.
   if (!record && !is_source()) return RunDecision::kEnd;
-  if (!record) return sealed_ ? RunDecision::kWait : RunDecision::kRun;
+  if (!record) return root_sent_ ? RunDecision::kWait : RunDecision::kRun;
   if (record->has_move() && record->move().id() == move_) return RunDecision::kWait;
   // Any other open move is a leftover of this host, which has sent no root for it and never will.
   proto::GuestRecord decided = *record;

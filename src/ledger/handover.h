@@ -44,17 +44,17 @@ class Handover {
       : self_(std::move(self)), guest_(std::move(guest)), move_(move), instance_(instance) {}
 
   // Source: just before the root is sent. Returns false if it must not be.
-  [[nodiscard]] bool seal();
+  [[nodiscard]] bool mark_root_sent();
   // Destination: the roots are equal and the image is finished. Returns false if it is too late.
   [[nodiscard]] bool verified(proto::Image image);
   // Either end. The first reason stands. A destination that has verified goes on asking for the
   // guest.
-  void give_up(proto::MoveRecord::Blame blame, std::string reason);
+  void give_up(proto::MoveRecord::AbortCause abort_cause, std::string reason);
 
   MoveId move() const { return move_; }
-  bool is_sealed() const { return sealed_; }
+  bool has_sent_root() const { return root_sent_; }
   bool has_given_up() const { return abort_.has_value(); }
-  // What this end may do with its copy before the ledger has answered.
+  // What this end may do with its instance before the ledger has answered.
   RunDecision local_decision() const;
 
   // What to ask of the ledger, again and again, until on_answer() is not kWait.
@@ -68,7 +68,7 @@ class Handover {
   std::string guest_;
   MoveId move_;
   InstanceId instance_;
-  bool sealed_ = false;
+  bool root_sent_ = false;
   std::optional<proto::Image> image_;
   std::optional<proto::ChangeGuest::AbortMove> abort_;
 };

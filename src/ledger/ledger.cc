@@ -7,12 +7,12 @@ std::string move_name(uint64_t id) { return fmt::format("{:016x}", id); }
 Ledger::Ledger(etcd::Client& etcd) : etcd(etcd) {
   guests.observe([this](const std::string& name, const proto::GuestRecord* before,
                         const proto::GuestRecord* after) {
-    for (const std::string& host : before ? parties(*before) : std::vector<std::string>()) {
+    for (const std::string& host : before ? hosts_named_by(*before) : std::vector<std::string>()) {
       const auto entry = guests_by_host_.find(host);
       entry->second.erase(name);
       if (entry->second.empty()) guests_by_host_.erase(entry);
     }
-    for (const std::string& host : after ? parties(*after) : std::vector<std::string>()) {
+    for (const std::string& host : after ? hosts_named_by(*after) : std::vector<std::string>()) {
       guests_by_host_[host].insert(name);
     }
   });
@@ -36,10 +36,10 @@ void Ledger::stage(etcd::Transaction& to, std::string_view guest, Revision revis
 }
 
 Task<bool> Ledger::write(Term term, etcd::Transaction transaction) {
-  offices.expect(transaction, kCoordinator, static_cast<Revision>(term));
+  elections.expect(transaction, kCoordinator, static_cast<Revision>(term));
   const etcd::Outcome outcome = co_await lineage.transact(std::move(transaction));
-  co_await replica.reach(outcome.revision);
-  if (!outcome.succeeded && Term{offices.revision(kCoordinator)} != term) {
+  co_await cache.reach(outcome.revision);
+  if (!outcome.succeeded && Term{elections.revision(kCoordinator)} != term) {
     throw Error(Error::kConflict, "this control host is no longer the coordinator");
   }
   co_return outcome.succeeded;

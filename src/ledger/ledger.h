@@ -4,8 +4,8 @@
 
 #include <set>
 
-#include "ledger/replica.h"
 #include "ledger/rules.h"
+#include "ledger/watch_cache.h"
 
 namespace gangway::ledger {
 
@@ -21,8 +21,8 @@ std::string move_name(uint64_t id);
 //   Ledger ledger(etcd);
 //   Service service(ledger, network.router());
 //   Election election(ledger, self);
-//   ... whatever else makes a Table on ledger.replica ...
-//   ledger.replica.start();
+//   ... whatever else makes a Table on ledger.cache ...
+//   ledger.cache.start();
 //   election.start();
 class Ledger {
  public:
@@ -30,20 +30,20 @@ class Ledger {
 
   etcd::Client& etcd;  // transactions go through `lineage`
   Lineage lineage{etcd};
-  Replica replica{etcd, lineage};
-  Table<proto::GuestRecord> guests{replica, "guests"};
-  Table<proto::MoveRecord> moves{replica, "moves"};  // by move_name()
-  Table<proto::HostRecord> hosts{replica, "hosts"};
-  Table<proto::LeadRecord> leads{replica, "leads"};                 // by rack
-  Table<proto::ChallengeRecord> challenges{replica, "challenges"};  // likewise
-  Table<proto::DrainRecord> drains{replica, "drains"};
-  Table<proto::RetiredDrain> retired{replica, "retired"};
-  Table<proto::DisputeRecord> disputes{replica, "disputes"};                // by host
-  Table<proto::BrokenPromise> broken_promises{replica, "broken-promises"};  // only kByteForByte
-  Table<proto::PlaceRecord> places{replica, "places"};
-  Table<proto::CoordinatorRecord> offices{replica, "offices"};  // see Election
+  WatchCache cache{etcd, lineage};
+  Table<proto::GuestRecord> guests{cache, "guests"};
+  Table<proto::MoveRecord> moves{cache, "moves"};  // by move_name()
+  Table<proto::HostRecord> hosts{cache, "hosts"};
+  Table<proto::LeaderRecord> leaders{cache, "leads"};                        // by rack
+  Table<proto::TakeoverNoticeRecord> takeover_notices{cache, "challenges"};  // likewise
+  Table<proto::DrainRecord> drains{cache, "drains"};
+  Table<proto::RetiredDrain> retired{cache, "retired"};
+  Table<proto::DisputeRecord> disputes{cache, "disputes"};                // by host
+  Table<proto::BrokenPromise> broken_promises{cache, "broken-promises"};  // only kByteForByte
+  Table<proto::PlaceRecord> places{cache, "places"};
+  Table<proto::CoordinatorRecord> elections{cache, "offices"};  // see Election
 
-  // The guests whose records name a host in any way (see parties()).
+  // The guests whose records name a host in any way (see hosts_named_by()).
   const std::set<std::string>& guests_of(std::string_view host) const;
 
   // Adds an effect to a transaction, if the guest's record is still at `revision` (0: absent).
@@ -52,7 +52,7 @@ class Ledger {
              const Effect& effect) const;
 
   // The coordinator's way to write. Takes effect only while `term` is the current one, and uses
-  // three expected keys for that. Afterwards the replica is at least as new as the transaction.
+  // three expected keys for that. Afterwards the cache is at least as new as the transaction.
   //
   // False means that a record had changed, perhaps by an earlier try of this very transaction:
   // look again and decide again. Throws Error::kConflict if the term is over, and Error::kUnknown
@@ -61,7 +61,7 @@ class Ledger {
   // The same for one effect.
   Task<bool> write(Term term, std::string guest, Revision revision, Effect effect);
 
-  static constexpr std::string_view kCoordinator = "coordinator";  // in `offices`
+  static constexpr std::string_view kCoordinator = "coordinator";  // in `elections`
   static constexpr std::string_view kByteForByte = "byte-for-byte";
 
  private:

@@ -50,7 +50,7 @@ Task<> Lineage::open() {
     if (own_era_ == 0) throw Error(Error::kUnknown, "the store has not answered yet");
     co_return;
   }
-  const auto error = co_await attempt(begin_era());
+  const auto error = co_await try_await(begin_era());
   opening_ = false;
   opened_.notify();
   if (error) throw Error(*error);

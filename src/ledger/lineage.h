@@ -49,7 +49,7 @@ class Lineage {
   Time opened_at_;
   etcd::Revision opened_revision_ = 0;
   bool opening_ = false;
-  Signal opened_;
+  CondVar opened_;
 };
 
 }  // namespace gangway::ledger

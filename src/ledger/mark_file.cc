@@ -32,7 +32,8 @@ void MarkFile::set(proto::StoreMark mark) {
 Task<> MarkFile::save() {
   while (std::exchange(unsaved_, false)) {
     const std::string once = mark_.SerializeAsString();
-    const auto error = co_await attempt(blocking().run([&] { replace_file(path_, once + once); }));
+    const auto error =
+        co_await try_await(blocking().run([&] { replace_file(path_, once + once); }));
     if (error) unsaved_ = true;  // the disk may be full, which the vault reports
     co_await sleep(kMinSaveInterval);
   }

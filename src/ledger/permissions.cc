@@ -3,7 +3,7 @@
 namespace gangway::ledger {
 namespace {
 
-// A lead that keeps quiet about the end of a drain prolongs its permissions by at most this much.
+// A leader that keeps quiet about the end of a drain prolongs its permissions by at most this much.
 constexpr Duration kRenewalInterval = 10s;
 constexpr Duration kRetryDelay = 250ms;
 
@@ -28,7 +28,7 @@ Task<Permissions::Access> Permissions::get(std::string gang, Condition is_enough
     return access && (!is_enough || is_enough(*access));
   };
   if (Access access = last(gang); will_do(access)) co_return access;
-  const Gate::Pass pass = co_await asking_.enter();
+  const Semaphore::Permit permit = co_await asking_.acquire();
   if (Access access = last(gang); will_do(access)) co_return access;
 
   const auto access = std::make_shared<const proto::GangAccess>(co_await ledger_.check_gang(gang));
@@ -55,7 +55,7 @@ Task<> Permissions::keep_current() {
     }
     for (const std::string& gang : std::exchange(due_, {})) {
       const auto ask = [&]() -> Task<> { co_await get_new(gang); };
-      const auto error = co_await attempt(ask());
+      const auto error = co_await try_await(ask());
       if (!error || error->kind() != Error::kUnknown) continue;
       due_.insert(gang);
       co_await sleep(kRetryDelay);

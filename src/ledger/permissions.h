@@ -12,7 +12,7 @@ namespace gangway::ledger {
 // read memory is taken from a leader. It lives as long as the loop runs. Loop only.
 //
 // Answers are kept and renewed in the background, so a call that is allowed seldom waits for the
-// ledger. While the store is away, the last answer stands.
+// ledger. While the store is unreachable, the last answer stands.
 class Permissions {
  public:
   using Access = std::shared_ptr<const proto::GangAccess>;
@@ -31,7 +31,7 @@ class Permissions {
   Task<Access> get(std::string gang, Condition is_enough = nullptr);
   Task<Access> get_new(std::string gang);
 
-  Signal& changed() { return changed_; }  // after every answer
+  CondVar& changed() { return changed_; }  // after every answer
 
  private:
   Task<> keep_current();
@@ -39,9 +39,9 @@ class Permissions {
   Client& ledger_;
   std::map<std::string, Access> answers_;
   std::set<std::string> due_;
-  Gate asking_;  // one question at a time, so that no answer replaces a later one
-  Signal changed_;
-  Signal became_due_;
+  Semaphore asking_;  // one question at a time, so that no answer replaces a later one
+  CondVar changed_;
+  CondVar became_due_;
 };
 
 }  // namespace gangway::ledger

@@ -15,7 +15,7 @@ namespace gangway::ledger {
 uint64_t new_log_id(std::string_view gang, std::string_view writer);
 bool is_log_of(uint64_t log, std::string_view gang, std::string_view writer);
 
-// An order passes through a rack's lead and the source, and either may be hostile. So the
+// An order passes through a rack's leader and the source, and either may be hostile. So the
 // coordinator signs it with the drain's `order_key`, which no host is ever told.
 std::string new_order_key();
 void sign_order(const proto::DrainRecord& drain, proto::MoveOrder& order);

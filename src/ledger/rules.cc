@@ -16,8 +16,8 @@ using proto::MoveRecord;
 using Names = google::protobuf::RepeatedPtrField<std::string>;
 
 // Records are bounded, whatever a host sends.
-constexpr size_t kLongestReason = 500;
-constexpr size_t kLargestChange = 4096;
+constexpr size_t kMaxReasonBytes = 500;
+constexpr size_t kMaxChangeBytes = 4096;
 
 void transfer(const std::string& name, Names& from, Names& to) {
   from.erase(std::remove(from.begin(), from.end(), name), from.end());
@@ -26,7 +26,7 @@ void transfer(const std::string& name, Names& from, Names& to) {
 
 // Cut between characters: protobuf refuses to read a string that is not UTF-8.
 std::string shortened(std::string text) {
-  size_t size = std::min(text.size(), kLongestReason);
+  size_t size = std::min(text.size(), kMaxReasonBytes);
   while (size > 0 && size < text.size() && (text[size] & 0xc0) == 0x80) --size;
   text.resize(size);
   return text;
@@ -54,12 +54,12 @@ Effect close_move(const GuestRecord& guest) {
 }
 
 // Only a RUNNING guest may have an open move, so whatever changes the state aborts it. An
-// uncommitted move outlasts STOPPED, since the guest may be restored from the source's copy.
-Effect enter(const GuestRecord& guest, GuestRecord::State state, MoveRecord::Blame blame,
+// uncommitted move outlasts STOPPED, since the guest may be restored from the source's instance.
+Effect enter(const GuestRecord& guest, GuestRecord::State state, MoveRecord::AbortCause abort_cause,
              const std::string& reason, int64_t unix_ms) {
   Effect effect = guest.has_uncommitted() && state != GuestRecord::STOPPED
-                      ? abort_uncommitted(guest, blame, shortened(reason), unix_ms)
-                      : abort_move(guest, guest.move().id(), blame, reason, unix_ms);
+                      ? abort_uncommitted(guest, abort_cause, shortened(reason), unix_ms)
+                      : abort_move(guest, guest.move().id(), abort_cause, reason, unix_ms);
   if (!effect.guest) effect.guest = guest;
   effect.guest->set_state(state);
   return effect;
@@ -71,11 +71,11 @@ void assign(GuestRecord& guest, const std::string& owner, const std::string& boo
   guest.set_boot_id(boot_id);
   guest.set_instance(instance);
   guest.set_epoch(guest.epoch() + 1);
-  guest.clear_trouble();
+  guest.clear_last_error();
   guest.clear_starting();
 }
 
-Effect open(const GuestRecord& guest, const ChangeGuest::OpenMove& open, const Circumstances& in) {
+Effect open(const GuestRecord& guest, const ChangeGuest::OpenMove& open, const RequestContext& in) {
   if (open.id() == 0 || open.id() == open.instance() || open.destination().empty() ||
       open.destination() == in.caller) {
     throw Error(Error::kInvalid, "a move needs an id of its own and another host to go to");
@@ -96,7 +96,7 @@ Effect open(const GuestRecord& guest, const ChangeGuest::OpenMove& open, const C
 }
 
 Effect hand_over(const GuestRecord& guest, const ChangeGuest::HandOver& request,
-                 const Circumstances& in) {
+                 const RequestContext& in) {
   if (!is_open(guest, request.id())) return {};
   require_caller(guest.move().destination(), guest, in);
   const Names& replicas = request.image().wanted();
@@ -128,18 +128,18 @@ Effect hand_over(const GuestRecord& guest, const ChangeGuest::HandOver& request,
   effect.guest->mutable_image()->set_memory_bytes(guest.definition().memory_bytes());
   effect.guest->mutable_image()->set_rack(in.caller_rack);
   effect.guest->mutable_image()->set_key(derive_log_key(in.rack_key, request.image().log()));
-  effect.guest->mutable_image()->clear_astray();
+  effect.guest->mutable_image()->clear_off_rack();
   return effect;
 }
 
 Effect abort(const GuestRecord& guest, const ChangeGuest::AbortMove& abort,
-             const Circumstances& in) {
+             const RequestContext& in) {
   if (is_uncommitted(guest, abort.id())) return {};
   const bool is_source = in.caller == guest.owner();
   const bool is_an_end = is_source || in.caller == guest.move().destination();
   if (is_open(guest, abort.id()) || (abort.id() == 0 && is_an_end)) {
     if (!is_an_end) require_caller(guest.owner(), guest, in);
-    return abort_move(guest, guest.move().id(), abort.blame(), abort.reason(), in.unix_ms);
+    return abort_move(guest, guest.move().id(), abort.abort_cause(), abort.reason(), in.unix_ms);
   }
   // A former owner needs no tombstone: its OpenMove names an instance that is gone for good.
   const bool may_own_again = in.caller == guest.uncommitted().move().source();
@@ -149,19 +149,19 @@ Effect abort(const GuestRecord& guest, const ChangeGuest::AbortMove& abort,
   effect.move->set_guest(guest.definition().name());
   effect.move->set_source(in.caller);
   effect.move->set_outcome(MoveRecord::NEVER_OPENED);
-  effect.move->set_blame(abort.blame());
+  effect.move->set_abort_cause(abort.abort_cause());
   effect.move->set_reason(shortened(abort.reason()));
   effect.move->set_decided_unix_ms(in.unix_ms);
   return effect;
 }
 
 Effect report(const GuestRecord& guest, const ChangeGuest::Report& report,
-              const Circumstances& in) {
+              const RequestContext& in) {
   using Report = ChangeGuest::Report;
   if (report.what() == Report::DIED && is_open(guest, report.instance())) {
     require_caller(guest.move().destination(), guest, in);
-    return abort_move(guest, report.instance(), MoveRecord::FAULT, "the destination's copy died",
-                      in.unix_ms);
+    return abort_move(guest, report.instance(), MoveRecord::FAULT,
+                      "the destination's instance died", in.unix_ms);
   }
   if (guest.instance() != report.instance()) return {};
   require_caller(guest.owner(), guest, in);
@@ -183,7 +183,7 @@ Effect report(const GuestRecord& guest, const ChangeGuest::Report& report,
       if (!is_starting(guest) && guest.state() != GuestRecord::RUNNING) return {};
       return enter(guest, GuestRecord::STOPPED, MoveRecord::FAULT, "the guest died", in.unix_ms);
     case Report::FAILED:
-      return is_starting(guest) ? strand(guest, report.reason(), in.unix_ms) : Effect();
+      return is_starting(guest) ? mark_failed(guest, report.reason(), in.unix_ms) : Effect();
     case Report::DELETED:
       return finish_delete(guest);
     default:
@@ -191,59 +191,60 @@ Effect report(const GuestRecord& guest, const ChangeGuest::Report& report,
   }
 }
 
-Effect copy(const GuestRecord& guest, const ChangeGuest::Copy& copy, const Circumstances& in) {
+Effect set_replica_status(const GuestRecord& guest, const ChangeGuest::ReplicaStatus& status,
+                          const RequestContext& in) {
   GuestRecord next = guest;
   const auto is_meant = [&](const proto::Image& image) {
-    return image.log() == copy.log() && image.manifest() == copy.manifest();
+    return image.log() == status.log() && image.manifest() == status.manifest();
   };
   if (!std::ranges::any_of(images_of(guest), [&](auto* image) { return is_meant(*image); }))
     return {};
   proto::Image& image = is_meant(guest.image())
                             ? *next.mutable_image()
                             : *next.mutable_uncommitted()->mutable_previous_image();
-  if (!has(copy.held() ? image.wanted() : image.hosts(), in.caller)) return {};
-  if (copy.held() && (copy.boot_id() != in.caller_boot_id || copy.placement() != image.placement()))
+  if (!has(status.held() ? image.wanted() : image.hosts(), in.caller)) return {};
+  if (status.held() &&
+      (status.boot_id() != in.caller_boot_id || status.placement() != image.placement()))
     return {};
-  if (!copy.held()) image.set_placement(image.placement() + 1);
-  if (copy.held() && image.has_astray()) {
-    image.mutable_astray()->set_pages(image.astray().pages() + copy.pages_from_afar());
+  if (!status.held()) image.set_placement(image.placement() + 1);
+  if (status.held() && image.has_off_rack()) {
+    image.mutable_off_rack()->set_pages(image.off_rack().pages() + status.pages_from_other_rack());
   }
   Names& hosts = *image.mutable_hosts();
   Names& wanted = *image.mutable_wanted();
-  copy.held() ? transfer(in.caller, wanted, hosts) : transfer(in.caller, hosts, wanted);
+  status.held() ? transfer(in.caller, wanted, hosts) : transfer(in.caller, hosts, wanted);
   if (guest.has_uncommitted()) return commit_if_ready(std::move(next), in.unix_ms);
   return {.guest = std::move(next)};
 }
 
 }  // namespace
 
-void require_caller(const std::string& party, const GuestRecord& guest, const Circumstances& in) {
+void require_caller(const std::string& party, const GuestRecord& guest, const RequestContext& in) {
   if (in.caller == party) return;
   throw Error(Error::kDenied, "{} may not make that change to {}; only {} may", in.caller,
               guest.definition().name(), party);
 }
 
-Effect apply(const GuestRecord& guest, const ChangeGuest& change,
-             const Circumstances& circumstances) {
+Effect apply(const GuestRecord& guest, const ChangeGuest& change, const RequestContext& context) {
   const size_t reasons = change.abort().reason().size() + change.report().reason().size();
-  if (change.ByteSizeLong() - reasons > kLargestChange) {
-    throw Error(Error::kInvalid, "a change to a guest may take at most {} bytes", kLargestChange);
+  if (change.ByteSizeLong() - reasons > kMaxChangeBytes) {
+    throw Error(Error::kInvalid, "a change to a guest may take at most {} bytes", kMaxChangeBytes);
   }
   switch (change.change_case()) {
     case ChangeGuest::kOpen:
-      return open(guest, change.open(), circumstances);
+      return open(guest, change.open(), context);
     case ChangeGuest::kHandOver:
-      return hand_over(guest, change.hand_over(), circumstances);
+      return hand_over(guest, change.hand_over(), context);
     case ChangeGuest::kSynced:
     case ChangeGuest::kImageLost:
     case ChangeGuest::kChecked:
-      return apply_to_uncommitted(guest, change, circumstances);
+      return apply_to_uncommitted(guest, change, context);
     case ChangeGuest::kAbort:
-      return abort(guest, change.abort(), circumstances);
+      return abort(guest, change.abort(), context);
     case ChangeGuest::kReport:
-      return report(guest, change.report(), circumstances);
-    case ChangeGuest::kCopy:
-      return copy(guest, change.copy(), circumstances);
+      return report(guest, change.report(), context);
+    case ChangeGuest::kReplicaStatus:
+      return set_replica_status(guest, change.replica_status(), context);
     case ChangeGuest::kConfirm:
       return {};
     default:
@@ -251,8 +252,9 @@ Effect apply(const GuestRecord& guest, const ChangeGuest& change,
   }
 }
 
-std::optional<GuestRecord> remains(const ChangeGuest& change, const Circumstances& circumstances) {
-  if (!change.has_abort() || !circumstances.move_decided) return std::nullopt;
+std::optional<GuestRecord> deleted_record(const ChangeGuest& change,
+                                          const RequestContext& context) {
+  if (!change.has_abort() || !context.move_decided) return std::nullopt;
   GuestRecord deleted;
   deleted.mutable_definition()->set_name(change.guest());
   deleted.set_state(GuestRecord::DELETING);
@@ -279,13 +281,13 @@ Effect finish_delete(const GuestRecord& guest) {
   return {.remove = guest.state() == GuestRecord::DELETING};
 }
 
-Effect abort_move(const GuestRecord& guest, uint64_t move, MoveRecord::Blame blame,
+Effect abort_move(const GuestRecord& guest, uint64_t move, MoveRecord::AbortCause abort_cause,
                   const std::string& reason, int64_t unix_ms) {
   if (!is_open(guest, move)) return {};
   Effect effect = close_move(guest);
   effect.move->set_outcome(MoveRecord::ABORTED);
   effect.move->set_decided_unix_ms(unix_ms);
-  effect.move->set_blame(blame);
+  effect.move->set_abort_cause(abort_cause);
   effect.move->set_reason(shortened(reason));
   return effect;
 }
@@ -301,30 +303,30 @@ Effect recover(const GuestRecord& guest, const proto::HostRecord& owner, uint64_
   return effect;
 }
 
-Effect strand(const GuestRecord& guest, const std::string& trouble, int64_t unix_ms) {
+Effect mark_failed(const GuestRecord& guest, const std::string& last_error, int64_t unix_ms) {
   if (guest.state() == GuestRecord::DELETING) return {};
-  Effect effect = enter(guest, GuestRecord::STRANDED, MoveRecord::FAULT, trouble, unix_ms);
-  effect.guest->set_trouble(shortened(trouble));
+  Effect effect = enter(guest, GuestRecord::FAILED, MoveRecord::FAULT, last_error, unix_ms);
+  effect.guest->set_last_error(shortened(last_error));
   return effect;
 }
 
-Effect place_image(const GuestRecord& guest, const std::vector<std::string>& keepers) {
+Effect place_image(const GuestRecord& guest, const std::vector<std::string>& holders) {
   if (!guest.has_image() || !guest.uncommitted().replicas().empty()) return {};
   Effect effect{.guest = guest};
   proto::Image& image = *effect.guest->mutable_image();
   image.clear_hosts();
   image.clear_wanted();
-  for (const std::string& keeper : keepers) {
+  for (const std::string& holder : holders) {
     Names& list =
-        has(guest.image().hosts(), keeper) ? *image.mutable_hosts() : *image.mutable_wanted();
-    if (!has(list, keeper)) *list.Add() = keeper;
+        has(guest.image().hosts(), holder) ? *image.mutable_hosts() : *image.mutable_wanted();
+    if (!has(list, holder)) *list.Add() = holder;
   }
   if (image.hosts().empty() && !guest.image().hosts().empty()) return {};
   if (std::ranges::is_permutation(image.hosts(), guest.image().hosts()) &&
       std::ranges::is_permutation(image.wanted(), guest.image().wanted())) {
     return {};
   }
-  const auto is_kept = [&](const std::string& host) { return has(keepers, host); };
+  const auto is_kept = [&](const std::string& host) { return has(holders, host); };
   if (!std::ranges::all_of(guest.image().hosts(), is_kept) ||
       !std::ranges::all_of(guest.image().wanted(), is_kept)) {
     image.set_placement(image.placement() + 1);
@@ -342,7 +344,7 @@ Effect prune_image(const GuestRecord& guest, int64_t unix_ms) {
   return effect;
 }
 
-std::vector<std::string> parties(const GuestRecord& guest) {
+std::vector<std::string> hosts_named_by(const GuestRecord& guest) {
   std::vector<std::string> hosts{guest.owner()};
   if (guest.has_move()) hosts.push_back(guest.move().destination());
   if (guest.has_uncommitted()) hosts.push_back(guest.uncommitted().move().source());

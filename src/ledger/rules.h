@@ -29,7 +29,7 @@ struct Effect {
 // ---- A host's changes. proto/ledger.proto says what each does.
 
 // What a host's change depends on, besides the guest's record.
-struct Circumstances {
+struct RequestContext {
   std::string caller;          // by its certificate
   std::string caller_boot_id;  // by its HostRecord
   bool move_decided = false;   // the change's move id has a MoveRecord
@@ -45,17 +45,17 @@ struct Circumstances {
 // Throws Error::kDenied if the change would have an effect but is not the caller's to make, and
 // Error::kInvalid if it is malformed.
 Effect apply(const proto::GuestRecord& guest, const proto::ChangeGuest& change,
-             const Circumstances& circumstances);
+             const RequestContext& context);
 
 // Throws Error::kDenied unless the caller is that host.
 void require_caller(const std::string& party, const proto::GuestRecord& guest,
-                    const Circumstances& in);
+                    const RequestContext& in);
 
 // Returns the record that a host is shown for a guest that has none. If the store knows the outcome
 // of the move in the request, it has not been wiped. The guest was then deleted, and is shown as
 // DELETING. Otherwise this returns nothing.
-std::optional<proto::GuestRecord> remains(const proto::ChangeGuest& change,
-                                          const Circumstances& circumstances);
+std::optional<proto::GuestRecord> deleted_record(const proto::ChangeGuest& change,
+                                                 const RequestContext& context);
 
 // ---- The coordinator's changes. Every `instance` is a fresh random_id().
 
@@ -70,26 +70,27 @@ Effect begin_delete(const proto::GuestRecord& guest, int64_t unix_ms);
 Effect finish_delete(const proto::GuestRecord& guest);
 
 // Nothing, unless `move` is the open one.
-Effect abort_move(const proto::GuestRecord& guest, uint64_t move, proto::MoveRecord::Blame blame,
-                  const std::string& reason, int64_t unix_ms);
+Effect abort_move(const proto::GuestRecord& guest, uint64_t move,
+                  proto::MoveRecord::AbortCause abort_cause, const std::string& reason,
+                  int64_t unix_ms);
 
 // Gives the guest a new instance on `owner`, RESTORING from its image or BOOTING from its
 // definition, and aborts any open move. Nothing, if it is DELETING.
 //
-// The old instance must be unable to run: the record is STOPPED or STRANDED, or its host is known
+// The old instance must be unable to run: the record is STOPPED or FAILED, or its host is known
 // to be off or to have rebooted. Expect the revision that was read BEFORE that evidence was
 // sought, since the guest may have changed hands meanwhile.
 enum class Start { kRestore, kReboot };
 Effect recover(const proto::GuestRecord& guest, const proto::HostRecord& owner, uint64_t instance,
                Start start, int64_t unix_ms);
 
-// Makes it STRANDED, and aborts any open move. The rule of recover() applies.
-Effect strand(const proto::GuestRecord& guest, const std::string& trouble, int64_t unix_ms);
+// Makes it FAILED, and aborts any open move. The rule of recover() applies.
+Effect mark_failed(const proto::GuestRecord& guest, const std::string& last_error, int64_t unix_ms);
 
 // Sets the hosts that are to have the image. Those that hold it stay in `hosts`, the others become
 // `wanted`, and hosts that are not listed are dropped. It does nothing if that would drop the last
 // whole replica.
-Effect place_image(const proto::GuestRecord& guest, const std::vector<std::string>& keepers);
+Effect place_image(const proto::GuestRecord& guest, const std::vector<std::string>& holders);
 
 // Forgets the image, and aborts any uncommitted move. Nothing, while the guest is being restored.
 Effect prune_image(const proto::GuestRecord& guest, int64_t unix_ms);
@@ -97,8 +98,8 @@ Effect prune_image(const proto::GuestRecord& guest, int64_t unix_ms);
 // ---- Reading a record.
 
 // Every host that the record names, once each: the owner, the other end of a move, and the
-// keepers of images.
-std::vector<std::string> parties(const proto::GuestRecord& guest);
+// holders of images.
+std::vector<std::string> hosts_named_by(const proto::GuestRecord& guest);
 
 // Lets `host` fetch pages of the guest's tenant, if the gang is moving or has moved the guest to
 // it.

@@ -1,9 +1,9 @@
 #include "ledger/service.h"
 
 #include "base/names.h"
-#include "ledger/attempt.h"
 #include "ledger/broken_promise.h"
 #include "ledger/disputes.h"
+#include "ledger/optimistic_update.h"
 #include "ledger/proofs.h"
 #include "ledger/uncommitted.h"
 #include "ledger/vault_keys.h"
@@ -11,20 +11,20 @@
 namespace gangway::ledger {
 namespace {
 
-constexpr size_t kLargestRecord = 4 * kKiB;
-constexpr int kMostKeepers = 16;  // of one image; each is a key in the handover's transaction
+constexpr size_t kMaxRecordBytes = 4 * kKiB;
+constexpr int kMaxHolders = 16;  // of one image; each is a key in the handover's transaction
 
 void check_size(const google::protobuf::MessageLite& request) {
-  if (request.ByteSizeLong() <= kLargestRecord) return;
-  throw Error(Error::kInvalid, "a record may take at most {} bytes", kLargestRecord);
+  if (request.ByteSizeLong() <= kMaxRecordBytes) return;
+  throw Error(Error::kInvalid, "a record may take at most {} bytes", kMaxRecordBytes);
 }
 
 // A rack hears of a cordon late, or from a coordinator that has been replaced. Only this check in
 // the ledger ensures that nothing enters a rack or host after a drain has found it empty.
-std::string cordoned_place(Attempt& attempt, const Ledger& ledger, const proto::Image& image,
-                           const net::Identity& caller) {
-  if (image.hosts_size() + image.wanted_size() > kMostKeepers) {
-    throw Error(Error::kInvalid, "an image may be on at most {} hosts", kMostKeepers);
+std::string cordoned_place(OptimisticUpdate& update, const Ledger& ledger,
+                           const proto::Image& image, const net::Identity& caller) {
+  if (image.hosts_size() + image.wanted_size() > kMaxHolders) {
+    throw Error(Error::kInvalid, "an image may be on at most {} hosts", kMaxHolders);
   }
   std::set<std::string> places{caller.name, caller.rack};
   places.insert(image.hosts().begin(), image.hosts().end());
@@ -32,44 +32,43 @@ std::string cordoned_place(Attempt& attempt, const Ledger& ledger, const proto::
   std::string cordoned;
   for (const std::string& place : places) {
     check_name("a host", place);
-    if (attempt.read(ledger.places, place).record.cordoned()) cordoned = place;
+    if (update.read(ledger.places, place).record.cordoned()) cordoned = place;
   }
   return cordoned;
 }
 
-std::string rack_key(Attempt& attempt, const Ledger& ledger, const std::string& gang,
+std::string rack_key(OptimisticUpdate& update, const Ledger& ledger, const std::string& gang,
                      const net::Identity& caller) {
-  return derive_rack_key(attempt.read(ledger.drains, gang).record.vault_key(), caller.rack);
+  return derive_rack_key(update.read(ledger.drains, gang).record.vault_key(), caller.rack);
 }
 
 // Reads no more than this kind of change depends on, so that nothing else can make it fail.
-Circumstances read_circumstances(Attempt& attempt, const Ledger& ledger,
-                                 const proto::ChangeGuest& change, const net::Identity& caller) {
-  Circumstances circumstances{
-      .caller = caller.name, .caller_rack = caller.rack, .unix_ms = unix_ms()};
+RequestContext read_context(OptimisticUpdate& update, const Ledger& ledger,
+                            const proto::ChangeGuest& change, const net::Identity& caller) {
+  RequestContext context{.caller = caller.name, .caller_rack = caller.rack, .unix_ms = unix_ms()};
   if (change.has_hand_over() || change.has_synced() || change.has_image_lost() ||
-      change.has_copy()) {
-    circumstances.caller_boot_id = attempt.read(ledger.hosts, caller.name).record.boot_id();
+      change.has_replica_status()) {
+    context.caller_boot_id = update.read(ledger.hosts, caller.name).record.boot_id();
   }
   if (const uint64_t move = change.has_open() ? change.open().id() : change.abort().id()) {
-    circumstances.move_decided = attempt.read(ledger.moves, move_name(move)).revision != 0;
+    context.move_decided = update.read(ledger.moves, move_name(move)).revision != 0;
   }
   if (change.has_hand_over()) {
-    circumstances.cordoned = cordoned_place(attempt, ledger, change.hand_over().image(), caller);
-    circumstances.rack_key = rack_key(attempt, ledger, change.hand_over().image().gang(), caller);
+    context.cordoned = cordoned_place(update, ledger, change.hand_over().image(), caller);
+    context.rack_key = rack_key(update, ledger, change.hand_over().image().gang(), caller);
   }
   if (change.has_open()) {
-    circumstances.term = attempt.read(ledger.offices, Ledger::kCoordinator).revision;
+    context.term = update.read(ledger.elections, Ledger::kCoordinator).revision;
     check_name("a drain", change.open().gang());
-    const auto drain = attempt.read(ledger.drains, change.open().gang());
+    const auto drain = update.read(ledger.drains, change.open().gang());
     const auto is_callers = [&](auto& place) {
       return place == caller.name || place == caller.rack;
     };
-    circumstances.drain_running = std::ranges::any_of(drain.record.places(), is_callers) &&
-                                  drain.record.state() == proto::DrainRecord::RUNNING;
-    circumstances.is_ordered = is_ordered(drain.record, change.guest(), caller.name, change.open());
+    context.drain_running = std::ranges::any_of(drain.record.places(), is_callers) &&
+                            drain.record.state() == proto::DrainRecord::RUNNING;
+    context.is_ordered = is_ordered(drain.record, change.guest(), caller.name, change.open());
   }
-  return circumstances;
+  return context;
 }
 
 // The hosts that an image names may read it, and its holders use its key for the whole log. So a
@@ -86,30 +85,31 @@ void require_own_image(const proto::GuestRecord& before, const proto::GuestRecor
 }
 
 // The reply, but for the revision of what this writes.
-proto::Lead decide_contest(Attempt& attempt, const Ledger& ledger,
-                           const proto::ContestLead& request, const net::Identity& caller) {
-  const auto lead = attempt.read(ledger.leads, caller.rack);
-  const auto challenge = attempt.read(ledger.challenges, caller.rack);
-  proto::Lead reply;
-  if (lead.revision != 0) *reply.mutable_record() = lead.record;
-  reply.set_term(lead.revision);
-  const bool taking = request.action() == proto::ContestLead::TAKE;
+proto::Leader decide_election(OptimisticUpdate& update, const Ledger& ledger,
+                              const proto::ElectLeader& request, const net::Identity& caller) {
+  const auto leader = update.read(ledger.leaders, caller.rack);
+  const auto takeover_notice = update.read(ledger.takeover_notices, caller.rack);
+  proto::Leader reply;
+  if (leader.revision != 0) *reply.mutable_record() = leader.record;
+  reply.set_term(leader.revision);
+  const bool taking = request.action() == proto::ElectLeader::TAKE;
   if (taking)
-    reply.set_coordinator_term(attempt.read(ledger.offices, Ledger::kCoordinator).revision);
-  if (lead.revision != request.term()) return reply;
+    reply.set_coordinator_term(update.read(ledger.elections, Ledger::kCoordinator).revision);
+  if (leader.revision != request.term()) return reply;
 
-  reply.set_challenge(challenge.revision);
-  if (request.action() == proto::ContestLead::CHALLENGE) {
-    proto::ChallengeRecord record;
+  reply.set_takeover_notice(takeover_notice.revision);
+  if (request.action() == proto::ElectLeader::GIVE_NOTICE) {
+    proto::TakeoverNoticeRecord record;
     record.set_host(caller.name);
-    if (challenge.revision == 0) ledger.challenges.put(attempt.transaction, caller.rack, 0, record);
-  } else if (challenge.revision != 0) {
-    ledger.challenges.erase(attempt.transaction, caller.rack, challenge.revision);
+    if (takeover_notice.revision == 0)
+      ledger.takeover_notices.put(update.transaction, caller.rack, 0, record);
+  } else if (takeover_notice.revision != 0) {
+    ledger.takeover_notices.erase(update.transaction, caller.rack, takeover_notice.revision);
   }
   if (taking) {
     reply.mutable_record()->set_host(caller.name);
     reply.mutable_record()->set_address(request.address());
-    ledger.leads.put(attempt.transaction, caller.rack, lead.revision, reply.record());
+    ledger.leaders.put(update.transaction, caller.rack, leader.revision, reply.record());
   }
   return reply;
 }
@@ -130,7 +130,8 @@ Task<Reply> Service::answer(Task<Reply> (Service::*handler)(const Request&, cons
   const uint64_t own_era = ledger_.lineage.own_era();
   const bool trusted =
       co_await check_mark(ledger_, call.caller(), mark, std::is_same_v<Request, proto::CheckIn>);
-  if constexpr (std::is_same_v<Reply, proto::GuestReply> || std::is_same_v<Reply, proto::Duties>) {
+  if constexpr (std::is_same_v<Reply, proto::GuestReply> ||
+                std::is_same_v<Reply, proto::HostAssignments>) {
     check_may_direct(ledger_, mark);
   }
   Reply reply;
@@ -151,42 +152,42 @@ Service::Service(Ledger& ledger, net::Router& router) : ledger_(ledger) {
                        });
   };
   route(&Service::change);
-  route(&Service::account);
-  route(&Service::enrol);
+  route(&Service::record_stats);
+  route(&Service::register_host);
   route(&Service::check_in);
-  route(&Service::duties);
+  route(&Service::assignments);
   route(&Service::gang_access);
   route(&Service::vault_key);
-  route(&Service::contest);
+  route(&Service::elect_leader);
 }
 
 Task<proto::GuestReply> Service::change(const proto::ChangeGuest& request,
                                         const net::Identity& caller) {
   check_name("a guest", request.guest());
-  Turnstile& turnstile =
+  LifoLimiter& limiter =
       request.has_hand_over() || request.has_abort() ? decisions_ : other_changes_;
-  const Turnstile::Pass pass = co_await turnstile.enter();
+  const LifoLimiter::Permit permit = co_await limiter.acquire();
   proto::GuestReply reply;
-  co_await Attempt::run(ledger_.lineage, [&](Attempt& attempt) {
+  co_await OptimisticUpdate::run(ledger_.lineage, [&](OptimisticUpdate& update) {
     reply.Clear();
-    const auto guest = attempt.read(ledger_.guests, request.guest());
-    const Circumstances circumstances = read_circumstances(attempt, ledger_, request, caller);
-    note_broken_promise(attempt, ledger_, request.checked().account(), request.guest(),
+    const auto guest = update.read(ledger_.guests, request.guest());
+    const RequestContext context = read_context(update, ledger_, request, caller);
+    note_broken_promise(update, ledger_, request.checked().stats(), request.guest(),
                         request.checked().id(), caller.name);
     if (guest.revision == 0) {
-      if (const auto deleted = remains(request, circumstances)) *reply.mutable_record() = *deleted;
+      if (const auto deleted = deleted_record(request, context)) *reply.mutable_record() = *deleted;
       return;
     }
-    const Effect effect = apply(guest.record, request, circumstances);
+    const Effect effect = apply(guest.record, request, context);
     if (effect.guest) require_own_image(guest.record, *effect.guest, caller);
-    ledger_.stage(attempt.transaction, request.guest(), guest.revision, effect);
+    ledger_.stage(update.transaction, request.guest(), guest.revision, effect);
     if (!effect.remove) *reply.mutable_record() = effect.guest.value_or(guest.record);
     if ((request.has_open() || request.has_confirm()) && reply.record().has_move()) {
-      reply.mutable_record()->mutable_move()->set_verify_full(is_promise_broken(attempt, ledger_));
+      reply.mutable_record()->mutable_move()->set_verify_full(is_promise_broken(update, ledger_));
     }
   });
   if (reply.has_record()) hide_others_images(*reply.mutable_record(), caller.name);
-  if (reply.has_record() && std::ranges::count(parties(reply.record()), caller.name) == 0) {
+  if (reply.has_record() && std::ranges::count(hosts_named_by(reply.record()), caller.name) == 0) {
     // Any host may ask where a guest is, as a former owner must. It is told nothing else.
     proto::GuestRecord& record = *reply.mutable_record();
     if (record.has_image()) {
@@ -200,38 +201,39 @@ Task<proto::GuestReply> Service::change(const proto::ChangeGuest& request,
   co_return reply;
 }
 
-Task<proto::Done> Service::account(const proto::AccountForMove& request,
-                                   const net::Identity& caller) {
+Task<proto::Done> Service::record_stats(const proto::ReportMoveStats& request,
+                                        const net::Identity& caller) {
   check_size(request);
   const std::string name = move_name(request.id());
-  co_await Attempt::run(ledger_.lineage, [&](Attempt& attempt) {
-    auto move = attempt.read(ledger_.moves, name);
-    if (move.revision == 0 || move.record.has_account()) return;
+  co_await OptimisticUpdate::run(ledger_.lineage, [&](OptimisticUpdate& update) {
+    auto move = update.read(ledger_.moves, name);
+    if (move.revision == 0 || move.record.has_stats()) return;
     if (move.record.source() != caller.name) {
       throw Error(Error::kDenied, "{} was not the source of move {}", caller.name, name);
     }
-    note_broken_promise(attempt, ledger_, request.account(), move.record.guest(), request.id(),
+    note_broken_promise(update, ledger_, request.stats(), move.record.guest(), request.id(),
                         caller.name);
-    *move.record.mutable_account() = request.account();
-    ledger_.moves.put(attempt.transaction, name, move.revision, move.record);
+    *move.record.mutable_stats() = request.stats();
+    ledger_.moves.put(update.transaction, name, move.revision, move.record);
   });
   co_return proto::Done();
 }
 
-Task<proto::Registration> Service::enrol(const proto::RegisterHost& request,
-                                         const net::Identity& caller) {
+Task<proto::Registration> Service::register_host(const proto::RegisterHost& request,
+                                                 const net::Identity& caller) {
   check_size(request);
   if (request.host().name() != caller.name || request.host().rack() != caller.rack) {
     throw Error(Error::kDenied, "the certificate of {} in {} cannot register {} in {}", caller.name,
                 caller.rack, request.host().name(), request.host().rack());
   }
   Stored<proto::HostRecord> host;
-  const Revision written = co_await Attempt::run(ledger_.lineage, [&](Attempt& attempt) {
-    host = attempt.read(ledger_.hosts, caller.name);
-    if (host.revision != request.revision()) return;
-    host.record = request.host();
-    ledger_.hosts.put(attempt.transaction, caller.name, host.revision, host.record);
-  });
+  const Revision written =
+      co_await OptimisticUpdate::run(ledger_.lineage, [&](OptimisticUpdate& update) {
+        host = update.read(ledger_.hosts, caller.name);
+        if (host.revision != request.revision()) return;
+        host.record = request.host();
+        ledger_.hosts.put(update.transaction, caller.name, host.revision, host.record);
+      });
   proto::Registration reply;
   *reply.mutable_host() = host.record;
   reply.set_revision(std::max(written, host.revision));
@@ -239,7 +241,7 @@ Task<proto::Registration> Service::enrol(const proto::RegisterHost& request,
 }
 
 Task<proto::Registration> Service::check_in(const proto::CheckIn&, const net::Identity& caller) {
-  co_await ledger_.replica.reach(1);
+  co_await ledger_.cache.reach(1);
   proto::Registration reply;
   if (const proto::HostRecord* host = ledger_.hosts.find(caller.name))
     *reply.mutable_host() = *host;
@@ -247,20 +249,21 @@ Task<proto::Registration> Service::check_in(const proto::CheckIn&, const net::Id
   co_return reply;
 }
 
-Task<proto::Duties> Service::duties(const proto::ListDuties& request, const net::Identity& caller) {
-  co_await ledger_.replica.catch_up();
-  proto::Duties reply;
-  std::set<std::string> keepers;
+Task<proto::HostAssignments> Service::assignments(const proto::ListAssignments& request,
+                                                  const net::Identity& caller) {
+  co_await ledger_.cache.catch_up();
+  proto::HostAssignments reply;
+  std::set<std::string> holders;
   for (const std::string& name : ledger_.guests_of(caller.name)) {
     proto::GuestRecord& guest = *reply.add_guests() = *ledger_.guests.find(name);
     hide_others_images(guest, caller.name);
     for (const proto::Image* image : images_of(guest)) {
-      keepers.insert(image->hosts().begin(), image->hosts().end());
-      keepers.insert(image->wanted().begin(), image->wanted().end());
+      holders.insert(image->hosts().begin(), image->hosts().end());
+      holders.insert(image->wanted().begin(), image->wanted().end());
     }
   }
-  keepers.erase(caller.name);
-  for (const std::string& name : keepers) {
+  holders.erase(caller.name);
+  for (const std::string& name : holders) {
     if (const proto::HostRecord* host = ledger_.hosts.find(name)) *reply.add_hosts() = *host;
   }
   for (const auto& [id, drain] : ledger_.drains.all()) {
@@ -277,7 +280,7 @@ Task<proto::Duties> Service::duties(const proto::ListDuties& request, const net:
 
 Task<proto::GangAccess> Service::gang_access(const proto::CheckGang& request,
                                              const net::Identity& caller) {
-  co_await ledger_.replica.catch_up();
+  co_await ledger_.cache.catch_up();
   proto::GangAccess reply;
   const proto::DrainRecord* drain = ledger_.drains.find(request.gang());
   if (drain == nullptr || drain->state() == proto::DrainRecord::FINISHED) co_return reply;
@@ -296,10 +299,10 @@ Task<proto::GangAccess> Service::gang_access(const proto::CheckGang& request,
   co_return reply;
 }
 
-// A drain's key never changes, so a replica that has it can answer while the store is away.
+// A drain's key never changes, so a cache that has it can answer while the store is unreachable.
 Task<proto::VaultKey> Service::vault_key(const proto::GetVaultKey& request,
                                          const net::Identity& caller) {
-  if (ledger_.drains.find(request.gang()) == nullptr) co_await ledger_.replica.catch_up();
+  if (ledger_.drains.find(request.gang()) == nullptr) co_await ledger_.cache.catch_up();
   const proto::DrainRecord* drain = ledger_.drains.find(request.gang());
   if (drain == nullptr || drain->state() == proto::DrainRecord::FINISHED) {
     throw Error(Error::kDenied, "drain {:.64} is not open", request.gang());
@@ -314,24 +317,26 @@ Task<proto::VaultKey> Service::vault_key(const proto::GetVaultKey& request,
   co_return reply;
 }
 
-Task<proto::Lead> Service::contest(const proto::ContestLead& request, const net::Identity& caller) {
-  using proto::ContestLead;
+Task<proto::Leader> Service::elect_leader(const proto::ElectLeader& request,
+                                          const net::Identity& caller) {
+  using proto::ElectLeader;
   check_size(request);
-  const bool may_be_stale = request.action() == ContestLead::LOOK;
+  const bool may_be_stale = request.action() == ElectLeader::LOOK;
   const std::string& rack = may_be_stale && !request.rack().empty() ? request.rack() : caller.rack;
-  proto::Lead reply;
-  if (may_be_stale || request.action() == ContestLead::CONFIRM) {
-    co_await (may_be_stale ? ledger_.replica.reach(1) : ledger_.replica.catch_up());
-    if (const proto::LeadRecord* record = ledger_.leads.find(rack))
+  proto::Leader reply;
+  if (may_be_stale || request.action() == ElectLeader::CONFIRM) {
+    co_await (may_be_stale ? ledger_.cache.reach(1) : ledger_.cache.catch_up());
+    if (const proto::LeaderRecord* record = ledger_.leaders.find(rack))
       *reply.mutable_record() = *record;
-    reply.set_term(ledger_.leads.revision(rack));
-    if (may_be_stale || ledger_.challenges.find(rack) == nullptr) co_return reply;
+    reply.set_term(ledger_.leaders.revision(rack));
+    if (may_be_stale || ledger_.takeover_notices.find(rack) == nullptr) co_return reply;
   }
-  const Revision written = co_await Attempt::run(ledger_.lineage, [&](Attempt& attempt) {
-    reply = decide_contest(attempt, ledger_, request, caller);
-  });
-  if (written != 0 && request.action() == ContestLead::TAKE) reply.set_term(written);
-  if (written != 0 && request.action() == ContestLead::CHALLENGE) reply.set_challenge(written);
+  const Revision written = co_await OptimisticUpdate::run(
+      ledger_.lineage,
+      [&](OptimisticUpdate& update) { reply = decide_election(update, ledger_, request, caller); });
+  if (written != 0 && request.action() == ElectLeader::TAKE) reply.set_term(written);
+  if (written != 0 && request.action() == ElectLeader::GIVE_NOTICE)
+    reply.set_takeover_notice(written);
   co_return reply;
 }
 

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "ledger/ledger.h"
-#include "ledger/turnstile.h"
+#include "ledger/lifo_limiter.h"
 #include "net/router.h"
 
 namespace gangway::ledger {
@@ -18,18 +18,21 @@ class Service {
                      const Request& request, net::Call& call);
 
   Task<proto::GuestReply> change(const proto::ChangeGuest& request, const net::Identity& caller);
-  Task<proto::Done> account(const proto::AccountForMove& request, const net::Identity& caller);
-  Task<proto::Registration> enrol(const proto::RegisterHost& request, const net::Identity& caller);
+  Task<proto::Done> record_stats(const proto::ReportMoveStats& request,
+                                 const net::Identity& caller);
+  Task<proto::Registration> register_host(const proto::RegisterHost& request,
+                                          const net::Identity& caller);
   Task<proto::Registration> check_in(const proto::CheckIn& request, const net::Identity& caller);
-  Task<proto::Duties> duties(const proto::ListDuties& request, const net::Identity& caller);
+  Task<proto::HostAssignments> assignments(const proto::ListAssignments& request,
+                                           const net::Identity& caller);
   Task<proto::GangAccess> gang_access(const proto::CheckGang& request, const net::Identity& caller);
   Task<proto::VaultKey> vault_key(const proto::GetVaultKey& request, const net::Identity& caller);
-  Task<proto::Lead> contest(const proto::ContestLead& request, const net::Identity& caller);
+  Task<proto::Leader> elect_leader(const proto::ElectLeader& request, const net::Identity& caller);
 
   Ledger& ledger_;
-  // Elections and leads wait at neither.
-  Turnstile decisions_{32, 500ms};  // of moves, for which a guest may be paused
-  Turnstile other_changes_{32, 500ms};
+  // Elections and leaders wait at neither.
+  LifoLimiter decisions_{32, 500ms};  // of moves, for which a guest may be paused
+  LifoLimiter other_changes_{32, 500ms};
 };
 
 }  // namespace gangway::ledger

@@ -21,20 +21,20 @@ Effect end_move(const GuestRecord& guest, MoveRecord::Outcome outcome, int64_t u
 
 // Whether the destination of this uncommitted move is calling, in the boot in which it took the
 // guest. After a later boot its disk may be another.
-bool is_from_destination(const GuestRecord& guest, const auto& request, const Circumstances& in) {
+bool is_from_destination(const GuestRecord& guest, const auto& request, const RequestContext& in) {
   if (!is_uncommitted(guest, request.id())) return false;
   require_caller(guest.owner(), guest, in);
   return request.boot_id() == guest.boot_id() && request.boot_id() == in.caller_boot_id;
 }
 
 Effect synced(const GuestRecord& guest, const ChangeGuest::ImageSynced& synced,
-              const Circumstances& in) {
+              const RequestContext& in) {
   if (!is_from_destination(guest, synced, in)) return {};
   return end_first_sync(guest, {synced.hosts().begin(), synced.hosts().end()}, in.unix_ms);
 }
 
 Effect image_lost(const GuestRecord& guest, const ChangeGuest::ImageLost& lost,
-                  const Circumstances& in) {
+                  const RequestContext& in) {
   if (!is_from_destination(guest, lost, in)) return {};
   if (guest.state() != GuestRecord::RUNNING || !guest.image().hosts().empty()) return {};
   return abort_uncommitted(
@@ -43,12 +43,12 @@ Effect image_lost(const GuestRecord& guest, const ChangeGuest::ImageLost& lost,
 }
 
 Effect checked(GuestRecord guest, const ChangeGuest::SourceChecked& checked,
-               const Circumstances& in) {
+               const RequestContext& in) {
   if (!is_uncommitted(guest, checked.id())) return {};
   MoveRecord& move = *guest.mutable_uncommitted()->mutable_move();
   require_caller(move.source(), guest, in);
-  if (move.has_account()) return {};
-  if (checked.has_account()) *move.mutable_account() = checked.account();
+  if (move.has_stats()) return {};
+  if (checked.has_stats()) *move.mutable_stats() = checked.stats();
   move.set_source_check(checked.check() == MoveRecord::CHECKED ? checked.check()
                                                                : MoveRecord::SKIPPED);
   return commit_if_ready(std::move(guest), in.unix_ms);
@@ -76,15 +76,15 @@ std::vector<const proto::Image*> images_of(const GuestRecord& guest) {
   return images;
 }
 
-proto::Duties one_record_per_image(proto::Duties duties) {
-  for (int i = 0, guests = duties.guests_size(); i < guests; ++i) {
-    if (!duties.guests(i).uncommitted().has_previous_image()) continue;
-    GuestRecord previous = duties.guests(i);
+proto::HostAssignments one_record_per_image(proto::HostAssignments assignments) {
+  for (int i = 0, guests = assignments.guests_size(); i < guests; ++i) {
+    if (!assignments.guests(i).uncommitted().has_previous_image()) continue;
+    GuestRecord previous = assignments.guests(i);
     *previous.mutable_image() = previous.uncommitted().previous_image();
     previous.clear_uncommitted();
-    *duties.add_guests() = std::move(previous);
+    *assignments.add_guests() = std::move(previous);
   }
-  return duties;
+  return assignments;
 }
 
 void hide_others_images(GuestRecord& guest, const std::string& host) {
@@ -105,7 +105,7 @@ void hide_others_images(GuestRecord& guest, const std::string& host) {
 }
 
 Effect apply_to_uncommitted(const GuestRecord& guest, const ChangeGuest& change,
-                            const Circumstances& in) {
+                            const RequestContext& in) {
   if (change.has_synced()) return synced(guest, change.synced(), in);
   if (change.has_image_lost()) return image_lost(guest, change.image_lost(), in);
   return checked(guest, change.checked(), in);
@@ -136,10 +136,10 @@ Effect end_source_check(const GuestRecord& guest, MoveRecord::SourceCheck check,
   return commit_if_ready(std::move(next), unix_ms);
 }
 
-Effect abort_uncommitted(const GuestRecord& guest, MoveRecord::Blame blame,
+Effect abort_uncommitted(const GuestRecord& guest, MoveRecord::AbortCause abort_cause,
                          const std::string& reason, int64_t unix_ms) {
   Effect effect = end_move(guest, MoveRecord::ABORTED, unix_ms);
-  effect.move->set_blame(blame);
+  effect.move->set_abort_cause(abort_cause);
   effect.move->set_reason(reason);
   effect.guest->clear_image();
   if (const proto::Image* image = committed_image(guest)) *effect.guest->mutable_image() = *image;

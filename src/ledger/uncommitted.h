@@ -5,10 +5,10 @@
 // `uncommitted` is cleared, and the same transaction writes its outcome:
 //
 //   COMMITTED  `copies` hosts have synced the image, and the source's check is over.
-//   ABORTED    the destination's copy was lost first, the guest was deleted, or the image can no
-//              longer be saved. The guest has its previous image again.
+//   ABORTED    the destination's instance was lost first, the guest was deleted, or the image
+//              can no longer be saved. The guest has its previous image again.
 //
-// Until then the record names the source's paused copy too, so the source keeps it.
+// Until then the record names the source's paused instance too, so the source keeps it.
 #pragma once
 
 #include "ledger/rules.h"
@@ -18,14 +18,14 @@ namespace gangway::ledger {
 // ---- Reading a record.
 
 bool is_uncommitted(const proto::GuestRecord& guest, uint64_t move);
-// Whether the image of the uncommitted move has all its copies.
+// Whether the image of the uncommitted move has all its replicas.
 bool is_saved(const proto::GuestRecord& guest);
 // The image of the guest's last commit, or null.
 const proto::Image* committed_image(const proto::GuestRecord& guest);
 // Every image that hosts must keep for the guest: at most the new one and the previous one.
 std::vector<const proto::Image*> images_of(const proto::GuestRecord& guest);
-// The same duties with one record for each image, in its `image`.
-proto::Duties one_record_per_image(proto::Duties duties);
+// The same assignments with one record for each image, in its `image`.
+proto::HostAssignments one_record_per_image(proto::HostAssignments assignments);
 // Hides each of an uncommitted move's two images from a host that has no part in that image.
 // Without such a move, it hides the image's key.
 void hide_others_images(proto::GuestRecord& guest, const std::string& host);
@@ -34,7 +34,7 @@ void hide_others_images(proto::GuestRecord& guest, const std::string& host);
 
 // The part of apply() for ImageSynced, ImageLost and SourceChecked.
 Effect apply_to_uncommitted(const proto::GuestRecord& guest, const proto::ChangeGuest& change,
-                            const Circumstances& in);
+                            const RequestContext& in);
 
 // For all that follow, the guest must have an uncommitted move.
 
@@ -50,11 +50,11 @@ Effect end_first_sync(const proto::GuestRecord& guest, const std::vector<std::st
 Effect end_source_check(const proto::GuestRecord& guest, proto::MoveRecord::SourceCheck check,
                         int64_t unix_ms);
 
-// Aborts the move, and gives up its image and the source's copy. The guest stays where it is.
-Effect abort_uncommitted(const proto::GuestRecord& guest, proto::MoveRecord::Blame blame,
+// Aborts the move, and gives up its image and the source's instance. The guest stays where it is.
+Effect abort_uncommitted(const proto::GuestRecord& guest, proto::MoveRecord::AbortCause abort_cause,
                          const std::string& reason, int64_t unix_ms);
 
-// Aborts the move, and lets the source's paused copy run again. That restores the guest to its
+// Aborts the move, and lets the source's paused instance run again. That restores the guest to its
 // state at the pause, so its image must be restorable. The rule of recover() applies.
 Effect return_to_source(const proto::GuestRecord& guest, const std::string& reason,
                         int64_t unix_ms);

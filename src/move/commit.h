@@ -2,7 +2,7 @@
 // ledger commits the move when it has heard from both. Loop only.
 #pragma once
 
-#include "guest/copy.h"
+#include "guest/local_guest.h"
 #include "ledger/fenced_client.h"
 #include "vault/image.h"
 
@@ -10,24 +10,26 @@ namespace gangway::move {
 
 // Destination, in the pause: ends the image, and makes it outlive this daemon without waiting for a
 // disk. `directory` is the guest's. The caller adds the root.
-Task<proto::Image> finish_image(vault::ImageDraft& draft, std::string device_state, Path directory);
+Task<proto::Image> finish_image(vault::ImageBuilder& builder, std::string device_state,
+                                Path directory);
 
 // Destination, once the guest runs: syncs the image, and tells the ledger which hosts have it.
-// Returns false if the ledger does not count this host's copy, which is then left for repair.
-Task<bool> save_image(ledger::FencedLedgerClient& ledger, vault::ImageDraft& draft,
-                      const guest::Copy& copy, Path directory);
+// Returns false if the ledger does not count this host's replica, which is then left for repair.
+Task<bool> save_image(ledger::FencedLedgerClient& ledger, vault::ImageBuilder& builder,
+                      const guest::LocalGuest& local_guest, Path directory);
 
-// Source, on RunDecision::kKeep: tells the ledger that the paused copy has been checked, and gives
-// the move's account. Returns kEnd if the move has committed, and otherwise kKeep.
-Task<ledger::RunDecision> report_check(ledger::FencedLedgerClient& ledger, const guest::Copy& copy,
-                                       MoveId move, proto::MoveAccount account);
+// Source, on RunDecision::kKeep: tells the ledger that the paused instance has been checked, and
+// gives the move's statistics. Returns kEnd if the move has committed, and otherwise kKeep.
+Task<ledger::RunDecision> report_check(ledger::FencedLedgerClient& ledger,
+                                       const guest::LocalGuest& local_guest, MoveId move,
+                                       proto::MoveStats stats);
 
-// Source, after its daemon has restarted: hashes all of the paused copy, compares that with the
-// root that was handed over, and tells the ledger. `copy` is null if its process has gone.
+// Source, after its daemon has restarted: hashes all of the paused instance, compares that with the
+// root that was handed over, and tells the ledger. `local_guest` is null if its process has gone.
 Task<> check_after_restart(ledger::FencedLedgerClient& ledger, const proto::GuestRecord& record,
-                           guest::Copy* copy);
+                           guest::LocalGuest* local_guest);
 
-// Source, on any other verdict. A failure is ignored.
-Task<> report_account(ledger::FencedLedgerClient& ledger, MoveId move, proto::MoveAccount account);
+// Source, on any other decision. A failure is ignored.
+Task<> report_stats(ledger::FencedLedgerClient& ledger, MoveId move, proto::MoveStats stats);
 
 }  // namespace gangway::move

@@ -13,24 +13,25 @@ using net::Allow;
 using net::Call;
 using transfer::move_of;
 
-constexpr size_t kLargestDeviceState = 128 * kMiB;
+constexpr size_t kMaxDeviceStateBytes = 128 * kMiB;
 constexpr std::array<uint8_t, kPageSize> kZeros{};
 
 }  // namespace
 
 DestinationMove::DestinationMove(ledger::FencedLedgerClient& ledger,
-                                 std::shared_ptr<dedup::DedupSession> supply,
-                                 std::shared_ptr<guest::Copy> copy, net::ConnectionPtr source,
-                                 const proto::OpenedMove& move, Path directory)
+                                 std::shared_ptr<dedup::DedupSession> session,
+                                 std::shared_ptr<guest::LocalGuest> local_guest,
+                                 net::ConnectionPtr source, const proto::OpenedMove& move,
+                                 Path directory)
     : ledger_(ledger),
-      copy_(std::move(copy)),
+      guest_(std::move(local_guest)),
       source_(std::move(source)),
       directory_(std::move(directory)),
-      verifier_(*copy_, ordered_doubt(supply->gang(), move), guest::Stage::kBeforeLoading),
-      sink_(copy_),
-      pages_(std::move(supply), sink_, source_, "guest=" + copy_->name()),
-      handover_(ledger.self(), copy_->name(), move_that_made(copy_->instance()),
-                copy_->instance()) {}
+      verifier_(*guest_, ordered_doubt(session->gang(), move), guest::Stage::kBeforeLoading),
+      sink_(guest_),
+      pages_(std::move(session), sink_, source_, "guest=" + guest_->name()),
+      handover_(ledger.self(), guest_->name(), move_that_made(guest_->instance()),
+                guest_->instance()) {}
 
 void DestinationMove::route(net::Router& router) {
   router.on<proto::Offer>(Allow::kHosts, [](auto& offer, Call& call) -> Task<proto::Accepted> {
@@ -45,25 +46,26 @@ void DestinationMove::route(net::Router& router) {
     const auto receiver = move_of<DestinationMove>(call);
     co_return co_await receiver->check_in_pause();
   });
-  router.on<proto::CallOff>(Allow::kHosts, [](auto&, Call& call) -> Task<proto::Done> {
+  router.on<proto::CancelSwitchover>(Allow::kHosts, [](auto&, Call& call) -> Task<proto::Done> {
     move_of<DestinationMove>(call)->cancel_switchover();
     co_return proto::Done();
   });
-  router.on<proto::Seal>(Allow::kHosts, [](auto& seal, Call& call) -> Task<proto::Sealed> {
-    const auto receiver = move_of<DestinationMove>(call);
-    co_return co_await receiver->seal(seal, call.payload);
-  });
+  router.on<proto::Finalize>(Allow::kHosts,
+                             [](auto& final_message, Call& call) -> Task<proto::Finalized> {
+                               const auto receiver = move_of<DestinationMove>(call);
+                               co_return co_await receiver->finalize(final_message, call.payload);
+                             });
 }
 
-void DestinationMove::begin(std::string blank) {
+void DestinationMove::begin(std::string zero_chunks) {
   source_->session = weak_from_this();
-  populating_.start([copy = copy_, blank = std::move(blank)]() -> Task<> {
-    co_await copy->fault_in(transfer::read_bitmap(blank, copy->stretches()),
-                            first_stretch(copy->instance(), *copy));
+  populating_.start([local_guest = guest_, zero_chunks = std::move(zero_chunks)]() -> Task<> {
+    co_await local_guest->prefault(transfer::read_bitmap(zero_chunks, local_guest->chunks()),
+                                   first_chunk(local_guest->instance(), *local_guest));
   });
   // The first scan is slow, and waits for the process. If that fails, no more pages should cross.
   starting_.start([self = shared_from_this()]() -> Task<> {
-    if (const auto error = co_await attempt(self->copy_->scan(Priority::kNormal))) {
+    if (const auto error = co_await try_await(self->guest_->scan(Priority::kNormal))) {
       self->cancel(error->what());
       throw Error(*error);
     }
@@ -76,20 +78,20 @@ void DestinationMove::begin(std::string blank) {
 }
 
 Task<ledger::RunDecision> DestinationMove::run() {
-  co_await changed_.until([&] { return handover_.is_sealed() || handover_.has_given_up(); });
-  const ledger::RunDecision verdict = co_await ledger_.await_outcome(handover_);
+  co_await changed_.until([&] { return handover_.has_sent_root() || handover_.has_given_up(); });
+  const ledger::RunDecision decision = co_await ledger_.await_outcome(handover_);
   std::optional<Error> error;
-  if (verdict == ledger::RunDecision::kRun) {
-    error = co_await attempt(blocking().run([&] { copy_->process().resume(); }, Priority::kUrgent));
+  if (decision == ledger::RunDecision::kRun) {
+    error = co_await try_await(blocking().run([&] { guest_->vmm().resume(); }, Priority::kUrgent));
   }
-  settled_ = true;
+  decided_ = true;
   changed_.notify();
   if (error) throw Error(*error);
-  co_return verdict;
+  co_return decision;
 }
 
 Task<bool> DestinationMove::save_image() {
-  return move::save_image(ledger_, image_, *copy_, directory_);
+  return move::save_image(ledger_, image_, *guest_, directory_);
 }
 
 void DestinationMove::cancel(std::string reason) {
@@ -116,8 +118,8 @@ Task<proto::Prepared> DestinationMove::prepare(const proto::Prepare& request) {
   const auto try_the_store = [&]() -> Task<> {
     const Time began = now();
     const auto record = co_await ledger_.retry_until_answered(
-        ledger::FencedLedgerClient::confirmation_of(copy_->name()));
-    if (!record || record->move().id() != copy_->instance()) {
+        ledger::FencedLedgerClient::confirmation_of(guest_->name()));
+    if (!record || record->move().id() != guest_->instance()) {
       throw Error(Error::kConflict, "the move has been aborted");
     }
     prepared.set_transaction_us(to_microseconds(now() - began));
@@ -128,13 +130,13 @@ Task<proto::Prepared> DestinationMove::prepare(const proto::Prepare& request) {
     co_await starting_.join();
     if (request.check_only()) co_return co_await check_ahead();
     co_await populating_.join();
-    Group all;
+    TaskGroup all;
     all.start(check_ahead());
     all.start(image_.prepare());
     all.start(try_the_store());
     co_await all.join();
   };
-  const auto error = co_await attempt(prepare_all());
+  const auto error = co_await try_await(prepare_all());
   preparing_ = false;
   if (error) throw Error(*error);
   co_return prepared;
@@ -143,7 +145,7 @@ Task<proto::Prepared> DestinationMove::prepare(const proto::Prepare& request) {
 // A page that differs is read again in the pause, and repaired then if it still does.
 Task<> DestinationMove::check_ahead() {
   co_await verifier_.check_ahead();
-  co_await copy_->table().prepare_root(Priority::kNormal);
+  co_await guest_->table().prepare_root(Priority::kNormal);
 }
 
 Task<proto::Verification> DestinationMove::check_in_pause() {
@@ -154,7 +156,7 @@ Task<proto::Verification> DestinationMove::check_in_pause() {
     co_await starting_.join();
     co_await verifier_.check_before_loading();
   };
-  const auto error = co_await attempt(check());
+  const auto error = co_await try_await(check());
   verifier_.set_cancelled(false);
   if (phase_ == Phase::kCancelling) phase_ = Phase::kPrecopy;
   if (phase_ == Phase::kChecking) phase_ = error ? Phase::kPrecopy : Phase::kChecked;
@@ -174,62 +176,64 @@ void DestinationMove::cancel_switchover() {
   }
 }
 
-Task<proto::Sealed> DestinationMove::seal(const proto::Seal& seal, Buffer packed_state) {
+Task<proto::Finalized> DestinationMove::finalize(const proto::Finalize& final_message,
+                                                 Buffer packed_state) {
   if (phase_ != Phase::kChecked || !pages_.is_idle() || pages_.is_broken() ||
-      seal.device_state_bytes() > kLargestDeviceState) {
+      final_message.device_state_bytes() > kMaxDeviceStateBytes) {
     throw Error(Error::kInvalid, "a Finalize arrived in the wrong phase of the move");
   }
   phase_ = Phase::kFinalizing;
   const Time began = now();
   const std::string device_state(
-      as_text(page::decompress(packed_state, seal.device_state_bytes()).span()));
+      as_text(page::decompress(packed_state, final_message.device_state_bytes()).span()));
   proto::Image image;
-  Group both;
+  TaskGroup both;
   both.start([&]() -> Task<> { image = co_await finish_image(image_, device_state, directory_); });
-  both.start(verify(seal, device_state));
+  both.start(verify(final_message, device_state));
   co_await both.join();
 
-  proto::Sealed sealed;
-  sealed.set_verified_us(to_microseconds(now() - began));
-  *sealed.mutable_verification() = describe(verifier_);
+  proto::Finalized finalized;
+  finalized.set_verified_us(to_microseconds(now() - began));
+  *finalized.mutable_verification() = describe(verifier_);
 
-  image.set_root(seal.root());
-  image.set_restorable(!guest::writes_to_disk(copy_->definition()));
+  image.set_root(final_message.root());
+  image.set_restorable(!guest::writes_to_disk(guest_->definition()));
   if (!handover_.verified(std::move(image))) throw Error(Error::kConflict, "the move is over");
   changed_.notify();
-  co_await changed_.until([&] { return settled_; });
-  co_return sealed;
+  co_await changed_.until([&] { return decided_; });
+  co_return finalized;
 }
 
-Task<> DestinationMove::verify(const proto::Seal& seal, const std::string& device_state) {
+Task<> DestinationMove::verify(const proto::Finalize& final_message,
+                               const std::string& device_state) {
   std::vector<PageNumber> wrong;
-  Group both;
+  TaskGroup both;
   both.start([&]() -> Task<> {
     const page::Digest root =
-        co_await copy_->table().root(as_bytes(device_state), Priority::kUrgent);
-    if (as_text(root.bytes) != seal.root()) {
+        co_await guest_->table().root(as_bytes(device_state), Priority::kUrgent);
+    if (as_text(root.bytes) != final_message.root()) {
       throw Error(Error::kCorrupt, "its root differs from the source's");
     }
   });
   both.start([&]() -> Task<> {
     // Loading the device state may write to memory.
-    co_await blocking().run([&] { copy_->process().load_device_state(device_state); },
+    co_await blocking().run([&] { guest_->vmm().load_device_state(device_state); },
                             Priority::kUrgent);
     wrong = co_await verifier_.check_after_loading();
   });
   co_await both.join();
   if (!wrong.empty()) {
     spdlog::warn("{} pages of {} changed after they had arrived; repairing them", wrong.size(),
-                 copy_->name());
+                 guest_->name());
   }
   co_await vault::for_each_frame(wrong.size(), [&](size_t i) { return repair(wrong[i]); });
 }
 
 Task<> DestinationMove::repair(PageNumber page) {
-  const MutableBytes memory = page::page_at(copy_->memory(), page);
+  const MutableBytes memory = page::page_at(guest_->memory(), page);
   page::copy_page(kZeros, memory);
   co_await image_.read(page, memory);
-  if (page::tag_of(memory.data()) != copy_->table().tag(page)) {
+  if (page::tag_of(memory.data()) != guest_->table().tag(page)) {
     throw Error(Error::kCorrupt, "page {} is wrong in memory and in the vault", page);
   }
 }

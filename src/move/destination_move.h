@@ -10,14 +10,16 @@ namespace gangway::move {
 // The destination's end of one move. Loop only.
 class DestinationMove : public std::enable_shared_from_this<DestinationMove> {
  public:
-  // `copy` was started empty, and its instance id is the move's. `directory` is the copy's.
-  DestinationMove(ledger::FencedLedgerClient& ledger, std::shared_ptr<dedup::DedupSession> supply,
-                  std::shared_ptr<guest::Copy> copy, net::ConnectionPtr source,
+  // `local_guest` was started empty, and its instance id is the move's. `directory` is the
+  // instance's.
+  DestinationMove(ledger::FencedLedgerClient& ledger, std::shared_ptr<dedup::DedupSession> session,
+                  std::shared_ptr<guest::LocalGuest> local_guest, net::ConnectionPtr source,
                   const proto::OpenedMove& move, Path directory);
   static void route(net::Router& router);
 
-  // Takes the source's calls from now on. `blank` is BeginMove's: no memory is provided for those.
-  void begin(std::string blank);
+  // Takes the source's calls from now on. `zero_chunks` is BeginMove's: no memory is provided for
+  // those.
+  void begin(std::string zero_chunks);
   // With kRun the guest is running here. With kEnd it is the caller's to destroy. It does not
   // return while the outcome is unknown.
   Task<ledger::RunDecision> run();
@@ -39,26 +41,26 @@ class DestinationMove : public std::enable_shared_from_this<DestinationMove> {
   Task<> check_ahead();
   Task<proto::Verification> check_in_pause();
   void cancel_switchover();
-  Task<proto::Sealed> seal(const proto::Seal& seal, Buffer packed_state);
-  Task<> verify(const proto::Seal& seal, const std::string& device_state);
+  Task<proto::Finalized> finalize(const proto::Finalize& final_message, Buffer packed_state);
+  Task<> verify(const proto::Finalize& final_message, const std::string& device_state);
   Task<> repair(PageNumber page);
 
   ledger::FencedLedgerClient& ledger_;
-  const std::shared_ptr<guest::Copy> copy_;
+  const std::shared_ptr<guest::LocalGuest> guest_;
   const net::ConnectionPtr source_;
   const Path directory_;
   guest::MemoryVerifier verifier_;
   GuestSink sink_;
   transfer::PageReceiver pages_;
-  vault::ImageDraft& image_ = pages_.image();
+  vault::ImageBuilder& image_ = pages_.image();
   ledger::Handover handover_;
-  Signal changed_;
+  CondVar changed_;
 
-  Group starting_;    // the guest's process, and the tracking of it
-  Group populating_;  // its memory
+  TaskGroup starting_;    // the guest's process, and the tracking of it
+  TaskGroup populating_;  // its memory
   Phase phase_ = Phase::kPrecopy;
   bool preparing_ = false;
-  bool settled_ = false;
+  bool decided_ = false;
 };
 
 }  // namespace gangway::move

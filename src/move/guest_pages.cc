@@ -12,76 +12,80 @@ void copy_live_pages(MutableBytes memory, std::span<const PageNumber> pages, Mut
 
 class GuestSource : public transfer::PageSource {
  public:
-  explicit GuestSource(std::shared_ptr<guest::Copy> copy) : copy_(std::move(copy)) {}
+  explicit GuestSource(std::shared_ptr<guest::LocalGuest> local_guest)
+      : guest_(std::move(local_guest)) {}
 
-  std::string_view tenant() const override { return copy_->definition().tenant(); }
-  std::string_view isolated_tenant() const override { return copy_->isolated_tenant(); }
-  const page::Table& table() const override { return copy_->table(); }
-  const page::PageSet& stale() const override { return copy_->stale(); }
+  std::string_view tenant() const override { return guest_->definition().tenant(); }
+  std::string_view isolated_tenant() const override { return guest_->isolated_tenant(); }
+  const page::DigestTable& table() const override { return guest_->table(); }
+  const page::PageSet& stale() const override { return guest_->stale(); }
   void mark_stale(std::span<const PageNumber> pages) override {
-    for (const PageNumber page : pages) copy_->mark_stale(page);
+    for (const PageNumber page : pages) guest_->mark_stale(page);
   }
   Task<std::vector<PageNumber>> rehash(std::span<const PageNumber> pages,
                                        Priority priority) override {
-    return copy_->rehash(pages, compute(), priority);
+    return guest_->rehash(pages, compute(), priority);
   }
   void read(std::span<const PageNumber> pages, MutableBytes into) const override {
-    copy_live_pages(copy_->memory(), pages, into);
+    copy_live_pages(guest_->memory(), pages, into);
   }
 
  private:
-  const std::shared_ptr<guest::Copy> copy_;
+  const std::shared_ptr<guest::LocalGuest> guest_;
 };
 
 class ResidentGuest : public dedup::ResidentMemory {
  public:
-  explicit ResidentGuest(const std::shared_ptr<guest::Copy>& copy)
-      : copy_(copy), isolated_tenant_(copy->isolated_tenant()), memory_(copy->memory()) {}
+  explicit ResidentGuest(const std::shared_ptr<guest::LocalGuest>& local_guest)
+      : guest_(local_guest),
+        isolated_tenant_(local_guest->isolated_tenant()),
+        memory_(local_guest->memory()) {}
 
   std::string_view isolated_tenant() const override { return isolated_tenant_; }
   Task<> visit_hashes(Visitor visit) override {
-    const auto copy = copy_.lock();
-    if (!copy || copy->leaving) co_return;
-    const Gate::Pass pass = co_await copy->lock();
-    co_await visit(copy->table(), copy->stale());
+    const auto local_guest = guest_.lock();
+    if (!local_guest || local_guest->leaving) co_return;
+    const Semaphore::Permit permit = co_await local_guest->lock();
+    co_await visit(local_guest->table(), local_guest->stale());
   }
   std::shared_ptr<const void> pin() const override {
-    const auto copy = copy_.lock();
-    return copy && !copy->retired() ? copy : nullptr;
+    const auto local_guest = guest_.lock();
+    return local_guest && !local_guest->retired() ? local_guest : nullptr;
   }
   void read(std::span<const PageNumber> pages, MutableBytes into) const override {
     copy_live_pages(memory_, pages, into);
   }
 
  private:
-  const std::weak_ptr<guest::Copy> copy_;
+  const std::weak_ptr<guest::LocalGuest> guest_;
   const std::string isolated_tenant_;
   const MutableBytes memory_;
 };
 
 }  // namespace
 
-std::unique_ptr<transfer::PageSource> as_source(std::shared_ptr<guest::Copy> copy) {
-  return std::make_unique<GuestSource>(std::move(copy));
+std::unique_ptr<transfer::PageSource> as_source(std::shared_ptr<guest::LocalGuest> local_guest) {
+  return std::make_unique<GuestSource>(std::move(local_guest));
 }
 
-std::shared_ptr<dedup::ResidentMemory> as_resident(const std::shared_ptr<guest::Copy>& copy) {
-  return std::make_shared<ResidentGuest>(copy);
+std::shared_ptr<dedup::ResidentMemory> as_resident(
+    const std::shared_ptr<guest::LocalGuest>& local_guest) {
+  return std::make_shared<ResidentGuest>(local_guest);
 }
 
 void GuestSink::write(std::span<const PageNumber> pages, Bytes bytes,
                       std::span<const page::Hashes> hashes) {
   for (size_t i = 0; i < pages.size(); ++i) {
-    copy_->place(pages[i], bytes.subspan(i * kPageSize, kPageSize), hashes[i]);
+    guest_->place(pages[i], bytes.subspan(i * kPageSize, kPageSize), hashes[i]);
   }
 }
 
 void GuestSink::read(std::span<const PageNumber> pages, MutableBytes into) const {
-  copy_live_pages(copy_->memory(), pages, into);
+  copy_live_pages(guest_->memory(), pages, into);
 }
 
 std::shared_ptr<dedup::ResidentMemory> GuestSink::as_resident() const {
-  return move::as_resident(copy_);
+  return move::as_resident(guest_);
 }
 
 }  // namespace gangway::move

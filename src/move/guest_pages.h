@@ -1,7 +1,7 @@
 // A guest's memory, as the transfer and the index see it.
 #pragma once
 
-#include "guest/copy.h"
+#include "guest/local_guest.h"
 #include "transfer/page_sink.h"
 #include "transfer/page_source.h"
 
@@ -10,30 +10,32 @@ namespace gangway::move {
 // Where in its guest's memory a move begins. Similar guests have their shared pages in the same
 // places, so moves that began at one place would wait for the same pages, and leave the uplink
 // idle.
-inline size_t first_stretch(uint64_t move, const guest::Copy& copy) {
-  return move % copy.stretches();
+inline size_t first_chunk(uint64_t move, const guest::LocalGuest& local_guest) {
+  return move % local_guest.chunks();
 }
 
-// A guest that is leaving. Its user holds the copy's lock.
-std::unique_ptr<transfer::PageSource> as_source(std::shared_ptr<guest::Copy> copy);
+// A guest that is leaving. Its user holds its lock.
+std::unique_ptr<transfer::PageSource> as_source(std::shared_ptr<guest::LocalGuest> local_guest);
 
-// A guest that runs here. It does not keep the copy alive.
-std::shared_ptr<dedup::ResidentMemory> as_resident(const std::shared_ptr<guest::Copy>& copy);
+// A guest that runs here. It does not keep the guest alive.
+std::shared_ptr<dedup::ResidentMemory> as_resident(
+    const std::shared_ptr<guest::LocalGuest>& local_guest);
 
 // A guest that is arriving.
 class GuestSink : public transfer::PageSink {
  public:
-  explicit GuestSink(std::shared_ptr<guest::Copy> copy) : copy_(std::move(copy)) {}
+  explicit GuestSink(std::shared_ptr<guest::LocalGuest> local_guest)
+      : guest_(std::move(local_guest)) {}
 
-  std::string_view isolated_tenant() const override { return copy_->isolated_tenant(); }
-  const page::Table& table() const override { return copy_->table(); }
+  std::string_view isolated_tenant() const override { return guest_->isolated_tenant(); }
+  const page::DigestTable& table() const override { return guest_->table(); }
   void write(std::span<const PageNumber> pages, Bytes bytes,
              std::span<const page::Hashes> hashes) override;
   void read(std::span<const PageNumber> pages, MutableBytes into) const override;
   std::shared_ptr<dedup::ResidentMemory> as_resident() const override;
 
  private:
-  const std::shared_ptr<guest::Copy> copy_;
+  const std::shared_ptr<guest::LocalGuest> guest_;
 };
 
 }  // namespace gangway::move

@@ -92,8 +92,8 @@ PrecopyPolicy::Step PrecopyPolicy::when_stalled(const Round& round) {
   const double sent_per_written =
       round.sent / to_seconds(round.took) / std::max(round.written_per_second, 1.0);
   // Near the end, more rounds cost the uplink more than a throttle costs the guest.
-  const Duration patience = final_pages_time_ < budget_.limit() ? kMinStall / 2 : kMinStall;
-  if (throttle_ == 0 && (stalled_rounds_ < kMinStalledRounds || stalled_for_ < patience)) {
+  const Duration failure_timeout = final_pages_time_ < budget_.limit() ? kMinStall / 2 : kMinStall;
+  if (throttle_ == 0 && (stalled_rounds_ < kMinStalledRounds || stalled_for_ < failure_timeout)) {
     return Step::kSendAgain;
   }
   if (throttle_ >= kMaxThrottle) {
@@ -105,7 +105,7 @@ PrecopyPolicy::Step PrecopyPolicy::when_stalled(const Round& round) {
   return Step::kSendAgain;
 }
 
-Duration PrecopyPolicy::rest(const Round& round) const {
+Duration PrecopyPolicy::delay(const Round& round) const {
   const double seconds_a_page = to_seconds(round.left_at_cap) / std::max<size_t>(round.left, 1);
   const double pages = std::min(kPagesInWindow / 2.0, to_seconds(budget_.final_allowance() / 4) /
                                                           std::max(seconds_a_page, 1e-9));

@@ -36,14 +36,14 @@ class PrecopyPolicy {
   };
   enum class Step {
     kSendAgain,
-    kWait,     // the pages left would fit, but something else does not yet: rest, and send again
+    kWait,     // the pages left would fit, but something else does not yet: wait, and send again
     kQuiesce,  // make another quiet stop, and send again
     kSwitchOver,
     kGiveUp,
   };
   Step after_round(const Round& round);
-  // After kWait: how long to rest, so that the next round is still a short one.
-  Duration rest(const Round& round) const;
+  // After kWait: how long to wait, so that the next round is still a short one.
+  Duration delay(const Round& round) const;
   void after_cancellation(Time now);
 
   double throttle() const { return throttle_; }  // the share of its time to hold the guest back for

@@ -30,7 +30,7 @@ void Preparer::start(Pass pass) {
   has_begun_ = running_ = true;
   if (quiet_ == Quiet::kWanted) quiet_ = Quiet::kUnderWay;
   spawn("preparing a switchover", [this, pass]() -> Task<> {
-    if (const auto error = co_await attempt(run_pass(pass))) {
+    if (const auto error = co_await try_await(run_pass(pass))) {
       pages_.fail(*error);
     } else if (pass == Pass::kFinal &&
                (budget_.handover_fits() || ++slow_handovers_ > kMaxSlowHandovers)) {
@@ -43,13 +43,13 @@ void Preparer::start(Pass pass) {
 
 Task<> Preparer::run_pass(Pass pass) {
   if (quiet_ == Quiet::kUnderWay) {
-    const auto error = co_await attempt(quiesce());
+    const auto error = co_await try_await(quiesce());
     quiet_ = error ? Quiet::kFailed : Quiet::kDone;
     changed_.notify();
     if (error) throw Error(*error);
   }
   if (quiet_ != Quiet::kDone) throw Error(Error::kFailed, "the guest's I/O could not be quiesced");
-  Group both;
+  TaskGroup both;
   both.start(prepare_source());
   both.start(prepare_destination(pass));
   co_await both.join();

@@ -58,7 +58,7 @@ class Preparer {
   bool running_ = false;
   int slow_handovers_ = 0;
   Time ready_until_{};
-  Signal changed_;
+  CondVar changed_;
 };
 
 }  // namespace gangway::move

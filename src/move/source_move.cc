@@ -27,76 +27,77 @@ constexpr int kMaxCancellations = 3;
 }  // namespace
 
 SourceMove::SourceMove(ledger::FencedLedgerClient& ledger, rack::Member& member,
-                       std::shared_ptr<guest::Copy> copy, proto::MoveOrder order,
-                       dedup::SentLog& departures,
+                       std::shared_ptr<guest::LocalGuest> local_guest, proto::MoveOrder order,
+                       dedup::SentLog& sent_log,
                        std::weak_ptr<transfer::SenderContext>& sender_context)
     : ledger_(ledger),
       member_(member),
-      departures_(departures),
+      sent_log_(sent_log),
       sender_context_(sender_context),
-      copy_(std::move(copy)),
+      guest_(std::move(local_guest)),
       order_(std::move(order)),
       label_(fmt::format("guest={} drain={} move={:016x}", order_.guest(), order_.gang(),
                          order_.id())),
-      handover_(ledger.self(), order_.guest(), MoveId{order_.id()}, copy_->instance()) {}
+      handover_(ledger.self(), order_.guest(), MoveId{order_.id()}, guest_->instance()) {}
 
 Task<ledger::RunDecision> SourceMove::run() {
   gang_ = co_await member_.gang(order_.gang());
   budget_.emplace(std::chrono::microseconds(order_.max_pause_us() > 0 ? order_.max_pause_us()
                                                                       : gang_.max_pause_us()));
-  policy_.emplace(*budget_, copy_->memory().size(), order_.id());
+  policy_.emplace(*budget_, guest_->memory().size(), order_.id());
   proto::ChangeGuest open;
   open.set_guest(order_.guest());
   open.mutable_open()->set_id(order_.id());
-  open.mutable_open()->set_instance(copy_->instance());
+  open.mutable_open()->set_instance(guest_->instance());
   open.mutable_open()->set_gang(order_.gang());
   open.mutable_open()->set_destination(order_.destination());
   open.mutable_open()->set_term(order_.term());
   open.mutable_open()->set_max_pause_us(order_.max_pause_us());
   open.mutable_open()->set_signature(order_.signature());
   const auto record = co_await ledger_.retry_until_answered(open);
-  // A hostile lead may repeat the id of an open move, in an order that names another destination.
+  // A hostile leader may repeat the id of an open move, in an order that names another destination.
   if (!record || record->move().id() != order_.id() ||
       record->move().destination() != order_.destination()) {
     throw Error(Error::kConflict, "the ledger would not open the move");
   }
 
   opened_ = true;
-  crossings_ = departures_.open_move(order_);
+  core_transfers_ = sent_log_.open_move(order_);
   spdlog::debug("opened: {}", label_);
-  copy_->leaving = true;
-  const Gate::Pass pass = co_await copy_->lock();
-  verifier_.emplace(*copy_, ordered_doubt(gang_, record->move()));
-  if (const auto error = co_await attempt(transfer())) {
+  guest_->leaving = true;
+  const Semaphore::Permit permit = co_await guest_->lock();
+  verifier_.emplace(*guest_, ordered_doubt(gang_, record->move()));
+  if (const auto error = co_await try_await(transfer())) {
     fail(error->kind() == Error::kNoRoom ? MoveRecord::NO_ROOM : MoveRecord::FAULT, *error);
   }
   if (preparer_ && co_await preparer_->wait_for_quiet_stop()) paused_at_ = now();
   if (handover_.local_decision() == ledger::RunDecision::kRun) co_await resume();
-  if (offers_ && !handover_.is_sealed()) co_await offers_->wind_down();
+  if (pages_ && !handover_.has_sent_root()) co_await pages_->wind_down();
   // The connection stays open meanwhile, or the destination might abort first, for a wrong reason.
-  const ledger::RunDecision verdict = co_await ledger_.await_outcome(handover_);
-  if (verdict == ledger::RunDecision::kRun) co_await resume();
-  if (offers_) co_await offers_->finish();
+  const ledger::RunDecision decision = co_await ledger_.await_outcome(handover_);
+  if (decision == ledger::RunDecision::kRun) co_await resume();
+  if (pages_) co_await pages_->finish();
   if (preparer_) co_await preparer_->finish();
-  if (verdict != ledger::RunDecision::kRun && handover_.is_sealed()) co_await check_paused_copy();
-  copy_->leaving = false;
-  close_account(verdict);
-  if (verdict == ledger::RunDecision::kKeep)
-    co_return co_await report_check(ledger_, *copy_, MoveId{order_.id()}, account_);
-  co_await report_account(ledger_, MoveId{order_.id()}, account_);
-  if (verdict == ledger::RunDecision::kRun && paused_at_)
+  if (decision != ledger::RunDecision::kRun && handover_.has_sent_root())
+    co_await check_paused_copy();
+  guest_->leaving = false;
+  close_stats(decision);
+  if (decision == ledger::RunDecision::kKeep)
+    co_return co_await report_check(ledger_, *guest_, MoveId{order_.id()}, stats_);
+  co_await report_stats(ledger_, MoveId{order_.id()}, stats_);
+  if (decision == ledger::RunDecision::kRun && paused_at_)
     throw Error(Error::kFailed, "the guest could not be resumed");
-  co_return verdict;
+  co_return decision;
 }
 
 void SourceMove::cancel(std::string reason) {
   fail(MoveRecord::CANCELLED, Error(Error::kConflict, "{}", reason));
 }
 
-void SourceMove::fail(MoveRecord::Blame blame, const Error& error) {
-  handover_.give_up(blame, error.what());
+void SourceMove::fail(MoveRecord::AbortCause abort_cause, const Error& error) {
+  handover_.give_up(abort_cause, error.what());
   if (!failure_) failure_ = error;
-  if (offers_) offers_->fail(error);
+  if (pages_) pages_->fail(error);
 }
 
 Task<> SourceMove::transfer() {
@@ -104,19 +105,19 @@ Task<> SourceMove::transfer() {
   co_await refuse_if_unmovable();
   co_await refuse_if_pause_cannot_fit();
   co_await connect();
-  co_await copy_->scan(Priority::kNormal);
-  co_await with_chore(send_cold_pages(), [&] { return poll_guest(); });
+  co_await guest_->scan(Priority::kNormal);
+  co_await with_periodic(send_cold_pages(), [&] { return poll_guest(); });
   for (;;) {
-    co_await with_chore(converge(), [&] { return poll_guest(); });
+    co_await with_periodic(converge(), [&] { return poll_guest(); });
     const bool worth_keeping =
-        now() - began_ >= kWorthKeeping && account_.called_off_us_size() < kMaxCancellations;
+        now() - began_ >= kWorthKeeping && stats_.cancelled_pause_us_size() < kMaxCancellations;
     if (co_await switch_over(worth_keeping)) co_return;
   }
 }
 
 Task<> SourceMove::refuse_if_unmovable() {
   const std::string reason =
-      co_await blocking().run([&] { return copy_->process().why_unmovable(); }, Priority::kUrgent);
+      co_await blocking().run([&] { return guest_->vmm().why_unmovable(); }, Priority::kUrgent);
   if (reason.empty()) co_return;
   const Error error(Error::kConflict, "{}", reason);
   fail(MoveRecord::UNMOVABLE, error);
@@ -124,10 +125,10 @@ Task<> SourceMove::refuse_if_unmovable() {
 }
 
 Task<> SourceMove::refuse_if_pause_cannot_fit() {
-  forecast_ = co_await PauseForecast::make(*copy_, *verifier_);
+  forecast_ = co_await PauseForecast::make(*guest_, *verifier_);
   if (forecast_.shortest <= budget_->limit()) co_return;
   const Duration suggested = DowntimeBudget::suggest_limit(forecast_.shortest);
-  account_.set_suggested_pause_us(to_microseconds(suggested));
+  stats_.set_suggested_pause_us(to_microseconds(suggested));
   const std::string cause =
       verifier_->doubt() ? ", since all its memory must be read (" + *verifier_->doubt() + ")" : "";
   const Error error(
@@ -141,15 +142,15 @@ Task<> SourceMove::refuse_if_pause_cannot_fit() {
 
 Task<Duration> SourceMove::poll_guest() {
   co_await set_throttle(throttle_);
-  const size_t left = offers_->count_due();
-  member_.tell_progress(order_.id(), 1.0 * left / copy_->pages(), /*bulk_done=*/false);
-  if (policy_->should_check_ahead(copy_->pages() - left, left, now() - began_)) {
+  const size_t left = pages_->count_due();
+  member_.tell_progress(order_.id(), 1.0 * left / guest_->pages(), /*bulk_done=*/false);
+  if (policy_->should_check_ahead(guest_->pages() - left, left, now() - began_)) {
     preparer_->check_ahead();
   }
-  const guest::PageTracker& tracker = copy_->tracker();
+  const guest::PageTracker& tracker = guest_->tracker();
   const Duration interval = std::clamp(kPollIntervalPerScanCost * tracker.scan_cost(),
                                        kMinPollInterval, kMaxPollInterval);
-  if (now() - tracker.scanned_at() >= interval) co_await copy_->scan(Priority::kNormal);
+  if (now() - tracker.scanned_at() >= interval) co_await guest_->scan(Priority::kNormal);
   co_return kMinPollInterval;
 }
 
@@ -157,17 +158,17 @@ Task<> SourceMove::connect() {
   connection_ = co_await member_.network().dial(order_.destination(), order_.destination_address());
   pacer_ = rack::Pacer::attach(member_, *connection_);
   pacer_->set_move(order_.id());
-  offers_ = std::make_shared<transfer::PageSender>(as_source(copy_), gang_, member_, connection_,
-                                                   crossings_, sender_context_);
-  connection_->session = std::weak_ptr(offers_);
-  preparer_.emplace(*copy_, *verifier_, *budget_, *offers_, *connection_);
+  pages_ = std::make_shared<transfer::PageSender>(as_source(guest_), gang_, member_, connection_,
+                                                  core_transfers_, sender_context_);
+  connection_->session = std::weak_ptr(pages_);
+  preparer_.emplace(*guest_, *verifier_, *budget_, *pages_, *connection_);
   if (failure_) throw Error(*failure_);
 
   proto::BeginMove begin;
   begin.set_id(order_.id());
   begin.set_guest(order_.guest());
-  begin.set_blank(
-      transfer::write_bitmap(co_await compute().run([&] { return copy_->blank_stretches(); })));
+  begin.set_zero_chunks(
+      transfer::write_bitmap(co_await compute().run([&] { return guest_->zero_chunks(); })));
   set_urgency(AskGrant::CATCHING_UP);
   co_await connection_->call<proto::Done>(begin);
   set_urgency(AskGrant::BULK);
@@ -177,24 +178,24 @@ Task<> SourceMove::connect() {
 // Sends the pages that were hashed in advance first. Meanwhile the scans show which of the other
 // pages are hot.
 Task<> SourceMove::send_cold_pages() {
-  const size_t first = first_stretch(order_.id(), *copy_) * page::Table::kPagesInStretch;
+  const size_t first = first_chunk(order_.id(), *guest_) * page::DigestTable::kPagesInChunk;
   const auto go_round = [&](transfer::PageSender::Filter chosen) -> Task<> {
-    co_await offers_->send([&](PageNumber page) { return page >= first && chosen(page); });
-    co_await offers_->send([&](PageNumber page) { return page < first && chosen(page); });
+    co_await pages_->send([&](PageNumber page) { return page >= first && chosen(page); });
+    co_await pages_->send([&](PageNumber page) { return page < first && chosen(page); });
   };
-  co_await go_round([&](PageNumber page) { return !copy_->is_stale(page); });
-  co_await go_round([&](PageNumber page) { return !copy_->tracker().is_hot(page); });
+  co_await go_round([&](PageNumber page) { return !guest_->is_stale(page); });
+  co_await go_round([&](PageNumber page) { return !guest_->tracker().is_hot(page); });
   preparer_->check_ahead();
-  member_.tell_progress(order_.id(), 1.0 * offers_->count_due() / copy_->pages(),
+  member_.tell_progress(order_.id(), 1.0 * pages_->count_due() / guest_->pages(),
                         /*bulk_done=*/true);
-  co_await offers_->all_accepted();
-  account_.set_rounds(1);
+  co_await pages_->all_accepted();
+  stats_.set_rounds(1);
   spdlog::debug("sent the cold pages: {}", label_);
 }
 
 Task<> SourceMove::converge() {
   set_urgency(AskGrant::CATCHING_UP);
-  co_await copy_->scan(Priority::kUrgent);
+  co_await guest_->scan(Priority::kUrgent);
   for (;;) {
     preparer_->refresh();
     const PrecopyPolicy::Round round = co_await send_round();
@@ -213,9 +214,9 @@ Task<> SourceMove::converge() {
     if (policy_->throttle() != throttle_) co_await set_throttle(policy_->throttle());
     if (step != Step::kWait) continue;
 
-    const Duration rest = std::min(policy_->rest(round), kMinPollInterval);
+    const Duration delay = std::min(policy_->delay(round), kMinPollInterval);
     preparer_->refresh();
-    co_await (preparer_->is_running() ? preparer_->wait_for_pass(now() + rest) : sleep(rest));
+    co_await (preparer_->is_running() ? preparer_->wait_for_pass(now() + delay) : sleep(delay));
   }
 }
 
@@ -228,28 +229,28 @@ Task<> SourceMove::prepay_for_pause(size_t pages_left) {
 }
 
 Task<PrecopyPolicy::Round> SourceMove::send_round() {
-  const bool urgent = offers_->count_due() <= kMaxPagesInUrgentRound;
-  offers_->set_priority(urgent ? Priority::kUrgent : Priority::kNormal);
+  const bool urgent = pages_->count_due() <= kMaxPagesInUrgentRound;
+  pages_->set_priority(urgent ? Priority::kUrgent : Priority::kNormal);
   const Time began = now();
-  const guest::PageTracker& tracker = copy_->tracker();
+  const guest::PageTracker& tracker = guest_->tracker();
   const bool skip_hot =
-      policy_->should_skip_hot_pages(offers_->count_due(), tracker.count_hot_and_stale());
+      policy_->should_skip_hot_pages(pages_->count_due(), tracker.count_hot_and_stale());
   const size_t sent =
-      co_await offers_->send([&](PageNumber page) { return !skip_hot || !tracker.is_hot(page); });
-  co_await offers_->all_accepted();
+      co_await pages_->send([&](PageNumber page) { return !skip_hot || !tracker.is_hot(page); });
+  co_await pages_->all_accepted();
   const Duration took = now() - began;
-  co_await copy_->scan(Priority::kUrgent);
-  account_.set_rounds(account_.rounds() + 1);
+  co_await guest_->scan(Priority::kUrgent);
+  stats_.set_rounds(stats_.rounds() + 1);
 
-  const size_t left = offers_->count_due();
+  const size_t left = pages_->count_due();
   spdlog::debug("round of {} pages in {}, {} left: {}", sent, format_duration(took), left, label_);
   const bool prepared = preparer_->is_ready(began);
   co_return PrecopyPolicy::Round{
       .sent = sent,
       .took = took,
       .left = left,
-      .written_per_second = copy_->dirty_bytes_per_second() / kPageSize,
-      .left_at_cap = offers_->time_at_cap(left),
+      .written_per_second = guest_->dirty_bytes_per_second() / kPageSize,
+      .left_at_cap = pages_->time_at_cap(left),
       .read_time = forecast_.time_to_read(prepared ? verifier_->pages_to_read_in_pause() : 0),
       .reads_all = verifier_->doubt().has_value(),
       .prepared = prepared,
@@ -258,13 +259,13 @@ Task<PrecopyPolicy::Round> SourceMove::send_round() {
 
 Task<> SourceMove::set_throttle(double share) {
   if (share == 0 && throttle_ == 0) co_return;
-  if (account_.slowed() == 0) {
-    account_.set_slowed_reason(fmt::format("it wrote {}/s, faster than its move could send",
-                                           format_bytes(copy_->dirty_bytes_per_second())));
+  if (stats_.throttled() == 0) {
+    stats_.set_throttle_reason(fmt::format("it wrote {}/s, faster than its move could send",
+                                           format_bytes(guest_->dirty_bytes_per_second())));
   }
-  account_.set_slowed(std::max(account_.slowed(), share));
+  stats_.set_throttled(std::max(stats_.throttled(), share));
   throttle_ = share;
-  co_await blocking().run([&] { copy_->process().slow_down(share); });
+  co_await blocking().run([&] { guest_->vmm().set_throttle(share); });
 }
 
 // Returns false if the pause would have been too long, and the guest runs again.
@@ -276,7 +277,7 @@ Task<bool> SourceMove::switch_over(bool keep_move_if_late) {
   const Error overrun(Error::kFailed, "its pause would have been longer than {}",
                       format_duration(budget_->limit()));
 
-  Switchover switchover(*copy_, *verifier_, *offers_, *connection_);
+  Switchover switchover(*guest_, *verifier_, *pages_, *connection_);
   if (co_await switchover.stop_and_copy(budget_->cancel_at(*paused_at_))) {
     co_await finalize(switchover, overrun);
     co_return true;
@@ -286,16 +287,16 @@ Task<bool> SourceMove::switch_over(bool keep_move_if_late) {
   co_await resume();
   set_urgency(AskGrant::CATCHING_UP);
   co_await switchover.wind_down();
-  *account_.mutable_pause() = switchover.account();
+  *stats_.mutable_pause() = switchover.stats();
   if (switchover.was_slow_to_read_all(budget_->limit()) && ++slow_reads_ > kMaxCancellations) {
-    copy_->missed_limit = {budget_->limit(), now()};
+    guest_->missed_limit = {budget_->limit(), now()};
   }
   if (paused_at_) fail(MoveRecord::FAULT, Error(Error::kFailed, "the guest could not be resumed"));
   if (failure_) throw Error(*failure_);
-  spdlog::warn("called off a pause: {}: {}", overrun.what(), label_);
-  spdlog::debug("its times were {}: {}", account_.pause().ShortDebugString(), label_);
-  account_.add_called_off_us(account_.pause_us());
-  account_.clear_pause_us();
+  spdlog::warn("cancelled a switchover: {}: {}", overrun.what(), label_);
+  spdlog::debug("its times were {}: {}", stats_.pause().ShortDebugString(), label_);
+  stats_.add_cancelled_pause_us(stats_.pause_us());
+  stats_.clear_pause_us();
   budget_->after_cancellation(switchover.pages_were_late());
   policy_->after_cancellation(now());
   preparer_->start_over();
@@ -304,18 +305,18 @@ Task<bool> SourceMove::switch_over(bool keep_move_if_late) {
 
 // Sends the root, after which only the ledger may let the guest run here again.
 Task<> SourceMove::finalize(Switchover& switchover, const Error& overrun) {
-  const auto seal = co_await switchover.make_seal();
-  proto::PauseAccount& times = *account_.mutable_pause() = switchover.account();
+  const auto final_message = co_await switchover.make_finalize();
+  proto::PauseStats& times = *stats_.mutable_pause() = switchover.stats();
   times.set_quiet_stop_us(to_microseconds(budget_->quiet_stops()));
-  if (!handover_.seal()) throw Error(*failure_);
+  if (!handover_.mark_root_sent()) throw Error(*failure_);
   const Time deadline = budget_->abort_at(*paused_at_);
   try {
-    const auto sealed =
-        co_await connection_->call_with<proto::Sealed>(seal.body, seal.payload, deadline - now());
-    account_.set_pause_us(pause_so_far_us());
+    const auto finalized = co_await connection_->call_with<proto::Finalized>(
+        final_message.body, final_message.payload, deadline - now());
+    stats_.set_pause_us(pause_so_far_us());
     times.set_resumed_us(to_microseconds(now() - *paused_at_));
-    times.set_destination_verified_us(times.root_sent_us() + sealed.body.verified_us());
-    *times.mutable_destination() = bounded(sealed.body.verification());
+    times.set_destination_verified_us(times.root_sent_us() + finalized.body.verified_us());
+    *times.mutable_destination() = bounded(finalized.body.verification());
   } catch (const Error&) {
     if (now() >= deadline) fail(MoveRecord::PAUSE, overrun);
     throw;
@@ -326,26 +327,26 @@ uint64_t SourceMove::pause_so_far_us() const {
   return to_microseconds(now() - *paused_at_ + budget_->quiet_stops());
 }
 
-// The guest runs at the destination. If this copy differs from what was sent, the evidence was
+// The guest runs at the destination. If this instance differs from what was sent, the evidence was
 // wrong.
 Task<> SourceMove::check_paused_copy() {
   if (verifier_->doubt()) co_return;
   const size_t differing = (co_await verifier_->check_all()).size();
-  account_.mutable_pause()->set_pages_wrongly_unread(differing);
+  stats_.mutable_pause()->set_pages_wrongly_unread(differing);
   if (differing == 0) co_return;
   spdlog::error("a broken promise: {} pages that its pause did not read had changed: {}", differing,
                 label_);
 }
 
 Task<> SourceMove::resume() {
-  const auto error = co_await attempt(blocking().run(
+  const auto error = co_await try_await(blocking().run(
       [&] {
-        if (throttle_ > 0) copy_->process().slow_down(0);
-        if (paused_at_) copy_->process().resume();
+        if (throttle_ > 0) guest_->vmm().set_throttle(0);
+        if (paused_at_) guest_->vmm().resume();
       },
       Priority::kUrgent));
   if (error) co_return spdlog::error("resuming {}: {}", label_, error->what());
-  if (paused_at_) account_.set_pause_us(pause_so_far_us());
+  if (paused_at_) stats_.set_pause_us(pause_so_far_us());
   paused_at_.reset();
   throttle_ = 0;
 }
@@ -353,20 +354,20 @@ Task<> SourceMove::resume() {
 void SourceMove::set_urgency(AskGrant::Urgency urgency) {
   pacer_->set_urgency(urgency);
   // A heavy writer's rounds can fill the processors, and must not delay another guest's pause.
-  offers_->set_priority(urgency == AskGrant::PAUSED ? Priority::kUrgent : Priority::kNormal);
+  pages_->set_priority(urgency == AskGrant::PAUSED ? Priority::kUrgent : Priority::kNormal);
 }
 
-void SourceMove::close_account(ledger::RunDecision verdict) {
-  if (paused_at_ && account_.pause_us() == 0) account_.set_pause_us(pause_so_far_us());
-  if (offers_) {
-    *account_.mutable_pages() = offers_->counts();
-    account_.set_disturbed(offers_->disturbed());
+void SourceMove::close_stats(ledger::RunDecision decision) {
+  if (paused_at_ && stats_.pause_us() == 0) stats_.set_pause_us(pause_so_far_us());
+  if (pages_) {
+    *stats_.mutable_pages() = pages_->counts();
+    stats_.set_saw_failure(pages_->saw_failure());
   }
-  if (verdict == ledger::RunDecision::kRun || (failure_ && !handover_.is_sealed())) {
+  if (decision == ledger::RunDecision::kRun || (failure_ && !handover_.has_sent_root())) {
     spdlog::warn("aborted: {}: {}", failure_ ? failure_->what() : "by another", label_);
   } else {
     spdlog::info("moved to {} in {} rounds, paused for {} ms: {}", order_.destination(),
-                 account_.rounds(), account_.pause_us() / 1000, label_);
+                 stats_.rounds(), stats_.pause_us() / 1000, label_);
   }
 }
 

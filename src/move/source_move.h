@@ -1,7 +1,7 @@
 #pragma once
 
 #include "dedup/sent_log.h"
-#include "guest/copy.h"
+#include "guest/local_guest.h"
 #include "ledger/fenced_client.h"
 #include "move/pause_forecast.h"
 #include "move/precopy_policy.h"
@@ -16,8 +16,8 @@ namespace gangway::move {
 class SourceMove {
  public:
   SourceMove(ledger::FencedLedgerClient& ledger, rack::Member& member,
-             std::shared_ptr<guest::Copy> copy, proto::MoveOrder order, dedup::SentLog& departures,
-             std::weak_ptr<transfer::SenderContext>& sender_context);
+             std::shared_ptr<guest::LocalGuest> local_guest, proto::MoveOrder order,
+             dedup::SentLog& sent_log, std::weak_ptr<transfer::SenderContext>& sender_context);
 
   // With kRun the guest is running here. With kEnd it is the caller's to destroy, and with kKeep
   // to keep paused until the move has ended. It does not return while the outcome is unknown.
@@ -41,15 +41,15 @@ class SourceMove {
   uint64_t pause_so_far_us() const;
   Task<> check_paused_copy();
   Task<> resume();
-  void fail(proto::MoveRecord::Blame blame, const Error& error);
+  void fail(proto::MoveRecord::AbortCause abort_cause, const Error& error);
   void set_urgency(proto::AskGrant::Urgency urgency);
-  void close_account(ledger::RunDecision verdict);
+  void close_stats(ledger::RunDecision decision);
 
   ledger::FencedLedgerClient& ledger_;
   rack::Member& member_;
-  dedup::SentLog& departures_;
+  dedup::SentLog& sent_log_;
   std::weak_ptr<transfer::SenderContext>& sender_context_;
-  const std::shared_ptr<guest::Copy> copy_;
+  const std::shared_ptr<guest::LocalGuest> guest_;
   const proto::MoveOrder order_;
   const std::string label_;  // for logs
   proto::Gang gang_;
@@ -58,8 +58,8 @@ class SourceMove {
 
   net::ConnectionPtr connection_;
   std::shared_ptr<rack::Pacer> pacer_;
-  std::shared_ptr<dedup::CoreTransferLog> crossings_;
-  std::shared_ptr<transfer::PageSender> offers_;
+  std::shared_ptr<dedup::CoreTransferLog> core_transfers_;
+  std::shared_ptr<transfer::PageSender> pages_;
   std::optional<Error> failure_;
 
   std::optional<DowntimeBudget> budget_;
@@ -71,7 +71,7 @@ class SourceMove {
   int slow_reads_ = 0;  // late pauses that were spent on reading all memory
   double throttle_ = 0;
   std::optional<Time> paused_at_;
-  proto::MoveAccount account_;
+  proto::MoveStats stats_;
 };
 
 }  // namespace gangway::move

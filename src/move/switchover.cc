@@ -6,24 +6,24 @@ namespace gangway::move {
 
 Task<bool> Switchover::stop_and_copy(Time deadline) {
   began_ = now();
-  co_await blocking().run([&] { guest_.process().pause(); }, Priority::kUrgent);
-  account_.set_stopped_us(elapsed_us());
+  co_await blocking().run([&] { guest_.vmm().pause(); }, Priority::kUrgent);
+  stats_.set_stopped_us(elapsed_us());
   work_.start([this, deadline]() -> Task<> {
-    Group both;
+    TaskGroup both;
     both.start(check_destination(deadline));
     both.start(send_final_pages());
-    failure_ = co_await attempt(both.join());
+    failure_ = co_await try_await(both.join());
     if (phase_ == Phase::kCopying) phase_ = Phase::kCopied;
     changed_.notify();
   });
-  const auto unsaved = co_await attempt(save_device_state());
+  const auto unsaved = co_await try_await(save_device_state());
   if (unsaved) pages_.fail(*unsaved);
   co_await changed_.until([&] { return phase_ == Phase::kCopied; }, deadline);
 
   if (phase_ != Phase::kCopied || now() >= deadline) {
     phase_ = Phase::kCancelled;
     verifier_.set_cancelled(true);
-    destination_.tell(proto::CallOff());
+    destination_.tell(proto::CancelSwitchover());
     co_return false;
   }
   if (const auto& error = unsaved ? unsaved : failure_) throw Error(*error);
@@ -40,39 +40,39 @@ bool Switchover::was_slow_to_read_all(Duration limit) const {
 }
 
 Task<> Switchover::check_destination(Time deadline) {
-  *account_.mutable_destination() =
+  *stats_.mutable_destination() =
       bounded(co_await destination_.call<proto::Verification>(proto::Pausing(), deadline - now()));
-  account_.set_destination_read_us(elapsed_us());
+  stats_.set_destination_read_us(elapsed_us());
 }
 
 Task<> Switchover::save_device_state() {
   const auto save = [&] {
-    device_state_ = guest_.process().save_device_state();
+    device_state_ = guest_.vmm().save_device_state();
     packed_state_ = page::compress(Buffer::copy_of(as_bytes(device_state_)), page::Effort::kCore);
   };
   co_await blocking().run(save, Priority::kUrgent);
-  account_.set_state_saved_us(elapsed_us());
+  stats_.set_state_saved_us(elapsed_us());
 }
 
 // The last scan says which pages to send first. Only the verifier says that none is left.
 Task<> Switchover::send_final_pages() {
-  Group sending;
+  TaskGroup sending;
   const auto send_dirty_pages = [&]() -> Task<> {
-    account_.set_scanned_us(elapsed_us());
-    account_.set_final_pages(pages_.count_due());
+    stats_.set_scanned_us(elapsed_us());
+    stats_.set_final_pages(pages_.count_due());
     co_await send_due_pages();
     pages_were_late_ = phase_ == Phase::kCancelled;
-    account_.set_pages_sent_us(elapsed_us());
+    stats_.set_pages_sent_us(elapsed_us());
   };
   std::vector<PageNumber> differing;
   const auto check = [&]() -> Task<> {
     differing = co_await verifier_.check_in_pause([&] { sending.start(send_dirty_pages()); });
-    account_.set_source_read_us(elapsed_us());
+    stats_.set_source_read_us(elapsed_us());
   };
   const Time began = now();
-  const auto error = co_await attempt(check());
+  const auto error = co_await try_await(check());
   read_time_ = now() - began;
-  *account_.mutable_source() = describe(verifier_);
+  *stats_.mutable_source() = describe(verifier_);
   co_await sending.join();
   if (error) throw Error(*error);
 
@@ -93,15 +93,15 @@ Task<> Switchover::send_due_pages() {
   while (co_await pages_.send(still_paused) > 0) co_await pages_.all_accepted();
 }
 
-Task<net::WithPayload<proto::Seal>> Switchover::make_seal() {
+Task<net::WithPayload<proto::Finalize>> Switchover::make_finalize() {
   GANGWAY_CHECK(phase_ == Phase::kCopied && !failure_);
   const page::Digest root =
       co_await guest_.table().root(as_bytes(device_state_), Priority::kUrgent);
-  net::WithPayload<proto::Seal> seal{.payload = packed_state_};
-  seal.body.set_root(std::string(as_text(root.bytes)));
-  seal.body.set_device_state_bytes(device_state_.size());
-  account_.set_root_sent_us(elapsed_us());
-  co_return seal;
+  net::WithPayload<proto::Finalize> final_message{.payload = packed_state_};
+  final_message.body.set_root(std::string(as_text(root.bytes)));
+  final_message.body.set_device_state_bytes(device_state_.size());
+  stats_.set_root_sent_us(elapsed_us());
+  co_return final_message;
 }
 
 }  // namespace gangway::move

@@ -24,9 +24,10 @@ class Switchover {
   // After wind_down(): whether reading all memory here took more than half of this limit.
   bool was_slow_to_read_all(Duration limit) const;
 
-  Task<net::WithPayload<proto::Seal>> make_seal();  // once stop_and_copy() has returned true
+  Task<net::WithPayload<proto::Finalize>>
+  make_finalize();  // once stop_and_copy() has returned true
 
-  const proto::PauseAccount& account() const { return account_; }  // as far as it has come
+  const proto::PauseStats& stats() const { return stats_; }  // as far as it has come
 
  private:
   enum class Phase { kCopying, kCopied, kCancelled };
@@ -43,14 +44,14 @@ class Switchover {
   net::Connection& destination_;
   Time began_;
   Phase phase_ = Phase::kCopying;
-  Signal changed_;
-  Group work_;
+  CondVar changed_;
+  TaskGroup work_;
   std::optional<Error> failure_;
   Duration read_time_{};  // until it ended or was cancelled
   bool pages_were_late_ = true;
   std::string device_state_;
   Buffer packed_state_;
-  proto::PauseAccount account_;
+  proto::PauseStats stats_;
 };
 
 }  // namespace gangway::move

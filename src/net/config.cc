@@ -5,7 +5,7 @@
 namespace gangway::net {
 namespace {
 
-void check_address(const Table& table, std::string_view key, const std::string& address) {
+void check_address(const ConfigTable& table, std::string_view key, const std::string& address) {
   const size_t colon = address.rfind(':');
   int port = 0;
   if (colon == 0 || colon == std::string::npos ||
@@ -16,19 +16,19 @@ void check_address(const Table& table, std::string_view key, const std::string& 
 
 }  // namespace
 
-TlsFiles read_tls_files(const Table& tls) {
+TlsFiles read_tls_files(const ConfigTable& tls) {
   tls.allow_only({"authority", "certificate", "key", "revoked"});
   return {tls.path("authority"), tls.path("certificate"), tls.path("key"),
           tls.has("revoked") ? tls.path("revoked") : Path()};
 }
 
-std::string read_address(const Table& table, std::string_view key) {
+std::string read_address(const ConfigTable& table, std::string_view key) {
   std::string address = table.text(key);
   check_address(table, key, address);
   return address;
 }
 
-std::vector<std::string> read_addresses(const Table& table, std::string_view key) {
+std::vector<std::string> read_addresses(const ConfigTable& table, std::string_view key) {
   std::vector<std::string> addresses = table.texts(key);
   if (addresses.empty()) table.reject(key, "must not be empty");
   for (const std::string& address : addresses) check_address(table, key, address);

@@ -10,26 +10,26 @@ namespace {
 
 constexpr uint32_t kPing = 0xffff'ffff;
 constexpr uint32_t kPong = 0xffff'fffe;
-constexpr size_t kLargestChunk = kMiB;
+constexpr size_t kMaxChunkBytes = kMiB;
 
 // A peer with more calls open is hostile. One with more bytes waiting is made to wait.
-constexpr size_t kMostCalls = 2048;
-constexpr size_t kMostBytes = 64 * kMiB;
+constexpr size_t kMaxCalls = 2048;
+constexpr size_t kMaxBytes = 64 * kMiB;
 
 constexpr size_t kLoadOfMessage = 8 * kKiB;  // besides its bytes: a handler's frames and state
 constexpr size_t kLoadBetweenChecks = 4 * kMiB;
 
 // Grants that may sit in the kernel unacknowledged. After a stall they all go at once.
-constexpr size_t kMostGrantsInFlight = 12;
+constexpr size_t kMaxGrantsInFlight = 12;
 constexpr size_t kMaxBytesInGrant = 1000 * kKiB;
 constexpr Duration kDeliveryCheck = 2ms;
 constexpr Duration kOverdue = 100ms;  // half of TCP's shortest timeout
 constexpr Duration kOverdueAgain = 900ms;
 
-constexpr int kChecksInPatience = 8;
+constexpr int kChecksPerTimeout = 8;
 // Among many lanes on a crowded path, one may lose several packets in a row and then wait seconds
-// for TCP's timer. So while the peer is heard on another, a lane gets this many times the patience.
-constexpr int kLanePatience = 5;
+// for TCP's timer. So while the peer is heard on another, a lane gets this many times the timeout.
+constexpr int kLaneTimeoutFactor = 5;
 
 // On separate machines one connection carried 80 MB/s or more. It is widened well before that.
 constexpr double kBusyBytesPerSecond = 50e6;
@@ -60,13 +60,14 @@ MutableBytes bytes_of(T& value) {
 struct Connection::Pending {
   std::optional<proto::Envelope> reply;
   Buffer payload;
-  Signal answered;
+  CondVar answered;
 };
 
-Connection::Connection(std::unique_ptr<TlsStream> stream, const Router& router, Duration patience)
+Connection::Connection(std::unique_ptr<TlsStream> stream, const Router& router,
+                       Duration failure_timeout)
     : stream_(std::move(stream)),
       router_(router),
-      patience_(patience),
+      failure_timeout_(failure_timeout),
       peer_(peer_identity(stream_->session())) {}
 
 Connection::~Connection() = default;
@@ -75,7 +76,7 @@ void Connection::start() {
   stream_->reset_on_close();
   run_until_closed(read_messages());
   run_until_closed(write_messages());
-  run_until_closed(mind_peer());
+  run_until_closed(monitor_peer());
 }
 
 void Connection::pace_with(std::shared_ptr<Pacer> pacer) {
@@ -126,7 +127,7 @@ void Connection::note_traffic(size_t bytes) {
 
 void Connection::run_until_closed(Task<> task) {
   spawn("connection", [](ConnectionPtr self, Task<> task) -> Task<> {
-    if (const auto error = co_await attempt(std::move(task))) self->close(error->what());
+    if (const auto error = co_await try_await(std::move(task))) self->close(error->what());
   }(shared_from_this(), std::move(task)));
 }
 
@@ -142,7 +143,7 @@ void Connection::close(std::string reason) {
   outbox_.clear();
   backlog_ = 0;
   for (auto& [id, pending] : pending_) pending->answered.notify();
-  for (Signal* signal : {&closed_, &expecting_, &room_, &outbox_filled_, &in_flight_changed_}) {
+  for (CondVar* signal : {&closed_, &expecting_, &room_, &outbox_filled_, &in_flight_changed_}) {
     signal->notify();
   }
   session.reset();
@@ -158,7 +159,7 @@ Task<std::string> Connection::watch() {
 
 // Counts checks rather than time, so that a daemon that was itself stopped does not take its peers
 // for dead.
-Task<> Connection::mind_peer() {
+Task<> Connection::monitor_peer() {
   const auto expecting = [&] { return watchers_ > 0 || !pending_.empty() || !in_flight_.empty(); };
   const auto arrived_on_any = [&] {
     uint64_t bytes = 0;
@@ -170,13 +171,15 @@ Task<> Connection::mind_peer() {
     co_await expecting_.until([&] { return expecting() || !is_open(); });
     const uint64_t heard = stream_->bytes_arrived();
     const uint64_t heard_on_any = arrived_on_any();
-    co_await closed_.until([&] { return !is_open(); }, now() + patience_ / kChecksInPatience);
-    const bool listening = answering_bytes_ <= kMostBytes;
+    co_await closed_.until([&] { return !is_open(); },
+                           now() + failure_timeout_ / kChecksPerTimeout);
+    const bool listening = answering_bytes_ <= kMaxBytes;
     silent = stream_->bytes_arrived() == heard && listening ? silent + 1 : 0;
     all_silent = arrived_on_any() == heard_on_any && listening ? all_silent + 1 : 0;
-    if (all_silent >= kChecksInPatience) close("it was silent for " + format_duration(patience_));
-    if (silent >= kLanePatience * kChecksInPatience) close("one of its lanes fell silent");
-    if (all_silent == kChecksInPatience / 2 && on_lull) on_lull();
+    if (all_silent >= kChecksPerTimeout)
+      close("it was silent for " + format_duration(failure_timeout_));
+    if (silent >= kLaneTimeoutFactor * kChecksPerTimeout) close("one of its lanes fell silent");
+    if (all_silent == kChecksPerTimeout / 2 && on_peer_quiet) on_peer_quiet();
     if (silent < 2) continue;
     for (const ConnectionPtr& each : with_lanes()) each->write_signal(kPing);
   }
@@ -237,7 +240,7 @@ Task<> Connection::answer(proto::Envelope request, Buffer payload) {
     reply.set_body(
         co_await router_.dispatch(request.method(), std::move(*request.mutable_body()), call));
   };
-  if (const auto error = is_open() ? co_await attempt(handle()) : std::nullopt) {
+  if (const auto error = is_open() ? co_await try_await(handle()) : std::nullopt) {
     reply.set_error_kind(error->kind());
     reply.set_error(error->what());
     call.reply_payload = {};
@@ -264,11 +267,11 @@ void Connection::note_load(size_t bytes) {
 
 Task<> Connection::read_messages() {
   for (;;) {
-    co_await room_.until([&] { return answering_bytes_ <= kMostBytes || !is_open(); });
+    co_await room_.until([&] { return answering_bytes_ <= kMaxBytes || !is_open(); });
     std::array<uint32_t, 2> sizes{};
     co_await read_stream(bytes_of(sizes));
-    if (uint64_t{sizes[0]} + sizes[1] > kLargestMessage) {
-      throw Error(Error::kInvalid, "it sent a message of over {} bytes", kLargestMessage);
+    if (uint64_t{sizes[0]} + sizes[1] > kMaxMessageBytes) {
+      throw Error(Error::kInvalid, "it sent a message of over {} bytes", kMaxMessageBytes);
     }
     reading_bytes_ = sizes[0] + sizes[1];
     note_load(reading_bytes_);
@@ -284,7 +287,7 @@ Task<> Connection::read_messages() {
     }
 
     if (!envelope.method().empty()) {
-      if (++answering_ > kMostCalls) throw Error(Error::kInvalid, "it made too many calls at once");
+      if (++answering_ > kMaxCalls) throw Error(Error::kInvalid, "it made too many calls at once");
       answering_bytes_ += envelope.body().size() + payload.size();
       run_until_closed(answer(std::move(envelope), std::move(payload)));
     } else if (const auto pending = pending_.find(envelope.call()); pending != pending_.end()) {
@@ -313,7 +316,7 @@ Task<> Connection::read_stream(MutableBytes into) {
 // ---- Sending
 
 void Connection::send(const proto::Envelope& envelope, Buffer payload) {
-  if (backlog_ > 2 * kMostBytes) close("it does not read what is sent to it");
+  if (backlog_ > 2 * kMaxBytes) close("it does not read what is sent to it");
   if (!is_open()) return;
   const std::array<uint32_t, 2> sizes{static_cast<uint32_t>(envelope.ByteSizeLong()),
                                       static_cast<uint32_t>(payload.size())};
@@ -333,9 +336,9 @@ Task<> Connection::write_messages() {
     if (backlog_ == 0) {
       co_await outbox_filled_.wait();
     } else if (!pacer_) {
-      co_await stream_->send(take_chunk(std::min(backlog_, kLargestChunk)));
+      co_await stream_->send(take_chunk(std::min(backlog_, kMaxChunkBytes)));
       if (backlog_ > 0) co_await sleep(0s);  // lets the other connections have their turn
-    } else if (in_flight_.size() >= kMostGrantsInFlight) {
+    } else if (in_flight_.size() >= kMaxGrantsInFlight) {
       co_await in_flight_changed_.wait();
     } else {
       co_await write_granted();
@@ -349,7 +352,7 @@ Task<> Connection::write_granted() {
   const size_t granted = co_await pacer_->acquire(cost.of(std::min(backlog_, kMaxBytesInGrant)));
   wire_bytes_ += granted;
   for (size_t left = std::min(backlog_, cost.covered_by(granted)); left > 0 && is_open();) {
-    const size_t size = std::min(left, kLargestChunk - sizeof(uint32_t));
+    const size_t size = std::min(left, kMaxChunkBytes - sizeof(uint32_t));
     co_await stream_->send(take_chunk(size));
     left -= size;
   }

@@ -48,10 +48,10 @@ struct WithPayload {
 // stuck.
 class Connection : public std::enable_shared_from_this<Connection> {
  public:
-  static constexpr size_t kLargestMessage = 32 * kMiB;
+  static constexpr size_t kMaxMessageBytes = 32 * kMiB;
   static constexpr Duration kDefaultTimeout = 60s;
 
-  Connection(std::unique_ptr<TlsStream> stream, const Router& router, Duration patience);
+  Connection(std::unique_ptr<TlsStream> stream, const Router& router, Duration failure_timeout);
   ~Connection();
   void start();  // once; it then keeps itself alive until it is closed
 
@@ -99,8 +99,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   // Called at the peer's first message, and then each time that its messages and our replies may
   // have taken a few more megabytes. It may close the connection.
   std::function<void(Connection&)> on_load;
-  // Called when the peer has been silent for half of the patience.
-  std::function<void()> on_lull;
+  // Called when the peer has been silent for half of the timeout.
+  std::function<void()> on_peer_quiet;
   // Called now and then while it carries more than its lanes should.
   std::function<void(Connection&)> on_busy;
   size_t held_bytes() const { return reading_bytes_ + answering_bytes_ + backlog_; }
@@ -124,16 +124,16 @@ class Connection : public std::enable_shared_from_this<Connection> {
   Task<> answer(proto::Envelope request, Buffer payload);
   void note_load(size_t bytes);
   void note_traffic(size_t bytes);
-  Task<> mind_peer();
+  Task<> monitor_peer();
   std::vector<std::shared_ptr<Connection>> with_lanes();  // the first connection and its lanes
   void run_until_closed(Task<> task);
 
   const std::unique_ptr<TlsStream> stream_;
   const Router& router_;
-  const Duration patience_;
+  const Duration failure_timeout_;
   const Identity peer_;
   std::optional<std::string> close_reason_;
-  Signal closed_;
+  CondVar closed_;
 
   std::vector<std::shared_ptr<Connection>> lanes_;
   std::weak_ptr<Connection> first_;  // if this is a lane
@@ -143,12 +143,12 @@ class Connection : public std::enable_shared_from_this<Connection> {
   uint64_t last_call_ = 0;
   absl::flat_hash_map<uint64_t, Pending*> pending_;
   size_t watchers_ = 0;
-  Signal expecting_;
+  CondVar expecting_;
   size_t answering_ = 0;
   size_t answering_bytes_ = 0;
   size_t reading_bytes_ = 0;
   size_t load_to_next_check_ = 0;
-  Signal room_;
+  CondVar room_;
   uint32_t chunk_left_ = 0;
 
   struct Unsent {
@@ -157,7 +157,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   };
   std::deque<Unsent> outbox_;
   size_t backlog_ = 0;
-  Signal outbox_filled_;
+  CondVar outbox_filled_;
   std::shared_ptr<Pacer> pacer_;
   struct InFlight {
     uint64_t end;    // in the TCP stream
@@ -166,7 +166,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   std::deque<InFlight> in_flight_;
   uint64_t acknowledged_ = 0;
   Time overdue_at_{};  // unless more is acknowledged by then
-  Signal in_flight_changed_;
+  CondVar in_flight_changed_;
   uint64_t wire_bytes_ = 0;
   uint64_t wire_bytes_received_ = 0;
 };

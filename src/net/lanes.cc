@@ -56,12 +56,12 @@ Task<> Lanes::widen(ConnectionPtr connection, std::string address) {
   };
   const auto add_both = [&]() -> Task<> {
     co_await connection->call<proto::Done>(allow);
-    Group both;
+    TaskGroup both;
     both.start(add_one());
     both.start(add_one());
     co_await both.join();
   };
-  co_await attempt(add_both());
+  co_await try_await(add_both());
 }
 
 }  // namespace gangway::net

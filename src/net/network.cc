@@ -13,7 +13,7 @@ namespace {
 using asio::ip::tcp;
 
 // These limit what peers can use of the daemon before they have shown a certificate.
-constexpr size_t kMostHandshakes = 512;
+constexpr size_t kMaxHandshakes = 512;
 
 // Calls `expire` unless it is destroyed in time.
 class Deadline {
@@ -76,10 +76,10 @@ tcp::endpoint parse_address(const std::string& address) {
               address);
 }
 
-Network::Network(Credentials& credentials, std::string address, Duration patience)
+Network::Network(Credentials& credentials, std::string address, Duration failure_timeout)
     : credentials_(credentials),
       address_(std::move(address)),
-      patience_(patience),
+      failure_timeout_(failure_timeout),
       router_(credentials.identity().rack) {}
 
 void Network::listen() {
@@ -100,13 +100,13 @@ Task<> Network::accept_all(tcp::acceptor acceptor) {
     if (failure) {
       spdlog::warn("accepting a connection: {}", failure.message());
       co_await sleep(100ms);
-    } else if (handshakes_ < kMostHandshakes) {
-      spawn("accepting a connection", welcome(std::move(socket)));
+    } else if (handshakes_ < kMaxHandshakes) {
+      spawn("accepting a connection", accept_one(std::move(socket)));
     }
   }
 }
 
-Task<> Network::welcome(tcp::socket socket) {
+Task<> Network::accept_one(tcp::socket socket) {
   boost::system::error_code gone;
   const std::string from = socket.remote_endpoint(gone).address().to_string();
   // The kernel notices a peer that vanished while it owed nothing.
@@ -114,10 +114,11 @@ Task<> Network::welcome(tcp::socket socket) {
   auto stream = std::make_unique<TlsStream>(std::move(socket), credentials_.context(),
                                             TlsStream::Side::kServer);
   ++handshakes_;
-  const auto error = co_await attempt(greet(*stream, 2 * patience_));
+  const auto error = co_await try_await(greet(*stream, 2 * failure_timeout_));
   --handshakes_;
   if (!error) {
-    const auto connection = std::make_shared<Connection>(std::move(stream), router_, patience_);
+    const auto connection =
+        std::make_shared<Connection>(std::move(stream), router_, failure_timeout_);
     peers_.admit(connection);
     connection->start();
   } else if (error->kind() == Error::kDenied) {
@@ -127,13 +128,13 @@ Task<> Network::welcome(tcp::socket socket) {
 
 Task<ConnectionPtr> Network::dial(std::string name, std::string address,
                                   std::optional<Duration> timeout) {
-  const Duration allowed = timeout.value_or(patience_);
+  const Duration allowed = timeout.value_or(failure_timeout_);
   try {
     auto stream = std::make_unique<TlsStream>(
         co_await connect(parse_address(address_), parse_address(address), allowed),
         credentials_.context(), TlsStream::Side::kClient);
     co_await greet(*stream, allowed);
-    auto connection = std::make_shared<Connection>(std::move(stream), router_, patience_);
+    auto connection = std::make_shared<Connection>(std::move(stream), router_, failure_timeout_);
     const Identity& peer = connection->peer();
     if (name.empty() ? peer.role != Identity::Role::kControl : peer.name != name) {
       throw Error(Error::kDenied, "its certificate is that of {}", peer.name);

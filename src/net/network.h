@@ -20,7 +20,7 @@ asio::ip::tcp::endpoint parse_address(const std::string& address);
 class Network {
  public:
   // Connections are made from `address` too, so that a host's traffic is recognisably its own.
-  Network(Credentials& credentials, std::string address, Duration patience);
+  Network(Credentials& credentials, std::string address, Duration failure_timeout);
 
   Router& router() { return router_; }
   Peers& peers() { return peers_; }
@@ -34,27 +34,27 @@ class Network {
   // The same, but shared by all who ask, and dialled again once it has closed.
   Task<ConnectionPtr> shared(std::string name, std::string address);
   // Closes that shared connection, or fails those who are waiting for it to be made.
-  void hang_up(const std::string& name, const std::string& address, std::string reason);
+  void disconnect_shared(const std::string& name, const std::string& address, std::string reason);
 
   Credentials& credentials() { return credentials_; }
   const Identity& identity() const { return credentials_.identity(); }
   const std::string& address() const { return address_; }
-  Duration patience() const { return patience_; }  // with a silent peer
+  Duration failure_timeout() const { return failure_timeout_; }  // with a silent peer
 
  private:
   struct Shared {
     ConnectionPtr connection;
     bool dialling = false;
     std::optional<Error> failure;
-    Signal dialled;
+    CondVar dialled;
   };
 
   Task<> accept_all(asio::ip::tcp::acceptor acceptor);
-  Task<> welcome(asio::ip::tcp::socket socket);
+  Task<> accept_one(asio::ip::tcp::socket socket);
 
   Credentials& credentials_;
   const std::string address_;
-  const Duration patience_;
+  const Duration failure_timeout_;
   Router router_;
   Lanes lanes_{*this, router_};
   std::map<std::pair<std::string, std::string>, Shared> shared_;

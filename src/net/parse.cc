@@ -11,7 +11,7 @@ using google::protobuf::Descriptor;
 using google::protobuf::io::CodedInputStream;
 using Wire = google::protobuf::internal::WireFormatLite;
 
-constexpr size_t kMostFields = 1 << 18;  // a packed list is one
+constexpr size_t kMaxFields = 1 << 18;  // a packed list is one
 
 // Counts down `fields_left`. None of our types contains itself, which bounds the recursion.
 bool count_fields(CodedInputStream& input, const Descriptor& type, size_t& fields_left) {
@@ -34,9 +34,9 @@ bool count_fields(CodedInputStream& input, const Descriptor& type, size_t& field
 }  // namespace
 
 bool parse_from_peer(std::string_view bytes, google::protobuf::MessageLite& message) {
-  if (bytes.size() > 2 * kMostFields) {
+  if (bytes.size() > 2 * kMaxFields) {
     CodedInputStream input(reinterpret_cast<const uint8_t*>(bytes.data()), bytes.size());
-    size_t fields_left = kMostFields;
+    size_t fields_left = kMaxFields;
     const Descriptor& type = *dynamic_cast<google::protobuf::Message&>(message).GetDescriptor();
     if (!count_fields(input, type, fields_left)) return false;
   }

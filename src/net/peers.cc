@@ -21,8 +21,8 @@ void Peers::admit(const ConnectionPtr& connection) {
     const ConnectionPtr held = other->second.lock();
     other = held && held->is_open() ? std::next(other) : connections_.erase(other);
   }
-  if (connections_.count(peer.name) >= kMostConnectionsEach) {
-    throw Error(Error::kNoRoom, "{} has {} connections already", peer.name, kMostConnectionsEach);
+  if (connections_.count(peer.name) >= kMaxConnectionsEach) {
+    throw Error(Error::kNoRoom, "{} has {} connections already", peer.name, kMaxConnectionsEach);
   }
   connections_.emplace(peer.name, connection);
   if (peer.role == Identity::Role::kHost && memory_limit_ != UINT64_MAX) {
@@ -51,11 +51,11 @@ void Peers::check_memory(Connection& latest) {
   const std::vector<ConnectionPtr> open = open_connections();
   std::map<std::string, size_t> held;
   std::string culprit = latest.peer().name;
-  size_t most = memory_limit_ / 4;
+  size_t max = memory_limit_ / 4;
   for (const ConnectionPtr& connection : open) {
     if (connection->peer().role != Identity::Role::kHost) continue;
     const size_t sum = held[connection->peer().name] += connection->held_bytes();
-    if (sum > most) std::tie(most, culprit) = std::pair(sum, connection->peer().name);
+    if (sum > max) std::tie(max, culprit) = std::pair(sum, connection->peer().name);
   }
   spdlog::warn("disconnecting {}: this daemon is over its daemon_memory of {}", culprit,
                format_bytes(memory_limit_));

@@ -10,7 +10,7 @@ namespace gangway::net {
 // It lives as long as the loop runs. Loop only.
 class Peers {
  public:
-  static constexpr size_t kMostConnectionsEach = 512;
+  static constexpr size_t kMaxConnectionsEach = 512;
 
   // Throws Error::kDenied if the peer is no daemon, or Error::kNoRoom if it has had enough.
   void admit(const ConnectionPtr& connection);

@@ -7,10 +7,10 @@ Task<ConnectionPtr> Network::shared(std::string name, std::string address) {
   Shared& shared = shared_[{name, address}];
   if (!shared.dialling && (!shared.connection || !shared.connection->is_open())) {
     shared.dialling = true;
-    // In the background, so that hang_up() can release the first caller too.
+    // In the background, so that disconnect_shared() can release the first caller too.
     spawn("dialling", [this, &shared, name, address]() -> Task<> {
       const auto redial = [&]() -> Task<> { shared.connection = co_await dial(name, address); };
-      shared.failure = co_await attempt(redial());
+      shared.failure = co_await try_await(redial());
       shared.dialling = false;
       shared.dialled.notify();
     });
@@ -20,7 +20,8 @@ Task<ConnectionPtr> Network::shared(std::string name, std::string address) {
   co_return shared.connection;
 }
 
-void Network::hang_up(const std::string& name, const std::string& address, std::string reason) {
+void Network::disconnect_shared(const std::string& name, const std::string& address,
+                                std::string reason) {
   const auto found = shared_.find({name, address});
   if (found == shared_.end()) return;
   Shared& shared = found->second;

@@ -13,8 +13,8 @@ namespace gangway::net {
 namespace {
 
 constexpr size_t kReadAhead = 128 * kKiB;
-constexpr size_t kLongestTurn = 512 * kKiB;  // that one busy peer may keep the loop for
-constexpr size_t kMinBytesLent = 64 * kKiB;
+constexpr size_t kMaxTurn = 512 * kKiB;  // that one busy peer may keep the loop for
+constexpr size_t kMinBytesOffloaded = 64 * kKiB;
 constexpr size_t kMaxLowWater = 512 * kKiB;
 
 // Whether this process's streams carry so much that the loop should not do it all. Loop only.
@@ -84,14 +84,14 @@ Task<> TlsStream::handshake() {
 }
 
 Task<> TlsStream::read(MutableBytes into) {
-  if (bytes_read_ - last_yield_ > kLongestTurn) {
+  if (bytes_read_ - last_yield_ > kMaxTurn) {
     last_yield_ = bytes_read_;
     co_await asio::post(loop(), asio::use_awaitable);
   }
   while (!into.empty()) {
-    if (lent_) co_await returned();
+    if (offloaded_) co_await returned();
     bool drained = false;
-    size_t count = is_worth_lending(into.size()) ? co_await read_on_thread(into, drained) : 0;
+    size_t count = is_worth_offloading(into.size()) ? co_await read_on_thread(into, drained) : 0;
     if (closed_) throw Error(Error::kUnknown, "the connection was closed");
     if (count == 0 && !drained) {
       if (ERR_peek_error() != 0) ERR_clear_error();  // another connection's would pass for ours
@@ -103,7 +103,7 @@ Task<> TlsStream::read(MutableBytes into) {
     bytes_read_ += count;
     traffic.add(count);
     if (drained) {
-      if (!lent_) flush();  // reading may have made TLS want to write
+      if (!offloaded_) flush();  // reading may have made TLS want to write
       wake_at(into.size());
       co_await wait_for(asio::socket_base::wait_read);
     }
@@ -113,7 +113,7 @@ Task<> TlsStream::read(MutableBytes into) {
 // Any other failure than an empty socket will happen again on the loop, which reports it.
 Task<size_t> TlsStream::read_on_thread(MutableBytes into, bool& drained) {
   size_t count = 0;
-  co_await lend([&] {
+  co_await offload([&] {
     for (size_t more = 0; count < into.size(); count += more) {
       const int result = SSL_read_ex(session_, &into[count], into.size() - count, &more);
       if (result == 1) continue;
@@ -128,8 +128,9 @@ Task<size_t> TlsStream::read_on_thread(MutableBytes into, bool& drained) {
 // Has the kernel wake the reader once most of these bytes are there, rather than for each packet.
 // Up to a record of them may be inside OpenSSL already.
 void TlsStream::wake_at(size_t bytes) {
-  const int low_water =
-      bytes < kMinBytesLent ? 1 : static_cast<int>(std::min(bytes - 2 * kRecordSize, kMaxLowWater));
+  const int low_water = bytes < kMinBytesOffloaded
+                            ? 1
+                            : static_cast<int>(std::min(bytes - 2 * kRecordSize, kMaxLowWater));
   if (std::exchange(low_water_, low_water) == low_water) return;
   setsockopt(socket_.native_handle(), SOL_SOCKET, SO_RCVLOWAT, &low_water, sizeof low_water);
 }
@@ -140,23 +141,23 @@ uint64_t TlsStream::bytes_arrived() {
   return bytes_read_ + waiting;
 }
 
-bool TlsStream::is_worth_lending(size_t bytes) const {
-  return bytes >= kMinBytesLent && !closed_ && traffic.is_heavy();
+bool TlsStream::is_worth_offloading(size_t bytes) const {
+  return bytes >= kMinBytesOffloaded && !closed_ && traffic.is_heavy();
 }
 
-Task<> TlsStream::lend(std::function<void()> work) {
-  lent_ = true;
-  const auto error = co_await attempt(blocking().run(std::move(work), Priority::kUrgent));
-  lent_ = false;
+Task<> TlsStream::offload(std::function<void()> work) {
+  offloaded_ = true;
+  const auto error = co_await try_await(blocking().run(std::move(work), Priority::kUrgent));
+  offloaded_ = false;
   returned_.notify();
   if (closed_) close();
   if (error) throw Error(*error);
   co_await sleep(0s);  // the other direction may have been waiting
-  if (lent_) co_await returned();
+  if (offloaded_) co_await returned();
 }
 
 Task<> TlsStream::returned() {
-  co_await returned_.until([&] { return !lent_; });
+  co_await returned_.until([&] { return !offloaded_; });
 }
 
 // Returns once the call that gave `result` is worth repeating.
@@ -190,9 +191,9 @@ Task<> TlsStream::send(std::vector<Buffer> pieces) {
     flush();
   };
   traffic.add(size);
-  if (lent_) co_await returned();
-  if (is_worth_lending(size)) {
-    co_await lend(encrypt_and_flush);
+  if (offloaded_) co_await returned();
+  if (is_worth_offloading(size)) {
+    co_await offload(encrypt_and_flush);
   } else {
     encrypt_and_flush();
   }
@@ -237,10 +238,10 @@ bool TlsStream::flush() {
 
 Task<> TlsStream::drain() {
   for (;;) {
-    if (lent_) co_await returned();
+    if (offloaded_) co_await returned();
     bool flushed = false;
-    if (is_worth_lending(ciphertext_.size() - ciphertext_sent_)) {
-      co_await lend([&] { flushed = flush(); });
+    if (is_worth_offloading(ciphertext_.size() - ciphertext_sent_)) {
+      co_await offload([&] { flushed = flush(); });
     } else {
       flushed = flush();
     }
@@ -272,7 +273,7 @@ void TlsStream::reset_on_close() {
 
 void TlsStream::close() {
   closed_ = true;
-  if (lent_) return;  // until it is back
+  if (offloaded_) return;  // until it is back
   boost::system::error_code already_closed;
   std::ignore = socket_.close(already_closed);
 }

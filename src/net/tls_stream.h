@@ -35,7 +35,7 @@ class TlsStream {
   void write(Bytes bytes);  // only gathers them
   bool flush();             // whether the kernel has taken all that was written
   Task<> drain();           // waits until it has
-  bool congested() const { return lent_ || !ciphertext_.empty(); }
+  bool congested() const { return offloaded_ || !ciphertext_.empty(); }
   uint64_t bytes_encrypted() const { return bytes_encrypted_; }
 
   TcpInfo tcp_info();
@@ -47,10 +47,10 @@ class TlsStream {
 
  private:
   static BIO* ciphertext_sink(TlsStream* stream);
-  bool is_worth_lending(size_t bytes) const;
+  bool is_worth_offloading(size_t bytes) const;
   Task<size_t> read_on_thread(MutableBytes into, bool& drained);
   void wake_at(size_t bytes);
-  Task<> lend(std::function<void()> work);
+  Task<> offload(std::function<void()> work);
   Task<> returned();
   void encrypt(Bytes bytes);
   Task<> wait_for(asio::socket_base::wait_type readiness);
@@ -65,9 +65,9 @@ class TlsStream {
   uint64_t bytes_read_ = 0;
   uint64_t last_yield_ = 0;
 
-  bool lent_ = false;
+  bool offloaded_ = false;
   bool closed_ = false;
-  Signal returned_;
+  CondVar returned_;
   int low_water_ = 1;
 };
 

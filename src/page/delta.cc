@@ -6,16 +6,16 @@
 
 namespace gangway::page {
 
-Outline outline_of(Bytes page) {
-  Outline outline;
-  for (size_t i = 0; i < outline.size(); ++i) {
-    outline[i] = XXH3_64bits(&page[i * kDeltaBlock], kDeltaBlock);
+BlockSignature signature_of(Bytes page) {
+  BlockSignature signature;
+  for (size_t i = 0; i < signature.size(); ++i) {
+    signature[i] = XXH3_64bits(&page[i * kDeltaBlock], kDeltaBlock);
   }
-  return outline;
+  return signature;
 }
 
-BlockMask blocks_that_differ(Bytes page, const Outline& old) {
-  const Outline current = outline_of(page);
+BlockMask blocks_that_differ(Bytes page, const BlockSignature& old) {
+  const BlockSignature current = signature_of(page);
   BlockMask blocks = 0;
   for (size_t i = 0; i < old.size(); ++i) blocks |= (current[i] != old[i]) << i;
   return blocks;

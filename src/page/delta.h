@@ -12,12 +12,12 @@
 namespace gangway::page {
 
 constexpr size_t kDeltaBlock = 256;
-using Outline = std::array<uint32_t, kPageSize / kDeltaBlock>;  // a checksum of each block
+using BlockSignature = std::array<uint32_t, kPageSize / kDeltaBlock>;  // a checksum of each block
 using BlockMask = uint16_t;
 constexpr BlockMask kAllBlocks = 0xffff;
 
-Outline outline_of(Bytes page);
-BlockMask blocks_that_differ(Bytes page, const Outline& old);
+BlockSignature signature_of(Bytes page);
+BlockMask blocks_that_differ(Bytes page, const BlockSignature& old);
 size_t size_of(BlockMask blocks);
 
 void append_blocks(Bytes page, BlockMask blocks, std::string& to);

@@ -116,10 +116,10 @@ Tag tag_of(const uint8_t* page) {
 }
 
 std::vector<Hashes> hash_pages(Bytes pages) {
-  constexpr size_t kFewestForLanes = 8;  // multi-buffer hashing pays only with most lanes filled
+  constexpr size_t kMinForLanes = 8;  // multi-buffer hashing pays only with most lanes filled
   thread_local const Manager manager = make_sha_manager();
   std::vector<Hashes> hashes(pages.size() / kPageSize);
-  const bool in_lanes = manager && hashes.size() >= kFewestForLanes;
+  const bool in_lanes = manager && hashes.size() >= kMinForLanes;
   for (size_t i = 0; i < hashes.size(); ++i) {
     const Bytes page = pages.subspan(i * kPageSize, kPageSize);
     hashes[i].tag = tag_of(page.data());
@@ -136,17 +136,19 @@ std::vector<Hashes> hash_pages(Bytes pages) {
   return hashes;
 }
 
-Namer::Namer(uint64_t gang_secret, uint32_t name_bytes, std::string_view isolated_tenant,
-             uint32_t attempt)
-    : Namer(hash_text(fmt::format("{}/{}", attempt, isolated_tenant), gang_secret), name_bytes) {}
+Fingerprinter::Fingerprinter(uint64_t gang_secret, uint32_t fingerprint_bytes,
+                             std::string_view isolated_tenant, uint32_t attempt)
+    : Fingerprinter(hash_text(fmt::format("{}/{}", attempt, isolated_tenant), gang_secret),
+                    fingerprint_bytes) {}
 
-Namer::Namer(uint64_t seed, uint32_t name_bytes)
+Fingerprinter::Fingerprinter(uint64_t seed, uint32_t fingerprint_bytes)
     : seed_(seed),
-      mask_(~uint64_t{0} >> (64 - 8 * std::clamp(name_bytes, 1U, 8U))),
+      mask_(~uint64_t{0} >> (64 - 8 * std::clamp(fingerprint_bytes, 1U, 8U))),
       mark_(hash_text("", seed) & ~mask_) {}
 
-Name Namer::operator()(const Digest& digest) const {
-  return completed(std::max<Name>(1, XXH3_64bits_withSeed(&digest, sizeof digest, seed_) & mask_));
+Fingerprint Fingerprinter::operator()(const Digest& digest) const {
+  return completed(
+      std::max<Fingerprint>(1, XXH3_64bits_withSeed(&digest, sizeof digest, seed_) & mask_));
 }
 
 uint64_t hash_text(std::string_view text, uint64_t seed) {

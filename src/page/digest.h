@@ -1,9 +1,9 @@
 // Three ways to say what a page holds. All functions here may be called from any thread.
 //
-//   Digest  SHA-256. The proof.
-//   Tag     a secretly keyed checksum that never leaves this process. Many times faster, and as
-//           safe for asking "is this still what was hashed?".
-//   Name    a few keyed bytes of the digest, which stand for it in offers and claims. A hint.
+//   Digest       SHA-256. The proof.
+//   Tag          a secretly keyed checksum that never leaves this process. Many times faster, and
+//                as safe for asking "is this still what was hashed?".
+//   Fingerprint  a few keyed bytes of the digest, which stand for it in offers and claims. A hint.
 #pragma once
 
 #include <array>
@@ -46,7 +46,7 @@ inline void copy_page(Bytes from, MutableBytes to) {
   std::memcpy(to.data(), from.data(), kPageSize);
 }
 
-using Name = uint64_t;  // never 0
+using Fingerprint = uint64_t;  // never 0
 
 // Gives equal pages equal fingerprints, within one gang and one dedup domain: a set of tenants that
 // may share pages.
@@ -54,22 +54,24 @@ using Name = uint64_t;  // never 0
 // Only the lowest `fingerprint_bytes` of a fingerprint come from the page. The other bytes identify
 // the domain and the attempt. Without them, one tenant's page could be taken for a damaged copy of
 // another tenant's page, and be sent again.
-class Namer {
+class Fingerprinter {
  public:
   static constexpr uint32_t kMaxAttempts = 16;
 
-  // Pages whose names collided are offered again under the next `attempt`.
-  Namer(uint64_t gang_secret, uint32_t name_bytes, std::string_view isolated_tenant,
-        uint32_t attempt = 0);
-  static Namer with_seed(uint64_t seed, uint32_t name_bytes) { return {seed, name_bytes}; }
+  // Pages whose fingerprints collided are offered again under the next `attempt`.
+  Fingerprinter(uint64_t gang_secret, uint32_t fingerprint_bytes, std::string_view isolated_tenant,
+                uint32_t attempt = 0);
+  static Fingerprinter with_seed(uint64_t seed, uint32_t fingerprint_bytes) {
+    return {seed, fingerprint_bytes};
+  }
 
-  Name operator()(const Digest& digest) const;
-  Name completed(uint64_t lowest_bytes) const { return mark_ | lowest_bytes; }
-  bool could_give(Name name) const { return (name & ~mask_) == mark_; }
+  Fingerprint operator()(const Digest& digest) const;
+  Fingerprint completed(uint64_t lowest_bytes) const { return mark_ | lowest_bytes; }
+  bool could_give(Fingerprint fingerprint) const { return (fingerprint & ~mask_) == mark_; }
   uint64_t seed() const { return seed_; }
 
  private:
-  Namer(uint64_t seed, uint32_t name_bytes);
+  Fingerprinter(uint64_t seed, uint32_t fingerprint_bytes);
 
   uint64_t seed_;
   uint64_t mask_;

@@ -93,7 +93,7 @@ struct Placement {
     double core_bytes = 0;
     double host_seconds = 0;  // that it takes if it has the slower of its hosts to itself
     double shared_bytes = 0;  // of its memory: found at the destination
-    bool slowed = false;      // it writes so fast that it may not converge
+    bool throttled = false;   // it writes so fast that it may not converge
   };
   std::vector<Move> moves;                  // in order
   std::vector<int> unplaced;                // movers that fit nowhere

@@ -12,7 +12,7 @@ namespace {
 
 constexpr uint64_t kKeptPerGuest = 256;  // at most, for a guest of the mean size
 constexpr uint64_t kDensest = 32;        // so that samples cost far less than offers will
-constexpr double kMostSamples = 250e3;   // these two limit only those that are not kept
+constexpr double kMaxSamples = 250e3;    // these two limit only those that are not kept
 constexpr double kSecondsOfCap = 0.005;
 
 double within(double value, double least, double most) {
@@ -33,7 +33,7 @@ double distinct_bytes(const proto::GuestSurvey& guest, uint32_t one_in) {
 Sampling choose_sampling(size_t guests, uint64_t pages, uint64_t bits_per_second) {
   const uint64_t kept = std::bit_ceil(std::max(kDensest, pages / guests / kKeptPerGuest));
   const double affordable =
-      std::min(kMostSamples, bits_per_second / 8.0 * kSecondsOfCap / sizeof(Sample));
+      std::min(kMaxSamples, bits_per_second / 8.0 * kSecondsOfCap / sizeof(Sample));
   const uint64_t asked = std::bit_ceil(std::clamp<uint64_t>(pages / affordable, kDensest, kept));
   return {.one_in = static_cast<uint32_t>(asked), .thinning = static_cast<uint32_t>(kept / asked)};
 }

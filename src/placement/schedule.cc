@@ -22,7 +22,7 @@ constexpr double kMovesAtOnce = 4;
 constexpr double kThrottledShare = 0.8;
 
 // For estimates; see journal/placement.md.
-constexpr double kNameBytes = 8;         // to offer one page
+constexpr double kFingerprintBytes = 8;  // to offer one page
 constexpr double kMoveBytes = 24e3;      // its handshakes, device state and calls to the ledger
 constexpr double kWireOverhead = 1.012;  // TLS, TCP and IP
 constexpr double kUsableCap = 0.98;
@@ -172,11 +172,11 @@ class Scheduler {
       }
       fresh = problem_.dedup == proto::Gang::OFF ? content.nonzero_bytes : std::max(0.0, fresh);
       move.shared_bytes = content.nonzero_bytes - fresh;
-      move.slowed = write_share(move) > kThrottledShare;
+      move.throttled = write_share(move) > kThrottledShare;
       const double lasts = kMovesAtOnce * fresh * content.compressed_share / rate(move);
       fresh +=
           std::min(content.dirty_bytes_per_second * lasts, kMaxRewritten * content.nonzero_bytes);
-      const double names = content.nonzero_bytes / kPageSize * kNameBytes;
+      const double names = content.nonzero_bytes / kPageSize * kFingerprintBytes;
       const double sent = (fresh * content.compressed_share + names + kMoveBytes) * kWireOverhead;
       move.host_seconds =
           content.host_work(sent) /

@@ -19,8 +19,8 @@ constexpr double kByteWeight = 0.25;  // core bytes matter even where they cost 
 
 // A step of Layout::work() takes about a nanosecond.
 constexpr double kWorkPerDrainSecond = 3e5;
-constexpr double kLeastWork = 2e6;
-constexpr double kMostWork = 3e8;
+constexpr double kMinWork = 2e6;
+constexpr double kMaxWork = 3e8;
 constexpr uint64_t kPackingWork = 50'000'000;
 constexpr int kFruitlessSteps = 400;
 constexpr int kSwapsPerStep = 4;
@@ -36,7 +36,7 @@ class Search {
   Assignment run() {
     build();
     if (layout_.unplaced_memory() > 0) pack();
-    const double work = std::clamp(measure().sending * kWorkPerDrainSecond, kLeastWork, kMostWork);
+    const double work = std::clamp(measure().sending * kWorkPerDrainSecond, kMinWork, kMaxWork);
     const uint64_t end = layout_.work() + static_cast<uint64_t>(work);
     for (int fruitless = 0; fruitless < kFruitlessSteps && layout_.work() < end;) {
       bool better = improve();

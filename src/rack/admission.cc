@@ -59,11 +59,11 @@ class Admission::Backlog {
   std::map<std::string_view, double> hosts_;
 };
 
-void Admission::set_orders(const proto::Direct& direct) {
+void Admission::set_orders(const proto::SyncRack& sync_request) {
   if (idle()) limit_ = kMinMoves;  // this drain may be nothing like the last
-  orders_.assign(direct.orders().begin(), direct.orders().end());
-  unordered_bytes_ = direct.unordered_bytes();
-  cap_ = std::max(direct.cap_bits_per_second() / 8.0, 1.0);
+  orders_.assign(sync_request.orders().begin(), sync_request.orders().end());
+  unordered_bytes_ = sync_request.unordered_bytes();
+  cap_ = std::max(sync_request.cap_bits_per_second() / 8.0, 1.0);
 }
 
 void Admission::observe(double waiting, double used) {

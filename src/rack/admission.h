@@ -30,7 +30,7 @@ class Admission {
   };
 
   // The orders replace the last ones. Running moves are not affected.
-  void set_orders(const proto::Direct& direct);
+  void set_orders(const proto::SyncRack& sync_request);
   // Takes the averages of one tick: how many senders waited for room on either uplink, and the
   // share of the cap that was granted.
   void observe(double waiting, double used);

@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "rack/lead.h"
+#include "rack/leader.h"
 
 #include <algorithm>
 
@@ -18,16 +18,16 @@ bool differs_much(const proto::HostHealth& a, const proto::HostHealth& b) {
   return more - less > more / 8;
 }
 
-// Any host may have become the lead.
+// Any host may have become the leader.
 void check_view(const proto::RackView& view) {
-  constexpr int kMostHosts = 1024;
-  constexpr int kMostGangs = 256;
+  constexpr int kMaxHosts = 1024;
+  constexpr int kMaxGangs = 256;
   const auto is_sound = [](const proto::Gang& gang) {
-    return is_name(gang.id()) && gang.name_bytes() >= 1 && gang.name_bytes() <= 8;
+    return is_name(gang.id()) && gang.fingerprint_bytes() >= 1 && gang.fingerprint_bytes() <= 8;
   };
-  if (view.hosts_size() > kMostHosts || view.gangs_size() > kMostGangs ||
+  if (view.hosts_size() > kMaxHosts || view.gangs_size() > kMaxGangs ||
       !std::ranges::all_of(view.gangs(), is_sound)) {
-    throw Error(Error::kInvalid, "the lead's view of the rack is malformed");
+    throw Error(Error::kInvalid, "the leader's view of the rack is malformed");
   }
 }
 
@@ -36,10 +36,10 @@ void check_view(const proto::RackView& view) {
 Member::Member(net::Network& network, ledger::Client& ledger,
                std::function<proto::HostHealth()> health)
     : network_(network), ledger_(ledger), health_(std::move(health)) {
-  Lead::route(network.router(), [this] { return own_lead(); });
+  Leader::route(network.router(), [this] { return own_leader(); });
   network.router().on<proto::RackView>(net::Allow::kOwnRack,
                                        [this](auto& view, net::Call& call) -> Task<proto::Done> {
-                                         require_lead(call);
+                                         require_leader(call);
                                          adopt(view);
                                          co_return proto::Done();
                                        });
@@ -48,10 +48,10 @@ Member::Member(net::Network& network, ledger::Client& ledger,
 Task<> Member::run() {
   for (int64_t lost_term = 0;;) {
     try {
-      lost_term = co_await serve_one_lead(lost_term);
+      lost_term = co_await serve_one_leader(lost_term);
       continue;
     } catch (const Error& error) {
-      spdlog::warn("finding the rack's lead: {}", error.what());
+      spdlog::warn("finding the rack's leader: {}", error.what());
     }
     lost_term = 0;
     co_await sleep(200ms);
@@ -59,38 +59,38 @@ Task<> Member::run() {
 }
 
 void Member::leave() {
-  if (own_lead_) std::exchange(own_lead_, nullptr)->stop();
+  if (own_leader_) std::exchange(own_leader_, nullptr)->stop();
   if (connection_) connection_->close("the store has changed");
-  challenge_ = 0;
+  takeover_notice_ = 0;
 }
 
-// Returns that lead's term once it is lost.
-Task<int64_t> Member::serve_one_lead(int64_t lost_term) {
-  proto::Lead lead = co_await ledger_.contest_lead(proto::ContestLead());
-  if (lead.term() == 0) lead = co_await take_lead(0);
+// Returns that leader's term once it is lost.
+Task<int64_t> Member::serve_one_leader(int64_t lost_term) {
+  proto::Leader leader = co_await ledger_.elect_leader(proto::ElectLeader());
+  if (leader.term() == 0) leader = co_await become_leader(0);
   for (;;) {
-    if (own_lead_ && own_lead_->term() < lead.term()) own_lead_->stop();
-    const auto unreachable = co_await attempt(follow(lead, lead.term() == lost_term));
-    if (!unreachable) co_return lead.term();
-    spdlog::warn("joining the rack's lead: {}", unreachable->what());
+    if (own_leader_ && own_leader_->term() < leader.term()) own_leader_->stop();
+    const auto unreachable = co_await try_await(follow(leader, leader.term() == lost_term));
+    if (!unreachable) co_return leader.term();
+    spdlog::warn("joining the rack's leader: {}", unreachable->what());
     co_await sleep(20ms);
-    lead = co_await take_lead(lead.term());
+    leader = co_await become_leader(leader.term());
   }
 }
 
-// Throws if the lead cannot be joined, and otherwise returns when it is lost.
-Task<> Member::follow(const proto::Lead& lead, bool in_haste) {
+// Throws if the leader cannot be joined, and otherwise returns when it is lost.
+Task<> Member::follow(const proto::Leader& leader, bool in_haste) {
   // A leader that has just been silent for the whole failure timeout gets only a short extra wait.
-  const Duration allowed = in_haste ? network_.patience() / 4 : network_.patience();
+  const Duration allowed = in_haste ? network_.failure_timeout() / 4 : network_.failure_timeout();
   const net::ConnectionPtr connection =
-      co_await network_.dial(lead.record().host(), lead.record().address(), allowed);
+      co_await network_.dial(leader.record().host(), leader.record().address(), allowed);
   proto::Join join;
   *join.mutable_health() = health_();
   join.set_address(network_.address());
   join.set_incarnation(incarnation_);
   connection_ = connection;
-  connection->on_lull = [this, term = lead.term()] {
-    if (!view_.gangs().empty()) spawn("writing a takeover notice", challenge(term));
+  connection->on_peer_quiet = [this, term = leader.term()] {
+    if (!view_.gangs().empty()) spawn("writing a takeover notice", give_takeover_notice(term));
   };
   try {
     co_await connection->call<proto::Done>(join);
@@ -110,51 +110,51 @@ Task<> Member::follow(const proto::Lead& lead, bool in_haste) {
     }
   });
   const std::string reason = co_await connection->watch();
-  spdlog::warn("lost the rack's lead {}: {}", lead.record().host(), reason);
+  spdlog::warn("lost the rack's leader {}: {}", leader.record().host(), reason);
 }
 
 // A takeover notice replaces nobody. But if the leader does not answer it, and is replaced later,
 // the next leader can start granting that much sooner.
-Task<> Member::challenge(int64_t term) {
-  proto::ContestLead request;
-  request.set_action(proto::ContestLead::CHALLENGE);
+Task<> Member::give_takeover_notice(int64_t term) {
+  proto::ElectLeader request;
+  request.set_action(proto::ElectLeader::GIVE_NOTICE);
   request.set_term(term);
   const int64_t standing =
-      (co_await ledger_.contest_lead(request, network_.patience())).challenge();
-  if (standing <= challenge_) co_return;
-  challenge_ = standing;
-  challenged_ = now();
+      (co_await ledger_.elect_leader(request, network_.failure_timeout())).takeover_notice();
+  if (standing <= takeover_notice_) co_return;
+  takeover_notice_ = standing;
+  notice_written_at_ = now();
 }
 
-Task<proto::Lead> Member::take_lead(int64_t term) {
-  proto::ContestLead take;
-  take.set_action(proto::ContestLead::TAKE);
+Task<proto::Leader> Member::become_leader(int64_t term) {
+  proto::ElectLeader take;
+  take.set_action(proto::ElectLeader::TAKE);
   take.set_term(term);
   take.set_address(network_.address());
-  proto::Lead lead;
-  const auto contest = [&]() -> Task<> { lead = co_await ledger_.contest_lead(take); };
-  contesting_ = true;
-  const auto error = co_await attempt(contest());
-  contesting_ = false;
+  proto::Leader leader;
+  const auto election = [&]() -> Task<> { leader = co_await ledger_.elect_leader(take); };
+  campaigning_ = true;
+  const auto error = co_await try_await(election());
+  campaigning_ = false;
   changed_.notify();
   if (error) throw Error(*error);
-  if (lead.record().host() == name() && (!own_lead_ || own_lead_->term() < lead.term())) {
-    if (own_lead_) own_lead_->stop();
-    const bool unanswered = challenge_ != 0 && lead.challenge() == challenge_;
+  if (leader.record().host() == name() && (!own_leader_ || own_leader_->term() < leader.term())) {
+    if (own_leader_) own_leader_->stop();
+    const bool unanswered = takeover_notice_ != 0 && leader.takeover_notice() == takeover_notice_;
     std::optional<Time> vacant_since;
-    if (term != 0) vacant_since = unanswered ? challenged_ : now();
-    own_lead_ = std::make_shared<Lead>(network_, ledger_, lead, vacant_since, view_);
-    own_lead_->start();
+    if (term != 0) vacant_since = unanswered ? notice_written_at_ : now();
+    own_leader_ = std::make_shared<Leader>(network_, ledger_, leader, vacant_since, view_);
+    own_leader_->start();
   }
-  co_return lead;
+  co_return leader;
 }
 
-Task<std::shared_ptr<Lead>> Member::own_lead() {
+Task<std::shared_ptr<Leader>> Member::own_leader() {
   // Others may hear that this host has won before it does.
-  const auto leading = [&] { return own_lead_ && !own_lead_->stopped(); };
-  co_await changed_.until([&] { return leading() || !contesting_; });
+  const auto leading = [&] { return own_leader_ && !own_leader_->stopped(); };
+  co_await changed_.until([&] { return leading() || !campaigning_; });
   if (!leading()) throw Error(Error::kConflict, "does not lead its rack");
-  co_return own_lead_;
+  co_return own_leader_;
 }
 
 void Member::adopt(const proto::RackView& view) {
@@ -163,7 +163,8 @@ void Member::adopt(const proto::RackView& view) {
   for (const proto::RackView::Host& host : old.hosts()) {
     const proto::RackView::Host* still = find_host(host.name());
     if (still == nullptr)
-      network_.hang_up(host.name(), host.address(), "the leader no longer lists this host as live");
+      network_.disconnect_shared(host.name(), host.address(),
+                                 "the leader no longer lists this host as live");
   }
   for (const proto::Gang& gang : view.gangs()) permissions_.renew(gang.id());
   changed_.notify();
@@ -177,13 +178,13 @@ const proto::RackView::Host* Member::find_host(std::string_view name) const {
 Task<proto::Gang> Member::gang(std::string id) {
   const auto find = [&] { return std::ranges::find(view_.gangs(), id, &proto::Gang::id); };
   const auto announced = [&] { return find() != view_.gangs().end(); };
-  if (!co_await changed_.until(announced, now() + 2 * network_.patience())) {
-    throw Error(Error::kNotFound, "the rack's lead has not announced drain {:.64}", id);
+  if (!co_await changed_.until(announced, now() + 2 * network_.failure_timeout())) {
+    throw Error(Error::kNotFound, "the rack's leader has not announced drain {:.64}", id);
   }
   co_return (co_await permissions_.get(id))->gang();
 }
 
-net::ConnectionPtr Member::lead() const {
+net::ConnectionPtr Member::leader() const {
   return connection_ && connection_->is_open() ? connection_ : nullptr;
 }
 
@@ -192,12 +193,12 @@ void Member::tell_progress(uint64_t move, double share_left, bool bulk_done) con
   progress.set_id(move);
   progress.set_share_left(static_cast<float>(share_left));
   progress.set_bulk_done(bulk_done);
-  if (const net::ConnectionPtr connection = lead()) connection->tell(progress);
+  if (const net::ConnectionPtr connection = leader()) connection->tell(progress);
 }
 
-void Member::require_lead(const net::Call& call) const {
+void Member::require_leader(const net::Call& call) const {
   if (call.connection != connection_) {
-    throw Error(Error::kDenied, "{} is not this host's lead", call.caller().name);
+    throw Error(Error::kDenied, "{} is not this host's leader", call.caller().name);
   }
 }
 

@@ -5,7 +5,7 @@
 
 namespace gangway::rack {
 
-class Lead;
+class Leader;
 
 // A host's membership of its rack. It keeps a connection to the leader, becomes the leader if there
 // is none, and knows which hosts are live. It lives as long as the loop runs. Loop only.
@@ -25,24 +25,24 @@ class Member {
 
   // Returns the last view that a leader sent. It may be out of date, and may even lack this host.
   const proto::RackView& view() const { return view_; }
-  Signal& changed() { return changed_; }  // the view, or the lead
+  CondVar& changed() { return changed_; }  // the view, or the leader
   const proto::RackView::Host* find_host(std::string_view name) const;
   // Returns a gang's settings, from the ledger. It waits briefly for the leader to announce the
   // gang, and throws Error::kNotFound if that does not happen. Otherwise it throws as
   // ledger::Permissions::get() does.
   Task<proto::Gang> gang(std::string id);
 
-  net::ConnectionPtr lead() const;                 // null if there is none just now
-  void require_lead(const net::Call& call) const;  // throws Error::kDenied
-  // Sends a proto::MoveProgress to the lead, if there is one. Losing one costs only time.
+  net::ConnectionPtr leader() const;                 // null if there is none just now
+  void require_leader(const net::Call& call) const;  // throws Error::kDenied
+  // Sends a proto::MoveProgress to the leader, if there is one. Losing one costs only time.
   void tell_progress(uint64_t move, double share_left, bool bulk_done) const;
 
  private:
-  Task<int64_t> serve_one_lead(int64_t lost_term);
-  Task<> follow(const proto::Lead& lead, bool in_haste);
-  Task<> challenge(int64_t term);
-  Task<proto::Lead> take_lead(int64_t term);
-  Task<std::shared_ptr<Lead>> own_lead();
+  Task<int64_t> serve_one_leader(int64_t lost_term);
+  Task<> follow(const proto::Leader& leader, bool in_haste);
+  Task<> give_takeover_notice(int64_t term);
+  Task<proto::Leader> become_leader(int64_t term);
+  Task<std::shared_ptr<Leader>> own_leader();
   void adopt(const proto::RackView& view);
 
   net::Network& network_;
@@ -51,12 +51,12 @@ class Member {
   const std::function<proto::HostHealth()> health_;
   const uint64_t incarnation_ = random_id();
   proto::RackView view_;
-  Signal changed_;
+  CondVar changed_;
   net::ConnectionPtr connection_;
-  std::shared_ptr<Lead> own_lead_;
-  bool contesting_ = false;
-  int64_t challenge_ = 0;  // the last that this host has seen standing
-  Time challenged_;        // by when that had been written
+  std::shared_ptr<Leader> own_leader_;
+  bool campaigning_ = false;
+  int64_t takeover_notice_ = 0;  // the last that this host has seen standing
+  Time notice_written_at_;       // by when that had been written
 };
 
 }  // namespace gangway::rack

@@ -14,15 +14,15 @@ std::shared_ptr<Pacer> Pacer::attach(Member& member, net::Connection& connection
 Task<> Pacer::prepay(size_t bytes, Time deadline) {
   if (to_rack_ == member_.network().identity().rack) co_return;
   spawn("asking for a grant", [self = shared_from_this(), bytes]() -> Task<> {
-    co_await attempt(self->ask_ahead(bytes));
+    co_await try_await(self->ask_ahead(bytes));
   });
   co_await prepaid_changed_.wait(deadline);
 }
 
 Task<> Pacer::ask_ahead(size_t bytes) {
-  // No longer than the gap between two leads' grants, since a new lead does not know of it.
+  // No longer than the gap between two leaders' grants, since a new leader does not know of it.
   constexpr Duration kPrepaidFor = 150ms;
-  const size_t granted = co_await ask_lead(bytes);
+  const size_t granted = co_await ask_leader(bytes);
   if (prepaid_ > 0) delivered(prepaid_, 0, 0);
   prepaid_ = granted;
   prepaid_until_ = now() + kPrepaidFor;
@@ -37,29 +37,29 @@ Task<size_t> Pacer::acquire(size_t wanted) {
     co_return granted;
   }
   if (!closed_ && prepaid_ > 0) delivered(std::exchange(prepaid_, 0), 0, 0);
-  co_return co_await ask_lead(wanted);
+  co_return co_await ask_leader(wanted);
 }
 
-Task<size_t> Pacer::ask_lead(size_t wanted) {
+Task<size_t> Pacer::ask_leader(size_t wanted) {
   proto::AskGrant request;
   request.set_to_rack(to_rack_);
   request.set_bytes(wanted);
   for (bool first = true; !closed_; first = false) {
     if (!first) co_await sleep(25ms);
-    const net::ConnectionPtr lead = member_.lead();
-    if (!lead) continue;
+    const net::ConnectionPtr leader = member_.leader();
+    if (!leader) continue;
     request.set_urgency(urgency_);
     request.set_move(move_);
     size_t granted = 0;
     try {
-      const auto grant = co_await lead->call<proto::Grant>(request, 24h);
+      const auto grant = co_await leader->call<proto::Grant>(request, 24h);
       granted = grant.bytes();
       last_grant_queued_ = grant.queued();
     } catch (const Error&) {
-      continue;  // one of the two racks is between leads
+      continue;  // one of the two racks is between leaders
     }
-    if (lead != grantor_) owed_to_nobody_ += std::exchange(owed_to_grantor_, 0);
-    grantor_ = lead;
+    if (leader != grantor_) owed_to_nobody_ += std::exchange(owed_to_grantor_, 0);
+    grantor_ = leader;
     owed_to_grantor_ += granted;
     if (!closed_) co_return std::min(granted, wanted);
     close();

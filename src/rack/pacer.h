@@ -4,7 +4,7 @@
 
 namespace gangway::rack {
 
-// Keeps one connection across the core within the grants of the rack's lead, whoever that is.
+// Keeps one connection across the core within the grants of the rack's leader, whoever that is.
 class Pacer : public net::Pacer, public std::enable_shared_from_this<Pacer> {
  public:
   // Paces the connection if it leaves the rack and is not paced yet. Never null.
@@ -12,11 +12,11 @@ class Pacer : public net::Pacer, public std::enable_shared_from_this<Pacer> {
 
   Pacer(Member& member, std::string to_rack) : member_(member), to_rack_(std::move(to_rack)) {}
   void set_urgency(proto::AskGrant::Urgency urgency) { urgency_ = urgency; }
-  void set_move(uint64_t id) { move_ = id; }  // the lead favours the moves that would end last
+  void set_move(uint64_t id) { move_ = id; }  // the leader favours the moves that would end last
 
   // Gets one grant ahead of time, from which acquire() is served at once for a short while. So the
-  // few messages of a pause do not each wait for two leads.
-  // It returns at the deadline even if no lead has answered.
+  // few messages of a pause do not each wait for two leaders.
+  // It returns at the deadline even if no leader has answered.
   Task<> prepay(size_t bytes, Time deadline);
 
   Task<size_t> acquire(size_t wanted) override;
@@ -26,7 +26,7 @@ class Pacer : public net::Pacer, public std::enable_shared_from_this<Pacer> {
 
  private:
   Task<> ask_ahead(size_t bytes);
-  Task<size_t> ask_lead(size_t wanted);
+  Task<size_t> ask_leader(size_t wanted);
 
   Member& member_;
   const std::string to_rack_;
@@ -36,10 +36,10 @@ class Pacer : public net::Pacer, public std::enable_shared_from_this<Pacer> {
   bool last_grant_queued_ = false;
   size_t prepaid_ = 0;
   Time prepaid_until_{};
-  Signal prepaid_changed_;
+  CondVar prepaid_changed_;
   net::ConnectionPtr grantor_;
   size_t owed_to_grantor_ = 0;
-  size_t owed_to_nobody_ = 0;  // granted by earlier leads
+  size_t owed_to_nobody_ = 0;  // granted by earlier leaders
 };
 
 }  // namespace gangway::rack

@@ -8,14 +8,14 @@ namespace {
 constexpr Duration kConfirmationLasts = 1200ms;
 // The gap between two leaders' grants. It is needed because the new leader does not know what the
 // old one granted.
-constexpr Duration kGapBetweenLeads = 150ms;
+constexpr Duration kGapBetweenLeaders = 150ms;
 constexpr Duration kConfirmWhenBusy = 400ms;
 constexpr Duration kConfirmWhenIdle = 10s;
 
 // What asking for and settling one grant puts on the core, each way.
 constexpr uint64_t kGrantFee = 400;
 constexpr uint64_t kDialFee = 4 * kKiB;
-constexpr uint64_t kLargestCharge = kGiB;  // more can only be a lie
+constexpr uint64_t kMaxChargeBytes = kGiB;  // more can only be a lie
 
 }  // namespace
 
@@ -24,26 +24,27 @@ Uplink::Uplink(net::Network& network, ledger::Client& ledger, int64_t term,
     : network_(network),
       ledger_(ledger),
       term_(term),
-      begins_(vacant_since ? *vacant_since + kConfirmationLasts + kGapBetweenLeads : now()) {}
+      begins_(vacant_since ? *vacant_since + kConfirmationLasts + kGapBetweenLeaders : now()) {}
 
 Task<> Uplink::run() {
   spawn("granting", [self = shared_from_this()] { return self->serve_budgets(); });
-  proto::ContestLead confirm;
-  confirm.set_action(proto::ContestLead::CONFIRM);
+  proto::ElectLeader confirm;
+  confirm.set_action(proto::ElectLeader::CONFIRM);
   confirm.set_term(term_);
   while (!stopped_) {
     const Time asked = now();
-    doubted_ = false;
+    recheck_wanted_ = false;
     try {
-      if ((co_await ledger_.contest_lead(confirm, kConfirmationLasts)).term() != term_) break;
+      if ((co_await ledger_.elect_leader(confirm, kConfirmationLasts)).term() != term_) break;
       confirmed_until_ = asked + kConfirmationLasts;
       changed_.notify();
     } catch (const Error&) {
-      doubted_ = true;
+      recheck_wanted_ = true;
     }
-    co_await sleep(asked + (doubted_ ? kConfirmWhenBusy / 4 : kConfirmWhenBusy) - now());
+    co_await sleep(asked + (recheck_wanted_ ? kConfirmWhenBusy / 4 : kConfirmWhenBusy) - now());
     const auto wanted = [&] {
-      return busy_ || doubted_ || stopped_ || !waiters_[kOut].empty() || !waiters_[kIn].empty();
+      return busy_ || recheck_wanted_ || stopped_ || !waiters_[kOut].empty() ||
+             !waiters_[kIn].empty();
     };
     co_await confirmation_wanted_.until(wanted, asked + kConfirmWhenIdle);
   }
@@ -57,8 +58,8 @@ void Uplink::stop() {
   for (auto& waiters : waiters_) {
     for (auto& [ticket, waiter] : waiters) waiter->granted.notify();
   }
-  for (auto& [rack, lead] : other_leads_) {
-    if (lead.connection) lead.connection->close("this host no longer leads");
+  for (auto& [rack, leader] : other_leaders_) {
+    if (leader.connection) leader.connection->close("this host no longer leads");
   }
 }
 
@@ -69,8 +70,8 @@ void Uplink::set_cap(uint64_t bits_per_second, bool busy) {
   confirmation_wanted_.notify();
 }
 
-void Uplink::doubt() {
-  doubted_ = true;
+void Uplink::recheck_leadership() {
+  recheck_wanted_ = true;
   confirmation_wanted_.notify();
 }
 
@@ -120,11 +121,11 @@ Task<proto::Grant> Uplink::ask(proto::AskGrant request, net::ConnectionPtr asker
   uint64_t bytes = std::min(request.bytes(), budgets_[direction].largest_grant());
   const std::shared_ptr<const int> asks = count_ask(request.move());
   request.clear_move();
-  Debt debt;
+  Outstanding outstanding;
   bool queued_inbound = false;
   if (direction == kOut && !request.to_rack().empty()) {
     request.set_bytes(bytes);
-    const proto::Grant inbound = co_await take_inbound(request, debt);
+    const proto::Grant inbound = co_await take_inbound(request, outstanding);
     bytes = std::min(bytes, inbound.bytes());
     queued_inbound = inbound.queued();
     waited_ +=
@@ -135,10 +136,10 @@ Task<proto::Grant> Uplink::ask(proto::AskGrant request, net::ConnectionPtr asker
   proto::Grant grant = co_await take(direction, bytes, request.urgency(), request.priority());
   grant.set_queued(grant.queued() || queued_inbound);
   if (direction == kOut) waited_ += std::chrono::microseconds(grant.waited_us()) / *asks;
-  Debt& total = debts_of(asker)[request.to_rack()];
+  Outstanding& total = unsettled_of(asker)[request.to_rack()];
   total.bytes += grant.bytes();
-  total.other_lead = debt.other_lead;
-  if (const auto other = debt.other_lead.lock(); other && grant.bytes() < bytes) {
+  total.other_leader = outstanding.other_leader;
+  if (const auto other = outstanding.other_leader.lock(); other && grant.bytes() < bytes) {
     proto::SettleGrant unused;  // the cap has just been lowered
     unused.set_to_rack(request.to_rack());
     unused.set_delivered(bytes - grant.bytes());
@@ -156,51 +157,53 @@ std::shared_ptr<const int> Uplink::count_ask(uint64_t move) {
           }};
 }
 
-Task<proto::Grant> Uplink::take_inbound(const proto::AskGrant& request, Debt& debt) {
-  const net::ConnectionPtr lead = co_await reach_lead_of(request.to_rack());
-  debt.other_lead = lead;
+Task<proto::Grant> Uplink::take_inbound(const proto::AskGrant& request, Outstanding& outstanding) {
+  const net::ConnectionPtr leader = co_await reach_leader_of(request.to_rack());
+  outstanding.other_leader = leader;
   try {
-    co_return co_await lead->call<proto::Grant>(request);
+    co_return co_await leader->call<proto::Grant>(request);
   } catch (const Error& error) {
-    lead->close(error.what());
+    leader->close(error.what());
     throw;
   }
 }
 
-Task<net::ConnectionPtr> Uplink::reach_lead_of(const std::string& rack) {
-  OtherLead& lead = other_leads_[rack];
-  const Gate::Pass pass = co_await lead.dialling.enter();
-  if (!lead.connection || !lead.connection->is_open()) {
+Task<net::ConnectionPtr> Uplink::reach_leader_of(const std::string& rack) {
+  OtherLeader& leader = other_leaders_[rack];
+  const Semaphore::Permit permit = co_await leader.dialling.acquire();
+  if (!leader.connection || !leader.connection->is_open()) {
     // The result of one attempt to dial holds for all callers that waited for it.
-    if (now() < lead.next_attempt) throw Error(Error::kUnknown, "{} has no lead just now", rack);
+    if (now() < leader.next_attempt)
+      throw Error(Error::kUnknown, "{} has no leader just now", rack);
     const auto dial = [&]() -> Task<> {
-      proto::ContestLead look;
+      proto::ElectLeader look;
       look.set_rack(rack);
-      const proto::LeadRecord record = (co_await ledger_.contest_lead(look)).record();
-      lead.connection =
-          co_await network_.dial(record.host(), record.address(), network_.patience() / 2);
+      const proto::LeaderRecord record = (co_await ledger_.elect_leader(look)).record();
+      leader.connection =
+          co_await network_.dial(record.host(), record.address(), network_.failure_timeout() / 2);
     };
-    const auto error = co_await attempt(dial());
-    lead.next_attempt = now() + 100ms;
+    const auto error = co_await try_await(dial());
+    leader.next_attempt = now() + 100ms;
     for (const Direction either : {kOut, kIn}) charge(either, kDialFee);
     if (error) throw Error(*error);
   }
-  co_return lead.connection;
+  co_return leader.connection;
 }
 
 void Uplink::settle(const proto::SettleGrant& settlement, const net::ConnectionPtr& asker) {
-  Debts& debts = debts_of(asker);
-  const auto debt = debts.find(settlement.to_rack());
-  if (debt != debts.end()) release(direction_of(*asker), debt->second, settlement);
+  OutstandingByRack& unsettled = unsettled_of(asker);
+  const auto outstanding = unsettled.find(settlement.to_rack());
+  if (outstanding != unsettled.end())
+    release(direction_of(*asker), outstanding->second, settlement);
 }
 
-void Uplink::release(Direction direction, Debt& debt, proto::SettleGrant settlement) {
-  settlement.set_delivered(std::min(settlement.delivered(), debt.bytes));
-  debt.bytes -= settlement.delivered();
+void Uplink::release(Direction direction, Outstanding& outstanding, proto::SettleGrant settlement) {
+  settlement.set_delivered(std::min(settlement.delivered(), outstanding.bytes));
+  outstanding.bytes -= settlement.delivered();
   budgets_[direction].settle(settlement.delivered(), now());
   charge(direction, settlement.extra());
   charge(direction == kOut ? kIn : kOut, settlement.returned());
-  if (const auto other = debt.other_lead.lock()) other->tell(settlement);
+  if (const auto other = outstanding.other_leader.lock()) other->tell(settlement);
   changed_.notify();
 }
 
@@ -208,26 +211,26 @@ Uplink::Direction Uplink::direction_of(const net::Connection& asker) const {
   return asker.peer().rack == network_.identity().rack ? kOut : kIn;
 }
 
-Uplink::Debts& Uplink::debts_of(const net::ConnectionPtr& asker) {
-  const auto [debts, is_new] = debts_.try_emplace(asker);
+Uplink::OutstandingByRack& Uplink::unsettled_of(const net::ConnectionPtr& asker) {
+  const auto [unsettled, is_new] = unsettled_.try_emplace(asker);
   if (is_new) {
     spawn("settling grants", [self = shared_from_this(), asker]() -> Task<> {
       co_await sleep(0s);  // it may have closed already, and the caller has a debt to add
       co_await asker->watch();
-      for (auto& [rack, debt] : self->debts_[asker]) {
+      for (auto& [rack, outstanding] : self->unsettled_[asker]) {
         proto::SettleGrant all;
         all.set_to_rack(rack);
-        all.set_delivered(debt.bytes);
-        self->release(self->direction_of(*asker), debt, all);
+        all.set_delivered(outstanding.bytes);
+        self->release(self->direction_of(*asker), outstanding, all);
       }
-      self->debts_.erase(asker);
+      self->unsettled_.erase(asker);
     });
   }
-  return debts->second;
+  return unsettled->second;
 }
 
 void Uplink::charge(Direction direction, uint64_t bytes) {
-  if (bytes > 0) budgets_[direction].charge(std::min(bytes, kLargestCharge), now());
+  if (bytes > 0) budgets_[direction].charge(std::min(bytes, kMaxChargeBytes), now());
 }
 
 Task<> Uplink::spend(Direction direction, uint64_t bytes) {

@@ -14,17 +14,17 @@ class Uplink : public std::enable_shared_from_this<Uplink> {
  public:
   enum Direction { kOut, kIn };
 
-  // No earlier lead, if there was one, has been confirmed since `vacant_since`.
+  // No earlier leader, if there was one, has been confirmed since `vacant_since`.
   Uplink(net::Network& network, ledger::Client& ledger, int64_t term,
          std::optional<Time> vacant_since);
-  // Returns once another host has been made lead.
+  // Returns once another host has been made leader.
   Task<> run();
   void stop();
 
   void set_cap(uint64_t bits_per_second, bool busy);
-  void doubt();  // something suggests that there is a new lead: find out now
+  void recheck_leadership();  // something suggests that there is a new leader: find out now
 
-  // From a host of this rack, for sending; or from another rack's lead, for receiving.
+  // From a host of this rack, for sending; or from another rack's leader, for receiving.
   Task<proto::Grant> ask(proto::AskGrant request, net::ConnectionPtr asker);
   void settle(const proto::SettleGrant& settlement, const net::ConnectionPtr& asker);
 
@@ -40,30 +40,30 @@ class Uplink : public std::enable_shared_from_this<Uplink> {
 
  private:
   // Bytes granted over one connection and not yet settled, by the rack that they are bound for.
-  struct Debt {
+  struct Outstanding {
     uint64_t bytes = 0;
-    std::weak_ptr<net::Connection> other_lead;
+    std::weak_ptr<net::Connection> other_leader;
   };
-  using Debts = std::map<std::string, Debt>;
+  using OutstandingByRack = std::map<std::string, Outstanding>;
   struct Waiter {
     uint64_t bytes = 0;
-    Signal granted;
+    CondVar granted;
   };
-  struct OtherLead {
+  struct OtherLeader {
     net::ConnectionPtr connection;
-    Gate dialling;
+    Semaphore dialling;
     Time next_attempt{};
   };
 
   Task<> serve_budgets();
   Task<proto::Grant> take(Direction direction, uint64_t bytes, proto::AskGrant::Urgency urgency,
                           double priority = 0);
-  Task<proto::Grant> take_inbound(const proto::AskGrant& request, Debt& debt);
-  Task<net::ConnectionPtr> reach_lead_of(const std::string& rack);
+  Task<proto::Grant> take_inbound(const proto::AskGrant& request, Outstanding& outstanding);
+  Task<net::ConnectionPtr> reach_leader_of(const std::string& rack);
   std::shared_ptr<const int> count_ask(uint64_t move);
   Direction direction_of(const net::Connection& asker) const;
-  Debts& debts_of(const net::ConnectionPtr& asker);
-  void release(Direction direction, Debt& debt, proto::SettleGrant settlement);
+  OutstandingByRack& unsettled_of(const net::ConnectionPtr& asker);
+  void release(Direction direction, Outstanding& outstanding, proto::SettleGrant settlement);
 
   net::Network& network_;
   ledger::Client& ledger_;
@@ -71,15 +71,15 @@ class Uplink : public std::enable_shared_from_this<Uplink> {
   const Time begins_;
   Time confirmed_until_{};
   bool busy_ = false;
-  bool doubted_ = false;
+  bool recheck_wanted_ = false;
   bool stopped_ = false;
-  Signal confirmation_wanted_;
+  CondVar confirmation_wanted_;
 
   std::array<Budget, 2> budgets_;
   std::array<std::map<Budget::Ticket, Waiter*>, 2> waiters_;
-  Signal changed_;
-  std::map<net::ConnectionPtr, Debts> debts_;
-  std::map<std::string, OtherLead> other_leads_;
+  CondVar changed_;
+  std::map<net::ConnectionPtr, OutstandingByRack> unsettled_;
+  std::map<std::string, OtherLeader> other_leaders_;
   Duration waited_{};
   std::map<uint64_t, int> asking_;  // by move: it asks once for each of its connections
 };

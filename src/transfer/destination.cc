@@ -17,7 +17,7 @@ Task<net::WithPayload<proto::Fetched>> Destination::call_neighbour(std::string h
   };
   for (;;) {
     check_not_abandoned();
-    if (!peers.is_live(host) || !co_await attempt(call())) co_return reply;
+    if (!peers.is_live(host) || !co_await try_await(call())) co_return reply;
     if (peers.is_live(host)) co_await peers.back_off();
   }
 }

@@ -11,7 +11,7 @@ struct Destination {
   const std::shared_ptr<dedup::DedupSession> session;
   PageSink& sink;
   const dedup::ResidentId resident;  // of the sink
-  vault::ImageDraft image;
+  vault::ImageBuilder image;
   const net::ConnectionPtr source;
   const std::string label;  // for logs
   bool stopped = false;
@@ -19,7 +19,7 @@ struct Destination {
   bool is_abandoned() const { return stopped || session->stopped(); }
   void check_not_abandoned() const;  // throws Error::kFailed
 
-  // A neighbour that is slow or unreachable has not failed until the rack's lead says so. Then it
+  // A neighbour that is slow or unreachable has not failed until the rack's leader says so. Then it
   // is taken to have nothing.
   Task<net::WithPayload<proto::Fetched>> call_neighbour(std::string host,
                                                         proto::Fetch request) const;

@@ -32,7 +32,7 @@ void EffortPolicy::on_reply(size_t pages, bool queued) {
   effort_ = std::clamp<int64_t>(effort_, kMinEffort, 3 * kPagesPerLevel);
 }
 
-void EffortPolicy::on_landed(size_t bytes, size_t plain_bytes) {
+void EffortPolicy::on_ack(size_t bytes, size_t plain_bytes) {
   if (bytes < (1 - kMinSaving) * plain_bytes) trial_left_ = kTrial;
 }
 

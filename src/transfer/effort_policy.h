@@ -20,8 +20,8 @@ class EffortPolicy {
 
   // A reply is ready. `queued` says whether the last one had to queue for the uplink.
   void on_reply(size_t pages, bool queued);
-  // Pages that were sent in `bytes` have landed. Plain compression would have left `plain_bytes`.
-  void on_landed(size_t bytes, size_t plain_bytes);
+  // Pages that were sent in `bytes` have arrived. Plain compression would have left `plain_bytes`.
+  void on_ack(size_t bytes, size_t plain_bytes);
 
   // Real memory saves 6 to 10% even before there are bases. Memory with nothing to find saves 1%.
   static constexpr double kMinSaving = 0.04;

@@ -20,9 +20,9 @@ namespace {
 // The pages of one reply are stored as one frame. So this splits `count` pages into equal parts
 // that each fit a frame, and calls `get` for them concurrently.
 Task<> in_frames(size_t count, std::function<Task<>(size_t begin, size_t end)> get) {
-  const size_t parts = (count + vault::kMostPagesInFrame - 1) / vault::kMostPagesInFrame;
+  const size_t parts = (count + vault::kMaxPagesInFrame - 1) / vault::kMaxPagesInFrame;
   if (parts == 1) co_return co_await get(0, count);
-  Group all;
+  TaskGroup all;
   for (size_t k = 0; k < parts; ++k) all.start(get(k * count / parts, (k + 1) * count / parts));
   co_await all.join();
 }
@@ -39,17 +39,18 @@ OfferResolver::OfferResolver(Destination& destination, const OfferRequest& offer
       session_(*destination.session),
       offer_(offer),
       placer_(destination, offer),
-      reservation_(session_.in_flight(), offer.names),
-      states_(offer.names.size(), State::kWanted),
-      stored_at_(offer.names.size()) {}
+      reservation_(session_.in_flight(), offer.fingerprints),
+      states_(offer.fingerprints.size(), State::kWanted),
+      stored_at_(offer.fingerprints.size()) {}
 
 Task<OfferResolver::Result> OfferResolver::run() {
-  IndexList all(offer_.names.size());
+  IndexList all(offer_.fingerprints.size());
   std::iota(all.begin(), all.end(), 0);
   // A page that the sink has already needs no work. That is true of most pages of a repeated offer.
   for (const uint32_t i : offer_.repeated ? all : IndexList()) {
     const page::Digest& digest = destination_.sink.table().digest(offer_.pages[i]);
-    if (!digest.is_zero() && offer_.namer(digest) == offer_.names[i]) states_[i] = State::kPlaced;
+    if (!digest.is_zero() && offer_.fingerprinter(digest) == offer_.fingerprints[i])
+      states_[i] = State::kPlaced;
   }
   // A pass leaves out the pages that are in flight, for another offer or for an equal page of this.
   for (IndexList wanted = those(all, State::kWanted); !wanted.empty();) {
@@ -58,9 +59,9 @@ Task<OfferResolver::Result> OfferResolver::run() {
     // It is safe to wait for other offers only now, when nobody is waiting for this one.
     wanted = those(wanted, State::kWanted);
     for (const uint32_t i : wanted) {
-      const page::Name name = offer_.names[i];
-      if (session_.in_flight().contains(name)) {
-        co_await session_.in_flight().wait_until_released(name);
+      const page::Fingerprint fingerprint = offer_.fingerprints[i];
+      if (session_.in_flight().contains(fingerprint)) {
+        co_await session_.in_flight().wait_until_released(fingerprint);
       }
     }
   }
@@ -70,28 +71,28 @@ Task<OfferResolver::Result> OfferResolver::run() {
 
 Task<> OfferResolver::run_pass(IndexList wanted) {
   vault::Writer& writer = *session_.writer();
-  result_.congested |= !writer.has_room();
-  co_await writer.room(offer_.priority);
+  result_.congested |= !writer.has_capacity();
+  co_await writer.wait_for_capacity(offer_.priority);
   destination_.check_not_abandoned();
   if (!session_.is_sharing()) co_return co_await pull(wanted, Origin::kCore);
 
   const bool rack_wide = session_.gang().dedup() == proto::Gang::RACK;
   dedup::LocalPageStore& store = session_.store();
-  for (const uint32_t i : wanted) store.prefetch(offer_.names[i]);
+  for (const uint32_t i : wanted) store.prefetch(offer_.fingerprints[i]);
   IndexList stored;    // whole, in the own log
   IndexList unstored;  // elsewhere on this host
   IndexList absent;
   for (const uint32_t i : wanted) {
-    const page::Name name = offer_.names[i];
-    dedup::LocalPageStore::Found found = store.find(name);
+    const page::Fingerprint fingerprint = offer_.fingerprints[i];
+    dedup::LocalPageStore::Found found = store.find(fingerprint);
     if (found.location && writer.lost().contains(found.location.frame())) {
-      store.evict(name);
-      found = store.find(name);
-      result_.disturbed = true;
+      store.evict(fingerprint);
+      found = store.find(fingerprint);
+      result_.saw_failure = true;
     }
     // What lies only in a mirrored log costs a whole frame from the disk, often for one page. Its
     // holder is likely to have it in memory.
-    const bool here = found.is_fast || (!rack_wide && store.has_in_other_log(name));
+    const bool here = found.is_fast || (!rack_wide && store.has_in_other_log(fingerprint));
     stored_at_[i] = found.location;
     if (found.location) {
       stored.push_back(i);
@@ -99,7 +100,7 @@ Task<> OfferResolver::run_pass(IndexList wanted) {
       (here ? unstored : absent).push_back(i);
     }
   }
-  Group all;
+  TaskGroup all;
   if (!absent.empty()) {
     all.start(rack_wide ? claim(std::move(absent), std::nullopt, Origin::kCore)
                         : pull(std::move(absent), Origin::kCore));
@@ -115,12 +116,12 @@ Task<> OfferResolver::run_pass(IndexList wanted) {
 Task<> OfferResolver::copy_local(IndexList which) {
   dedup::LocalPageStore& store = session_.store();
   const auto is_stored = [&](uint32_t i) {
-    return stored_at_[i] && stored_at_[i] == store.find(offer_.names[i]).location;
+    return stored_at_[i] && stored_at_[i] == store.find(offer_.fingerprints[i]).location;
   };
   co_await in_frames(which.size(), [&](size_t begin, size_t end) -> Task<> {
     for (VerifiedPages& pages :
-         co_await store.read(offer_.names, part_of(which, begin, end), offer_.namer,
-                             offer_.priority, result_.disturbed)) {
+         co_await store.read(offer_.fingerprints, part_of(which, begin, end), offer_.fingerprinter,
+                             offer_.priority, result_.saw_failure)) {
       result_.found_on_host += pages.size();
       const bool stored = std::ranges::all_of(pages.which, is_stored);
       const auto store_as = stored ? std::nullopt : std::optional(Origin::kRack);
@@ -137,7 +138,7 @@ Task<> OfferResolver::copy_local(IndexList which) {
 Task<IndexList> OfferResolver::copy_any_local(IndexList which) {
   IndexList here;
   std::ranges::copy_if(which, std::back_inserter(here), [&](uint32_t i) {
-    return session_.store().has_in_other_log(offer_.names[i]);
+    return session_.store().has_in_other_log(offer_.fingerprints[i]);
   });
   if (!here.empty()) co_await copy_local(std::move(here));
   co_return those(which, State::kWanted);
@@ -146,17 +147,18 @@ Task<IndexList> OfferResolver::copy_any_local(IndexList which) {
 // ---- The index
 
 Task<> OfferResolver::claim(IndexList which, std::optional<HolderMiss> miss, Origin origin) {
-  const std::vector<page::Name> names = select(offer_.names, which);
+  const std::vector<page::Fingerprint> fingerprints = select(offer_.fingerprints, which);
   reservation_.set_stage(which, Stage::kClaiming);
   const dedup::Claimed claimed = co_await session_.client().claim(
-      names, miss ? &*miss : nullptr, [&] { return destination_.is_abandoned(); }, offer_.priority);
+      fingerprints, miss ? &*miss : nullptr, [&] { return destination_.is_abandoned(); },
+      offer_.priority);
   IndexList mine;
   std::map<std::string_view, std::pair<IndexList, std::vector<uint16_t>>> theirs;
   for (size_t k = 0; k < which.size(); ++k) {
     const dedup::Answer& answer = claimed.answers[k];
     if (answer.holder.empty()) {
       mine.push_back(which[k]);
-      session_.store().prefetch_other_logs(names[k]);
+      session_.store().prefetch_other_logs(fingerprints[k]);
       continue;
     }
     auto& [wanted, generations] = theirs[answer.holder];
@@ -164,7 +166,7 @@ Task<> OfferResolver::claim(IndexList which, std::optional<HolderMiss> miss, Ori
     generations.push_back(answer.generation);
   }
 
-  Group all;
+  TaskGroup all;
   reservation_.set_stage(mine, Stage::kPulling);
   if (!mine.empty()) {
     all.start([&]() -> Task<> { co_await pull(co_await copy_any_local(mine), origin); });
@@ -198,10 +200,10 @@ Task<> OfferResolver::pull_frame(IndexList which, Origin origin) {
     co_await pull_once(lacking_bases, origin, /*again=*/true);
   };
   // If it fails, neighbours must not wait until the offer's other pages have come.
-  const auto error = co_await attempt(get());
+  const auto error = co_await try_await(get());
   finish(those(which, State::kWanted), State::kChanged);
   if (error) throw Error(*error);
-  result_.disturbed |= origin != Origin::kCore;
+  result_.saw_failure |= origin != Origin::kCore;
 }
 
 // Returns the pages that could not be decoded for want of their bases.
@@ -267,7 +269,7 @@ Task<> OfferResolver::fetch_from_holder(IndexList which, HolderMiss holder) {
 
 Task<> OfferResolver::fetch_from_anyone(IndexList which, const std::string& except) {
   std::map<std::string, proto::Fetched> answers;
-  Group asking;
+  TaskGroup asking;
   for (const std::string& host : session_.peers().names()) {
     if (host == except) continue;
     asking.start([&, host]() -> Task<> {
@@ -291,8 +293,8 @@ Task<bool> OfferResolver::fetch_frame(std::string host, IndexList which) {
 
   const IndexList listed(reply.body.which().begin(), reply.body.which().end());
   const auto unpack_and_write = [&]() -> std::optional<PagePlacer::Written> {
-    auto pages =
-        VerifiedPages::unpack_listed(reply.payload, listed, which, offer_.names, offer_.namer);
+    auto pages = VerifiedPages::unpack_listed(reply.payload, listed, which, offer_.fingerprints,
+                                              offer_.fingerprinter);
     if (!pages) return std::nullopt;
     return placer_.write(std::move(*pages), Origin::kRack);
   };
@@ -312,10 +314,10 @@ Task<net::WithPayload<proto::Fetched>> OfferResolver::call_neighbour(std::string
                                                                      bool only_ask) {
   proto::Fetch request;
   request.set_gang(session_.gang().id());
-  request.set_seed(offer_.namer.seed());
+  request.set_seed(offer_.fingerprinter.seed());
   request.set_only_ask(only_ask);
   request.set_urgent(offer_.priority == Priority::kUrgent);
-  for (const uint32_t i : which) request.add_names(offer_.names[i]);
+  for (const uint32_t i : which) request.add_fingerprints(offer_.fingerprints[i]);
   return destination_.call_neighbour(std::move(host), std::move(request));
 }
 

@@ -16,8 +16,8 @@ class OfferResolver {
     IndexList changed;  // at the source, and so not placed
     uint32_t found_on_host = 0;
     uint32_t found_in_rack = 0;
-    bool disturbed = false;  // a failure may have made a page cross twice
-    bool congested = false;  // it had to wait for the vault's disk or mirror
+    bool saw_failure = false;  // a failure may have made a page cross twice
+    bool congested = false;    // it had to wait for the vault's disk or mirror
   };
 
   OfferResolver(Destination& destination, const OfferRequest& offer);

@@ -35,8 +35,8 @@ PulledPages decode_similar(const OfferRequest& offer, const IndexList& which,
                            const proto::SimilarPages& layout, const Buffer& payload,
                            const Buffer& bases) {
   auto pages = dedup::VerifiedPages::verify(
-      page::decode_similar(layout, which.size(), payload.span(), bases.span()), which, offer.names,
-      offer.namer);
+      page::decode_similar(layout, which.size(), payload.span(), bases.span()), which,
+      offer.fingerprints, offer.fingerprinter);
   pages.packed = page::compress(pages.bytes, page::Effort::kCore);
   const PulledSize size{payload.size() + layout.ByteSizeLong(), pages.packed.size()};
   return {std::move(pages), size};
@@ -46,32 +46,33 @@ PulledPages decode_similar(const OfferRequest& offer, const IndexList& which,
 
 net::WithPayload<proto::Pull> encode_pull(const PageSink& sink, const OfferRequest& offer,
                                           const IndexList& which, bool allow_deltas) {
-  IndexList outlined;
+  IndexList with_signature;
   for (const uint32_t i : which) {
-    if (allow_deltas && !sink.table().digest(offer.pages[i]).is_zero()) outlined.push_back(i);
+    if (allow_deltas && !sink.table().digest(offer.pages[i]).is_zero()) with_signature.push_back(i);
   }
-  std::ranges::sort(outlined);
-  net::WithPayload<proto::Pull> request{.payload = Buffer(outlined.size() * sizeof(page::Outline))};
-  const Buffer old(outlined.size() * kPageSize);
-  sink.read(select(offer.pages, outlined), old.span());
-  for (size_t k = 0; k < outlined.size(); ++k) {
-    store_at(request.payload.data() + k * sizeof(page::Outline),
-             page::outline_of(page::page_at(old.span(), k)));
+  std::ranges::sort(with_signature);
+  net::WithPayload<proto::Pull> request{
+      .payload = Buffer(with_signature.size() * sizeof(page::BlockSignature))};
+  const Buffer old(with_signature.size() * kPageSize);
+  sink.read(select(offer.pages, with_signature), old.span());
+  for (size_t k = 0; k < with_signature.size(); ++k) {
+    store_at(request.payload.data() + k * sizeof(page::BlockSignature),
+             page::signature_of(page::page_at(old.span(), k)));
   }
   request.body.set_offer(offer.id);
   request.body.set_wanted(write_bitmap(which));
-  request.body.set_outlined(write_bitmap(outlined));
+  request.body.set_with_signature(write_bitmap(with_signature));
   return request;
 }
 
 EncodedPull encode_pages(const PageSource& source, std::span<const PageNumber> offered,
-                         const proto::Pull& pull, Bytes outlines, const IndexList& no_delta,
+                         const proto::Pull& pull, Bytes signatures, const IndexList& no_delta,
                          const Compression& compression) {
-  constexpr size_t kLargestDelta = kPageSize * 3 / 4;
+  constexpr size_t kMaxDeltaBytes = kPageSize * 3 / 4;
   const IndexList wanted = read_bitmap(pull.wanted(), offered.size());
-  const IndexList outlined = read_bitmap(pull.outlined(), offered.size());
-  if (outlines.size() != outlined.size() * sizeof(page::Outline)) {
-    throw Error(Error::kInvalid, "a pull's outlines do not match its pages");
+  const IndexList with_signature = read_bitmap(pull.with_signature(), offered.size());
+  if (signatures.size() != with_signature.size() * sizeof(page::BlockSignature)) {
+    throw Error(Error::kInvalid, "a pull's block signatures do not match its pages");
   }
 
   EncodedPull encoded;
@@ -88,12 +89,13 @@ EncodedPull encode_pages(const PageSource& source, std::span<const PageNumber> o
     const Bytes content = page::page_at(pages.span(), k);
     if (page::tag_of(content.data()) != source.table().tag(offered[i])) continue;
 
-    const auto outline = std::ranges::lower_bound(outlined, i);
-    if (outline != outlined.end() && *outline == i && !std::ranges::binary_search(no_delta, i)) {
-      const size_t at = (outline - outlined.begin()) * sizeof(page::Outline);
+    const auto signature = std::ranges::lower_bound(with_signature, i);
+    if (signature != with_signature.end() && *signature == i &&
+        !std::ranges::binary_search(no_delta, i)) {
+      const size_t at = (signature - with_signature.begin()) * sizeof(page::BlockSignature);
       const page::BlockMask mask =
-          page::blocks_that_differ(content, load<page::Outline>(&outlines[at]));
-      if (page::size_of(mask) <= kLargestDelta) {
+          page::blocks_that_differ(content, load<page::BlockSignature>(&signatures[at]));
+      if (page::size_of(mask) <= kMaxDeltaBytes) {
         page::append_blocks(content, mask, blocks);
         reply.body.add_blocks(mask);
         deltas.push_back(i);
@@ -153,7 +155,8 @@ DecodedPull decode_pages(const PageSink& sink, const OfferRequest& offer, const 
   DecodedPull decoded;
   if (!reply.body.has_similar()) {
     decoded.parts.push_back(
-        {dedup::VerifiedPages::unpack(payload, whole, offer.names, offer.namer), {whole_bytes}});
+        {dedup::VerifiedPages::unpack(payload, whole, offer.fingerprints, offer.fingerprinter),
+         {whole_bytes}});
   } else if (const auto bases = read_bases(sink, reply.body.similar(), shared_bases)) {
     decoded.parts.push_back(decode_similar(offer, whole, reply.body.similar(), payload, *bases));
   } else {
@@ -180,7 +183,7 @@ DecodedPull decode_pages(const PageSink& sink, const OfferRequest& offer, const 
     rest = rest.subspan(page::size_of(mask));
   }
   dedup::VerifiedPages rebuilt =
-      dedup::VerifiedPages::verify(pages, deltas, offer.names, offer.namer);
+      dedup::VerifiedPages::verify(pages, deltas, offer.fingerprints, offer.fingerprinter);
   for (const uint32_t i : rebuilt.which) rebuilt.changes.push_back(changes[i]);
   decoded.parts.push_back({std::move(rebuilt), {packed.size()}});
   return decoded;

@@ -1,7 +1,7 @@
 // Turns the pages of one pull into the bytes that cross the core, and back. Any thread.
 //
 // The codec is not trusted: every page that it rebuilds is hashed, and dropped unless it has the
-// name that was offered.
+// fingerprint that was offered.
 #pragma once
 
 #include "page/compression.h"
@@ -15,11 +15,11 @@ namespace gangway::transfer {
 // One offer, as its destination has read it.
 struct OfferRequest {
   uint64_t id = 0;
-  page::Namer namer;
-  std::vector<page::Name> names;
-  std::vector<PageNumber> pages;  // one for each name
+  page::Fingerprinter fingerprinter;
+  std::vector<page::Fingerprint> fingerprints;
+  std::vector<PageNumber> pages;  // one for each fingerprint
   Priority priority = Priority::kNormal;
-  bool repeated = false;  // under new names, because the old ones collided
+  bool repeated = false;  // under new fingerprints, because the old ones collided
 };
 
 struct PulledSize {
@@ -33,7 +33,7 @@ struct PulledPages {
   PulledSize size;
 };
 
-// Destination: asks for some of an offer's pages, with outlines of what they replace.
+// Destination: asks for some of an offer's pages, with block signatures of what they replace.
 net::WithPayload<proto::Pull> encode_pull(const PageSink& sink, const OfferRequest& offer,
                                           const IndexList& which, bool allow_deltas);
 
@@ -52,7 +52,7 @@ struct EncodedPull {
 // Source: copies the pages, and packs those that are still what was offered, each whole or as a
 // delta. `offered` lists the offer's pages; those in `no_delta`, ascending, go whole.
 EncodedPull encode_pages(const PageSource& source, std::span<const PageNumber> offered,
-                         const proto::Pull& pull, Bytes outlines, const IndexList& no_delta,
+                         const proto::Pull& pull, Bytes signatures, const IndexList& no_delta,
                          const Compression& compression);
 
 // Destination: throws Error::kInvalid unless the reply fits the pull and agrees with itself.

@@ -13,7 +13,7 @@ PagePlacer::Written PagePlacer::write(dedup::VerifiedPages pages,
   destination_.sink.write(numbers, pages.bytes.span(), pages.hashes);
   Written written;
   if (store_as && pages.size() > 0) {
-    written.label = {.origin = *store_as, .names = select(offer_.names, pages.which)};
+    written.label = {.origin = *store_as, .fingerprints = select(offer_.fingerprints, pages.which)};
     // Nobody else changes the image's entries for these pages while their offer is open.
     for (size_t k = 0; k < pages.changes.size(); ++k) {
       written.patches.push_back(destination_.image.patch_for(numbers[k], pages.changes[k]));
@@ -35,24 +35,24 @@ void PagePlacer::record(const Written& written, PulledSize size) {
   dedup::DedupSession& session = *destination_.session;
   const dedup::VerifiedPages& pages = written.pages;
   const bool crossed = written.label.origin != Origin::kRack;
-  vault::Receipts receipts;
+  vault::DurabilityCallbacks callbacks;
   if (crossed) {
-    receipts = session.audit_log().note(session.gang().id(), destination_.sink.isolated_tenant(),
-                                        pages, size.wire_bytes);
+    callbacks = session.audit_log().note(session.gang().id(), destination_.sink.isolated_tenant(),
+                                         pages, size.wire_bytes);
   }
   vault::Writer& writer = *session.writer();
-  const vault::Extent extent = writer.append(*written.frame, std::move(receipts));
+  const vault::Extent extent = writer.append(*written.frame, std::move(callbacks));
   if (crossed) {
-    proto::Landed landed;
-    landed.set_offer(offer_.id);
-    landed.set_which(write_bitmap(pages.which));
-    landed.set_frame(dedup::CoreTransfer::id_of(key_.log, extent));
-    landed.set_origin(static_cast<uint32_t>(written.label.origin));
+    proto::PullAck ack;
+    ack.set_offer(offer_.id);
+    ack.set_which(write_bitmap(pages.which));
+    ack.set_frame(dedup::CoreTransfer::id_of(key_.log, extent));
+    ack.set_origin(static_cast<uint32_t>(written.label.origin));
     if (size.plain_bytes > 0) {
-      landed.set_similar_bytes(size.wire_bytes);
-      landed.set_plain_bytes(size.plain_bytes);
+      ack.set_similar_bytes(size.wire_bytes);
+      ack.set_plain_bytes(size.plain_bytes);
     }
-    destination_.source->tell(landed);
+    destination_.source->tell(ack);
   }
   const std::vector<PageNumber> numbers = select(offer_.pages, pages.which);
   if (session.is_sharing()) {
@@ -69,7 +69,7 @@ void PagePlacer::record_stored(const Written& written, std::span<const vault::Lo
   for (const uint32_t i : written.pages.which) {
     GANGWAY_CHECK(locations[i]);
     destination_.image.set(offer_.pages[i], locations[i]);
-    destination_.session->store().note_placed(offer_.names[i], destination_.resident,
+    destination_.session->store().note_placed(offer_.fingerprints[i], destination_.resident,
                                               offer_.pages[i]);
   }
 }

@@ -26,7 +26,8 @@ class PagePlacer {
   // Appends the frame, and makes its pages known to the image and the local store. If they crossed
   // the core, with that `size`, it also tells the source and the audit log. Loop only.
   void record(const Written& written, PulledSize size = {});
-  // The same for pages that have no frame, since they lie at `locations` (one for each name).
+  // The same for pages that have no frame, since they lie at `locations` (one for each
+  // fingerprint).
   void record_stored(const Written& written, std::span<const vault::Location> locations);
 
  private:

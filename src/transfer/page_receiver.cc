@@ -26,17 +26,17 @@ Task<proto::Accepted> PageReceiver::accept(const proto::Offer& offer) {
     throw Error(Error::kInvalid, "an offer arrived in the wrong phase of the move");
   }
   proto::Accepted accepted;
-  std::optional<std::vector<page::Name>> names = names_of(offer, named.size());
-  accepted.set_needs_all_names(!names);
-  if (!names) co_return accepted;
+  std::optional<std::vector<page::Fingerprint>> fingerprints = fingerprints_of(offer, named.size());
+  accepted.set_needs_all_fingerprints(!fingerprints);
+  if (!fingerprints) co_return accepted;
   write_zeros(zeros);
 
   const auto get = [&]() -> Task<> {
-    accepted = co_await resolve(offer, named, std::move(*names));
+    accepted = co_await resolve(offer, named, std::move(*fingerprints));
   };
   for (const PageNumber page : named) open_pages_[page] = true;
   ++open_offers_;
-  const auto error = co_await attempt(get());
+  const auto error = co_await try_await(get());
   --open_offers_;
   for (const PageNumber page : named) open_pages_[page] = false;
   if (error) {
@@ -47,18 +47,21 @@ Task<proto::Accepted> PageReceiver::accept(const proto::Offer& offer) {
 }
 
 // Nothing if the offer has runs that this host does not know.
-std::optional<std::vector<page::Name>> PageReceiver::names_of(const proto::Offer& offer,
-                                                              size_t count) const {
+std::optional<std::vector<page::Fingerprint>> PageReceiver::fingerprints_of(
+    const proto::Offer& offer, size_t count) const {
   dedup::DedupSession& session = *destination_.session;
-  const page::Namer namer = session.namer(destination_.sink.isolated_tenant(), offer.attempt());
-  const size_t name_bytes = session.gang().name_bytes();
-  if (!offer.has_name_runs()) return read_names(offer.names(), name_bytes, count, namer);
+  const page::Fingerprinter fingerprinter =
+      session.fingerprinter(destination_.sink.isolated_tenant(), offer.attempt());
+  const size_t fingerprint_bytes = session.gang().fingerprint_bytes();
+  if (!offer.has_fingerprint_runs())
+    return read_fingerprints(offer.fingerprints(), fingerprint_bytes, count, fingerprinter);
 
-  const size_t given = std::min(offer.names().size() / name_bytes, count);
-  auto names = session.name_predictor().expand(read_names(offer.names(), name_bytes, given, namer),
-                                               offer.name_runs(), count);
-  if (names) session.name_predictor().learn(*names);
-  return names;
+  const size_t given = std::min(offer.fingerprints().size() / fingerprint_bytes, count);
+  auto fingerprints = session.fingerprint_predictor().expand(
+      read_fingerprints(offer.fingerprints(), fingerprint_bytes, given, fingerprinter),
+      offer.fingerprint_runs(), count);
+  if (fingerprints) session.fingerprint_predictor().learn(*fingerprints);
+  return fingerprints;
 }
 
 void PageReceiver::write_zeros(std::span<const PageNumber> pages) {
@@ -72,15 +75,16 @@ void PageReceiver::write_zeros(std::span<const PageNumber> pages) {
 
 Task<proto::Accepted> PageReceiver::resolve(const proto::Offer& offer,
                                             std::vector<PageNumber> pages,
-                                            std::vector<page::Name> names) {
+                                            std::vector<page::Fingerprint> fingerprints) {
   dedup::DedupSession& session = *destination_.session;
   const Priority priority = offer.urgent() ? Priority::kUrgent : Priority::kNormal;
   if (pages.empty())
-    co_await session.writer()->room(priority);  // zeros too add to the image's maps
-  const page::Namer namer = session.namer(destination_.sink.isolated_tenant(), offer.attempt());
+    co_await session.writer()->wait_for_capacity(priority);  // zeros too add to the image's maps
+  const page::Fingerprinter fingerprinter =
+      session.fingerprinter(destination_.sink.isolated_tenant(), offer.attempt());
   const OfferRequest request{.id = offer.id(),
-                             .namer = namer,
-                             .names = std::move(names),
+                             .fingerprinter = fingerprinter,
+                             .fingerprints = std::move(fingerprints),
                              .pages = std::move(pages),
                              .priority = priority,
                              .repeated = offer.attempt() > 0};
@@ -94,7 +98,7 @@ Task<proto::Accepted> PageReceiver::resolve(const proto::Offer& offer,
   accepted.set_check(check.bytes.data(), kCheckBytes);
   accepted.set_found_on_host(result.found_on_host);
   accepted.set_found_in_rack(result.found_in_rack);
-  accepted.set_disturbed(result.disturbed);
+  accepted.set_saw_failure(result.saw_failure);
   accepted.set_congested(result.congested);
   co_return accepted;
 }

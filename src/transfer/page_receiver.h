@@ -18,16 +18,17 @@ class PageReceiver {
   // Makes the open offers fail soon, and refuses any more.
   void stop() { destination_.stopped = true; }
 
-  vault::ImageDraft& image() { return destination_.image; }
+  vault::ImageBuilder& image() { return destination_.image; }
   bool is_idle() const { return open_offers_ == 0; }
   // An offer has failed half way, so the sink and the image may disagree.
   bool is_broken() const { return broken_; }
 
  private:
-  std::optional<std::vector<page::Name>> names_of(const proto::Offer& offer, size_t count) const;
+  std::optional<std::vector<page::Fingerprint>> fingerprints_of(const proto::Offer& offer,
+                                                                size_t count) const;
   void write_zeros(std::span<const PageNumber> pages);
   Task<proto::Accepted> resolve(const proto::Offer& offer, std::vector<PageNumber> pages,
-                                std::vector<page::Name> names);
+                                std::vector<page::Fingerprint> fingerprints);
 
   Destination destination_;
   page::PageSet open_pages_;

@@ -26,11 +26,11 @@ void PageSender::route(net::Router& router) {
                            const auto sender = move_of<PageSender>(call);
                            co_return co_await sender->answer(pull, call);
                          });
-  router.on<proto::Landed>(net::Allow::kHosts,
-                           [](auto& landed, net::Call& call) -> Task<proto::Done> {
-                             move_of<PageSender>(call)->note(landed);
-                             co_return proto::Done();
-                           });
+  router.on<proto::PullAck>(net::Allow::kHosts,
+                            [](auto& ack, net::Call& call) -> Task<proto::Done> {
+                              move_of<PageSender>(call)->note(ack);
+                              co_return proto::Done();
+                            });
 }
 
 page::PageSet PageSender::due() const { return (unsent_ | source_->stale()) - in_offer_; }
@@ -64,7 +64,7 @@ Task<size_t> PageSender::send(Filter chosen) {
     count += batch.size();
     ++running_;
     spawn("offering pages", [self = shared_from_this(), batch = std::move(batch)]() -> Task<> {
-      if (auto error = co_await attempt(self->offer(batch))) self->fail(std::move(*error));
+      if (auto error = co_await try_await(self->offer(batch))) self->fail(std::move(*error));
       for (const PageNumber page : batch) self->in_offer_.reset(page);
       --self->running_;
       self->changed_.notify();
@@ -112,11 +112,13 @@ Task<> PageSender::offer(std::vector<PageNumber> batch) {
 }
 
 Task<> PageSender::offer_hashed(std::vector<PageNumber> named, std::vector<PageNumber> zeros) {
-  for (uint32_t naming = 0; naming < page::Namer::kMaxAttempts; ++naming) {
-    const page::Namer namer(gang_.secret(), gang_.name_bytes(), source_->isolated_tenant(), naming);
-    std::vector<page::Name> names;
-    names.reserve(named.size());
-    for (const PageNumber page : named) names.push_back(namer(source_->table().digest(page)));
+  for (uint32_t naming = 0; naming < page::Fingerprinter::kMaxAttempts; ++naming) {
+    const page::Fingerprinter fingerprinter(gang_.secret(), gang_.fingerprint_bytes(),
+                                            source_->isolated_tenant(), naming);
+    std::vector<page::Fingerprint> fingerprints;
+    fingerprints.reserve(named.size());
+    for (const PageNumber page : named)
+      fingerprints.push_back(fingerprinter(source_->table().digest(page)));
     proto::Offer offer;
     offer.set_id(++last_id_);
     write_runs(named, *offer.mutable_pages());
@@ -124,11 +126,11 @@ Task<> PageSender::offer_hashed(std::vector<PageNumber> named, std::vector<PageN
     offer.set_attempt(naming);
     offer.set_urgent(priority_ == Priority::kUrgent);
 
-    const auto open = open_[offer.id()] = std::make_shared<Open>(named, std::move(names));
+    const auto open = open_[offer.id()] = std::make_shared<Open>(named, std::move(fingerprints));
     open->renamed = naming > 0;
-    const proto::Accepted accepted = co_await call_with_names(offer, open->names);
+    const proto::Accepted accepted = co_await call_with_fingerprints(offer, open->fingerprints);
     open_.erase(offer.id());
-    context_->names.on_accepted(named.size(), open->pages_pulled);
+    context_->fingerprints.on_accepted(named.size(), open->pages_pulled);
     window_.on_accepted({.pages = named.size(),
                          .wire_bytes = open->bytes + offer.ByteSizeLong(),
                          .open_offers = running_,
@@ -136,7 +138,7 @@ Task<> PageSender::offer_hashed(std::vector<PageNumber> named, std::vector<PageN
                          .congested = accepted.congested()});
     counts_.set_found_on_host(counts_.found_on_host() + accepted.found_on_host());
     counts_.set_found_in_rack(counts_.found_in_rack() + accepted.found_in_rack());
-    disturbed_ |= accepted.disturbed();
+    saw_failure_ |= accepted.saw_failure();
 
     const IndexList changed = read_bitmap(accepted.changed(), named.size());
     for (const uint32_t i : changed) {
@@ -152,16 +154,17 @@ Task<> PageSender::offer_hashed(std::vector<PageNumber> named, std::vector<PageN
               "the destination's pages keep differing from those that were offered");
 }
 
-Task<proto::Accepted> PageSender::call_with_names(proto::Offer& offer,
-                                                  std::span<const page::Name> names) {
-  context_->names.write(names, gang_.name_bytes(), offer);
+Task<proto::Accepted> PageSender::call_with_fingerprints(
+    proto::Offer& offer, std::span<const page::Fingerprint> fingerprints) {
+  context_->fingerprints.write(fingerprints, gang_.fingerprint_bytes(), offer);
   for (;;) {
     counts_.set_offer_bytes(counts_.offer_bytes() + offer.ByteSizeLong());
     auto accepted = co_await connection_->call<proto::Accepted>(offer, 10min);
-    if (!accepted.needs_all_names()) co_return accepted;
-    if (offer.name_runs().lengths().empty()) throw Error(Error::kInvalid, "it has had all names");
-    offer.mutable_name_runs()->clear_lengths();  // the destination learns from what has runs
-    offer.set_names(write_names(names, gang_.name_bytes()));
+    if (!accepted.needs_all_fingerprints()) co_return accepted;
+    if (offer.fingerprint_runs().lengths().empty())
+      throw Error(Error::kInvalid, "it has had all fingerprints");
+    offer.mutable_fingerprint_runs()->clear_lengths();  // the destination learns from what has runs
+    offer.set_fingerprints(write_fingerprints(fingerprints, gang_.fingerprint_bytes()));
     counts_.set_offers_repeated(counts_.offers_repeated() + 1);
   }
 }
@@ -180,7 +183,7 @@ Task<proto::Pulled> PageSender::answer(const proto::Pull& pull, net::Call& call)
   }
   const IndexList wanted = read_bitmap(pull.wanted(), open->pages.size());
   if (pull.lacked_bases()) take_back(*open, wanted);
-  const Gate::Pass pass = co_await packing_.enter();
+  const Semaphore::Permit permit = co_await packing_.acquire();
   const Compression compression = co_await similarity_.choose(wanted.size(), priority_);
   open->uses_bases |= compression.encoder != nullptr;
   auto [reply, candidates] = co_await compute().run(
@@ -216,7 +219,7 @@ Task<proto::Pulled> PageSender::answer(const proto::Pull& pull, net::Call& call)
 void PageSender::take_back(Open& open, const IndexList& lacking_bases) {
   const auto forget = [&](uint32_t i) { return open.candidates.erase(i) == 1; };
   if (lacking_bases.empty() || !std::ranges::all_of(lacking_bases, forget) ||
-      open.pages_landed + lacking_bases.size() > open.pages_pulled) {
+      open.pages_acked + lacking_bases.size() > open.pages_pulled) {
     throw Error(Error::kInvalid, "pages were pulled twice");
   }
   similarity_.on_missing_base();
@@ -225,27 +228,27 @@ void PageSender::take_back(Open& open, const IndexList& lacking_bases) {
   counts_.set_lacked_bases(counts_.lacked_bases() + lacking_bases.size());
 }
 
-void PageSender::note(const proto::Landed& landed) {
-  const std::shared_ptr<Open> open = find_open(landed.offer());
-  const IndexList which = read_bitmap(landed.which(), open->names.size());
-  if (which.empty() || open->pages_landed + which.size() > open->pages_pulled) {
+void PageSender::note(const proto::PullAck& ack) {
+  const std::shared_ptr<Open> open = find_open(ack.offer());
+  const IndexList which = read_bitmap(ack.which(), open->fingerprints.size());
+  if (which.empty() || open->pages_acked + which.size() > open->pages_pulled) {
     throw Error(Error::kInvalid, "the destination acknowledged other pages than it pulled");
   }
-  open->pages_landed += which.size();
-  similarity_.on_landed(landed);
-  counts_.set_similarity_saved_bytes(counts_.similarity_saved_bytes() + landed.plain_bytes() -
-                                     std::min(landed.plain_bytes(), landed.similar_bytes()));
+  open->pages_acked += which.size();
+  similarity_.on_ack(ack);
+  counts_.set_similarity_saved_bytes(counts_.similarity_saved_bytes() + ack.plain_bytes() -
+                                     std::min(ack.plain_bytes(), ack.similar_bytes()));
   for (const uint32_t i : which) {
     auto candidate = open->candidates.extract(i);
-    // Other guests would look for a base under its first name.
+    // Other guests would look for a base under its first fingerprint.
     if (candidate && !open->renamed)
       similarity_.add_base(open->pages[i], std::move(candidate.mapped()));
   }
-  std::vector<page::Name> names;
-  names.reserve(which.size());
-  for (const uint32_t i : which) names.push_back(open->names[i]);
-  record_->add({landed.frame(), static_cast<vault::Origin>(landed.origin()),
-                dedup::share_names(std::move(names))});
+  std::vector<page::Fingerprint> fingerprints;
+  fingerprints.reserve(which.size());
+  for (const uint32_t i : which) fingerprints.push_back(open->fingerprints[i]);
+  record_->add({ack.frame(), static_cast<vault::Origin>(ack.origin()),
+                dedup::share_fingerprints(std::move(fingerprints))});
 }
 
 Task<> PageSender::all_accepted() {
@@ -268,7 +271,7 @@ Task<> PageSender::finish() {
   SenderContext::keep_for_the_next(context_);
   co_await changed_.until([&] { return running_ == 0; });
   for (const auto& [id, open] : open_) {
-    counts_.set_lost_in_flight(counts_.lost_in_flight() + open->pages_pulled - open->pages_landed);
+    counts_.set_lost_in_flight(counts_.lost_in_flight() + open->pages_pulled - open->pages_acked);
   }
 }
 

@@ -19,7 +19,7 @@ class PageSender : public std::enable_shared_from_this<PageSender> {
  public:
   using Filter = std::function<bool(PageNumber)>;
 
-  // It adds to `record` each page that the destination says has landed.
+  // It adds to `record` each page that the destination says has arrived.
   PageSender(std::unique_ptr<PageSource> source, proto::Gang gang, const rack::Member& member,
              net::ConnectionPtr connection, std::shared_ptr<dedup::CoreTransferLog> record,
              std::weak_ptr<SenderContext>& context);
@@ -41,32 +41,33 @@ class PageSender : public std::enable_shared_from_this<PageSender> {
   Task<> finish();     // closes the connection; once
 
   proto::PageCounts& counts() { return counts_; }
-  bool disturbed() const { return disturbed_; }
+  bool saw_failure() const { return saw_failure_; }
 
  private:
   struct Open {
     std::vector<PageNumber> pages;
-    std::vector<page::Name> names;
+    std::vector<page::Fingerprint> fingerprints;
     IndexList deltas;
     size_t pages_pulled = 0;
-    size_t pages_landed = 0;
+    size_t pages_acked = 0;
     size_t bytes = 0;
-    bool renamed = false;     // after a collision of names
+    bool renamed = false;     // after a collision of fingerprints
     bool uses_bases = false;  // so they must not change until it has been accepted
-    // By index, for the pages that were sent with bases and have not landed yet.
+    // By index, for the pages that were sent with bases and have not arrived yet.
     absl::flat_hash_map<uint32_t, SimilaritySender::Candidate> candidates;
   };
 
-  // The destination's calls. They throw Error::kInvalid if it strays from what is on offer.
+  // The destination's calls. They throw Error::kInvalid if it departs from what is on offer.
   Task<proto::Pulled> answer(const proto::Pull& pull, net::Call& call);
-  void note(const proto::Landed& landed);
+  void note(const proto::PullAck& ack);
 
   void take_back(Open& open, const IndexList& lacking_bases);
   Task<> withdraw_bases(std::span<const PageNumber> pages);
   page::PageSet due() const;
   std::shared_ptr<Open> find_open(uint64_t offer) const;
   Task<> offer(std::vector<PageNumber> batch);
-  Task<proto::Accepted> call_with_names(proto::Offer& offer, std::span<const page::Name> names);
+  Task<proto::Accepted> call_with_fingerprints(proto::Offer& offer,
+                                               std::span<const page::Fingerprint> fingerprints);
   Task<> offer_hashed(std::vector<PageNumber> named, std::vector<PageNumber> zeros);
 
   const std::unique_ptr<PageSource> source_;
@@ -87,11 +88,11 @@ class PageSender : public std::enable_shared_from_this<PageSender> {
   const std::shared_ptr<SenderContext> context_;
   SimilaritySender similarity_;
   std::optional<Error> failure_;
-  Signal changed_;
-  Gate packing_{32};
+  CondVar changed_;
+  Semaphore packing_{32};
 
   proto::PageCounts counts_;
-  bool disturbed_ = false;
+  bool saw_failure_ = false;
 };
 
 }  // namespace gangway::transfer

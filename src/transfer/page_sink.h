@@ -13,7 +13,7 @@ class PageSink {
   // Empty if its pages may be shared with other tenants.
   virtual std::string_view isolated_tenant() const = 0;
   // The hashes of what has been written. Any thread may read those of pages that it alone writes.
-  virtual const page::Table& table() const = 0;
+  virtual const page::DigestTable& table() const = 0;
 
   // Writes consecutive pages of `bytes` to these places, and notes their hashes in the table. Any
   // thread, for different pages.

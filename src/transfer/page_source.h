@@ -1,6 +1,6 @@
 #pragma once
 
-#include "page/table.h"
+#include "page/digest_table.h"
 
 namespace gangway::transfer {
 
@@ -17,7 +17,7 @@ class PageSource {
   virtual std::string_view isolated_tenant() const = 0;
 
   // The hashes as they were last taken. Any thread may read a tag.
-  virtual const page::Table& table() const = 0;
+  virtual const page::DigestTable& table() const = 0;
   // The pages that may have been written since they were hashed.
   virtual const page::PageSet& stale() const = 0;
   virtual void mark_stale(std::span<const PageNumber> pages) = 0;

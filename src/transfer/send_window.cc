@@ -12,7 +12,7 @@ constexpr Duration kOfferLength = 10ms;      // if its pages cost what the last 
 constexpr Duration kMaxOfferLength = 200ms;  // if nothing in it were shared or compressed
 
 // It is longer than a grant takes to fetch on a crowded network, and much shorter than the head
-// start that a paused guest has at the lead.
+// start that a paused guest has at the leader.
 constexpr Duration kMaxQueueDelay = 40ms;
 
 constexpr size_t kMinPagesInOffer = 32;

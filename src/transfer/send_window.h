@@ -9,7 +9,7 @@ namespace gangway::transfer {
 //
 // The window is as wide as it takes to keep a short queue of bytes waiting at the source, for a
 // grant or for the network. So it covers whatever delay the path has, at the destination, at its
-// neighbours or at the leads, without measuring any of them. A wider window would gain nothing:
+// neighbours or at the leaders, without measuring any of them. A wider window would gain nothing:
 // each open offer holds claims that others may wait for, and its pages grow stale. It also
 // narrows while the destination's vault is behind, so that a paused guest's pages find room there.
 class SendWindow {

@@ -2,7 +2,7 @@
 
 #include "page/similarity/base_cache.h"
 #include "transfer/effort_policy.h"
-#include "transfer/name_sender.h"
+#include "transfer/fingerprint_sender.h"
 
 namespace gangway::transfer {
 
@@ -14,7 +14,7 @@ struct SenderContext {
 
   EffortPolicy effort;
   page::BaseCache bases;
-  NameSender names;
+  FingerprintSender fingerprints;
 };
 
 }  // namespace gangway::transfer

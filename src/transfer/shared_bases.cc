@@ -10,18 +10,20 @@ Task<std::optional<SharedBases>> fetch_shared_bases(Destination& destination,
                                                     const proto::SimilarPages& layout,
                                                     Priority priority) {
   dedup::DedupSession& session = *destination.session;
-  const page::Namer namer = session.namer(destination.sink.isolated_tenant(), /*attempt=*/0);
-  const std::vector<page::Name> names(layout.shared_bases().begin(), layout.shared_bases().end());
+  const page::Fingerprinter fingerprinter =
+      session.fingerprinter(destination.sink.isolated_tenant(), /*attempt=*/0);
+  const std::vector<page::Fingerprint> fingerprints(layout.shared_bases().begin(),
+                                                    layout.shared_bases().end());
   IndexList local;
   std::vector<IndexList> by_holder(layout.holders_size());
-  for (uint32_t i = 0; i < names.size(); ++i) {
-    if (!namer.could_give(names[i]))
+  for (uint32_t i = 0; i < fingerprints.size(); ++i) {
+    if (!fingerprinter.could_give(fingerprints[i]))
       throw Error(Error::kInvalid, "a base has a fingerprint of another dedup domain");
-    (session.store().find(names[i]).is_fast ? local : by_holder[layout.shared_holders(i)])
+    (session.store().find(fingerprints[i]).is_fast ? local : by_holder[layout.shared_holders(i)])
         .push_back(i);
   }
 
-  SharedBases bases(names.size());
+  SharedBases bases(fingerprints.size());
   const auto keep = [&](const VerifiedPages& pages) {
     for (size_t k = 0; k < pages.size(); ++k) {
       bases[pages.which[k]] = {pages.bytes.slice(k * kPageSize, kPageSize), pages.hashes[k].digest};
@@ -29,8 +31,8 @@ Task<std::optional<SharedBases>> fetch_shared_bases(Destination& destination,
   };
   if (!local.empty()) {
     bool damaged = false;
-    std::ranges::for_each(co_await session.store().read(names, local, namer, priority, damaged),
-                          keep);
+    std::ranges::for_each(
+        co_await session.store().read(fingerprints, local, fingerprinter, priority, damaged), keep);
   }
   for (const uint32_t i : local) {
     if (bases[i].page.empty()) by_holder[layout.shared_holders(i)].push_back(i);
@@ -39,17 +41,18 @@ Task<std::optional<SharedBases>> fetch_shared_bases(Destination& destination,
   const auto fetch = [&](int holder) -> Task<> {
     proto::Fetch request;
     request.set_gang(session.gang().id());
-    request.set_seed(namer.seed());
+    request.set_seed(fingerprinter.seed());
     request.set_without_waiting(true);
-    for (const uint32_t i : by_holder[holder]) request.add_names(names[i]);
+    for (const uint32_t i : by_holder[holder]) request.add_fingerprints(fingerprints[i]);
     const auto reply = co_await destination.call_neighbour(layout.holders(holder), request);
     const IndexList listed(reply.body.which().begin(), reply.body.which().end());
     const auto unpack = [&] {
-      return VerifiedPages::unpack_listed(reply.payload, listed, by_holder[holder], names, namer);
+      return VerifiedPages::unpack_listed(reply.payload, listed, by_holder[holder], fingerprints,
+                                          fingerprinter);
     };
     if (const auto pages = co_await compute().run(unpack, priority)) keep(*pages);
   };
-  Group all;
+  TaskGroup all;
   for (int holder = 0; holder < layout.holders_size(); ++holder) {
     if (!by_holder[holder].empty()) all.start(fetch(holder));
   }

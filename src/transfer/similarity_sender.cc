@@ -21,7 +21,7 @@ Task<Compression> SimilaritySender::choose(size_t pages, Priority priority) {
 
 // Clearing the encoder's index takes milliseconds, which the loop does not have.
 Task<> SimilaritySender::make_encoder() {
-  const Gate::Pass pass = co_await making_encoder_.enter();
+  const Semaphore::Permit permit = co_await making_encoder_.acquire();
   if (encoder_) co_return;
   std::optional<page::SimilarityEncoder::Sharing> sharing;
   if (gang_.dedup() == proto::Gang::RACK) {
@@ -33,7 +33,8 @@ Task<> SimilaritySender::make_encoder() {
         .host = connection_.peer().name};
     sharing = {.cache = {host_, &host_->bases},
                .destination = std::make_shared<page::BaseCache::Holder>(destination),
-               .namer = page::Namer(gang_.secret(), gang_.name_bytes(), source_.isolated_tenant())};
+               .fingerprinter = page::Fingerprinter(gang_.secret(), gang_.fingerprint_bytes(),
+                                                    source_.isolated_tenant())};
   }
   const page::SimilarityEncoder::Memory memory{source_.table(),
                                                std::bind_front(&PageSource::read, &source_)};
@@ -46,8 +47,8 @@ void SimilaritySender::on_reply(size_t pages, Priority priority) {
   host_->effort.on_reply(pages, connection_.is_at_cap());
 }
 
-void SimilaritySender::on_landed(const proto::Landed& landed) {
-  host_->effort.on_landed(landed.similar_bytes(), landed.plain_bytes());
+void SimilaritySender::on_ack(const proto::PullAck& ack) {
+  host_->effort.on_ack(ack.similar_bytes(), ack.plain_bytes());
 }
 
 void SimilaritySender::add_base(PageNumber page, Candidate candidate) {

@@ -20,7 +20,7 @@ class SimilaritySender {
   // For a pull of that many pages.
   Task<Compression> choose(size_t pages, Priority priority);
   void on_reply(size_t pages, Priority priority);
-  void on_landed(const proto::Landed& landed);
+  void on_ack(const proto::PullAck& ack);
   void add_base(PageNumber page, Candidate candidate);
   // The same as SimilarityEncoder::remove_base, for several.
   bool remove_bases(std::span<const PageNumber> pages);
@@ -35,7 +35,7 @@ class SimilaritySender {
   const net::Connection& connection_;
   const std::shared_ptr<SenderContext> host_;
   std::unique_ptr<page::SimilarityEncoder> encoder_;  // made when it is first needed
-  Gate making_encoder_;
+  Semaphore making_encoder_;
   bool missed_a_base_ = false;
 };
 

@@ -18,13 +18,13 @@ void write_runs(std::span<const PageNumber> ascending, Runs& runs) {
   }
 }
 
-std::vector<PageNumber> read_runs(const Runs& runs, size_t pages_in_guest, size_t most) {
+std::vector<PageNumber> read_runs(const Runs& runs, size_t pages_in_guest, size_t max) {
   std::vector<PageNumber> pages;
   uint64_t next = 0;
   for (int i = 0; i + 1 < runs.size(); i += 2) {
     next += runs[i];
     const uint64_t end = next + runs[i + 1];
-    if (end > pages_in_guest || pages.size() + runs[i + 1] > most) {
+    if (end > pages_in_guest || pages.size() + runs[i + 1] > max) {
       throw Error(Error::kInvalid, "an offer names too many pages, or some outside the guest");
     }
     for (; next < end; ++next) pages.push_back(next);
@@ -51,25 +51,28 @@ IndexList read_bitmap(std::string_view bitmap, size_t size) {
   return which;
 }
 
-std::string write_names(std::span<const page::Name> names, size_t name_bytes) {
+std::string write_fingerprints(std::span<const page::Fingerprint> fingerprints,
+                               size_t fingerprint_bytes) {
   std::string bytes;
-  for (const page::Name& name : names) {
-    bytes.append(reinterpret_cast<const char*>(&name), std::min(name_bytes, sizeof name));
+  for (const page::Fingerprint& fingerprint : fingerprints) {
+    bytes.append(reinterpret_cast<const char*>(&fingerprint),
+                 std::min(fingerprint_bytes, sizeof fingerprint));
   }
   return bytes;
 }
 
-std::vector<page::Name> read_names(std::string_view bytes, size_t name_bytes, size_t count,
-                                   const page::Namer& namer) {
-  if (name_bytes > sizeof(page::Name) || bytes.size() != count * name_bytes) {
-    throw Error(Error::kInvalid, "an offer's names do not match its pages");
+std::vector<page::Fingerprint> read_fingerprints(std::string_view bytes, size_t fingerprint_bytes,
+                                                 size_t count,
+                                                 const page::Fingerprinter& fingerprinter) {
+  if (fingerprint_bytes > sizeof(page::Fingerprint) || bytes.size() != count * fingerprint_bytes) {
+    throw Error(Error::kInvalid, "an offer's fingerprints do not match its pages");
   }
-  std::vector<page::Name> names(count);
+  std::vector<page::Fingerprint> fingerprints(count);
   for (size_t i = 0; i < count; ++i) {
-    std::memcpy(&names[i], bytes.data() + i * name_bytes, name_bytes);
-    names[i] = namer.completed(names[i]);
+    std::memcpy(&fingerprints[i], bytes.data() + i * fingerprint_bytes, fingerprint_bytes);
+    fingerprints[i] = fingerprinter.completed(fingerprints[i]);
   }
-  return names;
+  return fingerprints;
 }
 
 std::vector<PageNumber> all_but(std::span<const PageNumber> pages, const IndexList& except) {

@@ -24,14 +24,16 @@ std::shared_ptr<End> move_of(const net::Call& call) {
 }
 
 void write_runs(std::span<const PageNumber> ascending, Runs& runs);
-std::vector<PageNumber> read_runs(const Runs& runs, size_t pages_in_guest, size_t most);
+std::vector<PageNumber> read_runs(const Runs& runs, size_t pages_in_guest, size_t max);
 
 std::string write_bitmap(const IndexList& which);
 IndexList read_bitmap(std::string_view bitmap, size_t size);
 
-std::string write_names(std::span<const page::Name> names, size_t name_bytes);
-std::vector<page::Name> read_names(std::string_view bytes, size_t name_bytes, size_t count,
-                                   const page::Namer& namer);
+std::string write_fingerprints(std::span<const page::Fingerprint> fingerprints,
+                               size_t fingerprint_bytes);
+std::vector<page::Fingerprint> read_fingerprints(std::string_view bytes, size_t fingerprint_bytes,
+                                                 size_t count,
+                                                 const page::Fingerprinter& fingerprinter);
 
 // The elements at these indexes.
 template <typename T>

@@ -21,7 +21,7 @@ enum class Part : uint8_t { kLabel, kBody };
 
 struct Header {
   uint32_t magic;
-  uint32_t names;
+  uint32_t fingerprints;
   Cipher::Nonce nonce;  // random, but for the last byte, which is 0
   Cipher::Tag label_tag;
 
@@ -33,7 +33,7 @@ struct Header {
 };
 constexpr size_t kAuthenticatedSize = offsetof(Header, label_tag);
 
-// The label begins with this, and the names follow. The body is the packed bytes, and zeros.
+// The label begins with this, and the fingerprints follow. The body is the packed bytes, and zeros.
 struct Fields {
   Cipher::Tag body_tag;
   uint32_t packed_size;
@@ -44,31 +44,35 @@ struct Fields {
 };
 constexpr size_t kNamesOffset = sizeof(Header) + sizeof(Fields);
 static_assert(kNamesOffset == 64);
-static_assert(kNamesOffset + kMostPagesInFrame * sizeof(page::Name) <= kBlockSize);
+static_assert(kNamesOffset + kMaxPagesInFrame * sizeof(page::Fingerprint) <= kBlockSize);
 
-size_t body_offset(size_t names) { return kNamesOffset + names * sizeof(page::Name); }
+size_t body_offset(size_t fingerprints) {
+  return kNamesOffset + fingerprints * sizeof(page::Fingerprint);
+}
 
 bool is_plausible(const Frame::Label& label, size_t plain_size) {
-  return label.names.size() <= kMostPagesInFrame && label.size <= kLargestFrame &&
+  return label.fingerprints.size() <= kMaxPagesInFrame && label.size <= kMaxFrameBytes &&
          plain_size <= kMaxPlainSize &&
-         (label.kind != Kind::kPages || plain_size == label.names.size() * kPageSize);
+         (label.kind != Kind::kPages || plain_size == label.fingerprints.size() * kPageSize);
 }
 
 std::optional<std::pair<Frame::Label, Fields>> decrypt_label(const Cipher& cipher, Bytes frame) {
   if (frame.size() < kBlockSize) return std::nullopt;
   const auto header = load<Header>(frame.data());
-  if (header.magic != kMagic || header.names > kMostPagesInFrame) return std::nullopt;
+  if (header.magic != kMagic || header.fingerprints > kMaxPagesInFrame) return std::nullopt;
   std::array<uint8_t, kBlockSize> plain{};
   if (!cipher.decrypt(header.nonce_of(Part::kLabel), frame.first(kAuthenticatedSize),
-                      frame.first(body_offset(header.names)).subspan(sizeof header),
+                      frame.first(body_offset(header.fingerprints)).subspan(sizeof header),
                       header.label_tag, plain.data())) {
     return std::nullopt;
   }
   const auto fields = load<Fields>(plain.data());
-  Frame::Label label{fields.kind, fields.origin, std::vector<page::Name>(header.names),
-                     whole_blocks(body_offset(header.names) + fields.packed_size)};
-  for (size_t i = 0; i < header.names; ++i) {
-    label.names[i] = load<page::Name>(&plain[sizeof fields + i * sizeof(page::Name)]);
+  Frame::Label label{fields.kind, fields.origin,
+                     std::vector<page::Fingerprint>(header.fingerprints),
+                     whole_blocks(body_offset(header.fingerprints) + fields.packed_size)};
+  for (size_t i = 0; i < header.fingerprints; ++i) {
+    label.fingerprints[i] =
+        load<page::Fingerprint>(&plain[sizeof fields + i * sizeof(page::Fingerprint)]);
   }
   if (!is_plausible(label, fields.plain_size)) return std::nullopt;
   return std::pair(std::move(label), fields);
@@ -78,7 +82,7 @@ std::optional<Frame::Opened> decrypt_frame(const Cipher& cipher, Bytes frame) {
   auto decrypted = decrypt_label(cipher, frame);
   if (!decrypted || decrypted->first.size != frame.size()) return std::nullopt;
   auto& [label, fields] = *decrypted;
-  const Bytes body = frame.subspan(body_offset(label.names.size()));
+  const Bytes body = frame.subspan(body_offset(label.fingerprints.size()));
   const Buffer packed(body.size());
   if (!cipher.decrypt(load<Header>(frame.data()).nonce_of(Part::kBody),
                       frame.first(kAuthenticatedSize), body, fields.body_tag, packed.data())) {
@@ -97,13 +101,13 @@ Frame::Opened open(const LogKey& key, const Buffer& bytes) {
 }  // namespace
 
 Frame Frame::make(const LogKey& key, const Label& label, Bytes packed, size_t plain_size) {
-  GANGWAY_CHECK(key.cipher != nullptr && label.names.size() <= kMostPagesInFrame);
-  if (packed.size() > kLargestFrame - kBlockSize || plain_size > kMaxPlainSize) {
+  GANGWAY_CHECK(key.cipher != nullptr && label.fingerprints.size() <= kMaxPagesInFrame);
+  if (packed.size() > kMaxFrameBytes - kBlockSize || plain_size > kMaxPlainSize) {
     throw Error(Error::kInvalid, "{} bytes are too many for one frame of the vault", packed.size());
   }
-  Header header{.magic = kMagic, .names = static_cast<uint32_t>(label.names.size())};
+  Header header{.magic = kMagic, .fingerprints = static_cast<uint32_t>(label.fingerprints.size())};
   GANGWAY_CHECK(RAND_bytes(header.nonce.data(), header.nonce.size() - 1) == 1);
-  const size_t label_end = body_offset(header.names);
+  const size_t label_end = body_offset(header.fingerprints);
   const Buffer bytes(whole_blocks(label_end + packed.size()));
   store_at(bytes.data(), header);
   const Bytes authenticated = bytes.span().first(kAuthenticatedSize);
@@ -118,21 +122,22 @@ Frame Frame::make(const LogKey& key, const Label& label, Bytes packed, size_t pl
       .origin = label.origin};
 
   store_at(bytes.data() + sizeof header, fields);
-  std::ranges::copy(label.names, reinterpret_cast<page::Name*>(bytes.data() + kNamesOffset));
+  std::ranges::copy(label.fingerprints,
+                    reinterpret_cast<page::Fingerprint*>(bytes.data() + kNamesOffset));
   header.label_tag = key.cipher->encrypt(header.nonce_of(Part::kLabel), authenticated,
                                          bytes.span().first(label_end).subspan(sizeof header));
   store_at(bytes.data(), header);
-  return {key, bytes, header.names};
+  return {key, bytes, header.fingerprints};
 }
 
 Frame Frame::check(const LogKey& key, Buffer bytes) {
-  const size_t pages = open(key, bytes).label.names.size();
+  const size_t pages = open(key, bytes).label.fingerprints.size();
   return {key, std::move(bytes), pages};
 }
 
 Frame::Contents Frame::unpack(const LogKey& key, const Buffer& bytes) {
   const Opened opened = open(key, bytes);
-  return {opened.label.kind, opened.label.names.size(),
+  return {opened.label.kind, opened.label.fingerprints.size(),
           page::decompress(opened.packed, opened.plain_size)};
 }
 

@@ -11,8 +11,8 @@ namespace gangway::vault {
 
 using LogId = uint64_t;
 constexpr size_t kBlockSize = 4096;
-constexpr size_t kMostPagesInFrame = 256;
-constexpr size_t kLargestFrame = 24 * kMiB;
+constexpr size_t kMaxPagesInFrame = 256;
+constexpr size_t kMaxFrameBytes = 24 * kMiB;
 constexpr uint64_t kMaxLogBytes = uint64_t{1} << 44;  // the largest file of ext4
 
 constexpr size_t whole_blocks(size_t bytes) {
@@ -53,10 +53,10 @@ enum class Kind : uint8_t { kPages, kMap, kManifest, kPatches };
 
 // How a frame's pages came to this host.
 enum class Origin : uint8_t {
-  kRack,               // from inside the rack, or in a copy of another rack's image
+  kRack,               // from inside the rack, or in a replica of another rack's image
   kCore,               // across the core
   kCoreAfterLostHost,  // across the core, in the place of a host that was lost
-  kCoreAfterDamage,    // across the core, because a stored copy was damaged
+  kCoreAfterDamage,    // across the core, because a stored replica was damaged
 };
 
 // The unit that a log stores, mirrors and checks: compressed bytes, padded to whole blocks and
@@ -66,8 +66,8 @@ class Frame {
   struct Label {
     Kind kind = Kind::kPages;
     Origin origin = Origin::kRack;
-    std::vector<page::Name> names;  // of its pages
-    size_t size = 0;                // of the whole frame; set by Frame
+    std::vector<page::Fingerprint> fingerprints;  // of its pages
+    size_t size = 0;                              // of the whole frame; set by Frame
   };
 
   struct Contents {

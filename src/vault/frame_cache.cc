@@ -19,19 +19,19 @@ Task<Frame::Contents> FrameCache::contents_of(Log& log, Extent extent, Priority 
     trim();
   }
   const std::shared_ptr<Entry> entry = entries_.front();
-  const Gate::Pass pass = co_await entry->reading.enter();
+  const Semaphore::Permit permit = co_await entry->reading.acquire();
   if (entry->contents.plain.empty()) entry->contents = co_await log.unpack(extent, priority);
   co_return entry->contents;
 }
 
 void FrameCache::trim() {
-  constexpr size_t kMostFrames = 128;
-  constexpr size_t kMostBytes = 32 * kMiB;
+  constexpr size_t kMaxFrames = 128;
+  constexpr size_t kMaxBytes = 32 * kMiB;
   size_t frames = 0;
   size_t bytes = 0;
   std::erase_if(entries_, [&](const auto& entry) {
     bytes += entry->contents.plain.size();
-    return ++frames > kMostFrames || bytes > kMostBytes;
+    return ++frames > kMaxFrames || bytes > kMaxBytes;
   });
 }
 

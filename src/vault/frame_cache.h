@@ -17,7 +17,7 @@ class FrameCache {
  private:
   struct Entry {
     std::pair<LogId, Extent> place;
-    Gate reading;
+    Semaphore reading;
     Frame::Contents contents;
   };
 

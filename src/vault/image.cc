@@ -4,7 +4,7 @@
 
 #include "base/pool.h"
 #include "page/compression.h"
-#include "page/table.h"
+#include "page/digest_table.h"
 
 namespace gangway::vault {
 namespace {
@@ -33,12 +33,12 @@ Task<Buffer> read_checked(const Image::FrameSource& source, Extent extent, Kind 
 
 }  // namespace
 
-ImageDraft::ImageDraft(std::shared_ptr<Writer> writer, size_t pages)
+ImageBuilder::ImageBuilder(std::shared_ptr<Writer> writer, size_t pages)
     : writer_(std::move(writer)), locations_(pages), depths_(pages) {
   manifest_.set_pages(pages);
 }
 
-void ImageDraft::set(PageNumber page, Location location) {
+void ImageBuilder::set(PageNumber page, Location location) {
   locations_[page] = location;
   depths_[page] = 0;
   if (location.frame() != last_frame_) frames_.insert((last_frame_ = location.frame()).bits);
@@ -49,13 +49,13 @@ void ImageDraft::set(PageNumber page, Location location) {
   if (next_map_.size() >= kEntriesInMap * kEntrySize) write_map();
 }
 
-Patch ImageDraft::patch_for(PageNumber page, page::BlockMask blocks) const {
+Patch ImageBuilder::patch_for(PageNumber page, page::BlockMask blocks) const {
   const Location base = locations_[page];
-  if (!base || blocks == page::kAllBlocks || depths_[page] >= kMostPatchesOnPage) return {};
+  if (!base || blocks == page::kAllBlocks || depths_[page] >= kMaxPatchesOnPage) return {};
   return {base, blocks};
 }
 
-void ImageDraft::set(PageNumber page, Location location, const Patch& patch) {
+void ImageBuilder::set(PageNumber page, Location location, const Patch& patch) {
   const uint8_t depth = depths_[page];
   set(page, location);
   if (!patch.base) return;
@@ -63,20 +63,20 @@ void ImageDraft::set(PageNumber page, Location location, const Patch& patch) {
   if (bases_.insert(patch.base.frame().bits).second) manifest_.add_bases(patch.base.frame().bits);
 }
 
-Task<> ImageDraft::read(PageNumber page, MutableBytes into) const {
+Task<> ImageBuilder::read(PageNumber page, MutableBytes into) const {
   co_await read_pages(std::span(locations_).subspan(page, 1), into,
                       unpacking(Image::frames_of(writer_->log()), Priority::kUrgent),
                       Priority::kUrgent);
 }
 
-void ImageDraft::write_map() {
+void ImageBuilder::write_map() {
   if (next_map_.empty()) return;
   manifest_.add_maps(append(Kind::kMap, next_map_).bits);
   manifest_.add_map_digests(digest_of(next_map_));
   next_map_.clear();
 }
 
-Extent ImageDraft::append(Kind kind, std::string_view plain) {
+Extent ImageBuilder::append(Kind kind, std::string_view plain) {
   const Buffer packed = page::compress(Buffer::copy_of(as_bytes(plain)), page::Effort::kQuick);
   const Extent extent = writer_->append(
       Frame::make(writer_->log()->key(), {.kind = kind}, packed.span(), plain.size()));
@@ -84,14 +84,14 @@ Extent ImageDraft::append(Kind kind, std::string_view plain) {
   return extent;
 }
 
-Task<> ImageDraft::prepare() {
+Task<> ImageBuilder::prepare() {
   write_map();
   co_await writer_->log()->flushed();
   co_await writer_->replicas();
   check_nothing_lost();
 }
 
-Task<proto::Image> ImageDraft::finish(std::string device_state) {
+Task<proto::Image> ImageBuilder::finish(std::string device_state) {
   write_map();
   proto::Image image;
   image.set_device_state_digest(digest_of(device_state));
@@ -108,15 +108,15 @@ Task<proto::Image> ImageDraft::finish(std::string device_state) {
   co_return image;
 }
 
-Task<std::vector<std::string>> ImageDraft::sync() {
+Task<std::vector<std::string>> ImageBuilder::sync() {
   std::vector<std::string> hosts{writer_->host()};
   const auto sync_all = [&]() -> Task<> { hosts = co_await writer_->sync(); };
-  if (co_await attempt(sync_all())) co_await writer_->log()->sync();
+  if (co_await try_await(sync_all())) co_await writer_->log()->sync();
   check_nothing_lost();
   co_return hosts;
 }
 
-std::vector<Log::Write> ImageDraft::unwritten() const {
+std::vector<Log::Write> ImageBuilder::unwritten() const {
   std::vector<Log::Write> frames;
   std::ranges::copy_if(
       writer_->log()->queue(), std::back_inserter(frames),
@@ -124,7 +124,7 @@ std::vector<Log::Write> ImageDraft::unwritten() const {
   return frames;
 }
 
-void ImageDraft::check_nothing_lost() const {
+void ImageBuilder::check_nothing_lost() const {
   const std::set<Extent>& lost = writer_->lost();
   if (lost.empty()) return;
   const auto is_lost = [&](uint64_t extent) { return lost.contains({extent}); };
@@ -196,7 +196,7 @@ Task<> Image::read(PageNumber first, MutableBytes into) const {
 
 // Pages are taken in the order of the log, so that a frame is seldom read twice.
 Task<page::Digest> Image::root() const {
-  constexpr size_t kPagesAtOnce = 8 * kMostPagesInFrame;
+  constexpr size_t kPagesAtOnce = 8 * kMaxPagesInFrame;
   std::vector<PageNumber> order;
   co_await compute().run([&] {
     for (PageNumber page = 0; page < pages(); ++page) {
@@ -204,7 +204,7 @@ Task<page::Digest> Image::root() const {
     }
     std::ranges::sort(order, {}, [&](PageNumber page) { return locations_[page]; });
   });
-  page::Table table(pages());
+  page::DigestTable table(pages());
   for (size_t first = 0; first < order.size(); first += kPagesAtOnce) {
     const auto some = std::span(order).subspan(first, std::min(kPagesAtOnce, order.size() - first));
     std::vector<Location> locations;

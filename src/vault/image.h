@@ -12,9 +12,9 @@ namespace gangway::vault {
 
 // Records where a guest's pages lie as they arrive, so that little is left for the pause. Loop
 // only.
-class ImageDraft {
+class ImageBuilder {
  public:
-  ImageDraft(std::shared_ptr<Writer> writer, size_t pages);
+  ImageBuilder(std::shared_ptr<Writer> writer, size_t pages);
 
   void set(PageNumber page, Location location);
   // How to store new content for a page, which differs in these blocks from what is set now.

@@ -12,13 +12,13 @@
 namespace gangway::vault {
 namespace {
 
-constexpr size_t kMostQueued = 16 * kMiB;
+constexpr size_t kMaxQueued = 16 * kMiB;
 // Even a short write costs a thread's wake-up and an interrupt. So frames are batched, unless
 // somebody waits for them (journal/transfer.md).
 constexpr size_t kMinWrite = 2 * kMiB;
 constexpr Duration kMaxWriteDelay = 50ms;
-constexpr size_t kLargestWrite = 8 * kMiB;
-constexpr size_t kMostFramesInWrite = 256;
+constexpr size_t kMaxWriteBytes = 8 * kMiB;
+constexpr size_t kMaxFramesInWrite = 256;
 // A frame's size tells where the next begins, so one search has one read in flight. The file is
 // therefore cut into segments, and several are searched at once (journal/vault-care.md).
 constexpr uint64_t kListingSegment = 64 * kMiB;
@@ -62,7 +62,7 @@ void Log::set_key(const std::string& secret) {
 
 Task<> Log::open(bool create) {
   if (file_) co_return;
-  const Gate::Pass pass = co_await opening_.enter();
+  const Semaphore::Permit permit = co_await opening_.acquire();
   if (!file_) file_ = co_await blocking().run([&] { return open_log(path_, create); });
 }
 
@@ -79,11 +79,11 @@ void Log::put(Extent extent, Frame frame) {
 }
 
 Task<bool> Log::put_if_vacant(Extent extent, Frame frame) {
-  const Gate::Pass pass = co_await vacating_.enter();
+  const Semaphore::Permit permit = co_await vacating_.acquire();
   if (!is_listed_) co_await list_occupied();
   while (const std::optional<Extent> occupant = occupant_of(extent)) {
     const auto check = [&]() -> Task<> { co_await read(*occupant); };
-    if (!co_await attempt(check())) {
+    if (!co_await try_await(check())) {
       if (*occupant == extent) put_.insert(extent);
       co_return *occupant == extent;
     }
@@ -127,12 +127,12 @@ Task<> Log::write_queue() {
 
 // Writes the frames at the front of the queue. A mirror gets them a little out of order.
 Task<std::optional<Error>> Log::write_some() {
-  const Gate::Pass pass = co_await changing_.enter();
+  const Semaphore::Permit permit = co_await changing_.acquire();
   if (queue_.empty() || broken_) co_return std::nullopt;
   std::vector<Write> writes;
   size_t bytes = 0;
   for (const Write& next : queue_) {
-    if (bytes >= kLargestWrite || writes.size() == kMostFramesInWrite) break;
+    if (bytes >= kMaxWriteBytes || writes.size() == kMaxFramesInWrite) break;
     writes.push_back(next);
     bytes += next.extent.size();
   }
@@ -145,8 +145,8 @@ Task<std::optional<Error>> Log::write_some() {
       write({first, last});
     }
   };
-  auto failure = co_await attempt(open(true));
-  if (!failure) failure = co_await attempt(blocking().run(write_runs));
+  auto failure = co_await try_await(open(true));
+  if (!failure) failure = co_await try_await(blocking().run(write_runs));
   if (failure) co_return failure;
   queue_.erase(queue_.begin(), queue_.begin() + writes.size());
   queued_bytes_ -= bytes;
@@ -171,8 +171,8 @@ void Log::write(std::span<const Write> writes) {
   for (const Write& each : writes) file_.write_at(each.extent.offset(), each.frame.bytes().span());
 }
 
-Task<> Log::room(uint64_t extra_bytes) {
-  co_await progress_.until([&] { return failure_ || queued_bytes_ <= kMostQueued + extra_bytes; });
+Task<> Log::wait_for_capacity(uint64_t extra_bytes) {
+  co_await progress_.until([&] { return failure_ || queued_bytes_ <= kMaxQueued + extra_bytes; });
   check_writable();
 }
 
@@ -180,7 +180,7 @@ void Log::check_writable() const {
   if (failure_) throw Error(*failure_);
 }
 
-bool Log::has_room() const { return queued_bytes_ <= kMostQueued; }
+bool Log::has_capacity() const { return queued_bytes_ <= kMaxQueued; }
 
 Task<> Log::flushed() {
   const uint64_t frames = frames_awaited_ = frames_put_;
@@ -207,7 +207,7 @@ Task<> Log::sync_written() {
     if (is_first) sync_directory(path_.parent_path());
     file_.sync();
   };
-  if (auto failure = co_await attempt(blocking().run(sync_now))) {
+  if (auto failure = co_await try_await(blocking().run(sync_now))) {
     failure_ = std::move(failure);
     broken_ = true;
     progress_.notify();
@@ -222,14 +222,14 @@ const Frame* Log::find_queued(Extent extent) const {
 }
 
 Task<> Log::open_to_read() {
-  if (const auto error = co_await attempt(open(false))) {
+  if (const auto error = co_await try_await(open(false))) {
     throw Error(Error::kCorrupt, "{}", error->what());
   }
 }
 
 Buffer Log::read_now(Extent extent) const {
   try {
-    const Buffer bytes(std::min(extent.size(), kLargestFrame));
+    const Buffer bytes(std::min(extent.size(), kMaxFrameBytes));
     return bytes.slice(0, file_.read_at(extent.offset(), bytes.span()));
   } catch (const Error& error) {
     throw Error(Error::kCorrupt, "{}", error.what());
@@ -266,66 +266,66 @@ Task<> Log::list(std::function<void(Extent, const Frame::Label&)> visit) {
   const LogKey key = key_;
   const uint64_t size = file_.size();
   uint64_t next = 0;
-  Gate visiting;
+  Semaphore visiting;
   const auto search = [&]() -> Task<> {
     while (next < size) {
       const uint64_t begin = std::exchange(next, next + kListingSegment);
       const auto found = co_await blocking().run(
           [&] { return find_frames(file_, key, begin, begin + kListingSegment); });
       // One segment for each turn of the loop, which has moves to serve too.
-      const Gate::Pass turn = co_await visiting.enter();
+      const Semaphore::Permit turn = co_await visiting.acquire();
       for (const auto& [extent, label] : found) visit(extent, label);
       co_await sleep(1ms);
     }
   };
-  Group searches;
+  TaskGroup searches;
   for (size_t i = 0; i < kSegmentsAtOnce && next < size; ++i) searches.start(search());
   co_await searches.join();
 }
 
-void Log::add_twin(const net::ConnectionPtr& twin) {
-  std::erase_if(twins_, [&](const auto& known) { return known.expired() || known.lock() == twin; });
-  twins_.push_back(twin);
+void Log::add_peer(const net::ConnectionPtr& peer) {
+  std::erase_if(peers_, [&](const auto& known) { return known.expired() || known.lock() == peer; });
+  peers_.push_back(peer);
 }
 
-bool Log::is_twin(const std::string& host) const {
-  return std::ranges::any_of(open_twins(), [&](auto& twin) { return twin->peer().name == host; });
+bool Log::is_peer(const std::string& host) const {
+  return std::ranges::any_of(open_peers(), [&](auto& peer) { return peer->peer().name == host; });
 }
 
-std::vector<net::ConnectionPtr> Log::open_twins() const {
+std::vector<net::ConnectionPtr> Log::open_peers() const {
   std::vector<net::ConnectionPtr> open;
-  for (const auto& known : twins_) {
-    if (auto twin = known.lock(); twin && twin->is_open()) open.push_back(std::move(twin));
+  for (const auto& known : peers_) {
+    if (auto peer = known.lock(); peer && peer->is_open()) open.push_back(std::move(peer));
   }
   return open;
 }
 
-std::vector<Extent> Log::shared_with_twins() const {
-  if (open_twins().empty()) return {};
+std::vector<Extent> Log::shared_with_peers() const {
+  if (open_peers().empty()) return {};
   return {put_.begin(), put_.end()};
 }
 
-Task<> Log::mend_from_twins(Extent extent) {
+Task<> Log::repair_from_peers(Extent extent) {
   proto::GetFrame request;
   request.set_gang(gang_);
   request.set_log(id());
   request.set_extent(extent.bits);
-  for (const net::ConnectionPtr& twin : open_twins()) {
+  for (const net::ConnectionPtr& peer : open_peers()) {
     const auto fetch = [&]() -> Task<> {
-      const auto reply = co_await twin->call_with<proto::Done>(request, {});
+      const auto reply = co_await peer->call_with<proto::Done>(request, {});
       if (reply.payload.size() != extent.size()) throw Error(Error::kCorrupt, "another frame");
-      co_await room();
+      co_await wait_for_capacity();
       co_await put_if_vacant(extent, Frame::check(key_, reply.payload));
     };
-    if (!co_await attempt(fetch())) co_return;
+    if (!co_await try_await(fetch())) co_return;
   }
   put_.erase(extent);
-  throw Error(Error::kCorrupt, "no other host could mend a frame of log {:016x}", id());
+  throw Error(Error::kCorrupt, "no other host could repair a frame of log {:016x}", id());
 }
 
 Task<> Log::keep_only(std::set<Extent> needed) {
   put_.clear();
-  const Gate::Pass pass = co_await changing_.enter();
+  const Semaphore::Permit permit = co_await changing_.acquire();
   std::erase_if(queue_, [&](const Write& write) {
     if (needed.contains(write.extent)) return false;
     queued_bytes_ -= write.extent.size();
@@ -363,8 +363,8 @@ Task<> Log::remove() {
   broken_ = true;
   put_.clear();
   progress_.notify();
-  const Gate::Pass changing = co_await changing_.enter();
-  const Gate::Pass opening = co_await opening_.enter();
+  const Semaphore::Permit changing = co_await changing_.acquire();
+  const Semaphore::Permit opening = co_await opening_.acquire();
   co_await blocking().run([&] {
     std::error_code failure;
     // A removed file keeps its space for as long as some reader has this object.

@@ -30,16 +30,17 @@ class Log : public std::enable_shared_from_this<Log> {
   void set_key(const std::string& secret);  // it is never written to the disk
 
   // Queues a frame for the disk. If the disk refuses it, it stays in memory and is tried again;
-  // meanwhile room() and sync() throw the reason.
+  // meanwhile wait_for_capacity() and sync() throw the reason.
   void put(Extent extent, Frame frame);
-  Task<> room(uint64_t extra_bytes = 0);  // waits while much is queued, and that much more
+  Task<> wait_for_capacity(
+      uint64_t extra_bytes = 0);  // waits while much is queued, and that much more
   Task<> flushed();  // waits until all that has been put is written, but not for a sync
   const std::deque<Write>& queue() const { return queue_; }
-  void check_writable() const;  // throws as room() does
+  void check_writable() const;  // throws as wait_for_capacity() does
   Task<> sync();                // all that has been put
   // Only these frames. It succeeds even while the disk refuses others.
   Task<> sync(const std::set<Extent>& frames);
-  bool has_room() const;
+  bool has_capacity() const;
   bool was_put(Extent extent) const { return put_.contains(extent); }  // by this process
 
   // As put(), for a frame from another host, which must not be able to overwrite good data. If an
@@ -57,10 +58,10 @@ class Log : public std::enable_shared_from_this<Log> {
   // While a log grows, a new image may use any of its frames. So until the log is closed, its peers
   // (its mirrors, or its writer) repair every frame that is damaged here, even one that no image
   // uses yet.
-  void add_twin(const net::ConnectionPtr& twin);
-  bool is_twin(const std::string& host) const;
-  std::vector<Extent> shared_with_twins() const;  // none once they have all hung up
-  Task<> mend_from_twins(Extent extent);          // throws Error::kCorrupt, and gives that frame up
+  void add_peer(const net::ConnectionPtr& peer);
+  bool is_peer(const std::string& host) const;
+  std::vector<Extent> shared_with_peers() const;  // none once they have all hung up
+  Task<> repair_from_peers(Extent extent);        // throws Error::kCorrupt, and gives that frame up
 
   // These two free space. They work on a full disk too, since neither waits for the frames that the
   // disk has refused. A crash can leave their work unfinished, but does no other harm.
@@ -78,7 +79,7 @@ class Log : public std::enable_shared_from_this<Log> {
   Buffer read_now(Extent extent) const;
   void write(std::span<const Write> writes);  // which lie end to end
   void punch_all_but(const std::set<Extent>& needed) const;
-  std::vector<net::ConnectionPtr> open_twins() const;
+  std::vector<net::ConnectionPtr> open_peers() const;
   Task<> list_occupied();
   std::optional<Extent> occupant_of(Extent extent) const;
 
@@ -86,8 +87,8 @@ class Log : public std::enable_shared_from_this<Log> {
   const std::string gang_;
   LogKey key_;
   std::string secret_;
-  Gate opening_;
-  Gate changing_;  // held while the file is written, trimmed or removed
+  Semaphore opening_;
+  Semaphore changing_;  // held while the file is written, trimmed or removed
   File file_;
   uint64_t allocated_ = 0;  // the writing thread's
 
@@ -95,17 +96,17 @@ class Log : public std::enable_shared_from_this<Log> {
   size_t queued_bytes_ = 0;
   uint64_t frames_put_ = 0;
   uint64_t frames_awaited_ = 0;
-  Signal write_due_;
+  CondVar write_due_;
   bool writing_ = false;  // write_queue() is running
   std::optional<Error> failure_;
   bool has_synced_ = false;  // so its directory has it for good
   bool broken_ = false;      // for good: removed, or a sync has failed
-  Signal progress_;
+  CondVar progress_;
 
-  std::vector<std::weak_ptr<net::Connection>> twins_;
+  std::vector<std::weak_ptr<net::Connection>> peers_;
   std::set<Extent> put_;  // by this process, and not reclaimed
 
-  Gate vacating_;
+  Semaphore vacating_;
   std::set<Extent> occupied_;  // wherever a sound frame may lie
   bool is_listed_ = false;     // occupied_ has the frames that an earlier process left
 };

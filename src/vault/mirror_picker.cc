@@ -11,16 +11,16 @@ constexpr Duration kBackoff = 3s;
 
 }  // namespace
 
-// The hosts that the lead has lost are most likely down. They are tried all at once, and briefly.
+// The hosts that the leader has lost are most likely down. They are tried all at once, and briefly.
 Task<net::ConnectionPtr> MirrorPicker::connect(IsTaken is_taken) {
   const std::vector<Host> hosts = candidates(is_taken);
   std::vector<net::ConnectionPtr> connections(hosts.size());
-  Group dialling;
+  TaskGroup dialling;
   for (size_t i = 0; i < hosts.size(); ++i) {
     dialling.start([&, i]() -> Task<> {
       const Host& host = hosts[i];
       const bool is_live = member_.find_host(host.name()) != nullptr;
-      const Duration timeout = member_.network().patience() / (is_live ? 1 : 4);
+      const Duration timeout = member_.network().failure_timeout() / (is_live ? 1 : 4);
       try {
         connections[i] = co_await member_.network().dial(host.name(), host.address(), timeout);
       } catch (const Error& error) {
@@ -43,7 +43,7 @@ Task<net::ConnectionPtr> MirrorPicker::connect(IsTaken is_taken) {
   co_return first;
 }
 
-// In order, as far as the first that the lead says is live.
+// In order, as far as the first that the leader says is live.
 std::vector<MirrorPicker::Host> MirrorPicker::candidates(const IsTaken& is_taken) const {
   std::vector<Host> found;
   const auto access = member_.permissions().last(gang_);

@@ -2,14 +2,14 @@
 
 #include "base/lists.h"
 #include "ledger/uncommitted.h"
-#include "vault/mender.h"
+#include "vault/repairing_reader.h"
 
 namespace gangway::vault {
 namespace {
 
-bool is_twin(const Vault& vault, const proto::GetFrame& request, const std::string& host) {
+bool is_peer(const Vault& vault, const proto::GetFrame& request, const std::string& host) {
   try {
-    return vault.find(request.gang(), request.log())->is_twin(host);
+    return vault.find(request.gang(), request.log())->is_peer(host);
   } catch (const Error&) {
     return false;
   }
@@ -24,14 +24,14 @@ bool is_holder(const proto::Image& image, const std::string& host) {
 Task<std::shared_ptr<ReadPermit>> ReadPermit::get(Vault& vault, rack::Member& member,
                                                   net::Connection& reader,
                                                   const proto::GetFrame& request) {
-  if (is_twin(vault, request, reader.peer().name)) co_return nullptr;
+  if (is_peer(vault, request, reader.peer().name)) co_return nullptr;
   const auto* last = std::any_cast<std::shared_ptr<ReadPermit>>(&reader.session);
   const auto permit = last && (*last)->is_for(request.gang(), request.log(), request.manifest())
                           ? *last
                           : std::make_shared<ReadPermit>(vault, member, request);
   reader.session = permit;
   if (permit->image_) co_return permit;
-  const Gate::Pass pass = co_await permit->working_.enter();
+  const Semaphore::Permit pass = co_await permit->working_.acquire();
   if (!permit->image_) co_await permit->ask_ledger(reader.peer().name);
   co_return permit;
 }
@@ -45,14 +45,14 @@ bool ReadPermit::is_for(const std::string& gang, LogId log, uint64_t manifest) c
 }
 
 Task<> ReadPermit::ask_ledger(const std::string& reader) {
-  const proto::Duties duties = co_await member_.ledger().duties();
-  for (const proto::GuestRecord& guest : duties.guests()) {
+  const proto::HostAssignments assignments = co_await member_.ledger().assignments();
+  for (const proto::GuestRecord& guest : assignments.guests()) {
     for (const proto::Image* image : ledger::images_of(guest)) {
       if (!is_for(image->gang(), image->log(), image->manifest())) continue;
       // A destination owns the guest before its move commits, but not the guest's previous image.
       const bool is_owner = guest.owner() == reader && image == &guest.image();
       if (!is_owner && !is_holder(*image, reader)) continue;
-      for (const proto::HostRecord& host : duties.hosts()) {
+      for (const proto::HostRecord& host : assignments.hosts()) {
         if (is_holder(*image, host.name())) holders_.push_back(host);
       }
       image_ = *image;
@@ -64,7 +64,7 @@ Task<> ReadPermit::ask_ledger(const std::string& reader) {
 
 Task<> ReadPermit::require(Extent extent) {
   if (frames_.contains(extent)) co_return;
-  const Gate::Pass pass = co_await working_.enter();
+  const Semaphore::Permit pass = co_await working_.acquire();
   if (!frames_.contains(extent) && !has_all_frames_) co_await find_frames(extent);
   if (!frames_.contains(extent)) throw Error(Error::kDenied, "that frame is not the image's");
 }
@@ -73,12 +73,12 @@ Task<> ReadPermit::require(Extent extent) {
 // the same. That cannot go round for ever: no frame is needed to serve the manifest, and only the
 // manifest to serve a map.
 Task<> ReadPermit::find_frames(Extent wanted) {
-  Mender mender(vault_, member_, *image_, holders_);
-  const auto read = [&](Extent extent) { return mender.read(extent); };
+  RepairingReader repairing_reader(vault_, member_, *image_, holders_);
+  const auto read = [&](Extent extent) { return repairing_reader.read(extent); };
   const proto::Manifest manifest = co_await Image::read_manifest(*image_, read);
   for (const uint64_t map : manifest.maps()) frames_.insert({map});
   if (frames_.contains(wanted)) co_return;
-  frames_ = (co_await mender.open()).frames();
+  frames_ = (co_await repairing_reader.open()).frames();
   has_all_frames_ = true;
 }
 

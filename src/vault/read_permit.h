@@ -6,7 +6,7 @@ namespace gangway::vault {
 
 // Lets one connection read the frames of one image, and no others of its log. The ledger is asked
 // once: an image never changes, so a host that could read it then gains nothing by reading it
-// later, and a repair that has begun goes on while the store is away. Loop only.
+// later, and a repair that has begun goes on while the store is unreachable. Loop only.
 class ReadPermit {
  public:
   // Null for the log's writer or mirror while the log grows, since that host has every frame.
@@ -29,7 +29,7 @@ class ReadPermit {
   Vault& vault_;
   rack::Member& member_;
   const proto::GetFrame first_request_;
-  Gate working_;
+  Semaphore working_;
   std::optional<proto::Image> image_;  // once the ledger has allowed it
   std::vector<proto::HostRecord> holders_;
   std::set<Extent> frames_;

@@ -57,7 +57,7 @@ std::vector<Want> serve(const Frame::Contents& frame, std::span<const Want> want
     if (!stored.base || stored.base.frame().offset() >= at.frame().offset()) {
       throw Error(Error::kCorrupt, "a patch has no earlier page as its base");
     }
-    if (depth == kMostPatchesOnPage) throw Error(Error::kCorrupt, "a page has too many patches");
+    if (depth == kMaxPatchesOnPage) throw Error(Error::kCorrupt, "a page has too many patches");
     left.push_back({stored.base, index, missing, static_cast<uint8_t>(depth + 1)});
   }
   return left;
@@ -84,7 +84,7 @@ Task<> read_pages(std::span<const Location> locations, MutableBytes into, Conten
       if (locations[i]) wanted[locations[i].frame()].push_back({locations[i], i, page::kAllBlocks});
     }
   };
-  if (locations.size() > kMostPagesInFrame) {
+  if (locations.size() > kMaxPagesInFrame) {
     co_await compute().run(sort_by_frame, priority);
   } else {
     sort_by_frame();
@@ -101,11 +101,11 @@ Task<> read_pages(std::span<const Location> locations, MutableBytes into, Conten
   std::optional<Error> failure;
   const auto lane = [&]() -> Task<> {
     while (!wanted.empty()) {
-      auto error = co_await attempt(read_last());
+      auto error = co_await try_await(read_last());
       if (!failure) failure = std::move(error);
     }
   };
-  Group lanes;
+  TaskGroup lanes;
   for (size_t i = 0; i < kFramesAtOnce && !wanted.empty(); ++i) lanes.start(lane());
   co_await lanes.join();
   if (failure) throw Error(*failure);
@@ -113,7 +113,7 @@ Task<> read_pages(std::span<const Location> locations, MutableBytes into, Conten
 
 Task<> for_each_frame(size_t count, std::function<Task<>(size_t)> visit) {
   size_t next = 0;
-  Group lanes;
+  TaskGroup lanes;
   const auto lane = [&]() -> Task<> {
     while (next < count && !lanes.failed()) co_await visit(next++);
   };

@@ -7,7 +7,7 @@
 
 namespace gangway::vault {
 
-constexpr uint8_t kMostPatchesOnPage = 8;  // each is one more frame to read
+constexpr uint8_t kMaxPatchesOnPage = 8;  // each is one more frame to read
 
 // A page that is stored as the blocks in which it differs from an earlier page of the same log.
 struct Patch {

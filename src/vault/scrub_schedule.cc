@@ -13,7 +13,7 @@ constexpr double kFastBytesPerSecond = 128e6;
 constexpr uint64_t kMinChargedBytes = 32 * kKiB;
 // Young images are the most likely to be needed: their guests' old racks are being switched off.
 constexpr Duration kYoung = 10min;
-constexpr Duration kRestWhenOld = 6h;
+constexpr Duration kDelayWhenOld = 6h;
 
 }  // namespace
 
@@ -34,10 +34,10 @@ void ScrubSchedule::begin_pass() {
 
 void ScrubSchedule::end_pass(Time now) {
   if (newest_ == Newest::kInThisPass) newest_ = Newest::kScrubbed;
-  next_routine_pass_ = now + kRestWhenOld;
+  next_routine_pass_ = now + kDelayWhenOld;
 }
 
-Duration ScrubSchedule::rest_after_reading(uint64_t bytes) const {
+Duration ScrubSchedule::delay_after_reading(uint64_t bytes) const {
   const bool fast = !draining_ && newest_ != Newest::kScrubbed;
   return from_seconds(std::max(bytes, kMinChargedBytes) /
                       (fast ? kFastBytesPerSecond : kSlowBytesPerSecond));

@@ -8,7 +8,7 @@ namespace gangway::vault {
 // that follow from it. No I/O.
 class ScrubSchedule {
  public:
-  static constexpr Duration kRestBetweenPasses = 3s;
+  static constexpr Duration kDelayBetweenPasses = 3s;
 
   // `draining`: some log here belongs to a drain that is open.
   void update(Time now, bool draining, bool gained_image);
@@ -16,7 +16,7 @@ class ScrubSchedule {
   bool is_due(Time now) const;
   void begin_pass();
   void end_pass(Time now);
-  Duration rest_after_reading(uint64_t bytes) const;
+  Duration delay_after_reading(uint64_t bytes) const;
 
  private:
   // Where the latest image stands. A pass covers only those that were here when it began.

@@ -11,14 +11,14 @@ namespace {
 Task<> check(Task<Frame> reading) { co_await std::move(reading); }
 
 Task<> repair_growing_log(std::shared_ptr<Log> log) {
-  const std::vector<Extent> frames = log->shared_with_twins();
+  const std::vector<Extent> frames = log->shared_with_peers();
   co_await for_each_frame(frames.size(), [&](size_t i) -> Task<> {
-    if (!co_await attempt(check(log->read(frames[i])))) co_return;
-    if (const auto error = co_await attempt(log->mend_from_twins(frames[i]))) {
+    if (!co_await try_await(check(log->read(frames[i])))) co_return;
+    if (const auto error = co_await try_await(log->repair_from_peers(frames[i]))) {
       spdlog::warn("{}", error->what());
     }
   });
-  if (!frames.empty()) co_await attempt(log->sync());
+  if (!frames.empty()) co_await try_await(log->sync());
 }
 
 }  // namespace
@@ -37,10 +37,10 @@ bool Scrubber::holds(const proto::Image& image) const {
 
 Task<> Scrubber::run(std::function<void()> verify_images) {
   for (;;) {
-    co_await sleep(ScrubSchedule::kRestBetweenPasses);
+    co_await sleep(ScrubSchedule::kDelayBetweenPasses);
     if (!schedule_.is_due(now())) continue;
     schedule_.begin_pass();
-    if (const auto error = co_await attempt(scrub())) {
+    if (const auto error = co_await try_await(scrub())) {
       // Damage is seldom in only one place, and the other replica may be damaged next.
       spdlog::warn("checking all of the vault at once, since {}", error->what());
       verify_images();
@@ -62,7 +62,7 @@ Task<> Scrubber::scrub() {
   while (!left.empty()) {
     const auto [log, extent] = left.back();
     left.pop_back();
-    if (!co_await attempt(check(read_paced(log, extent)))) continue;
+    if (!co_await try_await(check(read_paced(log, extent)))) continue;
     // The frame may have been reclaimed since the pass began. The pass then goes on without all
     // such frames of that log.
     const std::set<Extent> needed = co_await needed_frames(log, Image::frames_of(log));
@@ -75,12 +75,12 @@ Task<> Scrubber::scrub() {
 
 Task<Frame> Scrubber::read_paced(LogPtr log, Extent extent) {
   const Frame frame = co_await log->read(extent);
-  co_await sleep(schedule_.rest_after_reading(extent.size()));
+  co_await sleep(schedule_.delay_after_reading(extent.size()));
   co_return frame;
 }
 
 Task<std::set<Extent>> Scrubber::needed_frames(LogPtr log, Image::FrameSource source) {
-  const std::vector<Extent> shared = log->shared_with_twins();
+  const std::vector<Extent> shared = log->shared_with_peers();
   std::set<Extent> needed(shared.begin(), shared.end());
   for (const proto::Image& image : std::vector(images_)) {
     if (image.gang() != log->gang() || image.log() != log->id()) continue;

@@ -12,7 +12,7 @@ namespace {
 using net::Allow;
 using net::Call;
 
-constexpr size_t kMostPagesInRead = 1024;
+constexpr size_t kMaxPagesInRead = 1024;
 
 // An export makes many calls about one image.
 struct OpenImage {
@@ -29,8 +29,8 @@ Task<> require_writer(rack::Member& member, const auto& request, const std::stri
 
 // Each log takes a descriptor, and a neighbour starts one only for a new gang or after a restart.
 std::shared_ptr<Log> mirror_log(Vault& vault, const std::string& gang, LogId id) {
-  constexpr size_t kMostLogs = 16384;
-  return vault.size() >= kMostLogs ? vault.find(gang, id) : vault.log(gang, id);
+  constexpr size_t kMaxLogs = 16384;
+  return vault.size() >= kMaxLogs ? vault.find(gang, id) : vault.log(gang, id);
 }
 
 // A host that the leader has lost may add pages only after it has joined again. Otherwise a count
@@ -40,8 +40,8 @@ Task<> require_announced(rack::Member& member, const std::string& gang, const st
     return member.find_host(host) != nullptr &&
            std::ranges::count(member.view().gangs(), gang, &proto::Gang::id) != 0;
   };
-  if (!co_await member.changed().until(is_announced, now() + member.network().patience())) {
-    throw Error(Error::kConflict, "the rack's lead has lost {}, or has not announced its drain",
+  if (!co_await member.changed().until(is_announced, now() + member.network().failure_timeout())) {
+    throw Error(Error::kConflict, "the rack's leader has lost {}, or has not announced its drain",
                 host);
   }
 }
@@ -61,7 +61,7 @@ Task<std::shared_ptr<const Image>> open_for(net::Connection& reader, Vault& vaul
 
 void serve(Vault& vault, rack::Member& member, FrameListener listener) {
   net::Router& router = member.network().router();
-  const auto reading = std::make_shared<Gate>(16);
+  const auto reading = std::make_shared<Semaphore>(16);
 
   router.on<proto::PutFrame>(
       Allow::kOwnRack, [&, listener](auto& request, Call& call) -> Task<proto::Done> {
@@ -75,8 +75,8 @@ void serve(Vault& vault, rack::Member& member, FrameListener listener) {
             extent.end() > kMaxLogBytes) {
           throw Error(Error::kInvalid, "malformed extent");
         }
-        log->add_twin(call.connection);
-        co_await log->room();
+        log->add_peer(call.connection);
+        co_await log->wait_for_capacity();
         if (!co_await log->put_if_vacant(extent, frame)) {
           throw Error(Error::kDenied, "another frame overlaps that extent");
         }
@@ -99,7 +99,7 @@ void serve(Vault& vault, rack::Member& member, FrameListener listener) {
         const Extent extent{request.extent()};
         Buffer frame;
         {
-          const Gate::Pass pass = co_await reading->enter();
+          const Semaphore::Permit permit = co_await reading->acquire();
           frame = co_await log->read_unchecked(extent);
         }
         // Only now, since a holder that lacks a frame must say so even if it cannot open the image.
@@ -112,11 +112,11 @@ void serve(Vault& vault, rack::Member& member, FrameListener listener) {
   router.on<proto::ReadImage>(
       Allow::kControl, [&, reading](auto& request, Call& call) -> Task<proto::ImagePages> {
         rack::Pacer::attach(member, *call.connection);
-        const Gate::Pass pass = co_await reading->enter();
+        const Semaphore::Permit permit = co_await reading->acquire();
         const auto image = co_await open_for(*call.connection, vault, request.image());
         const size_t first = std::min<size_t>(request.first_page(), image->pages());
         const size_t pages =
-            std::min<size_t>({request.pages(), kMostPagesInRead, image->pages() - first});
+            std::min<size_t>({request.pages(), kMaxPagesInRead, image->pages() - first});
         call.reply_payload = Buffer(pages * kPageSize);
         std::ranges::fill(call.reply_payload.span(), 0);
         co_await image->read(first, call.reply_payload.span());

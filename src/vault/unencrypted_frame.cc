@@ -7,18 +7,18 @@ namespace {
 
 constexpr uint32_t kMagic = 0x31465747;  // "GWF1"
 
-// The names, the packed bytes and zeros follow it. Both sums are seeded with the log's id.
+// The fingerprints, the packed bytes and zeros follow it. Both sums are seeded with the log's id.
 struct Header {
-  uint64_t label_sum;  // of the rest of the header, and the names
+  uint64_t label_sum;  // of the rest of the header, and the fingerprints
   uint64_t packed_sum;
   uint32_t magic;
   uint32_t packed_size;
   uint32_t plain_size;
-  uint16_t names;
+  uint16_t fingerprints;
   Kind kind;
   Origin origin;
 
-  size_t label_size() const { return sizeof(Header) + names * sizeof(page::Name); }
+  size_t label_size() const { return sizeof(Header) + fingerprints * sizeof(page::Fingerprint); }
 };
 static_assert(sizeof(Header) == 32);
 
@@ -36,13 +36,14 @@ std::optional<Frame::Label> read_unencrypted_label(LogId log, Bytes first_block)
   if (!is_unencrypted_frame(first_block)) return std::nullopt;
   const auto header = load<Header>(first_block.data());
   const size_t size = whole_blocks(header.label_size() + header.packed_size);
-  if (header.names > kMostPagesInFrame || size > kLargestFrame ||
+  if (header.fingerprints > kMaxPagesInFrame || size > kMaxFrameBytes ||
       sum(log, first_block.first(header.label_size()).subspan(sizeof header.label_sum)) !=
           header.label_sum) {
     return std::nullopt;
   }
-  // The names were of use only during the drain that wrote them.
-  return Frame::Label{header.kind, header.origin, std::vector<page::Name>(header.names), size};
+  // The fingerprints were of use only during the drain that wrote them.
+  return Frame::Label{header.kind, header.origin,
+                      std::vector<page::Fingerprint>(header.fingerprints), size};
 }
 
 std::optional<Frame::Opened> open_unencrypted_frame(LogId log, const Buffer& bytes) {

@@ -32,7 +32,8 @@ Task<> requeue_unwritten(Path directory, Log& log) {
     rest = rest.subspan(bytes.size());
     // A frame that is queued does not count as synced, even if the disk has it already.
     const auto read = [&]() -> Task<> { co_await log.read(extent); };
-    if (co_await attempt(read())) log.put(extent, Frame::check(log.key(), Buffer::copy_of(bytes)));
+    if (co_await try_await(read()))
+      log.put(extent, Frame::check(log.key(), Buffer::copy_of(bytes)));
   }
 }
 

@@ -52,7 +52,7 @@ Vault::Vault(Path directory) : directory_(std::move(directory)) {
 
 Task<> Vault::unlock(ledger::Client& ledger, std::string gang) {
   if (rack_keys_.contains(gang)) co_return;
-  const Gate::Pass pass = co_await unlocking_.enter();
+  const Semaphore::Permit permit = co_await unlocking_.acquire();
   if (rack_keys_.contains(gang)) co_return;
   std::string key = co_await ledger.vault_key(gang);
   rack_keys_[gang] = std::move(key);

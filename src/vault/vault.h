@@ -33,7 +33,7 @@ class Vault {
   void derive_key(Log& log) const;
 
   const Path directory_;
-  Gate unlocking_;
+  Semaphore unlocking_;
   std::map<std::string, std::string> rack_keys_;  // by gang
   std::map<std::pair<std::string, LogId>, std::shared_ptr<Log>> logs_;
 };

@@ -10,19 +10,19 @@
 namespace gangway::vault {
 namespace {
 
-constexpr uint64_t kMostUnmirrored = 32 * kMiB;
+constexpr uint64_t kMaxUnmirrored = 32 * kMiB;
 // More than a pause of 100 ms can bring at 2.5 Gbps.
 constexpr uint64_t kUrgentReserve = 32 * kMiB;
-constexpr uint64_t kMostInMemory = 2 * kMostUnmirrored;
-constexpr uint64_t kMostBytesInFlight = kMostUnmirrored;
+constexpr uint64_t kMaxInMemory = 2 * kMaxUnmirrored;
+constexpr uint64_t kMaxBytesInFlight = kMaxUnmirrored;
 // A new mirror's backlog shares the link with new frames, and must leave most of it to them.
-constexpr uint64_t kMaxBacklogInFlight = kMostBytesInFlight / 4;
+constexpr uint64_t kMaxBacklogInFlight = kMaxBytesInFlight / 4;
 // In a wide rack an offer yields a short frame from each of many neighbours. They go together.
 constexpr uint64_t kMinBytesSent = 128 * kKiB;
 constexpr Duration kMaxSendDelay = 5ms;
-constexpr size_t kMostFramesInFlight = 256;
+constexpr size_t kMaxFramesInFlight = 256;
 constexpr Duration kMirrorRetryDelay = 200ms;
-constexpr Duration kLongestUnsynced = 250ms;
+constexpr Duration kMaxUnsynced = 250ms;
 
 }  // namespace
 
@@ -44,7 +44,7 @@ Writer::Writer(Vault& vault, rack::Member& member, const proto::Gang& gang)
 
 void Writer::stop() {
   stopped_ = true;
-  if (mirrors_.empty()) kept_.reach(extents_.size());
+  if (mirrors_.empty()) replicated_.reach(extents_.size());
   for (Mirror& mirror : mirrors_) {
     if (mirror.connection) mirror.connection->close("the gang is over");
   }
@@ -56,25 +56,26 @@ uint64_t Writer::offset_of(size_t frame) const {
   return frame == 0 ? 0 : extents_[frame - 1].end();
 }
 
-Extent Writer::append(Frame frame, Receipts receipts) {
+Extent Writer::append(Frame frame, DurabilityCallbacks callbacks) {
   const Extent extent = Extent::at(offset_of(extents_.size()), frame.bytes().size());
-  if (receipts.kept) kept_.waiting.emplace_back(extents_.size(), std::move(receipts.kept));
-  if (receipts.synced) synced_.waiting.emplace_back(extents_.size(), std::move(receipts.synced));
+  if (callbacks.replicated)
+    replicated_.waiting.emplace_back(extents_.size(), std::move(callbacks.replicated));
+  if (callbacks.synced) synced_.waiting.emplace_back(extents_.size(), std::move(callbacks.synced));
   extents_.push_back(extent);
   log_->put(extent, frame);
   latest_.push_back(std::move(frame));
-  while (extent.end() - offset_of(extents_.size() - latest_.size()) > kMostInMemory) {
+  while (extent.end() - offset_of(extents_.size() - latest_.size()) > kMaxInMemory) {
     latest_.pop_front();
   }
   appended_.notify();
   return extent;
 }
 
-Task<> Writer::room(Priority priority) {
+Task<> Writer::wait_for_capacity(Priority priority) {
   const uint64_t reserve = priority == Priority::kUrgent ? kUrgentReserve : 0;
-  co_await log_->room(reserve);
+  co_await log_->wait_for_capacity(reserve);
   const uint64_t end = offset_of(extents_.size());
-  if (end > kMostUnmirrored + reserve) co_await mirrors_reach(end - kMostUnmirrored - reserve);
+  if (end > kMaxUnmirrored + reserve) co_await mirrors_reach(end - kMaxUnmirrored - reserve);
 }
 
 Task<std::vector<std::string>> Writer::replicas() {
@@ -85,9 +86,9 @@ Task<std::vector<std::string>> Writer::replicas() {
   co_return hosts;
 }
 
-bool Writer::has_room() const {
-  return log_->has_room() && std::ranges::all_of(mirrors_, [&](const Mirror& mirror) {
-           return offset_of(extents_.size()) - offset_of(mirror.tail.received) <= kMostUnmirrored;
+bool Writer::has_capacity() const {
+  return log_->has_capacity() && std::ranges::all_of(mirrors_, [&](const Mirror& mirror) {
+           return offset_of(extents_.size()) - offset_of(mirror.tail.received) <= kMaxUnmirrored;
          });
 }
 
@@ -101,13 +102,13 @@ Task<> Writer::mirrors_reach(uint64_t offset, Backlog backlog) {
     return mirror.backlog.received + mirror.tail.received - mirror.joined_at;
   };
   // A mirror that is catching up is waited for as long as it makes progress.
-  Time deadline = now() + 3 * member_.network().patience();
+  Time deadline = now() + 3 * member_.network().failure_timeout();
   for (size_t best = 0; !std::ranges::all_of(mirrors_, there);) {
     if (stopped_) throw Error(Error::kConflict, "the drain is over");
     if (now() >= deadline) throw Error(Error::kFailed, "no host of the rack can mirror the vault");
     co_await progress_.wait(deadline);
     const size_t slowest = frames_at(*std::ranges::min_element(mirrors_, {}, frames_at));
-    if (slowest > best) deadline = now() + 3 * member_.network().patience();
+    if (slowest > best) deadline = now() + 3 * member_.network().failure_timeout();
     best = std::max(best, slowest);
   }
 }
@@ -119,7 +120,7 @@ Task<std::vector<std::string>> Writer::sync() {
   proto::SyncLog request;
   request.set_gang(log_->gang());
   request.set_log(log_->id());
-  Group all;
+  TaskGroup all;
   all.start(log_->sync());
   all.start([&]() -> Task<> {
     co_await mirrors_reach(end, Backlog::kAwait);
@@ -160,10 +161,10 @@ Task<> Writer::sync_as_it_grows() {
   for (;;) {
     co_await appended_.until([&] { return stopped_ || synced_.frames < extents_.size(); });
     const size_t waiting = extents_.size();
-    co_await sleep(kLongestUnsynced);
+    co_await sleep(kMaxUnsynced);
     if (stopped_) co_return;
     if (synced_.frames < waiting)
-      co_await attempt(sync_now());  // a move's own sync reports any failure
+      co_await try_await(sync_now());  // a move's own sync reports any failure
   }
 }
 
@@ -179,17 +180,17 @@ Task<> Writer::keep_mirror(Mirror& mirror) {
     }
     mirror = {.host = connection->peer().name,
               .connection = connection,
-              .joined_at = kept_.frames,
-              .tail = {kept_.frames, kept_.frames}};
-    log_->add_twin(connection);
+              .joined_at = replicated_.frames,
+              .tail = {replicated_.frames, replicated_.frames}};
+    log_->add_peer(connection);
     progress_.notify();
-    const auto error = co_await attempt(stream(mirror));
+    const auto error = co_await try_await(stream(mirror));
     if (error && !stopped_)
       spdlog::warn("mirroring the vault on {}: {}", mirror.host, error->what());
     const Mirror lost = std::exchange(mirror, {});
     // Otherwise a hostile leader could make each mirror refuse its writer, until the leader itself
     // became the mirror.
-    if (lost.refused_for_lead) {
+    if (lost.refused_for_leader) {
       co_await sleep(kMirrorRetryDelay);
     } else {
       picker_.back_off(lost.host);
@@ -210,14 +211,14 @@ Task<> Writer::leave_cordoned_mirrors() {
 // Throws once the connection has closed.
 Task<> Writer::stream(Mirror& mirror) {
   const net::ConnectionPtr connection = mirror.connection;
-  Group calls;
+  TaskGroup calls;
   calls.start([&]() -> Task<> {
     const std::string reason = co_await connection->watch();
     appended_.notify();
     throw Error(Error::kUnknown, "{}", reason);
   });
   while (connection->is_open() && !stopped_) {
-    const bool from_tail = may_send(mirror.tail, extents_.size(), kMostBytesInFlight);
+    const bool from_tail = may_send(mirror.tail, extents_.size(), kMaxBytesInFlight);
     if (!from_tail && !may_send(mirror.backlog, mirror.joined_at, kMaxBacklogInFlight)) {
       co_await appended_.wait();
       const uint64_t unsent = offset_of(extents_.size()) - offset_of(mirror.tail.sent);
@@ -241,7 +242,7 @@ Task<> Writer::stream(Mirror& mirror) {
 }
 
 bool Writer::may_send(const Cursor& cursor, size_t end, uint64_t max_bytes_in_flight) const {
-  return cursor.sent < end && cursor.sent - cursor.received < kMostFramesInFlight &&
+  return cursor.sent < end && cursor.sent - cursor.received < kMaxFramesInFlight &&
          offset_of(cursor.sent) - offset_of(cursor.received) < max_bytes_in_flight;
 }
 
@@ -254,7 +255,7 @@ Task<> Writer::send(Mirror& mirror, net::ConnectionPtr connection, size_t index,
     co_await connection->bulk_lane().call_with<proto::Done>(request, frame.bytes());
     note_received(mirror, index);
   } catch (const Error& error) {
-    mirror.refused_for_lead |= error.kind() == Error::kConflict;
+    mirror.refused_for_leader |= error.kind() == Error::kConflict;
     connection->close(error.what());
   }
 }
@@ -263,7 +264,7 @@ void Writer::note_received(Mirror& mirror, size_t index) {
   Cursor& cursor = index < mirror.joined_at ? mirror.backlog : mirror.tail;
   cursor.received_early.insert(index);
   while (cursor.received_early.erase(cursor.received) != 0) ++cursor.received;
-  kept_.reach(mirror.tail.received);
+  replicated_.reach(mirror.tail.received);
   size_t slowest = extents_.size();
   for (const Mirror& each : mirrors_) slowest = std::min(slowest, each.tail.received);
   while (latest_.size() > extents_.size() - slowest) latest_.pop_front();
@@ -272,11 +273,11 @@ void Writer::note_received(Mirror& mirror, size_t index) {
 }
 
 void Writer::note_synced(size_t frames) {
-  kept_.reach(frames);
+  replicated_.reach(frames);
   synced_.reach(frames);
 }
 
-void Writer::Milestone::reach(size_t count) {
+void Writer::Watermark::reach(size_t count) {
   frames = std::max(frames, count);
   for (; !waiting.empty() && waiting.front().first < frames; waiting.pop_front()) {
     waiting.front().second();

@@ -9,8 +9,9 @@ namespace gangway::vault {
 
 // Callbacks for the two levels of a frame's durability. Both are called soon, even if nobody asks
 // for a sync.
-struct Receipts {
-  std::function<void()> kept;    // a mirror has it; or this host's disk, if there can be no mirror
+struct DurabilityCallbacks {
+  std::function<void()>
+      replicated;                // a mirror has it; or this host's disk, if there can be no mirror
   std::function<void()> synced;  // here and on the mirrors
 };
 
@@ -26,11 +27,11 @@ class Writer : public std::enable_shared_from_this<Writer> {
   const std::shared_ptr<Log>& log() const { return log_; }
   const std::string& host() const { return member_.name(); }
 
-  Extent append(Frame frame, Receipts receipts = {});
+  Extent append(Frame frame, DurabilityCallbacks callbacks = {});
   // Waits until the disk and the mirrors have nearly caught up. Throws if one of them cannot.
   // Urgent pages, which a paused guest may be waiting for, can use a reserve beyond that.
-  Task<> room(Priority priority);
-  bool has_room() const;  // for pages that are not urgent
+  Task<> wait_for_capacity(Priority priority);
+  bool has_capacity() const;  // for pages that are not urgent
   // This host and the mirrors, once there are enough. Throws if the disk refuses frames.
   Task<std::vector<std::string>> replicas();
   // Syncs all that has been appended, here and on the mirrors, and returns those hosts.
@@ -53,7 +54,7 @@ class Writer : public std::enable_shared_from_this<Writer> {
     size_t joined_at = 0;  // the first frame of the tail; the backlog is all before it
     Cursor backlog;
     Cursor tail;
-    bool refused_for_lead = false;  // see proto::PutFrame
+    bool refused_for_leader = false;  // see proto::PutFrame
 
     bool is_up() const { return connection && connection->is_open(); }
     bool has_backlog() const { return backlog.received < joined_at; }
@@ -62,7 +63,7 @@ class Writer : public std::enable_shared_from_this<Writer> {
 
   // Counts the frames, from the first, that have reached one level of durability. It also holds the
   // callbacks of later frames.
-  struct Milestone {
+  struct Watermark {
     size_t frames = 0;
     std::deque<std::pair<size_t, std::function<void()>>> waiting;
 
@@ -88,12 +89,12 @@ class Writer : public std::enable_shared_from_this<Writer> {
 
   std::vector<Extent> extents_;
   std::deque<Frame> latest_;  // the last few, which the mirrors may still need
-  Milestone kept_;
-  Milestone synced_;
+  Watermark replicated_;
+  Watermark synced_;
   std::set<Extent> lost_;
   std::list<Mirror> mirrors_;
-  Signal appended_;
-  Signal progress_;
+  CondVar appended_;
+  CondVar progress_;
 };
 
 }  // namespace gangway::vault

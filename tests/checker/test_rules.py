@@ -35,7 +35,7 @@ def honest():
     move = dict(id="1", gang="d", guest=GUEST, source="r1-h1", destination="r2-h1")
     move.update(outcome="COMMITTED", opened_unix_ms=11_000, decided_unix_ms=15_300)
     move.update(handed_over_unix_ms=15_100, source_check="CHECKED")
-    move.update(account=dict(pause_us=200_000, called_off_us=[]))
+    move.update(stats=dict(pause_us=200_000, cancelled_pause_us=[]))
     vm = dict(name=GUEST, host="r2-h1", epoch=2, image_hosts=["r2-h1", "r2-h2"], group="pair")
     calls = [
         Call("vm create", ["file"], 0, 2, 0, [{"name": GUEST}]),
@@ -141,7 +141,7 @@ def mirror_in_a_cordon(record):
 
 
 def copy_in_a_cordon(record, *cordoned, struck="r2-h1"):
-    """The guest runs on r2-h1, and a copy of its image appears on r2-h3."""
+    """The guest runs on r2-h1, and a replica of its image appears on r2-h3."""
     record.racks["r2-h3"] = "r2"
     record.faults.append(Fault("kill", [struck], 31, 32))
     drain = dict(record.calls[1].reply, id="e", places=list(cordoned), started_unix_ms=30_000)
@@ -172,8 +172,8 @@ def call_off(record, listed, counted, longest=300):
     tell(record, pause=dict(max_ms=longest))
     add_line(record, 13, "pause", "r1-h1", 100, 40, "early")
     add_line(record, 13.3, "resume", "r1-h1", 100, 40, "early")
-    tell_of_move(record, account=dict(pause_us=200_000, called_off_us=[300_000] * listed))
-    tell(record, moves=dict(committed=1, aborted=0, moving=0, pauses_called_off=counted))
+    tell_of_move(record, stats=dict(pause_us=200_000, cancelled_pause_us=[300_000] * listed))
+    tell(record, moves=dict(committed=1, aborted=0, moving=0, pauses_cancelled=counted))
 
 
 def refuse(record, *starts, beside=None):
@@ -185,7 +185,9 @@ def refuse(record, *starts, beside=None):
         refusals=[dict(guest=GUEST, reason="")],
         moves=dict(committed=0, aborted=len(tries), moving=0),
     )
-    facts = dict(gang="e", source="r2-h2", destination="r1-h1", outcome="ABORTED", blame="PAUSE")
+    facts = dict(
+        gang="e", source="r2-h2", destination="r1-h1", outcome="ABORTED", abort_cause="PAUSE"
+    )
     moves = [
         dict(facts, id=at, guest=guest, opened_unix_ms=at * 1000, decided_unix_ms=at * 1000 + 1000)
         for guest, at in tries
@@ -200,20 +202,20 @@ def refuse_on_a_prediction(record, ms, *starts):
     drain["refusals"][0]["reason"] = f"its host predicts a pause of at least {ms} ms"
 
 
-def send_astray(record):
+def send_off_rack(record):
     split(record)
-    event = dict(kind="astray", subject=GUEST, drain="d", unix_ms=19_000, text="goes to r3-h1")
+    event = dict(kind="off_rack", subject=GUEST, drain="d", unix_ms=19_000, text="goes to r3-h1")
     last(record, "events").reply.append(event)
 
 
 def copy_across(record, holder):
-    """Bytes that no log has, and a report that they are a copy of an image on that host."""
+    """Bytes that no log has, and a report that they are a replica of an image on that host."""
     trickle(record)
     vm = dict(name=GUEST, host="r1-h1", epoch=1, image_hosts=[holder])
     record.calls.append(Call("vm list", [], 8, 9, 0, [vm]))
     for listed in record.said("vm list"):
         listed.reply[0].update(memory_bytes=1 << 20)
-    event = dict(kind="astray", subject=GUEST, drain="d", unix_ms=11_000, text="goes to r2-h1")
+    event = dict(kind="off_rack", subject=GUEST, drain="d", unix_ms=11_000, text="goes to r2-h1")
     last(record, "events").reply.append(event)
 
 
@@ -225,10 +227,10 @@ def leave_another(record):
 
 def refuse_on_a_crash(record):
     refuse(record, *OVERRUNS, 107, 116, 147)
-    last(record, "drains report").reply["moves"][-1].update(blame="NO_ROOM")
+    last(record, "drains report").reply["moves"][-1].update(abort_cause="NO_ROOM")
 
 
-def stay_astray(record):
+def stay_off_rack(record):
     record.homecomings.append(
         [70, [dict(name=GUEST, host="r2-h2", image_hosts=["r2-h2", "r1-h1"])]]
     )
@@ -248,10 +250,10 @@ def commit_behind_a_cordon(record):
     record.calls.append(Call("drain", ["r2-h1", "--detach"], 12, 12.1, 0, drain))
 
 
-def slow(record, *shares, **account):
+def slow(record, *shares, **stats):
     record.slowings = [(GUEST, at, pid, share) for at, pid, share in shares]
-    tell_of_move(record, account=dict(pause_us=200_000, called_off_us=[], **account))
-    tell(record, worst_slowdown=account.get("slowed", 0))
+    tell_of_move(record, stats=dict(pause_us=200_000, cancelled_pause_us=[], **stats))
+    tell(record, worst_slowdown=stats.get("throttled", 0))
 
 
 def lift_a_cordon(record):
@@ -279,13 +281,13 @@ def reboot_elsewhere(record):
     reboot(record)
 
 
-def account(record, **values):
-    tell_of_move(record, account=dict(pause_us=200_000, called_off_us=[], **values))
+def stats(record, **values):
+    tell_of_move(record, stats=dict(pause_us=200_000, cancelled_pause_us=[], **values))
 
 
 def read_in_the_pause(record, source, destination):
     tell(record, verify_full=True)
-    account(record, pause=dict(source={"read_all": source}, destination={"read_all": destination}))
+    stats(record, pause=dict(source={"read_all": source}, destination={"read_all": destination}))
 
 
 def commit_slowly(record, at):
@@ -317,7 +319,7 @@ def skip_the_check(record, struck):
 
 def report_a_restore(record, host):
     events = last(record, "events").reply
-    events.append(dict(events[0], unix_ms=41_000, text=f"on {host}, from its paused copy"))
+    events.append(dict(events[0], unix_ms=41_000, text=f"on {host}, from its paused instance"))
     events[0].update(unix_ms=44_000, text="on r2-h2, because r2-h1 is off")
 
 
@@ -344,9 +346,9 @@ DOCTORINGS = {
     "listed as committed too soon": (47, lambda r: list_before_the_commit(r, "")),
     "moved again before its commit": (47, move_again_too_soon),
     "full verification at one end": (48, lambda r: read_in_the_pause(r, True, False)),
-    "a change left unread": (48, lambda r: account(r, pause=dict(pages_wrongly_unread=1))),
+    "a change left unread": (48, lambda r: stats(r, pause=dict(pages_wrongly_unread=1))),
     "check skipped for nothing": (49, lambda r: skip_the_check(r, "r1-h2")),
-    "a missing base": (18, lambda r: account(r, pages=dict(lacked_bases=1))),
+    "a missing base": (18, lambda r: stats(r, pages=dict(lacked_bases=1))),
     "other memory": (1, lambda r: change(line(r, 2), sha256="other")),
     "other device state": (1, lambda r: change(line(r, 2), writes=49)),
     "failed proof": (1, lambda r: r.proofs.append((GUEST, 61, False))),
@@ -363,7 +365,7 @@ DOCTORINGS = {
     "long pause": (8, stall),
     "aborted but moved": (9, lambda r: tell_of_move(r, outcome="ABORTED", handed_over_unix_ms=0)),
     "undone for no loss": (46, lambda r: tell_of_move(r, outcome="ABORTED")),
-    "paused copy not used": (46, lambda r: (undo_the_handover(r), reboot_elsewhere(r))),
+    "paused instance not used": (46, lambda r: (undo_the_handover(r), reboot_elsewhere(r))),
     "goes back while it runs": (5, lambda r: (undo_the_handover(r), r.faults.clear())),
     "goes back changed": (13, lambda r: (undo_the_handover(r), change(line(r, 3), writes=51))),
     "goes back in silence": (11, lambda r: (undo_the_handover(r), r.calls[-1].reply.clear())),
@@ -443,12 +445,12 @@ DOCTORINGS = {
     "refused in company": (37, lambda r: refuse(r, *OVERRUNS, 107, 116, 147, beside=116.5)),
     "refused on a trial that did not overrun": (37, refuse_on_a_crash),
     "restored over a disk": (38, give_a_disk),
-    "astray in silence": (39, lambda r: (split(r), r.racks.pop("r2-h3"))),
-    "astray for good": (39, stay_astray),
+    "off-rack in silence": (39, lambda r: (split(r), r.racks.pop("r2-h3"))),
+    "off-rack for good": (39, stay_off_rack),
     "committed to a dead copy": (40, lambda r: r.dead_copies.append((GUEST, "r2-h1", 12, True))),
     "committed after an overrun": (41, lambda r: r.late_answers.append((GUEST, 15.01, 15.6))),
-    "slowed in silence": (42, lambda r: slow(r, (13, 100, 0.5), (15, 100, 0))),
-    "slowed for good": (42, lambda r: slow(r, (46, 300, 0.5))),
+    "throttled in silence": (42, lambda r: slow(r, (13, 100, 0.5), (15, 100, 0))),
+    "throttled for good": (42, lambda r: slow(r, (46, 300, 0.5))),
     "cordon lifts itself": (43, lift_a_cordon),
     "order not logged": (44, lambda r: tell(r, started_by="alice")),
     "dry run cordons": (45, lambda r: r.dry_runs.append([8, {"cordons": []}, {"cordons": ["r1"]}])),
@@ -461,21 +463,23 @@ ALLOWED = {
     "committed after a slow sync": lambda r: commit_slowly(r, 16.2),
     "listed as uncommitted": lambda r: list_before_the_commit(r, "r1-h1"),
     "full verification": lambda r: read_in_the_pause(r, True, True),
-    "no check by a source that is away": lambda r: skip_the_check(r, "r1-h1"),
+    "no check by a source that is unreachable": lambda r: skip_the_check(r, "r1-h1"),
     "nothing changed": lambda r: None,
-    "restored from the paused copy": undo_the_handover,
+    "restored from the paused instance": undo_the_handover,
     "reboot after a prune": lambda r: (reboot(r), call(r, "image prune", 30, GUEST)),
     "batch never kept": lambda r: lose_in_flight(r, 1),
-    "no room for a copy in the rack": lambda r: (send_astray(r), r.racks.pop("r2-h3")),
-    "two hosts away at once": lambda r: (split_after_losses(r, 45), send_astray(r)),
+    "no room for a copy in the rack": lambda r: (send_off_rack(r), r.racks.pop("r2-h3")),
+    "two hosts away at once": lambda r: (split_after_losses(r, 45), send_off_rack(r)),
     "a count that says it is short": lambda r: hide_a_resend(r, ["r2"], "r1-h1", "r2-h1", "r2-h2"),
     "a status that says it may be old": lambda r: ask_status(r, unconfirmed=True),
     "a lost copy in its guest's cordon": lambda r: copy_in_a_cordon(r, "r2-h1", "r2-h3"),
     "a copy that crosses to empty a host": lambda r: copy_across(r, "r1-h2"),
-    "a pause called off": lambda r: call_off(r, 1, 1),
+    "a pause cancelled": lambda r: call_off(r, 1, 1),
     "a refusal on a lasting prediction": lambda r: refuse_on_a_prediction(r, 301),
     "a refusal on evidence": lambda r: refuse(r, *OVERRUNS, 107, 116, 147),
-    "slowed, with a reason": lambda r: slow(r, (13, 100, 0.5), slowed=0.5, slowed_reason="writes"),
+    "throttled, with a reason": lambda r: slow(
+        r, (13, 100, 0.5), throttled=0.5, throttle_reason="writes"
+    ),
     "exactly the cap": lambda r: send(r, "out", 12, 1_000_000),
     "another tenant's page": lambda r: r.batches.append(Batch(13, "r2-h1", 7, 0, 9, ["a"], True)),
 }

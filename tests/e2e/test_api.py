@@ -47,7 +47,7 @@ def test_every_route_answers_as_the_openapi_file_says(lab):
             jsonschema.validate(body, OPENAPI | operation["requestBody"]["content"][kind]["schema"])
         return json.loads(reply.body)
 
-    call("PUT /v1/groups/{name}", {"most_moving": 1}, name="web")
+    call("PUT /v1/groups/{name}", {"max_moving": 1}, name="web")
     call("PUT /v1/racks/{rack}/cap", {"cap_bits_per_second": 50_000_000}, rack="r02")
     request = {"places": ["r01"], "max_pause_us": 60_000_000}
     assert len(call("POST /v1/plans", request)["moves"]) == 2

@@ -142,8 +142,8 @@ def test_hosts_cordons_groups_and_a_racks_own_cap(lab):
         assert lab.gangway("vm", "create", grouped).stdout == "6 guests running.\n"
         assert [line["event"] for name in guests for line in lab.log(name)] == ["start"] * 12
 
-    lab.gangway("group", "set", "web", "--separate-hosts", "--most-moving", "1")
-    assert ask(lab, "group", "list") == [{"name": "web", "separate_hosts": True, "most_moving": 1}]
+    lab.gangway("group", "set", "web", "--separate-hosts", "--max-moving", "1")
+    assert ask(lab, "group", "list") == [{"name": "web", "separate_hosts": True, "max_moving": 1}]
     # One host is not enough, since a cordoned one may not be its mirror.
     lab.gangway("cordon", "r02-h01", "r02-h02")
     lab.gangway("drain", "r01-h01", "--to", "r02", *PATIENT, status=3)

@@ -78,10 +78,10 @@ def test_power_is_lost_on_any_set_of_hosts_before_the_commit(lab, store):
         lab.gangway("uncordon", rack)
     assert lab.audit()["moves"]["rebooted"] == 0
     events = [line["event"] for line in lab.log(GUEST)]
-    # Twice from the source's paused copy, and twice from the image of an earlier move.
+    # Twice from the source's paused instance, and twice from the image of an earlier move.
     assert list(itertools.pairwise(events)).count(("resume", "resume")) == 4
     # When both ends are off, the guest may first be sent back to a source that still seems live.
     events = json.loads(lab.gangway("events", "--limit", 1000, "--json").stdout)
     restores = [event["text"] for event in events if event["kind"] == "restored"]
-    from_images = [text for text in restores if "paused copy" not in text]
+    from_images = [text for text in restores if "paused instance" not in text]
     assert len(from_images) >= 2 and 2 <= len(restores) - len(from_images) <= 4

@@ -85,7 +85,7 @@ def test_pages_outlive_their_only_holder(lab):
     pages = lab.audit()["pages"]
     assert (pages["duplicates"], pages["resent"]) == (0, 0)
     crossed = [
-        move["account"]["pages"]["crossed"]
+        move["stats"]["pages"]["crossed"]
         for move in lab.layout.load_drain_reports()[0]["moves"]
         if move["guest"].startswith("heir") and move["outcome"] == "COMMITTED"
     ]

@@ -1,6 +1,6 @@
 """What a host's certificate is worth to whoever has stolen it. See docs/security.md.
 
-The hostile host is a real member of its rack, and often its lead. It is handed every id that any
+The hostile host is a real member of its rack, and often its leader. It is handed every id that any
 host is told, since knowing an id must never be a permission.
 """
 
@@ -48,8 +48,8 @@ def start_slow_drain(lab, place="r01"):
 
 def join(lab, name, rack):
     """Becomes one of a rack's hosts, and so hears its view."""
-    [lead] = [each["lead"] for each in ask(lab, "rack", "list") if each["name"] == rack]
-    peer = Peer(lab, name, lead)
+    [leader] = [each["leader"] for each in ask(lab, "rack", "list") if each["name"] == rack]
+    peer = Peer(lab, name, leader)
     peer.call("Join", address="127.0.0.1:1")
     while "RackView" not in peer.heard:
         peer.listen()
@@ -57,20 +57,20 @@ def join(lab, name, rack):
 
 
 def seed_of(gang, domain=""):
-    """As page::Namer makes it."""
+    """As page::Fingerprinter makes it."""
     xxh3 = ctypes.CDLL("libxxhash.so.0").XXH3_64bits_withSeed
     xxh3.restype = ctypes.c_uint64
     text = f"0/{domain}".encode()
     return xxh3(text, ctypes.c_size_t(len(text)), ctypes.c_uint64(gang.secret))
 
 
-def duties_of(lab, host):
-    return Peer(lab, host, "control-1").call("ListDuties", "Duties")[0].guests
+def assignments_of(lab, host):
+    return Peer(lab, host, "control-1").call("ListAssignments", "HostAssignments")[0].guests
 
 
 def image_of(lab, guest):
     """As its holders are told it."""
-    records = duties_of(lab, lab.vms()[guest]["host"])
+    records = assignments_of(lab, lab.vms()[guest]["host"])
     return next(record.image for record in records if record.definition.name == guest)
 
 
@@ -85,8 +85,8 @@ def frames_of(lab, host, image):
     }
 
 
-class HostileLead:
-    """Takes the place of a host's daemon, and its rack's lead. The coordinator is told that just
+class HostileLeader:
+    """Takes the place of a host's daemon, and its rack's leader. The coordinator is told that just
     the hosts in `live` are, and the hosts are told of `gangs`."""
 
     def __init__(self, lab, name, live, gangs=()):
@@ -98,11 +98,11 @@ class HostileLead:
         ledger = Peer(lab, name, "control-1")
 
         def take():
-            term = ledger.call("ContestLead", "Lead", action="CONFIRM")[0].term
+            term = ledger.call("ElectLeader", "Leader", action="CONFIRM")[0].term
             contest = {"action": "TAKE", "term": term, "address": self.listener.address}
-            return ledger.call("ContestLead", "Lead", **contest)[0].record.host == name
+            return ledger.call("ElectLeader", "Leader", **contest)[0].record.host == name
 
-        # The others must have replaced a lead that has just been killed, or they would depose this.
+        # The others must have replaced a leader that has just been killed, or they would depose this.
         rack = name.split("-")[0]
         if len(live) > 1:
             wait_for(
@@ -116,16 +116,16 @@ class HostileLead:
         if method == "Join":
             peer.send("RackView", self._view.SerializeToString())
             self.joined.add(request.address)
-        if method != "Direct":
+        if method != "SyncRack":
             return None
         self.orders += request.orders
         self.reports += 1
         hosts = [{"name": host, "disk_free_bytes": 1 << 40} for host in self.live]
-        return message_types()["RackReport"](settled=True, hosts=hosts)
+        return message_types()["RackReport"](hosts_complete=True, hosts=hosts)
 
 
 def is_led_by_another(listed, rack, host):
-    return listed["name"] == rack and listed["reachable"] and listed["lead"] != host
+    return listed["name"] == rack and listed["reachable"] and listed["leader"] != host
 
 
 @contextlib.contextmanager
@@ -154,7 +154,7 @@ def test_people_cannot_act_as_daemons(lab):
     for name in ("lab", issue(lab, "viewer", "vera")):
         for host in ("r01-h01", "control-1"):
             with pytest.raises(OSError):
-                Peer(lab, name, host).call("ListDuties")
+                Peer(lab, name, host).call("ListAssignments")
 
 
 def test_a_host_cannot_act_as_another_or_as_the_coordinator(lab):
@@ -163,9 +163,11 @@ def test_a_host_cannot_act_as_another_or_as_the_coordinator(lab):
     before = lab.vms()["web-0001"]
     thief = thief_in(lab, "r01")
     ledger = Peer(lab, thief, "control-1")
-    [guest] = Peer(lab, before["host"], "control-1").call("ListDuties", "Duties")[0].guests
+    [guest] = (
+        Peer(lab, before["host"], "control-1").call("ListAssignments", "HostAssignments")[0].guests
+    )
 
-    assert not ledger.call("ListDuties", "Duties")[0].guests
+    assert not ledger.call("ListAssignments", "HostAssignments")[0].guests
     with denied():
         ledger.call("RegisterHost", host={"name": before["host"], "rack": "r01", "boot_id": "new"})
     with denied():
@@ -180,7 +182,15 @@ def test_a_host_cannot_act_as_another_or_as_the_coordinator(lab):
             ledger.call("ChangeGuest", guest="web-0001", **change)
 
     source = Peer(lab, thief, before["host"])
-    for method in ("Direct", "Survey", "Tally", "MoveOrder", "Reconcile", "RackView", "Pull"):
+    for method in (
+        "SyncRack",
+        "Survey",
+        "CountResends",
+        "MoveOrder",
+        "Reconcile",
+        "RackView",
+        "Pull",
+    ):
         with denied():
             source.call(method)
     with denied():
@@ -193,15 +203,15 @@ def test_a_host_cannot_act_as_another_or_as_the_coordinator(lab):
 def test_a_source_that_leads_its_rack_opens_only_the_move_that_was_ordered(lab):
     up(lab, vms(count=1, **STILL), vms("other", count=1, rack="r03", **STILL))
     source = lab.vms()["web-0001"]["host"]
-    lead = HostileLead(lab, source, live=["r01-h01", "r01-h02"])
-    wait_for(lambda: lead.reports)
+    leader = HostileLeader(lab, source, live=["r01-h01", "r01-h02"])
+    wait_for(lambda: leader.reports)
     ask(lab, "drain", "r01", "--to", "r02", "--max-pause", "60s", "--detach")
-    order = wait_for(lambda: lead.orders)[0]
+    order = wait_for(lambda: leader.orders)[0]
     keys = ("id", "gang", "destination", "term", "max_pause_us", "signature")
     ordered = {key: getattr(order, key) for key in keys}
 
     def opens(host, **changes):
-        [guest] = duties_of(lab, host)
+        [guest] = assignments_of(lab, host)
         move = ordered | changes | {"instance": guest.instance}
         change = {"guest": guest.definition.name, "open": move}
         reply, _ = Peer(lab, host, "control-1").call("ChangeGuest", "GuestReply", **change)
@@ -211,7 +221,7 @@ def test_a_source_that_leads_its_rack_opens_only_the_move_that_was_ordered(lab):
         assert not opens(source, destination=elsewhere)
     assert not opens(source, id=7)
     assert not opens(source, max_pause_us=order.max_pause_us + 1)
-    assert not opens("r03-h01")  # as it would ask, if its own lead passed the order on
+    assert not opens("r03-h01")  # as it would ask, if its own leader passed the order on
     assert opens(source)
 
 
@@ -231,13 +241,15 @@ def test_a_page_is_served_only_to_a_host_that_receives_a_guest_which_may_share_i
         view = member.heard["RackView"]
         question = {"gang": gang, "view": view.id, "shards": range(16)}
         with contextlib.suppress(Refusal):
-            names = Peer(lab, thief, holder).call("Collect", "Collected", **question)[0].lent
+            names = (
+                Peer(lab, thief, holder).call("ListShards", "ShardContents", **question)[0].resident
+            )
             return names and (names[:256], view.gangs[0])
 
     def fetch(caller, guest, domain=""):
         holder = guests[guest]["host"]
         names, terms = wait_for(lambda: collect(holder))
-        request = {"gang": gang, "seed": seed_of(terms, domain), "names": names}
+        request = {"gang": gang, "seed": seed_of(terms, domain), "fingerprints": names}
         return Peer(lab, caller, holder).call("Fetch", "Fetched", **request)[0].which
 
     # The destination may. That shows that the requests are good ones.
@@ -250,7 +262,7 @@ def test_a_page_is_served_only_to_a_host_that_receives_a_guest_which_may_share_i
             fetch(caller, "shop-0001")
 
 
-def test_no_id_opens_an_image_and_no_lead_reopens_a_drain(lab):
+def test_no_id_opens_an_image_and_no_leader_reopens_a_drain(lab):
     up(lab, vms(count=1, memory="2MiB", **BANK))
     source = lab.vms()["web-0001"]["host"]
     lab.drain("r01", "--to", "r02")
@@ -262,9 +274,9 @@ def test_no_id_opens_an_image_and_no_lead_reopens_a_drain(lab):
     for extent in frames:  # the requests are good ones
         assert Peer(lab, mirror, writer).call("GetFrame", extent=extent, **ids)[1]
 
-    old_drain = {"id": image.gang, "name_bytes": 8, "dedup": "HOST", "copies": 3}
-    lead = HostileLead(lab, neighbour, live=[neighbour, writer, mirror], gangs=[old_drain])
-    wait_for(lambda: len(lead.joined) == 2)
+    old_drain = {"id": image.gang, "fingerprint_bytes": 8, "dedup": "HOST", "copies": 3}
+    leader = HostileLeader(lab, neighbour, live=[neighbour, writer, mirror], gangs=[old_drain])
+    wait_for(lambda: len(leader.joined) == 2)
     for holder in image.hosts:
         for thief in (neighbour, source):
             peer = Peer(lab, thief, holder)
@@ -273,7 +285,7 @@ def test_no_id_opens_an_image_and_no_lead_reopens_a_drain(lab):
                     peer.call("GetFrame", extent=extent, **ids)
             with denied():
                 peer.call("ReadImage", image=image, pages=1)
-        for method in ("ListCrossings", "Collect", "Fetch"):
+        for method in ("ListCoreTransfers", "ListShards", "Fetch"):
 
             def is_denied():  # once the holder has heard from the ledger that the drain is over
                 try:
@@ -290,7 +302,7 @@ def test_a_destination_that_has_taken_a_guest_over_cannot_read_its_previous_imag
     lab.drain("r01", "--to", "r02")
     ask(lab, "drain", "r02", "--to", "r03", "--cap", "2Mbps", "--max-pause", "60s", "--detach")
     destination = wait_for(lambda: lab.vms()["web-0001"]["destination"])
-    [guest] = duties_of(lab, destination)
+    [guest] = assignments_of(lab, destination)
     previous, gang = guest.image, guest.move.gang
     readers = [Peer(lab, destination, holder) for holder in previous.hosts]
 
@@ -309,18 +321,18 @@ def test_a_destination_that_has_taken_a_guest_over_cannot_read_its_previous_imag
             reader.call("GetFrame", extent=previous.manifest, **ids)
 
 
-def test_a_lead_gets_no_copy_of_an_image_by_hiding_its_holder(lab):
+def test_a_leader_gets_no_copy_of_an_image_by_hiding_its_holder(lab):
     up(lab, vms(count=1, memory="2MiB", **BANK))
     lab.drain("r01", "--to", "r02")
     writer, mirror = image_of(lab, "web-0001").hosts
     [neighbour] = {"r02-h01", "r02-h02", "r02-h03"} - {writer, mirror}
-    lead = HostileLead(lab, neighbour, live=[neighbour, writer])
+    leader = HostileLeader(lab, neighbour, live=[neighbour, writer])
     wait_for(lambda: any(h["name"] == mirror and not h["live"] for h in ask(lab, "host", "list")))
     time.sleep(4)  # a holder that is really away is replaced after one
-    assert not duties_of(lab, neighbour)
+    assert not assignments_of(lab, neighbour)
     lab.command("strike", "kill", mirror)
-    wait_for(lambda: duties_of(lab, neighbour))
-    lead.listener.close()
+    wait_for(lambda: assignments_of(lab, neighbour))
+    leader.listener.close()
 
 
 def test_neither_holder_overwrites_the_others_copy_while_their_drain_is_open(lab):
@@ -397,7 +409,9 @@ def test_a_hostile_host_cannot_exhaust_a_daemons_memory(lab):
         peer.send("RackView", b"\x1a\x00" * (15 * MIB))  # empty hosts
 
     def waiting_calls(peer):
-        body = message_types()["Fetch"](gang="unheard-of", names=range(100_000)).SerializeToString()
+        body = message_types()["Fetch"](
+            gang="unheard-of", fingerprints=range(100_000)
+        ).SerializeToString()
         for _ in range(40):
             peer.send("Fetch", body)
 

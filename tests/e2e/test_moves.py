@@ -63,7 +63,7 @@ def test_a_process_that_maps_the_memory_at_the_last_moment_makes_the_pause_read_
             expected = hashlib.sha256(mapping).hexdigest()
     assert lab.log(GUEST)[-1]["sha256"] == expected
     (move,) = json.loads((lab.layout.drain_reports / "0.json").read_text())["moves"]
-    assert "opened" in move["account"]["pause"]["source"]["reason"]
+    assert "opened" in move["stats"]["pause"]["source"]["reason"]
 
 
 def test_a_change_that_a_pause_left_unread_is_reported_and_later_pauses_read_all(lab):
@@ -89,7 +89,7 @@ def test_a_change_that_a_pause_left_unread_is_reported_and_later_pauses_read_all
     )
     assert first["drain"]["moves"]["broken_promises"] == 1
     assert f"BROKEN PROMISE  {GUEST}" in lab.gangway("status").stdout
-    pause = second["moves"][-1]["account"]["pause"]
+    pause = second["moves"][-1]["stats"]["pause"]
     assert "an earlier move" in pause["source"]["reason"]
     assert "an earlier move" in pause["destination"]["reason"]
 

@@ -29,14 +29,14 @@ def proof(lab, guest):
     return read_lines(lab.layout.guest_side_log(guest))[-1]
 
 
-def account(lab, drain):
+def stats(lab, drain):
     report = json.loads((lab.layout.drain_reports / f"{drain}.json").read_text())
     (move,) = (move for move in report["moves"] if move["outcome"] == "COMMITTED")
-    return move["account"]
+    return move["stats"]
 
 
 def found_by_sweep(lab, drain):
-    return int(account(lab, drain)["pages"]["found_by_sweep"])
+    return int(stats(lab, drain)["pages"]["found_by_sweep"])
 
 
 def test_linux_moves_from_a_to_b_to_c_and_survives_an_abort_with_its_connection_open(lab):
@@ -70,7 +70,7 @@ def test_linux_runs_on_from_a_pause_that_is_called_off_and_moves_at_a_later_one(
     assert drain.wait(300) == 0
 
     (move,) = json.loads((lab.layout.drain_reports / "0.json").read_text())["moves"]
-    assert move["account"]["called_off_us"]
+    assert move["stats"]["cancelled_pause_us"]
     pause, resume = lab.log(GUEST)[-2:]
     assert resume["loaded"] and resume["sha256"] == pause["sha256"]
     assert lab.audit()["moves"]["committed"] == 1
@@ -118,7 +118,7 @@ def gate_at_the_next_stop(lab):
 
 
 def assert_arrived_byte_for_byte(lab, read_all):
-    assert account(lab, 0)["pause"]["source"]["read_all"] == read_all
+    assert stats(lab, 0)["pause"]["source"]["read_all"] == read_all
     pause, resume = lab.log(GUEST)[-2:]
     assert resume["loaded"] and resume["sha256"] == pause["sha256"]
     assert lab.audit()["moves"]["committed"] == 1

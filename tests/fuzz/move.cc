@@ -1,5 +1,5 @@
 // What one end of a move may send the other: offers, pulls, pages whole or as deltas, blank
-// stretches, and questions about what has crossed. HostileSource in tests/unit/agent has their
+// chunks, and questions about what has crossed. HostileSource in tests/integration/agent has their
 // order.
 #include <numeric>
 
@@ -14,10 +14,10 @@ namespace gangway::fuzz {
 namespace {
 
 constexpr size_t kPages = 8;
-constexpr size_t kNameBytes = 4;
+constexpr size_t kFingerprintBytes = 4;
 
 // Only its memory matters.
-class StillGuest : public guest::InertGuest {
+class StillGuest : public guest::InertVmm {
  public:
   explicit StillGuest(int version) {
     for (size_t i = 0; i < memory_.size(); ++i) memory_.data()[i] = 1 + i / kPageSize;
@@ -32,9 +32,9 @@ class StillGuest : public guest::InertGuest {
   const Buffer memory_{kPages * kPageSize};
 };
 
-std::shared_ptr<guest::Copy> hashed_copy(int version) {
-  const auto copy = std::make_shared<guest::Copy>(proto::GuestDefinition(), InstanceId{1},
-                                                  std::make_unique<StillGuest>(version), false);
+std::shared_ptr<guest::LocalGuest> hashed_copy(int version) {
+  const auto copy = std::make_shared<guest::LocalGuest>(
+      proto::GuestDefinition(), InstanceId{1}, std::make_unique<StillGuest>(version), false);
   const auto hashes = page::hash_pages(copy->memory());
   for (PageNumber page = 0; page < kPages; ++page) copy->table().set(page, hashes[page]);
   return copy;
@@ -45,16 +45,17 @@ struct Ends {
     std::iota(all.begin(), all.end(), 0);
     offer.pages = all;
     for (const PageNumber page : all)
-      offer.names.push_back(offer.namer(source->table().digest(page)));
+      offer.fingerprints.push_back(offer.fingerprinter(source->table().digest(page)));
     for (uint64_t frame = 0; frame < 3; ++frame)
-      crossings.add({frame, vault::Origin::kCore, dedup::share_names(offer.names)});
+      core_transfers.add(
+          {frame, vault::Origin::kCore, dedup::share_fingerprints(offer.fingerprints)});
   }
-  dedup::CoreTransferLog crossings;
+  dedup::CoreTransferLog core_transfers;
   dedup::IndexList all = dedup::IndexList(kPages);
-  std::shared_ptr<guest::Copy> source = hashed_copy(2);
-  std::shared_ptr<guest::Copy> destination = hashed_copy(1);
+  std::shared_ptr<guest::LocalGuest> source = hashed_copy(2);
+  std::shared_ptr<guest::LocalGuest> destination = hashed_copy(1);
   move::GuestSink sink{destination};
-  transfer::OfferRequest offer{.namer = {1, kNameBytes, ""}};
+  transfer::OfferRequest offer{.fingerprinter = {1, kFingerprintBytes, ""}};
 };
 
 Ends& ends() {
@@ -89,7 +90,7 @@ void check_as_patches(const dedup::VerifiedPages& pages) {
   const Buffer read(pages.bytes.size());
   run([&]() -> Task<> {
     GANGWAY_CHECK(
-        !co_await attempt(vault::read_pages(locations, read.span(), frames, Priority::kNormal)));
+        !co_await try_await(vault::read_pages(locations, read.span(), frames, Priority::kNormal)));
   });
   GANGWAY_CHECK(std::ranges::equal(read.span(), pages.bytes.span()));
 }
@@ -99,7 +100,8 @@ void check_as_patches(const dedup::VerifiedPages& pages) {
 std::vector<std::string> seeds() {
   proto::Offer offer;
   transfer::write_runs(ends().all, *offer.mutable_pages());
-  offer.set_names(transfer::write_names(ends().offer.names, kNameBytes));
+  offer.set_fingerprints(
+      transfer::write_fingerprints(ends().offer.fingerprints, kFingerprintBytes));
   const auto pull =
       transfer::encode_pull(ends().sink, ends().offer, ends().all, /*allow_deltas=*/true);
   const auto pulled = transfer::encode_pages(*move::as_source(ends().source), ends().all, pull.body,
@@ -107,10 +109,10 @@ std::vector<std::string> seeds() {
                                              /*no_delta=*/{0, 1}, {})
                           .reply;
   proto::BeginMove begin;
-  begin.set_blank(transfer::write_bitmap({0}));
-  proto::Landed landed;
-  landed.set_which(transfer::write_bitmap(ends().all));
-  proto::ListCrossings list;
+  begin.set_zero_chunks(transfer::write_bitmap({0}));
+  proto::PullAck ack;
+  ack.set_which(transfer::write_bitmap(ends().all));
+  proto::ListCoreTransfers list;
   list.set_parts(2);
   list.set_cursor(1);
   list.add_only(2);
@@ -118,7 +120,7 @@ std::vector<std::string> seeds() {
           input_of('p', pull.body, pull.payload),
           input_of('r', pulled.body, pulled.payload),
           input_of('b', begin, {}),
-          input_of('l', landed, {}),
+          input_of('l', ack, {}),
           input_of('c', list, {})};
 }
 
@@ -129,7 +131,8 @@ void try_input(Bytes input) {
   if (proto::Offer offer; input[0] == 'o' && offer.ParseFromString(body)) {
     const auto pages = transfer::read_runs(offer.pages(), kPages, transfer::kMaxPagesInOffer);
     for (const PageNumber page : pages) GANGWAY_CHECK(page < kPages);
-    transfer::read_names(offer.names(), kNameBytes, pages.size(), ends().offer.namer);
+    transfer::read_fingerprints(offer.fingerprints(), kFingerprintBytes, pages.size(),
+                                ends().offer.fingerprinter);
   }
   if (proto::Pull pull; input[0] == 'p' && pull.ParseFromString(body)) {
     transfer::encode_pages(*move::as_source(ends().source), ends().all, pull, payload.span(), {},
@@ -147,15 +150,14 @@ void try_input(Bytes input) {
     }
   }
   if (proto::BeginMove begin; input[0] == 'b' && begin.ParseFromString(body)) {
-    guest::Copy& copy = *ends().destination;
-    run([&] { return copy.fault_in(transfer::read_bitmap(begin.blank(), copy.stretches())); });
+    guest::LocalGuest& copy = *ends().destination;
+    run([&] { return copy.prefault(transfer::read_bitmap(begin.zero_chunks(), copy.chunks())); });
   }
-  if (proto::Landed landed; input[0] == 'l' && landed.ParseFromString(body)) {
-    for (const uint32_t i : transfer::read_bitmap(landed.which(), kPages))
-      GANGWAY_CHECK(i < kPages);
+  if (proto::PullAck ack; input[0] == 'l' && ack.ParseFromString(body)) {
+    for (const uint32_t i : transfer::read_bitmap(ack.which(), kPages)) GANGWAY_CHECK(i < kPages);
   }
-  if (proto::ListCrossings list; input[0] == 'c' && list.ParseFromString(body)) {
-    GANGWAY_CHECK(ends().crossings.list(list).cursor() == 0);
+  if (proto::ListCoreTransfers list; input[0] == 'c' && list.ParseFromString(body)) {
+    GANGWAY_CHECK(ends().core_transfers.list(list).cursor() == 0);
   }
 }
 

@@ -15,7 +15,7 @@ using vault::Frame;
 using vault::Kind;
 
 const vault::LogKey kLog{7, vault::Cipher::fastest(std::string(vault::Cipher::kKeySize, 'k'))};
-constexpr uint64_t kMostPages = 1024;  // a larger image is only slower
+constexpr uint64_t kMaxPages = 1024;  // a larger image is only slower
 const Extent kManifest = Extent::at(0, vault::kBlockSize);
 const Extent kMap = Extent::at(vault::kBlockSize, vault::kBlockSize);
 const Extent kPages = Extent::at(2 * vault::kBlockSize, vault::kBlockSize);
@@ -44,7 +44,7 @@ std::vector<std::string> seeds() {
                            vault::Patch{vault::Location::in(kPatches, 0), 0b10}};
   const Buffer patches = vault::write_patches(stacked, plain.span());
   const Buffer pages = page::compress(plain, page::Effort::kCore);
-  const Frame frame = Frame::make(kLog, {.names = {1, 2}}, pages.span(), 2 * kPageSize);
+  const Frame frame = Frame::make(kLog, {.fingerprints = {1, 2}}, pages.span(), 2 * kPageSize);
   return {std::string(as_text(frame.bytes().span())),
           fmt::format("{1}{0}{2}{0}{3}{0}{4}", kEndOfPart, manifest.SerializeAsString(),
                       as_text(map), as_text(patches.span()), as_text(pages.span()))};
@@ -62,10 +62,10 @@ void try_input(Bytes input) {
   const std::string pages = parts.ConsumeRemainingBytesAsString();
   const auto frames = [&](Extent extent) -> Task<Frame> {
     if (extent == kPages)
-      co_return Frame::make(kLog, {.names = {1, 2}}, as_bytes(pages), 2 * kPageSize);
+      co_return Frame::make(kLog, {.fingerprints = {1, 2}}, as_bytes(pages), 2 * kPageSize);
     if (extent >= kPatches) {
-      co_return Frame::make(kLog, {.kind = Kind::kPatches, .names = {1, 2}}, as_bytes(patches),
-                            patches.size());
+      co_return Frame::make(kLog, {.kind = Kind::kPatches, .fingerprints = {1, 2}},
+                            as_bytes(patches), patches.size());
     }
     const std::string& plain = extent == kManifest ? manifest : map;
     co_return Frame::make(kLog, {.kind = extent == kManifest ? Kind::kManifest : Kind::kMap},
@@ -74,7 +74,7 @@ void try_input(Bytes input) {
   run([&]() -> Task<> {
     proto::Image record;
     record.set_manifest(kManifest.bits);
-    record.set_memory_bytes(kMostPages * kPageSize);
+    record.set_memory_bytes(kMaxPages * kPageSize);
     const vault::Image image = co_await vault::Image::open(record, frames);
     const Buffer memory(image.pages() * kPageSize);
     co_await image.read(0, memory.span());

@@ -59,7 +59,7 @@ void try_input(Bytes input) {
   auto hostile = stream(ends[0], net::TlsStream::Side::kClient);
   auto ours = stream(ends[1], net::TlsStream::Side::kServer);
   run([&]() -> Task<> {
-    Group both;
+    TaskGroup both;
     both.start(hostile->handshake());
     both.start(ours->handshake());
     co_await both.join();
@@ -67,10 +67,10 @@ void try_input(Bytes input) {
     connection->start();
     both.start([&]() -> Task<> { co_await connection->call<proto::GuestReply>(proto::Done()); });
     hostile->write(input);
-    co_await attempt(hostile->drain());
+    co_await try_await(hostile->drain());
     shutdown(ends[0], SHUT_WR);
     co_await connection->watch();
-    co_await attempt(both.join());
+    co_await try_await(both.join());
   });
 }
 

@@ -104,8 +104,8 @@ def test_an_uncommitted_move_may_end_at_its_source_or_if_that_is_lost_too_in_a_r
         ([*MOVED, *ONWARD], [power_off(FIRST, 20)], "is reported aborted"),
         ([*MOVED, BACK], [], "two places"),
         ([*MOVED, BACK | {"writes": 51}], [power_off(FIRST, 5)], "with writes 50"),
-        ([*MOVED, ANEW], [power_off(FIRST, 5)], "had its paused copy"),
-        ([START, PAUSE, ANEW], [power_off(FIRST, 5)], "had its paused copy"),
+        ([*MOVED, ANEW], [power_off(FIRST, 5)], "had its paused instance"),
+        ([START, PAUSE, ANEW], [power_off(FIRST, 5)], "had its paused instance"),
         ([START, PAUSE, ANEW], [], "had kept its power"),
     ],
 )

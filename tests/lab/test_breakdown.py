@@ -23,7 +23,7 @@ def test_bytes_and_seconds_are_divided_by_cause():
     events = [{"event": "command", "ns": 0, "cap": 8 * RATE}, {"event": "returned", "ns": 6 * S}]
     record = Record(DEMO, events, {})
     pages = {"page_bytes": "3200", "offer_bytes": "100", "wire_bytes": "3600"}
-    move = {"source": "r01-h01", "destination": "r02-h01", "account": {"pages": pages}}
+    move = {"source": "r01-h01", "destination": "r02-h01", "stats": {"pages": pages}}
     record.drains = [{"moves": [move]}]
     forward, back = series(0, 1, 0.5, 1, 1, 0.25), series(0, 0.125, 0, 0, 0, 0)
     uplinks = {("r01", "out"): forward, ("r01", "in"): back, ("r02", "in"): forward}

@@ -29,7 +29,7 @@ def test_a_mount_that_outlives_a_loss_of_power_cannot_write_to_the_disk(tmp_path
         disk.recover()
         save(files.data_dir / "epochs", "new")
         save(files.data_dir / "other", "new")
-        linux.unmount(files.data_dir)  # in good order, so that no journal mends the damage
+        linux.unmount(files.data_dir)  # in good order, so that no journal repairs the damage
         os.close(old_mount)
         linux.tool("mount", "-o", "loop,ro", files.disk_image, files.data_dir)
         found = {file.name: file.read_text() for file in files.data_dir.iterdir()}

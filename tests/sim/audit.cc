@@ -32,7 +32,7 @@ bool has_garbage(const Machine& machine, const Path& log) {
   for (const auto& [name, record] : the_store().all<GuestRecord>("guests")) {
     const proto::Image& image = record.image();
     if (log.stem() == fmt::format("{}.{:016x}", image.gang(), image.log()) &&
-        std::ranges::count(ledger::parties(record), machine.name) != 0 &&
+        std::ranges::count(ledger::hosts_named_by(record), machine.name) != 0 &&
         !saved_image(machine, image, &needed)) {
       return false;
     }
@@ -59,7 +59,7 @@ auto& switched_off = *new std::set<std::string>;  // racks that have been called
 
 void check_placement(const GuestRecord& after) {
   const std::string& name = after.definition().name();
-  for (const std::string& host : ledger::parties(after)) {
+  for (const std::string& host : ledger::hosts_named_by(after)) {
     require(!switched_off.contains(machine_named(host).rack),
             "promise 4: {} needs {}, which was called safe to switch off", name, host);
   }
@@ -72,7 +72,7 @@ void check_placement(const GuestRecord& after) {
     moving += other.has_move() || other.has_uncommitted();
     require(other.owner() != after.owner(), "{} and {} share a host", name, other_name);
   }
-  require(moving <= group->second.most_moving(), "{} guests of a group move at once", moving);
+  require(moving <= group->second.max_moving(), "{} guests of a group move at once", moving);
 }
 
 bool is_same(const proto::Image& one, const proto::Image& other) {
@@ -93,7 +93,7 @@ void check_new_copies(const GuestRecord& before, const proto::Image& image,
   for (const std::string& host : image.hosts()) {
     if (is_same(image, old) && has(old.hosts(), host)) continue;
     check_copy(before.definition().name(), host, image, state);
-    if (!before.has_uncommitted()) note("a copy of an image was made again");
+    if (!before.has_uncommitted()) note("a replica of an image was made again");
     if (before.has_uncommitted() && has(old.wanted(), host)) note("an image was saved by repair");
   }
 }
@@ -122,7 +122,7 @@ void check_end_of_move(const GuestRecord& before, const GuestRecord& after) {
   if (after.instance() == before.uncommitted().source_instance()) return;
   if (tenant.lost) {
     require(!tenant.has_paused_copy() || tenant.writes_to_disk,
-            "promise 3: {} is not restored from its paused copy", name);
+            "promise 3: {} is not restored from its paused instance", name);
     note("a move lost both its copies before its commit");
   } else {
     require(machine_named(before.owner()).disk_damaged,
@@ -156,20 +156,20 @@ void check_guest(const GuestRecord& before, const GuestRecord& after) {
 void check_move(const std::string& before, const MoveRecord& after) {
   require((after.outcome() == MoveRecord::COMMITTED) == kept_its_image[after.id()],
           "promise 4: the outcome of a move of {} is not what became of its image", after.guest());
-  if (after.account().called_off_us_size() > 0) note("a pause was called off");
-  const proto::PauseAccount& pause = after.account().pause();
+  if (after.stats().cancelled_pause_us_size() > 0) note("a pause was cancelled");
+  const proto::PauseStats& pause = after.stats().pause();
   require(pause.pages_wrongly_unread() == 0, "promise 1: {} had unread changes", after.guest());
   if (after.outcome() == MoveRecord::COMMITTED && pause.has_source()) {
     note(pause.source().read_all() ? "a pause read all memory"
                                    : "a pause read only what was written");
   }
-  if (after.account().pages().found_by_sweep() > 0) note("the sweep found a missed write");
-  if (after.account().pages().crossed_as_delta() > 0) note("a page crossed as a delta");
-  if (after.account().pages().own_bases() > 0) note("a base was in the same guest");
-  if (after.account().pages().shared_bases() > 0) note("a base was in another guest");
-  if (after.account().pages().lacked_bases() > 0) note("a base was missing or wrong");
-  if (after.account().pages().offers_repeated() > 0) note("an offer was repeated with all names");
-  if (after.account().pages().lost_in_flight() > 0) note("pages were lost in flight");
+  if (after.stats().pages().found_by_sweep() > 0) note("the sweep found a missed write");
+  if (after.stats().pages().crossed_as_delta() > 0) note("a page crossed as a delta");
+  if (after.stats().pages().own_bases() > 0) note("a base was in the same guest");
+  if (after.stats().pages().shared_bases() > 0) note("a base was in another guest");
+  if (after.stats().pages().lacked_bases() > 0) note("a base was missing or wrong");
+  if (after.stats().pages().offers_repeated() > 0) note("an offer was repeated with all names");
+  if (after.stats().pages().lost_in_flight() > 0) note("pages were lost in flight");
   if (after.outcome() == MoveRecord::COMMITTED && after.source_check() != MoveRecord::CHECKED) {
     const int64_t opened_ms = after.opened_unix_ms();
     const Time opened(opened_ms * 1ms - std::chrono::years(50));  // as in fakes/clock.cc
@@ -181,7 +181,7 @@ void check_move(const std::string& before, const MoveRecord& after) {
     require(parse<MoveRecord>(before).outcome() == after.outcome(),
             "promise 2: a move of {} has two outcomes", after.guest());
   } else if (after.outcome() == MoveRecord::ABORTED) {
-    note("a move was aborted: " + MoveRecord::Blame_Name(after.blame()));
+    note("a move was aborted: " + MoveRecord::AbortCause_Name(after.abort_cause()));
     if (after.reason().ends_with("before its handover arrived"))
       note("a handover outlived its boot");
   } else {
@@ -220,7 +220,8 @@ std::pair<uint64_t, uint64_t> count_duplicates(
     int64_t time;
     uint64_t gang, tenant;
   };
-  std::map<std::tuple<std::string, uint64_t, std::string>, std::pair<uint64_t, uint64_t>> crossings;
+  std::map<std::tuple<std::string, uint64_t, std::string>, std::pair<uint64_t, uint64_t>>
+      core_transfers;
   for (const Machine& machine : world().machines) {
     if (!std::filesystem::exists(machine.arrivals_log())) continue;
     const std::string log = read_file(machine.arrivals_log());
@@ -235,13 +236,13 @@ std::pair<uint64_t, uint64_t> count_duplicates(
       if (record.kind == 2 && is_excused(machine, Time(record.time * 1ns))) continue;
       for (size_t i = 0; i < digests.size(); i += sizeof(page::Digest)) {
         auto& [arrived, kept] =
-            crossings[{machine.rack, record.tenant, digests.substr(i, sizeof(page::Digest))}];
+            core_transfers[{machine.rack, record.tenant, digests.substr(i, sizeof(page::Digest))}];
         ++(record.kind == 1 ? arrived : kept);
       }
     }
   }
   std::pair<uint64_t, uint64_t> duplicates;
-  for (const auto& [page, count] : crossings) {
+  for (const auto& [page, count] : core_transfers) {
     duplicates.first += count.first - 1;
     duplicates.second += std::max<uint64_t>(count.second, 1) - 1;
   }
@@ -266,9 +267,9 @@ void audit_the_ledger() {
     } else if (key.starts_with("/gangway/moves/")) {
       check_move(before, parse<MoveRecord>(after));
     } else if (key.starts_with("/gangway/leads/") && !before.empty()) {
-      note("a rack's lead was replaced");
+      note("a rack's leader was replaced");
     } else if (key.starts_with("/gangway/challenges/")) {
-      note("a rack's lead was challenged");
+      note("a rack's leader was challenged");
     } else if (key == "/gangway/offices/coordinator" && !before.empty()) {
       note("the coordinator was replaced");
     }
@@ -283,14 +284,14 @@ std::string unfinished_business() {
     if (record.has_move()) return name + " has an open move";
     if (record.has_uncommitted()) return name + " has an uncommitted move";
     if (!record.has_image()) continue;
-    if (record.image().hosts_size() != 2) return name + " has not two copies of its image";
+    if (record.image().hosts_size() != 2) return name + " has not two replicas of its image";
     for (const std::string& host : record.image().hosts()) {
       const Machine& machine = machine_named(host);
       if (machine.powered && saved_image(machine, record.image()) == tenant.image) continue;
       return fmt::format("the image of {} on {} is not whole", name, host);
     }
   }
-  if (live_guest_processes() != tenants().size()) return "a stray copy of a guest is left";
+  if (live_guest_processes() != tenants().size()) return "a stray instance of a guest is left";
   return garbage_in_vaults();
 }
 
@@ -304,7 +305,7 @@ void audit_drained(const api::Drain& drain) {
             "promise 4: the move of {} from a drained rack is not committed", name);
     require(std::ranges::none_of(record.image().hosts(), is_drained) &&
                 std::ranges::none_of(record.uncommitted().previous_image().hosts(), is_drained),
-            "promise 4: a copy of the image of {} is in a drained rack", name);
+            "promise 4: a replica of the image of {} is in a drained rack", name);
   }
 }
 

@@ -14,7 +14,7 @@
 namespace gangway::sim {
 namespace {
 
-constexpr Duration kPatience = 2s;
+constexpr Duration kTimeout = 2s;
 
 auto& coordinators = *new std::map<const Process*, control::Coordinator*>;
 
@@ -22,7 +22,7 @@ Path off_marker(const Machine& machine) { return machine.name + ".off"; }
 
 Task<> run_control_host(Machine& machine, uint64_t default_cap) {
   net::Credentials credentials({});
-  net::Network network(credentials, machine.name, kPatience);
+  net::Network network(credentials, machine.name, kTimeout);
   etcd::Client etcd(credentials, {});
   ledger::Ledger ledger(etcd);
   const ledger::Service service(ledger, network.router());
@@ -34,14 +34,14 @@ Task<> run_control_host(Machine& machine, uint64_t default_cap) {
       {.default_cap = default_cap, .power_probe = {"/bin/sh", "-c", "[ ! -e $0.off ] || exit 2"}});
   coordinators[machine.daemon] = &coordinator;
   network.listen();
-  ledger.replica.start();
+  ledger.cache.start();
   election.start();
   co_await coordinator.run();
 }
 
 Task<> run_guest_host(Machine& machine) {
   net::Credentials credentials({});
-  net::Network network(credentials, machine.name, kPatience);
+  net::Network network(credentials, machine.name, kTimeout);
   agent::Settings settings{.memory_bytes = kHostMemory,
                            .data_dir = machine.data_dir(),
                            .run_dir = machine.run_dir(),
@@ -71,7 +71,7 @@ void pursue(const std::shared_ptr<Errand>& errand) {
   if (std::exchange(errand->with, machine->daemon) == machine->daemon) return;
   world().at(now(), machine->daemon, [=, process = machine->daemon] {
     spawn("an order", [=]() -> Task<> {
-      const auto error = co_await attempt(errand->order(*coordinators.at(process)));
+      const auto error = co_await try_await(errand->order(*coordinators.at(process)));
       if (error) spdlog::info("an order failed: {}", error->what());
       errand->done |= !error;
       if (errand->with == process) errand->with = nullptr;
@@ -91,7 +91,7 @@ void start_daemon(Machine& machine, uint64_t default_cap) {
   machine.daemon = new Process(machine);
   world().at(now(), machine.daemon, [&machine, default_cap] {
     spawn("the daemon", [&machine, default_cap]() -> Task<> {
-      const auto error = co_await attempt(
+      const auto error = co_await try_await(
           machine.rack.empty() ? run_control_host(machine, default_cap) : run_guest_host(machine));
       violation(fmt::format("the daemon ended: {}", error ? error->what() : "for no reason"));
     });
@@ -130,15 +130,15 @@ void ask_all_who_think_they_lead(const Order& order) {
         note("a coordinator was asked after it had been replaced");
       }
       spawn("a question",
-            [order, &coordinator]() -> Task<> { co_await attempt(order(coordinator)); });
+            [order, &coordinator]() -> Task<> { co_await try_await(order(coordinator)); });
     });
   }
 }
 
 Machine* coordinator_machine() {
-  const auto offices = the_store().all<proto::CoordinatorRecord>("offices");
-  const auto office = offices.find("coordinator");
-  return office == offices.end() ? nullptr : &machine_named(office->second.name());
+  const auto elections = the_store().all<proto::CoordinatorRecord>("offices");
+  const auto elected = elections.find("coordinator");
+  return elected == elections.end() ? nullptr : &machine_named(elected->second.name());
 }
 
 std::shared_ptr<const bool> give_order(Order order) {

@@ -35,15 +35,15 @@ bool has_spare_host(const Machine& machine) {
   return std::ranges::count(world().machines, machine.rack, &Machine::rack) > 2;
 }
 
-void steer_drains(api::SteerDrain::Action action) {
+void update_drains(api::UpdateDrain::Action action) {
   give_order([action](control::Coordinator& coordinator) -> Task<> {
     const api::DrainList list = control::DrainApi(coordinator).list_drains();
     for (const api::Drain& drain : list.drains()) {
       if (drain.state() > proto::DrainRecord::PAUSED) continue;
-      api::SteerDrain request;
+      api::UpdateDrain request;
       request.set_id(drain.id());
       request.set_action(action);
-      co_await control::DrainApi(coordinator).steer_drain(request, "sim");
+      co_await control::DrainApi(coordinator).update_drain(request, "sim");
     }
   });
 }
@@ -201,7 +201,7 @@ void Faults::strike(Machine& target, int kind) {
       return flip_a_bit_in_an_arriving_guest();
     default:
       say("pause of the drain");
-      steer_drains(api::SteerDrain::PAUSE);
+      update_drains(api::UpdateDrain::PAUSE);
       return undo_after(length, [this] { resume_drains(); });
   }
 }
@@ -239,7 +239,7 @@ void Faults::cut_off(Machine& target, Duration length) {
   }
 }
 
-void Faults::strand_the_coordinator() {
+void Faults::isolate_the_coordinator() {
   Machine& machine = *coordinator_machine();
   machine.lost_racks = {"r1"};
   if (world().one_in(2)) machine.lost_racks = {"r1", "r2", "r3"};
@@ -248,7 +248,7 @@ void Faults::strand_the_coordinator() {
   note("fault: a coordinator without racks");
 }
 
-void Faults::resume_drains() { steer_drains(api::SteerDrain::RESUME); }
+void Faults::resume_drains() { update_drains(api::UpdateDrain::RESUME); }
 
 void Faults::serve_wrong_store() {
   Machine& host = any_machine();

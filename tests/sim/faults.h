@@ -19,7 +19,7 @@ class Faults {
   void resume_drains();
   // The present coordinator's machine loses its way to one rack or to all, but not to the store.
   // This alone is never undone, since another control host can do its work.
-  void strand_the_coordinator();
+  void isolate_the_coordinator();
   // The whole cluster loses power, and one disk comes back empty.
   void blackout();
 

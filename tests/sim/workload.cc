@@ -13,7 +13,7 @@
 namespace gangway::sim {
 namespace {
 
-constexpr Duration kLongestRecovery = 180s;
+constexpr Duration kMaxRecovery = 180s;
 
 void build_cluster(uint64_t cap) {
   for (const char* name : {"c1", "c2", "c3"}) add_machine(name, "");
@@ -26,13 +26,14 @@ void build_cluster(uint64_t cap) {
 }
 
 void await(const std::shared_ptr<const bool>& done, std::string_view what) {
-  require(world().run_until([&] { return *done; }, kLongestRecovery), "no progress: {}", what);
+  require(world().run_until([&] { return *done; }, kMaxRecovery), "no progress: {}", what);
 }
 
 void await_calm() {
-  const Time deadline = now() + kLongestRecovery;
-  for (std::string trouble; !(trouble = unfinished_business()).empty(); world().run_for(500ms)) {
-    require(now() < deadline, "no progress: {}", trouble);
+  const Time deadline = now() + kMaxRecovery;
+  for (std::string last_error; !(last_error = unfinished_business()).empty();
+       world().run_for(500ms)) {
+    require(now() < deadline, "no progress: {}", last_error);
   }
 }
 
@@ -59,7 +60,7 @@ void create_guests(bool large) {
           proto::GroupRecord group;
           group.set_name("pair");
           group.set_separate_hosts(true);
-          group.set_most_moving(1);
+          group.set_max_moving(1);
           co_await control::ClusterApi(coordinator).set_group(group, "sim");
           co_await control::GuestApi(coordinator).create_vms(request, "sim");
         }),
@@ -105,11 +106,12 @@ void look_on(const std::shared_ptr<const api::Drain>& drain,
       const api::Drain answer = co_await control::DrainApi(coordinator).watch_drain(watch);
       audit_freshness(answer, asked + watch.wait_ms() * 1ms);
     } else {
-      api::SteerDrain steer;
-      steer.set_id(drain->id());
-      steer.set_action(api::SteerDrain::SET_CAP);
-      steer.set_cap_bits_per_second(drain->cap_bits_per_second());
-      audit_freshness(co_await control::DrainApi(coordinator).steer_drain(steer, "sim"), asked);
+      api::UpdateDrain update_drain;
+      update_drain.set_id(drain->id());
+      update_drain.set_action(api::UpdateDrain::SET_CAP);
+      update_drain.set_cap_bits_per_second(drain->cap_bits_per_second());
+      audit_freshness(co_await control::DrainApi(coordinator).update_drain(update_drain, "sim"),
+                      asked);
     }
   });
 }
@@ -134,7 +136,7 @@ void drain(const std::string& rack, const std::string& to, uint64_t cap, Faults*
     world().run_until([&] { return *done; }, 10s);
     faults->resume_drains();
   }
-  world().run_until([&] { return *done; }, kLongestRecovery);
+  world().run_until([&] { return *done; }, kMaxRecovery);
   require(*done && drain->result() == proto::DrainRecord::DRAINED, "no progress: {}",
           drain->ShortDebugString());
   audit_resends(*drain, began, faults == nullptr);
@@ -158,7 +160,7 @@ void run_workload(uint64_t seed) {
   Faults faults(cap);
   const bool calm = world().one_in(8);
   if (world().one_in(5)) faults.wrong_store.take_backup();
-  if (!calm && world().one_in(10)) faults.strand_the_coordinator();
+  if (!calm && world().one_in(10)) faults.isolate_the_coordinator();
   drain("r1", world().one_in(2) ? "r2" : "", cap, calm ? nullptr : &faults);
   if (world().one_in(3)) drain("r2", "", cap, calm ? nullptr : &faults);
   require(!calm || !world().seen.contains("a move was aborted: FAULT"),

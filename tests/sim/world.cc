@@ -36,12 +36,12 @@ bool World::run_until(const std::function<bool()>& condition, Duration longest) 
 }
 
 void World::run_for(Duration duration) {
-  constexpr uint64_t kMostEventsAtOnce = 1'000'000;
+  constexpr uint64_t kMaxEventsAtOnce = 1'000'000;
   const Time end = time + duration;
   for (uint64_t at_once = 0; !events_.empty() && events_.begin()->first.first <= end;) {
     auto next = events_.extract(events_.begin());
     at_once = next.key().first == time ? at_once + 1 : 0;
-    require(at_once < kMostEventsAtOnce, "a daemon spins without waiting");
+    require(at_once < kMaxEventsAtOnce, "a daemon spins without waiting");
     time = next.key().first;
     run_event(next.mapped().first, std::move(next.mapped().second));
   }

@@ -27,7 +27,7 @@ namespace {
 constexpr int kMemory = 3;
 constexpr int kListener = 4;
 constexpr size_t kPage = 4096;
-constexpr size_t kStretch = 2 << 20;
+constexpr size_t kChunk = 2 << 20;
 
 char** arguments;
 char* memory;
@@ -66,7 +66,7 @@ bool stop_reading() {
   return was_reading;
 }
 
-bool write_and_drop(int advice, size_t step = kStretch / 4) {
+bool write_and_drop(int advice, size_t step = kChunk / 4) {
   for (size_t at = 0; at < size; at += kPage) ++memory[at];
   for (size_t at = 0; at < size; at += step) {
     if (madvise(memory + at, step, advice) != 0) return false;
@@ -81,17 +81,15 @@ const std::map<std::string, std::function<bool()>> kTricks = {
     {"dontneed-all", [] { return write_and_drop(MADV_DONTNEED, size); }},
     {"pageout", [] { return write_and_drop(MADV_PAGEOUT); }},
     {"free", [] { return write_and_drop(MADV_FREE); }},
-    {"remove", [] { return madvise(memory, kStretch, MADV_REMOVE) == 0; }},
+    {"remove", [] { return madvise(memory, kChunk, MADV_REMOVE) == 0; }},
     {"mmap", [] { return write_through(map(kMemory)); }},
     {"second", [] { return ++second[kPage], true; }},
     {"second-and-drop",
-     [] { return ++second[kPage], madvise(second, kStretch / 4, MADV_DONTNEED) == 0; }},
+     [] { return ++second[kPage], madvise(second, kChunk / 4, MADV_DONTNEED) == 0; }},
     {"second-and-unmap", [] { return write_through(second); }},
     {"pwrite", [] { return pwrite(kMemory, "new", 3, kPage) == 3; }},
     {"punch",
-     [] {
-       return fallocate(kMemory, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, 0, kStretch) == 0;
-     }},
+     [] { return fallocate(kMemory, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, 0, kChunk) == 0; }},
     {"reopen",
      [] {
        const int again = open(arguments[1], O_RDWR);

@@ -1,15 +1,15 @@
 #pragma once
 
-#include "guest/guest.h"
+#include "guest/vmm.h"
 
 namespace gangway::guest {
 
 // A guest with no process, for tests to which only its memory and its writes matter.
-class InertGuest : public Guest {
+class InertVmm : public Vmm {
  public:
   void pause() override {}
   void resume() override {}
-  void slow_down(double) override {}
+  void set_throttle(double) override {}
   std::string save_device_state() override { return ""; }
   void load_device_state(std::string_view) override {}
   bool is_alive() override { return true; }

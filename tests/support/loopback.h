@@ -35,11 +35,11 @@ class CapturedLog {
 // A certificate authority, and real TLS networks on a loopback address of their own.
 class Loopback {
  public:
-  static constexpr Duration kPatience = 20s;  // a busy machine must not pass for a dead peer
+  static constexpr Duration kTimeout = 20s;  // a busy machine must not pass for a dead peer
 
   // It is listening already.
-  net::Network& join(const net::Identity& holder, Duration patience = kPatience) {
-    auto& network = forever<net::Network>(credentials(holder), next_address(), patience);
+  net::Network& join(const net::Identity& holder, Duration failure_timeout = kTimeout) {
+    auto& network = forever<net::Network>(credentials(holder), next_address(), failure_timeout);
     network.listen();
     return network;
   }

@@ -24,16 +24,16 @@ class Members : public Loopback {
     return forever<ledger::Client>(network, std::vector{control.address()});
   }
 
-  // Waits for the rack to have a lead.
-  proto::RackReport direct(const std::string& rack, const proto::Direct& request) {
+  // Waits for the rack to have a leader.
+  proto::RackReport sync_rack(const std::string& rack, const proto::SyncRack& request) {
     for (const proto::Gang& gang : request.gangs()) {
       ledger.open_gangs.insert(gang.id());
       ledger.gangs[gang.id()] = gang;
     }
-    run_until([&] { return ledger.leads[rack].term() != 0; });
-    const proto::LeadRecord lead = ledger.leads[rack].record();
-    return result_of(
-        result_of(control.shared(lead.host(), lead.address()))->call<proto::RackReport>(request));
+    run_until([&] { return ledger.leaders[rack].term() != 0; });
+    const proto::LeaderRecord leader = ledger.leaders[rack].record();
+    return result_of(result_of(control.shared(leader.host(), leader.address()))
+                         ->call<proto::RackReport>(request));
   }
 
   net::Network& control = join({"control", net::Identity::Role::kControl});

@@ -17,13 +17,13 @@ MemoryLedger::MemoryLedger(net::Router& router) {
                        });
   };
   route(&MemoryLedger::change);
-  route(&MemoryLedger::account);
-  route(&MemoryLedger::enrol);
+  route(&MemoryLedger::record_stats);
+  route(&MemoryLedger::register_host);
   route(&MemoryLedger::check_in);
-  route(&MemoryLedger::duties);
+  route(&MemoryLedger::assignments);
   route(&MemoryLedger::gang_access);
   route(&MemoryLedger::vault_key);
-  route(&MemoryLedger::contest);
+  route(&MemoryLedger::elect_leader);
 }
 
 void MemoryLedger::write(const std::string& guest, const ledger::Effect& effect) {
@@ -35,7 +35,7 @@ void MemoryLedger::write(const std::string& guest, const ledger::Effect& effect)
 proto::GuestReply MemoryLedger::change(const proto::ChangeGuest& request, const Identity& caller) {
   if (before_change) before_change(request);
   proto::GuestReply reply;
-  const ledger::Circumstances circumstances{
+  const ledger::RequestContext context{
       .caller = caller.name,
       .caller_boot_id = hosts[caller.name].boot_id(),
       .move_decided =
@@ -44,22 +44,22 @@ proto::GuestReply MemoryLedger::change(const proto::ChangeGuest& request, const 
       .caller_rack = caller.rack,
       .rack_key = rack_key(request.hand_over().image().gang(), caller.rack)};
   if (!guests.contains(request.guest())) {
-    if (const auto left = ledger::remains(request, circumstances)) *reply.mutable_record() = *left;
+    if (const auto left = ledger::deleted_record(request, context)) *reply.mutable_record() = *left;
     return reply;
   }
-  const ledger::Effect effect = ledger::apply(guests[request.guest()], request, circumstances);
+  const ledger::Effect effect = ledger::apply(guests[request.guest()], request, context);
   write(request.guest(), effect);
   if (!effect.remove) *reply.mutable_record() = guests[request.guest()];
   return reply;
 }
 
-proto::Done MemoryLedger::account(const proto::AccountForMove& request, const Identity&) {
-  if (moves.contains(request.id())) *moves[request.id()].mutable_account() = request.account();
+proto::Done MemoryLedger::record_stats(const proto::ReportMoveStats& request, const Identity&) {
+  if (moves.contains(request.id())) *moves[request.id()].mutable_stats() = request.stats();
   return {};
 }
 
-proto::Registration MemoryLedger::enrol(const proto::RegisterHost& request,
-                                        const Identity& caller) {
+proto::Registration MemoryLedger::register_host(const proto::RegisterHost& request,
+                                                const Identity& caller) {
   proto::Registration reply;
   *reply.mutable_host() = hosts[caller.name] = request.host();
   return reply;
@@ -71,14 +71,16 @@ proto::Registration MemoryLedger::check_in(const proto::CheckIn&, const Identity
   return reply;
 }
 
-proto::Duties MemoryLedger::duties(const proto::ListDuties&, const Identity& caller) {
-  proto::Duties reply;
+proto::HostAssignments MemoryLedger::assignments(const proto::ListAssignments&,
+                                                 const Identity& caller) {
+  proto::HostAssignments reply;
   for (const auto& [name, guest] : guests) {
-    if (std::ranges::count(ledger::parties(guest), caller.name) != 0) *reply.add_guests() = guest;
+    if (std::ranges::count(ledger::hosts_named_by(guest), caller.name) != 0)
+      *reply.add_guests() = guest;
   }
   for (const auto& [name, host] : hosts) *reply.add_hosts() = host;
   for (const std::string& gang : open_gangs) reply.add_open_gangs(gang);
-  if (alter_duties) alter_duties(reply);
+  if (alter_assignments) alter_assignments(reply);
   return reply;
 }
 
@@ -103,25 +105,27 @@ std::string MemoryLedger::rack_key(const std::string& gang, const std::string& r
 }
 
 proto::VaultKey MemoryLedger::vault_key(const proto::GetVaultKey& request, const Identity& caller) {
-  if (denied_keys.contains(caller.name)) throw Error(Error::kUnknown, "the store is away");
+  if (denied_keys.contains(caller.name)) throw Error(Error::kUnknown, "the store is unreachable");
   proto::VaultKey reply;
   reply.set_rack_key(rack_key(request.gang(), caller.rack));
   return reply;
 }
 
-proto::Lead MemoryLedger::contest(const proto::ContestLead& request, const Identity& caller) {
-  proto::Lead& lead = leads[request.rack().empty() ? caller.rack : request.rack()];
-  if (request.action() == proto::ContestLead::LOOK || request.term() != lead.term()) return lead;
-  if (request.action() == proto::ContestLead::TAKE) {
-    lead.set_term(lead.term() + 1);
-    lead.mutable_record()->set_host(caller.name);
-    lead.mutable_record()->set_address(request.address());
+proto::Leader MemoryLedger::elect_leader(const proto::ElectLeader& request,
+                                         const Identity& caller) {
+  proto::Leader& leader = leaders[request.rack().empty() ? caller.rack : request.rack()];
+  if (request.action() == proto::ElectLeader::LOOK || request.term() != leader.term())
+    return leader;
+  if (request.action() == proto::ElectLeader::TAKE) {
+    leader.set_term(leader.term() + 1);
+    leader.mutable_record()->set_host(caller.name);
+    leader.mutable_record()->set_address(request.address());
   }
-  int64_t& challenge = challenges[caller.rack];
-  const bool challenging = request.action() == proto::ContestLead::CHALLENGE;
-  if (challenging && challenge == 0) challenge = ++last_challenge_;
-  proto::Lead reply = lead;
-  reply.set_challenge(challenging ? challenge : std::exchange(challenge, 0));
+  int64_t& takeover_notice = takeover_notices[caller.rack];
+  const bool challenging = request.action() == proto::ElectLeader::GIVE_NOTICE;
+  if (challenging && takeover_notice == 0) takeover_notice = ++last_takeover_notice_;
+  proto::Leader reply = leader;
+  reply.set_takeover_notice(challenging ? takeover_notice : std::exchange(takeover_notice, 0));
   return reply;
 }
 

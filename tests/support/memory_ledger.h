@@ -20,27 +20,29 @@ class MemoryLedger {
   std::map<std::string, proto::GuestRecord> guests;
   std::map<uint64_t, proto::MoveRecord> moves;
   std::map<std::string, proto::HostRecord> hosts;
-  std::map<std::string, proto::Lead> leads;   // by rack
-  std::map<std::string, int64_t> challenges;  // likewise; 0 if none stands
+  std::map<std::string, proto::Leader> leaders;     // by rack
+  std::map<std::string, int64_t> takeover_notices;  // likewise; 0 if none stands
   std::set<std::string> open_gangs;
   std::map<std::string, proto::Gang> gangs;  // the terms of those
   std::set<std::string> denied_keys;         // to these hosts
 
   // Called before each change is applied. If it throws, so does the call.
   std::function<void(const proto::ChangeGuest&)> before_change;
-  std::function<void(proto::Duties&)> alter_duties;
+  std::function<void(proto::HostAssignments&)> alter_assignments;
 
  private:
   proto::GuestReply change(const proto::ChangeGuest& request, const net::Identity& caller);
-  proto::Done account(const proto::AccountForMove& request, const net::Identity& caller);
-  proto::Registration enrol(const proto::RegisterHost& request, const net::Identity& caller);
+  proto::Done record_stats(const proto::ReportMoveStats& request, const net::Identity& caller);
+  proto::Registration register_host(const proto::RegisterHost& request,
+                                    const net::Identity& caller);
   proto::Registration check_in(const proto::CheckIn& request, const net::Identity& caller);
-  proto::Duties duties(const proto::ListDuties& request, const net::Identity& caller);
+  proto::HostAssignments assignments(const proto::ListAssignments& request,
+                                     const net::Identity& caller);
   proto::GangAccess gang_access(const proto::CheckGang& request, const net::Identity& caller);
   proto::VaultKey vault_key(const proto::GetVaultKey& request, const net::Identity& caller);
-  proto::Lead contest(const proto::ContestLead& request, const net::Identity& caller);
+  proto::Leader elect_leader(const proto::ElectLeader& request, const net::Identity& caller);
 
-  int64_t last_challenge_ = 0;
+  int64_t last_takeover_notice_ = 0;
 };
 
 }  // namespace gangway

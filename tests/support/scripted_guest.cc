@@ -52,7 +52,7 @@ std::string ScriptedGuest::memory_at_pause() {
 }
 
 // The engine's side of a copy.
-class ScriptedProcess : public guest::Guest {
+class ScriptedProcess : public guest::Vmm {
  public:
   ScriptedProcess(ScriptedGuest& guest, const std::string& host, guest::Start how) : guest_(guest) {
     const std::lock_guard lock(guest_.mutex_);
@@ -131,7 +131,7 @@ class ScriptedProcess : public guest::Guest {
     if (copy_->pauses > 0 && guest_.cues.on_return) guest_.cues.on_return();
   }
 
-  void slow_down(double) override {}
+  void set_throttle(double) override {}
 
   std::string save_device_state() override {
     if (guest_.cues.on_save) guest_.cues.on_save();
@@ -161,12 +161,12 @@ class ScriptedProcess : public guest::Guest {
 
 namespace guest {
 
-std::unique_ptr<Guest> start(const Settings& settings, const proto::GuestDefinition& definition,
-                             const Path&, Start how) {
+std::unique_ptr<Vmm> start(const Settings& settings, const proto::GuestDefinition& definition,
+                           const Path&, Start how) {
   return std::make_unique<ScriptedProcess>(*guests().at(definition.name()), settings.host, how);
 }
 
-std::unique_ptr<Guest> adopt(const Settings&, const proto::GuestDefinition&, const Path&) {
+std::unique_ptr<Vmm> adopt(const Settings&, const proto::GuestDefinition&, const Path&) {
   return nullptr;
 }
 

@@ -1,5 +1,5 @@
 // Guests that write only when a test says so. scripted_guest.cc defines the functions of
-// guest/guest.h, so a program that links it starts these in place of real ones.
+// guest/vmm.h, so a program that links it starts these in place of real ones.
 #pragma once
 
 #include <atomic>
@@ -8,11 +8,11 @@
 #include <mutex>
 #include <set>
 
-#include "guest/guest.h"
+#include "guest/vmm.h"
 
 namespace gangway {
 
-// One copy of a guest. Any thread.
+// One instance of a guest. Any thread.
 class ScriptedCopy {
  public:
   enum class State { kPaused, kRunning, kDestroyed };

@@ -45,7 +45,7 @@ struct SimilarGuest {
   }
 
   std::string memory;
-  page::Table table;
+  page::DigestTable table;
   Encoder encoder;
 };
 

@@ -10,8 +10,8 @@ using proto::GuestRecord;
 
 constexpr size_t kMovesAtOnce = 4;
 constexpr double kSamplesPerGuest = 256;
-constexpr uint32_t kMostParts = 64;  // of one of those, when a survey wants more
-constexpr Duration kSlice = 10ms;    // of an uplink's time
+constexpr uint32_t kMaxParts = 64;  // of one of those, when a survey wants more
+constexpr Duration kSlice = 10ms;   // of an uplink's time
 
 bool has(const auto& range, const auto& value) {
   return std::find(range.begin(), range.end(), value) != range.end();
@@ -35,8 +35,9 @@ SimulatedRacks::Host& SimulatedRacks::awake(const std::string& name, const std::
   if (host.ledger) return host;
   host.credentials = std::make_unique<net::Credentials>(
       authority_.issue({name, net::Identity::Role::kHost, host.rack}));
-  host.network = std::make_unique<net::Network>(
-      *host.credentials, address.empty() ? settings_.ip + ":1" : address, settings_.patience);
+  host.network = std::make_unique<net::Network>(*host.credentials,
+                                                address.empty() ? settings_.ip + ":1" : address,
+                                                settings_.failure_timeout);
   host.ledger = std::make_unique<ledger::Client>(*host.network, settings_.control_addresses);
   return host;
 }
@@ -52,9 +53,9 @@ proto::HostRecord SimulatedRacks::record_of(const std::string& host) const {
 }
 
 Task<> SimulatedRacks::add_rack(std::string name, int hosts, uint64_t host_memory) {
-  proto::LeadRecord lead;
-  lead.set_host(name + "-h01");
-  lead.set_address(fmt::format("{}:{}", settings_.ip, settings_.first_port + racks_.size()));
+  proto::LeaderRecord leader;
+  leader.set_host(name + "-h01");
+  leader.set_address(fmt::format("{}:{}", settings_.ip, settings_.first_port + racks_.size()));
   Rack& rack = racks_[name];
   rack.host_memory = host_memory;
   etcd::Transaction transaction;
@@ -63,23 +64,23 @@ Task<> SimulatedRacks::add_rack(std::string name, int hosts, uint64_t host_memor
     hosts_[host].rack = name;
     ledger_.hosts.put(transaction, host, 0, record_of(host));
   }
-  net::Network& network = *awake(lead.host(), lead.address()).network;
-  network.router().on<proto::Direct>(
+  net::Network& network = *awake(leader.host(), leader.address()).network;
+  network.router().on<proto::SyncRack>(
       net::Allow::kControl,
       [this, &rack](auto& request, net::Call& call) -> Task<proto::RackReport> {
-        co_return direct(rack, request, *call.connection);
+        co_return sync_rack(rack, request, *call.connection);
       });
   network.router().on<proto::Survey>(
       net::Allow::kControl, [this, &rack](auto& request, net::Call&) -> Task<proto::SurveyReply> {
         co_return survey(rack, request);
       });
-  network.router().on<proto::Tally>(net::Allow::kControl,
-                                    [this](auto&, net::Call&) -> Task<proto::TallyReply> {
-                                      ++tallies_;
-                                      co_return proto::TallyReply();
-                                    });
+  network.router().on<proto::CountResends>(net::Allow::kControl,
+                                           [this](auto&, net::Call&) -> Task<proto::ResendCount> {
+                                             ++tallies_;
+                                             co_return proto::ResendCount();
+                                           });
   network.listen();
-  ledger_.leads.put(transaction, name, 0, lead);
+  ledger_.leaders.put(transaction, name, 0, leader);
   co_await ledger_.etcd.transact(std::move(transaction), 60s);
 }
 
@@ -109,13 +110,13 @@ Task<> SimulatedRacks::add_guests(std::string rack, int per_host, uint64_t memor
 void SimulatedRacks::confirm_terms(Duration idle, Duration busy) {
   for (auto& [name, rack] : racks_) {
     spawn("confirming a term", [this, &rack, idle, busy]() -> Task<> {
-      proto::ContestLead contest;
-      contest.set_action(proto::ContestLead::CONFIRM);
+      proto::ElectLeader election;
+      election.set_action(proto::ElectLeader::CONFIRM);
       for (Time last = now() - idle * (random_id() % 1000) / 1000;; co_await sleep(busy)) {
-        if (rack.direct.gangs().empty() && now() < last + idle) continue;
+        if (rack.sync_request.gangs().empty() && now() < last + idle) continue;
         last = now();
         try {
-          co_await awake(rack.hosts[0]).ledger->contest_lead(contest);
+          co_await awake(rack.hosts[0]).ledger->elect_leader(election);
         } catch (const Error& error) {
           spdlog::warn("confirming a term: {}", error.what());
         }
@@ -158,10 +159,11 @@ absl::flat_hash_set<placement::Sample>& SimulatedRacks::held_in(Rack& rack) {
   return rack.held;
 }
 
-proto::RackReport SimulatedRacks::direct(Rack& rack, const proto::Direct& request,
-                                         net::Connection& caller) {
-  if (request.term() < rack.direct.term()) throw Error(Error::kConflict, "an old coordinator");
-  rack.direct = request;
+proto::RackReport SimulatedRacks::sync_rack(Rack& rack, const proto::SyncRack& request,
+                                            net::Connection& caller) {
+  if (request.term() < rack.sync_request.term())
+    throw Error(Error::kConflict, "an old coordinator");
+  rack.sync_request = request;
   for (const auto& poke : request.reconcile()) {
     if (!hosts_.at(poke.host()).away) spawn("reconciling", reconcile(poke.host(), poke.guest()));
   }
@@ -169,7 +171,7 @@ proto::RackReport SimulatedRacks::direct(Rack& rack, const proto::Direct& reques
 
   proto::RackReport report;
   report.set_term(1);
-  report.set_settled(true);
+  report.set_hosts_complete(true);
   const int* told = std::any_cast<int>(&caller.session);
   report.set_hosts_unchanged(told != nullptr && *told == rack.health_version);
   caller.session = rack.health_version;
@@ -195,7 +197,7 @@ proto::SurveyReply SimulatedRacks::survey(Rack& rack, const proto::Survey& reque
     const double each = memory_[name] / kPageSize / kSamplesPerGuest;
     for (const placement::Sample sample : samples) {
       for (uint32_t part = 0; part < each / request.one_in(); ++part)
-        guest.add_samples(sample * kMostParts + part);
+        guest.add_samples(sample * kMaxParts + part);
     }
     guest.set_min_pause_us(to_microseconds(min_pauses[name]));
     guest.set_suggested_pause_us(2 * guest.min_pause_us());
@@ -203,15 +205,15 @@ proto::SurveyReply SimulatedRacks::survey(Rack& rack, const proto::Survey& reque
     guest.set_compressed_share(kind_of(name).compressed_share);
   }
   for (const placement::Sample sample : request.wanted()) {
-    if (held_in(rack).contains(sample / kMostParts)) reply.add_held(sample);
+    if (held_in(rack).contains(sample / kMaxParts)) reply.add_held(sample);
   }
   return reply;
 }
 
-// Prefers, as a real lead does, a destination that this rack is not sending to yet.
+// Prefers, as a real leader does, a destination that this rack is not sending to yet.
 void SimulatedRacks::admit(Rack& rack) {
   for (const bool choosy : {true, false}) {
-    for (const auto& order : rack.direct.orders()) {
+    for (const auto& order : rack.sync_request.orders()) {
       if (rack.running.size() >= kMovesAtOnce) return;
       const auto same_way = [&](const auto& move) {
         return move.second == order.destination_rack();
@@ -223,7 +225,7 @@ void SimulatedRacks::admit(Rack& rack) {
       rack.tried.insert(order.id());
       rack.running[order.id()] = order.destination_rack();
       spawn("moving", [this, &rack, order]() -> Task<> {
-        co_await attempt(move(rack, order));
+        co_await try_await(move(rack, order));
         rack.running.erase(order.id());
         admit(rack);
       });
@@ -234,7 +236,7 @@ void SimulatedRacks::admit(Rack& rack) {
 Task<> SimulatedRacks::move(Rack& from, proto::MoveOrder order) {
   Rack& to = racks_.at(order.destination_rack());
   const auto is_ours = [&](const proto::Gang& gang) { return gang.id() == order.gang(); };
-  unexpected_ += std::ranges::none_of(to.direct.gangs(), is_ours);
+  unexpected_ += std::ranges::none_of(to.sync_request.gangs(), is_ours);
   if (hold_orders) held_orders.push_back(order);
   while (hold_orders) co_await sleep(kSlice);
   auto record = co_await change(order.source(), order.guest(), confirm());
@@ -250,14 +252,14 @@ Task<> SimulatedRacks::move(Rack& from, proto::MoveOrder order) {
   record = co_await change(order.source(), order.guest(), request);
   if (!record || record->move().id() != order.id()) co_return;
 
-  const auto cordoned = to.direct.cordoned();  // at the worst, the image is synced at once
-  most_moving_ = std::max(most_moving_, ++moving_);
+  const auto cordoned = to.sync_request.cordoned();  // at the worst, the image is synced at once
+  max_moving_ = std::max(max_moving_, ++moving_);
   co_await transfer(from, to, order);
   --moving_;
-  const auto blame = objection ? objection(order) : std::nullopt;
-  if (blame || hosts_.at(order.source()).away || hosts_.at(order.destination()).away) {
+  const auto abort_cause = objection ? objection(order) : std::nullopt;
+  if (abort_cause || hosts_.at(order.source()).away || hosts_.at(order.destination()).away) {
     request.mutable_abort()->set_id(order.id());
-    request.mutable_abort()->set_blame(blame.value_or(proto::MoveRecord::FAULT));
+    request.mutable_abort()->set_abort_cause(abort_cause.value_or(proto::MoveRecord::FAULT));
     co_await change(order.source(), order.guest(), request);
   } else {
     request.mutable_hand_over()->set_id(order.id());
@@ -283,12 +285,12 @@ Task<> SimulatedRacks::move(Rack& from, proto::MoveOrder order) {
     *report.mutable_synced()->mutable_hosts() = image.wanted();
     co_await change(order.destination(), order.guest(), report);
   }
-  while (hold_accounts) co_await sleep(kSlice);
-  proto::AccountForMove account;
-  account.set_id(order.id());
-  account.mutable_account()->set_rounds(1);
-  account.mutable_account()->mutable_pages()->set_zero(1);
-  co_await awake(order.source()).ledger->account_for(account);
+  while (hold_stats) co_await sleep(kSlice);
+  proto::ReportMoveStats stats;
+  stats.set_id(order.id());
+  stats.mutable_stats()->set_rounds(1);
+  stats.mutable_stats()->mutable_pages()->set_zero(1);
+  co_await awake(order.source()).ledger->send_stats(stats);
 }
 
 Task<> SimulatedRacks::transfer(Rack& from, Rack& to, proto::MoveOrder order) {
@@ -299,12 +301,12 @@ Task<> SimulatedRacks::transfer(Rack& from, Rack& to, proto::MoveOrder order) {
   while (hold_moves) co_await sleep(kSlice);
   while (left > 0) {
     const double bytes =
-        std::min(left, from.direct.cap_bits_per_second() / 8.0 * to_seconds(kSlice));
+        std::min(left, from.sync_request.cap_bits_per_second() / 8.0 * to_seconds(kSlice));
     left -= bytes;
     // An uplink may catch up on a little time, or late timers would count as idleness.
     const auto occupy = [bytes](Time& free, const Rack& rack) {
       free = std::max(free, now() - kSlice) +
-             from_seconds(8 * bytes / rack.direct.cap_bits_per_second());
+             from_seconds(8 * bytes / rack.sync_request.cap_bits_per_second());
       return sleep(free - now());
     };
     co_await occupy(to.in_free, to);
@@ -316,8 +318,8 @@ Task<> SimulatedRacks::transfer(Rack& from, Rack& to, proto::MoveOrder order) {
 
 Task<> SimulatedRacks::reconcile(std::string host, std::string guest) {
   if (guest.empty()) {
-    const proto::Duties duties = co_await awake(host).ledger->duties();
-    for (const auto& duty : duties.guests()) {
+    const proto::HostAssignments assignments = co_await awake(host).ledger->assignments();
+    for (const auto& duty : assignments.guests()) {
       if (duty.state() == GuestRecord::RUNNING && duty.image().wanted().empty()) continue;
       co_await reconcile(host, duty.definition().name());
     }
@@ -328,13 +330,13 @@ Task<> SimulatedRacks::reconcile(std::string host, std::string guest) {
   memory_[guest] = record->definition().memory_bytes();
   ChangeGuest request;
   if (has(record->image().wanted(), host)) {
-    request.mutable_copy()->set_log(record->image().log());
-    request.mutable_copy()->set_held(true);
+    request.mutable_replica_status()->set_log(record->image().log());
+    request.mutable_replica_status()->set_held(true);
     if (record->image().rack() != hosts_.at(host).rack) {
-      request.mutable_copy()->set_pages_from_afar(memory_[guest] / kPageSize);
+      request.mutable_replica_status()->set_pages_from_other_rack(memory_[guest] / kPageSize);
     }
-    request.mutable_copy()->set_placement(record->image().placement());
-    request.mutable_copy()->set_boot_id(hosts_.at(host).boot_id);
+    request.mutable_replica_status()->set_placement(record->image().placement());
+    request.mutable_replica_status()->set_boot_id(hosts_.at(host).boot_id);
     co_await change(host, guest, request);
   }
   if (record->owner() != host || record->state() == GuestRecord::RUNNING) co_return;

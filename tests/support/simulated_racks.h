@@ -11,7 +11,7 @@
 namespace gangway {
 
 // Racks without guests or pages, for a real coordinator and a real store. Each answers the
-// coordinator as a lead would, and its hosts make the calls to the ledger that real ones make. A
+// coordinator as a leader would, and its hosts make the calls to the ledger that real ones make. A
 // move takes as long as its sampled content needs at the caps. It lives as long as the loop runs.
 class SimulatedRacks {
  public:
@@ -19,38 +19,38 @@ class SimulatedRacks {
     std::string ip;
     int first_port = 0;  // one for each rack
     std::vector<std::string> control_addresses;
-    Duration patience = 2s;
+    Duration failure_timeout = 2s;
   };
   SimulatedRacks(const ca::Authority& authority, etcd::Client& etcd, Settings settings);
 
   // These two write straight to the store. Hosts are named RACK-h01, ..., and guests HOST-g01, ...
   Task<> add_rack(std::string rack, int hosts, uint64_t host_memory);
   Task<> add_guests(std::string rack, int per_host, uint64_t memory, std::string group = "");
-  // Has each lead confirm its term with the ledger this often, as real ones do.
+  // Has each leader confirm its term with the ledger this often, as real ones do.
   void confirm_terms(Duration idle, Duration busy);
 
   void set_disk(const std::string& host, uint64_t free_bytes);  // as it reports it, for ever
   void set_away(const std::string& host, bool away);
   Task<> reboot(std::string host);
   // Asked before each commit: a reason to abort the move instead, if there is one.
-  std::function<std::optional<proto::MoveRecord::Blame>(const proto::MoveOrder&)> objection;
+  std::function<std::optional<proto::MoveRecord::AbortCause>(const proto::MoveOrder&)> objection;
   std::map<std::string, Duration> min_pauses;  // by guest: what its host predicts
   bool hold_moves = false;                     // open ones make no progress
-  bool hold_orders = false;    // those that a lead has started do not reach their sources
-  bool hold_accounts = false;  // sources do not account for their decided moves
-  bool hold_syncs = false;     // moves are handed over, but not committed
+  bool hold_orders = false;  // those that a leader has started do not reach their sources
+  bool hold_stats = false;   // sources do not account for their decided moves
+  bool hold_syncs = false;   // moves are handed over, but not committed
   std::vector<proto::MoveOrder> held_orders;
   std::set<std::string> with_writable_disk;  // guests
 
   uint64_t cap(const std::string& rack) const {
-    return racks_.at(rack).direct.cap_bits_per_second();
+    return racks_.at(rack).sync_request.cap_bits_per_second();
   }
   double cpu_cores(const std::string& rack) const {  // of its one open drain
-    const auto& gangs = racks_.at(rack).direct.gangs();
+    const auto& gangs = racks_.at(rack).sync_request.gangs();
     return gangs.empty() ? 0 : gangs[0].cpu_cores();
   }
   size_t moving() const { return moving_; }
-  size_t most_moving() const { return most_moving_; }
+  size_t max_moving() const { return max_moving_; }
   size_t tallies() const { return tallies_; }
   size_t unexpected_moves() const { return unexpected_; }  // into a rack that knew of no such gang
 
@@ -69,7 +69,7 @@ class SimulatedRacks {
     uint64_t host_memory = 0;
     std::vector<std::string> residents;  // until their samples are in `held`
     absl::flat_hash_set<placement::Sample> held;
-    proto::Direct direct;
+    proto::SyncRack sync_request;
     int health_version = 1;
     std::map<uint64_t, std::string> running;  // each move's destination rack
     std::set<uint64_t> tried;
@@ -82,7 +82,7 @@ class SimulatedRacks {
   static const Kind& kind_of(const std::string& guest);
   static std::vector<placement::Sample> samples_of(const std::string& guest);
   static absl::flat_hash_set<placement::Sample>& held_in(Rack& rack);
-  proto::RackReport direct(Rack& rack, const proto::Direct& request, net::Connection& caller);
+  proto::RackReport sync_rack(Rack& rack, const proto::SyncRack& request, net::Connection& caller);
   proto::SurveyReply survey(Rack& rack, const proto::Survey& request);
   void admit(Rack& rack);
   Task<> move(Rack& from, proto::MoveOrder order);
@@ -92,12 +92,12 @@ class SimulatedRacks {
                                                  proto::ChangeGuest request);
 
   const ca::Authority& authority_;
-  ledger::Ledger ledger_;  // only to make transactions: its replica is never started
+  ledger::Ledger ledger_;  // only to make transactions: its cache is never started
   const Settings settings_;
   std::map<std::string, Host> hosts_;
   std::map<std::string, Rack> racks_;
   absl::flat_hash_map<std::string, uint64_t> memory_;  // of each guest
-  size_t moving_ = 0, most_moving_ = 0, tallies_ = 0, unexpected_ = 0;
+  size_t moving_ = 0, max_moving_ = 0, tallies_ = 0, unexpected_ = 0;
 };
 
 }  // namespace gangway

@@ -9,7 +9,7 @@ namespace gangway {
 SmallCluster::SmallCluster(const std::vector<std::string>& hosts) {
   gang.set_id("gang");
   gang.set_secret(1);
-  gang.set_name_bytes(8);
+  gang.set_fingerprint_bytes(8);
   gang.set_compress(true);
   gang.set_max_pause_us(to_microseconds(60s));
   gang.set_copies(2);
@@ -35,12 +35,13 @@ void SmallCluster::start_host(const std::string& host) {
 
 void SmallCluster::await_hosts() {
   for (const auto& [rack, members] : racks_) {
-    run_until([&] { return ledger.leads[{rack}].term() != 0; });
+    run_until([&] { return ledger.leaders[{rack}].term() != 0; });
     const auto is_whole = [&](const proto::RackReport& report) {
-      return report.settled() && std::cmp_equal(report.hosts_size(), members.size());
+      return report.hosts_complete() && std::cmp_equal(report.hosts_size(), members.size());
     };
     // A new connection is always told who is there.
-    for (; !is_whole(direct(rack)); result_of(sleep(20ms))) lead_of(rack)->close("asking again");
+    for (; !is_whole(sync_rack(rack)); result_of(sleep(20ms)))
+      leader_of(rack)->close("asking again");
   }
 }
 
@@ -51,13 +52,13 @@ net::Network& SmallCluster::add_bare_host(const std::string& host) {
   return network;
 }
 
-net::ConnectionPtr SmallCluster::lead_of(char rack) {
-  const proto::LeadRecord lead = ledger.leads[{rack}].record();
-  return result_of(control_.shared(lead.host(), lead.address()));
+net::ConnectionPtr SmallCluster::leader_of(char rack) {
+  const proto::LeaderRecord leader = ledger.leaders[{rack}].record();
+  return result_of(control_.shared(leader.host(), leader.address()));
 }
 
-proto::RackReport SmallCluster::direct(char rack, const proto::Reconcile* poke) {
-  proto::Direct request;
+proto::RackReport SmallCluster::sync_rack(char rack, const proto::Reconcile* poke) {
+  proto::SyncRack request;
   request.set_cap_bits_per_second(cap_bits_per_second);
   if (ledger.open_gangs.contains(gang.id())) *request.add_gangs() = gang;
   for (const proto::MoveOrder& order : orders_) {
@@ -66,14 +67,14 @@ proto::RackReport SmallCluster::direct(char rack, const proto::Reconcile* poke) 
     }
   }
   if (poke != nullptr) *request.add_reconcile() = *poke;
-  return result_of(lead_of(rack)->call<proto::RackReport>(request));
+  return result_of(leader_of(rack)->call<proto::RackReport>(request));
 }
 
 void SmallCluster::poke(const std::string& host, const std::string& guest) {
   proto::Reconcile poke;
   poke.set_host(host);
   poke.set_guest(guest);
-  direct(host[0], &poke);
+  sync_rack(host[0], &poke);
 }
 
 ScriptedGuest& SmallCluster::boot(const std::string& host, std::string content,
@@ -93,7 +94,7 @@ ScriptedGuest& SmallCluster::boot(const std::string& host, std::string content,
 proto::MoveOrder SmallCluster::order(const ScriptedGuest& guest, const std::string& destination) {
   ledger.gangs[gang.id()] = gang;
   if (ledger.open_gangs.insert(gang.id()).second) {
-    for (const auto& [rack, hosts] : racks_) direct(rack);
+    for (const auto& [rack, hosts] : racks_) sync_rack(rack);
   }
   proto::MoveOrder order;
   order.set_id(random_id());
@@ -104,19 +105,19 @@ proto::MoveOrder SmallCluster::order(const ScriptedGuest& guest, const std::stri
   order.set_destination_rack(destination.substr(0, 1));
   order.set_destination_address(ledger.hosts.at(destination).address());
   orders_.push_back(order);
-  direct(order.source()[0]);
+  sync_rack(order.source()[0]);
   return order;
 }
 
 proto::MoveRecord SmallCluster::outcome(ScriptedGuest& guest, const proto::MoveOrder& order) {
   run_until([&] { return ledger.moves.contains(order.id()); });
-  direct(order.source()[0]);
+  sync_rack(order.source()[0]);
   const proto::MoveRecord& move = ledger.moves[order.id()];
   const bool committed = move.outcome() == proto::MoveRecord::COMMITTED;
   const Path unused = loopback_.scratch / (committed ? order.source() : order.destination()) /
                       "run" / fmt::format("{:016x}", order.id());
   run_until([&] {
-    return move.has_account() && guest.runs_on(committed ? order.destination() : order.source()) &&
+    return move.has_stats() && guest.runs_on(committed ? order.destination() : order.source()) &&
            (committed ? guest.on(order.source()).state == ScriptedCopy::State::kDestroyed
                       : !exists(unused));
   });
@@ -146,7 +147,7 @@ std::vector<proto::MoveRecord> SmallCluster::move_together(const std::vector<Tri
 
 void SmallCluster::close_gang() {
   ledger.open_gangs.clear();
-  for (const auto& [rack, hosts] : racks_) direct(rack);
+  for (const auto& [rack, hosts] : racks_) sync_rack(rack);
   gang.set_id(gang.id() + "-next");
   gang.set_secret(gang.secret() + 1);
 }
@@ -181,14 +182,14 @@ size_t SmallCluster::distinct_arrivals(char rack) const {
 }
 
 uint64_t SmallCluster::resends(char rack) {
-  proto::Tally request;
+  proto::CountResends request;
   request.set_gang(gang.id());
   for (const auto& [name, host] : ledger.hosts) {
-    proto::Tally::Source& source = *request.add_sources();
+    proto::CountResends::Source& source = *request.add_sources();
     source.set_name(name);
     source.set_address(host.address());
   }
-  const auto reply = result_of(lead_of(rack)->call<proto::TallyReply>(request));
+  const auto reply = result_of(leader_of(rack)->call<proto::ResendCount>(request));
   uint64_t total = 0;
   for (const auto& [cause, pages] : reply.resent()) total += pages;
   return total;

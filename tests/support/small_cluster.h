@@ -21,7 +21,7 @@ class SmallCluster {
   explicit SmallCluster(const std::vector<std::string>& hosts);
   ~SmallCluster() {
     ledger.before_change = {};
-    ledger.alter_duties = {};
+    ledger.alter_assignments = {};
   }
 
   // For a host that joins later, perhaps with a vault that the test has put in its data_dir.
@@ -37,14 +37,14 @@ class SmallCluster {
                       const std::string& isolated_tenant = "");
 
   // Each ends with the guest running in one place and its other copy gone. After a commit, every
-  // saved copy of the image is checked against the guest's memory at the pause.
+  // saved replica of the image is checked against the guest's memory at the pause.
   proto::MoveRecord move(ScriptedGuest& guest, const std::string& destination);
   std::vector<proto::MoveRecord> move_together(const std::vector<Trip>& trips);
   // The same in two halves, for a test that interferes.
   proto::MoveOrder order(const ScriptedGuest& guest, const std::string& destination);
   proto::MoveRecord outcome(ScriptedGuest& guest, const proto::MoveOrder& order);
 
-  // Has a host act on a guest's record, or on all its duties.
+  // Has a host act on a guest's record, or on all its assignments.
   void poke(const std::string& host, const std::string& guest = "");
   void close_gang();  // the next move opens another
 
@@ -65,8 +65,8 @@ class SmallCluster {
   uint64_t cap_bits_per_second = 10'000'000'000;
 
  private:
-  proto::RackReport direct(char rack, const proto::Reconcile* poke = nullptr);
-  net::ConnectionPtr lead_of(char rack);
+  proto::RackReport sync_rack(char rack, const proto::Reconcile* poke = nullptr);
+  net::ConnectionPtr leader_of(char rack);
   std::vector<page::Digest> arrived_in(char rack) const;
 
   Loopback loopback_;

@@ -12,7 +12,7 @@
 
 namespace gangway {
 
-// Real keepers with real etcd, named c0, c1, ..., on a loopback address of their own.
+// Real supervisors with real etcd, named c0, c1, ..., on a loopback address of their own.
 class StoreCluster {
  public:
   explicit StoreCluster(int size) : keepers_(size), boots_(size) {

@@ -1,6 +1,6 @@
 """Accounts for every byte and every second by which a drain was above its floor.
 
-Totals are the kernel's. They are divided by the sources' own accounts of their moves, and whatever
+Totals are the kernel's. They are divided by the sources' own statistics of their moves, and whatever
 those leave out is `control`, so each breakdown adds up exactly.
 """
 
@@ -38,7 +38,7 @@ def explain(record, uplinks, report):
 
 def _divide(total, floor, moves):
     pages, offers, wire = (
-        sum(int(move.get("account", {}).get("pages", {}).get(key, 0)) for move in moves)
+        sum(int(move.get("stats", {}).get("pages", {}).get(key, 0)) for move in moves)
         for key in ("page_bytes", "offer_bytes", "wire_bytes")
     )
     return {

@@ -111,7 +111,7 @@ class _Follower:
                     self._paused_copy = pause
 
     def _return(self, last, line):
-        """The destination lost power before the commit, so the source's paused copy runs again."""
+        """The destination lost power before the commit, so the source's paused instance runs again."""
         self.history.restored += 1
         self._check_fenced(last, line)
         self._check_has_no_disk(line)
@@ -122,7 +122,7 @@ class _Follower:
         pause, self._paused_copy = self._paused_copy, None
         if pause and not self._died(pause, line) and not self._record.family(self._name).own_disk:
             self._violation(
-                f"began anew on {line['host']}, though {pause['host']} had its paused copy"
+                f"began anew on {line['host']}, though {pause['host']} had its paused instance"
             )
 
     def _check_image_was_damaged(self, line):

@@ -88,7 +88,7 @@ def check_decisions(record, histories):
     for move in moves:
         if move.get("outcome") not in ("COMMITTED", "ABORTED"):
             yield f"a move of {move['guest']} ended neither committed nor aborted"
-        if int(((move.get("account") or {}).get("pause") or {}).get("pages_wrongly_unread", 0)):
+        if int(((move.get("stats") or {}).get("pause") or {}).get("pages_wrongly_unread", 0)):
             yield f"a pause of {move['guest']} left changed pages unread"
     lasting = record.unlogged or any(fault["until"] == math.inf for fault in record.faults())
     for name, history in histories.items() if record.drains else ():

@@ -25,7 +25,7 @@ _RETURN_NS = 10 * SECOND_NS  # until a host that was struck is surely believed i
 
 
 @dataclass
-class Tally:
+class ResendCount:
     crossed: int = 0
     zero: int = 0
     resent: int = 0  # among the batches that were kept
@@ -37,7 +37,7 @@ class Tally:
 def tally(record, batches):
     """Duplicates are counted within each gang, isolated tenant, and scope of deduplication."""
     dedup = record.last("command").get("dedup", "rack")
-    groups, result = collections.defaultdict(list), Tally()
+    groups, result = collections.defaultdict(list), ResendCount()
     for batch in batches:
         scope = batch.host if dedup == "host" else record.scenario.rack_of(batch.host)
         groups[batch.gang, scope, batch.tenant].append(batch)
@@ -201,7 +201,7 @@ def _offer_bytes(record):
     pages = {guest.name: guest.family.memory // PAGE for guest in record.scenario.guests}
     again = sum(line["writes"] for name in attempts for line in record.logs.get(name, [])[-1:])
     offers = again + sum(count * pages.get(name, 0) for name, count in attempts.items())
-    if not record.faults():  # a source that is struck may never give its account
+    if not record.faults():  # a source that is struck may never give its statistics
         offers = min(offers, record.claimed("pages", "offered"))
         again = min(again, record.claimed("pages", "offered_again"))
     return _FOR_EACH_OFFER * offers + _FOR_EACH_REPEATED_OFFER * again

@@ -10,7 +10,7 @@ from . import clock
 from .plan import Plan
 
 FOLDER = "drive"
-_PATIENCE = 300  # seconds: for all hosts to start, and for guests to be recovered
+_TIMEOUT = 300  # seconds: for all hosts to start, and for guests to be recovered
 
 
 def drive(arguments):
@@ -24,7 +24,7 @@ def drive(arguments):
         api = [(plan.addresses[name], network.PORTS["api"]) for name in CONTROL_HOSTS]
         configs.write_client(layout, layout.client_config, api)
         configs.write_definitions(layout, scenario, lambda name: layout.guest_spec(name).name)
-        client.wait_for_hosts(len(scenario.hosts()), _PATIENCE)
+        client.wait_for_hosts(len(scenario.hosts()), _TIMEOUT)
         client.create_guests(scenario, layout.definitions)
         layout.drain_reports.mkdir()
         print(f"lab: the guests run; use GANGWAY_CONFIG={layout.client_config}", flush=True)
@@ -41,7 +41,7 @@ def drive(arguments):
 
 
 def _list_once_all_run(client):
-    deadline = time.monotonic() + _PATIENCE
+    deadline = time.monotonic() + _TIMEOUT
     while True:
         try:
             vms = {vm["name"]: {key: vm[key] for key in ("host", "state")} for vm in client.vms()}

@@ -23,13 +23,13 @@ function drawHealth(status) {
   const census = (items, isGood, noun) => item(
       items.every(isGood), `${count(items.filter(isGood).length)} of ${count(items.length)} ${noun}`);
   const guests = Object.values(status.guests).reduce((a, b) => a + b, 0);
-  const short = status.images.short_of_copies;
+  const short = status.images.under_replicated;
   const disputes = status.disputes.length;
   byId('health').replaceChildren(
       ...(disputes ? [item(false, `WRONG STORE, say ${count(disputes)} hosts`)] : []),
       census(status.store, member => member.healthy, 'store members'),
       census(status.hosts, host => host.live, 'hosts'),
-      item(!status.guests.stranded, `${count(status.guests.running ?? 0)} of ${count(guests)} guests running`),
+      item(!status.guests.failed, `${count(status.guests.running ?? 0)} of ${count(guests)} guests running`),
       item(short === 0, short === 0 ? `${count(status.images.images)} images saved` :
                                       `${count(short)} images short of copies`));
 }
@@ -93,10 +93,10 @@ function rowsOf({drain, moves}) {
   return [
     ...drain.refusals.map(guest => unmoved(guest, 'refused')),
     ...drain.stragglers.map(guest => unmoved(guest, guest.destination ? 'moving' : 'waiting')),
-    ...[...moves].reverse().map(({account, ...move}) => [
+    ...[...moves].reverse().map(({stats, ...move}) => [
       move.guest, move.source, move.destination, move.outcome.toLowerCase(),
-      time((move.decided_unix_ms - move.opened_unix_ms) / 1000), bytes(account.pages.wire_bytes),
-      account.pause_us > 0 ? time(account.pause_us / 1e6) : '', move.reason || account.slowed_reason,
+      time((move.decided_unix_ms - move.opened_unix_ms) / 1000), bytes(stats.pages.wire_bytes),
+      stats.pause_us > 0 ? time(stats.pause_us / 1e6) : '', move.reason || stats.throttle_reason,
     ]),
   ];
 }

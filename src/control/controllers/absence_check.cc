@@ -23,7 +23,7 @@ Task<> AbsenceCheck::try_to_reach(proto::HostRecord host) {
   const auto dial = [&]() -> Task<> {
     (co_await cluster_.network.dial(host.name(), host.address()))->close("it has answered");
   };
-  const bool silent = (co_await attempt(dial())).has_value();
+  const bool silent = (co_await try_await(dial())).has_value();
   Probe& probe = probes_[host.name()];
   probe.running = false;
   probe.silent_at = silent ? std::optional(probe.last_start) : std::nullopt;

@@ -10,7 +10,7 @@ class AbsenceCheck {
  public:
   explicit AbsenceCheck(ClusterView& cluster) : cluster_(cluster) {}
 
-  // Whether the host has failed to answer since its lead lost it, and has not answered since. It
+  // Whether the host has failed to answer since its leader lost it, and has not answered since. It
   // does not wait, but starts another try if one is due.
   bool confirms(const std::string& host);
 

@@ -16,7 +16,7 @@ namespace {
 constexpr int kPowerIsOff = 2;  // as fence-agents' status action exits
 constexpr Duration kProbeTimeout = 20s;
 constexpr Duration kPauseStep = 250ms;
-constexpr Duration kLongestPause = 5s;
+constexpr Duration kMaxPause = 5s;
 
 // Blocks. Any failure of the probe counts as "cannot tell".
 bool says_off(std::vector<std::string> command) {
@@ -57,13 +57,13 @@ void Fencing::probe(const std::string& host) {
   if (now() < probing_[host].next) return;
   probing_[host].next = Time::max();
   cluster_.term.start("probing " + host, [this, host, boot_id = record->boot_id()]() -> Task<> {
-    const auto pass = co_await probes_.enter();
+    const auto permit = co_await probes_.acquire();
     if (cluster_.term.over()) co_return;
     auto command = cluster_.settings.power_probe;
     command.push_back(host);
     const bool off = co_await blocking().run([&] { return says_off(command); });
     Probing& probing = probing_[host];
-    probing.pause = std::min(probing.pause + kPauseStep, kLongestPause);
+    probing.pause = std::min(probing.pause + kPauseStep, kMaxPause);
     probing.next = now() + probing.pause;
     if (off) note_ended(host, {boot_id, fmt::format("the power probe found {} off", host)});
   });

@@ -20,7 +20,7 @@ class Fencing {
   }
   std::string evidence(const std::string& host, const std::string& boot_id) const;
 
-  // Asks the power probe about a host that is away, unless that has just been done.
+  // Asks the power probe about a host that is unreachable, unless that has just been done.
   void probe(const std::string& host);
   void confirm_off(const std::string& host, const std::string& boot_id, const std::string& actor);
 
@@ -42,7 +42,7 @@ class Fencing {
   ClusterView& cluster_;
   std::map<std::string, Ended> ended_;
   std::map<std::string, Probing> probing_;
-  Gate probes_{16};
+  Semaphore probes_{16};
   Names found_off_;
 };
 

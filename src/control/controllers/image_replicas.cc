@@ -14,8 +14,8 @@ constexpr Duration kLookAgain = 500ms;
 constexpr Duration kRemindInterval = 2s;
 constexpr Duration kReclaimEvery = 1s;
 
-// Whether no host has a whole copy of an uncommitted image yet. Each that is wanted may have frames
-// that no other has.
+// Whether no host has a whole replica of an uncommitted image yet. Each that is wanted may have
+// frames that no other has.
 bool is_unsaved(const proto::GuestRecord& guest) {
   return guest.has_uncommitted() && guest.image().hosts().empty();
 }
@@ -63,28 +63,28 @@ bool ImageReplicas::is_leaving(const proto::GuestRecord& guest, const std::strin
 
 bool ImageReplicas::can_keep(const proto::GuestRecord& guest, const std::string& host) const {
   const RackLinks::Health& health = cluster_.racks.health(host);
-  const bool lost = health.presence == RackLinks::Health::kAway && absence_.confirms(host) &&
+  const bool lost = health.presence == RackLinks::Health::kUnreachable && absence_.confirms(host) &&
                     now() >= health.since + kGrace;
   return !lost && !is_leaving(guest, host);
 }
 
-// Once a guest has been restored in another rack and all its copies have followed it, they stay.
+// Once a guest has been restored in another rack and all its replicas have followed it, they stay.
 const std::string& ImageReplicas::home_of(const proto::GuestRecord& guest) const {
   const std::string& rack = cluster_.records.rack_of(guest.owner());
   const auto is_there = [&](const auto& host) { return cluster_.records.rack_of(host) == rack; };
   return std::ranges::all_of(guest.image().hosts(), is_there) ? rack : guest.image().rack();
 }
 
-bool ImageReplicas::is_astray(const proto::GuestRecord& guest, const std::string& host) const {
+bool ImageReplicas::is_off_rack(const proto::GuestRecord& guest, const std::string& host) const {
   return cluster_.records.rack_of(host) != home_of(guest);
 }
 
-bool ImageReplicas::has_copy_astray(const proto::GuestRecord& guest) const {
+bool ImageReplicas::has_off_rack_replica(const proto::GuestRecord& guest) const {
   return std::ranges::any_of(guest.image().hosts(),
-                             [&](const std::string& host) { return is_astray(guest, host); });
+                             [&](const std::string& host) { return is_off_rack(guest, host); });
 }
 
-bool ImageReplicas::is_settled(const std::string& host) const {
+bool ImageReplicas::is_stable(const std::string& host) const {
   return now() >= cluster_.racks.health(host).since + kSettling;
 }
 
@@ -101,9 +101,9 @@ bool ImageReplicas::is_healthy(const proto::GuestRecord& guest) const {
   if (is_useless(guest)) return false;
   const proto::Image& image = guest.image();
   return image.wanted().empty() && std::cmp_equal(image.hosts_size(), cluster_.settings.copies) &&
-         !has_copy_astray(guest) &&
+         !has_off_rack_replica(guest) &&
          std::ranges::none_of(image.hosts(), [&](const std::string& host) {
-           return cluster_.racks.away(host) || is_leaving(guest, host);
+           return cluster_.racks.unreachable(host) || is_leaving(guest, host);
          });
 }
 
@@ -126,20 +126,20 @@ std::optional<Duration> ImageReplicas::reconcile(const std::string& name) {
   before.insert(image.wanted().begin(), image.wanted().end());
   if (before != Names(replicas.begin(), replicas.end())) {
     ledger::Effect effect = ledger::place_image(*guest, replicas);
-    const std::optional<Event> straying = report_straying(*guest, replicas);
-    if (effect.guest && straying && straying->drain != image.astray().drain()) {
-      proto::Image::Astray& astray = *effect.guest->mutable_image()->mutable_astray();
-      astray.set_drain(straying->drain);
-      astray.set_pages(0);
+    const std::optional<Event> straying = report_off_rack(*guest, replicas);
+    if (effect.guest && straying && straying->drain != image.off_rack().drain()) {
+      proto::Image::OffRack& off_rack = *effect.guest->mutable_image()->mutable_off_rack();
+      off_rack.set_drain(straying->drain);
+      off_rack.set_pages(0);
     }
     queue_.write(name, std::move(effect), straying);
     return {};
   }
   for (const auto& host : image.wanted()) cluster_.racks.request_reconcile(host, name);
-  return image.wanted().empty() && !has_copy_astray(*guest) ? kLookAgain : kRemindInterval;
+  return image.wanted().empty() && !has_off_rack_replica(*guest) ? kLookAgain : kRemindInterval;
 }
 
-// No copy is forgotten until enough others are whole and within reach.
+// No replica is forgotten until enough others are whole and within reach.
 std::vector<std::string> ImageReplicas::choose_replicas(const proto::GuestRecord& guest) const {
   const proto::Image& image = guest.image();
   const size_t copies = cluster_.settings.copies;
@@ -149,7 +149,7 @@ std::vector<std::string> ImageReplicas::choose_replicas(const proto::GuestRecord
   }
   if (replicas.size() >= copies) {
     std::ranges::stable_sort(replicas, {}, [&](auto& host) {
-      return std::pair(is_astray(guest, host) || !is_settled(host),
+      return std::pair(is_off_rack(guest, host) || !is_stable(host),
                        cluster_.racks.health(host).since);
     });
     replicas.resize(copies);
@@ -177,15 +177,15 @@ std::vector<std::string> ImageReplicas::choose_replicas(const proto::GuestRecord
 // has the image.
 void ImageReplicas::bring_home(const proto::GuestRecord& guest,
                                std::vector<std::string>& replicas) const {
-  if (std::ranges::none_of(replicas, [&](auto& host) { return is_astray(guest, host); })) return;
+  if (std::ranges::none_of(replicas, [&](auto& host) { return is_off_rack(guest, host); })) return;
   const auto& wanted = guest.image().wanted();
   const auto under_way = std::ranges::find_if(wanted, [&](const std::string& host) {
-    return !is_astray(guest, host) && can_keep(guest, host) &&
+    return !is_off_rack(guest, host) && can_keep(guest, host) &&
            cluster_.has_disk_for(guest.definition(), host);
   });
   std::string host =
       under_way != wanted.end() ? *under_way : choose_in(home_of(guest), guest, replicas);
-  if (!host.empty() && is_settled(host)) replicas.push_back(std::move(host));
+  if (!host.empty() && is_stable(host)) replicas.push_back(std::move(host));
 }
 
 // Chooses a host in the home rack, or else in a rack that has a replica already. The image goes to
@@ -233,16 +233,16 @@ std::string ImageReplicas::choose_in(const std::string& rack, const proto::Guest
   return found == hosts.end() ? "" : *found;
 }
 
-std::optional<Event> ImageReplicas::report_straying(
+std::optional<Event> ImageReplicas::report_off_rack(
     const proto::GuestRecord& guest, const std::vector<std::string>& replicas) const {
   const proto::Image& image = guest.image();
   const auto stray = std::ranges::find_if(replicas, [&](const std::string& host) {
-    return is_astray(guest, host) && !has(image.hosts(), host) && !has(image.wanted(), host);
+    return is_off_rack(guest, host) && !has(image.hosts(), host) && !has(image.wanted(), host);
   });
   if (stray == replicas.end()) return {};
-  Event event{.kind = std::string(kAstray),
+  Event event{.kind = std::string(kOffRack),
               .subject = guest.definition().name(),
-              .text = fmt::format("a copy of its image goes to {}, until {} has a host for it",
+              .text = fmt::format("a replica of its image goes to {}, until {} has a host for it",
                                   *stray, home_of(guest))};
   for (const std::string& holder : image.hosts()) {
     if (is_leaving(guest, holder)) event.drain = cluster_.records.drain_of(holder)->gang().id();
@@ -258,8 +258,8 @@ api::ImageHealth ImageReplicas::health() const {
     if (guest == nullptr || !guest->has_image() || guest->has_uncommitted()) continue;
     const size_t live = std::ranges::count_if(
         guest->image().hosts(), [&](const std::string& host) { return cluster_.racks.live(host); });
-    if (live < cluster_.settings.copies) health.set_short_of_copies(health.short_of_copies() + 1);
-    if (has_copy_astray(*guest)) health.set_astray(health.astray() + 1);
+    if (live < cluster_.settings.copies) health.set_under_replicated(health.under_replicated() + 1);
+    if (has_off_rack_replica(*guest)) health.set_off_rack(health.off_rack() + 1);
     if (live == 0) health.set_unreachable(health.unreachable() + 1);
   }
   return health;

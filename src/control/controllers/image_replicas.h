@@ -25,9 +25,9 @@ class ImageReplicas {
   bool is_leaving(const proto::GuestRecord& guest, const std::string& replica) const;
   bool can_keep(const proto::GuestRecord& guest, const std::string& host) const;
   const std::string& home_of(const proto::GuestRecord& guest) const;
-  bool is_astray(const proto::GuestRecord& guest, const std::string& host) const;
-  bool has_copy_astray(const proto::GuestRecord& guest) const;
-  bool is_settled(const std::string& host) const;
+  bool is_off_rack(const proto::GuestRecord& guest, const std::string& host) const;
+  bool has_off_rack_replica(const proto::GuestRecord& guest) const;
+  bool is_stable(const std::string& host) const;
   bool is_useless(const proto::GuestRecord& guest) const;
   bool is_healthy(const proto::GuestRecord& guest) const;
   std::optional<Duration> reconcile(const std::string& name);
@@ -37,7 +37,7 @@ class ImageReplicas {
                              const std::vector<std::string>& replicas) const;
   std::string choose_in(const std::string& rack, const proto::GuestRecord& guest,
                         const std::vector<std::string>& replicas) const;
-  std::optional<Event> report_straying(const proto::GuestRecord& guest,
+  std::optional<Event> report_off_rack(const proto::GuestRecord& guest,
                                        const std::vector<std::string>& replicas) const;
 
   ClusterView& cluster_;

@@ -18,9 +18,9 @@ constexpr Duration kBeforeDesperate = 10s;
 
 // A guest that keeps dying is restarted ever more slowly, until it has stayed up for a while.
 constexpr Duration kFirstBackoff = 250ms;
-constexpr uint32_t kMostDoublings = 7;
+constexpr uint32_t kMaxDoublings = 7;
 constexpr Duration kStayedUp = 60s;
-constexpr uint32_t kRestoresBeforeStranding = 4;
+constexpr uint32_t kMaxRestoreAttempts = 4;
 
 bool can_restore(const proto::GuestRecord& guest) {
   return guest.has_image() && guest.image().restorable();
@@ -56,7 +56,7 @@ void Recovery::step(const Changes& changes, const std::vector<const std::string*
 
 bool Recovery::is_healthy(const proto::GuestRecord& guest) const {
   return guest.state() == State::RUNNING && !guest.has_move() &&
-         !cluster_.racks.away(guest.owner()) && fencing_.evidence(guest).empty();
+         !cluster_.racks.unreachable(guest.owner()) && fencing_.evidence(guest).empty();
 }
 
 Recovery::Again Recovery::reconcile(const std::string& name) {
@@ -67,11 +67,11 @@ Recovery::Again Recovery::reconcile(const std::string& name) {
     return {};
   }
   const std::string evidence = fencing_.evidence(*guest);
-  if (guest->state() == State::STRANDED) {
+  if (guest->state() == State::FAILED) {
     // A restore can fail for a passing reason, such as the death of the host that it read from.
     const bool retry = can_restore(*guest) && !guest->image().hosts().empty() &&
-                       cases_[name].restarts < kRestoresBeforeStranding;
-    return retry ? restart(name, *guest, "an earlier try failed: " + guest->trouble()) : Again();
+                       cases_[name].restarts < kMaxRestoreAttempts;
+    return retry ? restart(name, *guest, "an earlier try failed: " + guest->last_error()) : Again();
   }
   if (guest->state() == State::STOPPED) {
     return restart(name, *guest, evidence.empty() ? "its process died" : evidence);
@@ -81,17 +81,18 @@ Recovery::Again Recovery::reconcile(const std::string& name) {
     queue_.write(name, ledger::finish_delete(*guest));
     return {};
   }
-  if (cluster_.racks.away(guest->owner())) fencing_.probe(guest->owner());
-  if (guest->has_move()) return mind_move(name, *guest);
+  if (cluster_.racks.unreachable(guest->owner())) fencing_.probe(guest->owner());
+  if (guest->has_move()) return check_move(name, *guest);
   return guest->state() == State::RUNNING ? kLookAgain : remind_owner(name, *guest);
 }
 
-Recovery::Again Recovery::mind_move(const std::string& name, const proto::GuestRecord& guest) {
+Recovery::Again Recovery::check_move(const std::string& name, const proto::GuestRecord& guest) {
   const proto::OpenedMove& move = guest.move();
-  const auto abort = [&](proto::MoveRecord::Blame blame, const std::string& reason) -> Again {
+  const auto abort = [&](proto::MoveRecord::AbortCause abort_cause,
+                         const std::string& reason) -> Again {
     spdlog::info("aborting the move of {}: {} (drain={} move={})", name, reason, move.gang(),
                  ledger::move_name(move.id()));
-    queue_.write(name, ledger::abort_move(guest, move.id(), blame, reason, unix_ms()));
+    queue_.write(name, ledger::abort_move(guest, move.id(), abort_cause, reason, unix_ms()));
     return {};
   };
   const auto* drain = cluster_.ledger.drains.find(move.gang());
@@ -104,7 +105,8 @@ Recovery::Again Recovery::mind_move(const std::string& name, const proto::GuestR
     return abort(proto::MoveRecord::CANCELLED, move.destination() + " was cordoned");
   }
   for (const auto& host : {guest.owner(), move.destination()}) {
-    if (cluster_.racks.away(host)) return abort(proto::MoveRecord::FAULT, host + " is away");
+    if (cluster_.racks.unreachable(host))
+      return abort(proto::MoveRecord::FAULT, host + " is unreachable");
   }
 
   auto& since = cases_[name].unstarted_since;
@@ -135,28 +137,28 @@ Recovery::Again Recovery::restart(const std::string& name, const proto::GuestRec
   // The right store may say that it runs on another host.
   if (ledger::is_disputed(cluster_.ledger)) return wait_for(name, "a store that the hosts trust");
   if (guest.has_uncommitted()) {
-    // UncommittedMoves ends that move, at once unless the source is away.
+    // UncommittedMoves ends that move, at once unless the source is unreachable.
     const std::string& source = guest.uncommitted().move().source();
-    if (!cluster_.racks.away(source)) return kLookAgain;
+    if (!cluster_.racks.unreachable(source)) return kLookAgain;
     return wait_for(
         name,
         fmt::format("{}, which has its paused instance, to answer or be known to be off", source));
   }
   Case& known = cases_[name];
   if (known.restarts > 0) {
-    const Duration backoff = kFirstBackoff * (1 << std::min(known.restarts - 1, kMostDoublings));
+    const Duration backoff = kFirstBackoff * (1 << std::min(known.restarts - 1, kMaxDoublings));
     if (now() < known.restarted + backoff) return known.restarted + backoff - now();
   }
   const bool restore = can_restore(guest);
   const auto& holders = guest.image().hosts();
   const bool desperate = known.stuck_since && now() > *known.stuck_since + kBeforeDesperate;
   if (restore && holders.empty()) {
-    // Two damaged copies may yet be mended from each other.
-    if (!desperate) return wait_for(name, "a whole copy of its image");
-    const std::string trouble = cause + ", and every copy of its image is lost";
+    // Two damaged replicas may yet be repaired from each other.
+    if (!desperate) return wait_for(name, "a whole replica of its image");
+    const std::string last_error = cause + ", and every replica of its image is lost";
     queue_.write(
-        name, ledger::strand(guest, trouble, unix_ms()),
-        Event{.kind = "stranded", .subject = name, .drain = drain_of_(name), .text = trouble});
+        name, ledger::mark_failed(guest, last_error, unix_ms()),
+        Event{.kind = "failed", .subject = name, .drain = drain_of_(name), .text = last_error});
     return {};
   }
   // While a rack has no leader, none of its hosts can be chosen. It is worth a short wait, because
@@ -203,7 +205,7 @@ std::string Recovery::choose_host(const proto::GuestRecord& guest, ledger::Start
                                   bool even_cordoned) const {
   const Records& records = cluster_.records;
   const auto* drain = records.drain_of(guest.owner());
-  // The owner's lead may not have noticed yet that it is off.
+  // The owner's leader may not have noticed yet that it is off.
   const bool owner_is_off = !fencing_.evidence(guest).empty() &&
                             cluster_.ledger.hosts.find(guest.owner())->boot_id() == guest.boot_id();
   const auto suits = [&](const std::string& host) {

@@ -17,7 +17,7 @@ class Recovery {
   // `affected` are the guests that changed, and those of the hosts that did.
   void step(const Changes& changes, const std::vector<const std::string*>& affected);
 
-  // Where to start a guest whose old copy cannot run; empty if there is no room.
+  // Where to start a guest whose old instance cannot run; empty if there is no room.
   std::string choose_host(const proto::GuestRecord& guest, ledger::Start start,
                           bool even_cordoned) const;
 
@@ -27,14 +27,14 @@ class Recovery {
     uint32_t restarts = 0;  // in quick succession
     Time restarted;
     std::optional<Time> stuck_since;
-    std::optional<Time> unstarted_since;  // its open move is not among its lead's
+    std::optional<Time> unstarted_since;  // its open move is not among its leader's
     etcd::Revision reminded_revision = 0;
     Time reminded_at;
   };
 
   bool is_healthy(const proto::GuestRecord& guest) const;
   Again reconcile(const std::string& name);
-  Again mind_move(const std::string& name, const proto::GuestRecord& guest);
+  Again check_move(const std::string& name, const proto::GuestRecord& guest);
   Again remind_owner(const std::string& name, const proto::GuestRecord& guest);
   Again restart(const std::string& name, const proto::GuestRecord& guest, const std::string& cause);
   Again wait_for(const std::string& name, const std::string& what);

@@ -10,8 +10,8 @@ namespace {
 using proto::MoveRecord;
 
 constexpr Duration kPollInterval = 250ms;
-// How long a commit waits for the check of a source that is away, and a cancelled drain for a
-// commit. A daemon's restart or a change of leader is over by then.
+// How long a commit waits for the check of a source that is unreachable, and a cancelled drain for
+// a commit. A daemon's restart or a change of leader is over by then.
 constexpr Duration kOutageTimeout = 10s;
 // How long a commit waits for the check of a live source, and a drain for a host with disk space
 // for the image. A drain waits as long for a destination.
@@ -33,8 +33,9 @@ void UncommittedMoves::step(const Changes& changes) {
   if (cluster_.racks.all_polled()) queue_.step();
 }
 
-bool UncommittedMoves::is_long_away(const std::string& host) const {
-  return cluster_.racks.away(host) && now() >= cluster_.racks.health(host).since + kOutageTimeout;
+bool UncommittedMoves::is_long_unreachable(const std::string& host) const {
+  return cluster_.racks.unreachable(host) &&
+         now() >= cluster_.racks.health(host).since + kOutageTimeout;
 }
 
 std::optional<Duration> UncommittedMoves::reconcile(const std::string& name) {
@@ -47,9 +48,11 @@ std::optional<Duration> UncommittedMoves::reconcile(const std::string& name) {
   const std::string loss = guest->state() == proto::GuestRecord::STOPPED
                                ? "its process died"
                                : fencing_.evidence(*guest);
-  if (source_loss.empty() && cluster_.racks.away(move.source())) fencing_.probe(move.source());
+  if (source_loss.empty() && cluster_.racks.unreachable(move.source()))
+    fencing_.probe(move.source());
 
-  // An image that has all its copies is as good as the paused copy, so that move still commits.
+  // An image that has all its replicas is as good as the paused instance, so that move still
+  // commits.
   const bool failed = !loss.empty() && !ledger::is_saved(*guest);
   const std::string reason = loss + " before its image was saved";
   if (failed && (!guest->image().restorable() || !source_loss.empty())) {
@@ -59,14 +62,14 @@ std::optional<Duration> UncommittedMoves::reconcile(const std::string& name) {
                  Event{.kind = std::string(kRestored),
                        .subject = name,
                        .drain = move.gang(),
-                       .text = fmt::format("on {}, from its paused copy, because {}", move.source(),
-                                           reason)});
+                       .text = fmt::format("on {}, from its paused instance, because {}",
+                                           move.source(), reason)});
   } else if (move.source_check() == MoveRecord::NO_CHECK &&
-             (!source_loss.empty() || is_long_away(move.source()) ||
+             (!source_loss.empty() || is_long_unreachable(move.source()) ||
               age_of(move) >= kLongTimeout)) {
     queue_.write(name, ledger::end_source_check(*guest, MoveRecord::SKIPPED, unix_ms()));
   } else if (!guest->uncommitted().replicas().empty() &&
-             (failed || cluster_.racks.away(guest->owner()))) {
+             (failed || cluster_.racks.unreachable(guest->owner()))) {
     // The mirror may have all of the image.
     queue_.write(name, ledger::end_first_sync(*guest, {}, unix_ms()));
   }
@@ -75,11 +78,11 @@ std::optional<Duration> UncommittedMoves::reconcile(const std::string& name) {
 
 std::string awaited_by_commit(const ClusterView& cluster, const proto::GuestRecord& guest) {
   const std::string& source = guest.uncommitted().move().source();
-  if (ledger::is_saved(guest)) return source + " to check its paused copy";
+  if (ledger::is_saved(guest)) return source + " to check its paused instance";
   for (const std::string& host : {guest.owner(), source}) {
-    if (!cluster.racks.away(host)) continue;
+    if (!cluster.racks.unreachable(host)) continue;
     return fmt::format(
-        "its image to be saved; {0} is away, and if it has lost power, run `gangway host "
+        "its image to be saved; {0} is unreachable, and if it has lost power, run `gangway host "
         "confirm-off {0}`",
         host);
   }

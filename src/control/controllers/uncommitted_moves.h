@@ -15,7 +15,7 @@ class UncommittedMoves {
 
  private:
   std::optional<Duration> reconcile(const std::string& name);
-  bool is_long_away(const std::string& host) const;
+  bool is_long_unreachable(const std::string& host) const;
 
   ClusterView& cluster_;
   Fencing& fencing_;

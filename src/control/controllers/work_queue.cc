@@ -3,8 +3,8 @@
 namespace gangway::control {
 namespace {
 
-constexpr Duration kLongestStep = 5ms;  // orders must not wait behind a mass recovery
-constexpr size_t kMostWrites = 32;
+constexpr Duration kMaxStep = 5ms;  // orders must not wait behind a mass recovery
+constexpr size_t kMaxWrites = 32;
 constexpr Duration kAfterFailure = 200ms;
 
 }  // namespace
@@ -27,8 +27,8 @@ Names WorkQueue::pending() const {
 
 void WorkQueue::step() {
   const Time start = now();
-  while (!by_time_.empty() && by_time_.begin()->first <= start && writing_.size() < kMostWrites) {
-    if (now() > start + kLongestStep) return cluster_.term.wake();
+  while (!by_time_.empty() && by_time_.begin()->first <= start && writing_.size() < kMaxWrites) {
+    if (now() > start + kMaxStep) return cluster_.term.wake();
     const std::string guest = by_time_.extract(by_time_.begin()).value().second;
     due_.erase(guest);
     GANGWAY_CHECK(due_.size() == by_time_.size());

@@ -10,10 +10,10 @@ namespace {
 
 using Phase = DrainState::Phase;
 
-constexpr Duration kAccountWait = 1s;
+constexpr Duration kStatsWait = 1s;
 // Pages that were being pulled go on crossing for a while, and the count of resends must follow
 // them.
-constexpr Duration kAccountWaitAfterAbort = 6s;
+constexpr Duration kStatsWaitAfterAbort = 6s;
 constexpr Duration kRefusalStands = 1s;
 
 }  // namespace
@@ -21,7 +21,7 @@ constexpr Duration kRefusalStands = 1s;
 void Closer::step() {
   if (state_.phase == Phase::kClosing || now() < next_attempt_ || state_.count(Stage::kOrdered) > 0)
     return;
-  // A refusal stands only if it is the verdict of a plan that knew of every change.
+  // A refusal stands only if it is the result of a plan that knew of every change.
   const bool planning_due = state_.record.state() == proto::DrainRecord::RUNNING &&
                             replanner_.is_stale() && state_.count(Stage::kWaiting) > 0;
   if (planning_due || !blocked_on(state_, replanner_).empty()) {
@@ -35,23 +35,23 @@ void Closer::step() {
     if (!refusing_since_) refusing_since_ = now();
     if (now() < *refusing_since_ + kRefusalStands) return;
   }
-  if (now() < state_.last_decision + kAccountWaitAfterAbort && !has_all_accounts()) return;
+  if (now() < state_.last_decision + kStatsWaitAfterAbort && !has_all_stats()) return;
   state_.phase = Phase::kClosing;
   state_.start_task("closing drain " + state_.id(), [this]() -> Task<> {
-    const auto error = co_await attempt(close());
+    const auto error = co_await try_await(close());
     state_.phase = Phase::kActive;
     next_attempt_ = now() + 50ms;
     if (error) throw Error(*error);
   });
 }
 
-bool Closer::has_all_accounts() const {
+bool Closer::has_all_stats() const {
   return std::ranges::all_of(cluster_.records.moves_of(state_.id()), [&](const std::string& name) {
     const proto::MoveRecord& move = *cluster_.ledger.moves.find(name);
     const bool winding_down =
         move.outcome() == proto::MoveRecord::ABORTED && cluster_.racks.live(move.source());
-    const Duration wait = winding_down ? kAccountWaitAfterAbort : kAccountWait;
-    return move.has_account() || unix_ms() > move.decided_unix_ms() + wait / 1ms;
+    const Duration wait = winding_down ? kStatsWaitAfterAbort : kStatsWait;
+    return move.has_stats() || unix_ms() > move.decided_unix_ms() + wait / 1ms;
   });
 }
 

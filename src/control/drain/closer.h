@@ -11,7 +11,7 @@ class Closer {
   void step();
 
  private:
-  bool has_all_accounts() const;  // that may still be expected
+  bool has_all_stats() const;  // that may still be expected
   Task<> close();
 
   DrainState& state_;

@@ -9,14 +9,14 @@
 namespace gangway::control {
 namespace {
 
-// A short list of orders leaves more guests to be planned again, and a long one gives the lead
-// more choice, and enough to do between two Directs when guests are small.
+// A short list of orders leaves more guests to be planned again, and a long one gives the leader
+// more choice, and enough to do between two SyncRacks when guests are small.
 constexpr size_t kMinOrders = 8;
 constexpr size_t kMaxOrders = 24;
 constexpr size_t kGuestsPerOrder = 6;
 constexpr uint64_t kThinCap = 20'000'000;
 // By then, a rack that has not heard of the drain is in trouble, and is not waited for.
-constexpr Duration kNewsTravels = 2s;
+constexpr Duration kPropagationDelay = 2s;
 constexpr size_t kMinPerDestination = 6;  // moves, where destinations are the bottleneck
 
 // Afterwards the move has been opened, or can never be opened.
@@ -44,7 +44,7 @@ Task<> write_tombstone(ClusterView& cluster, proto::MoveOrder order) {
 
 }  // namespace
 
-// Where sources can send more than destinations can take, their leads cannot tell how many moves
+// Where sources can send more than destinations can take, their leaders cannot tell how many moves
 // to run, and would share the destinations equally. The largest source would then be left to finish
 // alone, on its one uplink. So each gets a number of moves in proportion to what it has left.
 void Dispatcher::step() {
@@ -66,30 +66,30 @@ void Dispatcher::step() {
   const size_t moves = std::clamp(state_.guests.size() / (2 * kGuestsPerOrder),
                                   destinations * kMinPerDestination, destinations * kMaxOrders);
   for (auto& [rack, source] : state_.sources) {
-    size_t most = state_.record.cap_bits_per_second() < kThinCap
-                      ? kMinOrders
-                      : std::clamp(source.guests / kGuestsPerOrder, kMinOrders, kMaxOrders);
+    size_t max = state_.record.cap_bits_per_second() < kThinCap
+                     ? kMinOrders
+                     : std::clamp(source.guests / kGuestsPerOrder, kMinOrders, kMaxOrders);
     if (funnel) {
       const size_t share = std::max(1.0, std::round(moves * source.bytes_left / bytes_left));
-      most = std::min(most, share - std::min(share, source.moving));
+      max = std::min(max, share - std::min(share, source.moving));
     }
-    give_orders(source, most);
+    give_orders(source, max);
   }
   if (state_.count(Stage::kOrdered) == 0 && state_.moving.empty() && state_.withdrawing == 0)
     consider_solo_retry();
 }
 
-void Dispatcher::give_orders(Source& source, size_t most) {
+void Dispatcher::give_orders(Source& source, size_t max) {
   bool crowded_out = false;
   // Without this wait, the first rack to hear of the drain would get every order, and the others
   // would be idle.
   size_t places_kept = 0;
   for (GuestProgress* entry : source.queue) {
-    if (source.ordered.size() + places_kept >= most) break;
+    if (source.ordered.size() + places_kept >= max) break;
     if (entry->retry.needs_solo_retry() || !is_due(*entry)) continue;
     if (!cluster_.racks.expects(cluster_.records.rack_of(entry->destination), state_.id(),
                                 state_.record.cap_bits_per_second())) {
-      places_kept += now() < state_.began + kNewsTravels;
+      places_kept += now() < state_.began + kPropagationDelay;
     } else if (order(*entry)) {
       source.ordered.push_back(entry);
     } else {
@@ -98,7 +98,7 @@ void Dispatcher::give_orders(Source& source, size_t most) {
   }
   // Orders that are given while a plan is being made take room that the plan counted on. A new plan
   // would have the same problem, so planning waits until there is nothing else to order.
-  if (crowded_out && source.ordered.size() < most) replanner_.invalidate();
+  if (crowded_out && source.ordered.size() < max) replanner_.invalidate();
 }
 
 void Dispatcher::consider_solo_retry() {
@@ -202,7 +202,7 @@ void Dispatcher::withdraw(GuestProgress& entry) {
   state_.start_task(
       "withdrawing an order",
       [this, order = entry.order, reservation = entry.reservation]() mutable -> Task<> {
-        while (co_await attempt(write_tombstone(cluster_, order)) && !cluster_.term.over())
+        while (co_await try_await(write_tombstone(cluster_, order)) && !cluster_.term.over())
           co_await sleep(100ms);
         reservation.reset();
         --state_.withdrawing;

@@ -17,7 +17,7 @@ class Dispatcher {
   using Source = DrainState::Source;
 
   void prune_queue(const std::string& rack, Source& source);
-  void give_orders(Source& source, size_t most);
+  void give_orders(Source& source, size_t max);
   void consider_solo_retry();
   bool is_due(const GuestProgress& entry) const;
   bool is_possible(const GuestProgress& entry) const;

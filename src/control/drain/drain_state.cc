@@ -13,7 +13,7 @@ DrainState::DrainState(ClusterView& cluster, const proto::DrainRecord& drain, St
   for (const auto& move : cluster.records.moves_of(id()))
     note_move(*cluster.ledger.moves.find(move));
   for (const auto& [name, event] : cluster.records.events.all()) {
-    if (event.record.kind() == kAstray) note_guest(event.record.subject());
+    if (event.record.kind() == kOffRack) note_guest(event.record.subject());
   }
   for (const auto& guest : cluster.records.uncommitted()) {
     const proto::MoveRecord& move = cluster.ledger.guests.find(guest)->uncommitted().move();
@@ -39,8 +39,8 @@ void DrainState::use_rack(const std::string& rack) {
 
 void DrainState::note_guest(const std::string& name) {
   const auto* guest = cluster.ledger.guests.find(name);
-  if (guest != nullptr && guest->image().astray().drain() == id()) {
-    off_rack_pages[name] = guest->image().astray().pages();
+  if (guest != nullptr && guest->image().off_rack().drain() == id()) {
+    off_rack_pages[name] = guest->image().off_rack().pages();
   }
   const auto known = guests.find(name);
   followed_.guests_changed |= known != guests.end();
@@ -58,15 +58,15 @@ void DrainState::note_guest(const std::string& name) {
   entry.source = guest->owner();
   entry.definition = guest->definition();
   entry.definition.clear_kind();
-  entry.stranded.clear();
+  entry.start_error.clear();
   if (guest->has_move()) {
     set_stage(entry, Stage::kMoving);
     entry.destination = guest->move().destination();
     use_rack(*entered.insert(cluster.records.rack_of(entry.destination)).first);
   } else if (guest->state() != proto::GuestRecord::RUNNING || guest->has_uncommitted()) {
     set_stage(entry, Stage::kDown);
-    if (guest->state() == proto::GuestRecord::STRANDED) {
-      entry.stranded = guest->trouble().empty() ? "no reason was given" : guest->trouble();
+    if (guest->state() == proto::GuestRecord::FAILED) {
+      entry.start_error = guest->last_error().empty() ? "no reason was given" : guest->last_error();
     }
   } else if (entry.stage != Stage::kWaiting && entry.stage != Stage::kOrdered) {
     set_stage(entry, Stage::kWaiting);
@@ -102,10 +102,10 @@ void DrainState::note_move(const proto::MoveRecord& move) {
     }
   } else {
     entry.note_abort(move, is_undisturbed(move, entry));
-    if (move.blame() == proto::MoveRecord::PAUSE)
+    if (move.abort_cause() == proto::MoveRecord::PAUSE)
       followed_.needs_survey = true;  // will it ever fit?
     // Pauses overrun while hosts fail, which says nothing of what a guest can do afterwards.
-    if (move.blame() == proto::MoveRecord::FAULT) {
+    if (move.abort_cause() == proto::MoveRecord::FAULT) {
       for (auto& [name, other] : guests) other.retry.reset_overruns();
     }
     followed_.needs_plan = true;

@@ -4,7 +4,7 @@ namespace gangway::control {
 namespace {
 
 constexpr std::chrono::minutes kPlacementWait =
-    2min;  // for a host that is away, or a disk that is full
+    2min;  // for a host that is unreachable, or a disk that is full
 
 }  // namespace
 
@@ -39,7 +39,8 @@ std::string GuestProgress::why_no_place() const {
 }
 
 std::string GuestProgress::refusal() const {
-  if (stage == Stage::kDown && !stranded.empty()) return "it is stranded: " + stranded;
+  if (stage == Stage::kDown && !start_error.empty())
+    return "it could not be restarted: " + start_error;
   if (stage != Stage::kWaiting) return "";
   if (pause_unfit_since) return now() >= *pause_unfit_since + kPauseUnfitWait ? pause_unfit : "";
   if (retry.given_up()) return retry.why_given_up();

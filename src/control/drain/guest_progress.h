@@ -8,7 +8,7 @@ namespace gangway::control {
 enum class Stage {
   kGone,     // moved, restarted elsewhere, or deleted
   kWaiting,  // for its turn, or for a plan
-  kOrdered,  // listed with its rack's lead
+  kOrdered,  // listed with its rack's leader
   kMoving,   // the ledger has its move as open
   kDown,     // not running, so it cannot be moved
 };
@@ -30,7 +30,7 @@ struct GuestProgress {
   double core_bytes = 0;
   double host_seconds = 0;
   std::string no_place;        // why it has none
-  bool may_fit_later = false;  // a host is only away, a disk full, or a restart under way
+  bool may_fit_later = false;  // a host is only unreachable, a disk full, or a restart under way
   Time placement_deadline;     // for finding one
   std::string pause_unfit;     // why its pause cannot fit, if it cannot
   std::optional<Time> pause_unfit_since;
@@ -44,7 +44,7 @@ struct GuestProgress {
   double share_left = 1;  // of its pages, while it is moving
 
   RetryPolicy retry;
-  std::string stranded;  // why, if it is
+  std::string start_error;  // why, if it is
 
   // `undisturbed` means that no other cause than the guest itself has been seen since its last
   // failure.

@@ -208,11 +208,11 @@ class Planner {
     move.set_destination(hosts_.name(placed.host));
     move.set_destination_rack(racks_.name(problem_.hosts[placed.host].rack));
     move.set_core_bytes(placed.core_bytes);
-    if (placed.slowed) {
+    if (placed.throttled) {
       const auto& mover = problem_.movers[placed.mover];
-      move.set_slowed(fmt::format("it writes {}/s, and a cap of {} may not keep up with that",
-                                  format_bytes(mover.content->dirty_bytes_per_second),
-                                  format_bit_rate(caps_[mover.source_rack])));
+      move.set_throttled(fmt::format("it writes {}/s, and a cap of {} may not keep up with that",
+                                     format_bytes(mover.content->dirty_bytes_per_second),
+                                     format_bit_rate(caps_[mover.source_rack])));
     }
     return move;
   }
@@ -230,13 +230,14 @@ class Planner {
       }
       step.may_fit_later = true;
       step.move.set_refused(
-          "every host with memory for it is away, is short of disk or of live neighbours to keep "
-          "copies, or has just failed to take it");
+          "every host with memory for it is unreachable, is short of disk or of live neighbours to "
+          "keep "
+          "replicas, or has just failed to take it");
       return step;
     }
     if (candidates_.empty()) {
       step.move.set_refused(
-          fmt::format("no permitted rack has {} uncordoned hosts to keep copies of its image",
+          fmt::format("no permitted rack has {} uncordoned hosts to keep replicas of its image",
                       drain_.gang().copies()));
     } else if (crowded_by_group) {
       step.move.set_refused(fmt::format("every host with room for it has a guest of its group, {}",
@@ -295,7 +296,7 @@ void judge_deadline(api::Plan& plan, double deadline) {
     tightest = uplink.cap_bits_per_second();
   }
   const double megabits = kDeadlineMargin * tightest * plan.seconds() / deadline / 1e6;
-  plan.set_cap_for_deadline(std::clamp(std::ceil(megabits), kLeastCap / 1e6, 1e9) * 1e6);
+  plan.set_cap_for_deadline(std::clamp(std::ceil(megabits), kMinCap / 1e6, 1e9) * 1e6);
 }
 
 }  // namespace
@@ -312,22 +313,22 @@ Task<api::Plan> dry_run(ClusterView& cluster, proto::DrainRecord drain, OtherDra
   co_await survey.take(drain, cluster.records.guests_in(drain));
 
   PlanRequest request{.drain = drain, .others = std::move(others)};
-  std::vector<api::PlannedMove> stranded;
+  std::vector<api::PlannedMove> start_error;
   for (const auto& name : cluster.records.guests_in(drain)) {
     const proto::GuestRecord& guest = *cluster.ledger.guests.find(name);
-    if (guest.state() == proto::GuestRecord::STRANDED) {
-      auto& move = stranded.emplace_back();
+    if (guest.state() == proto::GuestRecord::FAILED) {
+      auto& move = start_error.emplace_back();
       move.set_guest(name);
       move.set_source(guest.owner());
       move.set_memory_bytes(guest.definition().memory_bytes());
-      move.set_refused("it is stranded: " + guest.trouble());
+      move.set_refused("it could not be restarted: " + guest.last_error());
     } else if (guest.state() != proto::GuestRecord::DELETING) {
       request.waiting.push_back({name});
     }
   }
   Plan plan = co_await make_plan(cluster, survey, std::move(request));
   for (auto& step : plan.steps) *plan.totals.add_moves() = std::move(step.move);
-  plan.totals.mutable_moves()->Add(stranded.begin(), stranded.end());
+  plan.totals.mutable_moves()->Add(start_error.begin(), start_error.end());
   if (deadline_seconds > 0) judge_deadline(plan.totals, deadline_seconds);
   co_return std::move(plan.totals);
 }

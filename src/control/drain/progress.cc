@@ -59,10 +59,10 @@ api::Straggler describe(const DrainState& state, const GuestProgress& entry) {
     if (guest != nullptr && guest->has_move()) {
       straggler.set_seconds(std::max<int64_t>(0, unix_ms() - guest->move().opened_unix_ms()) / 1e3);
     }
-  } else if (state.cluster.racks.away(entry.source)) {
-    straggler.set_reason(
-        fmt::format("its host is away; if that has lost power, run `gangway host confirm-off {}`",
-                    entry.source));
+  } else if (state.cluster.racks.unreachable(entry.source)) {
+    straggler.set_reason(fmt::format(
+        "its host is unreachable; if that has lost power, run `gangway host confirm-off {}`",
+        entry.source));
   } else if (entry.stage == Stage::kDown) {
     straggler.set_reason("it is not running");
   } else if (!entry.pause_unfit.empty()) {
@@ -133,7 +133,7 @@ api::Drain progress_of(const DrainState& state, const Replanner& replanner,
   if (state.phase == DrainState::Phase::kClosing) progress.set_state(proto::DrainRecord::CLOSING);
   add_guests(state, progress);
   for (const auto& [name, pages] : state.off_rack_pages) {
-    progress.set_pages_astray(progress.pages_astray() + pages);
+    progress.set_pages_off_rack(progress.pages_off_rack() + pages);
   }
 
   for (const auto& [rack, at_first] : state.uplinks_at_start) {

@@ -44,12 +44,12 @@ void Replanner::consider_surveying() {
 
 Task<> Replanner::survey(std::vector<std::string> unknown, std::vector<std::string> doubtful) {
   if (!unknown.empty()) {
-    co_await attempt(state_.survey.take(state_.record, unknown));
+    co_await try_await(state_.survey.take(state_.record, unknown));
     spdlog::info("surveyed {} guests in {} (drain={})", unknown.size(),
                  format_duration(now() - surveyed_), state_.id());
     stale_ = true;
   }
-  if (!doubtful.empty()) co_await attempt(state_.survey.take_pauses(state_.record, doubtful));
+  if (!doubtful.empty()) co_await try_await(state_.survey.take_pauses(state_.record, doubtful));
   for (const std::string& name : doubtful) {
     const GuestProgress& entry = state_.guests.at(name);
     const Duration limit = cluster_.max_pause(entry.definition, state_.record.gang());
@@ -77,7 +77,7 @@ void Replanner::consider_planning() {
   planning_ = true;
   state_.start_task("planning", [this]() -> Task<> {
     const Time start = now();
-    const auto error = co_await attempt(plan());
+    const auto error = co_await try_await(plan());
     planning_ = false;
     next_plan_ = now() + 2 * (now() - start);
     cluster_.term.wake();

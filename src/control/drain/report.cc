@@ -55,19 +55,20 @@ void add_moves(const Records& records, api::Drain& progress) {
   proto::PageCounts committed;
   for (const auto& name : records.moves_of(progress.id())) {
     const proto::MoveRecord& move = *records.ledger.moves.find(name);
-    const proto::MoveAccount& account = move.account();
-    add(*progress.mutable_pages(), account.pages());
-    if (account.pause_us() > 0) pauses.push_back(account.pause_us());
-    pauses.insert(pauses.end(), account.called_off_us().begin(), account.called_off_us().end());
-    totals.set_pauses_called_off(totals.pauses_called_off() + account.called_off_us_size());
-    progress.set_worst_slowdown(std::max(progress.worst_slowdown(), account.slowed()));
-    const proto::PauseAccount& pause = account.pause();
+    const proto::MoveStats& stats = move.stats();
+    add(*progress.mutable_pages(), stats.pages());
+    if (stats.pause_us() > 0) pauses.push_back(stats.pause_us());
+    pauses.insert(pauses.end(), stats.cancelled_pause_us().begin(),
+                  stats.cancelled_pause_us().end());
+    totals.set_pauses_cancelled(totals.pauses_cancelled() + stats.cancelled_pause_us_size());
+    progress.set_worst_slowdown(std::max(progress.worst_slowdown(), stats.throttled()));
+    const proto::PauseStats& pause = stats.pause();
     totals.set_broken_promises(totals.broken_promises() + (pause.pages_wrongly_unread() > 0));
     if (move.outcome() != proto::MoveRecord::COMMITTED) {
       totals.set_aborted(totals.aborted() + 1);
       continue;
     }
-    add(committed, account.pages());
+    add(committed, stats.pages());
     totals.set_committed(totals.committed() + 1);
     totals.set_read_in_full(totals.read_in_full() +
                             (pause.source().read_all() || pause.destination().read_all()));

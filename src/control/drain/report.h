@@ -17,7 +17,7 @@ api::Report make_report(const Records& records, api::Drain progress);
 std::string state_name(proto::GuestRecord::State state);  // as in api.Vm
 
 // The kinds of event that a restart is logged as.
-constexpr std::string_view kAstray = "astray";
+constexpr std::string_view kOffRack = "off_rack";
 constexpr std::string_view kRestored = "restored";
 constexpr std::string_view kRebooted = "rebooted";
 

@@ -11,9 +11,9 @@ namespace gangway::control {
 namespace {
 
 constexpr Duration kDefaultPause = 300ms;
-constexpr Duration kShortestPause = 1ms;
-constexpr Duration kLongestPause = 24h;
-constexpr size_t kMostPlaces = 100;  // they are cordoned in the transaction that starts the drain
+constexpr Duration kMinPause = 1ms;
+constexpr Duration kMaxPause = 24h;
+constexpr size_t kMaxPlaces = 100;  // they are cordoned in the transaction that starts the drain
 
 std::string_view machine_of(std::string_view address) {
   return address.substr(0, address.rfind(':'));
@@ -40,8 +40,8 @@ void check_store_survives(const Records& records, const Settings& settings,
 }
 
 // The fewest bytes with which two pages of a rack share a name in under one drain in a hundred. A
-// collision is harmless, but the tally of resends goes by names.
-uint32_t name_bytes(const Records& records, const proto::DrainRecord& drain) {
+// collision is harmless, but the count of resends goes by names.
+uint32_t fingerprint_bytes(const Records& records, const proto::DrainRecord& drain) {
   double leaving = 0;
   double resident = 0;
   for (const auto& [rack, hosts] : records.racks()) {
@@ -78,9 +78,9 @@ proto::Gang draft_gang(const Settings& settings, const api::DrainRequest& reques
 }  // namespace
 
 void check_cap(uint64_t bits_per_second) {
-  if (bits_per_second >= kLeastCap) return;
+  if (bits_per_second >= kMinCap) return;
   throw Error(Error::kInvalid, "a cap of {} is too low: the least is {}, and 0 is not unlimited",
-              format_bit_rate(bits_per_second), format_bit_rate(kLeastCap));
+              format_bit_rate(bits_per_second), format_bit_rate(kMinCap));
 }
 
 void check_cpu(double cores) {
@@ -90,8 +90,8 @@ void check_cpu(double cores) {
 }
 
 void check_max_pause(uint64_t microseconds) {
-  if (std::cmp_less(microseconds, kShortestPause / 1us) ||
-      std::cmp_greater(microseconds, kLongestPause / 1us)) {
+  if (std::cmp_less(microseconds, kMinPause / 1us) ||
+      std::cmp_greater(microseconds, kMaxPause / 1us)) {
     throw Error(Error::kInvalid, "the longest pause must be between 1ms and 24h");
   }
 }
@@ -110,8 +110,8 @@ void check_place(const Records& records, const std::string& place) {
 proto::DrainRecord draft_drain(const Records& records, const Settings& settings,
                                const api::DrainRequest& request) {
   const Names places(request.places().begin(), request.places().end());
-  if (places.empty() || places.size() > kMostPlaces) {
-    throw Error(Error::kInvalid, "name from 1 to {} racks or hosts to drain", kMostPlaces);
+  if (places.empty() || places.size() > kMaxPlaces) {
+    throw Error(Error::kInvalid, "name from 1 to {} racks or hosts to drain", kMaxPlaces);
   }
   if (!(request.deadline_seconds() >= 0)) throw Error(Error::kInvalid, "a deadline cannot be past");
   proto::DrainRecord drain;
@@ -131,7 +131,7 @@ proto::DrainRecord draft_drain(const Records& records, const Settings& settings,
   check_cap(drain.cap_bits_per_second());
   drain.set_order_key(ledger::new_order_key());
   *drain.mutable_gang() = draft_gang(settings, request);
-  drain.mutable_gang()->set_name_bytes(name_bytes(records, drain));
+  drain.mutable_gang()->set_fingerprint_bytes(fingerprint_bytes(records, drain));
   return drain;
 }
 

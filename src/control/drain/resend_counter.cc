@@ -3,11 +3,11 @@
 namespace gangway::control {
 namespace {
 
-constexpr Duration kTallyTimeout = 60s;
+constexpr Duration kCountTimeout = 60s;
 constexpr Duration kTallyRetryPeriod = 30s;
 
-// A crossing is recorded in `copies` logs, and a host that is out may lose its log or the end of
-// it.
+// A core transfer is recorded in `copies` logs, and a host that is out may lose its log or the end
+// of it.
 bool may_have_lost_record(const DrainState& state, const std::string& rack) {
   const auto has_been_out = [&](const std::string& host) {
     return state.cluster.racks.health(host).left > state.began ||
@@ -18,7 +18,7 @@ bool may_have_lost_record(const DrainState& state, const std::string& rack) {
     return has_been_out(host) && !state.cluster.racks.live(host);
   };
   const auto& hosts = state.cluster.records.hosts_in(rack);
-  // An earlier coordinator's knowledge of who was away has gone with it.
+  // An earlier coordinator's knowledge of who was unreachable has gone with it.
   return state.record.coordinator_term() != state.cluster.term.number() ||
          std::ranges::any_of(hosts, is_still_out) ||
          std::ranges::count_if(hosts, has_been_out) >= state.record.gang().copies();
@@ -29,8 +29,8 @@ bool may_have_resent(const DrainState& state) {
   if (state.record.gang().dedup() != proto::Gang::RACK) return false;
   const auto troubled = [&](const std::string& name) {
     const proto::MoveRecord& move = *state.cluster.ledger.moves.find(name);
-    return move.outcome() != proto::MoveRecord::COMMITTED || !move.has_account() ||
-           move.account().disturbed();
+    return move.outcome() != proto::MoveRecord::COMMITTED || !move.has_stats() ||
+           move.stats().saw_failure();
   };
   const auto saw_failure = [&](const auto& rack) {
     return state.cluster.racks.last_failure_at(rack) > state.began ||
@@ -52,15 +52,15 @@ std::vector<const proto::MoveRecord*> moves_into(const DrainState& state, const 
 }
 
 // Of the sources, those that are live: nobody waits for a dead host.
-proto::Tally tally_of(const DrainState& state, const std::string& rack) {
+proto::CountResends count_request_for(const DrainState& state, const std::string& rack) {
   Names sources;
   for (const proto::MoveRecord* move : moves_into(state, rack)) sources.insert(move->source());
-  proto::Tally request;
+  proto::CountResends request;
   request.set_gang(state.id());
   for (const std::string& name : sources) {
     const proto::HostRecord* host = state.cluster.ledger.hosts.find(name);
     if (host == nullptr || !state.cluster.racks.live(name)) continue;
-    proto::Tally::Source& source = *request.add_sources();
+    proto::CountResends::Source& source = *request.add_sources();
     source.set_name(name);
     source.set_address(host->address());
   }
@@ -68,11 +68,12 @@ proto::Tally tally_of(const DrainState& state, const std::string& rack) {
 }
 
 // The count is exact if the rack has forgotten nothing, or if the sources know all that arrived.
-bool is_exact(const DrainState& state, const std::string& rack, const proto::TallyReply& tally) {
-  const std::set<uint64_t> witnessed(tally.witnessed().begin(), tally.witnessed().end());
+bool is_exact(const DrainState& state, const std::string& rack, const proto::ResendCount& resends) {
+  const std::set<uint64_t> confirmed_moves(resends.confirmed_moves().begin(),
+                                           resends.confirmed_moves().end());
   const auto is_known = [&](const proto::MoveRecord* move) {
-    return witnessed.contains(move->id()) && move->has_account() &&
-           move->account().pages().lost_in_flight() == 0;
+    return confirmed_moves.contains(move->id()) && move->has_stats() &&
+           move->stats().pages().lost_in_flight() == 0;
   };
   return !may_have_lost_record(state, rack) ||
          std::ranges::all_of(moves_into(state, rack), is_known);
@@ -82,9 +83,9 @@ Task<> count_in_rack(const DrainState& state, std::string rack, api::Drain& summ
   for (const Time give_up = now() + kTallyRetryPeriod; !state.cluster.term.over();) {
     try {
       const Time asked = now();
-      const auto reply = co_await state.cluster.racks.ask<proto::TallyReply>(
-          rack, tally_of(state, rack), kTallyTimeout);
-      co_await state.cluster.racks.refresh(rack);  // the lead may have lost a host just before
+      const auto reply = co_await state.cluster.racks.ask<proto::ResendCount>(
+          rack, count_request_for(state, rack), kCountTimeout);
+      co_await state.cluster.racks.refresh(rack);  // the leader may have lost a host just before
       // A host that has come back meanwhile may know of more.
       if (state.cluster.racks.last_failure_at(rack) > asked && now() < give_up) continue;
       for (const auto& [cause, pages] : reply.resent()) {
@@ -110,7 +111,7 @@ Task<> count_in_rack(const DrainState& state, std::string rack, api::Drain& summ
 Task<api::Drain> count_resends(const DrainState& state) {
   api::Drain resends;
   if (may_have_resent(state)) {
-    Group counting;
+    TaskGroup counting;
     for (const auto& rack : state.entered) counting.start(count_in_rack(state, rack, resends));
     co_await counting.join();
   }

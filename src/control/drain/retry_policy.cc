@@ -14,22 +14,22 @@ constexpr Duration kAvoidance = 10s;
 
 bool RetryPolicy::note_abort(const proto::MoveRecord& move, bool solo, bool undisturbed) {
   const bool same_host = std::exchange(last_destination, move.destination()) == move.destination();
-  if (move.blame() == proto::MoveRecord::CANCELLED) return false;
+  if (move.abort_cause() == proto::MoveRecord::CANCELLED) return false;
   last_failure = move.reason();
-  is_unmovable_ = move.blame() == proto::MoveRecord::UNMOVABLE;
+  is_unmovable_ = move.abort_cause() == proto::MoveRecord::UNMOVABLE;
   not_before = now() + std::min(kMaxBackoff, kFirstBackoff * (1 << std::min(attempts, 10U)));
   ++attempts;
   bool avoid = false;
-  if (move.blame() == proto::MoveRecord::PAUSE) {
+  if (move.abort_cause() == proto::MoveRecord::PAUSE) {
     ++overruns;
-  } else if (move.blame() == proto::MoveRecord::NO_ROOM || same_host) {
+  } else if (move.abort_cause() == proto::MoveRecord::NO_ROOM || same_host) {
     avoid_until_[move.destination()] = now() + kAvoidance;
     avoid = true;
   }
   failed_at = now();
   if (solo) {
     ++solo_retries_;
-    const bool counts = move.blame() == proto::MoveRecord::PAUSE || attempts > kMaxAttempts;
+    const bool counts = move.abort_cause() == proto::MoveRecord::PAUSE || attempts > kMaxAttempts;
     solo_failures_ = undisturbed && counts ? solo_failures_ + 1 : 0;
   }
   if (needs_solo_retry()) {

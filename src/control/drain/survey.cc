@@ -14,9 +14,9 @@ constexpr double kSurelySampled = 16;
 // negligible share of the drain's bytes.
 constexpr double kAskingSeconds = 0.005;
 constexpr double kAskingShare = 0.001;
-constexpr double kFewestWanted = 256;
-constexpr double kMostWanted = 16384;
-constexpr size_t kMostRacksAsked = 64;
+constexpr double kMinWanted = 256;
+constexpr double kMaxWanted = 16384;
+constexpr size_t kMaxRacksAsked = 64;
 
 // Typical of real memory, for a guest whose host did not answer.
 constexpr double kGuessedNonzero = 0.7;
@@ -55,12 +55,12 @@ Task<> Survey::take(proto::DrainRecord drain, std::vector<std::string> guests) {
   const double affordable = std::min(drain.cap_bits_per_second() / 8.0 * kAskingSeconds,
                                      bytes * kAskingShare / racks.size());
   const auto wanted =
-      most_common_samples(std::clamp(affordable / sizeof(Sample), kFewestWanted, kMostWanted));
+      most_common_samples(std::clamp(affordable / sizeof(Sample), kMinWanted, kMaxWanted));
   if (wanted.empty()) co_return;
   proto::Survey request;
   request.set_one_in(sampling_.one_in);
   request.mutable_wanted()->Add(wanted.begin(), wanted.end());
-  Group looking;
+  TaskGroup looking;
   for (const auto& rack : racks) looking.start(look_for(rack, request));
   co_await looking.join();
 }
@@ -80,7 +80,7 @@ Task<std::vector<proto::GuestSurvey>> Survey::describe(const proto::DrainRecord&
     }
   }
   std::vector<proto::GuestSurvey> surveyed;
-  Group describing;
+  TaskGroup describing;
   for (auto& [rack, request] : requests) {
     request.set_one_in(one_in);
     request.set_verify_full(drain.gang().verify_full() ||
@@ -132,14 +132,14 @@ std::vector<std::string> Survey::racks_worth_asking(const proto::DrainRecord& dr
     if (room > 0 && residents > 0) rooms.emplace_back(room, rack);
   }
   std::ranges::sort(rooms, std::greater());
-  rooms.resize(std::min(rooms.size(), kMostRacksAsked));
+  rooms.resize(std::min(rooms.size(), kMaxRacksAsked));
   std::vector<std::string> racks;
   racks.reserve(rooms.size());
   for (auto& [room, rack] : rooms) racks.push_back(std::move(rack));
   return racks;
 }
 
-std::vector<Sample> Survey::most_common_samples(size_t most) const {
+std::vector<Sample> Survey::most_common_samples(size_t max) const {
   absl::flat_hash_map<Sample, int> times;
   for (const auto& [name, content] : contents_) {
     for (const Sample sample : content->samples) ++times[sample];
@@ -147,10 +147,10 @@ std::vector<Sample> Survey::most_common_samples(size_t most) const {
   std::vector<std::pair<int, Sample>> ranked;
   ranked.reserve(times.size());
   for (const auto& [sample, count] : times) ranked.emplace_back(count, sample);
-  most = std::min(most, ranked.size());
-  std::ranges::nth_element(ranked, ranked.begin() + most, std::greater());
-  std::vector<Sample> samples(most);
-  for (size_t i = 0; i < most; ++i) samples[i] = ranked[i].second;
+  max = std::min(max, ranked.size());
+  std::ranges::nth_element(ranked, ranked.begin() + max, std::greater());
+  std::vector<Sample> samples(max);
+  for (size_t i = 0; i < max; ++i) samples[i] = ranked[i].second;
   return samples;
 }
 

@@ -43,7 +43,7 @@ class Survey {
                   std::vector<proto::GuestSurvey>& surveyed);
   Task<> look_for(std::string rack, proto::Survey request);
   std::vector<std::string> racks_worth_asking(const proto::DrainRecord& drain) const;
-  std::vector<Sample> most_common_samples(size_t most) const;
+  std::vector<Sample> most_common_samples(size_t max) const;
 
   ClusterView& cluster_;
   placement::Sampling sampling_;

@@ -84,7 +84,7 @@ Member::Member(const SupervisorSettings& settings)
   // The etcd of a supervisor that has just been killed takes a moment to die.
   for (const Time deadline = now() + 5s; flock(lock_.descriptor(), LOCK_EX | LOCK_NB) != 0;) {
     if (now() > deadline) {
-      throw Error(Error::kConflict, "another keeper is using {}", directory_.string());
+      throw Error(Error::kConflict, "another supervisor is using {}", directory_.string());
     }
     std::this_thread::sleep_for(20ms);
   }

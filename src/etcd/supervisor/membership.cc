@@ -83,7 +83,7 @@ Task<> Membership::promote() {
   co_await all_.call("/v3/cluster/member/promote", Json{{"ID", entry.at("ID")}}.dump());
 }
 
-Task<> Membership::settle() {
+Task<> Membership::finish_rejoin() {
   Outcome turn = co_await own_.transact(look_at_turn(), 1s);
   if (turn.succeeded || turn.found[kTurnKey].value != settings_.name) co_return;
   co_await own_.transact({.expect = {{kTurnKey, turn.found[kTurnKey].revision}},

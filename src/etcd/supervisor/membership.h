@@ -14,13 +14,13 @@ class Membership {
   // Removes this host's member, which must be stopped, and adds a learner in its place. Returns
   // the members that the store then has.
   //
-  // Members take turns at this, from here until settle(), so that the store is never more than
-  // one voter short. plan_recovery() counts on that.
+  // Members take turns at this, from here until finish_rejoin(), so that the store is never more
+  // than one voter short. plan_recovery() counts on that.
   Task<Members> replace();
   // Gives the member its vote if it is a learner; that fails until it has caught up.
   Task<> promote();
   // Succeeds only once the member has applied a write of its own, and ends its turn.
-  Task<> settle();
+  Task<> finish_rejoin();
 
   Task<Client::MemberHealth> health();
   // Both are never stale.

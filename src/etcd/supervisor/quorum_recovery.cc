@@ -9,8 +9,8 @@ namespace gangway::etcd {
 namespace {
 
 // For a majority that is running to elect a leader. It grows, as a large store is slow to load.
-constexpr Duration kElectionPatience = 5s;
-constexpr Duration kRest = 500ms;
+constexpr Duration kElectionTimeout = 5s;
+constexpr Duration kRetryDelay = 500ms;
 
 Task<net::ConnectionPtr> dial(net::Network& network, const Members& members,
                               const std::string& name) {
@@ -19,7 +19,7 @@ Task<net::ConnectionPtr> dial(net::Network& network, const Members& members,
 
 Task<> ask(net::Network& network, const Members& members, std::string name, PeerStates& peers) {
   const net::ConnectionPtr supervisor = co_await dial(network, members, name);
-  const auto state = co_await supervisor->call<proto::KeeperState>(proto::AskKeeper());
+  const auto state = co_await supervisor->call<proto::SupervisorState>(proto::AskSupervisor());
   peers[name] = state;
 }
 
@@ -27,9 +27,9 @@ Task<> ask(net::Network& network, const Members& members, std::string name, Peer
 
 Task<PeerStates> poll_peers(net::Network& network, const Members& members) {
   PeerStates peers;
-  Group asking;
+  TaskGroup asking;
   for (const auto& [name, address] : members) asking.start(ask(network, members, name, peers));
-  co_await attempt(asking.join());
+  co_await try_await(asking.join());
   co_return peers;
 }
 
@@ -77,14 +77,14 @@ Task<> QuorumRecovery::consider(const PeerStates& peers) {
       peers, [](const auto& supervisor) { return supervisor.second.running(); });
   const Duration waited = now() - *waiting_since_;
   if (running >= majority_of(settings_.members.size()) &&
-      (running == peers.size() || waited < kElectionPatience * static_cast<int>(rounds_ + 1))) {
+      (running == peers.size() || waited < kElectionTimeout * static_cast<int>(rounds_ + 1))) {
     co_return;
   }
-  if (rounds_ > 0 && waited < kRest) co_return;
-  const auto failure = co_await attempt(recover(peers));
+  if (rounds_ > 0 && waited < kRetryDelay) co_return;
+  const auto failure = co_await try_await(recover(peers));
   waiting_since_ = now();
   if (!failure) co_return;
-  co_await sleep(kRest);
+  co_await sleep(kRetryDelay);
   throw Error(*failure);
 }
 
@@ -119,12 +119,12 @@ Task<> QuorumRecovery::recover(const PeerStates& peers) {
     order.set_how(plan.at(name));
     co_await (co_await supervisor(name))->call<proto::Done>(order);
   };
-  Group starting;
+  TaskGroup starting;
   for (const auto& [name, how] : plan) {
     starting.start(start(name));
     // While it bootstraps, etcd waits a second for each peer that is listening but not yet
     // answering.
-    if (how == proto::StartMember::FOUNDING) co_await sleep(100ms);
+    if (how == proto::StartMember::BOOTSTRAP) co_await sleep(100ms);
   }
   co_await starting.join();
 }

@@ -9,7 +9,7 @@
 namespace gangway::etcd {
 
 // What the supervisors that answered have said, by name.
-using PeerStates = std::map<std::string, proto::KeeperState>;
+using PeerStates = std::map<std::string, proto::SupervisorState>;
 
 Task<PeerStates> poll_peers(net::Network& network, const Members& members);
 

@@ -39,7 +39,7 @@ std::map<std::string, proto::StartMember::How> plan_recovery(
   std::map<std::string, proto::StartMember::How> plan;
   const bool any_damaged = std::ranges::any_of(logs, [](auto& log) { return log.second.damaged; });
   if (lost.size() == members && !any_damaged) {
-    for (const auto& [name, log] : logs) plan[name] = proto::StartMember::FOUNDING;
+    for (const auto& [name, log] : logs) plan[name] = proto::StartMember::BOOTSTRAP;
     return plan;
   }
   if (!best.has_history()) {

@@ -32,7 +32,7 @@ class Supervisor {
       : settings_(std::move(settings)),
         credentials_(settings_.tls),
         network_(credentials_, address_of(settings_.members.at(settings_.name), Port::kSupervisor),
-                 settings_.patience),
+                 settings_.failure_timeout),
         recovery_(settings_, network_),
         member_(settings_),
         membership_(settings_, credentials_) {}
@@ -40,18 +40,18 @@ class Supervisor {
   Task<> run() {
     net::Router& router = network_.router();
     constexpr auto kControl = net::Allow::kControl;
-    router.on<proto::AskKeeper>(kControl, [this](const auto&, net::Call&) { return state(); });
+    router.on<proto::AskSupervisor>(kControl, [this](const auto&, net::Call&) { return state(); });
     router.on<proto::HaltMember>(
         kControl, [this](const auto&, net::Call& call) { return halt(call.caller().name); });
     router.on<proto::StartMember>(
         kControl, [this](const auto& order, net::Call&) { return start_member(order); });
     network_.listen();
     spawn("saving the store's history", save_history());
-    for (;; co_await sleep(serving_ && settled_ ? kQuietTick : kBusyTick)) {
-      const auto trouble = co_await attempt(reconcile());
-      if (serving_ && settled_) next_complaint_ = now() + settings_.patience;
-      if (!trouble || now() < next_complaint_) continue;
-      spdlog::warn("this member of the store is not serving: {}", trouble->what());
+    for (;; co_await sleep(serving_ && rejoined_ ? kQuietTick : kBusyTick)) {
+      const auto last_error = co_await try_await(reconcile());
+      if (serving_ && rejoined_) next_complaint_ = now() + settings_.failure_timeout;
+      if (!last_error || now() < next_complaint_) continue;
+      spdlog::warn("this member of the store is not serving: {}", last_error->what());
       next_complaint_ = now() + kComplaintInterval;
     }
   }
@@ -59,14 +59,14 @@ class Supervisor {
  private:
   Task<> reconcile() {
     std::optional<Error> held_back;
-    if (!member_.running() && member_.is_current()) held_back = co_await attempt(restart());
+    if (!member_.running() && member_.is_current()) held_back = co_await try_await(restart());
     const uint64_t ticket = ticket_;
     Client::MemberHealth health;
     if (member_.running()) health = co_await membership_.health();
     serving_ = health.voting && ticket == ticket_;
     if (serving_) {
       recovery_.store_serves();
-      if (!settled_) co_await settle();
+      if (!rejoined_) co_await finish_rejoin();
       co_return;
     }
 
@@ -80,7 +80,7 @@ class Supervisor {
     if (!member_.running()) {
       if (held_back) throw Error(*held_back);
       if (!member_.is_current()) co_await rejoin();
-    } else if (!member_.is_current() && !settled_ && now() > started_ + kMaxCatchUp) {
+    } else if (!member_.is_current() && !rejoined_ && now() > started_ + kMaxCatchUp) {
       member_.stop();
     } else if (health.learner) {
       co_await membership_.promote();
@@ -97,8 +97,8 @@ class Supervisor {
     member_.start_from_log();
   }
 
-  // This disk may have been away while a store was founded or restored. The members of both stores
-  // have the same ids, so Raft would mix their logs.
+  // This disk may have been unreachable while a store was founded or restored. The members of both
+  // stores have the same ids, so Raft would mix their logs.
   Task<> check_no_other_store_runs() {
     const proto::SeenHistory own = member_.seen_history();
     if (!own.has_history()) co_return;
@@ -153,29 +153,29 @@ class Supervisor {
       saved_revision = seen.revision();
     };
     for (;; co_await sleep(kHistoryInterval)) {
-      if (serving_ && settled_) co_await attempt(save());
+      if (serving_ && rejoined_) co_await try_await(save());
     }
   }
 
-  Task<> settle() {
+  Task<> finish_rejoin() {
     const uint64_t ticket = ticket_;
-    co_await membership_.settle();
+    co_await membership_.finish_rejoin();
     if (ticket != ticket_) co_return;
     member_.set_current(true);
-    settled_ = true;
+    rejoined_ = true;
     restarts_ = 0;
     spdlog::info("this member of the store is up to date, and votes");
   }
 
   // Cancels every order that was given, and every step that was begun, before now.
   uint64_t renew_ticket() {
-    serving_ = settled_ = false;
+    serving_ = rejoined_ = false;
     started_ = now();
     return ticket_ = random_id();
   }
 
-  Task<proto::KeeperState> state() {
-    proto::KeeperState state;
+  Task<proto::SupervisorState> state() {
+    proto::SupervisorState state;
     state.set_running(member_.running());
     state.set_serving(state.running() && serving_);
     state.set_ticket(ticket_);
@@ -186,7 +186,7 @@ class Supervisor {
   Task<proto::HaltedMember> halt(std::string caller) {
     if (caller != recovery_.leader()) {
       throw Error(Error::kConflict,
-                  "{} takes orders from {}, not {}; give every keeper the same --abandon",
+                  "{} takes orders from {}, not {}; give every supervisor the same --abandon",
                   settings_.name, recovery_.leader(), caller);
     }
     member_.stop();
@@ -209,14 +209,14 @@ class Supervisor {
       cluster = co_await membership_.as_seen_by_others();
     };
     while (order.how() == proto::StartMember::EMPTY && order.ticket() == ticket_) {
-      const auto failure = co_await attempt(find_cluster());
+      const auto failure = co_await try_await(find_cluster());
       if (!failure) break;
       if (now() > started_ + net::Connection::kDefaultTimeout / 2) throw Error(*failure);
       co_await sleep(kBusyTick);
     }
     if (order.ticket() != ticket_) throw Error(Error::kConflict, "that order is out of date");
     renew_ticket();
-    if (order.how() == proto::StartMember::FOUNDING) {
+    if (order.how() == proto::StartMember::BOOTSTRAP) {
       member_.start_bootstrap();
     } else if (order.how() == proto::StartMember::EMPTY) {
       member_.start_empty(cluster);
@@ -236,9 +236,9 @@ class Supervisor {
   uint64_t ticket_ = random_id();
   Time started_ = now();
   bool serving_ = false;
-  bool settled_ = false;  // it has been up to date since it was started
+  bool rejoined_ = false;  // it has been up to date since it was started
   int restarts_ = 0;
-  Time next_complaint_ = now() + settings_.patience;
+  Time next_complaint_ = now() + settings_.failure_timeout;
 };
 
 }  // namespace

@@ -9,8 +9,8 @@ struct SupervisorSettings {
   Members members;
   Path data_dir;  // the supervisor uses store/ in it
   net::TlsFiles tls;
-  std::string boot_id;     // must change whenever the machine loses power; empty if that is unknown
-  Duration patience = 2s;  // with a silent peer
+  std::string boot_id;  // must change whenever the machine loses power; empty if that is unknown
+  Duration failure_timeout = 2s;  // with a silent peer
 
   // An administrator's way out when a member will not come back: the absent members whose logs
   // are to be given up, with any decision that only they hold. See docs/store.md.

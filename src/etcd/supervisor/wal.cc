@@ -11,7 +11,7 @@
 namespace gangway::etcd {
 namespace {
 
-// tests/unit/etcd must pass with another release before it is named here.
+// tests/integration/etcd must pass with another release before it is named here.
 constexpr std::string_view kTestedRelease = "3.4";
 
 enum RecordType { kMetadata = 1, kEntry = 2, kState = 3, kCrc = 4, kSnapshot = 5 };

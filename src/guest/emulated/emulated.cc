@@ -3,14 +3,14 @@
 #include <sys/socket.h>
 
 #include "base/error.h"
-#include "guest/instance.h"
 #include "guest/socket.h"
+#include "guest/vmm_process.h"
 
 namespace gangway::guest::emulated {
 namespace {
 
 // Long enough for a guest that reads all of its memory before it answers, on a busy host.
-Duration patience(uint64_t memory_bytes) { return 30s + memory_bytes / (32 * kMiB) * 1s; }
+Duration failure_timeout(uint64_t memory_bytes) { return 30s + memory_bytes / (32 * kMiB) * 1s; }
 
 std::string call(const Path& directory, std::string_view request, Duration limit) {
   Socket socket = Socket::connect(directory / "control", SOCK_SEQPACKET, now() + limit);
@@ -24,27 +24,27 @@ std::string call(const Path& directory, std::string_view request, Duration limit
   return reply.substr(1);
 }
 
-class EmulatedGuest final : public InstanceGuest {
+class EmulatedGuest final : public ProcessBackedVmm {
  public:
-  using InstanceGuest::InstanceGuest;
+  using ProcessBackedVmm::ProcessBackedVmm;
 
   void pause() override { ask("pause"); }
   void resume() override { ask("resume"); }
   bool quiesce() override { return ask("quiesce").empty(); }
-  void slow_down(double share) override { ask(fmt::format("slow {}", share)); }
+  void set_throttle(double share) override { ask(fmt::format("slow {}", share)); }
   std::string save_device_state() override { return ask("save"); }
   void load_device_state(std::string_view state) override { ask("load " + std::string(state)); }
 
  private:
   std::string ask(std::string_view request) {
-    return call(instance().directory(), request, patience(memory().size()));
+    return call(vmm_process().directory(), request, failure_timeout(memory().size()));
   }
 };
 
 }  // namespace
 
-std::unique_ptr<Guest> start(const Settings& settings, const proto::GuestDefinition& definition,
-                             const Path& directory, Start how) {
+std::unique_ptr<Vmm> start(const Settings& settings, const proto::GuestDefinition& definition,
+                           const Path& directory, Start how) {
   Launch launch{.command = {settings.emulated_program}, .user = settings.user};
   const auto& arguments = definition.emulated().arguments();
   launch.command.insert(launch.command.end(), arguments.begin(), arguments.end());
@@ -53,14 +53,14 @@ std::unique_ptr<Guest> start(const Settings& settings, const proto::GuestDefinit
   std::vector<File> descriptors;
   descriptors.push_back(Socket::listen(directory / "control", SOCK_SEQPACKET));
   const uint64_t size = definition.memory_bytes();
-  auto instance = Instance::start(directory, size, std::move(launch), std::move(descriptors));
-  instance->greet([&] { call(directory, "hello", 4 * patience(size)); });
-  return std::make_unique<EmulatedGuest>(std::move(instance));
+  auto vmm_process = VmmProcess::start(directory, size, std::move(launch), std::move(descriptors));
+  vmm_process->wait_ready([&] { call(directory, "hello", 4 * failure_timeout(size)); });
+  return std::make_unique<EmulatedGuest>(std::move(vmm_process));
 }
 
-std::unique_ptr<Guest> adopt(const proto::GuestDefinition& definition, const Path& directory) {
-  auto instance = Instance::adopt(directory, definition.memory_bytes());
-  return instance ? std::make_unique<EmulatedGuest>(std::move(instance)) : nullptr;
+std::unique_ptr<Vmm> adopt(const proto::GuestDefinition& definition, const Path& directory) {
+  auto vmm_process = VmmProcess::adopt(directory, definition.memory_bytes());
+  return vmm_process ? std::make_unique<EmulatedGuest>(std::move(vmm_process)) : nullptr;
 }
 
 }  // namespace gangway::guest::emulated

@@ -26,7 +26,7 @@ std::vector<std::string> arguments_for(const proto::GuestDefinition& definition,
   add("-sandbox", "on,obsolete=deny,elevateprivileges=deny,spawn=deny");
   add("-machine", qemu.machine() + ",memory-backend=ram,dump-guest-core=off");
   add("-accel", qemu.accelerator());
-  // With enforce, a host that lacks one of the model's features refuses the copy at its start.
+  // With enforce, a host that lacks one of the model's features refuses the instance at its start.
   add("-cpu", qemu.cpu_model() + ",enforce");
   add("-smp", std::to_string(qemu.cpus()));
   // This device patches the guest's memory when its state is loaded. Only Windows XP wants it.

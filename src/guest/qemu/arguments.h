@@ -3,14 +3,14 @@
 #include <string>
 #include <vector>
 
-#include "guest/guest.h"
+#include "guest/vmm.h"
 
 namespace gangway::guest::qemu {
 
 // The descriptors that QEMU inherits. preload.c knows the first two by number.
 enum Descriptor { kMemory = 3, kThrottle, kMonitor, kConsole, kFirstTap };
 
-// QEMU's arguments. Every copy of a guest gets the same machine from them, on any host.
+// QEMU's arguments. Every instance of a guest gets the same machine from them, on any host.
 std::vector<std::string> arguments_for(const proto::GuestDefinition& definition, Start how);
 
 }  // namespace gangway::guest::qemu

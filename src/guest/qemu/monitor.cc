@@ -7,7 +7,7 @@
 namespace gangway::guest::qemu {
 namespace {
 
-constexpr size_t kLongestMessage = 64 * kKiB;
+constexpr size_t kMaxMessageBytes = 64 * kKiB;
 constexpr int kDeepestMessage = 16;
 
 std::string text_at(const Monitor::Json& object, const std::string& key) {
@@ -32,7 +32,7 @@ void Monitor::set_deadline(Time deadline) {
 Monitor::Json Monitor::next_message() {
   size_t end = 0;
   while ((end = received_.find('\n')) == std::string::npos) {
-    if (received_.size() > kLongestMessage)
+    if (received_.size() > kMaxMessageBytes)
       throw Error(Error::kUnknown, "QEMU sent a malformed message");
     if (!socket_.receive(received_))
       throw Error(Error::kUnknown, "QEMU closed its monitor connection");

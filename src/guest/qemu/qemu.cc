@@ -11,10 +11,10 @@
 
 #include "base/error.h"
 #include "definition/qemu.h"
-#include "guest/instance.h"
 #include "guest/qemu/arguments.h"
 #include "guest/qemu/monitor.h"
 #include "guest/qemu/tap.h"
+#include "guest/vmm_process.h"
 
 namespace gangway::guest::qemu {
 namespace {
@@ -23,8 +23,8 @@ namespace {
 constexpr const char* kSuspended = "it has suspended itself, and a move would wake it";
 using Json = Monitor::Json;
 
-constexpr Duration kPatience = 60s;  // a pause waits for the guest's disks
-constexpr size_t kLargestDeviceState = 16 * kMiB;
+constexpr Duration kTimeout = 60s;  // a pause waits for the guest's disks
+constexpr size_t kMaxDeviceStateBytes = 16 * kMiB;
 
 // The same place in the build tree and under /usr.
 Path preload_library() {
@@ -52,12 +52,12 @@ void refuse_images_that_name_files(Monitor& monitor) {
 void configure(Monitor& monitor) {
   refuse_images_that_name_files(monitor);
   Json capabilities;
-  // With the second, a copy takes its disks' locks when it runs, not when its state is loaded.
+  // With the second, an instance takes its disks' locks when it runs, not when its state is loaded.
   for (const char* name : {"x-ignore-shared", "late-block-activate"}) {
     capabilities.push_back({{"capability", name}, {"state", true}});
   }
   monitor.execute("migrate-set-capabilities", {{"capabilities", capabilities}});
-  // A loaded copy must not draw the guest's packets to itself: the move may yet abort.
+  // A loaded instance must not draw the guest's packets to itself: the move may yet abort.
   monitor.execute(
       "migrate-set-parameters",
       {{"announce-rounds", 0}, {"max-bandwidth", 1024 * kGiB}, {"downtime-limit", 60000}});
@@ -73,7 +73,7 @@ void begin_migration(Monitor& monitor, const char* command, const File& stream) 
 // the answer needs while it does: with a socket full, each side would wait for the other.
 File make_room_for_state() {
   File file(::memfd_create("device state", MFD_CLOEXEC | MFD_ALLOW_SEALING));
-  if (!file || ::ftruncate(file.descriptor(), kLargestDeviceState) != 0 ||
+  if (!file || ::ftruncate(file.descriptor(), kMaxDeviceStateBytes) != 0 ||
       ::fcntl(file.descriptor(), F_ADD_SEALS, F_SEAL_GROW | F_SEAL_SHRINK) != 0) {
     throw system_error("making room for QEMU's device state");
   }
@@ -86,7 +86,7 @@ Socket open_incoming_stream(Monitor& monitor) {
   if (::socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends) != 0) {
     throw system_error("making a socket for QEMU's device state");
   }
-  Socket ours{File(ends[0]), now() + kPatience};
+  Socket ours{File(ends[0]), now() + kTimeout};
   begin_migration(monitor, "migrate-incoming", File(ends[1]));
   return ours;
 }
@@ -98,7 +98,7 @@ bool is_over(const std::string& migration) {
 
 template <typename Condition>
 void wait_until(Condition holds) {
-  for (const Time deadline = now() + kPatience; !holds(); std::this_thread::sleep_for(200us)) {
+  for (const Time deadline = now() + kTimeout; !holds(); std::this_thread::sleep_for(200us)) {
     if (now() > deadline) throw Error(Error::kUnknown, "QEMU is stuck on its device state");
   }
 }
@@ -108,7 +108,7 @@ bool get_ready_to_run(Monitor& monitor) {
   const std::string status = monitor.query("query-status", "status");
   if (status == "running") return false;
   // QEMU would accept it, and run as soon as a state had been loaded.
-  if (status == "inmigrate") throw Error(Error::kConflict, "this copy has no device state");
+  if (status == "inmigrate") throw Error(Error::kConflict, "this instance has no device state");
   // A save that an earlier daemon left unfinished would stop the guest again.
   const auto is_idle = [&] { return is_over(monitor.query("query-migrate", "status")); };
   if (!is_idle()) {
@@ -119,20 +119,21 @@ bool get_ready_to_run(Monitor& monitor) {
   return true;
 }
 
-class QemuGuest final : public InstanceGuest {
+class QemuGuest final : public ProcessBackedVmm {
  public:
-  QemuGuest(std::unique_ptr<Instance> instance, bool is_up)
-      : InstanceGuest(std::move(instance)), greeted_(is_up) {}
+  QemuGuest(std::unique_ptr<VmmProcess> vmm_process, bool is_up)
+      : ProcessBackedVmm(std::move(vmm_process)), greeted_(is_up) {}
 
-  // QEMU takes a tenth of a second to come up, and does not touch an empty copy's memory meanwhile.
-  // So pages may be placed at once, and it is the first call that needs the process that waits.
+  // QEMU takes a tenth of a second to come up, and does not touch an empty instance's memory
+  // meanwhile. So pages may be placed at once, and it is the first call that needs the process that
+  // waits.
   void wait_until_up() {
     const std::lock_guard lock(greeting_);
     if (failure_to_start_) throw Error(*failure_to_start_);
     if (std::exchange(greeted_, true)) return;
     try {
-      instance().greet([&] {
-        Monitor monitor(instance().directory() / "monitor", now() + kPatience);
+      vmm_process().wait_ready([&] {
+        Monitor monitor(vmm_process().directory() / "monitor", now() + kTimeout);
         configure(monitor);
       });
     } catch (const Error& error) {
@@ -143,15 +144,15 @@ class QemuGuest final : public InstanceGuest {
 
   std::optional<std::vector<PageRange>> take_dirty(PageRange within) override {
     wait_until_up();
-    return InstanceGuest::take_dirty(within);
+    return ProcessBackedVmm::take_dirty(within);
   }
 
   void pause() override {
-    converse([](Monitor& monitor) { monitor.execute("stop"); });
+    with_monitor([](Monitor& monitor) { monitor.execute("stop"); });
   }
 
   void resume() override {
-    converse([&](Monitor& monitor) {
+    with_monitor([&](Monitor& monitor) {
       if (!std::exchange(just_loaded_, false) && !get_ready_to_run(monitor)) return;
       monitor.execute("cont");
       monitor.execute("announce-self",
@@ -162,7 +163,7 @@ class QemuGuest final : public InstanceGuest {
   // QEMU answers "stop" once it has drained its disks' requests.
   bool quiesce() override {
     bool was_running = false;
-    converse([&](Monitor& monitor) {
+    with_monitor([&](Monitor& monitor) {
       was_running = monitor.query("query-status", "status") == "running";
       if (!was_running) return;
       monitor.execute("stop");
@@ -171,25 +172,25 @@ class QemuGuest final : public InstanceGuest {
     return was_running;
   }
 
-  void slow_down(double share) override {
+  void set_throttle(double share) override {
     Socket socket =
-        Socket::connect(instance().directory() / "throttle", SOCK_SEQPACKET, now() + kPatience);
+        Socket::connect(vmm_process().directory() / "throttle", SOCK_SEQPACKET, now() + kTimeout);
     socket.send(std::string(1, static_cast<char>(std::clamp(std::lround(share * 100), 0L, 99L))));
     std::string reply;
     if (!socket.receive(reply) || reply != "+") {
-      throw Error(Error::kFailed, "this build of QEMU cannot be slowed");
+      throw Error(Error::kFailed, "this build of QEMU cannot be throttled");
     }
   }
 
   std::string why_unmovable() override {
     std::string status;
-    converse([&](Monitor& monitor) { status = monitor.query("query-status", "status"); });
+    with_monitor([&](Monitor& monitor) { status = monitor.query("query-status", "status"); });
     return status == "suspended" ? kSuspended : "";
   }
 
   std::string save_device_state() override {
     std::string state;
-    converse([&](Monitor& monitor) {
+    with_monitor([&](Monitor& monitor) {
       just_loaded_ = false;
       // For a running guest, QEMU would choose the time of the pause itself, and would end the
       // pause if this daemon died.
@@ -207,14 +208,14 @@ class QemuGuest final : public InstanceGuest {
                     monitor.query("query-migrate", "error-desc"));
       }
       const off_t written = ::lseek(file.descriptor(), 0, SEEK_CUR);  // QEMU shares the offset
-      state.resize(std::clamp<off_t>(written, 0, kLargestDeviceState));
+      state.resize(std::clamp<off_t>(written, 0, kMaxDeviceStateBytes));
       file.read_at(0, {reinterpret_cast<uint8_t*>(state.data()), state.size()});
     });
     return state;
   }
 
   void load_device_state(std::string_view state) override {
-    converse([&](Monitor& monitor) {
+    with_monitor([&](Monitor& monitor) {
       // Closed at once, so that QEMU gives up on a state that is cut short. It exits if it does.
       open_incoming_stream(monitor).send(state);
       wait_until([&] { return monitor.query("query-status", "status") != "inmigrate"; });
@@ -224,14 +225,14 @@ class QemuGuest final : public InstanceGuest {
 
  private:
   // Each call has a connection of its own, so none inherits the confusion of one that failed.
-  void converse(const std::function<void(Monitor&)>& talk) {
+  void with_monitor(const std::function<void(Monitor&)>& talk) {
     wait_until_up();
     const std::lock_guard lock(mutex_);
     try {
-      Monitor monitor(instance().directory() / "monitor", now() + kPatience);
+      Monitor monitor(vmm_process().directory() / "monitor", now() + kTimeout);
       talk(monitor);
     } catch (const Error& error) {
-      throw Error(error.kind(), "{}{}", error.what(), instance().last_words());
+      throw Error(error.kind(), "{}{}", error.what(), vmm_process().output_tail());
     }
   }
 
@@ -245,8 +246,8 @@ class QemuGuest final : public InstanceGuest {
 
 }  // namespace
 
-std::unique_ptr<Guest> start(const Settings& settings, const proto::GuestDefinition& definition,
-                             const Path& directory, Start how) {
+std::unique_ptr<Vmm> start(const Settings& settings, const proto::GuestDefinition& definition,
+                           const Path& directory, Start how) {
   definition::check_qemu(definition);
   Launch launch{.command = arguments_for(definition, how),
                 .environment = {"LD_PRELOAD=" + preload_library().string()},
@@ -254,7 +255,7 @@ std::unique_ptr<Guest> start(const Settings& settings, const proto::GuestDefinit
                 .allow_sendmsg = true};
   launch.command.insert(launch.command.begin(), settings.qemu_program);
 
-  static_assert(kMemory == Instance::kMemoryDescriptor);
+  static_assert(kMemory == VmmProcess::kMemoryDescriptor);
   std::vector<File> descriptors;  // in the order of Descriptor
   descriptors.push_back(Socket::listen(directory / "throttle", SOCK_SEQPACKET));
   descriptors.push_back(Socket::listen(directory / "monitor", SOCK_STREAM));
@@ -263,8 +264,8 @@ std::unique_ptr<Guest> start(const Settings& settings, const proto::GuestDefinit
     descriptors.push_back(open_tap(network.bridge()));
   }
   auto guest =
-      std::make_unique<QemuGuest>(Instance::start(directory, definition.memory_bytes(),
-                                                  std::move(launch), std::move(descriptors)),
+      std::make_unique<QemuGuest>(VmmProcess::start(directory, definition.memory_bytes(),
+                                                    std::move(launch), std::move(descriptors)),
                                   /*is_up=*/false);
   if (how == Start::kBoot) {
     guest->wait_until_up();
@@ -274,9 +275,10 @@ std::unique_ptr<Guest> start(const Settings& settings, const proto::GuestDefinit
   return guest;
 }
 
-std::unique_ptr<Guest> adopt(const proto::GuestDefinition& definition, const Path& directory) {
-  auto instance = Instance::adopt(directory, definition.memory_bytes());
-  return instance ? std::make_unique<QemuGuest>(std::move(instance), /*is_up=*/true) : nullptr;
+std::unique_ptr<Vmm> adopt(const proto::GuestDefinition& definition, const Path& directory) {
+  auto vmm_process = VmmProcess::adopt(directory, definition.memory_bytes());
+  return vmm_process ? std::make_unique<QemuGuest>(std::move(vmm_process), /*is_up=*/true)
+                     : nullptr;
 }
 
 }  // namespace gangway::guest::qemu

@@ -8,12 +8,12 @@
 //   throttle   see preload.c
 #pragma once
 
-#include "guest/guest.h"
+#include "guest/vmm.h"
 
 namespace gangway::guest::qemu {
 
-std::unique_ptr<Guest> start(const Settings& settings, const proto::GuestDefinition& definition,
-                             const Path& directory, Start how);
-std::unique_ptr<Guest> adopt(const proto::GuestDefinition& definition, const Path& directory);
+std::unique_ptr<Vmm> start(const Settings& settings, const proto::GuestDefinition& definition,
+                           const Path& directory, Start how);
+std::unique_ptr<Vmm> adopt(const proto::GuestDefinition& definition, const Path& directory);
 
 }  // namespace gangway::guest::qemu

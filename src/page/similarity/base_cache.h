@@ -27,7 +27,7 @@ class BaseCache {
     bool operator==(const Scope&) const = default;
   };
 
-  // Where a page has landed.
+  // Where a page has arrived.
   struct Holder {
     Scope scope;
     std::string host;

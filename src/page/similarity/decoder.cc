@@ -60,8 +60,8 @@ void validate(const proto::SimilarPages& layout, size_t pages, size_t payload_by
 std::string check_of_bases(std::span<const Digest> digests) {
   constexpr size_t kCheckBytes = 12;
   if (digests.empty()) return "";
-  // A source is told Table::check() of a page for its name alone. With that page as a base it could
-  // read it byte by byte, so this check must be one that needs the digests.
+  // A source is told Table::check() of a page for its fingerprint alone. With that page as a base
+  // it could read it byte by byte, so this check must be one that needs the digests.
   std::string text = "bases";
   for (const Digest& digest : digests) text += as_text(digest.bytes);
   const Digest all = sha256(as_bytes(text));

@@ -156,7 +156,7 @@ void SimilarityEncoder::describe(const Group& group, size_t packed_bytes,
     const auto holder = std::ranges::find(holders, base.holder->host) - holders.begin();
     if (holder == holders.size()) layout.add_holders(base.holder->host);
     layout.add_shared_holders(holder);
-    layout.add_shared_bases(sharing_->namer(base.digest));
+    layout.add_shared_bases(sharing_->fingerprinter(base.digest));
   }
 }
 

@@ -2,9 +2,9 @@
 
 #include <functional>
 
+#include "page/digest_table.h"
 #include "page/similarity/base_cache.h"
 #include "page/similarity/content.h"
-#include "page/table.h"
 #include "proto/similarity.pb.h"
 
 namespace gangway::page {
@@ -13,7 +13,8 @@ namespace gangway::page {
 // proto/similarity.proto describes the result, and decoder.h reads it.
 //
 // A base is an earlier page of the same guest, or a page in the host's BaseCache. The encoder knows
-// of a base only once its user has said that the page has landed, so a decoder never waits for one.
+// of a base only once its user has said that the page has arrived, so a decoder never waits for
+// one.
 class SimilarityEncoder {
  public:
   enum class Level {
@@ -23,7 +24,7 @@ class SimilarityEncoder {
 
   // The guest's memory. It may be written at any time.
   struct Memory {
-    const Table& table;
+    const DigestTable& table;
     std::function<void(std::span<const PageNumber>, MutableBytes into)> read;  // any thread
   };
 
@@ -31,10 +32,10 @@ class SimilarityEncoder {
   struct Sharing {
     std::shared_ptr<BaseCache> cache;
     std::shared_ptr<const BaseCache::Holder> destination;
-    Namer namer;
+    Fingerprinter fingerprinter;
   };
 
-  // What it takes to make an encoded page a base, once it has landed.
+  // What it takes to make an encoded page a base, once it has arrived.
   struct Candidate {
     Sketch sketch;
     Buffer copy;  // empty unless the page is worth a place in the cache

@@ -112,8 +112,10 @@ class AimedCampaign(Campaign):
     def find(self, strike):
         if strike.target.startswith("lead of "):
             racks = (self.lab.call("status", patience=3)[1] or {}).get("racks", [])
-            leads = (r["lead"] for r in racks if strike.target.endswith(r["name"]) and r["lead"])
-            return next(leads, "rack-lead")
+            leaders = (
+                r["leader"] for r in racks if strike.target.endswith(r["name"]) and r["leader"]
+            )
+            return next(leaders, "rack-lead")
         if strike.when in AFTER_THE_RESUME and strike.target in ("source", "destination"):
             lines = json_lines(self.lab.folder / "guests" / f"{strike.guest}.jsonl")
             return lines[-min(len(lines), 2 if strike.target == "source" else 1)]["host"]

@@ -27,8 +27,8 @@ def draw(random, kind, racks, vms, calm):
     return plan
 
 
-def leads(random, kind, plan, guests, source, destination):
-    """Leads fall silent while the uplink is full: for less than an election takes, and for more."""
+def leaders(random, kind, plan, guests, source, destination):
+    """Leaders fall silent while the uplink is full: for less than an election takes, and for more."""
     at = random.uniform(2, 4)
     for _ in range(random.randint(2, 4)):
         seconds = random.choice((random.uniform(0.5, 2.5), random.uniform(2.5, 10)))
@@ -61,13 +61,13 @@ def trouble(random, when, guest, late=()):
 
 
 def writers(random, kind, plan, guests, source, destination):
-    """Faults and orders come while a guest is being slowed, or has just paused."""
+    """Faults and orders come while a guest is being throttled, or has just paused."""
     for guest in guests[:5]:
         plan.strikes.append(trouble(random, "slowed" if "fresh" in guest else "paused", guest))
 
 
 def large(random, kind, plan, guests, source, destination):
-    """Pauses are called off, and then trouble comes before the next, or in it."""
+    """Pauses are cancelled, and then trouble comes before the next, or in it."""
     for guest in guests:
         late = tuple(kind.tight_pauses[-1] / 1000 + 0.2 for _ in range(random.randint(1, 4)))
         if random.random() < 0.35:
@@ -122,4 +122,4 @@ def unread(random, kind, plan, guests, source, destination):
         plan.strikes.append(Strike(random.uniform(0, 5), "slow-disk", slow, random.uniform(3, 15)))
 
 
-AIMS = {aim.__name__: aim for aim in (leads, holders, writers, large, starts, commits, unread)}
+AIMS = {aim.__name__: aim for aim in (leaders, holders, writers, large, starts, commits, unread)}

@@ -79,7 +79,7 @@ class Campaign:
         with ThreadPoolExecutor() as pool:
             watchers = [pool.submit(w, self.lab, stop) for w in (watch_uplinks, watch_writers)]
             try:
-                self.lab.call("group set", "pair", "--separate-hosts", "--most-moving", 1)
+                self.lab.call("group set", "pair", "--separate-hosts", "--max-moving", 1)
                 for name in ("pair-1", "pair-2"):
                     self.lab.call("vm create", self.define(name, 'rack = "r01"\ngroup = "pair"'))
                 for group, limit in self.kind.group_pauses:
@@ -173,13 +173,13 @@ class Campaign:
         places = [place for _, places, _ in plan.drains for place in places]
         await_true("uncordon", lambda: lab.call("uncordon", *places)[0] == 0)
         if self.hard:  # otherwise the next round begins while they are on their way
-            await_true("copies astray to come home", self.none_astray)
+            await_true("off-rack copies to come home", self.none_off_rack)
             lab.note("homecomings", [time.monotonic(), await_true("a list", self.running)])
         return vms
 
-    def none_astray(self):
+    def none_off_rack(self):
         status = self.lab.call("status")[1]
-        return status and not status["images"]["astray"]
+        return status and not status["images"]["off_rack"]
 
     def has_left(self, guest, places):
         """Whether its last pause was in one of them."""
@@ -310,7 +310,7 @@ class Campaign:
             and len(status["store"]) == len(plans.CONTROL_HOSTS)
             and all(host["live"] for host in status["hosts"])
             and not status["open_drains"]
-            and not status["images"]["short_of_copies"]
+            and not status["images"]["under_replicated"]
             and not status["images"]["unreachable"]
             and self.running()
         )

@@ -117,12 +117,12 @@ def draw(random, kind, racks, vms, calm):
 
 
 def harden(random, kind, racks, vms, plan, calm):
-    """Adds tight and late pauses, the loss of a destination rack, and copies that must go astray."""
+    """Adds tight and late pauses, the loss of a destination rack, and copies that must go off-rack."""
     places = [place for _, its, _ in plan.drains for place in its]
     first = next(place for place in places if place in racks)
     spare = next(r for r in sorted(racks) if not {r, *racks[r]} & set(places))
-    theme = random.choice(("rack", "rack alone", "astray", "refusal", "as drawn"))
-    if theme == "astray" and any(vm["image_hosts"] for vm in vms):
+    theme = random.choice(("rack", "rack alone", "off_rack", "refusal", "as drawn"))
+    if theme == "off_rack" and any(vm["image_hosts"] for vm in vms):
         plan.drains = [(0, random.sample(racks[first], 2), plan.drains[0][2])]
     pause = random.choice(kind.tight_pauses)
     for _, _, options in plan.drains:

@@ -99,7 +99,7 @@ class Record:
     uplinks: dict = field(default_factory=dict)
     sampled: bool = False  # the batches name only some of their pages
     rests: list = field(default_factory=list)  # the state once all faults were over: see campaign
-    homecomings: list = field(default_factory=list)  # (at, guests as listed): no copy was astray
+    homecomings: list = field(default_factory=list)  # (at, guests as listed): no copy was off-rack
     slowings: list = field(default_factory=list)  # (guest, at, pid, the share held back from then)
     late_answers: list = field(default_factory=list)  # (guest, begin, end): held in a pause
     dead_copies: list = field(default_factory=list)  # (guest, host, at, whether it had started)

@@ -26,7 +26,7 @@ namespace gangway {
 asio::io_context& loop() { return world().current->loop; }
 
 // Asio's timer never expires here. It is only something to wait on, and to cancel.
-Task<> Signal::wait(Time deadline) {
+Task<> CondVar::wait(Time deadline) {
   const auto waiter = waiters_.emplace(waiters_.end(), loop(), Time::max());
   // A daemon that was stopped may come to an alarm after the wait has ended.
   const auto waiting = std::make_shared<bool>(true);
@@ -44,7 +44,7 @@ Task<> Signal::wait(Time deadline) {
 }
 
 Task<> sleep(Duration duration) {
-  Signal never;
+  CondVar never;
   co_await never.wait(now() + duration);
 }
 

@@ -1,11 +1,11 @@
-// Stands in for guest/guest.cc.
+// Stands in for guest/vmm.cc.
 #include "sim/fakes/guests.h"
 
 #include <sys/mman.h>
 
 #include <set>
 
-#include "guest/guest.h"
+#include "guest/vmm.h"
 #include "page/digest.h"
 #include "sim/fakes/store.h"
 
@@ -143,7 +143,7 @@ struct GuestProcess {
       require(!guest.writes_to_disk, "promise 3: {} is restored, though it has a disk", name);
       require(state() == guest.uncommitted_image, "promise 1: {} changed while it was paused",
               name);
-      note("a guest was restored from its paused copy");
+      note("a guest was restored from its paused instance");
     } else if (has_run) {
       require(guest.runner == this, "promise 2: {} goes back to an old copy", name);
       require(state() == guest.truth, "promise 1: {} changed while it was paused", name);
@@ -197,7 +197,7 @@ class Watch : public guest::AccessWatch {
   const uint64_t opens_before_ = process_.opens;
 };
 
-class Handle : public guest::Guest {
+class Handle : public guest::Vmm {
  public:
   explicit Handle(GuestProcess& process) : process_(process) {}
 
@@ -228,7 +228,7 @@ class Handle : public guest::Guest {
     world().on_handover(process_.name);
   }
   void resume() override { live().resume(); }
-  void slow_down(double share) override {
+  void set_throttle(double share) override {
     if (share > 0) note("a guest was slowed");
     live().slowing = share;
     process_.slowed_until = now() + 2s;
@@ -250,7 +250,7 @@ class Handle : public guest::Guest {
     const auto record = the_store().all<proto::GuestRecord>("guests").at(process_.name);
     require(
         !process_.alive || process_.tenant().paused_copy != &process_ || !record.has_uncommitted(),
-        "promise 4: the paused copy of {} was ended before its move", process_.name);
+        "promise 4: the paused instance of {} was ended before its move", process_.name);
     process_.alive = false;
   }
 
@@ -311,8 +311,8 @@ size_t live_guest_processes() {
 
 namespace gangway::guest {
 
-std::unique_ptr<Guest> start(const Settings& settings, const proto::GuestDefinition& definition,
-                             const Path& directory, Start how) {
+std::unique_ptr<Vmm> start(const Settings& settings, const proto::GuestDefinition& definition,
+                           const Path& directory, Start how) {
   const size_t size = definition.memory_bytes();
   void* memory = mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
   auto* process = new sim::GuestProcess{definition.name(),
@@ -327,8 +327,7 @@ std::unique_ptr<Guest> start(const Settings& settings, const proto::GuestDefinit
   return std::make_unique<sim::Handle>(*process);
 }
 
-std::unique_ptr<Guest> adopt(const Settings&, const proto::GuestDefinition&,
-                             const Path& directory) {
+std::unique_ptr<Vmm> adopt(const Settings&, const proto::GuestDefinition&, const Path& directory) {
   const auto found = sim::processes.find(directory);
   if (found == sim::processes.end() || !found->second->alive) return nullptr;
   sim::note(found->second->running ? "a running guest was adopted" : "a paused guest was adopted");

@@ -31,7 +31,7 @@ struct Tenant {
   // Of its last handover.
   uint64_t handed_to = 0;  // an instance
   std::optional<GuestState> uncommitted_image;
-  // The source's copy. It stays set if the guest is returned to it, until that copy resumes.
+  // The source's instance. It stays set if the guest is returned to it, until that copy resumes.
   GuestProcess* paused_copy = nullptr;
   bool writes_to_disk = false;
   bool lost = false;  // a fault has ended the copy that it was entrusted to

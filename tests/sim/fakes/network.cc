@@ -25,11 +25,11 @@ Identity identity_of(const Machine& machine) {
 
 Socket& socket_of(const SSL* session) { return *std::bit_cast<Socket*>(session); }
 
-ConnectionPtr connection_over(Socket* socket, const Router& router, Duration patience) {
+ConnectionPtr connection_over(Socket* socket, const Router& router, Duration failure_timeout) {
   return std::make_shared<Connection>(
       std::make_unique<TlsStream>(asio::ip::tcp::socket(loop()), std::bit_cast<SSL_CTX*>(socket),
                                   TlsStream::Side::kClient),
-      router, patience);
+      router, failure_timeout);
 }
 
 }  // namespace
@@ -90,15 +90,15 @@ void TlsStream::close() { socket_of(session_).close(); }
 
 // ---- Dialling
 
-Network::Network(Credentials& credentials, std::string address, Duration patience)
+Network::Network(Credentials& credentials, std::string address, Duration failure_timeout)
     : credentials_(credentials),
       address_(std::move(address)),
-      patience_(patience),
+      failure_timeout_(failure_timeout),
       router_(credentials.identity().rack) {}
 
 void Network::listen() {
   listeners[world().current] = [this](Socket* socket) {
-    connection_over(socket, router_, patience_)->start();
+    connection_over(socket, router_, failure_timeout_)->start();
   };
 }
 
@@ -106,7 +106,7 @@ Task<ConnectionPtr> Network::dial(std::string, std::string address,
                                   std::optional<Duration> timeout) {
   const Machine& here = world().current->machine;
   const Machine& there = sim::machine_named(address);
-  const Time deadline = now() + timeout.value_or(patience_);
+  const Time deadline = now() + timeout.value_or(failure_timeout_);
   for (Time next_try = now(); now() < deadline; co_await sleep(20ms)) {
     if (now() < next_try) continue;
     co_await sleep(world().delay(1ms, 50ms));
@@ -126,7 +126,7 @@ Task<ConnectionPtr> Network::dial(std::string, std::string address,
     cross(there, here, kHandshakeBytes);
     const auto [near, far] = Socket::connect(*world().current, *server);
     world().at(now(), server, [server, far] { listeners.at(server)(far); });
-    const ConnectionPtr connection = connection_over(near, router_, patience_);
+    const ConnectionPtr connection = connection_over(near, router_, failure_timeout_);
     // No simulated connection is busy enough to be widened, so some of those that carry pages are.
     if (!here.rack.empty() && !there.rack.empty()) {
       spawn("adding lanes", [this, address, weak = std::weak_ptr(connection)]() -> Task<> {

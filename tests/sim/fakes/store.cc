@@ -15,7 +15,7 @@ Store*& serving_store() {
   return store;
 }
 
-static auto& watchers = *new std::map<Process*, Signal>;
+static auto& watchers = *new std::map<Process*, CondVar>;
 
 etcd::Outcome Store::apply(const etcd::Transaction& transaction) {
   require(std::max(transaction.expect.size(), transaction.writes.size()) <= transaction.kMaxKeys,
@@ -63,7 +63,7 @@ struct Request {
   sim::Store* store = serving_store();  // no other ever sees it
   std::optional<Outcome> outcome;
   bool abandoned = false;
-  Signal answered;
+  CondVar answered;
 };
 
 void deliver(const std::shared_ptr<Request>& request) {
@@ -113,13 +113,13 @@ Task<Revision> Client::read_all(std::function<void(std::vector<Entry>)> page) {
 
 Task<> Client::watch(Revision after, Duration silence,
                      std::function<void(std::vector<Change>)> changes) {
-  Signal& written = sim::watchers[world().current];
+  CondVar& written = sim::watchers[world().current];
   const sim::Store* store = serving_store();
   for (Time deadline = now() + silence; now() < deadline; co_await written.wait(deadline)) {
     if (store != serving_store()) break;
     if (!in_touch(world().current->machine) || after >= store->revision) continue;
     if (after + 1 < store->compacted) {
-      sim::note("a replica was loaded again after a compaction");
+      sim::note("a cache was loaded again after a compaction");
       throw Error(Error::kNotFound, "compacted");
     }
     const auto is_old = [&](const Change& change) { return change.entry.revision <= after; };

@@ -6,7 +6,7 @@
 namespace gangway::sim {
 
 // etcd as its clients may rely on it: one history, which they reach late, twice or not at all. What
-// makes real members behave so is tested with real members, in tests/unit/etcd.
+// makes real members behave so is tested with real members, in tests/integration/etcd.
 struct Store {
   etcd::Outcome apply(const etcd::Transaction& transaction);
 

@@ -50,7 +50,7 @@ class Socket {
 
   std::string inbox_;
   uint64_t received_ = 0;
-  Signal readable_;
+  CondVar readable_;
 };
 
 // Counts bytes on the uplinks between two machines. Returns whether they arrive.

@@ -16,7 +16,7 @@ TEST(History, ADayLongDrainStaysSmallAndEvenlySpread) {
     history.record(drain);
   }
   const UplinkHistory::Series series = history.of("long").uplinks(0);
-  EXPECT_LE(series.seconds_size(), History::kMostPoints);
+  EXPECT_LE(series.seconds_size(), History::kMaxPoints);
   EXPECT_EQ(series.out_bits_per_second_size(), series.seconds_size());
   EXPECT_EQ(series.out_bits_per_second(0), 100);
   EXPECT_NEAR(series.seconds(series.seconds_size() / 2), kDay / 2.0, kDay / 20.0);
@@ -26,7 +26,7 @@ TEST(History, ForgetsTheOldestDrain) {
   History history;
   Drain drain;
   drain.add_uplinks();
-  for (size_t i = 0; i <= History::kMostDrains; ++i) {
+  for (size_t i = 0; i <= History::kMaxDrains; ++i) {
     drain.set_id(std::to_string(i));
     history.record(drain);
   }

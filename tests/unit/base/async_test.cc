@@ -20,14 +20,14 @@ Task<> fail_after(Duration delay, std::string text) {
 }
 
 TEST(Attempt, ReturnsWhateverWasThrownAsAnError) {
-  EXPECT_FALSE(result_of(attempt(sleep(0s))));
-  EXPECT_EQ(result_of(attempt(fail_after(0s, "full")))->kind(), Error::kNoRoom);
+  EXPECT_FALSE(result_of(try_await(sleep(0s))));
+  EXPECT_EQ(result_of(try_await(fail_after(0s, "full")))->kind(), Error::kNoRoom);
   const auto foreign = []() -> Task<> { co_await sleep(std::vector<Duration>().at(0)); };
-  EXPECT_EQ(result_of(attempt(foreign()))->kind(), Error::kFailed);
+  EXPECT_EQ(result_of(try_await(foreign()))->kind(), Error::kFailed);
 }
 
-TEST(Signals, WakeAllWhoWaitAndAreNotRemembered) {
-  Signal signal;
+TEST(CondVars, WakeAllWhoWaitAndAreNotRemembered) {
+  CondVar signal;
   int woken = 0;
   signal.notify();
   for (int i = 0; i < 3; ++i) {
@@ -42,21 +42,21 @@ TEST(Signals, WakeAllWhoWaitAndAreNotRemembered) {
   run_until([&] { return woken == 3; });
 }
 
-TEST(Signals, SayWhetherTheConditionCameTrue) {
-  Signal signal;
+TEST(CondVars, SayWhetherTheConditionCameTrue) {
+  CondVar signal;
   EXPECT_FALSE(result_of(signal.until([] { return false; }, now() + 2ms)));
   EXPECT_TRUE(result_of(signal.until([] { return true; }, now() - 1s)));
 }
 
-TEST(Gates, LetFewInAtATimeInTheOrderOfArrival) {
-  Gate gate(2);
+TEST(Semaphores, LetFewInAtATimeInTheOrderOfArrival) {
+  Semaphore semaphore(2);
   std::vector<int> entered;
   int inside = 0;
   int most_inside = 0;
-  Group all;
+  TaskGroup all;
   for (int i = 0; i < 6; ++i) {
     all.start([&, i]() -> Task<> {
-      const Gate::Pass pass = co_await gate.enter();
+      const Semaphore::Permit permit = co_await semaphore.acquire();
       entered.push_back(i);
       most_inside = std::max(most_inside, ++inside);
       co_await sleep(2ms);
@@ -64,13 +64,13 @@ TEST(Gates, LetFewInAtATimeInTheOrderOfArrival) {
       if (i == 0) throw Error(Error::kFailed, "its pass is given back all the same");
     });
   }
-  result_of(attempt(all.join()));
+  result_of(try_await(all.join()));
   EXPECT_THAT(entered, ElementsAre(0, 1, 2, 3, 4, 5));
   EXPECT_EQ(most_inside, 2);
 }
 
-TEST(Groups, WaitForAllAndThrowTheFirstFailureOnce) {
-  Group group;
+TEST(TaskGroups, WaitForAllAndThrowTheFirstFailureOnce) {
+  TaskGroup group;
   group.start(fail_after(0s, "first"));
   group.start([&]() -> Task<> {
     while (!group.failed()) co_await sleep(1ms);
@@ -92,7 +92,7 @@ TEST(Pools, RunAsManyJobsAtOnceAsTheyHaveThreads) {
   std::latch all_running(4);
   auto& pool = forever<Pool>(4, 0, 0);
   result_of(pool.for_slices(1, 1, [](size_t, size_t) {}));  // leaves one thread idle
-  Group jobs;
+  TaskGroup jobs;
   for (int i = 0; i < 4; ++i) jobs.start(pool.run([&] { all_running.arrive_and_wait(); }));
   result_of(jobs.join());
 }
@@ -122,7 +122,7 @@ TEST(Pools, PutUrgentWorkFirst) {
   auto& pool = forever<Pool>(1, 0, 0);
   std::latch urgent_has_run(1);
   std::latch all_queued(1);
-  Group jobs;
+  TaskGroup jobs;
   jobs.start(pool.run([&] { all_queued.wait(); }));
   jobs.start(pool.run([&] { urgent_has_run.wait(); }));
   jobs.start(pool.run([&] { urgent_has_run.count_down(); }, Priority::kUrgent));

@@ -10,13 +10,14 @@ using testing::HasSubstr;
 
 TEST(GuestProgress, WaitsTwoMinutesForAHostAndThenSaysWhatToDo) {
   GuestProgress guest{.stage = Stage::kWaiting};
-  guest.note_no_place("every host is away", /*may_pass=*/true);
+  guest.note_no_place("every host is unreachable", /*may_pass=*/true);
   EXPECT_EQ(guest.refusal(), "");
-  EXPECT_THAT(guest.why_no_place(), AllOf(HasSubstr("every host is away"), HasSubstr("2 min")));
+  EXPECT_THAT(guest.why_no_place(),
+              AllOf(HasSubstr("every host is unreachable"), HasSubstr("2 min")));
 
   guest.placement_deadline -= 2min;
-  guest.note_no_place("every host is away", /*may_pass=*/true);
-  EXPECT_THAT(guest.refusal(), AllOf(HasSubstr("every host is away"), HasSubstr("2 min"),
+  guest.note_no_place("every host is unreachable", /*may_pass=*/true);
+  EXPECT_THAT(guest.refusal(), AllOf(HasSubstr("every host is unreachable"), HasSubstr("2 min"),
                                      HasSubstr("gangway status")));
 }
 

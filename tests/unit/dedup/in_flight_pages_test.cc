@@ -15,10 +15,10 @@ void run_ready_tasks() {
 
 TEST(InFlightPages, AreHeldByOneReservationUntilItEnds) {
   InFlightPages pages;
-  const std::vector<page::Name> names{7, 8, 7};
-  InFlightPages::Reservation second(pages, names);
+  const std::vector<page::Fingerprint> fingerprints{7, 8, 7};
+  InFlightPages::Reservation second(pages, fingerprints);
   {
-    InFlightPages::Reservation first(pages, names);
+    InFlightPages::Reservation first(pages, fingerprints);
     EXPECT_TRUE(first.try_add(0, Stage::kPulling));
     EXPECT_TRUE(first.try_add(1, Stage::kClaiming));
     EXPECT_FALSE(first.try_add(2, Stage::kClaiming));
@@ -31,12 +31,12 @@ TEST(InFlightPages, AreHeldByOneReservationUntilItEnds) {
 
 TEST(InFlightPages, KeepANeighbourWaitingOnlyWhileTheyDependOnNoNeighbour) {
   InFlightPages pages;
-  const std::vector<page::Name> names{7};
-  InFlightPages::Reservation reservation(pages, names);
+  const std::vector<page::Fingerprint> fingerprints{7};
+  InFlightPages::Reservation reservation(pages, fingerprints);
   reservation.try_add(0, Stage::kClaiming);
-  Group neighbour;
-  Group local;
-  neighbour.start(pages.wait_until_pulled(names));
+  TaskGroup neighbour;
+  TaskGroup local;
+  neighbour.start(pages.wait_until_pulled(fingerprints));
   local.start(pages.wait_until_released(7));
   run_ready_tasks();
   EXPECT_EQ(neighbour.running(), 1);

@@ -7,31 +7,31 @@ namespace gangway::dedup {
 namespace {
 
 TEST(IndexClient, SendsAnUrgentClaimPastRoundsThatAreWaiting) {
-  constexpr page::Name kSlowName = 1;
+  constexpr page::Fingerprint kSlowName = 1;
   Loopback loopback;
   net::Network& host = loopback.join({"h1", net::Identity::Role::kHost, "r1"});
   bool released = false;
-  Signal release;
+  CondVar release;
   host.router().on<proto::Claim>(net::Allow::kOwnRack,
                                  [&](auto& claim, net::Call&) -> Task<proto::Answers> {
-                                   if (claim.names(0) == kSlowName)
+                                   if (claim.fingerprints(0) == kSlowName)
                                      co_await release.until([&] { return released; });
                                    proto::Answers reply;
-                                   reply.mutable_answers()->Resize(claim.names_size(), 0);
+                                   reply.mutable_answers()->Resize(claim.fingerprints_size(), 0);
                                    co_return reply;
                                  });
   proto::RackView view;
   view.set_id(1);
   view.add_hosts()->set_name("h1");
   view.mutable_hosts(0)->set_address(host.address());
-  Signal changed;
+  CondVar changed;
   RackPeers peers(host, view, changed);
   IndexClient client(peers, "d-1");
-  const auto claim = [&](page::Name name, Priority priority) -> Task<> {
-    co_await client.claim({&name, 1}, nullptr, [] { return false; }, priority);
+  const auto claim = [&](page::Fingerprint fingerprint, Priority priority) -> Task<> {
+    co_await client.claim({&fingerprint, 1}, nullptr, [] { return false; }, priority);
   };
 
-  Group bulk;
+  TaskGroup bulk;
   for (int i = 0; i < 3; ++i) bulk.start(claim(kSlowName, Priority::kNormal));
   result_of(claim(2, Priority::kUrgent));
   EXPECT_EQ(bulk.running(), 3);

@@ -6,48 +6,48 @@
 namespace gangway::dedup {
 namespace {
 
-constexpr page::Name kName = 12345;
+constexpr page::Fingerprint kFingerprint = 12345;
 constexpr std::nullopt_t kYours = std::nullopt;
 
 TEST(Indexes, GiveAPageToItsFirstClaimantAndOnlyOnce) {
   Index index;
-  EXPECT_EQ(index.claim(kName, 2), kYours);
-  EXPECT_EQ(index.claim(kName, 3).value().holder, 2);
-  EXPECT_EQ(index.claim(kName, 2).value().holder, 2);
-  EXPECT_EQ(index.claim(kName + kShards, 3), kYours);
+  EXPECT_EQ(index.claim(kFingerprint, 2), kYours);
+  EXPECT_EQ(index.claim(kFingerprint, 3).value().holder, 2);
+  EXPECT_EQ(index.claim(kFingerprint, 2).value().holder, 2);
+  EXPECT_EQ(index.claim(kFingerprint + kShards, 3), kYours);
 }
 
 TEST(Indexes, LetOnlyOneOfTheDisappointedTakeAHoldersPlace) {
   Index index;
-  index.claim(kName, 1);
-  const auto failed = index.claim(kName, 2);
-  EXPECT_EQ(index.claim(kName, 2, failed), kYours);
-  EXPECT_EQ(index.claim(kName, 3, failed).value().holder, 2);
+  index.claim(kFingerprint, 1);
+  const auto failed = index.claim(kFingerprint, 2);
+  EXPECT_EQ(index.claim(kFingerprint, 2, failed), kYours);
+  EXPECT_EQ(index.claim(kFingerprint, 3, failed).value().holder, 2);
 }
 
 TEST(Indexes, IgnoreADisappointmentInAHolderThatHasClaimedAgainSince) {
   Index index;
-  index.claim(kName, 1);
-  const auto failed = index.claim(kName, 2);
-  EXPECT_EQ(index.claim(kName, 1, failed), kYours);
-  EXPECT_EQ(index.claim(kName, 2, failed).value().holder, 1);
+  index.claim(kFingerprint, 1);
+  const auto failed = index.claim(kFingerprint, 2);
+  EXPECT_EQ(index.claim(kFingerprint, 1, failed), kYours);
+  EXPECT_EQ(index.claim(kFingerprint, 2, failed).value().holder, 1);
 }
 
 TEST(Indexes, PreferAStoredPageToALentOne) {
   Index index;
-  index.announce(kName, 1, /*stored=*/false);
-  index.announce(kName, 2, /*stored=*/true);
-  index.announce(kName, 3, /*stored=*/false);
-  EXPECT_EQ(index.claim(kName, 4).value().holder, 2);
+  index.announce(kFingerprint, 1, /*stored=*/false);
+  index.announce(kFingerprint, 2, /*stored=*/true);
+  index.announce(kFingerprint, 3, /*stored=*/false);
+  EXPECT_EQ(index.claim(kFingerprint, 4).value().holder, 2);
 }
 
 TEST(Indexes, DropOneShardAlone) {
   Index index;
-  index.claim(kName, 1);
-  index.claim(kName + 1, 1);
-  index.drop(shard_of(kName));
-  EXPECT_EQ(index.claim(kName, 2), kYours);
-  EXPECT_NE(index.claim(kName + 1, 2), kYours);
+  index.claim(kFingerprint, 1);
+  index.claim(kFingerprint + 1, 1);
+  index.drop(shard_of(kFingerprint));
+  EXPECT_EQ(index.claim(kFingerprint, 2), kYours);
+  EXPECT_NE(index.claim(kFingerprint + 1, 2), kYours);
 }
 
 std::vector<std::string> rack_of(size_t size) {

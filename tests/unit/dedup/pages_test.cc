@@ -6,19 +6,19 @@
 namespace gangway::dedup {
 namespace {
 
-const page::Namer kNamer(1, 8, "");
+const page::Fingerprinter kFingerprinter(1, 8, "");
 
-std::vector<page::Name> names_of(const std::string& pages) {
-  std::vector<page::Name> names;
+std::vector<page::Fingerprint> fingerprints_of(const std::string& pages) {
+  std::vector<page::Fingerprint> fingerprints;
   for (const page::Hashes& page : page::hash_pages(as_bytes(pages))) {
-    names.push_back(kNamer(page.digest));
+    fingerprints.push_back(kFingerprinter(page.digest));
   }
-  return names;
+  return fingerprints;
 }
 
 VerifiedPages unpack(const std::string& sent, IndexList which, const std::string& wanted) {
-  return VerifiedPages::unpack(Buffer::copy_of(as_bytes(sent)), std::move(which), names_of(wanted),
-                               kNamer);
+  return VerifiedPages::unpack(Buffer::copy_of(as_bytes(sent)), std::move(which),
+                               fingerprints_of(wanted), kFingerprinter);
 }
 
 TEST(ArrivingPages, KeepTheirPackingIfAllAreRight) {
@@ -42,7 +42,7 @@ TEST(ArrivingPages, InAGarbledReplyAreNoPagesRatherThanAnError) {
   const std::string two = pages_from(2, 2);
   const auto listed = [](const std::string& sent, const IndexList& list) {
     return VerifiedPages::unpack_listed(Buffer::copy_of(as_bytes(sent)), list, {1, 2},
-                                        names_of(pages_from(1, 3)), kNamer);
+                                        fingerprints_of(pages_from(1, 3)), kFingerprinter);
   };
   EXPECT_THAT(listed(two, {0, 1}).value_or(VerifiedPages()).which, testing::ElementsAre(1, 2));
   EXPECT_FALSE(listed("not a zstd frame", {0, 1}));

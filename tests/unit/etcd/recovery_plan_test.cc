@@ -35,7 +35,7 @@ TEST(Revival, ComparesNoLogWithThatOfABackupWhichHasGoneItsOwnWay) {
 
 TEST(Revival, FoundsAStoreOnlyIfNoLogHasHistory) {
   EXPECT_EQ(plan_recovery(3, {{"a", {1, 3}}, {"b", {}}, {"c", {}}}, {}, 0).at("a"),
-            proto::StartMember::FOUNDING);
+            proto::StartMember::BOOTSTRAP);
   EXPECT_THROW(plan_recovery(3, {{"a", {2, 4}}, {"b", {}}, {"c", {}}}, {}, 0), Error);
   EXPECT_THROW(plan_recovery(3, {{"b", {}}, {"c", {}}}, {"a"}, 0), Error);
 }

@@ -73,7 +73,7 @@ TEST(Rules, WhateverEndsAnInstanceAbortsItsMove) {
   for (const Effect& effect :
        {by("a", moving(), "report { what: DIED instance: 1 }"),
         by("b", moving(), "report { what: DIED instance: 2 }"), begin_delete(moving(), 0),
-        strand(moving(), "no room", 0), recover(moving(), {}, 5, Start::kReboot, 0)}) {
+        mark_failed(moving(), "no room", 0), recover(moving(), {}, 5, Start::kReboot, 0)}) {
     EXPECT_FALSE(effect.guest->has_move());
     EXPECT_EQ(effect.move->outcome(), MoveRecord::ABORTED);
   }
@@ -97,11 +97,14 @@ TEST(Rules, AGuestIsStartingUntilItsOwnerHasResumedIt) {
 
 TEST(Rules, KeepsTrackOfAnImagesCopies) {
   const GuestRecord guest = guest_with("image { log: 7 hosts: 'a' wanted: 'b' }");
-  EXPECT_TRUE(by("b", guest, "copy { log: 7 held: true boot_id: 'before the wipe' }").empty());
-  EXPECT_TRUE(by("b", guest, "copy { log: 6 held: true boot_id: 'boot' }").empty());
-  EXPECT_THAT(by("b", guest, "copy { log: 7 held: true boot_id: 'boot' }").guest->image().hosts(),
-              ElementsAre("a", "b"));
-  EXPECT_THAT(by("a", guest, "copy { log: 7 }").guest->image().wanted(), ElementsAre("b", "a"));
+  EXPECT_TRUE(
+      by("b", guest, "replica_status { log: 7 held: true boot_id: 'before the wipe' }").empty());
+  EXPECT_TRUE(by("b", guest, "replica_status { log: 6 held: true boot_id: 'boot' }").empty());
+  EXPECT_THAT(
+      by("b", guest, "replica_status { log: 7 held: true boot_id: 'boot' }").guest->image().hosts(),
+      ElementsAre("a", "b"));
+  EXPECT_THAT(by("a", guest, "replica_status { log: 7 }").guest->image().wanted(),
+              ElementsAre("b", "a"));
   EXPECT_THAT(place_image(guest, {"c", "a"}).guest->image().wanted(), ElementsAre("c"));
   EXPECT_TRUE(place_image(guest, {"b", "a"}).empty());
   EXPECT_TRUE(place_image(guest, {"b", "c"}).empty());
@@ -111,8 +114,9 @@ TEST(Rules, KeepsTrackOfAnImagesCopies) {
 TEST(Rules, IgnoresALateReportOfACopyThatHasBeenGivenUpSince) {
   GuestRecord guest = guest_with("image { log: 7 hosts: 'a' wanted: 'b' }");
   for (const std::string other : {"c", "b"}) guest = *place_image(guest, {"a", other}).guest;
-  EXPECT_TRUE(by("b", guest, "copy { log: 7 held: true boot_id: 'boot' }").empty());
-  EXPECT_FALSE(by("b", guest, "copy { log: 7 held: true boot_id: 'boot' placement: 2 }").empty());
+  EXPECT_TRUE(by("b", guest, "replica_status { log: 7 held: true boot_id: 'boot' }").empty());
+  EXPECT_FALSE(
+      by("b", guest, "replica_status { log: 7 held: true boot_id: 'boot' placement: 2 }").empty());
 }
 
 TEST(Rules, OnlyItsOwnerAndItsHoldersAreToldAnImagesKey) {

@@ -53,10 +53,10 @@ TEST_F(Uncommitted, CommitsOnlyWithBothTheSyncAndTheCheck) {
   guest_ = handed_over;
   EXPECT_EQ(by("b", kSynced), MoveRecord::UNKNOWN);
   EXPECT_EQ(committed_image(guest_)->log(), kOldLog);
-  EXPECT_THAT(parties(guest_), ElementsAre("a", "b", "k", "m"));
+  EXPECT_THAT(hosts_named_by(guest_), ElementsAre("a", "b", "k", "m"));
   EXPECT_EQ(by("a", kChecked), MoveRecord::COMMITTED);
   EXPECT_EQ(committed_image(guest_)->log(), kNewLog);
-  EXPECT_THAT(parties(guest_), ElementsAre("b", "m"));
+  EXPECT_THAT(hosts_named_by(guest_), ElementsAre("b", "m"));
 }
 
 TEST_F(Uncommitted, ACopyThatWasNotSyncedIsMadeByRepair) {
@@ -65,7 +65,7 @@ TEST_F(Uncommitted, ACopyThatWasNotSyncedIsMadeByRepair) {
             MoveRecord::UNKNOWN);
   EXPECT_THAT(guest_.image().wanted(), ElementsAre("m"));
   EXPECT_EQ(by("b", kSynced), MoveRecord::UNKNOWN) << "the copy may have been given up since";
-  EXPECT_EQ(by("m", "copy { log: 7 held: true boot_id: 'boot' }"), MoveRecord::COMMITTED);
+  EXPECT_EQ(by("m", "replica_status { log: 7 held: true boot_id: 'boot' }"), MoveRecord::COMMITTED);
 }
 
 TEST_F(Uncommitted, NeitherEndSpeaksForTheOtherOrForAnEarlierBoot) {
@@ -98,7 +98,7 @@ TEST_F(Uncommitted, WhateverGivesUpTheNewImageAbortsTheMove) {
   EXPECT_EQ(guest_.owner(), "b");
   EXPECT_EQ(guest_.image().log(), kOldLog);
   for (const Effect& effect :
-       {begin_delete(handed_over, 0), prune_image(handed_over, 0), strand(handed_over, "", 0),
+       {begin_delete(handed_over, 0), prune_image(handed_over, 0), mark_failed(handed_over, "", 0),
         recover(handed_over, {}, 5, Start::kReboot, 0)}) {
     EXPECT_EQ(write(effect), MoveRecord::ABORTED);
     EXPECT_FALSE(guest_.has_uncommitted());
@@ -108,18 +108,18 @@ TEST_F(Uncommitted, WhateverGivesUpTheNewImageAbortsTheMove) {
 
 TEST_F(Uncommitted, EachHostIsShownAndKeepsItsOwnImage) {
   const auto logs_shown_to = [&](const std::string& host) {
-    proto::Duties duties;
-    hide_others_images(*duties.add_guests() = guest_, host);
-    duties = one_record_per_image(duties);
+    proto::HostAssignments assignments;
+    hide_others_images(*assignments.add_guests() = guest_, host);
+    assignments = one_record_per_image(assignments);
     std::vector<uint64_t> logs;
-    for (const GuestRecord& record : duties.guests()) {
+    for (const GuestRecord& record : assignments.guests()) {
       if (record.has_image()) logs.push_back(record.image().log());
     }
     return logs;
   };
   EXPECT_THAT(logs_shown_to("a"), ElementsAre(kOldLog));
   EXPECT_THAT(logs_shown_to("m"), ElementsAre(kNewLog));
-  by("k", "copy { log: 6 }");
+  by("k", "replica_status { log: 6 }");
   EXPECT_THAT(committed_image(guest_)->wanted(), ElementsAre("k"));
 }
 

@@ -59,11 +59,11 @@ struct Host {
 struct State {
   std::array<Host, 2> hosts;
   int record = kNone;
-  std::bitset<128> requests;     // all that were ever made
-  std::bitset<4> decided;        // by move
-  std::bitset<4> begun, sealed;  // by move: what its source has told its destination
-  bool synced = false;           // the uncommitted move's image is on two disks
-  std::bitset<32> superseded;    // by instance: another has run since it did
+  std::bitset<128> requests;        // all that were ever made
+  std::bitset<4> decided;           // by move
+  std::bitset<4> begun, finalized;  // by move: what its source has told its destination
+  bool synced = false;              // the uncommitted move's image is on two disks
+  std::bitset<32> superseded;       // by instance: another has run since it did
   uint64_t last_run = kFirstInstance;
   uint64_t moves = 0;
   int faults = 0;
@@ -72,15 +72,15 @@ struct State {
     std::string key(reinterpret_cast<const char*>(&requests), sizeof requests);
     const auto parts = std::to_array<uint32_t>({uint32_t(record), uint32_t(superseded.to_ulong())});
     key.append(reinterpret_cast<const char*>(parts.data()), sizeof parts);
-    for (const uint64_t part : {decided.to_ulong(), begun.to_ulong(), sealed.to_ulong(), last_run,
-                                moves, uint64_t(faults), uint64_t(synced)}) {
+    for (const uint64_t part : {decided.to_ulong(), begun.to_ulong(), finalized.to_ulong(),
+                                last_run, moves, uint64_t(faults), uint64_t(synced)}) {
       key += static_cast<char>(part);
     }
     for (const Host& host : hosts) {
       for (const int part :
            std::initializer_list<int>{host.boot, host.registered_boot, int(host.copy), host.running,
                                       int(host.job), int(host.move), host.asking, host.answer >> 8,
-                                      host.answer, host.handover && host.handover->is_sealed(),
+                                      host.answer, host.handover && host.handover->has_sent_root(),
                                       host.handover && host.handover->has_given_up()}) {
         key += static_cast<char>(part);
       }
@@ -91,8 +91,7 @@ struct State {
 
 class Explorer {
  public:
-  Explorer(uint64_t most_moves, int most_faults)
-      : most_moves_(most_moves), most_faults_(most_faults) {}
+  Explorer(uint64_t max_moves, int max_faults) : max_moves_(max_moves), max_faults_(max_faults) {}
 
   // Returns the number of states.
   size_t explore() {
@@ -183,8 +182,7 @@ class Explorer {
         });
       }
       for (const bool power_too : {false, true}) {
-        if (state.faults < most_faults_)
-          step([&](State& next) { crash(next, i, power_too); }, true);
+        if (state.faults < max_faults_) step([&](State& next) { crash(next, i, power_too); }, true);
       }
       for (int choice = 0; choice < kChoices; ++choice)
         step([&](State& next) { act(next, i, choice); });
@@ -217,8 +215,8 @@ class Explorer {
       by(owner.host, synced_request(owner, "", move, {owner.host, kMirror}));
       if (move != guest.instance()) return;
       ChangeGuest repaired;
-      repaired.mutable_copy()->set_held(true);
-      repaired.mutable_copy()->set_boot_id(owner.boot_id);
+      repaired.mutable_replica_status()->set_held(true);
+      repaired.mutable_replica_status()->set_boot_id(owner.boot_id);
       by(kMirror, repaired);
     }
   }
@@ -255,7 +253,7 @@ class Explorer {
   void crash(State& state, int i, bool power_too) const {
     ++state.faults;
     Host& host = state.hosts[i];
-    // The source's paused copy is now the latest that there is.
+    // The source's paused instance is now the latest that there is.
     const GuestRecord& guest = record(state.record);
     if (power_too && guest.has_uncommitted() && guest.instance() == host.copy) {
       state.last_run = guest.uncommitted().source_instance();
@@ -278,7 +276,7 @@ class Explorer {
     if (verdict == RunDecision::kEnd) {
       EXPECT_FALSE(host.running) << "a running guest is ended";
       EXPECT_NE(record(state.record).uncommitted().source_instance(), host.copy)
-          << "the guest loses its paused copy before its move has ended";
+          << "the guest loses its paused instance before its move has ended";
       host.copy = 0;
     } else if (verdict == RunDecision::kRun && host.copy != 0) {
       const Host& other = state.hosts[1 - i];
@@ -324,7 +322,7 @@ class Explorer {
       host.job = Job::kReconciling;
       change.mutable_confirm();
       ask(state, i, change);
-    } else if (choice == 1 && host.running && state.moves < most_moves_) {
+    } else if (choice == 1 && host.running && state.moves < max_moves_) {
       host.job = Job::kOpening;
       host.move = ++state.moves;
       host.handover.emplace(self(state, i), "", MoveId{host.move}, InstanceId{host.copy});
@@ -349,8 +347,9 @@ class Explorer {
       handover.give_up(MoveRecord::FAULT, "");
     } else if (choice == 1 && is_source && host.asking == kNone) {
       // Two steps, since it may give up while its guest is paused.
-      if (!std::exchange(host.running, false) && handover.seal()) state.sealed[host.move] = true;
-    } else if (choice == 1 && !is_source && state.sealed[host.move]) {
+      if (!std::exchange(host.running, false) && handover.mark_root_sent())
+        state.finalized[host.move] = true;
+    } else if (choice == 1 && !is_source && state.finalized[host.move]) {
       proto::Image image;
       image.add_wanted(name(i));
       image.add_wanted(kMirror);
@@ -360,7 +359,7 @@ class Explorer {
       const RunDecision verdict = handover.on_answer(record(host.answer));
       follow(state, i, verdict);
       verdict == RunDecision::kWait ? ask(state, i, handover.request()) : finish(host);
-    } else if (choice == 2 && (handover.is_sealed() || handover.has_given_up())) {
+    } else if (choice == 2 && (handover.has_sent_root() || handover.has_given_up())) {
       if (is_source) follow(state, i, handover.local_decision());
       ask(state, i, handover.request());
     }
@@ -384,8 +383,8 @@ class Explorer {
     ask(state, i, change);
   }
 
-  const uint64_t most_moves_;
-  const int most_faults_;
+  const uint64_t max_moves_;
+  const int max_faults_;
   Numbered<GuestRecord> records_;
   Numbered<ChangeGuest> requests_;  // with the caller
   // The rules are pure, so each is worked out once: by record, request, boot and move_decided.

@@ -34,10 +34,10 @@ class Handovers : public testing::Test {
     if (effect.move) decided_ = effect.move;
     return end.on_answer(record_);
   }
-  void seal_and_verify() {
+  void send_root_and_verify() {
     proto::Image image;
     image.add_wanted("b");
-    ASSERT_TRUE(source_.seal());
+    ASSERT_TRUE(source_.mark_root_sent());
     ASSERT_TRUE(destination_.verified(image));
   }
 
@@ -48,7 +48,7 @@ class Handovers : public testing::Test {
 };
 
 TEST_F(Handovers, HandoverThatComesFirstWins) {
-  seal_and_verify();
+  send_root_and_verify();
   destination_.give_up(MoveRecord::FAULT, "too late to matter");
   EXPECT_EQ(ask(destination_, kDestination), RunDecision::kRun);
   EXPECT_EQ(ask(source_, kSource), RunDecision::kKeep);
@@ -59,12 +59,12 @@ TEST_F(Handovers, HandoverThatComesFirstWins) {
 }
 
 TEST_F(Handovers, AbortThatComesFirstWinsWithItsFirstReason) {
-  seal_and_verify();
+  send_root_and_verify();
   source_.give_up(MoveRecord::PAUSE, "first");
   source_.give_up(MoveRecord::FAULT, "second");
   EXPECT_EQ(ask(source_, kSource), RunDecision::kRun);
   EXPECT_EQ(ask(destination_, kDestination), RunDecision::kEnd);
-  EXPECT_EQ(decided_->blame(), MoveRecord::PAUSE);
+  EXPECT_EQ(decided_->abort_cause(), MoveRecord::PAUSE);
   EXPECT_EQ(decided_->reason(), "first");
 }
 
@@ -74,7 +74,7 @@ TEST_F(Handovers, AbortWhoseReasonIsNotUnicodeStillReachesTheLedger) {
 }
 
 TEST_F(Handovers, NeitherEndActsAloneOnceTheRootIsSent) {
-  seal_and_verify();
+  send_root_and_verify();
   for (Handover* end : {&source_, &destination_}) {
     end->give_up(MoveRecord::FAULT, "silence");
     EXPECT_EQ(end->local_decision(), RunDecision::kWait);
@@ -87,7 +87,7 @@ TEST_F(Handovers, EndThatGaveUpBeforeTheRootNeverGoesOn) {
   destination_.give_up(MoveRecord::FAULT, "silence");
   EXPECT_EQ(source_.local_decision(), RunDecision::kRun);
   EXPECT_EQ(destination_.local_decision(), RunDecision::kEnd);
-  EXPECT_FALSE(source_.seal());
+  EXPECT_FALSE(source_.mark_root_sent());
   EXPECT_FALSE(destination_.verified({}));
   EXPECT_TRUE(destination_.request().has_abort());
 }
@@ -100,7 +100,7 @@ TEST_F(Handovers, CopyRunsOnlyIfTheRecordNamesItsInstanceHostAndBoot) {
   EXPECT_EQ(may_run(record_, kSource, kNewInstance), RunDecision::kEnd);
   EXPECT_EQ(may_run(record_, kDestination, kInstance), RunDecision::kEnd);
   EXPECT_EQ(may_run(record_, {"a", "a later boot"}, kInstance), RunDecision::kEnd);
-  for (const auto state : {GuestRecord::STOPPED, GuestRecord::STRANDED, GuestRecord::DELETING,
+  for (const auto state : {GuestRecord::STOPPED, GuestRecord::FAILED, GuestRecord::DELETING,
                            GuestRecord::BOOTING, GuestRecord::RESTORING}) {
     record_.set_state(state);
     EXPECT_NE(may_run(record_, kSource, kInstance), RunDecision::kRun);

@@ -83,7 +83,7 @@ class Connections : public testing::Test {
       co_await peer.drain();
       for (std::array<uint8_t, 1> byte{};;) co_await peer.read(byte);
     };
-    EXPECT_TRUE(result_of(attempt(converse())));
+    EXPECT_TRUE(result_of(try_await(converse())));
   }
 
   Loopback loopback_;
@@ -117,7 +117,7 @@ TEST_F(Connections, WithLanesCountAsOne) {
   ASSERT_EQ(connection->lane_count(), Lanes::kMaxLanes);
 
   std::set<Connection*> used;
-  Group calls;
+  TaskGroup calls;
   for (size_t i = 0; i < Lanes::kMaxLanes; ++i) {
     calls.start([&]() -> Task<> {
       Connection& lane = connection->bulk_lane();
@@ -173,11 +173,11 @@ TEST_F(Connections, HangingUpReleasesThoseWhoWaitForASilentPeer) {
   for (int caller = 0; caller < 2; ++caller) {
     spawn("connecting", [&]() -> Task<> {
       const auto connect = [&]() -> Task<> { co_await client_.shared("silent", address); };
-      failures.emplace_back((co_await attempt(connect())).value().what());
+      failures.emplace_back((co_await try_await(connect())).value().what());
     });
   }
   result_of(sleep(1ms));
-  client_.hang_up("silent", address, "the leader no longer lists this host as live");
+  client_.disconnect_shared("silent", address, "the leader no longer lists this host as live");
   run_until([&] { return failures.size() == 2; });
   EXPECT_THAT(failures, testing::Each(HasSubstr("the leader no longer lists this host as live")));
 }
@@ -186,18 +186,18 @@ TEST_F(Connections, CarryErrorsAcrossAndStayOpen) {
   const ConnectionPtr connection = dial(client_);
   EXPECT_THAT([&] { result_of(connection->call<Done>(proto::Pausing())); },
               Fails(Error::kNoRoom, "server: the disk is full"));
-  EXPECT_THAT([&] { result_of(connection->call<Done>(proto::Seal())); },
-              Fails(Error::kInvalid, "no such call: Seal"));
+  EXPECT_THAT([&] { result_of(connection->call<Done>(proto::Finalize())); },
+              Fails(Error::kInvalid, "no such call: Finalize"));
   EXPECT_THAT([&] { result_of(connection->call<Done>(proto::Prepare(), 5ms)); },
               Fails(Error::kUnknown, "waited 5 ms"));
   EXPECT_TRUE(connection->is_open());
 }
 
 TEST_F(Connections, CarryAnErrorWhoseTextIsNotUnicode) {
-  server_.router().on<proto::Seal>(Allow::kHosts, [](auto&, Call&) -> Task<Done> {
+  server_.router().on<proto::Finalize>(Allow::kHosts, [](auto&, Call&) -> Task<Done> {
     throw Error(Error::kNoRoom, "opening {}", "caf\xe9.img");
   });
-  EXPECT_THAT([&] { result_of(dial(client_)->call<Done>(proto::Seal())); },
+  EXPECT_THAT([&] { result_of(dial(client_)->call<Done>(proto::Finalize())); },
               Fails(Error::kNoRoom, "opening caf"));
 }
 
@@ -205,7 +205,7 @@ TEST_F(Connections, FailTheirCallsWhenClosed) {
   const ConnectionPtr connection = result_of(client_.shared("server", server_.address()));
   spawn("hanging up", [&]() -> Task<> {
     co_await sleep(5ms);
-    client_.hang_up("server", server_.address(), "enough");
+    client_.disconnect_shared("server", server_.address(), "enough");
   });
   EXPECT_THAT([&] { result_of(connection->call<Done>(proto::Prepare())); },
               Fails(Error::kUnknown, "enough"));
@@ -237,7 +237,7 @@ TEST_F(Connections, AreRefusedToAnotherVersion) {
 }
 
 TEST_F(Connections, AreClosedOnAnOversizedOrMalformedMessage) {
-  expect_hang_up_after(*raw_peer(), greeting() + words({8, Connection::kLargestMessage, 1}));
+  expect_hang_up_after(*raw_peer(), greeting() + words({8, Connection::kMaxMessageBytes, 1}));
   expect_hang_up_after(*raw_peer(), greeting() + words({8, 0xffff'ffff, 1}));
   expect_hang_up_after(*raw_peer(), greeting() + words({12, 4, 0, 0xffff'ffff}));
   EXPECT_EQ(result_of(dial(client_)->call<BeginMove>(numbered(1))).id(), 1);
@@ -250,10 +250,10 @@ TEST_F(Connections, AreClosedOnTooManyOpenCalls) {
 }
 
 TEST_F(Connections, GiveUpOnASilentPeerButNotOnASlowOne) {
-  constexpr Duration kPatience = 500ms;
-  Network& impatient = loopback_.join({"impatient", Role::kHost, "r1"}, kPatience);
+  constexpr Duration kTimeout = 500ms;
+  Network& impatient = loopback_.join({"impatient", Role::kHost, "r1"}, kTimeout);
   const ConnectionPtr slow = result_of(impatient.dial("server", server_.address(), 20s));
-  EXPECT_THAT([&] { result_of(slow->call<Done>(proto::Prepare(), 3 * kPatience)); },
+  EXPECT_THAT([&] { result_of(slow->call<Done>(proto::Prepare(), 3 * kTimeout)); },
               Fails(Error::kUnknown, "waited"));
 
   const ConnectionPtr silent = dial_mute_peer(impatient);
@@ -265,7 +265,7 @@ TEST_F(Connections, TellOfALullOnceBeforeTheyGiveUp) {
   const ConnectionPtr silent =
       dial_mute_peer(loopback_.join({"impatient", Role::kHost, "r1"}, 200ms));
   int lulls = 0;
-  silent->on_lull = [&] { lulls += silent->is_open(); };
+  silent->on_peer_quiet = [&] { lulls += silent->is_open(); };
   result_of(silent->watch());
   EXPECT_EQ(lulls, 1);
 }
@@ -290,7 +290,7 @@ struct Allowance : Pacer {
 
   size_t allowed = 0, granted = 0, settled = 0, extra = 0;
   bool closed = false;
-  Signal changed;
+  CondVar changed;
 };
 
 TEST_F(Connections, SendNoMoreThanTheirPacerGrantsAndAccountForEveryByte) {

@@ -43,26 +43,27 @@ TEST(Tags, TellEverySingleBitFromZerosAndFromEachOther) {
   }
 }
 
-TEST(Names, AreEqualOnlyWithinOneGangTenantAndAttempt) {
+TEST(Fingerprints, AreEqualOnlyWithinOneGangTenantAndAttempt) {
   const Digest digest = by_openssl(page_numbered(1));
-  const Namer namer(1, 8, "");
-  EXPECT_EQ(namer(digest), Namer(1, 8, "", 0)(digest));
-  EXPECT_EQ(namer(digest), Namer::with_seed(namer.seed(), 8)(digest));
-  EXPECT_NE(namer(digest), Namer(2, 8, "")(digest));
-  EXPECT_NE(namer(digest), Namer(1, 8, "bank")(digest));
-  EXPECT_NE(namer(digest), Namer(1, 8, "", 1)(digest));
+  const Fingerprinter fingerprinter(1, 8, "");
+  EXPECT_EQ(fingerprinter(digest), Fingerprinter(1, 8, "", 0)(digest));
+  EXPECT_EQ(fingerprinter(digest), Fingerprinter::with_seed(fingerprinter.seed(), 8)(digest));
+  EXPECT_NE(fingerprinter(digest), Fingerprinter(2, 8, "")(digest));
+  EXPECT_NE(fingerprinter(digest), Fingerprinter(1, 8, "bank")(digest));
+  EXPECT_NE(fingerprinter(digest), Fingerprinter(1, 8, "", 1)(digest));
 }
 
-TEST(Names, ThatAreShortCollideWithinACircleButNotBetweenThem) {
-  std::set<Name> names;
-  for (const Namer& namer : {Namer(1, 1, ""), Namer(1, 1, "bank"), Namer(1, 1, "", 1)}) {
+TEST(Fingerprints, ThatAreShortCollideWithinACircleButNotBetweenThem) {
+  std::set<Fingerprint> fingerprints;
+  for (const Fingerprinter& fingerprinter :
+       {Fingerprinter(1, 1, ""), Fingerprinter(1, 1, "bank"), Fingerprinter(1, 1, "", 1)}) {
     for (int i = 0; i < 5000; ++i) {
-      const Name name = namer(by_openssl(std::to_string(i)));
-      EXPECT_EQ(namer.completed(name & 0xff), name);
-      names.insert(name);
+      const Fingerprint fingerprint = fingerprinter(by_openssl(std::to_string(i)));
+      EXPECT_EQ(fingerprinter.completed(fingerprint & 0xff), fingerprint);
+      fingerprints.insert(fingerprint);
     }
   }
-  EXPECT_EQ(names.size(), 3 * 255);
+  EXPECT_EQ(fingerprints.size(), 3 * 255);
 }
 
 }  // namespace

@@ -90,7 +90,8 @@ class SharedBases : public testing::Test {
   // Returns how many bases in other guests it used.
   int send_kernel(const BaseCache::Scope& scope, uint64_t first = 1, size_t pages = kPages) {
     const auto holder = std::make_shared<BaseCache::Holder>(BaseCache::Holder{scope, "b1"});
-    SimilarGuest guest(code_from(first, pages, ++address_), {{cache_, holder, Namer(1, 8, "")}});
+    SimilarGuest guest(code_from(first, pages, ++address_),
+                       {{cache_, holder, Fingerprinter(1, 8, "")}});
     return guest.send(0, pages).layout.shared_bases_size();
   }
 
@@ -140,7 +141,7 @@ TEST(Similarity, LayoutsThatDoNotAddUpAreRefused) {
 }
 
 TEST(CheckOfBases, IsNotTheCheckThatASourceIsToldOfAPageThatItNamed) {
-  Table table(1);
+  DigestTable table(1);
   table.set(0, hash_pages(as_bytes(std::string(kPageSize, 'x')))[0]);
   const Digest told = table.check(std::array<PageNumber, 1>{0});
   EXPECT_FALSE(as_text(told.bytes).starts_with(check_of_bases({&table.digest(0), 1})));

@@ -14,11 +14,11 @@ constexpr double kCap = 250e6;  // bytes a second
 class Admissions : public testing::Test {
  protected:
   // Each order is from a host of its own to a host of its own, and in one of `racks` by halves.
-  Admissions() { direct_.set_cap_bits_per_second(8 * kCap); }
+  Admissions() { sync_request_.set_cap_bits_per_second(8 * kCap); }
   void order(int count, int racks = 1) {
-    direct_.clear_orders();
+    sync_request_.clear_orders();
     for (int i = 0; i < count; ++i) {
-      proto::MoveOrder& order = *direct_.add_orders();
+      proto::MoveOrder& order = *sync_request_.add_orders();
       order.set_id(1 + i);
       order.set_core_bytes(kGiB);
       order.set_source("s" + std::to_string(1 + i));
@@ -26,9 +26,9 @@ class Admissions : public testing::Test {
       order.set_destination_rack(std::to_string(i * racks / count));
     }
   }
-  proto::MoveOrder& order_of(int id) { return *direct_.mutable_orders(id - 1); }
+  proto::MoveOrder& order_of(int id) { return *sync_request_.mutable_orders(id - 1); }
   size_t admit_all() {
-    admission_.set_orders(direct_);
+    admission_.set_orders(sync_request_);
     while (admission_.admit(now_) != nullptr) continue;
     return admission_.running().size();
   }
@@ -51,7 +51,7 @@ class Admissions : public testing::Test {
     return admit_all();
   }
 
-  proto::Direct direct_;
+  proto::SyncRack sync_request_;
   Admission admission_;
   Time now_ = Time() + 1h;
 };
@@ -123,7 +123,7 @@ TEST_F(Admissions, ServeAFastWriterFirstHoweverLittleItHasLeft) {
 TEST_F(Admissions, CountTheMovesThatHaveNotBeenOrderedYet) {
   order(10);
   order_of(10).set_host_seconds(30);
-  direct_.set_unordered_bytes(200 * kCap);
+  sync_request_.set_unordered_bytes(200 * kCap);
   EXPECT_EQ(admit_all(), 4);
 }
 

@@ -16,7 +16,7 @@ class Traffic {
  public:
   using Delay = std::function<Duration(Time)>;
 
-  Traffic(uint64_t cap, int senders, Duration length, const Delay& crossing,
+  Traffic(uint64_t cap, int senders, Duration length, const Delay& core_transfer,
           const Delay& settling) {
     Budget budget;
     budget.set_cap(cap);
@@ -28,8 +28,8 @@ class Traffic {
         budget.settle(settlements.begin()->second, now);
       }
       for (const Budget::Grant& grant : budget.grant(now)) {
-        const Time crossed = now + crossing(now);
-        crossings_[crossed] += grant.bytes;
+        const Time crossed = now + core_transfer(now);
+        core_transfers_[crossed] += grant.bytes;
         total_ += grant.bytes;
         settlements.emplace(crossed + settling(now), grant.bytes);
         budget.ask(1 + random_() % (2 * budget.largest_grant()),
@@ -47,8 +47,8 @@ class Traffic {
   uint64_t bits_in_busiest_second() const {
     uint64_t most = 0;
     uint64_t sum = 0;
-    auto first = crossings_.begin();
-    for (const auto& [time, bytes] : crossings_) {
+    auto first = core_transfers_.begin();
+    for (const auto& [time, bytes] : core_transfers_) {
       for (sum += bytes; first->first <= time - 1s; ++first) sum -= first->second;
       most = std::max(most, sum);
     }
@@ -57,7 +57,7 @@ class Traffic {
 
  private:
   std::mt19937_64 random_{1};
-  std::map<Time, uint64_t> crossings_;
+  std::map<Time, uint64_t> core_transfers_;
   uint64_t total_ = 0;
   Time last_ = kStart;
 };

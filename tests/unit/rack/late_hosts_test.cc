@@ -41,7 +41,7 @@ TEST_F(LateHosts, AreThoseThatJoinDuringADrainUntilItIsOver) {
   EXPECT_EQ(late_among("ABcdE"), "");
 }
 
-TEST_F(LateHosts, AreMarkedByALeadThatHasNotHeardOfDrainsYet) {
+TEST_F(LateHosts, AreMarkedByALeaderThatHasNotHeardOfDrainsYet) {
   view_.clear_cap_bits_per_second();
   EXPECT_EQ(late_among("Abcde"), "a");
 }

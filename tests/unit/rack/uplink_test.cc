@@ -13,13 +13,13 @@ class UplinkTest : public testing::Test {
   ~UplinkTest() override { uplink_->stop(); }
 
   void start(int64_t term = 1) {
-    members_.ledger.leads["a"].set_term(term);
-    uplink_ = std::make_shared<Uplink>(lead_, members_.client_of(lead_), term,
+    members_.ledger.leaders["a"].set_term(term);
+    uplink_ = std::make_shared<Uplink>(leader_, members_.client_of(leader_), term,
                                        term > 1 ? std::optional(now()) : std::nullopt);
     spawn("leading", [uplink = uplink_] { return uplink->run(); });
   }
   net::ConnectionPtr connect(const std::string& host) {
-    return result_of(lead_.dial(host, members_.host(host).address()));
+    return result_of(leader_.dial(host, members_.host(host).address()));
   }
   // The answer appears when there is one: the bytes granted, or 0 for a refusal.
   std::shared_ptr<std::optional<uint64_t>> ask(const net::ConnectionPtr& asker) {
@@ -41,7 +41,7 @@ class UplinkTest : public testing::Test {
   }
 
   Members members_;
-  net::Network& lead_ = members_.host("a1");
+  net::Network& leader_ = members_.host("a1");
   std::shared_ptr<Uplink> uplink_;
 };
 
@@ -68,7 +68,7 @@ TEST_F(UplinkTest, GrantToAHostThatDiedWhileWaitingIsNotLostForGood) {
   EXPECT_EQ(await(ask(connect("a3"))), kGrant);
 }
 
-TEST_F(UplinkTest, ReplacedLeadGrantsNothingOnceItsSuccessorMay) {
+TEST_F(UplinkTest, ReplacedLeaderGrantsNothingOnceItsSuccessorMay) {
   start();
   uplink_->set_cap(1'000'000'000, true);
   const net::ConnectionPtr asker = connect("a2");

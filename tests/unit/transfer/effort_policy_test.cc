@@ -16,7 +16,7 @@ class Effort : public testing::Test {
     for (int pull = 0; pull < 1000; ++pull) {
       const auto level = policy_.choose(256);
       policy_.on_reply(256, queues(level));
-      if (level) policy_.on_landed(100'000 * (1 - saving), 100'000);
+      if (level) policy_.on_ack(100'000 * (1 - saving), 100'000);
       if (pull >= 500) ++counts[level];
     }
     return counts;

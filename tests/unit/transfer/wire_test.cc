@@ -37,12 +37,13 @@ TEST(Wire, WritesBitmapsAndRefusesBitsBeyondTheOffer) {
 
 TEST(Wire, SendsOnlyTheBytesOfANameThatComeFromThePage) {
   for (uint32_t size = 1; size <= 8; ++size) {
-    const page::Namer namer(1, size, "bank");
-    const std::vector names{namer(page::sha256(as_bytes("a"))), namer(page::sha256(as_bytes("b")))};
-    const std::string bytes = write_names(names, size);
+    const page::Fingerprinter fingerprinter(1, size, "bank");
+    const std::vector fingerprints{fingerprinter(page::sha256(as_bytes("a"))),
+                                   fingerprinter(page::sha256(as_bytes("b")))};
+    const std::string bytes = write_fingerprints(fingerprints, size);
     EXPECT_EQ(bytes.size(), 2 * size);
-    EXPECT_EQ(read_names(bytes, size, 2, namer), names);
-    EXPECT_THROW(read_names(bytes, size, 3, namer), Error);
+    EXPECT_EQ(read_fingerprints(bytes, size, 2, fingerprinter), fingerprints);
+    EXPECT_THROW(read_fingerprints(bytes, size, 3, fingerprinter), Error);
   }
 }
 

@@ -3,10 +3,10 @@
 #include <fcntl.h>
 
 #include "ledger/vault_keys.h"
-#include "page/table.h"
+#include "page/digest_table.h"
 #include "support/members.h"
 #include "support/pages.h"
-#include "vault/mender.h"
+#include "vault/repairing_reader.h"
 #include "vault/service.h"
 
 namespace gangway::vault {
@@ -17,7 +17,7 @@ inline std::string secret_of(LogId log) {
 inline LogKey key_of(LogId log) { return {log, Cipher::fastest(secret_of(log))}; }
 
 inline Frame frame_of(const LogKey& key, uint64_t first, size_t count) {
-  return Frame::make(key, {.names = std::vector<page::Name>(count, first)},
+  return Frame::make(key, {.fingerprints = std::vector<page::Fingerprint>(count, first)},
                      as_bytes(pages_from(first, count)), count * kPageSize);
 }
 
@@ -44,22 +44,22 @@ class VaultRack : public testing::Test {
 
   VaultRack() {
     gang_.set_id("gang");
-    gang_.set_name_bytes(8);
+    gang_.set_fingerprint_bytes(8);
     gang_.set_copies(2);
-    for (const std::string name : {"b1", "b2", "b3"}) {
-      const Path directory = members_.scratch / name;
+    for (const std::string fingerprint : {"b1", "b2", "b3"}) {
+      const Path directory = members_.scratch / fingerprint;
       const Host& host =
-          hosts_.emplace_back(members_.member(name), forever<Vault>(directory), directory);
+          hosts_.emplace_back(members_.member(fingerprint), forever<Vault>(directory), directory);
       serve(host.vault, host.member, [host](auto, Extent extent, auto) -> Task<> {
         if (*host.refusing) throw Error(Error::kFailed, "it is going down");
         while (extent.offset() < *host.stalling_before) co_await sleep(1ms);
       });
-      spawn(name, host.member.run());
+      spawn(fingerprint, host.member.run());
     }
-    proto::Direct direct;
-    direct.set_cap_bits_per_second(1'000'000'000);
-    *direct.add_gangs() = gang_;
-    members_.direct("b", direct);
+    proto::SyncRack sync_request;
+    sync_request.set_cap_bits_per_second(1'000'000'000);
+    *sync_request.add_gangs() = gang_;
+    members_.sync_rack("b", sync_request);
     run_until([&] { return hosts_[0].member.view().hosts_size() == 3; });
   }
   ~VaultRack() override {
@@ -71,10 +71,10 @@ class VaultRack : public testing::Test {
     writer_ = Writer::start(hosts_[0].vault, hosts_[0].member, gang_);
   }
   // What the ledger would record for a finished draft.
-  proto::Image commit(ImageDraft& draft, std::string device_state) {
-    proto::Image image = result_of(draft.finish(std::move(device_state)));
+  proto::Image commit(ImageBuilder& builder, std::string device_state) {
+    proto::Image image = result_of(builder.finish(std::move(device_state)));
     image.clear_wanted();
-    for (const std::string& host : result_of(draft.sync())) image.add_hosts(host);
+    for (const std::string& host : result_of(builder.sync())) image.add_hosts(host);
     image.set_key(secret_of(image.log()));
     return image;
   }
@@ -83,11 +83,12 @@ class VaultRack : public testing::Test {
     return writer_->append(frame_of(key_of(log()), first, count));
   }
 
-  // Has the ledger name b1 and b2 as the holders of an image of this memory, and b3 as wanted.
+  // Has the ledger fingerprint b1 and b2 as the holders of an image of this memory, and b3 as
+  // wanted.
   proto::Image record_as(const std::string& guest, proto::Image image, const std::string& memory,
                          const std::string& device_state = "") {
     const std::vector<page::Hashes> hashes = page::hash_pages(as_bytes(memory));
-    page::Table table(hashes.size());
+    page::DigestTable table(hashes.size());
     for (PageNumber page = 0; page < hashes.size(); ++page) table.set(page, hashes[page]);
     const page::Digest root = result_of(table.root(as_bytes(device_state), Priority::kNormal));
     image.set_root(std::string(as_text(root.bytes)));

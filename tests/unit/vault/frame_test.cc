@@ -13,8 +13,8 @@ const std::string kSecret(Cipher::kKeySize, 'k');
 const LogKey kLog{7, Cipher::fastest(kSecret)};
 
 Frame two_pages() {
-  return Frame::make(kLog, {.origin = Origin::kCore, .names = {11, 12}}, as_bytes(pages_from(1, 2)),
-                     2 * kPageSize);
+  return Frame::make(kLog, {.origin = Origin::kCore, .fingerprints = {11, 12}},
+                     as_bytes(pages_from(1, 2)), 2 * kPageSize);
 }
 
 TEST(Frames, KeepTheirLabelAndContentInWholeBlocks) {
@@ -47,15 +47,17 @@ TEST(Frames, DoNotPassInAnotherLogOrAtAnotherLength) {
 }
 
 TEST(Frames, ShowNeitherPagesNorNamesAndNeverRepeat) {
-  const page::Name name = 0x1122334455667788;
+  const page::Fingerprint fingerprint = 0x1122334455667788;
   const std::string page = pages_from(1, 1);
   std::set<std::string> blocks;  // of the cipher
   size_t count = 0;
   for (int i = 0; i < 100; ++i) {
-    const Frame frame = Frame::make(kLog, {.names = {name}}, as_bytes(page), kPageSize);
+    const Frame frame =
+        Frame::make(kLog, {.fingerprints = {fingerprint}}, as_bytes(page), kPageSize);
     const std::string_view text = as_text(frame.bytes().span());
     EXPECT_EQ(text.find(page.substr(0, 16)), std::string::npos);
-    EXPECT_EQ(text.find({reinterpret_cast<const char*>(&name), sizeof name}), std::string::npos);
+    EXPECT_EQ(text.find({reinterpret_cast<const char*>(&fingerprint), sizeof fingerprint}),
+              std::string::npos);
     for (size_t at = 0; at < text.size(); at += 16, ++count) blocks.emplace(text.substr(at, 16));
   }
   EXPECT_EQ(blocks.size(), count);
@@ -66,7 +68,7 @@ TEST(Frames, AreTheSameOnAProcessorWithoutAesInstructions) {
   const std::string pages = pages_from(1, 2);
   EXPECT_EQ(as_text(Frame::unpack(portable, two_pages().bytes()).plain.span()), pages);
   const Buffer bytes =
-      Frame::make(portable, {.names = {1, 2}}, as_bytes(pages), pages.size()).bytes();
+      Frame::make(portable, {.fingerprints = {1, 2}}, as_bytes(pages), pages.size()).bytes();
   EXPECT_EQ(as_text(Frame::unpack(kLog, bytes).plain.span()), pages);
   bytes.data()[kBlockSize] ^= 1;
   EXPECT_THROW(Frame::check(portable, bytes), Error);
@@ -93,17 +95,17 @@ TEST(Frames, OfTheUnencryptedFormatAreReadOnlyInALogThatHasNoKey) {
 }
 
 TEST(Frames, RefuseMoreThanTheyCanHold) {
-  const std::string huge(kLargestFrame, 'x');
+  const std::string huge(kMaxFrameBytes, 'x');
   EXPECT_THAT([&] { Frame::make(kLog, {.kind = Kind::kManifest}, as_bytes(huge), huge.size()); },
               Fails(Error::kInvalid, "too many"));
 }
 
 TEST(Locations, HoldTheLargestFrameFarIntoALog) {
-  const Extent extent = Extent::at(1024 * 1024 * kGiB, kLargestFrame);
-  const Location location = Location::in(extent, kMostPagesInFrame - 1);
+  const Extent extent = Extent::at(1024 * 1024 * kGiB, kMaxFrameBytes);
+  const Location location = Location::in(extent, kMaxPagesInFrame - 1);
   EXPECT_EQ(location.frame().offset(), 1024 * 1024 * kGiB);
-  EXPECT_EQ(location.frame().size(), kLargestFrame);
-  EXPECT_EQ(location.slot(), kMostPagesInFrame - 1);
+  EXPECT_EQ(location.frame().size(), kMaxFrameBytes);
+  EXPECT_EQ(location.slot(), kMaxPagesInFrame - 1);
   EXPECT_TRUE(Location::in(Extent::at(0, kBlockSize), 0)) << "the first page is not nowhere";
 }
 

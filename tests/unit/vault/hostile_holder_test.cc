@@ -11,11 +11,11 @@ class HostileHolder : public VaultRack {
     start_writer();
     shared_ = append(1, 2);
     for (const size_t i : {0, 1}) {
-      ImageDraft draft(writer_, 2);
+      ImageBuilder builder(writer_, 2);
       own_[i] = append(10 + i, 1);
-      draft.set(0, Location::in(shared_, i));
-      draft.set(1, Location::in(own_[i], 0));
-      images_[i] = record_as(std::to_string(i), commit(draft, ""),
+      builder.set(0, Location::in(shared_, i));
+      builder.set(1, Location::in(own_[i], 0));
+      images_[i] = record_as(std::to_string(i), commit(builder, ""),
                              page_numbered(1 + i) + page_numbered(10 + i));
     }
   }
@@ -45,14 +45,15 @@ class HostileHolder : public VaultRack {
   }
   // With right checksums.
   Frame forged(const std::string& pages) {
-    return Frame::make(key_of(log()),
-                       {.names = std::vector<page::Name>(pages.size() / kPageSize, 1)},
-                       as_bytes(pages), pages.size());
+    return Frame::make(
+        key_of(log()),
+        {.fingerprints = std::vector<page::Fingerprint>(pages.size() / kPageSize, 1)},
+        as_bytes(pages), pages.size());
   }
   void copy_to_b3(size_t image, std::vector<std::string> from = {"b1", "b2"}) {
     std::vector<proto::HostRecord> holders;
     for (const std::string& host : from) holders.push_back(members_.ledger.hosts[host]);
-    result_of(Mender(hosts_[2].vault, hosts_[2].member, record(image), holders).make_whole());
+    result_of(RepairingReader(hosts_[2].vault, hosts_[2].member, record(image), holders).repair());
     record(image).clear_wanted();
     record(image).add_hosts("b3");
   }
@@ -100,7 +101,7 @@ TEST_F(HostileHolder, ReadsOnlyTheFramesOfItsOwnImage) {
 TEST_F(HostileHolder, AsWriterReadsNothingOnceTheDrainIsOverAndItHoldsNoImage) {
   writer_->stop();
   record(0).set_hosts(0, "b3");
-  run_until([&] { return !log_on(1)->is_twin("b1"); });
+  run_until([&] { return !log_on(1)->is_peer("b1"); });
   EXPECT_THAT([&] { get(0, 1, 0, own_[0]); }, Fails(Error::kDenied, "does not name"));
 }
 

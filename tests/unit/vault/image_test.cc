@@ -16,14 +16,14 @@ class Images : public VaultRack {
  protected:
   Images() {
     start_writer();
-    ImageDraft draft(writer_, 10);
+    ImageBuilder builder(writer_, 10);
     unused_ = append(100, 1);
-    for (int i = 0; i < 40'000; ++i) draft.set(i % 10, Location::in(unused_, 0));  // many maps
+    for (int i = 0; i < 40'000; ++i) builder.set(i % 10, Location::in(unused_, 0));  // many maps
     frames_ = {append(1, 4), append(5, 4)};
     for (PageNumber page = 0; page < 10; ++page) {
-      draft.set(page, page < 8 ? Location::in(frames_[page / 4], page % 4) : Location());
+      builder.set(page, page < 8 ? Location::in(frames_[page / 4], page % 4) : Location());
     }
-    record_ = commit(draft, "registers");
+    record_ = commit(builder, "registers");
     record_ = record_as("guest", record_, pages_from(1, 8) + zero_pages(2), "registers");
   }
 
@@ -36,7 +36,7 @@ class Images : public VaultRack {
     result_of(image.read(0, memory.span()));
     return differing_pages(as_text(memory.span()), pages_from(1, 8) + zero_pages(2));
   }
-  Mender mender_on(size_t host, const std::string& second_address = "") {
+  RepairingReader reader_on(size_t host, const std::string& second_address = "") {
     std::vector<proto::HostRecord> holders(2);
     for (size_t i = 0; i < holders.size(); ++i) {
       holders[i].set_name(hosts_[i].member.name());
@@ -63,22 +63,23 @@ TEST_F(Images, AreWholeOnBothHostsAndNeedOnlyTheLatestPages) {
 }
 
 TEST_F(Images, KeepTheFramesThatTheirPatchesGoOn) {
-  ImageDraft draft(writer_, 1);
+  ImageBuilder builder(writer_, 1);
   Extent base = append(1, 1);
-  draft.set(0, Location::in(base, 0));
+  builder.set(0, Location::in(base, 0));
   std::string page = pages_from(1, 1);
   for (int i = 0; i < 17; ++i) {  // the last is as deep as a patch can be
     const int block = i * 7 % 3;
     page[block * page::kDeltaBlock + i] ^= 1;
-    const Patch patch = draft.patch_for(0, 1 << block);
+    const Patch patch = builder.patch_for(0, 1 << block);
     const Buffer plain = write_patches({&patch, 1}, as_bytes(page));
-    const Frame frame = Frame::make(writer_->log()->key(), {.kind = Kind::kPatches, .names = {1}},
-                                    plain.span(), plain.size());
+    const Frame frame =
+        Frame::make(writer_->log()->key(), {.kind = Kind::kPatches, .fingerprints = {1}},
+                    plain.span(), plain.size());
     const Extent extent = writer_->append(frame);
-    draft.set(0, Location::in(extent, 0), patch);
+    builder.set(0, Location::in(extent, 0), patch);
     if (!patch.base) base = extent;
   }
-  record_ = commit(draft, "");
+  record_ = commit(builder, "");
   result_of(writer_->log()->keep_only(open_on(0).frames()));
 
   const Buffer memory(kPageSize);
@@ -110,12 +111,12 @@ TEST_F(Images, AreReadInParts) {
   EXPECT_THAT(differing_pages(as_text(part.span()), pages_from(4, 2)), IsEmpty());
 }
 
-TEST_F(Images, AreMendedFromTheOtherCopy) {
+TEST_F(Images, AreRepairedFromTheOtherCopy) {
   damage(hosts_[0].path_of(log()), frames_[1]);
   EXPECT_THAT([&] { wrong_pages(open_on(0)); }, Fails(Error::kCorrupt, "damaged"));
-  Mender mender = mender_on(0);
-  result_of(mender.make_whole());
-  EXPECT_EQ(mender.frames_fetched(), 1);
+  RepairingReader repairing_reader = reader_on(0);
+  result_of(repairing_reader.repair());
+  EXPECT_EQ(repairing_reader.frames_fetched(), 1);
   EXPECT_THAT(wrong_pages(open_on(0)), IsEmpty());
 }
 
@@ -123,15 +124,15 @@ TEST_F(Images, AreCopiedFromTwoHoldersThatAreEachDamaged) {
   damage(hosts_[0].path_of(log()), frames_[0]);
   damage(hosts_[0].path_of(log()), {record_.manifest()});
   damage(hosts_[1].path_of(log()), frames_[1]);
-  result_of(mender_on(2).make_whole());
+  result_of(reader_on(2).repair());
   EXPECT_THAT(wrong_pages(open_on(2)), IsEmpty());
 }
 
 TEST_F(Images, AreGivenUpOnlyWhenEveryHolderHasSaidSo) {
   for (const size_t host : {0, 1}) damage(hosts_[host].path_of(log()), frames_[0]);
-  EXPECT_THAT([&] { result_of(mender_on(2, members_.next_address()).make_whole()); },
+  EXPECT_THAT([&] { result_of(reader_on(2, members_.next_address()).repair()); },
               Fails(Error::kUnknown, "b2"));
-  EXPECT_THAT([&] { result_of(mender_on(2).make_whole()); }, Fails(Error::kCorrupt, "every host"));
+  EXPECT_THAT([&] { result_of(reader_on(2).repair()); }, Fails(Error::kCorrupt, "every host"));
 }
 
 TEST_F(Images, StayWholeWhileTheDiskRefusesLaterFramesOfTheirLog) {
@@ -141,8 +142,8 @@ TEST_F(Images, StayWholeWhileTheDiskRefusesLaterFramesOfTheirLog) {
   std::signal(SIGXFSZ, SIG_IGN);
   setrlimit(RLIMIT_FSIZE, &full);
   append(200, 4);
-  const auto refusal = result_of(attempt(writer_->log()->sync()));
-  const auto loss = result_of(attempt(mender_on(0).make_whole()));
+  const auto refusal = result_of(try_await(writer_->log()->sync()));
+  const auto loss = result_of(try_await(reader_on(0).repair()));
   setrlimit(RLIMIT_FSIZE, &before);
   EXPECT_TRUE(refusal);
   EXPECT_FALSE(loss);
@@ -150,9 +151,9 @@ TEST_F(Images, StayWholeWhileTheDiskRefusesLaterFramesOfTheirLog) {
 
 TEST_F(Images, CanBeReadOnAHostWhoseDiskIsFullButDoNotCountAsHeld) {
   create_symlink("/dev/full", hosts_[2].path_of(log()));
-  Mender mender = mender_on(2);
-  EXPECT_THAT(wrong_pages(result_of(mender.open())), IsEmpty());
-  EXPECT_THAT([&] { result_of(mender.make_whole()); }, Fails(Error::kNoRoom, ""));
+  RepairingReader repairing_reader = reader_on(2);
+  EXPECT_THAT(wrong_pages(result_of(repairing_reader.open())), IsEmpty());
+  EXPECT_THAT([&] { result_of(repairing_reader.repair()); }, Fails(Error::kNoRoom, ""));
   result_of(hosts_[2].vault.remove(hosts_[2].vault.find("gang", log())));
 }
 

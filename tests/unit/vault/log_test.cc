@@ -83,10 +83,11 @@ TEST_F(Logs, AreListedOnceThoughFramesLieAcrossTheSegmentsThatAreSearchedAtOnce)
 TEST_F(Logs, DoNotTakeAPageForAFrame) {
   const Frame forged = frame_of(key_of(kLog + 1), 1, 1);
   std::string pages(as_text(forged.bytes().span()));
-  pages.insert(0, kBlockSize - 64 - 3 * sizeof(page::Name), 'x');  // so that it starts a block
+  pages.insert(0, kBlockSize - 64 - 3 * sizeof(page::Fingerprint),
+               'x');  // so that it starts a block
   pages.resize(3 * kPageSize);
   const Frame frame =
-      Frame::make(key_of(kLog), {.names = {1, 2, 3}}, as_bytes(pages), pages.size());
+      Frame::make(key_of(kLog), {.fingerprints = {1, 2, 3}}, as_bytes(pages), pages.size());
   log_->put(Extent::at(0, frame.bytes().size()), frame);
   restart();
   damage(path_, {});
@@ -108,7 +109,8 @@ TEST_F(Logs, SayThatTheDiskIsFullAndStillServeWhatTheyHold) {
   create_symlink("/dev/full", path_);
   put(0);
   EXPECT_THAT([&] { result_of(log_->sync()); }, Fails(Error::kNoRoom, "No space left"));
-  EXPECT_THAT([&] { result_of(log_->room()); }, Fails(Error::kNoRoom, "No space left"));
+  EXPECT_THAT([&] { result_of(log_->wait_for_capacity()); },
+              Fails(Error::kNoRoom, "No space left"));
   expect_frame(0);
   result_of(log_->remove());
 }
@@ -120,11 +122,11 @@ TEST_F(Logs, LoseNothingIfTheDiskTakesItLater) {
   std::signal(SIGXFSZ, SIG_IGN);
   setrlimit(RLIMIT_FSIZE, &small);
   for (size_t number = 0; number < 3; ++number) put(number);
-  const auto refusal = result_of(attempt(log_->sync()));
+  const auto refusal = result_of(try_await(log_->sync()));
   setrlimit(RLIMIT_FSIZE, &before);
   EXPECT_TRUE(refusal);
 
-  while (result_of(attempt(log_->room()))) result_of(sleep(10ms));
+  while (result_of(try_await(log_->wait_for_capacity()))) result_of(sleep(10ms));
   restart();
   for (size_t number = 0; number < 3; ++number) expect_frame(number);
 }
@@ -138,9 +140,9 @@ TEST_F(Logs, GiveBackSpaceWhileTheDiskRefusesFrames) {
   std::signal(SIGXFSZ, SIG_IGN);
   setrlimit(RLIMIT_FSIZE, &full);
   for (size_t number = 4; number < 8; ++number) put(number);
-  const auto refusal = result_of(attempt(log_->sync()));
-  const auto trimming = result_of(attempt(log_->keep_only({extent(1)})));
-  const auto room = result_of(attempt(log_->room()));
+  const auto refusal = result_of(try_await(log_->sync()));
+  const auto trimming = result_of(try_await(log_->keep_only({extent(1)})));
+  const auto room = result_of(try_await(log_->wait_for_capacity()));
   setrlimit(RLIMIT_FSIZE, &before);
 
   EXPECT_TRUE(refusal);
@@ -162,7 +164,7 @@ TEST_F(Logs, AreNeverTrustedAgainAfterAFailedSync) {
   create_symlink("/dev/null", path_);  // takes writes, and cannot be synced
   put(0);
   EXPECT_THAT([&] { result_of(log_->sync()); }, Fails(Error::kFailed, "syncing"));
-  EXPECT_THAT([&] { result_of(log_->room()); }, Fails(Error::kFailed, "syncing"));
+  EXPECT_THAT([&] { result_of(log_->wait_for_capacity()); }, Fails(Error::kFailed, "syncing"));
 }
 
 TEST_F(Logs, DoNotComeBackOnceRemoved) {

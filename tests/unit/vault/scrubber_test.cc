@@ -14,12 +14,12 @@ class Scrubbing : public VaultRack {
   Scrubbing() {
     start_writer();
     for (size_t i = 0; i < images_.size(); ++i) {
-      ImageDraft draft(writer_, kFrames);
+      ImageBuilder builder(writer_, kFrames);
       for (PageNumber page = 0; page < kFrames; ++page) {
         last_frame_[i] = append(100 * i + page + 1, 1);
-        draft.set(page, Location::in(last_frame_[i], 0));
+        builder.set(page, Location::in(last_frame_[i], 0));
       }
-      images_[i] = commit(draft, "");
+      images_[i] = commit(builder, "");
     }
     writer_->stop();
     scrubber_.set_images({images_.begin(), images_.end()}, /*draining=*/true);
@@ -28,8 +28,8 @@ class Scrubbing : public VaultRack {
   // Reclaims the second image in the middle of a pass, and returns what the pass found.
   std::optional<Error> scrub_and_reclaim() {
     std::optional<Error> found;
-    Group both;
-    both.start([&]() -> Task<> { found = co_await attempt(scrubber_.scrub()); });
+    TaskGroup both;
+    both.start([&]() -> Task<> { found = co_await try_await(scrubber_.scrub()); });
     both.start([&]() -> Task<> {
       co_await sleep(20ms);
       scrubber_.set_images({images_[0]}, /*draining=*/true);
@@ -66,7 +66,7 @@ constexpr Time kStart = Time() + 100h;
 // How long a pass over a vault of the real size takes, at the schedule's present rate.
 Duration full_pass(const ScrubSchedule& schedule) {
   constexpr uint64_t kFrameSize = 128 * kKiB;
-  return 45'000'000'000 / kFrameSize * schedule.rest_after_reading(kFrameSize);
+  return 45'000'000'000 / kFrameSize * schedule.delay_after_reading(kFrameSize);
 }
 
 TEST(ScrubSchedules, ReadSlowlyDuringADrainAndQuicklyOnceAfterIt) {

@@ -25,8 +25,8 @@ TEST_F(MirrorTest, TakesAFrameFromAHostOnlyOnceThatHasJoinedTheRack) {
   run_until([&] { return mirror.vault.size() == 1; });
 }
 
-// As when a hostile lead hides a host, in order to be the mirror in its place.
-TEST_F(MirrorTest, IsNotPassedOverOnTheLeadsWord) {
+// As when a hostile leader hides a host, in order to be the mirror in its place.
+TEST_F(MirrorTest, IsNotPassedOverOnTheLeadersWord) {
   rack::Member& hidden = members_.member("b1a");
   auto& vault = forever<Vault>(members_.scratch / "b1a");
   serve(vault, hidden, [](auto, auto, auto) -> Task<> { co_return; });

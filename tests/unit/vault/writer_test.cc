@@ -29,8 +29,9 @@ TEST_F(Writers, SyncOnAsManyHostsAsTheGangWants) {
   start_writer();
   int kept = 0;
   int synced = 0;
-  const Receipts receipts{.kept = [&] { ++kept; }, .synced = [&] { EXPECT_LT(synced++, kept); }};
-  for (int i = 0; i < 5; ++i) writer_->append(frame_of(key_of(log()), 1 + i, 1), receipts);
+  const DurabilityCallbacks callbacks{.replicated = [&] { ++kept; },
+                                      .synced = [&] { EXPECT_LT(synced++, kept); }};
+  for (int i = 0; i < 5; ++i) writer_->append(frame_of(key_of(log()), 1 + i, 1), callbacks);
   EXPECT_THAT(result_of(writer_->sync()), ElementsAre("b1", "b2", "b3"));
   EXPECT_EQ(kept, 5);
   EXPECT_EQ(synced, 5);
@@ -56,8 +57,8 @@ TEST_F(Writers, TakeNewFramesWhileANewMirrorCatchesUp) {
   lose_mirror();
 
   bool kept = false;
-  writer_->append(frame_of(key_of(log()), 1, 1), {.kept = [&] { kept = true; }});
-  result_of(writer_->room(Priority::kNormal));
+  writer_->append(frame_of(key_of(log()), 1, 1), {.replicated = [&] { kept = true; }});
+  result_of(writer_->wait_for_capacity(Priority::kNormal));
   run_until([&] { return kept; });
 
   bool synced = false;
@@ -71,8 +72,8 @@ TEST_F(Writers, TakeNewFramesWhileANewMirrorCatchesUp) {
 
 TEST_F(Writers, KeepAFrameThatIsOnNeitherHostOutOfEveryImage) {
   start_writer();
-  ImageDraft needing_it(writer_, 1);
-  ImageDraft other(writer_, 1);
+  ImageBuilder needing_it(writer_, 1);
+  ImageBuilder other(writer_, 1);
   const Extent frame = append(1, 1);
   needing_it.set(0, Location::in(frame, 0));
   other.set(0, Location::in(append(2, 1), 0));

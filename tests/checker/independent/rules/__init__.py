@@ -38,12 +38,12 @@ def summary(record):
         "with pages unread": sum(
             d["moves"]["committed"] - d["moves"].get("read_in_full", 0) for d in drains
         ),
-        "pauses called off": sum(d["moves"].get("pauses_called_off", 0) for d in drains),
+        "pauses cancelled": sum(d["moves"].get("pauses_cancelled", 0) for d in drains),
         "refused": sum(len(drain["refusals"]) for drain in drains),
         "faults": len(record.faults),
         "restarts": len(story.restarts),
         "exports": sum(call.ok for call in record.said("vm export-image")),
-        "astray": sum(event["kind"] == "astray" for event in story.events),
+        "off_rack": sum(event["kind"] == "off_rack" for event in story.events),
         "pages": sum(len(batch.pages) for batch in record.batches),
         "bases in other guests": sum(int(d["pages"].get("shared_bases", 0)) for d in drains),
         "resent": sum(drain["resent"] for drain in drains),

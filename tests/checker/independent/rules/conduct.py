@@ -37,16 +37,16 @@ def overruns_are_called_off(record, story):
 
 
 def slowing_is_reported(record, story):
-    accounts = {m["id"]: m.get("account") for call in story.reports for m in call.reply["moves"]}
+    all_stats = {m["id"]: m.get("stats") for call in story.reports for m in call.reply["moves"]}
     for guest, at, _, share in record.slowings:
         for move in open_at(story, guest, at) if share else []:
-            drain, account = story.drains[move.gang], accounts[move.id] or {}
+            drain, stats = story.drains[move.gang], all_stats[move.id] or {}
             if drain.last["state"] != "FINISHED" or not undisturbed(record, drain):
                 continue
-            if not (account.get("slowed") and account.get("slowed_reason")):
-                yield 42, move.decided, f"{guest} was slowed, and {move.id} does not say so"
+            if not (stats.get("throttled") and stats.get("throttle_reason")):
+                yield 42, move.decided, f"{guest} was throttled, and {move.id} does not say so"
             elif not drain.last["worst_slowdown"]:
-                yield 42, drain.end, f"{move.gang} says that it slowed no guest"
+                yield 42, drain.end, f"{move.gang} says that it throttled no guest"
 
 
 def slowing_ends(record, story):
@@ -63,7 +63,7 @@ def slowing_ends(record, story):
                 default=0,
             )
             if share and max(since, last) + PROMPTLY < rest["at"]:
-                yield 42, rest["at"], f"{guest} is still slowed, with no move open"
+                yield 42, rest["at"], f"{guest} is still throttled, with no move open"
 
 
 def places_stay_cordoned(record, story):

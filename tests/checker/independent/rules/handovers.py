@@ -46,11 +46,11 @@ def moves_of_a_guest_take_turns(record, story):
 
 def pauses_read_what_they_must(record, story):
     for move, told in last_told(story):
-        pause = (told.get("account") or {}).get("pause") or {}
+        pause = (told.get("stats") or {}).get("pause") or {}
         if int(pause.get("pages_wrongly_unread", 0)):
             yield 48, move.decided, f"the pause of {move.id} left changed pages unread"
         # A source that lost power before its check has given no account.
-        if not (move.handed_over and pause.get("source") and told["account"]["pause_us"]):
+        if not (move.handed_over and pause.get("source") and told["stats"]["pause_us"]):
             continue
         due = ["source"] if move.guest.startswith("untracked") else []
         if story.drains[move.gang].last.get("verify_full"):
@@ -70,7 +70,7 @@ def sources_check_afterwards(record, story):
 def bases_are_there_and_allowed(record, story):
     tried = set()
     for move, told in sorted(last_told(story), key=lambda pair: pair[0].opened):
-        pages = (told.get("account") or {}).get("pages") or {}
+        pages = (told.get("stats") or {}).get("pages") or {}
         if int(pages.get("lacked_bases", 0)) and undisturbed(record, story.drains[move.gang]):
             yield 18, move.decided, f"with no fault, {move.id} sent pages in vain"
         first = (move.gang, move.guest) not in tried

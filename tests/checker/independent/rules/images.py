@@ -61,7 +61,7 @@ def handovers_are_undone_only_by_a_loss(record, story):
         if after and move.pause and after.copy != move.pause.copy:
             kept = not record.lost_power(move.source, move.pause.at, after.at)
             if kept and not guest.startswith("linux-writable"):
-                yield 46, after.at, f"{guest} began anew, though {move.source} had its paused copy"
+                yield 46, after.at, f"{guest} began anew, though {move.source} had its paused instance"
 
 
 def is_stored(record, story, move, at):
@@ -154,19 +154,19 @@ def strays_are_reported(record, story):
     for rest in record.rests:
         for vm, move, _ in strays(record, story, rest["at"], rest["vms"]):
             if not any(
-                (event["kind"], event["subject"]) == ("astray", vm["name"])
+                (event["kind"], event["subject"]) == ("off_rack", vm["name"])
                 and event["drain"] in story.drains
                 and record.time(event["unix_ms"]) > move.opened
                 for event in story.events
             ):
-                yield 39, rest["at"], f"no drain says that it sent {vm['name']}'s image astray"
+                yield 39, rest["at"], f"no drain says that it sent {vm['name']}'s image off-rack"
 
 
 def strays_come_home(record, story):
     for at, vms in record.homecomings:
         for vm, _, racks in strays(record, story, at, vms):
             if racks != {record.racks[vm["host"]]}:
-                yield 39, at, f"none is astray, yet {vm['name']}'s image is on {vm['image_hosts']}"
+                yield 39, at, f"none is off-rack, yet {vm['name']}'s image is on {vm['image_hosts']}"
 
 
 RULES = (

@@ -142,13 +142,13 @@ def had_to_leave(record, story, event):
     )
 
 
-def sent_astray(record, story, rack, drain):
+def sent_off_rack(record, story, rack, drain):
     """The memory of the guests whose images were said to be copied into that rack meanwhile."""
     lists = (call.reply for call in record.said("vm list") if call.ok)
     guests = {
         event["subject"]
         for event in story.events
-        if event["kind"] == "astray"
+        if event["kind"] == "off_rack"
         and f"goes to {rack}-" in event["text"]
         and drain.begin - record.skew <= record.time(event["unix_ms"]) <= drain.end
         and had_to_leave(record, story, event)
@@ -176,7 +176,7 @@ def nothing_crosses_unlogged(record, story):
             # Headers and names of pages; and acknowledgements and heartbeats, 5% of the highest cap.
             caps = [other.last["cap_bits_per_second"] for other in story.drains.values()]
             allowed = 1.1 * logged + 0.05 * max(caps) / 8 * (drain.end - drain.begin + 2)
-            if entered > allowed + sent_astray(record, story, rack, drain):
+            if entered > allowed + sent_off_rack(record, story, rack, drain):
                 yield 22, drain.end, f"{entered} bytes entered {rack} in {name}; {logged} are logged"
 
 

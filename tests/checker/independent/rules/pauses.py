@@ -1,4 +1,4 @@
-"""Pauses that are called off are owned up to, and a guest is refused only on evidence."""
+"""Pauses that are cancelled are owned up to, and a guest is refused only on evidence."""
 
 import math
 import re
@@ -17,31 +17,31 @@ def pauses_are_reported(record, story):
         drain = story.drains[name]
         if report["drain"]["state"] != "FINISHED" or not undisturbed(record, drain):
             continue
-        called_off = 0
+        cancelled_pauses = 0
         for told in report["moves"]:
-            move, account = story.moves[told["id"]], told.get("account")
-            if not account:
+            move, stats = story.moves[told["id"]], told.get("stats")
+            if not stats:
                 continue
-            called_off += len(account["called_off_us"])
-            longest = max(account["called_off_us"], default=0) / 1000
-            if len(account["called_off_us"]) > 3:
+            cancelled_pauses += len(stats["cancelled_pause_us"])
+            longest = max(stats["cancelled_pause_us"], default=0) / 1000
+            if len(stats["cancelled_pause_us"]) > 3:
                 yield 36, move.decided, f"{move.id} went on after more than three pauses"
             if longest and report["drain"]["pause"]["max_ms"] < longest - 0.001:
                 yield 36, move.decided, f"{name} leaves a pause of {longest} ms out of its figures"
-            reported = len(account["called_off_us"]) + bool(account["pause_us"])
+            reported = len(stats["cancelled_pause_us"]) + bool(stats["pause_us"])
             later = (m for m in story.moves.values() if m.guest == move.guest and m is not move)
             until = min((m.opened for m in later if m.opened > move.opened), default=math.inf)
             lines = record.guests.get(move.guest, [])
             seen = sum(line.event == "pause" and move.opened < line.at < until for line in lines)
             quiet = sum(line.quiet and move.opened < line.at < until for line in lines)
-            if quiet > 2 + len(account["called_off_us"]):
+            if quiet > 2 + len(stats["cancelled_pause_us"]):
                 yield 36, move.decided, f"{move.guest} made {quiet} quiet stops in {move.id}"
             seen -= quiet
             if seen != reported:
                 yield 36, move.decided, f"{move.guest} paused {seen} times; {move.id} has {reported}"
-        total = report["drain"]["moves"].get("pauses_called_off", 0)
-        if total != called_off:
-            yield 36, drain.end, f"{name} lists {called_off} pauses called off, and counts {total}"
+        total = report["drain"]["moves"].get("pauses_cancelled", 0)
+        if total != cancelled_pauses:
+            yield 36, drain.end, f"{name} lists {cancelled_pauses} pauses cancelled, and counts {total}"
 
 
 def refusals_have_evidence(record, story):
@@ -63,10 +63,13 @@ def refusals_have_evidence(record, story):
                     yield 37, drain.end, f"{guest} was refused on a brief prediction: {refusal}"
                 continue
             earlier = tries[: -len(RESTS)]
-            if sum(m.blame == "PAUSE" for m in earlier) < OVERRUNS and len(earlier) < FAILURES:
+            if (
+                sum(m.abort_cause == "PAUSE" for m in earlier) < OVERRUNS
+                and len(earlier) < FAILURES
+            ):
                 yield 37, drain.end, f"{guest} was refused after {len(tries)} tries: {refusal}"
                 continue
-            blames = [move.blame for move in tries if move.blame != "CANCELLED"]
+            blames = [move.abort_cause for move in tries if move.abort_cause != "CANCELLED"]
             if len(blames) <= FAILURES and set(blames[-len(RESTS) :]) != {"PAUSE"}:
                 yield 37, drain.end, f"{guest} was refused on a trial that did not overrun"
             for rest, before, trial in zip(RESTS, tries[-4:], tries[-3:]):

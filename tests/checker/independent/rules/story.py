@@ -16,7 +16,7 @@ class Move:
     outcome: str
     opened: float
     decided: float
-    blame: str = ""
+    abort_cause: str = ""
     pause: Line | None = None  # the source's last, while the move was open
     handed_over: float | None = None  # when the guest was given to the destination
 
@@ -51,7 +51,7 @@ class Restart:
     line: Line
     owner: str  # the host that last had the right to run it
     since: float  # and had it from then
-    returned: Move | None = None  # the aborted move, if it is that move's paused copy
+    returned: Move | None = None  # the aborted move, if it is that move's paused instance
 
     @property
     def kind(self):
@@ -93,7 +93,7 @@ class Story:
         record = self.record
         names = ("id", "gang", "guest", "source", "destination", "outcome")
         times = (record.time(told[key]) for key in ("opened_unix_ms", "decided_unix_ms"))
-        move = Move(*(told[name] for name in names), *times, told.get("blame", ""))
+        move = Move(*(told[name] for name in names), *times, told.get("abort_cause", ""))
         if told.get("handed_over_unix_ms"):
             move.handed_over = record.time(told["handed_over_unix_ms"])
         for line in record.guests.get(move.guest, []):

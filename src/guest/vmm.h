@@ -1,0 +1,120 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/file.h"
+#include "base/units.h"
+#include "proto/ledger.pb.h"
+
+namespace gangway::guest {
+
+struct PageRange {
+  PageNumber begin;
+  PageNumber end;
+};
+
+// A reason why a guest's memory may be written without tracking seeing it, if there is one.
+using Doubt = std::optional<std::string>;
+
+// How far an instance has come. One that has not run may have ways into its memory that it has not
+// used.
+enum class Stage { kBeforeLoading, kAfterLoading, kHasRun };
+
+// Notices other processes that have had a way into a guest's memory at any time since it was made.
+class AccessWatch {
+ public:
+  virtual ~AccessWatch() = default;
+  virtual Doubt doubt() const = 0;  // does not block
+};
+
+// The virtual machine monitor of one instance. It is a separate process, which outlives the daemon
+// and this object. The rest of Gangway knows emulated guests and QEMU only through this interface.
+//
+// Every call but memory() may block, for a bounded time, and throws Error. Any thread may call;
+// take_dirty() may overlap itself and the others, and waits only for the process to come up.
+class Vmm {
+ public:
+  virtual ~Vmm() = default;
+
+  // All of its memory, mapped shared. Valid while this object lives, even if the process has died.
+  virtual MutableBytes memory() = 0;
+
+  // Returns whether the kernel has allocated none of these pages. Such pages are zero, and reading
+  // them would allocate them.
+  virtual bool is_hole(PageRange) { return false; }
+
+  // Makes the kernel allocate these pages, without changing their content. Returns false if it has
+  // no memory.
+  virtual bool populate(PageRange) { return true; }
+
+  // Returns those of these pages that the process may have written since the last call, in order.
+  // The first call starts the tracking, and may report anything. A direct read is reported when it
+  // starts. Writes through memory() are not reported. Returns nothing if the kernel cannot track
+  // writes at all.
+  virtual std::optional<std::vector<PageRange>> take_dirty(PageRange within) = 0;
+
+  // The evidence that take_dirty() misses nothing else, which MemoryVerifier puts together. It must
+  // come from the kernel, and never from the guest. Tracking must have started.
+  //
+  // Whether the process has a second way into its memory, or could make one without a watch
+  // noticing.
+  virtual Doubt inspect(Stage) { return "its hypervisor offers no evidence"; }
+  virtual std::unique_ptr<AccessWatch> watch_access() { return nullptr; }
+  // Stops the guest until its I/O in flight has ended, and lets it run on. False if that cannot be
+  // done. If it throws, the guest may have been left paused.
+  virtual bool quiesce() { return false; }
+
+  // When it returns, nothing writes to the memory until resume(). Both are safe to repeat.
+  virtual void pause() = 0;
+  virtual void resume() = 0;
+
+  // Throttles the guest for this share of its time; 0 ends the throttle. The throttle expires
+  // unless the call is repeated within two seconds, so that a daemon's death cannot leave a guest
+  // throttled.
+  virtual void set_throttle(double share) = 0;
+
+  // Why no move could succeed while the guest stays as it is. Empty if one could.
+  virtual std::string why_unmovable() { return ""; }
+  // Once for each pause. resume() must still work afterwards.
+  virtual std::string save_device_state() = 0;
+  // Once, on an instance started as Start::kEmpty whose memory has been filled. It stays paused.
+  virtual void load_device_state(std::string_view state) = 0;
+
+  virtual bool is_alive() = 0;  // does not block
+  // Ends the process, and waits until it can no longer run.
+  virtual void destroy() = 0;
+};
+
+// How a host runs guests: the [guests] table of its configuration.
+struct Settings {
+  std::string host;  // this host's name
+  Path emulated_program = "gangway-guest";
+  Path qemu_program = "qemu-system-x86_64";
+  std::string user;  // that guests run as; empty for the daemon's own
+};
+
+enum class Start {
+  kBoot,   // as its definition says
+  kEmpty,  // with all memory zero, to be filled
+};
+
+// Starts an instance, paused. It keeps its memory and sockets in `directory`, which the caller has
+// made on a tmpfs and removes after destroy(). An empty instance's process may still be coming up:
+// its memory can be filled meanwhile, and the calls that need the process wait, and throw if it
+// failed.
+std::unique_ptr<Vmm> start(const Settings& settings, const proto::GuestDefinition& definition,
+                           const Path& directory, Start how);
+
+// Takes over the instance that an earlier daemon started in `directory`, running or paused as it
+// is. Null only if its process is certainly gone, or never came up and has now been ended.
+std::unique_ptr<Vmm> adopt(const Settings& settings, const proto::GuestDefinition& definition,
+                           const Path& directory);
+
+// Whether running it can change something outside its memory, such as a disk. If so, its image is
+// no longer safe to restore once it has resumed.
+bool writes_to_disk(const proto::GuestDefinition& definition);
+
+}  // namespace gangway::guest

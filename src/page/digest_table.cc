@@ -1,0 +1,150 @@
+#include "page/digest_table.h"
+
+#include <algorithm>
+#include <bit>
+
+namespace gangway::page {
+namespace {
+
+constexpr auto kRelaxed = std::memory_order_relaxed;
+
+Digest hash_of(std::span<const Digest> digests) {
+  return sha256({reinterpret_cast<const uint8_t*>(digests.data()), digests.size_bytes()});
+}
+
+// A core reads several pages side by side much faster than one after another, since the processor
+// looks ahead only within a page. So each page of one group fetches a strip of all of the next.
+void read_ahead(Bytes memory, size_t page) {
+  constexpr size_t kGroup = 8;
+  constexpr size_t kStrip = kPageSize / kGroup;
+  constexpr size_t kLine = 64;
+  const size_t next_group = (page / kGroup + 1) * kGroup * kPageSize;
+  if (next_group + kGroup * kPageSize > memory.size()) return;
+  const uint8_t* strip = &memory[next_group + page % kGroup * kStrip];
+  for (size_t line = 0; line < kStrip; line += kLine) {
+    for (size_t i = 0; i < kGroup; ++i) __builtin_prefetch(strip + i * kPageSize + line, 0, 2);
+  }
+}
+
+Digest root_of(const std::vector<Digest>& branches, const Digest& of_device_state) {
+  return hash_of(std::array{hash_of(branches), of_device_state});
+}
+
+}  // namespace
+
+std::vector<PageNumber> members_of(const PageSet& set) {
+  std::vector<PageNumber> pages;
+  for (size_t at = set.find_first(); at != PageSet::npos; at = set.find_next(at)) {
+    pages.push_back(at);
+  }
+  return pages;
+}
+
+DigestTable::DigestTable(size_t pages)
+    : digests_(pages),
+      tags_(pages),
+      branches_((pages + kPagesInBranch - 1) / kPagesInBranch),
+      branch_current_(branches_.size()),
+      changed_(branches_.size()) {}
+
+Tag DigestTable::tag(PageNumber page) const {
+  return {tags_[page][0].load(kRelaxed), tags_[page][1].load(kRelaxed)};
+}
+
+bool DigestTable::is_zero(PageNumber begin, PageNumber end) const {
+  while (begin < end && tag(begin) == Tag{}) ++begin;
+  return begin == end;
+}
+
+void DigestTable::set(PageNumber page, const Hashes& hashes) {
+  digests_[page] = hashes.digest;
+  tags_[page][0].store(hashes.tag.low, kRelaxed);
+  tags_[page][1].store(hashes.tag.high, kRelaxed);
+  branch_current_[page / kPagesInBranch].store(false, std::memory_order_release);
+  changed_[page / kPagesInBranch] |= uint64_t{1} << page % kPagesInBranch;
+}
+
+void DigestTable::take_changed(PageSet& pages) {
+  static_assert(kPagesInBranch == 64);
+  for (size_t branch = 0; branch < changed_.size(); ++branch) {
+    if (changed_[branch].load(kRelaxed) == 0) continue;
+    for (uint64_t bits = changed_[branch].exchange(0); bits != 0; bits &= bits - 1) {
+      pages.set(branch * kPagesInBranch + std::countr_zero(bits));
+    }
+  }
+}
+
+Digest DigestTable::check(std::span<const PageNumber> pages) const {
+  std::vector<Digest> chosen;
+  chosen.reserve(pages.size());
+  for (const PageNumber page : pages) chosen.push_back(digests_[page]);
+  return hash_of(chosen);
+}
+
+// A branch whose pages are set while it is hashed is marked again afterwards.
+Task<> DigestTable::prepare_root(Priority priority) {
+  constexpr size_t kBranchesInJob = 256;
+  std::vector<size_t> outdated;
+  for (size_t branch = 0; branch < branches_.size(); ++branch) {
+    if (!branch_current_[branch].load(kRelaxed)) outdated.push_back(branch);
+  }
+  const auto refresh = [&](size_t begin, size_t end) {
+    for (const size_t branch : std::span(outdated).subspan(begin, end - begin)) {
+      branch_current_[branch].exchange(true);
+      const size_t first = branch * kPagesInBranch;
+      branches_[branch] =
+          hash_of(std::span(digests_).subspan(first, std::min(kPagesInBranch, size() - first)));
+    }
+  };
+  co_await compute().for_slices(outdated.size(), kBranchesInJob, refresh, priority);
+}
+
+Task<Digest> DigestTable::root(Bytes device_state, Priority priority) {
+  co_await prepare_root(priority);
+  co_return co_await compute().run([&] { return root_of(branches_, sha256(device_state)); },
+                                   priority);
+}
+
+Task<Digest> DigestTable::root_with_digest(Digest of_device_state, Priority priority) {
+  co_await prepare_root(priority);
+  co_return co_await compute().run([&] { return root_of(branches_, of_device_state); }, priority);
+}
+
+Task<std::vector<PageNumber>> DigestTable::sweep(MutableBytes memory, Priority priority,
+                                                 Sweep how) const {
+  std::mutex mutex;
+  std::vector<PageNumber> different;
+  const auto compare = [&](size_t begin, size_t end) {
+    if (how.checkpoint) how.checkpoint();
+    if (how.is_hole && is_zero(begin, end) && how.is_hole(begin, end)) return;
+    for (PageNumber page = begin; page < end; ++page) {
+      read_ahead(memory.first(end * kPageSize), page);
+      if (tag_of(page_at(memory, page).data()) == tag(page)) continue;
+      const std::lock_guard lock(mutex);
+      different.push_back(page);
+    }
+  };
+  co_await sweeping().for_slices(size(), kPagesInChunk, compare, priority);
+  std::ranges::sort(different);
+  co_return different;
+}
+
+Task<std::vector<PageNumber>> DigestTable::compare(MutableBytes memory,
+                                                   std::vector<PageNumber> pages, Priority priority,
+                                                   Checkpoint checkpoint) const {
+  std::mutex mutex;
+  std::vector<PageNumber> different;
+  const auto compare_some = [&](size_t begin, size_t end) {
+    if (checkpoint) checkpoint();
+    for (const PageNumber page : std::span(pages).subspan(begin, end - begin)) {
+      if (tag_of(page_at(memory, page).data()) == tag(page)) continue;
+      const std::lock_guard lock(mutex);
+      different.push_back(page);
+    }
+  };
+  co_await sweeping().for_slices(pages.size(), kPagesInChunk, compare_some, priority);
+  std::ranges::sort(different);
+  co_return different;
+}
+
+}  // namespace gangway::page

@@ -1,0 +1,305 @@
+#include "rack/leader.h"
+
+#include <spdlog/spdlog.h>
+
+#include <set>
+
+#include "rack/late_hosts.h"
+
+namespace gangway::rack {
+namespace {
+
+using net::Allow;
+using net::Call;
+
+constexpr Duration kMaxJoinWait = 1s;
+constexpr Duration kMinJoinWait = 300ms;  // when there is no view to go by
+constexpr Duration kSurveyTimeout = 1500ms;
+constexpr Duration kCountTimeout = 10min;
+constexpr Duration kMoveTimeout = 24h;
+constexpr size_t kMaxJoinBytes = kKiB;
+
+// Charged to the uplink for traffic that asks for no grant.
+constexpr uint64_t kMoveFee = 8 * kKiB;  // its calls to the ledger
+uint64_t wire_size(const google::protobuf::MessageLite& message) {
+  return message.ByteSizeLong() * 21 / 20 + 200;
+}
+
+bool same(const google::protobuf::MessageLite& a, const google::protobuf::MessageLite& b) {
+  return a.SerializeAsString() == b.SerializeAsString();
+}
+
+}  // namespace
+
+Leader::Leader(net::Network& network, ledger::Client& ledger, const proto::Leader& elected,
+               std::optional<Time> vacant_since, proto::RackView inherited)
+    : term_(elected.term()),
+      uplink_(std::make_shared<Uplink>(network, ledger, term_, vacant_since)),
+      view_(std::move(inherited)),
+      coordinator_term_(elected.coordinator_term()) {
+  view_.clear_cap_bits_per_second();
+  view_.clear_gangs();
+}
+
+void Leader::route(net::Router& router, std::function<Task<std::shared_ptr<Leader>>()> current) {
+  router.on<proto::Join>(Allow::kOwnRack, [=](auto& request, Call& call) -> Task<proto::Done> {
+    (co_await current())->join(request, call.connection);
+    co_return proto::Done();
+  });
+  router.on<proto::AskGrant>(Allow::kHosts, [=](auto& request, Call& call) -> Task<proto::Grant> {
+    const auto leader = co_await current();
+    if (request.move() != 0) {
+      request.set_priority(leader->admission_.priority(request.move(), call.caller().name));
+    }
+    co_return co_await leader->uplink_->ask(request, call.connection);
+  });
+  router.on<proto::SettleGrant>(Allow::kHosts, [=](auto& request, Call& call) -> Task<proto::Done> {
+    (co_await current())->uplink_->settle(request, call.connection);
+    co_return proto::Done();
+  });
+  router.on<proto::MoveProgress>(Allow::kOwnRack, [=](auto& move, Call& call) -> Task<proto::Done> {
+    const auto leader = co_await current();
+    leader->admission_.note_progress(move, call.caller().name);
+    if (move.bulk_done()) leader->orders_changed_.notify();
+    co_return proto::Done();
+  });
+  router.on<proto::SyncRack>(Allow::kControl,
+                             [=](auto& request, Call& call) -> Task<proto::RackReport> {
+                               co_return (co_await current())->sync_rack(request, *call.connection);
+                             });
+  router.on<proto::Ping>(Allow::kControl, [=](auto&, Call&) -> Task<proto::Done> {
+    co_await current();
+    co_return proto::Done();
+  });
+  router.on<proto::Survey>(Allow::kControl, [=](auto& request, Call&) -> Task<proto::SurveyReply> {
+    const auto leader = co_await current();
+    co_return co_await leader->survey(request);
+  });
+  router.on<proto::CountResends>(Allow::kControl,
+                                 [=](auto& request, Call&) -> Task<proto::ResendCount> {
+                                   const auto leader = co_await current();
+                                   co_return co_await leader->count_resends(request);
+                                 });
+}
+
+void Leader::start() {
+  spdlog::info("leading the rack, and granting in {}, term={}",
+               format_duration(std::max(uplink_->begins() - now(), Duration())), term_);
+  const auto self = shared_from_this();
+  spawn("publishing views", [self] { return self->publish_views(); });
+  spawn("admitting moves", [self] { return self->admit_moves(); });
+  spawn("leading", [self]() -> Task<> {
+    co_await self->uplink_->run();
+    self->stop();
+  });
+}
+
+void Leader::stop() {
+  if (std::exchange(stopped_, true)) return;
+  spdlog::info("no longer leading the rack, term={}", term_);
+  uplink_->stop();
+  for (auto& [name, host] : hosts_) host.connection->close("the leader has changed");
+  changed_.notify();
+  orders_changed_.notify();
+}
+
+// ---- Hosts
+
+void Leader::join(const proto::Join& request, net::ConnectionPtr connection) {
+  // It is copied to every host of the rack, and to the coordinator.
+  if (request.ByteSizeLong() > kMaxJoinBytes) throw Error(Error::kInvalid, "that Join is too long");
+  const std::string name = connection->peer().name;
+  Host& host = hosts_[name];
+  host.join = request;
+  host.join.mutable_health()->set_name(name);
+  ++health_version_;
+  if (host.connection == connection) return;
+
+  if (host.connection) host.connection->close("it joined again");
+  host.connection = connection;
+  hosts_changed_ = true;
+  changed_.notify();
+  spawn("watching " + name, [self = shared_from_this(), name, connection]() -> Task<> {
+    const std::string reason = co_await connection->watch();
+    const auto host = self->hosts_.find(name);
+    if (self->stopped_ || host == self->hosts_.end() || host->second.connection != connection) {
+      co_return;
+    }
+    spdlog::warn("lost {}: {}", name, reason);
+    self->hosts_.erase(host);
+    ++self->health_version_;
+    self->hosts_changed_ = true;
+    self->changed_.notify();
+    self->uplink_->recheck_leadership();
+  });
+}
+
+Task<> Leader::publish_views() {
+  // All but the old leader should be back. Leaving one out would cost its shards of the index.
+  const auto most_are_back = [&] {
+    return stopped_ || static_cast<int>(hosts_.size()) + 1 >= view_.hosts_size();
+  };
+  const Time began = now();
+  co_await sleep(kMinJoinWait);
+  co_await changed_.until(most_are_back, began + kMaxJoinWait);
+  hosts_complete_ = true;
+  while (!stopped_) {
+    hosts_changed_ = false;
+    proto::RackView next = view_;
+    next.clear_hosts();
+    for (const auto& [name, host] : hosts_) {
+      proto::RackView::Host& entry = *next.add_hosts();
+      entry.set_name(name);
+      entry.set_address(host.join.address());
+      entry.set_incarnation(host.join.incarnation());
+    }
+    mark_late_hosts(view_, next);
+    if (!same(next, view_)) {
+      next.set_previous_id(view_.id());
+      next.set_id(random_id());
+      view_ = next;
+    }
+    publish();
+    co_await changed_.until([&] { return hosts_changed_ || stopped_; });
+    co_await sleep(10ms);  // failures and starts come in groups
+  }
+}
+
+void Leader::publish() {
+  if (!hosts_complete_) return;
+  for (auto& [name, host] : hosts_) host.connection->tell(view_);
+}
+
+// ---- The coordinator
+
+proto::RackReport Leader::sync_rack(const proto::SyncRack& request, net::Connection& coordinator) {
+  if (request.term() < coordinator_term_) {
+    throw Error(Error::kConflict, "a newer coordinator has taken over");
+  }
+  coordinator_term_ = request.term();
+  uplink_->set_cap(request.cap_bits_per_second(), !request.gangs().empty());
+  proto::RackView next = view_;
+  next.set_cap_bits_per_second(request.cap_bits_per_second());
+  *next.mutable_gangs() = request.gangs();
+  *next.mutable_cordoned() = request.cordoned();
+  if (!same(next, view_)) {
+    view_ = next;
+    publish();
+  }
+  if (view_.gangs().empty() && std::ranges::any_of(view_.hosts(), &proto::RackView::Host::late)) {
+    hosts_changed_ = true;
+    changed_.notify();
+  }
+  admission_.set_orders(request);
+  orders_changed_.notify();
+  for (const proto::Reconcile& poke : request.reconcile()) {
+    if (const auto host = hosts_.find(poke.host()); host != hosts_.end()) {
+      host->second.connection->tell(poke);
+    }
+  }
+
+  proto::RackReport report;
+  report.set_term(term_);
+  report.set_hosts_complete(hosts_complete_);
+  const std::pair told{term_, health_version_};
+  const auto* last_told = std::any_cast<std::pair<int64_t, uint64_t>>(&coordinator.session);
+  if (last_told != nullptr && *last_told == told) {
+    report.set_hosts_unchanged(true);
+  } else {
+    for (const auto& [name, host] : hosts_) *report.add_hosts() = host.join.health();
+    coordinator.session = told;
+  }
+  for (const auto& [id, move] : admission_.running()) *report.add_started() = move.progress;
+  report.set_bytes_out(uplink_->budget(Uplink::kOut).total());
+  report.set_bytes_in(uplink_->budget(Uplink::kIn).total());
+  report.set_idle_us(to_microseconds(idle_));
+  uplink_->charge(Uplink::kIn, wire_size(request));
+  uplink_->charge(Uplink::kOut, wire_size(report));
+  return report;
+}
+
+Task<> Leader::admit_moves() {
+  const Budget& out = uplink_->budget(Uplink::kOut);
+  while (!stopped_) {
+    co_await orders_changed_.until([&] { return !admission_.idle() || stopped_; });
+    const Time began = now();
+    const Duration waited_before = uplink_->waited();
+    const uint64_t granted_before = out.total();
+    while (!stopped_ && now() < began + Admission::kTick) {
+      while (const proto::MoveOrder* order = hosts_complete_ ? admission_.admit(now()) : nullptr) {
+        spawn("running a move",
+              [self = shared_from_this(), order = *order] { return self->run_move(order); });
+      }
+      co_await orders_changed_.wait(began + Admission::kTick);
+    }
+    if (stopped_ || uplink_->is_stalled()) continue;  // more moves would not help
+    const double seconds = to_seconds(now() - began);
+    const double waiting = to_seconds(uplink_->waited() - waited_before) / seconds;
+    const double used = (out.total() - granted_before) / (out.bytes_per_second() * seconds);
+    admission_.observe(waiting, used);
+    spdlog::debug("uplink {:.0f}% used, {:.1f} waiting; {} moves, limit {}", 100 * used, waiting,
+                  admission_.running().size(), admission_.limit());
+    if (waiting < 1) idle_ += from_seconds(seconds * std::max(0.0, 1 - used));
+  }
+}
+
+Task<> Leader::run_move(proto::MoveOrder order) {
+  if (const auto host = hosts_.find(order.source()); host != hosts_.end()) {
+    for (const auto direction : {Uplink::kOut, Uplink::kIn}) uplink_->charge(direction, kMoveFee);
+    const net::ConnectionPtr source = host->second.connection;
+    try {
+      co_await source->call<proto::MoveEnded>(order, kMoveTimeout);
+    } catch (const Error& error) {
+      spdlog::warn("ordering a move of {}: {}", order.guest(), error.what());
+    }
+  }
+  admission_.finished(order.id(), now());
+  orders_changed_.notify();
+}
+
+Task<proto::SurveyReply> Leader::survey(proto::Survey request) {
+  uplink_->charge(Uplink::kIn, wire_size(request));
+  proto::SurveyHost question;
+  *question.mutable_survey() = request;
+  proto::SurveyReply all;
+  std::set<uint32_t> held;
+  TaskGroup hosts;
+  for (const auto& [name, host] : hosts_) {
+    hosts.start([&, connection = host.connection]() -> Task<> {
+      const auto part = co_await connection->call<proto::SurveyReply>(question, kSurveyTimeout);
+      all.mutable_guests()->MergeFrom(part.guests());
+      held.insert(part.held().begin(), part.held().end());
+    });
+  }
+  co_await try_await(hosts.join());  // a plan can do without some
+  all.mutable_held()->Add(held.begin(), held.end());
+  co_await uplink_->spend(Uplink::kOut, wire_size(all));
+  co_return all;
+}
+
+Task<proto::ResendCount> Leader::count_resends(proto::CountResends request) {
+  if (!hosts_complete_ || hosts_changed_)
+    throw Error(Error::kConflict, "the rack's hosts are changing");
+  proto::CountResendsOnHost question;
+  *question.mutable_resends() = request;
+  question.set_view(view_.id());
+  proto::ResendCount all;
+  if (!request.sources().empty() && !hosts_.empty()) {
+    const net::ConnectionPtr first = hosts_.begin()->second.connection;
+    question.set_merge_sources(true);
+    all = co_await first->call<proto::ResendCount>(question, kCountTimeout);
+    question.set_merge_sources(false);
+  }
+  if (view_.id() != question.view()) throw Error(Error::kConflict, "the rack's hosts have changed");
+  TaskGroup hosts;
+  for (const auto& [name, host] : hosts_) {
+    hosts.start([&, connection = host.connection]() -> Task<> {
+      const auto part = co_await connection->call<proto::ResendCount>(question, kCountTimeout);
+      for (const auto& [cause, pages] : part.resent()) (*all.mutable_resent())[cause] += pages;
+    });
+  }
+  co_await hosts.join();
+  co_return all;
+}
+
+}  // namespace gangway::rack

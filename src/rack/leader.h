@@ -1,0 +1,59 @@
+#pragma once
+
+#include "rack/admission.h"
+#include "rack/uplink.h"
+
+namespace gangway::rack {
+
+// A rack's leader, for one term. It tracks which hosts are live, passes on the coordinator's
+// requests, starts moves and divides the uplink. It has no state that the next leader needs. Loop
+// only.
+class Leader : public std::enable_shared_from_this<Leader> {
+ public:
+  // `inherited` is the last view that this host saw, whose hosts are given time to join.
+  // `vacant_since` is as for Uplink.
+  Leader(net::Network& network, ledger::Client& ledger, const proto::Leader& elected,
+         std::optional<Time> vacant_since, proto::RackView inherited);
+
+  // Routes a leader's calls to whichever `current` returns. It throws if this host is not the
+  // leader.
+  static void route(net::Router& router, std::function<Task<std::shared_ptr<Leader>>()> current);
+
+  void start();
+  void stop();
+  bool stopped() const { return stopped_; }
+  int64_t term() const { return term_; }
+
+ private:
+  struct Host {
+    proto::Join join;
+    net::ConnectionPtr connection;
+  };
+
+  void join(const proto::Join& request, net::ConnectionPtr connection);
+  Task<> publish_views();
+  void publish();
+  proto::RackReport sync_rack(const proto::SyncRack& request, net::Connection& coordinator);
+  Task<> admit_moves();
+  Task<> run_move(proto::MoveOrder order);
+  Task<proto::SurveyReply> survey(proto::Survey request);
+  Task<proto::ResendCount> count_resends(proto::CountResends request);
+
+  const int64_t term_;
+  const std::shared_ptr<Uplink> uplink_;
+  bool stopped_ = false;
+
+  std::map<std::string, Host> hosts_;
+  bool hosts_changed_ = true;
+  uint64_t health_version_ = 1;
+  bool hosts_complete_ = false;
+  proto::RackView view_;
+  CondVar changed_;
+
+  int64_t coordinator_term_;  // the latest that it knows of
+  Admission admission_;
+  CondVar orders_changed_;
+  Duration idle_{};
+};
+
+}  // namespace gangway::rack

@@ -1,0 +1,50 @@
+// Replicas of images that go to another rack than their own.
+#include "support/small_cluster.h"
+
+namespace gangway {
+namespace {
+
+constexpr size_t kPages = 100;
+const std::string kContent = pages_from(1, kPages);
+
+class OffRack : public testing::Test {
+ protected:
+  OffRack() { cluster_.move(guest_, "b1"); }
+
+  const proto::Image& image() { return cluster_.ledger.guests[guest_.name].image(); }
+  void copy_to(const std::string& host) {
+    proto::Image& record = *cluster_.ledger.guests[guest_.name].mutable_image();
+    record.mutable_off_rack()->set_drain("another");
+    record.add_wanted(host);
+    cluster_.poke(host);
+    run_until([&] { return image().wanted().empty(); });
+    EXPECT_EQ(cluster_.read_image(guest_, host), kContent);
+  }
+
+  SmallCluster cluster_{{"a1", "b1", "b2", "c1", "c2", "c3"}};
+  ScriptedGuest& guest_ = cluster_.boot("a1", kContent);
+};
+
+TEST_F(OffRack, PagesAreCountedIfTheyCrossTheCore) {
+  copy_to("c1");
+  EXPECT_EQ(image().off_rack().pages(), kPages);
+  copy_to("c2");  // from its neighbour
+  EXPECT_EQ(image().off_rack().pages(), kPages);
+}
+
+TEST_F(OffRack, CrossingsIntoTheImagesRackAreNotResendsIntoTheOther) {
+  auto& peer = cluster_.boot("a1", kContent);
+  EXPECT_EQ(cluster_.move(peer, "c1").stats().pages().crossed(), kPages);
+  copy_to("c3");
+  // The hosts read their logs of the gang again, as they do when they restart.
+  const proto::Gang gang = cluster_.gang;
+  cluster_.close_gang();
+  cluster_.gang = gang;
+  cluster_.move(cluster_.boot("a1", pages_from(1000, 1)), "c1");
+  EXPECT_EQ(cluster_.arrivals('c'), cluster_.distinct_arrivals('c'));
+  EXPECT_EQ(cluster_.resends('c'), 0);
+  EXPECT_EQ(cluster_.resends('b'), 0);
+}
+
+}  // namespace
+}  // namespace gangway

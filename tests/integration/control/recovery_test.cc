@@ -1,0 +1,217 @@
+#include "fixture.h"
+
+namespace gangway::control {
+namespace {
+
+class RecoveryTest : public CoordinatorTest {
+ protected:
+  Task<> confirm_off(const std::string& host) {
+    api::ConfirmOff request;
+    request.set_host(host);
+    return cluster_api().confirm_off(request, "ada");
+  }
+  Task<> go_away(std::string host) {
+    racks_->set_away(host, true);
+    for (;; co_await sleep(20ms)) {
+      const api::Status status = co_await cluster_api().status();
+      if (!std::ranges::find(status.hosts(), host, &api::HostStatus::name)->live()) co_return;
+    }
+  }
+  bool all_images_have_two_copies_without(const std::string& host) {
+    const api::VmList list = guest_api().list_vms();
+    return std::ranges::all_of(list.vms(), [&](const api::Vm& vm) {
+      return vm.image_hosts_size() == 2 && !has(vm.image_hosts(), host);
+    });
+  }
+};
+
+TEST_F(RecoveryTest, AHostThatIsOnlyAwayKeepsItsGuests) {
+  settings_.power_probe = {"true"};
+  test([&]() -> Task<> {
+    co_await go_away("r1-h02");
+    co_await sleep(1s);
+    EXPECT_EQ(guests_in("r1-h02"), 4);
+    EXPECT_EQ(guest("r1-h02-g01").epoch(), 1);
+
+    co_await confirm_off("r1-h02");
+    co_await eventually([&] { return guests_in("r1-h01") + guests_in("r1-h03") == 12; });
+    EXPECT_EQ(events("rebooted"), 4);
+  });
+}
+
+TEST_F(RecoveryTest, ANewBootIdIsEvidence) {
+  test([&]() -> Task<> {
+    co_await racks_->reboot("r1-h02");
+    co_await eventually([&] { return events("rebooted") == 4 && guests_in("r1-h02") == 4; });
+    EXPECT_EQ(guest("r1-h02-g01").epoch(), 2);
+    EXPECT_EQ(guest("r1-h01-g01").epoch(), 1);
+  });
+}
+
+TEST_F(RecoveryTest, RestoresFromImagesOnTheProbesWordAndCopiesThemAgain) {
+  settings_.power_probe = {"sh", "-c", "test $0 = r2-h02 && exit 2"};
+  test([&]() -> Task<> {
+    co_await drain("r1", "r2");
+    const size_t lost = guests_in("r2-h02");
+    co_await go_away("r2-h02");
+    co_await eventually([&] { return guests_in("r2-h01") + guests_in("r2-h03") == 12; });
+    EXPECT_EQ(events("restored"), lost);
+    EXPECT_EQ(events("rebooted"), 0);
+    co_await eventually([&] { return all_images_have_two_copies_without("r2-h02"); });
+  });
+}
+
+TEST_F(RecoveryTest, WaitsForAnImageRatherThanReboot) {
+  test([&]() -> Task<> {
+    co_await drain("r1", "r2");
+    const size_t lost = guests_in("r2-h02");
+    for (const auto* host : {"r2-h01", "r2-h02", "r2-h03"}) racks_->set_away(host, true);
+    co_await confirm_off("r2-h02");
+    co_await eventually([&] { return events("down") == lost; });
+    EXPECT_EQ((co_await cluster_api().status()).images().unreachable(), 12);
+
+    racks_->set_away("r2-h03", false);
+    co_await eventually([&] { return events("restored") == lost; });
+    EXPECT_EQ(events("rebooted"), 0);
+    EXPECT_EQ(guests_in("r1"), 0);
+  });
+}
+
+TEST_F(RecoveryTest, AGuestLostDuringADrainIsRestartedOutsideIt) {
+  test([&]() -> Task<> {
+    co_await go_away("r1-h03");
+    const api::Drain started = co_await start(request("r1"));
+    co_await confirm_off("r1-h03");
+    const api::Drain done = co_await finish(started);
+    EXPECT_TRUE(done.safe_to_switch_off());
+    EXPECT_EQ(done.moves().committed(), 8);
+    EXPECT_EQ(done.moves().rebooted(), 4);
+    EXPECT_EQ(drain_api().report(done.id()).restarts_size(), 4);
+  });
+}
+
+TEST_F(RecoveryTest, TheCountOfResendsIsALowerBoundOnceTwoHostsOfARackWereOut) {
+  test([&]() -> Task<> {
+    for (const int reboots : {1, 2}) {
+      racks_->hold_moves = true;
+      const api::Drain started = co_await start(request(fmt::format("r1-h0{}", reboots), "r2"));
+      co_await eventually([&] { return racks_->moving() > 0; });
+      for (int i = 1; i <= reboots; ++i) co_await racks_->reboot(fmt::format("r2-h0{}", i));
+
+      racks_->hold_moves = false;
+      EXPECT_EQ((co_await finish(started)).uncounted_racks_size(), reboots - 1);
+    }
+  });
+}
+
+TEST_F(RecoveryTest, NoCopyIsMadeOnAHostThatWasDeclaredSafe) {
+  test([&]() -> Task<> {
+    co_await drain("r1", "r2");
+    EXPECT_TRUE((co_await drain("r2-h03")).safe_to_switch_off());
+    api::Cordon cordon;
+    cordon.add_places("r2");
+    cordon.set_cordoned(true);
+    co_await cluster_api().cordon(cordon, "ada");
+    co_await go_away("r2-h01");
+    co_await sleep(2s);
+    EXPECT_TRUE(control_->ledger.guests_of("r2-h03").empty());
+    EXPECT_GT((co_await cluster_api().status()).images().under_replicated(), 0);
+  });
+}
+
+TEST_F(RecoveryTest, ACopyThatHadToLeaveItsRackIsReportedAndBroughtBack) {
+  test([&]() -> Task<> {
+    co_await cordon("r2-h03");
+    co_await drain("r1-h01", "r2");
+    co_await drain("r1");
+    co_await cordon("r3-h01");
+    const auto& image_hosts = [&](const std::string& name) {
+      const auto& hosts = guest(name).image().hosts();
+      return Names(hosts.begin(), hosts.end());
+    };
+    std::string stays;
+    for (const auto& name : control_->ledger.guests_of("r2-h01")) {
+      if (guest(name).owner() == "r2-h01") stays = name;
+    }
+    const api::Drain done = co_await drain("r2-h02");
+    EXPECT_TRUE(done.safe_to_switch_off());
+    EXPECT_EQ(image_hosts(stays), Names({"r2-h01", "r3-h02"}));
+    EXPECT_EQ(events("off_rack"), guests_in("r2"));
+    EXPECT_EQ(done.pages_off_rack(), guests_in("r2") * kGuest / kPageSize);
+    EXPECT_EQ((co_await cluster_api().status()).images().off_rack(), guests_in("r2"));
+
+    co_await cordon("r2-h03", false);
+    for (const Time end = now() + 1min; image_hosts(stays).contains("r3-h02") && now() < end;) {
+      const api::Status status = co_await cluster_api().status();
+      EXPECT_TRUE(status.images().off_rack() > 0 || !image_hosts(stays).contains("r3-h02"));
+    }
+    co_await eventually([&] { return image_hosts(stays) == Names({"r2-h01", "r2-h03"}); });
+  });
+}
+
+TEST_F(RecoveryTest, ACoordinatorsOwnLateWriteCannotPutACopyOnASafeHost) {
+  test([&]() -> Task<> {
+    auto& ledger = StoreCluster::forever<ledger::Ledger>(store_.connect(0));
+    const auto& records = StoreCluster::forever<Records>(ledger);
+    ledger.cache.start();
+    co_await drain("r1", "r2");
+    const std::string name = "r1-h01-g01";
+    co_await eventually(
+        [&] { return ledger.cache.revision() >= control_->ledger.guests.revision(name); });
+    etcd::Transaction late;
+    records.stage(late, name, ledger.guests.revision(name),
+                  ledger::place_image(guest(name), {guest(name).owner(), "r3-h01"}));
+    EXPECT_TRUE((co_await drain("r3-h01")).safe_to_switch_off());
+    EXPECT_FALSE((co_await ledger.etcd.transact(late, kTimeout)).succeeded);
+  });
+}
+
+TEST_F(RecoveryTest, PruningSparesAGuestThatMayBeDownUnlessItIsNamed) {
+  test([&]() -> Task<> {
+    co_await drain("r1");
+    const std::string host = guest("r1-h01-g01").owner();
+    co_await go_away(host);
+    api::PruneImages prune;
+    EXPECT_EQ((co_await guest_api().prune_images(prune, "ada")).images(), 12 - guests_in(host));
+    prune.add_guests("r1-h01-g01");
+    EXPECT_EQ((co_await guest_api().prune_images(prune, "ada")).images(), 1);
+  });
+}
+
+TEST_F(RecoveryTest, AnImageThatCanNeverBeRestoredIsErasedWhenItsDrainEnds) {
+  test([&]() -> Task<> {
+    racks_->with_writable_disk = {"r1-h01-g01"};
+    co_await drain("r1");
+    co_await eventually([&] { return !guest("r1-h01-g01").has_image(); });
+    EXPECT_EQ((co_await guest_api().prune_images({}, "ada")).images(), 11);
+  });
+}
+
+TEST_F(RecoveryTest, CreatesDeletesAndPrunes) {
+  test([&]() -> Task<> {
+    api::CreateVms create;
+    proto::GuestDefinition& definition = *create.add_vms()->mutable_definition();
+    definition.set_name("new");
+    definition.set_memory_bytes(kHost + kPageSize);
+    definition.mutable_emulated();
+    EXPECT_EQ(co_await failure_of(guest_api().create_vms(create, "ada")), Error::kNoRoom);
+    definition.set_memory_bytes(kGuest);
+    for (int repeat = 0; repeat < 2; ++repeat) {
+      const api::VmList created = co_await guest_api().create_vms(create, "ada");
+      EXPECT_EQ(created.vms(0).state(), "running");
+      EXPECT_EQ(created.vms(0).epoch(), 1);
+    }
+    api::VmNames names;
+    names.add_names("new");
+    EXPECT_TRUE((co_await guest_api().delete_vms(names, "ada")).vms().empty());
+
+    co_await drain("r1");
+    api::PruneImages prune;
+    prune.set_older_than_seconds(3600);
+    EXPECT_EQ((co_await guest_api().prune_images(prune, "ada")).images(), 0);
+    EXPECT_EQ((co_await guest_api().prune_images({}, "ada")).images(), 12);
+  });
+}
+
+}  // namespace
+}  // namespace gangway::control

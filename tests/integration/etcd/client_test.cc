@@ -1,0 +1,121 @@
+#include "etcd/client.h"
+
+#include "etcd/gateway.h"
+#include "etcd/supervisor/wal.h"
+#include "support/store_cluster.h"
+
+namespace gangway::etcd {
+namespace {
+
+TEST(Etcd, ComparesAndSwaps) {
+  StoreCluster cluster(1);
+  run([&]() -> Task<> {
+    co_await cluster.healthy(1);
+    Client& etcd = cluster.etcd();
+    const std::string binary("\0\xff\n", 3);
+    const Transaction create{.expect = {{"a", 0}, {"b", 0}}, .writes = {{"a", binary}}};
+    const Outcome first = co_await etcd.transact(create);
+    EXPECT_TRUE(first.succeeded);
+    Outcome second = co_await etcd.transact(create);
+    EXPECT_FALSE(second.succeeded);
+    EXPECT_EQ(second.found["a"].value, binary);
+    EXPECT_EQ(second.found["a"].revision, first.revision);
+    EXPECT_EQ(second.found.at("b").revision, 0);
+
+    Transaction too_large;
+    for (size_t i = 0; i <= Transaction::kMaxKeys; ++i) too_large.writes[std::to_string(i)] = "";
+    const auto send = [&]() -> Task<> { co_await etcd.transact(too_large); };
+    EXPECT_EQ((co_await try_await(send())).value().kind(), Error::kInvalid);
+  });
+}
+
+TEST(Etcd, AnEmptyTransactionGoesThroughTheLogButMakesNoRevision) {
+  StoreCluster cluster(1);
+  const Path data = cluster.disk(0) / "store" / "etcd";
+  run([&]() -> Task<> {
+    co_await cluster.healthy(1);
+    const Revision revision = (co_await cluster.etcd().transact({})).revision;
+    const LogEnd before = read_log_end(data);
+    EXPECT_EQ((co_await cluster.etcd().transact({})).revision, revision);
+    const Json status = co_await cluster.etcd().call("/v3/maintenance/status", "{}");
+    const LogEnd after = read_log_end(data);
+    EXPECT_GT(after, before);
+    EXPECT_EQ(after, (LogEnd{number_in(status, "raftTerm"), number_in(status, "raftIndex")}));
+  });
+}
+
+TEST(Etcd, ReadsInPagesAndWatchesUntilCompacted) {
+  StoreCluster cluster(1);
+  run([&]() -> Task<> {
+    co_await cluster.healthy(1);
+    Client& etcd = cluster.etcd();
+    for (int batch = 0; batch < 50; ++batch) {
+      Transaction transaction;
+      for (int i = 0; i < 100; ++i) transaction.writes[fmt::format("{}/{}", batch, i)] = "v";
+      co_await etcd.transact(transaction, 60s);
+    }
+    std::set<std::string> keys;
+    const Revision loaded = co_await etcd.read_all([&](std::vector<Entry> page) {
+      for (const Entry& entry : page) EXPECT_TRUE(keys.insert(entry.key).second);
+    });
+    EXPECT_EQ(keys.size(), 5000);
+
+    co_await etcd.transact({.writes = {{"0/0", std::nullopt}, {"new", "value"}}}, 60s);
+    std::vector<Client::Change> seen;
+    const auto keep = [&](std::vector<Client::Change> changes) { seen = std::move(changes); };
+    EXPECT_EQ((co_await try_await(etcd.watch(loaded, 2s, keep))).value().kind(), Error::kUnknown);
+    EXPECT_EQ(seen.size(), 2);
+    EXPECT_TRUE(seen.at(0).removed);
+    EXPECT_EQ(seen.at(0).entry.revision, loaded + 1);
+    EXPECT_EQ(seen.at(1).entry.value, "value");
+
+    co_await etcd.call("/v3/kv/compaction", Json{{"revision", loaded}}.dump(), 60s);
+    EXPECT_EQ((co_await try_await(etcd.watch(2, 60s, keep))).value().kind(), Error::kNotFound);
+  });
+}
+
+TEST(Etcd, AdmitsOnlyControlHosts) {
+  StoreCluster cluster(1);
+  run([&]() -> Task<> {
+    co_await cluster.healthy(1);
+    using enum net::Identity::Role;
+    for (const auto role : {kHost, kAdmin, kViewer}) {
+      Client intruder(cluster.credentials({"intruder", role, "r1"}), cluster.members());
+      EXPECT_FALSE((co_await intruder.health()).at(0).voting);
+    }
+    Client former(cluster.credentials({"former", kControl}), cluster.members());
+    EXPECT_TRUE((co_await former.health()).at(0).voting);
+    Client revoked(cluster.credentials({"former", kControl}), cluster.members());
+    cluster.authority().revoke("former");
+    EXPECT_FALSE((co_await revoked.health()).at(0).voting);
+  });
+}
+
+TEST(Etcd, DoesNotBlameARestartedMemberForItsOldConnections) {
+  StoreCluster cluster(1);
+  run([&]() -> Task<> {
+    Client& seldom = cluster.connect(0);
+    co_await cluster.healthy(1);
+    co_await seldom.health();
+    cluster.kill(0);
+    cluster.start(0);
+    co_await cluster.healthy(1);
+    EXPECT_EQ((co_await seldom.health()).at(0).last_error, "");
+  });
+}
+
+TEST(Etcd, GoesOnWhileAnyOneMemberIsStopped) {
+  StoreCluster cluster(3);
+  run([&]() -> Task<> {
+    for (int member = 0; member < 3; ++member) {
+      co_await cluster.healthy(3);
+      cluster.signal(member, SIGSTOP);
+      co_await cluster.put("key", StoreCluster::name(member));
+      EXPECT_EQ(co_await cluster.get("key"), StoreCluster::name(member));
+      cluster.signal(member, SIGCONT);
+    }
+  });
+}
+
+}  // namespace
+}  // namespace gangway::etcd

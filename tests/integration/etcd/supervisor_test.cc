@@ -1,0 +1,228 @@
+#include <random>
+
+#include "etcd/gateway.h"
+#include "etcd/supervisor/history.h"
+#include "support/store_cluster.h"
+
+namespace gangway::etcd {
+namespace {
+
+Task<std::string> identity_of(StoreCluster& cluster, int member) {
+  const std::string name = StoreCluster::name(member);
+  Gateway gateway(cluster.credentials(member), name, cluster.members().at(name));
+  const Json status = co_await gateway.call("/v3/maintenance/status", "{}", now() + 60s);
+  co_return status["header"]["member_id"];
+}
+
+Task<> expect_no_answer(StoreCluster& cluster) {
+  const auto read = [&]() -> Task<> {
+    ADD_FAILURE() << "read " << co_await cluster.get("key", 4s);
+  };
+  co_await try_await(read());
+}
+
+TEST(Supervisor, KeepsItsIdentityOnlyWhileItsDiskIsKnownToBeCurrent) {
+  StoreCluster cluster(3);
+  run([&]() -> Task<> {
+    const int member = co_await cluster.healthy(3);
+    const std::string first = co_await identity_of(cluster, member);
+    cluster.back_up(member);
+    co_await cluster.put("key", "new");
+
+    cluster.kill(member);
+    cluster.start(member);
+    co_await cluster.healthy(3);
+    EXPECT_EQ(co_await identity_of(cluster, member), first);
+
+    cluster.kill(member);
+    cluster.put_back_old_disk(member);  // even within one boot
+    cluster.start(member);
+    co_await cluster.healthy(3);
+    const std::string second = co_await identity_of(cluster, member);
+    EXPECT_NE(second, first);
+
+    cluster.cut_power(member);
+    cluster.start(member);
+    co_await cluster.healthy(3);
+    EXPECT_NE(co_await identity_of(cluster, member), second);
+    EXPECT_EQ(co_await cluster.get("key"), "new");
+  });
+}
+
+// The sequence in which bare etcd silently loses a write: only `forgetful` and `witness` have it,
+// and `forgetful` comes back without it while `witness` is unreachable.
+class LostWrite : public testing::TestWithParam<std::tuple<int, bool>> {};
+
+TEST_P(LostWrite, NobodyVotesUntilEveryLogHasBeenCompared) {
+  const auto [forgetful, wiped] = GetParam();
+  const int witness = (forgetful + 1) % 3;
+  const int laggard = (forgetful + 2) % 3;
+  StoreCluster cluster(3);
+  run([&]() -> Task<> {
+    co_await cluster.healthy(3);
+    co_await cluster.put("key", "old");
+    cluster.back_up(forgetful);
+    cluster.kill(laggard);
+    co_await cluster.put("key", "new");
+    cluster.cut_power(witness);
+    cluster.wipe(forgetful);
+    if (!wiped) cluster.put_back_old_disk(forgetful);
+
+    cluster.start(forgetful);
+    cluster.start(laggard);
+    co_await expect_no_answer(cluster);
+    cluster.start(witness);
+    EXPECT_EQ(co_await cluster.get("key"), "new");
+    co_await cluster.healthy(3);
+  });
+}
+INSTANTIATE_TEST_SUITE_P(Supervisor, LostWrite,
+                         testing::Combine(testing::Range(0, 3), testing::Bool()));
+
+class AnySize : public testing::TestWithParam<int> {};
+
+TEST_P(AnySize, SurvivesAnOldDiskThenPowerLossOfAMajorityThenOfAll) {
+  const int size = GetParam();
+  StoreCluster cluster(size);
+  run([&]() -> Task<> {
+    const int leader = co_await cluster.healthy(size);
+    cluster.back_up(leader);
+    co_await cluster.put("key", "first");
+    cluster.cut_power(leader);
+    cluster.put_back_old_disk(leader);
+    cluster.start(leader);
+    std::string expected = "first";
+    for (const int struck : {size / 2 + 1, size}) {
+      co_await cluster.healthy(size);
+      EXPECT_EQ(co_await cluster.get("key"), expected);
+      co_await cluster.put("key", expected += "+");
+      for (int i = 1; i <= struck; ++i) cluster.cut_power((leader + i) % size);
+      for (int i = 1; i <= struck; ++i) cluster.start((leader + i) % size);
+    }
+    EXPECT_EQ(co_await cluster.get("key"), expected);
+    co_await cluster.healthy(size);
+  });
+}
+INSTANTIATE_TEST_SUITE_P(Supervisor, AnySize, testing::Values(3, 5));
+
+TEST(Supervisor, WaitsForAnAdministratorWhenAMemberStaysAway) {
+  StoreCluster cluster(3);
+  run([&]() -> Task<> {
+    co_await cluster.healthy(3);
+    cluster.wipe(0);
+    co_await cluster.put("key", "kept");
+    cluster.cut_power(1);
+    cluster.start(1);
+    co_await expect_no_answer(cluster);
+    for (const int member : {1, 2}) cluster.kill(member), cluster.start(member, "c0");
+    EXPECT_EQ(co_await cluster.get("key"), "kept");
+    cluster.start(0);
+    co_await cluster.healthy(3);
+  });
+}
+
+TEST(Supervisor, WaitsForAnAdministratorWhenAMajorityOfDisksIsGone) {
+  StoreCluster cluster(3);
+  run([&]() -> Task<> {
+    co_await cluster.healthy(3);
+    co_await cluster.put("key", "kept");
+    co_await cluster.connect(2).transact({}, 60s);
+    for (const int member : {0, 1}) cluster.wipe(member);
+    for (const int member : {0, 1}) cluster.start(member);
+    co_await expect_no_answer(cluster);
+    for (const int member : {0, 1, 2}) cluster.kill(member), cluster.start(member, "c0,c1");
+    EXPECT_EQ(co_await cluster.get("key"), "kept");
+    co_await cluster.healthy(3);
+  });
+}
+
+// As a ledger does when it first uses a store. Returns once every member has saved that.
+Task<> name_store(StoreCluster& cluster, uint64_t id) {
+  proto::HistoryRecord history;
+  history.set_store(id);
+  co_await cluster.healthy(3);
+  co_await cluster.put(std::string(kHistoryKey), history.SerializeAsString());
+  for (const int member : {0, 1, 2}) {
+    const Path file = cluster.disk(member) / "store" / "etcd" / "history";
+    while (!exists(file) || file_size(file) == 0) co_await sleep(20ms);
+  }
+}
+
+TEST(Supervisor, KeepsTheRealDisksThatReturnOneByOneToAStoreFoundedByAccident) {
+  StoreCluster cluster(3);
+  run([&]() -> Task<> {
+    co_await name_store(cluster, 1);
+    co_await cluster.put("key", "real");
+    for (const int member : {0, 1, 2}) cluster.cut_power(member);
+    for (const int member : {0, 1, 2}) cluster.back_up(member), cluster.wipe(member);
+    for (const int member : {0, 1, 2}) cluster.start(member);
+    co_await name_store(cluster, 2);
+
+    for (const int member : {0, 1, 2}) {
+      cluster.cut_power(member);
+      cluster.put_back_old_disk(member);
+      cluster.start(member);
+      if (member == 0) co_await sleep(3s);  // in which it would have rejoined
+      if (member == 1) co_await expect_no_answer(cluster);
+    }
+    EXPECT_EQ(co_await cluster.get("key"), "real");
+  });
+}
+
+TEST(Supervisor, StartsNoDiskBesideAStoreThatWasFoundedWhileItWasAwayWithinOneBoot) {
+  StoreCluster cluster(3);
+  run([&]() -> Task<> {
+    co_await name_store(cluster, 1);
+    co_await cluster.put("key", "real");
+    for (const int member : {0, 1, 2}) cluster.kill(member);
+    for (const int member : {0, 1, 2}) cluster.unplug_disk(member), cluster.start(member);
+    co_await name_store(cluster, 2);
+    // The accidental store's log is the longer one, so Raft would prefer it.
+    for (int i = 0; i < 50; ++i) co_await cluster.put("key", "accidental");
+
+    for (const int member : {0, 1, 2}) {
+      cluster.kill(member);
+      cluster.put_back_old_disk(member);
+      cluster.start(member);
+      if (member == 0) co_await sleep(3s);  // in which it would have followed the others
+      if (member == 1) co_await expect_no_answer(cluster);
+    }
+    EXPECT_EQ(co_await cluster.get("key"), "real");
+  });
+}
+
+// Power cuts at any moment of founding, rejoining and reviving, under a stream of writes.
+TEST(Supervisor, LosesNothingToPowerCutsAtRandomMoments) {
+  StoreCluster cluster(3);
+  run([&]() -> Task<> {
+    bool striking = true;
+    int acknowledged = 0;
+    TaskGroup writer;
+    writer.start([&]() -> Task<> {
+      while (striking) {
+        co_await cluster.put(std::to_string(acknowledged), "here");
+        ++acknowledged;
+      }
+    });
+    std::mt19937 random(testing::UnitTest::GetInstance()->random_seed());
+    for (int strike = 0; strike < 20; ++strike) {
+      co_await sleep(random() % 1500 * 1ms);
+      const unsigned struck = 1 + random() % 7;
+      for (int i = 0; i < 3; ++i)
+        if (struck >> i & 1) cluster.cut_power(i);
+      for (int i = 0; i < 3; ++i)
+        if (struck >> i & 1) cluster.start(i);
+    }
+    striking = false;
+    co_await writer.join();
+    co_await cluster.healthy(3);
+    std::set<std::string> keys;
+    co_await cluster.etcd().read_all([&](std::vector<Entry> page) {
+      for (const Entry& entry : page) keys.insert(entry.key);
+    });
+    for (int i = 0; i < acknowledged; ++i) EXPECT_TRUE(keys.contains(std::to_string(i))) << i;
+  });
+}
+
+}  // namespace
+}  // namespace gangway::etcd

@@ -1,0 +1,391 @@
+#include "ledger/service.h"
+
+#include "ledger/client.h"
+#include "ledger/election.h"
+#include "ledger/proofs.h"
+#include "support/store_cluster.h"
+
+namespace gangway::ledger {
+namespace {
+
+using proto::ChangeGuest;
+using proto::ElectLeader;
+using proto::GuestRecord;
+using proto::MoveRecord;
+
+struct ControlHost {
+  ControlHost(StoreCluster& cluster, int index)
+      : network(cluster.credentials(index), cluster.address(21000 + index), 60s),
+        ledger(cluster.connect(index)),
+        service(ledger, network.router()) {
+    network.listen();
+  }
+  net::Network network;
+  Ledger ledger;
+  Service service;
+};
+
+// Repeats a call until its outcome is known, as every real caller does.
+template <typename Call>
+auto settle(Call call) -> decltype(call()) {
+  for (;;) {
+    try {
+      co_return co_await call();
+    } catch (const Error& error) {
+      if (error.kind() != Error::kUnknown) throw;
+    }
+  }
+}
+
+Task<proto::Leader> elect_leader(Client* client, ElectLeader::Action action, int64_t term) {
+  ElectLeader request;
+  request.set_action(action);
+  request.set_term(term);
+  return settle([=] { return client->elect_leader(request); });
+}
+
+class ServiceTest : public testing::Test {
+ protected:
+  static constexpr uint64_t kInstance = 100;
+
+  // A guest runs on "source", and a drain is running. The replica of control host 2 never starts,
+  // so it is as far behind as can be.
+  Task<> prepare() {
+    co_await cluster_.healthy(3);
+    for (int i = 0; i < 3; ++i)
+      control_.push_back(&StoreCluster::forever<ControlHost>(cluster_, i));
+    for (int i = 0; i < 2; ++i) control_[i]->ledger.cache.start();
+    source_ = co_await host("source", {0, 1});
+    destination_ = co_await host("destination", {1, 0});
+    proto::GuestDefinition definition;
+    definition.set_name("g");
+    Effect effect = create(definition, record_of("source"), kInstance);
+    effect.guest->set_state(GuestRecord::RUNNING);
+    etcd::Transaction transaction;
+    ledger().stage(transaction, "g", 0, effect);
+    ledger().drains.put(transaction, "d", 0, drain_record());
+    co_await cluster_.etcd().transact(transaction, 60s);
+  }
+
+  static proto::DrainRecord drain_record() {
+    proto::DrainRecord drain;
+    drain.mutable_gang()->set_id("d");
+    drain.add_places("r1");
+    drain.set_order_key("key");
+    return drain;
+  }
+
+  static proto::HostRecord record_of(const std::string& name, const std::string& boot = "boot") {
+    proto::HostRecord record;
+    record.set_name(name);
+    record.set_rack("r1");
+    record.set_boot_id(boot);
+    return record;
+  }
+
+  Task<Client*> host(std::string name, std::vector<int> through) {
+    auto& network = StoreCluster::forever<net::Network>(
+        cluster_.credentials({name, net::Identity::Role::kHost, "r1"}), cluster_.address(22000),
+        60s);
+    std::vector<std::string> addresses;
+    for (const int index : through) addresses.push_back(cluster_.address(21000 + index));
+    Client& client = StoreCluster::forever<Client>(network, addresses);
+    co_await settle([&] { return client.register_host(record_of(name)); });
+    co_return &client;
+  }
+
+  static Task<GuestRecord> change(Client* client, ChangeGuest change) {
+    change.set_guest("g");
+    co_return (co_await settle([&] { return client->change(change); })).value();
+  }
+  static ChangeGuest open(uint64_t id, uint64_t instance = kInstance,
+                          const std::string& to = "destination", Revision term = 0) {
+    proto::MoveOrder order;
+    order.set_id(id);
+    order.set_gang("d");
+    order.set_guest("g");
+    order.set_source(to == "source" ? "destination" : "source");
+    order.set_destination(to);
+    order.set_term(term);
+    sign_order(drain_record(), order);
+    ChangeGuest change;
+    change.mutable_open()->set_signature(order.signature());
+    change.mutable_open()->set_term(term);
+    change.mutable_open()->set_id(id);
+    change.mutable_open()->set_instance(instance);
+    change.mutable_open()->set_gang("d");
+    change.mutable_open()->set_destination(to);
+    return change;
+  }
+  static ChangeGuest hand_over(uint64_t id, const std::string& to = "destination") {
+    ChangeGuest change;
+    change.mutable_hand_over()->set_id(id);
+    change.mutable_hand_over()->set_boot_id("boot");
+    proto::Image& image = *change.mutable_hand_over()->mutable_image();
+    image.set_gang("d");
+    image.set_log(new_log_id("d", to));
+    image.add_wanted(to);
+    return change;
+  }
+  Task<> commit(uint64_t id, std::string to) {
+    ChangeGuest report;
+    report.mutable_checked()->set_id(id);
+    co_await change(source_, report);
+    report.mutable_synced()->set_id(id);
+    report.mutable_synced()->set_boot_id("boot");
+    report.mutable_synced()->add_hosts(to);
+    co_await change(destination_, report);
+  }
+  static ChangeGuest abort(uint64_t id) {
+    ChangeGuest change;
+    change.mutable_abort()->set_id(id);
+    return change;
+  }
+  template <typename T>
+  static Task<Error::Kind> refusal(Task<T> call) {
+    const auto make = [&]() -> Task<> { co_await std::move(call); };
+    co_return (co_await try_await(make())).value().kind();
+  }
+
+  Ledger& ledger() { return control_[0]->ledger; }
+  Task<> catch_up() {
+    return settle([this] { return ledger().cache.catch_up(); });
+  }
+
+  StoreCluster cluster_{3};
+  std::vector<ControlHost*> control_;
+  Client* source_ = nullptr;
+  Client* destination_ = nullptr;
+};
+
+TEST_F(ServiceTest, BothEndsOfARaceBetweenHandoverAndAbortLearnTheSameOutcome) {
+  run([&]() -> Task<> {
+    co_await prepare();
+    uint64_t instance = kInstance;
+    std::string to = "destination";
+    std::string from = "source";
+    for (uint64_t id = 1; id <= 40; ++id) {
+      EXPECT_EQ((co_await change(source_, open(id, instance, to))).move().id(), id);
+      GuestRecord at_source;
+      GuestRecord at_destination;
+      TaskGroup race;
+      race.start([&]() -> Task<> { at_source = co_await change(source_, abort(id)); });
+      race.start(
+          [&]() -> Task<> { at_destination = co_await change(destination_, hand_over(id, to)); });
+      co_await race.join();
+      for (GuestRecord* record : {&at_source, &at_destination}) {
+        record->clear_image();  // each is shown only the images that it keeps
+        record->mutable_uncommitted()->clear_previous_image();
+      }
+      EXPECT_EQ(at_source.SerializeAsString(), at_destination.SerializeAsString());
+      const bool committed = at_source.instance() == id;
+      co_await commit(id, to);
+      co_await catch_up();
+      EXPECT_EQ(ledger().moves.find(move_name(id))->outcome(),
+                committed ? MoveRecord::COMMITTED : MoveRecord::ABORTED);
+      if (committed) instance = id, std::swap(source_, destination_), std::swap(from, to);
+    }
+  });
+}
+
+TEST_F(ServiceTest, AnotherControlHostsStartIsNotTakenForAnotherStore) {
+  run([&]() -> Task<> {
+    co_await prepare();
+    co_await catch_up();
+    const uint64_t era = ledger().lineage.own_era();
+    auto& newcomer = StoreCluster::forever<Lineage>(cluster_.etcd());
+    co_await settle([&] { return newcomer.open(); });
+    co_await settle([&] { return ledger().cache.reach(newcomer.latest().revision()); });
+    EXPECT_EQ(ledger().lineage.own_era(), era);
+    EXPECT_TRUE(ledger().lineage.has_seen(newcomer.latest()));
+  });
+}
+
+TEST_F(ServiceTest, OnlyTheLogsOfADrainThatIsKnownToHaveFinishedMayGo) {
+  run([&]() -> Task<> {
+    co_await prepare();
+    proto::DrainRecord finished;
+    finished.set_state(proto::DrainRecord::FINISHED);
+    etcd::Transaction transaction;
+    ledger().drains.put(transaction, "finished", 0, finished);
+    ledger().retired.put(transaction, "retired", 0, {});
+    co_await cluster_.etcd().transact(transaction, 60s);
+    source_->stored_gangs = [] { return std::set<std::string>{"finished", "retired", "unknown"}; };
+    const proto::HostAssignments assignments =
+        co_await settle([&] { return source_->assignments(); });
+    EXPECT_EQ(fmt::format("{}", fmt::join(assignments.open_gangs(), " ")), "d unknown");
+  });
+}
+
+TEST_F(ServiceTest, AControlHostThatIsBehindStillAnswersRightly) {
+  run([&]() -> Task<> {
+    co_await prepare();
+    Client* source = co_await host("source", {2});
+    Client* destination = co_await host("destination", {2});
+    co_await change(source, abort(1));
+    EXPECT_FALSE((co_await change(source, open(1))).has_move());
+    EXPECT_TRUE((co_await change(source, open(2))).has_move());
+    EXPECT_EQ((co_await change(destination, hand_over(2))).owner(), "destination");
+    EXPECT_EQ((co_await change(source, abort(2))).owner(), "destination");
+  });
+}
+
+TEST_F(ServiceTest, AControlHostThatIsBehindStillHeedsTermsAndCordons) {
+  run([&]() -> Task<> {
+    co_await prepare();
+    Client* source = co_await host("source", {2});
+    Client* destination = co_await host("destination", {2});
+    proto::PlaceRecord cordon;
+    cordon.set_cordoned(true);
+    etcd::Transaction transaction;
+    ledger().places.put(transaction, "mirror", 0, cordon);
+    ledger().elections.put(transaction, Ledger::kCoordinator, 0, {});
+    co_await cluster_.etcd().transact(transaction, 60s);
+    co_await catch_up();
+    const Revision term = ledger().elections.revision(Ledger::kCoordinator);
+
+    EXPECT_FALSE((co_await change(source, open(1, kInstance, "destination", term - 1))).has_move());
+    EXPECT_TRUE((co_await change(source, open(1, kInstance, "destination", term))).has_move());
+    ChangeGuest mirrored = hand_over(1);
+    mirrored.mutable_hand_over()->mutable_image()->add_wanted("mirror");
+    const GuestRecord record = co_await change(destination, mirrored);
+    EXPECT_EQ(record.owner(), "source");
+    EXPECT_FALSE(record.has_move());
+
+    ElectLeader take;
+    take.set_action(ElectLeader::TAKE);
+    EXPECT_EQ((co_await settle([&] { return source->elect_leader(take); })).coordinator_term(),
+              term);
+  });
+}
+
+TEST_F(ServiceTest, OneHostCannotActAsAnother) {
+  run([&]() -> Task<> {
+    co_await prepare();
+    Client* stranger = co_await host("stranger", {0});
+    EXPECT_EQ(co_await refusal(change(stranger, open(1))), Error::kDenied);
+    co_await change(source_, open(1));
+    EXPECT_EQ(co_await refusal(change(stranger, hand_over(1))), Error::kDenied);
+    EXPECT_EQ(co_await refusal(change(source_, hand_over(1))), Error::kDenied);
+    EXPECT_EQ(co_await refusal(change(stranger, abort(1))), Error::kDenied);
+    EXPECT_TRUE((co_await change(stranger, abort(0))).has_move());
+    EXPECT_EQ(co_await refusal(stranger->register_host(record_of("source"))), Error::kDenied);
+  });
+}
+
+TEST_F(ServiceTest, OpensOnlyTheMoveThatWasOrdered) {
+  run([&]() -> Task<> {
+    co_await prepare();
+    std::array forged{open(1), open(1), open(1)};
+    forged[0].mutable_open()->set_destination("elsewhere");
+    forged[1].mutable_open()->set_id(2);
+    forged[2].mutable_open()->clear_signature();
+    for (const ChangeGuest& each : forged)
+      EXPECT_FALSE((co_await change(source_, each)).has_move());
+    EXPECT_TRUE((co_await change(source_, open(1))).has_move());
+  });
+}
+
+TEST_F(ServiceTest, TakesNoImageInAnotherHostsLog) {
+  run([&]() -> Task<> {
+    co_await prepare();
+    co_await change(source_, open(1));
+    const auto commit_in = [&](const std::string& gang, const std::string& writer) {
+      ChangeGuest request = hand_over(1);
+      request.mutable_hand_over()->mutable_image()->set_gang(gang);
+      request.mutable_hand_over()->mutable_image()->set_log(new_log_id(gang, writer));
+      return change(destination_, request);
+    };
+    EXPECT_EQ(co_await refusal(commit_in("d", "neighbour")), Error::kDenied);
+    EXPECT_EQ(co_await refusal(commit_in("earlier", "destination")), Error::kDenied);
+    const GuestRecord moved = co_await commit_in("d", "destination");
+    EXPECT_EQ(moved.owner(), "destination");
+
+    co_await commit(1, "destination");
+    co_await change(destination_, open(2, 1, "source"));
+    ChangeGuest with_previous = hand_over(2, "source");
+    with_previous.mutable_hand_over()->mutable_image()->set_log(moved.image().log());
+    EXPECT_EQ(co_await refusal(change(source_, with_previous)), Error::kDenied);
+  });
+}
+
+TEST_F(ServiceTest, ListsAssignmentsAsFreshAsTheCall) {
+  run([&]() -> Task<> {
+    co_await prepare();
+    const auto assignments = [&] { return settle([&] { return destination_->assignments(); }); };
+    EXPECT_EQ((co_await assignments()).guests_size(), 0);
+    co_await change(source_, open(1));
+    EXPECT_EQ((co_await assignments()).guests_size(), 1);
+    co_await change(source_, abort(1));
+    EXPECT_EQ((co_await assignments()).guests_size(), 0);
+    EXPECT_EQ((co_await assignments()).open_gangs_size(), 1);
+  });
+}
+
+TEST_F(ServiceTest, OneHostTakesEachTermOfARack) {
+  run([&]() -> Task<> {
+    co_await prepare();
+    const proto::Leader first = co_await elect_leader(source_, ElectLeader::TAKE, 0);
+    EXPECT_EQ((co_await elect_leader(destination_, ElectLeader::TAKE, 0)).record().host(),
+              "source");
+    const proto::Leader second =
+        co_await elect_leader(destination_, ElectLeader::TAKE, first.term());
+    EXPECT_GT(second.term(), first.term());
+    EXPECT_EQ((co_await elect_leader(source_, ElectLeader::CONFIRM, 0)).term(), second.term());
+  });
+}
+
+TEST_F(ServiceTest, ATakeoverNoticeStandsOnlyUntilTheLeaderIsConfirmed) {
+  run([&]() -> Task<> {
+    co_await prepare();
+    const auto give_notice = [&](int64_t term) -> Task<int64_t> {
+      co_return (co_await elect_leader(destination_, ElectLeader::GIVE_NOTICE, term))
+          .takeover_notice();
+    };
+    const int64_t first = (co_await elect_leader(source_, ElectLeader::TAKE, 0)).term();
+    const int64_t answered = co_await give_notice(first);
+    EXPECT_NE(answered, 0);
+    EXPECT_EQ(co_await give_notice(first), answered);
+    EXPECT_EQ((co_await elect_leader(source_, ElectLeader::CONFIRM, first)).term(), first);
+    const proto::Leader second = co_await elect_leader(destination_, ElectLeader::TAKE, first);
+    EXPECT_EQ(second.takeover_notice(), 0);
+
+    EXPECT_EQ(co_await give_notice(first), 0);
+    const int64_t standing = co_await give_notice(second.term());
+    EXPECT_GT(standing, answered);
+    co_await elect_leader(source_, ElectLeader::CONFIRM, first);  // not its to answer
+    EXPECT_EQ(co_await give_notice(second.term()), standing);
+  });
+}
+
+TEST_F(ServiceTest, ADeposedCoordinatorCannotWrite) {
+  run([&]() -> Task<> {
+    co_await prepare();
+    // One that was elected and has since stopped: its pulse stands still.
+    proto::CoordinatorRecord self;
+    self.set_name("stopped");
+    etcd::Transaction elect;
+    ledger().elections.put(elect, Ledger::kCoordinator, 0, self);
+    co_await cluster_.etcd().transact(elect, 60s);
+    co_await catch_up();
+    const Term old{ledger().elections.revision(Ledger::kCoordinator)};
+
+    self.set_name("c0");
+    auto& election = StoreCluster::forever<Election>(ledger(), self);
+    election.start();
+    const Term term = co_await election.win();
+    EXPECT_GT(term, old);
+    const auto remove = [&](Term as) {
+      return settle([=, this] {
+        return ledger().write(as, "g", ledger().guests.revision("g"), {.remove = true});
+      });
+    };
+    EXPECT_EQ(co_await refusal(remove(old)), Error::kConflict);
+    EXPECT_EQ(ledger().guests_of("source").size(), 1);
+    co_await remove(term);
+    EXPECT_EQ(ledger().guests_of("source").size(), 0);
+  });
+}
+
+}  // namespace
+}  // namespace gangway::ledger

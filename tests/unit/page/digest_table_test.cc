@@ -1,0 +1,69 @@
+#include "page/digest_table.h"
+
+#include "support/pages.h"
+#include "support/scratch.h"
+#include "support/waiting.h"
+
+namespace gangway::page {
+namespace {
+
+constexpr size_t kPages = 2100;  // several slices, and a short last branch
+
+void set(DigestTable& table, PageNumber page, uint64_t content) {
+  table.set(page, hash_pages(as_bytes(page_numbered(content)))[0]);
+}
+
+Digest root_of(DigestTable& table, std::string_view device_state = "") {
+  return result_of(table.root(as_bytes(device_state), Priority::kNormal));
+}
+
+TEST(Tables, HaveARootThatDependsOnEveryPageItsPlaceAndTheDeviceState) {
+  DigestTable table(kPages);
+  const Digest of_zeros = root_of(table);
+  std::vector<Digest> roots{of_zeros, root_of(table, "registers")};
+  for (const PageNumber page : {0, 1, 63, 64, 2047, 2099}) {
+    set(table, page, 1);
+    EXPECT_THAT(roots, testing::Not(testing::Contains(root_of(table)))) << page;
+    roots.push_back(root_of(table));
+    set(table, page, 0);
+    EXPECT_EQ(root_of(table), of_zeros);
+  }
+  DigestTable longer(kPages + 1);
+  EXPECT_NE(root_of(longer), of_zeros);
+}
+
+TEST(Tables, HaveOneRootHoweverTheyCameToBe) {
+  DigestTable stepwise(kPages);
+  DigestTable at_once(kPages);
+  std::mt19937 random(1);
+  for (int step = 0; step < 200; ++step) {
+    const PageNumber page = random() % kPages;
+    set(stepwise, page, step);
+    set(at_once, page, step);
+    if (step % 7 == 0) root_of(stepwise);
+  }
+  EXPECT_EQ(root_of(stepwise), root_of(at_once));
+}
+
+TEST(Tables, CheckOnlyTheChosenPagesInTheirOrder) {
+  DigestTable a(kPages);
+  DigestTable b(kPages);
+  for (DigestTable* table : {&a, &b}) set(*table, 5, 1);
+  set(b, 6, 2);
+  using Pages = std::vector<PageNumber>;
+  EXPECT_EQ(a.check(Pages{4, 5}), b.check(Pages{4, 5}));
+  EXPECT_NE(a.check(Pages{4, 5}), b.check(Pages{5, 4}));
+  EXPECT_NE(a.check(Pages{5, 6}), b.check(Pages{5, 6}));
+}
+
+TEST(Tables, SweepOutExactlyThePagesThatDiffer) {
+  const Buffer memory = Buffer::copy_of(as_bytes(pages_from(0, kPages)));
+  DigestTable table(kPages);
+  for (PageNumber page = 0; page < kPages; ++page) set(table, page, page);
+  const std::vector<PageNumber> flipped{0, 1023, 1024, kPages - 1};
+  for (const PageNumber page : flipped) page_at(memory.span(), page).back() ^= 0x80;
+  EXPECT_EQ(result_of(table.sweep(memory.span(), Priority::kUrgent, {})), flipped);
+}
+
+}  // namespace
+}  // namespace gangway::page

@@ -1,7 +1,8 @@
 # The journal
 
 Why Gangway is built as it is: each problem, the options that were tried with their numbers, and the
-wrong guesses. [docs/](../docs/) says how it works now.
+wrong guesses. [docs/](../docs/) says how it works now. Older entries use older words:
+[words.md](words.md#reading-older-entries) translates them.
 
 | entry | about |
 |---|---|
@@ -39,3 +40,4 @@ wrong guesses. [docs/](../docs/) says how it works now.
 | [vault-care.md](vault-care.md) | A vault that is full, or of the real size: reclaiming, scrubbing and restarts |
 | [structure.md](structure.md) | Splitting the large classes; our thread pool and JSON printer against the libraries' |
 | [building.md](building.md) | Making builds and tests quicker |
+| [words.md](words.md) | Giving up a private language; the old words of these entries, and their new names |

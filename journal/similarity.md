@@ -7,8 +7,8 @@ The goals for timed drains of older guests were 0.80 into an empty rack, and 0.7
 ## The corpus
 
 [bench/corpus](../bench/corpus/README.md) has twelve guests of 1 GiB, of six kinds. Its recipe was fixed before any scheme was tried.
-`redis` and `jvm` were held out. Their figures were first seen when the design was complete, and only one choice came after that:
-the zstd levels of the thorough effort, which were lowered to keep the CPU in its limit.
+`redis` and `jvm` were held out. Their figures were first seen when the design was complete, and two choices came after that, both made
+on the tuning kinds: lower zstd levels for the thorough effort, to keep the CPU in its limit, and a few more features for each page.
 
 It is harder than the young guests were. Random bytes and pictures are over a third of its floor, and no scheme touches those.
 One kind flatters it: PostgreSQL holds its rows in its buffers, in the page cache and in its log, and half of its bytes go.

@@ -92,7 +92,7 @@ struct Scheme {
 };
 
 Scheme without_bases(std::string name, size_t batch_bytes, std::function<Buffer(Buffer)> pack) {
-  const Codec codec = [=](const Buffer& pages, std::span<const PageNumber>) {
+  const auto codec = [=](const Buffer& pages, std::span<const PageNumber>) {
     Cost cost;
     for (size_t at = 0; at < pages.size(); at += batch_bytes) {
       const Buffer plain = pages.slice(at, std::min(batch_bytes, pages.size() - at));
@@ -104,7 +104,7 @@ Scheme without_bases(std::string name, size_t batch_bytes, std::function<Buffer(
     }
     return cost;
   };
-  return {std::move(name), [=](auto&, auto&) { return codec; }};
+  return {std::move(name), [=](auto&, auto&) { return Codec(codec); }};
 }
 
 Scheme zstd(std::string name, int level, size_t batch_bytes = kPagesInFrame * kPageSize) {
@@ -193,6 +193,7 @@ Costs drain_host(const std::vector<Guest>& guests, size_t host,
   for (size_t number = host; number < guests.size(); number += kSourceHosts) {
     const Guest& guest = guests[number];
     std::vector<Codec> codecs;
+    codecs.reserve(schemes.size());
     for (size_t s = 0; s < schemes.size(); ++s)
       codecs.push_back(schemes[s].start(guest, caches[s]));
     costs[guest.kind].resize(schemes.size());
@@ -232,6 +233,7 @@ void run(const std::vector<std::string>& leaving, const std::vector<std::string>
          const std::vector<std::string>& chosen) {
   Rack rack;
   std::vector<Guest> guests;
+  guests.reserve(leaving.size());
   for (const std::string& file : residents) load_guest(file, rack);
   for (const std::string& file : leaving) guests.push_back(load_guest(file, rack));
 
@@ -253,6 +255,7 @@ void run(const std::vector<std::string>& leaving, const std::vector<std::string>
   schemes.insert(schemes.begin(), zstd("floor", 1, kFloorBatchBytes));
 
   std::vector<std::future<Costs>> hosts;
+  hosts.reserve(kSourceHosts);
   for (size_t host = 0; host < kSourceHosts; ++host) {
     hosts.push_back(std::async(drain_host, std::cref(guests), host, std::cref(schemes)));
   }

@@ -46,6 +46,12 @@ bool ImageRepairer::was_written_here(const proto::Image& image) const {
   });
 }
 
+bool ImageRepairer::is_alive_here(const proto::GuestRecord& record) const {
+  return std::ranges::any_of(guests_.of(record.definition().name()), [&](const auto& local) {
+    return local->instance() == record.instance() && local->vmm().is_alive();
+  });
+}
+
 Task<> ImageRepairer::repair(const proto::HostAssignments& assignments) {
   const std::set<ImageId> due = unverified_;
   std::optional<Error> failure;
@@ -89,7 +95,8 @@ Task<> ImageRepairer::repair_one(const proto::GuestRecord& record,
     change.mutable_replica_status()->set_pages_from_other_rack(off_rack_pages_[id_of(image)]);
     co_await ledger_.ask(change);
   }
-  if (is_destination && error && error->kind() == Error::kCorrupt) {
+  // This report gives up the source's paused instance, which a guest that has died here needs.
+  if (is_destination && error && error->kind() == Error::kCorrupt && is_alive_here(record)) {
     co_await ledger_.ask(ledger::image_lost_request(ledger_.self(), guest,
                                                     move_that_made(InstanceId{record.instance()})));
   }

@@ -33,6 +33,7 @@ class ImageRepairer {
   static ImageId id_of(const proto::Image& image) { return {image.log(), image.manifest()}; }
 
   bool was_written_here(const proto::Image& image) const;
+  bool is_alive_here(const proto::GuestRecord& record) const;
   Task<> repair_one(const proto::GuestRecord& record, const proto::HostAssignments& assignments);
 
   vault::Vault& vault_;

@@ -180,6 +180,10 @@ void Log::check_writable() const {
   if (failure_) throw Error(*failure_);
 }
 
+bool Log::is_disk_full() const {
+  return !broken_ && failure_ && failure_->kind() == Error::kNoRoom;
+}
+
 bool Log::has_capacity() const { return queued_bytes_ <= kMaxQueued; }
 
 Task<> Log::flushed() {

@@ -37,6 +37,7 @@ class Log : public std::enable_shared_from_this<Log> {
   Task<> flushed();  // waits until all that has been put is written, but not for a sync
   const std::deque<Write>& queue() const { return queue_; }
   void check_writable() const;  // throws as wait_for_capacity() does
+  bool is_disk_full() const;    // the disk has no space for frames that are still queued
   Task<> sync();                // all that has been put
   // Only these frames. It succeeds even while the disk refuses others.
   Task<> sync(const std::set<Extent>& frames);

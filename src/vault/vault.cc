@@ -105,6 +105,9 @@ Task<> Vault::remove(std::shared_ptr<Log> log) {
 }
 
 uint64_t Vault::free_bytes() const {
+  if (std::ranges::any_of(logs_, [](const auto& log) { return log.second->is_disk_full(); })) {
+    return 0;
+  }
   std::error_code failure;
   const auto space = std::filesystem::space(directory_, failure);
   return failure ? 0 : space.available;

@@ -27,6 +27,7 @@ class Vault {
   size_t size() const { return logs_.size(); }
   Task<> remove(std::shared_ptr<Log> log);
 
+  // Zero while the disk refuses a write for lack of space, whatever the file system reports.
   uint64_t free_bytes() const;
 
  private:

@@ -115,6 +115,15 @@ TEST_F(Logs, SayThatTheDiskIsFullAndStillServeWhatTheyHold) {
   result_of(log_->remove());
 }
 
+TEST_F(Logs, LeaveTheirVaultNoFreeSpaceWhileTheDiskRefusesAFrame) {
+  create_symlink("/dev/full", path_);
+  put(0);
+  EXPECT_TRUE(result_of(try_await(log_->sync())));
+  EXPECT_EQ(vault_.free_bytes(), 0);
+  result_of(log_->remove());
+  EXPECT_GT(vault_.free_bytes(), 0);
+}
+
 TEST_F(Logs, LoseNothingIfTheDiskTakesItLater) {
   rlimit before{};
   getrlimit(RLIMIT_FSIZE, &before);

@@ -78,6 +78,14 @@ The difference between the pauses is noise. With ordinary disks the gap includes
 - The simulator: the mirror made its copy whole, so the destination, which was away, was dropped from the image's
   hosts. The mirror then came back with an empty disk. The destination now stays until the commit.
 - The simulator: a source that restarted with no paused copy never said so, and the commit waited for its check for ever.
+- The simulator, in 2 of 55,000 seeds: the destination's daemon and its guest both died, and the image could not be made whole.
+  The new daemon reported the lost image before it reported the death. That aborted the move with "the guest keeps running", and gave up the
+  paused instance that the guest needed. The destination now reports a lost image only while the guest's process is alive.
+  A guest that dies while that report is in flight is still restored from its previous image, as it would be a moment later.
+- The simulator, in 1 of 55,000 seeds: a mirror had space for a typical image of the guest (0.3 of its memory), but not for the real one.
+  Its writes failed and its free space did not fall, so the coordinator never chose another host, and the drain never ended.
+  A vault now reports no free space while its disk refuses a write. A larger estimate would only have moved the gap.
+  That mend changes the seed's story from its first full disk, so it was also tried switched on only after 60 s. The stuck drain ended 2 s later.
 - Reading the code: three syncs that had nothing to do with the image could still delay a move. Two were of files in
   `run_dir`, one of them on the daemon's only loop. The third was of the vault's directory, before a log's first write.
 - A wrong guess: that a source whose daemon has restarted cannot check its paused copy, since the digests are gone. It can

@@ -69,6 +69,7 @@ class LostImage : public LostReport {
 
 TEST_F(LostImage, AbortsTheMoveOfAGuestThatRuns) {
   const uint64_t id = lose_image(ScriptedCopy::State::kRunning);
+  run_until([&] { return cluster_.ledger.moves.contains(id); });
   EXPECT_EQ(cluster_.ledger.moves[id].outcome(), MoveRecord::ABORTED);
   EXPECT_TRUE(guest_.runs_on("b1"));
 }

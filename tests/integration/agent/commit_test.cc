@@ -61,7 +61,7 @@ class LostImage : public LostReport {
     record.mutable_image()->add_wanted("b1");
     cluster_.poke("b1");
     run_until(
-        [&] { return cluster_.log().find("keeping images: the image") != std::string::npos; });
+        [&] { return cluster_.log().find("the image of " + guest_.name) != std::string::npos; });
     cluster_.ledger.before_change = {};
     return id;
   }

@@ -25,6 +25,11 @@ had stopped matching a message. That found three mistakes, none of which would h
 - The checker makes random seeds from the text of its faults, so renaming `"slowed"` there would have changed what it tests.
 - The web page looks up an element by the id `trouble`, which was also the name of a JSON field.
 
+That search was not enough. The tests then failed in places where a protobuf field was named inside a longer string (its text format), or as a
+Python keyword argument. Only running them found those.
+
+The cost is about 300 more lines in `src/`, since the new names and comments are longer.
+
 ## What we kept, and why
 
 | word | the alternative | why it stays |

@@ -11,7 +11,7 @@ namespace gangway::move {
 // fails the transfer. Loop only.
 class Preparer {
  public:
-  // They must all outlive it.
+  // The arguments must outlive it.
   Preparer(guest::LocalGuest& guest, guest::MemoryVerifier& verifier, DowntimeBudget& budget,
            transfer::PageSender& pages, net::Connection& destination)
       : guest_(guest),

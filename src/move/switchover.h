@@ -9,7 +9,7 @@ namespace gangway::move {
 // the switchover and resume the guest. Loop only.
 class Switchover {
  public:
-  // They must all outlive it. No offer may be open, and nobody else may be using the verifier.
+  // The arguments must outlive it. No offer may be open, and nobody else may use the verifier.
   Switchover(guest::LocalGuest& guest, guest::MemoryVerifier& verifier, transfer::PageSender& pages,
              net::Connection& destination)
       : guest_(guest), verifier_(verifier), pages_(pages), destination_(destination) {}

@@ -41,7 +41,7 @@ class TlsStream {
   TcpInfo tcp_info();
   // For a stream that runs beside several others: keeps it from filling the network's queues.
   void limit_bytes_in_flight();
-  // So that nothing left in the kernel is sent later, even if this process is killed.
+  // Makes a close discard what the kernel has not sent yet, even if this process is killed.
   void reset_on_close();
   void close();
 

@@ -39,7 +39,7 @@ class Log : public std::enable_shared_from_this<Log> {
   void check_writable() const;  // throws as wait_for_capacity() does
   bool is_disk_full() const;    // the disk has no space for frames that are still queued
   Task<> sync();                // all that has been put
-  // Only these frames. It succeeds even while the disk refuses others.
+  // Syncs only these frames. It succeeds even while the disk refuses others.
   Task<> sync(const std::set<Extent>& frames);
   bool has_capacity() const;
   bool was_put(Extent extent) const { return put_.contains(extent); }  // by this process

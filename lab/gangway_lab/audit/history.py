@@ -111,7 +111,7 @@ class _Follower:
                     self._paused_copy = pause
 
     def _return(self, last, line):
-        """The destination lost power before the commit, so the source's paused instance runs again."""
+        """The destination lost power before the commit, so the paused instance runs again."""
         self.history.restored += 1
         self._check_fenced(last, line)
         self._check_has_no_disk(line)

@@ -10,7 +10,7 @@ constexpr size_t kMaxOwnBasesPerPage = 2;
 constexpr size_t kMaxSharedBasesPerPage = 1;
 
 // Throws Error::kInvalid unless the layout's numbers agree with each other and with these. Call it
-// before reading the bases that the layout names.
+// before reading the bases that the layout lists.
 void validate(const proto::SimilarPages& layout, size_t pages, size_t payload_bytes,
               size_t pages_in_guest);
 

@@ -117,7 +117,7 @@ def draw(random, kind, racks, vms, calm):
 
 
 def harden(random, kind, racks, vms, plan, calm):
-    """Adds tight and late pauses, the loss of a destination rack, and copies that must go off-rack."""
+    """Adds tight and late pauses, the loss of a destination rack, and off-rack replicas."""
     places = [place for _, its, _ in plan.drains for place in its]
     first = next(place for place in places if place in racks)
     spare = next(r for r in sorted(racks) if not {r, *racks[r]} & set(places))

@@ -67,6 +67,13 @@ A host's claims go in rounds, two at a time, and a round waits for the slowest s
 queue behind those rounds, and then travel in one. It now goes alone and at once, and its fetches have a queue of their own. This was
 found by reading, after the last pages of `terabyte` had taken 40 ms at the median. Its effect there has not been measured.
 
+**A lost packet.** In a later run of `busy-hosts` on separate machines, two moves were aborted. Each had sent its root after about 70 ms,
+and then heard nothing for over 200, which is TCP's shortest timeout. That cause is inferred, and no packet was traced. Connections now ask
+for a timeout of 50 ms, unless they carry pages under the cap. The next run had no abort, and pauses of 46 to 71 ms.
+
+Those two runs took 66 and 59 s, against the 46 s above. Two of the four hosts were losing 7 to 13% of their time to their hypervisor, and
+much other code had changed too. **We have not found out which it was.**
+
 ## CPU
 
 The aim of 8 s for each GB is **missed**. On idle machines with AVX2 only, `standard` took 12.6 before and 11.2 after, though

@@ -74,6 +74,7 @@ Connection::~Connection() = default;
 
 void Connection::start() {
   stream_->reset_on_close();
+  choose_retransmission();
   run_until_closed(read_messages());
   run_until_closed(write_messages());
   run_until_closed(monitor_peer());
@@ -82,9 +83,14 @@ void Connection::start() {
 void Connection::pace_with(std::shared_ptr<Pacer> pacer) {
   GANGWAY_CHECK(!pacer_);
   pacer_ = std::move(pacer);
+  choose_retransmission();
   is_open() ? run_until_closed(follow_delivery()) : pacer_->close();
   for (const ConnectionPtr& lane : lanes_) lane->pace_with(pacer_);
 }
+
+// One lost packet of a small message would take 200 ms of a pause. But a stream that carries pages
+// under the cap keeps TCP's usual timeout, on which kOverdue relies.
+void Connection::choose_retransmission() { stream_->retransmit_early(!pacer_ || !lanes_.empty()); }
 
 bool Connection::add_lane(const ConnectionPtr& lane) {
   if (lane.get() == this || !is_open() || !first_.expired() || !lane->is_open() ||
@@ -94,6 +100,7 @@ bool Connection::add_lane(const ConnectionPtr& lane) {
   lanes_.push_back(lane);
   lane->first_ = weak_from_this();
   lane->stream_->limit_bytes_in_flight();
+  choose_retransmission();
   if (pacer_) lane->pace_with(pacer_);
   return true;
 }

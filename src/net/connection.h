@@ -119,6 +119,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void write_signal(uint32_t signal);
   Task<> follow_delivery();
   void note_delivery();
+  void choose_retransmission();
   Task<> read_messages();
   Task<> read_stream(MutableBytes into);
   Task<> answer(proto::Envelope request, Buffer payload);

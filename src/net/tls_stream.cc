@@ -266,6 +266,14 @@ void TlsStream::limit_bytes_in_flight() {
       already_closed);
 }
 
+void TlsStream::retransmit_early(bool early) {
+  constexpr int kMinTimeoutOption = 45;  // TCP_RTO_MIN_US, which Debian 12's headers lack
+  const int microseconds =
+      early ? 50'000 : 200'000;  // a peer may delay its acknowledgement by 40 ms
+  setsockopt(socket_.native_handle(), IPPROTO_TCP, kMinTimeoutOption, &microseconds,
+             sizeof microseconds);
+}
+
 void TlsStream::reset_on_close() {
   boost::system::error_code already_closed;
   std::ignore = socket_.set_option(asio::socket_base::linger(true, 0), already_closed);

@@ -41,6 +41,8 @@ class TlsStream {
   TcpInfo tcp_info();
   // For a stream that runs beside several others: keeps it from filling the network's queues.
   void limit_bytes_in_flight();
+  // Has TCP send a lost packet again after about 50 ms, or after its usual 200. Since Linux 6.15.
+  void retransmit_early(bool early);
   // Makes a close discard what the kernel has not sent yet, even if this process is killed.
   void reset_on_close();
   void close();

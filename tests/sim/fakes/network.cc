@@ -85,6 +85,7 @@ Task<> TlsStream::drain() {
 uint64_t TlsStream::bytes_arrived() { return bytes_read_; }
 TcpInfo TlsStream::tcp_info() { return socket_of(session_).info(); }
 void TlsStream::limit_bytes_in_flight() {}
+void TlsStream::retransmit_early(bool) {}
 void TlsStream::reset_on_close() {}
 void TlsStream::close() { socket_of(session_).close(); }
 

@@ -100,6 +100,13 @@ Timed alternately on an idle machine, three runs each, the medians went from 15.
 moves, each with its least window of two offers, would hold their claims for half a second, for which a paused guest might wait.
 Fewer index servers would save more messages, but each would need gigabytes in a full rack.
 
+## A daemon that blamed its neighbours
+
+In one run of the test of a hostile host, the victim disconnected every honest host for four seconds. The first guess was the lanes' buffers,
+but at 80 Mbps there are no lanes. The attacker's calls were still waiting in their handlers, for twice the failure timeout, after its connections
+had been closed. Only open connections were weighed, so the blame fell on whoever spoke next. Closed ones now count too. The daemon also asked
+glibc to give freed memory back, although it allocates with jemalloc.
+
 ## Still open
 
 - A second attempt at a heavy writer decompresses a whole frame for each scattered page. In one run of `deep` with four such attempts, zstd took 508 s.

@@ -5,10 +5,22 @@
 
 #include <fstream>
 
+// jemalloc's. It is null in a program that uses another allocator.
+extern "C" [[gnu::weak]] int mallctl(const char*, void*, size_t*, void*, size_t);
+
 namespace gangway::net {
 namespace {
 
 constexpr Duration kRevocationCheck = 2s;
+
+// Gives freed memory back to the kernel, so that it is not taken for memory in use.
+void release_freed_memory() {
+  if (mallctl != nullptr) {
+    mallctl("arena.4096.purge", nullptr, nullptr, nullptr, 0);  // 4096 stands for all arenas
+  } else {
+    malloc_trim(0);
+  }
+}
 
 }  // namespace
 
@@ -17,11 +29,14 @@ void Peers::admit(const ConnectionPtr& connection) {
   if (peer.role != Identity::Role::kHost && peer.role != Identity::Role::kControl) {
     throw Error(Error::kDenied, "{} has no daemon's certificate", peer.name);
   }
+  // A closed connection stays listed while its calls are being answered, since they hold memory.
+  size_t open = 0;
   for (auto [other, end] = connections_.equal_range(peer.name); other != end;) {
     const ConnectionPtr held = other->second.lock();
-    other = held && held->is_open() ? std::next(other) : connections_.erase(other);
+    if (held && held->is_open()) ++open;
+    other = held ? std::next(other) : connections_.erase(other);
   }
-  if (connections_.count(peer.name) >= kMaxConnectionsEach) {
+  if (open >= kMaxConnectionsEach) {
     throw Error(Error::kNoRoom, "{} has {} connections already", peer.name, kMaxConnectionsEach);
   }
   connections_.emplace(peer.name, connection);
@@ -42,26 +57,27 @@ void Peers::check_memory(Connection& latest) {
   if (private_memory_bytes() <= memory_limit_) return;
   if (now() >= next_trim_) {
     next_trim_ = now() + 100ms;
-    malloc_trim(0);
+    release_freed_memory();
     if (private_memory_bytes() <= memory_limit_) return;
   }
 
   // Disconnects the host whose messages fill a large part of the memory, or else the host that is
-  // adding to it.
-  const std::vector<ConnectionPtr> open = open_connections();
+  // adding to it. Messages that came over connections that are now closed count too.
   std::map<std::string, size_t> held;
   std::string culprit = latest.peer().name;
   size_t max = memory_limit_ / 4;
-  for (const ConnectionPtr& connection : open) {
-    if (connection->peer().role != Identity::Role::kHost) continue;
-    const size_t sum = held[connection->peer().name] += connection->held_bytes();
-    if (sum > max) std::tie(max, culprit) = std::pair(sum, connection->peer().name);
+  for (const auto& [name, weak] : connections_) {
+    const ConnectionPtr connection = weak.lock();
+    if (!connection || connection->peer().role != Identity::Role::kHost) continue;
+    const size_t sum = held[name] += connection->held_bytes();
+    if (sum > max) std::tie(max, culprit) = std::pair(sum, name);
   }
+  std::vector<ConnectionPtr> open = open_connections();
+  std::erase_if(open, [&](const ConnectionPtr& each) { return each->peer().name != culprit; });
+  if (open.empty()) return;
   spdlog::warn("disconnecting {}: this daemon is over its daemon_memory of {}", culprit,
                format_bytes(memory_limit_));
-  for (const ConnectionPtr& connection : open) {
-    if (connection->peer().name == culprit) connection->close("this daemon is short of memory");
-  }
+  for (const ConnectionPtr& connection : open) connection->close("this daemon is short of memory");
 }
 
 Task<> Peers::expel_revoked(Credentials& credentials) {

@@ -145,6 +145,30 @@ TEST_F(Connections, WaitLongerForASilentLaneWhileThePeerIsHeardOnAnother) {
   EXPECT_FALSE(connection->is_open());
 }
 
+TEST_F(Connections, BlameNoHonestHostForMemoryThatAClosedConnectionsCallsStillHold) {
+  ConnectionPtr abandoned;
+  bool released = false;
+  CondVar release;
+  server_.router().on<proto::Pull>(Allow::kHosts, [&](auto&, Call& call) -> Task<Done> {
+    abandoned = call.connection;
+    co_await release.until([&] { return released; });
+    abandoned.reset();
+    co_return Done();
+  });
+  server_.peers().limit_memory(UINT64_MAX - 1);
+  const ConnectionPtr hostile = dial(loopback_.join({"hostile", Role::kHost, "r1"}));
+  hostile->tell(proto::Pull(), patterned(kMiB));
+  run_until([&] { return abandoned != nullptr; });
+  hostile->close("it leaves its call behind");
+  run_until([&] { return !abandoned->is_open(); });
+
+  server_.peers().limit_memory(1);
+  EXPECT_NO_THROW(result_of(dial(client_)->call<BeginMove>(numbered(1))));
+  released = true;
+  release.notify();
+  run_until([&] { return abandoned == nullptr; });
+}
+
 TEST_F(Connections, TakeNoLaneFromAnotherHostAndAreNotTheirOwn) {
   const ConnectionPtr connection = dial(client_);
   proto::AllowLanes allow;

@@ -28,7 +28,8 @@ call, and for every namespace. It cannot see a descriptor that the guest has pas
 calls. A daemon that dies between them leaves its successor waiting up to 45 s for that file.
 
 **A freed page table.** `MADV_DONTNEED` over 2 MiB may free a page table. Linux 7.3 then reports those pages as written. From
-our memory of the source, 6.x does not. We could not try it, so the filter refuses that call for 1 MiB or more.
+our memory of the source, 6.x does not. We could not try it, so the filter refused that call for 1 MiB or more. It now refuses it
+altogether ([below](#an-independent-review-of-the-evidence)).
 
 **The destination.** At first a second mapping meant a full read at both ends. In `deep` those two reads share one memory
 bus, and without rehearsals the heavy writers had 14 pauses cancelled and 4 moves aborted. But a process that has not run has
@@ -109,3 +110,31 @@ a second mapping, and 51 ignoring one that is made at the last moment.
 **Wrong guesses.** We expected the emulated guest's direct reads to land late often. Tracking missed one in fewer than one move of ten,
 since a read is over in milliseconds. The simulator, and a disk in `test_qemu.py` that holds a read for as long as the test
 likes, are the real check of that race. We also expected scanning 32 GiB to be the pause's largest part. On 16 threads it takes 4 ms.
+
+## An independent review of the evidence
+
+The review read the verifier and the switchover, and tried ideas with a small C program on Linux 7.3, with small and with huge
+pages. It found three ways past the evidence. All need a hypervisor that does something odd, and all are now refused by the filter.
+
+| way | what happened | why it had been missed |
+|---|---|---|
+| write through the second mapping while the device state is loaded, then drop the entry with `MADV_DONTNEED` or `MADV_PAGEOUT` | the mapping had no entries, so it looked unused | faults are counted only before loading, and the tests tried this trick only before loading |
+| `truncate` by name, and back to the old size | the bytes became zero. With small pages the scan reported nothing, and inotify saw no open | the filter refused only `ftruncate` |
+| `close_range` with `CLOSE_RANGE_UNSHARE` | by reading: a thread keeps the memory's descriptor in a table that `/proc/PID/fd` does not show | the filter refused only `unshare` and `clone` |
+
+**`madvise` now has a list of what is allowed**, in place of a list of what is refused and a limit of 1 MiB. The kernel keeps gaining
+kinds of advice. The cost is that a hypervisor's allocator cannot return small free ranges to the kernel; it was not measured.
+To count faults during loading too was rejected: loading may fault for harmless reasons, and each would cost a full read after the root is sent.
+To watch for `IN_MODIFY` was rejected too, since the daemon's own `fallocate` raises it.
+
+A descriptor that could not be examined counted as harmless unless the error was `EACCES`. Any error but "closed" is now a doubt.
+
+**What held.** A scan reported a written page after `MADV_PAGEOUT`, `MADV_DONTNEED`, `MADV_COLLAPSE` and `mprotect`, and after
+the process had closed its userfaultfd and registered a new one. Linux 7.3 refused to register the mapping again in a mode without
+write protection. By reading alone, a cancelled pause, a failed scan, a scan during hashing and a second move lose no report.
+Swap and older kernels were not tried.
+
+**What is left.** A destination without evidence reads all memory *before* it loads the device state, so it misses an untracked write
+during loading. Reading afterwards would put the two ends' reads one after the other, for every guest under KVM. The better cure
+is to read again only if the process has a descriptor or has used a second mapping. It is not built.
+[docs/guarantees.md](../docs/guarantees.md#what-a-pause-leaves-unread) now states this and the other limits.

@@ -1,6 +1,7 @@
 #include "guest/confinement.h"
 
 #include <linux/audit.h>
+#include <linux/close_range.h>
 #include <linux/seccomp.h>
 #include <linux/userfaultfd.h>
 #include <sched.h>
@@ -19,7 +20,6 @@ namespace {
 
 constexpr uint32_t kCall = offsetof(seccomp_data, nr);
 constexpr uint32_t low_half(int argument) { return offsetof(seccomp_data, args) + 8 * argument; }
-constexpr uint32_t high_half(int argument) { return low_half(argument) + 4; }
 
 // Compares some bits of one word of seccomp_data with a value.
 struct Condition {
@@ -60,6 +60,7 @@ std::vector<sock_filter> confinement_filter(bool allow_sendmsg) {
   filter.refuse({{offsetof(seccomp_data, arch), AUDIT_ARCH_I386}});
   filter.refuse({{kCall, __X32_SYSCALL_BIT, __X32_SYSCALL_BIT}});
   filter.refuse({{kCall, SYS_ftruncate}});
+  filter.refuse({{kCall, SYS_truncate}});  // it zeroes memory without opening the file
   // An io_uring pins its fixed buffers for good, and makes calls that no filter sees.
   filter.refuse({{kCall, SYS_io_uring_setup}});
 
@@ -71,6 +72,7 @@ std::vector<sock_filter> confinement_filter(bool allow_sendmsg) {
     filter.refuse({{kCall, call}});
   }
   filter.refuse({{kCall, SYS_clone3}}, ENOSYS);  // the C library then uses clone
+  filter.refuse({{kCall, SYS_close_range}, {low_half(2), CLOSE_RANGE_UNSHARE, CLOSE_RANGE_UNSHARE}});
 
   // These make a second mapping, or a descriptor, without opening the file. Without mremap, the C
   // library's realloc copies.
@@ -83,19 +85,15 @@ std::vector<sock_filter> confinement_filter(bool allow_sendmsg) {
     filter.refuse({{kCall, SYS_sendmmsg}});
   }
 
-  // To drop 2 MiB at once may free a page table, and not every kernel reports what that had noted.
-  constexpr uint32_t kDontNeedLocked = 24;  // Debian 12's headers predate it
-  constexpr uint32_t kMebibytes = ~0U << 20;
-  for (const uint32_t advice : {uint32_t{MADV_DONTNEED}, kDontNeedLocked}) {
-    filter.allow({{kCall, SYS_madvise},
-                  {low_half(2), advice},
-                  {low_half(1), 0, kMebibytes},
-                  {high_half(1), 0}});
-    filter.refuse({{kCall, SYS_madvise}, {low_half(2), advice}});
+  // Only advice that removes no page and no page-table entry. Those entries are the record of what
+  // was written, and of whether a second mapping was used.
+  for (const uint32_t advice :
+       {MADV_NORMAL, MADV_RANDOM, MADV_SEQUENTIAL, MADV_WILLNEED, MADV_DONTFORK, MADV_DOFORK,
+        MADV_MERGEABLE, MADV_UNMERGEABLE, MADV_HUGEPAGE, MADV_NOHUGEPAGE, MADV_DONTDUMP,
+        MADV_DODUMP, MADV_WIPEONFORK, MADV_KEEPONFORK, MADV_POPULATE_READ, MADV_POPULATE_WRITE}) {
+    filter.allow({{kCall, SYS_madvise}, {low_half(2), advice}});
   }
-
-  // These punch holes.
-  filter.refuse({{kCall, SYS_madvise}, {low_half(2), MADV_REMOVE}});
+  filter.refuse({{kCall, SYS_madvise}});
   filter.refuse({{kCall, SYS_process_madvise}});
 
   // The process may register for tracking, but only the daemon may protect pages.

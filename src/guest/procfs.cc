@@ -68,17 +68,18 @@ bool visit_descriptors(pid_t pid, const DescriptorVisitor& visit) {
   const std::string folder = fmt::format("/proc/{}/fd/", pid);
   const Directory directory(::opendir(folder.c_str()));
   if (!directory) return false;
+  bool saw_all = true;
   while (const char* number = next_number(directory)) {
     // Without AT_STATX_DONT_SYNC, a network file system that is down would block the call.
     struct statx status{};
     if (::statx(::dirfd(directory.get()), number, AT_STATX_DONT_SYNC, STATX_TYPE | STATX_INO,
                 &status) == 0) {
       visit(folder + number, status);
-    } else if (errno == EACCES) {
-      return false;
+    } else if (errno != ENOENT) {  // which means that it has been closed
+      saw_all = false;
     }
   }
-  return true;
+  return saw_all;
 }
 
 bool may_have_touched(pid_t pid, const Mapping& mapping) {

@@ -90,6 +90,12 @@ const std::map<std::string, std::function<bool()>> kTricks = {
     {"pwrite", [] { return pwrite(kMemory, "new", 3, kPage) == 3; }},
     {"punch",
      [] { return fallocate(kMemory, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, 0, kChunk) == 0; }},
+    {"truncate",
+     [] {
+       const auto length = static_cast<off_t>(size);
+       return truncate(arguments[1], length / 4) == 0 && truncate(arguments[1], length) == 0;
+     }},
+    {"unshare-descriptors", [] { return close_range(~0U, ~0U, CLOSE_RANGE_UNSHARE) == 0; }},
     {"reopen",
      [] {
        const int again = open(arguments[1], O_RDWR);

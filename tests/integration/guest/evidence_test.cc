@@ -105,8 +105,10 @@ TEST_P(Tricks, AtTheLastMomentAreRefusedOrSeenOrMakeThePauseReadAll) {
 INSTANTIATE_TEST_SUITE_P(
     , Tricks,
     testing::ValuesIn<std::vector<Trick>>({{"store", Fate::kSeen},
-                                           {"dontneed", Fate::kSeen},
-                                           {"pageout", Fate::kSeen},
+                                           {"dontneed", Fate::kRefused},
+                                           {"pageout", Fate::kRefused},
+{"truncate", Fate::kRefused},
+{"unshare-descriptors", Fate::kRefused},
                                            {"dontneed-all", Fate::kRefused},
                                            {"free", Fate::kRefused},
                                            {"remove", Fate::kRefused},
@@ -124,6 +126,22 @@ INSTANTIATE_TEST_SUITE_P(
                                            {"punch", Fate::kReadInFull, "keep"},
                                            {"reopen", Fate::kReadInFull},
                                            {"unknown-descriptor", Fate::kReadInFull}}));
+
+TEST_F(Evidence, AWrittenPageThatTheKernelReclaimsIsSeen) {
+  BOOT_OR_SKIP();
+  check_ahead();
+  tries("store");
+  // The kernel reclaims on request only what a single process has mapped.
+  ::madvise(guest_->memory().data(), kBytes, MADV_DONTNEED);
+  const auto id = procfs::FileId::of(File::open(memory_file(), O_PATH));
+  const uint64_t address = procfs::mappings_of(id, procfs::read(pid(), "maps").value()).at(0).begin;
+  const iovec all{reinterpret_cast<void*>(address), kBytes};  // NOLINT(performance-no-int-to-ptr)
+  const File process(static_cast<int>(::syscall(SYS_pidfd_open, pid(), 0)));
+  if (::syscall(SYS_process_madvise, process.descriptor(), &all, 1, MADV_PAGEOUT, 0) < 0) {
+    GTEST_SKIP() << "it is not allowed";
+  }
+  EXPECT_EQ(pause(), 1);
+}
 
 TEST_F(Evidence, APauseReadsOnlyWhatWasWrittenSinceTheQuietMoment) {
   BOOT_OR_SKIP();
@@ -203,9 +221,9 @@ TEST_P(ArrivingWithASecondMapping, IsReadInFullOnlyIfItUsesThat) {
   const auto& [trick, while_loading] = GetParam();
   BOOT_OR_SKIP("map-twice", Stage::kBeforeLoading);
   check_ahead();
-  EXPECT_TRUE(while_loading || tries(trick));
+  if (!while_loading) tries(trick);
   result_of(verifier_->check_before_loading());
-  EXPECT_TRUE(!while_loading || tries(trick));
+  if (while_loading) tries(trick);
   EXPECT_EQ(result_of(verifier_->check_after_loading()).size(), 1);
   EXPECT_EQ(verifier_->doubt().has_value(), trick != "store");
 }
@@ -213,6 +231,7 @@ INSTANTIATE_TEST_SUITE_P(, ArrivingWithASecondMapping,
                          testing::Values(std::pair("store", true), std::pair("second", false),
                                          std::pair("second", true),
                                          std::pair("second-and-drop", false),
+std::pair("second-and-drop", true),
                                          std::pair("second-and-unmap", true)));
 
 TEST_F(Evidence, AnAdoptedGuestHasItUnlessAnotherProcessHasItsMemory) {

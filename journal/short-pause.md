@@ -114,7 +114,7 @@ likes, are the real check of that race. We also expected scanning 32 GiB to be t
 ## An independent review of the evidence
 
 The review read the verifier and the switchover, and tried ideas with a small C program on Linux 7.3, with small and with huge
-pages. It found three ways past the evidence. All need a hypervisor that does something odd, and all are now refused by the filter.
+pages. It found three ways past the filter. All need a hypervisor that does something odd, and all are now refused.
 
 | way | what happened | why it had been missed |
 |---|---|---|
@@ -134,7 +134,8 @@ the process had closed its userfaultfd and registered a new one. Linux 7.3 refus
 write protection. By reading alone, a cancelled pause, a failed scan, a scan during hashing and a second move lose no report.
 Swap and older kernels were not tried.
 
-**What is left.** A destination without evidence reads all memory *before* it loads the device state, so it misses an untracked write
-during loading. Reading afterwards would put the two ends' reads one after the other, for every guest under KVM. The better cure
-is to read again only if the process has a descriptor or has used a second mapping. It is not built.
-[docs/guarantees.md](../docs/guarantees.md#what-a-pause-leaves-unread) now states this and the other limits.
+**`--verify full` was weaker than `auto` in one place.** A destination without evidence reads all memory *before* it loads the
+device state, and then trusted tracking alone. So it missed a `pwrite`, or a write through a second mapping, during loading. Always
+to read afterwards would put the two ends' reads one after the other, for every guest under KVM. The destination now looks at its
+process before and after loading, and reads again only if that has a descriptor of the memory or has used a second mapping.
+[docs/guarantees.md](../docs/guarantees.md#what-a-pause-leaves-unread) states the limits that remain.

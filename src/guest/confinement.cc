@@ -72,7 +72,8 @@ std::vector<sock_filter> confinement_filter(bool allow_sendmsg) {
     filter.refuse({{kCall, call}});
   }
   filter.refuse({{kCall, SYS_clone3}}, ENOSYS);  // the C library then uses clone
-  filter.refuse({{kCall, SYS_close_range}, {low_half(2), CLOSE_RANGE_UNSHARE, CLOSE_RANGE_UNSHARE}});
+  filter.refuse(
+      {{kCall, SYS_close_range}, {low_half(2), CLOSE_RANGE_UNSHARE, CLOSE_RANGE_UNSHARE}});
 
   // These make a second mapping, or a descriptor, without opening the file. Without mremap, the C
   // library's realloc copies.

@@ -153,6 +153,17 @@ Doubt ProcessInspector::inspect(const procfs::Mapping& tracked, Stage stage) {
   return std::nullopt;
 }
 
+bool ProcessInspector::may_bypass(const procfs::Mapping& tracked) {
+  bool has_descriptor = false;
+  const auto examine = [&](const std::string&, const struct statx& status) {
+    has_descriptor |= FileId::of(status) == memory_;
+  };
+  if (!procfs::visit_descriptors(pid_, examine) || has_descriptor) return true;
+  std::vector<procfs::Mapping> others =
+      procfs::mappings_of(memory_, procfs::read(pid_, "maps").value_or(""));
+  return std::erase(others, tracked) != 1 || !has_left_unused(others, Stage::kAfterLoading);
+}
+
 // Entries can be removed again, so until the device state is loaded there must be no fault at all.
 bool ProcessInspector::has_left_unused(const std::vector<procfs::Mapping>& others, Stage stage) {
   if (stage == Stage::kHasRun) return others.empty();

@@ -18,6 +18,7 @@ class ProcessInspector {
   ProcessInspector(pid_t pid, procfs::FileId memory) : pid_(pid), memory_(memory) {}
 
   Doubt inspect(const procfs::Mapping& tracked, Stage stage);
+  bool may_bypass(const procfs::Mapping& tracked);  // as Vmm::may_bypass_tracking
 
  private:
   bool has_left_unused(const std::vector<procfs::Mapping>& others, Stage stage);

@@ -98,20 +98,28 @@ Task<> MemoryVerifier::check_before_loading() {
   pages_read_in_pause_ = 0;
   co_await inspect(Priority::kUrgent);
   if (!doubt_) co_await read_unchecked_in_pause();
-  if (doubt_) co_await read_all_in_pause();
+  if (!doubt_) co_return;
+  co_await look_for_bypass();
+  co_await read_all_in_pause();
 }
 
-// Without evidence, all memory has just been read, and tracking is all that shows what loading
-// wrote.
+// Without evidence, all memory has just been read. It is read once more only if loading could have
+// written past tracking.
 Task<Pages> MemoryVerifier::check_after_loading() {
   stage_ = Stage::kAfterLoading;
   const bool has_read_all = doubt_.has_value();
   TaskGroup both;
   both.start(guest_.tracker().scan(Priority::kUrgent));
-  both.start(inspect(Priority::kUrgent));
+  both.start(has_read_all ? look_for_bypass() : inspect(Priority::kUrgent));
   co_await both.join();
   const Pages differing = co_await read_unchecked_in_pause();
-  co_return doubt_ && !has_read_all ? co_await read_all_in_pause() : differing;
+  const bool must_read_all = has_read_all ? may_bypass_tracking_ : doubt_.has_value();
+  co_return must_read_all ? co_await read_all_in_pause() : differing;
+}
+
+Task<> MemoryVerifier::look_for_bypass() {
+  const auto look = [&] { return guest_.vmm().may_bypass_tracking(); };
+  if (co_await blocking().run(look, Priority::kUrgent)) may_bypass_tracking_ = true;
 }
 
 Task<Pages> MemoryVerifier::check_all() { return read_all(Priority::kNormal); }

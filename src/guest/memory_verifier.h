@@ -56,11 +56,13 @@ class MemoryVerifier {
   Task<Pages> read(const page::PageSet& pages, Priority priority);
   Task<Pages> read_unchecked_in_pause();
   Task<Pages> read_all_in_pause();
+  Task<> look_for_bypass();
   void throw_if_cancelled() const;
 
   LocalGuest& guest_;
   Doubt doubt_;
   Stage stage_;
+  bool may_bypass_tracking_ = false;  // at a destination that has a doubt
   std::unique_ptr<AccessWatch> watch_;
   page::PageSet unchecked_;  // not read since the quiet stop, set again since, or found to differ
   std::atomic<bool> cancelled_ = false;

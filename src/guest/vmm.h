@@ -63,6 +63,9 @@ class Vmm {
   // noticing.
   virtual Doubt inspect(Stage) { return "its hypervisor offers no evidence"; }
   virtual std::unique_ptr<AccessWatch> watch_access() { return nullptr; }
+  // For a process that has not run. Whether it has a descriptor of its memory, or has used a second
+  // mapping. Unlike inspect(), it ignores what only pins pages, since tracking sees a new pin.
+  virtual bool may_bypass_tracking() { return false; }
   // Stops the guest until its I/O in flight has ended, and lets it run on. False if that cannot be
   // done. If it throws, the guest may have been left paused.
   virtual bool quiesce() { return false; }

@@ -127,6 +127,12 @@ Doubt VmmProcess::inspect(Stage stage) {
   return process_.is_alive() ? doubt : "its process has ended";
 }
 
+// Without tracking, every scan reads all memory, and there is nothing to bypass.
+bool VmmProcess::may_bypass_tracking() {
+  const auto tracked = dirty_log_.mapping();
+  return tracked && inspector_.may_bypass(*tracked);
+}
+
 std::unique_ptr<AccessWatch> VmmProcess::watch_access() const {
   return watch_other_processes(process_.pid(), file_, holders_);
 }

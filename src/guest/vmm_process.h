@@ -42,6 +42,7 @@ class VmmProcess {
   bool is_hole(PageRange pages) const;
   bool populate(PageRange pages) const;
   Doubt inspect(Stage stage);
+  bool may_bypass_tracking();
   std::unique_ptr<AccessWatch> watch_access() const;
   const Process& process() const { return process_; }
   DirtyLog& dirty_log() { return dirty_log_; }
@@ -73,6 +74,7 @@ class ProcessBackedVmm : public Vmm {
   }
   Doubt inspect(Stage stage) final { return vmm_process_->inspect(stage); }
   std::unique_ptr<AccessWatch> watch_access() final { return vmm_process_->watch_access(); }
+  bool may_bypass_tracking() final { return vmm_process_->may_bypass_tracking(); }
   bool is_alive() final { return vmm_process_->process().is_alive(); }
   void destroy() final { vmm_process_->process().kill(); }
 

@@ -107,8 +107,8 @@ INSTANTIATE_TEST_SUITE_P(
     testing::ValuesIn<std::vector<Trick>>({{"store", Fate::kSeen},
                                            {"dontneed", Fate::kRefused},
                                            {"pageout", Fate::kRefused},
-{"truncate", Fate::kRefused},
-{"unshare-descriptors", Fate::kRefused},
+                                           {"truncate", Fate::kRefused},
+                                           {"unshare-descriptors", Fate::kRefused},
                                            {"dontneed-all", Fate::kRefused},
                                            {"free", Fate::kRefused},
                                            {"remove", Fate::kRefused},
@@ -231,8 +231,30 @@ INSTANTIATE_TEST_SUITE_P(, ArrivingWithASecondMapping,
                          testing::Values(std::pair("store", true), std::pair("second", false),
                                          std::pair("second", true),
                                          std::pair("second-and-drop", false),
-std::pair("second-and-drop", true),
+                                         std::pair("second-and-drop", true),
                                          std::pair("second-and-unmap", true)));
+
+// The first is the trick that is tried while the device state is loaded.
+class ArrivingWithoutEvidence
+    : public Evidence,
+      public testing::WithParamInterface<std::pair<std::string, const char*>> {};
+
+TEST_P(ArrivingWithoutEvidence, IsReadAgainOnlyIfLoadingCouldBypassTracking) {
+  const auto& [trick, descriptor] = GetParam();
+  BOOT_OR_SKIP(descriptor, Stage::kBeforeLoading);
+  verifier_->note_doubt("the drain has --verify full");
+  check_ahead();
+  result_of(verifier_->check_before_loading());
+  tries(trick);
+  EXPECT_EQ(result_of(verifier_->check_after_loading()).size(), 1);
+  EXPECT_EQ(verifier_->pages_read_in_pause() >= 2 * guest_->pages(), trick != "store");
+}
+INSTANTIATE_TEST_SUITE_P(, ArrivingWithoutEvidence,
+                         testing::Values(std::pair("store", "close"),
+                                         std::pair("store", "map-twice"),
+                                         std::pair("second", "map-twice"),
+                                         std::pair("second-and-unmap", "map-twice"),
+                                         std::pair("pwrite", "keep")));
 
 TEST_F(Evidence, AnAdoptedGuestHasItUnlessAnotherProcessHasItsMemory) {
   BOOT_OR_SKIP();

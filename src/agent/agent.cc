@@ -49,7 +49,6 @@ Agent::Agent(net::Network& network, Settings settings)
       member_(network, ledger_,
               [this] {
                 proto::HostHealth health;
-                health.set_boot_id(settings_.boot_id);
                 health.set_disk_free_bytes(vault_.free_bytes());
                 health.set_bytes_per_second(compute().max_threads() * kBytesPerCoreSecond);
                 return health;

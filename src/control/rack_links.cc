@@ -189,9 +189,11 @@ void RackLinks::update_health(const std::string& rack) {
     if (heard != link.heard_hosts.end() && !link.given_up) {
       hosts_[host].disk_free = heard->disk_free_bytes();
       hosts_[host].bytes_per_second = heard->bytes_per_second();
-      // The host may have restarted so quickly that its absence was not noticed.
-      const std::string boot_id = std::exchange(hosts_[host].boot_id, heard->boot_id());
-      if (!boot_id.empty() && boot_id != heard->boot_id()) links_[rack].failed_at = now();
+      // The daemon may have restarted so quickly that its absence was not noticed.
+      const uint64_t before = std::exchange(hosts_[host].incarnation, heard->incarnation());
+      if (before != 0 && before != heard->incarnation() && live(host)) {
+        hosts_[host].left = links_[rack].failed_at = now();
+      }
       mark(host, Health::kLive);
     } else if (link.hosts_complete || link.given_up) {
       mark(host, Health::kUnreachable);

@@ -44,10 +44,10 @@ class RackLinks {
     enum Presence { kUnknown, kLive, kUnreachable };
     Presence presence = kUnknown;
     Time since;
-    Time left;  // when it last became unreachable
+    Time left;  // when it last became unreachable, or its daemon was seen to have restarted
     uint64_t disk_free = 0;
     uint64_t bytes_per_second = 0;
-    std::string boot_id;
+    uint64_t incarnation = 0;  // of its daemon
   };
   const Health& health(const std::string& host) const { return value_at(hosts_, host); }
   bool live(const std::string& host) const { return health(host).presence == Health::kLive; }

@@ -112,6 +112,7 @@ void Leader::join(const proto::Join& request, net::ConnectionPtr connection) {
   Host& host = hosts_[name];
   host.join = request;
   host.join.mutable_health()->set_name(name);
+  host.join.mutable_health()->set_incarnation(request.incarnation());
   ++health_version_;
   if (host.connection == connection) return;
 

@@ -138,6 +138,11 @@ void SimulatedRacks::set_away(const std::string& host, bool away) {
 Task<> SimulatedRacks::reboot(std::string host) {
   hosts_.at(host).boot_id += "+";
   co_await awake(host).ledger->register_host(record_of(host));
+  restart_daemon(host);
+}
+
+void SimulatedRacks::restart_daemon(const std::string& host) {
+  ++hosts_.at(host).incarnation;
   set_away(host, false);
 }
 
@@ -179,7 +184,7 @@ proto::RackReport SimulatedRacks::sync_rack(Rack& rack, const proto::SyncRack& r
     if (report.hosts_unchanged() || hosts_.at(name).away) continue;
     proto::HostHealth& health = *report.add_hosts();
     health.set_name(name);
-    health.set_boot_id(hosts_.at(name).boot_id);
+    health.set_incarnation(hosts_.at(name).incarnation);
     health.set_disk_free_bytes(hosts_.at(name).disk_free);
   }
   for (const auto& [id, destination] : rack.running) report.add_started()->set_id(id);

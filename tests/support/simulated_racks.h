@@ -32,6 +32,7 @@ class SimulatedRacks {
   void set_disk(const std::string& host, uint64_t free_bytes);  // as it reports it, for ever
   void set_away(const std::string& host, bool away);
   Task<> reboot(std::string host);
+  void restart_daemon(const std::string& host);  // so quickly that no report misses it
   // Asked before each commit: a reason to abort the move instead, if there is one.
   std::function<std::optional<proto::MoveRecord::AbortCause>(const proto::MoveOrder&)> objection;
   std::map<std::string, Duration> min_pauses;  // by guest: what its host predicts
@@ -58,6 +59,7 @@ class SimulatedRacks {
   struct Host {
     std::string rack;
     std::string boot_id = "boot";
+    uint64_t incarnation = 1;
     bool away = false;
     uint64_t disk_free = 4096 * kGiB;
     std::unique_ptr<net::Credentials> credentials;

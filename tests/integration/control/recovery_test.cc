@@ -104,6 +104,22 @@ TEST_F(RecoveryTest, TheCountOfResendsIsALowerBoundOnceTwoHostsOfARackWereOut) {
   });
 }
 
+// A daemon that is killed loses the frames that it has acknowledged but not yet written.
+TEST_F(RecoveryTest, TheCountOfResendsIsALowerBoundIfTwoDaemonsRestartedBetweenReports) {
+  test([&]() -> Task<> {
+    racks_->hold_moves = true;
+    const api::Drain started = co_await start(request("r1-h01", "r2"));
+    co_await eventually([&] { return racks_->moving() > 0; });
+    for (const std::string host : {"r2-h01", "r2-h02"}) racks_->restart_daemon(host);
+    racks_->objection = [broken = false](const proto::MoveOrder&) mutable {
+      return std::exchange(broken, true) ? std::nullopt : std::optional(proto::MoveRecord::FAULT);
+    };
+
+    racks_->hold_moves = false;
+    EXPECT_THAT((co_await finish(started)).uncounted_racks(), testing::ElementsAre("r2"));
+  });
+}
+
 TEST_F(RecoveryTest, NoCopyIsMadeOnAHostThatWasDeclaredSafe) {
   test([&]() -> Task<> {
     co_await drain("r1", "r2");

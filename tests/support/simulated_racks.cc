@@ -46,7 +46,7 @@ proto::HostRecord SimulatedRacks::record_of(const std::string& host) const {
   proto::HostRecord record;
   record.set_name(host);
   record.set_rack(hosts_.at(host).rack);
-  record.set_address("192.0.2.1:7420");
+  record.set_address("127.0.0.1:1");  // nothing listens there
   record.set_memory_bytes(racks_.at(record.rack()).host_memory);
   record.set_boot_id(hosts_.at(host).boot_id);
   return record;

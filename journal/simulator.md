@@ -130,3 +130,12 @@ Seeds 1 to 100,800 at `2439965`: one failed. In 13829 the store had no majority 
 group's guests were booked on every host. So one of them was refused, for longer than the second that a refusal must
 stand, and its drain ended incomplete. Nothing is now refused for want of room while a restart is booked. The seed tells
 the same story up to that refusal, and then passes. At `0c5d39b` none of the 100,800 failed.
+
+## After the short pause
+
+| commit | seeds | failed | causes |
+|---|---|---|---|
+| `2a41d44` | 55,000 | 4 | Two [gave up a paused instance too early, and one never replaced a full host](commit-after-resume.md). One [passed a very thin cap by 42 bytes](budget.md#the-reserve-on-a-very-thin-cap) |
+| `440793c` | 100,800 | 2 | A destination's daemon stopped on an assertion. Its arriving guest had died before the first scan, and the source sent a second `Prepare`. A task group throws its failure only once, so the second call went on as if the guest had started |
+
+With the last one mended, both of its seeds tell the same story up to that point, and then pass. It has no unit test.

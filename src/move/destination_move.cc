@@ -70,6 +70,7 @@ void DestinationMove::begin(std::string zero_chunks) {
       throw Error(*error);
     }
     co_await self->verifier_.quiesce();
+    self->has_started_ = true;
   });
   spawn("watching a move's source", [source = source_, weak = weak_from_this()]() -> Task<> {
     const std::string reason = co_await source->watch();
@@ -127,7 +128,7 @@ Task<proto::Prepared> DestinationMove::prepare(const proto::Prepare& request) {
     if (prepared.verify_full()) verifier_.note_doubt(kAfterBrokenPromise);
   };
   const auto prepare_all = [&]() -> Task<> {
-    co_await starting_.join();
+    co_await wait_until_started();
     if (request.check_only()) co_return co_await check_ahead();
     co_await populating_.join();
     TaskGroup all;
@@ -142,6 +143,12 @@ Task<proto::Prepared> DestinationMove::prepare(const proto::Prepare& request) {
   co_return prepared;
 }
 
+// A task group throws its failure only once, and the source may ask again.
+Task<> DestinationMove::wait_until_started() {
+  co_await starting_.join();
+  if (!has_started_) throw Error(Error::kFailed, "the guest's new instance did not start");
+}
+
 // A page that differs is read again in the pause, and repaired then if it still does.
 Task<> DestinationMove::check_ahead() {
   co_await verifier_.check_ahead();
@@ -153,7 +160,7 @@ Task<proto::Verification> DestinationMove::check_in_pause() {
     throw Error(Error::kInvalid, "a Pausing arrived in the wrong phase of the move");
   phase_ = Phase::kChecking;
   const auto check = [&]() -> Task<> {
-    co_await starting_.join();
+    co_await wait_until_started();
     co_await verifier_.check_before_loading();
   };
   const auto error = co_await try_await(check());

@@ -136,7 +136,13 @@ def test_a_direct_read_that_tracking_misses_arrives_byte_for_byte(lab, disk, ver
         wait_until_stopped()
         disk.release()
     assert drain.wait(300) == 0
-    assert found_by_sweep(lab, 0) > 0
+    if verify == "full":
+        assert found_by_sweep(lab, 0) > 0
+    else:
+        # The bytes came in the quiet stop, before all memory was read. Whether that read or a scan
+        # finds them is a race, since the guest runs on and reads into the same pages again.
+        assert lab.log(GUEST)[2].get("quiet")
+        assert stats(lab, 0)["pause"]["quiet_stop_us"] > 0
     assert_arrived_byte_for_byte(lab, read_all=verify == "full")
 
 

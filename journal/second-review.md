@@ -83,6 +83,7 @@ The second row is a real limit: **a destination can read the pages of an image t
 Every host serves a part of the index, so the fingerprints cannot be hidden from it. They had 4 bytes here, so it could also guess them.
 Only a signature by the source over each offer would prove that a destination needs a page. That costs bytes on the core for
 each page or proof, and was not tried. `docs/security.md` now says so plainly, and names `isolated` as the remedy.
+A fetch has since come to need a ticket: see [fetch-tickets.md](fetch-tickets.md).
 
 ## What is left
 

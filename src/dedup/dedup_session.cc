@@ -113,9 +113,6 @@ proto::ShardContents DedupSession::list_shards(const proto::ListShards& request)
 }
 
 Task<net::WithPayload<proto::Fetched>> DedupSession::fetch(const proto::Fetch& request) {
-  if (request.fingerprints_size() > int{vault::kMaxPagesInFrame}) {
-    throw Error(Error::kInvalid, "too many pages in one fetch");
-  }
   const std::span<const page::Fingerprint> fingerprints(request.fingerprints().data(),
                                                         request.fingerprints_size());
   net::WithPayload<proto::Fetched> reply;

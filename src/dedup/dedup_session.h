@@ -38,7 +38,7 @@ class DedupSession : public std::enable_shared_from_this<DedupSession> {
 
   // Neighbours' calls.
   proto::ShardContents list_shards(const proto::ListShards& request);
-  Task<net::WithPayload<proto::Fetched>> fetch(const proto::Fetch& request);
+  Task<net::WithPayload<proto::Fetched>> fetch(const proto::Fetch& request);  // a permitted one
 
  private:
   Task<> load_logs(std::vector<std::shared_ptr<vault::Log>> logs);

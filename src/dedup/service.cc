@@ -3,11 +3,26 @@
 #include <algorithm>
 
 #include "dedup/resend_count.h"
+#include "ledger/proofs.h"
 
 namespace gangway::dedup {
 
 using net::Allow;
 using net::Call;
+
+namespace {
+
+// Whether the ticket shows that a source has named every page that is asked for.
+bool has_ticket(const proto::Fetch& request, std::string_view key) {
+  const std::span<const page::Fingerprint> named(request.named().data(), request.named_size());
+  if (!ledger::is_ticket_for(request.ticket(), key, request.seed(), named)) return false;
+  absl::flat_hash_set<page::Fingerprint> unnamed(request.fingerprints().begin(),
+                                                 request.fingerprints().end());
+  for (const page::Fingerprint fingerprint : named) unnamed.erase(fingerprint);
+  return unnamed.empty();
+}
+
+}  // namespace
 
 Service::Service(vault::Vault& vault, rack::Member& member, const Path& arrivals_log,
                  ListResidents residents)
@@ -81,8 +96,14 @@ Task<std::shared_ptr<DedupSession>> Service::session(std::string gang) {
 // A page is served only under its own tenant's fingerprints, so the seed says whose pages are asked
 // for.
 Task<> Service::require_permitted(const proto::Fetch& request, const std::string& caller) {
+  if (request.fingerprints_size() > int{vault::kMaxPagesInFrame}) {
+    throw Error(Error::kInvalid, "too many pages in one fetch");
+  }
+  const auto find_caller = [&](const proto::GangAccess& access) {
+    return std::ranges::find(access.hosts(), caller, &proto::GangAccess::Host::name);
+  };
   const auto permits = [&](const proto::GangAccess& access) {
-    const auto host = std::ranges::find(access.hosts(), caller, &proto::GangAccess::Host::name);
+    const auto host = find_caller(access);
     if (host == access.hosts().end()) return false;
     const proto::Gang& gang = access.gang();
     for (uint32_t attempt = 0; attempt < page::Fingerprinter::kMaxAttempts; ++attempt) {
@@ -94,9 +115,17 @@ Task<> Service::require_permitted(const proto::Fetch& request, const std::string
     }
     return false;
   };
-  if (permits(*co_await member_.permissions().get(request.gang(), permits))) co_return;
-  throw Error(Error::kDenied, "drain {} moves no guest to {} that shares those pages",
-              request.gang(), caller);
+  const auto access = co_await member_.permissions().get(request.gang(), permits);
+  if (!permits(*access)) {
+    throw Error(Error::kDenied, "drain {} moves no guest to {} that shares those pages",
+                request.gang(), caller);
+  }
+  // A question tells no more than the index does. The index may send a host to itself, and no host
+  // has the key of its own tickets.
+  if (request.only_ask() || caller == member_.name()) co_return;
+  if (!has_ticket(request, find_caller(*access)->ticket_key())) {
+    throw Error(Error::kDenied, "no source has offered those pages to {}", caller);
+  }
 }
 
 Task<> Service::note_mirrored(std::shared_ptr<vault::Log> log, vault::Extent extent,

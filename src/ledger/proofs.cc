@@ -20,6 +20,10 @@ std::string hmac(std::string_view key, std::string_view text) {
   return std::string(as_text(mac));
 }
 
+bool equal_in_constant_time(std::string_view a, std::string_view b) {
+  return a.size() == b.size() && CRYPTO_memcmp(a.data(), b.data(), a.size()) == 0;
+}
+
 uint32_t writer_mark(std::string_view gang, std::string_view writer) {
   return load<uint32_t>(as_bytes(hmac(gang, writer)).data());
 }
@@ -58,9 +62,24 @@ bool is_ordered(const proto::DrainRecord& drain, const std::string& guest,
   order.set_source(source);
   order.set_destination(move.destination());
   order.set_max_pause_us(move.max_pause_us());
-  const std::string expected = signature_of(drain, order);
-  return move.signature().size() == expected.size() &&
-         CRYPTO_memcmp(move.signature().data(), expected.data(), expected.size()) == 0;
+  return equal_in_constant_time(move.signature(), signature_of(drain, order));
+}
+
+std::string derive_ticket_key(const proto::DrainRecord& drain, std::string_view destination) {
+  // The text of an order begins with a digit, so no signature reveals such a key.
+  return hmac(drain.order_key(), fmt::format("tickets of {}", destination))
+      .substr(0, kSignatureBytes);
+}
+
+std::string make_ticket(std::string_view key, uint64_t seed, std::span<const uint64_t> named) {
+  std::string text = fmt::format("{:016x}", seed);
+  text.append(reinterpret_cast<const char*>(named.data()), named.size_bytes());
+  return hmac(key, text).substr(0, kSignatureBytes);
+}
+
+bool is_ticket_for(std::string_view ticket, std::string_view key, uint64_t seed,
+                   std::span<const uint64_t> named) {
+  return !key.empty() && equal_in_constant_time(ticket, make_ticket(key, seed, named));
 }
 
 }  // namespace gangway::ledger

@@ -1,7 +1,8 @@
-// Two facts that the ledger and the hosts can check without a record: who writes a log, and that
-// the coordinator ordered a move. Any thread.
+// Three facts that the ledger and the hosts can check without a record: who writes a log, that the
+// coordinator ordered a move, and that a source named a page to a destination. Any thread.
 #pragma once
 
+#include <span>
 #include <string>
 #include <string_view>
 
@@ -22,5 +23,16 @@ void sign_order(const proto::DrainRecord& drain, proto::MoveOrder& order);
 // Whether an order with that signature named this very move, of this guest from this source.
 bool is_ordered(const proto::DrainRecord& drain, const std::string& guest,
                 const std::string& source, const proto::ChangeGuest::OpenMove& move);
+
+// Any host of a rack can learn or guess fingerprints, so a holder serves a page only against a
+// ticket: a MAC by the source over a list of fingerprints that it sent to the destination. Each
+// destination has one key in each drain. Its sources and its neighbours are told that key, and the
+// destination itself never is. The key is of no use to the others, since only the destination's
+// certificate can present its tickets.
+std::string derive_ticket_key(const proto::DrainRecord& drain, std::string_view destination);
+std::string make_ticket(std::string_view key, uint64_t seed, std::span<const uint64_t> named);
+// Whether the ticket is for that seed and that list. False if the key is empty.
+bool is_ticket_for(std::string_view ticket, std::string_view key, uint64_t seed,
+                   std::span<const uint64_t> named);
 
 }  // namespace gangway::ledger

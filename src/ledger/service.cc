@@ -185,6 +185,11 @@ Task<proto::GuestReply> Service::change(const proto::ChangeGuest& request,
     if ((request.has_open() || request.has_confirm()) && reply.record().has_move()) {
       reply.mutable_record()->mutable_move()->set_verify_full(is_promise_broken(update, ledger_));
     }
+    if (request.has_open() && reply.record().has_move() && reply.record().owner() == caller.name) {
+      proto::OpenedMove& move = *reply.mutable_record()->mutable_move();
+      move.set_ticket_key(
+          derive_ticket_key(update.read(ledger_.drains, move.gang()).record, move.destination()));
+    }
   });
   if (reply.has_record()) hide_others_images(*reply.mutable_record(), caller.name);
   if (reply.has_record() && std::ranges::count(hosts_named_by(reply.record()), caller.name) == 0) {
@@ -295,6 +300,8 @@ Task<proto::GangAccess> Service::gang_access(const proto::CheckGang& request,
     for (const std::string& guest : ledger_.guests_of(name)) {
       permit_fetches(*ledger_.guests.find(guest), request.gang(), host);
     }
+    if (name != caller.name && !host.dedup_domains().empty())
+      host.set_ticket_key(derive_ticket_key(*drain, name));
   }
   co_return reply;
 }

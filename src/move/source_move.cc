@@ -62,6 +62,7 @@ Task<ledger::RunDecision> SourceMove::run() {
   }
 
   opened_ = true;
+  ticket_key_ = record->move().ticket_key();
   core_transfers_ = sent_log_.open_move(order_);
   spdlog::debug("opened: {}", label_);
   guest_->leaving = true;
@@ -158,8 +159,8 @@ Task<> SourceMove::connect() {
   connection_ = co_await member_.network().dial(order_.destination(), order_.destination_address());
   pacer_ = rack::Pacer::attach(member_, *connection_);
   pacer_->set_move(order_.id());
-  pages_ = std::make_shared<transfer::PageSender>(as_source(guest_), gang_, member_, connection_,
-                                                  core_transfers_, sender_context_);
+  pages_ = std::make_shared<transfer::PageSender>(as_source(guest_), gang_, ticket_key_, member_,
+                                                  connection_, core_transfers_, sender_context_);
   connection_->session = std::weak_ptr(pages_);
   preparer_.emplace(*guest_, *verifier_, *budget_, *pages_, *connection_);
   if (failure_) throw Error(*failure_);

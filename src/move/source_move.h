@@ -53,6 +53,7 @@ class SourceMove {
   const proto::MoveOrder order_;
   const std::string label_;  // for logs
   proto::Gang gang_;
+  std::string ticket_key_;
   ledger::Handover handover_;
   bool opened_ = false;
 

@@ -223,7 +223,7 @@ Task<IndexList> OfferResolver::pull_once(const IndexList& which, Origin origin, 
   std::optional<SharedBases> shared_bases = SharedBases();
   if (reply.body.similar().shared_bases_size() > 0) {
     validate_reply(sink, offer_, which, reply);
-    shared_bases = co_await fetch_shared_bases(destination_, reply.body.similar(), offer_.priority);
+    shared_bases = co_await fetch_shared_bases(destination_, reply.body, offer_.priority);
   }
 
   const bool within_rack = destination_.source->peer().rack == session_.rack();
@@ -318,6 +318,10 @@ Task<net::WithPayload<proto::Fetched>> OfferResolver::call_neighbour(std::string
   request.set_only_ask(only_ask);
   request.set_urgent(offer_.priority == Priority::kUrgent);
   for (const uint32_t i : which) request.add_fingerprints(offer_.fingerprints[i]);
+  if (!only_ask) {
+    request.mutable_named()->Add(offer_.fingerprints.begin(), offer_.fingerprints.end());
+    request.set_ticket(offer_.ticket);
+  }
   return destination_.call_neighbour(std::move(host), std::move(request));
 }
 

@@ -20,6 +20,7 @@ struct OfferRequest {
   std::vector<PageNumber> pages;  // one for each fingerprint
   Priority priority = Priority::kNormal;
   bool repeated = false;  // under new fingerprints, because the old ones collided
+  std::string ticket;     // for fetches of these fingerprints
 };
 
 struct PulledSize {

@@ -87,7 +87,8 @@ Task<proto::Accepted> PageReceiver::resolve(const proto::Offer& offer,
                              .fingerprints = std::move(fingerprints),
                              .pages = std::move(pages),
                              .priority = priority,
-                             .repeated = offer.attempt() > 0};
+                             .repeated = offer.attempt() > 0,
+                             .ticket = offer.ticket()};
   OfferResolver resolver(destination_, request);
   const OfferResolver::Result result = co_await resolver.run();
 

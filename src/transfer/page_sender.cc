@@ -2,14 +2,17 @@
 
 #include <algorithm>
 
+#include "ledger/proofs.h"
+
 namespace gangway::transfer {
 
-PageSender::PageSender(std::unique_ptr<PageSource> source, proto::Gang gang,
+PageSender::PageSender(std::unique_ptr<PageSource> source, proto::Gang gang, std::string ticket_key,
                        const rack::Member& member, net::ConnectionPtr connection,
                        std::shared_ptr<dedup::CoreTransferLog> record,
                        std::weak_ptr<SenderContext>& context)
     : source_(std::move(source)),
       gang_(std::move(gang)),
+      ticket_key_(std::move(ticket_key)),
       member_(member),
       connection_(std::move(connection)),
       record_(std::move(record)),
@@ -125,6 +128,8 @@ Task<> PageSender::offer_hashed(std::vector<PageNumber> named, std::vector<PageN
     write_runs(std::exchange(zeros, {}), *offer.mutable_zero_pages());
     offer.set_attempt(naming);
     offer.set_urgent(priority_ == Priority::kUrgent);
+    if (gang_.dedup() == proto::Gang::RACK && !named.empty())
+      offer.set_ticket(ledger::make_ticket(ticket_key_, fingerprinter.seed(), fingerprints));
 
     const auto open = open_[offer.id()] = std::make_shared<Open>(named, std::move(fingerprints));
     open->renamed = naming > 0;
@@ -192,6 +197,12 @@ Task<proto::Pulled> PageSender::answer(const proto::Pull& pull, net::Call& call)
                             compression);
       },
       priority_);
+  if (const auto& bases = reply.body.similar().shared_bases(); !bases.empty()) {
+    const page::Fingerprinter fingerprinter(gang_.secret(), gang_.fingerprint_bytes(),
+                                            source_->isolated_tenant());
+    reply.body.set_ticket(ledger::make_ticket(ticket_key_, fingerprinter.seed(),
+                                              {bases.data(), bases.data() + bases.size()}));
+  }
 
   const IndexList deltas = read_bitmap(reply.body.deltas(), open->pages.size());
   const IndexList whole = read_bitmap(reply.body.whole(), open->pages.size());
@@ -203,7 +214,8 @@ Task<proto::Pulled> PageSender::answer(const proto::Pull& pull, net::Call& call)
   for (size_t k = 0; k < candidates.size(); ++k) {
     open->candidates.emplace(whole[k], std::move(candidates[k]));
   }
-  const size_t bytes = reply.payload.size() + reply.body.similar().ByteSizeLong();
+  const size_t bytes =
+      reply.payload.size() + reply.body.similar().ByteSizeLong() + reply.body.ticket().size();
   similarity_.on_reply(pages, priority_);
   open->bytes += bytes;
   counts_.set_crossed(counts_.crossed() + pages);

@@ -20,9 +20,9 @@ class PageSender : public std::enable_shared_from_this<PageSender> {
   using Filter = std::function<bool(PageNumber)>;
 
   // It adds to `record` each page that the destination says has arrived.
-  PageSender(std::unique_ptr<PageSource> source, proto::Gang gang, const rack::Member& member,
-             net::ConnectionPtr connection, std::shared_ptr<dedup::CoreTransferLog> record,
-             std::weak_ptr<SenderContext>& context);
+  PageSender(std::unique_ptr<PageSource> source, proto::Gang gang, std::string ticket_key,
+             const rack::Member& member, net::ConnectionPtr connection,
+             std::shared_ptr<dedup::CoreTransferLog> record, std::weak_ptr<SenderContext>& context);
 
   static void route(net::Router& router);
 
@@ -72,6 +72,7 @@ class PageSender : public std::enable_shared_from_this<PageSender> {
 
   const std::unique_ptr<PageSource> source_;
   const proto::Gang gang_;
+  const std::string ticket_key_;
   const rack::Member& member_;
   const net::ConnectionPtr connection_;
   const std::shared_ptr<dedup::CoreTransferLog> record_;

@@ -7,8 +7,9 @@ namespace gangway::transfer {
 using dedup::VerifiedPages;
 
 Task<std::optional<SharedBases>> fetch_shared_bases(Destination& destination,
-                                                    const proto::SimilarPages& layout,
+                                                    const proto::Pulled& pulled,
                                                     Priority priority) {
+  const proto::SimilarPages& layout = pulled.similar();
   dedup::DedupSession& session = *destination.session;
   const page::Fingerprinter fingerprinter =
       session.fingerprinter(destination.sink.isolated_tenant(), /*attempt=*/0);
@@ -43,6 +44,8 @@ Task<std::optional<SharedBases>> fetch_shared_bases(Destination& destination,
     request.set_gang(session.gang().id());
     request.set_seed(fingerprinter.seed());
     request.set_without_waiting(true);
+    *request.mutable_named() = layout.shared_bases();
+    request.set_ticket(pulled.ticket());
     for (const uint32_t i : by_holder[holder]) request.add_fingerprints(fingerprints[i]);
     const auto reply = co_await destination.call_neighbour(layout.holders(holder), request);
     const IndexList listed(reply.body.which().begin(), reply.body.which().end());

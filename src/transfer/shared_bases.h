@@ -11,7 +11,6 @@ namespace gangway::transfer {
 // Those pages have arrived, so a holder answers without waiting for any page. That keeps waits from
 // forming a circle, although neighbours may be waiting for the pull that needs these bases.
 Task<std::optional<SharedBases>> fetch_shared_bases(Destination& destination,
-                                                    const proto::SimilarPages& layout,
-                                                    Priority priority);
+                                                    const proto::Pulled& pulled, Priority priority);
 
 }  // namespace gangway::transfer

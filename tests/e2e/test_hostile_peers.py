@@ -56,12 +56,44 @@ def join(lab, name, rack):
     return peer
 
 
-def seed_of(gang, domain=""):
+def seed_of(gang, domain="", attempt=0):
     """As page::Fingerprinter makes it."""
     xxh3 = ctypes.CDLL("libxxhash.so.0").XXH3_64bits_withSeed
     xxh3.restype = ctypes.c_uint64
-    text = f"0/{domain}".encode()
+    text = f"{attempt}/{domain}".encode()
     return xxh3(text, ctypes.c_size_t(len(text)), ctypes.c_uint64(gang.secret))
+
+
+def ticket_for(key, seed, named):
+    """As ledger::make_ticket makes it, with the list that goes with it."""
+    text = b"%016x" % seed + struct.pack(f"<{len(named)}Q", *named)
+    return {"named": named, "ticket": hmac.digest(key, text, "sha256")[:16]}
+
+
+def ticket_keys_of(lab, host, gang, guest):
+    """Those that the ledger tells that host, by destination."""
+    ledger = Peer(lab, host, "control-1")
+    told = ledger.call("CheckGang", "GangAccess", gang=gang)[0].hosts
+    keys = {each.name: each.ticket_key for each in told}
+    again = {"guest": guest, "open": {"id": 7, "gang": gang, "destination": "anywhere"}}
+    move = ledger.call("ChangeGuest", "GuestReply", **again)[0].record.move
+    return {name: key for name, key in [*keys.items(), (move.destination, move.ticket_key)] if key}
+
+
+def resident_pages_of(lab, thief, holder, gang):
+    """Fingerprints that the holder lists to any host of r02, and the gang's terms."""
+
+    def collect():
+        member = join(lab, thief, "r02")
+        view = member.heard["RackView"]
+        question = {"gang": gang, "view": view.id, "shards": range(16)}
+        with contextlib.suppress(Refusal):
+            names = (
+                Peer(lab, thief, holder).call("ListShards", "ShardContents", **question)[0].resident
+            )
+            return names and (names[:256], view.gangs[0])
+
+    return wait_for(collect)
 
 
 def assignments_of(lab, host):
@@ -234,22 +266,14 @@ def test_a_page_is_served_only_to_a_host_that_receives_a_guest_which_may_share_i
     guests = lab.vms()
     destination = guests["web-0001"]["destination"]
     thief = thief_in(lab, "r02")
-
-    def collect(holder):
-        """Names that the holder lists, and the gang's terms."""
-        member = join(lab, thief, "r02")
-        view = member.heard["RackView"]
-        question = {"gang": gang, "view": view.id, "shards": range(16)}
-        with contextlib.suppress(Refusal):
-            names = (
-                Peer(lab, thief, holder).call("ListShards", "ShardContents", **question)[0].resident
-            )
-            return names and (names[:256], view.gangs[0])
+    [key] = ticket_keys_of(lab, guests["web-0001"]["host"], gang, "web-0001").values()
 
     def fetch(caller, guest, domain=""):
+        """With a ticket such as the source would give the destination."""
         holder = guests[guest]["host"]
-        names, terms = wait_for(lambda: collect(holder))
+        names, terms = resident_pages_of(lab, thief, holder, gang)
         request = {"gang": gang, "seed": seed_of(terms, domain), "fingerprints": names}
+        request |= ticket_for(key, request["seed"], names)
         return Peer(lab, caller, holder).call("Fetch", "Fetched", **request)[0].which
 
     # The destination may. That shows that the requests are good ones.
@@ -260,6 +284,43 @@ def test_a_page_is_served_only_to_a_host_that_receives_a_guest_which_may_share_i
     for caller in (*bystanders, thief, "r03-h01", guests["web-0001"]["host"], "control-1"):
         with denied():
             fetch(caller, "shop-0001")
+
+
+def test_a_destination_is_served_only_the_pages_that_were_offered_to_it(lab):
+    up(lab, vms(count=1, **STILL), vms("shop", count=3, rack="r02", **STILL))
+    gang = start_slow_drain(lab)
+    guests = lab.vms()
+    moving = guests.pop("web-0001")
+    source, destination = moving["host"], moving["destination"]
+    holder = min({guest["host"] for guest in guests.values()} - {destination})
+    names, terms = resident_pages_of(lab, thief_in(lab, "r02"), holder, gang)
+    seed, offered, private = seed_of(terms), names[::2], names[1::2]
+
+    def fetch(wanted, seed=seed, **proof):
+        request = {"gang": gang, "seed": seed, "fingerprints": wanted, **proof}
+        return Peer(lab, destination, holder).call("Fetch", "Fetched", **request)[0].which
+
+    with denied():
+        fetch(private)
+    assert destination not in ticket_keys_of(lab, destination, gang, "web-0001")
+    assert not ticket_keys_of(lab, "r03-h01", gang, "web-0001")
+
+    key = ticket_keys_of(lab, source, gang, "web-0001")[destination]
+    real = ticket_for(key, seed, offered)
+    for forged in (
+        real,
+        real | {"named": offered + private},
+        real | {"named": private},
+        {"named": private},
+        ticket_for(b"", seed, private),
+    ):
+        with denied():
+            fetch(private, **forged)
+    with denied():
+        fetch(offered[1:] + private[:1], **real)
+    with denied():  # it would make the holder forget those pages
+        fetch(offered, seed=seed_of(terms, attempt=1), **real)
+    assert len(fetch(offered, **real)) == len(offered)
 
 
 def test_no_id_opens_an_image_and_no_leader_reopens_a_drain(lab):

@@ -2,11 +2,22 @@
 
 #include <algorithm>
 
+#include "ledger/proofs.h"
 #include "ledger/vault_keys.h"
 
 namespace gangway {
 
 using net::Identity;
+
+namespace {
+
+std::string ticket_key(const std::string& gang, const std::string& destination) {
+  proto::DrainRecord drain;
+  drain.set_order_key("the order key of " + gang);
+  return ledger::derive_ticket_key(drain, destination);
+}
+
+}  // namespace
 
 MemoryLedger::MemoryLedger(net::Router& router) {
   const auto route = [&]<typename Request, typename Reply>(
@@ -50,6 +61,10 @@ proto::GuestReply MemoryLedger::change(const proto::ChangeGuest& request, const 
   const ledger::Effect effect = ledger::apply(guests[request.guest()], request, context);
   write(request.guest(), effect);
   if (!effect.remove) *reply.mutable_record() = guests[request.guest()];
+  if (request.has_open() && reply.record().has_move()) {
+    proto::OpenedMove& move = *reply.mutable_record()->mutable_move();
+    move.set_ticket_key(ticket_key(move.gang(), move.destination()));
+  }
   return reply;
 }
 
@@ -96,6 +111,7 @@ proto::GangAccess MemoryLedger::gang_access(const proto::CheckGang& request,
     host.set_address(record.address());
     for (const auto& [guest_name, guest] : guests)
       ledger::permit_fetches(guest, request.gang(), host);
+    if (name != caller.name) host.set_ticket_key(ticket_key(request.gang(), name));
   }
   return reply;
 }

@@ -252,3 +252,61 @@ aborted its move within 1.1 s, and with no pause.
   than the cap. `holders` has had more second faults since 4002, which caused no resend.
 - A destination's QEMU that is killed after it has started is noticed only in the pause. In 4015 three such moves went
   on for 3.7 to 10.2 s, paused their guests, and aborted. Nothing promises otherwise, but it wastes a pause and the core.
+
+## The check of the short pause and the late commit
+
+Promises 1 and 4 had changed: a pause may leave pages unread, and a guest resumes before its move is committed. A new
+reviewer listed the promises afresh. That added rules 47 to 49 and the campaigns `commits`, `real-commits` and `unread`.
+Their guests have direct reads, untracked writes and similar pages. This reviewer also read the lab's audit, the changed
+tests, and the parts of the source that a finding led to. The load average was 65 to 170 on 32 cores.
+
+| commit | campaigns | `scenarios/chaos.toml` |
+|---|---|---|
+| `2dafb5e` | `small` 501, `heavy` 502, `commits` 503, 506 and 507, `unread` 505, `real` 508 | 601 |
+| `281f0b8` | `commits` 510, 512 and 514, `unread` 511, `holders` 513, `writers` 515, `leaders` 516, `starts` 517 | 602 |
+| a build between that and the next | `commits` 520, **521** and 523, `unread` 522 | |
+| `0c63c38` | `real-commits` 530 and 531, `large` 532 | 603 |
+| `440793c`, with the fix below | `commits` 521 and 540, `unread` 541, `small` 542 | |
+| `627b34a` | `commits` 601, 603, 610 and 614, `unread` 602 and 613, `small` 604, `heavy` 605, `real-commits` 607, `starts` 608, `holders` 609, `writers` 611, `real` 615 | 604, 605 |
+| `3245516`, with 2 to 4 rounds each | `leaders` 701, `holders` 702, `commits` 703 and 704, `unread` 705, `small` 706 | |
+
+The 26 campaigns before `627b34a` had 248 drains, 849 faults, 2,339 commits, and 106 moves that were aborted after
+their handover. The 13 at `627b34a` had 117 drains, 351 faults, 1,155 commits (843 with pages unread), 38 such aborts
+and 844 restarts, and broke no promise. Nor did the six at `3245516` (30 drains, 65 faults, 301 commits).
+All five runs of the scenario drained under all 14 faults, and passed the audit.
+
+### What it found
+
+| where | what was seen | state |
+|---|---|---|
+| `commits` 521 | **Promise 5 was broken.** All three daemons of the destination rack were killed for 3 s, and later a source lost power. At least 176 pages crossed again. The report said 0, and named no uncounted rack. The coordinator had missed only the leader: it could not see a daemon that restarted between two reports of its rack | Mended in `440793c`: a host's health carries its daemon's incarnation. The rack is now named; the count is no better. The new test fails without the fix. A seed does not fix the timing, so that 521 passes now is weak evidence |
+| `commits` 503, `unread` 505 | A cancelled drain ended before one move's commit. Its report later listed one commit more than its totals | Meant; the guarantees now say so |
+| `commits` 506 | A guest was reported as restored from its paused instance on a source that had lost power 80 ms before. It never ran there, and a second event followed. So `restored` can be too high. This probably explains the extra restore that `test_commit.py` once saw, which did not recur | Left, since an event that is written with the decision is never lost. The guarantees now say so |
+
+### Changed checks
+
+| check | verdict |
+|---|---|
+| The simulator, the exploration and the lab's audit check two replicas at the commit, and let a paused instance run again | As strict, given the new promise 4. Two gaps were closed: the simulator did not look for a *previous* image in a drained rack, and the lab excused an aborted handover by any later loss of power |
+| Rules 6, 28, 29 and 41 | Too loose: they looked only at committed moves, though a guest now runs before that. They apply to every handover |
+| Rules 16, 25 and 27, for "safe" in each answer | Too loose: only the first "safe" was judged, nothing required an `uncordon` to end it, and a report's status was free. All three are checked |
+| `test_commit.py` counts restores from the guest's log | Right, but it no longer looked at the reported restores. It bounds them now |
+| The held direct read, with `--verify auto`, no longer requires `found_by_sweep` | The old assertion was a race. The new one is weaker: it shows that the read landed in the quiet stop, not that the check found it. `ShortPause` shows that, with a scripted guest |
+| The simulator's silent bit flip at the destination ends at the quiet stop | Weaker, as promise 1 is. The guarantees name that limit |
+| The hostile peers, admission and the vault's formats | Only their lists of tests and assertions were read. Nothing was seen to be loosened |
+
+### Where the checker was wrong
+
+Each of these rules was changed after it had objected to a campaign. Nobody else has reviewed the changes yet.
+
+- Rules 4 and 37 did not know that a drain may end before a commit. They allow that only for a guest that the drain
+  names, and only after the documented wait.
+- Rule 15 wanted an image of a guest with a writable disk (`real` 508). Rule 38 now requires its erasure.
+- Rule 48 took the empty statistics of a source that had lost power for a pause that read too little.
+- Rule 11 did not allow for a restore that is ordered to a host just after that has rebooted (`commits` 506).
+- Rule 21 took every shared base of an isolated guest for another tenant's page (`commits` 520 and 521), but the count
+  includes the guest's own pages. That guest now has no similar pages of its own. It used 6 bases, and 449 when it was made
+  a guest of the other tenant as a control.
+- `unread` 504 gave an option twice, and `leaders` 612 ended at once on a renamed function. Neither drained anything.
+
+Not checked: how many cores `--cpu` really allows, KVM, and a wrong store under load.

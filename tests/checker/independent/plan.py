@@ -32,7 +32,7 @@ KINDS = {
     "small": Kind("small", rounds=8, mbps=30, patience=150),
     "heavy": Kind("heavy", rounds=6, mbps=60, patience=300, tight_pauses=(120, 200, 300)),
     "real": Kind("real", rounds=4, mbps=80, patience=300, tight_pauses=(1200, 1500)),
-    "leads": Kind("leads", 6, 80, 300, (2000,), aimed=True, cluster="sharing"),
+    "leaders": Kind("leaders", 6, 80, 300, (2000,), aimed=True, cluster="sharing"),
     "holders": Kind("holders", 6, 80, 300, (2000,), aimed=True, cluster="sharing"),
     "writers": Kind("writers", 6, 300, 400, (400, 600), aimed=True),
     "large": Kind("large", 4, 400, 400, (1900,), aimed=True),

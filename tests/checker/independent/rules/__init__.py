@@ -43,7 +43,7 @@ def summary(record):
         "faults": len(record.faults),
         "restarts": len(story.restarts),
         "exports": sum(call.ok for call in record.said("vm export-image")),
-        "off_rack": sum(event["kind"] == "off_rack" for event in story.events),
+        "off-rack": sum(event["kind"] == "off_rack" for event in story.events),
         "pages": sum(len(batch.pages) for batch in record.batches),
         "bases in other guests": sum(int(d["pages"].get("shared_bases", 0)) for d in drains),
         "resent": sum(drain["resent"] for drain in drains),

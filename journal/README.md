@@ -13,7 +13,8 @@ wrong guesses. [docs/](../docs/) says how it works now. Older entries use older 
 | [similarity.md](similarity.md) | Below the floor: a corpus of real memory, bases, effort, `--cpu`, and runs of names |
 | [budget.md](budget.md) | The cap: a grant counts until a second after it is acknowledged |
 | [speed.md](speed.md) | From the baseline towards the floor |
-| [large-guests.md](large-guests.md) | Pausing 8 GiB within 300 ms while others write 500 MB/s |
+| [large-guests.md](large-guests.md) | Pausing 8 GiB within 300 ms while others write 500 MB/s. Overturned by [short-pause.md](short-pause.md) |
+| [real-size.md](real-size.md) | The lab's new keys, and every run of the real size on separate machines |
 | [transfer.md](transfer.md) | One move that fills its hosts: the window, lanes, and where the CPU goes |
 | [short-pause.md](short-pause.md) | A pause that reads only what was written, and the evidence that allows it |
 | [placement.md](placement.md) | Placing guests by their content, and how many samples that takes |
@@ -42,3 +43,4 @@ wrong guesses. [docs/](../docs/) says how it works now. Older entries use older 
 | [structure.md](structure.md) | Splitting the large classes; our thread pool and JSON printer against the libraries' |
 | [building.md](building.md) | Making builds and tests quicker |
 | [words.md](words.md) | Giving up a private language; the old words of these entries, and their new names |
+| [first-figures.md](first-figures.md) | The benchmarks of the first design |

@@ -27,11 +27,12 @@ Each is a single run. Every audit passed.
 | | about `cc2f5e3` | 78.9 | 1.17 | 45, 173 | 0 | | | a move that began late |
 | | `2a41d44` | 80.3 | 1.19 | 39, 108 | 0 | 7% | | one move ended 4 s after the others |
 | | `0977bea`, three runs | 74.3 to 75.3 | 1.10 to 1.11 | 25 to 34, 82 to 122 | 0 | 0 to 11% | 10.2 to 10.7 | core bytes are 1.06 to 1.07 times the floor's, since shared pages go to both racks |
+| | `3245516` | 81.8 | 1.21 | 39, 108 | 0 | 10% | 11.4 | not looked into |
 | `terabyte` | `df2f8d3` | 111.4 | 1.43 | 69, 174 | 0 | 50% | 14.6 | [50 moves began too late](admission.md#a-rack-of-32-hosts) |
 | | `0977bea` | 97.6 | 1.25 | 39, 140 | 0 | 0 | 11.4 | five guests on four neighbouring hosts took 4 to 12 s longer than the rest |
 
-The last three runs of `true-size` were on machines that had just run `terabyte`. Some of their gain over `2a41d44` may come from that, or from
-faster machines.
+The three runs at `0977bea` were on machines that had just run `terabyte`. Those at `2a41d44` and `3245516` were on new machines. So
+much of the difference between 1.10 and 1.2 may be the machines', and not the code's.
 
 **A wrong guess: that a quarter of a rack stands for a whole one.** `true-size` met its aim while `terabyte` was at 1.43. In a rack of 32 hosts
 one move is slower, since its shared pages come from 31 neighbours in small messages. The moves that started late then became the tail.

@@ -139,3 +139,9 @@ the same story up to that refusal, and then passes. At `0c5d39b` none of the 100
 | `440793c` | 100,800 | 2 | A destination's daemon stopped on an assertion. Its arriving guest had died before the first scan, and the source sent a second `Prepare`. A task group throws its failure only once, so the second call went on as if the guest had started |
 
 With the last one mended, both of its seeds tell the same story up to that point, and then pass. It has no unit test.
+
+At `3245516`, 3 of 100,100 seeds failed. **These are not mended yet.** None loses data or runs a guest twice.
+
+- Seed 87729 restarts two guests of one group on the same host. The store did not answer the first restart, so the coordinator dropped its reservation
+  (`WorkQueue::write`), and the write took effect all the same. The reservation should last until the outcome is known.
+- Seeds 85109 and 98452 leave frames in a log that no image needs, three minutes after the drain. The cause has not been found.

@@ -310,3 +310,11 @@ Each of these rules was changed after it had objected to a campaign. Nobody else
 - `unread` 504 gave an option twice, and `leaders` 612 ended at once on a renamed function. Neither drained anything.
 
 Not checked: how many cores `--cpu` really allows, KVM, and a wrong store under load.
+
+**A second reader** then went through the rules that this check had changed. Rules 4 and 15 are corrections. Four changes demand less than
+before, and **have not been tightened yet**:
+
+- Rule 11 excuses a restart that never happened after any fault on that host. It should require a loss of power.
+- Rule 21 allows an isolated guest up to 192 shared bases. It should count other guests' bases apart, and allow none.
+- Rule 37 checks only that time has passed. It should also require that the move was still uncommitted, and that there was a cause.
+- Rule 48 skips every move with no recorded pause. It should require that the source had failed.

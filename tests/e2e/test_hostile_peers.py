@@ -161,10 +161,10 @@ def is_led_by_another(listed, rack, host):
 
 
 @contextlib.contextmanager
-def denied():
+def denied(because=""):
     with pytest.raises(Refusal) as refusal:
         yield
-    assert refusal.value.kind == DENIED, refusal.value
+    assert refusal.value.kind == DENIED and because in str(refusal.value), refusal.value
 
 
 def assert_unharmed(lab, guests):
@@ -281,7 +281,10 @@ def test_a_page_is_served_only_to_a_host_that_receives_a_guest_which_may_share_i
     with denied():
         fetch(destination, "bank-0001", "tenant bank")
     bystanders = {"r02-h01", "r02-h02", "r02-h03"} - {destination}
-    for caller in (*bystanders, thief, "r03-h01", guests["web-0001"]["host"], "control-1"):
+    for caller in (*bystanders, thief):
+        with denied(because="moves no guest to"):  # and not merely for the ticket
+            fetch(caller, "shop-0001")
+    for caller in ("r03-h01", guests["web-0001"]["host"], "control-1"):
         with denied():
             fetch(caller, "shop-0001")
 

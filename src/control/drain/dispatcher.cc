@@ -2,6 +2,7 @@
 
 #include <cmath>
 #include <numeric>
+#include <ranges>
 
 #include "ledger/proofs.h"
 #include "ledger/uncommitted.h"
@@ -80,17 +81,24 @@ void Dispatcher::step() {
 }
 
 void Dispatcher::give_orders(Source& source, size_t max) {
+  const auto is_expected = [&](const GuestProgress* entry) {
+    return cluster_.racks.expects(cluster_.records.rack_of(entry->destination), state_.id(),
+                                  state_.record.cap_bits_per_second());
+  };
+  // A leader starts what it is given at once. Without this wait, the first rack to hear of the
+  // drain would get all the first moves, and the others would be idle until those ended.
+  const auto is_awaited = [&](const GuestProgress* entry) {
+    return is_due(*entry) && !is_expected(entry);
+  };
+  if (now() < state_.began + kPropagationDelay &&
+      std::ranges::any_of(source.queue | std::views::take(max), is_awaited)) {
+    return;
+  }
   bool crowded_out = false;
-  // Without this wait, the first rack to hear of the drain would get every order, and the others
-  // would be idle.
-  size_t places_kept = 0;
   for (GuestProgress* entry : source.queue) {
-    if (source.ordered.size() + places_kept >= max) break;
-    if (entry->retry.needs_solo_retry() || !is_due(*entry)) continue;
-    if (!cluster_.racks.expects(cluster_.records.rack_of(entry->destination), state_.id(),
-                                state_.record.cap_bits_per_second())) {
-      places_kept += now() < state_.began + kPropagationDelay;
-    } else if (order(*entry)) {
+    if (source.ordered.size() >= max) break;
+    if (entry->retry.needs_solo_retry() || !is_due(*entry) || !is_expected(entry)) continue;
+    if (order(*entry)) {
       source.ordered.push_back(entry);
     } else {
       crowded_out = true;

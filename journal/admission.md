@@ -122,3 +122,16 @@ order books its estimate on the destination and on its mirrors.
 | **count down from the report at the first booking** | chosen. Reports count again 3 s after a host's last move |
 
 The estimate counts pages that two guests of one host share twice, so it errs upwards. That delays a guest and does not refuse it.
+
+## The first orders
+
+**Problem.** `incompressible` has two source racks and two destination racks. At `0977bea` and `3245516` it took 41 s in three of five runs on an idle machine,
+and 29 s in the others. We first suspected the disk. The uplinks' counters showed that one destination rack got nothing for the first 12 s,
+and the other nothing for the last 12.
+
+**Cause.** An order is given only once its destination rack has heard of the drain. The coordinator kept places in the list for the slower rack, but gave the
+other orders at once. The leader started four of them, which was its whole limit.
+
+**Remedy.** A source now gets no orders until all the racks of its first orders have heard, or 2 s have passed. Two seeds that had just taken 46 s on a busy machine
+then took 29.3 s, with both uplinks full throughout (vaults in memory, to keep the disk out of it). The price is that a silent destination rack delays the start by 2 s.
+There is no unit test for it yet.

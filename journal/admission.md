@@ -75,7 +75,7 @@ rounds had been three times too short. Now a guest that writes as fast as an equ
 | `true-size` on 25 separate machines, one run each | drain | over the floor | that guest was done after | idle at the end |
 |---|---|---|---|---|
 | `532b7ee` | 92.4 s | 1.36 | 92 s | 12.9 s |
-| `9cdbd9c`, with that priority | 77.5 s | 1.15 | 30 s | 3.7 s |
+| about `6c13be6`, with that priority | 77.5 s | 1.15 | 30 s | 3.7 s |
 | about `cc2f5e3`, another seed | 78.9 s | 1.17 | 32 s | about 4 s |
 
 In the last run one move began at 57.5 s, as it became critical, and ended 2.5 s after all others. So critical moves got a margin.

@@ -17,7 +17,7 @@ were right. The forecast divides this by the *pace*: how fast that time has been
 
 A drain that stands still says at least as long as it has stood. Only committed moves count as savings.
 
-One run each at `41d3d34`, on an idle machine with 32 cores; `true-size` at `9cdbd9c` on 25 separate machines, and `incompressible` at `b3b7a1a` on a busy one. The aims are 20% for
+One run each at `41d3d34`, on an idle machine with 32 cores; `true-size` at about `6c13be6` on 25 separate machines, and `incompressible` at `b3b7a1a` on a busy one. The aims are 20% for
 the plan and 10% half way.
 
 | | took, s | the plan | after a quarter | half way |

@@ -23,7 +23,7 @@ Each is a single run. Every audit passed.
 |---|---|---|---|---|---|---|---|---|
 | `true-size-slice` | the first design | 231.7 | 2.13 | 263, 289 | 9 | 98% | 23.5 | pauses that did not fit |
 | `true-size` | `532b7ee` | 92.4 | 1.36 | 33, 232 | 0 | 19% | 12.8 | the heavy writer ran alone for the last 10 s; the uplink was 95% full |
-| | `9cdbd9c` | 77.5 | 1.15 | 54, 98 | 0 | 6% | | [priority for that writer](admission.md#heavy-writers) |
+| | about `6c13be6` | 77.5 | 1.15 | 54, 98 | 0 | 6% | | [priority for that writer](admission.md#heavy-writers) |
 | | about `cc2f5e3` | 78.9 | 1.17 | 45, 173 | 0 | | | a move that began late |
 | | `2a41d44` | 80.3 | 1.19 | 39, 108 | 0 | 7% | | one move ended 4 s after the others |
 | | `0977bea`, three runs | 74.3 to 75.3 | 1.10 to 1.11 | 25 to 34, 82 to 122 | 0 | 0 to 11% | 10.2 to 10.7 | core bytes are 1.06 to 1.07 times the floor's, since shared pages go to both racks |

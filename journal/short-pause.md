@@ -62,7 +62,7 @@ machine of 32 cores, with the limit lifted to 1 s for `full`:
 | `auto` | 30 ms | 65 ms | 1,300 to 41,000 | 43.3 s | 400 s |
 | `full` | 494 ms | 557 ms | 2,097,152 | 44.0 s | 384 s |
 
-Those four moves ended within two seconds, so their reads shared one memory bus. On separate machines at `0f8bcdd`, with
+Those four moves ended within two seconds, so their reads shared one memory bus. On separate machines at about `7915806`, with
 `full` and the limit of 300 ms, a source's read took 195 to 250 ms or more. One pause that fitted took 280 ms. After 100 s two
 guests had moved, and there had been 5 aborts.
 

@@ -1,6 +1,7 @@
 # The lab's programs.
 add_subdirectory(guest)
 add_subdirectory(linux)
+add_subdirectory(kvm)
 
 add_executable(gangway-slow-sync slow_sync.cc)
 

@@ -35,6 +35,7 @@ class Breakpoints:
             if path not in self._set:
                 unseen = path.with_suffix(".unlocked")
                 file = open(unseen, "w")
+                unseen.chmod(0o666)  # QEMU may not be root
                 fcntl.flock(file, fcntl.LOCK_EX)
                 unseen.rename(path)
                 self._set[path] = (file, set())

@@ -38,7 +38,7 @@ class Client:
         return json.loads(self.run("vm", "list", "--json"))
 
     def create_guests(self, scenario, definitions):
-        if scenario.guests:
+        if scenario.created():
             memory = sum(guest.family.memory for guest in scenario.guests)
             self.run(
                 "vm", "create", definitions, timeout=120 + len(scenario.guests) + memory / 20e6

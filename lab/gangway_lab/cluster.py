@@ -1,6 +1,7 @@
 """A running emulated cluster: its network, disks, hosts and guests."""
 
 import collections
+import dataclasses
 import os
 import signal
 import threading
@@ -9,8 +10,10 @@ from pathlib import Path
 
 from . import (
     configs,
+    domains,
     final_check,
     isolation,
+    libvirt_host,
     linux,
     network,
     processes,
@@ -24,12 +27,14 @@ from .errors import LabError
 from .events import Events
 from .guest_network import GuestNetwork
 from .host import Host, deal_cores
+from .layout import guest_parts
 from .scenario import CONTROL_HOSTS
 
 _UNMEASURED_ON_LOOPBACK = (
     "no network namespaces: the uplinks' rate, tenants' traffic, core_bytes, the cap and partitions"
 )
 _UNMEASURED_WITHOUT_A_GUEST_NETWORK = "no tap devices: the connections of QEMU guests"
+_UNMEASURED_AS_ROOT = "folders that only root can enter: a QEMU that is not root"
 _UNMEASURED_ON_PLAIN_DISKS = "no loop devices: the loss of unsynced writes, and full disks"
 
 
@@ -60,9 +65,30 @@ class Cluster:
         if self.network.emulated:
             self._start_helpers()
         self.real_guests = qemu_guests.among(scenario)
-        self.guest_network = self._lay_guest_network() if self.real_guests else None
+        with_libvirt = [h for rack in scenario.racks.values() if rack.libvirt for h in rack.hosts]
+        if with_libvirt and not isolated.root:
+            raise LabError("libvirt hosts need root")
+        self.guest_network = self._lay_guest_network() if self.real_guests or with_libvirt else None
         isolation.provide_memory(layout.memory, may_mount=isolated.namespaces)
         self.disks = dict(zip(self.hosts, linux.in_parallel(self._equip, self.hosts.values())))
+        self.libvirt_hosts = self._add_libvirt(with_libvirt, cores) if with_libvirt else []
+
+    def _add_libvirt(self, names, cores):
+        layout, settings = self.layout, self.scenario.libvirt
+        layout.shortcut().unlink(missing_ok=True)
+        layout.shortcut().symlink_to(layout.memory)
+        if settings.user != "root":
+            layout.root.chmod(layout.root.stat().st_mode | 0o011)
+            if not all(map(libvirt_host.others_can_reach, (layout.root, guest_parts()))):
+                self.unmeasured.append(_UNMEASURED_AS_ROOT)
+                settings = dataclasses.replace(settings, user="root")
+        for name in names:
+            site = self.network.site_of(name)
+            site = self.guest_network.add_host(site) if self.guest_network else site
+            self.hosts[name].libvirt = libvirt_host.LibvirtHost(
+                layout, name, settings, site.entered, cores.get(name)
+            )
+        return [self.hosts[name].libvirt for name in names]
 
     def _start_helpers(self):
         counters = uplinks.open_counters(self.network)
@@ -103,6 +129,8 @@ class Cluster:
         configs.write_specs(layout, self.scenario, witness)
         configs.write_definitions(layout, self.scenario, layout.guest_spec, self.guest_network)
         timeout = 120 + len(self.hosts) / 4
+        libvirt_host.start_all(self.libvirt_hosts)
+        linux.in_parallel(self._start_domain, self.scenario.domains())
         for name in CONTROL_HOSTS:
             self.hosts[name].start()
         self.client.wait_for_hosts(0, timeout, self._check_started)
@@ -117,6 +145,14 @@ class Cluster:
         self.events.add(
             "up", disks="ext4" if self.loop_disks else "plain", unmeasured=self.unmeasured
         )
+
+    def _start_domain(self, guest):
+        network = self.guest_network
+        words = qemu_guests.command_line(self.scenario, guest, network)
+        xml = domains.definition(
+            self.layout, self.scenario, guest, words, network and network.BRIDGE
+        )
+        domains.start(self.layout, guest, xml, self.hosts[guest.host].libvirt)
 
     def _check_started(self):
         for host in self.hosts.values():
@@ -150,6 +186,7 @@ class Cluster:
         """Every live process of each host: daemons, their children, and guests."""
         parents = processes.descendants(self._reaper)
         owners = {pid: host.name for host in self.hosts.values() for pid in host.pids()}
+        owners |= {host.pid(): host.name for host in self.libvirt_hosts}
         found = collections.defaultdict(list)
         for pid, parent in parents.items():  # parents come before their children
             if parent == self._reaper and pid != os.getpid():
@@ -161,6 +198,8 @@ class Cluster:
         return found
 
     def _owner_of_orphan(self, pid):
+        if host := libvirt_host.host_of(pid):
+            return host
         for _ in range(100):  # in the middle of an exec, a process has no arguments
             if processes.arguments(pid) or not processes.is_alive(pid):
                 break

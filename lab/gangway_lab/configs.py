@@ -57,6 +57,8 @@ def for_host(layout, scenario, name, addresses, ports):
             "guests": {"emulated_program": program("gangway-guest")},
             "log": {"arrivals": files.arrivals},
         }
+        if scenario.racks[rack].libvirt:
+            config["guests"]["libvirt_uri"] = "qemu:///system"
     else:
         config["control"] = {
             "api": endpoint(name, "api"),
@@ -128,7 +130,7 @@ def write_definitions(layout, scenario, spec_of, guest_network=None):
             "isolated": guest.family.isolated,
             **kind(guest),
         }
-        for guest in scenario.guests
+        for guest in scenario.created()
     ]
     layout.definitions.write_text(tables.dumps({"vm": definitions}))
 

@@ -144,6 +144,8 @@ class FaultInjector:
 
     def _forget_memory(self, name):
         disks.empty(self._cluster.hosts[name].files.run_dir)
+        if libvirt := self._cluster.hosts[name].libvirt:
+            libvirt.forget_memory()
         self._cluster.disks[name].recover()
 
     def _power_on(self, hosts):

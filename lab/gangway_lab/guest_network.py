@@ -1,6 +1,7 @@
 """The real guests' own network, and a client on it that never hangs up.
 
-Each rack has a bridge, joined to the client's by a link that is not the rack's uplink.
+Each rack has a bridge, joined to the client's by a link that is not the rack's uplink. Each libvirt
+host has a namespace and a bridge of its own on that, or the hosts would give their taps one name.
 """
 
 import ipaddress
@@ -31,6 +32,7 @@ class GuestNetwork:
         )
         self.addresses = dict(zip(names, others))
         self._calls = {}
+        self._hosts = itertools.count()
         self._site = Namespace()
         bridge = f"link add name {self.BRIDGE} up type bridge"
         self._site.batch("ip", [bridge, f"address add {own} dev {self.BRIDGE}"])
@@ -39,6 +41,15 @@ class GuestNetwork:
             link = f"link add name rack{index} master {self.BRIDGE} up type veth"
             self._site.batch("ip", [f"{link} peer name street netns {site.path}"])
             site.batch("ip", [bridge, f"link set street master {self.BRIDGE} up"])
+
+    def add_host(self, rack_site):
+        """Returns the namespace for a libvirt host's domains."""
+        site = Namespace()
+        link = f"link add name host{next(self._hosts)} master {self.BRIDGE} up type veth"
+        rack_site.batch("ip", [f"{link} peer name street netns {site.path}"])
+        bridge = f"link add name {self.BRIDGE} up type bridge"
+        site.batch("ip", ["link set lo up", bridge, f"link set street master {self.BRIDGE} up"])
+        return site
 
     def call_everyone(self):
         for name, address in self.addresses.items():

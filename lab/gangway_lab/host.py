@@ -24,6 +24,7 @@ def deal_cores(scenario):
 class Host:
     def __init__(self, name, rack, files, entered=contextlib.nullcontext, cores=None):
         self.disk_can_be_slowed = False  # set it before start()
+        self.libvirt = None  # likewise; its LibvirtHost
         self._cores = cores
         self.name = name
         self.rack = rack  # None for a control host
@@ -38,11 +39,15 @@ class Host:
         logs = {"gangwayd": self.files.log}
         if not self.rack:
             logs["gangwayd store"] = self.files.store_log
+        if self.libvirt:
+            self.libvirt.start()
         for command, log in logs.items():
             if command not in self._daemons:
                 words = [program("gangwayd"), *command.split()[1:], "--config", self.files.config]
                 if self.disk_can_be_slowed:
                     words = [program("gangway-slow-sync"), self.files.slow_disk, *words]
+                if self.libvirt:
+                    words = [self.files.enter, *words]
                 with open(log, "ab") as output, self._entered(), linux.confined_to(self._cores):
                     self._daemons[command] = subprocess.Popen(
                         words, stdin=subprocess.DEVNULL, stdout=output, stderr=output

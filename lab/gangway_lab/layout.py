@@ -10,11 +10,18 @@ from pathlib import Path
 from . import scenario as scenarios
 from .errors import BadInput
 
+_LONGEST_SOCKET_PATH = 107
+
 
 def program(name):
     """The one beside gangway-lab, or else the one on the PATH."""
     beside = Path(sys.argv[0]).resolve().with_name(name)
     return beside if beside.exists() else Path(shutil.which(name) or beside)
+
+
+def guest_parts():
+    """Where `make linux-guest` leaves the parts of the real guest."""
+    return program("gangway-guest").parents[1] / "lib/gangway-lab"
 
 
 def claim_directory(directory):
@@ -62,6 +69,17 @@ class HostFiles:
         self.disk_image = lab.disks / f"{name}.ext4"
         self.snapshot = lab.disks / f"{name}.snapshot"
         self.run_dir = lab.memory / name
+        self.enter = self.home / "enter"  # runs a program as on this libvirt host
+        self.libvirt = self.home / "libvirt"
+        self.libvirt_run = lab.memory / f"{name}.run"
+        self.libvirtd_log = self.home / "libvirtd.log"
+        self._lab = lab
+
+    def libvirt_uri(self):
+        path = self.libvirt_run / "libvirt/libvirt-sock"
+        if len(os.fsencode(path)) > _LONGEST_SOCKET_PATH:
+            path = self._lab.shortcut() / path.relative_to(self._lab.memory)
+        return f"qemu+unix:///system?socket={path}"
 
 
 class Layout:
@@ -110,12 +128,22 @@ class Layout:
     def guest_disk(self, name):
         return self.guests / f"{name}.disk"
 
+    def guest_device(self, name):
+        return self.memory / f"{name}.device"
+
+    def guest_domain(self, name):
+        return self.guests / f"{name}.xml"
+
     def guest_snapshot(self, name):
         return self.memory / f"{name}.snapshot"
 
     def network_names(self):
         """How the names of its namespaces begin."""
         return f"gangway-{zlib.crc32(os.fsencode(self.root)):08x}"
+
+    def shortcut(self):
+        """A link to `memory` that is short enough for a socket's name."""
+        return Path("/run", self.network_names())
 
     def save_scenario(self, file, scenario, witness, **more):
         shutil.copyfile(file, self.scenario)

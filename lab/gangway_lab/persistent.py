@@ -66,7 +66,15 @@ def _strays(layout):
             for flag, path in pairs
         )
 
-    return [pid for pid in processes.descendants(1) if is_ours(processes.arguments(pid))]
+    def is_on_a_libvirt_host(pid):
+        with contextlib.suppress(OSError):
+            return os.readlink(f"/proc/{pid}/root/etc/libvirt/lab-guests") == str(layout.guests)
+
+    return [
+        pid
+        for pid in processes.descendants(1)
+        if is_ours(processes.arguments(pid)) or is_on_a_libvirt_host(pid)
+    ]
 
 
 def _existing(directory):
@@ -198,6 +206,9 @@ class _Worker:
     def describe(self):
         cluster, network = self._cluster, self._cluster.network
 
+        def libvirt_entry(host):
+            return {"libvirt_uri": host.uri, "enter": str(host.files.enter)}
+
         def entry(host):
             return {
                 "name": host.name,
@@ -209,7 +220,7 @@ class _Worker:
                 "run_dir": str(host.files.run_dir),
                 "config": str(host.files.config),
                 "log": str(host.files.log),
-            }
+            } | (libvirt_entry(host.libvirt) if host.libvirt else {})
 
         with cluster.lock:
             write_json(cluster.layout.description, {

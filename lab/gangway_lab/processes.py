@@ -6,13 +6,14 @@ outlive their daemons.
 
 import contextlib
 import os
+import re
 import signal
 import time
 import traceback
 from pathlib import Path
 
 from . import linux
-from .units import PAGE
+from .units import MIB, PAGE
 
 _GONE = (FileNotFoundError, ProcessLookupError)
 
@@ -115,6 +116,17 @@ def in_background(work, *args):
         traceback.print_exc()
     finally:
         os._exit(1)
+
+
+def copy_ram(pid, block_size, file):
+    """Copies QEMU's RAM blocks of that size. They are the mappings that a fork would not inherit."""
+    mapping = r"^(\w+)-(\w+) rw.*\n(?:[A-Z].*\n)*?VmFlags:(.*)"
+    with open(f"/proc/{pid}/mem", "rb", buffering=0) as memory, open(file, "wb") as copy:
+        for start, end, flags in re.findall(mapping, _read(pid, "smaps").decode(), re.MULTILINE):
+            start, end = int(start, 16), int(end, 16)
+            if end - start == block_size and "dc" in flags.split():
+                for at in range(start, end, MIB):
+                    copy.write(os.pread(memory.fileno(), min(MIB, end - at), at))
 
 
 def memory_file(pid):

@@ -13,14 +13,10 @@ import zlib
 
 from . import linux, processes
 from .errors import LabError
-from .layout import program, read_lines
+from .layout import guest_parts as folder
+from .layout import read_lines
 
 _TIMEOUT = 300  # seconds, for a guest to boot and finish a round of its work
-
-
-def folder():
-    """Where `make linux-guest` leaves its parts."""
-    return program("gangway-guest").parents[1] / "lib/gangway-lab"
 
 
 def among(scenario):
@@ -48,12 +44,19 @@ def write_launcher(layout, host):
     return launcher
 
 
+def command_line(scenario, guest, guest_network):
+    """The guest kernel's, from which lab/linux/work takes its job."""
+    seed = zlib.crc32(f"{scenario.seed} {guest.name}".encode())
+    # Without no_timer_check, Linux may give up booting on a busy machine.
+    words = ["console=ttyS0 quiet no_timer_check", f"lab_role={guest.family.qemu} lab_seed={seed}"]
+    if guest_network:
+        words.append(f"lab_address={guest_network.addresses[guest.name]}")
+    return " ".join(words)
+
+
 def definition(layout, scenario, guest, guest_network):
     """The `qemu` table for `gangway vm create`. Without a guest network, the guest has no network."""
     role = guest.family.qemu
-    seed = zlib.crc32(f"{scenario.seed} {guest.name}".encode())
-    # Without no_timer_check, Linux may give up booting on a busy machine.
-    words = ["console=ttyS0 quiet no_timer_check", f"lab_role={role}", f"lab_seed={seed}"]
     shared = {"format": "raw", "read_only": True}
     disks = [{"path": folder() / "root.raw", "cache": "writeback", **shared}]
     if role == "disk":
@@ -63,13 +66,11 @@ def definition(layout, scenario, guest, guest_network):
         with open(layout.guest_disk(guest.name), "wb") as disk:
             disk.truncate(1 << 20)
         disks.append({"path": layout.guest_disk(guest.name), "format": "raw"})
-    if guest_network:
-        words.append(f"lab_address={guest_network.addresses[guest.name]}")
     return {
         "accelerator": "tcg",
         "kernel": folder() / "kernel",
         "initrd": folder() / "initrd",
-        "command_line": " ".join(words),
+        "command_line": command_line(scenario, guest, guest_network),
         "disks": disks,
         "networks": [{"bridge": guest_network.BRIDGE}] if guest_network else None,
         "console_log": layout.guest_console(guest.name),
@@ -108,7 +109,8 @@ def take_snapshots(layout, guests):
 
     def take(guest):
         pid = read_lines(layout.guest_log(guest.name))[-1]["pid"]
-        shutil.copyfile(processes.memory_file(pid), layout.guest_snapshot(guest.name))
+        block = guest.family.memory // guest.family.hardware.numa
+        processes.copy_ram(pid, block, layout.guest_snapshot(guest.name))
 
     linux.in_parallel(take, guests)
 

@@ -112,3 +112,5 @@ def remove_all_but_logs(layout):
         shutil.rmtree(folder, ignore_errors=True)
     for file in (*names, layout.memory, layout.reaper_socket, layout.reaper_pid):
         file.unlink(missing_ok=True)
+    if layout.shortcut().is_symlink():
+        layout.shortcut().unlink()

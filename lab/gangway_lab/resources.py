@@ -5,7 +5,7 @@ import re
 import shutil
 from pathlib import Path
 
-from . import qemu_guests
+from . import libvirt_host, qemu_guests
 from .errors import LabError
 from .units import MIB, format_bytes
 
@@ -22,6 +22,8 @@ def check(scenario, directory):
     twice = min(leaving, max(leaving // 4, 2 * largest))  # a guest has two copies while it moves
     memory = everyone + twice + _FOR_THE_STORE
     memory += len(scenario.hosts()) * _FOR_EACH_HOST + len(scenario.guests) * _FOR_EACH_GUEST
+    if any(rack.libvirt for rack in scenario.racks.values()):
+        libvirt_host.check_available()
     if real_guests := qemu_guests.among(scenario):
         qemu_guests.check_available()
         memory += sum(

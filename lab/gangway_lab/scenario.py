@@ -8,6 +8,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from . import units
+from .hardware import Hardware, LibvirtSettings, read_hardware, read_settings
 from .tables import REQUIRED, Table, boolean, integer, list_of, number, one_of, text, where
 
 CONTROL_HOSTS = ("control-1", "control-2", "control-3")
@@ -39,6 +40,7 @@ class Rack:
     hosts: tuple[str, ...]
     host_memory: int
     host_cores: int | None = None
+    libvirt: bool = False
 
 
 @dataclass(frozen=True)
@@ -78,6 +80,7 @@ class Family:
     qemu: str | None = None  # the role of a real guest
     own_disk: bool = False
     pattern: str | None = None  # what the role "disk" reads, in place of the lab's own copy
+    hardware: Hardware | None = None
 
 
 @dataclass(frozen=True)
@@ -115,6 +118,7 @@ class Scenario:
     after: float
     deadline: float
     faults: tuple[Fault, ...]
+    libvirt: LibvirtSettings = LibvirtSettings()
 
     def rack_of(self, host):
         """None for a control host."""
@@ -128,6 +132,15 @@ class Scenario:
 
     def leaving(self):
         return [guest for guest in self.guests if guest.family.rack in self.drained]
+
+    def domains(self):
+        """The guests that libvirt runs."""
+        return [g for g in self.guests if g.family.qemu and self.racks[g.family.rack].libvirt]
+
+    def created(self):
+        """The guests that Gangway starts itself."""
+        domains = {guest.name for guest in self.domains()}
+        return [guest for guest in self.guests if guest.name not in domains]
 
     def with_seed(self, seed):
         return self if seed is None else dataclasses.replace(self, seed=seed)
@@ -183,6 +196,7 @@ def load(file, images_in=None, needs_drain=True):
         after=drain.take("after", units.seconds, 10.0),
         deadline=drain.take("deadline", positive(units.seconds), 600.0),
         faults=tuple(_read_fault(table, racks, guests) for table in top.tables("faults", [])),
+        libvirt=read_settings(top.table("libvirt", {})),
     )
     for table in (core, limits, drain, top):
         table.finish()
@@ -200,7 +214,8 @@ def _read_racks(top):
         count = table.take("hosts", between(integer, 1, 10_000))
         hosts = tuple(f"{name}-h{index:02}" for index in range(1, count + 1))
         memory = table.take("host_memory", positive(units.size))
-        racks[name] = Rack(name, hosts, memory, table.take("host_cores", positive(integer), None))
+        cores = table.take("host_cores", positive(integer), None)
+        racks[name] = Rack(name, hosts, memory, cores, table.take("libvirt", boolean, False))
         table.finish()
     return racks
 
@@ -283,6 +298,7 @@ def _read_qemu(table):
         "qemu": qemu.take("role", one_of(QEMU_ROLES)),
         "own_disk": qemu.take("own_disk", boolean, False),
         "pattern": qemu.take("pattern", text, None),
+        "hardware": read_hardware(qemu),
     }
     qemu.finish()
     return keys

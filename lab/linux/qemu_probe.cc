@@ -2,11 +2,16 @@
 // (lab/guest/README.md). It hears of each pause from QEMU itself, whoever does the migrating, and
 // changes nothing. `writes` is always 0.
 //
-// GANGWAY_LAB_GUESTS is the folder of the specs, and GANGWAY_LAB_HOST this host's name.
+// On a libvirt host, /etc/libvirt/lab-guests is the folder of the specs. A domain that has none
+// there is left alone. Elsewhere GANGWAY_LAB_GUESTS is that folder, and GANGWAY_LAB_HOST the host's
+// name.
+#include <unistd.h>
+
 #include <algorithm>
 #include <atomic>
 #include <climits>
 #include <csignal>
+#include <map>
 #include <mutex>
 #include <thread>
 #include <utility>
@@ -23,7 +28,10 @@ struct Notifier {
 #pragma GCC visibility push(default)
 [[gnu::weak]] extern const char* qemu_name;
 [[gnu::weak]] void* qemu_add_vm_change_state_handler_prio(void (*)(void*, bool, int), void*, int);
-[[gnu::weak]] void* qemu_ram_block_by_name(const char*);
+[[gnu::weak]] int qemu_ram_foreach_block(int (*)(void*, void*), void*);
+[[gnu::weak]] const char* qemu_ram_get_idstr(void*);
+[[gnu::weak]] bool qemu_ram_is_migratable(void*);
+[[gnu::weak]] extern const char* const* const RunState_lookup;  // its first member: the names
 [[gnu::weak]] uint8_t* qemu_ram_get_host_addr(void*);
 [[gnu::weak]] size_t qemu_ram_get_used_length(void*);
 [[gnu::weak]] void add_migration_state_change_notifier(Notifier*);
@@ -35,11 +43,23 @@ struct Notifier {
 namespace lab {
 namespace {
 
+std::string spec_path() {
+  const char* folder = std::getenv("GANGWAY_LAB_GUESTS");
+  return std::string(folder != nullptr ? folder : "/etc/libvirt/lab-guests") + "/" + qemu_name +
+         ".spec.json";
+}
+
+std::string host_name() {
+  if (const char* name = std::getenv("GANGWAY_LAB_HOST")) return name;
+  std::array<char, HOST_NAME_MAX + 1> name{};
+  gethostname(name.data(), HOST_NAME_MAX);
+  return name.data();
+}
+
 class Probe final : public Subject {
  public:
   explicit Probe(bool loaded)
-      : spec_(read_spec(variable("GANGWAY_LAB_GUESTS") + "/" + qemu_name + ".spec.json")),
-        event_log_(spec_, variable("GANGWAY_LAB_HOST"), *this) {
+      : spec_(read_spec(spec_path())), event_log_(spec_, host_name(), *this) {
     loaded ? event_log_.resumed(true) : event_log_.started();
     sigset_t all, before;  // QEMU decides which of its threads gets which signal
     sigfillset(&all);
@@ -51,13 +71,14 @@ class Probe final : public Subject {
   }
 
   void stopping() const { event_log_.stopping(); }
-  void changed(bool running) {
+  void changed(bool running, std::string_view state) {
     running_ = running;
     note_throttle();
-    running ? event_log_.resumed(false, stop_) : event_log_.paused(Stop::kQuiet);
-    stop_ = Stop::kQuiet;
+    if (running) return event_log_.resumed(false, stop_);
+    stop_ = state == "finish-migrate" ? Stop::kPause : Stop::kQuiet;
+    event_log_.paused(stop_);
   }
-  // QEMU does not say why it stops. A stop is a move's pause once the device state is being saved.
+  // Any other stop becomes a move's pause once the device state is being saved.
   void migrating() {
     if (!running_ && std::exchange(stop_, Stop::kPause) == Stop::kQuiet)
       event_log_.wait_if_held_paused();
@@ -66,16 +87,21 @@ class Probe final : public Subject {
   uint64_t writes() const override { return 0; }
   std::string sha256() const override {
     bdrv_drain_all();  // reads that are under way at a pause belong to it
-    void* ram = qemu_ram_block_by_name("ram");
-    return Sha256().add({qemu_ram_get_host_addr(ram), qemu_ram_get_used_length(ram)}).hex();
+    using Blocks = std::map<std::string, void*>;
+    Blocks blocks;
+    const auto note = [](void* block, void* found) {
+      if (qemu_ram_is_migratable(block))
+        static_cast<Blocks*>(found)->emplace(qemu_ram_get_idstr(block), block);
+      return 0;
+    };
+    qemu_ram_foreach_block(note, &blocks);
+    Sha256 hash;
+    for (const auto& [name, block] : blocks)
+      hash.add({qemu_ram_get_host_addr(block), qemu_ram_get_used_length(block)});
+    return hash.hex();
   }
 
  private:
-  static std::string variable(const char* name) {
-    const char* value = std::getenv(name);
-    return value != nullptr ? value : "";
-  }
-
   void note_throttle() {
     const std::lock_guard lock(mutex_);
     const int percent = running_ ? cpu_throttle_get_percentage() : 0;
@@ -94,10 +120,10 @@ class Probe final : public Subject {
 bool incoming = false;
 Probe* probe = nullptr;  // from the first run until the process ends
 
-void on_change(void*, bool running, int) {
+void on_change(void*, bool running, int state) {
   if (probe != nullptr) {
-    probe->changed(running);
-  } else if (running) {
+    probe->changed(running, RunState_lookup[state]);
+  } else if (running && qemu_name != nullptr && access(spec_path().c_str(), R_OK) == 0) {
     probe = new Probe(incoming);
   }
 }
@@ -113,7 +139,8 @@ Notifier on_migration{[](Notifier*, void*) {
 [[gnu::constructor]] void install(int argc, char** argv) {
   if (qemu_add_vm_change_state_handler_prio == nullptr) return;
   incoming = std::find(argv, argv + argc, std::string_view("-incoming")) != argv + argc;
-  add_migration_state_change_notifier(&on_migration);
+  if (add_migration_state_change_notifier != nullptr)
+    add_migration_state_change_notifier(&on_migration);
   // Below every device's priority: last at a pause, and first at a resume.
   qemu_add_vm_change_state_handler_prio(on_change, nullptr, -1);
   // And above: the processors have stopped, but nothing has waited for a disk yet.

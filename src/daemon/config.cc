@@ -27,7 +27,7 @@ Path read_program(const ConfigTable& table, std::string_view key) {
 }
 
 guest::Settings read_guests(const ConfigTable& table) {
-  table.allow_only({"emulated_program", "qemu_program", "user"});
+  table.allow_only({"emulated_program", "qemu_program", "user", "libvirt_uri"});
   guest::Settings guests;
   if (table.has("emulated_program")) {
     guests.emulated_program = read_program(table, "emulated_program");

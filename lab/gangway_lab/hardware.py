@@ -1,0 +1,60 @@
+"""The parts of a scenario that describe libvirt hosts and their domains' hardware."""
+
+import os
+import zlib
+from dataclasses import dataclass
+
+from .tables import boolean, integer, one_of, text, where
+
+
+@dataclass(frozen=True)
+class LibvirtSettings:
+    """The [libvirt] table."""
+
+    type: str = "qemu"
+    vhost: bool = False
+    user: str = "root"
+    overlay: str | None = None  # laid over /usr, for other versions of libvirt and QEMU
+
+    def label(self):
+        """Equal for settings under which libvirt finds the same capabilities."""
+        return f"{self.type}-{self.user}-{zlib.crc32(os.fsencode(self.overlay or '')):08x}"
+
+
+@dataclass(frozen=True)
+class Hardware:
+    """The keys of a guest's `qemu` table that go into its domain's XML."""
+
+    machine: str = "pc"
+    firmware: str = "bios"
+    vcpus: int = 1
+    numa: int = 1
+    display: bool = False
+    balloon: bool = False
+    autostart: bool = False
+    devices: str = ""
+    xml: str = ""
+
+
+def _take_all(table, kind, parsers):
+    return kind(**{key: table.take(key, parse) for key, parse in parsers.items() if key in table})
+
+
+def read_settings(table):
+    parsers = {
+        "type": one_of(("qemu", "kvm")),
+        "vhost": boolean,
+        "user": one_of(("root", "libvirt-qemu")),
+        "overlay": where(text, os.path.isabs, "an absolute path"),
+    }
+    settings = _take_all(table, LibvirtSettings, parsers)
+    table.finish()
+    return settings
+
+
+def read_hardware(table):
+    few = where(integer, lambda count: 1 <= count <= 64, "from 1 to 64")
+    parsers = dict.fromkeys(("machine", "devices", "xml"), text)
+    parsers |= dict.fromkeys(("display", "balloon", "autostart"), boolean)
+    parsers |= {"firmware": one_of(("bios", "efi")), "vcpus": few, "numa": few}
+    return _take_all(table, Hardware, parsers)

@@ -1,0 +1,186 @@
+"""One host's own libvirtd, which needs no systemd and shares nothing with this machine's.
+
+The host's programs are started through its `enter` script. That script gives them the host's name,
+and its own /etc/libvirt, /run and /var folders. So its gangwayd finds libvirt where a real one does.
+"""
+
+import os
+import shlex
+import shutil
+import socket
+import stat
+import subprocess
+import time
+import uuid
+from pathlib import Path
+
+from . import disks, linux
+from .errors import LabError
+from .layout import guest_parts
+
+QEMU_USER_ID = 64055  # Debian's for libvirt-qemu
+_TIMEOUT = 300  # seconds, for libvirtd to answer on a loaded machine
+_CAPABILITIES = "cache/libvirt/qemu/capabilities"
+
+_LIBVIRTD_CONF = """\
+host_uuid = "{uuid}"
+auth_unix_ro = "none"
+auth_unix_rw = "none"
+unix_sock_rw_perms = "0700"
+log_outputs = "2:stderr"
+log_filters = "3:*"
+"""
+_QEMU_CONF = """\
+user = "{user}"
+group = "{user}"
+security_driver = "none"
+dynamic_ownership = 0
+remember_owner = 0
+cgroup_controllers = []
+namespaces = []
+stdio_handler = "file"
+max_core = 0
+"""
+
+
+def check_available():
+    if not shutil.which("libvirtd", path="/usr/sbin") or not shutil.which("virsh"):
+        raise LabError("this scenario has libvirt hosts; run `tools/install-packages qemu` first")
+
+
+def others_can_reach(folder):
+    return all(each.stat().st_mode & stat.S_IXOTH for each in (folder, *folder.parents))
+
+
+def host_of(pid):
+    """The host whose `enter` script the process or an ancestor went through, or None."""
+    try:
+        return Path(f"/proc/{pid}/root/etc/libvirt/lab-host").read_text()
+    except OSError:
+        return None
+
+
+class LibvirtHost:
+    def __init__(self, layout, name, settings, entered, cores=None):
+        """`entered` makes a context with the network in which the host's domains run."""
+        self.name = name
+        self.files = layout.host(name)
+        self.uri = self.files.libvirt_uri()
+        self._settings = settings
+        self._entered = entered
+        self._cores = cores
+        self._daemon = None
+        self._shared_cache = guest_parts() / "libvirt-capabilities" / settings.label()
+        self._write_configuration(layout)
+        self._write_enter_script()
+
+    def _write_configuration(self, layout):
+        root, user = self.files.libvirt, self._settings.user
+        for folder in ("etc", "lib", "log", _CAPABILITIES):
+            (root / folder).mkdir(parents=True, exist_ok=True)
+        self.files.libvirt_run.mkdir(exist_ok=True)
+        host_uuid = uuid.uuid5(uuid.NAMESPACE_DNS, self.name)
+        (root / "etc/libvirtd.conf").write_text(_LIBVIRTD_CONF.format(uuid=host_uuid))
+        (root / "etc/qemu.conf").write_text(_QEMU_CONF.format(user=user))
+        (root / "etc/lab-host").write_text(self.name)  # these two are for lab/linux/qemu_probe.cc
+        (root / "etc/lab-guests").unlink(missing_ok=True)
+        (root / "etc/lab-guests").symlink_to(layout.guests)
+        ids = {
+            "passwd": f"{QEMU_USER_ID}:{QEMU_USER_ID}::/:/bin/false",
+            "group": f"{QEMU_USER_ID}:",
+        }
+        for file, entry in ids.items():
+            (root / file).write_text(f"libvirt-qemu:x:{entry}\n" + Path("/etc", file).read_text())
+        (root / "hosts").write_text(f"127.0.0.1 localhost\n127.0.1.1 {self.name}\n")
+
+    def _write_enter_script(self):
+        root = self.files.libvirt
+        binds = {self.files.libvirt_run: "/run", root / "etc": "/etc/libvirt"}
+        binds |= {root / name: f"/etc/{name}" for name in ("passwd", "group", "hosts")}
+        binds |= {root / name: f"/var/{name}" for name in ("lib", "log", "cache")}
+        if self._settings.user != "root" and Path("/dev/kvm").exists():
+            binds[self._make_kvm_device()] = "/dev/kvm"
+        steps = [["hostname", self.name]]
+        if overlay := self._settings.overlay:
+            steps.append(
+                ["mount", "-t", "overlay", "-o", f"lowerdir={overlay}:/usr", "usr", "/usr"]
+            )
+        steps += [["mount", "-n", "--bind", *map(str, bind)] for bind in binds.items()]
+        steps.append("mount -n -t sysfs sysfs /sys".split())
+        steps.append("mount -n -t tmpfs cgroups /sys/fs/cgroup".split())
+        self.files.enter.write_text(
+            "#!/usr/bin/env -S unshare --mount --uts sh -e\n"
+            + "".join(f"{shlex.join(step)}\n" for step in steps)
+            + 'exec "$@"\n'
+        )
+        self.files.enter.chmod(0o755)
+
+    def _make_kvm_device(self):
+        """libvirt probes QEMU at every call if KVM works for root, and not for QEMU's user."""
+        device = self.files.libvirt / "kvm"
+        device.unlink(missing_ok=True)
+        if self._settings.type == "kvm":
+            os.mknod(device, stat.S_IFCHR | 0o600, os.stat("/dev/kvm").st_rdev)
+            os.chown(device, QEMU_USER_ID, QEMU_USER_ID)
+        else:
+            device.touch(0o600)
+        return device
+
+    def pid(self):
+        """None if libvirtd is not running."""
+        return self._daemon.pid if self._daemon and self._daemon.poll() is None else None
+
+    def start(self):
+        """Does nothing if libvirtd runs. Returns before it answers."""
+        if self.pid():
+            return
+        if self._shared_cache.exists():
+            shutil.copytree(
+                self._shared_cache, self.files.libvirt / _CAPABILITIES, dirs_exist_ok=True
+            )
+        # libvirtd passes LD_PRELOAD on, so the domains' definitions name the stock QEMU.
+        probe = guest_parts() / "libqemu_probe.so"
+        preload = [f"LD_PRELOAD={probe}"] if probe.exists() else []
+        command = [self.files.enter, "env", *preload, "/usr/sbin/libvirtd"]
+        with open(self.files.libvirtd_log, "ab") as log:
+            with self._entered(), linux.confined_to(self._cores):
+                self._daemon = subprocess.Popen(
+                    command, stdin=subprocess.DEVNULL, stdout=log, stderr=log, cwd="/"
+                )
+
+    def wait_until_ready(self):
+        deadline = time.monotonic() + _TIMEOUT
+        while True:
+            with socket.socket(socket.AF_UNIX) as connection:
+                if connection.connect_ex(self.uri.partition("socket=")[2]) == 0:
+                    break
+            if not self.pid() or time.monotonic() > deadline:
+                raise LabError(f"libvirtd did not start; see {self.files.libvirtd_log}")
+            time.sleep(0.02)
+        self.virsh("capabilities")
+
+    def share_capabilities(self):
+        """Saves later hosts and labs the 8 s that libvirt takes to probe QEMU."""
+        try:
+            self._shared_cache.mkdir(parents=True, exist_ok=True)
+            for file in (self.files.libvirt / _CAPABILITIES).glob("*.xml"):
+                partial = self._shared_cache.with_name(f"partial-{os.getpid()}")
+                shutil.copyfile(file, partial)
+                partial.replace(self._shared_cache / file.name)
+        except OSError:  # the folder may be read-only
+            pass
+
+    def virsh(self, *arguments):
+        return linux.tool("virsh", "--quiet", "--connect", self.uri, *arguments)
+
+    def forget_memory(self):
+        """After a loss of power."""
+        disks.empty(self.files.libvirt_run)
+
+
+def start_all(hosts):
+    for first in hosts[:1]:
+        first.start()
+        first.wait_until_ready()
+        first.share_capabilities()
+    linux.in_parallel(lambda host: (host.start(), host.wait_until_ready()), hosts[1:])

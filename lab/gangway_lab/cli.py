@@ -60,6 +60,8 @@ def _parser():
     sub.add_argument(
         "--for", dest="lasts", type=_time, metavar="TIME", help="undo it after that long"
     )
+    sub.add_argument("--rate", help="of slow-link, such as 300Mbps, or slow-disk, such as 30MB/s")
+    sub.add_argument("--cores", type=float, help="of slow-cpu, such as 0.25")
     sub.add_argument("--wait", type=_time, default=30, metavar="TIME", help="for a target (30s)")
 
     sub = command(persistent.undo, "undo the faults in force, or those that match", directory)

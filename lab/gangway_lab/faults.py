@@ -10,6 +10,7 @@ from typing import Callable
 
 from . import configs, disks, linux, processes
 from .errors import LabError
+from .slowness import Slowness
 
 CORRUPTED_PLACES = 100
 
@@ -35,11 +36,12 @@ class FaultInjector:
         self._paused = collections.defaultdict(set)
         self._full = collections.defaultdict(set)
         self._slow = collections.defaultdict(set)
+        self._slowness = Slowness(cluster)
 
     def has_power(self, host):
         return not self._off[host]
 
-    def strike(self, do, target, hosts, **details):
+    def strike(self, do, target, hosts, limit=None, **details):
         """Raises LabError, having done nothing, if the fault cannot be struck here."""
         effect = {
             "kill": self._kill,
@@ -52,7 +54,10 @@ class FaultInjector:
             "disk-full": self._fill,
             "slow-disk": self._slow_down,
             "corrupt": self._corrupt,
-        }[do]
+        }.get(do)
+        if limit:
+            effect = lambda hosts: self._slowness.impose(do, hosts, limit)
+            details["limit"] = limit
         with self._cluster.lock:
             began = time.monotonic_ns()
             strike = Strike(do, target, hosts, effect(hosts))
@@ -147,6 +152,7 @@ class FaultInjector:
         if libvirt := self._cluster.hosts[name].libvirt:
             libvirt.forget_memory()
         self._cluster.disks[name].recover()
+        self._slowness.follow_disk(name)
 
     def _power_on(self, hosts):
         for name in hosts:

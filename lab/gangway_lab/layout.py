@@ -138,7 +138,7 @@ class Layout:
         return self.memory / f"{name}.snapshot"
 
     def network_names(self):
-        """How the names of its namespaces begin."""
+        """How the names of its namespaces and control groups begin."""
         return f"gangway-{zlib.crc32(os.fsencode(self.root)):08x}"
 
     def shortcut(self):

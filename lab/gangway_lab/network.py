@@ -28,6 +28,7 @@ TENANT_SINK = "10.254.0.1"  # the core discards what is sent here
 MIGRATION_CLASS = 0x1_0010  # 1:10
 PORTS = {"host": 7420, "api": 7443, "store": 7379}
 NAMES = Path("/run/netns")
+_UNLIMITED = 10**11  # bits a second
 
 
 class Namespace:
@@ -89,6 +90,26 @@ def _shape(device, link):
     ]
 
 
+def _narrowing(device, rate):
+    """A queue of 50 ms, which drops what does not fit, as a switch's port does."""
+    burst = max(rate // 8 // 500, 2 * 65536)
+    return f"qdisc replace dev {device} root tbf rate {rate} burst {burst} latency 50ms"
+
+
+def _diversion(devices, address, sent, received):
+    """Leads a host's packets through those two devices, except for what it sends to itself."""
+    lines = []
+    for device in devices:
+        for way, end, queue in (("egress", "src", sent), ("ingress", "dst", received)):
+            rule = f"filter add dev {device} {way} protocol ip"
+            lines += [
+                f"{rule} prio 1 u32 match ip src {address}/32 match ip dst {address}/32 flowid :1",
+                f"{rule} prio 2 u32 match ip {end} {address}/32"
+                f" action mirred egress redirect dev {queue}",
+            ]
+    return [*(f"qdisc replace dev {device} clsact" for device in devices), *lines]
+
+
 def probe():
     """Raises unless this process may build what Network builds."""
     trial = Namespace()
@@ -105,6 +126,7 @@ class Network:
     def __init__(self, scenario):
         self._scenario = scenario
         self._tables = itertools.count()
+        self._link_queues = {}  # by host: its two devices
         self.addresses = {name: f"10.0.0.{index}" for index, name in enumerate(CONTROL_HOSTS, 1)}
         self.core = Namespace()
         self.sites = {name: Namespace() for name in (*CONTROL_HOSTS, *scenario.racks)}
@@ -170,6 +192,18 @@ class Network:
         linux.in_parallel(lambda site: site.tool("nft", "-f", "-", script=rules), sites)
         return lambda: linux.in_parallel(
             lambda site: site.tool("nft", f"delete table {table}"), sites
+        )
+
+    def limit_link(self, host, rate):
+        """Lets a host send and receive only so many bits a second. None lifts the limit."""
+        site = self.site_of(host)
+        if host not in self._link_queues:
+            queues = [f"{way}{len(self._link_queues)}" for way in ("sent", "received")]
+            site.batch("ip", [f"link add {queue} mtu {MTU} up type ifb" for queue in queues])
+            site.batch("tc", _diversion(("lo", UPLINK), self.addresses[host], *queues))
+            self._link_queues[host] = queues
+        site.batch(
+            "tc", [_narrowing(queue, rate or _UNLIMITED) for queue in self._link_queues[host]]
         )
 
     def drop_sockets(self, hosts):

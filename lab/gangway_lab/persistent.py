@@ -18,6 +18,7 @@ from .faults import NotYet, FaultInjector
 from .layout import Layout, claim_directory, write_json
 from .network import UPLINK
 from .schedule import strike_now
+from .tables import Table
 
 
 def up(arguments):
@@ -86,6 +87,10 @@ def _existing(directory):
 
 def strike(arguments):
     request = {key: getattr(arguments, key) for key in ("do", "target", "lasts", "wait")}
+    given = {key: value for key in ("rate", "cores") if (value := getattr(arguments, key))}
+    options = Table(given, "the command line", {})
+    request["limit"] = scenarios.read_limit(options, arguments.do)
+    options.finish()
     print(" ".join(_ask(_existing(arguments.dir), "strike", **request)))
     return 0
 
@@ -166,7 +171,7 @@ class _Worker:
         self._injector = FaultInjector(cluster)
         self._random = random.Random(cluster.scenario.seed)
 
-    def strike(self, do, target, lasts, wait):
+    def strike(self, do, target, lasts, wait, limit):
         try:
             scenario = self._cluster.scenario
             scenarios.parse_target(scenario.racks, scenario.guests)(target)
@@ -175,7 +180,7 @@ class _Worker:
         deadline = time.monotonic() + wait
         while True:
             try:
-                fault = scenarios.Fault(do, target)
+                fault = scenarios.Fault(do, target, limit=limit)
                 strike = strike_now(self._cluster, self._injector, fault, self._random)
                 break
             except NotYet:

@@ -15,7 +15,7 @@ import sys
 import traceback
 from pathlib import Path
 
-from . import errors, linux, network, processes
+from . import cgroups, errors, linux, network, processes
 
 STOP_SIGNALS = (signal.SIGINT, signal.SIGTERM, signal.SIGHUP)
 
@@ -108,6 +108,7 @@ def remove_all_but_logs(layout):
     ours = [path for path in mounted if path == layout.memory or path.parent == layout.disks]
     names = list(network.NAMES.glob(f"{layout.network_names()}-*"))
     linux.in_parallel(linux.unmount, ours + names)
+    cgroups.remove_all(layout.network_names())
     for folder in (layout.memory.resolve(), layout.disks):
         shutil.rmtree(folder, ignore_errors=True)
     for file in (*names, layout.memory, layout.reaper_socket, layout.reaper_pid):

@@ -70,8 +70,9 @@ def _work(layout, scenario, arguments):
 def _start(layout, scenario, arguments):
     isolated = isolation.enter(private_mounts=True, allow_namespaces=not arguments.loopback)
     need_ext4 = (*scenarios.POWER_FAULTS, "disk-full")
-    wanted = arguments.ext4 or any(fault.do in need_ext4 for fault in scenario.faults)
-    slow = any(fault.do == "slow-disk" for fault in scenario.faults)
+    disk_limits = [fault.limit for fault in scenario.faults if fault.do == "slow-disk"]
+    wanted = arguments.ext4 or any(disk_limits) or any(f.do in need_ext4 for f in scenario.faults)
+    slow = not all(disk_limits)
     print(
         f"lab: starting {len(scenario.hosts())} hosts and {len(scenario.guests)} guests", flush=True
     )

@@ -26,12 +26,21 @@ DEFAULT_WRITES = {
 }
 POWER_FAULTS = ("power-loss", "wipe", "stale-disk")
 DISK_FAULTS = ("disk-full", "slow-disk", "corrupt")
-FAULTS = ("kill", "pause", "partition", "one-way", *POWER_FAULTS, *DISK_FAULTS)
+FAULTS = (
+    "kill",
+    "pause",
+    "partition",
+    "one-way",
+    "slow-link",
+    "slow-cpu",
+    *POWER_FAULTS,
+    *DISK_FAULTS,
+)
 CONTROL_ROLES = ("coordinator", "store-leader", "store-quorum")
 ROLES = ("source", "destination", "holder", "dedup-server", "rack-lead", *CONTROL_ROLES)
 QEMU_ROLES = ("web", "database", "compiler", "memory", "disk")
 MOMENTS_IN_A_MOVE = ("paused", "committed", "resumed")
-MOMENTS = (*MOMENTS_IN_A_MOVE, "end")
+MOMENTS = ("start", *MOMENTS_IN_A_MOVE, "end")
 
 
 @dataclass(frozen=True)
@@ -96,6 +105,7 @@ class Fault:
     do: str
     target: str
     lasts: float | None = None  # None: it is never undone
+    limit: float | None = None  # of a slow link, disk or CPU: bits or bytes a second, or cores
     # When it strikes: exactly one of these is set.
     share: float | None = None
     seconds: float | None = None
@@ -349,12 +359,27 @@ def _parse_at(value):
         ) from None
 
 
+def read_limit(table, do):
+    match do:
+        case "slow-link":
+            return table.take("rate", positive(units.bit_rate))
+        case "slow-disk":
+            return table.take("rate", positive(units.byte_rate), None)
+        case "slow-cpu":
+            return table.take("cores", between(number, 0.01, 1024))
+    return None
+
+
 def _read_fault(table, racks, guests):
+    do = table.take("do", one_of(FAULTS))
     fault = Fault(
-        do=table.take("do", one_of(FAULTS)),
+        do=do,
+        limit=read_limit(table, do),
         target=table.take("target", parse_target(racks, guests)),
         lasts=table.take("for", units.seconds, None),
         **table.take("at", _parse_at),
     )
     table.finish()
+    if fault.moment == "start" and fault.target in ROLES:
+        raise table.error("target", "a fault at the start needs the name of a host or rack")
     return fault

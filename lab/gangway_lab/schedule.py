@@ -17,7 +17,7 @@ _POLL = 0.02
 
 def strike_now(cluster, injector, fault, random, known=None, **details):
     hosts = Targets(cluster, injector, random, known).find(fault.target)
-    return injector.strike(fault.do, fault.target, hosts, **details)
+    return injector.strike(fault.do, fault.target, hosts, fault.limit, **details)
 
 
 class _Progress:
@@ -51,7 +51,10 @@ class _Progress:
 
 
 class Schedule:
-    """Make it just before the command is given. Each fault has a thread of its own."""
+    """Make it just before the command is given, for it strikes the faults that come at the start.
+
+    Each fault has a thread of its own.
+    """
 
     def __init__(self, cluster, injector):
         self._cluster = cluster
@@ -70,6 +73,11 @@ class Schedule:
             if fault.moment in MOMENTS_IN_A_MOVE:
                 self._held[index] = []
                 self._hold(index, self._draws[index].sample(self._leaving, bool(self._leaving)))
+        self._early = {
+            index: self._try(index, fault, self._strike)
+            for index, fault in enumerate(scenario.faults)
+            if fault.moment == "start"
+        }
 
     def _may_go_stale(self):
         hosts = set()
@@ -96,22 +104,28 @@ class Schedule:
                 self._running.append(self._pool.submit(self._run, index, fault))
 
     def _run(self, index, fault):
+        if index in self._early:
+            strike = self._early[index]
+        elif index in self._held:
+            strike = self._try(index, fault, self._strike_in_a_move)
+        elif fault.moment == "end":
+            strike = self._try(index, fault, self._strike_at_the_end)
+        else:
+            strike = self._try(index, fault, self._strike_when_due)
+        if strike and fault.lasts is not None:
+            time.sleep(fault.lasts)
+            self._injector.undo(strike)
+
+    def _try(self, index, fault, strike):
+        """Returns None if the fault never struck."""
         try:
-            if index in self._held:
-                strike = self._strike_in_a_move(index, fault)
-            elif fault.moment == "end":
-                strike = self._strike_at_the_end(index, fault)
-            else:
-                strike = self._strike_when_due(index, fault)
+            return strike(index, fault)
         except LabError as why:
             self._cluster.events.add(
                 "missed", do=fault.do, target=fault.target, index=index, why=str(why)
             )
             print(f"lab: {fault.do} of {fault.target} never struck: {why}", flush=True)
-            return
-        if fault.lasts is not None:
-            time.sleep(fault.lasts)
-            self._injector.undo(strike)
+            return None
 
     def _strike(self, index, fault, known=None, **details):
         draw = self._draws[index]

@@ -189,6 +189,7 @@ void RackLinks::update_health(const std::string& rack) {
     if (heard != link.heard_hosts.end() && !link.given_up) {
       hosts_[host].disk_free = heard->disk_free_bytes();
       hosts_[host].bytes_per_second = heard->bytes_per_second();
+      if (std::exchange(hosts_[host].slow, heard->slow()) != heard->slow()) term_.wake();
       // The daemon may have restarted so quickly that its absence was not noticed.
       const uint64_t before = std::exchange(hosts_[host].incarnation, heard->incarnation());
       if (before != 0 && before != heard->incarnation() && live(host)) {

@@ -48,11 +48,15 @@ class RackLinks {
     uint64_t disk_free = 0;
     uint64_t bytes_per_second = 0;
     uint64_t incarnation = 0;  // of its daemon
+    proto::Slowness slow = proto::NOT_SLOW;
   };
   const Health& health(const std::string& host) const { return value_at(hosts_, host); }
   bool live(const std::string& host) const { return health(host).presence == Health::kLive; }
   bool unreachable(const std::string& host) const {
     return health(host).presence == Health::kUnreachable;
+  }
+  bool is_slow(const std::string& host) const {
+    return live(host) && health(host).slow != proto::NOT_SLOW;
   }
   bool all_polled() const { return all_polled_; }  // all that will answer promptly have
 

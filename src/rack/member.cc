@@ -175,6 +175,11 @@ const proto::RackView::Host* Member::find_host(std::string_view name) const {
   return host == view_.hosts().end() ? nullptr : &*host;
 }
 
+bool Member::is_slow(std::string_view name) const {
+  const proto::RackView::Host* host = find_host(name);
+  return host != nullptr && host->slow() != proto::NOT_SLOW;
+}
+
 Task<proto::Gang> Member::gang(std::string id) {
   const auto find = [&] { return std::ranges::find(view_.gangs(), id, &proto::Gang::id); };
   const auto announced = [&] { return find() != view_.gangs().end(); };

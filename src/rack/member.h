@@ -27,6 +27,7 @@ class Member {
   const proto::RackView& view() const { return view_; }
   CondVar& changed() { return changed_; }  // the view, or the leader
   const proto::RackView::Host* find_host(std::string_view name) const;
+  bool is_slow(std::string_view name) const;  // by that view
   // Returns a gang's settings, from the ledger. It waits briefly for the leader to announce the
   // gang, and throws Error::kNotFound if that does not happen. Otherwise it throws as
   // ledger::Permissions::get() does.

@@ -90,6 +90,9 @@ def test_values_defaults_and_dealing(tmp_path):
         ('racks = ["r01"]', 'racks = ["r09"]', ":30: drain.racks: 'r09' is out of range"),
         ('at = "40%"', 'at = "140%"', ":32: faults.at: expected"),
         ('target = "r02-h01"', 'target = "r02-h02"', ":34: faults.target:"),
+        ('do = "kill"', 'do = "slow-link"', ":31: faults.rate: this key is required"),
+        ('do = "kill"', 'do = "kill"\ncores = 1', ":34: faults.cores: unknown key"),
+        ('at = "40%"', 'at = "start"\nrate = "1Mbps"', ":33: faults.rate: unknown key"),
         ("[drain]", "[drain", ":29: "),
     ],
 )

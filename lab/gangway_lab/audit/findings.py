@@ -145,7 +145,9 @@ def _ranks(values):
 
 def _faults(record):
     """In the scenario's order."""
-    events = sorted(record.faults() + record.all("missed"), key=lambda event: event.get("index", 0))
+    events = sorted(
+        record.strikes() + record.all("missed"), key=lambda event: event.get("index", 0)
+    )
     return [
         {
             "do": event["do"],

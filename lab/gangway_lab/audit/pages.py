@@ -186,7 +186,7 @@ def reconcile(record, batches, core_bytes):
         + _FOR_EACH_BYTE_RESTORED * _restored_elsewhere(record)
         + _FOR_EACH_GUEST * len(scenario.guests)
         + each_second * (1 + (end - begin) / SECOND_NS)
-        + _CAP_SECONDS_FOR_EACH_FAULT * record.cap() / 8 * len(record.faults())
+        + _CAP_SECONDS_FOR_EACH_FAULT * record.cap() / 8 * len(record.strikes())
     )
     return {
         "logged_bytes": logged,

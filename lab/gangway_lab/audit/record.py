@@ -60,6 +60,10 @@ class Record:
         return total
 
     def faults(self):
+        """The strikes that are failures. A host under a limit is only slow, and excuses nothing."""
+        return [strike for strike in self.strikes() if "limit" not in strike]
+
+    def strikes(self):
         """Each fault that struck, with "until": when it was undone, or infinity."""
         undone, found = self.all("undone"), []
         for struck in self.all("struck"):

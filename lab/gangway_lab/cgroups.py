@@ -1,0 +1,76 @@
+"""Control groups that limit the cores or the disk of some processes. They need root.
+
+Both versions of the kernel's interface are served. A lab's groups are named after the lab.
+"""
+
+import contextlib
+import os
+from pathlib import Path
+
+from .errors import LabError
+
+_ROOT = Path("/sys/fs/cgroup")
+_PERIOD_US = 100_000  # the kernel's default
+_VERSION_1_NAMES = {"cpu": "cpu", "io": "blkio"}
+
+
+def _places(controller):
+    """This process's own group, and the group in which new ones get that controller."""
+    old_name = _VERSION_1_NAMES[controller]
+    for line in Path("/proc/self/cgroup").read_text().splitlines():
+        _, controllers, path = line.split(":", 2)
+        if old_name in controllers.split(","):
+            return (_ROOT / old_name / path[1:],) * 2
+        if not controllers:
+            own = _ROOT / path[1:]
+            for parent in (own, *own.parents):
+                delegated = parent / "cgroup.subtree_control"
+                if delegated.exists() and controller in delegated.read_text().split():
+                    return own, parent
+    raise LabError(f"this machine has no {controller} controller for control groups")
+
+
+def remove_all(prefix):
+    """Once their processes have ended."""
+    for controller in _VERSION_1_NAMES:
+        with contextlib.suppress(LabError, OSError):
+            for group in _places(controller)[1].glob(f"{prefix}-*"):
+                group.rmdir()
+
+
+class Group:
+    def __init__(self, name, controller):
+        self._home, parent = _places(controller)
+        self._path = parent / name
+        try:
+            self._path.mkdir(exist_ok=True)
+        except OSError as error:
+            raise LabError(f"slowing a host needs control groups, and so root: {error}") from None
+        self._is_version_2 = (self._path / "cgroup.controllers").exists()
+
+    def limit_cores(self, cores):
+        """None lifts the limit."""
+        quota = cores and round(cores * _PERIOD_US)
+        if self._is_version_2:
+            self._write("cpu.max", f"{quota or 'max'} {_PERIOD_US}")
+        else:
+            self._write("cpu.cfs_period_us", _PERIOD_US)
+            self._write("cpu.cfs_quota_us", quota or -1)
+
+    def limit_writes(self, device, bytes_per_second):
+        disk = f"{os.major(device)}:{os.minor(device)}"
+        if self._is_version_2:
+            self._write("io.max", f"{disk} wbps={bytes_per_second or 'max'}")
+        else:
+            self._write("blkio.throttle.write_bps_device", f"{disk} {bytes_per_second or 0}")
+
+    def hold_only(self, pids):
+        """Puts these in the group, and takes out all others, such as guests that they started."""
+        inside = set(map(int, (self._path / "cgroup.procs").read_text().split()))
+        for group, movers in ((self._path, set(pids) - inside), (self._home, inside - set(pids))):
+            for pid in movers:
+                with contextlib.suppress(ProcessLookupError):
+                    (group / "cgroup.procs").write_text(str(pid))
+
+    def _write(self, name, value):
+        (self._path / name).write_text(str(value))

@@ -20,6 +20,8 @@ from .layout import guest_parts
 
 QEMU_USER_ID = 64055  # Debian's for libvirt-qemu
 _TIMEOUT = 300  # seconds, for libvirtd to answer on a loaded machine
+# An overlay must hide these, for modules of two versions do not mix.
+_MODULE_FOLDERS = ("lib/x86_64-linux-gnu/libvirt", "lib/x86_64-linux-gnu/qemu")
 _CAPABILITIES = "cache/libvirt/qemu/capabilities"
 
 _LIBVIRTD_CONF = """\
@@ -105,6 +107,7 @@ class LibvirtHost:
             steps.append(
                 ["mount", "-t", "overlay", "-o", f"lowerdir={overlay}:/usr", "usr", "/usr"]
             )
+            binds |= {Path(overlay, folder): f"/usr/{folder}" for folder in _MODULE_FOLDERS}
         steps += [["mount", "-n", "--bind", *map(str, bind)] for bind in binds.items()]
         steps.append("mount -n -t sysfs sysfs /sys".split())
         steps.append("mount -n -t tmpfs cgroups /sys/fs/cgroup".split())

@@ -81,9 +81,8 @@ void Agent::route(net::Router& router) {
                                 co_return co_await send(order);
                               });
   router.on<proto::BeginMove>(Allow::kHosts,
-                              [this](auto& request, Call& call) -> Task<proto::Done> {
-                                co_await receive(request, call.connection);
-                                co_return proto::Done();
+                              [this](auto& request, Call& call) -> Task<proto::MoveBegun> {
+                                co_return co_await receive(request, call.connection);
                               });
   router.on<proto::Reconcile>(Allow::kOwnRack, [this](auto& poke, Call& call) -> Task<proto::Done> {
     member_.require_leader(call);
@@ -151,7 +150,7 @@ Task<proto::MoveEnded> Agent::send(proto::MoveOrder order) {
   co_return proto::MoveEnded();
 }
 
-Task<> Agent::receive(proto::BeginMove request, net::ConnectionPtr source) {
+Task<proto::MoveBegun> Agent::receive(proto::BeginMove request, net::ConnectionPtr source) {
   if (!started_ || source->session.has_value())
     throw Error(Error::kConflict, "the guest is not ready for a move");
   source->session = request.id();
@@ -182,8 +181,8 @@ Task<> Agent::receive(proto::BeginMove request, net::ConnectionPtr source) {
   co_await vault_.unlock(ledger_, record->move().gang());
   session->writer();
   const InstanceId instance = instance_made_by(MoveId{request.id()});
-  const auto local_guest =
-      co_await guests_.create(record->definition(), instance, guest::Start::kEmpty);
+  const auto local_guest = co_await guests_.create(record->definition(), instance,
+                                                   guest::Start::kEmpty, {}, request.offer());
   std::shared_ptr<move::DestinationMove> receiver;
   try {
     receiver =
@@ -193,7 +192,7 @@ Task<> Agent::receive(proto::BeginMove request, net::ConnectionPtr source) {
     reconciler_.reconcile_soon(request.guest());
     throw;
   }
-  receiver->begin(request.zero_chunks());
+  const proto::MoveBegun begun = receiver->begin(request.zero_chunks());
   slot->move = {request.id(),
                 [receiver](std::string reason) { receiver->cancel(std::move(reason)); }};
   spawn("receiving " + request.guest(), [this, slot, lock, local_guest, receiver]() -> Task<> {
@@ -202,6 +201,7 @@ Task<> Agent::receive(proto::BeginMove request, net::ConnectionPtr source) {
     if (!local_guest->retired() && !co_await receiver->save_image())
       reconciler_.reconcile_soon(local_guest->name());
   });
+  co_return begun;
 }
 
 }  // namespace gangway::agent

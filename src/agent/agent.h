@@ -35,7 +35,7 @@ class Agent {
   void route(net::Router& router);
   Task<> follow_cpu_limit();
   Task<proto::MoveEnded> send(proto::MoveOrder order);
-  Task<> receive(proto::BeginMove request, net::ConnectionPtr source);
+  Task<proto::MoveBegun> receive(proto::BeginMove request, net::ConnectionPtr source);
 
   const Settings settings_;
   ledger::Client ledger_;

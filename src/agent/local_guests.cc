@@ -67,7 +67,7 @@ std::shared_ptr<guest::LocalGuest> LocalGuests::adopt(const Path& directory) con
 
 Task<std::shared_ptr<guest::LocalGuest>> LocalGuests::create(proto::GuestDefinition definition,
                                                              InstanceId instance, guest::Start how,
-                                                             Fill fill) {
+                                                             Fill fill, std::string offer) {
   const uint64_t size = definition.memory_bytes();
   if (size > memory_bytes_ || used_bytes_ > memory_bytes_ - size) {
     throw Error(Error::kNoRoom, "{} needs {}, and guests here already hold {} of {}",
@@ -85,7 +85,7 @@ Task<std::shared_ptr<guest::LocalGuest>> LocalGuests::create(proto::GuestDefinit
       if (fill) File::open(directory / kUnfinished, O_WRONLY | O_CREAT);
       replace_unsynced_file(directory / kDefinition, definition.SerializeAsString());
       return std::make_shared<guest::LocalGuest>(
-          definition, instance, guest::start(settings_, definition, directory, how),
+          definition, instance, guest::start(settings_, definition, directory, how, offer),
           how == guest::Start::kEmpty);
     });
     guests_[instance] = local_guest;

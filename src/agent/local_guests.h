@@ -15,11 +15,11 @@ class LocalGuests {
   Task<> adopt_all();
 
   // Starts an instance, paused. Throws Error::kNoRoom. If `fill` is given, a later daemon adopts
-  // the instance only if `fill` has returned.
+  // the instance only if `fill` has returned. `offer` is guest::start()'s.
   using Fill = std::function<Task<>(guest::LocalGuest&)>;
   Task<std::shared_ptr<guest::LocalGuest>> create(proto::GuestDefinition definition,
                                                   InstanceId instance, guest::Start how,
-                                                  Fill fill = {});
+                                                  Fill fill = {}, std::string offer = {});
   Task<> destroy(std::shared_ptr<guest::LocalGuest> local_guest);
 
   // Records the last move in which the instance took part, for later daemons too. Until then,

@@ -14,7 +14,8 @@ Task<> fill(vault::RepairingReader& repairing_reader, std::string root,
   co_await local_guest.prefault();
   co_await local_guest.scan(Priority::kNormal);
   co_await image.read(0, local_guest.memory());
-  co_await blocking().run([&] { local_guest.vmm().load_device_state(image.device_state()); });
+  co_await blocking().run(
+      [&] { local_guest.vmm().arrival().load_device_state(image.device_state()); });
 
   std::vector<PageNumber> pages(local_guest.pages());
   std::iota(pages.begin(), pages.end(), 0);

@@ -43,7 +43,7 @@ Task<Duration> MemoryVerifier::quiesce() {
   Duration stop{};
   const auto wait_for_io = [&] {
     const Time began = now();
-    const bool quiet = guest_.vmm().quiesce();
+    const bool quiet = guest_.vmm().departure().quiesce();
     stop = now() - began;
     return quiet;
   };

@@ -9,7 +9,7 @@
 namespace gangway::guest {
 
 std::unique_ptr<Vmm> start(const Settings& settings, const proto::GuestDefinition& definition,
-                           const Path& directory, Start how) {
+                           const Path& directory, Start how, std::string_view) {
   if (definition.has_qemu()) return qemu::start(settings, definition, directory, how);
   if (definition.has_emulated()) return emulated::start(settings, definition, directory, how);
   throw Error(Error::kInvalid, "{} is of a kind that this host cannot run", definition.name());

@@ -7,6 +7,7 @@
 
 #include "base/file.h"
 #include "base/units.h"
+#include "guest/migration.h"
 #include "proto/ledger.pb.h"
 
 namespace gangway::guest {
@@ -66,29 +67,26 @@ class Vmm {
   // For a process that has not run. Whether it has a descriptor of its memory, or has used a second
   // mapping. Unlike inspect(), it ignores what only pins pages, since tracking sees a new pin.
   virtual bool may_bypass_tracking() { return false; }
-  // Stops the guest until its I/O in flight has ended, and lets it run on. False if that cannot be
-  // done. If it throws, the guest may have been left paused.
-  virtual bool quiesce() { return false; }
 
-  // When it returns, nothing writes to the memory until resume(). Both are safe to repeat.
-  virtual void pause() = 0;
-  virtual void resume() = 0;
+  // Its part in moves. Both are valid while this object lives, and getting them does not block.
+  virtual Departure& departure() = 0;
+  virtual Arrival& arrival() = 0;  // only of an instance that was started as Start::kEmpty
 
-  // Throttles the guest for this share of its time; 0 ends the throttle. The throttle expires
-  // unless the call is repeated within two seconds, so that a daemon's death cannot leave a guest
-  // throttled.
-  virtual void set_throttle(double share) = 0;
+  virtual void resume() = 0;  // it is safe to repeat
 
   // Why no move could succeed while the guest stays as it is. Empty if one could.
   virtual std::string why_unmovable() { return ""; }
-  // Once for each pause. resume() must still work afterwards.
-  virtual std::string save_device_state() = 0;
-  // Once, on an instance started as Start::kEmpty whose memory has been filled. It stays paused.
-  virtual void load_device_state(std::string_view state) = 0;
 
   virtual bool is_alive() = 0;  // does not block
   // Ends the process, and waits until it can no longer run.
   virtual void destroy() = 0;
+};
+
+// A monitor that takes a move's orders directly, with nothing between it and this daemon.
+class DirectVmm : public Vmm, public Departure, public Arrival {
+ public:
+  Departure& departure() final { return *this; }
+  Arrival& arrival() final { return *this; }
 };
 
 // How a host runs guests: the [guests] table of its configuration.
@@ -107,9 +105,9 @@ enum class Start {
 // Starts an instance, paused. It keeps its memory and sockets in `directory`, which the caller has
 // made on a tmpfs and removes after destroy(). An empty instance's process may still be coming up:
 // its memory can be filled meanwhile, and the calls that need the process wait, and throw if it
-// failed.
+// failed. `offer` is what Departure::begin() gave, if the instance is for a move.
 std::unique_ptr<Vmm> start(const Settings& settings, const proto::GuestDefinition& definition,
-                           const Path& directory, Start how);
+                           const Path& directory, Start how, std::string_view offer = {});
 
 // Takes over the instance that an earlier daemon started in `directory`, running or paused as it
 // is. Null only if its process is certainly gone, or never came up and has now been ended.

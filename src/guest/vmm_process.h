@@ -61,7 +61,7 @@ class VmmProcess {
 };
 
 // The part of Vmm that is the same for every kind of guest.
-class ProcessBackedVmm : public Vmm {
+class ProcessBackedVmm : public DirectVmm {
  public:
   explicit ProcessBackedVmm(std::unique_ptr<VmmProcess> vmm_process)
       : vmm_process_(std::move(vmm_process)) {}

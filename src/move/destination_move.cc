@@ -57,7 +57,7 @@ void DestinationMove::route(net::Router& router) {
                              });
 }
 
-void DestinationMove::begin(std::string zero_chunks) {
+proto::MoveBegun DestinationMove::begin(std::string zero_chunks) {
   source_->session = weak_from_this();
   populating_.start([local_guest = guest_, zero_chunks = std::move(zero_chunks)]() -> Task<> {
     co_await local_guest->prefault(transfer::read_bitmap(zero_chunks, local_guest->chunks()),
@@ -76,6 +76,9 @@ void DestinationMove::begin(std::string zero_chunks) {
     const std::string reason = co_await source->watch();
     if (const auto self = weak.lock()) self->cancel("lost the source: " + reason);
   });
+  proto::MoveBegun begun;
+  begun.set_answer(guest_->vmm().arrival().answer());
+  return begun;
 }
 
 Task<ledger::RunDecision> DestinationMove::run() {
@@ -224,7 +227,7 @@ Task<> DestinationMove::verify(const proto::Finalize& final_message,
   });
   both.start([&]() -> Task<> {
     // Loading the device state may write to memory.
-    co_await blocking().run([&] { guest_->vmm().load_device_state(device_state); },
+    co_await blocking().run([&] { guest_->vmm().arrival().load_device_state(device_state); },
                             Priority::kUrgent);
     wrong = co_await verifier_.check_after_loading();
   });

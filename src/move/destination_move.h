@@ -19,7 +19,7 @@ class DestinationMove : public std::enable_shared_from_this<DestinationMove> {
 
   // Takes the source's calls from now on. `zero_chunks` is BeginMove's: no memory is provided for
   // those.
-  void begin(std::string zero_chunks);
+  proto::MoveBegun begin(std::string zero_chunks);
   // With kRun the guest is running here. With kEnd it is the caller's to destroy. It does not
   // return while the outcome is unknown.
   Task<ledger::RunDecision> run();

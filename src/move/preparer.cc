@@ -49,10 +49,11 @@ Task<> Preparer::run_pass(Pass pass) {
     if (error) throw Error(*error);
   }
   if (quiet_ != Quiet::kDone) throw Error(Error::kFailed, "the guest's I/O could not be quiesced");
-  TaskGroup both;
-  both.start(prepare_source());
-  both.start(prepare_destination(pass));
-  co_await both.join();
+  TaskGroup all;
+  all.start(prepare_source());
+  all.start(blocking().run([&] { guest_.vmm().departure().get_ready(); }));
+  all.start(prepare_destination(pass));
+  co_await all.join();
 }
 
 Task<> Preparer::quiesce() { budget_.charge_quiet_stop(co_await verifier_.quiesce()); }

@@ -7,8 +7,8 @@
 namespace gangway::move {
 
 // Makes both ends of a move do some of the pause's work in advance: the quiet stop, the check of
-// memory, and hashing the Merkle tree. It works in passes, concurrently with the transfer. An error
-// fails the transfer. Loop only.
+// memory, hashing the Merkle tree, and the hypervisor's own slow work. It works in passes,
+// concurrently with the transfer. An error fails the transfer. Loop only.
 class Preparer {
  public:
   // The arguments must outlive it.

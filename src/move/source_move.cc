@@ -24,6 +24,9 @@ constexpr size_t kMaxPagesInUrgentRound = 1024;
 constexpr Duration kWorthKeeping = 3s;
 constexpr int kMaxCancellations = 3;
 
+// Between the rounds that are sent while a hypervisor is on its way to the pause.
+constexpr Duration kApproachInterval = 30ms;
+
 }  // namespace
 
 SourceMove::SourceMove(ledger::FencedLedgerClient& ledger, rack::Member& member,
@@ -79,6 +82,8 @@ Task<ledger::RunDecision> SourceMove::run() {
   if (decision == ledger::RunDecision::kRun) co_await resume();
   if (pages_) co_await pages_->finish();
   if (preparer_) co_await preparer_->finish();
+  // A pass that was under way may have made the hypervisor ready once more.
+  if (decision == ledger::RunDecision::kRun) co_await resume();
   if (decision != ledger::RunDecision::kRun && handover_.has_sent_root())
     co_await check_paused_copy();
   guest_->leaving = false;
@@ -170,8 +175,10 @@ Task<> SourceMove::connect() {
   begin.set_guest(order_.guest());
   begin.set_zero_chunks(
       transfer::write_bitmap(co_await compute().run([&] { return guest_->zero_chunks(); })));
+  begin.set_offer(co_await blocking().run([&] { return departure().begin(); }));
   set_urgency(AskGrant::CATCHING_UP);
-  co_await connection_->call<proto::Done>(begin);
+  const auto begun = co_await connection_->call<proto::MoveBegun>(begin);
+  co_await blocking().run([&] { departure().accept(begun.answer()); });
   set_urgency(AskGrant::BULK);
   spdlog::debug("began: {}", label_);
 }
@@ -266,20 +273,32 @@ Task<> SourceMove::set_throttle(double share) {
   }
   stats_.set_throttled(std::max(stats_.throttled(), share));
   throttle_ = share;
-  co_await blocking().run([&] { guest_->vmm().set_throttle(share); });
+  co_await blocking().run([&] { departure().set_throttle(share); });
+}
+
+// A hypervisor may need time to come to its pause. Rounds go on meanwhile, or the pause would have
+// to send all that the guest writes until then.
+Task<> SourceMove::approach_pause() {
+  const auto approach = [&] { return departure().approach_pause(now() + kApproachInterval); };
+  while (!(paused_at_ = co_await blocking().run(approach, Priority::kUrgent))) {
+    co_await set_throttle(throttle_);
+    co_await send_round();
+  }
 }
 
 // Returns false if the pause would have been too long, and the guest runs again.
 Task<bool> SourceMove::switch_over(bool keep_move_if_late) {
   if (failure_) throw Error(*failure_);
   GANGWAY_CHECK(!preparer_->is_running());  // a quiet stop would resume the guest
+  const auto error = co_await try_await(approach_pause());
+  if (!paused_at_) paused_at_ = now();  // it may have stopped, and must be resumed
+  if (error) throw Error(*error);
   set_urgency(AskGrant::PAUSED);
-  paused_at_ = now();
   const Error overrun(Error::kFailed, "its pause would have been longer than {}",
                       format_duration(budget_->limit()));
 
   Switchover switchover(*guest_, *verifier_, *pages_, *connection_);
-  if (co_await switchover.stop_and_copy(budget_->cancel_at(*paused_at_))) {
+  if (co_await switchover.stop_and_copy(*paused_at_, budget_->cancel_at(*paused_at_))) {
     co_await finalize(switchover, overrun);
     co_return true;
   }
@@ -342,7 +361,8 @@ Task<> SourceMove::check_paused_copy() {
 Task<> SourceMove::resume() {
   const auto error = co_await try_await(blocking().run(
       [&] {
-        if (throttle_ > 0) guest_->vmm().set_throttle(0);
+        if (throttle_ > 0) departure().set_throttle(0);
+        departure().cancel();
         if (paused_at_) guest_->vmm().resume();
       },
       Priority::kUrgent));

@@ -36,6 +36,7 @@ class SourceMove {
   Task<> prepay_for_pause(size_t pages_left);
   Task<PrecopyPolicy::Round> send_round();
   Task<> set_throttle(double share);
+  Task<> approach_pause();
   Task<bool> switch_over(bool keep_move_if_late);
   Task<> finalize(Switchover& switchover, const Error& overrun);
   uint64_t pause_so_far_us() const;
@@ -43,6 +44,7 @@ class SourceMove {
   Task<> resume();
   void fail(proto::MoveRecord::AbortCause abort_cause, const Error& error);
   void set_urgency(proto::AskGrant::Urgency urgency);
+  guest::Departure& departure() { return guest_->vmm().departure(); }
   void close_stats(ledger::RunDecision decision);
 
   ledger::FencedLedgerClient& ledger_;

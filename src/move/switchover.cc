@@ -4,9 +4,9 @@
 
 namespace gangway::move {
 
-Task<bool> Switchover::stop_and_copy(Time deadline) {
-  began_ = now();
-  co_await blocking().run([&] { guest_.vmm().pause(); }, Priority::kUrgent);
+Task<bool> Switchover::stop_and_copy(Time paused_at, Time deadline) {
+  began_ = paused_at;
+  co_await blocking().run([&] { guest_.vmm().departure().pause(); }, Priority::kUrgent);
   stats_.set_stopped_us(elapsed_us());
   work_.start([this, deadline]() -> Task<> {
     TaskGroup both;
@@ -47,7 +47,7 @@ Task<> Switchover::check_destination(Time deadline) {
 
 Task<> Switchover::save_device_state() {
   const auto save = [&] {
-    device_state_ = guest_.vmm().save_device_state();
+    device_state_ = guest_.vmm().departure().save_device_state();
     packed_state_ = page::compress(Buffer::copy_of(as_bytes(device_state_)), page::Effort::kCore);
   };
   co_await blocking().run(save, Priority::kUrgent);

@@ -17,7 +17,7 @@ class Switchover {
   // Pauses the guest, saves its device state, sends its final pages, and has both ends check their
   // memory. If that is not over by the deadline it returns false, and the caller must wait for
   // wind_down().
-  Task<bool> stop_and_copy(Time deadline);
+  Task<bool> stop_and_copy(Time paused_at, Time deadline);
   Task<> wind_down();
   bool pages_were_late() const { return pages_were_late_; }
 

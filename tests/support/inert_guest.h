@@ -5,7 +5,7 @@
 namespace gangway::guest {
 
 // A guest with no process, for tests to which only its memory and its writes matter.
-class InertVmm : public Vmm {
+class InertVmm : public DirectVmm {
  public:
   void pause() override {}
   void resume() override {}

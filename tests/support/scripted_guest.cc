@@ -52,7 +52,7 @@ std::string ScriptedGuest::memory_at_pause() {
 }
 
 // The engine's side of a copy.
-class ScriptedProcess : public guest::Vmm {
+class ScriptedProcess : public guest::DirectVmm {
  public:
   ScriptedProcess(ScriptedGuest& guest, const std::string& host, guest::Start how) : guest_(guest) {
     const std::lock_guard lock(guest_.mutex_);
@@ -162,7 +162,7 @@ class ScriptedProcess : public guest::Vmm {
 namespace guest {
 
 std::unique_ptr<Vmm> start(const Settings& settings, const proto::GuestDefinition& definition,
-                           const Path&, Start how) {
+                           const Path&, Start how, std::string_view) {
   return std::make_unique<ScriptedProcess>(*guests().at(definition.name()), settings.host, how);
 }
 

@@ -68,7 +68,7 @@ class Emulated : public GuestFixture {
     const std::string before(as_text(guest.memory()));
     take_dirty(guest);
     run_a_little(guest);
-    guest.pause();
+    guest.departure().pause();
     std::set<PageNumber> changed, reported;
     for (size_t at = 0; at < before.size(); at += kPageSize) {
       if (std::memcmp(&before[at], &guest.memory()[at], kPageSize) != 0) {
@@ -171,7 +171,7 @@ TEST_F(Emulated, TrackingMissesUntrackedWrites) {
 TEST_F(Emulated, SlowingLapsesByItself) {
   auto guest = start_copy(Start::kBoot);
   guest->resume();
-  guest->set_throttle(0.5);
+  guest->departure().set_throttle(0.5);
   ASSERT_TRUE(eventually([&] { return lines("side").size() == 2; }));
   EXPECT_EQ(lines("side")[0]["share"], 0.5);
   EXPECT_EQ(lines("side")[1]["share"], 0);
@@ -180,7 +180,7 @@ TEST_F(Emulated, SlowingLapsesByItself) {
 TEST_F(Emulated, AnEmptyCopyCannotRun) {
   auto guest = start_copy(Start::kEmpty);
   EXPECT_THROW(guest->resume(), Error);
-  EXPECT_THROW(guest->load_device_state("nonsense"), Error);
+  EXPECT_THROW(guest->arrival().load_device_state("nonsense"), Error);
   EXPECT_TRUE(lines("log").empty());
 }
 
@@ -188,8 +188,8 @@ TEST_F(Emulated, IsAdoptedAsItIs) {
   run_a_little(*start_copy(Start::kBoot));
   auto guest = adopt(settings_, definition_, directory(0));
   ASSERT_TRUE(guest);
-  guest->pause();
-  guest->pause();
+  guest->departure().pause();
+  guest->departure().pause();
   EXPECT_EQ(lines("log").size(), 2);
   guest->destroy();
   EXPECT_THROW(guest->resume(), Error);
@@ -210,7 +210,7 @@ TEST_F(Emulated, ADaemonKilledWhileStartingLeavesNothingUnaccounted) {
     ::kill(daemon, SIGKILL);
     ::waitpid(daemon, nullptr, 0);
     if (auto guest = adopt(settings_, definition_, where)) {
-      guest->pause();
+      guest->departure().pause();
       guest->destroy();
     }
   }

@@ -56,7 +56,7 @@ class Evidence : public GuestFixture {
 
   bool tries(const std::string& trick) {
     try {
-      guest_->vmm().load_device_state(trick);
+      guest_->vmm().arrival().load_device_state(trick);
       return true;
     } catch (const Error& error) {
       EXPECT_THAT(error.what(), HasSubstr("errno"));
@@ -66,7 +66,7 @@ class Evidence : public GuestFixture {
 
   // Returns how many pages differ, and fails the test if the pause has missed any.
   size_t pause() {
-    guest_->vmm().pause();
+    guest_->vmm().departure().pause();
     const auto found = result_of(verifier_->check_in_pause([] {}));
     EXPECT_EQ(found, result_of(guest_->sweep(Priority::kNormal)));
     return found.size();

@@ -54,9 +54,9 @@ class GuestFixture : public testing::Test {
   // Pauses `source`, and returns a paused instance of it.
   std::unique_ptr<Vmm> copy_of(Vmm& source) {
     auto copy = start_copy(Start::kEmpty);
-    source.pause();
+    source.departure().pause();
     std::ranges::copy(source.memory(), copy->memory().begin());
-    copy->load_device_state(source.save_device_state());
+    copy->arrival().load_device_state(source.departure().save_device_state());
     return copy;
   }
 

@@ -90,15 +90,15 @@ TEST_F(Qemu, IsTrackedSlowedAndAdoptedInTheMiddleOfASave) {
   auto guest = start_copy(Start::kBoot);
   expect_a_good_check(*guest);
   if (take_dirty(*guest)) {
-    guest->set_throttle(0.5);
+    guest->departure().set_throttle(0.5);
     expect_a_good_check(*guest);
-    guest->pause();
+    guest->departure().pause();
     EXPECT_THAT(count_dirty(*guest), testing::AllOf(testing::Gt(0), testing::Lt(20000)));
     EXPECT_EQ(count_dirty(*guest), 0);
   }
 
   // The stream is never read, as if the daemon had been stopped and then replaced.
-  guest->pause();
+  guest->departure().pause();
   int ends[2];
   ASSERT_EQ(::socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends), 0);
   {
@@ -146,7 +146,7 @@ TEST_F(Qemu, IsSlowedWhileThatIsAskedForAndRunsAtFullSpeedAfterwards) {
 
   Second throttled{};
   const auto is_slowed = [&] {
-    throttled = watch([&] { guest->set_throttle(0.9); });
+    throttled = watch([&] { guest->departure().set_throttle(0.9); });
     return throttled.awake < 0.3 && throttled.work > 0;
   };
   const auto is_at_full_speed = [&] {
@@ -157,7 +157,7 @@ TEST_F(Qemu, IsSlowedWhileThatIsAskedForAndRunsAtFullSpeedAfterwards) {
   ASSERT_TRUE(eventually(is_slowed));
   EXPECT_TRUE(eventually(is_at_full_speed)) << "slowing did not lapse";
   ASSERT_TRUE(eventually(is_slowed));
-  guest->set_throttle(0);
+  guest->departure().set_throttle(0);
   EXPECT_GT(watch().awake, 0.6) << "slowing was not lifted before it would have lapsed";
   EXPECT_TRUE(eventually(is_at_full_speed));
 }
@@ -166,24 +166,25 @@ TEST_F(Qemu, SavesItsDeviceStateInPauseAfterPause) {
   const auto guest = start_copy(Start::kBoot);
   for (int pause = 0; pause < 300; ++pause) {
     guest->resume();
-    guest->pause();
-    ASSERT_GT(guest->save_device_state().size(), 256 * kKiB);  // more than a socket holds
+    guest->departure().pause();
+    ASSERT_GT(guest->departure().save_device_state().size(),
+              256 * kKiB);  // more than a socket holds
   }
 }
 
 TEST_F(Qemu, AnEmptyCopyIsZeroAndRefusesToRunOrToLoadHalfAState) {
-  const std::string state = start_copy(Start::kBoot)->save_device_state();
+  const std::string state = start_copy(Start::kBoot)->departure().save_device_state();
   auto copy = start_copy(Start::kEmpty);
   EXPECT_THROW(copy->resume(), Error);  // by when it has come up
   EXPECT_EQ(std::ranges::count(copy->memory(), 0), copy->memory().size());
-  EXPECT_THROW(copy->load_device_state(state.substr(0, state.size() / 2)), Error);
+  EXPECT_THROW(copy->arrival().load_device_state(state.substr(0, state.size() / 2)), Error);
 }
 
 TEST_F(Qemu, AnEmptyCopyKeepsWhatIsPlacedWhileItComesUp) {
   const auto copy = start_copy(Start::kEmpty);
   const MutableBytes first = copy->memory().first(2 * kMiB);  // where its firmware would go
   std::ranges::fill(first, 7);
-  copy->pause();
+  copy->departure().pause();
   EXPECT_EQ(std::ranges::count(first, 7), first.size());
 }
 
@@ -239,8 +240,9 @@ TEST_F(Qemu, ASuspendedGuestIsNotSaved) {
   };
   guest->resume();
   ASSERT_TRUE(eventually(is_suspended));
-  guest->pause();
-  EXPECT_THAT([&] { guest->save_device_state(); }, ThrowsMessage<Error>(HasSubstr("suspended")));
+  guest->departure().pause();
+  EXPECT_THAT([&] { guest->departure().save_device_state(); },
+              ThrowsMessage<Error>(HasSubstr("suspended")));
   guest->resume();
   EXPECT_TRUE(is_suspended());
 }
@@ -251,7 +253,7 @@ TEST_F(Qemu, AFailureToStartSaysWhy) {
               ThrowsMessage<Error>(HasSubstr("/no/such/kernel")));
   const auto empty = start_copy(Start::kEmpty);
   EXPECT_THAT([&] { take_dirty(*empty); }, ThrowsMessage<Error>(HasSubstr("/no/such/kernel")));
-  EXPECT_THAT([&] { empty->load_device_state(""); },
+  EXPECT_THAT([&] { empty->arrival().load_device_state(""); },
               ThrowsMessage<Error>(HasSubstr("/no/such/kernel")));
 }
 

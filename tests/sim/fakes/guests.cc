@@ -197,7 +197,7 @@ class Watch : public guest::AccessWatch {
   const uint64_t opens_before_ = process_.opens;
 };
 
-class Handle : public guest::Vmm {
+class Handle : public guest::DirectVmm {
  public:
   explicit Handle(GuestProcess& process) : process_(process) {}
 
@@ -312,7 +312,7 @@ size_t live_guest_processes() {
 namespace gangway::guest {
 
 std::unique_ptr<Vmm> start(const Settings& settings, const proto::GuestDefinition& definition,
-                           const Path& directory, Start how) {
+                           const Path& directory, Start how, std::string_view) {
   const size_t size = definition.memory_bytes();
   void* memory = mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
   auto* process = new sim::GuestProcess{definition.name(),

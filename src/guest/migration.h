@@ -1,0 +1,65 @@
+// The hypervisor's part in a move: everything but the pages of memory, which Gangway moves itself.
+//
+//   Departure, at the source                        Arrival, at the destination
+//     begin() ------------------ offer -----------> guest::start(), with an empty instance
+//     accept() <---------------- answer ----------- answer()
+//     quiesce(), get_ready()                        the pages are arriving meanwhile
+//     approach_pause(), pause()
+//     save_device_state() ------ state -----------> load_device_state()
+//     cancel() and Vmm::resume(), or Vmm::destroy()     Vmm::destroy(), or Vmm::resume()
+//
+// Every call may block, for a bounded time, and throws Error. Any thread may call, one at a time;
+// only set_throttle() and cancel() may overlap other calls.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "base/units.h"
+
+namespace gangway::guest {
+
+// The source's side of an instance's moves. The defaults suit a guest that stops when it is told
+// to, and whose destination needs only its definition.
+class Departure {
+ public:
+  virtual ~Departure() = default;
+
+  // Starts a move, and returns what the destination needs in order to start its instance.
+  virtual std::string begin() { return ""; }
+  virtual void accept(std::string_view /*answer*/) {}
+
+  // Stops the guest until its I/O in flight has ended, and lets it run on. False if that cannot be
+  // done. If it throws, the guest may have been left paused. It undoes get_ready().
+  virtual bool quiesce() { return false; }
+  // Does the hypervisor's slow work for a pause, while the guest runs. It is safe to repeat.
+  virtual void get_ready() {}
+  // Asks for the pause, after get_ready(). The guest may stop at any moment from now on. Returns
+  // the time from which the pause counts. Returns nothing at the deadline if the hypervisor needs
+  // longer, and is then called again.
+  virtual std::optional<Time> approach_pause(Time /*deadline*/) { return now(); }
+  // When it returns, nothing writes to the memory until the guest is resumed. It is safe to repeat.
+  virtual void pause() = 0;
+  // Once for each pause. From its return on, the guest stays paused even if this daemon dies.
+  virtual std::string save_device_state() = 0;
+  // Undoes get_ready() and all that followed, and makes those calls throw if they are under way.
+  // The guest may run again at once, and does after Vmm::resume(). The move may then try again.
+  virtual void cancel() {}
+
+  // Throttles the guest for this share of its time; 0 ends the throttle. The throttle expires
+  // unless the call is repeated within two seconds, so that a daemon's death cannot leave a guest
+  // throttled.
+  virtual void set_throttle(double share) = 0;
+};
+
+// The destination's side of the move that made an empty instance.
+class Arrival {
+ public:
+  virtual ~Arrival() = default;
+
+  virtual std::string answer() { return ""; }  // for Departure::accept(); does not block
+  // Once, when the memory has been filled. The instance stays paused.
+  virtual void load_device_state(std::string_view state) = 0;
+};
+
+}  // namespace gangway::guest

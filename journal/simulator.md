@@ -140,8 +140,13 @@ the same story up to that refusal, and then passes. At `0c5d39b` none of the 100
 
 With the last one mended, both of its seeds tell the same story up to that point, and then pass. It has no unit test.
 
-At `3245516`, 3 of 100,100 seeds failed. **These are not mended yet.** None loses data or runs a guest twice.
+At `3245516`, 3 of 100,100 seeds failed. None lost data or ran a guest twice. All three still failed at `bc75d3f`.
 
-- Seed 87729 restarts two guests of one group on the same host. The store did not answer the first restart, so the coordinator dropped its reservation
-  (`WorkQueue::write`), and the write took effect all the same. The reservation should last until the outcome is known.
-- Seeds 85109 and 98452 leave frames in a log that no image needs, three minutes after the drain. The cause has not been found.
+- Seed 87729 restarted two guests of one group on the same host. The store did not answer the first restart, so the coordinator dropped its
+  reservation, and the write took effect all the same. `vm create` and `vm reboot` had the same fault. A write now keeps its reservation
+  until its outcome is known, and `LeaderTerm` learns that by sending the same transaction again. A transaction that only shuts out the first
+  would need a record to write to, and a guest that is being created has none.
+- Seeds 85109 and 98452 left frames in a log that no image needed. The frames came 60 to 80 ms after the log had been trimmed, and
+  `VaultGc` remembered the log as done for those images. It now also remembers how many frames the log had been given.
+
+Each has a direct test, since any later change gives those seeds another story.

@@ -70,22 +70,26 @@ std::string host_for(const ClusterView& cluster, const api::NewVm& vm) {
 // Applies `effect` to each of the guests, a batch at a time, with one event for each batch.
 Task<> change_each(
     ClusterView& cluster, const Names& guests, Event event,
-    std::function<ledger::Effect(const std::string&, const proto::GuestRecord*)> effect) {
+    std::function<ledger::Effect(const std::string&, const proto::GuestRecord*)> effect,
+    LeaderTerm::Held held = {}) {
   const std::vector<std::string> names(guests.begin(), guests.end());
   for (size_t first = 0; first < names.size(); first += kGuestsPerTransaction) {
-    co_await cluster.term.change([&](etcd::Transaction& transaction) {
-      std::vector<std::string> changed;
-      for (size_t i = first; i < std::min(first + kGuestsPerTransaction, names.size()); ++i) {
-        const ledger::Effect change = effect(names[i], cluster.ledger.guests.find(names[i]));
-        if (change.empty()) continue;
-        cluster.records.stage(transaction, names[i], cluster.ledger.guests.revision(names[i]),
-                              change);
-        changed.push_back(names[i]);
-      }
-      event.subject = changed.size() == 1 ? changed[0] : fmt::format("{} guests", changed.size());
-      event.text = listed(changed);
-      return event;
-    });
+    co_await cluster.term.change(
+        [&](etcd::Transaction& transaction) {
+          std::vector<std::string> changed;
+          for (size_t i = first; i < std::min(first + kGuestsPerTransaction, names.size()); ++i) {
+            const ledger::Effect change = effect(names[i], cluster.ledger.guests.find(names[i]));
+            if (change.empty()) continue;
+            cluster.records.stage(transaction, names[i], cluster.ledger.guests.revision(names[i]),
+                                  change);
+            changed.push_back(names[i]);
+          }
+          event.subject =
+              changed.size() == 1 ? changed[0] : fmt::format("{} guests", changed.size());
+          event.text = listed(changed);
+          return event;
+        },
+        held);
   }
 }
 
@@ -130,9 +134,9 @@ Task<api::VmList> GuestApi::create_vms(api::CreateVms request, std::string actor
   struct Newcomer {
     const proto::GuestDefinition* definition;
     std::string host;
-    ClusterView::Reservation reservation;
   };
   std::map<std::string, Newcomer> newcomers;
+  auto room = std::make_shared<std::vector<ClusterView::Reservation>>();
   Names names;
   std::stable_partition(request.mutable_vms()->pointer_begin(),
                         request.mutable_vms()->pointer_end(),
@@ -151,17 +155,17 @@ Task<api::VmList> GuestApi::create_vms(api::CreateVms request, std::string actor
       throw Error(Error::kConflict, "another guest is named {}; delete it first", guest.name());
     }
     const std::string host = host_for(cluster, vm);
-    newcomers[guest.name()] = {&guest, host,
-                               cluster.reserve(host, guest, ClusterView::Purpose::kStart)};
+    newcomers[guest.name()] = {&guest, host};
+    room->push_back(cluster.reserve(host, guest, ClusterView::Purpose::kStart));
   }
-  co_await change_each(cluster, names, {.actor = actor, .kind = "create"},
-                       [&](const std::string& name, const proto::GuestRecord* known) {
-                         const Newcomer& guest = value_at(newcomers, name);
-                         if (known != nullptr || guest.host.empty()) return ledger::Effect();
-                         return ledger::create(*guest.definition, *ledger_.hosts.find(guest.host),
-                                               random_id());
-                       });
-  newcomers.clear();
+  co_await change_each(
+      cluster, names, {.actor = actor, .kind = "create"},
+      [&](const std::string& name, const proto::GuestRecord* known) {
+        const Newcomer& guest = value_at(newcomers, name);
+        if (known != nullptr || guest.host.empty()) return ledger::Effect();
+        return ledger::create(*guest.definition, *ledger_.hosts.find(guest.host), random_id());
+      },
+      std::move(room));
   pass.reset();
   co_return co_await wait_for_guests(*reconciler, names);
 }
@@ -186,17 +190,17 @@ Task<api::VmList> GuestApi::reboot_vms(api::VmNames request, std::string actor) 
                 state_name(state));
   }
   for (const auto& name : names) {
-    ClusterView::Reservation reservation;
+    const auto room = std::make_shared<ClusterView::Reservation>();
     co_await reconciler->cluster.term.change(
         [&](etcd::Transaction& transaction) -> std::optional<Event> {
           const proto::GuestRecord& guest = existing(ledger_, name);
           if (guest.state() != State::FAILED) return {};
-          reservation.reset();
+          room->reset();
           const std::string host =
               reconciler->recovery.choose_host(guest, ledger::Start::kReboot, false);
           if (host.empty())
             throw Error(Error::kNoRoom, "no live, uncordoned host has room for {}", name);
-          reservation =
+          *room =
               reconciler->cluster.reserve(host, guest.definition(), ClusterView::Purpose::kStart);
           auto effect = ledger::recover(guest, *ledger_.hosts.find(host), random_id(),
                                         ledger::Start::kReboot, unix_ms());
@@ -204,7 +208,8 @@ Task<api::VmList> GuestApi::reboot_vms(api::VmNames request, std::string actor) 
           records_.stage(transaction, name, ledger_.guests.revision(name), effect);
           return Event{actor, std::string(kRebooted), name, reconciler->drain_of(name),
                        fmt::format("on {}, because it had failed: {}", host, guest.last_error())};
-        });
+        },
+        room);
   }
   co_return co_await wait_for_guests(*reconciler, names);
 }

@@ -5,6 +5,7 @@ namespace gangway::control {
 namespace {
 
 constexpr int kMaxTries = 20;
+constexpr Duration kRepeatInterval = 200ms;
 
 }  // namespace
 
@@ -16,7 +17,7 @@ LeaderTerm::LeaderTerm(Records& records, ledger::Election& election, ledger::Ter
   if (!events.empty()) last_event_ = events.rbegin()->second.record.sequence();
 }
 
-Task<bool> LeaderTerm::write(etcd::Transaction transaction, std::optional<Event> event) {
+Task<bool> LeaderTerm::write(etcd::Transaction transaction, std::optional<Event> event, Held held) {
   if (over()) throw not_leader();  // a store from a backup may still hold this term
   if (event) {
     proto::EventRecord record;
@@ -31,9 +32,13 @@ Task<bool> LeaderTerm::write(etcd::Transaction transaction, std::optional<Event>
   }
   bool written = false;
   try {
-    written = co_await records_.ledger.write(term_, std::move(transaction));
+    written = co_await records_.ledger.write(term_, transaction);
   } catch (const Error& error) {
     if (error.kind() == Error::kConflict) throw not_leader();
+    if (held && error.kind() == Error::kUnknown) {
+      start("learning the outcome of a write",
+            [this, transaction, held] { return repeat_until_answered(transaction); });
+    }
     throw;
   }
   if (written && event) {
@@ -43,20 +48,27 @@ Task<bool> LeaderTerm::write(etcd::Transaction transaction, std::optional<Event>
   co_return written;
 }
 
+// Once the store has answered a transaction either way, no late twin of it can succeed, since the
+// records that both expect have changed.
+Task<> LeaderTerm::repeat_until_answered(etcd::Transaction transaction) {
+  const auto repeat = [&]() -> Task<> { co_await records_.ledger.write(term_, transaction); };
+  while (!over() && co_await try_await(repeat())) co_await sleep(kRepeatInterval);
+}
+
 Task<bool> LeaderTerm::write(std::string guest, etcd::Revision revision, ledger::Effect effect,
-                             std::optional<Event> event) {
+                             std::optional<Event> event, Held held) {
   if (effect.empty()) co_return false;
   etcd::Transaction transaction;
   records_.stage(transaction, guest, revision, effect);
-  co_return co_await write(std::move(transaction), std::move(event));
+  co_return co_await write(std::move(transaction), std::move(event), std::move(held));
 }
 
-Task<> LeaderTerm::change(Decide decide) {
+Task<> LeaderTerm::change(Decide decide, Held held) {
   for (int tries = 0; tries < kMaxTries; ++tries) {
     etcd::Transaction transaction;
     std::optional<Event> event = decide(transaction);
     if (transaction.writes.empty()) co_return;
-    if (co_await write(std::move(transaction), std::move(event))) co_return;
+    if (co_await write(std::move(transaction), std::move(event), held)) co_return;
   }
   throw Error(Error::kUnknown, "the records kept changing; try again");
 }

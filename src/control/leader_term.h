@@ -20,15 +20,19 @@ class LeaderTerm {
 
   Time last_slow_store() const { return election_.last_slow_heartbeat(); }
 
+  // Whatever must stay reserved for as long as a write may yet take effect.
+  using Held = std::shared_ptr<void>;
+
   // As Ledger::write(), but the end of the term is Error::kUnknown: ask the next coordinator. The
-  // event is logged if and only if the transaction succeeds.
-  Task<bool> write(etcd::Transaction transaction, std::optional<Event> event = {});
+  // event is logged if and only if the transaction succeeds. If the store does not answer, `held`
+  // outlives the call, until the transaction has taken effect or never can.
+  Task<bool> write(etcd::Transaction transaction, std::optional<Event> event = {}, Held held = {});
   Task<bool> write(std::string guest, etcd::Revision revision, ledger::Effect effect,
-                   std::optional<Event> event = {});
+                   std::optional<Event> event = {}, Held held = {});
   // Calls `decide` to fill a transaction from the cache, until one succeeds or is left empty.
   // `decide` returns the event to log with it.
   using Decide = std::function<std::optional<Event>(etcd::Transaction&)>;
-  Task<> change(Decide decide);
+  Task<> change(Decide decide, Held held = {});
   void announce(Event event);  // on its own, if the store allows
 
   // Starts a task, unless the term is over. It must end soon after that; join() waits for it.
@@ -44,6 +48,8 @@ class LeaderTerm {
   Task<bool> until(std::function<bool()> condition, Duration timeout);
 
  private:
+  Task<> repeat_until_answered(etcd::Transaction transaction);
+
   Records& records_;
   ledger::Election& election_;
   const ledger::Term term_;

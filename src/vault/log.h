@@ -43,6 +43,7 @@ class Log : public std::enable_shared_from_this<Log> {
   Task<> sync(const std::set<Extent>& frames);
   bool has_capacity() const;
   bool was_put(Extent extent) const { return put_.contains(extent); }  // by this process
+  uint64_t frames_put() const { return frames_put_; }                  // likewise
 
   // As put(), for a frame from another host, which must not be able to overwrite good data. If an
   // undamaged frame is already at this extent, that frame is kept. Returns false if another frame

@@ -15,21 +15,22 @@ Task<> VaultGc::collect(std::shared_ptr<Log> log, std::vector<proto::Image> imag
     collected_.erase(name);
     co_return co_await vault_.remove(log);
   }
-  Manifests manifests;
-  for (const proto::Image& image : images) manifests.insert(image.manifest());
-  if (collected_[name] == manifests) co_return;
+  Trimmed trimmed{.frames_put = log->frames_put()};
+  for (const proto::Image& image : images) trimmed.manifests.insert(image.manifest());
+  if (collected_[name] == trimmed) co_return;
 
   // If an image cannot be read, nobody can say what it needs, and all of its log is kept.
-  collected_[name].clear();
+  collected_[name] = {.frames_put = trimmed.frames_put};
   std::optional<std::set<Extent>> needed = co_await frames_of(images);
   if (!needed) co_return;
   co_await log->keep_only(std::move(*needed));
-  collected_[name] = manifests;
+  collected_[name] = std::move(trimmed);
 }
 
 bool VaultGc::has_uncollected_logs() const {
   return std::ranges::any_of(vault_.logs(), [&](const auto& log) {
-    return !collected_.contains({log->gang(), log->id()});
+    const auto found = collected_.find({log->gang(), log->id()});
+    return found == collected_.end() || found->second.frames_put != log->frames_put();
   });
 }
 

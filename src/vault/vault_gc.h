@@ -13,17 +13,23 @@ class VaultGc {
   // Removes the log if none of `images` lies in it, and otherwise keeps only their frames. Its gang
   // must have finished before the images were listed. Throws if the disk refuses.
   Task<> collect(std::shared_ptr<Log> log, std::vector<proto::Image> images);
-  // Whether some log has not been through collect(), as when its gang is still open.
+  // Whether some log has not been through collect() since it last got a frame, as when its gang is
+  // still open.
   bool has_uncollected_logs() const;
 
  private:
-  using Manifests = std::set<uint64_t>;
+  // The state of a log at its last trimming. Frames may come later, from a writer or a repair that
+  // has not heard that the gang is over.
+  struct Trimmed {
+    std::set<uint64_t> manifests;  // empty if one of its images could not be read
+    uint64_t frames_put = 0;
+    bool operator==(const Trimmed&) const = default;
+  };
 
   Task<std::optional<std::set<Extent>>> frames_of(const std::vector<proto::Image>& images);
 
   Vault& vault_;
-  // The images that each log was last trimmed for. Empty if one of them could not be read.
-  std::map<std::pair<std::string, LogId>, Manifests> collected_;
+  std::map<std::pair<std::string, LogId>, Trimmed> collected_;
 };
 
 }  // namespace gangway::vault

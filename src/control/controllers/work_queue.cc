@@ -45,7 +45,7 @@ void WorkQueue::write(const std::string& guest, ledger::Effect effect, std::opti
   cluster_.term.start("changing the record of " + guest, [=, this]() mutable -> Task<> {
     bool written = false;
     try {
-      written = co_await cluster_.term.write(guest, revision, effect, event);
+      written = co_await cluster_.term.write(guest, revision, effect, event, held);
     } catch (const Error& error) {
       spdlog::warn("changing the record of {}: {}", guest, error.what());
     }

@@ -19,7 +19,8 @@ class WorkQueue {
   void step();  // does a bounded part of what is due
 
   // Changes the record of the guest that is being reconciled, unless it has changed meanwhile.
-  // Afterwards, whatever the outcome, the guest is reconciled again and `held` is released.
+  // Afterwards, whatever the outcome, the guest is reconciled again. `held` is released once the
+  // outcome is known.
   void write(const std::string& guest, ledger::Effect effect, std::optional<Event> event = {},
              ClusterView::Reservation held = {});
 

@@ -1,3 +1,4 @@
+#include "control/reconciler.h"
 #include "fixture.h"
 
 namespace gangway::control {
@@ -36,6 +37,26 @@ TEST_F(RecoveryTest, AHostThatIsOnlyAwayKeepsItsGuests) {
     co_await confirm_off("r1-h02");
     co_await eventually([&] { return guests_in("r1-h01") + guests_in("r1-h03") == 12; });
     EXPECT_EQ(events("rebooted"), 4);
+  });
+}
+
+TEST_F(RecoveryTest, RoomStaysReservedWhileAnUnansweredWriteMayYetTakeIt) {
+  test([&]() -> Task<> {
+    const auto reconciler = coordinator().reconciler();
+    ClusterView& cluster = reconciler->cluster;
+    const std::string name = "r1-h01-g01";
+    WorkQueue queue(cluster, [](const std::string&) { return std::nullopt; });
+    store_.signal(0, SIGSTOP);
+    queue.write(name,
+                ledger::recover(guest(name), *cluster.ledger.hosts.find("r2-h01"), random_id(),
+                                ledger::Start::kReboot, unix_ms()),
+                {},
+                cluster.reserve("r2-h01", guest(name).definition(), ClusterView::Purpose::kStart));
+    co_await sleep(etcd::Client::kTimeout + 500ms);
+    EXPECT_TRUE(cluster.may_receive_guest("r2-h01") || cluster.term.over());
+    store_.signal(0, SIGCONT);
+    co_await eventually([&] { return !cluster.may_receive_guest("r2-h01"); });
+    EXPECT_TRUE(guest(name).owner() == "r2-h01" || cluster.term.over());
   });
 }
 

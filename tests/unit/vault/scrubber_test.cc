@@ -61,6 +61,20 @@ TEST_F(Scrubbing, LeavesALogWholeIfOneOfItsImagesCannotBeRead) {
   EXPECT_NO_THROW(result_of(writer_->log()->read(last_frame_[1])));
 }
 
+TEST_F(Scrubbing, AFrameThatComesAfterALogWasTrimmedIsReclaimedToo) {
+  const auto trimmed = writer_->log();
+  const Frame late = result_of(trimmed->read(last_frame_[1]));
+  result_of(gc_.collect(trimmed, {images_[0]}));
+  EXPECT_FALSE(gc_.has_uncollected_logs());
+
+  trimmed->put(last_frame_[1], late);
+  result_of(trimmed->flushed());
+  EXPECT_TRUE(gc_.has_uncollected_logs());
+  result_of(gc_.collect(trimmed, {images_[0]}));
+  EXPECT_THROW(result_of(trimmed->read(last_frame_[1])), Error);
+  EXPECT_NO_THROW(result_of(trimmed->read(last_frame_[0])));
+}
+
 constexpr Time kStart = Time() + 100h;
 
 // How long a pass over a vault of the real size takes, at the schedule's present rate.

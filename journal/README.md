@@ -26,6 +26,7 @@ wrong guesses. [docs/](../docs/) says how it works now. Older entries use older 
 | [commit-after-resume.md](commit-after-resume.md) | Resuming a guest before its image is synced, and what a crash in between means |
 | [store-rejoin.md](store-rejoin.md) | Letting a member of the store vote again without losing writes |
 | [wrong-store.md](wrong-store.md) | Recognising a store that is empty, older or another cluster's; silence is not evidence |
+| [collected-records.md](collected-records.md) | An image's age, and every other reader of a record that can be removed |
 | [hostile-hosts.md](hostile-hosts.md) | What a host's certificate is worth to an attacker |
 | [vault-access.md](vault-access.md) | Ids were taken for secrets; now the ledger says who may read and write |
 | [guest-processes.md](guest-processes.md) | A guest's process, its memory and the tracking of its writes |

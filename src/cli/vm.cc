@@ -156,12 +156,18 @@ void prune(Invocation& invocation, const Options& options) {
   }
   api::PruneImages request;
   request.mutable_guests()->Add(options.names.begin(), options.names.end());
+  request.set_all(options.all);
   if (options.older_than) {
     request.set_older_than_seconds(to_seconds(parse_duration(*options.older_than)));
   }
   const auto pruned =
       invocation.client().call<api::Pruned>("POST /v1/images/prune", request, kStarting);
-  invocation.show(to_json(pruned), fmt::format("Pruned {}.", counted(pruned.images(), "image")));
+  std::string text = fmt::format("Pruned {}.", counted(pruned.images(), "image"));
+  if (pruned.has_of_unknown_age()) {
+    text += fmt::format(" Kept {} of unknown age, from an earlier release: prune those by name.",
+                        counted(pruned.of_unknown_age(), "image"));
+  }
+  invocation.show(to_json(pruned), text);
 }
 
 }  // namespace

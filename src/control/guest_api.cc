@@ -38,6 +38,16 @@ void check_definition(const proto::GuestDefinition& guest) {
   }
 }
 
+// An empty request, as a script makes from an empty list, must not mean every image.
+void check_prune(const api::PruneImages& request) {
+  const bool is_limited = !request.guests().empty() || request.has_older_than_seconds();
+  if (is_limited == request.all()) {
+    throw Error(Error::kInvalid, "say which images: either all, or those of some guests or ages");
+  }
+  if (!(request.older_than_seconds() >= 0))
+    throw Error(Error::kInvalid, "an age cannot be negative");
+}
+
 std::string host_for(const ClusterView& cluster, const api::NewVm& vm) {
   const proto::GuestDefinition& guest = vm.definition();
   const Records& records = cluster.records;
@@ -283,6 +293,7 @@ api::ConsoleSource GuestApi::locate_console(const std::string& name) {
 
 Task<api::Pruned> GuestApi::prune_images(api::PruneImages request, std::string actor) {
   const auto reconciler = co_await coordinator_.confirmed_reconciler();
+  check_prune(request);
   Names names(request.guests().begin(), request.guests().end());
   const bool all = names.empty();
   for (const auto& name : names) existing(ledger_, name);
@@ -291,35 +302,31 @@ Task<api::Pruned> GuestApi::prune_images(api::PruneImages request, std::string a
       if (guest.record.has_image()) names.insert(name);
     }
   }
-  // An image whose move has been forgotten is older than any that is remembered.
-  Names young;
-  for (const auto& [name, move] : ledger_.moves.all()) {
-    const double age = (unix_ms() - move.record.decided_unix_ms()) / 1e3;
-    if (move.record.outcome() == proto::MoveRecord::COMMITTED && request.older_than_seconds() > 0 &&
-        age < request.older_than_seconds()) {
-      young.insert(move.record.guest());
-    }
-  }
   Names pruned;
-  co_await change_each(reconciler->cluster, names, {.actor = actor, .kind = "prune"},
-                       [&](const std::string& name, const proto::GuestRecord* guest) {
-                         if (guest == nullptr || !guest->has_image() || young.contains(name))
-                           return ledger::Effect();
-                         // The image of a guest that may be down is about to be needed, so it goes
-                         // only if it is named.
-                         if (all && (guest->state() != State::RUNNING || guest->has_uncommitted() ||
-                                     reconciler->cluster.racks.unreachable(guest->owner()))) {
-                           return ledger::Effect();
-                         }
-                         if (guest->state() == State::RESTORING) {
-                           throw Error(Error::kConflict, "{} is being restored from its image",
-                                       name);
-                         }
-                         pruned.insert(name);
-                         return ledger::prune_image(*guest, unix_ms());
-                       });
+  Names of_unknown_age;
+  const auto prune = [&](const std::string& name,
+                         const proto::GuestRecord* guest) -> ledger::Effect {
+    if (guest == nullptr || !guest->has_image()) return {};
+    if (request.older_than_seconds() > 0) {
+      const int64_t made = guest->image().made_unix_ms();
+      if (made == 0) of_unknown_age.insert(name);
+      if (made == 0 || (unix_ms() - made) / 1e3 < request.older_than_seconds()) return {};
+    }
+    // The image of a guest that may be down is about to be needed, so it goes only if it is named.
+    if (all && (guest->state() != State::RUNNING || guest->has_uncommitted() ||
+                reconciler->cluster.racks.unreachable(guest->owner()))) {
+      return {};
+    }
+    if (guest->state() == State::RESTORING) {
+      throw Error(Error::kConflict, "{} is being restored from its image", name);
+    }
+    pruned.insert(name);
+    return ledger::prune_image(*guest, unix_ms());
+  };
+  co_await change_each(reconciler->cluster, names, {.actor = actor, .kind = "prune"}, prune);
   api::Pruned reply;
   reply.set_images(pruned.size());
+  if (!of_unknown_age.empty()) reply.set_of_unknown_age(of_unknown_age.size());
   co_return reply;
 }
 

@@ -127,6 +127,7 @@ Effect hand_over(const GuestRecord& guest, const ChangeGuest::HandOver& request,
   effect.guest->mutable_image()->clear_wanted();
   effect.guest->mutable_image()->set_memory_bytes(guest.definition().memory_bytes());
   effect.guest->mutable_image()->set_rack(in.caller_rack);
+  effect.guest->mutable_image()->set_made_unix_ms(in.unix_ms);
   effect.guest->mutable_image()->set_key(derive_log_key(in.rack_key, request.image().log()));
   effect.guest->mutable_image()->clear_off_rack();
   return effect;

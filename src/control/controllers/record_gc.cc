@@ -1,5 +1,7 @@
 #include "control/controllers/record_gc.h"
 
+#include <ranges>
+
 namespace gangway::control {
 namespace {
 
@@ -7,50 +9,61 @@ constexpr size_t kEventsKept = 10'000;
 constexpr size_t kFinishedDrainsKept = 20;
 constexpr size_t kBatch = 100;
 
-// Returns whether all of them are gone.
 template <typename Record>
-Task<bool> remove(ClusterView& cluster, const ledger::Table<Record>& table,
-                  std::vector<std::string> names) {
+Task<> remove(ClusterView& cluster, const ledger::Table<Record>& table,
+              std::vector<std::string> names) {
   for (size_t first = 0; first < names.size(); first += kBatch) {
     etcd::Transaction transaction;
     for (size_t i = first; i < std::min(first + kBatch, names.size()); ++i) {
       table.erase(transaction, names[i], table.revision(names[i]));
     }
-    if (!co_await cluster.term.write(std::move(transaction))) co_return false;
+    if (!co_await cluster.term.write(std::move(transaction))) co_return;
   }
-  co_return true;
 }
 
-Task<bool> remove_moves(ClusterView& cluster, const std::string& gang) {
+Task<> remove_moves(ClusterView& cluster, const std::string& gang) {
   const Names& moves = cluster.records.moves_of(gang);
   return remove(cluster, cluster.ledger.moves, {moves.begin(), moves.end()});
 }
 
-}  // namespace
-
-Task<> gc_records(ClusterView& cluster) {
-  const auto& events = cluster.records.events.all();
-  std::vector<std::string> old_events;
-  for (auto event = events.begin(); events.size() - old_events.size() > kEventsKept; ++event) {
-    old_events.push_back(event->first);
+// A drain's totals and its report are made from its events, so those last as long as the drain.
+std::vector<std::string> old_events(const Records& records) {
+  const auto& events = records.events.all();
+  const size_t excess = events.size() - std::min(events.size(), kEventsKept);
+  std::vector<std::string> names;
+  for (const auto& [name, event] : events | std::views::take(excess)) {
+    if (records.ledger.drains.find(event.record.drain()) == nullptr) names.push_back(name);
   }
-  co_await remove(cluster, cluster.records.events, std::move(old_events));
+  return names;
+}
 
-  if (cluster.records.open_drains().empty()) co_await remove_moves(cluster, "");
-
+Task<> retire_oldest_drain(ClusterView& cluster) {
   std::vector<std::pair<etcd::Revision, std::string>> finished;
   for (const auto& [id, drain] : cluster.ledger.drains.all()) {
     if (drain.record.state() == proto::DrainRecord::FINISHED)
       finished.emplace_back(drain.revision, id);
   }
   if (finished.size() <= kFinishedDrainsKept) co_return;
-  const std::string oldest = std::ranges::min(finished).second;
-  if (!co_await remove_moves(cluster, oldest)) co_return;
+  const auto [revision, oldest] = std::ranges::min(finished);
   // A host keeps the logs of a drain of which the store knows nothing.
   etcd::Transaction transaction;
-  cluster.ledger.drains.erase(transaction, oldest, cluster.ledger.drains.revision(oldest));
+  cluster.ledger.drains.erase(transaction, oldest, revision);
   cluster.ledger.retired.put(transaction, oldest, 0, {});
   co_await cluster.term.write(std::move(transaction));
+}
+
+}  // namespace
+
+// A drain goes before its moves, so that no report shows only some of them.
+Task<> gc_records(ClusterView& cluster) {
+  co_await retire_oldest_drain(cluster);
+  std::vector<std::string> gangs;
+  for (const auto& [id, retired] : cluster.ledger.retired.all()) {
+    if (!cluster.records.moves_of(id).empty()) gangs.push_back(id);
+  }
+  for (const std::string& gang : gangs) co_await remove_moves(cluster, gang);
+  if (cluster.records.open_drains().empty()) co_await remove_moves(cluster, "");
+  co_await remove(cluster, cluster.records.events, old_events(cluster.records));
 }
 
 }  // namespace gangway::control

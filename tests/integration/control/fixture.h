@@ -111,6 +111,12 @@ class CoordinatorTest : public testing::Test {
     return cluster_api().cordon(request, "ada");
   }
 
+  Task<api::Pruned> prune_all() {
+    api::PruneImages request;
+    request.set_all(true);
+    return guest_api().prune_images(request, "ada");
+  }
+
   Coordinator& coordinator() { return control_->coordinator; }
   DrainApi& drain_api() { return control_->drains; }
   GuestApi& guest_api() { return control_->guests; }

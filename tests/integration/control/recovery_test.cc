@@ -208,8 +208,8 @@ TEST_F(RecoveryTest, PruningSparesAGuestThatMayBeDownUnlessItIsNamed) {
     co_await drain("r1");
     const std::string host = guest("r1-h01-g01").owner();
     co_await go_away(host);
+    EXPECT_EQ((co_await prune_all()).images(), 12 - guests_in(host));
     api::PruneImages prune;
-    EXPECT_EQ((co_await guest_api().prune_images(prune, "ada")).images(), 12 - guests_in(host));
     prune.add_guests("r1-h01-g01");
     EXPECT_EQ((co_await guest_api().prune_images(prune, "ada")).images(), 1);
   });
@@ -220,7 +220,7 @@ TEST_F(RecoveryTest, AnImageThatCanNeverBeRestoredIsErasedWhenItsDrainEnds) {
     racks_->with_writable_disk = {"r1-h01-g01"};
     co_await drain("r1");
     co_await eventually([&] { return !guest("r1-h01-g01").has_image(); });
-    EXPECT_EQ((co_await guest_api().prune_images({}, "ada")).images(), 11);
+    EXPECT_EQ((co_await prune_all()).images(), 11);
   });
 }
 
@@ -246,7 +246,7 @@ TEST_F(RecoveryTest, CreatesDeletesAndPrunes) {
     api::PruneImages prune;
     prune.set_older_than_seconds(3600);
     EXPECT_EQ((co_await guest_api().prune_images(prune, "ada")).images(), 0);
-    EXPECT_EQ((co_await guest_api().prune_images({}, "ada")).images(), 12);
+    EXPECT_EQ((co_await prune_all()).images(), 12);
   });
 }
 

@@ -88,8 +88,8 @@ TEST_F(UncommittedMovesTest, AGuestReturnsToItsSourceUnlessItHasWrittenToADisk) 
 TEST_F(UncommittedMovesTest, OnlyANamedPruneGivesUpTheImage) {
   test([&]() -> Task<> {
     const api::Drain started = co_await hand_all_over();
+    EXPECT_EQ((co_await prune_all()).images(), 0);
     api::PruneImages prune;
-    EXPECT_EQ((co_await guest_api().prune_images(prune, "ada")).images(), 0);
     prune.add_guests(kName);
     EXPECT_EQ((co_await guest_api().prune_images(prune, "ada")).images(), 1);
     const api::Drain done = co_await sync_and_finish(started);

@@ -56,3 +56,18 @@ The documents said that a lost copy might be made in another rack. It never was:
 empty a drained host, silently and for good. The image now names its rack, and the copy is reported and
 brought back. Its pages are not compared with what the other rack has received, so if some had crossed
 there before, they are not known as resends: see [resends.md](resends.md#copies-astray).
+
+## Safe for the store
+
+An independent review drained the rack of one member of the store, switched it off, and drained the next. It was told
+"safe", and the store lost its majority. The only guard ran at the request, and counted only open drains.
+
+The guard is now part of "safe" itself (`control/store_quorum.h`), and the request and the dry run ask the same question.
+
+- *Which members were drained earlier?* Finished drains are [forgotten](collected-records.md), so the answer comes from the
+  cordons: a host that is cordoned and empty may be switched off at any moment.
+- *Which are down?* A poll in the background would give an answer that is seconds old, just when a member has been switched
+  off. So each answer asks the members, which takes a second if one is silent. Drains without a member ask nothing.
+- A drain that ends while a member is down stores only that it emptied its places. So it becomes safe when that member is back.
+
+The guard also missed a member that had a loopback address and the name of a host, if its whole rack was drained.

@@ -68,6 +68,18 @@ Task<Response> Service::answer(const Request& request) {
   co_return co_await routes_.answer(request);
 }
 
+Task<DrainList> Service::list_drains() {
+  co_await drains_.refresh_quorum();
+  DrainList list = drains_.list_drains();
+  for (const Drain& drain : list.drains()) drains_.check_may_say(drain);
+  co_return list;
+}
+
+Task<Report> Service::report(std::string drain) {
+  co_await drains_.refresh_quorum(drain);
+  co_return drains_.report(drain);
+}
+
 void Service::add_drain_routes() {
   // Says what a drain would do, and changes nothing.
   routes_.add<DrainRequest, Plan>("POST /v1/plans",
@@ -77,11 +89,7 @@ void Service::add_drain_routes() {
     return drains_.start_drain(in, request.caller.name);
   });
   // Lists the drains.
-  routes_.add<Empty, DrainList>("GET /v1/drains", [this](auto, auto&) {
-    DrainList list = drains_.list_drains();
-    for (const Drain& drain : list.drains()) drains_.check_may_say(drain);
-    return at_once(std::move(list));
-  });
+  routes_.add<Empty, DrainList>("GET /v1/drains", [this](auto, auto&) { return list_drains(); });
   // Gives a drain's progress, as soon as it has finished or after wait_ms.
   routes_.add<WatchDrain, Drain>("GET /v1/drains/{id}",
                                  [this](auto in, auto&) { return drains_.watch_drain(in); });
@@ -91,7 +99,7 @@ void Service::add_drain_routes() {
   });
   // Gives a drain's report, with every attempt at a move so far.
   routes_.add<DrainId, Report>("GET /v1/drains/{id}/report",
-                               [this](auto in, auto&) { return at_once(drains_.report(in.id())); });
+                               [this](auto in, auto&) { return report(in.id()); });
   // Gives the use of a drain's uplinks over time.
   routes_.add<DrainId, UplinkHistory>("GET /v1/drains/{id}/history", [this](auto in, auto&) {
     return at_once(history_.of(in.id()));

@@ -21,6 +21,8 @@ class Service {
   Task<Response> answer(const Request& request);
 
  private:
+  Task<DrainList> list_drains();
+  Task<Report> report(std::string drain);
   void add_drain_routes();
   void add_place_routes();
   void add_guest_routes();

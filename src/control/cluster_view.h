@@ -3,6 +3,7 @@
 #include "control/disk_reservations.h"
 #include "control/rack_links.h"
 #include "control/settings.h"
+#include "control/store_quorum.h"
 
 namespace gangway::control {
 
@@ -25,6 +26,7 @@ class ClusterView {
   net::Network& network;
   LeaderTerm term;
   RackLinks racks;
+  StoreQuorum quorum{settings.store_members, records};
 
   // Holds room on a host for as long as it lives, which must not be longer than the ClusterView.
   using Reservation = std::shared_ptr<void>;

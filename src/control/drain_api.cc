@@ -17,6 +17,14 @@ bool may_say(const ledger::Ledger& ledger, const api::Drain& progress) {
   return !progress.safe_to_switch_off() || !ledger::is_on_probation(ledger);
 }
 
+void check_store_survives(const ClusterView& cluster, const proto::DrainRecord& drain) {
+  const std::string reason = cluster.quorum.why_needed(drain);
+  if (reason.empty()) return;
+  throw Error(Error::kConflict,
+              "{} could not be switched off: {}; drain fewer members of the store at a time",
+              listed(drain.places()), reason);
+}
+
 // Changes the record as asked, and says what was done; nothing if there is nothing to do.
 std::string apply_update(proto::DrainRecord& drain, const api::UpdateDrain& request) {
   const auto enter = [&](State::State state, std::string done) {
@@ -54,8 +62,20 @@ std::string apply_update(proto::DrainRecord& drain, const api::UpdateDrain& requ
 
 }  // namespace
 
+Task<> DrainApi::refresh_quorum(std::string drain) {
+  const auto reconciler = coordinator_.reconciler();
+  const Time asked = now();
+  std::vector<proto::DrainRecord> finished;
+  for (const auto& [id, stored] : ledger_.drains.all()) {
+    if ((drain.empty() || id == drain) && stored.record.state() == State::FINISHED)
+      finished.emplace_back().mutable_places()->CopyFrom(stored.record.places());
+  }
+  for (const auto& each : finished) co_await reconciler->cluster.quorum.refresh_for(each, asked);
+}
+
 Task<api::Drain> DrainApi::confirmed_progress(std::string drain) {
   for (;; co_await sleep(kProbationPollInterval)) {
+    co_await refresh_quorum(drain);
     co_await coordinator_.catch_up();
     const api::Drain progress = coordinator_.reconciler()->progress(drain);
     if (may_say(ledger_, progress)) co_return progress;
@@ -71,6 +91,7 @@ Task<api::Drain> DrainApi::start_drain(api::DrainRequest request, std::string ac
   const auto reconciler = co_await coordinator_.confirmed_reconciler();
   LeaderTerm& term = reconciler->cluster.term;
   proto::DrainRecord drain = draft_drain(records_, reconciler->cluster.settings, request);
+  co_await reconciler->cluster.quorum.refresh_for(drain);
   if (request.deadline_seconds() > 0 && same_drain(records_, drain) == nullptr) {
     const api::Plan plan = co_await plan_drain(request);
     if (!plan.meets_deadline()) {
@@ -94,6 +115,7 @@ Task<api::Drain> DrainApi::start_drain(api::DrainRequest request, std::string ac
       id = same->gang().id();
       return {};
     }
+    check_store_survives(reconciler->cluster, drain);
     ledger_.drains.put(transaction, id, 0, drain);
     for (const auto& place : drain.places()) {
       proto::PlaceRecord record = records_.place(place);
@@ -112,6 +134,8 @@ Task<api::Plan> DrainApi::plan_drain(api::DrainRequest request) {
   ClusterView& cluster = reconciler->cluster;
   const proto::DrainRecord drain = draft_drain(records_, reconciler->cluster.settings, request);
   co_await cluster.term.until([&] { return cluster.racks.all_polled(); }, RackLinks::kTimeout);
+  co_await cluster.quorum.refresh_for(drain);
+  check_store_survives(cluster, drain);
   const auto* same = same_drain(records_, drain);
   OtherDrains others = reconciler->other_drains(same != nullptr ? same->gang().id() : "");
   co_return co_await dry_run(cluster, drain, std::move(others), request.deadline_seconds());

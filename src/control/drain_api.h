@@ -10,10 +10,14 @@ class DrainApi {
   explicit DrainApi(Coordinator& coordinator) : coordinator_(coordinator) {}
 
   // Throws kConflict if the request's deadline cannot be met, and says what cap would meet it.
+  // These two throw kConflict if the store cannot spare its members in those places.
   Task<api::Drain> start_drain(api::DrainRequest request, std::string actor);
   Task<api::Plan> plan_drain(api::DrainRequest request);
   Task<api::Drain> watch_drain(api::WatchDrain request);
   Task<api::Drain> update_drain(api::UpdateDrain request, std::string actor);
+  // Asks the store's members whether they vote, if that decides whether this drain (or any, if none
+  // is named) is safe. Call it before the next two. A Task does so itself.
+  Task<> refresh_quorum(std::string drain = "");
   api::DrainList list_drains();  // pass each to check_may_say() before a client sees it
   api::Report report(const std::string& drain);
   // A backup of the store calls a place safe that has guests again, until hosts dispute it. Throws

@@ -159,8 +159,7 @@ const proto::DrainRecord& Reconciler::record_of(const std::string& drain) const 
 
 api::Drain Reconciler::progress(const std::string& drain) const {
   const proto::DrainRecord& record = record_of(drain);
-  if (record.state() == proto::DrainRecord::FINISHED)
-    return final_progress(cluster.records, record);
+  if (record.state() == proto::DrainRecord::FINISHED) return final_progress(cluster, record);
   const auto& known = value_at(drains_, drain);
   return known ? known->progress(record) : summarise(cluster.records, record);
 }

@@ -57,6 +57,7 @@ bool Closer::has_all_stats() const {
 
 Task<> Closer::close() {
   const api::Drain resends = co_await count_resends(state_);
+  co_await cluster_.quorum.refresh_for(state_.record);
   // Judged on the ledger as it is now, and written only if the record is still the same.
   const etcd::Revision revision = cluster_.ledger.drains.revision(state_.id());
   const auto* current = cluster_.ledger.drains.find(state_.id());
@@ -80,8 +81,9 @@ Task<> Closer::close() {
   record.clear_vault_key();  // from now on a log's key lasts only as long as an image in it
   summary.set_state(record.state());
   summary.set_result(record.result());
-  const bool safe = why_not_safe(cluster_.records, record).empty();
-  summary.set_safe_to_switch_off(safe);
+  const bool safe = why_not_safe(cluster_, record).empty();
+  // What is stored leaves the store's members out, since one that is down may come back.
+  summary.set_safe_to_switch_off(why_not_emptied(cluster_.records, record).empty());
   summary.set_seconds_left(0);
   summary.clear_stragglers();
   summary.mutable_forecasts()->Add(state_.forecast.history().begin(),

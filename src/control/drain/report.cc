@@ -122,12 +122,12 @@ std::string state_name(proto::GuestRecord::State state) {
   return name;
 }
 
-api::Drain final_progress(const Records& records, const proto::DrainRecord& drain) {
+api::Drain final_progress(const ClusterView& cluster, const proto::DrainRecord& drain) {
   api::Drain progress;
   if (!progress.ParseFromString(drain.summary())) {
     throw Error(Error::kCorrupt, "the summary of drain {} is unreadable", drain.gang().id());
   }
-  std::string reason = why_not_safe(records, drain);
+  std::string reason = why_not_safe(cluster, drain);
   // Only the transaction that closes a drain shuts out the writes that are still on their way.
   if (reason.empty() && !progress.safe_to_switch_off()) reason = "this drain did not empty it";
   progress.set_safe_to_switch_off(reason.empty());

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "control/records.h"
+#include "control/cluster_view.h"
 #include "proto/api.pb.h"
 
 namespace gangway::control {
@@ -10,7 +10,7 @@ namespace gangway::control {
 api::Drain summarise(const Records& records, const proto::DrainRecord& drain);
 
 // The progress that was stored when it finished, and whether its places are still safe.
-api::Drain final_progress(const Records& records, const proto::DrainRecord& drain);
+api::Drain final_progress(const ClusterView& cluster, const proto::DrainRecord& drain);
 
 api::Report make_report(const Records& records, api::Drain progress);
 

@@ -15,30 +15,6 @@ constexpr Duration kMinPause = 1ms;
 constexpr Duration kMaxPause = 24h;
 constexpr size_t kMaxPlaces = 100;  // they are cordoned in the transaction that starts the drain
 
-std::string_view machine_of(std::string_view address) {
-  return address.substr(0, address.rfind(':'));
-}
-
-// A control host may be a host for guests too, and is then known by its name or its address.
-void check_store_survives(const Records& records, const Settings& settings,
-                          const proto::DrainRecord& drain) {
-  Names lost;
-  const Names hosts = records.hosts_in(drain);
-  for (const auto& [member, address] : settings.store_members) {
-    if (has(drain.places(), member)) lost.insert(member);
-    if (machine_of(address).starts_with("127.")) continue;  // no sign of which machine it is
-    for (const auto& [name, host] : records.ledger.hosts.all()) {
-      const bool same = name == member || machine_of(host.record.address()) == machine_of(address);
-      if (same && (hosts.contains(name) || records.drain_of(name))) lost.insert(member);
-    }
-  }
-  if (!lost.empty() && 2 * lost.size() >= settings.store_members.size()) {
-    throw Error(Error::kConflict,
-                "switching off {} would leave the store without a majority; drain fewer of them",
-                listed(lost));
-  }
-}
-
 // The fewest bytes with which two pages of a rack share a name in under one drain in a hundred. A
 // collision is harmless, but the count of resends goes by names.
 uint32_t fingerprint_bytes(const Records& records, const proto::DrainRecord& drain) {
@@ -117,7 +93,6 @@ proto::DrainRecord draft_drain(const Records& records, const Settings& settings,
   proto::DrainRecord drain;
   drain.set_vault_key(ledger::new_drain_key());
   drain.mutable_places()->Add(places.begin(), places.end());
-  check_store_survives(records, settings, drain);
   for (const auto& place : places) check_place(records, place);
   for (const auto& rack : Names(request.to().begin(), request.to().end())) {
     check_rack(records, rack);

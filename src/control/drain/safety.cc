@@ -4,7 +4,12 @@
 
 namespace gangway::control {
 
-std::string why_not_safe(const Records& records, const proto::DrainRecord& drain) {
+std::string why_not_safe(const ClusterView& cluster, const proto::DrainRecord& drain) {
+  const std::string reason = why_not_emptied(cluster.records, drain);
+  return reason.empty() ? cluster.quorum.why_needed(drain) : reason;
+}
+
+std::string why_not_emptied(const Records& records, const proto::DrainRecord& drain) {
   const ledger::Ledger& ledger = records.ledger;
   for (const auto& [host, dispute] : ledger.disputes.all()) {
     if (ledger::is_disputed(ledger) || has(drain.places(), host) ||

@@ -1,12 +1,15 @@
 #pragma once
 
-#include "control/records.h"
+#include "control/cluster_view.h"
 
 namespace gangway::control {
 
 // Returns why a drain's racks and hosts may not be switched off now, or an empty text if they may.
 // Every "safe to switch off" comes from here, so the caller must have confirmed the records with
-// the store.
-std::string why_not_safe(const Records& records, const proto::DrainRecord& drain);
+// the store, and refreshed `cluster.quorum`.
+std::string why_not_safe(const ClusterView& cluster, const proto::DrainRecord& drain);
+
+// The part of that which is about guests and their images.
+std::string why_not_emptied(const Records& records, const proto::DrainRecord& drain);
 
 }  // namespace gangway::control

@@ -9,7 +9,7 @@
 
 namespace gangway::control {
 
-// A real coordinator and a real store of one member, with simulated racks: r1 has three hosts with
+// A real coordinator and a real store, with simulated racks: r1 has three hosts with
 // four guests each, and r2 and r3 have three empty hosts each.
 class CoordinatorTest : public testing::Test {
  protected:
@@ -17,6 +17,8 @@ class CoordinatorTest : public testing::Test {
   static constexpr uint64_t kHost = 6 * kGuest;
   static constexpr uint64_t kDefaultCap = 10'000'000'000;
   static constexpr Duration kTimeout = 120s;  // only a failing test waits this long
+
+  explicit CoordinatorTest(int store_members = 1) : store_(store_members) {}
 
   struct ControlHost {
     ControlHost(StoreCluster& store, int port, const Settings& settings)
@@ -42,7 +44,7 @@ class CoordinatorTest : public testing::Test {
   // Runs the body once every host is live.
   void test(const std::function<Task<>()>& body, const std::string& group = "") {
     run([&]() -> Task<> {
-      co_await store_.healthy(1);
+      co_await store_.healthy(store_.members().size());
       const std::string address = store_.address(21000);
       racks_ = &StoreCluster::forever<SimulatedRacks>(
           store_.authority(), store_.etcd(),
@@ -136,7 +138,7 @@ class CoordinatorTest : public testing::Test {
   }
 
   Settings settings_{.default_cap = kDefaultCap};
-  StoreCluster store_{1};
+  StoreCluster store_;
   SimulatedRacks* racks_ = nullptr;
   ControlHost* control_ = nullptr;
 };

@@ -1,0 +1,76 @@
+// Drains of hosts on which members of the store run.
+#include <gmock/gmock.h>
+
+#include "fixture.h"
+
+namespace gangway::control {
+namespace {
+
+using testing::HasSubstr;
+
+// The members c1 and c2 are also hosts for guests, in the racks "rack-c1" and "rack-c2".
+class StoreQuorumTest : public CoordinatorTest {
+ protected:
+  StoreQuorumTest() : CoordinatorTest(3) { settings_.store_members = store_.members(); }
+
+  Task<> add_hosts() {
+    for (const std::string name : {"c1", "c2"}) {
+      proto::HostRecord host;
+      host.set_name(name);
+      host.set_rack("rack-" + name);
+      co_await store_.put(control_->ledger.hosts.key(name), host.SerializeAsString());
+    }
+  }
+  Task<> expect_refusal(std::string rack) {
+    EXPECT_EQ(co_await failure_of(drain_api().plan_drain(request(rack))), Error::kConflict);
+    EXPECT_EQ(co_await failure_of(start(request(rack))), Error::kConflict);
+  }
+  Task<> kill_member(int member) {
+    store_.kill(member);
+    co_await store_.healthy(2);
+    while (co_await try_await(coordinator().catch_up())) co_await sleep(20ms);
+  }
+  Task<api::Drain> ask_again(api::Drain drain) {
+    api::WatchDrain watch;
+    watch.set_id(drain.id());
+    return drain_api().watch_drain(watch);
+  }
+};
+
+TEST_F(StoreQuorumTest, AMemberThatWasCalledSafeIsNotCountedOnUntilItIsUncordoned) {
+  test([&]() -> Task<> {
+    co_await add_hosts();
+    EXPECT_TRUE((co_await drain("rack-c1")).safe_to_switch_off());
+    co_await expect_refusal("rack-c2");
+    co_await cordon("rack-c1", false);
+    EXPECT_TRUE((co_await drain("rack-c2")).safe_to_switch_off());
+  });
+}
+
+TEST_F(StoreQuorumTest, AMemberThatIsDownIsNotCountedOn) {
+  test([&]() -> Task<> {
+    co_await add_hosts();
+    co_await kill_member(2);
+    co_await expect_refusal("rack-c1");
+    EXPECT_TRUE((co_await drain("rack-c2")).safe_to_switch_off());
+    EXPECT_TRUE((co_await drain("r1")).safe_to_switch_off());
+  });
+}
+
+TEST_F(StoreQuorumTest, SafeIsTakenBackWhileAnotherMemberIsDown) {
+  test([&]() -> Task<> {
+    co_await add_hosts();
+    const api::Drain done = co_await drain("rack-c1");
+    co_await kill_member(2);
+    const api::Drain later = co_await ask_again(done);
+    EXPECT_FALSE(later.safe_to_switch_off());
+    EXPECT_THAT(later.not_safe_because(), HasSubstr("no majority without c1 while c2 is down"));
+
+    store_.start(2);
+    co_await store_.healthy(3);
+    EXPECT_TRUE((co_await ask_again(done)).safe_to_switch_off());
+  });
+}
+
+}  // namespace
+}  // namespace gangway::control

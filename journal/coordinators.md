@@ -71,3 +71,12 @@ The guard is now part of "safe" itself (`control/store_quorum.h`), and the reque
 - A drain that ends while a member is down stores only that it emptied its places. So it becomes safe when that member is back.
 
 The guard also missed a member that had a loopback address and the name of a host, if its whole rack was drained.
+
+## A command changes only what it names
+
+`group set db --max-pause 2s` erased the group's other rules, because the command sent a whole record. Reading the record
+in the client and writing it back would lose one of two concurrent changes. So the coordinator now merges, in the
+transaction. `PUT` still replaces the whole record, for tools that declare all of it.
+
+Every other request was searched for a missing field that means something. Two were found: `POST /v1/cordons` without `cordoned`
+uncordoned, and `POST /v1/images/prune` with an empty list of guests, or a negative age, deleted every image. All three are now refused.

@@ -122,7 +122,11 @@ void Service::add_place_routes() {
   // Lists the groups' rules.
   routes_.add<Empty, GroupList>("GET /v1/groups",
                                 [this](auto, auto&) { return at_once(cluster_.list_groups()); });
-  // Sets a group's rules.
+  // Changes those of a group's rules that the request has, and gives all of them.
+  routes_.add<UpdateGroup, proto::GroupRecord>(
+      "PATCH /v1/groups/{name}",
+      [this](auto in, auto& request) { return cluster_.update_group(in, request.caller.name); });
+  // Replaces all of a group's rules.
   routes_.add<proto::GroupRecord, Empty>("PUT /v1/groups/{name}", [this](auto in, auto& request) {
     return with_empty_reply(cluster_.set_group(in, request.caller.name));
   });

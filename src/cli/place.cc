@@ -1,4 +1,6 @@
 // Commands that say where guests may go: cordons, racks' caps, groups, and hosts that are off.
+#include <absl/strings/numbers.h>
+
 #include "base/names.h"
 #include "cli/command.h"
 #include "cli/text.h"
@@ -10,8 +12,8 @@ struct Options {
   std::vector<std::string> places;
   std::string name;
   std::string cap;
-  bool separate_hosts = false;
-  uint32_t max_moving = 0;
+  std::optional<bool> separate_hosts;
+  std::optional<std::string> max_moving;
   std::optional<std::string> max_pause;
 };
 
@@ -74,28 +76,50 @@ void list_hosts(Invocation& invocation, const Options&) {
   invocation.show(to_json(status)["hosts"], columns.text());
 }
 
-void list_groups(Invocation& invocation, const Options&) {
-  const auto list = invocation.client().call<api::GroupList>("GET /v1/groups");
-  Columns columns({"GROUP", "SEPARATE HOSTS", "MOST MOVING", "MAX PAUSE"});
+std::string describe(const api::GroupList& list) {
+  Columns columns({"GROUP", "SEPARATE HOSTS", "MAX MOVING", "MAX PAUSE"});
   for (const proto::GroupRecord& group : list.groups()) {
     columns.add(
         {group.name(), group.separate_hosts() ? "yes" : "no",
          group.max_moving() > 0 ? std::to_string(group.max_moving()) : "any",
          group.has_max_pause_us() ? format_duration(group.max_pause_us() * 1us) : "the drain's"});
   }
-  invocation.show(to_json(list)["groups"], columns.text());
+  return columns.text();
+}
+
+void list_groups(Invocation& invocation, const Options&) {
+  const auto list = invocation.client().call<api::GroupList>("GET /v1/groups");
+  invocation.show(to_json(list)["groups"], describe(list));
+}
+
+// The API takes 0 for no limit. A command must say "none", since 0 reads as the strictest limit.
+uint64_t limit_from(const std::string& text, const std::function<uint64_t()>& parse) {
+  if (text == "none") return 0;
+  if (const uint64_t limit = parse()) return limit;
+  throw Error(Error::kInvalid, "{} will not do as a limit: it must be above 0, or none", text);
 }
 
 void set_group(Invocation& invocation, const Options& options) {
   check_name("a group", options.name);
-  proto::GroupRecord group;
-  group.set_name(options.name);
-  group.set_separate_hosts(options.separate_hosts);
-  group.set_max_moving(options.max_moving);
-  if (options.max_pause)
-    group.set_max_pause_us(to_microseconds(parse_duration(*options.max_pause)));
-  invocation.client().call<api::Empty>("PUT /v1/groups/" + options.name, group);
-  invocation.show(to_json(group), "Set the rules of " + options.name + ".");
+  api::UpdateGroup request;
+  if (options.separate_hosts) request.set_separate_hosts(*options.separate_hosts);
+  if (const auto& text = options.max_moving) {
+    request.set_max_moving(limit_from(*text, [&] {
+      uint32_t count = 0;
+      return absl::SimpleAtoi(*text, &count) ? count : 0;
+    }));
+  }
+  if (const auto& text = options.max_pause) {
+    request.set_max_pause_us(
+        limit_from(*text, [&] { return to_microseconds(parse_duration(*text)); }));
+  }
+  if (request.ByteSizeLong() == 0) {
+    throw Error(Error::kInvalid, "name a rule to change; `gangway group set --help` lists them");
+  }
+  api::GroupList list;
+  *list.add_groups() =
+      invocation.client().call<proto::GroupRecord>("PATCH /v1/groups/" + options.name, request);
+  invocation.show(to_json(list.groups(0)), describe(list));
 }
 
 void delete_group(Invocation& invocation, const Options& options) {
@@ -135,19 +159,21 @@ void add_place_commands(CLI::App& app, Invocation& invocation) {
 
   CLI::App& group = add_family(app, "group", "Set rules for groups of guests");
   add(group, "list", "List the groups' rules", list_groups);
-  command = add(group, "set", "Replace a group's rules", set_group);
+  command = add(group, "set", "Change some of a group's rules", set_group);
   command->add_option("GROUP", options->name, "The group, as the guests' definitions name it")
       ->required();
-  command->add_flag("--separate-hosts", options->separate_hosts,
+  command->add_flag("--separate-hosts,!--no-separate-hosts", options->separate_hosts,
                     "Anti-affinity: keep the group's guests on different hosts");
   command
-      ->add_option("--max-moving", options->max_moving,
-                   "Disruption budget: how many of its guests may move at once")
-      ->check(CLI::Range(1, 1'000'000));
+      ->add_option(
+          "--max-moving", options->max_moving,
+          "Disruption budget: how many of its guests may move at once, or none for no limit")
+      ->type_name("COUNT");
   command
       ->add_option("--max-pause", options->max_pause,
-                   "The longest downtime of its guests, instead of the drain's limit")
+                   "The longest downtime of its guests, instead of the drain's limit, or none")
       ->type_name("TIME");
+  command->footer("Rules that are not named stay as they are.");
   add(group, "delete", "Remove a group's rules", delete_group)
       ->add_option("GROUP", options->name, "The group")
       ->required();

@@ -23,6 +23,24 @@ void check_not_draining(const Records& records, const std::string& place) {
   }
 }
 
+proto::GroupRecord updated(proto::GroupRecord group, const api::UpdateGroup& request) {
+  group.set_name(request.name());
+  if (request.has_separate_hosts()) group.set_separate_hosts(request.separate_hosts());
+  if (request.has_max_moving()) group.set_max_moving(request.max_moving());
+  if (request.has_max_pause_us()) group.clear_max_pause_us();
+  if (request.max_pause_us() > 0) group.set_max_pause_us(request.max_pause_us());
+  return group;
+}
+
+std::string describe(const proto::GroupRecord& group) {
+  const uint32_t most = group.max_moving();
+  return fmt::format(
+      "on {} hosts, {} moving at once{}", group.separate_hosts() ? "separate" : "any",
+      most > 0 ? fmt::format("at most {}", most) : "any number",
+      group.has_max_pause_us() ? ", pauses up to " + format_duration(group.max_pause_us() * 1us)
+                               : "");
+}
+
 void add_rack(const ClusterView& cluster, const std::string& name, api::Status& status) {
   const Records& records = cluster.records;
   api::RackStatus& rack = *status.add_racks();
@@ -57,6 +75,8 @@ Task<> ClusterApi::cordon(api::Cordon request, std::string actor) {
   const auto reconciler = co_await coordinator_.confirmed_reconciler();
   const auto permit = co_await reconciler->one_change.acquire();
   if (request.places().empty()) throw Error(Error::kInvalid, "name at least one rack or host");
+  if (!request.has_cordoned())
+    throw Error(Error::kInvalid, "say whether `cordoned` is true or false");
   for (const auto& place : request.places()) {
     check_place(records_, place);
     if (request.cordoned()) continue;
@@ -137,20 +157,27 @@ Task<api::AcceptedStore> ClusterApi::accept_store(api::AcceptStore request, std:
 }
 
 Task<> ClusterApi::set_group(proto::GroupRecord group, std::string actor) {
-  const auto reconciler = co_await coordinator_.confirmed_reconciler();
-  check_name("a group", group.name());
   if (group.has_max_pause_us()) check_max_pause(group.max_pause_us());
+  api::UpdateGroup request;
+  request.set_name(group.name());
+  request.set_separate_hosts(group.separate_hosts());
+  request.set_max_moving(group.max_moving());
+  request.set_max_pause_us(group.max_pause_us());
+  co_await update_group(std::move(request), std::move(actor));
+}
+
+Task<proto::GroupRecord> ClusterApi::update_group(api::UpdateGroup request, std::string actor) {
+  const auto reconciler = co_await coordinator_.confirmed_reconciler();
+  const std::string& name = request.name();
+  check_name("a group", name);
+  if (request.max_pause_us() > 0) check_max_pause(request.max_pause_us());
+  proto::GroupRecord group;
   co_await reconciler->cluster.term.change([&](etcd::Transaction& transaction) {
-    records_.groups.put(transaction, group.name(), records_.groups.revision(group.name()), group);
-    const uint32_t most = group.max_moving();
-    const std::string pause = group.has_max_pause_us()
-                                  ? ", pauses up to " + format_duration(group.max_pause_us() * 1us)
-                                  : "";
-    return Event{
-        actor, "group", group.name(), "",
-        fmt::format("on {} hosts, {} moving at once{}", group.separate_hosts() ? "separate" : "any",
-                    most > 0 ? fmt::format("at most {}", most) : "any number", pause)};
+    group = updated(value_at(records_.groups.all(), name).record, request);
+    records_.groups.put(transaction, name, records_.groups.revision(name), group);
+    return Event{actor, "group", name, "", describe(group)};
   });
+  co_return group;
 }
 
 Task<> ClusterApi::delete_group(std::string name, std::string actor) {

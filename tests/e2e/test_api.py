@@ -48,6 +48,8 @@ def test_every_route_answers_as_the_openapi_file_says(lab):
         return json.loads(reply.body)
 
     call("PUT /v1/groups/{name}", {"max_moving": 1}, name="web")
+    group = call("PATCH /v1/groups/{name}", {"separate_hosts": True}, name="web")
+    assert group == {"name": "web", "separate_hosts": True, "max_moving": 1}
     call("PUT /v1/racks/{rack}/cap", {"cap_bits_per_second": 50_000_000}, rack="r02")
     request = {"places": ["r01"], "max_pause_us": 60_000_000}
     assert len(call("POST /v1/plans", request)["moves"]) == 2
@@ -58,12 +60,15 @@ def test_every_route_answers_as_the_openapi_file_says(lab):
     call("PATCH /v1/drains/{id}", {"action": "PAUSE"}, id=drain, status=409)
     for route in [route for route in ROUTES if route.startswith("GET")]:
         call(route, id=drain, name="web-0001")
+    call("POST /v1/cordons", {"places": ["r01"]}, status=400)
     call("POST /v1/cordons", {"places": ["r01"], "cordoned": False})
     store = {"store_id": call("GET /v1/status")["store_id"]}
     assert call("POST /v1/store/accept", store) == {"hosts": []}
     call("POST /v1/hosts/{host}/off", host="r09-h01", status=404)
     call("POST /v1/vms", {"vms": [{"definition": {"name": "no/good"}}]}, status=400)
     call("POST /v1/vms/reboot", {"names": ["web-0001"]}, status=409)
+    for careless in ({"guests": []}, {"older_than_seconds": -1}):
+        call("POST /v1/images/prune", careless, status=400)
     assert call("POST /v1/images/prune", {"guests": ["web-0002"]}) == {"images": 1}
     for _ in range(2):
         assert call("POST /v1/vms/delete", {"names": ["web-0001"]}) == {"vms": []}

@@ -143,7 +143,12 @@ def test_hosts_cordons_groups_and_a_racks_own_cap(lab):
         assert [line["event"] for name in guests for line in lab.log(name)] == ["start"] * 12
 
     lab.gangway("group", "set", "web", "--separate-hosts", "--max-moving", "1")
-    assert ask(lab, "group", "list") == [{"name": "web", "separate_hosts": True, "max_moving": 1}]
+    rules = {"name": "web", "separate_hosts": True, "max_moving": 1}
+    assert ask(lab, "group", "set", "web", "--max-pause", "2s") == rules | {"max_pause_us": 2e6}
+    assert not ask(lab, "group", "set", "web", "--no-separate-hosts")["separate_hosts"]
+    lab.gangway("group", "set", "web", "--max-moving", "0", status=2)
+    lab.gangway("group", "set", "web", "--separate-hosts", "--max-pause", "none")
+    assert ask(lab, "group", "list") == [rules]
     # One host is not enough, since a cordoned one may not be its mirror.
     lab.gangway("cordon", "r02-h01", "r02-h02")
     lab.gangway("drain", "r01-h01", "--to", "r02", *PATIENT, status=3)

@@ -11,9 +11,12 @@ Task<> fill(vault::RepairingReader& repairing_reader, std::string root,
   const vault::Image image = co_await repairing_reader.open();
   if (image.pages() != local_guest.pages())
     throw Error(Error::kCorrupt, "the image is of another size");
+  const auto write = [&](std::span<const PageNumber> pages, Bytes content) {
+    local_guest.memory().write(pages, content);
+  };
   co_await local_guest.prefault();
   co_await local_guest.scan(Priority::kNormal);
-  co_await image.read(0, local_guest.memory());
+  co_await image.visit_pages(write);
   co_await blocking().run(
       [&] { local_guest.vmm().arrival().load_device_state(image.device_state()); });
 
@@ -27,8 +30,13 @@ Task<> fill(vault::RepairingReader& repairing_reader, std::string root,
   };
   if (co_await is_right()) co_return;
   // Loading the device state may have written to memory.
-  co_await compute().run([&] { std::ranges::fill(local_guest.memory(), 0); });
-  co_await image.read(0, local_guest.memory());
+  co_await compute().run([&] {
+    static constexpr std::array<uint8_t, kPageSize> kZeros{};
+    for (const PageNumber& page : pages) {
+      if (!local_guest.table().digest(page).is_zero()) write({&page, 1}, kZeros);
+    }
+  });
+  co_await image.visit_pages(write);
   if (!co_await is_right()) throw Error(Error::kCorrupt, "the image does not match its root");
 }
 

@@ -46,7 +46,7 @@ void sample_compression(guest::LocalGuest& local_guest, proto::GuestSurvey& foun
     // In a guest that has moved before, such a page may be a hole, which reading would fill.
     if (!local_guest.is_stale(page) && local_guest.table().digest(page).is_zero()) continue;
     const MutableBytes to = page::page_at(pages.span(), count);
-    page::copy_page(page::page_at(local_guest.memory(), page), to);
+    local_guest.memory().read({&page, 1}, to);
     count += page::tag_of(to.data()) != page::Tag{};
   }
   const Buffer some = pages.slice(0, count * kPageSize);
@@ -84,11 +84,11 @@ Task<proto::SurveyReply> survey(std::vector<std::shared_ptr<guest::LocalGuest>> 
     if (local_guest->leaving || (!describe && wanted.empty())) continue;
     guests.start([&, local_guest, describe]() -> Task<> {
       const Semaphore::Permit permit = co_await local_guest->lock();
-      proto::GuestSurvey found = co_await compute().run([&] {
-        proto::GuestSurvey samples = sample(*local_guest, std::max(request.one_in(), 1U));
-        if (describe) sample_compression(*local_guest, samples);
-        return samples;
-      });
+      proto::GuestSurvey found = co_await compute().run(
+          [&] { return sample(*local_guest, std::max(request.one_in(), 1U)); });
+      // A guest whose process has gone must not hide the others.
+      if (describe)
+        co_await try_await(compute().run([&] { sample_compression(*local_guest, found); }));
       for (const uint32_t value : found.samples()) {
         if (wanted.contains(value)) reply.add_held(value);
       }

@@ -19,8 +19,8 @@ LocalGuest::LocalGuest(proto::GuestDefinition definition, InstanceId instance,
       instance_(instance),
       vmm_(std::move(vmm)),
       memory_(vmm_->memory()),
-      table_(memory_.size() / kPageSize),
-      tracker_(*vmm_, table_, /*all_stale=*/!empty) {}
+      table_(memory_.pages()),
+      tracker_(memory_, table_, /*all_stale=*/!empty) {}
 
 LocalGuest::~LocalGuest() {
   // Unmapping gigabytes would stop the loop for as long as a pause.
@@ -29,12 +29,13 @@ LocalGuest::~LocalGuest() {
   }(std::move(vmm_)));
 }
 
-Task<std::vector<PageNumber>> LocalGuest::sweep(Priority priority,
-                                                page::DigestTable::Checkpoint checkpoint) {
-  const auto is_hole = [this](PageNumber begin, PageNumber end) {
-    return vmm_->is_hole({begin, end});
-  };
-  return table_.sweep(memory_, priority, {is_hole, std::move(checkpoint)});
+Task<std::vector<PageNumber>> LocalGuest::sweep(Priority priority, Checkpoint checkpoint) {
+  return guest::sweep(memory_, table_, priority, std::move(checkpoint));
+}
+
+Task<std::vector<PageNumber>> LocalGuest::compare(std::vector<PageNumber> pages, Priority priority,
+                                                  Checkpoint checkpoint) {
+  return guest::compare(memory_, table_, std::move(pages), priority, std::move(checkpoint));
 }
 
 Task<double> LocalGuest::measure_read_bytes_per_second() {
@@ -47,11 +48,9 @@ Task<double> LocalGuest::measure_read_bytes_per_second() {
     for (size_t chunk = 0; chunk < chunks(); chunk += (chunks() - 1) / kSamples + 1) {
       const PageNumber begin = chunk * page::DigestTable::kPagesInChunk;
       const PageNumber end = std::min(begin + page::DigestTable::kPagesInChunk, pages());
-      if (vmm_->is_hole({begin, end})) continue;
+      if (memory_.is_hole({begin, end})) continue;
       const Time began = now();
-      for (PageNumber page = begin; page < end; ++page) {
-        page::tag_of(page::page_at(memory_, page).data());
-      }
+      find_differing(memory_, table_, numbers_in({begin, end}));
       const Duration took = std::max<Duration>(now() - began, 1ns);
       fastest = std::max(fastest, (end - begin) * kPageSize / to_seconds(took));
     }
@@ -66,7 +65,7 @@ Task<size_t> LocalGuest::count_pages_in_use() {
     size_t count = 0;
     for (size_t begin = 0; begin < pages(); begin += page::DigestTable::kPagesInChunk) {
       const PageNumber end = std::min(begin + page::DigestTable::kPagesInChunk, pages());
-      if (!vmm_->is_hole({static_cast<PageNumber>(begin), end})) count += end - begin;
+      if (!memory_.is_hole({static_cast<PageNumber>(begin), end})) count += end - begin;
     }
     return count;
   });
@@ -80,14 +79,12 @@ Task<std::vector<PageNumber>> LocalGuest::rehash(std::span<const PageNumber> pag
     // To read memory that the guest has never touched would make the kernel provide it.
     const PageRange span{pages[begin], pages[end - 1] + 1};
     if (span.end - span.begin == end - begin && table_.is_zero(span.begin, span.end) &&
-        vmm_->is_hole(span)) {
+        memory_.is_hole(span)) {
       return;
     }
     // The digest and the tag must come from the same bytes, which the guest cannot touch.
     const Buffer copies((end - begin) * kPageSize);
-    for (size_t i = begin; i < end; ++i) {
-      page::copy_page(page::page_at(memory_, pages[i]), page::page_at(copies.span(), i - begin));
-    }
+    memory_.read(pages.subspan(begin, end - begin), copies.span());
     const auto hashes = page::hash_pages(copies.span());
     for (size_t i = begin; i < end; ++i) {
       differs[i] = hashes[i - begin].tag != table_.tag(pages[i]);
@@ -102,9 +99,10 @@ Task<std::vector<PageNumber>> LocalGuest::rehash(std::span<const PageNumber> pag
   co_return changed;
 }
 
-void LocalGuest::place(PageNumber page, Bytes content, const page::Hashes& hashes) {
-  page::copy_page(content, page::page_at(memory_, page));
-  table_.set(page, hashes);
+void LocalGuest::place(std::span<const PageNumber> pages, Bytes content,
+                       std::span<const page::Hashes> hashes) {
+  memory_.write(pages, content);
+  for (size_t i = 0; i < pages.size(); ++i) table_.set(pages[i], hashes[i]);
 }
 
 std::vector<uint32_t> LocalGuest::zero_chunks() const {
@@ -125,14 +123,14 @@ Task<> LocalGuest::prefault(std::vector<uint32_t> zero_chunks, size_t first) {
   // A thread provides 0.4 GB/s or more. Three cores in eight stay ahead of the pages that the
   // others can take in; more took the cores that those need (journal/transfer.md).
   const size_t lane_count =
-      std::max<size_t>(std::min(memory_.size() / kGiB, populating().max_threads()), 1);
+      std::max<size_t>(std::min(bytes() / kGiB, populating().max_threads()), 1);
   const auto self = shared_from_this();
   const auto populate = [&](size_t begin, size_t end) {
     for (size_t step = begin; step < end; ++step) {
       const size_t chunk = (first + step) % chunks();
       if (std::ranges::binary_search(zero_chunks, chunk)) continue;
       const PageNumber page = chunk * kChunk;
-      if (!vmm_->populate({page, static_cast<PageNumber>(std::min(page + kChunk, pages()))})) {
+      if (!memory_.populate({page, static_cast<PageNumber>(std::min(page + kChunk, pages()))})) {
         throw Error(Error::kNoRoom, "this host has no memory left for {}", name());
       }
     }

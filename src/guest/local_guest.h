@@ -2,6 +2,7 @@
 
 #include "base/ids.h"
 #include "guest/page_tracker.h"
+#include "guest/sweep.h"
 #include "guest/vmm.h"
 #include "page/digest_table.h"
 
@@ -21,7 +22,8 @@ class LocalGuest : public std::enable_shared_from_this<LocalGuest> {
   std::string_view isolated_tenant() const { return isolated_tenant_; }  // empty if it may share
   InstanceId instance() const { return instance_; }
   Vmm& vmm() { return *vmm_; }
-  MutableBytes memory() const { return memory_; }
+  Memory& memory() const { return memory_; }
+  uint64_t bytes() const { return pages() * kPageSize; }
   size_t pages() const { return table_.size(); }
   size_t chunks() const { return (pages() - 1) / page::DigestTable::kPagesInChunk + 1; }
 
@@ -41,8 +43,10 @@ class LocalGuest : public std::enable_shared_from_this<LocalGuest> {
 
   // Reads all memory, and returns the pages that differ from the table. It does not rely on dirty
   // tracking.
-  Task<std::vector<PageNumber>> sweep(Priority priority,
-                                      page::DigestTable::Checkpoint checkpoint = {});
+  Task<std::vector<PageNumber>> sweep(Priority priority, Checkpoint checkpoint = {});
+  // The same for some pages.
+  Task<std::vector<PageNumber>> compare(std::vector<PageNumber> pages, Priority priority,
+                                        Checkpoint checkpoint = {});
   // How fast an urgent sweep would read on this host, judging by a few chunks on one thread.
   Task<double> measure_read_bytes_per_second();
   // A limit under which a move has lately failed again and again to read all memory in its pauses.
@@ -56,7 +60,8 @@ class LocalGuest : public std::enable_shared_from_this<LocalGuest> {
   Task<std::vector<PageNumber>> rehash(std::span<const PageNumber> pages, Pool& pool,
                                        Priority priority);
   // Writes pages that have been hashed into the guest. Any thread, for different pages.
-  void place(PageNumber page, Bytes content, const page::Hashes& hashes);
+  void place(std::span<const PageNumber> pages, Bytes content,
+             std::span<const page::Hashes> hashes);
   // The chunks that held only zeros when they were last hashed, in order.
   std::vector<uint32_t> zero_chunks() const;
   // Makes the kernel allocate all chunks except `zero_chunks`, so that neither a move nor its pause
@@ -75,7 +80,7 @@ class LocalGuest : public std::enable_shared_from_this<LocalGuest> {
   const std::string isolated_tenant_;
   const InstanceId instance_;
   std::unique_ptr<Vmm> vmm_;
-  const MutableBytes memory_;
+  Memory& memory_;
   Semaphore lock_;
   page::DigestTable table_;
   PageTracker tracker_;

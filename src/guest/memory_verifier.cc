@@ -25,13 +25,13 @@ void MemoryVerifier::note_doubt(Doubt doubt) {
 Task<> MemoryVerifier::inspect(Priority priority) {
   if (!guest_.tracker().uses_kernel()) note_doubt("the kernel does not track its writes");
   if (doubt_) co_return;
-  note_doubt(co_await blocking().run([&] { return guest_.vmm().inspect(stage_); }, priority));
+  note_doubt(co_await blocking().run([&] { return guest_.memory().inspect(stage_); }, priority));
   if (watch_) note_doubt(watch_->doubt());
 }
 
 Task<Duration> MemoryVerifier::quiesce() {
   if (!doubt_ && !watch_) {
-    watch_ = co_await blocking().run([&] { return guest_.vmm().watch_access(); });
+    watch_ = co_await blocking().run([&] { return guest_.memory().watch_access(); });
   }
   // A page that is pinned after the inspection loses its protection. No scan may protect it again
   // before the quiet stop, or the pin would go unnoticed.
@@ -118,7 +118,7 @@ Task<Pages> MemoryVerifier::check_after_loading() {
 }
 
 Task<> MemoryVerifier::look_for_bypass() {
-  const auto look = [&] { return guest_.vmm().may_bypass_tracking(); };
+  const auto look = [&] { return guest_.memory().may_bypass_tracking(); };
   if (co_await blocking().run(look, Priority::kUrgent)) may_bypass_tracking_ = true;
 }
 
@@ -151,8 +151,7 @@ Task<Pages> MemoryVerifier::read_all(Priority priority) {
 }
 
 Task<Pages> MemoryVerifier::read(const page::PageSet& pages, Priority priority) {
-  return guest_.table().compare(guest_.memory(), page::members_of(pages), priority,
-                                [this] { throw_if_cancelled(); });
+  return guest_.compare(page::members_of(pages), priority, [this] { throw_if_cancelled(); });
 }
 
 void MemoryVerifier::throw_if_cancelled() const {

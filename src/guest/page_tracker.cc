@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "guest/sweep.h"
+
 namespace gangway::guest {
 namespace {
 
@@ -10,8 +12,8 @@ constexpr Duration kFaultCost = 2us;  // to the guest, for the first write to a 
 
 }  // namespace
 
-PageTracker::PageTracker(Vmm& vmm, const page::DigestTable& table, bool all_stale)
-    : vmm_(vmm), table_(table), reported_(table.size()), write_counts_(table.size()) {
+PageTracker::PageTracker(Memory& memory, const page::DigestTable& table, bool all_stale)
+    : memory_(memory), table_(table), reported_(table.size()), write_counts_(table.size()) {
   stale_.resize(table.size(), all_stale);
 }
 
@@ -43,7 +45,7 @@ Task<> PageTracker::scan(Priority priority) {
 Task<std::vector<PageRange>> PageTracker::take_dirty(Priority priority, Duration& cost) {
   // The first call may wait for the process to come up, so it runs alone, on a thread that may
   // block.
-  if (!scanned_at_) co_await blocking().run([&] { vmm_.take_dirty({0, 0}); }, priority);
+  if (!scanned_at_) co_await blocking().run([&] { memory_.take_dirty({0, 0}); }, priority);
 
   std::mutex mutex;
   std::vector<PageRange> dirty;
@@ -51,7 +53,7 @@ Task<std::vector<PageRange>> PageTracker::take_dirty(Priority priority, Duration
   const auto take = [&](size_t begin, size_t end) {
     const Time began = now();
     const auto part =
-        vmm_.take_dirty({static_cast<PageNumber>(begin), static_cast<PageNumber>(end)});
+        memory_.take_dirty({static_cast<PageNumber>(begin), static_cast<PageNumber>(end)});
     const std::lock_guard lock(mutex);
     cost += now() - began;
     tracked &= part.has_value();
@@ -65,9 +67,8 @@ Task<std::vector<PageRange>> PageTracker::take_dirty(Priority priority, Duration
   if (tracked || !scanned_at_) co_return dirty;
 
   const Time began = now();
-  const auto is_hole = [&](PageNumber begin, PageNumber end) { return vmm_.is_hole({begin, end}); };
   dirty.clear();
-  for (const PageNumber page : co_await table_.sweep(vmm_.memory(), priority, {is_hole})) {
+  for (const PageNumber page : co_await sweep(memory_, table_, priority)) {
     dirty.push_back({page, page + 1});
   }
   cost = (now() - began) * static_cast<int64_t>(sweeping().max_threads());

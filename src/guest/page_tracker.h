@@ -1,6 +1,6 @@
 #pragma once
 
-#include "guest/vmm.h"
+#include "guest/memory.h"
 #include "page/digest_table.h"
 
 namespace gangway::guest {
@@ -9,7 +9,7 @@ namespace gangway::guest {
 class PageTracker {
  public:
   // Both must outlive it. With `all_stale`, no page has been hashed yet.
-  PageTracker(Vmm& vmm, const page::DigestTable& table, bool all_stale);
+  PageTracker(Memory& memory, const page::DigestTable& table, bool all_stale);
 
   // Notes the pages that have been written since the last scan. If the kernel cannot track writes,
   // it reads all memory instead.
@@ -42,7 +42,7 @@ class PageTracker {
 
   Task<std::vector<PageRange>> take_dirty(Priority priority, Duration& cost);
 
-  Vmm& vmm_;
+  Memory& memory_;
   const page::DigestTable& table_;
   Semaphore scanning_;
   bool uses_kernel_ = true;

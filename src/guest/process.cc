@@ -49,6 +49,14 @@ Process Process::launch(const Launch& launch, const Path& record) {
   return {spawned.pid, std::move(spawned.handle)};
 }
 
+std::optional<Process> Process::open(pid_t pid) {
+  const auto handle = static_cast<int>(::syscall(SYS_pidfd_open, pid, 0));
+  // The last two say that the pid now names a thread of some other process.
+  if (handle < 0 && (errno == ESRCH || errno == EINVAL || errno == ENOENT)) return std::nullopt;
+  if (handle < 0) throw system_error(fmt::format("finding process {}", pid));
+  return Process(pid, File(handle));
+}
+
 std::optional<Process> Process::find(const Path& record) {
   if (!std::filesystem::exists(record)) return std::nullopt;
   const File file = File::open(record, O_RDONLY);
@@ -57,25 +65,22 @@ std::optional<Process> Process::find(const Path& record) {
   const auto recorded = identify(read_file(record));
   if (recorded.first == 0) return std::nullopt;
 
-  const auto handle = static_cast<int>(::syscall(SYS_pidfd_open, recorded.first, 0));
-  // The last two say that the pid now names a thread of some other process.
-  if (handle < 0 && (errno == ESRCH || errno == EINVAL || errno == ENOENT)) return std::nullopt;
-  if (handle < 0) throw system_error("finding the process in " + record.string());
-  Process process(recorded.first, File(handle));
+  const std::optional<Process> process = open(recorded.first);
+  if (!process) return std::nullopt;
   try {
-    if (identify(read_file(fmt::format("/proc/{}/stat", process.pid()))) != recorded) {
+    if (identify(read_file(fmt::format("/proc/{}/stat", process->pid()))) != recorded) {
       return std::nullopt;
     }
   } catch (const Error&) {
-    if (process.is_alive()) throw;
+    if (process->is_alive()) throw;
   }
-  if (!process.is_alive()) return std::nullopt;
+  if (!process->is_alive()) return std::nullopt;
   return process;
 }
 
 bool Process::wait_for_exit(Duration limit) const {
   const Time deadline = now() + limit;
-  pollfd event{handle_.descriptor(), POLLIN};
+  pollfd event{pidfd(), POLLIN};
   for (;;) {
     const int count = ::poll(&event, 1, static_cast<int>(std::max(0L, (deadline - now()) / 1ms)));
     if (count >= 0) return count > 0;
@@ -84,8 +89,7 @@ bool Process::wait_for_exit(Duration limit) const {
 }
 
 void Process::kill() const {
-  if (::syscall(SYS_pidfd_send_signal, handle_.descriptor(), SIGKILL, nullptr, 0) != 0 &&
-      errno != ESRCH) {
+  if (::syscall(SYS_pidfd_send_signal, pidfd(), SIGKILL, nullptr, 0) != 0 && errno != ESRCH) {
     throw system_error(fmt::format("ending process {}", pid_));
   }
   if (!wait_for_exit(kExitLimit)) {

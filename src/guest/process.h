@@ -2,6 +2,7 @@
 
 #include <sys/types.h>
 
+#include <memory>
 #include <optional>
 #include <string>
 #include <vector>
@@ -28,19 +29,21 @@ struct Launch {
 class Process {
  public:
   static Process launch(const Launch& launch, const Path& record);
+  static std::optional<Process> open(pid_t pid);           // any process; nothing if it is gone
   static std::optional<Process> find(const Path& record);  // nothing only if it is certainly gone
 
   // May name another process once this one has died: use it, and then check is_alive().
   pid_t pid() const { return pid_; }
+  int pidfd() const { return handle_->descriptor(); }
   bool is_alive() const { return !wait_for_exit(0s); }
   bool wait_for_exit(Duration limit) const;
   void kill() const;  // waits until it can no longer run
 
  private:
-  Process(pid_t pid, File handle) : pid_(pid), handle_(std::move(handle)) {}
+  Process(pid_t pid, File handle) : pid_(pid), handle_(std::make_shared<File>(std::move(handle))) {}
 
   pid_t pid_;
-  File handle_;  // a pidfd, which a recycled pid cannot fool
+  std::shared_ptr<const File> handle_;  // a pidfd, which a recycled pid cannot fool
 };
 
 }  // namespace gangway::guest

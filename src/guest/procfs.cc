@@ -49,6 +49,33 @@ std::optional<std::string> read(pid_t pid, const char* name) {
   }
 }
 
+bool Region::has_flag(std::string_view flag) const {
+  return flags.find(fmt::format(" {} ", flag)) != std::string::npos;
+}
+
+std::vector<Region> parse_maps(const std::string& text) {
+  std::vector<Region> regions;
+  std::istringstream lines(text);
+  for (std::string line; std::getline(lines, line);) {
+    if (line.starts_with("VmFlags:") && !regions.empty()) regions.back().flags = line + ' ';
+    if (std::isupper(line[0]) != 0) continue;  // the other fields of smaps
+    Region region;
+    std::array<char, 5> access{};
+    int name = 0;
+    // NOLINTNEXTLINE(cert-err34-c): the kernel's numbers fit
+    if (std::sscanf(line.c_str(), "%lx-%lx %4s %*x %x:%x %lu %n", &region.begin, &region.end,
+                    access.data(), &region.file.device_major, &region.file.device_minor,
+                    &region.file.inode, &name) != 6) {
+      throw Error(Error::kFailed, "the kernel describes a mapping in an unknown way: {}", line);
+    }
+    region.writable = access[1] == 'w';
+    region.shared = access[3] == 's';
+    region.name = line.substr(name);
+    regions.push_back(std::move(region));
+  }
+  return regions;
+}
+
 std::vector<Mapping> mappings_of(const FileId& file, std::string_view maps) {
   const std::string mark =
       fmt::format(" {:02x}:{:02x} {} ", file.device_major, file.device_minor, file.inode);

@@ -33,6 +33,20 @@ struct Mapping {
   bool operator==(const Mapping&) const = default;
 };
 
+// One entry of /proc/PID/maps or smaps.
+struct Region {
+  uint64_t begin = 0;
+  uint64_t end = 0;
+  bool writable = false;
+  bool shared = false;
+  FileId file;
+  std::string name;
+  std::string flags;  // the line "VmFlags", which only smaps has
+
+  bool has_flag(std::string_view flag) const;
+};
+std::vector<Region> parse_maps(const std::string& text);
+
 // The text of /proc/PID/NAME. Nothing if the process is gone, or may not be inspected.
 std::optional<std::string> read(pid_t pid, const char* name);
 

@@ -7,66 +7,22 @@
 
 #include "base/file.h"
 #include "base/units.h"
+#include "guest/memory.h"
 #include "guest/migration.h"
 #include "proto/ledger.pb.h"
 
 namespace gangway::guest {
 
-struct PageRange {
-  PageNumber begin;
-  PageNumber end;
-};
-
-// A reason why a guest's memory may be written without tracking seeing it, if there is one.
-using Doubt = std::optional<std::string>;
-
-// How far an instance has come. One that has not run may have ways into its memory that it has not
-// used.
-enum class Stage { kBeforeLoading, kAfterLoading, kHasRun };
-
-// Notices other processes that have had a way into a guest's memory at any time since it was made.
-class AccessWatch {
- public:
-  virtual ~AccessWatch() = default;
-  virtual Doubt doubt() const = 0;  // does not block
-};
-
 // The virtual machine monitor of one instance. It is a separate process, which outlives the daemon
 // and this object. The rest of Gangway knows emulated guests and QEMU only through this interface.
 //
-// Every call but memory() may block, for a bounded time, and throws Error. Any thread may call;
-// take_dirty() may overlap itself and the others, and waits only for the process to come up.
+// Every call but memory() may block, for a bounded time, and throws Error. Any thread may call.
 class Vmm {
  public:
   virtual ~Vmm() = default;
 
-  // All of its memory, mapped shared. Valid while this object lives, even if the process has died.
-  virtual MutableBytes memory() = 0;
-
-  // Returns whether the kernel has allocated none of these pages. Such pages are zero, and reading
-  // them would allocate them.
-  virtual bool is_hole(PageRange) { return false; }
-
-  // Makes the kernel allocate these pages, without changing their content. Returns false if it has
-  // no memory.
-  virtual bool populate(PageRange) { return true; }
-
-  // Returns those of these pages that the process may have written since the last call, in order.
-  // The first call starts the tracking, and may report anything. A direct read is reported when it
-  // starts. Writes through memory() are not reported. Returns nothing if the kernel cannot track
-  // writes at all.
-  virtual std::optional<std::vector<PageRange>> take_dirty(PageRange within) = 0;
-
-  // The evidence that take_dirty() misses nothing else, which MemoryVerifier puts together. It must
-  // come from the kernel, and never from the guest. Tracking must have started.
-  //
-  // Whether the process has a second way into its memory, or could make one without a watch
-  // noticing.
-  virtual Doubt inspect(Stage) { return "its hypervisor offers no evidence"; }
-  virtual std::unique_ptr<AccessWatch> watch_access() { return nullptr; }
-  // For a process that has not run. Whether it has a descriptor of its memory, or has used a second
-  // mapping. Unlike inspect(), it ignores what only pins pages, since tracking sees a new pin.
-  virtual bool may_bypass_tracking() { return false; }
+  // The same object, of the same size, for as long as this one lives.
+  virtual Memory& memory() = 0;
 
   // Its part in moves. Both are valid while this object lives, and getting them does not block.
   virtual Departure& departure() = 0;

@@ -61,13 +61,25 @@ class VmmProcess {
 };
 
 // The part of Vmm that is the same for every kind of guest.
-class ProcessBackedVmm : public DirectVmm {
+class ProcessBackedVmm : public DirectVmm, public Memory {
  public:
   explicit ProcessBackedVmm(std::unique_ptr<VmmProcess> vmm_process)
       : vmm_process_(std::move(vmm_process)) {}
 
-  MutableBytes memory() final { return vmm_process_->memory(); }
-  bool is_hole(PageRange pages) final { return vmm_process_->is_hole(pages); }
+  Memory& memory() final { return *this; }
+  MutableBytes mapping() const { return vmm_process_->memory(); }
+  size_t pages() const final { return mapping().size() / kPageSize; }
+  void read(std::span<const PageNumber> pages, MutableBytes into) const final {
+    for (size_t i = 0; i < pages.size(); ++i) {
+      std::memcpy(&into[i * kPageSize], &mapping()[size_t{pages[i]} * kPageSize], kPageSize);
+    }
+  }
+  void write(std::span<const PageNumber> pages, Bytes from) final {
+    for (size_t i = 0; i < pages.size(); ++i) {
+      std::memcpy(&mapping()[size_t{pages[i]} * kPageSize], &from[i * kPageSize], kPageSize);
+    }
+  }
+  bool is_hole(PageRange pages) const final { return vmm_process_->is_hole(pages); }
   bool populate(PageRange pages) final { return vmm_process_->populate(pages); }
   std::optional<std::vector<PageRange>> take_dirty(PageRange within) override {
     return vmm_process_->dirty_log().take_dirty(within);

@@ -14,7 +14,6 @@ using net::Call;
 using transfer::move_of;
 
 constexpr size_t kMaxDeviceStateBytes = 128 * kMiB;
-constexpr std::array<uint8_t, kPageSize> kZeros{};
 
 }  // namespace
 
@@ -240,10 +239,13 @@ Task<> DestinationMove::verify(const proto::Finalize& final_message,
 }
 
 Task<> DestinationMove::repair(PageNumber page) {
-  const MutableBytes memory = page::page_at(guest_->memory(), page);
-  page::copy_page(kZeros, memory);
-  co_await image_.read(page, memory);
-  if (page::tag_of(memory.data()) != guest_->table().tag(page)) {
+  std::array<uint8_t, kPageSize> content{};
+  co_await image_.read(page, content);
+  const auto write_and_check = [&] {
+    guest_->memory().write({&page, 1}, content);
+    return guest::find_differing(guest_->memory(), guest_->table(), {&page, 1}).empty();
+  };
+  if (!co_await compute().run(write_and_check, Priority::kUrgent)) {
     throw Error(Error::kCorrupt, "page {} is wrong in memory and in the vault", page);
   }
 }

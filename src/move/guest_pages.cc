@@ -3,13 +3,6 @@
 namespace gangway::move {
 namespace {
 
-// The guest may be writing to them, so the copies must be checked. Named in tests/races.supp.
-void copy_live_pages(MutableBytes memory, std::span<const PageNumber> pages, MutableBytes into) {
-  for (size_t i = 0; i < pages.size(); ++i) {
-    page::copy_page(page::page_at(memory, pages[i]), page::page_at(into, i));
-  }
-}
-
 class GuestSource : public transfer::PageSource {
  public:
   explicit GuestSource(std::shared_ptr<guest::LocalGuest> local_guest)
@@ -27,7 +20,7 @@ class GuestSource : public transfer::PageSource {
     return guest_->rehash(pages, compute(), priority);
   }
   void read(std::span<const PageNumber> pages, MutableBytes into) const override {
-    copy_live_pages(guest_->memory(), pages, into);
+    guest_->memory().read(pages, into);
   }
 
  private:
@@ -53,13 +46,17 @@ class ResidentGuest : public dedup::ResidentMemory {
     return local_guest && !local_guest->retired() ? local_guest : nullptr;
   }
   void read(std::span<const PageNumber> pages, MutableBytes into) const override {
-    copy_live_pages(memory_, pages, into);
+    try {
+      memory_.read(pages, into);
+    } catch (const Error&) {
+      std::ranges::fill(into.first(pages.size() * kPageSize), 0);  // its process has gone: a miss
+    }
   }
 
  private:
   const std::weak_ptr<guest::LocalGuest> guest_;
   const std::string isolated_tenant_;
-  const MutableBytes memory_;
+  const guest::Memory& memory_;
 };
 
 }  // namespace
@@ -75,13 +72,11 @@ std::shared_ptr<dedup::ResidentMemory> as_resident(
 
 void GuestSink::write(std::span<const PageNumber> pages, Bytes bytes,
                       std::span<const page::Hashes> hashes) {
-  for (size_t i = 0; i < pages.size(); ++i) {
-    guest_->place(pages[i], bytes.subspan(i * kPageSize, kPageSize), hashes[i]);
-  }
+  guest_->place(pages, bytes, hashes);
 }
 
 void GuestSink::read(std::span<const PageNumber> pages, MutableBytes into) const {
-  copy_live_pages(guest_->memory(), pages, into);
+  guest_->memory().read(pages, into);
 }
 
 std::shared_ptr<dedup::ResidentMemory> GuestSink::as_resident() const {

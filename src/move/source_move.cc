@@ -47,7 +47,7 @@ Task<ledger::RunDecision> SourceMove::run() {
   gang_ = co_await member_.gang(order_.gang());
   budget_.emplace(std::chrono::microseconds(order_.max_pause_us() > 0 ? order_.max_pause_us()
                                                                       : gang_.max_pause_us()));
-  policy_.emplace(*budget_, guest_->memory().size(), order_.id());
+  policy_.emplace(*budget_, guest_->bytes(), order_.id());
   proto::ChangeGuest open;
   open.set_guest(order_.guest());
   open.mutable_open()->set_id(order_.id());

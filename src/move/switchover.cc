@@ -78,8 +78,7 @@ Task<> Switchover::send_final_pages() {
 
   // Most of them were dirty, and have been hashed again meanwhile.
   if (phase_ != Phase::kCancelled) {
-    differing =
-        co_await guest_.table().compare(guest_.memory(), std::move(differing), Priority::kUrgent);
+    differing = co_await guest_.compare(std::move(differing), Priority::kUrgent);
   }
   for (const PageNumber page : differing) guest_.mark_stale(page);
   if (phase_ == Phase::kCancelled) co_return;

@@ -12,20 +12,6 @@ Digest hash_of(std::span<const Digest> digests) {
   return sha256({reinterpret_cast<const uint8_t*>(digests.data()), digests.size_bytes()});
 }
 
-// A core reads several pages side by side much faster than one after another, since the processor
-// looks ahead only within a page. So each page of one group fetches a strip of all of the next.
-void read_ahead(Bytes memory, size_t page) {
-  constexpr size_t kGroup = 8;
-  constexpr size_t kStrip = kPageSize / kGroup;
-  constexpr size_t kLine = 64;
-  const size_t next_group = (page / kGroup + 1) * kGroup * kPageSize;
-  if (next_group + kGroup * kPageSize > memory.size()) return;
-  const uint8_t* strip = &memory[next_group + page % kGroup * kStrip];
-  for (size_t line = 0; line < kStrip; line += kLine) {
-    for (size_t i = 0; i < kGroup; ++i) __builtin_prefetch(strip + i * kPageSize + line, 0, 2);
-  }
-}
-
 Digest root_of(const std::vector<Digest>& branches, const Digest& of_device_state) {
   return hash_of(std::array{hash_of(branches), of_device_state});
 }
@@ -108,43 +94,6 @@ Task<Digest> DigestTable::root(Bytes device_state, Priority priority) {
 Task<Digest> DigestTable::root_with_digest(Digest of_device_state, Priority priority) {
   co_await prepare_root(priority);
   co_return co_await compute().run([&] { return root_of(branches_, of_device_state); }, priority);
-}
-
-Task<std::vector<PageNumber>> DigestTable::sweep(MutableBytes memory, Priority priority,
-                                                 Sweep how) const {
-  std::mutex mutex;
-  std::vector<PageNumber> different;
-  const auto compare = [&](size_t begin, size_t end) {
-    if (how.checkpoint) how.checkpoint();
-    if (how.is_hole && is_zero(begin, end) && how.is_hole(begin, end)) return;
-    for (PageNumber page = begin; page < end; ++page) {
-      read_ahead(memory.first(end * kPageSize), page);
-      if (tag_of(page_at(memory, page).data()) == tag(page)) continue;
-      const std::lock_guard lock(mutex);
-      different.push_back(page);
-    }
-  };
-  co_await sweeping().for_slices(size(), kPagesInChunk, compare, priority);
-  std::ranges::sort(different);
-  co_return different;
-}
-
-Task<std::vector<PageNumber>> DigestTable::compare(MutableBytes memory,
-                                                   std::vector<PageNumber> pages, Priority priority,
-                                                   Checkpoint checkpoint) const {
-  std::mutex mutex;
-  std::vector<PageNumber> different;
-  const auto compare_some = [&](size_t begin, size_t end) {
-    if (checkpoint) checkpoint();
-    for (const PageNumber page : std::span(pages).subspan(begin, end - begin)) {
-      if (tag_of(page_at(memory, page).data()) == tag(page)) continue;
-      const std::lock_guard lock(mutex);
-      different.push_back(page);
-    }
-  };
-  co_await sweeping().for_slices(pages.size(), kPagesInChunk, compare_some, priority);
-  std::ranges::sort(different);
-  co_return different;
 }
 
 }  // namespace gangway::page

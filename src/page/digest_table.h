@@ -42,18 +42,6 @@ class DigestTable {
   // Does most of root()'s work ahead of time. Pages may be set meanwhile, but no root be taken.
   Task<> prepare_root(Priority priority);
 
-  // Reads all of `memory`, and returns the pages whose tags differ from the table's, in order. A
-  // chunk that should be zero is not read if `is_hole` returns true for it.
-  using Checkpoint = std::function<void()>;  // called often, on any thread; it may throw, to stop
-  struct Sweep {
-    std::function<bool(PageNumber begin, PageNumber end)> is_hole;
-    Checkpoint checkpoint;
-  };
-  Task<std::vector<PageNumber>> sweep(MutableBytes memory, Priority priority, Sweep how) const;
-  // The same for some pages.
-  Task<std::vector<PageNumber>> compare(MutableBytes memory, std::vector<PageNumber> pages,
-                                        Priority priority, Checkpoint checkpoint = {}) const;
-
  private:
   static constexpr size_t kPagesInBranch = 64;
 

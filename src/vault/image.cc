@@ -195,7 +195,7 @@ Task<> Image::read(PageNumber first, MutableBytes into) const {
 }
 
 // Pages are taken in the order of the log, so that a frame is seldom read twice.
-Task<page::Digest> Image::root() const {
+Task<> Image::visit_pages(Visitor visit) const {
   constexpr size_t kPagesAtOnce = 8 * kMaxPagesInFrame;
   std::vector<PageNumber> order;
   co_await compute().run([&] {
@@ -204,16 +204,22 @@ Task<page::Digest> Image::root() const {
     }
     std::ranges::sort(order, {}, [&](PageNumber page) { return locations_[page]; });
   });
-  page::DigestTable table(pages());
   for (size_t first = 0; first < order.size(); first += kPagesAtOnce) {
     const auto some = std::span(order).subspan(first, std::min(kPagesAtOnce, order.size() - first));
     std::vector<Location> locations;
     for (const PageNumber page : some) locations.push_back(locations_[page]);
     const Buffer bytes(some.size() * kPageSize);
     co_await read_pages(locations, bytes.span(), contents(), Priority::kNormal);
-    const auto hashes = co_await compute().run([&] { return page::hash_pages(bytes.span()); });
-    for (size_t i = 0; i < some.size(); ++i) table.set(some[i], hashes[i]);
+    co_await compute().run([&] { visit(some, bytes.span()); });
   }
+}
+
+Task<page::Digest> Image::root() const {
+  page::DigestTable table(pages());
+  co_await visit_pages([&](std::span<const PageNumber> some, Bytes content) {
+    const auto hashes = page::hash_pages(content);
+    for (size_t i = 0; i < some.size(); ++i) table.set(some[i], hashes[i]);
+  });
   co_return co_await table.root(as_bytes(device_state()), Priority::kNormal);
 }
 

@@ -68,6 +68,9 @@ class Image {
 
   // Fills `into`, which is all zeros, with pages from `first` on.
   Task<> read(PageNumber first, MutableBytes into) const;
+  // Passes every page that is not zero to `visit`, in batches, which is called on another thread.
+  using Visitor = std::function<void(std::span<const PageNumber> pages, Bytes content)>;
+  Task<> visit_pages(Visitor visit) const;
   // Reads and hashes every page. The image is right if this is the root that the ledger has.
   Task<page::Digest> root() const;
 

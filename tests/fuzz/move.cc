@@ -23,7 +23,7 @@ class StillGuest : public guest::InertVmm {
     for (size_t i = 0; i < memory_.size(); ++i) memory_.data()[i] = 1 + i / kPageSize;
     for (size_t page = 0; page < kPages; ++page) memory_.data()[page * kPageSize] = version;
   }
-  MutableBytes memory() override { return memory_.span(); }
+  MutableBytes bytes() const override { return memory_.span(); }
   std::optional<std::vector<guest::PageRange>> take_dirty(guest::PageRange /*all*/) override {
     return {};
   }
@@ -32,10 +32,14 @@ class StillGuest : public guest::InertVmm {
   const Buffer memory_{kPages * kPageSize};
 };
 
+MutableBytes bytes_of(const guest::LocalGuest& copy) {
+  return static_cast<StillGuest&>(copy.memory()).bytes();
+}
+
 std::shared_ptr<guest::LocalGuest> hashed_copy(int version) {
   const auto copy = std::make_shared<guest::LocalGuest>(
       proto::GuestDefinition(), InstanceId{1}, std::make_unique<StillGuest>(version), false);
-  const auto hashes = page::hash_pages(copy->memory());
+  const auto hashes = page::hash_pages(bytes_of(*copy));
   for (PageNumber page = 0; page < kPages; ++page) copy->table().set(page, hashes[page]);
   return copy;
 }
@@ -83,7 +87,7 @@ void check_as_patches(const dedup::VerifiedPages& pages) {
   const auto frames = [&](vault::Extent extent) -> Task<vault::Frame::Contents> {
     if (extent == bases)
       co_return vault::Frame::Contents{vault::Kind::kPages, kPages,
-                                       Buffer::copy_of(ends().destination->memory())};
+                                       Buffer::copy_of(bytes_of(*ends().destination))};
     co_return vault::Frame::Contents{vault::Kind::kPatches, patches.size(),
                                      vault::write_patches(patches, pages.bytes.span())};
   };
@@ -143,7 +147,7 @@ void try_input(Bytes input) {
                                                       {pulled, payload}, std::nullopt)
                                    .parts) {
       for (size_t i = 0; i < crossed.pages.size(); ++i) {
-        const Bytes original = page::page_at(ends().source->memory(), crossed.pages.which[i]);
+        const Bytes original = page::page_at(bytes_of(*ends().source), crossed.pages.which[i]);
         GANGWAY_CHECK(std::ranges::equal(crossed.pages[i], original));
       }
       if (!crossed.pages.changes.empty()) check_as_patches(crossed.pages);

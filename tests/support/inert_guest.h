@@ -1,12 +1,14 @@
 #pragma once
 
 #include "guest/vmm.h"
+#include "support/plain_memory.h"
 
 namespace gangway::guest {
 
 // A guest with no process, for tests to which only its memory and its writes matter.
-class InertVmm : public DirectVmm {
+class InertVmm : public DirectVmm, public PlainMemory {
  public:
+  Memory& memory() override { return *this; }
   void pause() override {}
   void resume() override {}
   void set_throttle(double) override {}

@@ -1,6 +1,7 @@
 #include "support/scripted_guest.h"
 
 #include "support/pages.h"
+#include "support/plain_memory.h"
 #include "support/scratch.h"
 #include "support/waiting.h"
 
@@ -52,7 +53,7 @@ std::string ScriptedGuest::memory_at_pause() {
 }
 
 // The engine's side of a copy.
-class ScriptedProcess : public guest::DirectVmm {
+class ScriptedProcess : public guest::DirectVmm, public guest::PlainMemory {
  public:
   ScriptedProcess(ScriptedGuest& guest, const std::string& host, guest::Start how) : guest_(guest) {
     const std::lock_guard lock(guest_.mutex_);
@@ -63,7 +64,8 @@ class ScriptedProcess : public guest::DirectVmm {
     guest.scans_in_move_ = 0;
   }
 
-  MutableBytes memory() override { return copy_->memory_.span(); }
+  guest::Memory& memory() override { return *this; }
+  MutableBytes bytes() const override { return copy_->memory_.span(); }
 
   std::optional<std::vector<guest::PageRange>> take_dirty(guest::PageRange within) override {
     std::vector<guest::PageRange> dirty;

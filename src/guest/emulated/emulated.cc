@@ -37,7 +37,7 @@ class EmulatedGuest final : public ProcessBackedVmm {
 
  private:
   std::string ask(std::string_view request) {
-    return call(vmm_process().directory(), request, failure_timeout(memory().size()));
+    return call(vmm_process().directory(), request, failure_timeout(mapping().size()));
   }
 };
 

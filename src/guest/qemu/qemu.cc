@@ -270,7 +270,7 @@ std::unique_ptr<Vmm> start(const Settings& settings, const proto::GuestDefinitio
   if (how == Start::kBoot) {
     guest->wait_until_up();
     // Touched first through our mapping, the memory comes in huge pages, which we read faster.
-    ::madvise(guest->memory().data(), guest->memory().size(), MADV_POPULATE_WRITE);
+    ::madvise(guest->mapping().data(), guest->mapping().size(), MADV_POPULATE_WRITE);
   }
   return guest;
 }

@@ -65,13 +65,14 @@ class Emulated : public GuestFixture {
 
   // The pages that a short run changes, and those that tracking reports.
   std::pair<std::set<PageNumber>, std::set<PageNumber>> changed_and_reported(Vmm& guest) const {
-    const std::string before(as_text(guest.memory()));
+    const std::string before = content_of(guest.memory());
     take_dirty(guest);
     run_a_little(guest);
     guest.departure().pause();
+    const std::string after = content_of(guest.memory());
     std::set<PageNumber> changed, reported;
     for (size_t at = 0; at < before.size(); at += kPageSize) {
-      if (std::memcmp(&before[at], &guest.memory()[at], kPageSize) != 0) {
+      if (std::memcmp(&before[at], &after[at], kPageSize) != 0) {
         changed.insert(at / kPageSize);
       }
     }
@@ -118,14 +119,14 @@ TEST_F(Emulated, IsSweptWithoutFillingItsHolesOrMissingAWriteToOne) {
   ASSERT_EQ(copy->zero_chunks().size(), 8);
   result_of(copy->prefault({1, 2, 3, 4, 5, 6, 7}));
   const PageNumber written = 3 * kChunk - 1;
-  page::page_at(copy->memory(), written).back() = 1;
+  flip_a_bit(copy->memory(), written);
   const PageNumber lost = 5 * kChunk;
-  copy->table().set(lost, page::hash_pages(page::page_at(copy->memory(), written))[0]);
+  copy->table().set(lost, page::hash_pages(read_page(copy->memory(), written).span())[0]);
 
   EXPECT_THAT(result_of(copy->sweep(Priority::kUrgent)), ElementsAre(written, lost));
-  EXPECT_FALSE(copy->vmm().is_hole({0, kChunk}));
-  EXPECT_TRUE(copy->vmm().is_hole({3 * kChunk, 5 * kChunk}));
-  EXPECT_TRUE(copy->vmm().is_hole({6 * kChunk, 8 * kChunk}));
+  EXPECT_FALSE(copy->memory().is_hole({0, kChunk}));
+  EXPECT_TRUE(copy->memory().is_hole({3 * kChunk, 5 * kChunk}));
+  EXPECT_TRUE(copy->memory().is_hole({6 * kChunk, 8 * kChunk}));
 }
 
 TEST_F(Emulated, IsHashedWithoutFillingItsHoles) {
@@ -133,18 +134,18 @@ TEST_F(Emulated, IsHashedWithoutFillingItsHoles) {
   const auto copy =
       std::make_shared<LocalGuest>(definition_, InstanceId{1}, start_copy(Start::kEmpty), false);
   const PageNumber written = 3 * kChunk - 1;
-  page::page_at(copy->memory(), written).back() = 1;
+  flip_a_bit(copy->memory(), written);
 
   const std::vector<PageNumber> all = page::members_of(copy->stale());
   EXPECT_THAT(result_of(copy->rehash(all, compute(), Priority::kNormal)), ElementsAre(written));
   EXPECT_TRUE(copy->stale().none());
-  EXPECT_TRUE(copy->vmm().is_hole({3 * kChunk, 8 * kChunk}));
+  EXPECT_TRUE(copy->memory().is_hole({3 * kChunk, 8 * kChunk}));
 }
 
 TEST_F(Emulated, ProofFindsAFlippedBitEvenOnceItIsOverwritten) {
   define({{"memory", 4 * kPageSize}, {"writes", {{"fresh", 1}}}});
   auto guest = start_copy(Start::kBoot);
-  guest->memory()[5000] ^= 1;
+  flip_a_bit(guest->memory(), 1);
   run_a_little(*guest);
   EXPECT_FALSE(proves_intact());
 }
@@ -156,7 +157,7 @@ TEST_F(Emulated, TracksExactlyTheWrittenPages) {
   const auto [changed, reported] = changed_and_reported(*guest);
   EXPECT_FALSE(changed.empty());
   EXPECT_EQ(changed, reported);
-  guest->memory()[0] ^= 1;
+  flip_a_bit(guest->memory(), 0);
   EXPECT_TRUE(take_dirty(*guest)->empty());
 }
 

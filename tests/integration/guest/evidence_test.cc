@@ -14,6 +14,7 @@
 
 #include "guest/memory_verifier.h"
 #include "guest/process.h"
+#include "guest/vmm_process.h"
 #include "integration/guest/fixture.h"
 #include "support/waiting.h"
 
@@ -132,7 +133,7 @@ TEST_F(Evidence, AWrittenPageThatTheKernelReclaimsIsSeen) {
   check_ahead();
   tries("store");
   // The kernel reclaims on request only what a single process has mapped.
-  ::madvise(guest_->memory().data(), kBytes, MADV_DONTNEED);
+  ::madvise(static_cast<ProcessBackedVmm&>(guest_->vmm()).mapping().data(), kBytes, MADV_DONTNEED);
   const auto id = procfs::FileId::of(File::open(memory_file(), O_PATH));
   const uint64_t address = procfs::mappings_of(id, procfs::read(pid(), "maps").value()).at(0).begin;
   const iovec all{reinterpret_cast<void*>(address), kBytes};  // NOLINT(performance-no-int-to-ptr)
@@ -198,7 +199,7 @@ TEST_F(Evidence, AnotherProcessThatHadTheMemoryBeforeTheMoveIsFound) {
     if (maps) file.reset();
     const pid_t other = ::fork();
     while (other == 0) ::pause();
-    const auto watch = guest_->vmm().watch_access();
+    const auto watch = guest_->memory().watch_access();
     ::kill(other, SIGKILL);
     ::waitpid(other, nullptr, 0);
     ::munmap(mapping, kPageSize);
@@ -260,11 +261,12 @@ TEST_F(Evidence, AnAdoptedGuestHasItUnlessAnotherProcessHasItsMemory) {
   BOOT_OR_SKIP();
   const auto adopted = adopt(settings_, definition_, directory(0));
   take_dirty(*adopted);
-  EXPECT_EQ(adopted->inspect(Stage::kHasRun), std::nullopt);
-  EXPECT_EQ(adopted->watch_access()->doubt(), std::nullopt);
+  EXPECT_EQ(adopted->memory().inspect(Stage::kHasRun), std::nullopt);
+  EXPECT_EQ(adopted->memory().watch_access()->doubt(), std::nullopt);
   const pid_t other = ::fork();
   while (other == 0) ::pause();
-  EXPECT_THAT(adopted->watch_access()->doubt(), Optional(HasSubstr(std::to_string(other))));
+  EXPECT_THAT(adopted->memory().watch_access()->doubt(),
+              Optional(HasSubstr(std::to_string(other))));
   ::kill(other, SIGKILL);
   ::waitpid(other, nullptr, 0);
 }
@@ -272,7 +274,7 @@ TEST_F(Evidence, AnAdoptedGuestHasItUnlessAnotherProcessHasItsMemory) {
 TEST_F(Evidence, AGuestThatAnEarlierVersionStartedIsReadInFull) {
   BOOT_OR_SKIP();
   std::filesystem::remove(directory(0) / "confined");
-  EXPECT_THAT(guest_->vmm().inspect(Stage::kHasRun), Optional(HasSubstr("earlier version")));
+  EXPECT_THAT(guest_->memory().inspect(Stage::kHasRun), Optional(HasSubstr("earlier version")));
 }
 
 // Gangway's own guests may not have one, but a process that another manager has started may.

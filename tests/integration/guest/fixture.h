@@ -11,8 +11,30 @@
 
 namespace gangway::guest {
 
+inline PageRange all_of(const Memory& memory) {
+  return {0, static_cast<PageNumber>(memory.pages())};
+}
+
 inline std::optional<std::vector<PageRange>> take_dirty(Vmm& guest) {
-  return guest.take_dirty({0, static_cast<PageNumber>(guest.memory().size() / kPageSize)});
+  return guest.memory().take_dirty(all_of(guest.memory()));
+}
+
+inline std::string content_of(const Memory& memory) {
+  const Buffer content(memory.pages() * kPageSize);
+  memory.read(numbers_in(all_of(memory)), content.span());
+  return std::string(as_text(content.span()));
+}
+
+inline Buffer read_page(const Memory& memory, PageNumber page) {
+  Buffer content(kPageSize);
+  memory.read({&page, 1}, content.span());
+  return content;
+}
+
+inline void flip_a_bit(Memory& memory, PageNumber page) {
+  const Buffer content = read_page(memory, page);
+  content.span().back() ^= 1;
+  memory.write({&page, 1}, content.span());
 }
 
 inline bool eventually(const std::function<bool()>& condition, Duration limit = 60s) {
@@ -55,7 +77,8 @@ class GuestFixture : public testing::Test {
   std::unique_ptr<Vmm> copy_of(Vmm& source) {
     auto copy = start_copy(Start::kEmpty);
     source.departure().pause();
-    std::ranges::copy(source.memory(), copy->memory().begin());
+    copy->memory().write(numbers_in(all_of(source.memory())),
+                         as_bytes(content_of(source.memory())));
     copy->arrival().load_device_state(source.departure().save_device_state());
     return copy;
   }

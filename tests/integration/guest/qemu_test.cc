@@ -79,7 +79,7 @@ TEST_F(Qemu, LinuxMovesWithItsDiskAndSurvivesAnAbort) {
   expect_a_good_check(*guest);
   for (int move = 0; move < 2; ++move) {
     auto next = copy_of(*guest);
-    EXPECT_TRUE(std::ranges::equal(guest->memory(), next->memory()));
+    EXPECT_TRUE(content_of(guest->memory()) == content_of(next->memory()));
     expect_a_good_check(*next);  // while the old copy lives: it has given up the disk
     guest->destroy();
     guest = std::move(next);
@@ -119,9 +119,7 @@ TEST_F(Qemu, IsSlowedWhileThatIsAskedForAndRunsAtFullSpeedAfterwards) {
   using namespace std::string_literals;
   boot_from_sector("\xfa\x31\xc0\x8e\xd8\x66\xff\x06\x04\x90\xeb\xf9"s);
   const auto guest = start_copy(Start::kBoot);
-  const auto count = [&] {
-    return *reinterpret_cast<volatile uint32_t*>(&guest->memory()[0x9004]);
-  };
+  const auto count = [&] { return load<uint32_t>(read_page(guest->memory(), 9).data() + 4); };
   const int processor = qemu::Monitor(directory(0) / "monitor", now() + 60s)
                             .execute("query-cpus-fast")[0]["thread-id"];
   guest->resume();
@@ -176,16 +174,16 @@ TEST_F(Qemu, AnEmptyCopyIsZeroAndRefusesToRunOrToLoadHalfAState) {
   const std::string state = start_copy(Start::kBoot)->departure().save_device_state();
   auto copy = start_copy(Start::kEmpty);
   EXPECT_THROW(copy->resume(), Error);  // by when it has come up
-  EXPECT_EQ(std::ranges::count(copy->memory(), 0), copy->memory().size());
+  EXPECT_EQ(content_of(copy->memory()).find_first_not_of('\0'), std::string::npos);
   EXPECT_THROW(copy->arrival().load_device_state(state.substr(0, state.size() / 2)), Error);
 }
 
 TEST_F(Qemu, AnEmptyCopyKeepsWhatIsPlacedWhileItComesUp) {
   const auto copy = start_copy(Start::kEmpty);
-  const MutableBytes first = copy->memory().first(2 * kMiB);  // where its firmware would go
-  std::ranges::fill(first, 7);
+  const std::string first(2 * kMiB, 7);  // where its firmware would go
+  copy->memory().write(numbers_in({0, 2 * kMiB / kPageSize}), as_bytes(first));
   copy->departure().pause();
-  EXPECT_EQ(std::ranges::count(first, 7), first.size());
+  EXPECT_TRUE(content_of(copy->memory()).starts_with(first));
 }
 
 TEST_F(Qemu, BootsFromADiskOnAnotherMachineAndMoves) {

@@ -8,6 +8,7 @@
 #include "guest/vmm.h"
 #include "page/digest.h"
 #include "sim/fakes/store.h"
+#include "support/plain_memory.h"
 
 namespace gangway::sim {
 namespace {
@@ -197,11 +198,12 @@ class Watch : public guest::AccessWatch {
   const uint64_t opens_before_ = process_.opens;
 };
 
-class Handle : public guest::DirectVmm {
+class Handle : public guest::DirectVmm, public guest::PlainMemory {
  public:
   explicit Handle(GuestProcess& process) : process_(process) {}
 
-  MutableBytes memory() override { return process_.memory; }
+  guest::Memory& memory() override { return *this; }
+  MutableBytes bytes() const override { return process_.memory; }
   std::optional<std::vector<guest::PageRange>> take_dirty(guest::PageRange within) override {
     std::vector<guest::PageRange> ranges;
     if (within.end == 0) return ranges;

@@ -56,14 +56,5 @@ TEST(Tables, CheckOnlyTheChosenPagesInTheirOrder) {
   EXPECT_NE(a.check(Pages{5, 6}), b.check(Pages{5, 6}));
 }
 
-TEST(Tables, SweepOutExactlyThePagesThatDiffer) {
-  const Buffer memory = Buffer::copy_of(as_bytes(pages_from(0, kPages)));
-  DigestTable table(kPages);
-  for (PageNumber page = 0; page < kPages; ++page) set(table, page, page);
-  const std::vector<PageNumber> flipped{0, 1023, 1024, kPages - 1};
-  for (const PageNumber page : flipped) page_at(memory.span(), page).back() ^= 0x80;
-  EXPECT_EQ(result_of(table.sweep(memory.span(), Priority::kUrgent, {})), flipped);
-}
-
 }  // namespace
 }  // namespace gangway::page

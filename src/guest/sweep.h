@@ -1,0 +1,24 @@
+// Compares a guest's memory with its hashes. It does not rely on dirty tracking. Both functions
+// return the pages whose tags differ from the table's, in order. Loop only.
+#pragma once
+
+#include "guest/memory.h"
+#include "page/digest_table.h"
+
+namespace gangway::guest {
+
+using Checkpoint = std::function<void()>;  // called often, on any thread; it may throw, to stop
+
+// Reads all memory, but for the holes that should be zero.
+Task<std::vector<PageNumber>> sweep(const Memory& memory, const page::DigestTable& table,
+                                    Priority priority, Checkpoint checkpoint = {});
+// Reads these pages.
+Task<std::vector<PageNumber>> compare(const Memory& memory, const page::DigestTable& table,
+                                      std::vector<PageNumber> pages, Priority priority,
+                                      Checkpoint checkpoint = {});
+
+// What both do on each thread. Any thread.
+std::vector<PageNumber> find_differing(const Memory& memory, const page::DigestTable& table,
+                                       std::span<const PageNumber> pages);
+
+}  // namespace gangway::guest

@@ -1,0 +1,70 @@
+#include "guest/process_memory.h"
+
+#include <gmock/gmock.h>
+#include <sys/mman.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include "base/error.h"
+#include "support/pages.h"
+
+namespace gangway::guest {
+namespace {
+
+// Memory as QEMU maps it: not inherited by a child, and followed by a guard page.
+Block map_ram(size_t pages) {
+  void* ram =
+      ::mmap(nullptr, (pages + 1) * kPageSize, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  ::mprotect(ram, pages * kPageSize, PROT_READ | PROT_WRITE);
+  ::madvise(ram, pages * kPageSize, MADV_DONTFORK);
+  return {reinterpret_cast<uintptr_t>(ram), pages * kPageSize};
+}
+
+char* pointer_to(const Block& block) {
+  return reinterpret_cast<char*>(block.address);  // NOLINT(performance-no-int-to-ptr)
+}
+
+Process self() { return Process::open(::getpid()).value(); }
+
+TEST(ProcessMemory, FindsEachRamBlockOnceEvenIfTheKernelHasSplitItsMapping) {
+  const Block whole = map_ram(8);
+  const Block split = map_ram(8);
+  ::madvise(pointer_to(split), 2 * kPageSize, MADV_DONTDUMP);
+  EXPECT_THAT(find_ram_blocks(self()), testing::IsSupersetOf({whole, split}));
+}
+
+TEST(ProcessMemory, NumbersPagesAcrossBlocksInTheOrderGiven) {
+  const Block first = map_ram(3000);
+  const Block second = map_ram(2);
+  ProcessMemory memory(self(), {first, second});
+  ASSERT_EQ(memory.pages(), 3002);
+  memory.write(numbers_in({0, 3002}), as_bytes(pages_from(0, 3002)));
+  EXPECT_TRUE(std::string_view(pointer_to(second), second.bytes) == pages_from(3000, 2));
+
+  std::vector<PageNumber> scattered;
+  std::string expected;
+  for (PageNumber page = 1; page < 3002; page += 2) {
+    scattered.push_back(page);
+    expected += page_numbered(page);
+  }
+  const Buffer copies(expected.size());
+  memory.read(scattered, copies.span());
+  EXPECT_TRUE(as_text(copies.span()) == expected);
+}
+
+TEST(ProcessMemory, ThrowsOnceItsProcessHasGone) {
+  const Buffer page(kPageSize);
+  const pid_t child = ::fork();
+  while (child == 0) ::pause();
+  ProcessMemory memory(Process::open(child).value(),
+                       {{reinterpret_cast<uintptr_t>(page.data()), kPageSize}});
+  const std::array<PageNumber, 1> only{};
+  memory.read(only, page.span());
+  memory.process().kill();
+  EXPECT_THROW(memory.read(only, page.span()), Error);
+  ::waitpid(child, nullptr, 0);
+  EXPECT_THROW(memory.write(only, page.span()), Error);
+}
+
+}  // namespace
+}  // namespace gangway::guest

@@ -162,8 +162,10 @@ void add_place_commands(CLI::App& app, Invocation& invocation) {
   command = add(group, "set", "Change some of a group's rules", set_group);
   command->add_option("GROUP", options->name, "The group, as the guests' definitions name it")
       ->required();
-  command->add_flag("--separate-hosts,!--no-separate-hosts", options->separate_hosts,
-                    "Anti-affinity: keep the group's guests on different hosts");
+  command->add_flag_function(
+      "--separate-hosts,!--no-separate-hosts",
+      [options](int64_t count) { options->separate_hosts = count > 0; },
+      "Anti-affinity: keep the group's guests on different hosts");
   command
       ->add_option(
           "--max-moving", options->max_moving,

@@ -34,6 +34,7 @@ guest::Settings read_guests(const ConfigTable& table) {
   }
   if (table.has("qemu_program")) guests.qemu_program = read_program(table, "qemu_program");
   if (table.has("user")) guests.user = table.name("user");
+  if (table.has("libvirt_uri")) guests.libvirt_uri = table.text("libvirt_uri");
   return guests;
 }
 

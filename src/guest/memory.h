@@ -72,7 +72,7 @@ class Memory {
   virtual std::unique_ptr<AccessWatch> watch_access() { return nullptr; }
   // For a process that has not run. Whether it has a descriptor of its memory, or has used a second
   // mapping. Unlike inspect(), it ignores what only pins pages, since tracking sees a new pin.
-  virtual bool may_bypass_tracking() { return false; }
+  virtual bool may_bypass_tracking() { return true; }
 };
 
 }  // namespace gangway::guest

@@ -7,21 +7,30 @@
 #include "guest/qemu/qemu.h"
 
 namespace gangway::guest {
+namespace {
+
+Error unknown_kind(const proto::GuestDefinition& definition) {
+  return {Error::kInvalid, "{} is of a kind that this host cannot run", definition.name()};
+}
+
+}  // namespace
 
 std::unique_ptr<Vmm> start(const Settings& settings, const proto::GuestDefinition& definition,
                            const Path& directory, Start how, std::string_view) {
   if (definition.has_qemu()) return qemu::start(settings, definition, directory, how);
   if (definition.has_emulated()) return emulated::start(settings, definition, directory, how);
-  throw Error(Error::kInvalid, "{} is of a kind that this host cannot run", definition.name());
+  throw unknown_kind(definition);
 }
 
 std::unique_ptr<Vmm> adopt(const Settings&, const proto::GuestDefinition& definition,
                            const Path& directory) {
-  return definition.has_qemu() ? qemu::adopt(definition, directory)
-                               : emulated::adopt(definition, directory);
+  if (definition.has_qemu()) return qemu::adopt(definition, directory);
+  if (definition.has_emulated()) return emulated::adopt(definition, directory);
+  throw unknown_kind(definition);
 }
 
 bool writes_to_disk(const proto::GuestDefinition& definition) {
+  if (!definition.has_qemu()) return !definition.has_emulated();
   return !std::ranges::all_of(definition.qemu().disks(), &proto::QemuGuest::Disk::read_only);
 }
 

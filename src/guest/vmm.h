@@ -50,7 +50,8 @@ struct Settings {
   std::string host;  // this host's name
   Path emulated_program = "gangway-guest";
   Path qemu_program = "qemu-system-x86_64";
-  std::string user;  // that guests run as; empty for the daemon's own
+  std::string user;         // that guests run as; empty for the daemon's own
+  std::string libvirt_uri;  // empty if this host's domains are none of Gangway's business
 };
 
 enum class Start {
@@ -71,7 +72,7 @@ std::unique_ptr<Vmm> adopt(const Settings& settings, const proto::GuestDefinitio
                            const Path& directory);
 
 // Whether running it can change something outside its memory, such as a disk. If so, its image is
-// no longer safe to restore once it has resumed.
+// no longer safe to restore once it has resumed. It is true unless the definition rules that out.
 bool writes_to_disk(const proto::GuestDefinition& definition);
 
 }  // namespace gangway::guest

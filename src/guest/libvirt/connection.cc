@@ -1,0 +1,128 @@
+#include "guest/libvirt/connection.h"
+
+#include <libvirt/virterror.h>
+
+#include <condition_variable>
+#include <map>
+#include <mutex>
+#include <set>
+#include <thread>
+
+namespace gangway::guest::libvirt {
+namespace {
+
+using Handle = std::shared_ptr<virConnect>;
+
+// Closing waits for libvirtd too.
+void close_soon(virConnectPtr connection) { std::thread(virConnectClose, connection).detach(); }
+
+}  // namespace
+
+struct Connection::State {
+  explicit State(std::string uri) : uri(std::move(uri)) {}
+
+  Handle open() {
+    const std::lock_guard lock(opening);
+    if (handle && virConnectIsAlive(handle.get()) == 1) return handle;
+    handle.reset();
+    virConnectPtr opened = virConnectOpen(uri.c_str());
+    if (opened == nullptr) throw Error(Error::kUnknown, "{}", last_error().what());
+    return handle = Handle(opened, close_soon);
+  }
+
+  const std::string uri;
+  std::mutex opening;
+  Handle handle;  // under `opening`
+  std::mutex mutex;
+  std::condition_variable returned;
+  std::multiset<std::string> overdue;  // under `mutex`: the UUIDs of calls that were given up
+};
+
+Connection::Connection(std::string uri) : state_(std::make_shared<State>(std::move(uri))) {
+  static std::once_flag once;
+  std::call_once(once, [] {
+    virInitialize();
+    virSetErrorFunc(nullptr, [](void*, virErrorPtr) {});  // by default it prints them
+  });
+}
+
+Connection& Connection::shared(const std::string& uri) {
+  static std::mutex mutex;
+  static auto& connections = *new std::map<std::string, Connection>;
+  const std::lock_guard lock(mutex);
+  return connections.try_emplace(uri, uri).first->second;
+}
+
+void Connection::run(std::string_view doing, const std::string& uuid, Duration timeout,
+                     std::function<void(virConnectPtr)> work) {
+  struct Call {
+    bool returned = false;
+    bool given_up = false;
+    std::optional<Error> error;
+  };
+  std::unique_lock lock(state_->mutex);
+  if (state_->overdue.contains("") || state_->overdue.contains(uuid)) {
+    throw Error(Error::kUnknown, "{}: libvirtd has not answered an earlier call", doing);
+  }
+  const auto call = std::make_shared<Call>();
+  std::thread([state = state_, call, uuid, work = std::move(work)] {
+    Handle handle;
+    try {
+      handle = state->open();
+      work(handle.get());
+    } catch (const Error& error) {
+      const bool broken = handle && virConnectIsAlive(handle.get()) != 1;
+      call->error = Error(broken ? Error::kUnknown : error.kind(), "{}", error.what());
+    } catch (const std::exception& error) {
+      call->error = Error(Error::kFailed, "{}", error.what());
+    }
+    const std::lock_guard done(state->mutex);
+    call->returned = true;
+    if (call->given_up) state->overdue.erase(state->overdue.find(uuid));
+    state->returned.notify_all();
+  }).detach();
+
+  if (!state_->returned.wait_for(lock, timeout, [&] { return call->returned; })) {
+    call->given_up = true;
+    state_->overdue.insert(uuid);
+    throw Error(Error::kUnknown, "{}: libvirtd did not answer in {}", doing,
+                format_duration(timeout));
+  }
+  if (call->error) throw Error(call->error->kind(), "{}: {}", doing, call->error->what());
+}
+
+Error last_error() {
+  const bool missing = virGetLastErrorCode() == VIR_ERR_NO_DOMAIN;
+  return {missing ? Error::kNotFound : Error::kFailed, "{}", virGetLastErrorMessage()};
+}
+
+int check(int result) {
+  if (result < 0) throw last_error();
+  return result;
+}
+
+std::string take(char* text) {
+  if (text == nullptr) throw last_error();
+  const std::unique_ptr<char, decltype(&free)> owner(text, free);
+  return text;
+}
+
+DomainHandle find_domain(virConnectPtr connection, const std::string& uuid) {
+  DomainHandle domain(virDomainLookupByUUIDString(connection, uuid.c_str()));
+  if (!domain && virGetLastErrorCode() != VIR_ERR_NO_DOMAIN) throw last_error();
+  return domain;
+}
+
+DomainHandle get_domain(virConnectPtr connection, const std::string& uuid) {
+  DomainHandle domain = find_domain(connection, uuid);
+  if (!domain) throw last_error();
+  return domain;
+}
+
+DomainState state_of(const DomainHandle& domain) {
+  DomainState found;
+  check(virDomainGetState(domain.get(), &found.state, &found.reason, 0));
+  return found;
+}
+
+}  // namespace gangway::guest::libvirt

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <libvirt/libvirt.h>
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "base/error.h"
+#include "base/units.h"
+
+namespace gangway::guest::libvirt {
+
+// A connection to libvirtd whose calls end in time, whatever libvirtd does. It opens at the first
+// call, and again at the call after one that found it broken. Any thread may call.
+//
+// libvirt has no timeouts, so each call runs on a thread of its own. One that is given up may take
+// effect at any later time. Until it has returned, calls about the same domain fail at once, so
+// that none overtakes it. A call about the host that is given up does that to all calls.
+class Connection {
+ public:
+  static constexpr Duration kTimeout = 20s;
+
+  explicit Connection(std::string uri);
+  static Connection& shared(const std::string& uri);  // one for the whole process
+
+  // Returns what `work` returns. `work` may outlive this call, so it must capture only values.
+  // `uuid` is empty for a call about the host. Throws Error::kUnknown if libvirtd did not answer.
+  template <typename Work, typename Result = std::invoke_result_t<Work, virConnectPtr>>
+  Result call(std::string_view doing, const std::string& uuid, Duration timeout, Work work) {
+    if constexpr (std::is_void_v<Result>) {
+      run(doing, uuid, timeout, std::move(work));
+    } else {
+      const auto result = std::make_shared<std::optional<Result>>();
+      run(doing, uuid, timeout, [result, work](virConnectPtr to) { *result = work(to); });
+      return std::move(**result);
+    }
+  }
+
+ private:
+  struct State;
+
+  void run(std::string_view doing, const std::string& uuid, Duration timeout,
+           std::function<void(virConnectPtr)> work);
+
+  const std::shared_ptr<State> state_;  // shared with the threads
+};
+
+// ---- For the work of a call
+
+Error last_error();  // of this thread's last call of libvirt
+// These throw last_error() if libvirt has failed.
+int check(int result);
+std::string take(char* text);  // and frees it
+
+struct FreeDomain {
+  void operator()(virDomainPtr domain) const { virDomainFree(domain); }
+};
+using DomainHandle = std::unique_ptr<virDomain, FreeDomain>;
+DomainHandle find_domain(virConnectPtr connection, const std::string& uuid);  // null if none
+DomainHandle get_domain(virConnectPtr connection, const std::string& uuid);   // Error::kNotFound
+
+struct DomainState {
+  int state = VIR_DOMAIN_NOSTATE;
+  int reason = 0;
+};
+DomainState state_of(const DomainHandle& domain);
+
+}  // namespace gangway::guest::libvirt

@@ -1,0 +1,26 @@
+// Reads a domain's XML. It does no I/O, and any thread may call.
+#pragma once
+
+#include <pugixml.hpp>
+
+#include "proto/domains.pb.h"
+#include "proto/ledger.pb.h"
+
+namespace gangway::guest::libvirt {
+
+// The namespace of Gangway's element in a domain's metadata:
+//   <gangway:guest xmlns:gangway="urn:gangway:guest" tenant="t" isolated="true" group="g"/>
+inline constexpr char kMetadataUri[] = "urn:gangway:guest";
+
+pugi::xml_document parse_xml(std::string_view text);  // throws Error::kCorrupt
+
+// All that the XML of an active domain says of it as a guest, but for its name and its needs.
+proto::GuestDefinition read_definition(pugi::xml_node domain);
+
+// Gangway's element, as virDomainSetMetadata() takes it, with these labels changed.
+std::string relabelled(pugi::xml_node domain, const proto::LabelDomain& labels);
+
+void pack_xml(std::string_view xml, proto::SavedDomain& saved);
+std::string unpack_xml(const proto::SavedDomain& saved);  // throws Error::kCorrupt
+
+}  // namespace gangway::guest::libvirt

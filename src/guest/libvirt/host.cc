@@ -1,0 +1,209 @@
+// The DomainHost of a real libvirtd.
+#include <libvirt/virterror.h>
+
+#include "guest/domain_host.h"
+#include "guest/libvirt/description.h"
+#include "guest/libvirt/needs.h"
+
+namespace gangway::guest {
+namespace libvirt {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr char kDefinitions[] = "/etc/libvirt/qemu";
+constexpr char kGuardFile[] = "/etc/libvirt/hooks/qemu.d/gangway";
+constexpr char kGuardScript[] = R"(#!/bin/sh
+# Written by gangwayd. It keeps libvirt from starting a domain that may be running on another host.
+[ "$2 $3" = "prepare begin" ] || exit 0
+uuid=$(sed -n 's|^  <uuid>\(.*\)</uuid>$|\1|p' | head -n 1)
+[ -n "$uuid" ] && [ -e '{0}'/"$uuid" ] && [ ! -e '{1}'/"$uuid" ] || exit 0
+echo "Gangway may have started $1 on another host. Wait for gangwayd to find out, or remove {0}/$uuid" >&2
+exit 1
+)";
+
+// libvirt syncs what it writes, but not what it removes.
+void sync_definitions() {
+  for (const Path& directory : {Path(kDefinitions), Path(kDefinitions) / "autostart"}) {
+    if (fs::exists(directory)) sync_directory(directory);
+  }
+}
+
+bool has_autostart(const DomainHandle& domain) {
+  int autostart = 0;
+  check(virDomainGetAutostart(domain.get(), &autostart));
+  return autostart != 0;
+}
+
+bool is_in_transit(const DomainState& found) {
+  return found.state == VIR_DOMAIN_PAUSED && (found.reason == VIR_DOMAIN_PAUSED_MIGRATION ||
+                                              found.reason == VIR_DOMAIN_PAUSED_STARTING_UP ||
+                                              found.reason == VIR_DOMAIN_PAUSED_POSTCOPY ||
+                                              found.reason == VIR_DOMAIN_PAUSED_POSTCOPY_FAILED);
+}
+
+std::optional<DomainHost::Description> describe(virConnectPtr connection, const std::string& uuid) {
+  const DomainHandle domain = find_domain(connection, uuid);
+  if (!domain || check(virDomainIsActive(domain.get())) == 0) return std::nullopt;
+  DomainHost::Description found{.in_transit = is_in_transit(state_of(domain))};
+  const pugi::xml_document live = parse_xml(take(virDomainGetXMLDesc(domain.get(), 0)));
+  found.definition = read_definition(live.first_child());
+  proto::LibvirtDomain& libvirt = *found.definition.mutable_libvirt();
+  for (std::string& need : Needs(connection).of(live.first_child())) {
+    libvirt.add_needs(std::move(need));
+  }
+  if (check(virDomainSnapshotNum(domain.get(), 0)) > 0) {
+    libvirt.set_obstacle("it has snapshots, which libvirt does not migrate");
+  }
+  pack_xml(take(virDomainGetXMLDesc(domain.get(), VIR_DOMAIN_XML_INACTIVE | VIR_DOMAIN_XML_SECURE |
+                                                      VIR_DOMAIN_XML_MIGRATABLE)),
+           found.saved);
+  found.saved.set_persistent(check(virDomainIsPersistent(domain.get())) != 0);
+  found.saved.set_autostart(has_autostart(domain));
+  return found;
+}
+
+// The XML comes from another host, which must not be able to replace this host's other domains.
+std::string xml_of(const std::string& uuid, const proto::SavedDomain& saved) {
+  std::string xml = unpack_xml(saved);
+  if (parse_xml(xml).first_child().child_value("uuid") == uuid) return xml;
+  throw Error(Error::kCorrupt, "the saved definition is of another domain");
+}
+
+void define(virConnectPtr connection, const std::string& uuid, const proto::SavedDomain& saved) {
+  if (!saved.persistent()) return;
+  const DomainHandle domain(virDomainDefineXML(connection, xml_of(uuid, saved).c_str()));
+  if (!domain) throw last_error();
+  check(virDomainSetAutostart(domain.get(), saved.autostart() ? 1 : 0));
+  sync_definitions();
+}
+
+class Host final : public DomainHost {
+ public:
+  explicit Host(const std::string& uri) : connection_(Connection::shared(uri)) {}
+
+  std::vector<Listed> list() override {
+    return connection_.call("listing domains", "", Connection::kTimeout, [](virConnectPtr to) {
+      virDomainPtr* domains = nullptr;
+      const int count = check(virConnectListAllDomains(to, &domains, 0));
+      const std::unique_ptr<virDomainPtr[], decltype(&free)> owner(domains, free);
+      std::vector<Listed> listed;
+      for (int i = 0; i < count; ++i) {
+        const DomainHandle domain(domains[i]);
+        char uuid[VIR_UUID_STRING_BUFLEN] = {};
+        virDomainGetUUIDString(domain.get(), uuid);
+        listed.push_back({uuid, virDomainGetName(domain.get()),
+                          static_cast<int>(virDomainGetID(domain.get())) != -1});
+      }
+      return listed;
+    });
+  }
+
+  std::optional<Description> describe(const std::string& uuid) override {
+    return connection_.call("describing a domain", uuid, Connection::kTimeout,
+                            [=](virConnectPtr to) { return libvirt::describe(to, uuid); });
+  }
+
+  std::vector<std::string> check_needs(const std::vector<std::string>& needs) override {
+    // A directory whose server has gone may hold this call up, but then no other.
+    return connection_.call("checking what domains need", "needs", Connection::kTimeout,
+                            [=](virConnectPtr to) {
+                              Needs host(to);
+                              std::vector<std::string> unmet;
+                              unmet.reserve(needs.size());
+                              for (const auto& need : needs) unmet.push_back(host.why_unmet(need));
+                              if (virConnectIsAlive(to) != 1) throw last_error();
+                              return unmet;
+                            });
+  }
+
+  void define(const std::string& uuid, const proto::SavedDomain& saved) override {
+    connection_.call("defining a domain", uuid, Connection::kTimeout,
+                     [=](virConnectPtr to) { libvirt::define(to, uuid, saved); });
+  }
+
+  void boot(const std::string& uuid, const proto::SavedDomain& saved) override {
+    connection_.call("starting a domain", uuid, kStartTimeout, [=](virConnectPtr to) {
+      if (const DomainHandle known = find_domain(to, uuid)) {
+        if (check(virDomainIsActive(known.get())) != 0) return;
+        check(virDomainCreateWithFlags(known.get(),
+                                       VIR_DOMAIN_START_PAUSED | VIR_DOMAIN_START_FORCE_BOOT));
+      } else if (!DomainHandle(virDomainCreateXML(to, xml_of(uuid, saved).c_str(),
+                                                  VIR_DOMAIN_START_PAUSED))) {
+        throw last_error();
+      }
+    });
+  }
+
+  void label(const std::string& uuid, const proto::LabelDomain& labels) override {
+    change("labelling a domain", uuid, [=](const DomainHandle& domain) {
+      const pugi::xml_document live = parse_xml(take(virDomainGetXMLDesc(domain.get(), 0)));
+      const bool persistent = check(virDomainIsPersistent(domain.get())) != 0;
+      check(virDomainSetMetadata(
+          domain.get(), VIR_DOMAIN_METADATA_ELEMENT, relabelled(live.first_child(), labels).c_str(),
+          "gangway", kMetadataUri,
+          VIR_DOMAIN_AFFECT_LIVE | (persistent ? VIR_DOMAIN_AFFECT_CONFIG : 0)));
+    });
+  }
+
+  void undefine(const std::string& uuid) override {
+    change("undefining a domain", uuid, [](const DomainHandle& domain) {
+      if (check(virDomainIsPersistent(domain.get())) == 0) return;
+      // The firmware's variables and the TPM's state may be on storage that the new host shares.
+      check(virDomainUndefineFlags(domain.get(), VIR_DOMAIN_UNDEFINE_KEEP_NVRAM |
+                                                     VIR_DOMAIN_UNDEFINE_KEEP_TPM |
+                                                     VIR_DOMAIN_UNDEFINE_MANAGED_SAVE |
+                                                     VIR_DOMAIN_UNDEFINE_CHECKPOINTS_METADATA));
+    });
+    sync_definitions();
+  }
+
+  void clear_autostart(const std::string& uuid) override {
+    change("clearing a domain's autostart", uuid, [](const DomainHandle& domain) {
+      if (has_autostart(domain)) check(virDomainSetAutostart(domain.get(), 0));
+    });
+    sync_definitions();
+  }
+
+  void start_if_autostart(const std::string& uuid) override {
+    change("starting a domain", uuid, [](const DomainHandle& domain) {
+      if (!has_autostart(domain) || check(virDomainIsActive(domain.get())) != 0) return;
+      check(virDomainCreate(domain.get()));
+    });
+  }
+
+  void install_guard(const Path& guarded, const Path& permitted) override {
+    if ((guarded.string() + permitted.string()).find_first_of("'\"$`\\") != std::string::npos) {
+      throw Error(Error::kInvalid, "a shell script cannot quote data_dir or run_dir");
+    }
+    const std::string script = fmt::format(kGuardScript, guarded.string(), permitted.string());
+    if (fs::exists(kGuardFile) && read_file(kGuardFile) == script) return;
+    const Path directory = Path(kGuardFile).parent_path();
+    fs::create_directories(directory);
+    replace_file(kGuardFile, script, 0755);
+    sync_directory(directory.parent_path());
+    sync_directory(directory.parent_path().parent_path());
+  }
+
+ private:
+  static constexpr Duration kStartTimeout = 2min;
+
+  void change(std::string_view doing, const std::string& uuid,
+              const std::function<void(const DomainHandle&)>& work) {
+    connection_.call(doing, uuid, Connection::kTimeout, [=](virConnectPtr to) {
+      if (const DomainHandle domain = find_domain(to, uuid)) work(domain);
+    });
+  }
+
+  Connection& connection_;
+};
+
+}  // namespace
+}  // namespace libvirt
+
+std::unique_ptr<DomainHost> open_domain_host(const Settings& settings) {
+  if (settings.libvirt_uri.empty()) return nullptr;
+  return std::make_unique<libvirt::Host>(settings.libvirt_uri);
+}
+
+}  // namespace gangway::guest

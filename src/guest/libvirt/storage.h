@@ -1,0 +1,16 @@
+// Tells whether two hosts that have the same path have the same storage there. Both calls block.
+#pragma once
+
+#include <optional>
+
+#include "base/file.h"
+
+namespace gangway::guest::libvirt {
+
+// Returns a word that two hosts have in common only if they reach the same directory or block
+// device by these paths. Nothing if there is no such path.
+std::optional<std::string> storage_identity(const Path& path);
+// Whether no other machine can have that identity.
+bool is_local_storage(std::string_view identity);
+
+}  // namespace gangway::guest::libvirt

@@ -46,3 +46,29 @@ name for that flag. Control hosts now have an intermediate of their own instead.
 
 Metrics were first written with prometheus-cpp. Debian's package depends on the civetweb server and on
 libcurl, and we used only its text printer, which twenty lines replace. `promtool` checks them.
+
+## One message stopped every control host
+
+An independent review sent statistics with 98 nested unknown groups. The request was just within protobuf's limit of 100 levels.
+The guest's record kept those fields one level deeper, so it no longer parsed. Every control host aborted on it, and again at each
+restart. Our random messages had missed this, because they used only known fields.
+
+There are now three defences. Unknown fields from peers are dropped. A record is parsed before it is written. And a record that
+still cannot be read is set aside.
+
+| for an unreadable record | why not |
+|---|---|
+| abort, as before | one record stops the cluster |
+| treat it as absent | hosts would delete its image, and its host would be called safe |
+| keep its last readable version in use | a restarted control host has none, and the controllers would act on what may be stale |
+| parse as much as possible | that is a guess |
+| **list it apart, and refuse every transaction that depends on it** | chosen |
+
+Two readers act on absence without a transaction: the list of a host's images, and "safe to switch off". Both now ask whether an unreadable
+record may name the host. Only a control host that saw the record go bad can rule that out.
+
+`tests/fuzz/ledger.cc` follows calls through the real service, the cache and the coordinator's indexes. Writing it showed one more
+fault. A host could write a tombstone under the id of another guest's open move. The outcome then replaced the tombstone, and the
+coordinator took that for no news.
+
+**Not closed.** Nothing limits how fast a host may write, so one that keeps calling can slow the store, or fill it with tombstones while a drain is open.

@@ -19,6 +19,11 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $value }} hosts find the store empty, older or another cluster's, and do not obey it."
+      - alert: GangwayRecordUnreadable
+        expr: gangway_store_unreadable_records > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} records in the store cannot be read. `gangway status` names them."
       - alert: GangwayPromiseBroken
         expr: gangway_promise_broken > 0
         labels: {severity: critical}

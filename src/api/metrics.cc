@@ -86,6 +86,8 @@ void add_cluster(Metrics& metrics, const Status& status) {
   }
   metrics.add("gangway_promise_broken", "Whether a pause has ever left a changed page unread.",
               status.has_broken_promise());
+  metrics.add("gangway_store_unreadable_records", "Records in the store that cannot be parsed.",
+              status.unreadable_records_size());
   metrics.add("gangway_store_disputes",
               "Hosts that dispute the store, since they have seen a later state.",
               status.disputes_size());

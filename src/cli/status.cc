@@ -90,6 +90,9 @@ void status(Invocation& invocation, const Options&) {
                      local_time(broken.unix_ms()), counted(broken.pages(), "page"))});
     columns.add({"", "every pause now reads all memory; see docs/operations.md"});
   }
+  for (const std::string& key : status.unreadable_records()) {
+    columns.add({"UNREADABLE", key + " in the store; see docs/store.md"});
+  }
   columns.add({"Coordinator", status.coordinator()});
   if (status.unconfirmed()) {
     columns.add({"", "the store has not confirmed that, so what follows may be out of date"});

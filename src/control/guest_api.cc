@@ -88,6 +88,7 @@ Task<> change_each(
         [&](etcd::Transaction& transaction) {
           std::vector<std::string> changed;
           for (size_t i = first; i < std::min(first + kGuestsPerTransaction, names.size()); ++i) {
+            cluster.ledger.guests.require_readable(names[i]);
             const ledger::Effect change = effect(names[i], cluster.ledger.guests.find(names[i]));
             if (change.empty()) continue;
             cluster.records.stage(transaction, names[i], cluster.ledger.guests.revision(names[i]),
@@ -105,6 +106,7 @@ Task<> change_each(
 
 const proto::GuestRecord& existing(const ledger::Ledger& ledger, const std::string& name) {
   if (const auto* guest = ledger.guests.find(name)) return *guest;
+  ledger.guests.require_readable(name);
   throw Error(Error::kNotFound, "there is no guest {}; `gangway vm list` lists them", name);
 }
 
@@ -248,6 +250,12 @@ api::VmList GuestApi::list_vms() {
   api::VmList list;
   for (const auto& [name, guest] : ledger_.guests.all()) {
     describe_guest(records_, guest.record, *list.add_vms());
+  }
+  for (const auto& [name, entry] : ledger_.guests.unreadable()) {
+    api::Vm& vm = *list.add_vms();
+    vm.set_name(name);
+    vm.set_state("unreadable");
+    vm.set_last_error("its record in the store cannot be read; see docs/store.md");
   }
   return list;
 }

@@ -123,11 +123,13 @@ void Reconciler::publish_silent_racks() {
   proto::UnreachableRacks silence;
   silence.set_term(cluster.term.number());
   silence.mutable_racks()->Add(racks.begin(), racks.end());
-  etcd::Transaction transaction;
-  cluster.records.unreachable_racks.put(transaction, kUnreachableRacks, revision, silence);
   publishing_ = true;
-  cluster.term.start("telling of silent racks", [this, transaction]() -> Task<> {
-    const auto tell = [&]() -> Task<> { co_await cluster.term.write(transaction); };
+  cluster.term.start("telling of silent racks", [this, revision = revision, silence]() -> Task<> {
+    const auto tell = [&]() -> Task<> {
+      etcd::Transaction transaction;
+      cluster.records.unreachable_racks.put(transaction, kUnreachableRacks, revision, silence);
+      co_await cluster.term.write(std::move(transaction));
+    };
     co_await try_await(tell());  // the next step sees whether it must be told again
     publishing_ = false;
   });

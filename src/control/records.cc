@@ -41,13 +41,16 @@ void Records::observe_guests() {
     });
   });
   ledger.moves.observe([this](const std::string& name, const auto* before, const auto* after) {
-    if (after) {
-      moves_of_[after->gang()].insert(name);
-    } else if (Names& moves = moves_of_[before->gang()]; moves.erase(name) && moves.empty()) {
-      moves_of_.erase(before->gang());
+    if (before) {
+      Names& moves = moves_of_[before->gang()];
+      moves.erase(name);
+      if (moves.empty()) moves_of_.erase(before->gang());
     }
+    if (after) moves_of_[after->gang()].insert(name);
     note([&](Changes& changes) {
-      if (!before) changes.moves.push_back(name);
+      // A hostile host can write a tombstone for another's open move. The outcome replaces it.
+      if (!before || (after && after->outcome() != before->outcome()))
+        changes.moves.push_back(name);
     });
   });
 }

@@ -12,8 +12,8 @@ class Hedge {
   Hedge(size_t servers, size_t first) : servers_(servers), preferred_(first) {}
 
   // `ask` is a function (size_t server, Time deadline) -> Task<Answer>. It may run on after this
-  // has returned, so it must own what it uses. A refusal (Error::kInvalid, kNotFound or kDenied)
-  // is an answer too; with none by the timeout, throws Error::kUnknown.
+  // has returned, so it must own what it uses. A refusal (Error::kInvalid, kNotFound, kDenied or
+  // kCorrupt) is an answer too; with none by the timeout, throws Error::kUnknown.
   template <typename Answer, typename Ask>
   Task<Answer> ask(Duration slow, Duration timeout, Ask ask) {
     const Time deadline = now() + timeout;
@@ -62,8 +62,8 @@ class Hedge {
       race->winner = server;
     } catch (const Error& error) {
       const Error::Kind kind = error.kind();
-      const bool refused =
-          kind == Error::kInvalid || kind == Error::kNotFound || kind == Error::kDenied;
+      const bool refused = kind == Error::kInvalid || kind == Error::kNotFound ||
+                           kind == Error::kDenied || kind == Error::kCorrupt;
       if (refused && !race->over()) race->refusal = error;
       race->last_error = error.what();
       *failed = true;

@@ -1,5 +1,7 @@
 #include "ledger/ledger.h"
 
+#include "base/lists.h"
+
 namespace gangway::ledger {
 
 std::string move_name(uint64_t id) { return fmt::format("{:016x}", id); }
@@ -24,15 +26,26 @@ const std::set<std::string>& Ledger::guests_of(std::string_view host) const {
   return found == guests_by_host_.end() ? kNone : found->second;
 }
 
+std::string Ledger::unreadable_record_about(const std::string& host) const {
+  for (const auto& [name, entry] : guests.unreadable()) {
+    if (!entry.replaced || has(hosts_named_by(*entry.replaced), host) ||
+        entry.value.find(host) != std::string::npos) {
+      return guests.key(name);
+    }
+  }
+  // Nobody can say which rack these hosts are in.
+  if (!hosts.unreadable().empty()) return hosts.key(hosts.unreadable().begin()->first);
+  if (!disputes.unreadable().empty()) return disputes.key(disputes.unreadable().begin()->first);
+  return "";
+}
+
 void Ledger::stage(etcd::Transaction& to, std::string_view guest, Revision revision,
                    const Effect& effect) const {
   guests.expect(to, guest, revision);
   if (effect.guest) guests.put(to, guest, revision, *effect.guest);
   if (effect.remove) guests.erase(to, guest, revision);
   // While the guest's record shows a move as open, nobody has written its outcome.
-  if (effect.move) {
-    to.writes[moves.key(move_name(effect.move->id()))] = effect.move->SerializeAsString();
-  }
+  if (effect.move) moves.overwrite(to, move_name(effect.move->id()), *effect.move);
 }
 
 Task<bool> Ledger::write(Term term, etcd::Transaction transaction) {

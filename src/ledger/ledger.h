@@ -46,6 +46,9 @@ class Ledger {
   // The guests whose records name a host in any way (see hosts_named_by()).
   const std::set<std::string>& guests_of(std::string_view host) const;
 
+  // The key of an unreadable record that may say that this host is needed, or "" if there is none.
+  std::string unreadable_record_about(const std::string& host) const;
+
   // Adds an effect to a transaction, if the guest's record is still at `revision` (0: absent).
   // It takes one expected key, and at most two written ones.
   void stage(etcd::Transaction& to, std::string_view guest, Revision revision,

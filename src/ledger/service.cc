@@ -125,7 +125,6 @@ Task<Reply> Service::answer(Task<Reply> (Service::*handler)(const Request&, cons
   if (!net::parse_from_peer(std::string(as_text(call.payload.span())), mark)) {
     throw Error(Error::kInvalid, "malformed mark");
   }
-  mark.DiscardUnknownFields();
   co_await ledger_.lineage.open();
   const uint64_t own_era = ledger_.lineage.own_era();
   const bool trusted =
@@ -274,9 +273,12 @@ Task<proto::HostAssignments> Service::assignments(const proto::ListAssignments& 
   for (const auto& [id, drain] : ledger_.drains.all()) {
     if (drain.record.state() != proto::DrainRecord::FINISHED) reply.add_open_gangs(id);
   }
-  // A host deletes logs only if the store says that their drain has finished.
+  // A host deletes logs only if the store says that their drain has finished, and only if the list
+  // of its images is complete.
+  const bool is_complete = ledger_.unreadable_record_about(caller.name).empty();
   for (const std::string& gang : request.gangs()) {
-    if (ledger_.drains.find(gang) == nullptr && ledger_.retired.find(gang) == nullptr) {
+    if (!is_complete ||
+        (ledger_.drains.find(gang) == nullptr && ledger_.retired.find(gang) == nullptr)) {
       reply.add_open_gangs(gang);
     }
   }

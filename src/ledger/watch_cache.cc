@@ -55,7 +55,7 @@ Task<> WatchCache::watch() {
   co_await lineage_.transact({});
   co_await etcd_.watch(revision_, kSilence, [&](const std::vector<etcd::Client::Change>& changes) {
     if (lineage_.own_era() != own_era) throw Error(Error::kUnknown, "the store was replaced");
-    for (const etcd::Client::Change& change : changes) apply(change);
+    for (const etcd::Client::Change& change : changes) apply(change, /*is_next=*/true);
     revision_ = changes.back().entry.revision;
     changed_.notify();
   });
@@ -81,7 +81,7 @@ Task<> WatchCache::load() {
   if (lineage_.own_era() != own_era) throw Error(Error::kUnknown, "the store was replaced");
   absl::flat_hash_set<std::string_view> present;
   for (const etcd::Client::Change& change : entries) {
-    apply(change);
+    apply(change, /*is_next=*/false);
     present.insert(change.entry.key);
   }
   for (const auto& [prefix, key_prefix] : prefixes_) {
@@ -93,7 +93,7 @@ Task<> WatchCache::load() {
   changed_.notify();
 }
 
-void WatchCache::apply(const etcd::Client::Change& change) {
+void WatchCache::apply(const etcd::Client::Change& change, bool is_next) {
   lineage_.observe(change.entry);
   const std::string& key = change.entry.key;
   const size_t length = key.find('/', kRoot.size()) + 1;
@@ -102,8 +102,16 @@ void WatchCache::apply(const etcd::Client::Change& change) {
   if (change.removed) {
     key_prefix->second->unset(key.substr(length));
   } else {
-    key_prefix->second->set(key.substr(length), change.entry.value, change.entry.revision);
+    key_prefix->second->set(key.substr(length), change.entry.value, change.entry.revision, is_next);
   }
+}
+
+std::vector<std::string> WatchCache::unreadable_keys() const {
+  std::vector<std::string> keys;
+  for (const auto& [prefix, key_prefix] : prefixes_) {
+    for (const std::string& name : key_prefix->unreadable_names()) keys.push_back(prefix + name);
+  }
+  return keys;
 }
 
 // A transaction that is already under way may have been ordered before the call, so the caller

@@ -26,9 +26,12 @@ class KeyPrefix {
 
  private:
   friend class WatchCache;
-  virtual void set(const std::string& name, const std::string& value, Revision revision) = 0;
+  // `is_next` says that no version of the key has been missed.
+  virtual void set(const std::string& name, const std::string& value, Revision revision,
+                   bool is_next) = 0;
   virtual void unset(const std::string& name) = 0;
-  virtual std::vector<std::string> names() const = 0;
+  virtual std::vector<std::string> names() const = 0;  // of the unreadable records too
+  virtual std::vector<std::string> unreadable_names() const = 0;
 
   const std::string prefix_;
 };
@@ -50,6 +53,8 @@ class WatchCache {
   // The same for a revision that is known to exist.
   Task<> reach(Revision revision);
 
+  std::vector<std::string> unreadable_keys() const;  // see Table
+
  private:
   friend class KeyPrefix;
   struct Barrier;
@@ -58,7 +63,7 @@ class WatchCache {
   Task<> watch();
   Task<> load();
   void clear();
-  void apply(const etcd::Client::Change& change);
+  void apply(const etcd::Client::Change& change, bool is_next);
 
   etcd::Client& etcd_;
   Lineage& lineage_;
@@ -78,6 +83,9 @@ struct Stored {
 
 // One kind of record in a WatchCache, by name. It must live as long as the cache. Pointers and
 // iterators into it last only until the next co_await.
+//
+// A record that cannot be parsed is listed only by unreadable(), and no transaction can depend on
+// it. So whoever acts on a record's absence without a transaction must look there too.
 template <typename Record>
 class Table : public KeyPrefix {
  public:
@@ -93,6 +101,17 @@ class Table : public KeyPrefix {
     return found == records_.end() ? 0 : found->second.revision;
   }
 
+  struct Unreadable {
+    std::string value;
+    std::optional<Record> replaced;  // the last readable version, if this cache saw it go
+  };
+  const std::map<std::string, Unreadable, std::less<>>& unreadable() const { return unreadable_; }
+  void require_readable(std::string_view name) const {
+    if (!unreadable_.contains(name)) return;
+    throw Error(Error::kCorrupt, "the store's record {} is unreadable; see docs/store.md",
+                key(name));
+  }
+
   // Called at each change, the first load included; null means absent. Other keys of the same
   // transaction may be yet to come, and after an outage changes may be merged and in any order,
   // so an observer should only take note, and act after WatchCache::changed(). It must not throw.
@@ -101,13 +120,23 @@ class Table : public KeyPrefix {
   void observe(Observer observer) { observers_.push_back(std::move(observer)); }
 
   // Each adds to a transaction, which is to succeed only if the record is still at `revision`.
+  // Throws Error::kCorrupt if the record is unreadable.
   void expect(etcd::Transaction& to, std::string_view name, Revision revision) const {
+    require_readable(name);
     to.expect[key(name)] = revision;
   }
   void put(etcd::Transaction& to, std::string_view name, Revision revision,
            const Record& record) const {
     expect(to, name, revision);
-    to.writes[key(name)] = record.SerializeAsString();
+    overwrite(to, name, record);
+  }
+  // Expects nothing. Throws Error::kInvalid if the record could not be read back.
+  void overwrite(etcd::Transaction& to, std::string_view name, const Record& record) const {
+    std::string value = record.SerializeAsString();
+    if (!Record().ParseFromString(value)) {
+      throw Error(Error::kInvalid, "the record {} would be unreadable", key(name));
+    }
+    to.writes[key(name)] = std::move(value);
   }
   void erase(etcd::Transaction& to, std::string_view name, Revision revision) const {
     expect(to, name, revision);
@@ -115,31 +144,45 @@ class Table : public KeyPrefix {
   }
 
  private:
-  void set(const std::string& name, const std::string& value, Revision revision) override {
+  void set(const std::string& name, const std::string& value, Revision revision,
+           bool is_next) override {
+    if (this->revision(name) == revision) return;
+    Record record;
+    if (!record.ParseFromString(value)) return set_unreadable(name, value, is_next);
+    unreadable_.erase(name);
     Stored<Record>& stored = records_[name];
-    if (stored.revision == revision) return;
-    const Stored<Record> before = std::exchange(stored, {{}, revision});
-    // To carry on would be to act on a guess about who owns what.
-    const bool readable = stored.record.ParseFromString(value);
-    if (!readable) spdlog::critical("the store's record {} is unreadable", key(name));
-    GANGWAY_CHECK(readable);
+    const Stored<Record> before = std::exchange(stored, {std::move(record), revision});
     for (const Observer& observer : observers_) {
       observer(name, before.revision != 0 ? &before.record : nullptr, &stored.record);
     }
   }
+  void set_unreadable(const std::string& name, const std::string& value, bool is_next) {
+    spdlog::critical("the store's record {} is unreadable; see docs/store.md", key(name));
+    Unreadable entry{value};
+    if (const Record* before = find(name); before != nullptr && is_next) entry.replaced = *before;
+    unset(name);
+    unreadable_[name] = std::move(entry);
+  }
   void unset(const std::string& name) override {
+    unreadable_.erase(name);
     const auto before = records_.extract(name);
     if (!before) return;
     for (const Observer& observer : observers_) observer(name, &before.mapped().record, nullptr);
   }
   std::vector<std::string> names() const override {
-    std::vector<std::string> names;
-    names.reserve(records_.size());
+    std::vector<std::string> names = unreadable_names();
     for (const auto& [name, stored] : records_) names.push_back(name);
+    return names;
+  }
+  std::vector<std::string> unreadable_names() const override {
+    std::vector<std::string> names;
+    names.reserve(unreadable_.size());
+    for (const auto& [name, entry] : unreadable_) names.push_back(name);
     return names;
   }
 
   std::map<std::string, Stored<Record>, std::less<>> records_;
+  std::map<std::string, Unreadable, std::less<>> unreadable_;
   std::vector<Observer> observers_;
 };
 

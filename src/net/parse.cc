@@ -33,14 +33,16 @@ bool count_fields(CodedInputStream& input, const Descriptor& type, size_t& field
 
 }  // namespace
 
-bool parse_from_peer(std::string_view bytes, google::protobuf::MessageLite& message) {
+bool parse_from_peer(std::string_view bytes, google::protobuf::MessageLite& into) {
+  auto& message = dynamic_cast<google::protobuf::Message&>(into);
   if (bytes.size() > 2 * kMaxFields) {
     CodedInputStream input(reinterpret_cast<const uint8_t*>(bytes.data()), bytes.size());
     size_t fields_left = kMaxFields;
-    const Descriptor& type = *dynamic_cast<google::protobuf::Message&>(message).GetDescriptor();
-    if (!count_fields(input, type, fields_left)) return false;
+    if (!count_fields(input, *message.GetDescriptor(), fields_left)) return false;
   }
-  return message.ParseFromArray(bytes.data(), bytes.size());
+  if (!message.ParseFromArray(bytes.data(), bytes.size())) return false;
+  message.DiscardUnknownFields();
+  return true;
 }
 
 }  // namespace gangway::net

@@ -26,6 +26,9 @@ std::string why_not_emptied(const Records& records, const proto::DrainRecord& dr
     if (const Names& guests = ledger.guests_of(host); !guests.empty()) {
       return fmt::format("{} needs {}", *guests.begin(), host);
     }
+    if (const std::string key = ledger.unreadable_record_about(host); !key.empty()) {
+      return fmt::format("the store's record {} is unreadable, and may need {}", key, host);
+    }
     if (const auto& guests = ledger.hosts.find(host)->unmanaged_guests(); !guests.empty()) {
       return fmt::format("{} runs {}, which the ledger does not manage", host, guests[0]);
     }

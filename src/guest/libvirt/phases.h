@@ -1,0 +1,78 @@
+// The phases of libvirt's migration protocol, called one by one.
+//
+// The public API runs them all in one call, which resumes the source after any error, even if the
+// destination has started. journal/libvirt-phases.md says why the phases are found by name.
+//
+// Any thread may call. Every call blocks for a bounded time, and throws Error.
+#pragma once
+
+#include "guest/libvirt/connection.h"
+
+namespace gangway::guest::libvirt {
+
+// One migration job of a running domain. While it lasts, libvirt lets nobody change or resume the
+// domain. It has a connection of its own, and libvirt drops the job if that closes.
+class SourceJob {
+ public:
+  SourceJob(const std::string& uri, std::string uuid);  // Begin
+
+  const std::string& xml() const { return begun_.xml; }
+  const std::string& cookie() const { return begun_.cookie; }
+  bool was_running() const { return begun_.was_running; }
+
+  // Makes QEMU write its stream to the Unix socket at this path, and returns the cookie for Finish.
+  // It waits for as long as the stream does. If it fails, the job has ended and libvirt has resumed
+  // the domain. If it returns, the domain stays paused whatever dies.
+  std::string perform(const std::string& socket_path, std::string prepared_cookie);
+  // These two may overlap perform().
+  void set_downtime_limit(Duration limit);
+  void suspend();
+
+  // Each ends the job, by Confirm. The first resumes the domain if it was running. The second stops
+  // it as one that has migrated, so libvirt leaves the owners and labels of its shared disks alone.
+  void cancel();
+  void stop_domain();
+
+ private:
+  struct Begun {
+    std::shared_ptr<virDomain> domain;  // it keeps to this connection, even if that has broken
+    std::string xml;
+    std::string cookie;
+    bool was_running;
+  };
+
+  void confirm(std::string_view doing, bool cancelled);
+
+  Connection connection_;
+  const std::string uuid_;
+  const Begun begun_;
+};
+
+// The job of a domain that is arriving. Until finish() has returned, libvirt destroys the domain if
+// this object, this process or libvirtd ends. The domain is transient.
+class DestinationJob {
+ public:
+  // Prepare. It starts QEMU, which waits for its stream.
+  DestinationJob(const std::string& uri, std::string uuid, std::string name, std::string xml,
+                 std::string begun_cookie);
+
+  const std::string& cookie() const { return prepared_.cookie; }
+
+  // Sends the stream, and waits until QEMU has loaded it. The domain stays paused.
+  void finish(std::string stream, std::string performed_cookie);
+  void cancel();  // in place of finish(): destroys the domain
+
+ private:
+  struct Prepared {
+    std::shared_ptr<virConnect> connection;
+    std::shared_ptr<virStream> stream;
+    std::string cookie;
+  };
+
+  Connection connection_;
+  const std::string uuid_;
+  const std::string name_;
+  const Prepared prepared_;
+};
+
+}  // namespace gangway::guest::libvirt

@@ -1,0 +1,88 @@
+#include "guest/libvirt/ram_blocks.h"
+
+#include <algorithm>
+#include <map>
+#include <set>
+
+#include "base/error.h"
+#include "guest/libvirt/stream.h"
+#include "guest/procfs.h"
+
+namespace gangway::guest::libvirt {
+namespace {
+
+// QEMU's own record of a block, from the field that points to its memory. It has had this form
+// since QEMU 3.1.
+struct QemuRamBlock {
+  uint64_t address;
+  uint64_t unused[2];
+  uint64_t bytes;
+  uint64_t max_bytes;
+  uint64_t on_resize;
+  uint32_t flags;
+  char name[256];
+};
+
+// Returns where the process's allocator may keep small objects, its main heap first.
+std::vector<Block> find_heaps(const Process& qemu, const std::vector<Block>& ram) {
+  constexpr uint64_t kMaxHeapBytes = 512 * kMiB;
+  std::vector<Block> heaps;
+  for (const auto& region : procfs::parse_maps(procfs::read(qemu.pid(), "maps").value_or(""))) {
+    const Block heap{region.begin, region.end - region.begin};
+    const auto is_ram = [&](const Block& block) {
+      return heap.address - block.address < block.bytes;
+    };
+    if (!region.writable || heap.bytes > kMaxHeapBytes || std::ranges::any_of(ram, is_ram))
+      continue;
+    if (region.name == "[heap]") heaps.insert(heaps.begin(), heap);
+    if (region.name.empty()) heaps.push_back(heap);
+  }
+  return heaps;
+}
+
+// Returns the names of these blocks, by address. The monitor would tell neither: libvirt keeps it
+// to itself, and it does not answer while a domain is arriving. So this looks for QEMU's records,
+// which it knows by their address and by two sizes.
+std::map<uint64_t, std::string> find_names(const Process& qemu, const std::vector<Block>& blocks) {
+  std::map<uint64_t, std::set<std::string>> found;
+  for (const Block& heap : find_heaps(qemu, blocks)) {
+    const ProcessMemory memory(qemu, {heap});
+    const Buffer copy(heap.bytes);
+    memory.read(numbers_in({0, static_cast<PageNumber>(memory.pages())}), copy.span());
+    for (size_t at = 0; at + sizeof(QemuRamBlock) <= copy.size(); at += alignof(QemuRamBlock)) {
+      const Block seen{load<uint64_t>(copy.data() + at),
+                       load<uint64_t>(copy.data() + at + offsetof(QemuRamBlock, max_bytes))};
+      if (seen.bytes <= kMaxSmallBlockBytes || std::ranges::count(blocks, seen) == 0) continue;
+      const auto record = load<QemuRamBlock>(copy.data() + at);
+      const std::string name(record.name, ::strnlen(record.name, sizeof record.name));
+      if (record.bytes == seen.bytes && !name.empty()) found[seen.address].insert(name);
+    }
+    if (found.size() == blocks.size()) break;
+  }
+
+  std::map<uint64_t, std::string> names;
+  std::set<std::string> distinct;
+  for (const auto& [address, candidates] : found) {
+    if (candidates.size() == 1) distinct.insert(names[address] = *candidates.begin());
+  }
+  if (distinct.size() != blocks.size()) {
+    throw Error(Error::kFailed, "it has RAM blocks of equal size, and their names were not found");
+  }
+  return names;
+}
+
+}  // namespace
+
+std::vector<Block> find_large_blocks(const Process& qemu) {
+  std::vector<Block> blocks = find_ram_blocks(qemu);
+  std::erase_if(blocks, [](const Block& block) { return block.bytes <= kMaxSmallBlockBytes; });
+  std::ranges::sort(blocks, std::greater(), &Block::bytes);
+  if (std::ranges::adjacent_find(blocks, {}, &Block::bytes) == blocks.end()) return blocks;
+  const auto names = find_names(qemu, blocks);
+  std::ranges::sort(blocks, {}, [&](const Block& block) {
+    return std::pair(~block.bytes, names.at(block.address));
+  });
+  return blocks;
+}
+
+}  // namespace gangway::guest::libvirt

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <mutex>
+
+#include "base/file.h"
+
+namespace gangway::guest::libvirt {
+
+// The socket into which a source's QEMU writes its migration stream. libvirtd connects to it, and
+// gives the connection to QEMU. One thread at a time may call, and any may shut_down(). Calls block
+// for a bounded time, and throw Error.
+class StreamSocket {
+ public:
+  explicit StreamSocket(const Path& directory);  // listens there
+
+  std::string path() const;  // short enough for a socket's address, whatever the directory
+  void accept();
+  // Returns the next bytes, which are valid until the next call. None are left at the end.
+  std::string_view read();
+  void send(std::string_view bytes) const;
+  // The most that QEMU can have written beyond what had been read before the last read().
+  size_t max_bytes_ahead() const;
+
+  // Makes QEMU's migration fail, unless it has ended, and ends the calls above.
+  void shut_down();
+
+ private:
+  const File directory_;
+  const File listener_;
+  std::string buffer_;
+  std::mutex mutex_;  // for setting the next
+  File connection_;
+};
+
+}  // namespace gangway::guest::libvirt

@@ -4,6 +4,7 @@
 
 #include "base/error.h"
 #include "guest/emulated/emulated.h"
+#include "guest/libvirt/domain.h"
 #include "guest/qemu/qemu.h"
 
 namespace gangway::guest {
@@ -17,13 +18,19 @@ Error unknown_kind(const proto::GuestDefinition& definition) {
 
 std::unique_ptr<Vmm> start(const Settings& settings, const proto::GuestDefinition& definition,
                            const Path& directory, Start how, std::string_view) {
+  if (definition.has_libvirt() && how != Start::kEmpty) {
+    auto domain = libvirt::Domain::attach(settings, definition, directory);
+    if (how == Start::kBoot) domain->hold(/*was_running=*/true);
+    return domain;
+  }
   if (definition.has_qemu()) return qemu::start(settings, definition, directory, how);
   if (definition.has_emulated()) return emulated::start(settings, definition, directory, how);
   throw unknown_kind(definition);
 }
 
-std::unique_ptr<Vmm> adopt(const Settings&, const proto::GuestDefinition& definition,
+std::unique_ptr<Vmm> adopt(const Settings& settings, const proto::GuestDefinition& definition,
                            const Path& directory) {
+  if (definition.has_libvirt()) return libvirt::Domain::adopt(settings, definition, directory);
   if (definition.has_qemu()) return qemu::adopt(definition, directory);
   if (definition.has_emulated()) return emulated::adopt(definition, directory);
   throw unknown_kind(definition);

@@ -30,6 +30,10 @@ class Vmm {
 
   virtual void resume() = 0;  // it is safe to repeat
 
+  // These two matter only for an instance that others can pause and resume as well.
+  virtual bool is_held() { return false; }  // whether Gangway has paused it, or is about to
+  virtual void keep_paused() {}             // pauses it again if somebody has resumed it
+
   // Why no move could succeed while the guest stays as it is. Empty if one could.
   virtual std::string why_unmovable() { return ""; }
 
@@ -57,12 +61,14 @@ struct Settings {
 enum class Start {
   kBoot,   // as its definition says
   kEmpty,  // with all memory zero, to be filled
+  kFound,  // a domain that libvirt runs already: it is neither started nor paused
 };
 
 // Starts an instance, paused. It keeps its memory and sockets in `directory`, which the caller has
 // made on a tmpfs and removes after destroy(). An empty instance's process may still be coming up:
 // its memory can be filled meanwhile, and the calls that need the process wait, and throw if it
-// failed. `offer` is what Departure::begin() gave, if the instance is for a move.
+// failed. `offer` is what Departure::begin() gave, if the instance is for a move. A domain is
+// booted by DomainHost::boot(), before this call.
 std::unique_ptr<Vmm> start(const Settings& settings, const proto::GuestDefinition& definition,
                            const Path& directory, Start how, std::string_view offer = {});
 

@@ -42,10 +42,9 @@ Task<Duration> MemoryVerifier::quiesce() {
 
   Duration stop{};
   const auto wait_for_io = [&] {
-    const Time began = now();
-    const bool quiet = guest_.vmm().departure().quiesce();
-    stop = now() - began;
-    return quiet;
+    const std::optional<Duration> quiet = guest_.vmm().departure().quiet_stop();
+    stop = quiet.value_or(Duration());
+    return quiet.has_value();
   };
   if (stage_ == Stage::kHasRun && !co_await blocking().run(wait_for_io, Priority::kUrgent)) {
     note_doubt("the guest's I/O could not be quiesced");

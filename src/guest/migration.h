@@ -3,7 +3,7 @@
 //   Departure, at the source                        Arrival, at the destination
 //     begin() ------------------ offer -----------> guest::start(), with an empty instance
 //     accept() <---------------- answer ----------- answer()
-//     quiesce(), get_ready()                        the pages are arriving meanwhile
+//     quiet_stop(), get_ready()                        the pages are arriving meanwhile
 //     approach_pause(), pause()
 //     save_device_state() ------ state -----------> load_device_state()
 //     cancel() and Vmm::resume(), or Vmm::destroy()     Vmm::destroy(), or Vmm::resume()
@@ -29,9 +29,10 @@ class Departure {
   virtual std::string begin() { return ""; }
   virtual void accept(std::string_view /*answer*/) {}
 
-  // Stops the guest until its I/O in flight has ended, and lets it run on. False if that cannot be
-  // done. If it throws, the guest may have been left paused. It undoes get_ready().
-  virtual bool quiesce() { return false; }
+  // Stops the guest until its I/O in flight has ended, and lets it run on. Returns how long it
+  // stood still, or nothing if that cannot be done. If it throws, the guest may have been left
+  // paused. It undoes get_ready().
+  virtual std::optional<Duration> quiet_stop() = 0;
   // Does the hypervisor's slow work for a pause, while the guest runs. It is safe to repeat.
   virtual void get_ready() {}
   // Asks for the pause, after get_ready(). The guest may stop at any moment from now on. Returns

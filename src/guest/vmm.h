@@ -47,6 +47,12 @@ class DirectVmm : public Vmm, public Departure, public Arrival {
  public:
   Departure& departure() final { return *this; }
   Arrival& arrival() final { return *this; }
+
+  std::optional<Duration> quiet_stop() final {
+    const Time began = now();
+    return quiesce() ? std::optional(now() - began) : std::nullopt;
+  }
+  virtual bool quiesce() { return false; }  // as quiet_stop()
 };
 
 // How a host runs guests: the [guests] table of its configuration.

@@ -13,6 +13,7 @@ using net::Allow;
 using net::Call;
 using transfer::move_of;
 
+constexpr Duration kLivenessInterval = 100ms;
 constexpr size_t kMaxDeviceStateBytes = 128 * kMiB;
 
 }  // namespace
@@ -81,7 +82,10 @@ proto::MoveBegun DestinationMove::begin(std::string zero_chunks) {
 }
 
 Task<ledger::RunDecision> DestinationMove::run() {
-  co_await changed_.until([&] { return handover_.has_sent_root() || handover_.has_given_up(); });
+  const auto may_ask = [&] { return handover_.has_sent_root() || handover_.has_given_up(); };
+  while (!co_await changed_.until(may_ask, now() + kLivenessInterval)) {
+    if (!guest_->vmm().is_alive()) cancel("the guest's new instance has died");
+  }
   const ledger::RunDecision decision = co_await ledger_.await_outcome(handover_);
   std::optional<Error> error;
   if (decision == ledger::RunDecision::kRun) {

@@ -95,9 +95,7 @@ SourceJob::SourceJob(const std::string& uri, std::string uuid)
             CookieOut cookie;
             std::string xml = take(phase<Begin>("virDomainMigrateBegin3Params")(
                 domain.get(), nullptr, 0, &cookie.data, &cookie.size, kSourceFlags));
-            const bool was_running = state_of(domain).state == VIR_DOMAIN_RUNNING;
-            return Begun{share(domain.release(), virDomainFree), std::move(xml), cookie.text(),
-                         was_running};
+            return Begun{share(domain.release(), virDomainFree), std::move(xml), cookie.text()};
           })) {}
 
 std::string SourceJob::perform(const std::string& socket_path, std::string prepared_cookie) {
@@ -114,6 +112,19 @@ std::string SourceJob::perform(const std::string& socket_path, std::string prepa
             prepared.size(), &cookie.data, &cookie.size, kSourceFlags));
         return cookie.text();
       });
+}
+
+bool SourceJob::is_connected() const {
+  return virConnectIsAlive(virDomainGetConnect(begun_.domain.get())) == 1;
+}
+
+bool SourceJob::is_running() {
+  return connection_.call("asking for its state", uuid_, Connection::kTimeout,
+                          [domain = begun_.domain](virConnectPtr) {
+                            int state = VIR_DOMAIN_NOSTATE;
+                            check(virDomainGetState(domain.get(), &state, nullptr, 0));
+                            return state == VIR_DOMAIN_RUNNING;
+                          });
 }
 
 void SourceJob::set_downtime_limit(Duration limit) {

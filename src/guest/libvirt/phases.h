@@ -18,13 +18,14 @@ class SourceJob {
 
   const std::string& xml() const { return begun_.xml; }
   const std::string& cookie() const { return begun_.cookie; }
-  bool was_running() const { return begun_.was_running; }
+  bool is_connected() const;  // if not, libvirt has dropped the job
 
   // Makes QEMU write its stream to the Unix socket at this path, and returns the cookie for Finish.
   // It waits for as long as the stream does. If it fails, the job has ended and libvirt has resumed
   // the domain. If it returns, the domain stays paused whatever dies.
   std::string perform(const std::string& socket_path, std::string prepared_cookie);
-  // These two may overlap perform().
+  // These three may overlap perform().
+  bool is_running();
   void set_downtime_limit(Duration limit);
   void suspend();
 
@@ -38,7 +39,6 @@ class SourceJob {
     std::shared_ptr<virDomain> domain;  // it keeps to this connection, even if that has broken
     std::string xml;
     std::string cookie;
-    bool was_running;
   };
 
   void confirm(std::string_view doing, bool cancelled);

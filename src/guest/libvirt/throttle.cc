@@ -27,10 +27,10 @@ std::vector<pid_t> find_processor_threads(const Process& qemu) {
   return threads;
 }
 
-// Holds threads while it lives. The thread that made it must destroy it.
-class Hold {
+// Traces threads while it lives. The thread that made it must destroy it.
+class Trace {
  public:
-  Hold(const Process& qemu, const std::vector<pid_t>& threads) {
+  Trace(const Process& qemu, const std::vector<pid_t>& threads) {
     for (const pid_t thread : threads) {
       // Its id may have gone to another process, if the processor was unplugged or QEMU has ended.
       if (::tgkill(qemu.pid(), thread, 0) != 0 || !qemu.is_alive()) continue;
@@ -39,8 +39,8 @@ class Hold {
       held_.push_back(thread);
     }
   }
-  Hold(const Hold&) = delete;
-  ~Hold() {
+  Trace(const Trace&) = delete;
+  ~Trace() {
     for (const pid_t thread : held_) {
       const int status = wait_for(thread);
       if (!WIFSTOPPED(status)) continue;
@@ -80,7 +80,7 @@ void Throttle::set(double share) {
   if (share == 0) return;
 
   std::vector<pid_t> threads = find_processor_threads(qemu_);
-  if (Hold(qemu_, threads).empty()) {
+  if (Trace(qemu_, threads).empty()) {
     throw Error(Error::kFailed, "it cannot be throttled: ptrace holds none of its {} processors",
                 threads.size());
   }
@@ -95,7 +95,7 @@ void Throttle::run(const std::vector<pid_t>& threads) {
   };
   while (share_ > 0 && now() < expires_) {
     {
-      const Hold hold(qemu_, threads);
+      const Trace hold(qemu_, threads);
       wait(share_);
     }
     wait(1 - share_);

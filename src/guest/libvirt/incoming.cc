@@ -1,0 +1,57 @@
+#include "guest/libvirt/incoming.h"
+
+#include "guest/libvirt/description.h"
+#include "proto/domain_move.pb.h"
+
+namespace gangway::guest::libvirt {
+namespace {
+
+template <typename Message>
+Message parse(std::string_view bytes) {
+  Message message;
+  if (!message.ParseFromArray(bytes.data(), bytes.size())) {
+    throw Error(Error::kCorrupt, "the source sent a garbled {}", message.GetTypeName());
+  }
+  return message;
+}
+
+std::unique_ptr<DestinationJob> prepare(const std::string& uri, const proto::LibvirtDomain& domain,
+                                        const proto::DomainOffer& offer) {
+  const pugi::xml_document xml = parse_xml(offer.xml());
+  const pugi::xml_node offered = xml.child("domain");
+  if (offered.child_value("uuid") != domain.uuid() ||
+      offered.child_value("name") != domain.name()) {
+    throw Error(Error::kConflict, "the source offered another domain than {}", domain.name());
+  }
+  return std::make_unique<DestinationJob>(uri, domain.uuid(), domain.name(), offer.xml(),
+                                          offer.cookie());
+}
+
+}  // namespace
+
+Incoming::Incoming(const std::string& uri, const proto::LibvirtDomain& domain,
+                   const Path& directory, std::string_view offer)
+    : hold_(directory),
+      job_(prepare(uri, domain, parse<proto::DomainOffer>(offer))),
+      answer_(job_->cookie()) {}
+
+void Incoming::load_device_state(std::string_view state) {
+  auto parsed = parse<proto::DomainState>(state);
+  const auto job = take_job();
+  if (!job) throw Error(Error::kConflict, "this instance no longer waits for its device state");
+  hold_.begin(parsed.was_running());
+  job->finish(std::move(*parsed.mutable_stream()), std::move(*parsed.mutable_cookie()));
+}
+
+bool Incoming::cancel() {
+  const auto job = take_job();
+  if (job) job->cancel();
+  return job != nullptr;
+}
+
+std::unique_ptr<DestinationJob> Incoming::take_job() {
+  const std::lock_guard lock(mutex_);
+  return std::move(job_);
+}
+
+}  // namespace gangway::guest::libvirt

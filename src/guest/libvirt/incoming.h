@@ -1,0 +1,33 @@
+#pragma once
+
+#include "guest/libvirt/hold.h"
+#include "guest/libvirt/phases.h"
+#include "guest/migration.h"
+#include "proto/ledger.pb.h"
+
+namespace gangway::guest::libvirt {
+
+// The destination's side of a domain's move. libvirt destroys the new domain if this daemon or
+// libvirtd ends before its state has been loaded. From then on it waits, paused, for the ledger.
+class Incoming final : public Arrival {
+ public:
+  // Has libvirt start the domain's QEMU, with empty memory. `offer` is Outgoing::begin()'s.
+  Incoming(const std::string& uri, const proto::LibvirtDomain& domain, const Path& directory,
+           std::string_view offer);
+
+  std::string answer() override { return answer_; }
+  void load_device_state(std::string_view state) override;
+
+  // Destroys the domain, unless loading has begun. Returns whether it did.
+  bool cancel();
+
+ private:
+  std::unique_ptr<DestinationJob> take_job();
+
+  const Hold hold_;
+  std::mutex mutex_;  // for the next
+  std::unique_ptr<DestinationJob> job_;
+  const std::string answer_;
+};
+
+}  // namespace gangway::guest::libvirt

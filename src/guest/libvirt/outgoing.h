@@ -1,0 +1,55 @@
+#pragma once
+
+#include "guest/libvirt/hold.h"
+#include "guest/libvirt/state_saver.h"
+#include "guest/libvirt/throttle.h"
+#include "guest/migration.h"
+#include "guest/process_memory.h"
+
+namespace gangway::guest::libvirt {
+
+// The source's side of a domain's moves.
+//
+// libvirt lets nobody change or resume a domain while it has a migration job. So a job lasts only
+// from get_ready() on, and begin() and quiet_stop() each make a brief one. Nothing of QEMU's stream
+// reaches the destination before the pause, so after cancel() the same move can start another job.
+class Outgoing final : public Departure {
+ public:
+  // `memory` must outlive it. `directory` is the instance's.
+  Outgoing(std::string uri, std::string uuid, const ProcessMemory& memory, Path directory);
+
+  std::string begin() override;
+  void accept(std::string_view answer) override;
+  std::optional<Duration> quiet_stop() override;
+  void get_ready() override;
+  std::optional<Time> approach_pause(Time deadline) override;
+  void pause() override;
+  std::string save_device_state() override;
+  void cancel() override;
+  void set_throttle(double share) override { throttle_.set(share); }
+
+  // Stops the domain, whose guest lives on elsewhere, as SourceJob::stop_domain() does.
+  void confirm();
+
+ private:
+  struct Attempt {
+    std::shared_ptr<SourceJob> job;
+    std::shared_ptr<StateSaver> saver;
+  };
+
+  Attempt attempt();
+
+  const std::string uri_;
+  const std::string uuid_;
+  const ProcessMemory& memory_;
+  const Path directory_;
+  const Hold hold_;
+  Throttle throttle_;
+  std::string offered_xml_;
+  std::string prepared_cookie_;
+  std::optional<bool> was_running_;  // when this attempt first approached its pause
+  std::mutex mutex_;                 // for the next
+  std::optional<Attempt> attempt_;
+};
+
+}  // namespace gangway::guest::libvirt

@@ -272,7 +272,7 @@ api::ImageSource GuestApi::locate_image(const std::string& name) {
   }
   api::ImageSource source;
   *source.mutable_image() = *image;
-  source.set_memory_bytes(guest.definition().memory_bytes());
+  source.set_memory_bytes(image->memory_bytes());
   for (const auto& host : image->hosts()) {
     if (!reconciler->cluster.racks.live(host)) continue;
     auto& holder = *source.add_holders();

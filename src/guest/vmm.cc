@@ -17,8 +17,10 @@ Error unknown_kind(const proto::GuestDefinition& definition) {
 }  // namespace
 
 std::unique_ptr<Vmm> start(const Settings& settings, const proto::GuestDefinition& definition,
-                           const Path& directory, Start how, std::string_view) {
-  if (definition.has_libvirt() && how != Start::kEmpty) {
+                           const Path& directory, Start how, std::string_view offer) {
+  if (definition.has_libvirt()) {
+    if (how == Start::kEmpty)
+      return libvirt::Domain::receive(settings, definition, directory, offer);
     auto domain = libvirt::Domain::attach(settings, definition, directory);
     if (how == Start::kBoot) domain->hold(/*was_running=*/true);
     return domain;

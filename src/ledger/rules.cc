@@ -18,6 +18,7 @@ using Names = google::protobuf::RepeatedPtrField<std::string>;
 // Records are bounded, whatever a host sends.
 constexpr size_t kMaxReasonBytes = 500;
 constexpr size_t kMaxChangeBytes = 4096;
+constexpr uint64_t kMaxDeviceMemoryBytes = uint64_t{4} << 30;
 
 void transfer(const std::string& name, Names& from, Names& to) {
   from.erase(std::remove(from.begin(), from.end(), name), from.end());
@@ -125,7 +126,11 @@ Effect hand_over(const GuestRecord& guest, const ChangeGuest::HandOver& request,
   assign(*effect.guest, in.caller, request.boot_id(), request.id());
   *effect.guest->mutable_image() = request.image();
   effect.guest->mutable_image()->clear_wanted();
-  effect.guest->mutable_image()->set_memory_bytes(guest.definition().memory_bytes());
+  // A domain's image also has the memory of its display and its firmware.
+  const uint64_t ram = guest.definition().memory_bytes();
+  const uint64_t most = ram + (guest.definition().has_libvirt() ? kMaxDeviceMemoryBytes : 0);
+  effect.guest->mutable_image()->set_memory_bytes(
+      std::clamp(request.image().memory_bytes(), ram, most));
   effect.guest->mutable_image()->set_rack(in.caller_rack);
   effect.guest->mutable_image()->set_made_unix_ms(in.unix_ms);
   effect.guest->mutable_image()->set_key(derive_log_key(in.rack_key, request.image().log()));

@@ -210,6 +210,7 @@ Task<proto::Finalized> DestinationMove::finalize(const proto::Finalize& final_me
   *finalized.mutable_verification() = describe(verifier_);
 
   image.set_root(final_message.root());
+  image.set_memory_bytes(guest_->bytes());
   image.set_restorable(!guest::writes_to_disk(guest_->definition()));
   if (!handover_.verified(std::move(image))) throw Error(Error::kConflict, "the move is over");
   changed_.notify();

@@ -2,17 +2,13 @@
 
 #include <spdlog/spdlog.h>
 
-#include <algorithm>
+#include "guest/libvirt/ram_blocks.h"
 
 namespace gangway::guest::libvirt {
 namespace {
 
-namespace fs = std::filesystem;
-
 constexpr char kStateDirectory[] = "/run/libvirt/qemu";
 constexpr char kProcess[] = "process";
-constexpr char kHold[] = "hold";
-constexpr std::string_view kWasRunning = "running";
 
 Process find_process(const proto::LibvirtDomain& domain) {
   const pid_t pid = std::atoi(read_file(Path(kStateDirectory) / (domain.name() + ".pid")).c_str());
@@ -22,13 +18,6 @@ Process find_process(const proto::LibvirtDomain& domain) {
     return *process;
   }
   throw Error(Error::kNotFound, "process {} is not the QEMU of the domain {}", pid, domain.name());
-}
-
-std::vector<Block> ram_blocks(const Process& process) {
-  std::vector<Block> blocks = find_ram_blocks(process);
-  std::erase_if(blocks, [](const Block& block) { return block.bytes <= 16 * kMiB; });
-  if (blocks.empty()) throw Error(Error::kNotFound, "process {} has no RAM blocks", process.pid());
-  return blocks;
 }
 
 }  // namespace
@@ -44,6 +33,16 @@ std::unique_ptr<Domain> Domain::attach(const Settings& settings,
   return domain;
 }
 
+std::unique_ptr<Domain> Domain::receive(const Settings& settings,
+                                        const proto::GuestDefinition& definition,
+                                        const Path& directory, std::string_view offer) {
+  auto incoming =
+      std::make_unique<Incoming>(settings.libvirt_uri, definition.libvirt(), directory, offer);
+  auto domain = attach(settings, definition, directory);
+  domain->incoming_ = std::move(incoming);
+  return domain;
+}
+
 std::unique_ptr<Domain> Domain::adopt(const Settings& settings,
                                       const proto::GuestDefinition& definition,
                                       const Path& directory) {
@@ -51,30 +50,28 @@ std::unique_ptr<Domain> Domain::adopt(const Settings& settings,
   return process ? std::make_unique<Domain>(settings, definition, directory, *process) : nullptr;
 }
 
-Domain::Domain(const Settings& settings, const proto::GuestDefinition& definition, Path directory,
-               const Process& process)
+Domain::Domain(const Settings& settings, const proto::GuestDefinition& definition,
+               const Path& directory, const Process& process)
     : connection_(Connection::shared(settings.libvirt_uri)),
       uuid_(definition.libvirt().uuid()),
-      directory_(std::move(directory)),
-      memory_(process, ram_blocks(process)) {}
+      hold_(directory),
+      memory_(process, find_large_blocks(process)),
+      outgoing_(settings.libvirt_uri, uuid_, memory_, directory) {}
 
-Departure& Domain::departure() { throw Error(Error::kInvalid, "a domain cannot be moved yet"); }
-Arrival& Domain::arrival() { throw Error(Error::kInvalid, "a domain cannot be moved yet"); }
-
-void Domain::hold(bool was_running) {
-  replace_unsynced_file(directory_ / kHold, was_running ? kWasRunning : "paused");
+Arrival& Domain::arrival() {
+  if (!incoming_) throw Error(Error::kConflict, "the domain is not arriving");
+  return *incoming_;
 }
 
-bool Domain::is_held() { return fs::exists(directory_ / kHold); }
-
 void Domain::resume() {
+  outgoing_.cancel();
   if (!is_held()) return;
-  if (read_file(directory_ / kHold) == kWasRunning) {
+  if (hold_.was_running()) {
     change("resuming a domain", [](const DomainHandle& domain) {
       if (state_of(domain).state == VIR_DOMAIN_PAUSED) check(virDomainResume(domain.get()));
     });
   }
-  fs::remove(directory_ / kHold);
+  hold_.end();
 }
 
 void Domain::keep_paused() {
@@ -83,7 +80,14 @@ void Domain::keep_paused() {
   });
 }
 
+// A domain that is held or arriving shares its disks with an instance on another host. A plain
+// destroy would take them away from that, since libvirt restores their owners and labels.
 void Domain::destroy() {
+  try {
+    if (is_alive() && !(incoming_ && incoming_->cancel()) && is_held()) outgoing_.confirm();
+  } catch (const Error& error) {
+    spdlog::warn("{}; destroying it instead", error.what());
+  }
   try {
     change("destroying a domain",
            [](const DomainHandle& domain) { check(virDomainDestroy(domain.get())); });

@@ -1,16 +1,14 @@
 #pragma once
 
-#include "guest/libvirt/connection.h"
+#include "guest/libvirt/incoming.h"
+#include "guest/libvirt/outgoing.h"
 #include "guest/process_memory.h"
 #include "guest/vmm.h"
 
 namespace gangway::guest::libvirt {
 
 // One QEMU process of a libvirt domain. If the domain is stopped and started again, that is another
-// instance.
-//
-// Others may pause the domain too, and Gangway must not undo that. So before Gangway pauses it, it
-// notes a *hold* in the instance's directory, and resume() resumes only a domain that is held.
+// instance. resume() resumes only a domain that has a Hold.
 class Domain final : public Vmm {
  public:
   // Takes up the process that libvirt has for this domain now, and records it in `directory`. It
@@ -18,20 +16,23 @@ class Domain final : public Vmm {
   static std::unique_ptr<Domain> attach(const Settings& settings,
                                         const proto::GuestDefinition& definition,
                                         const Path& directory);
+  // Starts an empty instance for a move, as guest::start().
+  static std::unique_ptr<Domain> receive(const Settings& settings,
+                                         const proto::GuestDefinition& definition,
+                                         const Path& directory, std::string_view offer);
   static std::unique_ptr<Domain> adopt(const Settings& settings,
                                        const proto::GuestDefinition& definition,
                                        const Path& directory);  // as guest::adopt()
 
-  Domain(const Settings& settings, const proto::GuestDefinition& definition, Path directory,
+  Domain(const Settings& settings, const proto::GuestDefinition& definition, const Path& directory,
          const Process& process);
 
   Memory& memory() override { return memory_; }
-  Departure& departure() override;
+  Departure& departure() override { return outgoing_; }
   Arrival& arrival() override;
 
-  // A domain that was not running stays paused when the hold ends.
-  void hold(bool was_running);
-  bool is_held() override;
+  void hold(bool was_running) { hold_.begin(was_running); }
+  bool is_held() override { return hold_.exists(); }
   void resume() override;
   void keep_paused() override;
 
@@ -44,8 +45,10 @@ class Domain final : public Vmm {
 
   Connection& connection_;
   const std::string uuid_;
-  const Path directory_;
+  const Hold hold_;
   ProcessMemory memory_;
+  Outgoing outgoing_;
+  std::unique_ptr<Incoming> incoming_;  // if this daemon made the instance for a move
 };
 
 }  // namespace gangway::guest::libvirt

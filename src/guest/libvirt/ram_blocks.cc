@@ -76,6 +76,7 @@ std::map<uint64_t, std::string> find_names(const Process& qemu, const std::vecto
 std::vector<Block> find_large_blocks(const Process& qemu) {
   std::vector<Block> blocks = find_ram_blocks(qemu);
   std::erase_if(blocks, [](const Block& block) { return block.bytes <= kMaxSmallBlockBytes; });
+  if (blocks.empty()) throw Error(Error::kNotFound, "process {} has no RAM blocks", qemu.pid());
   std::ranges::sort(blocks, std::greater(), &Block::bytes);
   if (std::ranges::adjacent_find(blocks, {}, &Block::bytes) == blocks.end()) return blocks;
   const auto names = find_names(qemu, blocks);

@@ -19,9 +19,9 @@
 
 namespace gangway::guest::libvirt {
 
-// Gangway moves the larger RAM blocks itself. The others, such as firmware and the display's
-// memory, are part of the device state.
-constexpr uint64_t kMaxSmallBlockBytes = 16 * kMiB;
+// Gangway moves the larger RAM blocks itself: the guest's RAM, a display's memory, and OVMF. The
+// others are part of the device state. They include the ACPI tables, whose size loading may change.
+constexpr uint64_t kMaxSmallBlockBytes = 2 * kMiB;
 
 // Reads QEMU's stream, and makes a short one that has no pages of large blocks, and only the last
 // version of the other pages. It does no I/O, and does not trust the stream.

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <thread>
+
 #include "guest/libvirt/ram_blocks.h"
 
 namespace gangway::guest::libvirt {
@@ -20,6 +22,16 @@ Process find_process(const proto::LibvirtDomain& domain) {
   throw Error(Error::kNotFound, "process {} is not the QEMU of the domain {}", pid, domain.name());
 }
 
+// With libvirt 11.3, a destination takes the disks' locks as it loads. After an abort, the source
+// therefore cannot run until the destination has heard of the abort too.
+void resume_if_paused(const DomainHandle& domain) {
+  const Time deadline = now() + 2s;
+  while (state_of(domain).state == VIR_DOMAIN_PAUSED && virDomainResume(domain.get()) != 0) {
+    if (now() > deadline) throw last_error();
+    std::this_thread::sleep_for(20ms);
+  }
+}
+
 }  // namespace
 
 std::unique_ptr<Domain> Domain::attach(const Settings& settings,
@@ -36,17 +48,23 @@ std::unique_ptr<Domain> Domain::attach(const Settings& settings,
 std::unique_ptr<Domain> Domain::receive(const Settings& settings,
                                         const proto::GuestDefinition& definition,
                                         const Path& directory, std::string_view offer) {
-  auto incoming =
-      std::make_unique<Incoming>(settings.libvirt_uri, definition.libvirt(), directory, offer);
-  auto domain = attach(settings, definition, directory);
-  domain->incoming_ = std::move(incoming);
-  return domain;
+  try {
+    auto incoming =
+        std::make_unique<Incoming>(settings.libvirt_uri, definition.libvirt(), directory, offer);
+    auto domain = attach(settings, definition, directory);
+    domain->incoming_ = std::move(incoming);
+    return domain;
+  } catch (const Error&) {
+    Incoming::remove_files(directory);
+    throw;
+  }
 }
 
 std::unique_ptr<Domain> Domain::adopt(const Settings& settings,
                                       const proto::GuestDefinition& definition,
                                       const Path& directory) {
   const std::optional<Process> process = Process::find(directory / kProcess);
+  if (!process) Incoming::remove_files(directory);
   return process ? std::make_unique<Domain>(settings, definition, directory, *process) : nullptr;
 }
 
@@ -54,6 +72,7 @@ Domain::Domain(const Settings& settings, const proto::GuestDefinition& definitio
                const Path& directory, const Process& process)
     : connection_(Connection::shared(settings.libvirt_uri)),
       uuid_(definition.libvirt().uuid()),
+      directory_(directory),
       hold_(directory),
       memory_(process, find_large_blocks(process)),
       outgoing_(settings.libvirt_uri, uuid_, memory_, directory) {}
@@ -66,11 +85,8 @@ Arrival& Domain::arrival() {
 void Domain::resume() {
   outgoing_.cancel();
   if (!is_held()) return;
-  if (hold_.was_running()) {
-    change("resuming a domain", [](const DomainHandle& domain) {
-      if (state_of(domain).state == VIR_DOMAIN_PAUSED) check(virDomainResume(domain.get()));
-    });
-  }
+  Incoming::keep_files(directory_);
+  if (hold_.was_running()) change("resuming a domain", resume_if_paused);
   hold_.end();
 }
 
@@ -95,6 +111,7 @@ void Domain::destroy() {
     spdlog::warn("{}; ending its process instead", error.what());
   }
   memory_.process().kill();
+  Incoming::remove_files(directory_);
 }
 
 void Domain::change(std::string_view doing, const std::function<void(const DomainHandle&)>& work) {

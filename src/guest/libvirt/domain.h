@@ -45,6 +45,7 @@ class Domain final : public Vmm {
 
   Connection& connection_;
   const std::string uuid_;
+  const Path directory_;
   const Hold hold_;
   ProcessMemory memory_;
   Outgoing outgoing_;

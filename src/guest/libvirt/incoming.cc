@@ -1,10 +1,14 @@
 #include "guest/libvirt/incoming.h"
 
+#include <unistd.h>
+
 #include "guest/libvirt/description.h"
 #include "proto/domain_move.pb.h"
 
 namespace gangway::guest::libvirt {
 namespace {
+
+constexpr char kNewNvram[] = "new-nvram";  // holds its path
 
 template <typename Message>
 Message parse(std::string_view bytes) {
@@ -16,12 +20,16 @@ Message parse(std::string_view bytes) {
 }
 
 std::unique_ptr<DestinationJob> prepare(const std::string& uri, const proto::LibvirtDomain& domain,
-                                        const proto::DomainOffer& offer) {
+                                        const Path& directory, const proto::DomainOffer& offer) {
   const pugi::xml_document xml = parse_xml(offer.xml());
   const pugi::xml_node offered = xml.child("domain");
   if (offered.child_value("uuid") != domain.uuid() ||
       offered.child_value("name") != domain.name()) {
     throw Error(Error::kConflict, "the source offered another domain than {}", domain.name());
+  }
+  const Path nvram = offered.child("os").child_value("nvram");
+  if (nvram.is_absolute() && !std::filesystem::exists(nvram)) {
+    replace_unsynced_file(directory / kNewNvram, nvram.native());
   }
   return std::make_unique<DestinationJob>(uri, domain.uuid(), domain.name(), offer.xml(),
                                           offer.cookie());
@@ -32,7 +40,7 @@ std::unique_ptr<DestinationJob> prepare(const std::string& uri, const proto::Lib
 Incoming::Incoming(const std::string& uri, const proto::LibvirtDomain& domain,
                    const Path& directory, std::string_view offer)
     : hold_(directory),
-      job_(prepare(uri, domain, parse<proto::DomainOffer>(offer))),
+      job_(prepare(uri, domain, directory, parse<proto::DomainOffer>(offer))),
       answer_(job_->cookie()) {}
 
 void Incoming::load_device_state(std::string_view state) {
@@ -47,6 +55,13 @@ bool Incoming::cancel() {
   const auto job = take_job();
   if (job) job->cancel();
   return job != nullptr;
+}
+
+void Incoming::keep_files(const Path& directory) { std::filesystem::remove(directory / kNewNvram); }
+
+void Incoming::remove_files(const Path& directory) {
+  if (std::filesystem::exists(directory / kNewNvram))
+    ::unlink(read_file(directory / kNewNvram).c_str());
 }
 
 std::unique_ptr<DestinationJob> Incoming::take_job() {

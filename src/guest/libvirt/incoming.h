@@ -21,6 +21,11 @@ class Incoming final : public Arrival {
   // Destroys the domain, unless loading has begun. Returns whether it did.
   bool cancel();
 
+  // libvirt makes a file for OVMF's variables if the host has none, and never removes it. Once the
+  // instance in `directory` has run, the file is kept. If it has gone before that, it is removed.
+  static void keep_files(const Path& directory);
+  static void remove_files(const Path& directory);
+
  private:
   std::unique_ptr<DestinationJob> take_job();
 

@@ -1,0 +1,104 @@
+# Moving a libvirt domain
+
+**The problem.** Gangway's engine moves memory, and one transaction decides where a guest runs. libvirt and
+QEMU want to do both themselves. The public migration API resumes the source after any error: with the reply
+to Finish dropped, both copies ran. So the agents call the five phases one by one, and take only device state
+from QEMU's stream. [architecture.md](../docs/architecture.md#how-a-domain-moves) has the sequence.
+
+Times here are from single moves of guests of 192 and 256 MiB under software emulation, on a busy machine.
+
+## Calling the phases
+
+libvirt exports them under the symbol version `LIBVIRT_PRIVATE_x.y.z`, which changes with each release.
+
+| option | for | against |
+|---|---|---|
+| link against them | the compiler checks nothing either way, since the header is not installed | the package would run with one release only |
+| a client of libvirt's RPC | the RPCs are stable, and calls could have deadlines | XDR, authentication, keepalives and streams: about 400 lines, beside the library that the rest needs anyway |
+| **find them with `dlsym`** | 25 lines. Each function mirrors its RPC, and their declarations are the same in 9.0 and 11.3 | a release could drop them. That is then a clear error before anything has happened to the domain |
+
+One build moved domains with both libraries.
+
+## The destination reads a tunnel
+
+With a `unix:` address the destination's QEMU makes the socket itself. It is not root, and AppArmor confines it,
+so it would need rights to a directory of ours. With `PrepareTunnel`, libvirtd gives it a pipe, and we write
+through libvirtd. That has no return path, so the filter drops the two commands that open and test one. It
+also means that QEMU exits as soon as its libvirtd dies, which is how the agent notices.
+
+## A job only when it is needed
+
+The first plan held one job from Begin to Confirm, as libvirt does. Three things spoke against it.
+
+- libvirt allows Suspend during a job, but not Resume. So there could be no quiet stop.
+- QEMU logs dirty pages from Perform on, which costs the guest faults for the whole move.
+- A pause that ran late could not be tried again, and the whole move would be lost.
+
+But the destination gets nothing from the stream until the pause, and Prepare's cookie can be used again. So
+`begin()` makes a job only to get the XML. The quiet stop is Begin, Suspend and a cancelled Confirm (12 to 16 ms,
+with the connection). Perform starts when the sweeps do. A cancelled switchover ends the job, and the next one
+starts another, at the price of one more pass by QEMU. Between jobs others may change the domain. Each job
+therefore compares its XML with the one that was offered, less the balloon's size.
+
+## Choosing the time of the pause
+
+QEMU sends all RAM once, and stops the guest when little is left. It waits while nobody reads. The reader stops
+about 200 MiB before the end of the first round: that many zero pages fit in the socket's buffers.
+
+| then | result |
+|---|---|
+| suspend the guest, and read on | the pause would include all that the guest has written since Perform began, at 2.5 GB/s. Not built |
+| read on, and let QEMU decide | QEMU judges its speed by the last 100 ms, in which it sent nothing, so it goes round in vain. A fast writer would never stop |
+| **read on, and suspend once a round is short or no longer shrinks** | 1 to 6 ms from the stop to the end of RAM, and 5 to 22 ms more until Perform returns |
+
+Reading on takes 50 to 120 ms for these guests, and longer for one that has written much. Gangway's own rounds
+continue meanwhile.
+
+QEMU 10 would also wait for `switchover-ack` from the destination. Removing that capability from Prepare's cookie
+makes both versions behave alike.
+
+**A wrong guess:** that the guest's memory is still once `virDomainSuspend` returns. If QEMU has just stopped the
+guest by itself, libvirt answers from its own record, and QEMU sends that event *before* it waits for the
+disks. Only the stream's END section proves it.
+
+**Another:** that the answer on the return path could be sent early. QEMU 7.2 closes the whole socket when it
+reads it. The devices have no lengths, so the filter finds the end by the description that follows them.
+
+## Which blocks the engine moves
+
+At first only blocks over 16 MiB. OVMF's code then crossed in every pause: 4.7 MB of state, 1.6 MB compressed,
+the same for every guest, and Finish took 47 ms where a plain machine's took 18. A display's memory could add 16 MB.
+Now the engine moves every block over 2 MiB, so those are sent ahead and once for a rack. The limit is the largest
+size of the ACPI tables, which change their size as they load.
+
+## Pairing blocks by name
+
+Two NUMA nodes of one size look alike from outside. Swapped, every page would pass its check.
+
+| option | against |
+|---|---|
+| the order of their addresses | it differs after a DIMM was plugged in, and can for small blocks |
+| the monitor | it taints the domain, and does not answer at a destination |
+| a marked page down the stream for each block | that names the destination's blocks only. At the source nothing may be written, and the names arrive with Perform, long after the first page has to be numbered |
+| **QEMU's own records, found in its heap** | it depends on a private structure, which is the same in 7.2 and 10.0 |
+
+A record counts only if it has the block's address and its size twice, and each block must have exactly one name.
+Otherwise the domain is refused. Only domains with blocks of equal size need the search, which takes about 40 ms.
+
+## Throttling
+
+| option | against |
+|---|---|
+| `vcpu_quota` | libvirt refuses it during a job, writes it into the XML, and keeps it if the daemon dies |
+| QEMU's auto-converge | it follows QEMU's stream, which is not what is slow |
+| `SIGSTOP` | it stops the monitor too, and lasts if the daemon dies |
+| **`ptrace` on the processors' threads** | a daemon that is itself stopped may keep them stopped until it runs or dies |
+
+## Known limits
+
+- The destination's QEMU announces the guest's MAC addresses as it loads. After a later abort, switches send to
+  the wrong host until the guest next transmits.
+- With libvirt 11.3 a loaded destination holds the disks' locks. If it is cut off from the store just then, an
+  aborted source stays paused until the cut ends.
+- If an administrator suspends a domain while Perform runs, and the move then aborts, libvirt resumes it.
+- A device that saves state while the guest runs, such as VFIO or virtio-mem under QEMU 8, is an unknown stream.

@@ -22,6 +22,7 @@ wrong guesses. [docs/](../docs/) says how it works now. Older entries use older 
 | [forecasts.md](forecasts.md) | How long a drain will take, and which guests cannot meet their pause |
 | [orders.md](orders.md) | How many orders a rack is given, and how a coordinator takes office |
 | [coordinators.md](coordinators.md) | A coordinator that is late, stale or cut off; when a guest is refused |
+| [stalls.md](stalls.md) | One rule that ends every drain without progress, and never a slow one |
 | [ledger-calls.md](ledger-calls.md) | A commit in one round trip, whatever arrives late |
 | [commit-after-resume.md](commit-after-resume.md) | Resuming a guest before its image is synced, and what a crash in between means |
 | [store-rejoin.md](store-rejoin.md) | Letting a member of the store vote again without losing writes |

@@ -94,6 +94,8 @@ void Agent::route(net::Router& router) {
     }
     co_return proto::Done();
   });
+  router.on<proto::AskLastWorkOnHost>(
+      Allow::kOwnRack, [this](auto&, Call&) -> Task<proto::LastWork> { co_return last_work(); });
   router.on<proto::ReadConsole>(Allow::kControl, [this](auto& request, Call& call) {
     rack::Pacer::attach(member_, *call.connection);
     return read_console(request);
@@ -103,6 +105,16 @@ void Agent::route(net::Router& router) {
                                  member_.require_leader(call);
                                  co_return co_await survey(guests_.running(), request.survey());
                                });
+}
+
+// Only work that a move or an image can run out of counts: not scrubbing, hashing or failed tries.
+proto::LastWork Agent::last_work() const {
+  Time latest = vault_reconciler_.worked_at();
+  for (const auto& log : vault_.logs()) latest = std::max(latest, log->written_at());
+  for (const auto& local_guest : guests_.all()) latest = std::max(latest, local_guest->swept_at());
+  proto::LastWork work;
+  if (latest != Time() && now() < latest + 1h) work.set_ms_ago((now() - latest) / 1ms);
+  return work;
 }
 
 Task<> Agent::follow_cpu_limit() {

@@ -33,6 +33,7 @@ class Agent {
 
  private:
   void route(net::Router& router);
+  proto::LastWork last_work() const;
   Task<> follow_cpu_limit();
   Task<proto::MoveEnded> send(proto::MoveOrder order);
   Task<proto::MoveBegun> receive(proto::BeginMove request, net::ConnectionPtr source);

@@ -36,8 +36,9 @@ void ImageRepairer::take_assignments(const proto::HostAssignments& assignments, 
     const bool known = held_before.contains(id_of(image)) || was_written_here(image);
     if (verify_all || !known || unverified_before.contains(id_of(image))) mark_unverified(image);
   }
-  std::erase_if(off_rack_pages_,
-                [&](const auto& each) { return !unverified_.contains(each.first); });
+  const auto is_done = [&](const auto& each) { return !unverified_.contains(each.first); };
+  std::erase_if(off_rack_pages_, is_done);
+  std::erase_if(most_reads_, is_done);
 }
 
 bool ImageRepairer::was_written_here(const proto::Image& image) const {
@@ -76,6 +77,11 @@ Task<> ImageRepairer::repair_one(const proto::GuestRecord& record,
         vault::requeue_unwritten(guests_.directory_of(InstanceId{record.instance()}), *log));
   }
   vault::RepairingReader repairing_reader(vault_, member_, image, holders_of(image, assignments));
+  repairing_reader.on_read = [&, reads = size_t{0}]() mutable {
+    if (++reads <= most_reads_[id_of(image)]) return;
+    most_reads_[id_of(image)] = reads;
+    worked_at_ = now();
+  };
   const auto error = co_await try_await(repairing_reader.repair());
   const bool whole = !error;
   off_rack_pages_[id_of(image)] += repairing_reader.pages_from_other_rack();

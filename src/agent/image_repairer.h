@@ -24,6 +24,7 @@ class ImageRepairer {
   void take_assignments(const proto::HostAssignments& assignments, bool verify_all);
   const std::vector<proto::Image>& held() const { return held_; }  // as the ledger says
   bool has_work() const { return !unverified_.empty(); }
+  Time worked_at() const { return worked_at_; }  // when a repair last got further than any before
 
   // Tries each of those replicas, and then throws if one is still not whole.
   Task<> repair(const proto::HostAssignments& assignments);
@@ -43,6 +44,8 @@ class ImageRepairer {
   std::vector<proto::Image> held_;
   std::set<ImageId> unverified_;
   std::map<ImageId, uint32_t> off_rack_pages_;  // fetched for those, and not yet reported
+  std::map<ImageId, size_t> most_reads_;        // of any try at one of those
+  Time worked_at_;
 };
 
 }  // namespace gangway::agent

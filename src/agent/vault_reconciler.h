@@ -23,6 +23,9 @@ class VaultReconciler {
   // another try may succeed.
   Task<> restore(guest::LocalGuest& local_guest, proto::Image image);
 
+  // When a restore or a repair last got further.
+  Time worked_at() const { return std::max(restored_at_, repairer_.worked_at()); }
+
  private:
   using Logs = std::vector<std::shared_ptr<vault::Log>>;
 
@@ -39,6 +42,7 @@ class VaultReconciler {
   vault::Scrubber scrubber_{vault_};
 
   int restoring_ = 0;
+  Time restored_at_;
   bool woken_ = false;
   bool verify_all_ = false;
   CondVar waking_;

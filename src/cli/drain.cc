@@ -92,6 +92,7 @@ void dry_run(Invocation& invocation, const api::DrainRequest& request, const Fil
   write_report(report, plan);
   invocation.show(to_json(plan), describe_plan(plan));
   if (plan.deadline_seconds() > 0 && !plan.meets_deadline()) invocation.status = kError;
+  if (!plan.obstacles().empty()) invocation.status = kGuestsLeftBehind;
   for (const api::PlannedMove& move : plan.moves()) {
     if (!move.refused().empty()) invocation.status = kGuestsLeftBehind;
   }

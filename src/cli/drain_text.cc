@@ -129,6 +129,11 @@ std::string describe_plan(const api::Plan& plan) {
                     seconds(plan.host_seconds()));
   }
   if (refused > 0) text += counted(refused, "guest") + " would be left behind.\n";
+  if (!plan.obstacles().empty()) {
+    text += fmt::format(
+        "The drain would wait for these, and end as NOT safe unless they change:\n  {}\n",
+        fmt::join(plan.obstacles(), "\n  "));
+  }
   if (plan.unsurveyed() > 0) {
     text += counted(plan.unsurveyed(), "guest") + " gave no samples, and may cost less.\n";
   }
@@ -229,6 +234,9 @@ std::string describe_outcome(const api::Drain& drain) {
   }
   for (const api::Straggler& guest : drain.refusals()) {
     text += fmt::format("  {} stays on {}: {}\n", guest.guest(), guest.source(), guest.reason());
+  }
+  if (!drain.stalled_on().empty()) {
+    text += fmt::format("The drain gave up waiting for {}.\n", drain.stalled_on());
   }
   return text + verdict(drain);
 }

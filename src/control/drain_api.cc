@@ -35,7 +35,7 @@ std::string apply_update(proto::DrainRecord& drain, const api::UpdateDrain& requ
   if (drain.state() != State::RUNNING && drain.state() != State::PAUSED) {
     if (request.action() == api::UpdateDrain::CANCEL) return "";
     throw Error(Error::kConflict, "drain {} has {}", request.id(),
-                drain.state() == State::CANCELLING ? "been cancelled" : "finished");
+                drain.state() == State::CANCELLING ? "been cancelled" : "ended");
   }
   switch (request.action()) {
     case api::UpdateDrain::PAUSE:

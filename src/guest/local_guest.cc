@@ -30,7 +30,10 @@ LocalGuest::~LocalGuest() {
 }
 
 Task<std::vector<PageNumber>> LocalGuest::sweep(Priority priority, Checkpoint checkpoint) {
-  return guest::sweep(memory_, table_, priority, std::move(checkpoint));
+  return guest::sweep(memory_, table_, priority, [this, checkpoint = std::move(checkpoint)] {
+    swept_at_ = now();
+    if (checkpoint) checkpoint();
+  });
 }
 
 Task<std::vector<PageNumber>> LocalGuest::compare(std::vector<PageNumber> pages, Priority priority,

@@ -44,7 +44,8 @@ class LocalGuest : public std::enable_shared_from_this<LocalGuest> {
   // Reads all memory, and returns the pages that differ from the table. It does not rely on dirty
   // tracking.
   Task<std::vector<PageNumber>> sweep(Priority priority, Checkpoint checkpoint = {});
-  // The same for some pages.
+  Time swept_at() const { return swept_at_; }  // when a sweep last got further
+  // As sweep(), for some pages.
   Task<std::vector<PageNumber>> compare(std::vector<PageNumber> pages, Priority priority,
                                         Checkpoint checkpoint = {});
   // How fast an urgent sweep would read on this host, judging by a few chunks on one thread.
@@ -84,6 +85,7 @@ class LocalGuest : public std::enable_shared_from_this<LocalGuest> {
   Semaphore lock_;
   page::DigestTable table_;
   PageTracker tracker_;
+  std::atomic<Time> swept_at_;
   bool has_run_here_ = false;
   bool retired_ = false;
   CondVar retiring_;

@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "base/lists.h"
 #include "rack/late_hosts.h"
 
 namespace gangway::rack {
@@ -75,6 +76,11 @@ void Leader::route(net::Router& router, std::function<Task<std::shared_ptr<Leade
     const auto leader = co_await current();
     co_return co_await leader->survey(request);
   });
+  router.on<proto::AskLastWork>(Allow::kControl,
+                                [=](auto& request, Call&) -> Task<proto::LastWork> {
+                                  const auto leader = co_await current();
+                                  co_return co_await leader->last_work(request);
+                                });
   router.on<proto::CountResends>(Allow::kControl,
                                  [=](auto& request, Call&) -> Task<proto::ResendCount> {
                                    const auto leader = co_await current();
@@ -276,6 +282,24 @@ Task<proto::SurveyReply> Leader::survey(proto::Survey request) {
   all.mutable_held()->Add(held.begin(), held.end());
   co_await uplink_->spend(Uplink::kOut, wire_size(all));
   co_return all;
+}
+
+Task<proto::LastWork> Leader::last_work(proto::AskLastWork request) {
+  uplink_->charge(Uplink::kIn, wire_size(request));
+  const proto::AskLastWorkOnHost question;
+  proto::LastWork latest;
+  TaskGroup hosts;
+  for (const auto& [name, host] : hosts_) {
+    if (!has(request.hosts(), name)) continue;
+    hosts.start([&, connection = host.connection]() -> Task<> {
+      const auto own = co_await connection->call<proto::LastWork>(question, kSurveyTimeout);
+      if (own.has_ms_ago() && (!latest.has_ms_ago() || own.ms_ago() < latest.ms_ago()))
+        latest = own;
+    });
+  }
+  co_await try_await(hosts.join());
+  uplink_->charge(Uplink::kOut, wire_size(latest));
+  co_return latest;
 }
 
 Task<proto::ResendCount> Leader::count_resends(proto::CountResends request) {

@@ -37,6 +37,7 @@ class Leader : public std::enable_shared_from_this<Leader> {
   Task<> admit_moves();
   Task<> run_move(proto::MoveOrder order);
   Task<proto::SurveyReply> survey(proto::Survey request);
+  Task<proto::LastWork> last_work(proto::AskLastWork request);
   Task<proto::ResendCount> count_resends(proto::CountResends request);
 
   const int64_t term_;

@@ -150,6 +150,7 @@ Task<std::optional<Error>> Log::write_some() {
   if (failure) co_return failure;
   queue_.erase(queue_.begin(), queue_.begin() + writes.size());
   queued_bytes_ -= bytes;
+  written_at_ = now();
   co_return std::nullopt;
 }
 

@@ -44,6 +44,7 @@ class Log : public std::enable_shared_from_this<Log> {
   bool has_capacity() const;
   bool was_put(Extent extent) const { return put_.contains(extent); }  // by this process
   uint64_t frames_put() const { return frames_put_; }                  // likewise
+  Time written_at() const { return written_at_; }  // when the disk last took some
 
   // As put(), for a frame from another host, which must not be able to overwrite good data. If an
   // undamaged frame is already at this extent, that frame is kept. Returns false if another frame
@@ -98,6 +99,7 @@ class Log : public std::enable_shared_from_this<Log> {
   size_t queued_bytes_ = 0;
   uint64_t frames_put_ = 0;
   uint64_t frames_awaited_ = 0;
+  Time written_at_;
   CondVar write_due_;
   bool writing_ = false;  // write_queue() is running
   std::optional<Error> failure_;

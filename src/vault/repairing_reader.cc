@@ -54,9 +54,15 @@ RepairingReader::~RepairingReader() {
   }
 }
 
+Task<Frame> RepairingReader::read_here(Extent extent) {
+  const Frame frame = co_await log_->read(extent);
+  on_read();
+  co_return frame;
+}
+
 Task<Frame> RepairingReader::read(Extent extent) {
   try {
-    co_return co_await log_->read(extent);
+    co_return co_await read_here(extent);
   } catch (const Error&) {  // NOLINT(bugprone-empty-catch): others may have it
   }
   std::optional<Error> unasked;
@@ -64,6 +70,7 @@ Task<Frame> RepairingReader::read(Extent extent) {
     try {
       const Frame frame = co_await fetch(holder, extent);
       ++fetched_;
+      on_read();
       // A guest can be restored even if this disk takes nothing.
       if (co_await try_await(store(extent, relabelled(frame)))) unstored_ = true;
       co_return frame;
@@ -132,7 +139,7 @@ Task<> RepairingReader::copy_and_check() {
   if (unstored_) throw Error(Error::kNoRoom, "the disk did not take all of an image");
   // Any holder can give a wrong frame the right checksums. An earlier try may have stored one.
   if (fetched_ > 0 || !has(image_.hosts(), member_.name())) {
-    co_await check_root(image_, Image::frames_of(log_));
+    co_await check_root(image_, [this](Extent extent) { return read_here(extent); });
   }
 }
 

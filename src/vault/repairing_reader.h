@@ -23,6 +23,8 @@ class RepairingReader {
   // a holder whose replica does match, and makes this host's the same. Throws as read() does.
   Task<> replace_wrong_frames();
 
+  std::function<void()> on_read = [] {};  // is called for each frame that it has read
+
   bool is_lost() const { return is_lost_; }  // every holder has said that it lacks some frame
   size_t frames_fetched() const { return fetched_; }
   size_t pages_from_other_rack() const { return from_other_rack_; }  // in those from another rack
@@ -33,6 +35,7 @@ class RepairingReader {
     net::ConnectionPtr connection;
     bool dialled = false;
   };
+  Task<Frame> read_here(Extent extent);
   Task<Frame> fetch(Holder& holder, Extent extent);
   Frame relabelled(const Frame& frame) const;
   Task<> store(Extent extent, Frame frame);

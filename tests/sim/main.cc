@@ -62,6 +62,16 @@ constexpr std::array kRarePaths = {
     "the sweep found a missed write",
 };
 
+// The same for a hundred seeds of --stalls.
+constexpr std::array kStallPaths = {"a drain stalled, and gave up",
+                                    "a slow drain outlasted the limit"};
+
+struct Workload {
+  void (*run)(uint64_t seed);
+  std::span<const char* const> rare_paths;
+  uint64_t seeds_for_rare_paths;
+};
+
 class WhoAndWhen : public spdlog::custom_flag_formatter {
   void format(const spdlog::details::log_msg&, const std::tm&, spdlog::memory_buf_t& to) override {
     const Process* process = world().current;
@@ -76,7 +86,8 @@ class WhoAndWhen : public spdlog::custom_flag_formatter {
 Path directory_of(const Path& root, uint64_t seed) { return root / fmt::format("{:020}", seed); }
 
 // Each seed has a process of its own, since a simulated daemon is never torn down.
-[[noreturn]] void run_seed(const Path& root, uint64_t seed, bool verbose) {
+[[noreturn]] void run_seed(const Workload& workload, const Path& root, uint64_t seed,
+                           bool verbose) {
   constexpr rlimit kCpuSeconds{120, 120};
   setrlimit(RLIMIT_CPU, &kCpuSeconds);
   std::filesystem::create_directory(directory_of(root, seed));
@@ -90,7 +101,7 @@ Path directory_of(const Path& root, uint64_t seed) { return root / fmt::format("
   spdlog::set_formatter(std::move(formatter));
   spdlog::set_level(spdlog::level::debug);
 
-  run_workload(seed);
+  workload.run(seed);
   std::ofstream paths("paths");
   for (const auto& [path, count] : world().seen) paths << path << '\n';
   paths.close();
@@ -104,7 +115,7 @@ std::string last_line_of(const Path& file) {
   return last;
 }
 
-int run_seeds(uint64_t first, uint64_t count, size_t jobs) {
+int run_seeds(const Workload& workload, uint64_t first, uint64_t count, size_t jobs) {
   std::string pattern = "/dev/shm/gangway-sim-XXXXXX";
   const Path root = mkdtemp(pattern.data());
   std::map<pid_t, uint64_t> running;
@@ -114,7 +125,7 @@ int run_seeds(uint64_t first, uint64_t count, size_t jobs) {
     if (next < first + count && running.size() < jobs) {
       std::fflush(nullptr);
       const pid_t child = fork();
-      if (child == 0) run_seed(root, next, count == 1);
+      if (child == 0) run_seed(workload, root, next, count == 1);
       running[child] = next++;
       continue;
     }
@@ -135,8 +146,8 @@ int run_seeds(uint64_t first, uint64_t count, size_t jobs) {
 
   for (const auto& [path, seeds] : seeds_by_path) fmt::print("{:7} {}\n", seeds, path);
   fmt::print("{} of {} seeds failed\n", failures, count);
-  for (const char* path : kRarePaths) {
-    if (count < 1000 || seeds_by_path.contains(path)) continue;
+  for (const char* path : workload.rare_paths) {
+    if (count < workload.seeds_for_rare_paths || seeds_by_path.contains(path)) continue;
     fmt::print("no seed took this path: {}\n", path);
     ++failures;
   }
@@ -155,11 +166,16 @@ int main(int argc, char** argv) {
   app.add_option("--seed", first, "The first seed");
   app.add_option("--seeds", count, "How many; a single one prints its log");
   app.add_option("--jobs", jobs, "How many at a time")->check(CLI::PositiveNumber);
+  bool stalls = false;
+  app.add_flag("--stalls", stalls, "Faults that last until the drain ends, and very slow drains");
   CLI11_PARSE(app, argc, argv);
 
   rlimit descriptors{};
   getrlimit(RLIMIT_NOFILE, &descriptors);
   descriptors.rlim_cur = descriptors.rlim_max;
   setrlimit(RLIMIT_NOFILE, &descriptors);
-  return gangway::sim::run_seeds(first, count, jobs);
+  namespace sim = gangway::sim;
+  const auto workload = stalls ? sim::Workload{sim::run_stall_workload, sim::kStallPaths, 100}
+                               : sim::Workload{sim::run_workload, sim::kRarePaths, 1000};
+  return sim::run_seeds(workload, first, count, jobs);
 }

@@ -9,6 +9,7 @@
 #include "sim/fakes/store.h"
 #include "sim/fakes/wire.h"
 #include "sim/faults.h"
+#include "sim/stalls.h"
 
 namespace gangway::sim {
 namespace {
@@ -175,6 +176,21 @@ void run_workload(uint64_t seed) {
     faults.blackout();
     await_calm();
   }
+}
+
+void run_stall_workload(uint64_t seed) {
+  world().random.seed(seed);
+  const bool is_slow = seed % 100 == 0;
+  const uint64_t cap = is_slow ? control::kMinCap : (2 + world().below(20)) * 1'000'000;
+  audit_the_ledger();
+  enforce_cap(cap);
+  build_cluster(cap);
+  write_back_now_and_then();
+  if (is_slow) return drain_slowly();
+  create_guests(/*large=*/world().one_in(2));
+  drain_under_lasting_faults(cap);
+  await_calm();
+  drain("r1", "", cap, nullptr);
 }
 
 }  // namespace gangway::sim

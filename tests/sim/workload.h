@@ -8,4 +8,7 @@ namespace gangway::sim {
 // faults strike, and demands that all comes right once they stop. Ends the process if not.
 void run_workload(uint64_t seed);
 
+// The same for drains that stall, or are very slow: see stalls.h.
+void run_stall_workload(uint64_t seed);
+
 }  // namespace gangway::sim

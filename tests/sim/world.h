@@ -25,8 +25,10 @@ struct Machine {
   bool disk_damaged = false;               // at some time it has lost or spoiled what it had synced
   Time out_until;                          // it was last off, or out of reach, until then
   int side = 0;                            // of a partition; 0 is with the store
-  bool mute = false;                       // what it sends is lost
-  std::set<std::string> lost_racks;        // it has no route to these, though it has to all else
+  bool hung = false;  // no work in a pool begins, as if its disk and its guests did not answer
+  bool refuses_guests = false;       // no guest's devices can be loaded there
+  bool mute = false;                 // what it sends is lost
+  std::set<std::string> lost_racks;  // it has no route to these, though it has to all else
 
   std::string boot_id() const { return fmt::format("{}-boot-{}", name, boots); }
   Path data_dir() const { return Path(name) / "data"; }
@@ -81,6 +83,7 @@ class World {
   uint64_t hiccup_odds = 0;    // 0: never
   Process* current = nullptr;  // whose code is running
   std::deque<Machine> machines;
+  Time vault_written_at;  // on any of them
   std::function<void(const std::string& guest)> on_handover = [](const std::string&) {};
   std::function<void(Machine& destination)> on_load_in_pause = [](Machine&) {};
   std::function<void(const std::string& guest)> on_resume_before_commit = [](const std::string&) {};

@@ -96,6 +96,9 @@ Recovery::Again Recovery::check_move(const std::string& name, const proto::Guest
     return {};
   };
   const auto* drain = cluster_.ledger.drains.find(move.gang());
+  if (drain != nullptr && drain->state() == proto::DrainRecord::CLOSING) {
+    return abort(proto::MoveRecord::CANCELLED, std::string(kStalled));
+  }
   if (drain == nullptr || drain->state() != proto::DrainRecord::RUNNING) {
     const bool paused = drain != nullptr && drain->state() == proto::DrainRecord::PAUSED;
     return abort(proto::MoveRecord::CANCELLED,

@@ -13,8 +13,7 @@ constexpr Duration kPollInterval = 250ms;
 // How long a commit waits for the check of a source that is unreachable, and a cancelled drain for
 // a commit. A daemon's restart or a change of leader is over by then.
 constexpr Duration kOutageTimeout = 10s;
-// How long a commit waits for the check of a live source, and a drain for a host with disk space
-// for the image. A drain waits as long for a destination.
+// How long a commit waits for the check of a live source.
 constexpr Duration kLongTimeout = 2min;
 
 Duration age_of(const MoveRecord& move) { return (unix_ms() - move.handed_over_unix_ms()) * 1ms; }
@@ -90,16 +89,22 @@ std::string awaited_by_commit(const ClusterView& cluster, const proto::GuestReco
                      guest.image().rack());
 }
 
-bool is_commit_overdue(const ClusterView& cluster, const proto::GuestRecord& guest,
-                       const proto::DrainRecord& drain) {
-  const Duration age = age_of(guest.uncommitted().move());
-  if (drain.state() == proto::DrainRecord::CANCELLING) return age >= kOutageTimeout;
-  const auto can_save = [&](const std::string& host) {
+std::string describe_uncommitted(const ClusterView& cluster, const proto::GuestRecord& guest) {
+  return fmt::format("its move to {} is not committed, and waits for {}", guest.owner(),
+                     awaited_by_commit(cluster, guest));
+}
+
+bool can_commit(const ClusterView& cluster, const proto::GuestRecord& guest) {
+  if (ledger::is_saved(guest) || !guest.uncommitted().replicas().empty()) return true;
+  return std::ranges::any_of(guest.image().wanted(), [&](const std::string& host) {
     return cluster.racks.live(host) && cluster.has_disk_for(guest.definition(), host);
-  };
-  return age >= kLongTimeout && !ledger::is_saved(guest) && cluster.racks.live(guest.owner()) &&
-         guest.uncommitted().replicas().empty() &&
-         std::ranges::none_of(guest.image().wanted(), can_save);
+  });
+}
+
+bool is_commit_overdue(const proto::GuestRecord& guest, const proto::DrainRecord& drain) {
+  return drain.state() == proto::DrainRecord::CLOSING ||
+         (drain.state() == proto::DrainRecord::CANCELLING &&
+          age_of(guest.uncommitted().move()) >= kOutageTimeout);
 }
 
 }  // namespace gangway::control

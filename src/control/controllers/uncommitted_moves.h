@@ -24,10 +24,13 @@ class UncommittedMoves {
 
 // What the guest's uncommitted move is waiting for, in words for an administrator.
 std::string awaited_by_commit(const ClusterView& cluster, const proto::GuestRecord& guest);
+std::string describe_uncommitted(const ClusterView& cluster, const proto::GuestRecord& guest);
 
-// Whether the guest's uncommitted move has waited for so long that a drain ends without it, as not
-// safe to switch off. The move goes on waiting.
-bool is_commit_overdue(const ClusterView& cluster, const proto::GuestRecord& guest,
-                       const proto::DrainRecord& drain);
+// Whether the guest's uncommitted move has the hosts and the disk space that its commit needs.
+bool can_commit(const ClusterView& cluster, const proto::GuestRecord& guest);
+
+// Whether a drain that is cancelled or has stalled ends without waiting for the guest's uncommitted
+// move, as not safe to switch off. The move goes on waiting.
+bool is_commit_overdue(const proto::GuestRecord& guest, const proto::DrainRecord& drain);
 
 }  // namespace gangway::control

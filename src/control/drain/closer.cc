@@ -73,7 +73,8 @@ Task<> Closer::close() {
     return cluster_.ledger.guests_of(host).empty();
   });
   const bool cancelled = record.state() == proto::DrainRecord::CANCELLING;
-  if (!empty && !cancelled && summary.moves().refused() == 0) co_return;
+  const bool stalled = record.state() == proto::DrainRecord::CLOSING;
+  if (!empty && !cancelled && !stalled && summary.moves().refused() == 0) co_return;
   record.set_result(cancelled ? proto::DrainRecord::CANCELLED
                     : empty   ? proto::DrainRecord::DRAINED
                               : proto::DrainRecord::INCOMPLETE);
@@ -86,6 +87,7 @@ Task<> Closer::close() {
   summary.set_safe_to_switch_off(why_not_emptied(cluster_.records, record).empty());
   summary.set_seconds_left(0);
   summary.clear_stragglers();
+  summary.clear_waiting_for();
   summary.mutable_forecasts()->Add(state_.forecast.history().begin(),
                                    state_.forecast.history().end());
   record.set_summary(summary.SerializeAsString());

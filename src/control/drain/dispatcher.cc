@@ -4,6 +4,7 @@
 #include <numeric>
 #include <ranges>
 
+#include "control/drain/obstacles.h"
 #include "ledger/proofs.h"
 #include "ledger/uncommitted.h"
 
@@ -160,6 +161,7 @@ void Dispatcher::prune_queue(const std::string& rack, Source& source) {
 bool Dispatcher::is_possible(const GuestProgress& entry) const {
   return state_.record.state() == proto::DrainRecord::RUNNING &&
          state_.phase == DrainState::Phase::kActive && cluster_.racks.live(entry.source) &&
+         why_held_on_host(cluster_, entry.name, entry.source).empty() &&
          cluster_.takes_guests(entry.destination) &&
          cluster_.racks.reachable(cluster_.records.rack_of(entry.destination));
 }

@@ -12,6 +12,7 @@ void Drain::step(const Changes& changes) {
   dispatcher_.step();
   if (changes.places || changes.drains) state_.forecast.rebase();
   if (replanner_.has_started()) update_forecast(state_);
+  watchdog_.step();
   closer_.step();
 }
 

@@ -3,11 +3,12 @@
 #include "control/drain/closer.h"
 #include "control/drain/dispatcher.h"
 #include "control/drain/progress.h"
+#include "control/drain/watchdog.h"
 
 namespace gangway::control {
 
 // Carries out one open drain. Each step follows the ledger, plans, gives orders, and closes the
-// drain if it is done. Loop only.
+// drain if it is done or has stalled. Loop only.
 class Drain : public std::enable_shared_from_this<Drain> {
  public:
   Drain(ClusterView& cluster, const proto::DrainRecord& record,
@@ -29,6 +30,7 @@ class Drain : public std::enable_shared_from_this<Drain> {
   DrainState state_;
   Replanner replanner_;
   Dispatcher dispatcher_{state_, replanner_};
+  Watchdog watchdog_{state_, replanner_};
   Closer closer_{state_, replanner_};
 };
 

@@ -94,12 +94,6 @@ void DrainState::note_move(const proto::MoveRecord& move) {
   GuestProgress& entry = note_guest_of(move);
   if (move.outcome() == proto::MoveRecord::COMMITTED) {
     survey.note_arrival(move.guest(), rack);
-    // The move may have taken less disk than it had reserved, which the next reports will show.
-    for (auto& [name, other] : guests) {
-      if (!other.may_fit_later) continue;
-      other.placement_deadline =
-          std::max(other.placement_deadline, now() + 2 * DiskReservations::kReportDelay);
-    }
   } else {
     entry.note_abort(move, is_undisturbed(move, entry));
     if (move.abort_cause() == proto::MoveRecord::PAUSE)

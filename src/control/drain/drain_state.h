@@ -3,6 +3,7 @@
 #include <list>
 #include "control/drain/forecast.h"
 #include "control/drain/guest_progress.h"
+#include "control/drain/stall_clock.h"
 #include "control/drain/survey.h"
 
 namespace gangway::control {
@@ -11,6 +12,11 @@ namespace gangway::control {
 // new coordinator rebuilds it. Loop only.
 class DrainState {
  public:
+  // A drain that has made no progress for this long says what it waits for, and then gives up. The
+  // limit outlasts a restart of any daemon, or the replacement of a leader or a coordinator.
+  static constexpr Duration kStallReport = 8s;
+  static constexpr Duration kStallLimit = 2min;
+
   // Starts a task of the term, which keeps the whole drain alive.
   using StartTask = std::function<void(std::string what, std::function<Task<>()> body)>;
   DrainState(ClusterView& cluster, const proto::DrainRecord& drain, StartTask start_task);
@@ -52,6 +58,7 @@ class DrainState {
   Names entered;                                        // the racks that a move was opened into
   std::map<std::string, uint64_t> off_rack_pages;       // by guest
   Time last_decision;
+  StallClock stall{began};
   Survey survey{cluster};
   Forecast forecast;
   double planned_seconds = 0;  // by the first plan, if this coordinator began the drain

@@ -1,12 +1,6 @@
 #include "control/drain/guest_progress.h"
 
 namespace gangway::control {
-namespace {
-
-constexpr std::chrono::minutes kPlacementWait =
-    2min;  // for a host that is unreachable, or a disk that is full
-
-}  // namespace
 
 void GuestProgress::note_abort(const proto::MoveRecord& move, bool undisturbed) {
   const bool avoid = retry.note_abort(move, is_solo_retry && move.id() == order.id(), undisturbed);
@@ -19,23 +13,12 @@ void GuestProgress::note_pause_unfit(const std::string& reason) {
       reason.empty() ? std::nullopt : std::optional(pause_unfit_since.value_or(now()));
 }
 
-void GuestProgress::note_no_place(const std::string& reason, bool may_pass) {
-  const bool was_waiting = std::exchange(may_fit_later, may_pass);
-  if (!may_fit_later) {
-    placement_deadline = now();
-  } else if (no_place != reason || !was_waiting) {
-    placement_deadline = now() + kPlacementWait;
-  }
-  no_place = reason;
-}
-
 std::string GuestProgress::why_no_place() const {
   if (!may_fit_later) return no_place;
-  return fmt::format(
-      "{} ({} {} min); see `gangway status`, and bring a host back, free a disk with `gangway "
-      "image prune`, or allow another rack",
-      no_place, now() < placement_deadline ? "the drain waits up to" : "the drain has waited",
-      kPlacementWait.count());
+  return no_place +
+         "; see `gangway status`, and bring a host back, free a disk with `gangway image prune`, "
+         "or "
+         "allow another rack";
 }
 
 std::string GuestProgress::refusal() const {
@@ -44,7 +27,7 @@ std::string GuestProgress::refusal() const {
   if (stage != Stage::kWaiting) return "";
   if (pause_unfit_since) return now() >= *pause_unfit_since + kPauseUnfitWait ? pause_unfit : "";
   if (retry.given_up()) return retry.why_given_up();
-  return now() >= placement_deadline ? why_no_place() : "";
+  return may_fit_later ? "" : no_place;
 }
 
 }  // namespace gangway::control

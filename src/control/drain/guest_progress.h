@@ -31,7 +31,6 @@ struct GuestProgress {
   double host_seconds = 0;
   std::string no_place;        // why it has none
   bool may_fit_later = false;  // a host is only unreachable, a disk full, or a restart under way
-  Time placement_deadline;     // for finding one
   std::string pause_unfit;     // why its pause cannot fit, if it cannot
   std::optional<Time> pause_unfit_since;
 
@@ -50,8 +49,7 @@ struct GuestProgress {
   // failure.
   void note_abort(const proto::MoveRecord& move, bool undisturbed);
   void note_pause_unfit(const std::string& reason);  // empty if it fits
-  void note_no_place(const std::string& reason, bool may_pass);
-  std::string why_no_place() const;  // and what an administrator can do about it
+  std::string why_no_place() const;                  // and what an administrator can do about it
   double bytes_left() const {
     return stage == Stage::kMoving ? core_bytes * share_left : core_bytes;
   }

@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "base/pool.h"
+#include "control/drain/obstacles.h"
 
 namespace gangway::control {
 namespace {
@@ -329,6 +330,8 @@ Task<api::Plan> dry_run(ClusterView& cluster, proto::DrainRecord drain, OtherDra
   Plan plan = co_await make_plan(cluster, survey, std::move(request));
   for (auto& step : plan.steps) *plan.totals.add_moves() = std::move(step.move);
   plan.totals.mutable_moves()->Add(start_error.begin(), start_error.end());
+  for (const auto& obstacle : foresee_obstacles(cluster, drain))
+    plan.totals.add_obstacles(obstacle);
   if (deadline_seconds > 0) judge_deadline(plan.totals, deadline_seconds);
   co_return std::move(plan.totals);
 }

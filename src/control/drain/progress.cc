@@ -1,6 +1,7 @@
 #include "control/drain/progress.h"
 
 #include "control/controllers/uncommitted_moves.h"
+#include "control/drain/obstacles.h"
 #include "control/drain/report.h"
 
 namespace gangway::control {
@@ -47,6 +48,10 @@ double slowest_move_seconds(const DrainState& state) {
   return slowest;
 }
 
+bool has_stalled(const DrainState& state) {
+  return state.record.state() == proto::DrainRecord::CLOSING;
+}
+
 api::Straggler describe(const DrainState& state, const GuestProgress& entry) {
   api::Straggler straggler;
   straggler.set_guest(entry.name);
@@ -59,10 +64,8 @@ api::Straggler describe(const DrainState& state, const GuestProgress& entry) {
     if (guest != nullptr && guest->has_move()) {
       straggler.set_seconds(std::max<int64_t>(0, unix_ms() - guest->move().opened_unix_ms()) / 1e3);
     }
-  } else if (state.cluster.racks.unreachable(entry.source)) {
-    straggler.set_reason(fmt::format(
-        "its host is unreachable; if that has lost power, run `gangway host confirm-off {}`",
-        entry.source));
+  } else if (auto held = why_held_on_host(state.cluster, entry.name, entry.source); !held.empty()) {
+    straggler.set_reason(std::move(held));
   } else if (entry.stage == Stage::kDown) {
     straggler.set_reason("it is not running");
   } else if (!entry.pause_unfit.empty()) {
@@ -73,6 +76,18 @@ api::Straggler describe(const DrainState& state, const GuestProgress& entry) {
     straggler.set_reason("it will be tried alone, after a delay: " + entry.retry.last_failure);
   }
   return straggler;
+}
+
+// What a guest that has no open move is waiting for.
+std::string awaited_by(const DrainState& state, const GuestProgress& entry) {
+  const std::string& group = entry.definition.group();
+  std::string reason = describe(state, entry).reason();
+  if (entry.stage == Stage::kOrdered) {
+    reason = fmt::format("{} has not started its move; its log may say why", entry.source);
+  } else if (reason.empty() && !state.cluster.may_move_more(group)) {
+    reason = fmt::format("its group, {}, allows no more moves at once", group);
+  }
+  return reason.empty() ? "the next move" : fmt::format("{}: {}", entry.name, reason);
 }
 
 // The guests whose commits the drain needs.
@@ -94,7 +109,12 @@ void add_guests(const DrainState& state, api::Drain& progress) {
   for (const auto& [name, entry] : state.guests) {
     if (entry.stage == Stage::kGone || state.cluster.records.uncommitted().contains(name)) continue;
     api::Straggler straggler = describe(state, entry);
-    if (const std::string refusal = entry.refusal(); !refusal.empty()) {
+    std::string refusal = entry.refusal();
+    if (refusal.empty() && has_stalled(state) && entry.stage != Stage::kMoving) {
+      refusal = fmt::format("{}{}{}", kStalled, straggler.reason().empty() ? "" : ": ",
+                            straggler.reason());
+    }
+    if (!refusal.empty()) {
       totals.set_refused(totals.refused() + 1);
       straggler.set_reason(refusal);
       if (totals.refused() <= kMaxRefusals) *progress.add_refusals() = std::move(straggler);
@@ -107,7 +127,7 @@ void add_guests(const DrainState& state, api::Drain& progress) {
   totals.set_waiting(state.guests.size() - state.count(Stage::kGone) - state.moving.size() -
                      totals.refused());
   for (const proto::GuestRecord* guest : uncommitted(state)) {
-    if (!is_commit_overdue(state.cluster, *guest, state.record)) {
+    if (!is_commit_overdue(*guest, state.record)) {
       totals.set_moving(totals.moving() + (guest->uncommitted().move().gang() == state.id()));
       continue;
     }
@@ -115,8 +135,7 @@ void add_guests(const DrainState& state, api::Drain& progress) {
     api::Straggler& refusal = *progress.add_refusals();
     refusal.set_guest(guest->definition().name());
     refusal.set_source(guest->uncommitted().move().source());
-    refusal.set_reason(fmt::format("its move to {} is not committed, and waits for {}",
-                                   guest->owner(), awaited_by_commit(state.cluster, *guest)));
+    refusal.set_reason(describe_uncommitted(state.cluster, *guest));
   }
   std::ranges::stable_sort(stragglers, std::greater(), [](const api::Straggler& straggler) {
     return std::pair(!straggler.reason().empty(), straggler.seconds());
@@ -144,28 +163,34 @@ api::Drain progress_of(const DrainState& state, const Replanner& replanner,
   }
   progress.set_seconds_left(state.forecast.seconds_left());
   progress.set_planned_seconds(state.planned_seconds);
-  if (state.moving.empty() && state.count(Stage::kOrdered) == 0)
+  if (has_stalled(state)) {
+    progress.set_waiting_for(state.record.stalled_on());
+  } else if (state.stall.stalled_for() >= DrainState::kStallReport) {
+    progress.set_waiting_for(waiting_for(state, replanner));
+  } else if (state.moving.empty() && state.count(Stage::kOrdered) == 0) {
     progress.set_waiting_for(blocked_on(state, replanner));
+  }
   return progress;
 }
 
 std::string blocked_on(const DrainState& state, const Replanner& replanner) {
-  if (!state.moving.empty() || state.withdrawing > 0) return "open moves";
+  if (!state.moving.empty()) {
+    const GuestProgress& entry = *std::ranges::min(state.moving, {}, &GuestProgress::name);
+    return fmt::format("the move of {} from {} to {}", entry.name, entry.source, entry.destination);
+  }
+  if (state.withdrawing > 0) return "the store, to withdraw an order";
   bool refusing = false;
   for (const proto::GuestRecord* guest : uncommitted(state)) {
-    refusing = is_commit_overdue(state.cluster, *guest, state.record);
+    refusing = is_commit_overdue(*guest, state.record);
     if (refusing) continue;
     return fmt::format("{}: {}", guest->definition().name(),
                        awaited_by_commit(state.cluster, *guest));
   }
-  if (state.record.state() == proto::DrainRecord::CANCELLING) return "";
+  if (state.record.state() == proto::DrainRecord::CANCELLING || has_stalled(state)) return "";
   if (state.record.state() == proto::DrainRecord::PAUSED) return "an administrator to resume it";
   for (const auto& [name, entry] : state.guests) {
     if (entry.stage == Stage::kGone || state.cluster.records.uncommitted().contains(name)) continue;
-    if (entry.refusal().empty()) {
-      const std::string reason = describe(state, entry).reason();
-      return reason.empty() ? "the next move" : fmt::format("{}: {}", name, reason);
-    }
+    if (entry.refusal().empty()) return awaited_by(state, entry);
     refusing = true;
   }
   if (refusing) return state.count(Stage::kWaiting) > 0 && replanner.is_planning() ? "a plan" : "";
@@ -176,6 +201,12 @@ std::string blocked_on(const DrainState& state, const Replanner& replanner) {
     if (state.cluster.may_receive_guest(host)) return "guests that were bound for " + host;
   }
   return "";
+}
+
+std::string waiting_for(const DrainState& state, const Replanner& replanner) {
+  const std::string obstacle = blocked_on(state, replanner);
+  if (!obstacle.empty()) return obstacle;
+  return state.phase == DrainState::Phase::kClosing ? "the racks to count their resends" : "a plan";
 }
 
 void update_forecast(DrainState& state) {

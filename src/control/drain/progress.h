@@ -11,6 +11,9 @@ api::Drain progress_of(const DrainState& state, const Replanner& replanner,
 // What keeps a drain from ending, in words for an administrator. It is empty if nothing does.
 std::string blocked_on(const DrainState& state, const Replanner& replanner);
 
+// The same, for a drain that has not ended: it is never empty.
+std::string waiting_for(const DrainState& state, const Replanner& replanner);
+
 void update_forecast(DrainState& state);
 
 }  // namespace gangway::control

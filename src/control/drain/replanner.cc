@@ -139,7 +139,8 @@ void Replanner::adopt(const Plan& plan) {
       entry.core_bytes = move.core_bytes();
       entry.host_seconds = host_seconds;
       entry.note_pause_unfit(pause_unfit ? move.refused() : "");
-      entry.note_no_place(pause_unfit ? "" : move.refused(), may_fit_later);
+      entry.no_place = pause_unfit ? "" : move.refused();
+      entry.may_fit_later = may_fit_later;
       if (entry.destination.empty()) {
         unplaced_ |= !pause_unfit;
       } else {

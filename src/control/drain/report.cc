@@ -106,6 +106,7 @@ api::Drain summarise(const Records& records, const proto::DrainRecord& drain) {
   progress.set_compress(drain.gang().compress());
   progress.set_verify_full(drain.gang().verify_full());
   progress.set_started_by(drain.started_by());
+  progress.set_stalled_on(drain.stalled_on());
   progress.set_started_unix_ms(drain.started_unix_ms());
   progress.set_elapsed_seconds(std::max<int64_t>(0, unix_ms() - drain.started_unix_ms()) / 1e3);
   add_moves(records, progress);

@@ -116,8 +116,9 @@ const proto::DrainRecord* same_drain(const Records& records, const proto::DrainR
     const auto* open = records.ledger.drains.find(id);
     const auto covered = [&](const std::string& host) { return records.covers(*open, host); };
     if (std::ranges::none_of(hosts, covered)) continue;
-    if (open->state() == proto::DrainRecord::CANCELLING) {
-      throw Error(Error::kUnknown, "drain {} of {} is still being cancelled; try again", id,
+    if (open->state() == proto::DrainRecord::CANCELLING ||
+        open->state() == proto::DrainRecord::CLOSING) {
+      throw Error(Error::kUnknown, "drain {} of {} is about to end; try again", id,
                   listed(open->places()));
     }
     if (std::ranges::all_of(hosts, covered)) return open;

@@ -51,6 +51,7 @@ Task<> sleep(Duration duration) {
 // The work happens at one instant, some time after it was asked for and before that is known.
 Task<> Pool::execute(std::function<void()> work, Priority) {
   co_await sleep(world().delay(100us, 100ms));
+  while (world().current->machine.hung) co_await sleep(1s);
   work();
   co_await sleep(world().delay(100us, 100ms));
 }

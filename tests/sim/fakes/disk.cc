@@ -133,7 +133,9 @@ ssize_t pwrite(int descriptor, const void* bytes, size_t count, off_t offset) {
 ssize_t pwritev(int descriptor, const iovec* parts, int count, off_t offset) {
   size_t bytes = 0;
   for (const iovec& part : std::span(parts, count)) bytes += part.iov_len;
-  return has_room_for(bytes) ? syscall(SYS_pwritev, descriptor, parts, count, offset, 0) : -1;
+  if (!has_room_for(bytes)) return -1;
+  gangway::sim::world().vault_written_at = gangway::now();  // nothing else writes this way
+  return syscall(SYS_pwritev, descriptor, parts, count, offset, 0);
 }
 
 // Reserving room ahead would only make each sync slower to remember.

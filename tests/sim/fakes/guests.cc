@@ -241,6 +241,7 @@ class Handle : public guest::DirectVmm, public guest::PlainMemory {
   }
   void load_device_state(std::string_view state) override {
     require(!live().has_run && process_.devices.empty(), "loaded out of turn");
+    if (process_.machine.refuses_guests) throw Error(Error::kFailed, "its devices would not load");
     process_.devices = state;
     if (process_.tenant().runner != nullptr && !process_.tenant().lost)
       world().on_load_in_pause(process_.machine);
@@ -324,6 +325,8 @@ std::unique_ptr<Vmm> start(const Settings& settings, const proto::GuestDefinitio
   for (size_t page = 0; process->booted && page < size / kPageSize; ++page) {
     sim::fill_at_random(page::page_at(process->memory, page));
   }
+  if (process->booted && process->tenant().is_incompressible)
+    std::ranges::generate(process->memory, [] { return sim::world().random(); });
   process->work();
   sim::processes[directory] = process;
   return std::make_unique<sim::Handle>(*process);

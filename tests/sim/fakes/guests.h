@@ -17,6 +17,7 @@ struct GuestProcess;
 struct Tenant {
   size_t pages = 0;
   Duration between_writes{};
+  bool is_incompressible = false;
   // How its memory is written, besides by its processor.
   enum class Devices {
     kSecondMapping,      // that it always has, and that tracking does not see

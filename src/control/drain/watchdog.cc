@@ -1,0 +1,138 @@
+#include "control/drain/watchdog.h"
+
+#include "control/drain/obstacles.h"
+#include "control/drain/progress.h"
+#include "control/drain/report.h"
+
+namespace gangway::control {
+namespace {
+
+constexpr Duration kLookInterval = 250ms;
+// Hosts are asked after this long without a sign of progress, and then as often. So a drain that is
+// only slow has heard from them before it says that it is waiting.
+constexpr Duration kAskInterval = DrainState::kStallReport / 2;
+
+// The hosts that move this guest, save or copy its image, or restore it.
+void add_workers(const proto::GuestRecord& guest, Names& hosts) {
+  if (guest.has_move()) hosts.insert(guest.move().destination());
+  if (guest.has_move() || guest.state() == proto::GuestRecord::RESTORING)
+    hosts.insert(guest.owner());
+  if (guest.has_uncommitted()) hosts.insert(guest.uncommitted().move().source());
+  hosts.insert(guest.uncommitted().replicas().begin(), guest.uncommitted().replicas().end());
+  hosts.insert(guest.image().wanted().begin(), guest.image().wanted().end());
+}
+
+}  // namespace
+
+void Watchdog::step() {
+  if (state_.record.state() == proto::DrainRecord::PAUSED) state_.stall.restart(now());
+  if (state_.record.state() != proto::DrainRecord::RUNNING) return;
+  if (now() >= next_look_) observe();
+  if (state_.stall.stalled_for() < DrainState::kStallLimit || is_giving_up_ ||
+      state_.phase != DrainState::Phase::kActive) {
+    return;
+  }
+  is_giving_up_ = true;
+  state_.start_task("giving up drain " + state_.id(), [this]() -> Task<> {
+    const auto error = co_await try_await(give_up(waiting_for(state_, replanner_)));
+    co_await sleep(kLookInterval);
+    is_giving_up_ = false;
+    if (error) throw Error(*error);
+  });
+}
+
+void Watchdog::observe() {
+  next_look_ = now() + kLookInterval;
+  const size_t left = count_things_left();
+  if (left < std::exchange(things_left_, left)) state_.stall.restart(now());
+
+  const Guests awaited = awaited_guests();
+  state_.stall.tick(now(), std::ranges::any_of(awaited, &proto::GuestRecord::has_move));
+  double sent = 0;
+  for (const GuestProgress* entry : state_.moving) sent += 1 - entry->share_left;
+  if (sent > std::exchange(shares_sent_, sent)) state_.stall.note_work(now());
+
+  if (state_.stall.stalled_for() < kAskInterval || now() < next_question_) return;
+  next_question_ = now() + kAskInterval;
+  Names hosts;
+  for (const proto::GuestRecord* guest : awaited) add_workers(*guest, hosts);
+  state_.start_task("asking hosts for their progress", [this, hosts] { return ask_hosts(hosts); });
+}
+
+// The count falls with each handover, commit, replica that has left, and guest that is given up.
+size_t Watchdog::count_things_left() const {
+  size_t left = std::ranges::count_if(state_.guests, [](const auto& entry) {
+    return entry.second.stage != Stage::kGone && !entry.second.retry.given_up();
+  });
+  for (const auto& host : cluster_.records.hosts_in(state_.record))
+    left += cluster_.ledger.guests_of(host).size();
+  return left;
+}
+
+// Those that need one of the drain's hosts, and those that the drain's next moves may be queued
+// behind: in one of its racks, or in the same group.
+Watchdog::Guests Watchdog::awaited_guests() const {
+  const Records& records = cluster_.records;
+  Guests guests;
+  for (const auto& host : records.hosts_in(state_.record)) {
+    for (const auto& name : cluster_.ledger.guests_of(host))
+      guests.push_back(cluster_.ledger.guests.find(name));
+  }
+  std::set<std::string_view> groups;  // of the guests that are ready to move; "" for none
+  for (const auto& [rack, source] : state_.sources) {
+    for (const GuestProgress* entry : source.queue) {
+      if (why_held_on_host(cluster_, entry->name, entry->source).empty())
+        groups.insert(entry->definition.group());
+    }
+  }
+  if (groups.empty()) return guests;
+  const auto is_ours = [&](const std::string& host) {
+    return state_.uplinks_at_start.contains(records.rack_of(host));
+  };
+  for (const Names* names : {&records.moving(), &records.uncommitted()}) {
+    for (const auto& name : *names) {
+      const proto::GuestRecord* guest = cluster_.ledger.guests.find(name);
+      const std::string& group = guest->definition().group();
+      if (is_ours(guest->owner()) || is_ours(guest->move().destination()) ||
+          (groups.contains(group) && !cluster_.may_move_more(group))) {
+        guests.push_back(guest);
+      }
+    }
+  }
+  return guests;
+}
+
+// The question goes through the racks' leaders, whose connections are open and under the cap.
+Task<> Watchdog::ask_hosts(Names hosts) {
+  std::map<std::string, proto::AskLastWork> questions;
+  for (const std::string& host : hosts) {
+    if (cluster_.racks.live(host)) questions[cluster_.records.rack_of(host)].add_hosts(host);
+  }
+  TaskGroup racks;
+  for (const auto& question : questions) {
+    racks.start([&]() -> Task<> {
+      const auto reply = co_await cluster_.racks.ask<proto::LastWork>(
+          question.first, question.second, kAskInterval);
+      if (reply.has_ms_ago()) state_.stall.note_work(now() - reply.ms_ago() * 1ms);
+    });
+  }
+  co_await try_await(racks.join());  // silence is no progress
+}
+
+// In this state the ledger opens no move, and the coordinator aborts those that are open.
+Task<> Watchdog::give_up(std::string stalled_on) {
+  const auto& [stored, revision] = value_at(cluster_.ledger.drains.all(), state_.id());
+  if (revision == 0 || stored.state() != proto::DrainRecord::RUNNING) co_return;
+  proto::DrainRecord record = stored;
+  record.set_state(proto::DrainRecord::CLOSING);
+  record.set_stalled_on(stalled_on);
+  etcd::Transaction transaction;
+  cluster_.ledger.drains.put(transaction, state_.id(), revision, record);
+  const Event event{.kind = "stalled",
+                    .subject = listed(record.places()),
+                    .drain = state_.id(),
+                    .text = fmt::format("{}, while it waited for {}", kStalled, stalled_on)};
+  co_await cluster_.term.write(std::move(transaction), event);
+}
+
+}  // namespace gangway::control

@@ -1,0 +1,36 @@
+#pragma once
+
+#include "control/drain/replanner.h"
+
+namespace gangway::control {
+
+// Makes a drain give up once it has made no progress for DrainState::kStallLimit, whatever the
+// cause. No other part of a drain needs a timeout for that. Loop only.
+//
+// The ledger and the racks' reports show most progress. When they show none, the watchdog asks the
+// hosts that should be at work for the drain, since one large image may take hours to send.
+class Watchdog {
+ public:
+  Watchdog(DrainState& state, const Replanner& replanner) : state_(state), replanner_(replanner) {}
+  void step();
+
+ private:
+  using Guests = std::vector<const proto::GuestRecord*>;
+
+  void observe();
+  size_t count_things_left() const;
+  Guests awaited_guests() const;
+  Task<> ask_hosts(Names hosts);
+  Task<> give_up(std::string stalled_on);
+
+  DrainState& state_;
+  ClusterView& cluster_ = state_.cluster;
+  const Replanner& replanner_;
+  Time next_look_;
+  Time next_question_;
+  size_t things_left_ = 0;
+  double shares_sent_ = 0;  // by the open moves
+  bool is_giving_up_ = false;
+};
+
+}  // namespace gangway::control

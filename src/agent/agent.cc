@@ -33,6 +33,7 @@ proto::HostRecord record_of(net::Network& network, const Settings& settings) {
   host.set_address(network.address());
   host.set_memory_bytes(settings.memory_bytes);
   host.set_boot_id(settings.boot_id);
+  host.set_has_libvirt(!settings.guests.libvirt_uri.empty());
   return host;
 }
 
@@ -56,7 +57,8 @@ Agent::Agent(net::Network& network, Settings settings)
       guests_(settings_.run_dir, settings_.guests, settings_.memory_bytes),
       dedup_(vault_, member_, settings_.arrivals_log,
              [this] { return as_residents(guests_.running()); }),
-      vault_reconciler_(vault_, member_, fenced_ledger_, guests_) {
+      vault_reconciler_(vault_, member_, fenced_ledger_, guests_),
+      domains_(open_domains()) {
   vault::serve(vault_, member_, [this](auto log, auto extent, auto label) {
     return dedup_.note_mirrored(std::move(log), extent, std::move(label));
   });
@@ -70,6 +72,13 @@ Agent::Agent(net::Network& network, Settings settings)
     member_.leave();
     registration_.on_store_changed();
   };
+}
+
+std::unique_ptr<Domains> Agent::open_domains() {
+  if (settings_.guests.libvirt_uri.empty()) return nullptr;
+  return std::make_unique<Domains>(guest::open_domain_host(settings_.guests), settings_.data_dir,
+                                   settings_.run_dir, fenced_ledger_, guests_,
+                                   [this](auto& guest) { reconciler_.reconcile_soon(guest); });
 }
 
 void Agent::route(net::Router& router) {
@@ -129,6 +138,7 @@ Task<> Agent::run() {
   co_await registration_.make();
   started_ = true;
   for (const auto& local_guest : guests_.all()) reconciler_.reconcile_soon(local_guest->name());
+  if (domains_) spawn("watching libvirt", domains_->watcher().run());
   spawn("joining the rack", member_.run());
   if (settings_.cpu_throttle != nullptr) spawn("limiting the CPU", follow_cpu_limit());
   spawn("staying registered", registration_.keep([this] {
@@ -171,6 +181,8 @@ Task<proto::MoveBegun> Agent::receive(proto::BeginMove request, net::ConnectionP
       record->move().destination() != member_.name() || record->owner() != source->peer().name) {
     throw Error(Error::kDenied, "the ledger has no such move from {} to here", source->peer().name);
   }
+  if (record->definition().has_libvirt() && !domains_)
+    throw Error(Error::kNoRoom, "the destination has no libvirt");
   if (vault_.free_bytes() < kMinFreeDisk)
     throw Error(Error::kNoRoom, "the destination's vault disk is full");
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "agent/domains.h"
 #include "agent/guest_reconciler.h"
 #include "base/cpu_throttle.h"
 #include "dedup/sent_log.h"
@@ -32,6 +33,7 @@ class Agent {
   Task<> run();
 
  private:
+  std::unique_ptr<Domains> open_domains();
   void route(net::Router& router);
   proto::LastWork last_work() const;
   Task<> follow_cpu_limit();
@@ -49,7 +51,9 @@ class Agent {
   dedup::SentLog sent_log_{member_};
   std::weak_ptr<transfer::SenderContext> sender_context_;
   VaultReconciler vault_reconciler_;
-  GuestReconciler reconciler_{fenced_ledger_, guests_, vault_reconciler_, registration_};
+  const std::unique_ptr<Domains> domains_;  // null on a host without libvirt
+  GuestReconciler reconciler_{fenced_ledger_, guests_, vault_reconciler_, registration_,
+                              domains_ ? &domains_->reconciler() : nullptr};
   bool started_ = false;
 };
 

@@ -49,13 +49,24 @@ Task<> GuestReconciler::finish_move(std::shared_ptr<guest::LocalGuest> local_gue
     reconcile_soon(local_guest->name());
     throw Error(*error);
   }
+  const bool is_domain = local_guest->definition().has_libvirt();
   if (decision == RunDecision::kRun) {
     local_guest->note_running();
   } else if (decision == RunDecision::kKeep) {
     awaiting_commit_.insert(local_guest->name());
-  } else {
+  } else if (!is_domain || !local_guest->has_run_here()) {
     co_await guests_.destroy(local_guest);
   }
+  if (!is_domain || decision == RunDecision::kKeep) co_return;
+  // A domain's definition must follow it. If it has arrived, that comes before the commit.
+  if (co_await try_await(reconcile_domain(local_guest->name())))
+    reconcile_soon(local_guest->name());
+}
+
+Task<> GuestReconciler::reconcile_domain(std::string guest) {
+  const auto record = co_await ledger_.confirm(guest);
+  if (!record) throw Error(Error::kNotFound, "it has no record");
+  co_await domains_->reconcile(guest, record);
 }
 
 void GuestReconciler::reconcile_soon(const std::string& guest) {
@@ -153,6 +164,7 @@ Task<> GuestReconciler::reconcile(std::string guest) {
     abort.mutable_abort()->set_id(guests_.last_move(*local_guest));
     record = co_await ledger_.ask(abort);
   }
+  if (domains_ != nullptr) record = co_await domains_->reconcile(guest, std::move(record));
   if (!record) {
     if (guests_.of(guest).empty()) awaiting_commit_.erase(guest);
     // A deletion asks the owner first, so this may be a store that has lost everything.
@@ -178,11 +190,14 @@ Task<> GuestReconciler::check_is_gone(const GuestRecord& record) {
               *process, directory.string());
 }
 
+// Domains are the DomainReconciler's business.
 Task<> GuestReconciler::apply_record(GuestRecord record) {
-  const auto local_guests = guests_.of(record.definition().name());
+  auto local_guests = guests_.of(record.definition().name());
+  std::erase_if(local_guests, [](const auto& each) { return each->definition().has_libvirt(); });
+  const bool is_own = record.owner() == self_.host && !record.definition().has_libvirt();
   const bool may_have_run =
       record.state() == GuestRecord::RUNNING || record.state() == GuestRecord::DELETING;
-  if (may_have_run && record.owner() == self_.host && record.boot_id() == self_.boot_id &&
+  if (may_have_run && is_own && record.boot_id() == self_.boot_id &&
       std::ranges::count(local_guests, record.instance(), &guest::LocalGuest::instance) == 0) {
     co_await check_is_gone(record);
   }
@@ -196,9 +211,9 @@ Task<> GuestReconciler::apply_record(GuestRecord record) {
       own = local_guest;
     }
   }
-  if (record.owner() != self_.host) co_return;
+  if (!is_own) co_return;
   if (record.state() == GuestRecord::DELETING) {
-    co_await report(record, Report::DELETED);
+    co_await ledger_.report(record, Report::DELETED);
     co_return vault_reconciler_.wake();
   }
 
@@ -217,17 +232,17 @@ Task<> GuestReconciler::apply_record(GuestRecord record) {
       throw Error(*error);
     if (error)
       spdlog::error("cannot start: {}: guest={}", error->what(), record.definition().name());
-    const auto after = co_await report(record, error ? Report::FAILED : Report::STARTED,
-                                       error ? error->what() : "");
+    const auto after = co_await ledger_.report(record, error ? Report::FAILED : Report::STARTED,
+                                               error ? error->what() : "");
     if (after && after->SerializeAsString() != record.SerializeAsString())
       co_await apply_record(*after);
   } else if (own) {
     co_await blocking().run([&] { own->vmm().resume(); }, Priority::kUrgent);
     own->note_running();
-    if (record.starting() != GuestRecord::RUNNING) co_await report(record, Report::RESUMED);
+    if (record.starting() != GuestRecord::RUNNING) co_await ledger_.report(record, Report::RESUMED);
   } else {
     spdlog::error("its process has died: guest={}", record.definition().name());
-    co_await report(record, Report::DIED, "its process died");
+    co_await ledger_.report(record, Report::DIED, "its process died");
   }
 }
 
@@ -262,17 +277,6 @@ Task<> GuestReconciler::start(const GuestRecord& record) {
                             if (restoring)
                               co_await vault_reconciler_.restore(local_guest, record.image());
                           });
-}
-
-Task<std::optional<GuestRecord>> GuestReconciler::report(const GuestRecord& record,
-                                                         Report::What what, std::string reason) {
-  proto::ChangeGuest change;
-  change.set_guest(record.definition().name());
-  change.mutable_report()->set_what(what);
-  change.mutable_report()->set_instance(record.instance());
-  change.mutable_report()->set_boot_id(self_.boot_id);
-  change.mutable_report()->set_reason(std::move(reason));
-  return ledger_.ask(std::move(change));
 }
 
 }  // namespace gangway::agent

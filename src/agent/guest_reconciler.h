@@ -1,5 +1,6 @@
 #pragma once
 
+#include "agent/domain_reconciler.h"
 #include "agent/local_guests.h"
 #include "agent/registration.h"
 #include "agent/vault_reconciler.h"
@@ -11,12 +12,15 @@ namespace gangway::agent {
 // only.
 class GuestReconciler {
  public:
+  // `domains` is null on a host without libvirt.
   GuestReconciler(ledger::FencedLedgerClient& ledger, LocalGuests& guests,
-                  VaultReconciler& vault_reconciler, Registration& registration)
+                  VaultReconciler& vault_reconciler, Registration& registration,
+                  DomainReconciler* domains)
       : ledger_(ledger),
         guests_(guests),
         vault_reconciler_(vault_reconciler),
-        registration_(registration) {}
+        registration_(registration),
+        domains_(domains) {}
 
   // The work in progress on one guest. A move and a reconciliation each hold the lock from start to
   // end, so a later move's pause cannot overtake an answer from the ledger.
@@ -46,19 +50,18 @@ class GuestReconciler {
 
  private:
   Task<> reconcile(std::string guest);
+  Task<> reconcile_domain(std::string guest);
   Task<> apply_record(proto::GuestRecord record);
   Task<> check_is_gone(const proto::GuestRecord& record);
   Task<> follow_commit(const proto::GuestRecord& record);
   Task<> start(const proto::GuestRecord& record);
-  Task<std::optional<proto::GuestRecord>> report(const proto::GuestRecord& record,
-                                                 proto::ChangeGuest::Report::What what,
-                                                 std::string reason = "");
 
   ledger::FencedLedgerClient& ledger_;
   const ledger::Self& self_ = ledger_.self();
   LocalGuests& guests_;
   VaultReconciler& vault_reconciler_;
   Registration& registration_;
+  DomainReconciler* const domains_;
   std::map<std::string, std::weak_ptr<Slot>> slots_;
   std::set<std::string> awaiting_commit_;  // guests whose records are polled until the move ends
 };

@@ -69,7 +69,7 @@ Task<std::shared_ptr<guest::LocalGuest>> LocalGuests::create(proto::GuestDefinit
                                                              InstanceId instance, guest::Start how,
                                                              Fill fill, std::string offer) {
   const uint64_t size = definition.memory_bytes();
-  if (size > memory_bytes_ || used_bytes_ > memory_bytes_ - size) {
+  if (how != guest::Start::kFound && (size > memory_bytes_ || used_bytes_ > memory_bytes_ - size)) {
     throw Error(Error::kNoRoom, "{} needs {}, and guests here already hold {} of {}",
                 definition.name(), format_bytes(size), format_bytes(used_bytes_),
                 format_bytes(memory_bytes_));
@@ -106,10 +106,13 @@ Task<std::shared_ptr<guest::LocalGuest>> LocalGuests::create(proto::GuestDefinit
 
 Task<> LocalGuests::destroy(std::shared_ptr<guest::LocalGuest> local_guest) {
   local_guest->retire();
-  co_await blocking().run([&] {
-    local_guest->vmm().destroy();
-    fs::remove_all(directory_of(local_guest->instance()));
-  });
+  co_await blocking().run([&] { local_guest->vmm().destroy(); });
+  co_await forget(local_guest);
+}
+
+Task<> LocalGuests::forget(std::shared_ptr<guest::LocalGuest> local_guest) {
+  local_guest->retire();
+  co_await blocking().run([&] { fs::remove_all(directory_of(local_guest->instance())); });
   if (guests_.erase(local_guest->instance()) == 0) co_return;
   GANGWAY_CHECK(used_bytes_ >= local_guest->definition().memory_bytes());
   used_bytes_ -= local_guest->definition().memory_bytes();
@@ -136,6 +139,13 @@ std::vector<std::shared_ptr<guest::LocalGuest>> LocalGuests::of(const std::strin
   auto some = all();
   std::erase_if(some, [&](const auto& local_guest) { return local_guest->name() != guest; });
   return some;
+}
+
+std::shared_ptr<guest::LocalGuest> LocalGuests::domain(const std::string& uuid) const {
+  for (const auto& [instance, local_guest] : guests_) {
+    if (local_guest->definition().libvirt().uuid() == uuid) return local_guest;
+  }
+  return nullptr;
 }
 
 std::vector<std::shared_ptr<guest::LocalGuest>> LocalGuests::running() const {

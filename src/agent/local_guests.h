@@ -21,6 +21,7 @@ class LocalGuests {
                                                   InstanceId instance, guest::Start how,
                                                   Fill fill = {}, std::string offer = {});
   Task<> destroy(std::shared_ptr<guest::LocalGuest> local_guest);
+  Task<> forget(std::shared_ptr<guest::LocalGuest> local_guest);  // and leaves its process alone
 
   // Records the last move in which the instance took part, for later daemons too. Until then,
   // last_move() returns the instance's id.
@@ -30,6 +31,7 @@ class LocalGuests {
   std::vector<std::shared_ptr<guest::LocalGuest>> all() const;
   std::vector<std::shared_ptr<guest::LocalGuest>> of(const std::string& guest) const;
   std::vector<std::shared_ptr<guest::LocalGuest>> running() const;
+  std::shared_ptr<guest::LocalGuest> domain(const std::string& uuid) const;  // null if none
   Path directory_of(InstanceId instance) const;
 
  private:

@@ -27,7 +27,7 @@ void check_definition(const proto::GuestDefinition& guest) {
     throw Error(Error::kInvalid,
                 "the memory of {} must be a whole number of 4KiB pages, under 16TiB", guest.name());
   }
-  if (guest.kind_case() == proto::GuestDefinition::KIND_NOT_SET) {
+  if (!guest.has_emulated() && !guest.has_qemu()) {
     throw Error(Error::kInvalid, "{} must be either an emulated or a QEMU guest", guest.name());
   }
   if (guest.isolated() && guest.tenant().empty()) {
@@ -110,6 +110,16 @@ const proto::GuestRecord& existing(const ledger::Ledger& ledger, const std::stri
   throw Error(Error::kNotFound, "there is no guest {}; `gangway vm list` lists them", name);
 }
 
+ledger::Effect deletion_of(const proto::GuestRecord& guest) {
+  if (guest.definition().has_libvirt() && guest.state() != State::FAILED &&
+      guest.state() != State::DELETING) {
+    throw Error(Error::kConflict,
+                "{} is libvirt's. Stop it with virsh on {}, and it will leave the list",
+                guest.definition().name(), guest.owner());
+  }
+  return ledger::begin_delete(guest, unix_ms());
+}
+
 // An administrator is told that a guest runs only when it really does, and not when it is merely
 // allowed to.
 State::State seen_state(const proto::GuestRecord& guest) {
@@ -127,7 +137,7 @@ void describe_guest(const Records& records, const proto::GuestRecord& guest, api
   vm.set_memory_bytes(definition.memory_bytes());
   vm.set_tenant(definition.tenant());
   vm.set_group(definition.group());
-  vm.set_kind(definition.has_qemu() ? "qemu" : "emulated");
+  vm.set_kind(definition.has_libvirt() ? "libvirt" : definition.has_qemu() ? "qemu" : "emulated");
   if (const auto* image = ledger::committed_image(guest))
     *vm.mutable_image_hosts() = image->hosts();
   vm.set_uncommitted_source(guest.uncommitted().move().source());
@@ -187,7 +197,7 @@ Task<api::VmList> GuestApi::delete_vms(api::VmNames request, std::string actor) 
   const Names names(request.names().begin(), request.names().end());
   co_await change_each(reconciler->cluster, names, {.actor = actor, .kind = "delete"},
                        [](const std::string&, const proto::GuestRecord* guest) {
-                         return guest ? ledger::begin_delete(*guest, unix_ms()) : ledger::Effect();
+                         return guest ? deletion_of(*guest) : ledger::Effect();
                        });
   co_return co_await wait_for_guests(*reconciler, names);
 }

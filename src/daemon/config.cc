@@ -77,7 +77,7 @@ ControlHostConfig read_control_host(const ConfigTable& root) {
                    "daemon_memory", "tls", "log", "control", "store"});
   if (root.has("log")) root.table("log").allow_only({"level", "format"});
   const ConfigTable control = root.table("control");
-  control.allow_only({"api", "default_cap", "copies", "power_probe"});
+  control.allow_only({"api", "default_cap", "copies", "power_probe", "restart_domains"});
   const ConfigTable store = root.table("store");
   store.allow_only({"members", "external"});
   ControlHostConfig host{.api_address = net::read_address(control, "api"),
@@ -90,6 +90,9 @@ ControlHostConfig read_control_host(const ConfigTable& root) {
   host.coordinator.store_members = host.members;
   if (control.has("copies")) host.coordinator.copies = control.integer("copies", 1, 8);
   if (control.has("power_probe")) host.coordinator.power_probe = control.texts("power_probe");
+  if (control.has("restart_domains")) {
+    host.coordinator.restart_domains = control.flag("restart_domains");
+  }
   return host;
 }
 

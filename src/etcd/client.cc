@@ -16,7 +16,8 @@ constexpr Duration kSlowForPage = 2s;
 constexpr Duration kPageTimeout = 20s;
 
 // As a key and as the end of a range, one zero byte means "the first" and "the last".
-constexpr std::string_view kEveryKey = "AA==";
+constexpr std::string_view kFirstKey = "AA==";
+constexpr std::string_view kTilde = "fg==";
 
 // Removing a key that never exists sends a transaction through the log without making a revision.
 constexpr std::string_view kNoKey = "/gangway/nothing";
@@ -126,8 +127,8 @@ Task<Outcome> Client::transact(Transaction transaction, Duration timeout) {
 
 Task<Revision> Client::read_all(std::function<void(std::vector<Entry>)> page) {
   const Revision revision = (co_await transact({})).revision;
-  Json request = {{"key", kEveryKey},
-                  {"range_end", kEveryKey},
+  Json request = {{"key", kFirstKey},
+                  {"range_end", kTilde},
                   {"limit", kEntriesInPage},
                   {"revision", std::to_string(revision)}};
   for (bool more = true; more;) {
@@ -143,10 +144,9 @@ Task<Revision> Client::read_all(std::function<void(std::vector<Entry>)> page) {
 
 Task<> Client::watch(Revision after, Duration silence,
                      std::function<void(std::vector<Change>)> changes) {
-  const Json request = {{"create_request",
-                         {{"key", kEveryKey},
-                          {"range_end", kEveryKey},
-                          {"start_revision", std::to_string(after + 1)}}}};
+  const Json request = {
+      {"create_request",
+       {{"key", kFirstKey}, {"range_end", kTilde}, {"start_revision", std::to_string(after + 1)}}}};
   Gateway& member = *members_[watched_];
   watched_ = (watched_ + 1) % members_.size();  // for the next watch, since this one can only fail
   co_await member.stream("/v3/watch", request.dump(), silence, [&](const Json& line) {

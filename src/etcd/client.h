@@ -59,6 +59,9 @@ class Client {
   // its own twin: look at what was found. For the same reason, expect every key that is written.
   Task<Outcome> transact(Transaction transaction, Duration timeout = kTimeout);
 
+  // The next two calls leave out the keys that begin with a tilde. Those are for large values,
+  // which are read one at a time, by a transaction that expects them to be absent.
+  //
   // Hands over the whole store as of one revision, a page at a time, and returns that revision.
   Task<Revision> read_all(std::function<void(std::vector<Entry>)> page);
 

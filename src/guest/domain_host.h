@@ -43,7 +43,7 @@ class DomainHost {
   virtual void install_guard(const Path& guarded, const Path& permitted) = 0;
 };
 
-// Null if the settings name no libvirt. It does not block.
+// It does not block.
 std::unique_ptr<DomainHost> open_domain_host(const Settings& settings);
 
 }  // namespace gangway::guest

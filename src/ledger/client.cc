@@ -118,6 +118,12 @@ Task<std::string> Client::vault_key(std::string gang) {
   co_return (co_await call<proto::VaultKey>(request, kSlowForLeader, kTimeout)).rack_key();
 }
 
+Task<proto::SavedDomain> Client::saved_domain(std::string guest) {
+  proto::GetSavedDomain request;
+  request.set_guest(std::move(guest));
+  return call<proto::SavedDomain>(std::move(request), kSlowOtherwise, kTimeout);
+}
+
 Task<proto::Leader> Client::elect_leader(proto::ElectLeader election, Duration timeout) {
   return call<proto::Leader>(std::move(election), kSlowForLeader, timeout);
 }

@@ -7,6 +7,7 @@
 #include "etcd/hedge.h"
 #include "ledger/mark_file.h"
 #include "net/network.h"
+#include "proto/domains.pb.h"
 #include "proto/ledger.pb.h"
 
 namespace gangway::ledger {
@@ -38,6 +39,7 @@ class Client {
   Task<proto::HostAssignments> assignments();
   Task<proto::GangAccess> check_gang(std::string gang);
   Task<std::string> vault_key(std::string gang);
+  Task<proto::SavedDomain> saved_domain(std::string guest);
   Task<proto::Leader> elect_leader(proto::ElectLeader election, Duration timeout = kTimeout);
 
   bool has_mark() const { return mark_.get().store() != 0; }

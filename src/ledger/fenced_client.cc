@@ -40,6 +40,17 @@ Task<std::optional<proto::GuestRecord>> FencedLedgerClient::ask(proto::ChangeGue
   co_return record;
 }
 
+Task<std::optional<proto::GuestRecord>> FencedLedgerClient::report(
+    const proto::GuestRecord& record, proto::ChangeGuest::Report::What what, std::string reason) {
+  proto::ChangeGuest change;
+  change.set_guest(record.definition().name());
+  change.mutable_report()->set_what(what);
+  change.mutable_report()->set_instance(record.instance());
+  change.mutable_report()->set_boot_id(self_.boot_id);
+  change.mutable_report()->set_reason(std::move(reason));
+  return ask(std::move(change));
+}
+
 proto::ChangeGuest FencedLedgerClient::confirmation_of(std::string guest) {
   proto::ChangeGuest change;
   change.set_guest(std::move(guest));

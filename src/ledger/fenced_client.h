@@ -23,6 +23,10 @@ class FencedLedgerClient {
     return ask(confirmation_of(std::move(guest)));
   }
   static proto::ChangeGuest confirmation_of(std::string guest);
+  // Reports, as the owner, about the instance that the record names.
+  Task<std::optional<proto::GuestRecord>> report(const proto::GuestRecord& record,
+                                                 proto::ChangeGuest::Report::What what,
+                                                 std::string reason = "");
   // Asks until there is an answer, however long that takes. Throws if the ledger refuses the
   // request itself, since to repeat it cannot help.
   Task<std::optional<proto::GuestRecord>> retry_until_answered(proto::ChangeGuest change);

@@ -16,6 +16,7 @@ RunDecision may_run(const proto::GuestRecord& record, const Self& self, Instance
       return record.has_move() ? RunDecision::kWait : RunDecision::kRun;
     case proto::GuestRecord::BOOTING:
     case proto::GuestRecord::RESTORING:
+    case proto::GuestRecord::FOUND:
       return RunDecision::kWait;
     default:
       return RunDecision::kEnd;

@@ -1,5 +1,7 @@
 #include "ledger/ledger.h"
 
+#include "ledger/domains.h"
+
 #include "base/lists.h"
 
 namespace gangway::ledger {
@@ -44,6 +46,8 @@ void Ledger::stage(etcd::Transaction& to, std::string_view guest, Revision revis
   guests.expect(to, guest, revision);
   if (effect.guest) guests.put(to, guest, revision, *effect.guest);
   if (effect.remove) guests.erase(to, guest, revision);
+  if (effect.saved_domain || effect.remove)
+    to.writes[saved_domain_key(guest)] = effect.saved_domain;
   // While the guest's record shows a move as open, nobody has written its outcome.
   if (effect.move) moves.overwrite(to, move_name(effect.move->id()), *effect.move);
 }

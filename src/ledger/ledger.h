@@ -50,7 +50,7 @@ class Ledger {
   std::string unreadable_record_about(const std::string& host) const;
 
   // Adds an effect to a transaction, if the guest's record is still at `revision` (0: absent).
-  // It takes one expected key, and at most two written ones.
+  // It takes one expected key, and at most three written ones.
   void stage(etcd::Transaction& to, std::string_view guest, Revision revision,
              const Effect& effect) const;
 

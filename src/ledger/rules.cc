@@ -4,6 +4,7 @@
 
 #include "base/error.h"
 #include "base/lists.h"
+#include "ledger/domains.h"
 #include "ledger/uncommitted.h"
 #include "ledger/vault_keys.h"
 
@@ -74,6 +75,7 @@ void assign(GuestRecord& guest, const std::string& owner, const std::string& boo
   guest.set_epoch(guest.epoch() + 1);
   guest.clear_last_error();
   guest.clear_starting();
+  guest.clear_also_runs_on();
 }
 
 Effect open(const GuestRecord& guest, const ChangeGuest::OpenMove& open, const RequestContext& in) {
@@ -174,9 +176,10 @@ Effect report(const GuestRecord& guest, const ChangeGuest::Report& report,
   const bool same_boot = report.boot_id() == guest.boot_id();
   switch (report.what()) {
     case Report::STARTED: {
-      if (!is_starting(guest) || !same_boot) return {};
+      const bool found = guest.state() == GuestRecord::FOUND;
+      if (!(found || is_starting(guest)) || !same_boot) return {};
       Effect effect = enter(guest, GuestRecord::RUNNING, MoveRecord::FAULT, "", in.unix_ms);
-      effect.guest->set_starting(guest.state());
+      if (!found) effect.guest->set_starting(guest.state());
       return effect;
     }
     case Report::RESUMED: {
@@ -192,6 +195,8 @@ Effect report(const GuestRecord& guest, const ChangeGuest::Report& report,
       return is_starting(guest) ? mark_failed(guest, report.reason(), in.unix_ms) : Effect();
     case Report::DELETED:
       return finish_delete(guest);
+    case Report::GONE:
+      return give_up_domain(guest, "libvirt no longer runs it on " + in.caller, in.unix_ms);
     default:
       throw Error(Error::kInvalid, "unknown report {}", static_cast<int>(report.what()));
   }
@@ -232,6 +237,7 @@ void require_caller(const std::string& party, const GuestRecord& guest, const Re
 }
 
 Effect apply(const GuestRecord& guest, const ChangeGuest& change, const RequestContext& context) {
+  if (change.has_take_up()) return take_up(&guest, change, context);
   const size_t reasons = change.abort().reason().size() + change.report().reason().size();
   if (change.ByteSizeLong() - reasons > kMaxChangeBytes) {
     throw Error(Error::kInvalid, "a change to a guest may take at most {} bytes", kMaxChangeBytes);

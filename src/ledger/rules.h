@@ -22,6 +22,7 @@ struct Effect {
   std::optional<proto::GuestRecord> guest;  // the new record
   bool remove = false;                      // or: there is to be none
   std::optional<proto::MoveRecord> move;    // the move that this decides
+  std::optional<std::string> saved_domain;  // goes with a new record; see ledger/domains.h
 
   bool empty() const { return !guest && !remove && !move; }
 };
@@ -38,8 +39,9 @@ struct RequestContext {
   std::string cordoned;        // a place that a HandOver would make use of, if there is one
   std::string caller_rack;     // by its certificate
   int64_t unix_ms = 0;
-  std::string rack_key;    // of the caller's rack, in the drain of the image that it commits
-  bool is_ordered = true;  // an OpenMove has the coordinator's signature
+  std::string rack_key;      // of the caller's rack, in the drain of the image that it commits
+  bool is_ordered = true;    // an OpenMove has the coordinator's signature
+  size_t caller_guests = 0;  // for a TakeUp: about how many records name the caller
 };
 
 // Throws Error::kDenied if the change would have an effect but is not the caller's to make, and

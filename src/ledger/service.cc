@@ -3,6 +3,7 @@
 #include "base/names.h"
 #include "ledger/broken_promise.h"
 #include "ledger/disputes.h"
+#include "ledger/domains.h"
 #include "ledger/optimistic_update.h"
 #include "ledger/proofs.h"
 #include "ledger/uncommitted.h"
@@ -47,7 +48,7 @@ RequestContext read_context(OptimisticUpdate& update, const Ledger& ledger,
                             const proto::ChangeGuest& change, const net::Identity& caller) {
   RequestContext context{.caller = caller.name, .caller_rack = caller.rack, .unix_ms = unix_ms()};
   if (change.has_hand_over() || change.has_synced() || change.has_image_lost() ||
-      change.has_replica_status()) {
+      change.has_replica_status() || change.has_take_up()) {
     context.caller_boot_id = update.read(ledger.hosts, caller.name).record.boot_id();
   }
   if (const uint64_t move = change.has_open() ? change.open().id() : change.abort().id()) {
@@ -57,6 +58,7 @@ RequestContext read_context(OptimisticUpdate& update, const Ledger& ledger,
     context.cordoned = cordoned_place(update, ledger, change.hand_over().image(), caller);
     context.rack_key = rack_key(update, ledger, change.hand_over().image().gang(), caller);
   }
+  if (change.has_take_up()) context.caller_guests = ledger.guests_of(caller.name).size();
   if (change.has_open()) {
     context.term = update.read(ledger.elections, Ledger::kCoordinator).revision;
     check_name("a drain", change.open().gang());
@@ -82,6 +84,27 @@ void require_own_image(const proto::GuestRecord& before, const proto::GuestRecor
   }
   throw Error(Error::kDenied, "that image is not in a log that {} writes for this drain",
               caller.name);
+}
+
+// Leaves of a record what this host needs, and may know. Any host may ask where a guest is, as a
+// former owner must. It is told nothing else, but for whether that is the domain that it asks
+// about.
+void show_to(const std::string& host, proto::GuestRecord& record,
+             const proto::ChangeGuest& request = {}) {
+  hide_others_images(record, host);
+  proto::GuestDefinition& definition = *record.mutable_definition();
+  if (definition.has_libvirt()) definition.mutable_libvirt()->clear_needs();
+  if (std::ranges::count(hosts_named_by(record), host) != 0) return;
+  if (record.has_image()) {
+    const std::string rack = record.image().rack();
+    record.mutable_image()->Clear();
+    record.mutable_image()->set_rack(rack);
+  }
+  const std::string& uuid = request.take_up().definition().libvirt().uuid();
+  const bool knows_uuid = !uuid.empty() && uuid == definition.libvirt().uuid();
+  definition.Clear();
+  definition.set_name(request.guest());
+  if (knows_uuid) definition.mutable_libvirt()->set_uuid(uuid);
 }
 
 // The reply, but for the revision of what this writes.
@@ -157,6 +180,7 @@ Service::Service(Ledger& ledger, net::Router& router) : ledger_(ledger) {
   route(&Service::assignments);
   route(&Service::gang_access);
   route(&Service::vault_key);
+  route(&Service::saved_domain);
   route(&Service::elect_leader);
 }
 
@@ -173,11 +197,13 @@ Task<proto::GuestReply> Service::change(const proto::ChangeGuest& request,
     const RequestContext context = read_context(update, ledger_, request, caller);
     note_broken_promise(update, ledger_, request.checked().stats(), request.guest(),
                         request.checked().id(), caller.name);
-    if (guest.revision == 0) {
+    if (guest.revision == 0 && !request.has_take_up()) {
       if (const auto deleted = deleted_record(request, context)) *reply.mutable_record() = *deleted;
       return;
     }
-    const Effect effect = apply(guest.record, request, context);
+    const Effect effect = guest.revision == 0 ? take_up(nullptr, request, context)
+                                              : apply(guest.record, request, context);
+    if (guest.revision == 0 && effect.empty()) return;
     if (effect.guest) require_own_image(guest.record, *effect.guest, caller);
     ledger_.stage(update.transaction, request.guest(), guest.revision, effect);
     if (!effect.remove) *reply.mutable_record() = effect.guest.value_or(guest.record);
@@ -190,18 +216,7 @@ Task<proto::GuestReply> Service::change(const proto::ChangeGuest& request,
           derive_ticket_key(update.read(ledger_.drains, move.gang()).record, move.destination()));
     }
   });
-  if (reply.has_record()) hide_others_images(*reply.mutable_record(), caller.name);
-  if (reply.has_record() && std::ranges::count(hosts_named_by(reply.record()), caller.name) == 0) {
-    // Any host may ask where a guest is, as a former owner must. It is told nothing else.
-    proto::GuestRecord& record = *reply.mutable_record();
-    if (record.has_image()) {
-      const std::string rack = record.image().rack();
-      record.mutable_image()->Clear();
-      record.mutable_image()->set_rack(rack);
-    }
-    record.clear_definition();
-    record.mutable_definition()->set_name(request.guest());
-  }
+  if (reply.has_record()) show_to(caller.name, *reply.mutable_record(), request);
   co_return reply;
 }
 
@@ -260,7 +275,7 @@ Task<proto::HostAssignments> Service::assignments(const proto::ListAssignments& 
   std::set<std::string> holders;
   for (const std::string& name : ledger_.guests_of(caller.name)) {
     proto::GuestRecord& guest = *reply.add_guests() = *ledger_.guests.find(name);
-    hide_others_images(guest, caller.name);
+    show_to(caller.name, guest);
     for (const proto::Image* image : images_of(guest)) {
       holders.insert(image->hosts().begin(), image->hosts().end());
       holders.insert(image->wanted().begin(), image->wanted().end());
@@ -324,6 +339,22 @@ Task<proto::VaultKey> Service::vault_key(const proto::GetVaultKey& request,
   proto::VaultKey reply;
   reply.set_rack_key(derive_rack_key(drain->vault_key(), caller.rack));
   co_return reply;
+}
+
+Task<proto::SavedDomain> Service::saved_domain(const proto::GetSavedDomain& request,
+                                               const net::Identity& caller) {
+  check_name("a guest", request.guest());
+  const std::string key = saved_domain_key(request.guest());
+  const std::string record_key = ledger_.guests.key(request.guest());
+  etcd::Outcome outcome =
+      co_await ledger_.lineage.transact({.expect = {{key, 0}, {record_key, 0}}});
+  proto::GuestRecord record;
+  if (!record.ParseFromString(outcome.found[record_key].value) || record.owner() != caller.name) {
+    throw Error(Error::kDenied, "{} does not own a guest {}", caller.name, request.guest());
+  }
+  proto::SavedDomain saved;
+  if (!net::parse_from_peer(outcome.found[key].value, saved)) saved.Clear();  // a host wrote it
+  co_return saved;
 }
 
 Task<proto::Leader> Service::elect_leader(const proto::ElectLeader& request,

@@ -3,6 +3,7 @@
 #include "ledger/ledger.h"
 #include "ledger/lifo_limiter.h"
 #include "net/router.h"
+#include "proto/domains.pb.h"
 
 namespace gangway::ledger {
 
@@ -27,6 +28,8 @@ class Service {
                                            const net::Identity& caller);
   Task<proto::GangAccess> gang_access(const proto::CheckGang& request, const net::Identity& caller);
   Task<proto::VaultKey> vault_key(const proto::GetVaultKey& request, const net::Identity& caller);
+  Task<proto::SavedDomain> saved_domain(const proto::GetSavedDomain& request,
+                                        const net::Identity& caller);
   Task<proto::Leader> elect_leader(const proto::ElectLeader& request, const net::Identity& caller);
 
   Ledger& ledger_;

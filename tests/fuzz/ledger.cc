@@ -73,8 +73,9 @@ using proto::ChangeGuest;
 
 constexpr uint64_t kInstance = 1;
 constexpr uint64_t kMove = 2;
-constexpr std::array kMethods{"ChangeGuest",     "ReportMoveStats", "RegisterHost", "CheckIn",
-                              "ListAssignments", "CheckGang",       "GetVaultKey",  "ElectLeader"};
+constexpr std::array kMethods{"ChangeGuest", "ReportMoveStats", "RegisterHost",
+                              "CheckIn",     "ListAssignments", "CheckGang",
+                              "GetVaultKey", "ElectLeader",     "GetSavedDomain"};
 enum Caller : char { kSource, kDestination, kMirror };
 constexpr std::array kHosts{"s", "d", "m"};
 
@@ -240,6 +241,12 @@ std::vector<std::string> seeds() {
       handed_over + change(kDestination, R"("image_lost": {"id": 2, "boot_id": "b"})") + questions,
       handed_over + change(kDestination, R"("report": {"what": "DIED", "instance": 2})"),
       handed_over + deeply_nested_stats(),
+      call<ChangeGuest>(kMirror, R"({"guest": "v", "take_up": {"instance": 5, "boot_id": "b",
+          "saved": "EAE=", "definition": {"name": "v", "memory_bytes": 4096, "libvirt":
+          {"uuid": "00000000-0000-0000-0000-000000000000", "name": "v", "needs": ["file /"]}}}})") +
+          call<proto::GetSavedDomain>(kMirror, R"({"guest": "v"})") +
+          call<ChangeGuest>(kMirror,
+                            R"({"guest": "v", "report": {"what": "GONE", "instance": 5}})"),
       opened + change(kDestination, R"("abort": {"id": 2, "reason": "é"})") +
           call<proto::ReportMoveStats>(kSource, R"({"id": 2, "stats": {"throttled": 0.5}})"),
       change(kSource, R"("abort": {"id": 2})") + opened + change(kMirror, R"("confirm": {})"),

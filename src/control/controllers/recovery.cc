@@ -4,6 +4,7 @@
 
 #include "control/drain/report.h"
 #include "ledger/disputes.h"
+#include "ledger/domains.h"
 
 namespace gangway::control {
 namespace {
@@ -147,6 +148,7 @@ Recovery::Again Recovery::restart(const std::string& name, const proto::GuestRec
         name,
         fmt::format("{}, which has its paused instance, to answer or be known to be off", source));
   }
+  if (guest.definition().has_libvirt() && leave_to_others(name, guest, cause)) return {};
   Case& known = cases_[name];
   if (known.restarts > 0) {
     const Duration backoff = kFirstBackoff * (1 << std::min(known.restarts - 1, kMaxDoublings));
@@ -190,6 +192,30 @@ Recovery::Again Recovery::restart(const std::string& name, const proto::GuestRec
             .text = fmt::format("on {}, because {}", host, cause)},
       cluster_.reserve(host, guest.definition(), ClusterView::Purpose::kStart));
   return {};
+}
+
+// Returns whether the domain is not Gangway's to start again, and then says so in its record.
+bool Recovery::leave_to_others(const std::string& name, const proto::GuestRecord& guest,
+                               const std::string& cause) {
+  const proto::LibvirtDomain& domain = guest.definition().libvirt();
+  const auto write = [&](const ledger::Effect& effect, const std::string& text) {
+    queue_.write(name, effect,
+                 Event{.kind = "down", .subject = name, .drain = drain_of_(name), .text = text});
+    return true;
+  };
+  const auto forget = [&](const std::string& why) {
+    const std::string text = fmt::format("{}; it is not restarted, since {}", cause, why);
+    return write(ledger::give_up_domain(guest, cause, unix_ms()), text);
+  };
+  if (!domain.manager().empty()) return forget(domain.manager() + " manages it");
+  if (!guest.also_runs_on().empty()) return forget(guest.also_runs_on() + " has it too");
+  if (guest.state() == State::FOUND) return forget("it had not been taken up yet");
+  if (cluster_.settings.restart_domains && !domain.starts_unasked()) return false;
+  const std::string text =
+      fmt::format("{}; it is not restarted, since {}", cause,
+                  domain.starts_unasked() ? "its host would start it too when it returns"
+                                          : "restart_domains is off");
+  return write(ledger::mark_failed(guest, text, unix_ms()), text);
 }
 
 Recovery::Again Recovery::wait_for(const std::string& name, const std::string& what) {

@@ -37,6 +37,8 @@ class Recovery {
   Again check_move(const std::string& name, const proto::GuestRecord& guest);
   Again remind_owner(const std::string& name, const proto::GuestRecord& guest);
   Again restart(const std::string& name, const proto::GuestRecord& guest, const std::string& cause);
+  bool leave_to_others(const std::string& name, const proto::GuestRecord& guest,
+                       const std::string& cause);
   Again wait_for(const std::string& name, const std::string& what);
 
   ClusterView& cluster_;

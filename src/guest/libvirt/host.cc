@@ -202,7 +202,6 @@ class Host final : public DomainHost {
 }  // namespace libvirt
 
 std::unique_ptr<DomainHost> open_domain_host(const Settings& settings) {
-  if (settings.libvirt_uri.empty()) return nullptr;
   return std::make_unique<libvirt::Host>(settings.libvirt_uri);
 }
 

@@ -1,0 +1,44 @@
+#include "agent/domain_notes.h"
+
+#include "base/names.h"
+#include "base/pool.h"
+
+namespace gangway::agent {
+
+namespace fs = std::filesystem;
+
+DomainNotes::DomainNotes(const Path& data_dir, const Path& run_dir)
+    : notes_dir_(data_dir / "domains"), permits_dir_(run_dir / "permitted-domains") {
+  fs::create_directories(permits_dir_);
+  if (fs::create_directories(notes_dir_)) sync_directory(data_dir);
+  for (const auto& entry : fs::directory_iterator(notes_dir_)) {
+    if (entry.path().has_extension()) continue;  // it was being written
+    proto::DomainNote& note = notes_[entry.path().filename()];
+    if (note.ParseFromString(read_file(entry)) && is_name(note.guest())) continue;
+    note.Clear();
+    note.set_guest(entry.path().filename());  // the ledger knows no such guest
+  }
+}
+
+const proto::DomainNote* DomainNotes::find(const std::string& uuid) const {
+  const auto found = notes_.find(uuid);
+  return found == notes_.end() ? nullptr : &found->second;
+}
+
+Task<> DomainNotes::write(std::string uuid, proto::DomainNote note, Permit permit) {
+  co_await blocking().run([&] {
+    if (permit == Permit::kGive) replace_unsynced_file(permits_dir_ / uuid, "");
+    replace_file(notes_dir_ / uuid, note.SerializeAsString());
+  });
+  notes_[uuid] = std::move(note);
+}
+
+Task<> DomainNotes::erase(std::string uuid) {
+  co_await blocking().run([&] {
+    if (fs::remove(notes_dir_ / uuid)) sync_directory(notes_dir_);
+    fs::remove(permits_dir_ / uuid);
+  });
+  notes_.erase(uuid);
+}
+
+}  // namespace gangway::agent

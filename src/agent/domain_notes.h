@@ -1,0 +1,37 @@
+#pragma once
+
+#include <map>
+
+#include "base/async.h"
+#include "base/file.h"
+#include "proto/domains.pb.h"
+
+namespace gangway::agent {
+
+// This host's notes of the domains that Gangway may start elsewhere, by UUID. They survive a loss
+// of power.
+//
+// libvirt starts a domain that has autostart before anybody can ask the ledger. So the notes also
+// guard the domains: libvirt's hook refuses to start one that has a note but no permit. Permits are
+// in run_dir, and end with the boot. Loop only; calls about one domain must not overlap.
+class DomainNotes {
+ public:
+  DomainNotes(const Path& data_dir, const Path& run_dir);  // blocks
+
+  const Path& notes_dir() const { return notes_dir_; }
+  const Path& permits_dir() const { return permits_dir_; }
+
+  const std::map<std::string, proto::DomainNote>& all() const { return notes_; }
+  const proto::DomainNote* find(const std::string& uuid) const;
+
+  enum class Permit { kGive, kLeave };
+  Task<> write(std::string uuid, proto::DomainNote note, Permit permit);
+  Task<> erase(std::string uuid);
+
+ private:
+  const Path notes_dir_;
+  const Path permits_dir_;
+  std::map<std::string, proto::DomainNote> notes_;
+};
+
+}  // namespace gangway::agent

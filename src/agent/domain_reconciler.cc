@@ -1,0 +1,205 @@
+#include "agent/domain_reconciler.h"
+
+#include <spdlog/spdlog.h>
+
+#include "agent/domain_rules.h"
+
+namespace gangway::agent {
+namespace {
+
+using guest::DomainHost;
+using proto::GuestRecord;
+using Record = DomainReconciler::Record;
+using Report = proto::ChangeGuest::Report;
+
+const GuestRecord* pointer_to(const Record& record) { return record ? &*record : nullptr; }
+const std::string& uuid_of(const GuestRecord& record) {
+  return record.definition().libvirt().uuid();
+}
+bool is_managed(const proto::GuestDefinition& guest) { return !guest.libvirt().manager().empty(); }
+
+}  // namespace
+
+Task<Record> DomainReconciler::reconcile(std::string guest, Record record) {
+  for (const auto& instance : guests_.of(guest)) {
+    if (instance->definition().has_libvirt()) co_await end_unless_wanted(instance, record);
+  }
+  if (record && record->definition().has_libvirt() && record->owner() == self_.host) {
+    record = co_await act_as_owner(*record);
+  }
+  std::vector<std::string> without_instance;
+  for (const auto& [uuid, note] : notes_.all()) {
+    if (note.guest() == guest && !guests_.domain(uuid)) without_instance.push_back(uuid);
+  }
+  for (const std::string& uuid : without_instance) co_await settle_definition(uuid, record);
+  co_return record;
+}
+
+bool DomainReconciler::is_defined(const guest::LocalGuest& instance) const {
+  const proto::DomainNote* note = notes_.find(instance.definition().libvirt().uuid());
+  return is_managed(instance.definition()) || (note && note->instance() == instance.instance());
+}
+
+Task<> DomainReconciler::end_unless_wanted(std::shared_ptr<guest::LocalGuest> instance,
+                                           const Record& record) {
+  const std::string uuid = instance->definition().libvirt().uuid();
+  const DomainInstance facts{.id = instance->instance(),
+                             .alive = instance->vmm().is_alive(),
+                             .held = instance->vmm().is_held(),
+                             .managed = is_managed(instance->definition())};
+  const InstanceFate fate = fate_of_instance(facts, pointer_to(record), notes_.find(uuid), self_);
+  if (fate == InstanceFate::kKeepPaused) {
+    co_await libvirt_.run([&](DomainHost&) { instance->vmm().keep_paused(); });
+  } else if (fate == InstanceFate::kForget || (fate == InstanceFate::kRemove && !facts.alive)) {
+    co_await guests_.forget(instance);  // its definition is judged like any that has no instance
+  } else if (fate == InstanceFate::kDestroy) {
+    co_await guests_.destroy(instance);
+  } else if (fate == InstanceFate::kRemove) {
+    co_await guests_.destroy(instance);
+    co_await libvirt_.run([&](DomainHost& host) { host.undefine(uuid); });
+    co_await notes_.erase(uuid);
+  }
+}
+
+Task<Record> DomainReconciler::act_as_owner(GuestRecord record) {
+  const GuestRecord::State state = record.state();
+  if (state == GuestRecord::DELETING) co_return co_await ledger_.report(record, Report::DELETED);
+  if (record.boot_id() != self_.boot_id) {
+    // The coordinator starts it again, unless it has marked it as failed.
+    const proto::DomainNote* note = notes_.find(uuid_of(record));
+    if (state != GuestRecord::FAILED || note == nullptr) co_return record;
+    co_return co_await give_up(record);
+  }
+  if (record.has_move()) throw Error(Error::kConflict, "a move is still open");
+
+  auto own = guests_.domain(uuid_of(record));
+  if (own && own->instance() != record.instance()) {
+    throw Error(Error::kConflict, "this host has the same domain as the guest {}", own->name());
+  }
+  if (state == GuestRecord::FOUND || state == GuestRecord::BOOTING) {
+    const Record after = own ? co_await ledger_.report(record, Report::STARTED)
+                         : state == GuestRecord::FOUND ? co_await attach(record)
+                                                       : co_await boot(record);
+    if (!after || after->state() != GuestRecord::RUNNING || after->owner() != self_.host ||
+        after->instance() != record.instance()) {
+      co_return after;
+    }
+    co_return co_await act_as_owner(*after);
+  }
+  if (state != GuestRecord::RUNNING) co_return record;
+
+  if (own) {
+    co_await blocking().run([&] { own->vmm().resume(); }, Priority::kUrgent);
+    // A manager's domain is only listed. Its tenant is not known, so it lends no pages.
+    if (!is_managed(record.definition())) own->note_running();
+  }
+  // Even a domain that has stopped since its handover is defined here, for its source will not be.
+  co_await define(record);
+  if (!own) co_return co_await give_up(record);
+  if (record.starting() == GuestRecord::RUNNING) co_return record;
+  co_return co_await ledger_.report(record, Report::RESUMED);
+}
+
+Task<Record> DomainReconciler::attach(GuestRecord record) {
+  const auto found =
+      co_await libvirt_.run([&](DomainHost& host) { return host.describe(uuid_of(record)); });
+  if (is_managed(record.definition())) {
+    co_await notes_.erase(uuid_of(record));
+  } else {
+    co_await note(record, record.instance());
+  }
+  const auto take_up = [&]() -> Task<> {
+    if (!found || found->in_transit) throw Error(Error::kNotFound, "it does not run here");
+    co_await guests_.create(record.definition(), InstanceId{record.instance()},
+                            guest::Start::kFound);
+  };
+  if (const auto error = co_await try_await(take_up())) {
+    spdlog::warn("taking up a domain: {}: guest={}", error->what(), record.definition().name());
+    co_return co_await give_up(record);
+  }
+  spdlog::info("took up the domain {}: guest={}", uuid_of(record), record.definition().name());
+  co_return co_await ledger_.report(record, Report::STARTED);
+}
+
+Task<Record> DomainReconciler::boot(GuestRecord record) {
+  spdlog::info("booting: guest={}", record.definition().name());
+  const std::string& uuid = uuid_of(record);
+  const proto::SavedDomain saved =
+      co_await ledger_.unfenced().saved_domain(record.definition().name());
+  // The host that lost the guest has a definition that may be newer than the saved one.
+  const proto::DomainNote* old = notes_.find(uuid);
+  const bool is_own =
+      old != nullptr && old->first_instance() == record.first_instance() && old->instance() != 0;
+  co_await note(record, is_own ? record.instance() : 0);
+  const auto start = [&]() -> Task<> {
+    co_await libvirt_.run([&](DomainHost& host) {
+      if (!is_own) host.define(uuid, saved);
+      host.boot(uuid, saved);
+    });
+    co_await note(record, record.instance());
+    co_await guests_.create(record.definition(), InstanceId{record.instance()},
+                            guest::Start::kBoot);
+  };
+  const auto error = co_await try_await(start());
+  if (!error) co_return co_await ledger_.report(record, Report::STARTED);
+  if (error->kind() != Error::kFailed && error->kind() != Error::kCorrupt) throw Error(*error);
+  spdlog::error("cannot start: {}: guest={}", error->what(), record.definition().name());
+  if (!is_own) {
+    co_await libvirt_.run([&](DomainHost& host) { host.undefine(uuid); });
+    co_await notes_.erase(uuid);
+  }
+  co_return co_await ledger_.report(record, Report::FAILED, error->what());
+}
+
+Task<> DomainReconciler::define(const GuestRecord& record) {
+  const proto::DomainNote* old = notes_.find(uuid_of(record));
+  if (is_managed(record.definition()) || (old && old->instance() == record.instance())) co_return;
+  const proto::SavedDomain saved =
+      co_await ledger_.unfenced().saved_domain(record.definition().name());
+  co_await note(record, 0);  // the guard must be in place before the autostart is
+  co_await libvirt_.run([&](DomainHost& host) { host.define(uuid_of(record), saved); });
+  co_await note(record, record.instance());
+}
+
+Task<Record> DomainReconciler::give_up(GuestRecord record) {
+  spdlog::info("libvirt no longer runs it here: guest={}", record.definition().name());
+  if (const proto::DomainNote* old = notes_.find(uuid_of(record))) {
+    proto::DomainNote note = *old;
+    note.set_given_up(true);
+    co_await notes_.write(uuid_of(record), note, DomainNotes::Permit::kLeave);
+  }
+  co_return co_await ledger_.report(record, Report::GONE);
+}
+
+Task<> DomainReconciler::settle_definition(std::string uuid, const Record& record) {
+  const auto domains = co_await libvirt_.run([](DomainHost& host) { return host.list(); });
+  const proto::DomainNote* note = notes_.find(uuid);
+  if (note == nullptr) co_return;
+  const std::string guest = note->guest();
+  const bool active = std::ranges::any_of(
+      domains, [&](const auto& domain) { return domain.uuid == uuid && domain.active; });
+  const DefinitionFate fate = fate_of_definition(*note, active, pointer_to(record), self_);
+  if (fate == DefinitionFate::kWait) co_return;
+  if (fate == DefinitionFate::kUndefine) {
+    spdlog::info("undefining it, since it runs on {}: guest={}", record->owner(), guest);
+    co_await libvirt_.run([&](DomainHost& host) { host.undefine(uuid); });
+  } else if (fate == DefinitionFate::kDisarm) {
+    spdlog::warn("it may have been started elsewhere, so it has no autostart here now: guest={}",
+                 guest);
+    co_await libvirt_.run([&](DomainHost& host) { host.clear_autostart(uuid); });
+  }
+  co_await notes_.erase(uuid);
+  if (fate != DefinitionFate::kAutostart) co_return;
+  co_await libvirt_.run([&](DomainHost& host) { host.start_if_autostart(uuid); });
+}
+
+Task<> DomainReconciler::note(const GuestRecord& record, uint64_t instance) {
+  proto::DomainNote note;
+  note.set_guest(record.definition().name());
+  note.set_first_instance(record.first_instance());
+  note.set_instance(instance);
+  note.set_boot_id(self_.boot_id);
+  return notes_.write(uuid_of(record), note, DomainNotes::Permit::kGive);
+}
+
+}  // namespace gangway::agent

@@ -1,0 +1,43 @@
+#pragma once
+
+#include "agent/domain_notes.h"
+#include "agent/libvirt.h"
+#include "agent/local_guests.h"
+#include "ledger/fenced_client.h"
+
+namespace gangway::agent {
+
+// Makes libvirt agree with the ledger: it resumes, destroys, defines, undefines and boots domains.
+// It is the GuestReconciler's part for domains. Loop only, and the caller holds the guest's lock.
+class DomainReconciler {
+ public:
+  using Record = std::optional<proto::GuestRecord>;
+
+  DomainReconciler(Libvirt& libvirt, DomainNotes& notes, ledger::FencedLedgerClient& ledger,
+                   LocalGuests& guests)
+      : libvirt_(libvirt), notes_(notes), ledger_(ledger), guests_(guests) {}
+
+  // `record` is the answer to a writing transaction. Returns the record as it stands afterwards.
+  Task<Record> reconcile(std::string guest, Record record);
+
+  // Whether libvirt has the instance's definition. An arriving one gets it after the handover.
+  bool is_defined(const guest::LocalGuest& instance) const;
+
+ private:
+  Task<> end_unless_wanted(std::shared_ptr<guest::LocalGuest> instance, const Record& record);
+  Task<Record> act_as_owner(proto::GuestRecord record);
+  Task<Record> attach(proto::GuestRecord record);
+  Task<Record> boot(proto::GuestRecord record);
+  Task<> define(const proto::GuestRecord& record);
+  Task<Record> give_up(proto::GuestRecord record);
+  Task<> settle_definition(std::string uuid, const Record& record);
+  Task<> note(const proto::GuestRecord& record, uint64_t instance);
+
+  Libvirt& libvirt_;
+  DomainNotes& notes_;
+  ledger::FencedLedgerClient& ledger_;
+  const ledger::Self& self_ = ledger_.self();
+  LocalGuests& guests_;
+};
+
+}  // namespace gangway::agent

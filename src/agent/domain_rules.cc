@@ -1,0 +1,61 @@
+#include "agent/domain_rules.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/names.h"
+
+namespace gangway::agent {
+
+using ledger::RunDecision;
+using proto::GuestRecord;
+
+InstanceFate fate_of_instance(const DomainInstance& instance, const GuestRecord* record,
+                              const proto::DomainNote* note, const ledger::Self& self) {
+  // A store that has lost the record cannot say whether a paused instance is the only one.
+  if (record == nullptr) {
+    return instance.alive && instance.held ? InstanceFate::kLeave : InstanceFate::kForget;
+  }
+  const RunDecision decision = ledger::may_run(*record, self, instance.id);
+  if (decision != RunDecision::kEnd) {
+    if (!instance.alive) return InstanceFate::kForget;
+    return decision == RunDecision::kKeep ? InstanceFate::kKeepPaused : InstanceFate::kLeave;
+  }
+  if (instance.managed) return InstanceFate::kForget;
+  const bool was_the_guest = note != nullptr && note->instance() == instance.id;
+  if (!was_the_guest) return InstanceFate::kDestroy;  // a move that was aborted has brought it
+  const bool same_life = record->first_instance() == note->first_instance();
+  if (same_life && (record->owner() == self.host || record->state() == GuestRecord::FAILED)) {
+    return InstanceFate::kForget;
+  }
+  return same_life || instance.held ? InstanceFate::kRemove : InstanceFate::kForget;
+}
+
+DefinitionFate fate_of_definition(const proto::DomainNote& note, bool active,
+                                  const GuestRecord* record, const ledger::Self& self) {
+  const bool same_life = record != nullptr && record->first_instance() == note.first_instance();
+  if (same_life && record->owner() == self.host) return DefinitionFate::kWait;
+  if (active) return DefinitionFate::kRelease;  // somebody has started it, or has moved it here
+  if (same_life) {
+    if (record->state() == GuestRecord::RUNNING) return DefinitionFate::kUndefine;
+    return record->state() == GuestRecord::FAILED ? DefinitionFate::kDisarm : DefinitionFate::kWait;
+  }
+  if (!note.given_up()) return DefinitionFate::kDisarm;
+  if (note.boot_id() == self.boot_id) return DefinitionFate::kRelease;
+  return record == nullptr ? DefinitionFate::kAutostart : DefinitionFate::kDisarm;
+}
+
+std::string unique_name(const proto::LibvirtDomain& domain) {
+  constexpr size_t kUuidDigits = 8;
+  std::string name = domain.name().substr(0, 63 - 1 - kUuidDigits);
+  std::ranges::replace_if(
+      name, [](char letter) { return !is_name(std::string{'a', letter}); }, '_');
+  name.erase(0, name.find_first_not_of("._-"));
+  // UUIDs that a script has made may differ only at one end.
+  uint32_t digits = 0;
+  for (const char letter : domain.uuid()) digits = digits * 31 + letter;
+  return fmt::format("{}-{:08x}", name.empty() ? "domain" : name, digits);
+}
+
+}  // namespace gangway::agent

@@ -1,0 +1,46 @@
+// What a host does with a libvirt domain, given the ledger's record. Pure functions.
+//
+// Others start, stop, pause and move domains too. So, unlike Gangway's own guests, a domain that
+// the record does not name is ended only if Gangway itself has put the guest somewhere else.
+#pragma once
+
+#include "ledger/handover.h"
+#include "proto/domains.pb.h"
+
+namespace gangway::agent {
+
+struct DomainInstance {
+  InstanceId id;
+  bool alive = true;
+  bool held = false;  // as in Vmm::is_held()
+  bool managed = false;
+};
+
+enum class InstanceFate {
+  kLeave,
+  kKeepPaused,  // it has been handed over, and the move is not committed yet
+  kForget,      // it is no longer Gangway's guest; libvirt keeps it as it is
+  kDestroy,
+  kRemove,  // destroy it and undefine it
+};
+
+// In both functions, a null `record` or `note` means that there is none.
+InstanceFate fate_of_instance(const DomainInstance& instance, const proto::GuestRecord* record,
+                              const proto::DomainNote* note, const ledger::Self& self);
+
+enum class DefinitionFate {
+  kWait,       // it stays guarded
+  kRelease,    // it is none of Gangway's business any more
+  kAutostart,  // the same, and libvirt would have started it but for the guard
+  kDisarm,     // the same, but the domain may run elsewhere, so it loses its autostart
+  kUndefine,   // Gangway runs the guest elsewhere
+};
+
+// For a definition of which this daemon has no instance. `active` is libvirt's word.
+DefinitionFate fate_of_definition(const proto::DomainNote& note, bool active,
+                                  const proto::GuestRecord* record, const ledger::Self& self);
+
+// The guest's name if the domain's own name is taken or is not plain.
+std::string unique_name(const proto::LibvirtDomain& domain);
+
+}  // namespace gangway::agent

@@ -1,0 +1,25 @@
+#pragma once
+
+#include "base/pool.h"
+#include "guest/domain_host.h"
+
+namespace gangway::agent {
+
+// Runs one call of libvirt off the loop. Only a few run at once, so that a libvirtd that hangs
+// cannot take the threads that the disks need. Loop only.
+class Libvirt {
+ public:
+  explicit Libvirt(std::unique_ptr<guest::DomainHost> host) : host_(std::move(host)) {}
+
+  template <typename Work>
+  Task<std::invoke_result_t<Work, guest::DomainHost&>> run(Work work) {
+    const Semaphore::Permit permit = co_await calls_.acquire();
+    co_return co_await blocking().run([&] { return work(*host_); });
+  }
+
+ private:
+  const std::unique_ptr<guest::DomainHost> host_;
+  Semaphore calls_{4};
+};
+
+}  // namespace gangway::agent

@@ -1,0 +1,27 @@
+// The rules by which libvirt's domains enter and leave the ledger, as pure functions.
+//
+// A domain has a record only while libvirt runs it, or while Gangway is to start it again. Its UUID
+// is what tells it from a namesake. Hosts that the record does not name are not told the UUID.
+#pragma once
+
+#include "ledger/rules.h"
+
+namespace gangway::ledger {
+
+// The key of a guest's proto::SavedDomain, which no watch covers.
+std::string saved_domain_key(std::string_view guest);
+
+// `guest` is null if there is no record. Throws like apply().
+Effect take_up(const proto::GuestRecord* guest, const proto::ChangeGuest& change,
+               const RequestContext& in);
+
+// Removes a domain's record, and aborts its move. It does nothing to any other kind of guest.
+Effect give_up_domain(const proto::GuestRecord& guest, const std::string& reason, int64_t unix_ms);
+
+// Whether an instance that was taken up under one definition can go on under the other.
+bool suits_same_instance(const proto::GuestDefinition& a, const proto::GuestDefinition& b);
+
+// Why no drain may move this guest, whatever the destination. Empty if one may.
+std::string why_it_must_stay(const proto::GuestDefinition& guest);
+
+}  // namespace gangway::ledger

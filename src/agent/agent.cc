@@ -140,6 +140,7 @@ Task<> Agent::run() {
   for (const auto& local_guest : guests_.all()) reconciler_.reconcile_soon(local_guest->name());
   if (domains_) spawn("watching libvirt", domains_->watcher().run());
   spawn("joining the rack", member_.run());
+  spawn("watching this host's health", health_.run());
   if (settings_.cpu_throttle != nullptr) spawn("limiting the CPU", follow_cpu_limit());
   spawn("staying registered", registration_.keep([this] {
     vault_reconciler_.wake();

@@ -1,11 +1,13 @@
 #pragma once
 
 #include "agent/domains.h"
+#include "agent/gauges.h"
 #include "agent/guest_reconciler.h"
 #include "base/cpu_throttle.h"
 #include "dedup/sent_log.h"
 #include "dedup/service.h"
 #include "proto/move.pb.h"
+#include "rack/health/monitor.h"
 
 namespace gangway::transfer {
 struct SenderContext;
@@ -46,6 +48,7 @@ class Agent {
   vault::Vault vault_;
   ledger::FencedLedgerClient fenced_ledger_;
   rack::Member member_;
+  rack::HealthMonitor health_{member_, make_gauges(member_, vault_)};
   LocalGuests guests_;
   dedup::Service dedup_;
   dedup::SentLog sent_log_{member_};

@@ -74,6 +74,10 @@ void add_host(Metrics& metrics, const HostStatus& host) {
               host.used_bytes(), labels);
   metrics.add("gangway_host_unmanaged_guests", "Guests there that Gangway does not control.",
               host.unmanaged_guests_size(), labels);
+  if (!host.slow().empty()) {
+    metrics.add("gangway_host_slow", "The host is far slower than its neighbours in a drain.", 1,
+                {{"rack", host.rack()}, {"host", host.name()}, {"cause", host.slow()}});
+  }
   if (!host.live()) return;
   metrics.add("gangway_host_disk_free_bytes", "Free disk space for the vault.",
               host.disk_free_bytes(), labels);
@@ -129,6 +133,10 @@ void add_drain(Metrics& metrics, const Drain& drain) {
   add("pause_limit_seconds", "The longest pause allowed.", drain.max_pause_us() / 1e6);
   add("slowdown_ratio", "The largest share of time for which a guest was throttled.",
       drain.worst_slowdown());
+  for (const SlowHost& host : drain.slow_hosts()) {
+    add("slow_host_info", "A host that has been slow in the drain.", 1,
+        {{"host", host.name()}, {"cause", host.slow()}});
+  }
   const Savings& savings = drain.savings();
   add("sent_bytes_total", "Bytes sent by the drain's decided moves.", savings.wire_bytes());
   for (const auto& [technique, bytes] :

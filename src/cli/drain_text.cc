@@ -14,6 +14,7 @@ namespace {
 using proto::DrainRecord;
 
 constexpr size_t kMaxUplinksShown = 8;
+constexpr size_t kMaxSlowHostsShown = 5;
 
 std::string seconds(double time) { return format_duration(from_seconds(time)); }
 std::string places(const api::Drain& drain) {
@@ -45,6 +46,21 @@ std::string describe_moves(const api::MoveTotals& moves) {
   if (moves.aborted() > 0) text += ", " + counted(moves.aborted(), "abort");
   if (moves.refused() > 0) text += fmt::format(", {} refused", moves.refused());
   return text;
+}
+
+// "r02-h02 (link), r02-h07 (disk)", or nothing.
+std::string slow_hosts(const api::Drain& drain, bool with_recovered) {
+  std::vector<std::string> hosts;
+  for (const api::SlowHost& host : drain.slow_hosts()) {
+    if (host.recovered() && !with_recovered) continue;
+    hosts.push_back(fmt::format("{} ({}{})", host.name(), host.slow(),
+                                host.recovered() ? ", for a while" : ""));
+  }
+  if (const size_t count = hosts.size(); count > kMaxSlowHostsShown) {
+    hosts.resize(kMaxSlowHostsShown);
+    hosts.push_back(fmt::format("and {} more", count - kMaxSlowHostsShown));
+  }
+  return fmt::format("{}", fmt::join(hosts, ", "));
 }
 
 std::string outlook(const api::Drain& drain) {
@@ -165,6 +181,9 @@ std::string progress_line(const api::Drain& drain) {
   for (const api::Uplink& uplink : busiest_uplinks(drain, 1)) {
     text += fmt::format("; {} at {} of its cap", uplink.rack(), percent(uplink.share_of_cap(), 1));
   }
+  if (const std::string slow = slow_hosts(drain, /*with_recovered=*/false); !slow.empty()) {
+    text += "; slow: " + slow;
+  }
   return fmt::format("{}; {} saved; {}\n", text, format_bytes(saved_bytes(drain.savings())),
                      outlook(drain));
 }
@@ -187,10 +206,12 @@ std::string progress_screen(const api::Drain& drain) {
                     guest.attempts() > 0 ? counted(guest.attempts(), "abort") : "",
                     guest.reason()});
   }
-  return fmt::format("\n{}\n  {} gone, {}\n  {} sent, {} saved; pauses: {}\n{}{}",
+  const std::string slow = slow_hosts(drain, /*with_recovered=*/false);
+  return fmt::format("\n{}\n  {} gone, {}\n  {} sent, {} saved; pauses: {}\n{}{}{}",
                      gauges.text("  "), seconds(drain.elapsed_seconds()), outlook(drain),
                      format_bytes(drain.savings().wire_bytes()),
                      format_bytes(saved_bytes(drain.savings())), pauses(drain.pause()),
+                     slow.empty() ? "" : "  slow: " + slow + "\n",
                      drain.stragglers().empty() ? "" : "\n", stragglers.text("  "));
 }
 
@@ -214,6 +235,9 @@ std::string describe_outcome(const api::Drain& drain) {
   if (moves.pauses_cancelled() > 0) {
     text +=
         fmt::format("Cancelled and tried again: {}.\n", counted(moves.pauses_cancelled(), "pause"));
+  }
+  if (!drain.slow_hosts().empty()) {
+    text += fmt::format("Slow hosts: {}.\n", slow_hosts(drain, /*with_recovered=*/true));
   }
   if (drain.worst_slowdown() > 0) {
     text += fmt::format("Worst slowdown of a guest: {}.\n", percent(drain.worst_slowdown(), 1));

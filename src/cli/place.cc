@@ -68,7 +68,8 @@ void list_hosts(Invocation& invocation, const Options&) {
   for (const api::HostStatus& host : status.hosts()) {
     columns.add(
         {host.name(), host.rack(),
-         fmt::format("{}{}", host.live() ? "live" : "silent", host.cordoned() ? ",cordoned" : ""),
+         fmt::format("{}{}{}", host.live() ? "live" : "silent", host.cordoned() ? ",cordoned" : "",
+                     host.slow().empty() ? "" : ",slow-" + host.slow()),
          std::to_string(host.guests()), format_bytes(host.memory_bytes()),
          percent(host.used_bytes(), host.memory_bytes()),
          host.live() ? format_bytes(host.disk_free_bytes()) : "-", host.address()});

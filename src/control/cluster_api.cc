@@ -57,6 +57,7 @@ void add_rack(const ClusterView& cluster, const std::string& name, api::Status& 
     host.set_rack(name);
     host.set_address(record.address());
     host.set_live(cluster.racks.live(host_name));
+    host.set_slow(cluster.racks.slow_resource(host_name));
     host.set_cordoned(records.cordoned(host_name));
     host.set_guests(records.load(host_name).guests);
     host.set_memory_bytes(record.memory_bytes());

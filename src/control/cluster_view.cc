@@ -44,12 +44,13 @@ double ClusterView::free_disk(const std::string& host) const {
   return disks_.free_bytes(host, racks.health(host).disk_free, now());
 }
 
-// A vault's writer takes the next hosts by name, and passes over those that fail.
+// A vault's writer takes the next hosts by name, and passes over those that fail or are slow.
 std::vector<std::string> ClusterView::mirrors_of(const std::string& host, uint32_t copies) const {
   const Names& rack = records.hosts_in(records.rack_of(host));
   std::vector<std::string> mirrors(rack.upper_bound(host), rack.end());
   mirrors.insert(mirrors.end(), rack.begin(), rack.lower_bound(host));
   std::erase_if(mirrors, [&](const std::string& other) { return !takes_guests(other); });
+  std::ranges::stable_partition(mirrors, [&](const auto& other) { return !racks.is_slow(other); });
   std::ranges::stable_partition(mirrors, [&](const std::string& other) {
     return racks.health(other).disk_free >= kFullDisk;
   });

@@ -189,7 +189,10 @@ void RackLinks::update_health(const std::string& rack) {
     if (heard != link.heard_hosts.end() && !link.given_up) {
       hosts_[host].disk_free = heard->disk_free_bytes();
       hosts_[host].bytes_per_second = heard->bytes_per_second();
-      if (std::exchange(hosts_[host].slow, heard->slow()) != heard->slow()) term_.wake();
+      if (std::exchange(hosts_[host].slow, heard->slow()) != heard->slow()) {
+        spdlog::info("host {} is {}", host, proto::Slowness_Name(heard->slow()));
+        term_.wake();
+      }
       // The daemon may have restarted so quickly that its absence was not noticed.
       const uint64_t before = std::exchange(hosts_[host].incarnation, heard->incarnation());
       if (before != 0 && before != heard->incarnation() && live(host)) {
@@ -200,6 +203,12 @@ void RackLinks::update_health(const std::string& rack) {
       mark(host, Health::kUnreachable);
     }
   }
+}
+
+std::string RackLinks::slow_resource(const std::string& host) const {
+  if (!is_slow(host)) return "";
+  const proto::Slowness slow = health(host).slow;
+  return slow == proto::SLOW_LINK ? "link" : slow == proto::SLOW_DISK ? "disk" : "cores";
 }
 
 void RackLinks::mark(const std::string& host, Health::Presence presence) {

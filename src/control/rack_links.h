@@ -58,7 +58,8 @@ class RackLinks {
   bool is_slow(const std::string& host) const {
     return live(host) && health(host).slow != proto::NOT_SLOW;
   }
-  bool all_polled() const { return all_polled_; }  // all that will answer promptly have
+  std::string slow_resource(const std::string& host) const;  // "link", "disk", "cores" or empty
+  bool all_polled() const { return all_polled_; }            // all that will answer promptly have
 
   bool reachable(const std::string& rack) const { return link(rack).reachable; }
   Names silent() const;  // the racks that have a leader, and have been given up on

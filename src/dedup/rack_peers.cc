@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "rack/host_marks.h"
+
 namespace gangway::dedup {
 
 using Host = proto::RackView::Host;
@@ -16,13 +18,18 @@ bool RackPeers::is_live(const std::string& name) const {
   return std::ranges::count(view_.hosts(), name, &Host::name) != 0;
 }
 
+bool RackPeers::is_slow(const std::string& name) const {
+  return rack::slowness_in(view_, name) != proto::NOT_SLOW;
+}
+
 size_t RackPeers::server_of(size_t shard) {
   if (assigned_for_ != view_.id() || servers_.empty()) {
     std::vector<std::string> servers;
     std::vector<uint16_t> positions;
-    const bool all_late = std::ranges::all_of(view_.hosts(), &Host::late);  // from a hostile leader
+    // Only a hostile leader leaves no server.
+    const bool none_serves = std::ranges::all_of(view_.hosts(), &Host::without_shards);
     for (int i = 0; i < view_.hosts_size(); ++i) {
-      if (view_.hosts(i).late() && !all_late) continue;
+      if (view_.hosts(i).without_shards() && !none_serves) continue;
       servers.push_back(view_.hosts(i).name());
       positions.push_back(i);
     }

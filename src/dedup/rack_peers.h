@@ -18,6 +18,7 @@ class RackPeers {
   CondVar& changed() { return changed_; }
   std::vector<std::string> names() const;
   bool is_live(const std::string& name) const;
+  bool is_slow(const std::string& name) const;
 
   // An index in names(), which must not be empty.
   size_t server_of(size_t shard);

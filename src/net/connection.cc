@@ -230,6 +230,16 @@ Task<Buffer> Connection::exchange(const google::protobuf::MessageLite& request, 
   co_return std::move(pending.payload);
 }
 
+void Connection::abandon_calls(const std::string& reason) {
+  for (const ConnectionPtr& lane : lanes_) lane->abandon_calls(reason);
+  for (auto& [id, pending] : pending_) {
+    if (pending->reply) continue;
+    pending->reply.emplace().set_error_kind(Error::kUnknown);
+    pending->reply->set_error(reason);
+    pending->answered.notify();
+  }
+}
+
 void Connection::tell(const google::protobuf::MessageLite& request, Buffer payload) {
   proto::Envelope envelope;
   envelope.set_method(Router::method_of(request));

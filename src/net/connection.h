@@ -82,6 +82,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   // Fails every call, and discards whatever the kernel has not sent yet.
   void close(std::string reason);
+  // Fails the open calls, those of its lanes too, with Error::kUnknown. Their replies are ignored.
+  void abandon_calls(const std::string& reason);
   bool is_open() const { return !close_reason_; }
   // Waits for the close and returns its reason. Meanwhile the peer must answer pings.
   Task<std::string> watch();

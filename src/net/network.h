@@ -35,6 +35,9 @@ class Network {
   Task<ConnectionPtr> shared(std::string name, std::string address);
   // Closes that shared connection, or fails those who are waiting for it to be made.
   void disconnect_shared(const std::string& name, const std::string& address, std::string reason);
+  // Fails the calls that wait on that shared connection, but leaves it open.
+  void abandon_shared_calls(const std::string& name, const std::string& address,
+                            const std::string& reason);
 
   Credentials& credentials() { return credentials_; }
   const Identity& identity() const { return credentials_.identity(); }

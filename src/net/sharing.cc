@@ -33,4 +33,11 @@ void Network::disconnect_shared(const std::string& name, const std::string& addr
   }
 }
 
+void Network::abandon_shared_calls(const std::string& name, const std::string& address,
+                                   const std::string& reason) {
+  const auto found = shared_.find({name, address});
+  if (found != shared_.end() && found->second.connection)
+    found->second.connection->abandon_calls(reason);
+}
+
 }  // namespace gangway::net

@@ -8,6 +8,7 @@
 #include <boost/asio/redirect_error.hpp>
 
 #include "base/pool.h"
+#include "net/traffic.h"
 
 namespace gangway::net {
 namespace {
@@ -20,11 +21,13 @@ constexpr size_t kMaxLowWater = 512 * kKiB;
 // Whether this process's streams carry so much that the loop should not do it all. Loop only.
 class Traffic {
  public:
-  void add(size_t bytes) { bytes_ += bytes; }
+  void add(size_t bytes) { total_ += bytes; }
+  uint64_t total() const { return total_; }
   bool is_heavy() {
     constexpr double kHeavyBytesPerSecond = 150e6;  // a sixth of a core
     if (const Duration period = now() - period_began_; period > 100ms) {
-      heavy_ = std::exchange(bytes_, 0) > kHeavyBytesPerSecond * to_seconds(period);
+      heavy_ =
+          total_ - std::exchange(total_before_, total_) > kHeavyBytesPerSecond * to_seconds(period);
       period_began_ += period;
     }
     return heavy_;
@@ -32,12 +35,15 @@ class Traffic {
 
  private:
   Time period_began_{};
-  uint64_t bytes_ = 0;
+  uint64_t total_ = 0;
+  uint64_t total_before_ = 0;  // when the period began
   bool heavy_ = false;
 };
 Traffic traffic;
 
 }  // namespace
+
+uint64_t bytes_sent_and_received() { return traffic.total(); }
 
 TlsStream::TlsStream(asio::ip::tcp::socket socket, SSL_CTX* context, Side side)
     : socket_(std::move(socket)), session_(SSL_new(context)) {

@@ -5,7 +5,7 @@
 #include <set>
 
 #include "base/lists.h"
-#include "rack/late_hosts.h"
+#include "rack/host_marks.h"
 
 namespace gangway::rack {
 namespace {
@@ -14,7 +14,8 @@ using net::Allow;
 using net::Call;
 
 constexpr Duration kMaxJoinWait = 1s;
-constexpr Duration kMinJoinWait = 300ms;  // when there is no view to go by
+constexpr Duration kMaxJoinWaitForAll = 3s;  // a leader that has resigned is slow, but will come
+constexpr Duration kMinJoinWait = 300ms;     // when there is no view to go by
 constexpr Duration kSurveyTimeout = 1500ms;
 constexpr Duration kCountTimeout = 10min;
 constexpr Duration kMoveTimeout = 24h;
@@ -34,7 +35,8 @@ bool same(const google::protobuf::MessageLite& a, const google::protobuf::Messag
 
 Leader::Leader(net::Network& network, ledger::Client& ledger, const proto::Leader& elected,
                std::optional<Time> vacant_since, proto::RackView inherited)
-    : term_(elected.term()),
+    : name_(network.identity().name),
+      term_(elected.term()),
       uplink_(std::make_shared<Uplink>(network, ledger, term_, vacant_since)),
       view_(std::move(inherited)),
       coordinator_term_(elected.coordinator_term()) {
@@ -88,11 +90,11 @@ void Leader::route(net::Router& router, std::function<Task<std::shared_ptr<Leade
                                  });
 }
 
-void Leader::start() {
+void Leader::start(int hosts_absent) {
   spdlog::info("leading the rack, and granting in {}, term={}",
                format_duration(std::max(uplink_->begins() - now(), Duration())), term_);
   const auto self = shared_from_this();
-  spawn("publishing views", [self] { return self->publish_views(); });
+  spawn("publishing views", [=] { return self->publish_views(hosts_absent); });
   spawn("admitting moves", [self] { return self->admit_moves(); });
   spawn("leading", [self]() -> Task<> {
     co_await self->uplink_->run();
@@ -115,7 +117,14 @@ void Leader::join(const proto::Join& request, net::ConnectionPtr connection) {
   // It is copied to every host of the rack, and to the coordinator.
   if (request.ByteSizeLong() > kMaxJoinBytes) throw Error(Error::kInvalid, "that Join is too long");
   const std::string name = connection->peer().name;
+  if (!proto::Slowness_IsValid(request.health().slow())) {
+    throw Error(Error::kInvalid, "that Join is malformed");
+  }
   Host& host = hosts_[name];
+  if (host.join.health().slow() != request.health().slow()) {
+    hosts_changed_ = true;
+    changed_.notify();
+  }
   host.join = request;
   host.join.mutable_health()->set_name(name);
   host.join.mutable_health()->set_incarnation(request.incarnation());
@@ -141,14 +150,15 @@ void Leader::join(const proto::Join& request, net::ConnectionPtr connection) {
   });
 }
 
-Task<> Leader::publish_views() {
-  // All but the old leader should be back. Leaving one out would cost its shards of the index.
+Task<> Leader::publish_views(int hosts_absent) {
+  // Leaving one out would cost its shards of the index.
   const auto most_are_back = [&] {
-    return stopped_ || static_cast<int>(hosts_.size()) + 1 >= view_.hosts_size();
+    return stopped_ || static_cast<int>(hosts_.size()) + hosts_absent >= view_.hosts_size();
   };
   const Time began = now();
   co_await sleep(kMinJoinWait);
-  co_await changed_.until(most_are_back, began + kMaxJoinWait);
+  co_await changed_.until(most_are_back,
+                          began + (hosts_absent > 0 ? kMaxJoinWait : kMaxJoinWaitForAll));
   hosts_complete_ = true;
   while (!stopped_) {
     hosts_changed_ = false;
@@ -159,17 +169,38 @@ Task<> Leader::publish_views() {
       entry.set_name(name);
       entry.set_address(host.join.address());
       entry.set_incarnation(host.join.incarnation());
+      entry.set_slow(host.join.health().slow());
     }
-    mark_late_hosts(view_, next);
+    mark_hosts(view_, next);
     if (!same(next, view_)) {
       next.set_previous_id(view_.id());
       next.set_id(random_id());
       view_ = next;
+      ++health_version_;
     }
     publish();
+    if (slowness_in(view_, name_) != proto::NOT_SLOW) co_return co_await resign();
     co_await changed_.until([&] { return hosts_changed_ || stopped_; });
     co_await sleep(10ms);  // failures and starts come in groups
   }
+}
+
+// Every grant passes through the leader, so a slow one holds back the whole rack. Its successor
+// need not wait for its confirmation to expire, since it stops granting first.
+Task<> Leader::resign() {
+  uplink_->stop_granting();
+  std::vector<net::ConnectionPtr> able;
+  for (const auto& [name, host] : hosts_) {
+    if (slowness_in(view_, name) == proto::NOT_SLOW) able.push_back(host.connection);
+  }
+  const proto::SucceedLeader request;
+  const auto hand_over = [&]() -> Task<> {
+    const net::ConnectionPtr successor = able[random_id() % able.size()];
+    spdlog::info("handing the rack to {}, since this host is slow", successor->peer().name);
+    co_await successor->call<proto::Done>(request, Uplink::kConfirmationLasts);
+  };
+  if (!able.empty()) co_await try_await(hand_over());  // or else the hosts hold an election
+  stop();
 }
 
 void Leader::publish() {
@@ -193,7 +224,8 @@ proto::RackReport Leader::sync_rack(const proto::SyncRack& request, net::Connect
     view_ = next;
     publish();
   }
-  if (view_.gangs().empty() && std::ranges::any_of(view_.hosts(), &proto::RackView::Host::late)) {
+  if (view_.gangs().empty() &&
+      std::ranges::any_of(view_.hosts(), &proto::RackView::Host::without_shards)) {
     hosts_changed_ = true;
     changed_.notify();
   }
@@ -213,7 +245,10 @@ proto::RackReport Leader::sync_rack(const proto::SyncRack& request, net::Connect
   if (last_told != nullptr && *last_told == told) {
     report.set_hosts_unchanged(true);
   } else {
-    for (const auto& [name, host] : hosts_) *report.add_hosts() = host.join.health();
+    for (const auto& [name, host] : hosts_) {
+      proto::HostHealth& health = *report.add_hosts() = host.join.health();
+      health.set_slow(slowness_in(view_, name));
+    }
     coordinator.session = told;
   }
   for (const auto& [id, move] : admission_.running()) *report.add_started() = move.progress;

@@ -19,7 +19,8 @@ class Leader : public std::enable_shared_from_this<Leader> {
   // leader.
   static void route(net::Router& router, std::function<Task<std::shared_ptr<Leader>>()> current);
 
-  void start();
+  // The first view waits briefly for all inherited hosts but so many, such as a lost leader.
+  void start(int hosts_absent);
   void stop();
   bool stopped() const { return stopped_; }
   int64_t term() const { return term_; }
@@ -31,7 +32,8 @@ class Leader : public std::enable_shared_from_this<Leader> {
   };
 
   void join(const proto::Join& request, net::ConnectionPtr connection);
-  Task<> publish_views();
+  Task<> publish_views(int hosts_absent);
+  Task<> resign();
   void publish();
   proto::RackReport sync_rack(const proto::SyncRack& request, net::Connection& coordinator);
   Task<> admit_moves();
@@ -40,6 +42,7 @@ class Leader : public std::enable_shared_from_this<Leader> {
   Task<proto::LastWork> last_work(proto::AskLastWork request);
   Task<proto::ResendCount> count_resends(proto::CountResends request);
 
+  const std::string name_;  // of this host
   const int64_t term_;
   const std::shared_ptr<Uplink> uplink_;
   bool stopped_ = false;

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "rack/host_marks.h"
 #include "rack/leader.h"
 
 #include <algorithm>
@@ -15,7 +16,7 @@ constexpr Duration kHealthCheck = 2s;
 
 bool differs_much(const proto::HostHealth& a, const proto::HostHealth& b) {
   const auto [less, more] = std::minmax({a.disk_free_bytes(), b.disk_free_bytes()});
-  return more - less > more / 8;
+  return more - less > more / 8 || a.slow() != b.slow();
 }
 
 // Any host may have become the leader.
@@ -43,6 +44,17 @@ Member::Member(net::Network& network, ledger::Client& ledger,
                                          adopt(view);
                                          co_return proto::Done();
                                        });
+  network.router().on<proto::SucceedLeader>(
+      net::Allow::kOwnRack, [this](auto&, net::Call& call) -> Task<proto::Done> {
+        require_leader(call);
+        co_await become_leader(followed_term_, Predecessor::kHasResigned);
+        co_return proto::Done();
+      });
+  network.router().on<proto::AwaitSlowness>(
+      net::Allow::kOwnRack, [this](auto&, net::Call&) -> Task<proto::HostHealth> {
+        co_await slowness_changed_.until([&] { return slowness_ != proto::NOT_SLOW; }, now() + 5s);
+        co_return this->health();
+      });
 }
 
 Task<> Member::run() {
@@ -80,12 +92,13 @@ Task<int64_t> Member::serve_one_leader(int64_t lost_term) {
 
 // Throws if the leader cannot be joined, and otherwise returns when it is lost.
 Task<> Member::follow(const proto::Leader& leader, bool in_haste) {
+  followed_term_ = leader.term();
   // A leader that has just been silent for the whole failure timeout gets only a short extra wait.
   const Duration allowed = in_haste ? network_.failure_timeout() / 4 : network_.failure_timeout();
   const net::ConnectionPtr connection =
       co_await network_.dial(leader.record().host(), leader.record().address(), allowed);
   proto::Join join;
-  *join.mutable_health() = health_();
+  *join.mutable_health() = health();
   join.set_address(network_.address());
   join.set_incarnation(incarnation_);
   connection_ = connection;
@@ -100,17 +113,24 @@ Task<> Member::follow(const proto::Leader& leader, bool in_haste) {
   }
   changed_.notify();
 
-  spawn("reporting health", [this, connection, join]() mutable -> Task<> {
-    while (connection->is_open()) {
-      if (const proto::HostHealth health = health_(); differs_much(health, join.health())) {
-        *join.mutable_health() = health;
-        connection->tell(join);
-      }
-      co_await sleep(kHealthCheck);
-    }
-  });
+  spawn("reporting health", report_health(connection, join));
   const std::string reason = co_await connection->watch();
   spdlog::warn("lost the rack's leader {}: {}", leader.record().host(), reason);
+}
+
+Task<> Member::report_health(net::ConnectionPtr leader, proto::Join join) {
+  for (; leader->is_open(); co_await slowness_changed_.wait(now() + kHealthCheck)) {
+    if (const proto::HostHealth latest = health(); differs_much(latest, join.health())) {
+      *join.mutable_health() = latest;
+      leader->tell(join);
+    }
+  }
+}
+
+proto::HostHealth Member::health() const {
+  proto::HostHealth health = health_();
+  health.set_slow(slowness_);
+  return health;
 }
 
 // A takeover notice replaces nobody. But if the leader does not answer it, and is replaced later,
@@ -126,13 +146,14 @@ Task<> Member::give_takeover_notice(int64_t term) {
   notice_written_at_ = now();
 }
 
-Task<proto::Leader> Member::become_leader(int64_t term) {
+Task<proto::Leader> Member::become_leader(int64_t term, Predecessor predecessor) {
   proto::ElectLeader take;
   take.set_action(proto::ElectLeader::TAKE);
   take.set_term(term);
   take.set_address(network_.address());
   proto::Leader leader;
   const auto election = [&]() -> Task<> { leader = co_await ledger_.elect_leader(take); };
+  const Time asked = now();
   campaigning_ = true;
   const auto error = co_await try_await(election());
   campaigning_ = false;
@@ -141,10 +162,13 @@ Task<proto::Leader> Member::become_leader(int64_t term) {
   if (leader.record().host() == name() && (!own_leader_ || own_leader_->term() < leader.term())) {
     if (own_leader_) own_leader_->stop();
     const bool unanswered = takeover_notice_ != 0 && leader.takeover_notice() == takeover_notice_;
+    // If this host has met a later leader meanwhile, it may have replaced that one instead.
+    const bool resigned = predecessor == Predecessor::kHasResigned && followed_term_ == term;
     std::optional<Time> vacant_since;
     if (term != 0) vacant_since = unanswered ? notice_written_at_ : now();
+    if (resigned) vacant_since = asked - Uplink::kConfirmationLasts;
     own_leader_ = std::make_shared<Leader>(network_, ledger_, leader, vacant_since, view_);
-    own_leader_->start();
+    own_leader_->start(/*hosts_absent=*/resigned ? 0 : 1);
   }
   co_return leader;
 }
@@ -162,9 +186,18 @@ void Member::adopt(const proto::RackView& view) {
   const proto::RackView old = std::exchange(view_, view);
   for (const proto::RackView::Host& host : old.hosts()) {
     const proto::RackView::Host* still = find_host(host.name());
-    if (still == nullptr)
+    if (still == nullptr) {
       network_.disconnect_shared(host.name(), host.address(),
                                  "the leader no longer lists this host as live");
+    } else if (still->slow() != proto::NOT_SLOW && host.slow() == proto::NOT_SLOW) {
+      // The calls that wait for it fail, and so can go to another host. A slow link is also freed
+      // of their replies. But a host that is short of cores must be spared new handshakes.
+      if (still->slow() == proto::SLOW_LINK) {
+        network_.disconnect_shared(host.name(), host.address(), "it has become slow");
+      } else {
+        network_.abandon_shared_calls(host.name(), host.address(), "it has become slow");
+      }
+    }
   }
   for (const proto::Gang& gang : view.gangs()) permissions_.renew(gang.id());
   changed_.notify();
@@ -176,8 +209,12 @@ const proto::RackView::Host* Member::find_host(std::string_view name) const {
 }
 
 bool Member::is_slow(std::string_view name) const {
-  const proto::RackView::Host* host = find_host(name);
-  return host != nullptr && host->slow() != proto::NOT_SLOW;
+  return slowness_in(view_, name) != proto::NOT_SLOW;
+}
+
+void Member::set_slowness(proto::Slowness slowness) {
+  slowness_ = slowness;
+  slowness_changed_.notify();
 }
 
 Task<proto::Gang> Member::gang(std::string id) {

@@ -28,6 +28,8 @@ class Member {
   CondVar& changed() { return changed_; }  // the view, or the leader
   const proto::RackView::Host* find_host(std::string_view name) const;
   bool is_slow(std::string_view name) const;  // by that view
+  // Tells the leader whether this host is slow. The view follows, if the leader agrees.
+  void set_slowness(proto::Slowness slowness);
   // Returns a gang's settings, from the ledger. It waits briefly for the leader to announce the
   // gang, and throws Error::kNotFound if that does not happen. Otherwise it throws as
   // ledger::Permissions::get() does.
@@ -42,7 +44,11 @@ class Member {
   Task<int64_t> serve_one_leader(int64_t lost_term);
   Task<> follow(const proto::Leader& leader, bool in_haste);
   Task<> give_takeover_notice(int64_t term);
-  Task<proto::Leader> become_leader(int64_t term);
+  Task<> report_health(net::ConnectionPtr leader, proto::Join join);
+  proto::HostHealth health() const;
+  enum class Predecessor { kMayBeGranting, kHasResigned };
+  Task<proto::Leader> become_leader(int64_t term,
+                                    Predecessor predecessor = Predecessor::kMayBeGranting);
   Task<std::shared_ptr<Leader>> own_leader();
   void adopt(const proto::RackView& view);
 
@@ -51,9 +57,12 @@ class Member {
   ledger::Permissions permissions_{ledger_};
   const std::function<proto::HostHealth()> health_;
   const uint64_t incarnation_ = random_id();
+  proto::Slowness slowness_ = proto::NOT_SLOW;
+  CondVar slowness_changed_;
   proto::RackView view_;
   CondVar changed_;
   net::ConnectionPtr connection_;
+  int64_t followed_term_ = 0;  // of the leader that it has joined, or is joining
   std::shared_ptr<Leader> own_leader_;
   bool campaigning_ = false;
   int64_t takeover_notice_ = 0;  // the last that this host has seen standing

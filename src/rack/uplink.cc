@@ -5,7 +5,6 @@
 namespace gangway::rack {
 namespace {
 
-constexpr Duration kConfirmationLasts = 1200ms;
 // The gap between two leaders' grants. It is needed because the new leader does not know what the
 // old one granted.
 constexpr Duration kGapBetweenLeaders = 150ms;

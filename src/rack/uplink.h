@@ -13,6 +13,7 @@ namespace gangway::rack {
 class Uplink : public std::enable_shared_from_this<Uplink> {
  public:
   enum Direction { kOut, kIn };
+  static constexpr Duration kConfirmationLasts = 1200ms;
 
   // No earlier leader, if there was one, has been confirmed since `vacant_since`.
   Uplink(net::Network& network, ledger::Client& ledger, int64_t term,
@@ -20,6 +21,7 @@ class Uplink : public std::enable_shared_from_this<Uplink> {
   // Returns once another host has been made leader.
   Task<> run();
   void stop();
+  void stop_granting() { begins_ = Time::max(); }  // for good; those who ask wait until stop()
 
   void set_cap(uint64_t bits_per_second, bool busy);
   void recheck_leadership();  // something suggests that there is a new leader: find out now
@@ -68,7 +70,7 @@ class Uplink : public std::enable_shared_from_this<Uplink> {
   net::Network& network_;
   ledger::Client& ledger_;
   const int64_t term_;
-  const Time begins_;
+  Time begins_;
   Time confirmed_until_{};
   bool busy_ = false;
   bool recheck_wanted_ = false;

@@ -23,6 +23,9 @@ struct Destination {
   // is taken to have nothing.
   Task<net::WithPayload<proto::Fetched>> call_neighbour(std::string host,
                                                         proto::Fetch request) const;
+  // The same, but it returns nothing as soon as the neighbour is known to be slow.
+  Task<std::optional<net::WithPayload<proto::Fetched>>> call_unless_slow(
+      std::string host, proto::Fetch request) const;
 };
 
 }  // namespace gangway::transfer

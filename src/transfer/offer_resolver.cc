@@ -247,10 +247,16 @@ Task<IndexList> OfferResolver::pull_once(const IndexList& which, Origin origin, 
 // ---- Neighbours
 
 Task<> OfferResolver::fetch_from_holder(IndexList which, HolderMiss holder) {
-  const bool damaged = co_await fetch_frame(holder.holder, which);
-  IndexList rest = co_await copy_any_local(those(which, State::kWanted));
-  if (rest.empty()) co_return;
-  co_await fetch_from_anyone(std::move(rest), holder.holder);
+  const auto wanted = [&] { return those(which, State::kWanted); };
+  const auto reply =
+      co_await destination_.call_unless_slow(holder.holder, make_fetch(which, /*only_ask=*/false));
+  if (!reply) {
+    co_await fetch_from_anyone(co_await copy_any_local(which), holder.holder, SlowHosts::kPassOver);
+    if (wanted().empty()) co_return;
+  }
+  const bool damaged = co_await (reply ? place_fetched(holder.holder, which, *reply)
+                                       : fetch_frame(holder.holder, wanted()));
+  co_await fetch_from_anyone(co_await copy_any_local(wanted()), holder.holder, SlowHosts::kAsk);
 
   IndexList missing;
   HolderMiss miss{holder.holder, holder.view};
@@ -267,13 +273,18 @@ Task<> OfferResolver::fetch_from_holder(IndexList which, HolderMiss holder) {
   co_await claim(std::move(missing), std::move(miss), origin);
 }
 
-Task<> OfferResolver::fetch_from_anyone(IndexList which, const std::string& except) {
+Task<> OfferResolver::fetch_from_anyone(IndexList which, const std::string& except,
+                                        SlowHosts slow_hosts) {
+  if (which.empty()) co_return;
   std::map<std::string, proto::Fetched> answers;
   TaskGroup asking;
   for (const std::string& host : session_.peers().names()) {
-    if (host == except) continue;
+    if (host == except || (slow_hosts == SlowHosts::kPassOver && session_.peers().is_slow(host))) {
+      continue;
+    }
     asking.start([&, host]() -> Task<> {
-      answers[host] = (co_await call_neighbour(host, which, /*only_ask=*/true)).body;
+      answers[host] =
+          (co_await destination_.call_neighbour(host, make_fetch(which, /*only_ask=*/true))).body;
     });
   }
   co_await asking.join();
@@ -286,9 +297,15 @@ Task<> OfferResolver::fetch_from_anyone(IndexList which, const std::string& exce
   }
 }
 
-// Returns whether some of that host's pages were damaged.
 Task<bool> OfferResolver::fetch_frame(std::string host, IndexList which) {
-  const auto reply = co_await call_neighbour(host, which, /*only_ask=*/false);
+  const auto reply =
+      co_await destination_.call_neighbour(host, make_fetch(which, /*only_ask=*/false));
+  co_return co_await place_fetched(host, which, reply);
+}
+
+// Returns whether some of that host's pages were damaged.
+Task<bool> OfferResolver::place_fetched(const std::string& host, const IndexList& which,
+                                        const net::WithPayload<proto::Fetched>& reply) {
   if (reply.body.which().empty()) co_return reply.body.damaged();
 
   const IndexList listed(reply.body.which().begin(), reply.body.which().end());
@@ -309,9 +326,7 @@ Task<bool> OfferResolver::fetch_frame(std::string host, IndexList which) {
   co_return reply.body.damaged();
 }
 
-Task<net::WithPayload<proto::Fetched>> OfferResolver::call_neighbour(std::string host,
-                                                                     IndexList which,
-                                                                     bool only_ask) {
+proto::Fetch OfferResolver::make_fetch(const IndexList& which, bool only_ask) const {
   proto::Fetch request;
   request.set_gang(session_.gang().id());
   request.set_seed(offer_.fingerprinter.seed());
@@ -322,7 +337,7 @@ Task<net::WithPayload<proto::Fetched>> OfferResolver::call_neighbour(std::string
     request.mutable_named()->Add(offer_.fingerprints.begin(), offer_.fingerprints.end());
     request.set_ticket(offer_.ticket);
   }
-  return destination_.call_neighbour(std::move(host), std::move(request));
+  return request;
 }
 
 // ---- The pages' states

@@ -10,6 +10,8 @@ namespace gangway::transfer {
 //   this host ──no──▶ claim at the index ──"yours"──▶ pull from the source
 //                           ▲     └──"theirs"──▶ fetch from that holder
 //                           └── nobody has it ◀── ask every neighbour ◀──┘ the holder lacks it
+//
+// A holder that is slow is asked last, since its mirror has most of its pages.
 class OfferResolver {
  public:
   struct Result {
@@ -34,10 +36,12 @@ class OfferResolver {
   Task<> pull_frame(IndexList which, vault::Origin origin);
   Task<IndexList> pull_once(const IndexList& which, vault::Origin origin, bool again);
   Task<> fetch_from_holder(IndexList which, dedup::HolderMiss holder);
-  Task<> fetch_from_anyone(IndexList which, const std::string& except);
+  enum class SlowHosts { kAsk, kPassOver };
+  Task<> fetch_from_anyone(IndexList which, const std::string& except, SlowHosts slow_hosts);
   Task<bool> fetch_frame(std::string host, IndexList which);
-  Task<net::WithPayload<proto::Fetched>> call_neighbour(std::string host, IndexList which,
-                                                        bool only_ask);
+  Task<bool> place_fetched(const std::string& host, const IndexList& which,
+                           const net::WithPayload<proto::Fetched>& reply);
+  proto::Fetch make_fetch(const IndexList& which, bool only_ask) const;
 
   void finish(const IndexList& which, State state);
   IndexList those(const IndexList& which, State state) const;

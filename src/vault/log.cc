@@ -146,12 +146,20 @@ Task<std::optional<Error>> Log::write_some() {
     }
   };
   auto failure = co_await try_await(open(true));
-  if (!failure) failure = co_await try_await(blocking().run(write_runs));
+  if (!failure) failure = co_await use_disk(write_runs);
   if (failure) co_return failure;
   queue_.erase(queue_.begin(), queue_.begin() + writes.size());
   queued_bytes_ -= bytes;
   written_at_ = now();
+  activity_->bytes_written += bytes;
   co_return std::nullopt;
+}
+
+Task<std::optional<Error>> Log::use_disk(std::function<void()> work) {
+  const auto entry = activity_->under_way.insert(now());
+  auto failure = co_await try_await(blocking().run(std::move(work)));
+  activity_->under_way.erase(entry);
+  co_return failure;
 }
 
 void Log::write(std::span<const Write> writes) {
@@ -212,7 +220,7 @@ Task<> Log::sync_written() {
     if (is_first) sync_directory(path_.parent_path());
     file_.sync();
   };
-  if (auto failure = co_await try_await(blocking().run(sync_now))) {
+  if (auto failure = co_await use_disk(sync_now)) {
     failure_ = std::move(failure);
     broken_ = true;
     progress_.notify();

@@ -7,6 +7,7 @@
 #include "base/file.h"
 #include "base/pool.h"
 #include "net/connection.h"
+#include "vault/disk_activity.h"
 #include "vault/frame.h"
 
 namespace gangway::vault {
@@ -21,8 +22,8 @@ class Log : public std::enable_shared_from_this<Log> {
     uint64_t number;  // of the call to put()
   };
 
-  Log(Path path, std::string gang, LogId id)
-      : path_(std::move(path)), gang_(std::move(gang)), key_{id} {}
+  Log(Path path, std::string gang, LogId id, std::shared_ptr<DiskActivity> activity)
+      : path_(std::move(path)), gang_(std::move(gang)), activity_(std::move(activity)), key_{id} {}
 
   const std::string& gang() const { return gang_; }
   LogId id() const { return key_.log; }
@@ -73,6 +74,7 @@ class Log : public std::enable_shared_from_this<Log> {
 
  private:
   Task<> open(bool create);
+  Task<std::optional<Error>> use_disk(std::function<void()> work);
   Task<> sync_written();
   bool is_write_due() const;
   Task<> write_queue();
@@ -88,6 +90,7 @@ class Log : public std::enable_shared_from_this<Log> {
 
   const Path path_;
   const std::string gang_;
+  const std::shared_ptr<DiskActivity> activity_;
   LogKey key_;
   std::string secret_;
   Semaphore opening_;

@@ -13,7 +13,10 @@ constexpr Duration kBackoff = 3s;
 
 // The hosts that the leader has lost are most likely down. They are tried all at once, and briefly.
 Task<net::ConnectionPtr> MirrorPicker::connect(IsTaken is_taken) {
-  const std::vector<Host> hosts = candidates(is_taken);
+  std::vector<Host> hosts = in_order(is_taken);
+  const auto first_live = std::ranges::find_if(
+      hosts, [&](const Host& host) { return member_.find_host(host.name()) != nullptr; });
+  if (first_live != hosts.end()) hosts.erase(first_live + 1, hosts.end());
   std::vector<net::ConnectionPtr> connections(hosts.size());
   TaskGroup dialling;
   for (size_t i = 0; i < hosts.size(); ++i) {
@@ -43,24 +46,41 @@ Task<net::ConnectionPtr> MirrorPicker::connect(IsTaken is_taken) {
   co_return first;
 }
 
-// In order, as far as the first that the leader says is live.
-std::vector<MirrorPicker::Host> MirrorPicker::candidates(const IsTaken& is_taken) const {
-  std::vector<Host> found;
+std::vector<MirrorPicker::Host> MirrorPicker::in_order(const IsTaken& is_taken) const {
   const auto access = member_.permissions().last(gang_);
-  if (!access) return found;
-  const auto& hosts = access->hosts();
-  const auto after = std::ranges::upper_bound(hosts, member_.name(), {}, &Host::name);
-  for (int i = 0; i < hosts.size(); ++i) {
-    const Host& host = hosts[(after - hosts.begin() + i) % hosts.size()];
+  if (!access) return {};
+  std::vector<Host> hosts(access->hosts().begin(), access->hosts().end());
+  std::ranges::rotate(hosts, std::ranges::upper_bound(hosts, member_.name(), {}, &Host::name));
+  std::erase_if(hosts, [&](const Host& host) {
     const auto backoff = backoff_until_.find(host.name());
-    if (host.name() == member_.name() || host.cordoned() || is_taken(host.name()) ||
-        (backoff != backoff_until_.end() && backoff->second > now())) {
-      continue;
-    }
-    found.push_back(host);
-    if (member_.find_host(host.name()) != nullptr) break;
+    return host.name() == member_.name() || host.cordoned() || is_taken(host.name()) ||
+           (backoff != backoff_until_.end() && backoff->second > now());
+  });
+  std::vector<Host> sound;
+  std::vector<Host> slow;
+  for (const Host& host : hosts) (is_slow(host.name()) ? slow : sound).push_back(host);
+  sound.insert(sound.end(), slow.begin(), slow.end());
+  return sound;
+}
+
+bool MirrorPicker::is_slow(const std::string& host) const {
+  return said_slow_.contains(host) && member_.is_slow(host);
+}
+
+Task<> MirrorPicker::await_reason_to_leave(net::ConnectionPtr mirror, IsTaken is_taken) {
+  const std::string& name = mirror->peer().name;
+  const auto could_do_better = [&] {
+    return is_slow(name) && std::ranges::any_of(in_order(is_taken), [&](const Host& other) {
+             return member_.find_host(other.name()) != nullptr && !member_.is_slow(other.name());
+           });
+  };
+  for (const proto::AwaitSlowness request;;) {
+    const auto health = co_await mirror->call<proto::HostHealth>(request, 24h);
+    said_slow_.erase(name);
+    if (health.slow() == proto::NOT_SLOW) continue;
+    said_slow_.insert(name);
+    if (co_await member_.changed().until(could_do_better, now() + kBackoff)) co_return;
   }
-  return found;
 }
 
 void MirrorPicker::back_off(const std::string& host) { backoff_until_[host] = now() + kBackoff; }

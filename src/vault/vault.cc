@@ -70,7 +70,8 @@ std::shared_ptr<Log> Vault::log(const std::string& gang, LogId id) {
   if (!is_gang_id(gang)) throw Error(Error::kInvalid, "\"{:.64}\" is not a drain's id", gang);
   std::shared_ptr<Log>& log = logs_[{gang, id}];
   if (!log) {
-    log = std::make_shared<Log>(directory_ / fmt::format("{}.{:016x}.log", gang, id), gang, id);
+    log = std::make_shared<Log>(directory_ / fmt::format("{}.{:016x}.log", gang, id), gang, id,
+                                activity_);
     derive_key(*log);
   }
   return log;

@@ -29,11 +29,14 @@ class Vault {
 
   // Zero while the disk refuses a write for lack of space, whatever the file system reports.
   uint64_t free_bytes() const;
+  const Path& directory() const { return directory_; }
+  const DiskActivity& activity() const { return *activity_; }
 
  private:
   void derive_key(Log& log) const;
 
   const Path directory_;
+  const std::shared_ptr<DiskActivity> activity_ = std::make_shared<DiskActivity>();
   Semaphore unlocking_;
   std::map<std::string, std::string> rack_keys_;  // by gang
   std::map<std::pair<std::string, LogId>, std::shared_ptr<Log>> logs_;

@@ -114,31 +114,43 @@ Task<> Writer::mirrors_reach(uint64_t offset, Backlog backlog) {
 }
 
 Task<std::vector<std::string>> Writer::sync() {
-  std::vector<std::string> hosts{member_.name()};
+  std::vector<std::string> hosts;
   const size_t frames = extents_.size();
-  const uint64_t end = offset_of(frames);
+  TaskGroup both;
+  both.start(log_->sync());
+  both.start([&]() -> Task<> {
+    // Leaving a slow mirror is no failure, so the sync goes on with the next one.
+    for (;;) {
+      const uint64_t left_before = slow_mirrors_left_;
+      hosts = {member_.name()};
+      const auto error = co_await try_await(sync_mirrors(offset_of(frames), hosts));
+      if (!error) co_return;
+      if (slow_mirrors_left_ == left_before) throw Error(*error);
+    }
+  });
+  co_await both.join();
+  note_synced(frames);
+  co_return hosts;
+}
+
+Task<> Writer::sync_mirrors(uint64_t end, std::vector<std::string>& hosts) {
+  co_await mirrors_reach(end, Backlog::kAwait);
   proto::SyncLog request;
   request.set_gang(log_->gang());
   request.set_log(log_->id());
   TaskGroup all;
-  all.start(log_->sync());
-  all.start([&]() -> Task<> {
-    co_await mirrors_reach(end, Backlog::kAwait);
-    for (const Mirror& mirror : mirrors_) {
-      hosts.push_back(mirror.host);
-      all.start([&, connection = mirror.connection]() -> Task<> {
-        try {
-          co_await connection->call<proto::Done>(request);
-        } catch (const Error& error) {
-          connection->close(error.what());
-          throw Error(Error::kFailed, "syncing the vault's mirror: {}", error.what());
-        }
-      });
-    }
-  });
+  for (const Mirror& mirror : mirrors_) {
+    hosts.push_back(mirror.host);
+    all.start([&, connection = mirror.connection]() -> Task<> {
+      try {
+        co_await connection->call<proto::Done>(request);
+      } catch (const Error& error) {
+        connection->close(error.what());
+        throw Error(Error::kFailed, "syncing the vault's mirror: {}", error.what());
+      }
+    });
+  }
   co_await all.join();
-  note_synced(frames);
-  co_return hosts;
 }
 
 // A rack can lose power as a whole. What was unsynced must then cross again, and no log would show
@@ -168,12 +180,14 @@ Task<> Writer::sync_as_it_grows() {
   }
 }
 
+bool Writer::is_mirror(const std::string& host) const {
+  return std::ranges::count(mirrors_, host, &Mirror::host) != 0;
+}
+
 Task<> Writer::keep_mirror(Mirror& mirror) {
-  const auto is_taken = [&](const std::string& host) {
-    return std::ranges::count(mirrors_, host, &Mirror::host) != 0;
-  };
   while (!stopped_) {
-    const net::ConnectionPtr connection = co_await picker_.connect(is_taken);
+    const net::ConnectionPtr connection =
+        co_await picker_.connect(std::bind_front(&Writer::is_mirror, this));
     if (!connection) {
       co_await member_.permissions().changed().wait(now() + kMirrorRetryDelay);
       continue;
@@ -183,6 +197,8 @@ Task<> Writer::keep_mirror(Mirror& mirror) {
               .joined_at = replicated_.frames,
               .tail = {replicated_.frames, replicated_.frames}};
     log_->add_peer(connection);
+    spawn("watching a mirror",
+          [self = shared_from_this(), connection] { return self->leave_when_slow(connection); });
     progress_.notify();
     const auto error = co_await try_await(stream(mirror));
     if (error && !stopped_)
@@ -206,6 +222,16 @@ Task<> Writer::leave_cordoned_mirrors() {
       }
     }
   }
+}
+
+Task<> Writer::leave_when_slow(net::ConnectionPtr mirror) {
+  // A place that is empty needs any free host more.
+  const auto is_taken = [this](const std::string& host) {
+    return is_mirror(host) || !std::ranges::all_of(mirrors_, &Mirror::is_up);
+  };
+  if (co_await try_await(picker_.await_reason_to_leave(mirror, is_taken))) co_return;
+  ++slow_mirrors_left_;
+  mirror->close("it is slow");
 }
 
 // Throws once the connection has closed.

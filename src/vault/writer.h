@@ -15,9 +15,9 @@ struct DurabilityCallbacks {
   std::function<void()> synced;  // here and on the mirrors
 };
 
-// Appends to a new log of this host's, and streams it to mirrors as it grows. When a mirror is lost
-// or cordoned, the next that MirrorPicker finds gets the whole log. New frames do not wait
-// behind the older ones, so only a sync waits for all of that. Loop only.
+// Appends to a new log of this host's, and streams it to mirrors as it grows. When a mirror is
+// lost, cordoned or slow, the next that MirrorPicker finds gets the whole log. New frames do not
+// wait behind the older ones, so only a sync waits for all of that. Loop only.
 class Writer : public std::enable_shared_from_this<Writer> {
  public:
   static std::shared_ptr<Writer> start(Vault& vault, rack::Member& member, const proto::Gang& gang);
@@ -72,10 +72,13 @@ class Writer : public std::enable_shared_from_this<Writer> {
 
   Task<> keep_mirror(Mirror& mirror);
   Task<> leave_cordoned_mirrors();
+  Task<> leave_when_slow(net::ConnectionPtr mirror);
+  bool is_mirror(const std::string& host) const;
   Task<> stream(Mirror& mirror);
   bool may_send(const Cursor& cursor, size_t end, uint64_t max_bytes_in_flight) const;
   Task<> send(Mirror& mirror, net::ConnectionPtr connection, size_t index, Frame frame);
   void note_received(Mirror& mirror, size_t index);
+  Task<> sync_mirrors(uint64_t end, std::vector<std::string>& hosts);
   Task<> sync_as_it_grows();
   void note_synced(size_t frames);
   uint64_t offset_of(size_t frame) const;
@@ -93,6 +96,7 @@ class Writer : public std::enable_shared_from_this<Writer> {
   Watermark synced_;
   std::set<Extent> lost_;
   std::list<Mirror> mirrors_;
+  uint64_t slow_mirrors_left_ = 0;
   CondVar appended_;
   CondVar progress_;
 };

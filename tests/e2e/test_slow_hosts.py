@@ -1,7 +1,9 @@
 """Hosts that are slow but have not failed. They excuse no abort and no resend."""
 
+import json
+
 import pytest
-from harness import needs_root, scenario, vms
+from harness import needs_root, scenario, vms, wait_for
 
 pytestmark = needs_root
 
@@ -18,3 +20,22 @@ def test_a_slow_destination(lab, cause):
     report = lab.run(scenario(vms(count=12), hosts=(3, 4), cap="24Mbps", faults=[fault]))
     assert report["faults"][0]["struck_at_seconds"] is not None
     assert (report["result"], report["pages"]["resent"]) == ("drained", 0)
+
+
+def test_a_slow_host_is_named_until_it_recovers(lab):
+    """A low cap keeps the drain open for as long as the test needs."""
+    lab.up(scenario(vms(count=12, memory="16MiB"), hosts=(3, 4), cap="200Mbps"))
+
+    def slow():
+        hosts = json.loads(lab.gangway("host", "list", "--json").stdout)
+        return {host["name"]: host["slow"] for host in hosts}["r02-h02"]
+
+    lab.command("strike", "slow-disk", "r02-h02", "--rate", "100kB/s")
+    drain = lab.start_drain("r01", "--cap", "8Mbps")
+    wait_for(lambda: slow() == "disk")
+    lab.command("undo", "slow-disk")
+    wait_for(lambda: not slow())
+    lab.gangway("drains", "set-cap", "200Mbps")
+    assert drain.wait(300) == 0
+    assert "r02-h02 (" in lab.gangway("drains", "report").stdout
+    assert lab.audit()["pages"]["resent"] == 0

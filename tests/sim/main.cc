@@ -50,6 +50,7 @@ constexpr std::array kRarePaths = {
     "a rack's leader was challenged",
     "a rack's leader was replaced",
     "a cache was loaded again after a compaction",
+    "a slow host was noticed",
     "a source failed before its check",
     "a transaction took effect after its caller had gone",
     "an uplink was over 80% full",

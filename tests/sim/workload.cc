@@ -9,6 +9,7 @@
 #include "sim/fakes/store.h"
 #include "sim/fakes/wire.h"
 #include "sim/faults.h"
+#include "sim/slow_hosts.h"
 #include "sim/stalls.h"
 
 namespace gangway::sim {
@@ -129,6 +130,8 @@ void drain(const std::string& rack, const std::string& to, uint64_t cap, Faults*
   const auto done = give_order(
       [=](control::Coordinator& coordinator) { return drain_rack(coordinator, request, *drain); });
   look_on(drain, done);
+  std::optional<SlowHosts> slow_hosts;
+  if (world().one_in(2)) slow_hosts.emplace();
   if (faults != nullptr) {
     faults->begin();
     world().run_until([&] { return *done; }, world().between(2s, 15s));
@@ -138,6 +141,7 @@ void drain(const std::string& rack, const std::string& to, uint64_t cap, Faults*
     faults->resume_drains();
   }
   world().run_until([&] { return *done; }, kMaxRecovery);
+  slow_hosts.reset();
   require(*done && drain->result() == proto::DrainRecord::DRAINED, "no progress: {}",
           drain->ShortDebugString());
   audit_resends(*drain, began, faults == nullptr);

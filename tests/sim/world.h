@@ -8,6 +8,7 @@
 
 #include "base/async.h"
 #include "base/file.h"
+#include "proto/rack.pb.h"
 
 namespace gangway::sim {
 
@@ -26,8 +27,9 @@ struct Machine {
   Time out_until;                          // it was last off, or out of reach, until then
   int side = 0;                            // of a partition; 0 is with the store
   bool hung = false;  // no work in a pool begins, as if its disk and its guests did not answer
-  bool refuses_guests = false;       // no guest's devices can be loaded there
-  bool mute = false;                 // what it sends is lost
+  bool refuses_guests = false;  // no guest's devices can be loaded there
+  bool mute = false;            // what it sends is lost
+  proto::Slowness slowness = proto::NOT_SLOW;
   std::set<std::string> lost_racks;  // it has no route to these, though it has to all else
 
   std::string boot_id() const { return fmt::format("{}-boot-{}", name, boots); }
@@ -84,6 +86,7 @@ class World {
   Process* current = nullptr;  // whose code is running
   std::deque<Machine> machines;
   Time vault_written_at;  // on any of them
+  std::function<void(const std::string& guest)> on_pause = [](const std::string&) {};
   std::function<void(const std::string& guest)> on_handover = [](const std::string&) {};
   std::function<void(Machine& destination)> on_load_in_pause = [](Machine&) {};
   std::function<void(const std::string& guest)> on_resume_before_commit = [](const std::string&) {};

@@ -40,9 +40,11 @@ export function drawMap(status, drain) {
   }
   for (const host of status.hosts) {
     const cell = hosts.get(host.name);
-    cell.className = `host ${!host.live ? 'bad' : leaving.has(host.name) ? 'leaving' : ''}`;
+    cell.className = `host ${!host.live ? 'bad' : leaving.has(host.name) ? 'leaving' : ''}` +
+        (host.slow ? ' slow' : '');
     cell.firstChild.style.transform = `scaleY(${host.used_bytes / host.memory_bytes})`;
     cell.title = `${host.name}: ${host.guests} guests, ${bytes(host.used_bytes)} of ` +
-        `${bytes(host.memory_bytes)}${host.cordoned ? ', cordoned' : ''}${host.live ? '' : ', silent'}`;
+        `${bytes(host.memory_bytes)}${host.cordoned ? ', cordoned' : ''}${host.live ? '' : ', silent'}` +
+        (host.slow ? `, slow ${host.slow}` : '');
   }
 }

@@ -4,6 +4,7 @@ import {drawMap} from './map.js';
 import {byId, bytes, count, element, rate, share, time} from './parts.js';
 
 const MOST_ROWS = 200;
+const MOST_SLOW_HOSTS = 5;
 const TONES = {committed: 'entering', moving: 'leaving', waiting: 'idle', aborted: 'bad', refused: 'bad'};
 
 let report = null;  // of the drain on show
@@ -29,6 +30,8 @@ function drawHealth(status) {
       ...(disputes ? [item(false, `WRONG STORE, say ${count(disputes)} hosts`)] : []),
       census(status.store, member => member.healthy, 'store members'),
       census(status.hosts, host => host.live, 'hosts'),
+      ...status.hosts.filter(host => host.slow).slice(0, MOST_SLOW_HOSTS).map(
+          host => element('li', 'leaving', `${host.name}: slow ${host.slow}`)),
       item(!status.guests.failed, `${count(status.guests.running ?? 0)} of ${count(guests)} guests running`),
       item(short === 0, short === 0 ? `${count(status.images.images)} images saved` :
                                       `${count(short)} images short of copies`));
@@ -63,9 +66,11 @@ function withdrawVerdict() {
 function drawSummary(drain) {
   const {moves, savings} = drain;
   const finished = drain.state === 'FINISHED';
+  const slow = drain.slow_hosts.map(host => `${host.name} (${host.slow}${host.recovered ? ', for a while' : ''})`);
   byId('title').textContent = `${finished ? 'Drain of' : 'Draining'} ${drain.places.join(', ')}`;
   byId('subtitle').textContent = `${drain.id}, started by ${drain.started_by} on ` +
-      `${new Date(drain.started_unix_ms).toLocaleString()}, with a cap of ${rate(drain.cap_bits_per_second)}`;
+      `${new Date(drain.started_unix_ms).toLocaleString()}, with a cap of ${rate(drain.cap_bits_per_second)}` +
+      (slow.length ? `. Slow hosts: ${slow.join(', ')}` : '');
 
   drawVerdict(drain);
 

@@ -3,6 +3,7 @@
 #include <list>
 #include "control/drain/forecast.h"
 #include "control/drain/guest_progress.h"
+#include "control/drain/slow_hosts.h"
 #include "control/drain/stall_clock.h"
 #include "control/drain/survey.h"
 
@@ -61,6 +62,7 @@ class DrainState {
   StallClock stall{began};
   Survey survey{cluster};
   Forecast forecast;
+  SlowHosts slow_hosts;
   double planned_seconds = 0;  // by the first plan, if this coordinator began the drain
 
  private:

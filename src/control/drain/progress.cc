@@ -161,6 +161,7 @@ api::Drain progress_of(const DrainState& state, const Replanner& replanner,
     uplink.set_bytes_in(uplink.bytes_in() - at_first.bytes_in());
     uplink.set_idle_seconds(uplink.idle_seconds() - at_first.idle_seconds());
   }
+  state.slow_hosts.add_to(progress);
   progress.set_seconds_left(state.forecast.seconds_left());
   progress.set_planned_seconds(state.planned_seconds);
   if (has_stalled(state)) {
@@ -210,11 +211,15 @@ std::string waiting_for(const DrainState& state, const Replanner& replanner) {
 }
 
 void update_forecast(DrainState& state) {
+  for (const auto& [rack, uplink] : state.uplinks_at_start)
+    state.slow_hosts.follow(state.cluster, rack);
   if (state.record.state() != proto::DrainRecord::RUNNING) return;
   const double left = planned_seconds_left(state);
   if (left == 0 && state.forecast.history().empty()) return;  // the first plan is not ready
   state.forecast.observe(left, now());
-  state.forecast.set_slowest_move(slowest_move_seconds(state));
+  state.slow_hosts.observe(state.guests, state.record.cap_bits_per_second() / 8.0, now());
+  state.forecast.set_slowest_move(
+      std::max(slowest_move_seconds(state), state.slow_hosts.seconds_left()));
   state.forecast.record(std::max<int64_t>(0, unix_ms() - state.record.started_unix_ms()) / 1e3);
 }
 

@@ -50,7 +50,8 @@ Task<> sleep(Duration duration) {
 
 // The work happens at one instant, some time after it was asked for and before that is known.
 Task<> Pool::execute(std::function<void()> work, Priority) {
-  co_await sleep(world().delay(100us, 100ms));
+  const proto::Slowness resource = this == &blocking() ? proto::SLOW_DISK : proto::SLOW_CORES;
+  co_await sleep(world().delay(world().current->machine.slowness == resource ? 3ms : 100us, 100ms));
   while (world().current->machine.hung) co_await sleep(1s);
   work();
   co_await sleep(world().delay(100us, 100ms));
@@ -70,6 +71,9 @@ Pool& compute() {
 Pool& background() { return compute(); }
 Pool& sweeping() { return compute(); }
 Pool& populating() { return compute(); }
-Pool& blocking() { return compute(); }
+Pool& blocking() {
+  static auto* pool = new Pool(1, 0, 0);
+  return *pool;
+}
 
 }  // namespace gangway

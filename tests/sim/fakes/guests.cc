@@ -227,6 +227,7 @@ class Handle : public guest::DirectVmm, public guest::PlainMemory {
     live().maybe_write_through_a_late_mapping();
     process_.finish_read();
     process_.running = false;
+    world().on_pause(process_.name);
     world().on_handover(process_.name);
   }
   void resume() override { live().resume(); }

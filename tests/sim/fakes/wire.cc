@@ -91,7 +91,9 @@ void Socket::transmit() {
     if (peer_->open_ && peer_->inbox_.size() > kReceiveBuffer) break;
     ++sent_;
     if (!put_on_wire(segment.encrypted_size)) continue;
-    last_arrival_ = std::max(last_arrival_, now() + world().delay(kLatency, 50ms));
+    const bool slow = process_.machine.slowness == proto::SLOW_LINK ||
+                      peer_machine().slowness == proto::SLOW_LINK;
+    last_arrival_ = std::max(last_arrival_, now() + world().delay(slow ? 5ms : kLatency, 50ms));
     world().at(last_arrival_, nullptr, [=, this] { peer_->arrive(segment, end); });
   }
   retransmit_later();

@@ -70,6 +70,42 @@ TEST_F(Writers, TakeNewFramesWhileANewMirrorCatchesUp) {
   EXPECT_EQ(frames_on(2), 42);
 }
 
+TEST_F(Writers, LeaveASlowMirrorAndSyncOnTheNext) {
+  *hosts_[1].stalling_before = kMaxLogBytes;
+  start_writer();
+  for (int i = 0; i < 5; ++i) append(1 + i, 1);
+  std::vector<std::string> replicas;
+  spawn("syncing", [&]() -> Task<> { replicas = co_await writer_->sync(); });
+  run_until([&] { return !hosts_[1].vault.logs().empty(); });
+  hosts_[1].member.set_slowness(proto::SLOW_DISK);
+  run_until([&] { return !replicas.empty(); });
+  EXPECT_THAT(replicas, ElementsAre("b1", "b3"));
+  EXPECT_EQ(frames_on(2), 5);
+  *hosts_[1].stalling_before = 0;
+}
+
+TEST_F(Writers, KeepASlowMirrorIfThereIsNoOther) {
+  gang_.set_copies(3);
+  hosts_[1].member.set_slowness(proto::SLOW_LINK);
+  run_until([&] { return hosts_[0].member.is_slow("b2"); });
+  start_writer();
+  append(1, 1);
+  EXPECT_THAT(result_of(writer_->sync()), testing::UnorderedElementsAre("b1", "b2", "b3"));
+  EXPECT_THAT(members_.log.text(), testing::Not(testing::HasSubstr("it is slow")));
+}
+
+TEST_F(Writers, DoNotTakeTheLeadersWordThatAMirrorIsSlow) {
+  start_writer();
+  proto::Join lie;
+  lie.mutable_health()->set_slow(proto::SLOW_DISK);
+  lie.set_address(hosts_[1].member.network().address());
+  hosts_[1].member.leader()->tell(lie);  // the mirror itself knows nothing of it
+  run_until([&] { return hosts_[0].member.is_slow("b2"); });
+  result_of(sleep(100ms));
+  append(1, 1);
+  EXPECT_THAT(result_of(writer_->sync()), ElementsAre("b1", "b2"));
+}
+
 TEST_F(Writers, KeepAFrameThatIsOnNeitherHostOutOfEveryImage) {
   start_writer();
   ImageBuilder needing_it(writer_, 1);

@@ -1,0 +1,169 @@
+#include "agent/gauges.h"
+
+#include <fcntl.h>
+#include <openssl/rand.h>
+
+#include <ctime>
+
+#include "agent/cpu_limit.h"
+#include "base/cpu_throttle.h"
+#include "base/pool.h"
+#include "net/traffic.h"
+
+namespace gangway::agent {
+namespace {
+
+using rack::Gauge;
+using Host = proto::RackView::Host;
+
+// A disk or a link may compress what is all zero.
+Buffer noise() {
+  static const Buffer bytes = [] {
+    const Buffer made(kMiB);
+    RAND_bytes(made.data(), made.size());
+    return made;
+  }();
+  return bytes;
+}
+
+double cap_in_bytes(const rack::Member& member) {
+  return member.view().cap_bits_per_second() / 8.0;
+}
+
+// Its work is the process's CPU time, in seconds.
+class CoresGauge : public Gauge {
+ public:
+  explicit CoresGauge(const rack::Member& member) : member_(member) {}
+
+  double work_done() const override { return static_cast<double>(std::clock()) / CLOCKS_PER_SEC; }
+  // A host that only keeps to the drain's own limit is not slow.
+  double ample_speed() const override {
+    const auto limit = cpu_limit(member_.view(), usable_cores());
+    return limit ? std::min(1.0, limit->cores / 2) : 1;
+  }
+  // An empty job shows how long the pool's work waits, and a nap how long the whole process does.
+  Task<Duration> delay(Hosts) override {
+    const Time began = now();
+    if (!job_began_) {
+      job_began_ = began;
+      spawn("timing a job", [this]() -> Task<> {
+        co_await compute().run([] {});
+        job_took_ = now() - *std::exchange(job_began_, std::nullopt);
+      });
+    }
+    co_await sleep(kNap);
+    co_return std::max({now() - began - kNap, job_began_ ? now() - *job_began_ : 0s,
+                        std::exchange(job_took_, 0s)});
+  }
+
+  double probe_size() const override { return 0.1; }
+  Task<Step> prepare_load(Host) override {
+    co_return [] {
+      return compute().run([] {
+        for (const Time end = now() + 1ms; now() < end;) continue;
+      });
+    };
+  }
+
+ private:
+  static constexpr Duration kNap = 10ms;
+
+  const rack::Member& member_;
+  std::optional<Time> job_began_;
+  Duration job_took_{};
+};
+
+// Its work is the bytes that are written to the vault's disk.
+class DiskGauge : public Gauge {
+ public:
+  DiskGauge(const rack::Member& member, const vault::Vault& vault)
+      : member_(member), vault_(vault) {}
+
+  double work_done() const override { return vault_.activity().bytes_written + probed_bytes_; }
+  double ample_speed() const override { return cap_in_bytes(member_); }
+  Task<Duration> delay(Hosts) override { co_return vault_.activity().delay(); }
+
+  double probe_size() const override { return 16 * kMiB; }
+  // Each load writes the same blocks of a nameless file again and again, so it takes little room.
+  Task<Step> prepare_load(Host) override {
+    const auto file = std::make_shared<File>(co_await blocking().run(
+        [&] { return File::open(vault_.directory(), O_TMPFILE | O_WRONLY); }));
+    fcntl(file->descriptor(), F_SETFL, O_DIRECT);  // as for a log
+    co_return [this, file] { return write(*file); };
+  }
+
+ private:
+  Task<> write(const File& file) {
+    const Buffer bytes = noise();
+    co_await blocking().run([&] {
+      file.write_at(0, bytes.span());
+      file.sync();
+    });
+    probed_bytes_ += bytes.size();
+  }
+
+  const rack::Member& member_;
+  const vault::Vault& vault_;
+  uint64_t probed_bytes_ = 0;
+};
+
+// Its work is the bytes that are sent and received.
+class LinkGauge : public Gauge {
+ public:
+  explicit LinkGauge(rack::Member& member) : member_(member), network_(member.network()) {
+    network_.router().on<proto::Echo>(net::Allow::kOwnRack,
+                                      [](auto&, net::Call& call) -> Task<proto::Done> {
+                                        call.reply_payload = std::move(call.payload);
+                                        co_return proto::Done();
+                                      });
+  }
+
+  double work_done() const override { return net::bytes_sent_and_received(); }
+  double ample_speed() const override { return 2 * cap_in_bytes(member_); }
+  Task<Duration> delay(Hosts neighbours) override {
+    const double traffic = work_done() - std::exchange(work_at_last_look_, work_done());
+    if (neighbours.empty() || traffic < kEchoBytes / 4) co_return 0s;  // no queue can have formed
+    const auto connection = co_await network_.shared(neighbours[0].name(), neighbours[0].address());
+    const Time began = now();
+    co_await try_await(echo(connection, 0, kLongestPing));
+    co_return now() - began;
+  }
+
+  double probe_size() const override { return 32 * kMiB; }
+  // Each load has a new connection, so that it holds up no other calls.
+  Task<Step> prepare_load(Host neighbour) override {
+    if (neighbour.name() == member_.name())
+      throw Error(Error::kConflict, "it has no other neighbour");
+    const auto connection = co_await network_.dial(neighbour.name(), neighbour.address());
+    const std::shared_ptr<void> closer(nullptr,
+                                       [connection](void*) { connection->close("probed"); });
+    co_return [this, connection, closer] {
+      return echo(connection, kEchoBytes, network_.failure_timeout());
+    };
+  }
+
+ private:
+  static constexpr size_t kEchoBytes = 256 * kKiB;
+  static constexpr Duration kLongestPing = 50ms;
+
+  static Task<> echo(net::ConnectionPtr connection, size_t bytes, Duration timeout) {
+    const proto::Echo request;
+    co_await connection->call_with<proto::Done>(request, noise().slice(0, bytes), timeout);
+  }
+
+  const rack::Member& member_;
+  net::Network& network_;
+  double work_at_last_look_ = 0;
+};
+
+}  // namespace
+
+rack::Gauges make_gauges(rack::Member& member, const vault::Vault& vault) {
+  rack::Gauges gauges;
+  gauges[proto::SLOW_CORES] = std::make_unique<CoresGauge>(member);
+  gauges[proto::SLOW_DISK] = std::make_unique<DiskGauge>(member, vault);
+  gauges[proto::SLOW_LINK] = std::make_unique<LinkGauge>(member);
+  return gauges;
+}
+
+}  // namespace gangway::agent

@@ -1,0 +1,170 @@
+#include "rack/health/monitor.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+namespace gangway::rack {
+namespace {
+
+constexpr Duration kLookEvery = 200ms;
+constexpr Duration kLongWait = 20ms;  // a tiny piece of work usually waits for under a millisecond
+constexpr Duration kLongestProbe = 300ms;
+constexpr size_t kLoadsInProbe = 4;
+constexpr size_t kNeighboursAsked = 2;
+// However many ask, a host probes itself only so often.
+constexpr Duration kAnswerLasts = 2s;
+// A slow host probes itself again and again, and should not trouble its neighbours each time.
+constexpr Duration kNeighboursSpeedLasts = 10s;
+
+// Some of them at random, for one may be slow without knowing it yet.
+Gauge::Hosts draw(Gauge::Hosts hosts, size_t count) {
+  while (hosts.size() > count) hosts.erase(hosts.begin() + random_id() % hosts.size());
+  return hosts;
+}
+
+}  // namespace
+
+HealthMonitor::HealthMonitor(Member& member, Gauges gauges) : member_(member) {
+  for (auto& [name, gauge] : gauges) resources_[name].gauge = std::move(gauge);
+  member.network().router().on<proto::Probe>(
+      net::Allow::kOwnRack, [this](auto& request, net::Call&) { return answer(request); });
+}
+
+Task<> HealthMonitor::run() {
+  const proto::RackView& view = member_.view();
+  for (;; co_await sleep(kLookEvery)) {
+    // Without a cap, the leader is new and has not heard of the drains yet.
+    if (view.gangs().empty() && view.cap_bits_per_second() != 0) {
+      verdict_ = {};
+      member_.set_slowness(proto::NOT_SLOW);
+    }
+    if (view.gangs().empty()) {
+      co_await member_.changed().wait();
+      continue;
+    }
+    for (const proto::Slowness name : Verdict::kResources) {
+      if (const auto error = co_await try_await(look_at(name, resources_.at(name)))) {
+        spdlog::debug("probing this host: {}", error->what());
+        co_await sleep(kAnswerLasts);
+      }
+    }
+  }
+}
+
+Task<> HealthMonitor::look_at(proto::Slowness name, Resource& resource) {
+  Gauge& gauge = *resource.gauge;
+  const Duration delay = co_await gauge.delay(sound_neighbours());
+  const double work = gauge.work_done() - std::exchange(resource.work_done, gauge.work_done());
+  const double seconds = to_seconds(now() - std::exchange(resource.looked, now()));
+  const bool waits = delay > kLongWait && work < gauge.ample_speed() * seconds;
+  resource.waited = waits ? resource.waited + delay : 0s;
+  if (!verdict_.wants_probe(name, resource.waited > 3 * kLongWait, now())) co_return;
+  co_await judge(name, resource);
+  // On a host that is short of cores each step takes long, so this one skips the looks between.
+  if (name == proto::SLOW_CORES && verdict_.doubts_cores()) co_await judge(name, resource);
+}
+
+Task<> HealthMonitor::judge(proto::Slowness name, Resource& resource) {
+  const Gauge::Hosts neighbours = draw(sound_neighbours(), kNeighboursAsked);
+  if (neighbours.empty()) co_return verdict_.note_probe(name, 0, 0, now());
+  const Duration lasts = verdict_.slowness() == name ? kNeighboursSpeedLasts : kAnswerLasts;
+  TaskGroup all;
+  all.start(probe(resource, neighbours, 0s));
+  if (now() > resource.neighbours.measured + lasts)
+    all.start(ask_neighbours(name, resource, neighbours));
+  co_await all.join();
+  const double own = resource.own.value;
+  const proto::Slowness before = verdict_.slowness();
+  const double theirs = own >= resource.gauge->ample_speed() ? 0 : resource.neighbours.value;
+  verdict_.note_probe(name, own, theirs, now());
+  spdlog::log(verdict_.slowness() == before ? spdlog::level::debug : spdlog::level::warn,
+              "this host is {}; a probe for {} gave {:.3g} here, and {:.3g} on its neighbours",
+              proto::Slowness_Name(verdict_.slowness()), proto::Slowness_Name(name), own,
+              resource.neighbours.value);
+  if (verdict_.slowness() != before) member_.set_slowness(verdict_.slowness());
+}
+
+// Sets the resource's own speed, unless that is at most `max_age` old.
+Task<> HealthMonitor::probe(Resource& resource, Gauge::Hosts neighbours, Duration max_age) {
+  const Semaphore::Permit permit = co_await resource.probing.acquire();
+  if (now() < resource.own.measured + max_age) co_return;
+  Gauge& gauge = *resource.gauge;
+  std::vector<Gauge::Step> steps;
+  TaskGroup preparing;
+  for (size_t load = resource.loads; load < kLoadsInProbe; ++load) {
+    preparing.start([&, load]() -> Task<> {
+      Gauge::Step step = co_await gauge.prepare_load(neighbours[load % neighbours.size()]);
+      steps.push_back(std::move(step));
+    });
+  }
+  co_await preparing.join();
+
+  const Time began = now();
+  const double before = gauge.work_done();
+  const auto is_over = [&gauge, began, before] {
+    return now() >= began + kLongestProbe || gauge.work_done() >= before + gauge.probe_size();
+  };
+  const auto failure = std::make_shared<std::optional<Error>>();
+  for (Gauge::Step& step : steps) {
+    ++resource.loads;
+    spawn("probing", [&resource, step = std::move(step), is_over, failure]() -> Task<> {
+      while (!*failure && !is_over()) {
+        if (auto error = co_await try_await(step())) *failure = std::move(error);
+        resource.stepped.notify();
+      }
+      --resource.loads;
+    });
+  }
+  co_await resource.stepped.until([&] { return *failure || is_over(); }, began + kLongestProbe);
+  if (*failure) throw Error(**failure);
+  resource.own = {(gauge.work_done() - before) / std::max(to_seconds(now() - began), 1e-6), now()};
+}
+
+// The slower one counts. A neighbour whose probe fails, as on a full disk, is no faster than any.
+Task<> HealthMonitor::ask_neighbours(proto::Slowness name, Resource& resource,
+                                     Gauge::Hosts neighbours) {
+  std::vector<double> speeds(neighbours.size());
+  TaskGroup all;
+  for (size_t i = 0; i < neighbours.size(); ++i) {
+    all.start([&, i]() -> Task<> {
+      proto::Probe request;
+      request.set_resource(name);
+      request.set_neighbour(neighbours[(i + 1) % neighbours.size()].name());
+      net::Network& network = member_.network();
+      const auto connection =
+          co_await network.shared(neighbours[i].name(), neighbours[i].address());
+      const auto reply =
+          co_await connection->call<proto::Probed>(request, network.failure_timeout());
+      if (reply.speed() > 0) speeds[i] = reply.speed();
+    });
+  }
+  co_await try_await(all.join());
+  resource.neighbours = {std::ranges::min(speeds), now()};
+}
+
+Task<proto::Probed> HealthMonitor::answer(const proto::Probe& request) {
+  const auto resource = resources_.find(request.resource());
+  const proto::RackView::Host* neighbour = member_.find_host(request.neighbour());
+  if (resource == resources_.end() || neighbour == nullptr || member_.view().gangs().empty()) {
+    throw Error(Error::kConflict, "that probe cannot be run now");
+  }
+  const Gauge::Hosts neighbours{*neighbour};
+  co_await probe(resource->second, neighbours, kAnswerLasts);
+  proto::Probed reply;
+  reply.set_speed(resource->second.own.value);
+  co_return reply;
+}
+
+// The live hosts that are not slow, from the next by name on.
+Gauge::Hosts HealthMonitor::sound_neighbours() const {
+  Gauge::Hosts hosts;
+  std::ranges::copy_if(member_.view().hosts(), std::back_inserter(hosts), [&](const auto& host) {
+    return host.slow() == proto::NOT_SLOW && host.name() != member_.name();
+  });
+  std::ranges::rotate(
+      hosts, std::ranges::upper_bound(hosts, member_.name(), {}, &proto::RackView::Host::name));
+  return hosts;
+}
+
+}  // namespace gangway::rack

@@ -26,6 +26,11 @@ a drain that is slow because its uplink is full is just the one that asks.
 end the second attempt of a large guest, which may need as long as the first. So the time between attempts is added up instead, and only progress
 that lasts clears the sum. A move that is getting further is never ended, however long the drain has waited before it.
 
+That was not enough. In 1 of 1,000 seeds of the simulator no destination could load a guest, and the drain was still open after 271 s. Seven guests
+took turns to fail, so there was little time between attempts, and each refusal counted as progress. A full rack would have made 50 attempts for
+each of its 640 guests. Refusals no longer count, and from a guest's third attempt on, the attempt's own time is added too. When the sum reaches the
+limit, no retry is started, and the drain gives up as soon as the open moves have failed.
+
 **Giving up** is a state in the drain's record, so the ledger refuses new moves, and the next coordinator finishes the job.
 
 **The price.** A drain used to wait for ever for an unreachable source, and go on when it came back. Now the command must be repeated.

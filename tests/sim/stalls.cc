@@ -35,7 +35,10 @@ class Progress {
       require(drain.state() > DrainRecord::PAUSED || now() < active + kLimit + kSlack,
               "a drain has not given up, {} after anything happened",
               format_duration(now() - active));
-      require(drain.state() > DrainRecord::PAUSED || between_moves_ < kLimit + kSlack,
+      // The attempts that were open when the time ran out may finish.
+      if (wasted_ < kLimit + kSlack) last_retries_ = retries_;
+      require(drain.state() > DrainRecord::PAUSED || wasted_ < kLimit + kSlack ||
+                  (moved_at_ + kSlack > now() && std::ranges::includes(last_retries_, retries_)),
               "a drain keeps trying, and gets nowhere");
       return;
     }
@@ -52,21 +55,28 @@ class Progress {
   void observe() {
     std::string records;
     size_t left = 0;
-    bool is_moving = false;
+    bool is_moving = false;  // in one of a guest's first two attempts
+    std::map<std::string, int> failures;
+    for (const auto& [name, move] : the_store().all<proto::MoveRecord>("moves"))
+      failures[move.guest()] += move.outcome() == proto::MoveRecord::ABORTED &&
+                                move.abort_cause() != proto::MoveRecord::CANCELLED;
+    retries_.clear();
     for (const auto& [name, guest] : the_store().all<GuestRecord>("guests")) {
       records += guest.SerializeAsString();
       left += machine_named(guest.owner()).rack == "r1";
       for (const auto& host : ledger::hosts_named_by(guest))
         left += machine_named(host).rack == "r1";
-      is_moving |= guest.has_move();
+      if (!guest.has_move()) continue;
+      is_moving |= failures[name] < 2;
+      if (failures[name] >= 2) retries_.insert(guest.move().id());
     }
     if (std::exchange(records_, records) != records) changed_at_ = now();
     if (left < std::exchange(left_, left)) advanced_at_ = now();
-    if (is_moving) moved_at_ = now();
-    if (!is_moving) between_moves_ += now() - observed_at_;
+    if (is_moving || !retries_.empty()) moved_at_ = now();
+    if (!is_moving) wasted_ += now() - observed_at_;
     if (advanced_at_ == now() ||
         world().vault_written_at > std::max(moved_at_ + 5s, observed_at_)) {
-      between_moves_ = {};
+      wasted_ = {};
     }
     observed_at_ = now();
   }
@@ -77,7 +87,9 @@ class Progress {
   Time changed_at_ = now();
   Time advanced_at_ = now();
   Time moved_at_ = now();
-  Duration between_moves_{};
+  Duration wasted_{};  // without any move but retries
+  std::set<uint64_t> retries_;
+  std::set<uint64_t> last_retries_;
   std::optional<Time> gave_up_at_;
 };
 

@@ -162,6 +162,7 @@ bool Dispatcher::is_possible(const GuestProgress& entry) const {
   return state_.record.state() == proto::DrainRecord::RUNNING &&
          state_.phase == DrainState::Phase::kActive && cluster_.racks.live(entry.source) &&
          why_held_on_host(cluster_, entry.name, entry.source).empty() &&
+         (!entry.is_retry() || state_.stall.allows_retries()) &&
          cluster_.takes_guests(entry.destination) &&
          cluster_.racks.reachable(cluster_.records.rack_of(entry.destination));
 }

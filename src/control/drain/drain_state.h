@@ -13,11 +13,6 @@ namespace gangway::control {
 // new coordinator rebuilds it. Loop only.
 class DrainState {
  public:
-  // A drain that has made no progress for this long says what it waits for, and then gives up. The
-  // limit outlasts a restart of any daemon, or the replacement of a leader or a coordinator.
-  static constexpr Duration kStallReport = 8s;
-  static constexpr Duration kStallLimit = 2min;
-
   // Starts a task of the term, which keeps the whole drain alive.
   using StartTask = std::function<void(std::string what, std::function<Task<>()> body)>;
   DrainState(ClusterView& cluster, const proto::DrainRecord& drain, StartTask start_task);

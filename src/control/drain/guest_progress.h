@@ -2,6 +2,7 @@
 
 #include "control/cluster_view.h"
 #include "control/drain/retry_policy.h"
+#include "control/drain/stall_clock.h"
 
 namespace gangway::control {
 
@@ -50,6 +51,7 @@ struct GuestProgress {
   void note_abort(const proto::MoveRecord& move, bool undisturbed);
   void note_pause_unfit(const std::string& reason);  // empty if it fits
   std::string why_no_place() const;                  // and what an administrator can do about it
+  bool is_retry() const { return retry.attempts >= StallClock::kFreeAttempts; }
   double bytes_left() const {
     return stage == Stage::kMoving ? core_bytes * share_left : core_bytes;
   }

@@ -166,7 +166,7 @@ api::Drain progress_of(const DrainState& state, const Replanner& replanner,
   progress.set_planned_seconds(state.planned_seconds);
   if (has_stalled(state)) {
     progress.set_waiting_for(state.record.stalled_on());
-  } else if (state.stall.stalled_for() >= DrainState::kStallReport) {
+  } else if (state.stall.stalled_for() >= StallClock::kReport) {
     progress.set_waiting_for(waiting_for(state, replanner));
   } else if (state.moving.empty() && state.count(Stage::kOrdered) == 0) {
     progress.set_waiting_for(blocked_on(state, replanner));

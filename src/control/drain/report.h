@@ -16,7 +16,7 @@ api::Report make_report(const Records& records, api::Drain progress);
 
 std::string state_name(proto::GuestRecord::State state);  // as in api.Vm
 
-// Why a drain has given up: see DrainState::kStallLimit.
+// Why a drain has given up: see StallClock::kLimit.
 constexpr std::string_view kStalled = "the drain made no progress for 2 min";
 
 // The kinds of event that a restart is logged as.

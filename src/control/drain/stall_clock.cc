@@ -9,22 +9,25 @@ constexpr Duration kWindDown = 6s;  // for which an aborted move's pages may sti
 
 }  // namespace
 
-void StallClock::tick(Time now, bool is_moving) {
-  if (!is_moving_) between_moves_ += now - ticked_at_;
-  if (is_moving_ || is_moving) moved_at_ = now;
+void StallClock::tick(Time now, Moves moves) {
+  if (moves_ != Moves::kSome) wasted_ += now - ticked_at_;
+  if (moves_ != Moves::kNone || moves != Moves::kNone) moved_at_ = now;
   ticked_at_ = now;
-  is_moving_ = is_moving;
+  moves_ = moves;
 }
 
 void StallClock::note_work(Time at) {
   worked_at_ = std::clamp(at, worked_at_, ticked_at_);
   // Work without a move saves or copies an image, and that lasts.
-  if (worked_at_ > moved_at_ + kWindDown)
-    between_moves_ = std::min(between_moves_, ticked_at_ - worked_at_);
+  if (worked_at_ > moved_at_ + kWindDown) wasted_ = std::min(wasted_, ticked_at_ - worked_at_);
 }
 
 Duration StallClock::stalled_for() const {
-  return std::max(ticked_at_ - worked_at_, is_moving_ ? Duration() : between_moves_);
+  return std::max(ticked_at_ - worked_at_, moves_ == Moves::kSome ? Duration() : wasted_);
+}
+
+bool StallClock::has_run_out() const {
+  return ticked_at_ - worked_at_ >= kLimit || (moves_ == Moves::kNone && !allows_retries());
 }
 
 }  // namespace gangway::control

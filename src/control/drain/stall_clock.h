@@ -7,23 +7,36 @@ namespace gangway::control {
 // Measures for how long a drain has made no progress. It does no I/O.
 //
 // Any work stops the clock, however slow it is. But the work of a move is lost if that move is
-// aborted. So the time between moves is added up too, and only progress that lasts clears that sum.
-// Otherwise attempts that keep failing would keep a drain open for ever.
+// aborted. So the time between moves is added up too, with that of retries, and only progress that
+// lasts clears that sum. Otherwise attempts that keep failing would keep a drain open for hours.
 class StallClock {
  public:
+  // A drain that has made no progress for this long says what it waits for, and then gives up. The
+  // limit outlasts a restart of any daemon, or the replacement of a leader or a coordinator.
+  static constexpr Duration kReport = 8s;
+  static constexpr Duration kLimit = 2min;
+  // A guest's later attempts are retries. One fault must not cost a large guest its move.
+  static constexpr uint32_t kFreeAttempts = 2;
+
+  enum class Moves { kNone, kOnlyRetries, kSome };  // that are open
+
   explicit StallClock(Time now) : ticked_at_(now), worked_at_(now), moved_at_(now) {}
 
   void restart(Time now) { *this = StallClock(now); }  // after progress that lasts
-  void tick(Time now, bool is_moving);                 // whether a move is open
-  void note_work(Time at);                             // which may be told late
-  Duration stalled_for() const;                        // as of the last tick
+  void tick(Time now, Moves moves);
+  void note_work(Time at);  // which may be told late
+
+  // These three are as of the last tick.
+  Duration stalled_for() const;
+  bool allows_retries() const { return wasted_ < kLimit; }
+  bool has_run_out() const;  // never while an open move is getting further
 
  private:
   Time ticked_at_;
   Time worked_at_;
   Time moved_at_;  // when a move was last open
-  bool is_moving_ = false;
-  Duration between_moves_{};
+  Moves moves_ = Moves::kNone;
+  Duration wasted_{};
 };
 
 }  // namespace gangway::control

@@ -10,7 +10,7 @@ namespace {
 constexpr Duration kLookInterval = 250ms;
 // Hosts are asked after this long without a sign of progress, and then as often. So a drain that is
 // only slow has heard from them before it says that it is waiting.
-constexpr Duration kAskInterval = DrainState::kStallReport / 2;
+constexpr Duration kAskInterval = StallClock::kReport / 2;
 
 // The hosts that move this guest, save or copy its image, or restore it.
 void add_workers(const proto::GuestRecord& guest, Names& hosts) {
@@ -28,8 +28,7 @@ void Watchdog::step() {
   if (state_.record.state() == proto::DrainRecord::PAUSED) state_.stall.restart(now());
   if (state_.record.state() != proto::DrainRecord::RUNNING) return;
   if (now() >= next_look_) observe();
-  if (state_.stall.stalled_for() < DrainState::kStallLimit || is_giving_up_ ||
-      state_.phase != DrainState::Phase::kActive) {
+  if (!state_.stall.has_run_out() || is_giving_up_ || state_.phase != DrainState::Phase::kActive) {
     return;
   }
   is_giving_up_ = true;
@@ -47,7 +46,7 @@ void Watchdog::observe() {
   if (left < std::exchange(things_left_, left)) state_.stall.restart(now());
 
   const Guests awaited = awaited_guests();
-  state_.stall.tick(now(), std::ranges::any_of(awaited, &proto::GuestRecord::has_move));
+  state_.stall.tick(now(), moves_among(awaited));
   double sent = 0;
   for (const GuestProgress* entry : state_.moving) sent += 1 - entry->share_left;
   if (sent > std::exchange(shares_sent_, sent)) state_.stall.note_work(now());
@@ -59,11 +58,20 @@ void Watchdog::observe() {
   state_.start_task("asking hosts for their progress", [this, hosts] { return ask_hosts(hosts); });
 }
 
-// The count falls with each handover, commit, replica that has left, and guest that is given up.
+StallClock::Moves Watchdog::moves_among(const Guests& guests) const {
+  auto moves = StallClock::Moves::kNone;
+  for (const proto::GuestRecord* guest : guests) {
+    if (!guest->has_move()) continue;
+    if (!value_at(state_.guests, guest->definition().name()).is_retry())
+      return StallClock::Moves::kSome;
+    moves = StallClock::Moves::kOnlyRetries;
+  }
+  return moves;
+}
+
+// The count falls with each handover, each commit, and each replica that has left.
 size_t Watchdog::count_things_left() const {
-  size_t left = std::ranges::count_if(state_.guests, [](const auto& entry) {
-    return entry.second.stage != Stage::kGone && !entry.second.retry.given_up();
-  });
+  size_t left = state_.guests.size() - state_.count(Stage::kGone);
   for (const auto& host : cluster_.records.hosts_in(state_.record))
     left += cluster_.ledger.guests_of(host).size();
   return left;

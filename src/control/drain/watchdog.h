@@ -4,7 +4,7 @@
 
 namespace gangway::control {
 
-// Makes a drain give up once it has made no progress for DrainState::kStallLimit, whatever the
+// Makes a drain give up once it has made no progress for StallClock::kLimit, whatever the
 // cause. No other part of a drain needs a timeout for that. Loop only.
 //
 // The ledger and the racks' reports show most progress. When they show none, the watchdog asks the
@@ -20,6 +20,7 @@ class Watchdog {
   void observe();
   size_t count_things_left() const;
   Guests awaited_guests() const;
+  StallClock::Moves moves_among(const Guests& guests) const;
   Task<> ask_hosts(Names hosts);
   Task<> give_up(std::string stalled_on);
 

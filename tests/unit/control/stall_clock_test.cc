@@ -5,14 +5,16 @@
 namespace gangway::control {
 namespace {
 
+using enum StallClock::Moves;
+
 class StallClockTest : public testing::Test {
  protected:
-  void pass(Duration time, bool is_moving) {
-    clock_.tick(now_, is_moving);
-    clock_.tick(now_ += time, is_moving);
+  void pass(Duration time, StallClock::Moves moves) {
+    clock_.tick(now_, moves);
+    clock_.tick(now_ += time, moves);
   }
-  void work(Duration time, bool is_moving) {
-    pass(time, is_moving);
+  void work(Duration time, StallClock::Moves moves) {
+    pass(time, moves);
     clock_.note_work(now_);
   }
 
@@ -21,7 +23,7 @@ class StallClockTest : public testing::Test {
 };
 
 TEST_F(StallClockTest, AnOpenMoveIsNoProgressByItself) {
-  pass(100s, /*is_moving=*/true);
+  pass(100s, kSome);
   EXPECT_EQ(clock_.stalled_for(), 100s);
   clock_.note_work(now_ - 30s);
   EXPECT_EQ(clock_.stalled_for(), 30s);
@@ -30,10 +32,10 @@ TEST_F(StallClockTest, AnOpenMoveIsNoProgressByItself) {
 }
 
 TEST_F(StallClockTest, ASlowMoveIsNotHurriedByAnEarlierWait) {
-  pass(110s, /*is_moving=*/false);
-  work(1s, /*is_moving=*/true);
+  pass(110s, kNone);
+  work(1s, kSome);
   for (int i = 0; i < 100; ++i) {
-    pass(50s, /*is_moving=*/true);
+    pass(50s, kSome);
     EXPECT_EQ(clock_.stalled_for(), 50s);
     clock_.note_work(now_);
   }
@@ -41,17 +43,26 @@ TEST_F(StallClockTest, ASlowMoveIsNotHurriedByAnEarlierWait) {
 
 TEST_F(StallClockTest, TheWaitsBetweenFailedAttemptsAddUp) {
   for (int i = 0; i < 4; ++i) {
-    work(10min, /*is_moving=*/true);
-    work(1s, /*is_moving=*/false);  // its last pages
-    pass(29s, /*is_moving=*/false);
+    work(10min, kSome);
+    work(1s, kNone);  // its last pages
+    pass(29s, kNone);
   }
   EXPECT_EQ(clock_.stalled_for(), 2min);
+  EXPECT_TRUE(clock_.has_run_out());
   clock_.restart(now_);
   EXPECT_EQ(clock_.stalled_for(), 0s);
 }
 
+TEST_F(StallClockTest, RetriesUseUpTheTimeButTheLastOneMayFinish) {
+  for (int i = 0; i < 100; ++i) work(10s, kOnlyRetries);
+  EXPECT_FALSE(clock_.allows_retries());
+  EXPECT_FALSE(clock_.has_run_out());
+  pass(0s, kNone);
+  EXPECT_TRUE(clock_.has_run_out());
+}
+
 TEST_F(StallClockTest, CopyingAnImageIsProgress) {
-  for (int i = 0; i < 100; ++i) work(50s, /*is_moving=*/false);
+  for (int i = 0; i < 100; ++i) work(50s, kNone);
   EXPECT_EQ(clock_.stalled_for(), 0s);
 }
 

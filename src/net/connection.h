@@ -29,8 +29,8 @@ class Pacer {
   virtual void delivered(size_t bytes, size_t extra, size_t returned) = 0;
   // Nothing more will be sent. Ends any acquire().
   virtual void close() = 0;
-  // Whether the last acquire() had to wait for other traffic.
-  virtual bool is_at_cap() const { return false; }
+  // The share of the cap that nobody was using at the last acquire().
+  virtual double idle_share() const { return 1; }
 };
 
 // A reply with the bulk bytes that came beside it.
@@ -91,7 +91,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   const Identity& peer() const { return peer_; }
   void pace_with(std::shared_ptr<Pacer> pacer);  // once
   bool is_paced() const { return pacer_ != nullptr; }
-  bool is_at_cap() const { return is_paced() && pacer_->is_at_cap(); }
+  double idle_share_of_cap() const { return is_paced() ? pacer_->idle_share() : 1; }
   size_t backlog() const { return backlog_; }  // bytes waiting to be sent
   // These three include the lanes.
   Duration queue_delay() const;  // for how long the oldest unsent message has waited

@@ -1,6 +1,7 @@
 #include "rack/budget.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "base/error.h"
 
@@ -11,6 +12,7 @@ constexpr Duration kWindow = 1s;
 constexpr Duration kResolution = 1ms;
 constexpr Duration kGrantLength = 3ms;  // of the uplink's time
 constexpr Duration kBurst = 12ms;
+constexpr Duration kIdleAveragedOver = 50ms;
 constexpr uint64_t kGrantOnThinCaps = 8 * kKiB;
 // The head start of the highest priority among bulk senders. It is less than the urgent get. All
 // head starts grow with the queue, or they would count for little in a long one.
@@ -64,9 +66,9 @@ Budget::Ticket Budget::ask(uint64_t bytes, proto::AskGrant::Urgency urgency, Tim
   return last_ticket_;
 }
 
-bool Budget::is_exhausted(Time now) {
+double Budget::idle_share(Time now) {
   advance(now);
-  return tokens_ < 0 || !waiting_.empty();
+  return idle_share_;
 }
 
 std::vector<Budget::Grant> Budget::grant(Time now) {
@@ -114,7 +116,12 @@ void Budget::spend(uint64_t bytes, Time now) {
 }
 
 void Budget::advance(Time now) {
-  tokens_ = std::min(tokens_ + rate_ * to_seconds(now - refilled_), rate_ * to_seconds(kBurst));
+  const double seconds = to_seconds(now - refilled_);
+  const double lost = tokens_ + rate_ * (seconds - to_seconds(kBurst));
+  const double idle = waiting_.empty() && lost > 0 ? std::min(seconds, lost / rate_) : 0;
+  const auto weight = [](double age) { return std::exp(-age / to_seconds(kIdleAveragedOver)); };
+  idle_share_ = idle_share_ * weight(seconds) + 1 - weight(idle);
+  tokens_ = std::min(tokens_ + rate_ * seconds, rate_ * to_seconds(kBurst));
   refilled_ = now;
   for (; !spent_.empty() && spent_.front().first <= now; spent_.pop_front()) {
     spent_bytes_ -= spent_.front().second;

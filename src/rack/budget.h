@@ -28,8 +28,9 @@ class Budget {
 
   // Among bulk senders, one with a higher `priority`, from 0 to 1, gets a larger share.
   Ticket ask(uint64_t bytes, proto::AskGrant::Urgency urgency, Time now, double priority = 0);
-  // Whether a new ask would have to wait.
-  bool is_exhausted(Time now);
+  // The share of the cap that nobody has wanted lately. Whether an ask has to wait shows less: asks
+  // come in bursts, and most of them wait even on an uplink that is half idle.
+  double idle_share(Time now);
   // The grants that are due, each for at most what was asked.
   std::vector<Grant> grant(Time now);
   // When to call grant() again, if nothing else happens first.
@@ -51,6 +52,7 @@ class Budget {
   double rate_ = 0;
   double tokens_ = 0;
   Time refilled_{};
+  double idle_share_ = 1;               // a moving average
   std::multimap<Time, Grant> waiting_;  // by turn
   uint64_t waiting_bytes_ = 0;
   Ticket last_ticket_ = 0;

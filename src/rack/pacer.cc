@@ -54,7 +54,7 @@ Task<size_t> Pacer::ask_leader(size_t wanted) {
     try {
       const auto grant = co_await leader->call<proto::Grant>(request, 24h);
       granted = grant.bytes();
-      last_grant_queued_ = grant.queued();
+      idle_share_ = grant.idle_percent() / 100.0;
     } catch (const Error&) {
       continue;  // one of the two racks is between leaders
     }

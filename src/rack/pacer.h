@@ -22,7 +22,7 @@ class Pacer : public net::Pacer, public std::enable_shared_from_this<Pacer> {
   Task<size_t> acquire(size_t wanted) override;
   void delivered(size_t bytes, size_t extra, size_t returned) override;
   void close() override;
-  bool is_at_cap() const override { return last_grant_queued_; }
+  double idle_share() const override { return idle_share_; }
 
  private:
   Task<> ask_ahead(size_t bytes);
@@ -33,7 +33,7 @@ class Pacer : public net::Pacer, public std::enable_shared_from_this<Pacer> {
   proto::AskGrant::Urgency urgency_ = proto::AskGrant::BULK;
   uint64_t move_ = 0;
   bool closed_ = false;
-  bool last_grant_queued_ = false;
+  double idle_share_ = 1;
   size_t prepaid_ = 0;
   Time prepaid_until_{};
   CondVar prepaid_changed_;

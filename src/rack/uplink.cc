@@ -96,7 +96,7 @@ Task<> Uplink::serve_budgets() {
 Task<proto::Grant> Uplink::take(Direction direction, uint64_t bytes,
                                 proto::AskGrant::Urgency urgency, double priority) {
   const Time asked = now();
-  const bool queued = budgets_[direction].is_exhausted(asked);
+  const double idle = budgets_[direction].idle_share(asked);
   const Budget::Ticket ticket =
       budgets_[direction].ask(std::max<uint64_t>(bytes, 1), urgency, asked, priority);
   Waiter waiter;
@@ -108,7 +108,7 @@ Task<proto::Grant> Uplink::take(Direction direction, uint64_t bytes,
   if (stopped_) throw Error(Error::kConflict, "no longer leads its rack");
   proto::Grant grant;
   grant.set_bytes(waiter.bytes);
-  grant.set_queued(queued);
+  grant.set_idle_percent(std::lround(100 * idle));
   grant.set_waited_us(to_microseconds(now() - asked));
   co_return grant;
 }
@@ -121,19 +121,19 @@ Task<proto::Grant> Uplink::ask(proto::AskGrant request, net::ConnectionPtr asker
   const std::shared_ptr<const int> asks = count_ask(request.move());
   request.clear_move();
   Outstanding outstanding;
-  bool queued_inbound = false;
+  uint32_t idle_inbound = 100;
   if (direction == kOut && !request.to_rack().empty()) {
     request.set_bytes(bytes);
     const proto::Grant inbound = co_await take_inbound(request, outstanding);
     bytes = std::min(bytes, inbound.bytes());
-    queued_inbound = inbound.queued();
+    idle_inbound = inbound.idle_percent();
     waited_ +=
         std::chrono::microseconds(std::min<uint64_t>(inbound.waited_us(), 1'000'000)) / *asks;
   }
   for (const Direction either : {kOut, kIn}) charge(either, kGrantFee);
 
   proto::Grant grant = co_await take(direction, bytes, request.urgency(), request.priority());
-  grant.set_queued(grant.queued() || queued_inbound);
+  grant.set_idle_percent(std::min(grant.idle_percent(), idle_inbound));
   if (direction == kOut) waited_ += std::chrono::microseconds(grant.waited_us()) / *asks;
   Outstanding& total = unsettled_of(asker)[request.to_rack()];
   total.bytes += grant.bytes();

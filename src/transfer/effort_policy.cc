@@ -5,9 +5,8 @@
 namespace gangway::transfer {
 namespace {
 
-// An idle uplink costs more than the next level saves, so the level holds only while at least
-// three replies in four have to queue.
-constexpr int64_t kFallsFasterBy = 3;
+// With more of the cap idle than this, a level costs more time than its bytes save.
+constexpr double kBreakEvenIdleShare = 0.1;
 // Plain compression has no lower level to fall to, so the way back from it is short.
 constexpr int64_t kMinEffort = EffortPolicy::kPagesPerLevel * 3 / 4;
 
@@ -27,8 +26,8 @@ std::optional<EffortPolicy::Level> EffortPolicy::choose(size_t pages) {
   return Level::kFast;
 }
 
-void EffortPolicy::on_reply(size_t pages, bool queued) {
-  effort_ += static_cast<int64_t>(pages) * (queued ? 1 : -kFallsFasterBy);
+void EffortPolicy::on_reply(size_t pages, double idle_share) {
+  effort_ += static_cast<int64_t>(pages * (1 - idle_share / kBreakEvenIdleShare));
   effort_ = std::clamp<int64_t>(effort_, kMinEffort, 3 * kPagesPerLevel);
 }
 

@@ -8,9 +8,9 @@ namespace gangway::transfer {
 
 // How hard one host works at compressing the pages that it sends. A state machine without I/O.
 //
-// More effort shortens a drain only while replies queue for the uplink, and only if it saves bytes.
-// So the level rises while replies queue, and falls, faster, while they do not. And once a stretch
-// of pages has saved nothing, only a few pulls are used to probe whether that has changed.
+// More effort shortens a drain only while the uplink is full, and only if it saves bytes. So the
+// level rises while the uplink is full, and falls the faster the more of it is idle. And once a
+// stretch of pages has saved nothing, only a few pulls are used to probe whether that has changed.
 class EffortPolicy {
  public:
   using Level = page::SimilarityEncoder::Level;
@@ -18,8 +18,8 @@ class EffortPolicy {
   // For a pull of that many pages. Nothing means plain compression, without bases.
   std::optional<Level> choose(size_t pages);
 
-  // A reply is ready. `queued` says whether the last one had to queue for the uplink.
-  void on_reply(size_t pages, bool queued);
+  // A reply is ready. `idle_share` is how much of the cap has lately gone unused.
+  void on_reply(size_t pages, double idle_share);
   // Pages that were sent in `bytes` have arrived. Plain compression would have left `plain_bytes`.
   void on_ack(size_t bytes, size_t plain_bytes);
 
@@ -27,13 +27,13 @@ class EffortPolicy {
   static constexpr double kMinSaving = 0.04;
 
   // All in pages. journal/similarity.md has the measurements.
-  static constexpr int64_t kPagesPerLevel = 8192;  // of replies that queue, to rise by one level
+  static constexpr int64_t kPagesPerLevel = 8192;  // of replies at the cap, to rise by one level
   static constexpr int64_t kFirstTrial = 2048;     // that may save nothing, at first
   static constexpr int64_t kTrial = 8192;          // the same, after pages that saved something
   static constexpr int64_t kProbeRatio = 64;       // one page in so many is a probe
 
  private:
-  int64_t effort_ = 2 * kPagesPerLevel - 1;  // plain, fast or thorough, by kPagesPerLevel each
+  int64_t effort_ = kPagesPerLevel;  // plain, fast or thorough, by kPagesPerLevel each
   int64_t trial_left_ = kFirstTrial;
   int64_t until_probe_ = 0;
 };

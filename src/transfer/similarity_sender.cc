@@ -44,7 +44,7 @@ Task<> SimilaritySender::make_encoder() {
 
 void SimilaritySender::on_reply(size_t pages, Priority priority) {
   if (priority == Priority::kUrgent || !connection_.is_paced()) return;
-  host_->effort.on_reply(pages, connection_.is_at_cap());
+  host_->effort.on_reply(pages, connection_.idle_share_of_cap());
 }
 
 void SimilaritySender::on_ack(const proto::PullAck& ack) {

@@ -147,14 +147,22 @@ TEST(Budgets, GrantAgainWithinTwoSecondsOfAMuchLowerCap) {
   EXPECT_THAT(budget.grant(kStart + 2s), testing::Not(testing::IsEmpty()));
 }
 
-TEST(Budget, IsExhaustedOnlyWhileAnAskWouldWait) {
-  Budget budget;
-  budget.set_cap(80e6);
-  const Time start = Time() + 1h;
-  EXPECT_FALSE(budget.is_exhausted(start));
-  budget.charge(1'000'000, start);
-  EXPECT_TRUE(budget.is_exhausted(start));
-  EXPECT_FALSE(budget.is_exhausted(start + 1s));
+TEST(Budget, IsIdleBetweenBurstsAlthoughTheirAsksWait) {
+  const auto mean_idle_share = [](int asks_in_burst) {
+    Budget budget;
+    budget.set_cap(800e6);
+    double sum = 0;
+    for (int ms = 0; ms < 1000; ++ms) {
+      const Time now = Time() + 1h + 1ms * ms;
+      for (int i = 0; ms % 100 == 0 && i < asks_in_burst; ++i)
+        budget.ask(100'000, proto::AskGrant::BULK, now);
+      for (const Budget::Grant& grant : budget.grant(now)) budget.settle(grant.bytes, now);
+      if (ms >= 500 && ms < 900) sum += budget.idle_share(now);
+    }
+    return sum / 400;
+  };
+  EXPECT_NEAR(mean_idle_share(50), 0.5, 0.02);
+  EXPECT_NEAR(mean_idle_share(100), 0, 0.02);
 }
 
 }  // namespace

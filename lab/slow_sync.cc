@@ -1,8 +1,9 @@
 // gangway-slow-sync FLAG PROGRAM [ARGUMENT...]
 //
 // Runs a program. While the file FLAG exists, each fsync and fdatasync of that program, and of all
-// that it starts, takes a second longer. That is the lab's fault `slow-disk`. A seccomp filter
-// hands those calls to a supervising process, so it works for static programs too, such as etcd.
+// that it starts, takes a second longer, or as many milliseconds as FLAG says. That is the lab's
+// fault `slow-disk`. A seccomp filter hands those calls to a supervising process, so it works for
+// static programs too, such as etcd.
 #include <linux/filter.h>
 #include <linux/seccomp.h>
 #include <poll.h>
@@ -16,12 +17,19 @@
 #include <chrono>
 #include <cstddef>
 #include <cstdio>
+#include <fstream>
 #include <map>
 
 namespace {
 
 using Clock = std::chrono::steady_clock;
-constexpr std::chrono::seconds kDelay{1};
+
+std::chrono::milliseconds delay_of(const char* flag) {
+  std::ifstream file(flag);
+  if (!file) return {};
+  int milliseconds = 0;
+  return std::chrono::milliseconds(file >> milliseconds ? milliseconds : 1000);
+}
 
 int listen_for_syncs() {
   sock_filter rules[] = {
@@ -49,7 +57,7 @@ void supervise(int listener, const char* flag) {
     if ((event.revents & POLLHUP) != 0) return;
     seccomp_notif call{};
     if ((event.revents & POLLIN) != 0 && ioctl(listener, SECCOMP_IOCTL_NOTIF_RECV, &call) == 0) {
-      held.emplace(access(flag, F_OK) == 0 ? Clock::now() + kDelay : Clock::now(), call.id);
+      held.emplace(Clock::now() + delay_of(flag), call.id);
     }
     for (; !held.empty() && held.begin()->first <= Clock::now(); held.erase(held.begin())) {
       seccomp_notif_resp reply{.id = held.begin()->second,

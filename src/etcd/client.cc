@@ -9,6 +9,7 @@ namespace {
 
 // A transaction takes 5 to 10 ms. One that was forwarded to a dead leader is never answered.
 constexpr Duration kSlow = 250ms;
+constexpr Duration kMinSearchInterval = 1s;  // for the leader
 
 constexpr int kEntriesInPage = 4000;
 constexpr const char* kRangePath = "/v3/kv/range";
@@ -74,7 +75,9 @@ Task<> ask_health(Gateway& member, Client::MemberHealth& health) {
   try {
     const Json status = co_await member.call("/v3/maintenance/status", "{}", now() + 1s);
     const uint64_t leader = number_in(status, "leader");
-    health.leader = leader != 0 && leader == number_in(part_of(status, "header"), "member_id");
+    health.id = number_in(part_of(status, "header"), "member_id");
+    health.term = number_in(status, "raftTerm");
+    health.leader = leader != 0 && leader == health.id;
     health.revision = revision_of(status);
     health.database_bytes = number_in(status, "dbSize");
     health.learner = status.value("isLearner", false);
@@ -111,8 +114,28 @@ Task<Json> Client::call(std::string path, std::string request, Duration timeout)
   });
 }
 
+// Every transaction waits for the leader's disk. One that is sent to a follower also waits for that
+// follower's, which may be slow.
+void Client::note_answer(const Json& header) {
+  const bool from_leader = number_in(header, "member_id") == leader_.id &&
+                           number_in(header, "raft_term") == leader_.term;
+  if (from_leader || members_.size() == 1 || now() < next_search_) return;
+  next_search_ = now() + kMinSearchInterval;
+  spawn("finding the store's leader", find_leader());
+}
+
+Task<> Client::find_leader() {
+  const std::vector<MemberHealth> members = co_await health();
+  for (size_t i = 0; i < members.size(); ++i) {
+    if (!members[i].leader) continue;
+    leader_ = members[i];
+    hedge_.prefer(i);
+  }
+}
+
 Task<Outcome> Client::transact(Transaction transaction, Duration timeout) {
   const Json reply = co_await call("/v3/kv/txn", request_for(transaction), timeout);
+  note_answer(part_of(reply, "header"));
   Outcome outcome{.succeeded = reply.value("succeeded", false), .revision = revision_of(reply)};
   if (outcome.succeeded) co_return outcome;
   for (const auto& [key, revision] : transaction.expect) outcome.found[key].key = key;

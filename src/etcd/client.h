@@ -41,15 +41,16 @@ struct Outcome {
   std::map<std::string, Entry> found;  // if it did not succeed: every expected key
 };
 
-// A client of etcd, through its v3 JSON gateway. It keeps its connections open, and turns to the
-// next member when one fails or is slow. It lives as long as the loop runs. Loop only.
+// A client of etcd, through its v3 JSON gateway. It keeps its connections open, asks the leader
+// first, and turns to the next member when one fails or is slow. It lives as long as the loop runs.
+// Loop only.
 //
 // etcd 3.4 can serve stale reads after a pause, so only transact() may decide anything.
 class Client {
  public:
   static constexpr Duration kTimeout = 3s;
 
-  // Prefers the member that bears the certificate's name.
+  // Begins with the member that bears the certificate's name.
   Client(net::Credentials& credentials, const Members& members);
   ~Client();
 
@@ -82,6 +83,8 @@ class Client {
     bool leader = false;
     bool learner = false;    // it is rejoining
     std::string last_error;  // why it is not healthy
+    uint64_t id = 0;
+    uint64_t term = 0;
     Revision revision = 0;
     uint64_t database_bytes = 0;
   };
@@ -92,9 +95,14 @@ class Client {
   Task<nlohmann::json> call(std::string path, std::string request, Duration timeout = kTimeout);
 
  private:
+  void note_answer(const nlohmann::json& header);
+  Task<> find_leader();
+
   std::vector<std::unique_ptr<Gateway>> members_;
   size_t watched_;
   Hedge hedge_;
+  MemberHealth leader_;  // as last found
+  Time next_search_{};
 };
 
 }  // namespace gangway::etcd

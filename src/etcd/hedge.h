@@ -11,6 +11,8 @@ class Hedge {
  public:
   Hedge(size_t servers, size_t first) : servers_(servers), preferred_(first) {}
 
+  void prefer(size_t server) { preferred_ = server; }  // until another answers sooner
+
   // `ask` is a function (size_t server, Time deadline) -> Task<Answer>. It may run on after this
   // has returned, so it must own what it uses. A refusal (Error::kInvalid, kNotFound, kDenied or
   // kCorrupt) is an answer too; with none by the timeout, throws Error::kUnknown.
@@ -34,7 +36,7 @@ class Hedge {
     }
     if (race->refusal) throw Error(*race->refusal);
     if (!race->answer) throw Error(Error::kUnknown, "{}", race->last_error);
-    preferred_ = race->winner;
+    if (race->winner != first) preferred_ = race->winner;
     co_return std::move(*race->answer);
   }
 

@@ -51,10 +51,10 @@ Members Membership::configured(const Json& entries) const {
   return members;
 }
 
-Task<Json> Membership::own_entry() {
+Task<Json> Membership::entry_of(std::string name) {
   const Json list = co_await all_.call("/v3/cluster/member/list", "{}");
   for (const Json& entry : list.value("members", Json::array())) {
-    if (is_at(entry, settings_.members.at(settings_.name))) co_return entry;
+    if (is_at(entry, settings_.members.at(name))) co_return entry;
   }
   co_return Json();
 }
@@ -68,7 +68,7 @@ Task<Members> Membership::replace() {
     throw Error(Error::kConflict, "waiting for {} to rejoin first", turn.found[kTurnKey].value);
   }
 
-  if (const Json old = co_await own_entry(); !old.is_null()) {
+  if (const Json old = co_await entry_of(settings_.name); !old.is_null()) {
     co_await all_.call("/v3/cluster/member/remove", Json{{"ID", old.at("ID")}}.dump());
   }
   const Json learner = {{"peerURLs", {peer_url(settings_.members.at(settings_.name))}},
@@ -78,7 +78,7 @@ Task<Members> Membership::replace() {
 }
 
 Task<> Membership::promote() {
-  const Json entry = co_await own_entry();
+  const Json entry = co_await entry_of(settings_.name);
   if (entry.is_null() || !entry.value("isLearner", false)) co_return;
   co_await all_.call("/v3/cluster/member/promote", Json{{"ID", entry.at("ID")}}.dump());
 }
@@ -88,6 +88,13 @@ Task<> Membership::finish_rejoin() {
   if (turn.succeeded || turn.found[kTurnKey].value != settings_.name) co_return;
   co_await own_.transact({.expect = {{kTurnKey, turn.found[kTurnKey].revision}},
                           .writes = {{kTurnKey, std::nullopt}}});
+}
+
+Task<> Membership::hand_lead_to(std::string name) {
+  const Json entry = co_await entry_of(std::move(name));
+  if (entry.is_null()) co_return;
+  co_await own_.call("/v3/maintenance/transfer-leadership",
+                     Json{{"targetID", entry.at("ID")}}.dump());
 }
 
 Task<Client::MemberHealth> Membership::health() { co_return (co_await own_.health()).front(); }

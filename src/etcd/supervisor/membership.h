@@ -21,6 +21,8 @@ class Membership {
   Task<> promote();
   // Succeeds only once the member has applied a write of its own, and ends its turn.
   Task<> finish_rejoin();
+  // Makes that member the leader in place of this host's.
+  Task<> hand_lead_to(std::string name);
 
   Task<Client::MemberHealth> health();
   // Both are never stale.
@@ -30,7 +32,7 @@ class Membership {
   Task<Members> as_seen_by_others();
 
  private:
-  Task<nlohmann::json> own_entry();
+  Task<nlohmann::json> entry_of(std::string name);
   Members configured(const nlohmann::json& entries) const;
 
   const SupervisorSettings& settings_;

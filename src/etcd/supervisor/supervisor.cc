@@ -4,6 +4,7 @@
 
 #include "base/bytes.h"
 #include "base/pool.h"
+#include "etcd/supervisor/disk_probe.h"
 #include "etcd/supervisor/history.h"
 #include "etcd/supervisor/member.h"
 #include "etcd/supervisor/membership.h"
@@ -35,7 +36,8 @@ class Supervisor {
                  settings_.failure_timeout),
         recovery_(settings_, network_),
         member_(settings_),
-        membership_(settings_, credentials_) {}
+        membership_(settings_, credentials_),
+        disk_(settings_.data_dir / "store" / "probe") {}
 
   Task<> run() {
     net::Router& router = network_.router();
@@ -47,6 +49,7 @@ class Supervisor {
         kControl, [this](const auto& order, net::Call&) { return start_member(order); });
     network_.listen();
     spawn("saving the store's history", save_history());
+    spawn("timing the store's disk", disk_.run());
     for (;; co_await sleep(serving_ && rejoined_ ? kQuietTick : kBusyTick)) {
       const auto last_error = co_await try_await(reconcile());
       if (serving_ && rejoined_) next_complaint_ = now() + settings_.failure_timeout;
@@ -67,6 +70,7 @@ class Supervisor {
     if (serving_) {
       recovery_.store_serves();
       if (!rejoined_) co_await finish_rejoin();
+      if (health.leader && disk_.is_slow()) co_await hand_lead_to_faster_disk();
       co_return;
     }
 
@@ -84,6 +88,17 @@ class Supervisor {
       member_.stop();
     } else if (health.learner) {
       co_await membership_.promote();
+    }
+  }
+
+  // Every transaction, and so every guest's pause, waits for the leader's disk.
+  Task<> hand_lead_to_faster_disk() {
+    for (const auto& [name, peer] : co_await poll_peers(network_, settings_.members)) {
+      const std::chrono::microseconds sync_time(peer.sync_us());
+      if (!peer.serving() || !disk_.is_much_slower_than(sync_time)) continue;
+      spdlog::warn("a sync of this disk takes {}, and {} on {}, which is to lead the store now",
+                   format_duration(disk_.sync_time()), format_duration(sync_time), name);
+      co_return co_await membership_.hand_lead_to(name);
     }
   }
 
@@ -179,6 +194,7 @@ class Supervisor {
     state.set_running(member_.running());
     state.set_serving(state.running() && serving_);
     state.set_ticket(ticket_);
+    state.set_sync_us(to_microseconds(disk_.sync_time()));
     *state.mutable_seen() = member_.seen_history();
     co_return state;
   }
@@ -232,6 +248,7 @@ class Supervisor {
   QuorumRecovery recovery_;
   Member member_;
   Membership membership_;
+  DiskProbe disk_;
 
   uint64_t ticket_ = random_id();
   Time started_ = now();

@@ -17,6 +17,7 @@ wrong guesses. [docs/](../docs/) says how it works now. Older entries use older 
 | [real-size.md](real-size.md) | The lab's new keys, and every run of the real size on separate machines |
 | [transfer.md](transfer.md) | One move that fills its hosts: the window, lanes, and where the CPU goes |
 | [short-pause.md](short-pause.md) | A pause that reads only what was written, and the evidence that allows it |
+| [pause-tail.md](pause-tail.md) | The longest pauses wait for the store's disk; a leader with a slow one hands over |
 | [placement.md](placement.md) | Placing guests by their content, and how many samples that takes |
 | [admission.md](admission.md) | Which moves start when, on hosts that are finite; a model of them; booking disks |
 | [forecasts.md](forecasts.md) | How long a drain will take, and which guests cannot meet their pause |

@@ -33,7 +33,7 @@ class EffortPolicy {
   static constexpr int64_t kProbeRatio = 64;       // one page in so many is a probe
 
  private:
-  int64_t effort_ = kPagesPerLevel;  // plain, fast or thorough, by kPagesPerLevel each
+  int64_t effort_ = 2 * kPagesPerLevel - 1;  // plain, fast or thorough, by kPagesPerLevel each
   int64_t trial_left_ = kFirstTrial;
   int64_t until_probe_ = 0;
 };

@@ -85,3 +85,18 @@ def test_power_is_lost_on_any_set_of_hosts_before_the_commit(lab, store):
     restores = [event["text"] for event in events if event["kind"] == "restored"]
     from_images = [text for text in restores if "paused instance" not in text]
     assert len(from_images) >= 2 and 2 <= len(restores) - len(from_images) <= 4
+
+
+def test_a_control_host_with_a_slow_disk_stops_leading_the_store(lab):
+    """Syncs of 150 ms would lengthen every pause, and yet start no election."""
+
+    def leaders():
+        members = json.loads(lab.gangway("status", "--json").stdout)["store"]
+        return {member["name"] for member in members if member.get("leader")}
+
+    lab.up(scenario())
+    (slow,) = wait_for(leaders)
+    lab.layout.host(slow).slow_disk.write_text("150")
+    wait_for(lambda: leaders() - {slow})
+    lab.drain("r01")
+    assert lab.audit()["moves"]["committed"] == 6

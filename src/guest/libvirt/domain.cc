@@ -96,6 +96,16 @@ void Domain::keep_paused() {
   });
 }
 
+// The destination could only run it or leave it paused.
+std::string Domain::why_unmovable() {
+  const int state = connection_.call(
+      "asking for a domain's state", uuid_, Connection::kTimeout,
+      [uuid = uuid_](virConnectPtr to) { return state_of(get_domain(to, uuid)).state; });
+  if (state == VIR_DOMAIN_PMSUSPENDED)
+    return "it has suspended itself; wake it with `virsh dompmwakeup`";
+  return state == VIR_DOMAIN_CRASHED ? "it has crashed, and libvirt keeps it for inspection" : "";
+}
+
 // A domain that is held or arriving shares its disks with an instance on another host. A plain
 // destroy would take them away from that, since libvirt restores their owners and labels.
 void Domain::destroy() {

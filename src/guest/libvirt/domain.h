@@ -36,6 +36,7 @@ class Domain final : public Vmm {
   void resume() override;
   void keep_paused() override;
 
+  std::string why_unmovable() override;
   bool is_alive() override { return memory_.process().is_alive(); }
   void destroy() override;  // it leaves the definition
 

@@ -154,9 +154,21 @@ Task<> Agent::run() {
 
 Task<proto::MoveEnded> Agent::send(proto::MoveOrder order) {
   const auto slot = reconciler_.slot_of(order.guest());
+  const auto redirect = std::make_shared<move::Redirect>(order);
   // A new leader repeats the orders that are running, and learns of them from this reply.
-  if (slot->move && slot->move->id != order.id()) reconciler_.reconcile_soon(order.guest());
+  const bool is_repeated = slot->move && slot->move->id == order.id();
+  const bool is_successor = order.replaces() != 0 && !is_repeated;
+  if (is_successor) {
+    if (!slot->move || slot->move->id != order.replaces() || !slot->move->redirect ||
+        !slot->move->redirect(redirect)) {
+      throw Error(Error::kConflict, "its move cannot be redirected just now");
+    }
+    slot->has_successor = true;
+  } else if (slot->move && !is_repeated) {
+    reconciler_.reconcile_soon(order.guest());
+  }
   const Semaphore::Permit lock = co_await slot->lock.acquire();
+  if (is_successor) slot->has_successor = false;
   GANGWAY_CHECK(!slot->move);
   const auto local_guests = guests_.of(order.guest());
   if (local_guests.size() != 1 || !local_guests[0]->has_run_here() ||
@@ -168,7 +180,9 @@ Task<proto::MoveEnded> Agent::send(proto::MoveOrder order) {
   move::SourceMove sender(fenced_ledger_, member_, local_guests[0], order, sent_log_,
                           sender_context_);
   slot->move = {order.id(), [&](std::string reason) { sender.cancel(std::move(reason)); },
-                [&] { return sender.has_opened(); }};
+                [&] { return sender.has_opened(); },
+                std::bind_front(&move::SourceMove::redirect, &sender)};
+  sender.follow(*redirect);
   co_await reconciler_.finish_move(local_guests[0], sender.run());
   co_return proto::MoveEnded();
 }

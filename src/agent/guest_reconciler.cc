@@ -87,6 +87,7 @@ void GuestReconciler::reconcile_soon(const std::string& guest) {
       const Semaphore::Permit lock = co_await slot->lock.acquire();
       GANGWAY_CHECK(!slot->move && slot->reconcile_wanted);
       slot->reconcile_wanted = false;
+      if (slot->has_successor) co_return reconcile_soon(guest);  // behind it, so as not to abort it
       error = co_await try_await(reconcile(guest));
     }
     // With no answer from the ledger, nothing new is known.

@@ -4,6 +4,7 @@
 #include "agent/local_guests.h"
 #include "agent/registration.h"
 #include "agent/vault_reconciler.h"
+#include "move/source_move.h"
 
 namespace gangway::agent {
 
@@ -28,11 +29,13 @@ class GuestReconciler {
     uint64_t id;
     std::function<void(std::string)> cancel;
     std::function<bool()> is_open = [] { return true; };  // in the ledger, as far as this end knows
+    std::function<bool(std::shared_ptr<move::Redirect>)> redirect;  // only at the source
   };
   struct Slot {
     Semaphore lock;
     std::optional<Move> move;
     bool reconcile_wanted = false;
+    bool has_successor = false;  // it waits for the lock, and its move may be open already
   };
   std::shared_ptr<Slot> slot_of(const std::string& guest);
 

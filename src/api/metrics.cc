@@ -123,6 +123,7 @@ void add_drain(Metrics& metrics, const Drain& drain) {
         std::pair("waiting", moves.waiting()), std::pair("refused", moves.refused())}) {
     add("guests", "The drain's guests, by state.", count, {{"state", state}});
   }
+  add("redirects_total", "Moves that went on from a slow host to another.", moves.redirected());
   add("aborts_total", "Attempts at moves that were aborted.", moves.aborted());
   add("resent_pages_total", "Pages that crossed into a rack again.", drain.resent());
   add("elapsed_seconds", "How long the drain has taken.", drain.elapsed_seconds());

@@ -43,6 +43,7 @@ std::vector<api::Uplink> busiest_uplinks(const api::Drain& drain, size_t max) {
 std::string describe_moves(const api::MoveTotals& moves) {
   std::string text =
       fmt::format("{}/{} moved, {} moving", moves.committed(), moves.guests(), moves.moving());
+  if (moves.redirected() > 0) text += fmt::format(", {} redirected", moves.redirected());
   if (moves.aborted() > 0) text += ", " + counted(moves.aborted(), "abort");
   if (moves.refused() > 0) text += fmt::format(", {} refused", moves.refused());
   return text;
@@ -82,7 +83,7 @@ std::string describe_savings(const api::Savings& savings) {
   };
   add("guests' memory", "", savings.memory_bytes());
   add("written again while moving", "+", savings.rewritten_bytes());
-  if (savings.retried_bytes() > 0) add("aborted attempts", "+", savings.retried_bytes());
+  if (savings.retried_bytes() > 0) add("earlier attempts", "+", savings.retried_bytes());
   add("zero pages", "-", savings.zero_bytes());
   add("already on the host", "-", savings.host_bytes());
   add("already in the rack", "-", savings.rack_bytes());
@@ -241,6 +242,10 @@ std::string describe_outcome(const api::Drain& drain) {
   }
   if (drain.worst_slowdown() > 0) {
     text += fmt::format("Worst slowdown of a guest: {}.\n", percent(drain.worst_slowdown(), 1));
+  }
+  if (moves.redirected() > 0) {
+    text += fmt::format("{} went on from a slow host to another of its rack.\n",
+                        counted(moves.redirected(), "move"));
   }
   text += fmt::format("{}, {} resent, {} restored, {} rebooted.\n",
                       counted(moves.aborted(), "abort"), counted(drain.resent(), "page"),

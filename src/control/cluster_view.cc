@@ -28,16 +28,19 @@ ClusterView::Reservation ClusterView::reserve(const std::string& host,
 
 ClusterView::Reservation ClusterView::reserve_disks(const std::string& host, uint32_t copies,
                                                     double bytes) {
+  if (!has_disks_for(host, copies, bytes)) return nullptr;
   std::vector<std::string> hosts = mirrors_of(host, copies);
   hosts.push_back(host);
-  if (std::ranges::any_of(hosts, [&](const auto& each) { return free_disk(each) < bytes; })) {
-    return nullptr;
-  }
   for (const std::string& each : hosts)
     disks_.reserve(each, racks.health(each).disk_free, bytes, now());
   return {this, [this, hosts](void*) {
             for (const std::string& each : hosts) disks_.release(each, now());
           }};
+}
+
+bool ClusterView::has_disks_for(const std::string& host, uint32_t copies, double bytes) const {
+  const auto has_room = [&](const std::string& each) { return free_disk(each) >= bytes; };
+  return has_room(host) && std::ranges::all_of(mirrors_of(host, copies), has_room);
 }
 
 double ClusterView::free_disk(const std::string& host) const {

@@ -36,6 +36,7 @@ class ClusterView {
 
   // Reserves `bytes` on each vault that a move to this host writes to. Null if one lacks the room.
   Reservation reserve_disks(const std::string& host, uint32_t copies, double bytes);
+  bool has_disks_for(const std::string& host, uint32_t copies, double bytes) const;  // likewise
   double free_disk(const std::string& host) const;  // that a drain may still reserve
   // The hosts that are expected to mirror this host's vault.
   std::vector<std::string> mirrors_of(const std::string& host, uint32_t copies) const;

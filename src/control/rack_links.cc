@@ -174,7 +174,11 @@ void RackLinks::absorb(const std::string& rack, const proto::SyncRack& sent,
   const bool was_given_up = std::exchange(link.given_up, false);
   link.heard = now();
   link.started.clear();
-  for (const proto::MoveProgress& move : report.started()) link.started[move.id()] = move;
+  for (const proto::MoveProgress& move : report.started()) {
+    const float left = move.share_left();  // which may not even be a number
+    if (left >= 0 && left <= 1 && std::isfinite(move.uplink_wait_seconds()))
+      link.started[move.id()] = move;
+  }
 
   const bool was_complete = std::exchange(link.hosts_complete, report.hosts_complete());
   if (!report.hosts_unchanged()) link.heard_hosts = {report.hosts().begin(), report.hosts().end()};
@@ -267,10 +271,9 @@ bool RackLinks::started(const std::string& rack, uint64_t move) const {
   return link(rack).started.contains(move);
 }
 
-double RackLinks::share_left(const std::string& rack, uint64_t move) const {
+const proto::MoveProgress* RackLinks::progress(const std::string& rack, uint64_t move) const {
   const auto found = link(rack).started.find(move);
-  if (found == link(rack).started.end()) return 1;
-  return found->second.share_left() >= 0 ? std::min(found->second.share_left(), 1.0F) : 0;
+  return found == link(rack).started.end() ? nullptr : &found->second;
 }
 
 api::Uplink RackLinks::uplink(const std::string& rack) const {

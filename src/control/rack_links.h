@@ -66,7 +66,8 @@ class RackLinks {
   // Whether the present leader has acknowledged the gang, and a cap no higher than this one.
   bool expects(const std::string& rack, const std::string& gang, uint64_t cap) const;
   bool started(const std::string& rack, uint64_t move) const;
-  double share_left(const std::string& rack, uint64_t move) const;  // 1 if it has not started
+  // Null if it has not started.
+  const proto::MoveProgress* progress(const std::string& rack, uint64_t move) const;
   Time last_failure_at(const std::string& rack) const {
     return link(rack).failed_at;
   }  // a host or leader lost

@@ -23,6 +23,21 @@ RunDecision may_run(const proto::GuestRecord& record, const Self& self, Instance
   }
 }
 
+proto::ChangeGuest open_request(const proto::MoveOrder& order, InstanceId instance) {
+  proto::ChangeGuest change;
+  change.set_guest(order.guest());
+  proto::ChangeGuest::OpenMove& open = *change.mutable_open();
+  open.set_id(order.id());
+  open.set_instance(instance);
+  open.set_gang(order.gang());
+  open.set_destination(order.destination());
+  open.set_term(order.term());
+  open.set_max_pause_us(order.max_pause_us());
+  open.set_replaces(order.replaces());
+  open.set_signature(order.signature());
+  return change;
+}
+
 proto::ChangeGuest synced_request(const Self& self, std::string guest, MoveId move,
                                   const std::vector<std::string>& hosts) {
   proto::ChangeGuest change;

@@ -10,7 +10,7 @@
 #include <vector>
 
 #include "base/ids.h"
-#include "proto/ledger.pb.h"
+#include "proto/rack.pb.h"
 
 namespace gangway::ledger {
 
@@ -27,6 +27,9 @@ enum class RunDecision {
 };
 
 RunDecision may_run(const proto::GuestRecord& record, const Self& self, InstanceId instance);
+
+// What the source asks of the ledger to carry out an order.
+proto::ChangeGuest open_request(const proto::MoveOrder& order, InstanceId instance);
 
 // What the destination and the source tell the ledger after the handover.
 proto::ChangeGuest synced_request(const Self& self, std::string guest, MoveId move,

@@ -31,8 +31,8 @@ uint32_t writer_mark(std::string_view gang, std::string_view writer) {
 std::string signature_of(const proto::DrainRecord& drain, const proto::MoveOrder& order) {
   // No name that the coordinator signs has a space in it.
   const std::string text =
-      fmt::format("{} {} {} {} {} {} {}", order.id(), order.term(), order.gang(), order.guest(),
-                  order.source(), order.destination(), order.max_pause_us());
+      fmt::format("{} {} {} {} {} {} {} {}", order.id(), order.term(), order.gang(), order.guest(),
+                  order.source(), order.destination(), order.max_pause_us(), order.replaces());
   return hmac(drain.order_key(), text).substr(0, kSignatureBytes);
 }
 
@@ -62,6 +62,7 @@ bool is_ordered(const proto::DrainRecord& drain, const std::string& guest,
   order.set_source(source);
   order.set_destination(move.destination());
   order.set_max_pause_us(move.max_pause_us());
+  order.set_replaces(move.replaces());
   return equal_in_constant_time(move.signature(), signature_of(drain, order));
 }
 

@@ -78,6 +78,15 @@ void assign(GuestRecord& guest, const std::string& owner, const std::string& boo
   guest.clear_also_runs_on();
 }
 
+// The first destination can no longer take the guest, since a handover needs its move to be open.
+Effect redirect(const GuestRecord& guest, uint64_t successor, int64_t unix_ms) {
+  Effect effect = close_move(guest);
+  effect.move->set_outcome(MoveRecord::REDIRECTED);
+  effect.move->set_successor(successor);
+  effect.move->set_decided_unix_ms(unix_ms);
+  return effect;
+}
+
 Effect open(const GuestRecord& guest, const ChangeGuest::OpenMove& open, const RequestContext& in) {
   if (open.id() == 0 || open.id() == open.instance() || open.destination().empty() ||
       open.destination() == in.caller) {
@@ -85,11 +94,12 @@ Effect open(const GuestRecord& guest, const ChangeGuest::OpenMove& open, const R
   }
   if (guest.instance() != open.instance()) return {};
   require_caller(guest.owner(), guest, in);
-  if (guest.state() != GuestRecord::RUNNING || guest.has_move() || guest.has_uncommitted())
-    return {};
+  if (guest.state() != GuestRecord::RUNNING || guest.has_uncommitted()) return {};
+  if (guest.move().id() != open.replaces() || open.id() == open.replaces()) return {};
   if (in.move_decided || !in.drain_running || open.term() != in.term) return {};
   if (!in.is_ordered) return {};
-  Effect effect{.guest = guest};
+  Effect effect =
+      guest.has_move() ? redirect(guest, open.id(), in.unix_ms) : Effect{.guest = guest};
   proto::OpenedMove& move = *effect.guest->mutable_move();
   move.set_id(open.id());
   move.set_gang(open.gang());

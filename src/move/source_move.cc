@@ -47,17 +47,10 @@ Task<ledger::RunDecision> SourceMove::run() {
   gang_ = co_await member_.gang(order_.gang());
   budget_.emplace(std::chrono::microseconds(order_.max_pause_us() > 0 ? order_.max_pause_us()
                                                                       : gang_.max_pause_us()));
+  budget_->charge_quiet_stop(earlier_stops_);
   policy_.emplace(*budget_, guest_->bytes(), order_.id());
-  proto::ChangeGuest open;
-  open.set_guest(order_.guest());
-  open.mutable_open()->set_id(order_.id());
-  open.mutable_open()->set_instance(guest_->instance());
-  open.mutable_open()->set_gang(order_.gang());
-  open.mutable_open()->set_destination(order_.destination());
-  open.mutable_open()->set_term(order_.term());
-  open.mutable_open()->set_max_pause_us(order_.max_pause_us());
-  open.mutable_open()->set_signature(order_.signature());
-  const auto record = co_await ledger_.retry_until_answered(open);
+  const auto record =
+      co_await ledger_.retry_until_answered(ledger::open_request(order_, guest_->instance()));
   // A hostile leader may repeat the id of an open move, in an order that names another destination.
   if (!record || record->move().id() != order_.id() ||
       record->move().destination() != order_.destination()) {
@@ -76,7 +69,8 @@ Task<ledger::RunDecision> SourceMove::run() {
   }
   if (preparer_ && co_await preparer_->wait_for_quiet_stop()) paused_at_ = now();
   if (handover_.local_decision() == ledger::RunDecision::kRun) co_await resume();
-  if (pages_ && !handover_.has_sent_root()) co_await pages_->wind_down();
+  if (redirect_) co_await open_successor();
+  if (pages_ && !handover_.has_sent_root() && !redirect_) co_await pages_->wind_down();
   // The connection stays open meanwhile, or the destination might abort first, for a wrong reason.
   const ledger::RunDecision decision = co_await ledger_.await_outcome(handover_);
   if (decision == ledger::RunDecision::kRun) co_await resume();
@@ -98,6 +92,25 @@ Task<ledger::RunDecision> SourceMove::run() {
 
 void SourceMove::cancel(std::string reason) {
   fail(MoveRecord::CANCELLED, Error(Error::kConflict, "{}", reason));
+}
+
+bool SourceMove::redirect(std::shared_ptr<Redirect> redirect) {
+  if (!opened_ || failure_ || paused_at_ || handover_.has_sent_root()) return false;
+  redirect_ = std::move(redirect);
+  cancel("it could not go on to " + redirect_->order.destination());  // unless the ledger agrees
+  return true;
+}
+
+void SourceMove::follow(const Redirect& redirect) { earlier_stops_ = redirect.quiet_stops; }
+
+// A page that is on its way must arrive first, or it would have to cross the core again. If the
+// successor is not opened, this move is aborted as any other.
+Task<> SourceMove::open_successor() {
+  redirect_->quiet_stops = budget_->quiet_stops();
+  if (paused_at_ || (pages_ && !co_await pages_->stop_sending())) co_return;
+  const auto record = co_await ledger_.retry_until_answered(
+      ledger::open_request(redirect_->order, guest_->instance()));
+  was_redirected_ = record && record->move().id() == redirect_->order.id();
 }
 
 void SourceMove::fail(MoveRecord::AbortCause abort_cause, const Error& error) {
@@ -149,7 +162,7 @@ Task<> SourceMove::refuse_if_pause_cannot_fit() {
 Task<Duration> SourceMove::poll_guest() {
   co_await set_throttle(throttle_);
   const size_t left = pages_->count_due();
-  member_.tell_progress(order_.id(), 1.0 * left / guest_->pages(), /*bulk_done=*/false);
+  tell_progress(left, /*bulk_done=*/false);
   if (policy_->should_check_ahead(guest_->pages() - left, left, now() - began_)) {
     preparer_->check_ahead();
   }
@@ -158,6 +171,15 @@ Task<Duration> SourceMove::poll_guest() {
                                        kMinPollInterval, kMaxPollInterval);
   if (now() - tracker.scanned_at() >= interval) co_await guest_->scan(Priority::kNormal);
   co_return kMinPollInterval;
+}
+
+void SourceMove::tell_progress(size_t pages_left, bool bulk_done) const {
+  proto::MoveProgress progress;
+  progress.set_id(order_.id());
+  progress.set_share_left(1.0F * pages_left / guest_->pages());
+  progress.set_bulk_done(bulk_done);
+  progress.set_uplink_wait_seconds(to_seconds(pacer_->waited()));
+  member_.tell_progress(progress);
 }
 
 Task<> SourceMove::connect() {
@@ -194,8 +216,7 @@ Task<> SourceMove::send_cold_pages() {
   co_await go_round([&](PageNumber page) { return !guest_->is_stale(page); });
   co_await go_round([&](PageNumber page) { return !guest_->tracker().is_hot(page); });
   preparer_->check_ahead();
-  member_.tell_progress(order_.id(), 1.0 * pages_->count_due() / guest_->pages(),
-                        /*bulk_done=*/true);
+  tell_progress(pages_->count_due(), /*bulk_done=*/true);
   co_await pages_->all_accepted();
   stats_.set_rounds(1);
   spdlog::debug("sent the cold pages: {}", label_);
@@ -384,7 +405,9 @@ void SourceMove::close_stats(ledger::RunDecision decision) {
     *stats_.mutable_pages() = pages_->counts();
     stats_.set_saw_failure(pages_->saw_failure());
   }
-  if (decision == ledger::RunDecision::kRun || (failure_ && !handover_.has_sent_root())) {
+  if (was_redirected_) {
+    spdlog::info("redirected to {}: {}", redirect_->order.destination(), label_);
+  } else if (decision == ledger::RunDecision::kRun || (failure_ && !handover_.has_sent_root())) {
     spdlog::warn("aborted: {}: {}", failure_ ? failure_->what() : "by another", label_);
   } else {
     spdlog::info("moved to {} in {} rounds, paused for {} ms: {}", order_.destination(),

@@ -12,6 +12,12 @@
 
 namespace gangway::move {
 
+// What a redirected move and its successor share.
+struct Redirect {
+  proto::MoveOrder order;  // the successor's
+  Duration quiet_stops{};  // so far; they count as part of the guest's pause
+};
+
 // The source's end of one move, from opening it to knowing its outcome. Loop only.
 class SourceMove {
  public:
@@ -24,14 +30,20 @@ class SourceMove {
   Task<ledger::RunDecision> run();
   bool has_opened() const { return opened_; }
   void cancel(std::string reason);
+  // Makes run() end soon, with the successor open in the ledger if that allows it. Returns false,
+  // and does nothing, if the move is failing or its guest is paused.
+  bool redirect(std::shared_ptr<Redirect> redirect);
+  void follow(const Redirect& redirect);  // for the successor, before run()
 
  private:
   Task<> transfer();
+  Task<> open_successor();
   Task<> refuse_if_unmovable();
   Task<> refuse_if_pause_cannot_fit();
   Task<> connect();
   Task<> send_cold_pages();
   Task<Duration> poll_guest();
+  void tell_progress(size_t pages_left, bool bulk_done) const;
   Task<> converge();
   Task<> prepay_for_pause(size_t pages_left);
   Task<PrecopyPolicy::Round> send_round();
@@ -58,6 +70,9 @@ class SourceMove {
   std::string ticket_key_;
   ledger::Handover handover_;
   bool opened_ = false;
+  std::shared_ptr<Redirect> redirect_;
+  bool was_redirected_ = false;
+  Duration earlier_stops_{};
 
   net::ConnectionPtr connection_;
   std::shared_ptr<rack::Pacer> pacer_;

@@ -96,6 +96,10 @@ const proto::MoveOrder* Admission::admit(Time now) {
   int least = 0;
   for (const proto::MoveOrder& order : orders_) {
     if (!is_waiting(order)) continue;
+    if (order.replaces() != 0) {  // it takes the place of a running move
+      best = &order;
+      break;
+    }
     if (bulk >= limit_ && kStartMargin * seconds_left(order, 1) <= left.of_uplink()) continue;
     const std::optional<int> shared = contention(order);
     if (!shared || (best != nullptr && *shared >= least)) continue;
@@ -165,6 +169,7 @@ void Admission::note_progress(const proto::MoveProgress& progress, std::string_v
   if (move == running_.end() || move->second.order.source() != source) return;
   proto::MoveProgress& known = move->second.progress;
   known.set_share_left(progress.share_left() >= 0 ? std::min(progress.share_left(), 1.0F) : 0);
+  known.set_uplink_wait_seconds(std::max(0.0F, progress.uplink_wait_seconds()));
   known.set_bulk_done(known.bulk_done() || progress.bulk_done());
 }
 

@@ -230,11 +230,7 @@ net::ConnectionPtr Member::leader() const {
   return connection_ && connection_->is_open() ? connection_ : nullptr;
 }
 
-void Member::tell_progress(uint64_t move, double share_left, bool bulk_done) const {
-  proto::MoveProgress progress;
-  progress.set_id(move);
-  progress.set_share_left(static_cast<float>(share_left));
-  progress.set_bulk_done(bulk_done);
+void Member::tell_progress(const proto::MoveProgress& progress) const {
   if (const net::ConnectionPtr connection = leader()) connection->tell(progress);
 }
 

@@ -38,7 +38,7 @@ class Member {
   net::ConnectionPtr leader() const;                 // null if there is none just now
   void require_leader(const net::Call& call) const;  // throws Error::kDenied
   // Sends a proto::MoveProgress to the leader, if there is one. Losing one costs only time.
-  void tell_progress(uint64_t move, double share_left, bool bulk_done) const;
+  void tell_progress(const proto::MoveProgress& progress) const;
 
  private:
   Task<int64_t> serve_one_leader(int64_t lost_term);

@@ -44,6 +44,7 @@ Task<size_t> Pacer::ask_leader(size_t wanted) {
   proto::AskGrant request;
   request.set_to_rack(to_rack_);
   request.set_bytes(wanted);
+  const Time asked = now();
   for (bool first = true; !closed_; first = false) {
     if (!first) co_await sleep(25ms);
     const net::ConnectionPtr leader = member_.leader();
@@ -58,6 +59,8 @@ Task<size_t> Pacer::ask_leader(size_t wanted) {
     } catch (const Error&) {
       continue;  // one of the two racks is between leaders
     }
+    // Lanes wait at the same time.
+    waited_ += now() - std::max(asked, std::exchange(waited_until_, now()));
     if (leader != grantor_) owed_to_nobody_ += std::exchange(owed_to_grantor_, 0);
     grantor_ = leader;
     owed_to_grantor_ += granted;

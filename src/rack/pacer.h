@@ -19,6 +19,8 @@ class Pacer : public net::Pacer, public std::enable_shared_from_this<Pacer> {
   // It returns at the deadline even if no leader has answered.
   Task<> prepay(size_t bytes, Time deadline);
 
+  Duration waited() const { return waited_; }  // for grants, in all
+
   Task<size_t> acquire(size_t wanted) override;
   void delivered(size_t bytes, size_t extra, size_t returned) override;
   void close() override;
@@ -34,6 +36,8 @@ class Pacer : public net::Pacer, public std::enable_shared_from_this<Pacer> {
   uint64_t move_ = 0;
   bool closed_ = false;
   double idle_share_ = 1;
+  Duration waited_{};
+  Time waited_until_{};
   size_t prepaid_ = 0;
   Time prepaid_until_{};
   CondVar prepaid_changed_;

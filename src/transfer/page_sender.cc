@@ -197,6 +197,7 @@ Task<proto::Pulled> PageSender::answer(const proto::Pull& pull, net::Call& call)
                             compression);
       },
       priority_);
+  if (refuses_pulls_) throw Error(Error::kConflict, "the move goes on to another host");
   if (const auto& bases = reply.body.similar().shared_bases(); !bases.empty()) {
     const page::Fingerprinter fingerprinter(gang_.secret(), gang_.fingerprint_bytes(),
                                             source_->isolated_tenant());
@@ -238,6 +239,7 @@ void PageSender::take_back(Open& open, const IndexList& lacking_bases) {
   open.pages_pulled -= lacking_bases.size();
   counts_.set_crossed(counts_.crossed() - lacking_bases.size());
   counts_.set_lacked_bases(counts_.lacked_bases() + lacking_bases.size());
+  changed_.notify();
 }
 
 void PageSender::note(const proto::PullAck& ack) {
@@ -247,6 +249,7 @@ void PageSender::note(const proto::PullAck& ack) {
     throw Error(Error::kInvalid, "the destination acknowledged other pages than it pulled");
   }
   open->pages_acked += which.size();
+  if (refuses_pulls_) changed_.notify();
   similarity_.on_ack(ack);
   counts_.set_similarity_saved_bytes(counts_.similarity_saved_bytes() + ack.plain_bytes() -
                                      std::min(ack.plain_bytes(), ack.similar_bytes()));
@@ -277,14 +280,26 @@ Task<> PageSender::wind_down() {
   co_await changed_.until([&] { return running_ == 0; }, now() + 3s);
 }
 
+// Open offers are not waited for, since they may be waiting for whatever makes the destination
+// slow. Whoever needs a page that was claimed for them finds that out, and claims it again.
+Task<bool> PageSender::stop_sending() {
+  refuses_pulls_ = true;
+  co_await changed_.until([&] { return count_in_flight() == 0 || running_ == 0; }, now() + 1min);
+  co_return count_in_flight() == 0;
+}
+
+size_t PageSender::count_in_flight() const {
+  size_t pages = 0;
+  for (const auto& [id, open] : open_) pages += open->pages_pulled - open->pages_acked;
+  return pages;
+}
+
 Task<> PageSender::finish() {
   counts_.set_wire_bytes(connection_->wire_bytes());
   connection_->close("the move is over");
   SenderContext::keep_for_the_next(context_);
   co_await changed_.until([&] { return running_ == 0; });
-  for (const auto& [id, open] : open_) {
-    counts_.set_lost_in_flight(counts_.lost_in_flight() + open->pages_pulled - open->pages_acked);
-  }
+  counts_.set_lost_in_flight(count_in_flight());
 }
 
 }  // namespace gangway::transfer

@@ -38,7 +38,10 @@ class PageSender : public std::enable_shared_from_this<PageSender> {
   // From now on send() and all_accepted() throw this. What has been offered can still be pulled.
   void fail(Error error);
   Task<> wind_down();  // lets the open offers end, for a while
-  Task<> finish();     // closes the connection; once
+  // Refuses further pulls, and waits for the pages that have been sent. Returns whether they have
+  // all arrived.
+  Task<bool> stop_sending();
+  Task<> finish();  // closes the connection; once
 
   proto::PageCounts& counts() { return counts_; }
   bool saw_failure() const { return saw_failure_; }
@@ -64,6 +67,7 @@ class PageSender : public std::enable_shared_from_this<PageSender> {
   void take_back(Open& open, const IndexList& lacking_bases);
   Task<> withdraw_bases(std::span<const PageNumber> pages);
   page::PageSet due() const;
+  size_t count_in_flight() const;
   std::shared_ptr<Open> find_open(uint64_t offer) const;
   Task<> offer(std::vector<PageNumber> batch);
   Task<proto::Accepted> call_with_fingerprints(proto::Offer& offer,
@@ -89,6 +93,7 @@ class PageSender : public std::enable_shared_from_this<PageSender> {
   const std::shared_ptr<SenderContext> context_;
   SimilaritySender similarity_;
   std::optional<Error> failure_;
+  bool refuses_pulls_ = false;
   CondVar changed_;
   Semaphore packing_{32};
 

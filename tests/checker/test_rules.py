@@ -82,6 +82,15 @@ def tell_of_move(record, **values):
         call.reply["moves"][0].update(values)
 
 
+def redirect(record, **values):
+    """The guest was first sent to r2-h2."""
+    tell(record, moves=dict(committed=1, aborted=0, moving=0, redirected=1))
+    first = dict(id="0", gang="d", guest=GUEST, source="r1-h1", destination="r2-h2", successor="1")
+    first.update(outcome="REDIRECTED", opened_unix_ms=10_500, decided_unix_ms=11_000)
+    for call in record.said("drains report"):
+        call.reply["moves"].append(first | values)
+
+
 def add_line(record, *facts):
     record.guests[GUEST].append(Line(*facts))
     record.guests[GUEST].sort(key=lambda line: line.at)
@@ -335,6 +344,10 @@ def cancel_before_the_commit(record, seconds, reason="its move to r2-h1 is not c
 OVERRUNS = (100, 101, 102, 103, 104)
 
 DOCTORINGS = {
+    "an abort is called a redirect": (4, lambda r: redirect(r, successor="9")),
+    "a redirect with a gap": (4, lambda r: redirect(r, decided_unix_ms=10_600)),
+    "a redirect from another rack": (4, lambda r: redirect(r, destination="r1-h2")),
+    "a redirect after a handover": (4, lambda r: redirect(r, handed_over_unix_ms=10_900)),
     "a late commit that nobody foretold": (4, lambda r: cancel_before_the_commit(r, 11, "")),
     "no wait for the commit": (37, lambda r: cancel_before_the_commit(r, 9)),
     "a restore that never was": (11, lambda r: report_a_restore(r, "r1-h2")),
@@ -457,6 +470,7 @@ DOCTORINGS = {
 }
 
 ALLOWED = {
+    "a redirect": redirect,
     "a commit after its drain": lambda r: cancel_before_the_commit(r, 11),
     "a restore on a host that was off": lambda r: report_a_restore(r, "r2-h1"),
     "in time for its group": lambda r: answer_late_in_a_group(r, "1000ms"),

@@ -101,6 +101,9 @@ void check_new_copies(const GuestRecord& before, const proto::Image& image,
 // Whether each move that was handed over has ended with its new image, by its guest's record.
 auto& kept_its_image = *new std::map<uint64_t, bool>;
 
+// The move that was opened in place of each redirected one, by its guest's record.
+auto& successors = *new std::map<uint64_t, uint64_t>;
+
 void check_end_of_move(const GuestRecord& before, const GuestRecord& after) {
   const std::string& name = after.definition().name();
   Tenant& tenant = tenants().at(name);
@@ -146,6 +149,13 @@ void check_guest(const GuestRecord& before, const GuestRecord& after) {
     tenant.uncommitted_image = tenant.truth;
     tenant.paused_copy = tenant.runner;
   }
+  if (before.has_move() && after.has_move() && before.move().id() != after.move().id()) {
+    const std::string& rack = machine_named(before.move().destination()).rack;
+    require(machine_named(after.move().destination()).rack == rack &&
+                after.move().gang() == before.move().gang(),
+            "promise 5: a move of {} is redirected away from its pages", name);
+    successors[before.move().id()] = after.move().id();
+  }
   if (before.has_uncommitted() && !after.has_uncommitted()) check_end_of_move(before, after);
   check_new_copies(before, after.image(),
                    after.has_uncommitted() ? tenant.uncommitted_image : tenant.image);
@@ -156,6 +166,16 @@ void check_guest(const GuestRecord& before, const GuestRecord& after) {
 void check_move(const std::string& before, const MoveRecord& after) {
   require((after.outcome() == MoveRecord::COMMITTED) == kept_its_image[after.id()],
           "promise 4: the outcome of a move of {} is not what became of its image", after.guest());
+  const bool redirected = after.outcome() == MoveRecord::REDIRECTED;
+  require(redirected == successors.contains(after.id()) &&
+              (!redirected || after.successor() == successors[after.id()]),
+          "promise 2: the outcome of a move of {} is not what followed it", after.guest());
+  if (redirected) {
+    require(after.stats().pages().lost_in_flight() == 0, "promise 5: a redirect lost pages of {}",
+            after.guest());
+    if (after.stats().pages().crossed() > 0) note("a move was redirected after pages had crossed");
+    if (after.stats().rounds() > 0) note("a move was redirected in its rounds");
+  }
   if (after.stats().cancelled_pause_us_size() > 0) note("a pause was cancelled");
   const proto::PauseStats& pause = after.stats().pause();
   require(pause.pages_wrongly_unread() == 0, "promise 1: {} had unread changes", after.guest());

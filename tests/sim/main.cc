@@ -37,6 +37,8 @@ constexpr std::array kRarePaths = {
     "a move was aborted: CANCELLED",
     "a move was aborted: NO_ROOM",
     "a move was aborted: PAUSE",
+    "a move was redirected after pages had crossed",
+    "a move was redirected in its rounds",
     "a page crossed as a delta",
     "a page was resent, and counted",
     "a pause read all memory",

@@ -86,7 +86,9 @@ def check_decisions(record, histories):
             yield f"move {move} is reported {count} times"
     committed = collections.Counter(m["guest"] for m in moves if m.get("outcome") == "COMMITTED")
     for move in moves:
-        if move.get("outcome") not in ("COMMITTED", "ABORTED"):
+        if move.get("outcome") == "REDIRECTED":
+            yield from _check_redirect(record, move, moves)
+        elif move.get("outcome") not in ("COMMITTED", "ABORTED"):
             yield f"a move of {move['guest']} ended neither committed nor aborted"
         if int(((move.get("stats") or {}).get("pause") or {}).get("pages_wrongly_unread", 0)):
             yield f"a pause of {move['guest']} left changed pages unread"
@@ -95,6 +97,30 @@ def check_decisions(record, histories):
         seen = len(history.moves)
         if seen > committed[name] or (seen + history.rebooted < committed[name] and not lasting):
             yield f"{name} moved {seen} times, but {committed[name]} moves are reported committed"
+
+
+def _check_redirect(record, move, moves):
+    """Such a move ends as its successor does, so it needs one."""
+    said, rack_of = f"a move of {move['guest']} was redirected", record.scenario.rack_of
+    successor = next((m for m in moves if m["id"] == move.get("successor")), None)
+    if move.get("handed_over_unix_ms"):
+        yield f"{said} after its handover"
+    if int(((move.get("stats") or {}).get("pages") or {}).get("lost_in_flight", 0)):
+        yield f"{said} while pages were on their way"
+    if not successor:
+        # A drain that has given up on an uncommitted move names its guest, and lacks that move.
+        refusals = (each for drain in record.drains for each in drain["drain"].get("refusals", []))
+        if not any(
+            e["guest"] == move["guest"] and "not committed" in e["reason"] for e in refusals
+        ):
+            yield f"{said}, but no move went on from it"
+    elif (
+        any(successor[key] != move[key] for key in ("guest", "source"))
+        or successor["opened_unix_ms"] != move["decided_unix_ms"]
+        or successor["destination"] == move["destination"]
+        or rack_of(successor["destination"]) != rack_of(move["destination"])
+    ):
+        yield f"{said}, but did not go on at once to another host of that rack"
 
 
 def check_daemons(record):

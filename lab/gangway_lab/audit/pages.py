@@ -172,7 +172,7 @@ def reconcile(record, batches, core_bytes):
     scenario = record.scenario
     begin, end = record.span()
     logged = sum(batch.wire_bytes for batch in batches if begin <= batch.ns <= end)
-    moves = record.claimed("moves", "committed") + record.claimed("moves", "aborted")
+    moves = sum(record.claimed("moves", key) for key in ("committed", "aborted", "redirected"))
     busy = len({scenario.rack_of(batch.host) for batch in batches} | set(scenario.drained))
     each_second = (
         _FOR_EACH_RACK_SECOND * len(scenario.racks)

@@ -83,6 +83,7 @@ function drawSummary(drain) {
     'Time': time(drain.elapsed_seconds),
     'Crossed the core': `${bytes(savings.wire_bytes)} for ${bytes(savings.memory_bytes)}`,
     'Pause, median and p99': `${Math.round(drain.pause.p50_ms)}, ${Math.round(drain.pause.p99_ms)} ms`,
+    'Redirected': count(moves.redirected),
     'Aborts': count(moves.aborted),
     'Pages resent': count(drain.resent),
     'Restarts': count(moves.restored + moves.rebooted),

@@ -48,7 +48,7 @@ void Recovery::step(const Changes& changes, const std::vector<const std::string*
     const auto* move = cluster_.ledger.moves.find(name);
     if (move == nullptr || move->outcome() == proto::MoveRecord::NEVER_OPENED) continue;
     cluster_.racks.request_reconcile(move->source(), move->guest());
-    if (move->outcome() == proto::MoveRecord::ABORTED) {
+    if (move->outcome() != proto::MoveRecord::COMMITTED) {
       cluster_.racks.request_reconcile(move->destination(), move->guest());
     }
   }

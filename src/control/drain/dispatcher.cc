@@ -134,7 +134,7 @@ void Dispatcher::prune_queue(const std::string& rack, Source& source) {
   source.moving = 0;
   for (auto next = source.queue.begin(); next != source.queue.end();) {
     GuestProgress& entry = **next;
-    if (entry.stage == Stage::kOrdered && !is_possible(entry)) withdraw(entry);
+    if (entry.stage == Stage::kOrdered && !is_possible(entry, entry.destination)) withdraw(entry);
     if (entry.stage == Stage::kOrdered) {
       source.ordered.push_back(&entry);
     } else if (entry.stage != Stage::kWaiting || entry.destination.empty()) {
@@ -147,10 +147,9 @@ void Dispatcher::prune_queue(const std::string& rack, Source& source) {
   for (GuestProgress* entry : state_.moving) {
     if (cluster_.records.rack_of(entry->source) != rack) continue;
     ++source.moving;
-    if (const auto* guest = cluster_.ledger.guests.find(entry->name)) {
+    if (const auto* progress = cluster_.racks.progress(rack, entry->move)) {
       // Pages that are written again are no progress when they are sent again.
-      entry->share_left =
-          std::min(entry->share_left, cluster_.racks.share_left(rack, guest->move().id()));
+      entry->share_left = std::min<double>(entry->share_left, progress->share_left());
     }
     source.bytes_left += entry->bytes_left();
   }
@@ -158,18 +157,17 @@ void Dispatcher::prune_queue(const std::string& rack, Source& source) {
   if (source.moving == 0 && !cluster_.racks.reachable(rack)) source.bytes_left = 0;
 }
 
-bool Dispatcher::is_possible(const GuestProgress& entry) const {
+bool Dispatcher::is_possible(const GuestProgress& entry, const std::string& host) const {
   return state_.record.state() == proto::DrainRecord::RUNNING &&
          state_.phase == DrainState::Phase::kActive && cluster_.racks.live(entry.source) &&
          why_held_on_host(cluster_, entry.name, entry.source).empty() &&
-         (!entry.is_retry() || state_.stall.allows_retries()) &&
-         cluster_.takes_guests(entry.destination) &&
-         cluster_.racks.reachable(cluster_.records.rack_of(entry.destination));
+         (!entry.is_retry() || state_.stall.allows_retries()) && cluster_.takes_guests(host) &&
+         cluster_.racks.reachable(cluster_.records.rack_of(host));
 }
 
 bool Dispatcher::is_due(const GuestProgress& entry) const {
   return entry.stage == Stage::kWaiting && !entry.retry.given_up() &&
-         now() >= entry.retry.not_before && is_possible(entry) &&
+         now() >= entry.retry.not_before && is_possible(entry, entry.destination) &&
          cluster_.may_move_more(entry.definition.group()) &&
          (state_.survey.knows(entry.name) || !replanner_.awaits_survey());
 }
@@ -177,32 +175,66 @@ bool Dispatcher::is_due(const GuestProgress& entry) const {
 bool Dispatcher::order(GuestProgress& entry) {
   GANGWAY_CHECK(entry.stage == Stage::kWaiting && state_.phase == DrainState::Phase::kActive);
   if (!cluster_.fits(entry.definition, entry.destination)) return false;
-  const auto content = state_.survey.content(entry.definition);
-  entry.disk_reservation = cluster_.reserve_disks(entry.destination, state_.record.gang().copies(),
-                                                  content->disk_bytes());
+  entry.disk_reservation = reserve_disks(entry, entry.destination);
   if (!entry.disk_reservation) return false;
-
-  const proto::HostRecord& destination = *cluster_.ledger.hosts.find(entry.destination);
-  entry.order.set_id(random_id());
-  entry.order.set_gang(state_.id());
-  entry.order.set_guest(entry.name);
-  entry.order.set_source(entry.source);
-  entry.order.set_destination(destination.name());
-  entry.order.set_destination_rack(destination.rack());
-  entry.order.set_destination_address(destination.address());
-  entry.order.set_term(cluster_.term.number());
+  entry.order = make_order(entry, entry.destination);
   entry.is_solo_retry = entry.retry.needs_solo_retry();
-  entry.order.set_core_bytes(entry.core_bytes);
-  entry.order.set_host_seconds(entry.host_seconds);
-  entry.order.set_write_bytes_per_second(entry.core_bytes > 0 ? content->write_bytes_per_second()
-                                                              : 0);
-  entry.order.set_max_pause_us(
-      to_microseconds(cluster_.max_pause(entry.definition, state_.record.gang())));
-  ledger::sign_order(state_.record, entry.order);
   state_.set_stage(entry, Stage::kOrdered);
   entry.reservation =
-      cluster_.reserve(destination.name(), entry.definition, ClusterView::Purpose::kMove);
+      cluster_.reserve(entry.destination, entry.definition, ClusterView::Purpose::kMove);
   return true;
+}
+
+// Without an index of the rack's pages, a redirected move would send them all again.
+bool Dispatcher::send_to(GuestProgress& entry, const std::string& host) {
+  if (entry.redirect || !is_possible(entry, host)) return false;
+  if (entry.stage != Stage::kMoving) {
+    if (!cluster_.has_disks_for(host, state_.record.gang().copies(), disk_bytes(entry)))
+      return false;
+    if (entry.stage == Stage::kOrdered) withdraw(entry);
+    entry.destination = host;
+    return true;
+  }
+  if (state_.record.gang().dedup() != proto::Gang::RACK) return false;
+  const ClusterView::Reservation disks = reserve_disks(entry, host);
+  if (!disks) return false;
+  spdlog::info("redirecting from {} to {}: guest={} drain={}", entry.destination, host, entry.name,
+               state_.id());
+  entry.redirect = {make_order(entry, host),
+                    cluster_.reserve(host, entry.definition, ClusterView::Purpose::kMove), disks};
+  return true;
+}
+
+double Dispatcher::disk_bytes(const GuestProgress& entry) const {
+  return state_.survey.content(entry.definition)->disk_bytes();
+}
+
+ClusterView::Reservation Dispatcher::reserve_disks(const GuestProgress& entry,
+                                                   const std::string& host) {
+  return cluster_.reserve_disks(host, state_.record.gang().copies(), disk_bytes(entry));
+}
+
+proto::MoveOrder Dispatcher::make_order(const GuestProgress& entry, const std::string& host) const {
+  const proto::HostRecord& destination = *cluster_.ledger.hosts.find(host);
+  proto::MoveOrder order;
+  order.set_id(random_id());
+  order.set_gang(state_.id());
+  order.set_guest(entry.name);
+  order.set_source(entry.source);
+  order.set_destination(destination.name());
+  order.set_destination_rack(destination.rack());
+  order.set_destination_address(destination.address());
+  order.set_term(cluster_.term.number());
+  order.set_core_bytes(entry.bytes_left());
+  order.set_host_seconds(entry.host_seconds);
+  if (entry.core_bytes > 0)
+    order.set_write_bytes_per_second(
+        state_.survey.content(entry.definition)->write_bytes_per_second());
+  order.set_max_pause_us(
+      to_microseconds(cluster_.max_pause(entry.definition, state_.record.gang())));
+  if (entry.stage == Stage::kMoving) order.set_replaces(entry.move);
+  ledger::sign_order(state_.record, order);
+  return order;
 }
 
 // The source may have the order already, and may open the move at any later time. So the move's
@@ -239,6 +271,10 @@ void Dispatcher::add_specs(std::map<std::string, RackSpec>& specs) const {
     for (size_t i = 0; i < source.ordered.size(); ++i) {
       orders.insert(orders.begin() + std::min(2 * i + 1, orders.size()), source.ordered[i]->order);
     }
+  }
+  for (const GuestProgress* entry : state_.moving) {
+    if (entry->redirect && is_possible(*entry, entry->redirect->order.destination()))
+      specs[cluster_.records.rack_of(entry->source)].orders.push_back(entry->redirect->order);
   }
 }
 

@@ -11,6 +11,9 @@ class Dispatcher {
   Dispatcher(DrainState& state, Replanner& replanner) : state_(state), replanner_(replanner) {}
 
   void step();
+  // Changes a guest's destination to another host of the same rack that has the memory for it. An
+  // open move is redirected. Returns false if that cannot be done now.
+  bool send_to(GuestProgress& entry, const std::string& host);
   void add_specs(std::map<std::string, RackSpec>& specs) const;
 
  private:
@@ -20,8 +23,11 @@ class Dispatcher {
   void give_orders(Source& source, size_t max);
   void consider_solo_retry();
   bool is_due(const GuestProgress& entry) const;
-  bool is_possible(const GuestProgress& entry) const;
+  bool is_possible(const GuestProgress& entry, const std::string& host) const;
   bool order(GuestProgress& entry);  // false if its destination no longer has the room
+  double disk_bytes(const GuestProgress& entry) const;
+  ClusterView::Reservation reserve_disks(const GuestProgress& entry, const std::string& host);
+  proto::MoveOrder make_order(const GuestProgress& entry, const std::string& host) const;
   void withdraw(GuestProgress& entry);
 
   DrainState& state_;

@@ -9,6 +9,7 @@ Drain::Drain(ClusterView& cluster, const proto::DrainRecord& record,
 
 void Drain::step(const Changes& changes) {
   replanner_.step(state_.follow(changes));
+  rebalancer_.step();
   dispatcher_.step();
   if (changes.places || changes.drains) state_.forecast.rebase();
   if (replanner_.has_started()) update_forecast(state_);

@@ -1,8 +1,8 @@
 #pragma once
 
 #include "control/drain/closer.h"
-#include "control/drain/dispatcher.h"
 #include "control/drain/progress.h"
+#include "control/drain/rebalancer.h"
 #include "control/drain/watchdog.h"
 
 namespace gangway::control {
@@ -30,6 +30,7 @@ class Drain : public std::enable_shared_from_this<Drain> {
   DrainState state_;
   Replanner replanner_;
   Dispatcher dispatcher_{state_, replanner_};
+  Rebalancer rebalancer_{state_, dispatcher_};
   Watchdog watchdog_{state_, replanner_};
   Closer closer_{state_, replanner_};
 };

@@ -61,7 +61,7 @@ void DrainState::note_guest(const std::string& name) {
   entry.start_error.clear();
   if (guest->has_move()) {
     set_stage(entry, Stage::kMoving);
-    entry.destination = guest->move().destination();
+    entry.note_open(guest->move());
     use_rack(*entered.insert(cluster.records.rack_of(entry.destination)).first);
   } else if (guest->state() != proto::GuestRecord::RUNNING || guest->has_uncommitted()) {
     set_stage(entry, Stage::kDown);
@@ -94,6 +94,8 @@ void DrainState::note_move(const proto::MoveRecord& move) {
   GuestProgress& entry = note_guest_of(move);
   if (move.outcome() == proto::MoveRecord::COMMITTED) {
     survey.note_arrival(move.guest(), rack);
+  } else if (move.outcome() == proto::MoveRecord::REDIRECTED) {
+    entry.left_hosts.insert(move.destination());
   } else {
     entry.note_abort(move, is_undisturbed(move, entry));
     if (move.abort_cause() == proto::MoveRecord::PAUSE)
@@ -132,13 +134,14 @@ void DrainState::set_stage(GuestProgress& entry, Stage stage) {
   --in_stage_[static_cast<int>(entry.stage)];
   ++in_stage_[static_cast<int>(stage)];
   entry.stage = stage;
-  if (stage != Stage::kMoving) entry.share_left = 1;
   if (stage != Stage::kOrdered) entry.reservation.reset();
   if (stage != Stage::kOrdered && stage != Stage::kMoving) entry.disk_reservation.reset();
   if (stage == Stage::kMoving) {
     moving.insert(&entry);
   } else {
     moving.erase(&entry);
+    entry.share_left = 1;
+    entry.redirect.reset();
   }
   GANGWAY_CHECK(moving.size() == count(Stage::kMoving));
 }

@@ -2,6 +2,17 @@
 
 namespace gangway::control {
 
+void GuestProgress::note_open(const proto::OpenedMove& opened) {
+  destination = opened.destination();
+  if (std::exchange(move, opened.id()) == opened.id()) return;
+  share_left = 1;
+  if (redirect && redirect->order.id() == move) {
+    core_bytes = redirect->order.core_bytes();
+    disk_reservation = redirect->disk_reservation;
+  }
+  redirect.reset();
+}
+
 void GuestProgress::note_abort(const proto::MoveRecord& move, bool undisturbed) {
   const bool avoid = retry.note_abort(move, is_solo_retry && move.id() == order.id(), undisturbed);
   if (avoid && stage == Stage::kWaiting) destination.clear();

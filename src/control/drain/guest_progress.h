@@ -41,11 +41,21 @@ struct GuestProgress {
   ClusterView::Reservation disk_reservation;  // and while it is moving
   bool is_solo_retry = false;
 
-  double share_left = 1;  // of its pages, while it is moving
+  // While it is moving.
+  uint64_t move = 0;
+  double share_left = 1;  // of its pages
+  // An order that would replace that move. It cannot be withdrawn, and lapses when the move ends.
+  struct Redirect {
+    proto::MoveOrder order;
+    ClusterView::Reservation reservation, disk_reservation;
+  };
+  std::optional<Redirect> redirect;
+  Names left_hosts;  // from which its moves were redirected
 
   RetryPolicy retry;
   std::string start_error;  // why, if it is
 
+  void note_open(const proto::OpenedMove& opened);
   // `undisturbed` means that no other cause than the guest itself has been seen since its last
   // failure.
   void note_abort(const proto::MoveRecord& move, bool undisturbed);

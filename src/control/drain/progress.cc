@@ -10,25 +10,6 @@ namespace {
 constexpr size_t kMaxStragglers = 8;
 constexpr size_t kMaxRefusals = 2000;  // the summary must fit in one record of the store
 
-// What the busiest uplink needs. Moves within a rack use none, and count as if they ran one by one.
-double planned_seconds_left(const DrainState& state) {
-  std::map<std::string_view, std::pair<double, double>> bytes;  // out of and into each rack
-  double within_racks = 0;
-  for (const auto& [name, entry] : state.guests) {
-    if (entry.stage == Stage::kGone || entry.stage == Stage::kDown || entry.retry.given_up())
-      continue;
-    if (entry.core_bytes == 0) within_racks += entry.host_seconds * entry.share_left;
-    bytes[state.cluster.records.rack_of(entry.source)].first += entry.bytes_left();
-    bytes[state.cluster.records.rack_of(entry.destination)].second += entry.bytes_left();
-  }
-  double seconds = within_racks;
-  for (const auto& [rack, both] : bytes) {
-    const uint64_t cap = state.cluster.records.cap_within(rack, state.record.cap_bits_per_second());
-    seconds = std::max(seconds, 8 * std::max(both.first, both.second) / cap);
-  }
-  return seconds;
-}
-
 // What the slowest open move needs at its own average speed. A move's speed says nothing while it
 // has hardly begun, or while it shares a full uplink, since it will then be faster later.
 double slowest_move_seconds(const DrainState& state) {
@@ -145,6 +126,25 @@ void add_guests(const DrainState& state, api::Drain& progress) {
 }
 
 }  // namespace
+
+// Moves within a rack use no uplink, and count as if they ran one by one.
+double planned_seconds_left(const DrainState& state) {
+  std::map<std::string_view, std::pair<double, double>> bytes;  // out of and into each rack
+  double within_racks = 0;
+  for (const auto& [name, entry] : state.guests) {
+    if (entry.stage == Stage::kGone || entry.stage == Stage::kDown || entry.retry.given_up())
+      continue;
+    if (entry.core_bytes == 0) within_racks += entry.host_seconds * entry.share_left;
+    bytes[state.cluster.records.rack_of(entry.source)].first += entry.bytes_left();
+    bytes[state.cluster.records.rack_of(entry.destination)].second += entry.bytes_left();
+  }
+  double seconds = within_racks;
+  for (const auto& [rack, both] : bytes) {
+    const uint64_t cap = state.cluster.records.cap_within(rack, state.record.cap_bits_per_second());
+    seconds = std::max(seconds, 8 * std::max(both.first, both.second) / cap);
+  }
+  return seconds;
+}
 
 api::Drain progress_of(const DrainState& state, const Replanner& replanner,
                        const proto::DrainRecord& current) {

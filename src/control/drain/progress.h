@@ -14,6 +14,7 @@ std::string blocked_on(const DrainState& state, const Replanner& replanner);
 // The same, for a drain that has not ended: it is never empty.
 std::string waiting_for(const DrainState& state, const Replanner& replanner);
 
+double planned_seconds_left(const DrainState& state);  // what the busiest uplink needs
 void update_forecast(DrainState& state);
 
 }  // namespace gangway::control

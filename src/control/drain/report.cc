@@ -64,6 +64,10 @@ void add_moves(const Records& records, api::Drain& progress) {
     progress.set_worst_slowdown(std::max(progress.worst_slowdown(), stats.throttled()));
     const proto::PauseStats& pause = stats.pause();
     totals.set_broken_promises(totals.broken_promises() + (pause.pages_wrongly_unread() > 0));
+    if (move.outcome() == proto::MoveRecord::REDIRECTED) {
+      totals.set_redirected(totals.redirected() + 1);
+      continue;
+    }
     if (move.outcome() != proto::MoveRecord::COMMITTED) {
       totals.set_aborted(totals.aborted() + 1);
       continue;

@@ -29,7 +29,7 @@ bool may_have_resent(const DrainState& state) {
   if (state.record.gang().dedup() != proto::Gang::RACK) return false;
   const auto troubled = [&](const std::string& name) {
     const proto::MoveRecord& move = *state.cluster.ledger.moves.find(name);
-    return move.outcome() != proto::MoveRecord::COMMITTED || !move.has_stats() ||
+    return move.outcome() == proto::MoveRecord::ABORTED || !move.has_stats() ||
            move.stats().saw_failure();
   };
   const auto saw_failure = [&](const auto& rack) {

@@ -43,6 +43,21 @@ TEST(Rules, ARefusedOpenLeavesNothingBehind) {
   EXPECT_TRUE(by("a", moving(), open).empty());
 }
 
+TEST(Rules, ARedirectEndsOneMoveAndOpensTheNext) {
+  const std::string open = "open { id: 3 instance: 1 gang: 'd' destination: 'c' replaces: 2 }";
+  const Effect effect = by("a", moving(), open);
+  EXPECT_EQ(effect.move->outcome(), MoveRecord::REDIRECTED);
+  EXPECT_EQ(effect.move->successor(), 3);
+  EXPECT_EQ(effect.guest->move().destination(), "c");
+  EXPECT_TRUE(by("a", *effect.guest, open).empty());
+  EXPECT_TRUE(by("b", *effect.guest, "hand_over { id: 2 boot_id: 'boot' }").empty());
+  EXPECT_TRUE(by("b", *effect.guest, "abort { id: 2 }").empty());
+  // The order lapses with the move that it was to replace.
+  EXPECT_TRUE(by("a", guest_with(""), open).empty());
+  EXPECT_TRUE(by("a", moving(), open, /*drain_running=*/false).empty());
+  EXPECT_THROW(by("b", moving(), open), Error);
+}
+
 TEST(Rules, AHandoverChangesHandsAndEpoch) {
   const Effect effect =
       by("b", moving(), "hand_over { id: 2 boot_id: 'boot' image { log: 7 wanted: 'b' } }");

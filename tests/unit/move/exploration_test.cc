@@ -1,4 +1,4 @@
-// Every interleaving of one guest's handovers between two hosts, on the shipping Handover,
+// Every interleaving of one guest's handovers between two or three hosts, on the shipping Handover,
 // may_run() and ledger rules. Only the agent's glue between them is modelled; tests/sim runs the
 // real one.
 //
@@ -6,6 +6,9 @@
 // be any of those, and arrive at any time or never. Either end may give up at any moment.
 // So a store that is without power for a while needs no step of its own. A mirror without power is
 // a destination's sync that ends without it.
+//
+// With three hosts a source may also redirect its move at any moment. It does so here even after it
+// has sent its root, which the real one does not.
 #include <absl/container/flat_hash_map.h>
 #include <gtest/gtest.h>
 
@@ -51,13 +54,14 @@ struct Host {
   bool running = false;
   Job job = Job::kIdle;
   uint64_t move = 0;
+  int successor = kNone;  // the request that opens it
   std::optional<Handover> handover;
   int asking = kNone;
   int answer = kNone;
 };
 
 struct State {
-  std::array<Host, 2> hosts;
+  std::array<Host, 3> hosts;
   int record = kNone;
   std::bitset<128> requests;        // all that were ever made
   std::bitset<4> decided;           // by move
@@ -77,11 +81,11 @@ struct State {
       key += static_cast<char>(part);
     }
     for (const Host& host : hosts) {
-      for (const int part :
-           std::initializer_list<int>{host.boot, host.registered_boot, int(host.copy), host.running,
-                                      int(host.job), int(host.move), host.asking, host.answer >> 8,
-                                      host.answer, host.handover && host.handover->has_sent_root(),
-                                      host.handover && host.handover->has_given_up()}) {
+      for (const int part : std::initializer_list<int>{
+               host.boot, host.registered_boot, int(host.copy), host.running, int(host.job),
+               int(host.move), host.asking, host.successor, host.answer >> 8, host.answer,
+               host.handover && host.handover->has_sent_root(),
+               host.handover && host.handover->has_given_up()}) {
         key += static_cast<char>(part);
       }
     }
@@ -91,7 +95,8 @@ struct State {
 
 class Explorer {
  public:
-  Explorer(uint64_t max_moves, int max_faults) : max_moves_(max_moves), max_faults_(max_faults) {}
+  Explorer(int hosts, uint64_t max_moves, int max_faults)
+      : hosts_(hosts), max_moves_(max_moves), max_faults_(max_faults) {}
 
   // Returns the number of states.
   size_t explore() {
@@ -108,11 +113,13 @@ class Explorer {
       expand(state);
     }
     if (!testing::Test::HasFailure()) check_progress();
+    EXPECT_EQ(has_redirected_, hosts_ > 2);
     return seen_.size();
   }
 
  private:
-  static std::string name(int host) { return host == 0 ? "a" : "b"; }
+  static std::string name(int host) { return {static_cast<char>('a' + host)}; }
+  static int number_of(const std::string& host) { return host[0] - 'a'; }
   static Self self(const State& state, int host) {
     return {name(host), std::to_string(state.hosts[host].boot)};
   }
@@ -124,13 +131,19 @@ class Explorer {
   }
   const GuestRecord& record(int number) const { return records_.all[number].first; }
 
+  // With three hosts there would be too many states, if one that has no part in the guest could
+  // reconcile it or crash. The explorations of two hosts cover that.
+  bool is_bystander(const State& state, int i) const {
+    return hosts_ > 2 && state.hosts[i].copy == 0 && record(state.record).owner() != name(i);
+  }
+
   void reach(const State& state, bool by_fault = false) {
     const auto [at, is_new] = seen_.try_emplace(state.key(), seen_.size());
     if (is_new) {
       queue_.push_back(state);
       earlier_.emplace_back();
       const GuestRecord& guest = record(state.record);
-      const Host& owner = state.hosts[guest.owner() == name(1)];
+      const Host& owner = state.hosts[number_of(guest.owner())];
       if (owner.running && owner.copy == guest.instance() && !guest.has_move() &&
           !guest.has_uncommitted()) {
         settled_.push_back(at->second);
@@ -165,7 +178,7 @@ class Explorer {
     step([&](State& next) {
       write(next, abort_move(guest, guest.move().id(), MoveRecord::FAULT, "", 0));
     });
-    const bool owner_is_gone = guest.boot_id() != self(state, guest.owner() == name(1)).boot_id;
+    const bool owner_is_gone = guest.boot_id() != self(state, number_of(guest.owner())).boot_id;
     if (guest.has_uncommitted()) {
       if (owner_is_gone && !is_saved(guest)) step([&](State& next) { fall_back(next, guest); });
       for (uint64_t move = 1; move <= state.moves; ++move) {
@@ -173,7 +186,7 @@ class Explorer {
           step([&](State& next) { report(next, guest, MoveId{move}, choice); });
       }
     }
-    for (const int i : {0, 1}) {
+    for (int i = 0; i < hosts_; ++i) {
       if (owner_is_gone && !guest.has_uncommitted() &&
           state.hosts[i].boot == state.hosts[i].registered_boot) {
         step([&](State& next) {
@@ -182,16 +195,18 @@ class Explorer {
         });
       }
       for (const bool power_too : {false, true}) {
-        if (state.faults < max_faults_) step([&](State& next) { crash(next, i, power_too); }, true);
+        if (state.faults < max_faults_ && !is_bystander(state, i))
+          step([&](State& next) { crash(next, i, power_too); }, true);
       }
       for (int choice = 0; choice < kChoices; ++choice)
         step([&](State& next) { act(next, i, choice); });
+      if (hosts_ > 2) step([&](State& next) { redirect(next, i); });
     }
   }
 
   // As control/controllers/uncommitted_moves.cc.
   void fall_back(State& state, const GuestRecord& guest) {
-    const int source = guest.uncommitted().move().source() == name(1);
+    const int source = number_of(guest.uncommitted().move().source());
     write(state, guest.uncommitted().source_boot_id() != self(state, source).boot_id
                      ? abort_uncommitted(guest, MoveRecord::FAULT, "", 0)
                      : return_to_source(guest, "", 0));
@@ -245,6 +260,10 @@ class Explorer {
       EXPECT_TRUE(state.synced) << "a move is committed before its sync";
       state.superseded[source_instance] = true;
     }
+    if (effect.move->outcome() == MoveRecord::REDIRECTED) {
+      EXPECT_EQ(record(state.record).move().id(), effect.move->successor()) << "a move is lost";
+      has_redirected_ = true;
+    }
     EXPECT_FALSE(state.decided[effect.move->id()]) << "a move is decided twice";
     state.decided[effect.move->id()] = true;
     state.synced &= record(state.record).has_uncommitted();
@@ -279,8 +298,8 @@ class Explorer {
           << "the guest loses its paused instance before its move has ended";
       host.copy = 0;
     } else if (verdict == RunDecision::kRun && host.copy != 0) {
-      const Host& other = state.hosts[1 - i];
-      EXPECT_FALSE(other.running) << "the guest runs in two places";
+      EXPECT_EQ(std::ranges::count(state.hosts, true, &Host::running), host.running)
+          << "the guest runs in two places";
       EXPECT_FALSE(state.superseded[host.copy]) << "the guest goes back in time";
       if (state.last_run != host.copy)
         state.superseded[std::exchange(state.last_run, host.copy)] = true;
@@ -314,22 +333,43 @@ class Explorer {
     }
   }
 
+  ChangeGuest new_move(State& state, int i, uint64_t replaces) const {
+    proto::MoveOrder order;
+    order.set_id(++state.moves);
+    order.set_destination(name((i + (replaces != 0 ? 2 : 1)) % hosts_));
+    order.set_replaces(replaces);
+    return open_request(order, InstanceId{state.hosts[i].copy});
+  }
+
+  void open(State& state, int i, const ChangeGuest& change) {
+    Host& host = state.hosts[i];
+    host.job = Job::kOpening;
+    host.move = change.open().id();
+    host.handover.emplace(self(state, i), "", MoveId{host.move}, InstanceId{host.copy});
+    ask(state, i, change);
+  }
+
+  void redirect(State& state, int i) {
+    Host& host = state.hosts[i];
+    if (host.job != Job::kMoving || host.copy == host.move || host.successor != kNone ||
+        state.moves == max_moves_) {
+      return;
+    }
+    host.handover->give_up(MoveRecord::FAULT, "");
+    host.successor = requests_.number(new_move(state, i, host.move), i);
+    state.requests.set(host.successor);
+  }
+
   void begin_job(State& state, int i, int choice) {
     Host& host = state.hosts[i];
     const GuestRecord& guest = record(state.record);
     ChangeGuest change;
-    if (choice == 0) {
+    if (choice == 0 && !is_bystander(state, i)) {
       host.job = Job::kReconciling;
       change.mutable_confirm();
       ask(state, i, change);
-    } else if (choice == 1 && host.running && state.moves < max_moves_) {
-      host.job = Job::kOpening;
-      host.move = ++state.moves;
-      host.handover.emplace(self(state, i), "", MoveId{host.move}, InstanceId{host.copy});
-      change.mutable_open()->set_id(host.move);
-      change.mutable_open()->set_instance(host.copy);
-      change.mutable_open()->set_destination(name(1 - i));
-      ask(state, i, change);
+    } else if (choice == 1 && host.running && state.moves < (hosts_ > 2 ? 1 : max_moves_)) {
+      open(state, i, new_move(state, i, /*replaces=*/0));
     } else if (choice == 2 && host.copy == 0 && guest.move().destination() == name(i) &&
                state.begun[guest.move().id()]) {
       host.job = Job::kMoving;
@@ -358,7 +398,10 @@ class Explorer {
     } else if (choice == 2 && host.answer != kNone) {
       const RunDecision verdict = handover.on_answer(record(host.answer));
       follow(state, i, verdict);
-      verdict == RunDecision::kWait ? ask(state, i, handover.request()) : finish(host);
+      if (verdict == RunDecision::kWait) return ask(state, i, handover.request());
+      const int successor = host.successor;
+      finish(host);
+      if (successor != kNone && host.running) open(state, i, requests_.all[successor].first);
     } else if (choice == 2 && (handover.has_sent_root() || handover.has_given_up())) {
       if (is_source) follow(state, i, handover.local_decision());
       ask(state, i, handover.request());
@@ -383,8 +426,10 @@ class Explorer {
     ask(state, i, change);
   }
 
+  const int hosts_;
   const uint64_t max_moves_;
   const int max_faults_;
+  bool has_redirected_ = false;
   Numbered<GuestRecord> records_;
   Numbered<ChangeGuest> requests_;  // with the caller
   // The rules are pure, so each is worked out once: by record, request, boot and move_decided.
@@ -398,11 +443,15 @@ class Explorer {
 };
 
 TEST(Handover, EveryInterleavingOfTwoMovesAndTwoCrashes) {
-  fmt::print("{} states\n", Explorer(2, 2).explore());
+  fmt::print("{} states\n", Explorer(2, 2, 2).explore());
 }
 
 TEST(Handover, EveryInterleavingOfThreeMoves) {
-  fmt::print("{} states\n", Explorer(3, 0).explore());
+  fmt::print("{} states\n", Explorer(2, 3, 0).explore());
+}
+
+TEST(Handover, EveryInterleavingOfARedirectAndACrash) {
+  fmt::print("{} states\n", Explorer(3, 2, 1).explore());
 }
 
 }  // namespace

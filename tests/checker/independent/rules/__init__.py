@@ -33,6 +33,7 @@ def summary(record):
         "guests": len(record.guests),
         "drains": len(story.drains),
         "committed": outcomes["COMMITTED"],
+        "redirected": outcomes["REDIRECTED"],
         "aborted": outcomes["ABORTED"],
         "aborted after the handover": len(story.undone()),
         "with pages unread": sum(

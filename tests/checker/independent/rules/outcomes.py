@@ -47,9 +47,34 @@ def totals_add_up(record, story):
             )
             listed, totals = Counter(m["outcome"] for m in in_time), drain["moves"]
             counted = {"committed": listed["COMMITTED"], "aborted": listed["ABORTED"], "moving": 0}
-            if any(totals[key] != count for key, count in counted.items()):
+            counted["redirected"] = listed["REDIRECTED"]
+            if any(totals.get(key, 0) != count for key, count in counted.items()):
                 at = story.drains[drain["id"]].end
                 yield 4, at, f"{drain['id']} lists {dict(listed)}, but its totals are {totals}"
+
+
+def redirects_go_on(record, story):
+    """A redirected move has not ended: at that instant it goes on to another host of the rack."""
+    for call in story.reports:
+        moves = {move["id"]: move for move in call.reply["moves"]}
+        for move in (move for move in moves.values() if move["outcome"] == "REDIRECTED"):
+            this, after = story.moves[move["id"]], story.moves.get(move.get("successor"))
+            if this.handed_over:
+                yield 4, this.decided, f"move {this.id} was redirected after its handover"
+            elif not after:
+                drain = call.reply["drain"]
+                left = any(
+                    e["guest"] == this.guest and UNCOMMITTED in e["reason"]
+                    for e in drain["refusals"]
+                )
+                if drain["state"] == "FINISHED" and not left:
+                    yield 4, this.decided, f"no move went on from {this.id}, which was redirected"
+            elif (
+                (after.guest, after.source, after.opened) != (this.guest, this.source, this.decided)
+                or after.destination == this.destination
+                or record.racks[after.destination] != record.racks[this.destination]
+            ):
+                yield 4, this.decided, f"{after.id} does not go on from {this.id} in its rack"
 
 
 def commits_happened(record, story):
@@ -86,4 +111,11 @@ def lists_never_go_back(record, story):
             known[name] = max(epoch, known.get(name, 0))
 
 
-RULES = (outcomes_stay, finished_drains_stay, totals_add_up, commits_happened, lists_never_go_back)
+RULES = (
+    outcomes_stay,
+    finished_drains_stay,
+    totals_add_up,
+    redirects_go_on,
+    commits_happened,
+    lists_never_go_back,
+)

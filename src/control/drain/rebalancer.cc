@@ -1,0 +1,133 @@
+#include "control/drain/rebalancer.h"
+
+#include "control/drain/progress.h"
+
+namespace gangway::control {
+namespace {
+
+constexpr Duration kMeasureInterval = 250ms;  // as often as leaders report
+// A host that has been left without moves for this long gets another chance.
+constexpr Duration kSpeedLasts = 30s;
+// A move that is late on one host after another is held back by something else. After so many it
+// leaves only hosts that their rack has found slow, and it never returns to one.
+constexpr size_t kMaxRedirects = 2;
+
+}  // namespace
+
+void Rebalancer::step() {
+  if (now() >= measured_ + kMeasureInterval) measure();
+  for (const auto& [rack, counters] : state_.uplinks_at_start) {
+    placement::Arrivals arrivals{.hosts = describe_hosts(rack)};
+    if (placement::is_uneven(arrivals.hosts)) rebalance(rack, std::move(arrivals));
+  }
+}
+
+// A destination stores all of a guest's pages, wherever they come from.
+double Rebalancer::work_of(const GuestProgress& entry) const {
+  const auto content = state_.survey.content(entry.definition);
+  return content->host_work(content->compressed_bytes());
+}
+
+void Rebalancer::measure() {
+  const double seconds = to_seconds(now() - std::exchange(measured_, now()));
+  struct Sum {
+    double work = 0, waited = 0, moves = 0;
+  };
+  std::map<std::string, Sum> sums;
+  const auto earlier = std::exchange(progress_, {});
+  for (const GuestProgress* entry : state_.moving) {
+    const auto* reported =
+        cluster_.racks.progress(cluster_.records.rack_of(entry->source), entry->move);
+    if (reported == nullptr || reported->bulk_done()) continue;
+    proto::MoveProgress& latest = progress_[entry->move] = *reported;
+    latest.set_share_left(entry->share_left);
+    const auto before = earlier.find(entry->move);
+    if (before == earlier.end() || before->second.share_left() == 1) continue;  // it is starting
+    for (const auto& [host, other] : {std::tie(entry->source, entry->destination),
+                                      std::tie(entry->destination, entry->source)}) {
+      if (cluster_.racks.is_slow(other)) continue;
+      Sum& sum = sums[host];
+      sum.work += work_of(*entry) * (before->second.share_left() - latest.share_left());
+      sum.waited +=
+          std::max(0.0F, latest.uplink_wait_seconds() - before->second.uplink_wait_seconds());
+      ++sum.moves;
+    }
+  }
+  for (const auto& [name, sum] : sums) {
+    // A source with one move would seem as slow as that move's destination.
+    if (sum.moves < 2 && cluster_.records.covers(state_.record, name) &&
+        !cluster_.racks.is_slow(name))
+      continue;
+    Host& host = hosts_[name];
+    if (now() >= host.observed + kSpeedLasts) host = {};
+    host.meter.observe(seconds, sum.work, sum.waited / sum.moves / seconds);
+    host.observed = now();
+    host.speed = host.meter.bytes_per_second(cluster_.racks.health(name).bytes_per_second);
+  }
+}
+
+std::vector<placement::Arrivals::Host> Rebalancer::describe_hosts(const std::string& rack) const {
+  std::vector<placement::Arrivals::Host> hosts;
+  for (const std::string& name : cluster_.records.hosts_in(rack)) {
+    const Host& host = value_at(hosts_, name);
+    hosts.push_back({.bytes_per_second = now() < host.observed + kSpeedLasts ? host.speed : 0,
+                     .is_slow = cluster_.racks.is_slow(name)});
+  }
+  return hosts;
+}
+
+void Rebalancer::rebalance(const std::string& rack, placement::Arrivals arrivals) {
+  const Names& names = cluster_.records.hosts_in(rack);
+  const std::vector<std::string> hosts(names.begin(), names.end());
+  std::vector<uint64_t> planned_memory(hosts.size());  // that is not reserved yet
+  std::map<std::string_view, double> source_work;
+  std::vector<GuestProgress*> entries;
+  for (auto& [name, entry] : state_.guests) {
+    if (entry.stage == Stage::kGone || entry.stage == Stage::kDown) continue;
+    source_work[entry.source] += work_of(entry) * entry.share_left;
+    const std::string& bound_for =
+        entry.redirect ? entry.redirect->order.destination() : entry.destination;
+    const auto host = std::ranges::lower_bound(hosts, bound_for);
+    if (host == hosts.end() || *host != bound_for) continue;
+    entries.push_back(&entry);
+    arrivals.guests.push_back({.host = static_cast<int>(host - hosts.begin()),
+                               .work = work_of(entry),
+                               .share_left = entry.redirect ? 1 : entry.share_left,
+                               .has_started = entry.stage == Stage::kMoving});
+    if (entry.stage == Stage::kWaiting)
+      planned_memory[host - hosts.begin()] += entry.definition.memory_bytes();
+  }
+  for (size_t i = 0; i < entries.size(); ++i) {
+    const double speed = value_at(hosts_, entries[i]->source).speed;
+    if (speed > 0) arrivals.guests[i].source_seconds = source_work[entries[i]->source] / speed;
+  }
+  arrivals.uplink_seconds = planned_seconds_left(state_);
+
+  placement::rebalance(std::move(arrivals), [&](int guest, int host) {
+    GuestProgress& entry = *entries[guest];
+    if (!may_go(entry, hosts[host], planned_memory[host]) ||
+        !dispatcher_.send_to(entry, hosts[host]))
+      return false;
+    if (entry.stage == Stage::kWaiting) planned_memory[host] += entry.definition.memory_bytes();
+    return true;
+  });
+}
+
+bool Rebalancer::may_go(const GuestProgress& entry, const std::string& host,
+                        uint64_t planned_memory) const {
+  if (!cluster_.takes_guests(host) || !cluster_.fits(entry.definition, host) ||
+      cluster_.free_memory(host) < planned_memory + entry.definition.memory_bytes() ||
+      entry.left_hosts.contains(host) || entry.retry.hosts_to_avoid().contains(host)) {
+    return false;
+  }
+  if (entry.left_hosts.size() >= kMaxRedirects && !cluster_.racks.is_slow(entry.destination))
+    return false;
+  const std::string& group = entry.definition.group();
+  return !cluster_.is_exclusive(group) ||
+         std::ranges::none_of(state_.guests, [&](const auto& other) {
+           return other.second.stage == Stage::kWaiting && other.second.destination == host &&
+                  other.second.definition.group() == group;
+         });
+}
+
+}  // namespace gangway::control

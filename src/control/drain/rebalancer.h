@@ -1,0 +1,39 @@
+#pragma once
+
+#include "control/drain/dispatcher.h"
+#include "placement/rebalance.h"
+#include "placement/speed_meter.h"
+
+namespace gangway::control {
+
+// Keeps any one destination from setting a drain's pace. It measures the hosts by the progress of
+// their moves, and sends guests to other hosts of the same rack, whether or not their moves have
+// started. What has crossed the core belongs to the rack, so nothing crosses again. Loop only.
+class Rebalancer {
+ public:
+  Rebalancer(DrainState& state, Dispatcher& dispatcher) : state_(state), dispatcher_(dispatcher) {}
+
+  void step();
+
+ private:
+  struct Host {
+    placement::SpeedMeter meter;
+    Time observed;
+    double speed = 0;
+  };
+
+  double work_of(const GuestProgress& entry) const;
+  void measure();
+  std::vector<placement::Arrivals::Host> describe_hosts(const std::string& rack) const;
+  void rebalance(const std::string& rack, placement::Arrivals arrivals);
+  bool may_go(const GuestProgress& entry, const std::string& host, uint64_t planned_memory) const;
+
+  DrainState& state_;
+  ClusterView& cluster_ = state_.cluster;
+  Dispatcher& dispatcher_;
+  absl::flat_hash_map<std::string, Host> hosts_;
+  absl::flat_hash_map<uint64_t, proto::MoveProgress> progress_;  // by move, when last measured
+  Time measured_ = now();
+};
+
+}  // namespace gangway::control

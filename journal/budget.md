@@ -66,3 +66,50 @@ being restored there at once, after three losses of power. Grants were held to t
 ledger's answers used more than the quarter that was kept for them; we did not count them. Hosts now ask the ledger more than they did, for
 permissions and keys. The reserve is now a third. That changes only caps under 4 Mbps. The reserve remains an estimate and not a bound, as
 the guarantees say.
+
+## Calls to the ledger need grants
+
+An independent review passed the cap with no fault, in a rack of 32 hosts and 640 guests: by 7.1% at 100 Mbps, with two drains.
+When one drain ended, every host asked for all its guests' records at once. The reserve was meant for such calls, and none of our
+benchmarks had 20 residents on a host. We then went through all traffic that had no grant.
+
+| traffic | grew with guests | from all hosts at once | now |
+|---|---|---|---|
+| a host's assignments: every 3 s in a drain, twice at its end, once for each image that is read | yes | yes | waits for a grant |
+| the drain's permissions, which list the rack's hosts; its vault key | no | yes | waits |
+| a restarted daemon's question about each of its guests | yes | in an upgrade | waits; it dials the leader before it joins |
+| the coordinator's survey, and its count of resends | yes | no | announced first, and waits |
+| a move's own calls | with the open moves | no | charged by size at both racks. It was a flat 8 KiB at the source only |
+| check-ins | no | if they had started together | charged, and spread at random. They do not wait, since a wrong store must be disputed in time |
+| elections | no | when the leader is lost, and grants have stopped | charged |
+| orders and reports between the coordinator and a leader | bounded | no | charged, as before |
+
+| option | why not |
+|---|---|
+| a larger reserve | it would have to grow with the rack, and every drain would pay for it |
+| charge the calls afterwards | the second before a burst is already full |
+| spread the calls at the drain's end | it mends one of the rows above |
+| the control host asks the rack's leader for a grant | that question crosses the core too |
+| the leader relays the ledger's answers | any host can be the leader, so it is not trusted with them |
+| **the host gets a grant from its leader, and tells the control host its size** | chosen |
+
+A host does not know the size of a reply, so it allows a little more than the last reply of that kind. A larger one is withheld, and the
+call is repeated. Every call was already safe to repeat.
+
+A leader that cannot grant lets the calls pass, since a rack needs the ledger to recover, and no pages cross meanwhile.
+
+When a drain ended, its rack went back to the default cap at once, which may be far higher. The calls that followed fell into the
+same second as the drain's last pages. The leader now keeps the lower cap for one more second.
+
+The fullest second, as a share of the cap. One run each, on a busy machine:
+
+| workload | before | after |
+|---|---|---|
+| the review's two drains, at 100 Mbps, 400 Mbps and 1 Gbps | 1.071, 1.016, 1.003 | 0.985, 0.995, 0.996 |
+| its one drain, at 100 Mbps | 1.027 | 0.985 |
+| `full-racks`, seeds 1 to 3 | 0.993 (seed 1) | 0.983, 0.984, 0.984 |
+| the same while three more drains end (`bench/full_racks.py`) | | 0.985, 0.984, 0.984 |
+| `test_full_racks.py`, at 2 Mbps | 1.68 | under 1 |
+
+**The price** is about 1% of a cap of 100 Mbps in such a rack, and 0.1% of 1 Gbps. The calls used to live in the reserve, and are now
+paid for beside it. The reserve could shrink, but only after a long campaign of the simulator at its thin caps. The drains were not timed on an idle machine.

@@ -135,6 +135,7 @@ Task<> Agent::follow_cpu_limit() {
 
 Task<> Agent::run() {
   co_await guests_.adopt_all();
+  if (!guests_.all().empty()) co_await try_await(member_.find_grantor());
   co_await registration_.make();
   started_ = true;
   for (const auto& local_guest : guests_.all()) reconciler_.reconcile_soon(local_guest->name());

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/bytes.h"
+
 namespace gangway::agent {
 namespace {
 
@@ -28,7 +30,9 @@ Task<> Registration::try_to_register() {
 
 Task<> Registration::keep(std::function<Task<>()> catch_up) {
   for (;;) {
-    co_await changed_.until([&] { return due_; }, now() + ledger::Client::kCheckInInterval);
+    // Hosts that have started together must not go on checking in together.
+    const Duration early = random_id() % 1000 * 1ms;
+    co_await changed_.until([&] { return due_; }, now() + ledger::Client::kCheckInInterval - early);
     if (co_await try_await(renew_if_due(catch_up))) co_await sleep(kRetryInterval);
   }
 }

@@ -76,12 +76,16 @@ class RackLinks {
   // Waits briefly for a report that was asked for after this call.
   Task<> refresh(std::string rack);
 
-  // A call to the rack's leader. Throws Error::kUnknown if there is none within reach.
+  // A call to the rack's leader, once its uplink has room. Throws Error::kUnknown if there is none
+  // within reach.
   template <typename Reply>
   Task<Reply> ask(std::string rack, const google::protobuf::MessageLite& request,
                   Duration timeout) {
     const net::ConnectionPtr connection = link(rack).connection;
     if (!connection) throw Error(Error::kUnknown, "the leader of rack {} cannot be reached", rack);
+    proto::AnnounceCall announcement;
+    announcement.set_bytes(request.ByteSizeLong());
+    co_await connection->call<proto::Done>(announcement, timeout);
     co_return co_await connection->call<Reply>(request, timeout);
   }
 

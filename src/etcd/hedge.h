@@ -12,6 +12,7 @@ class Hedge {
   Hedge(size_t servers, size_t first) : servers_(servers), preferred_(first) {}
 
   void prefer(size_t server) { preferred_ = server; }  // until another answers sooner
+  size_t preferred() const { return preferred_; }      // the server that is asked first
 
   // `ask` is a function (size_t server, Time deadline) -> Task<Answer>. It may run on after this
   // has returned, so it must own what it uses. A refusal (Error::kInvalid, kNotFound, kDenied or

@@ -23,12 +23,13 @@ FencedLedgerClient::FencedLedgerClient(Client& ledger, Self self, Path epochs_fi
     epochs_[guest] = {first, epoch};
 }
 
-Task<std::optional<proto::GuestRecord>> FencedLedgerClient::ask(proto::ChangeGuest change) {
+Task<std::optional<proto::GuestRecord>> FencedLedgerClient::ask(proto::ChangeGuest change,
+                                                                Client::Urgent urgent) {
   // Calls about one guest may overlap. So the answer is compared only with the epoch that was seen
   // before this call began.
   const auto known = epochs_.find(change.guest());
   const auto seen = known != epochs_.end() ? known->second : std::pair<uint64_t, uint64_t>();
-  auto record = co_await ledger_.change(change);
+  auto record = co_await ledger_.change(change, Client::kTimeout, urgent);
   if (!record) co_return record;
   if (record->first_instance() == seen.first && record->epoch() < seen.second) {
     throw Error(Error::kCorrupt,
@@ -63,7 +64,7 @@ Task<std::optional<proto::GuestRecord>> FencedLedgerClient::retry_until_answered
   for (int failures = 0;; ++failures) {
     Duration delay = 50ms;
     try {
-      co_return co_await ask(change);
+      co_return co_await ask(change, Client::Urgent::kYes);
     } catch (const Error& error) {
       if (is_refusal(error)) throw;
       if (error.kind() != Error::kUnknown) delay = 1s;

@@ -18,7 +18,8 @@ class FencedLedgerClient {
   Client& unfenced() { return ledger_; }
 
   // The record afterwards, if there is one. Throws if there was no answer.
-  Task<std::optional<proto::GuestRecord>> ask(proto::ChangeGuest change);
+  Task<std::optional<proto::GuestRecord>> ask(proto::ChangeGuest change,
+                                              Client::Urgent urgent = Client::Urgent::kNo);
   Task<std::optional<proto::GuestRecord>> confirm(std::string guest) {
     return ask(confirmation_of(std::move(guest)));
   }
@@ -28,7 +29,8 @@ class FencedLedgerClient {
                                                  proto::ChangeGuest::Report::What what,
                                                  std::string reason = "");
   // Asks until there is an answer, however long that takes. Throws if the ledger refuses the
-  // request itself, since to repeat it cannot help.
+  // request itself, since to repeat it cannot help. It is for the few calls of a move, which wait
+  // for no grant.
   Task<std::optional<proto::GuestRecord>> retry_until_answered(proto::ChangeGuest change);
   // Never kWait, and never throws: only the ledger's record ends a handover.
   Task<RunDecision> await_outcome(const Handover& handover);

@@ -144,10 +144,11 @@ proto::Leader decide_election(OptimisticUpdate& update, const Ledger& ledger,
 template <typename Request, typename Reply>
 Task<Reply> Service::answer(Task<Reply> (Service::*handler)(const Request&, const net::Identity&),
                             const Request& request, net::Call& call) {
-  proto::StoreMark mark;
-  if (!net::parse_from_peer(std::string(as_text(call.payload.span())), mark)) {
-    throw Error(Error::kInvalid, "malformed mark");
+  proto::CallTerms terms;
+  if (!net::parse_from_peer(as_text(call.payload.span()), terms)) {
+    throw Error(Error::kInvalid, "malformed terms");
   }
+  const proto::StoreMark& mark = terms.mark();
   co_await ledger_.lineage.open();
   const uint64_t own_era = ledger_.lineage.own_era();
   const bool trusted =
@@ -161,6 +162,10 @@ Task<Reply> Service::answer(Task<Reply> (Service::*handler)(const Request&, cons
   if (ledger_.lineage.own_era() != own_era) throw Error(Error::kUnknown, "the store was replaced");
   proto::StoreStamp stamp = stamp_for(ledger_, call.caller().name, mark);
   stamp.set_disputed(!trusted);
+  if (terms.max_reply_bytes() != 0 && reply.ByteSizeLong() > terms.max_reply_bytes()) {
+    stamp.set_withheld_bytes(reply.ByteSizeLong());
+    reply.Clear();
+  }
   call.reply_payload = Buffer::copy_of(as_bytes(stamp.SerializeAsString()));
   co_return reply;
 }

@@ -10,7 +10,7 @@
 namespace gangway::net {
 
 // Peers with another version refuse each other.
-constexpr int kProtocolVersion = 4;
+constexpr int kProtocolVersion = 5;
 
 // "10.0.0.1:7420" or "name:7420". Throws Error::kInvalid.
 asio::ip::tcp::endpoint parse_address(const std::string& address);

@@ -21,10 +21,9 @@ constexpr Duration kCountTimeout = 10min;
 constexpr Duration kMoveTimeout = 24h;
 constexpr size_t kMaxJoinBytes = kKiB;
 
-// Charged to the uplink for traffic that asks for no grant.
-constexpr uint64_t kMoveFee = 8 * kKiB;  // its calls to the ledger
+uint64_t wire_size(uint64_t bytes) { return bytes * 21 / 20 + 200; }
 uint64_t wire_size(const google::protobuf::MessageLite& message) {
-  return message.ByteSizeLong() * 21 / 20 + 200;
+  return wire_size(message.ByteSizeLong());
 }
 
 bool same(const google::protobuf::MessageLite& a, const google::protobuf::MessageLite& b) {
@@ -58,6 +57,19 @@ void Leader::route(net::Router& router, std::function<Task<std::shared_ptr<Leade
   });
   router.on<proto::SettleGrant>(Allow::kHosts, [=](auto& request, Call& call) -> Task<proto::Done> {
     (co_await current())->uplink_->settle(request, call.connection);
+    co_return proto::Done();
+  });
+  router.on<proto::AskCallGrant>(
+      Allow::kOwnRack, [=](auto& request, Call& call) -> Task<proto::CallBytes> {
+        co_return co_await (co_await current())->uplink_->ask(request, call.connection);
+      });
+  router.on<proto::SettleCall>(Allow::kOwnRack,
+                               [=](auto& request, Call& call) -> Task<proto::Done> {
+                                 (co_await current())->uplink_->settle(request, call.connection);
+                                 co_return proto::Done();
+                               });
+  router.on<proto::AnnounceCall>(Allow::kControl, [=](auto& request, Call&) -> Task<proto::Done> {
+    co_await (co_await current())->uplink_->spend(Uplink::kIn, wire_size(request.bytes()));
     co_return proto::Done();
   });
   router.on<proto::MoveProgress>(Allow::kOwnRack, [=](auto& move, Call& call) -> Task<proto::Done> {
@@ -287,7 +299,6 @@ Task<> Leader::admit_moves() {
 
 Task<> Leader::run_move(proto::MoveOrder order) {
   if (const auto host = hosts_.find(order.source()); host != hosts_.end()) {
-    for (const auto direction : {Uplink::kOut, Uplink::kIn}) uplink_->charge(direction, kMoveFee);
     const net::ConnectionPtr source = host->second.connection;
     try {
       co_await source->call<proto::MoveEnded>(order, kMoveTimeout);
@@ -300,7 +311,6 @@ Task<> Leader::run_move(proto::MoveOrder order) {
 }
 
 Task<proto::SurveyReply> Leader::survey(proto::Survey request) {
-  uplink_->charge(Uplink::kIn, wire_size(request));
   proto::SurveyHost question;
   *question.mutable_survey() = request;
   proto::SurveyReply all;
@@ -359,6 +369,7 @@ Task<proto::ResendCount> Leader::count_resends(proto::CountResends request) {
     });
   }
   co_await hosts.join();
+  co_await uplink_->spend(Uplink::kOut, wire_size(all));
   co_return all;
 }
 

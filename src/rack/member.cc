@@ -37,6 +37,7 @@ void check_view(const proto::RackView& view) {
 Member::Member(net::Network& network, ledger::Client& ledger,
                std::function<proto::HostHealth()> health)
     : network_(network), ledger_(ledger), health_(std::move(health)) {
+  ledger.pacer = &ledger_pacer_;
   Leader::route(network.router(), [this] { return own_leader(); });
   network.router().on<proto::RackView>(net::Allow::kOwnRack,
                                        [this](auto& view, net::Call& call) -> Task<proto::Done> {
@@ -55,6 +56,12 @@ Member::Member(net::Network& network, ledger::Client& ledger,
         co_await slowness_changed_.until([&] { return slowness_ != proto::NOT_SLOW; }, now() + 5s);
         co_return this->health();
       });
+}
+
+Task<> Member::find_grantor() {
+  const proto::LeaderRecord leader = (co_await ledger_.elect_leader(proto::ElectLeader())).record();
+  ledger_pacer_.use(
+      co_await network_.dial(leader.host(), leader.address(), network_.failure_timeout() / 4));
 }
 
 Task<> Member::run() {
@@ -102,6 +109,7 @@ Task<> Member::follow(const proto::Leader& leader, bool in_haste) {
   join.set_address(network_.address());
   join.set_incarnation(incarnation_);
   connection_ = connection;
+  ledger_pacer_.use(connection);
   connection->on_peer_quiet = [this, term = leader.term()] {
     if (!view_.gangs().empty()) spawn("writing a takeover notice", give_takeover_notice(term));
   };

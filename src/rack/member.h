@@ -2,6 +2,7 @@
 
 #include "ledger/permissions.h"
 #include "proto/rack.pb.h"
+#include "rack/ledger_pacer.h"
 
 namespace gangway::rack {
 
@@ -12,6 +13,8 @@ class Leader;
 class Member {
  public:
   Member(net::Network& network, ledger::Client& ledger, std::function<proto::HostHealth()> health);
+  // Lets the calls that a restarted daemon makes before run() get grants, if there is a leader.
+  Task<> find_grantor();
   Task<> run();
   // Stops being the leader, or disconnects from the leader. This is needed when the store changes,
   // since the terms of one store mean nothing in another.
@@ -55,6 +58,7 @@ class Member {
   net::Network& network_;
   ledger::Client& ledger_;
   ledger::Permissions permissions_{ledger_};
+  LedgerPacer ledger_pacer_;
   const std::function<proto::HostHealth()> health_;
   const uint64_t incarnation_ = random_id();
   proto::Slowness slowness_ = proto::NOT_SLOW;

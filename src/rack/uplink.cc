@@ -63,7 +63,10 @@ void Uplink::stop() {
 }
 
 void Uplink::set_cap(uint64_t bits_per_second, bool busy) {
-  for (Budget& budget : budgets_) budget.set_cap(bits_per_second);
+  // Hosts call the ledger when a drain ends, and its last second is still under its cap.
+  if (busy_ && !busy) cap_held_until_ = now() + 1s;
+  cap_ = busy || now() >= cap_held_until_ ? bits_per_second : std::min(cap_, bits_per_second);
+  for (Budget& budget : budgets_) budget.set_cap(cap_);
   busy_ = busy;
   changed_.notify();
   confirmation_wanted_.notify();
@@ -135,7 +138,7 @@ Task<proto::Grant> Uplink::ask(proto::AskGrant request, net::ConnectionPtr asker
   proto::Grant grant = co_await take(direction, bytes, request.urgency(), request.priority());
   grant.set_idle_percent(std::min(grant.idle_percent(), idle_inbound));
   if (direction == kOut) waited_ += std::chrono::microseconds(grant.waited_us()) / *asks;
-  Outstanding& total = unsettled_of(asker)[request.to_rack()];
+  Outstanding& total = unsettled_of(asker).by_rack[request.to_rack()];
   total.bytes += grant.bytes();
   total.other_leader = outstanding.other_leader;
   if (const auto other = outstanding.other_leader.lock(); other && grant.bytes() < bytes) {
@@ -190,7 +193,7 @@ Task<net::ConnectionPtr> Uplink::reach_leader_of(const std::string& rack) {
 }
 
 void Uplink::settle(const proto::SettleGrant& settlement, const net::ConnectionPtr& asker) {
-  OutstandingByRack& unsettled = unsettled_of(asker);
+  OutstandingByRack& unsettled = unsettled_of(asker).by_rack;
   const auto outstanding = unsettled.find(settlement.to_rack());
   if (outstanding != unsettled.end())
     release(direction_of(*asker), outstanding->second, settlement);
@@ -206,17 +209,66 @@ void Uplink::release(Direction direction, Outstanding& outstanding, proto::Settl
   changed_.notify();
 }
 
+// Hosts need the ledger even while this leader cannot grant. No pages cross then.
+Task<proto::CallBytes> Uplink::ask(proto::AskCallGrant request, net::ConnectionPtr asker) {
+  const auto self = shared_from_this();
+  proto::CallBytes granted;
+  if (cap_ == 0 || is_stalled()) {
+    charge(kOut, request.bytes().out());
+    charge(kIn, request.bytes().in());
+    co_return granted;
+  }
+  const Semaphore::Permit permit = co_await gathering_.acquire();
+  granted.set_out(co_await take_for_call(kOut, request.bytes().out(), asker));
+  granted.set_in(co_await take_for_call(kIn, request.bytes().in(), asker));
+  co_return granted;
+}
+
+// Returns the bytes that are left to be settled. A call that is too large to fit in the budget at
+// once is paid for over several seconds.
+Task<uint64_t> Uplink::take_for_call(Direction direction, uint64_t bytes,
+                                     net::ConnectionPtr asker) {
+  bytes = std::min<uint64_t>(bytes, net::Connection::kMaxMessageBytes);
+  uint64_t held = 0;
+  while (bytes > 0) {
+    if (held > budgets_[direction].bytes_per_second() / 2)
+      release_of_call(direction, std::exchange(held, 0), unsettled_of(asker));
+    const uint64_t more = (co_await take(direction, bytes, proto::AskGrant::PAUSED)).bytes();
+    unsettled_of(asker).of_calls[direction] += more;
+    held += more;
+    bytes -= more;
+  }
+  co_return held;
+}
+
+void Uplink::settle(const proto::SettleCall& settlement, const net::ConnectionPtr& asker) {
+  release_of_call(kOut, settlement.granted().out(), unsettled_of(asker));
+  release_of_call(kIn, settlement.granted().in(), unsettled_of(asker));
+  charge(kOut, settlement.extra().out());
+  charge(kIn, settlement.extra().in());
+}
+
+void Uplink::release_of_call(Direction direction, uint64_t bytes, Unsettled& unsettled) {
+  bytes = std::min(bytes, unsettled.of_calls[direction]);
+  if (bytes == 0) return;
+  unsettled.of_calls[direction] -= bytes;
+  budgets_[direction].settle(bytes, now());
+  changed_.notify();
+}
+
 Uplink::Direction Uplink::direction_of(const net::Connection& asker) const {
   return asker.peer().rack == network_.identity().rack ? kOut : kIn;
 }
 
-Uplink::OutstandingByRack& Uplink::unsettled_of(const net::ConnectionPtr& asker) {
+Uplink::Unsettled& Uplink::unsettled_of(const net::ConnectionPtr& asker) {
   const auto [unsettled, is_new] = unsettled_.try_emplace(asker);
   if (is_new) {
     spawn("settling grants", [self = shared_from_this(), asker]() -> Task<> {
       co_await sleep(0s);  // it may have closed already, and the caller has a debt to add
       co_await asker->watch();
-      for (auto& [rack, outstanding] : self->unsettled_[asker]) {
+      Unsettled& left = self->unsettled_[asker];
+      for (const Direction way : {kOut, kIn}) self->release_of_call(way, left.of_calls[way], left);
+      for (auto& [rack, outstanding] : left.by_rack) {
         proto::SettleGrant all;
         all.set_to_rack(rack);
         all.set_delivered(outstanding.bytes);

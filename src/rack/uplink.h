@@ -30,6 +30,10 @@ class Uplink : public std::enable_shared_from_this<Uplink> {
   Task<proto::Grant> ask(proto::AskGrant request, net::ConnectionPtr asker);
   void settle(const proto::SettleGrant& settlement, const net::ConnectionPtr& asker);
 
+  // From a host of this rack, for its calls to the ledger.
+  Task<proto::CallBytes> ask(proto::AskCallGrant request, net::ConnectionPtr asker);
+  void settle(const proto::SettleCall& settlement, const net::ConnectionPtr& asker);
+
   // These two are for the leader's own traffic with the coordinator.
   void charge(Direction direction, uint64_t bytes);
   Task<> spend(Direction direction, uint64_t bytes);
@@ -47,6 +51,10 @@ class Uplink : public std::enable_shared_from_this<Uplink> {
     std::weak_ptr<net::Connection> other_leader;
   };
   using OutstandingByRack = std::map<std::string, Outstanding>;
+  struct Unsettled {
+    OutstandingByRack by_rack;
+    std::array<uint64_t, 2> of_calls{};  // by direction
+  };
   struct Waiter {
     uint64_t bytes = 0;
     CondVar granted;
@@ -60,11 +68,13 @@ class Uplink : public std::enable_shared_from_this<Uplink> {
   Task<> serve_budgets();
   Task<proto::Grant> take(Direction direction, uint64_t bytes, proto::AskGrant::Urgency urgency,
                           double priority = 0);
+  Task<uint64_t> take_for_call(Direction direction, uint64_t bytes, net::ConnectionPtr asker);
+  void release_of_call(Direction direction, uint64_t bytes, Unsettled& unsettled);
   Task<proto::Grant> take_inbound(const proto::AskGrant& request, Outstanding& outstanding);
   Task<net::ConnectionPtr> reach_leader_of(const std::string& rack);
   std::shared_ptr<const int> count_ask(uint64_t move);
   Direction direction_of(const net::Connection& asker) const;
-  OutstandingByRack& unsettled_of(const net::ConnectionPtr& asker);
+  Unsettled& unsettled_of(const net::ConnectionPtr& asker);
   void release(Direction direction, Outstanding& outstanding, proto::SettleGrant settlement);
 
   net::Network& network_;
@@ -72,6 +82,8 @@ class Uplink : public std::enable_shared_from_this<Uplink> {
   const int64_t term_;
   Time begins_;
   Time confirmed_until_{};
+  uint64_t cap_ = 0;
+  Time cap_held_until_{};
   bool busy_ = false;
   bool recheck_wanted_ = false;
   bool stopped_ = false;
@@ -80,7 +92,8 @@ class Uplink : public std::enable_shared_from_this<Uplink> {
   std::array<Budget, 2> budgets_;
   std::array<std::map<Budget::Ticket, Waiter*>, 2> waiters_;
   CondVar changed_;
-  std::map<net::ConnectionPtr, OutstandingByRack> unsettled_;
+  std::map<net::ConnectionPtr, Unsettled> unsettled_;
+  Semaphore gathering_;  // a call needs all of its grants at once, so only one gathers them
   std::map<std::string, OtherLeader> other_leaders_;
   Duration waited_{};
   std::map<uint64_t, int> asking_;  // by move: it asks once for each of its connections

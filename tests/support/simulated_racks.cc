@@ -70,6 +70,9 @@ Task<> SimulatedRacks::add_rack(std::string name, int hosts, uint64_t host_memor
       [this, &rack](auto& request, net::Call& call) -> Task<proto::RackReport> {
         co_return sync_rack(rack, request, *call.connection);
       });
+  network.router().on<proto::AnnounceCall>(
+      net::Allow::kControl,
+      [](auto&, net::Call&) -> Task<proto::Done> { co_return proto::Done(); });
   network.router().on<proto::Survey>(
       net::Allow::kControl, [this, &rack](auto& request, net::Call&) -> Task<proto::SurveyReply> {
         co_return survey(rack, request);

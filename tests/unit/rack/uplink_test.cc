@@ -68,6 +68,26 @@ TEST_F(UplinkTest, GrantToAHostThatDiedWhileWaitingIsNotLostForGood) {
   EXPECT_EQ(await(ask(connect("a3"))), kGrant);
 }
 
+TEST_F(UplinkTest, CallToTheLedgerWaitsForRoomUnlessTheLeaderCannotGrant) {
+  start();
+  const net::ConnectionPtr host = connect("a2");
+  proto::AskCallGrant call;
+  call.mutable_bytes()->set_out(kGrant);
+  EXPECT_EQ(result_of(uplink_->ask(call, host)).out(), 0);
+
+  uplink_->set_cap(kOneGrantASecond, true);
+  const net::ConnectionPtr sender = connect("a3");
+  EXPECT_EQ(await(ask(sender)), kGrant);
+  if (uplink_->is_stalled()) GTEST_SKIP() << "this process was held up";
+  std::optional<proto::CallBytes> granted;
+  spawn("asking", [&]() -> Task<> { granted = co_await uplink_->ask(call, host); });
+  result_of(sleep(100ms));
+  EXPECT_FALSE(granted.has_value());
+  sender->close("it has died");
+  run_until([&] { return granted.has_value(); });
+  EXPECT_EQ(granted->out(), kGrant);
+}
+
 TEST_F(UplinkTest, ReplacedLeaderGrantsNothingOnceItsSuccessorMay) {
   start();
   uplink_->set_cap(1'000'000'000, true);

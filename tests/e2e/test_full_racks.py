@@ -1,0 +1,20 @@
+"""Hosts' calls to the ledger grow with their guests, and still stay under the cap."""
+
+from harness import needs_namespaces, scenario, vms, wait_for
+
+STILL = {"dirty": "0kB/s", "pools": {}, "zero": 0, "compress": 1.0}
+
+
+@needs_namespaces
+def test_the_cap_holds_while_a_drain_into_a_full_rack_ends_beside_another(lab):
+    families = [
+        vms("resident", count=320, rack="r02", memory="16KiB", **STILL),
+        vms("long", count=8, rack="r01", memory="192KiB", **STILL),
+        vms("short", count=1, rack="r03", memory="16KiB", **STILL),
+    ]
+    lab.up(scenario(*families, hosts=(1, 10, 1), cap="2Mbps"))
+    long = lab.start_drain("r01", "--to", "r02")
+    wait_for(lambda: any(vm["rack"] == "r02" for name, vm in lab.vms().items() if "long" in name))
+    lab.drain("r03", "--to", "r02")
+    assert long.wait(300) == 0
+    assert lab.audit()["peak_over_cap"] <= 1

@@ -93,8 +93,8 @@ class SimulatedRacks {
   Task<std::optional<proto::GuestRecord>> change(std::string host, std::string guest,
                                                  proto::ChangeGuest request);
 
-  const ca::Authority& authority_;
-  ledger::Ledger ledger_;  // only to make transactions: its cache is never started
+  const ca::Authority authority_;  // a copy, since a host may wake after its test has ended
+  ledger::Ledger ledger_;          // only to make transactions: its cache is never started
   const Settings settings_;
   std::map<std::string, Host> hosts_;
   std::map<std::string, Rack> racks_;

@@ -63,6 +63,7 @@ Agent::Agent(net::Network& network, Settings settings)
     return dedup_.note_mirrored(std::move(log), extent, std::move(label));
   });
   route(network.router());
+  if (domains_) route_domains(network.router());
   ledger_.stored_gangs = [this] {
     std::set<std::string> gangs;
     for (const auto& log : vault_.logs()) gangs.insert(log->gang());
@@ -77,7 +78,7 @@ Agent::Agent(net::Network& network, Settings settings)
 std::unique_ptr<Domains> Agent::open_domains() {
   if (settings_.guests.libvirt_uri.empty()) return nullptr;
   return std::make_unique<Domains>(guest::open_domain_host(settings_.guests), settings_.data_dir,
-                                   settings_.run_dir, fenced_ledger_, guests_,
+                                   settings_.run_dir, settings_.hooks, fenced_ledger_, guests_,
                                    [this](auto& guest) { reconciler_.reconcile_soon(guest); });
 }
 
@@ -126,6 +127,17 @@ proto::LastWork Agent::last_work() const {
   return work;
 }
 
+void Agent::route_domains(net::Router& router) {
+  router.on<proto::AskLibvirtOnHost>(Allow::kOwnRack, [this](auto& request, Call& call) {
+    member_.require_leader(call);
+    return domains_->answer(request.question());
+  });
+  router.on<proto::LabelDomain>(Allow::kControl, [this](auto& labels, Call&) -> Task<proto::Done> {
+    co_await domains_->label(labels);
+    co_return proto::Done();
+  });
+}
+
 Task<> Agent::follow_cpu_limit() {
   for (;;) {
     settings_.cpu_throttle->set_limit(cpu_limit(member_.view(), usable_cores()));
@@ -139,7 +151,7 @@ Task<> Agent::run() {
   co_await registration_.make();
   started_ = true;
   for (const auto& local_guest : guests_.all()) reconciler_.reconcile_soon(local_guest->name());
-  if (domains_) spawn("watching libvirt", domains_->watcher().run());
+  if (domains_) domains_->start();
   spawn("joining the rack", member_.run());
   spawn("watching this host's health", health_.run());
   if (settings_.cpu_throttle != nullptr) spawn("limiting the CPU", follow_cpu_limit());
@@ -184,7 +196,12 @@ Task<proto::MoveEnded> Agent::send(proto::MoveOrder order) {
                 [&] { return sender.has_opened(); },
                 std::bind_front(&move::SourceMove::redirect, &sender)};
   sender.follow(*redirect);
-  co_await reconciler_.finish_move(local_guests[0], sender.run());
+  if (local_guests[0]->definition().has_libvirt()) {
+    sender.ask_for_veto = [&] { return domains_->why_it_must_stay(local_guests[0], order); };
+  }
+  const auto error = co_await try_await(reconciler_.finish_move(local_guests[0], sender.run()));
+  if (domains_) domains_->note_move_ended(order.id());
+  if (error) throw Error(*error);
   co_return proto::MoveEnded();
 }
 

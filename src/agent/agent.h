@@ -23,6 +23,7 @@ struct Settings {
   std::string boot_id;
   Path arrivals_log;  // optional
   guest::Settings guests;
+  HookSettings hooks;
   CpuThrottle* cpu_throttle = nullptr;  // to keep at what the drains allow; optional
 };
 
@@ -38,6 +39,7 @@ class Agent {
   std::unique_ptr<Domains> open_domains();
   void route(net::Router& router);
   proto::LastWork last_work() const;
+  void route_domains(net::Router& router);
   Task<> follow_cpu_limit();
   Task<proto::MoveEnded> send(proto::MoveOrder order);
   Task<proto::MoveBegun> receive(proto::BeginMove request, net::ConnectionPtr source);

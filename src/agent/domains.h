@@ -1,29 +1,45 @@
 #pragma once
 
 #include "agent/domain_watcher.h"
+#include "agent/move_hooks.h"
 
 namespace gangway::agent {
 
-// The parts of an agent that exist only on a host with libvirt. It lives as long as the loop runs.
-// Loop only.
+// The parts of an agent that exist only on a host with libvirt, and its answers about that libvirt.
+// It lives as long as the loop runs. Loop only.
 class Domains {
  public:
   Domains(std::unique_ptr<guest::DomainHost> host, const Path& data_dir, const Path& run_dir,
-          ledger::FencedLedgerClient& ledger, LocalGuests& guests,
+          HookSettings hooks, ledger::FencedLedgerClient& ledger, LocalGuests& guests,
           DomainWatcher::ReconcileSoon reconcile_soon)
-      : libvirt_(std::move(host)),
+      : guests_(guests),
+        libvirt_(std::move(host)),
         notes_(data_dir, run_dir),
         reconciler_(libvirt_, notes_, ledger, guests),
-        watcher_(libvirt_, notes_, reconciler_, ledger, guests, std::move(reconcile_soon)) {}
+        watcher_(libvirt_, notes_, reconciler_, ledger, guests, std::move(reconcile_soon)),
+        hooks_(std::move(hooks), data_dir, ledger) {}
 
+  void start();  // once the host is registered
   DomainReconciler& reconciler() { return reconciler_; }
-  DomainWatcher& watcher() { return watcher_; }
+
+  // For a move that has just been opened. Returns why the domain must stay, or an empty text. It
+  // throws if another attempt may succeed. Call note_move_ended() afterwards, in any case.
+  Task<std::string> why_it_must_stay(std::shared_ptr<guest::LocalGuest> instance,
+                                     proto::MoveOrder order);
+  void note_move_ended(uint64_t move) { hooks_.note_ended(move); }
+
+  Task<proto::LibvirtAnswer> answer(proto::AskLibvirt question);
+  Task<> label(proto::LabelDomain labels);
 
  private:
+  Task<> list_domains(proto::LibvirtAnswer& answer);
+
+  LocalGuests& guests_;
   Libvirt libvirt_;
   DomainNotes notes_;
   DomainReconciler reconciler_;
   DomainWatcher watcher_;
+  MoveHooks hooks_;
 };
 
 }  // namespace gangway::agent

@@ -158,6 +158,10 @@ void Service::add_guest_routes() {
   routes_.add<VmNames, VmList>("POST /v1/vms/reboot", [this](auto in, auto& request) {
     return guests_.reboot_vms(in, request.caller.name);
   });
+  // Sets a libvirt domain's tenant, isolation or group, in the domain's own metadata.
+  routes_.add<LabelVm, VmList>("POST /v1/vms/label", [this](auto in, auto& request) {
+    return guests_.label_vm(in, request.caller.name);
+  });
   // Gives the memory of a guest's committed image, raw. For administrators only.
   routes_.add("GET /v1/vms/{name}/image", [this](const Request& request) {
     if (request.caller.role != net::Identity::Role::kAdmin) {

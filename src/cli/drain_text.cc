@@ -98,12 +98,19 @@ std::string verdict(const api::Drain& drain) {
     return fmt::format("Drain {} is {}. Do not switch off {} yet.\n", drain.id(), state_of(drain),
                        places(drain));
   }
-  if (drain.safe_to_switch_off()) return fmt::format("Safe to switch off: {}.\n", places(drain));
-  return fmt::format("NOT safe to switch off: {}, because {}. {}.\n", places(drain),
-                     drain.not_safe_because(),
-                     drain.result() == DrainRecord::CANCELLED
-                         ? "`gangway uncordon` lets guests be placed there again"
-                         : "Remove the cause, and drain it again");
+  std::string text;
+  if (!drain.inactive_domains().empty()) {
+    text =
+        fmt::format("These domains are defined there but do not run, and were not moved:\n  {}\n",
+                    fmt::join(drain.inactive_domains(), "\n  "));
+  }
+  if (drain.safe_to_switch_off())
+    return text + fmt::format("Safe to switch off: {}.\n", places(drain));
+  return text + fmt::format("NOT safe to switch off: {}, because {}. {}.\n", places(drain),
+                            drain.not_safe_because(),
+                            drain.result() == DrainRecord::CANCELLED
+                                ? "`gangway uncordon` lets guests be placed there again"
+                                : "Remove the cause, and drain it again");
 }
 
 }  // namespace

@@ -18,6 +18,8 @@ struct Options {
   std::string name;
   std::vector<std::string> names;
   std::optional<std::string> older_than;
+  std::optional<std::string> tenant, group;
+  std::optional<bool> isolated;
   bool all = false;
   bool follow = false;
 };
@@ -76,7 +78,10 @@ void create(Invocation& invocation, const Options& options) {
 
 std::string note_on(const api::Vm& vm) {
   if (!vm.destination().empty()) return "moving to " + vm.destination();
-  if (vm.uncommitted_source().empty()) return vm.last_error();
+  if (vm.uncommitted_source().empty()) {
+    return vm.last_error().empty() && !vm.unmovable().empty() ? "cannot move: " + vm.unmovable()
+                                                              : vm.last_error();
+  }
   return fmt::format("its move from {} is not committed yet", vm.uncommitted_source());
 }
 
@@ -108,6 +113,24 @@ void remove_guests(Invocation& invocation, const Options& options) {
 void reboot(Invocation& invocation, const Options& options) {
   show_started(invocation, invocation.client().call<api::VmList>("POST /v1/vms/reboot",
                                                                  names_in(options), kStarting));
+}
+
+void label(Invocation& invocation, const Options& options) {
+  if (!options.tenant && !options.isolated && !options.group) {
+    throw Error(Error::kInvalid, "say what to change: --tenant, --isolated, --shared or --group");
+  }
+  api::LabelVm request;
+  if (options.tenant) request.set_tenant(*options.tenant);
+  if (options.isolated) request.set_isolated(*options.isolated);
+  if (options.group) request.set_group(*options.group);
+  api::VmList labelled;
+  for (const std::string& name : options.names) {
+    request.set_name(name);
+    labelled.MergeFrom(
+        invocation.client().call<api::VmList>("POST /v1/vms/label", request, kStarting));
+  }
+  invocation.show(to_json(labelled)["vms"],
+                  fmt::format("Labelled {}.", counted(options.names.size(), "domain")));
 }
 
 void export_image(Invocation& invocation, const Options& options) {
@@ -190,6 +213,13 @@ void add_vm_commands(CLI::App& app, Invocation& invocation) {
   add(vm, "reboot", "Boot failed guests again from their definitions", reboot)
       ->add_option("NAME", options->names, "The guests")
       ->required();
+  command = add(vm, "label", "Set libvirt domains' tenant, isolation or group", label);
+  command->add_option("NAME", options->names, "The guests")->required();
+  command->add_option("--tenant", options->tenant, "Their tenant")->type_name("NAME");
+  command->add_flag("--isolated,!--shared", options->isolated,
+                    "Whether they share pages only within their tenant");
+  command->add_option("--group", options->group, "Their group; \"\" for none")->type_name("NAME");
+  command->footer("The labels are written into each domain's metadata, and go wherever it goes.");
   command = add(vm, "console", "Print the last 64 KiB of a guest's serial console", console);
   command->add_option("NAME", options->name, "The guest")->required();
   command->add_flag("--follow", options->follow, "Keep printing, across moves, until Ctrl-C");

@@ -1,5 +1,7 @@
 #include "control/cluster_view.h"
 
+#include "ledger/domains.h"
+
 namespace gangway::control {
 namespace {
 
@@ -70,7 +72,15 @@ uint64_t ClusterView::free_memory(const std::string& host) const {
 
 bool ClusterView::fits(const proto::GuestDefinition& guest, const std::string& host) const {
   return free_memory(host) >= guest.memory_bytes() &&
-         !(is_exclusive(guest.group()) && exclusive_groups(host).contains(guest.group()));
+         !(is_exclusive(guest.group()) && exclusive_groups(host).contains(guest.group())) &&
+         can_run(guest.name(), host);
+}
+
+bool ClusterView::can_run(const std::string& guest, const std::string& host) const {
+  const proto::GuestRecord* record = ledger.guests.find(guest);
+  if (record == nullptr || !record->definition().has_libvirt()) return true;
+  return libvirt.judge(record->definition(), host).answer == LibvirtHosts::Verdict::kCan &&
+         ledger::why_it_must_stay(record->definition()).empty();
 }
 
 bool ClusterView::has_disk_for(const proto::GuestDefinition& guest, const std::string& host) const {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "control/disk_reservations.h"
+#include "control/libvirt_hosts.h"
 #include "control/rack_links.h"
 #include "control/settings.h"
 #include "control/store_quorum.h"
@@ -27,6 +28,8 @@ class ClusterView {
   LeaderTerm term;
   RackLinks racks;
   StoreQuorum quorum{settings.store_members, records};
+  LibvirtHosts libvirt{records, term, racks};
+  std::function<bool(const std::string& host)> is_known_off;  // Fencing sets it
 
   // Holds room on a host for as long as it lives, which must not be longer than the ClusterView.
   using Reservation = std::shared_ptr<void>;
@@ -43,6 +46,8 @@ class ClusterView {
 
   uint64_t free_memory(const std::string& host) const;
   bool fits(const proto::GuestDefinition& guest, const std::string& host) const;
+  // False for a domain that must stay, or until `libvirt` has heard that the host could run it.
+  bool can_run(const std::string& guest, const std::string& host) const;
   bool has_disk_for(const proto::GuestDefinition& guest,
                     const std::string& host) const;  // an image
   bool takes_guests(const std::string& host) const;  // live, and not cordoned

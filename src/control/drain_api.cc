@@ -2,6 +2,7 @@
 
 #include "control/drain/report.h"
 #include "control/drain/request.h"
+#include "control/drain/safety.h"
 #include "control/reconciler.h"
 #include "ledger/disputes.h"
 
@@ -70,7 +71,12 @@ Task<> DrainApi::refresh_quorum(std::string drain) {
     if ((drain.empty() || id == drain) && stored.record.state() == State::FINISHED)
       finished.emplace_back().mutable_places()->CopyFrom(stored.record.places());
   }
-  for (const auto& each : finished) co_await reconciler->cluster.quorum.refresh_for(each, asked);
+  for (const auto& each : finished) {
+    co_await reconciler->cluster.quorum.refresh_for(each, asked);
+    if (why_not_emptied(records_, each).empty()) {
+      co_await reconciler->cluster.libvirt.list_domains(each, asked);
+    }
+  }
 }
 
 Task<api::Drain> DrainApi::confirmed_progress(std::string drain) {

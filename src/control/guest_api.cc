@@ -4,9 +4,11 @@
 
 #include <ranges>
 
+#include "base/json.h"
 #include "base/names.h"
 #include "control/drain/report.h"
 #include "control/reconciler.h"
+#include "ledger/domains.h"
 #include "ledger/uncommitted.h"
 
 namespace gangway::control {
@@ -110,6 +112,26 @@ const proto::GuestRecord& existing(const ledger::Ledger& ledger, const std::stri
   throw Error(Error::kNotFound, "there is no guest {}; `gangway vm list` lists them", name);
 }
 
+proto::LabelDomain check_labels(const proto::GuestRecord& guest, const api::LabelVm& request) {
+  const proto::GuestDefinition& old = guest.definition();
+  if (!old.has_libvirt()) throw Error(Error::kInvalid, "{} is not a libvirt domain", old.name());
+  if (guest.state() != State::RUNNING || guest.has_move() || guest.has_uncommitted()) {
+    throw Error(Error::kConflict, "{} is moving or is not running; try again later", old.name());
+  }
+  if (!request.tenant().empty()) check_name("a tenant", request.tenant());
+  if (!request.group().empty()) check_name("a group", request.group());
+  if ((request.has_isolated() ? request.isolated() : old.isolated()) &&
+      (request.has_tenant() ? request.tenant() : old.tenant()).empty()) {
+    throw Error(Error::kInvalid, "{} would be isolated, so it must name its tenant", old.name());
+  }
+  proto::LabelDomain labels;
+  labels.set_guest(old.name());
+  if (request.has_tenant()) labels.set_tenant(request.tenant());
+  if (request.has_isolated()) labels.set_isolated(request.isolated());
+  if (request.has_group()) labels.set_group(request.group());
+  return labels;
+}
+
 ledger::Effect deletion_of(const proto::GuestRecord& guest) {
   if (guest.definition().has_libvirt() && guest.state() != State::FAILED &&
       guest.state() != State::DELETING) {
@@ -142,6 +164,9 @@ void describe_guest(const Records& records, const proto::GuestRecord& guest, api
     *vm.mutable_image_hosts() = image->hosts();
   vm.set_uncommitted_source(guest.uncommitted().move().source());
   vm.set_last_error(guest.last_error());
+  vm.set_isolated(definition.isolated());
+  vm.set_uuid(definition.libvirt().uuid());
+  vm.set_unmovable(ledger::why_it_must_stay(definition));
 }
 
 }  // namespace
@@ -211,6 +236,7 @@ Task<api::VmList> GuestApi::reboot_vms(api::VmNames request, std::string actor) 
     throw Error(Error::kConflict, "{} is {}; only a failed guest can be rebooted", name,
                 state_name(state));
   }
+  co_await reconciler->cluster.libvirt.ask_about({names.begin(), names.end()});
   for (const auto& name : names) {
     const auto room = std::make_shared<ClusterView::Reservation>();
     co_await reconciler->cluster.term.change(
@@ -234,6 +260,21 @@ Task<api::VmList> GuestApi::reboot_vms(api::VmNames request, std::string actor) 
         room);
   }
   co_return co_await wait_for_guests(*reconciler, names);
+}
+
+Task<api::VmList> GuestApi::label_vm(api::LabelVm request, std::string actor) {
+  const auto reconciler = co_await coordinator_.confirmed_reconciler();
+  const proto::GuestRecord& guest = existing(ledger_, request.name());
+  const proto::LabelDomain labels = check_labels(guest, request);
+  const proto::HostRecord host = *ledger_.hosts.find(guest.owner());
+  const auto connection = co_await reconciler->cluster.network.shared(host.name(), host.address());
+  co_await connection->call<proto::Done>(labels, kSettling);
+  reconciler->cluster.term.announce({.actor = actor,
+                                     .kind = "label",
+                                     .subject = request.name(),
+                                     .text = print_json(to_json(request))});
+  co_await coordinator_.catch_up();
+  co_return co_await wait_for_guests(*reconciler, {request.name()});
 }
 
 Task<api::VmList> GuestApi::wait_for_guests(Reconciler& reconciler, Names guests) {

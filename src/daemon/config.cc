@@ -38,16 +38,30 @@ guest::Settings read_guests(const ConfigTable& table) {
   return guests;
 }
 
+agent::HookSettings read_hooks(const ConfigTable& table) {
+  table.allow_only({"before_move", "after_move", "timeout"});
+  agent::HookSettings hooks;
+  if (table.has("before_move")) hooks.before_move = table.texts("before_move");
+  if (table.has("after_move")) hooks.after_move = table.texts("after_move");
+  // A drain waits a minute for its last hooks.
+  if (table.has("timeout")) hooks.timeout = table.duration("timeout", 100ms, 45s);
+  return hooks;
+}
+
 GuestHostConfig read_guest_host(const ConfigTable& root) {
   root.allow_only({"name", "rack", "address", "control_hosts", "memory", "data_dir", "run_dir",
                    "boot_id_file", "failure_timeout", "daemon_memory", "metrics", "tls", "guests",
-                   "log"});
+                   "hooks", "log"});
   GuestHostConfig host{.rack = root.name("rack"),
                        .control_hosts = net::read_addresses(root, "control_hosts"),
                        .memory_bytes = root.size("memory", kPageSize),
                        .run_dir = root.path("run_dir")};
   if (root.has("metrics")) host.metrics_address = net::read_address(root, "metrics");
   if (root.has("guests")) host.guests = read_guests(root.table("guests"));
+  if (root.has("hooks")) {
+    host.hooks = read_hooks(root.table("hooks"));
+    if (host.guests.libvirt_uri.empty()) root.reject("hooks", "need guests.libvirt_uri");
+  }
   host.guests.host = root.name("name");
   if (root.has("log")) {
     const ConfigTable log = root.table("log");

@@ -3,6 +3,7 @@
 
 #include <variant>
 
+#include "agent/move_hooks.h"
 #include "control/coordinator.h"
 #include "daemon/log.h"
 #include "etcd/client.h"
@@ -19,6 +20,7 @@ struct GuestHostConfig {
   Path arrivals_log;
   std::string metrics_address;  // empty if they are not served
   guest::Settings guests;
+  agent::HookSettings hooks;
 };
 
 struct ControlHostConfig {

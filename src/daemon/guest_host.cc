@@ -23,6 +23,7 @@ Task<> run_guest_host(const Config& config, const GuestHostConfig& host) {
                                .boot_id = config.boot_id,
                                .arrivals_log = host.arrivals_log,
                                .guests = host.guests,
+                               .hooks = host.hooks,
                                .cpu_throttle = &cpu_throttle()});
   network.listen();
   spdlog::info("gangwayd {} runs guests as {} of {}, at {}", GANGWAY_VERSION, config.name,

@@ -135,8 +135,9 @@ Task<> SourceMove::transfer() {
 }
 
 Task<> SourceMove::refuse_if_unmovable() {
-  const std::string reason =
+  std::string reason =
       co_await blocking().run([&] { return guest_->vmm().why_unmovable(); }, Priority::kUrgent);
+  if (reason.empty() && ask_for_veto) reason = co_await ask_for_veto();
   if (reason.empty()) co_return;
   const Error error(Error::kConflict, "{}", reason);
   fail(MoveRecord::UNMOVABLE, error);

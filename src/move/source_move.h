@@ -35,6 +35,9 @@ class SourceMove {
   bool redirect(std::shared_ptr<Redirect> redirect);
   void follow(const Redirect& redirect);  // for the successor, before run()
 
+  // Optional. It is asked once the move is open, and returns why the guest must stay, if it must.
+  std::function<Task<std::string>()> ask_for_veto;
+
  private:
   Task<> transfer();
   Task<> open_successor();

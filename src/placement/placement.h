@@ -75,7 +75,7 @@ struct Problem {
     int group = kNoGroup;
     std::shared_ptr<const Content> content;
     int tried_rack = kNowhere;  // an aborted attempt left some of its pages there
-    std::vector<int> avoid;     // hosts
+    std::vector<int> avoid;     // hosts, in ascending order
     double source_bytes_per_second = kAmpleSpeed;
   };
 

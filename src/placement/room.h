@@ -26,7 +26,7 @@ class Room {
            std::ranges::all_of(room.mirrors,
                                [&](int mirror) { return hosts_[mirror].free_disk >= disk; }) &&
            (guest.group == kNoGroup || std::ranges::count(room.groups, guest.group) == 0) &&
-           std::ranges::count(guest.avoid, host) == 0;
+           !std::ranges::binary_search(guest.avoid, host);
   }
 
   void take(int mover, int host) {

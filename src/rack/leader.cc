@@ -95,6 +95,11 @@ void Leader::route(net::Router& router, std::function<Task<std::shared_ptr<Leade
                                   const auto leader = co_await current();
                                   co_return co_await leader->last_work(request);
                                 });
+  router.on<proto::AskLibvirt>(Allow::kControl,
+                               [=](auto& request, Call&) -> Task<proto::LibvirtAnswers> {
+                                 const auto leader = co_await current();
+                                 co_return co_await leader->ask_libvirt(request);
+                               });
   router.on<proto::CountResends>(Allow::kControl,
                                  [=](auto& request, Call&) -> Task<proto::ResendCount> {
                                    const auto leader = co_await current();
@@ -345,6 +350,27 @@ Task<proto::LastWork> Leader::last_work(proto::AskLastWork request) {
   co_await try_await(hosts.join());
   uplink_->charge(Uplink::kOut, wire_size(latest));
   co_return latest;
+}
+
+Task<proto::LibvirtAnswers> Leader::ask_libvirt(proto::AskLibvirt request) {
+  uplink_->charge(Uplink::kIn, wire_size(request));
+  proto::AskLibvirtOnHost question;
+  *question.mutable_question() = request;
+  proto::LibvirtAnswers all;
+  TaskGroup hosts;
+  for (const std::string& name : request.hosts()) {
+    const auto host = hosts_.find(name);
+    if (host == hosts_.end()) continue;
+    hosts.start([&, connection = host->second.connection]() -> Task<> {
+      auto answer =
+          co_await connection->call<proto::LibvirtAnswer>(question, request.timeout_ms() * 1ms);
+      answer.set_host(name);
+      *all.add_answers() = std::move(answer);
+    });
+  }
+  co_await try_await(hosts.join());
+  co_await uplink_->spend(Uplink::kOut, wire_size(all));
+  co_return all;
 }
 
 Task<proto::ResendCount> Leader::count_resends(proto::CountResends request) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "proto/domains.pb.h"
 #include "rack/admission.h"
 #include "rack/uplink.h"
 
@@ -39,6 +40,7 @@ class Leader : public std::enable_shared_from_this<Leader> {
   Task<> admit_moves();
   Task<> run_move(proto::MoveOrder order);
   Task<proto::SurveyReply> survey(proto::Survey request);
+  Task<proto::LibvirtAnswers> ask_libvirt(proto::AskLibvirt request);
   Task<proto::LastWork> last_work(proto::AskLastWork request);
   Task<proto::ResendCount> count_resends(proto::CountResends request);
 

@@ -67,6 +67,7 @@ def test_every_route_answers_as_the_openapi_file_says(lab):
     call("POST /v1/hosts/{host}/off", host="r09-h01", status=404)
     call("POST /v1/vms", {"vms": [{"definition": {"name": "no/good"}}]}, status=400)
     call("POST /v1/vms/reboot", {"names": ["web-0001"]}, status=409)
+    call("POST /v1/vms/label", {"name": "web-0001", "tenant": "t"}, status=400)
     for careless in ({"guests": []}, {"older_than_seconds": -1}):
         call("POST /v1/images/prune", careless, status=400)
     assert call("POST /v1/images/prune", {"guests": ["web-0002"]}) == {"images": 1}

@@ -1,13 +1,6 @@
 #include "control/controllers/fencing.h"
 
-#include <poll.h>
-#include <spawn.h>
-#include <sys/syscall.h>
-#include <sys/wait.h>
-#include <unistd.h>
-
-#include <csignal>
-
+#include "base/command.h"
 #include "base/pool.h"
 
 namespace gangway::control {
@@ -19,26 +12,10 @@ constexpr Duration kPauseStep = 250ms;
 constexpr Duration kMaxPause = 5s;
 
 // Blocks. Any failure of the probe counts as "cannot tell".
-bool says_off(std::vector<std::string> command) {
-  std::vector<char*> arguments;
-  arguments.reserve(command.size() + 1);
-  for (auto& word : command) arguments.push_back(word.data());
-  arguments.push_back(nullptr);
-  pid_t child = 0;
-  if (const int code =
-          posix_spawnp(&child, arguments[0], nullptr, nullptr, arguments.data(), environ)) {
-    spdlog::error("running the power probe {}: {}", command[0],
-                  std::generic_category().message(code));
-    return false;
-  }
-  const File process(syscall(SYS_pidfd_open, child, 0));
-  pollfd exited{.fd = process.descriptor(), .events = POLLIN};
-  if (process && poll(&exited, 1, kProbeTimeout / 1ms) <= 0) kill(child, SIGKILL);
-  int status = 0;
-  pid_t reaped = 0;
-  do reaped = waitpid(child, &status, 0);
-  while (reaped < 0 && errno == EINTR);
-  return reaped == child && WIFEXITED(status) && WEXITSTATUS(status) == kPowerIsOff;
+bool says_off(const std::vector<std::string>& command) {
+  const CommandResult result = run_command(command, {}, kProbeTimeout);
+  if (!result.status) spdlog::error("the power probe {} failed: {}", command[0], result.output);
+  return result.status == kPowerIsOff;
 }
 
 }  // namespace
@@ -67,6 +44,12 @@ void Fencing::probe(const std::string& host) {
     probing.next = now() + probing.pause;
     if (off) note_ended(host, {boot_id, fmt::format("the power probe found {} off", host)});
   });
+}
+
+bool Fencing::is_known_off(const std::string& host) {
+  if (!cluster_.racks.unreachable(host)) return false;
+  probe(host);
+  return !evidence(host, cluster_.ledger.hosts.find(host)->boot_id()).empty();
 }
 
 void Fencing::confirm_off(const std::string& host, const std::string& boot_id,

@@ -11,7 +11,9 @@ namespace gangway::control {
 // the host took in a later boot. Loop only.
 class Fencing {
  public:
-  explicit Fencing(ClusterView& cluster) : cluster_(cluster) {}
+  explicit Fencing(ClusterView& cluster) : cluster_(cluster) {
+    cluster.is_known_off = std::bind_front(&Fencing::is_known_off, this);
+  }
 
   // Returns the proof that the boot in which the owner took the guest has ended. It is empty if
   // there is none.
@@ -22,6 +24,7 @@ class Fencing {
 
   // Asks the power probe about a host that is unreachable, unless that has just been done.
   void probe(const std::string& host);
+  bool is_known_off(const std::string& host);  // in its present boot; it probes too
   void confirm_off(const std::string& host, const std::string& boot_id, const std::string& actor);
 
   // Adds to `changes` the hosts that have been found to be off.

@@ -14,6 +14,7 @@ using State = proto::GuestRecord;
 constexpr Duration kLookAgain = 250ms;
 constexpr Duration kRemindInterval = 2s;
 constexpr Duration kUnstarted = 3s;
+constexpr Duration kLibvirtAnswerLife = 10s;
 // After a power cut hosts come back one by one, and a better one may be about to.
 constexpr Duration kBeforeDesperate = 10s;
 
@@ -176,7 +177,12 @@ Recovery::Again Recovery::restart(const std::string& name, const proto::GuestRec
   }
   const auto start = restore ? ledger::Start::kRestore : ledger::Start::kReboot;
 
+  cluster_.libvirt.want(name, now() - kLibvirtAnswerLife);
   const std::string host = choose_host(guest, start, desperate);
+  if (host.empty() && guest.definition().has_libvirt()) {
+    if (!cluster_.libvirt.knows(guest.definition())) return kLookAgain;
+    return wait_for(name, "an uncordoned host that has room for it and could run it");
+  }
   if (host.empty()) return wait_for(name, "an uncordoned host with room for it");
   if (cluster_.ledger.hosts.find(host)->unmarked() && ledger::is_on_probation(cluster_.ledger)) {
     return kLookAgain;

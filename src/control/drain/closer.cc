@@ -15,6 +15,8 @@ constexpr Duration kStatsWait = 1s;
 // them.
 constexpr Duration kStatsWaitAfterAbort = 6s;
 constexpr Duration kRefusalStands = 1s;
+constexpr Duration kLibvirtWait = 60s;
+constexpr Duration kLibvirtPollInterval = 100ms;
 
 }  // namespace
 
@@ -55,8 +57,28 @@ bool Closer::has_all_stats() const {
   });
 }
 
+bool Closer::is_empty() const {
+  return std::ranges::all_of(cluster_.records.hosts_in(state_.record), [&](const auto& host) {
+    return cluster_.ledger.guests_of(host).empty();
+  });
+}
+
+// The sources end their paused instances only after the commits. And a domain that has only just
+// been started is about to be taken up, and then moved.
+Task<std::string> Closer::wait_for_libvirt() {
+  for (const Time deadline = now() + kLibvirtWait;; co_await sleep(kLibvirtPollInterval)) {
+    co_await cluster_.libvirt.list_domains(state_.record);
+    state_.awaited_libvirt = why_libvirt_is_not_empty(cluster_, state_.record);
+    if (state_.awaited_libvirt.empty() || now() >= deadline || !is_empty() ||
+        state_.record.state() != proto::DrainRecord::RUNNING || cluster_.term.over()) {
+      co_return std::exchange(state_.awaited_libvirt, "");
+    }
+  }
+}
+
 Task<> Closer::close() {
   const api::Drain resends = co_await count_resends(state_);
+  const std::string in_libvirt = co_await wait_for_libvirt();
   co_await cluster_.quorum.refresh_for(state_.record);
   // Judged on the ledger as it is now, and written only if the record is still the same.
   const etcd::Revision revision = cluster_.ledger.drains.revision(state_.id());
@@ -69,9 +91,7 @@ Task<> Closer::close() {
 
   api::Drain summary = progress_of(state_, replanner_, record);
   summary.MergeFrom(resends);
-  const bool empty = std::ranges::all_of(cluster_.records.hosts_in(record), [&](const auto& host) {
-    return cluster_.ledger.guests_of(host).empty();
-  });
+  const bool empty = is_empty();
   const bool cancelled = record.state() == proto::DrainRecord::CANCELLING;
   const bool stalled = record.state() == proto::DrainRecord::CLOSING;
   if (!empty && !cancelled && !stalled && summary.moves().refused() == 0) co_return;
@@ -82,9 +102,14 @@ Task<> Closer::close() {
   record.clear_vault_key();  // from now on a log's key lasts only as long as an image in it
   summary.set_state(record.state());
   summary.set_result(record.result());
-  const bool safe = why_not_safe(cluster_, record).empty();
+  const bool safe = why_not_safe(cluster_, record).empty() && in_libvirt.empty();
   // What is stored leaves the store's members out, since one that is down may come back.
-  summary.set_safe_to_switch_off(why_not_emptied(cluster_.records, record).empty());
+  summary.set_safe_to_switch_off(why_not_emptied(cluster_.records, record).empty() &&
+                                 in_libvirt.empty());
+  if (empty) summary.set_not_safe_because(in_libvirt);
+  for (std::string& domain : cluster_.libvirt.inactive_domains(record)) {
+    summary.add_inactive_domains(std::move(domain));
+  }
   summary.set_seconds_left(0);
   summary.clear_stragglers();
   summary.clear_waiting_for();

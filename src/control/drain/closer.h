@@ -11,7 +11,9 @@ class Closer {
   void step();
 
  private:
-  bool has_all_stats() const;  // that may still be expected
+  bool has_all_stats() const;            // that may still be expected
+  bool is_empty() const;                 // by the ledger
+  Task<std::string> wait_for_libvirt();  // returns why it is not empty
   Task<> close();
 
   DrainState& state_;

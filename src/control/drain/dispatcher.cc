@@ -162,6 +162,7 @@ bool Dispatcher::is_possible(const GuestProgress& entry, const std::string& host
          state_.phase == DrainState::Phase::kActive && cluster_.racks.live(entry.source) &&
          why_held_on_host(cluster_, entry.name, entry.source).empty() &&
          (!entry.is_retry() || state_.stall.allows_retries()) && cluster_.takes_guests(host) &&
+         cluster_.can_run(entry.name, host) &&
          cluster_.racks.reachable(cluster_.records.rack_of(host));
 }
 
@@ -233,6 +234,8 @@ proto::MoveOrder Dispatcher::make_order(const GuestProgress& entry, const std::s
   order.set_max_pause_us(
       to_microseconds(cluster_.max_pause(entry.definition, state_.record.gang())));
   if (entry.stage == Stage::kMoving) order.set_replaces(entry.move);
+  const proto::GuestRecord& guest = value_at(cluster_.ledger.guests.all(), entry.name).record;
+  order.set_domain_digest(guest.definition().libvirt().digest());
   ledger::sign_order(state_.record, order);
   return order;
 }

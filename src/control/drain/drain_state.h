@@ -58,7 +58,8 @@ class DrainState {
   Survey survey{cluster};
   Forecast forecast;
   SlowHosts slow_hosts;
-  double planned_seconds = 0;  // by the first plan, if this coordinator began the drain
+  std::string awaited_libvirt;  // while it is closing
+  double planned_seconds = 0;   // by the first plan, if this coordinator began the drain
 
  private:
   void note_guest(const std::string& name);

@@ -1,6 +1,7 @@
 #include "control/drain/obstacles.h"
 
 #include "control/controllers/uncommitted_moves.h"
+#include "ledger/domains.h"
 
 namespace gangway::control {
 namespace {
@@ -51,6 +52,32 @@ std::string why_held_on_host(const ClusterView& cluster, const std::string& gues
   return "";
 }
 
+DomainObstacle why_no_host_can_run(const ClusterView& cluster, const proto::GuestDefinition& guest,
+                                   const std::vector<std::string>& hosts) {
+  using Verdict = LibvirtHosts::Verdict;
+  constexpr size_t kMaxReasons = 3;
+  if (!guest.has_libvirt()) return {};
+  if (std::string reason = ledger::why_it_must_stay(guest); !reason.empty()) return {reason};
+  std::map<std::string_view, std::vector<std::string_view>> hosts_by_reason;
+  bool may_pass = false;
+  for (const std::string& host : hosts) {
+    const Verdict verdict = cluster.libvirt.judge(guest, host);
+    if (verdict.answer == Verdict::kCan) return {};
+    const bool is_unknown = verdict.answer == Verdict::kUnknown;
+    may_pass |= is_unknown;
+    hosts_by_reason[is_unknown ? "has not said whether it could" : verdict.reason].push_back(host);
+  }
+  std::vector<std::string> reasons;
+  for (const auto& [reason, some] : hosts_by_reason) {
+    if (reasons.size() == kMaxReasons) break;
+    const std::string others =
+        some.size() > 1 ? fmt::format(" (like {} more)", some.size() - 1) : "";
+    reasons.push_back(fmt::format("{}{} {}", some[0], others, reason));
+  }
+  if (reasons.empty()) return {};
+  return {fmt::format("no permitted host can run it: {}", fmt::join(reasons, "; ")), may_pass};
+}
+
 Names foresee_obstacles(const ClusterView& cluster, const proto::DrainRecord& drain) {
   const Records& records = cluster.records;
   Names obstacles;
@@ -63,6 +90,7 @@ Names foresee_obstacles(const ClusterView& cluster, const proto::DrainRecord& dr
   for (const std::string& host : records.hosts_in(drain)) {
     for (const std::string& name : cluster.ledger.hosts.find(host)->unmanaged_guests())
       note(name, why_held_on_host(cluster, name, host));
+    note(host, cluster.libvirt.why_ledger_is_incomplete(host));
     for (const std::string& name : cluster.ledger.guests_of(host)) {
       const proto::GuestRecord& guest = *cluster.ledger.guests.find(name);
       needing.insert(name);

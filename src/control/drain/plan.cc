@@ -43,7 +43,7 @@ class Planner {
     for (const auto& [rack, hosts] : cluster.records.racks()) add_rack(rack, hosts);
     for (const auto& move : request.underway) add_underway(move);
     for (const auto& waiting : request.waiting) {
-      if (!refuse_for_pause(waiting.guest)) add_mover(waiting);
+      if (!refuse_domain(waiting.guest) && !refuse_for_pause(waiting.guest)) add_mover(waiting);
     }
   }
 
@@ -114,6 +114,7 @@ class Planner {
     for (const auto& host : hosts) {
       if (!staying(host)) continue;
       const Candidate& room = candidates_[host] = room_on(host);
+      permitted_.push_back(host);
       has_room |= room.free_memory > 0 && cluster_.racks.live(host);
     }
     if (usable && has_room) add_hosts(rack, hosts);
@@ -165,13 +166,25 @@ class Planner {
     const std::string reason =
         survey_.why_pause_cannot_fit(name, cluster_.max_pause(guest.definition(), drain_.gang()));
     if (reason.empty()) return false;
+    add_unfit(guest, reason).pause_unfit = true;
+    return true;
+  }
+
+  bool refuse_domain(const std::string& name) {
+    const proto::GuestRecord& guest = *cluster_.ledger.guests.find(name);
+    const DomainObstacle obstacle = why_no_host_can_run(cluster_, guest.definition(), permitted_);
+    if (obstacle.reason.empty()) return false;
+    add_unfit(guest, obstacle.reason).may_fit_later = obstacle.may_pass;
+    return true;
+  }
+
+  Plan::Step& add_unfit(const proto::GuestRecord& guest, const std::string& reason) {
     Plan::Step& step = unfit_.emplace_back();
-    step.pause_unfit = true;
-    step.move.set_guest(name);
+    step.move.set_guest(guest.definition().name());
     step.move.set_source(guest.owner());
     step.move.set_memory_bytes(guest.definition().memory_bytes());
     step.move.set_refused(reason);
-    return true;
+    return step;
   }
 
   void add_mover(const PlanRequest::Waiting& waiting) {
@@ -185,6 +198,13 @@ class Planner {
                          .source_bytes_per_second = speed_of(guest.owner())};
     if (cluster_.is_exclusive(definition.group())) mover.group = groups_.add(definition.group());
     for (const auto& host : waiting.avoid) mover.avoid.push_back(hosts_.find(host));
+    Names& unable = unable_.emplace_back();
+    for (size_t i = 0; definition.has_libvirt() && i < permitted_.size(); ++i) {
+      const auto answer = cluster_.libvirt.judge(definition, permitted_[i]).answer;
+      if (answer != LibvirtHosts::Verdict::kCan) mover.avoid.push_back(hosts_.find(permitted_[i]));
+      if (answer == LibvirtHosts::Verdict::kCannot) unable.insert(permitted_[i]);
+    }
+    std::ranges::sort(mover.avoid);
     if (!drain_.gang().compress()) {
       Content raw = *mover.content;
       raw.compressed_share = 1;
@@ -224,7 +244,7 @@ class Planner {
     step.may_fit_later = guests_are_starting_;
     bool crowded_by_group = false;
     for (const auto& [host, room] : candidates_) {
-      if (room.free_memory < mover.memory) continue;
+      if (room.free_memory < mover.memory || unable_[number].contains(host)) continue;
       if (has(room.groups, mover.group)) {
         crowded_by_group = true;
         continue;
@@ -244,7 +264,8 @@ class Planner {
       step.move.set_refused(fmt::format("every host with room for it has a guest of its group, {}",
                                         groups_.name(mover.group)));
     } else {
-      step.move.set_refused(fmt::format("no permitted host has {} of memory left for it",
+      step.move.set_refused(fmt::format("no permitted host {}has {} of memory left for it",
+                                        unable_[number].empty() ? "" : "that could run it ",
                                         format_bytes(mover.memory)));
     }
     return step;
@@ -280,6 +301,8 @@ class Planner {
   std::vector<Plan::Step> unfit_;
   std::vector<uint64_t> caps_;  // by rack
   absl::flat_hash_map<std::string, Candidate> candidates_;
+  std::vector<std::string> permitted_;  // the candidates' names
+  std::vector<Names> unable_;           // by mover: the candidates that cannot run it
   uint32_t unsurveyed_ = 0;
 };
 
@@ -311,7 +334,11 @@ Task<Plan> make_plan(const ClusterView& cluster, const Survey& survey, PlanReque
 Task<api::Plan> dry_run(ClusterView& cluster, proto::DrainRecord drain, OtherDrains others,
                         double deadline_seconds) {
   Survey survey(cluster);
-  co_await survey.take(drain, cluster.records.guests_in(drain));
+  TaskGroup questions;
+  questions.start(survey.take(drain, cluster.records.guests_in(drain)));
+  questions.start(cluster.libvirt.ask_about(cluster.records.guests_in(drain)));
+  questions.start(cluster.libvirt.list_domains(drain));
+  co_await questions.join();
 
   PlanRequest request{.drain = drain, .others = std::move(others)};
   std::vector<api::PlannedMove> start_error;

@@ -166,6 +166,8 @@ api::Drain progress_of(const DrainState& state, const Replanner& replanner,
   progress.set_planned_seconds(state.planned_seconds);
   if (has_stalled(state)) {
     progress.set_waiting_for(state.record.stalled_on());
+  } else if (!state.awaited_libvirt.empty()) {
+    progress.set_waiting_for("libvirt: " + state.awaited_libvirt);
   } else if (state.stall.stalled_for() >= StallClock::kReport) {
     progress.set_waiting_for(waiting_for(state, replanner));
   } else if (state.moving.empty() && state.count(Stage::kOrdered) == 0) {

@@ -7,17 +7,31 @@ namespace {
 constexpr Duration kSurveyWait = 1s;
 constexpr Duration kSurveyAgain = 3s;
 constexpr Duration kLookForRoomAgain = 1s;
-constexpr size_t kWorthCorrecting = 30;  // guests for each destination
+constexpr Duration kAskLibvirtAgain = 30s;  // about a domain that has a destination
+constexpr size_t kWorthCorrecting = 30;     // guests for each destination
 
 }  // namespace
 
 void Replanner::step(DrainState::Followed followed) {
   stale_ |= followed.needs_plan;
   guests_changed_ |= followed.guests_changed;
+  if (followed.needs_plan) next_asking_ = now();
   if (followed.needs_survey) next_survey_ = now();
   if (state_.record.state() == proto::DrainRecord::RUNNING && cluster_.racks.all_polled()) {
     consider_surveying();
+    consider_asking_libvirt();
     consider_planning();
+  }
+}
+
+void Replanner::consider_asking_libvirt() {
+  stale_ |= std::exchange(libvirt_rounds_, cluster_.libvirt.rounds()) != cluster_.libvirt.rounds();
+  if (now() < next_asking_) return;
+  next_asking_ = now() + kLookForRoomAgain;
+  for (const auto& [name, entry] : state_.guests) {
+    if (entry.stage != Stage::kWaiting && entry.stage != Stage::kOrdered) continue;
+    const Duration age = entry.no_place.empty() ? kAskLibvirtAgain : kSurveyAgain;
+    cluster_.libvirt.want(name, std::max(state_.began, now() - age));
   }
 }
 
@@ -73,7 +87,7 @@ void Replanner::consider_planning() {
   stale_ |=
       unplaced_ && guests_changed_ && state_.count(Stage::kOrdered) == 0 && state_.moving.empty();
   if (!stale_ || planning_ || waiting == 0 || now() < next_plan_) return;
-  if (waiting_when_planned_ == 0 && awaits_survey()) return;
+  if (waiting_when_planned_ == 0 && (awaits_survey() || cluster_.libvirt.is_asking())) return;
   planning_ = true;
   state_.start_task("planning", [this]() -> Task<> {
     const Time start = now();

@@ -23,6 +23,7 @@ class Replanner {
   const std::vector<uint64_t>& destination_caps() const { return destination_caps_; }
 
  private:
+  void consider_asking_libvirt();
   void consider_surveying();
   Task<> survey(std::vector<std::string> unknown, std::vector<std::string> doubtful);
   void consider_planning();
@@ -37,6 +38,8 @@ class Replanner {
   bool surveying_ = false;
   Time surveyed_;  // when the last survey began
   Time next_survey_;
+  Time next_asking_;
+  uint64_t libvirt_rounds_ = 0;  // that the last step knew of
 
   bool planning_ = false;
   bool stale_ = true;            // a plan can become stale while it is being made

@@ -134,7 +134,10 @@ api::Drain final_progress(const ClusterView& cluster, const proto::DrainRecord& 
   }
   std::string reason = why_not_safe(cluster, drain);
   // Only the transaction that closes a drain shuts out the writes that are still on their way.
-  if (reason.empty() && !progress.safe_to_switch_off()) reason = "this drain did not empty it";
+  if (reason.empty() && !progress.safe_to_switch_off()) {
+    reason = progress.not_safe_because().empty() ? "this drain did not empty it"
+                                                 : "when it ended, " + progress.not_safe_because();
+  }
   progress.set_safe_to_switch_off(reason.empty());
   progress.set_not_safe_because(std::move(reason));
   return progress;

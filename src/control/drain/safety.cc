@@ -5,8 +5,20 @@
 namespace gangway::control {
 
 std::string why_not_safe(const ClusterView& cluster, const proto::DrainRecord& drain) {
-  const std::string reason = why_not_emptied(cluster.records, drain);
+  std::string reason = why_not_emptied(cluster.records, drain);
+  if (reason.empty()) reason = cluster.libvirt.why_in_use(drain);
   return reason.empty() ? cluster.quorum.why_needed(drain) : reason;
+}
+
+std::string why_libvirt_is_not_empty(const ClusterView& cluster, const proto::DrainRecord& drain) {
+  for (const std::string& host : cluster.libvirt.silent(drain)) {
+    if (cluster.is_known_off(host)) continue;
+    return fmt::format(
+        "libvirt on {0} could not be asked what it runs; if that host has lost power, run `gangway "
+        "host confirm-off {0}`",
+        host);
+  }
+  return cluster.libvirt.why_in_use(drain);
 }
 
 std::string why_not_emptied(const Records& records, const proto::DrainRecord& drain) {

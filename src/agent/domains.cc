@@ -1,0 +1,73 @@
+#include "agent/domains.h"
+
+#include "ledger/domains.h"
+
+namespace gangway::agent {
+
+using guest::DomainHost;
+
+void Domains::start() {
+  spawn("watching libvirt", watcher_.run());
+  hooks_.start();
+}
+
+Task<std::string> Domains::why_it_must_stay(std::shared_ptr<guest::LocalGuest> instance,
+                                            proto::MoveOrder order) {
+  const proto::GuestDefinition current = co_await watcher_.refresh(instance);
+  const std::string reason = ledger::why_it_must_stay(current);
+  if (!reason.empty()) co_return reason;
+  // It may have a new disk, say, that the destination cannot reach.
+  if (current.libvirt().digest() != order.domain_digest()) {
+    throw Error(Error::kConflict, "the domain has changed since its destination was chosen");
+  }
+  co_return co_await hooks_.before_move(std::move(order), current.libvirt());
+}
+
+Task<proto::LibvirtAnswer> Domains::answer(proto::AskLibvirt question) {
+  proto::LibvirtAnswer answer;
+  const auto ask = [&]() -> Task<> {
+    if (question.list_domains()) co_await list_domains(answer);
+    if (question.needs().empty()) co_return;
+    const std::vector<std::string> needs(question.needs().begin(), question.needs().end());
+    const auto unmet =
+        co_await libvirt_.run([&](DomainHost& host) { return host.check_needs(needs); });
+    for (uint32_t i = 0; i < unmet.size(); ++i) {
+      if (!unmet[i].empty()) (*answer.mutable_lacks())[i] = unmet[i];
+    }
+  };
+  if (const auto error = co_await try_await(ask())) {
+    answer.Clear();
+    answer.set_error(error->what());
+  }
+  co_return answer;
+}
+
+Task<> Domains::list_domains(proto::LibvirtAnswer& answer) {
+  // Notes are read first. One is erased only after its definition, so none can slip between.
+  const auto notes = notes_.all();
+  for (const auto& domain : co_await libvirt_.run([](DomainHost& host) { return host.list(); })) {
+    if (domain.active) {
+      answer.add_active(domain.name);
+    } else if (notes.contains(domain.uuid)) {
+      answer.add_unsettled(domain.name);
+    } else {
+      answer.add_inactive(domain.name);
+    }
+  }
+  for (const std::string& guest : hooks_.pending()) answer.add_unsettled(guest);
+}
+
+Task<> Domains::label(proto::LabelDomain labels) {
+  const auto instances = guests_.of(labels.guest());
+  if (instances.size() != 1 || !instances[0]->definition().has_libvirt() ||
+      !reconciler_.is_defined(*instances[0])) {
+    throw Error(Error::kConflict, "{} is not a domain that runs on this host", labels.guest());
+  }
+  const std::string& uuid = instances[0]->definition().libvirt().uuid();
+  co_await libvirt_.run([&](DomainHost& host) { host.label(uuid, labels); });
+  // It throws if the domain is to be taken up again, as for a new tenant.
+  const auto refresh = [&]() -> Task<> { co_await watcher_.refresh(instances[0]); };
+  co_await try_await(refresh());
+}
+
+}  // namespace gangway::agent

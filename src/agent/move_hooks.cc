@@ -1,0 +1,111 @@
+#include "agent/move_hooks.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/command.h"
+#include "base/lists.h"
+#include "base/names.h"
+#include "base/pool.h"
+
+namespace gangway::agent {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr Duration kPollInterval = 250ms;
+
+std::vector<std::string> environment_of(const proto::HookedMove& move, const std::string& source) {
+  return {"GANGWAY_GUEST=" + move.guest(),
+          "GANGWAY_DOMAIN=" + move.domain(),
+          "GANGWAY_UUID=" + move.uuid(),
+          "GANGWAY_SOURCE=" + source,
+          "GANGWAY_DESTINATION=" + move.destination(),
+          "GANGWAY_DRAIN=" + move.drain(),
+          fmt::format("GANGWAY_MOVE={:016x}", move.id())};
+}
+
+}  // namespace
+
+MoveHooks::MoveHooks(HookSettings settings, const Path& data_dir,
+                     ledger::FencedLedgerClient& ledger)
+    : settings_(std::move(settings)), directory_(data_dir / "hooks"), ledger_(ledger) {
+  if (settings_.after_move.empty()) return;
+  if (fs::create_directories(directory_)) sync_directory(data_dir);
+  for (const auto& entry : fs::directory_iterator(directory_)) {
+    proto::HookedMove move;
+    if (move.ParseFromString(read_file(entry)) && entry.path() == file_of(move.id())) {
+      pending_[move.id()] = move;
+    }
+  }
+}
+
+void MoveHooks::start() {
+  for (const auto& [id, move] : std::map(pending_)) note_ended(id);
+}
+
+Task<std::string> MoveHooks::before_move(proto::MoveOrder order, proto::LibvirtDomain domain) {
+  proto::HookedMove move;
+  move.set_id(order.id());
+  move.set_drain(order.gang());
+  move.set_guest(order.guest());
+  move.set_destination(order.destination());
+  move.set_domain(domain.name());
+  move.set_uuid(domain.uuid());
+  co_await ended_.until([&] { return !has(pending(), move.guest()); });
+  if (!settings_.after_move.empty()) {
+    co_await blocking().run([&] { replace_file(file_of(move.id()), move.SerializeAsString()); });
+    pending_[move.id()] = move;
+  }
+  if (settings_.before_move.empty()) co_return "";
+  const Semaphore::Permit permit = co_await running_.acquire();
+  const CommandResult result = co_await blocking().run([&] {
+    return run_command(settings_.before_move, environment_of(move, ledger_.self().host),
+                       settings_.timeout);
+  });
+  if (result.status == 0) co_return "";
+  co_return "its host's before_move hook refused: " + printable(result.output);
+}
+
+void MoveHooks::note_ended(uint64_t move) {
+  const auto found = pending_.find(move);
+  if (found != pending_.end()) spawn("running a hook", after_move(found->second));
+}
+
+Task<> MoveHooks::after_move(proto::HookedMove move) {
+  std::optional<proto::GuestRecord> record;
+  for (;; co_await sleep(kPollInterval)) {
+    record = co_await ledger_.retry_until_answered(ledger_.confirmation_of(move.guest()));
+    if (!record || record->move().id() != move.id()) break;
+  }
+  // A domain is never given back after its handover, so the hook need not wait for the commit.
+  const std::string host = record ? record->owner() : "";
+  const std::string& self = ledger_.self().host;
+  std::vector<std::string> environment = environment_of(move, self);
+  environment.push_back("GANGWAY_HOST=" + host);
+  environment.push_back(fmt::format("GANGWAY_OUTCOME={}", host.empty()   ? "stopped"
+                                                          : host == self ? "stayed"
+                                                                         : "moved"));
+  const Semaphore::Permit permit = co_await running_.acquire();
+  const CommandResult result = co_await blocking().run([&] {
+    CommandResult ran = run_command(settings_.after_move, environment, settings_.timeout);
+    std::error_code ignored;
+    fs::remove(file_of(move.id()), ignored);
+    return ran;
+  });
+  pending_.erase(move.id());
+  ended_.notify();
+  if (result.status == 0) co_return;
+  spdlog::error("the after_move hook failed: {}: guest={} move={:016x}", printable(result.output),
+                move.guest(), move.id());
+}
+
+std::vector<std::string> MoveHooks::pending() const {
+  std::vector<std::string> guests;
+  guests.reserve(pending_.size());
+  for (const auto& [id, move] : pending_) guests.push_back(move.guest());
+  return guests;
+}
+
+Path MoveHooks::file_of(uint64_t move) const { return directory_ / fmt::format("{:016x}", move); }
+
+}  // namespace gangway::agent

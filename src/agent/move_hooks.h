@@ -1,0 +1,45 @@
+#pragma once
+
+#include <map>
+
+#include "ledger/fenced_client.h"
+#include "proto/rack.pb.h"
+
+namespace gangway::agent {
+
+// The [hooks] table of a host's configuration. An empty command is not run.
+struct HookSettings {
+  std::vector<std::string> before_move;
+  std::vector<std::string> after_move;
+  Duration timeout = 20s;
+};
+
+// Runs a site's own commands around each attempt to move a domain away from this host. The guest
+// runs meanwhile, so no hook can harm it. It lives as long as the loop runs. Loop only.
+//
+// Each attempt has a file in data_dir until its second hook has run. So that hook runs at least
+// once for every run of the first, even if the daemon or the host restarts in between.
+class MoveHooks {
+ public:
+  MoveHooks(HookSettings settings, const Path& data_dir, ledger::FencedLedgerClient& ledger);
+
+  void start();  // takes over the attempts of earlier daemons
+  // For a move that the ledger has as open. Returns why it is vetoed, or an empty text.
+  Task<std::string> before_move(proto::MoveOrder order, proto::LibvirtDomain domain);
+  void note_ended(uint64_t move);  // this host's end of it; it does nothing for any other move
+
+  std::vector<std::string> pending() const;  // the guests whose second hook has yet to end
+
+ private:
+  Task<> after_move(proto::HookedMove move);
+  Path file_of(uint64_t move) const;
+
+  const HookSettings settings_;
+  const Path directory_;
+  ledger::FencedLedgerClient& ledger_;
+  std::map<uint64_t, proto::HookedMove> pending_;
+  CondVar ended_;         // one guest's hooks run in order
+  Semaphore running_{8};  // each takes one of the threads that the disks use too
+};
+
+}  // namespace gangway::agent

@@ -1,0 +1,22 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/units.h"
+
+namespace gangway {
+
+struct CommandResult {
+  std::optional<int> status;  // absent if it did not exit by itself
+  std::string output;         // the last line that it printed, or else what became of it
+};
+
+// Runs an administrator's program, which is looked for in PATH. `environment` ("NAME=value") is
+// added to ours. At the timeout it is killed, with its process group. It blocks, and does not
+// throw.
+CommandResult run_command(std::vector<std::string> command, std::vector<std::string> environment,
+                          Duration timeout);
+
+}  // namespace gangway

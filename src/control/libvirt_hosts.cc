@@ -1,0 +1,210 @@
+#include "control/libvirt_hosts.h"
+
+#include <ranges>
+
+#include "base/names.h"
+
+namespace gangway::control {
+namespace {
+
+// A libvirtd that has just started needs seconds to learn what its QEMU can do.
+constexpr Duration kNeedsTimeout = 15s;
+constexpr Duration kListTimeout = 2s;
+constexpr Duration kLeaderDelay = 1s;
+constexpr Duration kKeepFor = 5min;
+constexpr size_t kMaxNeedBytes = 256 * kKiB;  // in one question
+constexpr size_t kMaxInactive = 500;          // they go into a drain's record
+
+std::string tidy(const std::string& text) {
+  return Error(Error::kFailed, "{}", printable(text.substr(0, 300), Newlines::kReplace)).what();
+}
+
+}  // namespace
+
+bool LibvirtHosts::has_libvirt(const std::string& host) const {
+  const proto::HostRecord* record = records_.ledger.hosts.find(host);
+  return record != nullptr && record->has_libvirt();
+}
+
+Task<std::vector<proto::LibvirtAnswer>> LibvirtHosts::ask(const Names& hosts,
+                                                          proto::AskLibvirt question) {
+  const Duration timeout = question.needs().empty() ? kListTimeout : kNeedsTimeout;
+  question.set_timeout_ms(timeout / 1ms);
+  std::map<std::string, proto::AskLibvirt> questions;  // by rack
+  for (const std::string& host : hosts) {
+    if (!has_libvirt(host) || !racks_.live(host)) continue;
+    questions.try_emplace(records_.rack_of(host), question).first->second.add_hosts(host);
+  }
+  std::vector<proto::LibvirtAnswer> answers;
+  TaskGroup racks;
+  for (const auto& [rack, asked] : questions) {
+    racks.start([&]() -> Task<> {
+      auto reply = co_await racks_.ask<proto::LibvirtAnswers>(rack, asked, timeout + kLeaderDelay);
+      for (proto::LibvirtAnswer& answer : *reply.mutable_answers()) {
+        if (has(asked.hosts(), answer.host())) answers.push_back(std::move(answer));
+      }
+    });
+  }
+  if (const auto error = co_await try_await(racks.join())) {
+    spdlog::warn("asking about libvirt: {}", error->what());
+  }
+  co_return answers;
+}
+
+Task<> LibvirtHosts::ask_about(std::vector<std::string> guests) {
+  while (!guests.empty() && !term_.over()) {
+    proto::AskLibvirt question;
+    absl::flat_hash_map<std::string, uint32_t> numbers;
+    std::vector<std::tuple<std::string, Known, std::vector<uint32_t>>> asked;
+    for (size_t bytes = 0; !guests.empty() && bytes < kMaxNeedBytes; guests.pop_back()) {
+      const proto::GuestRecord* guest = records_.ledger.guests.find(guests.back());
+      if (guest == nullptr || !guest->definition().has_libvirt()) continue;
+      const proto::LibvirtDomain& domain = guest->definition().libvirt();
+      std::vector<std::string> needs(domain.needs().begin(), domain.needs().end());
+      needs.push_back(fmt::format("name {} {}", domain.uuid(), domain.name()));
+      auto& [name, known, own] =
+          asked.emplace_back(guests.back(), Known{domain.digest(), now()}, std::vector<uint32_t>());
+      for (const std::string& need : needs) {
+        const auto [entry, is_new] = numbers.try_emplace(need, numbers.size());
+        own.push_back(entry->second);
+        if (!is_new) continue;
+        question.add_needs(need);
+        bytes += need.size();
+      }
+    }
+    if (asked.empty()) break;
+
+    const auto names = std::views::keys(records_.ledger.hosts.all());
+    const auto answered = std::make_shared<Names>();
+    std::vector<std::shared_ptr<Lacking>> lacking(numbers.size());
+    for (const auto& answer : co_await ask(Names(names.begin(), names.end()), question)) {
+      if (!answer.error().empty()) continue;
+      answered->insert(answer.host());
+      for (const auto& [need, reason] : answer.lacks()) {
+        if (need >= lacking.size()) continue;
+        if (!lacking[need]) lacking[need] = std::make_shared<Lacking>();
+        (*lacking[need])[answer.host()] = tidy(reason);
+      }
+    }
+    absl::erase_if(known_, [](const auto& entry) { return now() > entry.second.asked + kKeepFor; });
+    for (auto& [name, known, own] : asked) {
+      known.answered = answered;
+      for (const uint32_t need : own) {
+        if (lacking[need]) known.lacking.push_back(lacking[need]);
+      }
+      known_[name] = std::move(known);
+    }
+    ++rounds_;
+    term_.wake();
+  }
+}
+
+void LibvirtHosts::want(const std::string& guest, Time since) {
+  const proto::GuestRecord* record = records_.ledger.guests.find(guest);
+  if (record == nullptr || !record->definition().has_libvirt() || asking_.contains(guest)) return;
+  if (knows(record->definition()) && known_.at(guest).asked >= since) return;
+  wanted_.insert(guest);
+  if (!std::exchange(is_asking_, true)) {
+    term_.start("asking hosts what they can run", [this] { return ask_for_wanted(); });
+  }
+}
+
+Task<> LibvirtHosts::ask_for_wanted() {
+  co_await sleep(1ms);  // the rest of this step's wishes go with the first
+  while (!wanted_.empty() && !term_.over()) {
+    asking_ = std::exchange(wanted_, {});
+    co_await try_await(ask_about({asking_.begin(), asking_.end()}));
+    asking_.clear();
+  }
+  is_asking_ = false;
+}
+
+bool LibvirtHosts::knows(const proto::GuestDefinition& guest) const {
+  const Known& known = value_at(known_, guest.name());
+  return !guest.has_libvirt() || (known.answered && known.digest == guest.libvirt().digest());
+}
+
+LibvirtHosts::Verdict LibvirtHosts::judge(const proto::GuestDefinition& guest,
+                                          const std::string& host) const {
+  if (!guest.has_libvirt()) return {};
+  const Known& known = value_at(known_, guest.name());
+  if (!knows(guest) || !known.answered->contains(host)) {
+    return has_libvirt(host) ? Verdict{Verdict::kUnknown}
+                             : Verdict{Verdict::kCannot, "has no libvirt_uri in its configuration"};
+  }
+  for (const auto& lacking : known.lacking) {
+    const auto found = lacking->find(host);
+    if (found != lacking->end()) return {Verdict::kCannot, found->second};
+  }
+  return {};
+}
+
+Task<> LibvirtHosts::list_domains(proto::DrainRecord drain, Time since) {
+  Names hosts = records_.hosts_in(drain);
+  std::erase_if(hosts, [&](const std::string& host) {
+    return !has_libvirt(host) || value_at(listed_, host).asked >= since;
+  });
+  if (hosts.empty()) co_return;
+  const Time asked = now();
+  proto::AskLibvirt question;
+  question.set_list_domains(true);
+  const auto answers = co_await ask(hosts, question);
+  for (const std::string& host : hosts) {
+    if (listed_[host].asked < asked) listed_[host] = {asked};
+  }
+  for (const auto& answer : answers) {
+    if (listed_[answer.host()].asked == asked) listed_[answer.host()].answer = answer;
+  }
+}
+
+std::string LibvirtHosts::why_ledger_is_incomplete(const std::string& host) const {
+  if (!has_libvirt(host) || !racks_.live(host)) return "";
+  const auto& answer = value_at(listed_, host).answer;
+  if (!answer || !answer->error().empty()) return "its libvirt does not answer";
+  Names missing(answer->active().begin(), answer->active().end());
+  for (const std::string& guest : records_.ledger.guests_of(host)) {
+    missing.erase(records_.ledger.guests.find(guest)->definition().libvirt().name());
+  }
+  if (missing.empty()) return "";
+  return fmt::format("it runs the domain {}, which has not been taken up; its log says why",
+                     tidy(*missing.begin()));
+}
+
+std::string LibvirtHosts::why_in_use(const proto::DrainRecord& drain) const {
+  for (const std::string& host : records_.hosts_in(drain)) {
+    const auto& answer = value_at(listed_, host).answer;
+    if (!answer) continue;
+    if (!answer->error().empty()) {
+      return fmt::format("libvirt on {} does not answer ({})", host, tidy(answer->error()));
+    }
+    if (!answer->active().empty()) {
+      return fmt::format("libvirt on {} runs the domain {}", host, tidy(answer->active(0)));
+    }
+    if (!answer->unsettled().empty()) {
+      return fmt::format("{} is still tidying up after {}", host, tidy(answer->unsettled(0)));
+    }
+  }
+  return "";
+}
+
+Names LibvirtHosts::silent(const proto::DrainRecord& drain) const {
+  Names hosts = records_.hosts_in(drain);
+  std::erase_if(hosts, [&](const std::string& host) {
+    return !has_libvirt(host) || value_at(listed_, host).answer;
+  });
+  return hosts;
+}
+
+std::vector<std::string> LibvirtHosts::inactive_domains(const proto::DrainRecord& drain) const {
+  std::vector<std::string> domains;
+  for (const std::string& host : records_.hosts_in(drain)) {
+    const auto& answer = value_at(listed_, host).answer;
+    if (!answer) continue;
+    for (const std::string& name : answer->inactive()) {
+      if (domains.size() < kMaxInactive) domains.push_back(tidy(name) + " on " + host);
+    }
+  }
+  return domains;
+}
+
+}  // namespace gangway::control

@@ -1,0 +1,69 @@
+#pragma once
+
+#include "control/rack_links.h"
+#include "proto/domains.pb.h"
+
+namespace gangway::control {
+
+// Asks the hosts' libvirts, through their racks' leaders: which of them could run a domain, and
+// which domains they have. It keeps the last answers. Loop only.
+class LibvirtHosts {
+ public:
+  LibvirtHosts(Records& records, LeaderTerm& term, RackLinks& racks)
+      : records_(records), term_(term), racks_(racks) {}
+
+  // ---- Where a guest could run. A guest that is no domain can run anywhere.
+
+  Task<> ask_about(std::vector<std::string> guests);
+  // Asks in the background, unless the domain as it is now has been asked about since then.
+  void want(const std::string& guest, Time since);
+  bool knows(const proto::GuestDefinition& guest) const;
+  bool is_asking() const { return is_asking_; }
+  uint64_t rounds() const { return rounds_; }  // grows whenever answers have come in
+
+  struct Verdict {
+    enum Answer { kCan, kCannot, kUnknown };
+    Answer answer = kCan;
+    std::string_view reason;  // for kCannot. It completes "the host ...", and is valid until a wait
+  };
+  Verdict judge(const proto::GuestDefinition& guest, const std::string& host) const;
+
+  // ---- What is left on the hosts of a drain
+
+  // Lists their domains, no earlier than `since`.
+  Task<> list_domains(proto::DrainRecord drain, Time since = now());
+  // The next four go by the last lists.
+  std::string why_ledger_is_incomplete(const std::string& host) const;  // or may be
+  std::string why_in_use(const proto::DrainRecord& drain) const;  // by what a libvirt has said
+  Names silent(const proto::DrainRecord& drain) const;            // hosts that gave no list
+  std::vector<std::string> inactive_domains(const proto::DrainRecord& drain) const;
+
+ private:
+  using Lacking = absl::flat_hash_map<std::string, std::string>;  // by host: why it fails one need
+  struct Known {
+    uint64_t digest = 0;
+    Time asked;
+    std::shared_ptr<const Names> answered;
+    std::vector<std::shared_ptr<const Lacking>> lacking;  // only needs that some host fails
+  };
+  struct Listed {
+    Time asked;
+    std::optional<proto::LibvirtAnswer> answer;
+  };
+
+  Task<std::vector<proto::LibvirtAnswer>> ask(const Names& hosts, proto::AskLibvirt question);
+  Task<> ask_for_wanted();
+  bool has_libvirt(const std::string& host) const;
+
+  Records& records_;
+  LeaderTerm& term_;
+  RackLinks& racks_;
+  absl::flat_hash_map<std::string, Known> known_;  // by guest
+  Names wanted_;
+  Names asking_;
+  bool is_asking_ = false;
+  uint64_t rounds_ = 0;
+  std::map<std::string, Listed> listed_;  // by host
+};
+
+}  // namespace gangway::control

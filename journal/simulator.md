@@ -150,3 +150,9 @@ At `3245516`, 3 of 100,100 seeds failed. None lost data or ran a guest twice. Al
   `VaultGc` remembered the log as done for those images. It now also remembers how many frames the log had been given.
 
 Each has a direct test, since any later change gives those seeds another story.
+
+## After the third review
+
+Of seeds 1 to 3,000 at `bc35a94`, one failed. In 557 the coordinator had been cut off, and counted a drain's resends 2 ms before it heard from the
+source rack again. It named no source to ask, since it took them all for dead, and 32 resends went uncounted. It now leaves out only a source that
+its own rack's leader has lost. The price is that the count waits for each source of a rack that really is off.

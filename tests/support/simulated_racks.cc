@@ -77,11 +77,12 @@ Task<> SimulatedRacks::add_rack(std::string name, int hosts, uint64_t host_memor
       net::Allow::kControl, [this, &rack](auto& request, net::Call&) -> Task<proto::SurveyReply> {
         co_return survey(rack, request);
       });
-  network.router().on<proto::CountResends>(net::Allow::kControl,
-                                           [this](auto&, net::Call&) -> Task<proto::ResendCount> {
-                                             ++tallies_;
-                                             co_return proto::ResendCount();
-                                           });
+  network.router().on<proto::CountResends>(
+      net::Allow::kControl, [this](auto& request, net::Call&) -> Task<proto::ResendCount> {
+        sources_in_tally_ = request.sources_size();
+        ++tallies_;
+        co_return proto::ResendCount();
+      });
   network.listen();
   ledger_.leaders.put(transaction, name, 0, leader);
   co_await ledger_.etcd.transact(std::move(transaction), 60s);

@@ -53,6 +53,7 @@ class SimulatedRacks {
   size_t moving() const { return moving_; }
   size_t max_moving() const { return max_moving_; }
   size_t tallies() const { return tallies_; }
+  size_t sources_in_tally() const { return sources_in_tally_; }  // the last one
   size_t unexpected_moves() const { return unexpected_; }  // into a rack that knew of no such gang
 
  private:
@@ -99,7 +100,7 @@ class SimulatedRacks {
   std::map<std::string, Host> hosts_;
   std::map<std::string, Rack> racks_;
   absl::flat_hash_map<std::string, uint64_t> memory_;  // of each guest
-  size_t moving_ = 0, max_moving_ = 0, tallies_ = 0, unexpected_ = 0;
+  size_t moving_ = 0, max_moving_ = 0, tallies_ = 0, sources_in_tally_ = 0, unexpected_ = 0;
 };
 
 }  // namespace gangway

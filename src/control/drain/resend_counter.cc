@@ -51,7 +51,8 @@ std::vector<const proto::MoveRecord*> moves_into(const DrainState& state, const 
   return moves;
 }
 
-// Of the sources, those that are live: nobody waits for a dead host.
+// Nobody waits for a source that its own leader has lost. But a rack that is silent may be cut off
+// from the coordinator alone, so its sources are asked.
 proto::CountResends count_request_for(const DrainState& state, const std::string& rack) {
   Names sources;
   for (const proto::MoveRecord* move : moves_into(state, rack)) sources.insert(move->source());
@@ -59,7 +60,8 @@ proto::CountResends count_request_for(const DrainState& state, const std::string
   request.set_gang(state.id());
   for (const std::string& name : sources) {
     const proto::HostRecord* host = state.cluster.ledger.hosts.find(name);
-    if (host == nullptr || !state.cluster.racks.live(name)) continue;
+    const RackLinks& racks = state.cluster.racks;
+    if (host == nullptr || (racks.unreachable(name) && racks.reachable(host->rack()))) continue;
     proto::CountResends::Source& source = *request.add_sources();
     source.set_name(name);
     source.set_address(host->address());

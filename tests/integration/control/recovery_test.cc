@@ -125,6 +125,24 @@ TEST_F(RecoveryTest, TheCountOfResendsIsALowerBoundOnceTwoHostsOfARackWereOut) {
   });
 }
 
+TEST_F(RecoveryTest, TheCountOfResendsAsksSourcesThatOnlyTheCoordinatorHasLost) {
+  test([&]() -> Task<> {
+    racks_->hold_syncs = true;
+    const api::Drain started = co_await start(request("r1-h01", "r2"));
+    co_await eventually([&] { return guests_in("r2") == 4; });
+    proto::LeaderRecord leader = *control_->ledger.leaders.find("r1");
+    leader.set_address(store_.address(1));
+    co_await store_.put(control_->ledger.leaders.key("r1"), leader.SerializeAsString());
+    co_await eventually(
+        [&] { return coordinator().reconciler()->cluster.racks.unreachable("r1-h01"); });
+    racks_->restart_daemon("r2-h01");  // only a failure calls for a count
+    co_await coordinator().reconciler()->cluster.racks.refresh("r2");
+    racks_->hold_syncs = false;
+    co_await finish(started);
+    EXPECT_EQ(racks_->sources_in_tally(), 1);
+  });
+}
+
 // A daemon that is killed loses the frames that it has acknowledged but not yet written.
 TEST_F(RecoveryTest, TheCountOfResendsIsALowerBoundIfTwoDaemonsRestartedBetweenReports) {
   test([&]() -> Task<> {

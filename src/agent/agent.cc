@@ -255,7 +255,7 @@ Task<proto::MoveBegun> Agent::receive(proto::BeginMove request, net::ConnectionP
   spawn("receiving " + request.guest(), [this, slot, lock, local_guest, receiver]() -> Task<> {
     const Semaphore::Permit pass = std::move(*lock);
     co_await reconciler_.finish_move(local_guest, receiver->run());
-    if (!local_guest->retired() && !co_await receiver->save_image())
+    if (!local_guest->retired() && !co_await receiver->commit())
       reconciler_.reconcile_soon(local_guest->name());
   });
   co_return begun;

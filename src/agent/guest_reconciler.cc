@@ -261,8 +261,8 @@ Task<> GuestReconciler::follow_commit(const GuestRecord& record) {
   if (is_source && move.source_check() == proto::MoveRecord::NO_CHECK) {
     // The paused instance is the only one that the record lets this host keep.
     const auto local_guests = guests_.of(guest);
-    co_await move::check_after_restart(ledger_, record,
-                                       local_guests.empty() ? nullptr : local_guests[0].get());
+    co_await move::commit_at_restarted_source(
+        ledger_, record, local_guests.empty() ? nullptr : local_guests[0].get());
   } else if (!is_source && !record.uncommitted().replicas().empty()) {
     co_await ledger_.ask(ledger::synced_request(self_, guest, MoveId{move.id()}, {}));
     vault_reconciler_.wake();

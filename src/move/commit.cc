@@ -2,74 +2,106 @@
 
 #include <spdlog/spdlog.h>
 
-#include <numeric>
-
 #include "vault/unwritten.h"
 
 namespace gangway::move {
+namespace {
 
-Task<proto::Image> finish_image(vault::ImageBuilder& builder, std::string device_state,
-                                Path directory) {
-  const proto::Image image = co_await builder.finish(std::move(device_state));
-  const auto frames = builder.unwritten();
-  co_await blocking().run([&] { vault::save_unwritten(directory, frames); }, Priority::kUrgent);
-  co_return image;
-}
+using ledger::RunDecision;
+using proto::MoveRecord;
 
-Task<bool> save_image(ledger::FencedLedgerClient& ledger, vault::ImageBuilder& builder,
-                      const guest::LocalGuest& local_guest, Path directory) {
-  std::vector<std::string> hosts;
-  const auto sync = [&]() -> Task<> { hosts = co_await builder.sync(); };
-  if (const auto error = co_await try_await(sync())) {
-    spdlog::warn("the image must be saved by repair: {}: guest={}", error->what(),
-                 local_guest.name());
-  } else {
+// Returns the hosts that have synced it.
+Task<std::vector<std::string>> sync_image(const guest::LocalGuest& local_guest,
+                                          vault::ImageBuilder& image, const Path& directory) {
+  try {
+    std::vector<std::string> hosts = co_await image.sync();
     vault::remove_unwritten(directory);
+    co_return hosts;
+  } catch (const Error& error) {
+    spdlog::warn("the image must be saved by repair: {}: guest={}", error.what(),
+                 local_guest.name());
+    co_return std::vector<std::string>();
   }
-  const auto tell = [&]() -> Task<> {
-    co_await ledger.retry_until_answered(ledger::synced_request(
-        ledger.self(), local_guest.name(), move_that_made(local_guest.instance()), hosts));
-  };
-  co_return !co_await try_await(tell()) && !hosts.empty();
 }
 
-Task<ledger::RunDecision> report_check(ledger::FencedLedgerClient& ledger,
-                                       const guest::LocalGuest& local_guest, MoveId move,
-                                       proto::MoveStats stats) {
+Task<> report_synced(ledger::FencedLedgerClient& ledger, const guest::LocalGuest& local_guest,
+                     const std::vector<std::string>& hosts) {
+  co_await ledger.retry_until_answered(ledger::synced_request(
+      ledger.self(), local_guest.name(), move_that_made(local_guest.instance()), hosts));
+}
+
+// Returns how many pages differ from what was sent. If any does, the pause's evidence was wrong.
+Task<size_t> check_against_table(const guest::LocalGuest& local_guest,
+                                 guest::MemoryVerifier& verifier) {
+  if (verifier.doubt()) co_return 0;  // the pause has read them all
+  const size_t differing = (co_await verifier.check_all()).size();
+  if (differing > 0) {
+    spdlog::error("a broken promise: {} pages that its pause did not read had changed: guest={}",
+                  differing, local_guest.name());
+  }
+  co_return differing;
+}
+
+// The same, but a root does not tell how many pages differ.
+Task<size_t> check_against_root(guest::LocalGuest& local_guest,
+                                const proto::UncommittedMove& move) {
+  const Semaphore::Permit permit = co_await local_guest.lock();
+  const auto pages = guest::numbers_in({0, static_cast<PageNumber>(local_guest.pages())});
+  co_await local_guest.rehash(pages, compute(), Priority::kNormal);
+  const page::Digest root = co_await local_guest.table().root_with_digest(
+      load<page::Digest>(as_bytes(move.device_state_digest()).data()), Priority::kNormal);
+  if (as_text(root.bytes) == move.root()) co_return 0;
+  spdlog::error("a broken promise: the paused instance differs from what was sent: guest={}",
+                local_guest.name());
+  co_return 1;
+}
+
+Task<RunDecision> report_checked(ledger::FencedLedgerClient& ledger,
+                                 const guest::LocalGuest& local_guest, MoveId move,
+                                 const proto::MoveStats& stats) {
   proto::ChangeGuest change =
-      ledger::checked_request(local_guest.name(), move, proto::MoveRecord::CHECKED);
+      ledger::checked_request(local_guest.name(), move, MoveRecord::CHECKED);
   *change.mutable_checked()->mutable_stats() = stats;
   const auto record = co_await ledger.retry_until_answered(change);
-  if (record && record->uncommitted().move().has_stats()) co_return ledger::RunDecision::kKeep;
+  if (record && record->uncommitted().move().has_stats()) co_return RunDecision::kKeep;
   // The move may have ended before the report arrived.
-  co_await report_stats(ledger, move, std::move(stats));
+  co_await report_stats(ledger, move, stats);
   const bool ended = record && ledger::may_run(*record, ledger.self(), local_guest.instance()) ==
-                                   ledger::RunDecision::kEnd;
-  co_return ended ? ledger::RunDecision::kEnd : ledger::RunDecision::kKeep;
+                                   RunDecision::kEnd;
+  co_return ended ? RunDecision::kEnd : RunDecision::kKeep;
 }
 
-Task<> check_after_restart(ledger::FencedLedgerClient& ledger, const proto::GuestRecord& record,
-                           guest::LocalGuest* local_guest) {
-  const proto::UncommittedMove& uncommitted = record.uncommitted();
-  const std::string& state_digest = uncommitted.device_state_digest();
-  const bool can_check = local_guest != nullptr && state_digest.size() == sizeof(page::Digest);
+}  // namespace
+
+Task<bool> commit_at_destination(ledger::FencedLedgerClient& ledger,
+                                 const guest::LocalGuest& local_guest, vault::ImageBuilder& image,
+                                 Path directory) {
+  const std::vector<std::string> hosts = co_await sync_image(local_guest, image, directory);
+  const auto error = co_await try_await(report_synced(ledger, local_guest, hosts));
+  co_return !error && !hosts.empty();
+}
+
+Task<RunDecision> commit_at_source(ledger::FencedLedgerClient& ledger,
+                                   const guest::LocalGuest& local_guest,
+                                   guest::MemoryVerifier& verifier, MoveId move,
+                                   proto::MoveStats stats) {
+  stats.mutable_pause()->set_pages_wrongly_unread(
+      co_await check_against_table(local_guest, verifier));
+  co_return co_await report_checked(ledger, local_guest, move, stats);
+}
+
+Task<> commit_at_restarted_source(ledger::FencedLedgerClient& ledger,
+                                  const proto::GuestRecord& record,
+                                  guest::LocalGuest* local_guest) {
+  const proto::UncommittedMove& move = record.uncommitted();
+  const bool can_check =
+      local_guest != nullptr && move.device_state_digest().size() == sizeof(page::Digest);
+  const size_t differing = can_check ? co_await check_against_root(*local_guest, move) : 0;
   proto::ChangeGuest change =
-      ledger::checked_request(record.definition().name(), MoveId{uncommitted.move().id()},
-                              can_check ? proto::MoveRecord::CHECKED : proto::MoveRecord::SKIPPED);
-  if (can_check) {
-    const Semaphore::Permit permit = co_await local_guest->lock();
-    std::vector<PageNumber> pages(local_guest->pages());
-    std::iota(pages.begin(), pages.end(), 0);
-    co_await local_guest->rehash(pages, compute(), Priority::kNormal);
-    const page::Digest root = co_await local_guest->table().root_with_digest(
-        load<page::Digest>(as_bytes(state_digest).data()), Priority::kNormal);
-    if (as_text(root.bytes) != uncommitted.root()) {
-      spdlog::error("a broken promise: the paused instance differs from what was sent: guest={}",
-                    local_guest->name());
-      // A root does not tell how many pages differ.
-      change.mutable_checked()->mutable_stats()->mutable_pause()->set_pages_wrongly_unread(1);
-    }
-  }
+      ledger::checked_request(record.definition().name(), MoveId{move.move().id()},
+                              can_check ? MoveRecord::CHECKED : MoveRecord::SKIPPED);
+  if (differing > 0)
+    change.mutable_checked()->mutable_stats()->mutable_pause()->set_pages_wrongly_unread(differing);
   co_await ledger.retry_until_answered(change);
 }
 

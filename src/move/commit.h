@@ -1,35 +1,39 @@
-// What the two ends of a move do between its handover and its commit (ledger/uncommitted.h). The
-// ledger commits the move when it has heard from both. Loop only.
+// The steps from a move's handover to its commit. The ledger commits the move when it has heard
+// from both ends (ledger/uncommitted.h). Loop only.
+//
+//   source: its instance is paused            destination: the guest runs
+//     1. check all memory of that instance      1. sync the image on two hosts
+//     2. tell the ledger                        2. tell the ledger which they are
+//     3. destroy it, once the move is committed
+//
+// The agent takes step 3, as it destroys any instance that the ledger has finished with.
 #pragma once
 
-#include "guest/local_guest.h"
+#include "guest/memory_verifier.h"
 #include "ledger/fenced_client.h"
 #include "vault/image.h"
 
 namespace gangway::move {
 
-// Destination, in the pause: ends the image, and makes it outlive this daemon without waiting for a
-// disk. `directory` is the guest's. The caller adds the root.
-Task<proto::Image> finish_image(vault::ImageBuilder& builder, std::string device_state,
-                                Path directory);
-
-// Destination, once the guest runs: syncs the image, and tells the ledger which hosts have it.
 // Returns false if the ledger does not count this host's replica, which is then left for repair.
-Task<bool> save_image(ledger::FencedLedgerClient& ledger, vault::ImageBuilder& builder,
-                      const guest::LocalGuest& local_guest, Path directory);
+// `directory` is the instance's.
+Task<bool> commit_at_destination(ledger::FencedLedgerClient& ledger,
+                                 const guest::LocalGuest& local_guest, vault::ImageBuilder& image,
+                                 Path directory);
 
-// Source, on RunDecision::kKeep: tells the ledger that the paused instance has been checked, and
-// gives the move's statistics. Returns kEnd if the move has committed, and otherwise kKeep.
-Task<ledger::RunDecision> report_check(ledger::FencedLedgerClient& ledger,
-                                       const guest::LocalGuest& local_guest, MoveId move,
-                                       proto::MoveStats stats);
+// Returns kEnd if the move has committed, and otherwise kKeep. It also gives the ledger the move's
+// statistics. The caller holds the guest's lock.
+Task<ledger::RunDecision> commit_at_source(ledger::FencedLedgerClient& ledger,
+                                           const guest::LocalGuest& local_guest,
+                                           guest::MemoryVerifier& verifier, MoveId move,
+                                           proto::MoveStats stats);
 
-// Source, after its daemon has restarted: hashes all of the paused instance, compares that with the
-// root that was handed over, and tells the ledger. `local_guest` is null if its process has gone.
-Task<> check_after_restart(ledger::FencedLedgerClient& ledger, const proto::GuestRecord& record,
-                           guest::LocalGuest* local_guest);
+// The same after the source's daemon has restarted, and has only the root to check against.
+// `local_guest` is null if its process has gone.
+Task<> commit_at_restarted_source(ledger::FencedLedgerClient& ledger,
+                                  const proto::GuestRecord& record, guest::LocalGuest* local_guest);
 
-// Source, on any other decision. A failure is ignored.
+// For a move that has ended already. A failure is ignored.
 Task<> report_stats(ledger::FencedLedgerClient& ledger, MoveId move, proto::MoveStats stats);
 
 }  // namespace gangway::move

@@ -5,6 +5,7 @@
 #include "move/commit.h"
 #include "page/compression.h"
 #include "transfer/wire.h"
+#include "vault/unwritten.h"
 
 namespace gangway::move {
 namespace {
@@ -97,8 +98,8 @@ Task<ledger::RunDecision> DestinationMove::run() {
   co_return decision;
 }
 
-Task<bool> DestinationMove::save_image() {
-  return move::save_image(ledger_, image_, *guest_, directory_);
+Task<bool> DestinationMove::commit() {
+  return commit_at_destination(ledger_, *guest_, image_, directory_);
 }
 
 void DestinationMove::cancel(std::string reason) {
@@ -201,7 +202,7 @@ Task<proto::Finalized> DestinationMove::finalize(const proto::Finalize& final_me
       as_text(page::decompress(packed_state, final_message.device_state_bytes()).span()));
   proto::Image image;
   TaskGroup both;
-  both.start([&]() -> Task<> { image = co_await finish_image(image_, device_state, directory_); });
+  both.start([&]() -> Task<> { image = co_await finish_image(device_state); });
   both.start(verify(final_message, device_state));
   co_await both.join();
 
@@ -216,6 +217,14 @@ Task<proto::Finalized> DestinationMove::finalize(const proto::Finalize& final_me
   changed_.notify();
   co_await changed_.until([&] { return decided_; });
   co_return finalized;
+}
+
+// The image then outlives this daemon, although no disk has been waited for.
+Task<proto::Image> DestinationMove::finish_image(std::string device_state) {
+  const proto::Image image = co_await image_.finish(std::move(device_state));
+  const auto frames = image_.unwritten();
+  co_await blocking().run([&] { vault::save_unwritten(directory_, frames); }, Priority::kUrgent);
+  co_return image;
 }
 
 Task<> DestinationMove::verify(const proto::Finalize& final_message,

@@ -24,7 +24,7 @@ class DestinationMove : public std::enable_shared_from_this<DestinationMove> {
   // return while the outcome is unknown.
   Task<ledger::RunDecision> run();
   // Once run() has returned kRun. Returns false if the image is left for the repair of images.
-  Task<bool> save_image();
+  Task<bool> commit();
   void cancel(std::string reason);
 
  private:
@@ -43,6 +43,7 @@ class DestinationMove : public std::enable_shared_from_this<DestinationMove> {
   Task<proto::Verification> check_in_pause();
   void cancel_switchover();
   Task<proto::Finalized> finalize(const proto::Finalize& final_message, Buffer packed_state);
+  Task<proto::Image> finish_image(std::string device_state);
   Task<> verify(const proto::Finalize& final_message, const std::string& device_state);
   Task<> repair(PageNumber page);
 

@@ -1,14 +1,9 @@
 #pragma once
 
 #include "dedup/sent_log.h"
-#include "guest/local_guest.h"
 #include "ledger/fenced_client.h"
-#include "move/pause_forecast.h"
-#include "move/precopy_policy.h"
-#include "move/preparer.h"
+#include "move/precopy.h"
 #include "move/switchover.h"
-#include "rack/pacer.h"
-#include "transfer/page_sender.h"
 
 namespace gangway::move {
 
@@ -28,10 +23,10 @@ class SourceMove {
   // With kRun the guest is running here. With kEnd it is the caller's to destroy, and with kKeep
   // to keep paused until the move has ended. It does not return while the outcome is unknown.
   Task<ledger::RunDecision> run();
-  bool has_opened() const { return opened_; }
+  bool has_opened() const { return phase_ != Phase::kOpening; }
   void cancel(std::string reason);
   // Makes run() end soon, with the successor open in the ledger if that allows it. Returns false,
-  // and does nothing, if the move is failing or its guest is paused.
+  // and does nothing, unless the move is in its pre-copy.
   bool redirect(std::shared_ptr<Redirect> redirect);
   void follow(const Redirect& redirect);  // for the successor, before run()
 
@@ -39,27 +34,40 @@ class SourceMove {
   std::function<Task<std::string>()> ask_for_veto;
 
  private:
+  enum class Phase {
+    kOpening,     // in the ledger
+    kPrecopy,     // the guest runs
+    kSwitchover,  // it is paused. Back to kPrecopy if that takes too long
+    kDeciding,    // the root has been sent, or the move has failed; the ledger is asked
+    kConcluding,  // by a commit, or by running the guest here
+  };
+  // What the move has from the moment that it is open.
+  struct Opened {
+    Opened(guest::LocalGuest& guest, proto::Gang gang, const proto::OpenedMove& move,
+           Duration max_pause, proto::MoveStats& stats);
+
+    const proto::Gang gang;
+    const std::string ticket_key;
+    DowntimeBudget budget;
+    guest::MemoryVerifier verifier;
+    DepartingGuest departing;
+  };
+
+  // run() is these, in order.
+  Task<> open();
   Task<> transfer();
-  Task<> open_successor();
+  Task<ledger::RunDecision> decide();
+  Task<ledger::RunDecision> conclude(ledger::RunDecision decision);
+
   Task<> refuse_if_unmovable();
-  Task<> refuse_if_pause_cannot_fit();
-  Task<> connect();
-  Task<> send_cold_pages();
-  Task<Duration> poll_guest();
-  void tell_progress(size_t pages_left, bool bulk_done) const;
-  Task<> converge();
-  Task<> prepay_for_pause(size_t pages_left);
-  Task<PrecopyPolicy::Round> send_round();
-  Task<> set_throttle(double share);
-  Task<> approach_pause();
+  Task<PauseForecast> refuse_if_pause_cannot_fit();
+  Task<> connect(PauseForecast forecast);
   Task<bool> switch_over(bool keep_move_if_late);
-  Task<> finalize(Switchover& switchover, const Error& overrun);
-  uint64_t pause_so_far_us() const;
-  Task<> check_paused_copy();
-  Task<> resume();
-  void fail(proto::MoveRecord::AbortCause abort_cause, const Error& error);
-  void set_urgency(proto::AskGrant::Urgency urgency);
-  guest::Departure& departure() { return guest_->vmm().departure(); }
+  Task<> cancel_switchover(Switchover& switchover);
+  Task<> finalize(Switchover& switchover);
+  Task<> open_successor();
+  Error overrun() const;
+  Error fail(proto::MoveRecord::AbortCause abort_cause, const Error& error);  // returns the first
   void close_stats(ledger::RunDecision decision);
 
   ledger::FencedLedgerClient& ledger_;
@@ -69,30 +77,23 @@ class SourceMove {
   const std::shared_ptr<guest::LocalGuest> guest_;
   const proto::MoveOrder order_;
   const std::string label_;  // for logs
-  proto::Gang gang_;
-  std::string ticket_key_;
+
+  Phase phase_ = Phase::kOpening;
   ledger::Handover handover_;
-  bool opened_ = false;
+  std::optional<Error> failure_;
+  proto::MoveStats stats_;
+  int slow_reads_ = 0;  // late pauses that were spent on reading all memory
   std::shared_ptr<Redirect> redirect_;
   bool was_redirected_ = false;
   Duration earlier_stops_{};
 
+  std::unique_ptr<Opened> opened_;
+  std::shared_ptr<dedup::CoreTransferLog> core_transfers_;
+  // All are null until the destination has been dialled.
   net::ConnectionPtr connection_;
   std::shared_ptr<rack::Pacer> pacer_;
-  std::shared_ptr<dedup::CoreTransferLog> core_transfers_;
   std::shared_ptr<transfer::PageSender> pages_;
-  std::optional<Error> failure_;
-
-  std::optional<DowntimeBudget> budget_;
-  std::optional<PrecopyPolicy> policy_;
-  std::optional<guest::MemoryVerifier> verifier_;
-  std::optional<Preparer> preparer_;
-  PauseForecast forecast_;
-  Time began_;
-  int slow_reads_ = 0;  // late pauses that were spent on reading all memory
-  double throttle_ = 0;
-  std::optional<Time> paused_at_;
-  proto::MoveStats stats_;
+  std::unique_ptr<Precopy> precopy_;
 };
 
 }  // namespace gangway::move

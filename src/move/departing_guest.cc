@@ -1,0 +1,44 @@
+#include "move/departing_guest.h"
+
+#include <spdlog/spdlog.h>
+
+namespace gangway::move {
+
+Task<> DepartingGuest::set_throttle(double share) {
+  if (share == 0 && throttle_ == 0) co_return;
+  if (stats_.throttled() == 0) {
+    stats_.set_throttle_reason(fmt::format("it wrote {}/s, faster than its move could send",
+                                           format_bytes(guest_.dirty_bytes_per_second())));
+  }
+  stats_.set_throttled(std::max(stats_.throttled(), share));
+  throttle_ = share;
+  co_await blocking().run([&] { guest_.vmm().departure().set_throttle(share); });
+}
+
+Task<bool> DepartingGuest::approach_pause(Time deadline) {
+  paused_at_ = co_await blocking().run(
+      [&] { return guest_.vmm().departure().approach_pause(deadline); }, Priority::kUrgent);
+  co_return is_paused();
+}
+
+void DepartingGuest::note_may_be_paused() { paused_at_ = paused_at(); }
+
+void DepartingGuest::record_pause() {
+  stats_.set_pause_us(to_microseconds(now() - paused_at() + budget_.quiet_stops()));
+}
+
+Task<> DepartingGuest::resume() {
+  const auto undo = [&] {
+    if (throttle_ > 0) guest_.vmm().departure().set_throttle(0);
+    guest_.vmm().departure().cancel();
+    if (is_paused()) guest_.vmm().resume();
+  };
+  if (const auto error = co_await try_await(blocking().run(undo, Priority::kUrgent))) {
+    co_return spdlog::error("resuming: {}: guest={}", error->what(), guest_.name());
+  }
+  if (is_paused()) record_pause();
+  paused_at_.reset();
+  throttle_ = 0;
+}
+
+}  // namespace gangway::move

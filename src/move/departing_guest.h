@@ -1,0 +1,37 @@
+#pragma once
+
+#include "guest/local_guest.h"
+#include "move/downtime_budget.h"
+
+namespace gangway::move {
+
+// Throttles, pauses and resumes a move's guest at its source, and keeps the statistics of that.
+// Loop only.
+class DepartingGuest {
+ public:
+  // The arguments must outlive it.
+  DepartingGuest(guest::LocalGuest& guest, const DowntimeBudget& budget, proto::MoveStats& stats)
+      : guest_(guest), budget_(budget), stats_(stats) {}
+
+  double throttle() const { return throttle_; }
+  Task<> set_throttle(double share);  // it expires as guest::Departure's does
+
+  // As guest::Departure::approach_pause(). Returns whether the pause has begun.
+  Task<bool> approach_pause(Time deadline);
+  void note_may_be_paused();  // by something that failed
+  bool is_paused() const { return paused_at_.has_value(); }
+  Time paused_at() const { return paused_at_.value_or(now()); }
+  void record_pause();  // in the statistics, as it is so far
+
+  // Undoes all of this, and Departure::get_ready(). If it fails, the guest is still is_paused().
+  Task<> resume();
+
+ private:
+  guest::LocalGuest& guest_;
+  const DowntimeBudget& budget_;
+  proto::MoveStats& stats_;
+  double throttle_ = 0;
+  std::optional<Time> paused_at_;
+};
+
+}  // namespace gangway::move

@@ -1,0 +1,189 @@
+#include "move/precopy.h"
+
+#include <spdlog/spdlog.h>
+
+#include "move/guest_pages.h"
+
+namespace gangway::move {
+namespace {
+
+using proto::AskGrant;
+using Step = PrecopyPolicy::Step;
+
+// A moving guest is scanned often, to tell hot pages from cold, but for about 1% of one core.
+constexpr Duration kMinPollInterval = 150ms;
+constexpr Duration kMaxPollInterval = 1s;
+constexpr int kPollIntervalPerScanCost = 100;
+// A round that might be the last must not queue behind other moves, since the pause will not.
+constexpr size_t kMaxPagesInUrgentRound = 1024;
+// Between the rounds that are sent while a hypervisor is on its way to the pause.
+constexpr Duration kApproachInterval = 30ms;
+
+}  // namespace
+
+Precopy::Precopy(Parts parts, uint64_t move, std::string label, PauseForecast forecast)
+    : guest_(parts.guest),
+      departing_(parts.departing),
+      verifier_(parts.verifier),
+      pages_(parts.pages),
+      destination_(parts.destination),
+      pacer_(parts.pacer),
+      member_(parts.member),
+      stats_(parts.stats),
+      move_(move),
+      label_(std::move(label)),
+      forecast_(forecast),
+      policy_(parts.budget, guest_.bytes(), move),
+      preparer_(guest_, parts.verifier, parts.budget, pages_, destination_) {}
+
+Task<> Precopy::begin() {
+  guest::Departure& departure = guest_.vmm().departure();
+  proto::BeginMove begin;
+  begin.set_id(move_);
+  begin.set_guest(guest_.name());
+  begin.set_zero_chunks(
+      transfer::write_bitmap(co_await compute().run([&] { return guest_.zero_chunks(); })));
+  begin.set_offer(co_await blocking().run([&] { return departure.begin(); }));
+  set_urgency(AskGrant::CATCHING_UP);
+  const auto begun = co_await destination_.call<proto::MoveBegun>(begin);
+  co_await blocking().run([&] { departure.accept(begun.answer()); });
+  set_urgency(AskGrant::BULK);
+  spdlog::debug("began: {}", label_);
+}
+
+Task<> Precopy::send_first_round() {
+  co_await guest_.scan(Priority::kNormal);
+  co_await with_periodic(send_cold_pages(), [&] { return poll_guest(); });
+}
+
+// Sends the pages that were hashed in advance first. Meanwhile the scans show which of the other
+// pages are hot.
+Task<> Precopy::send_cold_pages() {
+  const size_t first = first_chunk(move_, guest_) * page::DigestTable::kPagesInChunk;
+  const auto go_round = [&](transfer::PageSender::Filter chosen) -> Task<> {
+    co_await pages_.send([&](PageNumber page) { return page >= first && chosen(page); });
+    co_await pages_.send([&](PageNumber page) { return page < first && chosen(page); });
+  };
+  co_await go_round([&](PageNumber page) { return !guest_.is_stale(page); });
+  co_await go_round([&](PageNumber page) { return !guest_.tracker().is_hot(page); });
+  preparer_.check_ahead();
+  tell_progress(pages_.count_due(), /*bulk_done=*/true);
+  co_await pages_.all_accepted();
+  stats_.set_rounds(1);
+  spdlog::debug("sent the cold pages: {}", label_);
+}
+
+Task<std::optional<Error>> Precopy::converge() {
+  std::optional<Error> why_not;
+  co_await with_periodic(send_rounds(why_not), [&] { return poll_guest(); });
+  co_return why_not;
+}
+
+Task<> Precopy::send_rounds(std::optional<Error>& why_not) {
+  set_urgency(AskGrant::CATCHING_UP);
+  co_await guest_.scan(Priority::kUrgent);
+  for (;;) {
+    preparer_.refresh();
+    const PrecopyPolicy::Round round = co_await send_round();
+    const Step step = policy_.after_round(round);
+    if (step == Step::kSwitchOver) co_return co_await prepay_for_pause(round.left);
+    if (step == Step::kQuiesce) preparer_.quiesce_again();
+    if (step == Step::kGiveUp) break;
+    if (policy_.throttle() != departing_.throttle()) {
+      co_await departing_.set_throttle(policy_.throttle());
+    }
+    if (step != Step::kWait) continue;
+
+    const Duration delay = std::min(policy_.delay(round), kMinPollInterval);
+    preparer_.refresh();
+    co_await (preparer_.is_running() ? preparer_.wait_for_pass(now() + delay) : sleep(delay));
+  }
+  const Duration needed = policy_.final_pages_time();
+  why_not =
+      Error(Error::kFailed,
+            "even when fully throttled, its last pages would take {}; --max-pause {}ms would do",
+            format_duration(needed), DowntimeBudget::suggest_limit(needed + needed / 2) / 1ms);
+}
+
+Task<PrecopyPolicy::Round> Precopy::send_round() {
+  const bool urgent = pages_.count_due() <= kMaxPagesInUrgentRound;
+  pages_.set_priority(urgent ? Priority::kUrgent : Priority::kNormal);
+  const Time began = now();
+  const guest::PageTracker& tracker = guest_.tracker();
+  const bool skip_hot =
+      policy_.should_skip_hot_pages(pages_.count_due(), tracker.count_hot_and_stale());
+  const size_t sent =
+      co_await pages_.send([&](PageNumber page) { return !skip_hot || !tracker.is_hot(page); });
+  co_await pages_.all_accepted();
+  const Duration took = now() - began;
+  co_await guest_.scan(Priority::kUrgent);
+  stats_.set_rounds(stats_.rounds() + 1);
+
+  const size_t left = pages_.count_due();
+  spdlog::debug("round of {} pages in {}, {} left: {}", sent, format_duration(took), left, label_);
+  const bool prepared = preparer_.is_ready(began);
+  co_return PrecopyPolicy::Round{
+      .sent = sent,
+      .took = took,
+      .left = left,
+      .written_per_second = guest_.dirty_bytes_per_second() / kPageSize,
+      .left_at_cap = pages_.time_at_cap(left),
+      .read_time = forecast_.time_to_read(prepared ? verifier_.pages_to_read_in_pause() : 0),
+      .reads_all = verifier_.doubt().has_value(),
+      .prepared = prepared,
+      .now = now()};
+}
+
+// A guest with many pages left needs several grants anyway, and would write more meanwhile.
+Task<> Precopy::prepay_for_pause(size_t pages_left) {
+  constexpr size_t kSmallMessageBytes = 32 * kKiB;  // and the pages that are written until then
+  constexpr Duration kMaxWait = 100ms;
+  if (pages_left > kMaxPagesInUrgentRound) co_return;
+  co_await pacer_.prepay(kSmallMessageBytes + pages_left * kPageSize / 2, now() + kMaxWait);
+}
+
+// A hypervisor may need time to come to its pause. Rounds go on meanwhile, or the pause would have
+// to send all that the guest writes until then.
+Task<> Precopy::approach_pause() {
+  GANGWAY_CHECK(!preparer_.is_running());  // a quiet stop would resume the guest
+  while (!co_await departing_.approach_pause(now() + kApproachInterval)) {
+    co_await departing_.set_throttle(departing_.throttle());
+    co_await send_round();
+  }
+}
+
+void Precopy::after_cancellation() {
+  policy_.after_cancellation(now());
+  preparer_.start_over();
+}
+
+Task<Duration> Precopy::poll_guest() {
+  co_await departing_.set_throttle(departing_.throttle());
+  const size_t left = pages_.count_due();
+  tell_progress(left, /*bulk_done=*/false);
+  if (policy_.should_check_ahead(guest_.pages() - left, left, now() - began_)) {
+    preparer_.check_ahead();
+  }
+  const guest::PageTracker& tracker = guest_.tracker();
+  const Duration interval = std::clamp(kPollIntervalPerScanCost * tracker.scan_cost(),
+                                       kMinPollInterval, kMaxPollInterval);
+  if (now() - tracker.scanned_at() >= interval) co_await guest_.scan(Priority::kNormal);
+  co_return kMinPollInterval;
+}
+
+void Precopy::tell_progress(size_t pages_left, bool bulk_done) const {
+  proto::MoveProgress progress;
+  progress.set_id(move_);
+  progress.set_share_left(1.0F * pages_left / guest_.pages());
+  progress.set_bulk_done(bulk_done);
+  progress.set_uplink_wait_seconds(to_seconds(pacer_.waited()));
+  member_.tell_progress(progress);
+}
+
+void Precopy::set_urgency(AskGrant::Urgency urgency) {
+  pacer_.set_urgency(urgency);
+  // A heavy writer's rounds can fill the processors, and must not delay another guest's pause.
+  pages_.set_priority(urgency == AskGrant::PAUSED ? Priority::kUrgent : Priority::kNormal);
+}
+
+}  // namespace gangway::move

@@ -1,0 +1,65 @@
+#pragma once
+
+#include "move/departing_guest.h"
+#include "move/pause_forecast.h"
+#include "move/precopy_policy.h"
+#include "move/preparer.h"
+#include "rack/pacer.h"
+#include "transfer/page_sender.h"
+
+namespace gangway::move {
+
+// Sends a move's pages while its guest runs, round after round, as PrecopyPolicy decides. Loop
+// only.
+class Precopy {
+ public:
+  // What it works with. All of that must outlive it.
+  struct Parts {
+    guest::LocalGuest& guest;
+    DepartingGuest& departing;
+    guest::MemoryVerifier& verifier;
+    DowntimeBudget& budget;
+    transfer::PageSender& pages;
+    net::Connection& destination;
+    rack::Pacer& pacer;
+    rack::Member& member;
+    proto::MoveStats& stats;
+  };
+  Precopy(Parts parts, uint64_t move, std::string label, PauseForecast forecast);
+
+  // The steps, in order. The first has the destination start its instance.
+  Task<> begin();
+  Task<> send_first_round();
+  // Returns once the pause would fit its limit, or with why it never will.
+  Task<std::optional<Error>> converge();
+  Task<> approach_pause();    // from its return on, the guest's pause counts
+  void after_cancellation();  // of the switchover; converge() may follow again
+
+  void set_urgency(proto::AskGrant::Urgency urgency);
+  Preparer& preparer() { return preparer_; }
+
+ private:
+  Task<> send_cold_pages();
+  Task<> send_rounds(std::optional<Error>& why_not);
+  Task<PrecopyPolicy::Round> send_round();
+  Task<> prepay_for_pause(size_t pages_left);
+  Task<Duration> poll_guest();
+  void tell_progress(size_t pages_left, bool bulk_done) const;
+
+  guest::LocalGuest& guest_;
+  DepartingGuest& departing_;
+  const guest::MemoryVerifier& verifier_;
+  transfer::PageSender& pages_;
+  net::Connection& destination_;
+  rack::Pacer& pacer_;
+  rack::Member& member_;
+  proto::MoveStats& stats_;
+  const uint64_t move_;
+  const std::string label_;  // for logs
+  const PauseForecast forecast_;
+  const Time began_ = now();
+  PrecopyPolicy policy_;
+  Preparer preparer_;
+};
+
+}  // namespace gangway::move

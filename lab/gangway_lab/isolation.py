@@ -55,7 +55,4 @@ def provide_memory(directory, may_mount):
         directory.symlink_to(tempfile.mkdtemp(prefix="gangway-lab-", dir="/dev/shm"))
         return
     directory.mkdir()
-    try:
-        linux.mount("gangway-lab", directory, "tmpfs", "size=100%,mode=755,huge=within_size")
-    except OSError:  # no huge pages here
-        linux.mount("gangway-lab", directory, "tmpfs", "size=100%,mode=755")
+    linux.mount("gangway-lab", directory, "tmpfs", "size=100%,mode=755")

@@ -10,7 +10,6 @@ import re
 import signal
 import time
 import traceback
-from pathlib import Path
 
 from . import linux
 from .units import MIB, PAGE
@@ -100,7 +99,7 @@ def cpu_seconds(pid):
 
 
 def anonymous_bytes(pid):
-    """Its own memory: neither files nor guests' shared mappings."""
+    """Its own memory: not files that it has mapped."""
     fields = _read(pid, "statm").split()
     return (int(fields[1]) - int(fields[2])) * PAGE if fields else 0
 
@@ -118,19 +117,29 @@ def in_background(work, *args):
         os._exit(1)
 
 
-def copy_ram(pid, block_size, file):
-    """Copies QEMU's RAM blocks of that size. They are the mappings that a fork would not inherit."""
+def ram_blocks(pid):
+    """A guest's RAM, as ranges of addresses. They are the mappings that a fork would not inherit."""
     mapping = r"^(\w+)-(\w+) rw.*\n(?:[A-Z].*\n)*?VmFlags:(.*)"
+    mappings = re.findall(mapping, _read(pid, "smaps").decode(), re.MULTILINE)
+    return [range(int(a, 16), int(b, 16)) for a, b, flags in mappings if "dc" in flags.split()]
+
+
+def copy_ram(pid, block_size, file):
+    """Copies QEMU's RAM blocks of that size."""
     with open(f"/proc/{pid}/mem", "rb", buffering=0) as memory, open(file, "wb") as copy:
-        for start, end, flags in re.findall(mapping, _read(pid, "smaps").decode(), re.MULTILINE):
-            start, end = int(start, 16), int(end, 16)
-            if end - start == block_size and "dc" in flags.split():
-                for at in range(start, end, MIB):
-                    copy.write(os.pread(memory.fileno(), min(MIB, end - at), at))
+        for block in ram_blocks(pid):
+            for at in block[::MIB] if len(block) == block_size else ():
+                copy.write(os.pread(memory.fileno(), min(MIB, block.stop - at), at))
 
 
-def memory_file(pid):
-    """A path to a guest's memory. The guest itself keeps only a mapping of it."""
-    lines = Path(f"/proc/{pid}/maps").read_text().splitlines()
-    (path,) = {line.split(maxsplit=5)[5] for line in lines if line.endswith("/memory")}
-    return Path(f"/proc/{pid}/root{path}")
+def read_ram(pid):
+    """All memory of an emulated guest."""
+    (block,) = ram_blocks(pid)
+    with open(f"/proc/{pid}/mem", "rb", buffering=0) as memory:
+        return os.pread(memory.fileno(), len(block), block.start)
+
+
+def write_ram(pid, at, content):
+    (block,) = ram_blocks(pid)
+    with open(f"/proc/{pid}/mem", "r+b", buffering=0) as memory:
+        os.pwrite(memory.fileno(), content, block[at])

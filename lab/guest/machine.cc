@@ -46,9 +46,9 @@ uint64_t sum_over_pages(uint32_t pages, const std::function<uint64_t(uint32_t)>&
 
 }  // namespace
 
-Machine::Machine(const Spec& spec, std::span<uint8_t> tracked, std::span<uint8_t> untracked)
-    : spec_(spec), tracked_(tracked), untracked_(untracked), script_(spec) {
-  if (tracked.size() != size_t{spec.pages} * kPageSize) {
+Machine::Machine(const Spec& spec, std::span<uint8_t> memory)
+    : spec_(spec), tracked_(memory), untracked_(memory), script_(spec) {
+  if (memory.size() != size_t{spec.pages} * kPageSize) {
     throw std::runtime_error("the guest's definition and its spec differ in memory");
   }
   Random random(derive(derive(spec.seed, "clock"), spec.name));

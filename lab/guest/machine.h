@@ -3,7 +3,6 @@
 #include <optional>
 #include <span>
 #include <string>
-#include <utility>
 
 #include "direct_reader.h"
 #include "event_log.h"
@@ -14,13 +13,11 @@ namespace lab {
 // A guest's memory and device state: all that a move must carry.
 class Machine final : public Subject {
  public:
-  // Two mappings of the same memory, at first all zero. The guest's processor writes through the
-  // first. Its loader and its `untracked` writes use the second.
-  Machine(const Spec& spec, std::span<uint8_t> tracked, std::span<uint8_t> untracked);
+  Machine(const Spec& spec, std::span<uint8_t> memory);  // which is all zero
 
   void boot();
-  // Returns the second mapping, for which the first is used from now on.
-  std::span<uint8_t> give_up_untracked_mapping() { return std::exchange(untracked_, tracked_); }
+  // Gives it a second mapping of the same memory, for its `untracked` writes.
+  void set_untracked_mapping(std::span<uint8_t> mapping) { untracked_ = mapping; }
   void write();  // one step of the script; a direct read is only begun
   // A guest calls the first when it begins to run. It calls the second before it counts as paused,
   // and before save(), is_intact() or sha256().

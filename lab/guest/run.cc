@@ -17,8 +17,7 @@
 namespace lab {
 namespace {
 
-constexpr int kMemoryDescriptor = 3;
-constexpr int kListenerDescriptor = 4;
+constexpr int kListenerDescriptor = 3;
 constexpr size_t kMaxRequestBytes = 65536;
 
 // All in seconds.
@@ -39,12 +38,6 @@ int listen_for_proof_signal() {
   return descriptor;
 }
 
-std::span<uint8_t> map_tracked_memory() {
-  const auto memory = map_for_writing(kMemoryDescriptor);
-  allow_tracking(memory);
-  return memory;
-}
-
 bool has_untracked_writes(const Spec& spec) {
   return spec.writes[static_cast<size_t>(WriteKind::kUntracked)] > 0;
 }
@@ -52,14 +45,14 @@ bool has_untracked_writes(const Spec& spec) {
 class Instance {
  public:
   Instance(const Spec& spec, const std::string& host, bool boot)
-      : machine_(spec, map_tracked_memory(), map_for_writing(kMemoryDescriptor)),
+      : is_shared_(has_untracked_writes(spec)),
+        ram_(map_ram(size_t{spec.pages} * kPageSize, is_shared_)),
+        machine_(spec, ram_),
         event_log_(spec, host, machine_),
         busy_(spec.busy),
         state_(boot ? State::kBooted : State::kEmpty),
         max_owed_(1 + std::llround(kMaxBacklog * (spec.dirty + spec.burst.dirty) / kPageSize)) {
     if (boot) machine_.boot();
-    if (!has_untracked_writes(spec)) unmap(machine_.give_up_untracked_mapping());
-    close(kMemoryDescriptor);
   }
 
   [[noreturn]] void run() {
@@ -124,6 +117,8 @@ class Instance {
   void resume(Stop after = Stop::kPause) {
     if (state_ == State::kRunning) return;
     if (state_ == State::kEmpty) throw std::runtime_error("it has no device state");
+    // As a device does, it gets its own way into the memory only when the guest first runs.
+    if (is_shared_ && state_ != State::kPaused) machine_.set_untracked_mapping(map_again(ram_));
     if (state_ == State::kBooted) {
       event_log_.started();
     } else {
@@ -195,6 +190,8 @@ class Instance {
 
   const int signals_ = listen_for_proof_signal();
   int connection_ = -1;
+  const bool is_shared_;
+  const std::span<uint8_t> ram_;
   Machine machine_;
   EventLog event_log_;
   BusyCores busy_;

@@ -1,11 +1,8 @@
 #include "system.h"
 
 #include <fcntl.h>
-#include <linux/userfaultfd.h>
-#include <sys/ioctl.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
-#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <atomic>
@@ -15,10 +12,6 @@
 
 namespace lab {
 namespace {
-
-// Debian 12's headers predate them.
-constexpr uint64_t kFeatureWpUnpopulated = 1 << 13;
-constexpr uint64_t kFeatureWpAsync = 1 << 15;
 
 std::span<uint8_t> map(int descriptor, int protection) {
   struct stat status{};
@@ -59,21 +52,24 @@ std::span<uint8_t> map_for_writing(int descriptor) {
   return map(descriptor, PROT_READ | PROT_WRITE);
 }
 
-void unmap(std::span<uint8_t> mapping) { munmap(mapping.data(), mapping.size()); }
-
-void allow_tracking(std::span<uint8_t> mapping) {
-  // Through a huge mapping, one write would dirty 512 pages.
-  madvise(mapping.data(), mapping.size(), MADV_NOHUGEPAGE);
-  const auto faults = static_cast<int>(syscall(SYS_userfaultfd, O_CLOEXEC | UFFD_USER_MODE_ONLY));
-  if (faults < 0) return;
-  uffdio_api api{UFFD_API,
-                 kFeatureWpAsync | kFeatureWpUnpopulated | UFFD_FEATURE_WP_HUGETLBFS_SHMEM};
-  uffdio_register range{{reinterpret_cast<uintptr_t>(mapping.data()), mapping.size()},
-                        UFFDIO_REGISTER_MODE_WP};
-  // On success the descriptor stays open: closing it would end the registration.
-  if (ioctl(faults, UFFDIO_API, &api) != 0 || ioctl(faults, UFFDIO_REGISTER, &range) != 0) {
-    close(faults);
+std::span<uint8_t> map_ram(size_t size, bool shared) {
+  constexpr size_t kHugePage = 2 << 20;
+  auto* room = static_cast<uint8_t*>(
+      mmap(nullptr, size + 2 * kHugePage, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0));
+  uint8_t* ram = room + -reinterpret_cast<uintptr_t>(room) % kHugePage;
+  const int flags = MAP_FIXED | MAP_ANONYMOUS | (shared ? MAP_SHARED : MAP_PRIVATE);
+  if (room == MAP_FAILED || mmap(ram, size, PROT_READ | PROT_WRITE, flags, -1, 0) != ram) {
+    fail("mapping its memory");
   }
+  for (const int advice : {MADV_HUGEPAGE, MADV_DONTFORK, MADV_DONTDUMP}) madvise(ram, size, advice);
+  return {ram, size};
+}
+
+std::span<uint8_t> map_again(std::span<uint8_t> ram) {
+  void* again = mremap(ram.data(), 0, ram.size(), MREMAP_MAYMOVE);
+  if (again == MAP_FAILED) fail("mapping its memory again");
+  madvise(again, ram.size(), MADV_DOFORK);
+  return {static_cast<uint8_t*>(again), ram.size()};
 }
 
 MappedFile::MappedFile(const std::string& path) {

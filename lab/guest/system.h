@@ -16,11 +16,12 @@ void in_parallel(size_t count, const std::function<void(size_t)>& work);
 
 // Maps a whole file, shared.
 std::span<uint8_t> map_for_writing(int descriptor);
-void unmap(std::span<uint8_t> mapping);
 
-// Lets the kernel note which pages of a mapping are written, for whoever may inspect this process.
-// Does nothing on a kernel that cannot.
-void allow_tracking(std::span<uint8_t> mapping);
+// Maps a guest's RAM as QEMU does: in huge pages, and marked as not to be inherited, which is how
+// gangwayd finds it.
+std::span<uint8_t> map_ram(size_t size, bool shared);
+// Returns a second mapping of shared RAM, through which writes are not tracked.
+std::span<uint8_t> map_again(std::span<uint8_t> ram);
 
 // A file mapped for reading.
 class MappedFile {

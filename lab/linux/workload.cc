@@ -23,7 +23,7 @@ void report(const char* job, bool ok) {
 // The emulated guest's writes and proof, within a real guest.
 [[noreturn]] void check_memory(uint64_t seed, size_t size, uint64_t writes_a_second) {
   std::vector<uint8_t> memory(size);
-  Machine machine({.seed = seed, .pages = static_cast<uint32_t>(size / kPageSize)}, memory, memory);
+  Machine machine({.seed = seed, .pages = static_cast<uint32_t>(size / kPageSize)}, memory);
   machine.boot();
   for (;;) {
     report("memory", machine.is_intact());

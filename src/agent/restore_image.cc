@@ -15,7 +15,6 @@ Task<> fill(vault::RepairingReader& repairing_reader, std::string root,
     local_guest.memory().write(pages, content);
   };
   co_await local_guest.prefault();
-  co_await local_guest.scan(Priority::kNormal);
   co_await image.visit_pages(write);
   co_await blocking().run(
       [&] { local_guest.vmm().arrival().load_device_state(image.device_state()); });

@@ -43,10 +43,8 @@ void sample_compression(guest::LocalGuest& local_guest, proto::GuestSurvey& foun
   size_t count = 0;
   for (size_t place = 0; place < kPlaces; ++place) {
     const PageNumber page = page::hash_text("", place) % local_guest.pages();
-    // In a guest that has moved before, such a page may be a hole, which reading would fill.
-    if (!local_guest.is_stale(page) && local_guest.table().digest(page).is_zero()) continue;
     const MutableBytes to = page::page_at(pages.span(), count);
-    local_guest.memory().read({&page, 1}, to);
+    guest::read_resident(local_guest.memory(), {&page, 1}, to);
     count += page::tag_of(to.data()) != page::Tag{};
   }
   const Buffer some = pages.slice(0, count * kPageSize);

@@ -4,6 +4,7 @@
 #include "api/metrics.h"
 #include "base/pool.h"
 #include "daemon/roles.h"
+#include "guest/dirty_log.h"
 
 namespace gangway::daemon {
 
@@ -28,6 +29,9 @@ Task<> run_guest_host(const Config& config, const GuestHostConfig& host) {
   network.listen();
   spdlog::info("gangwayd {} runs guests as {} of {}, at {}", GANGWAY_VERSION, config.name,
                host.rack, config.address);
+  if (const guest::Doubt& doubt = guest::probe_tracking()) {
+    spdlog::warn("every pause here will read all of its guest's memory: {}", *doubt);
+  }
   co_await agent.run();
 }
 

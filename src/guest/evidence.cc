@@ -1,15 +1,13 @@
 #include "guest/evidence.h"
 
-#include <fcntl.h>
 #include <linux/major.h>
-#include <poll.h>
-#include <sys/inotify.h>
 #include <sys/xattr.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <array>
-#include <csignal>
+#include <fstream>
+#include <set>
 #include <sstream>
 
 #include "base/error.h"
@@ -19,166 +17,183 @@ namespace gangway::guest {
 namespace {
 
 using procfs::FileId;
+using procfs::Region;
+
+constexpr std::string_view kRing = "anon_inode:[io_uring]";
+constexpr std::string_view kKvmGuest = "anon_inode:kvm-vm";
 
 bool is_one_of(std::string_view name, std::initializer_list<std::string_view> names) {
   return std::ranges::find(names, name) != names.end();
 }
 
+// Whether the text of a file under /proc has this field, and its value is 0.
+bool field_is_zero(const std::string& text, std::string_view field) {
+  const size_t at = text.find(field);
+  uint64_t value = 0;
+  return at != std::string::npos && std::istringstream(text.substr(at + field.size())) >> value &&
+         value == 0;
+}
+
+// KVM and vhost-net write through the process's page tables.
 bool is_harmless_device(uint32_t major, uint32_t minor) {
-  constexpr uint32_t kTunMinor = 200;
   constexpr uint32_t kNullMinor = 3;  // those below it are /dev/mem and /dev/kmem
+  constexpr uint32_t kTun = 200, kKvm = 232, kVhostNet = 238;
   return (major == MEM_MAJOR && minor >= kNullMinor) || major == TTY_MAJOR ||
          major == TTYAUX_MAJOR || major == UNIX98_PTY_SLAVE_MAJOR ||
-         (major == MISC_MAJOR && minor == kTunMinor);
+         (major == MISC_MAJOR && (minor == kTun || minor == kKvm || minor == kVhostNet));
 }
 
-// Returns what a descriptor is, unless it is of a kind that is known to pin no page beyond a read
-// or write. So VFIO, vhost, RDMA, io_uring, XDP and KVM are all reported, and so is whatever the
-// kernel gains next.
-std::optional<std::string> describe_if_it_may_pin(const std::string& path,
-                                                  const struct statx& status) {
-  std::array<char, 256> text{};
-  if (S_ISSOCK(status.stx_mode)) {
-    if (::getxattr(path.c_str(), "system.sockprotoname", text.data(), text.size() - 1) < 0) {
-      return errno == ENOENT ? std::nullopt : std::optional("a socket of an unknown kind");
-    }
-    if (is_one_of(text.data(),
-                  {"UNIX", "UNIX-STREAM", "TCP", "TCPv6", "UDP", "UDPv6", "NETLINK"})) {
-      return std::nullopt;
-    }
-    return fmt::format("a socket of the kind {}", text.data());
+// Some objects of the kernel have names such as "/[kvm-gmem]". Through a pagemap, pages can be
+// protected again before our scan has seen them.
+bool is_harmless_name(std::string_view name) {
+  if (name.starts_with('/')) {
+    return !name.starts_with("/[") && !name.starts_with("/dmabuf") && !name.ends_with("/pagemap");
   }
-  if (::readlink(path.c_str(), text.data(), text.size() - 1) < 0) return std::nullopt;  // closed
-  const std::string_view name = text.data();
-  const bool harmless = S_ISCHR(status.stx_mode)
-                            ? is_harmless_device(status.stx_rdev_major, status.stx_rdev_minor)
-                            : name.starts_with('/') || name.starts_with("pipe:") ||
-                                  is_one_of(name, {"anon_inode:[eventfd]", "anon_inode:[eventpoll]",
-                                                   "anon_inode:[signalfd]", "anon_inode:[timerfd]",
-                                                   "anon_inode:[userfaultfd]", "anon_inode:[pidfd]",
-                                                   "anon_inode:inotify"});
-  return harmless ? std::nullopt : std::optional(printable(std::string(name)));
+  return name.starts_with("pipe:") || name.starts_with("anon_inode:kvm-vcpu:") ||
+         name.starts_with("anon_inode:kvm-vcpu-stats:") ||
+         is_one_of(name, {kKvmGuest, "anon_inode:kvm-vm-stats", "anon_inode:[eventfd]",
+                          "anon_inode:[eventpoll]", "anon_inode:[signalfd]", "anon_inode:[timerfd]",
+                          "anon_inode:[pidfd]", "anon_inode:inotify"});
 }
 
-bool has_pinned_pages(const std::string& status) {
-  constexpr std::string_view kField = "\nVmPin:";
-  const size_t at = status.find(kField);
-  uint64_t kibibytes = 1;
-  if (at != std::string::npos) std::istringstream(status.substr(at + kField.size())) >> kibibytes;
-  return kibibytes != 0;
-}
-
-// Descriptors come first, since a process may map the file and close it meanwhile.
-bool holds(pid_t pid, const FileId& memory) {
-  bool found = false;
-  procfs::visit_descriptors(pid, [&](const std::string&, const struct statx& status) {
-    found |= FileId::of(status) == memory;
-  });
-  return found || !procfs::mappings_of(memory, procfs::read(pid, "maps").value_or("")).empty();
-}
-
-// The kernel grants a write lease only if the file has been opened nowhere else, by anybody in any
-// namespace. A mapping keeps its file open. Nothing if the kernel offers no leases.
-std::optional<bool> is_open_elsewhere(const File& file) {
-  ::fcntl(file.descriptor(), F_SETSIG, SIGURG);  // SIGIO would end this process
-  if (::fcntl(file.descriptor(), F_SETLEASE, F_WRLCK) != 0) {
-    return errno == EAGAIN ? std::optional(true) : std::nullopt;
+// QEMU has rings by default. Only their fixed buffers stay pinned. The kernel leaves that field out
+// while the ring is busy.
+bool ring_has_no_fixed_buffers(std::string path) {
+  constexpr int kTries = 20;
+  constexpr std::string_view kField = "\nUserBufs:";
+  path.replace(path.rfind("/fd/"), 4, "/fdinfo/");
+  for (int i = 0; i < kTries; ++i, ::usleep(50)) {
+    const std::string text = procfs::read(path).value_or("");
+    if (text.find(kField) != std::string::npos) return field_is_zero(text, kField);
   }
-  ::fcntl(file.descriptor(), F_SETLEASE, F_UNLCK);
   return false;
 }
 
-Doubt search_processes(pid_t guest, const FileId& memory) {
-  for (const pid_t pid : procfs::all_processes()) {
-    if (pid == guest || pid == ::getpid() || !holds(pid, memory)) continue;
-    // One that we were starting may have executed its program just now.
-    if (procfs::shares_our_memory(pid) || !holds(pid, memory)) continue;
-    return fmt::format("process {} shares its memory", pid);
-  }
-  return std::nullopt;
-}
+// Looks at a process's descriptors. Each must be of a kind that is known to pin no page beyond a
+// read or write. So VFIO, vDPA, RDMA, SEV and guest_memfd are all reported, and so is whatever the
+// kernel gains next.
+struct Descriptors {
+  std::optional<std::string> suspect;
+  std::set<uint64_t> rings;  // by inode
+  bool has_kvm = false;
 
-class OtherProcessWatch final : public AccessWatch {
- public:
-  // The watch is set first, so that a process is seen either by it or by what follows.
-  OtherProcessWatch(pid_t guest, const File& memory, Holders holders)
-      : events_(::inotify_init1(IN_CLOEXEC)) {
-    const std::string path = fmt::format("/proc/self/fd/{}", memory.descriptor());
-    if (!events_ || ::inotify_add_watch(events_.descriptor(), path.c_str(), IN_OPEN) < 0) {
-      doubt_ = system_error("watching who opens its memory").what();
+  void examine(const std::string& path, const struct statx& status) {
+    std::array<char, 512> text{};
+    if (S_ISSOCK(status.stx_mode)) {
+      if (::getxattr(path.c_str(), "system.sockprotoname", text.data(), text.size() - 1) < 0) {
+        if (errno != ENOENT) suspect = "a socket of an unknown kind";
+      } else if (!is_one_of(text.data(),
+                            {"UNIX", "UNIX-STREAM", "TCP", "TCPv6", "UDP", "UDPv6", "NETLINK"})) {
+        suspect = fmt::format("a socket of the kind {}", text.data());
+      }
       return;
     }
-    const auto elsewhere = holders == Holders::kUnknown ? std::nullopt : is_open_elsewhere(memory);
-    if (holders == Holders::kOnlyUs && elsewhere == false) return;
-    doubt_ = search_processes(guest, FileId::of(memory));
-    if (!doubt_ && elsewhere == true) doubt_ = "its memory file is open elsewhere";
+    if (::readlink(path.c_str(), text.data(), text.size() - 1) < 0) return;  // closed
+    const std::string_view name = text.data();
+    has_kvm |= name == kKvmGuest;
+    if (name == kRing) {
+      rings.insert(status.stx_ino);
+      if (!ring_has_no_fixed_buffers(path)) suspect = "an io_uring with fixed buffers";
+      return;
+    }
+    const bool harmless = S_ISCHR(status.stx_mode)
+                              ? is_harmless_device(status.stx_rdev_major, status.stx_rdev_minor)
+                              : is_harmless_name(name);
+    if (!harmless) suspect = printable(std::string(name));
   }
-
-  // The events are never read, so the first of them stays.
-  Doubt doubt() const override {
-    if (doubt_) return doubt_;
-    pollfd event{events_.descriptor(), POLLIN};
-    return ::poll(&event, 1, 0) == 0 ? Doubt() : "its memory file was opened during the move";
-  }
-
- private:
-  const File events_;
-  Doubt doubt_;
 };
+
+bool overlap(const Region& region, const Block& block) {
+  return region.begin < block.address + block.bytes && block.address < region.end;
+}
+
+// A scan says nothing of addresses that are not mapped.
+Doubt inspect_mappings(const std::vector<Region>& regions, const Block& block) {
+  uint64_t covered = block.address;
+  for (const Region& region : regions) {
+    if (!overlap(region, block)) continue;
+    if (region.shared || region.file.inode != 0) {
+      return "its memory is shared or backed by a file, and so may have a second mapping";
+    }
+    if (region.begin <= covered) covered = region.end;
+  }
+  return covered < block.address + block.bytes ? "its process has unmapped its memory" : Doubt();
+}
+
+std::string first_word_of(const Path& file) {
+  std::string word;
+  std::ifstream(file) >> word;
+  return word;
+}
 
 }  // namespace
 
-Doubt ProcessInspector::inspect(const procfs::Mapping& tracked, Stage stage) {
-  Doubt doubt;
-  const auto examine = [&](const std::string& path, const struct statx& status) {
-    if (FileId::of(status) == memory_) {
-      doubt = "its process keeps a descriptor of its memory";
-    } else if (const auto what = describe_if_it_may_pin(path, status)) {
-      doubt = fmt::format("its process has {} open, which may pin pages", *what);
-    }
-  };
-  const bool saw_descriptors = procfs::visit_descriptors(pid_, examine);
-  const auto maps = procfs::read(pid_, "maps");
-  const auto status = procfs::read(pid_, "status");
+Doubt inspect_process(pid_t pid, const std::vector<Block>& blocks) {
+  Descriptors descriptors;
+  const bool saw_descriptors = procfs::visit_descriptors(
+      pid, [&](auto& path, auto& status) { descriptors.examine(path, status); });
+  const auto maps = procfs::read(pid, "maps");
+  const auto status = procfs::read(pid, "status");
   if (!saw_descriptors || !maps || !status) return "its process cannot be inspected";
 
-  std::vector<procfs::Mapping> others = procfs::mappings_of(memory_, *maps);
-  if (std::erase(others, tracked) != 1)
-    return "its process has changed the mapping that was tracked";
-  if (!has_left_unused(others, stage)) return "its process has a second mapping of its memory";
-  if (doubt) return doubt;
+  const std::vector<Region> regions = procfs::parse_maps(*maps);
+  for (const Block& block : blocks) {
+    if (Doubt doubt = inspect_mappings(regions, block)) return doubt;
+  }
+  if (descriptors.suspect) {
+    return fmt::format("its process has {} open, which may pin pages", *descriptors.suspect);
+  }
   // A ring lives on without its descriptor while it is mapped.
-  if (maps->find("[io_uring]") != std::string::npos) return "its process has an io_uring";
-  if (has_pinned_pages(*status)) return "its process has pinned pages";
-  return std::nullopt;
+  for (const Region& region : regions) {
+    if (region.name == kRing && !descriptors.rings.contains(region.file.inode)) {
+      return "its process has an io_uring that cannot be inspected";
+    }
+  }
+  if (!field_is_zero(*status, "\nVmPin:")) return "its process has pinned pages";
+  return descriptors.has_kvm ? look_for_nested_vmx(pid, "/sys") : std::nullopt;
 }
 
-bool ProcessInspector::may_bypass(const procfs::Mapping& tracked) {
-  bool has_descriptor = false;
-  const auto examine = [&](const std::string&, const struct statx& status) {
-    has_descriptor |= FileId::of(status) == memory_;
-  };
-  if (!procfs::visit_descriptors(pid_, examine) || has_descriptor) return true;
-  std::vector<procfs::Mapping> others =
-      procfs::mappings_of(memory_, procfs::read(pid_, "maps").value_or(""));
-  return std::erase(others, tracked) != 1 || !has_left_unused(others, Stage::kAfterLoading);
+bool has_second_way_in(pid_t pid, const std::vector<Block>& blocks) {
+  const auto maps = procfs::read(pid, "maps");
+  if (!maps) return true;
+  std::vector<FileId> backing, elsewhere;
+  for (const Region& region : procfs::parse_maps(*maps)) {
+    if (region.file.inode == 0) continue;
+    const bool is_ram = std::ranges::any_of(blocks, [&](auto& in) { return overlap(region, in); });
+    (is_ram ? backing : elsewhere).push_back(region.file);
+  }
+  if (backing.empty()) return false;
+  const auto note = [&](auto&, auto& status) { elsewhere.push_back(FileId::of(status)); };
+  return !procfs::visit_descriptors(pid, note) ||
+         std::ranges::find_first_of(backing, elsewhere) != backing.end();
 }
 
-// Entries can be removed again, so until the device state is loaded there must be no fault at all.
-bool ProcessInspector::has_left_unused(const std::vector<procfs::Mapping>& others, Stage stage) {
-  if (stage == Stage::kHasRun) return others.empty();
-  const auto faults = procfs::count_faults(pid_);
-  if (!first_) first_ = {others, faults};
-  if (others != first_->others) return false;
-  if (others.empty()) return true;
-  if (stage == Stage::kBeforeLoading && (!faults || faults != first_->faults)) return false;
-  return std::ranges::none_of(others,
-                              [&](auto& each) { return procfs::may_have_touched(pid_, each); });
-}
-
-std::unique_ptr<AccessWatch> watch_other_processes(pid_t guest, const File& memory,
-                                                   Holders holders) {
-  return std::make_unique<OtherProcessWatch>(guest, memory, holders);
+Doubt look_for_nested_vmx(pid_t pid, const Path& sysfs) {
+  const Path parameter = sysfs / "module/kvm_intel/parameters/nested";
+  if (!std::filesystem::exists(parameter) || is_one_of(first_word_of(parameter), {"N", "0"})) {
+    return std::nullopt;
+  }
+  // With these, a page is held before any nested guest has run.
+  const std::string command = procfs::read(pid, "cmdline").value_or("");
+  for (const char* feature : {"hv-evmcs", "hv_evmcs", "hv-passthrough"}) {
+    if (command.find(feature) != std::string::npos) {
+      return fmt::format("its processor has {}, for nested VMX", feature);
+    }
+  }
+  std::string counts;
+  std::error_code unreadable;
+  const Path guests = sysfs / "kernel/debug/kvm";
+  for (const Path& guest : std::filesystem::directory_iterator(guests, unreadable)) {
+    if (!guest.filename().string().starts_with(fmt::format("{}-", pid))) continue;
+    for (const char* counter : {"nested_run", "guest_mode"}) {
+      const std::string count = first_word_of(guest / counter);
+      counts += count.empty() ? "?" : count;
+    }
+  }
+  if (counts.empty() || counts.find('?') != std::string::npos) {
+    return "it may use nested VMX: mount debugfs, or load kvm_intel with nested=0";
+  }
+  return counts.find_first_not_of('0') == std::string::npos ? Doubt() : "it uses nested VMX";
 }
 
 }  // namespace gangway::guest

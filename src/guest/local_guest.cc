@@ -10,6 +10,14 @@ namespace {
 
 constexpr size_t kPagesInBatch = 128;
 
+Task<> end_tracking(std::shared_ptr<LocalGuest> guest) {
+  Semaphore::Permit lock = co_await guest->lock();
+  co_await guest->tracker().stop();
+  lock.reset();
+  const auto restore_some = [&] { return guest->memory().restore_huge_pages(); };
+  for (bool more = true; more && !guest->retired();) more = co_await populating().run(restore_some);
+}
+
 }  // namespace
 
 LocalGuest::LocalGuest(proto::GuestDefinition definition, InstanceId instance,
@@ -23,8 +31,8 @@ LocalGuest::LocalGuest(proto::GuestDefinition definition, InstanceId instance,
       tracker_(memory_, table_, /*all_stale=*/!empty) {}
 
 LocalGuest::~LocalGuest() {
-  // Unmapping gigabytes would stop the loop for as long as a pause.
-  spawn("unmapping a guest", [](std::unique_ptr<Vmm> vmm) -> Task<> {
+  // To let go of a process's memory may take as long as a pause.
+  spawn("closing a guest", [](std::unique_ptr<Vmm> vmm) -> Task<> {
     co_await blocking().run([&] { vmm.reset(); });
   }(std::move(vmm_)));
 }
@@ -153,6 +161,8 @@ Task<> LocalGuest::prefault(std::vector<uint32_t> zero_chunks, size_t first) {
 }
 
 void LocalGuest::note_running() {
+  if (tracker_.has_started())
+    spawn("ending the tracking of " + name(), end_tracking(shared_from_this()));
   if (std::exchange(has_run_here_, true)) return;
   spawn("hashing " + name(), hash_in_background(shared_from_this()));
 }

@@ -39,7 +39,7 @@ class LocalGuest : public std::enable_shared_from_this<LocalGuest> {
   const page::PageSet& stale() const { return tracker_.stale(); }
   bool is_stale(PageNumber page) const { return stale()[page]; }
   void mark_stale(PageNumber page) { tracker_.set_stale(page); }
-  double dirty_bytes_per_second() const { return tracker_.dirty_bytes_per_second(); }
+  double dirty_bytes_per_second() const { return tracker_.dirty_bytes_per_second; }
 
   // Reads all memory, and returns the pages that differ from the table. It does not rely on dirty
   // tracking.
@@ -69,7 +69,8 @@ class LocalGuest : public std::enable_shared_from_this<LocalGuest> {
   // waits for memory. It goes from chunk `first` to the end, and then continues from the beginning.
   Task<> prefault(std::vector<uint32_t> zero_chunks = {}, size_t first = 0);
 
-  // Notes that the guest has resumed here, and starts hash_in_background() until retire().
+  // Notes that the guest runs here. That ends the tracking of a move, gives the guest its huge
+  // pages back, and starts hash_in_background() until retire().
   void note_running();
   bool has_run_here() const { return has_run_here_; }
   void retire();

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <memory>
+#include <algorithm>
 #include <numeric>
 #include <optional>
 #include <span>
@@ -26,20 +26,33 @@ inline std::vector<PageNumber> numbers_in(PageRange range) {
 // A reason why a guest's memory may be written without tracking seeing it, if there is one.
 using Doubt = std::optional<std::string>;
 
-// How far an instance has come. One that has not run may have ways into its memory that it has not
-// used.
-enum class Stage { kBeforeLoading, kAfterLoading, kHasRun };
+enum class Residence : uint8_t {
+  kResident,
+  kHole,       // the kernel has allocated nothing for it, so it is zero
+  kElsewhere,  // to read it would bring it in from swap
+};
 
-// Notices other processes that have had a way into a guest's memory at any time since it was made.
-class AccessWatch {
- public:
-  virtual ~AccessWatch() = default;
-  virtual Doubt doubt() const = 0;  // does not block
+// What one scan has found. The ranges are in order.
+struct Changes {
+  // Pages that may have been written since they were last protected. A direct read counts from when
+  // it starts, and Memory::write() counts too.
+  std::vector<PageRange> written;
+  // Pages that have no memory of their own now, whatever they had before: a balloon has discarded
+  // them, or they were never used. Every scan lists them all.
+  std::vector<PageRange> empty;
+};
+
+// Whether a scan protects the written pages again. If not, the next scan reports them too.
+enum class Protect {
+  kNothing,
+  kEachRange,  // KVM drops only its mappings of those pages
+  kAtOnce,     // faster, but KVM drops those of the pages between them too
 };
 
 // The memory of one instance, which belongs to another process. Its pages are numbered from 0.
 //
-// Any thread may call. Every call but pages() may block, and throws Error if the process has gone.
+// Any thread may call. Every call but pages() may block, and may throw Error, as when the process
+// has gone. docs/tracking.md says how the kernel is asked.
 class Memory {
  public:
   virtual ~Memory() = default;
@@ -51,28 +64,32 @@ class Memory {
   // Copies consecutive pages of `from` to these pages.
   virtual void write(std::span<const PageNumber> pages, Bytes from) = 0;
 
-  // Returns whether the kernel has allocated none of these pages, so that they are zero.
-  virtual bool is_hole(PageRange) const { return false; }
+  virtual std::vector<Residence> residence(std::span<const PageNumber> pages) const {
+    return std::vector(pages.size(), Residence::kResident);
+  }
+  bool is_hole(PageRange range) const {
+    const std::vector<Residence> all = residence(numbers_in(range));
+    return std::ranges::count(all, Residence::kHole) == std::ssize(all);
+  }
   // Makes the kernel allocate these pages, without changing their content. Returns false if it has
   // no memory.
   virtual bool populate(PageRange) { return true; }
 
-  // Returns those of these pages that the process may have written since the last call, in order.
-  // The first call starts the tracking, and may report anything. A direct read is reported when it
-  // starts. Returns nothing if the kernel cannot track
-  // writes at all.
-  virtual std::optional<std::vector<PageRange>> take_dirty(PageRange) { return std::nullopt; }
+  // Tracking costs the guest page faults, so it is only for the length of a move. The first call
+  // returns why it is not possible, if it is not. Neither may overlap take_changes().
+  virtual Doubt start_tracking() { return "its writes cannot be tracked"; }
+  virtual void stop_tracking() {}
+  // Before the first call, no page is protected. Returns nothing if tracking has been lost.
+  virtual std::optional<Changes> take_changes(PageRange, Protect) { return std::nullopt; }
+  // Joins a few of the huge pages that tracking has split. Returns whether to call it again.
+  virtual bool restore_huge_pages() { return false; }
 
-  // The evidence that take_dirty() misses nothing else, which MemoryVerifier puts together. It must
-  // come from the kernel, and never from the guest. Tracking must have started.
-  //
-  // Whether the process has a second way into its memory, or could make one without a watch
-  // noticing.
-  virtual Doubt inspect(Stage) { return "its hypervisor offers no evidence"; }
-  virtual std::unique_ptr<AccessWatch> watch_access() { return nullptr; }
-  // For a process that has not run. Whether it has a descriptor of its memory, or has used a second
-  // mapping. Unlike inspect(), it ignores what only pins pages, since tracking sees a new pin.
-  virtual bool may_bypass_tracking() { return true; }
+  // Whether tracking would be impossible, or could miss a write. MemoryVerifier puts this evidence
+  // together. It must come from the kernel, and never from the guest. It costs the guest nothing.
+  virtual Doubt inspect() const { return "its hypervisor offers no evidence"; }
+  // For a process that has not run: whether it has a descriptor of its memory, or a second mapping.
+  // Unlike inspect(), it ignores what only pins pages, since tracking sees a new pin.
+  virtual bool may_bypass_tracking() const { return true; }
 };
 
 }  // namespace gangway::guest

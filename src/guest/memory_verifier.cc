@@ -4,40 +4,25 @@ namespace gangway::guest {
 
 using Pages = MemoryVerifier::Pages;
 
-MemoryVerifier::MemoryVerifier(LocalGuest& guest, Doubt doubt, Stage stage)
-    : guest_(guest),
-      doubt_(std::move(doubt)),
-      stage_(stage),
-      unchecked_(~page::PageSet(guest.pages())) {}
-
-MemoryVerifier::~MemoryVerifier() {
-  if (!watch_) return;
-  // The kernel takes milliseconds to close a watch.
-  spawn("closing a watch", [](std::unique_ptr<AccessWatch> watch) -> Task<> {
-    co_await blocking().run([&] { watch.reset(); });
-  }(std::move(watch_)));
-}
+MemoryVerifier::MemoryVerifier(LocalGuest& guest, Doubt doubt)
+    : guest_(guest), doubt_(std::move(doubt)), unchecked_(~page::PageSet(guest.pages())) {}
 
 void MemoryVerifier::note_doubt(Doubt doubt) {
   if (!doubt_) doubt_ = std::move(doubt);
 }
 
 Task<> MemoryVerifier::inspect(Priority priority) {
-  if (!guest_.tracker().uses_kernel()) note_doubt("the kernel does not track its writes");
+  note_doubt(guest_.tracker().failure());
   if (doubt_) co_return;
-  note_doubt(co_await blocking().run([&] { return guest_.memory().inspect(stage_); }, priority));
-  if (watch_) note_doubt(watch_->doubt());
+  note_doubt(co_await blocking().run([&] { return guest_.memory().inspect(); }, priority));
 }
 
 Task<Duration> MemoryVerifier::quiesce() {
-  if (!doubt_ && !watch_) {
-    watch_ = co_await blocking().run([&] { return guest_.memory().watch_access(); });
-  }
+  GANGWAY_CHECK(guest_.tracker().has_started());
   // A page that is pinned after the inspection loses its protection. No scan may protect it again
   // before the quiet stop, or the pin would go unnoticed.
   const Semaphore::Permit no_scans = co_await guest_.tracker().hold_scans();
   co_await inspect(Priority::kNormal);
-  if (!watch_) note_doubt("its hypervisor offers no evidence");
   if (doubt_) co_return Duration();
 
   Duration stop{};
@@ -46,16 +31,17 @@ Task<Duration> MemoryVerifier::quiesce() {
     stop = quiet.value_or(Duration());
     return quiet.has_value();
   };
-  if (stage_ == Stage::kHasRun && !co_await blocking().run(wait_for_io, Priority::kUrgent)) {
+  if (!co_await blocking().run(wait_for_io, Priority::kUrgent)) {
     note_doubt("the guest's I/O could not be quiesced");
   }
   unchecked_ |= guest_.tracker().take_reported();
+  has_quiesced_ = true;
   co_return stop;
 }
 
 Task<Pages> MemoryVerifier::check_ahead() {
   // Without evidence, one check still spares the pause the writes that tracking has missed so far.
-  if (doubt_ && (stage_ != Stage::kHasRun || !unchecked_.all())) co_return Pages();
+  if (doubt_ && !unchecked_.all()) co_return Pages();
   GANGWAY_CHECK(doubt_ || has_quiesced());
   guest_.table().take_changed(unchecked_);
   // The reported pages must be read in the pause anyway, but to skip a few would slow a sweep down.
@@ -75,7 +61,7 @@ Task<Pages> MemoryVerifier::check_in_pause(const std::function<void()>& after_sc
   GANGWAY_CHECK(doubt_ || has_quiesced());
   pages_read_in_pause_ = 0;
   const auto scan = [&]() -> Task<> {
-    co_await guest_.tracker().scan(Priority::kUrgent);
+    co_await guest_.tracker().scan_in_pause();
     after_scan();
   };
   Pages differing;
@@ -92,33 +78,52 @@ Task<Pages> MemoryVerifier::check_in_pause(const std::function<void()>& after_sc
   co_return doubt_ ? co_await read_all_in_pause() : differing;
 }
 
+// Tracking starts this late because it reports our own writes, and each splits a huge page.
+Task<> MemoryVerifier::renew_evidence(Priority priority) {
+  PageTracker& tracker = guest_.tracker();
+  co_await (tracker.has_started() ? tracker.scan(priority)
+                                  : tracker.start(PageTracker::End::kDestination));
+  co_await inspect(priority);
+  unchecked_ |= tracker.take_reported();
+  has_quiesced_ = true;
+}
+
+Task<> MemoryVerifier::check_arrived_pages() {
+  co_await renew_evidence(Priority::kNormal);
+  if (!doubt_) co_await check_ahead();
+}
+
+// Without evidence, all memory is read: now if tracking would see what loading writes, and
+// otherwise afterwards.
 Task<> MemoryVerifier::check_before_loading() {
-  GANGWAY_CHECK(doubt_ || has_quiesced());
   pages_read_in_pause_ = 0;
-  co_await inspect(Priority::kUrgent);
+  read_all_before_loading_ = false;
+  co_await renew_evidence(Priority::kUrgent);
   if (!doubt_) co_await read_unchecked_in_pause();
-  if (!doubt_) co_return;
-  co_await look_for_bypass();
+  if (!doubt_ || co_await may_bypass_tracking()) co_return;
   co_await read_all_in_pause();
+  read_all_before_loading_ = true;
 }
 
-// Without evidence, all memory has just been read. It is read once more only if loading could have
-// written past tracking.
 Task<Pages> MemoryVerifier::check_after_loading() {
-  stage_ = Stage::kAfterLoading;
-  const bool has_read_all = doubt_.has_value();
+  bool may_bypass = false;
   TaskGroup both;
-  both.start(guest_.tracker().scan(Priority::kUrgent));
-  both.start(has_read_all ? look_for_bypass() : inspect(Priority::kUrgent));
+  both.start(guest_.tracker().scan_in_pause());
+  both.start([&]() -> Task<> {
+    co_await inspect(Priority::kUrgent);
+    if (read_all_before_loading_) may_bypass = co_await may_bypass_tracking();
+  });
   co_await both.join();
-  const Pages differing = co_await read_unchecked_in_pause();
-  const bool must_read_all = has_read_all ? may_bypass_tracking_ : doubt_.has_value();
-  co_return must_read_all ? co_await read_all_in_pause() : differing;
+  const bool can_skip =
+      guest_.tracker().uses_kernel() && (read_all_before_loading_ ? !may_bypass : !doubt_);
+  note_doubt(guest_.tracker().failure());
+  co_return co_await (can_skip ? read_unchecked_in_pause() : read_all_in_pause());
 }
 
-Task<> MemoryVerifier::look_for_bypass() {
-  const auto look = [&] { return guest_.memory().may_bypass_tracking(); };
-  if (co_await blocking().run(look, Priority::kUrgent)) may_bypass_tracking_ = true;
+Task<bool> MemoryVerifier::may_bypass_tracking() {
+  if (!guest_.tracker().uses_kernel()) co_return true;
+  co_return co_await blocking().run([&] { return guest_.memory().may_bypass_tracking(); },
+                                    Priority::kUrgent);
 }
 
 Task<Pages> MemoryVerifier::check_all() { return read_all(Priority::kNormal); }
@@ -131,8 +136,7 @@ Task<Pages> MemoryVerifier::read_unchecked_in_pause() {
   pages_read_in_pause_ += pages.count();
   unchecked_.reset();
   for (const PageNumber page : differing) unchecked_.set(page);
-  if (!guest_.tracker().uses_kernel()) note_doubt("the kernel does not track its writes");
-  if (watch_) note_doubt(watch_->doubt());
+  note_doubt(guest_.tracker().failure());
   co_return differing;
 }
 

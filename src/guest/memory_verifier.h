@@ -20,8 +20,7 @@ class MemoryVerifier {
   using Pages = std::vector<PageNumber>;
 
   // With a `doubt` it always reads all memory, for that reason. The guest must outlive it.
-  MemoryVerifier(LocalGuest& guest, Doubt doubt, Stage stage = Stage::kHasRun);
-  ~MemoryVerifier();
+  MemoryVerifier(LocalGuest& guest, Doubt doubt);
 
   // Why all memory must be read in the pause, as far as is known yet. A doubt never goes away.
   const Doubt& doubt() const { return doubt_; }
@@ -29,10 +28,10 @@ class MemoryVerifier {
   // Looks at the guest's own process for a doubt. It is quick.
   Task<> inspect(Priority priority);
 
-  // Makes a quiet stop, and returns how long the guest stood still for it. The first scan must
-  // be over. Repeating it spares the pause the pages that were written only before.
+  // Makes a quiet stop, and returns how long the guest stood still for it. Tracking must have
+  // started. Repeating it spares the pause the pages that were written only before.
   Task<Duration> quiesce();
-  bool has_quiesced() const { return watch_ != nullptr; }
+  bool has_quiesced() const { return has_quiesced_; }
 
   // Reads what the pause would otherwise have to, at an ordinary priority, while the guest runs.
   Task<Pages> check_ahead();
@@ -41,7 +40,9 @@ class MemoryVerifier {
   // At a source, whose guest is paused: scans, calls `after_scan`, and reads what could have
   // changed.
   Task<Pages> check_in_pause(const std::function<void()>& after_scan);
-  // At a destination: the first does what it can while the final pages are still arriving.
+  // At a destination, which has no I/O and so needs no quiet stop. The first starts the tracking,
+  // and stands for check_ahead(). The second runs while the final pages are still arriving.
+  Task<> check_arrived_pages();
   Task<> check_before_loading();
   Task<Pages> check_after_loading();
   // Reads all of a paused guest, at an ordinary priority.
@@ -56,14 +57,14 @@ class MemoryVerifier {
   Task<Pages> read(const page::PageSet& pages, Priority priority);
   Task<Pages> read_unchecked_in_pause();
   Task<Pages> read_all_in_pause();
-  Task<> look_for_bypass();
+  Task<> renew_evidence(Priority priority);
+  Task<bool> may_bypass_tracking();
   void throw_if_cancelled() const;
 
   LocalGuest& guest_;
   Doubt doubt_;
-  Stage stage_;
-  bool may_bypass_tracking_ = false;  // at a destination that has a doubt
-  std::unique_ptr<AccessWatch> watch_;
+  bool has_quiesced_ = false;
+  bool read_all_before_loading_ = false;
   page::PageSet unchecked_;  // not read since the quiet stop, set again since, or found to differ
   std::atomic<bool> cancelled_ = false;
   size_t pages_read_in_pause_ = 0;

@@ -5,20 +5,32 @@
 
 namespace gangway::guest {
 
-// Tracks which pages of a guest have been written, according to the kernel. Loop only.
+// Knows which pages of a guest have been written. During a move it asks the kernel, and at other
+// times hash_in_background() tells it what it has seen. Loop only.
 class PageTracker {
  public:
   // Both must outlive it. With `all_stale`, no page has been hashed yet.
   PageTracker(Memory& memory, const page::DigestTable& table, bool all_stale);
 
-  // Notes the pages that have been written since the last scan. If the kernel cannot track writes,
-  // it reads all memory instead.
+  // Has the kernel track writes until stop(). What was written before is not reported. At a
+  // destination the writes are our own, and make no page stale.
+  enum class End { kSource, kDestination };
+  Task<> start(End end);
+  Task<> stop();
+  bool has_started() const { return end_.has_value(); }
+  // Why the kernel does not track them, although it has been asked to.
+  const Doubt& failure() const { return failure_; }
+  bool uses_kernel() const { return has_started() && !failure_; }
+
+  // Notes the pages that have changed since the last scan. If the kernel does not track writes, it
+  // reads all memory instead.
   Task<> scan(Priority priority);
+  // The same, but quicker, since it protects no page again. It never reads memory.
+  Task<> scan_in_pause();
   // No scan runs while the result is held.
   Task<Semaphore::Permit> hold_scans() { return scanning_.acquire(); }
-  bool uses_kernel() const { return scanned_at_ && uses_kernel_; }
 
-  // A stale page may have been written since it was hashed.
+  // A stale page is known to need hashing. Any other may have been written before start().
   const page::PageSet& stale() const { return stale_; }
   void set_stale(PageNumber page, bool stale = true) { stale_[page] = stale; }
 
@@ -29,30 +41,33 @@ class PageTracker {
   // A hot page is written again and again.
   bool is_hot(PageNumber page) const { return write_counts_[page] >= kMinWritesWhenHot; }
   size_t count_hot_and_stale() const;
-  void age_write_counts();
+  void count_write(PageNumber page) { write_counts_[page] += write_counts_[page] < UINT8_MAX; }
+  // A count loses a quarter, so a page that is no longer written turns cold after a few calls.
+  void age_write_count(PageNumber page) { write_counts_[page] -= (write_counts_[page] + 2) / 4; }
 
   Duration fastest_scan() const { return fastest_scan_.value_or(Duration()); }
   // Of the last scan.
   Time scanned_at() const { return scanned_at_.value_or(Time()); }
   Duration scan_cost() const { return scan_cost_; }  // processor time, the host's and the guest's
-  double dirty_bytes_per_second() const { return dirty_bytes_per_second_; }
+  double dirty_bytes_per_second = 0;
 
  private:
   static constexpr uint8_t kMinWritesWhenHot = 2;
 
-  Task<std::vector<PageRange>> take_dirty(Priority priority, Duration& cost);
+  Task<> scan(Priority priority, Protect protect);
+  Task<std::vector<PageRange>> ask_kernel(Priority priority, Protect protect, Duration& cost);
 
   Memory& memory_;
   const page::DigestTable& table_;
   Semaphore scanning_;
-  bool uses_kernel_ = true;
+  std::optional<End> end_;
+  Doubt failure_;
   page::PageSet stale_;
   page::PageSet reported_;
   std::vector<uint8_t> write_counts_;  // of the scans that reported each page
   std::optional<Time> scanned_at_;
   std::optional<Duration> fastest_scan_;
   Duration scan_cost_{};
-  double dirty_bytes_per_second_ = 0;
 };
 
 }  // namespace gangway::guest

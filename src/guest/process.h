@@ -18,11 +18,10 @@ struct Launch {
   std::string user;                      // empty for our own
   int output = -1;                       // its standard output and error
   std::vector<int> descriptors;          // become its 3, 4, ...; it inherits no others
-  bool allow_sendmsg = false;            // see confinement_filter()
 };
 
 // A guest's process. It is not our child, and has its own process group and no terminal, so nothing
-// that befalls the daemon reaches it, and init reaps it. It runs under confinement_filter().
+// that befalls the daemon reaches it, and init reaps it.
 //
 // Before it runs its program, the process writes who it is to a record. So whenever the daemon
 // dies, the next one finds either that record or no process. Any thread may call.

@@ -12,7 +12,7 @@
 #include <sstream>
 
 #include "base/error.h"
-#include "guest/pagemap_scan.h"
+#include "base/units.h"
 
 namespace gangway::guest::procfs {
 namespace {
@@ -27,18 +27,31 @@ const char* next_number(const Directory& directory) {
   return nullptr;
 }
 
-}  // namespace
-
-FileId FileId::of(const File& file) {
-  struct statx status{};
-  if (::statx(file.descriptor(), "", AT_EMPTY_PATH, STATX_INO, &status) != 0) {
-    throw system_error("examining a guest's memory");
+bool visit_folder(const std::string& folder, const DescriptorVisitor& visit) {
+  const Directory directory(::opendir(folder.c_str()));
+  if (!directory) return false;
+  bool saw_all = true;
+  while (const char* number = next_number(directory)) {
+    // Without AT_STATX_DONT_SYNC, a network file system that is down would block the call.
+    struct statx status{};
+    if (::statx(::dirfd(directory.get()), number, AT_STATX_DONT_SYNC, STATX_TYPE | STATX_INO,
+                &status) == 0) {
+      visit(folder + number, status);
+    } else if (errno != ENOENT) {  // which means that it has been closed
+      saw_all = false;
+    }
   }
-  return of(status);
+  return saw_all;
 }
 
+}  // namespace
+
 std::optional<std::string> read(pid_t pid, const char* name) {
-  const File file(::open(fmt::format("/proc/{}/{}", pid, name).c_str(), O_RDONLY | O_CLOEXEC));
+  return read(fmt::format("/proc/{}/{}", pid, name));
+}
+
+std::optional<std::string> read(const std::string& path) {
+  const File file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
   std::string text;
   std::array<char, 4096> part;  // the kernel gives no more at a time
   for (;;) {
@@ -63,9 +76,9 @@ std::vector<Region> parse_maps(const std::string& text) {
     std::array<char, 5> access{};
     int name = 0;
     // NOLINTNEXTLINE(cert-err34-c): the kernel's numbers fit
-    if (std::sscanf(line.c_str(), "%lx-%lx %4s %*x %x:%x %lu %n", &region.begin, &region.end,
-                    access.data(), &region.file.device_major, &region.file.device_minor,
-                    &region.file.inode, &name) != 6) {
+    if (std::sscanf(line.c_str(), "%lx-%lx %4s %lx %x:%x %lu %n", &region.begin, &region.end,
+                    access.data(), &region.offset, &region.file.device_major,
+                    &region.file.device_minor, &region.file.inode, &name) != 7) {
       throw Error(Error::kFailed, "the kernel describes a mapping in an unknown way: {}", line);
     }
     region.writable = access[1] == 'w';
@@ -76,62 +89,27 @@ std::vector<Region> parse_maps(const std::string& text) {
   return regions;
 }
 
-std::vector<Mapping> mappings_of(const FileId& file, std::string_view maps) {
-  const std::string mark =
-      fmt::format(" {:02x}:{:02x} {} ", file.device_major, file.device_minor, file.inode);
-  std::vector<Mapping> mappings;
-  for (size_t at = maps.find(mark); at != std::string_view::npos; at = maps.find(mark, at + 1)) {
-    const size_t line = maps.rfind('\n', at) + 1;
-    Mapping& mapping = mappings.emplace_back();
-    char dash = 0;
-    std::string access;
-    std::istringstream(std::string(maps.substr(line, at - line))) >> std::hex >> mapping.begin >>
-        dash >> mapping.end >> access >> mapping.offset;
-  }
-  return mappings;
-}
-
+// A thread may have a table of descriptors of its own.
 bool visit_descriptors(pid_t pid, const DescriptorVisitor& visit) {
-  const std::string folder = fmt::format("/proc/{}/fd/", pid);
-  const Directory directory(::opendir(folder.c_str()));
-  if (!directory) return false;
-  bool saw_all = true;
-  while (const char* number = next_number(directory)) {
-    // Without AT_STATX_DONT_SYNC, a network file system that is down would block the call.
-    struct statx status{};
-    if (::statx(::dirfd(directory.get()), number, AT_STATX_DONT_SYNC, STATX_TYPE | STATX_INO,
-                &status) == 0) {
-      visit(folder + number, status);
-    } else if (errno != ENOENT) {  // which means that it has been closed
-      saw_all = false;
-    }
+  const Directory threads(::opendir(fmt::format("/proc/{}/task", pid).c_str()));
+  if (!threads || !visit_folder(fmt::format("/proc/{}/fd/", pid), visit)) return false;
+  while (const char* thread = next_number(threads)) {
+    if (::syscall(SYS_kcmp, pid, std::stoi(thread), KCMP_FILES, 0, 0) == 0) continue;
+    const std::string task = fmt::format("/proc/{}/task/{}", pid, thread);
+    if (!visit_folder(task + "/fd/", visit) && ::access(task.c_str(), F_OK) == 0) return false;
   }
-  return saw_all;
+  return true;
 }
 
-bool may_have_touched(pid_t pid, const Mapping& mapping) {
-  const File file(::open(fmt::format("/proc/{}/pagemap", pid).c_str(), O_RDONLY | O_CLOEXEC));
-  pagemap::Region region{};
-  pagemap::Scan request{.size = sizeof(request),
-                        .start = mapping.begin,
-                        .end = mapping.end,
-                        .vec = reinterpret_cast<uintptr_t>(&region),
-                        .vec_len = 1,
-                        .category_anyof_mask = pagemap::kPresent | pagemap::kSwapped,
-                        .return_mask = pagemap::kPresent | pagemap::kSwapped};
-  return ::ioctl(file.descriptor(), pagemap::kScan, &request) != 0 ||
-         request.walk_end != mapping.end;
-}
-
-std::optional<uint64_t> count_faults(pid_t pid) {
-  const auto stat = read(pid, "stat");
-  if (!stat) return std::nullopt;
-  std::istringstream fields(stat->substr(stat->rfind(')') + 1));
-  std::string skipped;
-  for (int field = 3; field < 10; ++field) fields >> skipped;
-  uint64_t minor = 0, major = 0;
-  if (!(fields >> minor >> skipped >> major)) return std::nullopt;
-  return minor + major;
+uint64_t available_memory() {
+  const std::string text = read("/proc/meminfo").value_or("");
+  uint64_t total = 0;
+  for (const std::string_view field : {"MemAvailable:", "SwapFree:"}) {
+    const size_t at = text.find(field);
+    if (at == std::string::npos) return UINT64_MAX;
+    total += std::strtoull(&text[at + field.size()], nullptr, 10) * kKiB;
+  }
+  return total;
 }
 
 std::vector<pid_t> all_processes() {
@@ -140,10 +118,6 @@ std::vector<pid_t> all_processes() {
   std::vector<pid_t> pids;
   while (const char* number = next_number(directory)) pids.push_back(std::stoi(number));
   return pids;
-}
-
-bool shares_our_memory(pid_t pid) {
-  return pid == ::getpid() || ::syscall(SYS_kcmp, ::getpid(), pid, KCMP_VM, 0, 0) == 0;
 }
 
 }  // namespace gangway::guest::procfs

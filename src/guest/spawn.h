@@ -11,7 +11,7 @@ struct Spawned {
 
 // The system calls behind Process::launch. Returns once the program has been executed, before which
 // the process has copied its /proc/self/stat to `record`. It shares our address space until then,
-// as posix_spawn's child does, so the cost does not grow with the guests that we have mapped.
+// as posix_spawn's child does, so the cost does not grow with the daemon's memory.
 Spawned spawn(const Launch& launch, const File& record);
 
 }  // namespace gangway::guest

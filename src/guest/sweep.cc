@@ -1,7 +1,6 @@
 #include "guest/sweep.h"
 
 #include <algorithm>
-#include <numeric>
 
 namespace gangway::guest {
 namespace {
@@ -26,6 +25,21 @@ Task<Pages> in_chunks(size_t count, std::function<Pages(size_t, size_t)> check, 
 }
 
 }  // namespace
+
+std::vector<Residence> read_resident(const Memory& memory, std::span<const PageNumber> pages,
+                                     MutableBytes into) {
+  std::vector<Residence> residence = memory.residence(pages);
+  for (size_t begin = 0, end = 0; begin < pages.size(); begin = end) {
+    while (end < pages.size() && residence[end] == residence[begin]) ++end;
+    const MutableBytes to = into.subspan(begin * kPageSize, (end - begin) * kPageSize);
+    if (residence[begin] == Residence::kResident) {
+      memory.read(pages.subspan(begin, end - begin), to);
+    } else {
+      std::ranges::fill(to, 0);
+    }
+  }
+  return residence;
+}
 
 Pages find_differing(const Memory& memory, const page::DigestTable& table,
                      std::span<const PageNumber> pages) {

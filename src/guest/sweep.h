@@ -1,5 +1,5 @@
-// Compares a guest's memory with its hashes. It does not rely on dirty tracking. Both functions
-// return the pages whose tags differ from the table's, in order. Loop only.
+// Compares a guest's memory with its hashes. It does not rely on dirty tracking. The functions that
+// do return the pages whose tags differ from the table's, in order. Loop only.
 #pragma once
 
 #include "guest/memory.h"
@@ -17,7 +17,12 @@ Task<std::vector<PageNumber>> compare(const Memory& memory, const page::DigestTa
                                       std::vector<PageNumber> pages, Priority priority,
                                       Checkpoint checkpoint = {});
 
-// What both do on each thread. Any thread.
+// Copies those of these pages that are resident into consecutive pages of `into`, and zeros for the
+// others. Returns where each page was. It costs the guest nothing. Any thread.
+std::vector<Residence> read_resident(const Memory& memory, std::span<const PageNumber> pages,
+                                     MutableBytes into);
+
+// What sweep() and compare() do on each thread. Any thread.
 std::vector<PageNumber> find_differing(const Memory& memory, const page::DigestTable& table,
                                        std::span<const PageNumber> pages);
 

@@ -33,8 +33,8 @@ std::unique_ptr<Vmm> start(const Settings& settings, const proto::GuestDefinitio
 std::unique_ptr<Vmm> adopt(const Settings& settings, const proto::GuestDefinition& definition,
                            const Path& directory) {
   if (definition.has_libvirt()) return libvirt::Domain::adopt(settings, definition, directory);
-  if (definition.has_qemu()) return qemu::adopt(definition, directory);
-  if (definition.has_emulated()) return emulated::adopt(definition, directory);
+  if (definition.has_qemu()) return qemu::adopt(settings, definition, directory);
+  if (definition.has_emulated()) return emulated::adopt(settings, definition, directory);
   throw unknown_kind(definition);
 }
 

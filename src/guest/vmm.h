@@ -60,8 +60,9 @@ struct Settings {
   std::string host;  // this host's name
   Path emulated_program = "gangway-guest";
   Path qemu_program = "qemu-system-x86_64";
-  std::string user;         // that guests run as; empty for the daemon's own
-  std::string libvirt_uri;  // empty if this host's domains are none of Gangway's business
+  bool track_writes = true;  // which reaches into their processes during a move
+  std::string user;          // that guests run as; empty for the daemon's own
+  std::string libvirt_uri;   // empty if this host's domains are none of Gangway's business
 };
 
 enum class Start {
@@ -70,11 +71,9 @@ enum class Start {
   kFound,  // a domain that libvirt runs already: it is neither started nor paused
 };
 
-// Starts an instance, paused. It keeps its memory and sockets in `directory`, which the caller has
-// made on a tmpfs and removes after destroy(). An empty instance's process may still be coming up:
-// its memory can be filled meanwhile, and the calls that need the process wait, and throw if it
-// failed. `offer` is what Departure::begin() gave, if the instance is for a move. A domain is
-// booted by DomainHost::boot(), before this call.
+// Starts an instance, paused. It keeps its sockets in `directory`, which the caller has
+// made on a tmpfs and removes after destroy(). `offer` is what Departure::begin() gave, if the
+// instance is for a move. A domain is booted by DomainHost::boot(), before this call.
 std::unique_ptr<Vmm> start(const Settings& settings, const proto::GuestDefinition& definition,
                            const Path& directory, Start how, std::string_view offer = {});
 

@@ -28,7 +28,7 @@ DestinationMove::DestinationMove(ledger::FencedLedgerClient& ledger,
       guest_(std::move(local_guest)),
       source_(std::move(source)),
       directory_(std::move(directory)),
-      verifier_(*guest_, ordered_doubt(session->gang(), move), guest::Stage::kBeforeLoading),
+      verifier_(*guest_, ordered_doubt(session->gang(), move)),
       sink_(guest_),
       pages_(std::move(session), sink_, source_, "guest=" + guest_->name()),
       handover_(ledger.self(), guest_->name(), move_that_made(guest_->instance()),
@@ -63,15 +63,6 @@ proto::MoveBegun DestinationMove::begin(std::string zero_chunks) {
   populating_.start([local_guest = guest_, zero_chunks = std::move(zero_chunks)]() -> Task<> {
     co_await local_guest->prefault(transfer::read_bitmap(zero_chunks, local_guest->chunks()),
                                    first_chunk(local_guest->instance(), *local_guest));
-  });
-  // The first scan is slow, and waits for the process. If that fails, no more pages should cross.
-  starting_.start([self = shared_from_this()]() -> Task<> {
-    if (const auto error = co_await try_await(self->guest_->scan(Priority::kNormal))) {
-      self->cancel(error->what());
-      throw Error(*error);
-    }
-    co_await self->verifier_.quiesce();
-    self->has_started_ = true;
   });
   spawn("watching a move's source", [source = source_, weak = weak_from_this()]() -> Task<> {
     const std::string reason = co_await source->watch();
@@ -135,7 +126,6 @@ Task<proto::Prepared> DestinationMove::prepare(const proto::Prepare& request) {
     if (prepared.verify_full()) verifier_.note_doubt(kAfterBrokenPromise);
   };
   const auto prepare_all = [&]() -> Task<> {
-    co_await wait_until_started();
     if (request.check_only()) co_return co_await check_ahead();
     co_await populating_.join();
     TaskGroup all;
@@ -150,15 +140,9 @@ Task<proto::Prepared> DestinationMove::prepare(const proto::Prepare& request) {
   co_return prepared;
 }
 
-// A task group throws its failure only once, and the source may ask again.
-Task<> DestinationMove::wait_until_started() {
-  co_await starting_.join();
-  if (!has_started_) throw Error(Error::kFailed, "the guest's new instance did not start");
-}
-
 // A page that differs is read again in the pause, and repaired then if it still does.
 Task<> DestinationMove::check_ahead() {
-  co_await verifier_.check_ahead();
+  co_await verifier_.check_arrived_pages();
   co_await guest_->table().prepare_root(Priority::kNormal);
 }
 
@@ -166,11 +150,7 @@ Task<proto::Verification> DestinationMove::check_in_pause() {
   if (phase_ != Phase::kPrecopy || preparing_)
     throw Error(Error::kInvalid, "a Pausing arrived in the wrong phase of the move");
   phase_ = Phase::kChecking;
-  const auto check = [&]() -> Task<> {
-    co_await wait_until_started();
-    co_await verifier_.check_before_loading();
-  };
-  const auto error = co_await try_await(check());
+  const auto error = co_await try_await(verifier_.check_before_loading());
   verifier_.set_cancelled(false);
   if (phase_ == Phase::kCancelling) phase_ = Phase::kPrecopy;
   if (phase_ == Phase::kChecking) phase_ = error ? Phase::kPrecopy : Phase::kChecked;

@@ -38,7 +38,6 @@ class DestinationMove : public std::enable_shared_from_this<DestinationMove> {
 
   Task<proto::Accepted> accept(const proto::Offer& offer);
   Task<proto::Prepared> prepare(const proto::Prepare& request);
-  Task<> wait_until_started();
   Task<> check_ahead();
   Task<proto::Verification> check_in_pause();
   void cancel_switchover();
@@ -58,10 +57,8 @@ class DestinationMove : public std::enable_shared_from_this<DestinationMove> {
   ledger::Handover handover_;
   CondVar changed_;
 
-  TaskGroup starting_;    // the guest's process, and the tracking of it
-  TaskGroup populating_;  // its memory
+  TaskGroup populating_;  // the guest's memory
   Phase phase_ = Phase::kPrecopy;
-  bool has_started_ = false;
   bool preparing_ = false;
   bool decided_ = false;
 };

@@ -47,7 +47,7 @@ class ResidentGuest : public dedup::ResidentMemory {
   }
   void read(std::span<const PageNumber> pages, MutableBytes into) const override {
     try {
-      memory_.read(pages, into);
+      guest::read_resident(memory_, pages, into);
     } catch (const Error&) {
       std::ranges::fill(into.first(pages.size() * kPageSize), 0);  // its process has gone: a miss
     }

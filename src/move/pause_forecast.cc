@@ -5,23 +5,18 @@ namespace {
 
 constexpr Duration kFastestHandover = 2ms;  // three round trips and a transaction
 
-Task<> inspect(guest::LocalGuest& guest, guest::MemoryVerifier& verifier) {
-  if (guest.tracker().scanned_at() == Time()) co_await guest.scan(Priority::kNormal);
-  co_await verifier.inspect(Priority::kNormal);
-}
-
 }  // namespace
 
 Task<Duration> PauseForecast::find_shortest(guest::LocalGuest& guest,
                                             guest::MemoryVerifier& verifier) {
-  co_await inspect(guest, verifier);
+  co_await verifier.inspect(Priority::kNormal);
   if (!verifier.doubt()) co_return kFastestHandover;
   co_return (co_await make(guest, verifier)).shortest;
 }
 
 Task<PauseForecast> PauseForecast::make(guest::LocalGuest& guest, guest::MemoryVerifier& verifier) {
   constexpr Duration kMissRemembered = 1min;  // longer than a drain asks before it refuses a guest
-  co_await inspect(guest, verifier);
+  co_await verifier.inspect(Priority::kNormal);
   PauseForecast forecast{co_await guest.measure_read_bytes_per_second()};
   forecast.shortest = kFastestHandover;
   if (verifier.doubt())

@@ -65,11 +65,12 @@ Task<> Preparer::prepare_source() {
   if (!differing.empty()) co_await guest_.scan(Priority::kNormal);
   proto::PageCounts& counts = pages_.counts();
   for (const PageNumber page : differing) {
-    const bool missed =
-        !was_stale[page] && !guest_.is_stale(page) && !guest_.tracker().reported()[page];
+    const bool missed = has_checked_ && !was_stale[page] && !guest_.is_stale(page) &&
+                        !guest_.tracker().reported()[page];
     counts.set_found_by_sweep(counts.found_by_sweep() + missed);
     guest_.mark_stale(page);
   }
+  has_checked_ = true;
   co_await guest_.table().prepare_root(Priority::kNormal);
 }
 

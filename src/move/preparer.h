@@ -55,6 +55,7 @@ class Preparer {
   enum class Quiet { kWanted, kUnderWay, kDone, kFailed };
   Quiet quiet_ = Quiet::kWanted;
   bool has_begun_ = false;
+  bool has_checked_ = false;  // the first check also finds what was written before the move
   bool running_ = false;
   int slow_handovers_ = 0;
   Time ready_until_{};

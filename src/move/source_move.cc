@@ -80,7 +80,9 @@ Task<> SourceMove::open() {
 Task<> SourceMove::transfer() {
   const Time began = now();
   co_await refuse_if_unmovable();
-  const PauseForecast forecast = co_await refuse_if_pause_cannot_fit();
+  PauseForecast forecast = co_await refuse_if_pause_cannot_fit();
+  co_await guest_->tracker().start(guest::PageTracker::End::kSource);
+  if (guest_->tracker().failure()) forecast = co_await refuse_if_pause_cannot_fit();
   co_await connect(forecast);
   co_await precopy_->begin();
   co_await precopy_->send_first_round();

@@ -2,12 +2,11 @@
 
 import hashlib
 import json
-import mmap
 
 import pytest
 from gangway_lab import processes
 from gangway_lab.breakpoints import Breakpoints
-from harness import PAGES, execute, paused_in_a_drain, scenario, vms, wait_for
+from harness import PAGES, execute, needs_root, paused_in_a_drain, scenario, vms, wait_for
 
 GUEST = "web-0001"
 
@@ -32,51 +31,58 @@ def test_from_a_to_b_to_c_and_back(lab):
     assert lab.audit()["moves"]["committed"] == 12
 
 
-def memory_of_the_new_copy(lab, guest):
+def new_copy_of(lab, guest):
     spec = str(lab.layout.guest_spec(guest))
     for pid in processes.descendants(int(lab.layout.reaper_pid.read_text())):
         if {spec, "empty"} <= set(processes.arguments(pid)):
-            return processes.memory_file(pid)
+            return pid
+
+
+def flip_a_bit(pid, at):
+    processes.write_ram(pid, at, bytes([processes.read_ram(pid)[at] ^ 4]))
 
 
 @pytest.mark.parametrize("zero", [False, True], ids=["a page that arrived", "a zero page"])
 def test_a_bit_that_flips_at_the_destination_never_reaches_the_guest(lab, zero):
     lab.up(scenario(vms(count=1, dirty="0B/s")))
-    with paused_in_a_drain(lab, GUEST), open(memory_of_the_new_copy(lab, GUEST), "r+b") as file:
-        source = processes.memory_file(lab.log(GUEST)[0]["pid"]).read_bytes()
-        with mmap.mmap(file.fileno(), 0) as memory:
-            pages = ((at, source[at : at + 4096]) for at in range(0, len(source), 4096))
-            at = next(
-                at for at, page in pages if page == memory[at : at + 4096] and any(page) != zero
-            )
-            memory[at + 77] ^= 4
+    with paused_in_a_drain(lab, GUEST):
+        copy = new_copy_of(lab, GUEST)
+        source, memory = map(processes.read_ram, (lab.log(GUEST)[0]["pid"], copy))
+        pages = ((at, source[at : at + 4096]) for at in range(0, len(source), 4096))
+        at = next(at for at, page in pages if page == memory[at : at + 4096] and any(page) != zero)
+        flip_a_bit(copy, at + 77)
     assert lab.audit()["moves"]["committed"] == 1
     assert_image_is_the_last_pause(lab, GUEST)
 
 
-def test_a_process_that_maps_the_memory_at_the_last_moment_makes_the_pause_read_all(lab):
-    lab.up(scenario(vms(count=1, dirty="0B/s")))
-    memory = processes.memory_file(lab.log(GUEST)[0]["pid"])
-    with paused_in_a_drain(lab, GUEST), open(memory, "r+b") as file:
-        with mmap.mmap(file.fileno(), 0) as mapping:
-            mapping[77] ^= 4
-            expected = hashlib.sha256(mapping).hexdigest()
+@pytest.mark.parametrize("untracked", [0, pytest.param(1, marks=needs_root)])
+def test_a_write_by_another_process_at_the_last_moment_arrives(lab, untracked):
+    writes = {"patch": 1.0 - untracked, "untracked": 1.0 * untracked}
+    lab.up(scenario(vms(count=1, dirty="0B/s", writes=writes)))
+    pid = lab.log(GUEST)[0]["pid"]
+    with paused_in_a_drain(lab, GUEST):
+        if untracked:  # through a mapping of its own, which tracking does not see
+            (block,) = processes.ram_blocks(pid)
+            with open(f"/proc/{pid}/map_files/{block.start:x}-{block.stop:x}", "r+b") as file:
+                file.write(b"not what it was")
+        else:
+            flip_a_bit(pid, 77)
+        expected = hashlib.sha256(processes.read_ram(pid)).hexdigest()
     assert lab.log(GUEST)[-1]["sha256"] == expected
     (move,) = json.loads((lab.layout.drain_reports / "0.json").read_text())["moves"]
-    assert "opened" in move["stats"]["pause"]["source"]["reason"]
+    assert move["stats"]["pause"]["source"]["read_all"] == bool(untracked)
 
 
 def test_a_change_that_a_pause_left_unread_is_reported_and_later_pauses_read_all(lab):
     """The page changes after the source has sent its root, as if the evidence had been wrong."""
     lab.up(scenario(vms(count=1, dirty="0B/s"), hosts=(2, 2)))
-    memory = processes.memory_file(lab.log(GUEST)[0]["pid"])
+    pid = lab.log(GUEST)[0]["pid"]
     breakpoints = Breakpoints(lab.layout)
     breakpoints.set(GUEST, "committed", None)
     drain = lab.start_drain("r01")
     try:
         wait_for(lambda: breakpoints.caught_on(GUEST, "committed"))
-        with open(memory, "r+b") as file:
-            file.write(b"not what it was")
+        processes.write_ram(pid, 0, b"not what it was")
     finally:
         breakpoints.release(GUEST, "committed", None)
     drain.wait(300)
@@ -111,13 +117,10 @@ def test_a_page_outlives_the_guest_that_brought_it(lab):
     lab.command("strike", "pause", "r01-h02")
     drain = lab.start_drain("r01")
     wait_for(lambda: lab.log(GUEST)[-1].get("loaded"))
-    with open(memory_of_the_new_copy(lab, GUEST), "r+b") as file:
-        original = file.read()
-        file.seek(0)
-        file.write(b"\xa5" * len(original))
-        file.flush()
-        lab.command("undo")
-        assert drain.wait(300) == 0
-        file.seek(0)
-        file.write(original)  # the guest writes nothing, so it never noticed
+    copy = new_copy_of(lab, GUEST)
+    original = processes.read_ram(copy)
+    processes.write_ram(copy, 0, b"\xa5" * len(original))
+    lab.command("undo")
+    assert drain.wait(300) == 0
+    processes.write_ram(copy, 0, original)  # the guest writes nothing, so it never noticed
     assert lab.audit()["pages"]["crossed"] == PAGES

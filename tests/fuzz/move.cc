@@ -24,9 +24,6 @@ class StillGuest : public guest::InertVmm {
     for (size_t page = 0; page < kPages; ++page) memory_.data()[page * kPageSize] = version;
   }
   MutableBytes bytes() const override { return memory_.span(); }
-  std::optional<std::vector<guest::PageRange>> take_dirty(guest::PageRange /*all*/) override {
-    return {};
-  }
 
  private:
   const Buffer memory_{kPages * kPageSize};

@@ -67,15 +67,31 @@ class ScriptedProcess : public guest::DirectVmm, public guest::PlainMemory {
   guest::Memory& memory() override { return *this; }
   MutableBytes bytes() const override { return copy_->memory_.span(); }
 
-  std::optional<std::vector<guest::PageRange>> take_dirty(guest::PageRange within) override {
-    std::vector<guest::PageRange> dirty;
-    if (within.end == 0) return dirty;
+  void write(std::span<const PageNumber> pages, Bytes from) override {
+    PlainMemory::write(pages, from);
+    const std::lock_guard lock(copy_->mutex_);
+    copy_->dirty_.insert(pages.begin(), pages.end());
+  }
+
+  std::vector<guest::Residence> residence(std::span<const PageNumber> pages) const override {
+    ++copy_->looks;
+    return PlainMemory::residence(pages);
+  }
+
+  guest::Doubt start_tracking() override {
+    copy_->is_tracked = guest_.tracked;
+    return guest_.tracked ? guest::Doubt() : "the kernel cannot track writes";
+  }
+  void stop_tracking() override { copy_->is_tracked = false; }
+
+  std::optional<guest::Changes> take_changes(guest::PageRange, guest::Protect protect) override {
+    EXPECT_TRUE(copy_->is_tracked);
+    guest::Changes changes;
     int scan = 0;
     {
       const std::scoped_lock lock(guest_.mutex_, copy_->mutex_);
-      for (const PageNumber page : std::exchange(copy_->dirty_, {})) {
-        dirty.push_back({page, page + 1});
-      }
+      for (const PageNumber page : copy_->dirty_) changes.written.push_back({page, page + 1});
+      if (protect != guest::Protect::kNothing) copy_->dirty_.clear();
       if (guest_.arriving_ != nullptr && copy_->state == State::kRunning) {
         scan = ++guest_.scans_in_move_;
       }
@@ -84,22 +100,14 @@ class ScriptedProcess : public guest::DirectVmm, public guest::PlainMemory {
     if (copy_->state == State::kPaused && copy_->pauses > 0 && guest_.cues.on_paused_scan)
       guest_.cues.on_paused_scan();
     ++copy_->scans;
-    return guest_.tracked ? std::optional(dirty) : std::nullopt;
+    return changes;
   }
 
-  guest::Doubt inspect(guest::Stage) override {
+  guest::Doubt inspect() const override {
+    if (copy_->opened) return "it has opened a device";
     return guest_.has_second_mapping ? "it has a second mapping" : guest::Doubt();
   }
-
-  std::unique_ptr<guest::AccessWatch> watch_access() override {
-    struct Watch : guest::AccessWatch {
-      explicit Watch(const ScriptedCopy& watched) : copy(watched) {}
-      guest::Doubt doubt() const override { return copy.opened ? "it was opened" : guest::Doubt(); }
-      const ScriptedCopy& copy;
-    };
-    copy_->opened = false;
-    return std::make_unique<Watch>(*copy_);
-  }
+  bool may_bypass_tracking() const override { return guest_.has_second_mapping; }
 
   bool quiesce() override {
     ++copy_->quiet_stops;

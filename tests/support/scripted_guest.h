@@ -27,8 +27,9 @@ class ScriptedCopy {
   std::atomic<int> scans = 0;
   std::atomic<int> pauses = 0;
   std::atomic<int> quiet_stops = 0;
-  std::atomic<bool> opened =
-      false;  // its memory, by another process, since the move began to watch
+  std::atomic<int> looks = 0;  // at which of its pages are resident
+  std::atomic<bool> is_tracked = false;
+  std::atomic<bool> opened = false;  // a device that pins its pages
 
  private:
   friend class ScriptedProcess;

@@ -87,7 +87,7 @@ ScriptedGuest& SmallCluster::boot(const std::string& host, std::string content,
   ScriptedGuest& guest = ScriptedGuest::define(definition.name(), std::move(content));
   ledger.write(guest.name, ledger::create(definition, ledger.hosts.at(host), random_id()));
   poke(host, guest.name);
-  run_until([&] { return guest.runs_on(host) && guest.on(host).scans > 0; });
+  run_until([&] { return guest.runs_on(host) && guest.on(host).looks > 0; });
   return guest;
 }
 

@@ -37,7 +37,7 @@ class EmulatedGuest final : public ProcessBackedVmm {
 
  private:
   std::string ask(std::string_view request) {
-    return call(vmm_process().directory(), request, failure_timeout(mapping().size()));
+    return call(vmm_process().directory(), request, failure_timeout(memory().pages() * kPageSize));
   }
 };
 
@@ -45,7 +45,7 @@ class EmulatedGuest final : public ProcessBackedVmm {
 
 std::unique_ptr<Vmm> start(const Settings& settings, const proto::GuestDefinition& definition,
                            const Path& directory, Start how) {
-  Launch launch{.command = {settings.emulated_program}, .user = settings.user};
+  Launch launch{.command = {settings.emulated_program}};
   const auto& arguments = definition.emulated().arguments();
   launch.command.insert(launch.command.end(), arguments.begin(), arguments.end());
   launch.command.insert(launch.command.end(), {"--host", settings.host, "--start",
@@ -53,13 +53,14 @@ std::unique_ptr<Vmm> start(const Settings& settings, const proto::GuestDefinitio
   std::vector<File> descriptors;
   descriptors.push_back(Socket::listen(directory / "control", SOCK_SEQPACKET));
   const uint64_t size = definition.memory_bytes();
-  auto vmm_process = VmmProcess::start(directory, size, std::move(launch), std::move(descriptors));
-  vmm_process->wait_ready([&] { call(directory, "hello", 4 * failure_timeout(size)); });
-  return std::make_unique<EmulatedGuest>(std::move(vmm_process));
+  const auto greet = [&] { call(directory, "hello", 4 * failure_timeout(size)); };
+  return std::make_unique<EmulatedGuest>(VmmProcess::start(
+      settings, directory, size, std::move(launch), std::move(descriptors), greet));
 }
 
-std::unique_ptr<Vmm> adopt(const proto::GuestDefinition& definition, const Path& directory) {
-  auto vmm_process = VmmProcess::adopt(directory, definition.memory_bytes());
+std::unique_ptr<Vmm> adopt(const Settings& settings, const proto::GuestDefinition& definition,
+                           const Path& directory) {
+  auto vmm_process = VmmProcess::adopt(settings, directory, definition.memory_bytes());
   return vmm_process ? std::make_unique<EmulatedGuest>(std::move(vmm_process)) : nullptr;
 }
 

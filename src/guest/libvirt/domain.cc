@@ -74,7 +74,7 @@ Domain::Domain(const Settings& settings, const proto::GuestDefinition& definitio
       uuid_(definition.libvirt().uuid()),
       directory_(directory),
       hold_(directory),
-      memory_(process, find_large_blocks(process)),
+      memory_(process, find_large_blocks(process), settings.track_writes),
       outgoing_(settings.libvirt_uri, uuid_, memory_, directory) {}
 
 Arrival& Domain::arrival() {

@@ -33,8 +33,7 @@ std::vector<std::string> arguments_for(const proto::GuestDefinition& definition,
   add("-global", "apic-common.vapic=false");
   add("-m", fmt::format("{}B", definition.memory_bytes()));
   add("-object",
-      fmt::format("memory-backend-file,id=ram,share=on,size={},mem-path=/proc/self/fd/{}",
-                  definition.memory_bytes(), int{kMemory}));
+      fmt::format("memory-backend-ram,id=ram,share=on,size={}", definition.memory_bytes()));
 
   add("-chardev", listener("monitor", kMonitor));
   add("-mon", "chardev=monitor,mode=control");

@@ -121,31 +121,7 @@ bool get_ready_to_run(Monitor& monitor) {
 
 class QemuGuest final : public ProcessBackedVmm {
  public:
-  QemuGuest(std::unique_ptr<VmmProcess> vmm_process, bool is_up)
-      : ProcessBackedVmm(std::move(vmm_process)), greeted_(is_up) {}
-
-  // QEMU takes a tenth of a second to come up, and does not touch an empty instance's memory
-  // meanwhile. So pages may be placed at once, and it is the first call that needs the process that
-  // waits.
-  void wait_until_up() {
-    const std::lock_guard lock(greeting_);
-    if (failure_to_start_) throw Error(*failure_to_start_);
-    if (std::exchange(greeted_, true)) return;
-    try {
-      vmm_process().wait_ready([&] {
-        Monitor monitor(vmm_process().directory() / "monitor", now() + kTimeout);
-        configure(monitor);
-      });
-    } catch (const Error& error) {
-      failure_to_start_ = error;
-      throw;
-    }
-  }
-
-  std::optional<std::vector<PageRange>> take_dirty(PageRange within) override {
-    wait_until_up();
-    return ProcessBackedVmm::take_dirty(within);
-  }
+  using ProcessBackedVmm::ProcessBackedVmm;
 
   void pause() override {
     with_monitor([](Monitor& monitor) { monitor.execute("stop"); });
@@ -226,7 +202,6 @@ class QemuGuest final : public ProcessBackedVmm {
  private:
   // Each call has a connection of its own, so none inherits the confusion of one that failed.
   void with_monitor(const std::function<void(Monitor&)>& talk) {
-    wait_until_up();
     const std::lock_guard lock(mutex_);
     try {
       Monitor monitor(vmm_process().directory() / "monitor", now() + kTimeout);
@@ -239,9 +214,6 @@ class QemuGuest final : public ProcessBackedVmm {
   std::mutex mutex_;  // for the monitor, and the next
   // So nothing need be asked before it runs, which would lengthen a pause.
   bool just_loaded_ = false;
-  std::mutex greeting_;  // for the next two
-  bool greeted_;
-  std::optional<Error> failure_to_start_;
 };
 
 }  // namespace
@@ -250,12 +222,9 @@ std::unique_ptr<Vmm> start(const Settings& settings, const proto::GuestDefinitio
                            const Path& directory, Start how) {
   definition::check_qemu(definition);
   Launch launch{.command = arguments_for(definition, how),
-                .environment = {"LD_PRELOAD=" + preload_library().string()},
-                .user = settings.user,
-                .allow_sendmsg = true};
+                .environment = {"LD_PRELOAD=" + preload_library().string()}};
   launch.command.insert(launch.command.begin(), settings.qemu_program);
 
-  static_assert(kMemory == VmmProcess::kMemoryDescriptor);
   std::vector<File> descriptors;  // in the order of Descriptor
   descriptors.push_back(Socket::listen(directory / "throttle", SOCK_SEQPACKET));
   descriptors.push_back(Socket::listen(directory / "monitor", SOCK_STREAM));
@@ -263,22 +232,19 @@ std::unique_ptr<Vmm> start(const Settings& settings, const proto::GuestDefinitio
   for (const auto& network : definition.qemu().networks()) {
     descriptors.push_back(open_tap(network.bridge()));
   }
-  auto guest =
-      std::make_unique<QemuGuest>(VmmProcess::start(directory, definition.memory_bytes(),
-                                                    std::move(launch), std::move(descriptors)),
-                                  /*is_up=*/false);
-  if (how == Start::kBoot) {
-    guest->wait_until_up();
-    // Touched first through our mapping, the memory comes in huge pages, which we read faster.
-    ::madvise(guest->mapping().data(), guest->mapping().size(), MADV_POPULATE_WRITE);
-  }
-  return guest;
+  const auto greet = [&] {
+    Monitor monitor(directory / "monitor", now() + kTimeout);
+    configure(monitor);
+  };
+  return std::make_unique<QemuGuest>(VmmProcess::start(settings, directory,
+                                                       definition.memory_bytes(), std::move(launch),
+                                                       std::move(descriptors), greet));
 }
 
-std::unique_ptr<Vmm> adopt(const proto::GuestDefinition& definition, const Path& directory) {
-  auto vmm_process = VmmProcess::adopt(directory, definition.memory_bytes());
-  return vmm_process ? std::make_unique<QemuGuest>(std::move(vmm_process), /*is_up=*/true)
-                     : nullptr;
+std::unique_ptr<Vmm> adopt(const Settings& settings, const proto::GuestDefinition& definition,
+                           const Path& directory) {
+  auto vmm_process = VmmProcess::adopt(settings, directory, definition.memory_bytes());
+  return vmm_process ? std::make_unique<QemuGuest>(std::move(vmm_process)) : nullptr;
 }
 
 }  // namespace gangway::guest::qemu

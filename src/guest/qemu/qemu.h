@@ -14,6 +14,7 @@ namespace gangway::guest::qemu {
 
 std::unique_ptr<Vmm> start(const Settings& settings, const proto::GuestDefinition& definition,
                            const Path& directory, Start how);
-std::unique_ptr<Vmm> adopt(const proto::GuestDefinition& definition, const Path& directory);
+std::unique_ptr<Vmm> adopt(const Settings& settings, const proto::GuestDefinition& definition,
+                           const Path& directory);
 
 }  // namespace gangway::guest::qemu

@@ -36,11 +36,32 @@ TEST_F(ShortPause, ReadsOnlyWhatWasWritten) {
   EXPECT_LT(pause.root_sent_us(), pause.resumed_us());
 }
 
+TEST_F(ShortPause, AGuestIsTrackedOnlyWhileItMoves) {
+  EXPECT_FALSE(guest_.on("a1").is_tracked);
+  guest_.cues.on_save = [] { throw Error(Error::kFailed, "no state"); };
+  EXPECT_EQ(cluster_.move(guest_, "b1").outcome(), MoveRecord::ABORTED);
+  run_until([&] { return !guest_.on("a1").is_tracked; });
+  guest_.cues.on_save = nullptr;
+  move();
+  run_until([&] { return !guest_.on("b1").is_tracked; });
+}
+
+TEST_F(ShortPause, WritesFromBeforeTheMoveAreFoundAlthoughNothingTrackedThem) {
+  ScriptedGuest& guest = cluster_.boot("a1", pages_from(2000, kPages) + zero_pages(1));
+  guest.has_second_mapping = false;
+  cluster_.boot("b1", pages_from(2000, kPages));  // it lends what the first guest held before
+  guest.on("a1").write(kPages - 1, pages_from(3000, 2));
+  const MoveRecord move = cluster_.move(guest, "b1");
+  EXPECT_EQ(move.outcome(), MoveRecord::COMMITTED) << move.reason();
+  EXPECT_EQ(move.stats().pages().crossed(), 2);
+  EXPECT_EQ(move.stats().pages().found_by_sweep(), 0) << "tracking has missed nothing";
+}
+
 TEST_F(ShortPause, AReadThatBeganBeforeTheMoveLandsInTheQuietStop) {
   guest_.cues.on_quiesce = [&] { guest_.on("a1").write_untracked(7, page_numbered(1000)); };
   const proto::MoveStats stats = move();
   EXPECT_FALSE(stats.pause().source().read_all());
-  EXPECT_GE(stats.pages().found_by_sweep(), 1);
+  EXPECT_EQ(cluster_.arrivals('b', page_numbered(1000)), 1);
 }
 
 TEST_F(ShortPause, AReadThatAnEarlierScanReportedLandsInThePause) {

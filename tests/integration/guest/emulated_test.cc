@@ -7,6 +7,7 @@
 #include <nlohmann/json.hpp>
 #include <set>
 
+#include "guest/dirty_log.h"
 #include "guest/local_guest.h"
 #include "guest/process.h"
 #include "integration/guest/fixture.h"
@@ -66,7 +67,8 @@ class Emulated : public GuestFixture {
   // The pages that a short run changes, and those that tracking reports.
   std::pair<std::set<PageNumber>, std::set<PageNumber>> changed_and_reported(Vmm& guest) const {
     const std::string before = content_of(guest.memory());
-    take_dirty(guest);
+    EXPECT_EQ(guest.memory().start_tracking(), std::nullopt);
+    take_written(guest);
     run_a_little(guest);
     guest.departure().pause();
     const std::string after = content_of(guest.memory());
@@ -76,7 +78,7 @@ class Emulated : public GuestFixture {
         changed.insert(at / kPageSize);
       }
     }
-    for (const PageRange& range : take_dirty(guest).value_or(std::vector<PageRange>{})) {
+    for (const PageRange& range : take_written(guest)) {
       for (PageNumber page = range.begin; page < range.end; ++page) reported.insert(page);
     }
     return {changed, reported};
@@ -153,15 +155,15 @@ TEST_F(Emulated, ProofFindsAFlippedBitEvenOnceItIsOverwritten) {
 TEST_F(Emulated, TracksExactlyTheWrittenPages) {
   define({{"writes", {{"fresh", 1}}}});
   auto guest = start_copy(Start::kBoot);
-  if (!take_dirty(*guest)) GTEST_SKIP() << "this kernel cannot track writes";
+  if (probe_tracking()) GTEST_SKIP() << *probe_tracking();
   const auto [changed, reported] = changed_and_reported(*guest);
   EXPECT_FALSE(changed.empty());
   EXPECT_EQ(changed, reported);
-  flip_a_bit(guest->memory(), 0);
-  EXPECT_TRUE(take_dirty(*guest)->empty());
+  EXPECT_TRUE(take_written(*guest).empty());
 }
 
 TEST_F(Emulated, TrackingMissesUntrackedWrites) {
+  if (probe_tracking()) GTEST_SKIP() << *probe_tracking();
   define({{"writes", {{"untracked", 1}}}});
   auto guest = start_copy(Start::kBoot);
   const auto [changed, reported] = changed_and_reported(*guest);
@@ -194,7 +196,7 @@ TEST_F(Emulated, IsAdoptedAsItIs) {
   EXPECT_EQ(lines("log").size(), 2);
   guest->destroy();
   EXPECT_THROW(guest->resume(), Error);
-  EXPECT_THROW(take_dirty(*guest), Error);
+  EXPECT_THROW(take_written(*guest), Error);
   EXPECT_FALSE(adopt(settings_, definition_, directory(0)));
   EXPECT_FALSE(adopt(settings_, definition_, next_directory()));
 }
@@ -253,19 +255,12 @@ TEST_F(Emulated, AFailureToStartSaysWhy) {
   EXPECT_THAT([&] { start_copy(Start::kBoot); }, ThrowsMessage<Error>(HasSubstr("No such file")));
 }
 
-TEST_F(Emulated, AHostileGuestCannotShrinkItsMemory) {
+TEST_F(Emulated, RunsAsTheUserThatIsConfigured) {
   if (::geteuid() != 0) GTEST_SKIP() << "changing user needs root";
   std::filesystem::permissions(root_, std::filesystem::perms::all);
   settings_.user = "nobody";
-  use_script(R"(exec /usr/bin/python3 -c '
-import os, pwd
-print(pwd.getpwuid(os.getuid()).pw_name)
-for attempt in lambda: os.ftruncate(3, 0), lambda: os.truncate("/proc/self/fd/3", 0):
-    try: attempt()
-    except PermissionError: print("refused")')");
-  EXPECT_THAT([&] { start_copy(Start::kBoot); },
-              ThrowsMessage<Error>(HasSubstr("nobody refused refused")));
-  EXPECT_EQ(std::filesystem::file_size(directory(0) / "memory"), 16 * kMiB);
+  use_script("exec id -un");
+  EXPECT_THAT([&] { start_copy(Start::kBoot); }, ThrowsMessage<Error>(HasSubstr("said: nobody")));
 }
 
 }  // namespace

@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "base/error.h"
+#include "guest/process.h"
 #include "guest/vmm.h"
 
 namespace gangway::guest {
@@ -15,8 +16,8 @@ inline PageRange all_of(const Memory& memory) {
   return {0, static_cast<PageNumber>(memory.pages())};
 }
 
-inline std::optional<std::vector<PageRange>> take_dirty(Vmm& guest) {
-  return guest.memory().take_dirty(all_of(guest.memory()));
+inline std::vector<PageRange> take_written(Vmm& guest) {
+  return guest.memory().take_changes(all_of(guest.memory()), Protect::kEachRange).value().written;
 }
 
 inline std::string content_of(const Memory& memory) {
@@ -57,7 +58,7 @@ class GuestFixture : public testing::Test {
 
   ~GuestFixture() override {
     for (int i = 0; i < copies_; ++i) {
-      if (const auto guest = adopt(settings_, definition_, directory(i))) guest->destroy();
+      if (const auto process = Process::find(directory(i) / "process")) process->kill();
     }
     std::filesystem::remove_all(root_);
   }

@@ -56,7 +56,7 @@ class Qemu : public GuestFixture {
 
   static size_t count_dirty(Vmm& guest) {
     size_t count = 0;
-    for (const PageRange& range : take_dirty(guest).value_or(std::vector<PageRange>{})) {
+    for (const PageRange& range : take_written(guest)) {
       count += range.end - range.begin;
     }
     return count;
@@ -89,7 +89,9 @@ TEST_F(Qemu, LinuxMovesWithItsDiskAndSurvivesAnAbort) {
 TEST_F(Qemu, IsTrackedSlowedAndAdoptedInTheMiddleOfASave) {
   auto guest = start_copy(Start::kBoot);
   expect_a_good_check(*guest);
-  if (take_dirty(*guest)) {
+  if (!guest->memory().start_tracking()) {
+    take_written(*guest);
+    EXPECT_EQ(guest->memory().inspect(), std::nullopt);
     guest->departure().set_throttle(0.5);
     expect_a_good_check(*guest);
     guest->departure().pause();
@@ -248,10 +250,6 @@ TEST_F(Qemu, ASuspendedGuestIsNotSaved) {
 TEST_F(Qemu, AFailureToStartSaysWhy) {
   qemu().set_kernel("/no/such/kernel");
   EXPECT_THAT([&] { start_copy(Start::kBoot); },
-              ThrowsMessage<Error>(HasSubstr("/no/such/kernel")));
-  const auto empty = start_copy(Start::kEmpty);
-  EXPECT_THAT([&] { take_dirty(*empty); }, ThrowsMessage<Error>(HasSubstr("/no/such/kernel")));
-  EXPECT_THAT([&] { empty->arrival().load_device_state(""); },
               ThrowsMessage<Error>(HasSubstr("/no/such/kernel")));
 }
 

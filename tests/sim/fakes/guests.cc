@@ -62,8 +62,9 @@ struct GuestProcess {
   std::optional<std::pair<PageNumber, std::string>> to_revert;
   std::optional<PageNumber> reading;  // the page that a direct read in flight will fill
   uint64_t reads = 0;
-  uint64_t opens = 0;  // of its memory, by others
-  int watches = 0;
+  std::set<PageNumber> discarded;  // and not written since
+  bool has_device = false;         // that pins its pages
+  bool is_tracked = false;
 
   Tenant& tenant() const { return tenants().at(name); }
   GuestState state() const { return {std::string(as_text(memory)), devices}; }
@@ -81,7 +82,9 @@ struct GuestProcess {
     PageNumber number = world().below(world().one_in(4) ? pages : pages / 8);
     const uint64_t kind = world().below(10);
     if (kind >= 8 && tenant().devices != Tenant::Devices::kSecondMapping) return start_read(number);
+    if (kind == 7 && tenant().devices == Tenant::Devices::kLateDevice) return discard(number);
     if (kind == 0 && to_revert) number = to_revert->first;
+    discarded.erase(number);
     const MutableBytes page = page::page_at(memory, number);
     const MutableBytes truth(reinterpret_cast<uint8_t*>(&tenant().truth.memory[number * kPageSize]),
                              kPageSize);
@@ -99,9 +102,19 @@ struct GuestProcess {
     tenant().truth.devices = devices = fmt::format("wrote at {}", now().time_since_epoch().count());
   }
 
+  void discard(PageNumber number) {
+    if (reading == number) return;
+    std::ranges::fill(page::page_at(memory, number), 0);
+    tenant().truth.memory.replace(number * kPageSize, kPageSize, kPageSize, '\0');
+    dirty.erase(number);
+    discarded.insert(number);
+    if (is_tracked) note("a page was discarded during a move");
+  }
+
   // A device fills a page.
   void write_unseen(PageNumber number) {
     const MutableBytes page = page::page_at(memory, number);
+    discarded.erase(number);
     fill_at_random(page);
     std::ranges::copy(page, &tenant().truth.memory[number * kPageSize]);
   }
@@ -109,6 +122,7 @@ struct GuestProcess {
   void start_read(PageNumber number) {
     if (reading) return;
     reading = number;
+    discarded.erase(number);
     dirty.insert(number);
     const Duration takes = world().between(100us, world().one_in(2) ? 10ms : 2s);
     world().after(takes, nullptr, [this, read = ++reads] {
@@ -122,13 +136,13 @@ struct GuestProcess {
     write_unseen(*std::exchange(reading, {}));
   }
 
-  void maybe_write_through_a_late_mapping() {
-    if (!running || tenant().devices != Tenant::Devices::kLateSecondMapping || !world().one_in(3)) {
+  void maybe_write_through_a_late_device() {
+    if (!running || tenant().devices != Tenant::Devices::kLateDevice || !world().one_in(3)) {
       return;
     }
-    ++opens;
+    has_device = true;
     write_unseen(world().below(tenant().pages));
-    if (watches > 0) note("a second mapping came and went during a move");
+    if (is_tracked) note("a device came during a move");
   }
 
   void resume() {
@@ -167,7 +181,7 @@ struct GuestProcess {
     if (!record.has_uncommitted()) guest.paused_copy = nullptr;
     guest.truth = state();
     guest.runner = this;
-    guest.lost = saved = false;
+    guest.lost = saved = has_device = false;
     running = has_run = true;
     if (record.has_uncommitted()) world().on_resume_before_commit(name);
   }
@@ -184,39 +198,35 @@ struct GuestProcess {
 
 namespace {
 
-class Watch : public guest::AccessWatch {
- public:
-  explicit Watch(GuestProcess& process) : process_(process) { ++process_.watches; }
-  ~Watch() override { --process_.watches; }
-
-  guest::Doubt doubt() const override {
-    return process_.opens == opens_before_ ? guest::Doubt() : "its memory was opened";
-  }
-
- private:
-  GuestProcess& process_;
-  const uint64_t opens_before_ = process_.opens;
-};
-
 class Handle : public guest::DirectVmm, public guest::PlainMemory {
  public:
   explicit Handle(GuestProcess& process) : process_(process) {}
 
   guest::Memory& memory() override { return *this; }
   MutableBytes bytes() const override { return process_.memory; }
-  std::optional<std::vector<guest::PageRange>> take_dirty(guest::PageRange within) override {
-    std::vector<guest::PageRange> ranges;
-    if (within.end == 0) return ranges;
-    for (const PageNumber page : std::exchange(live().dirty, {}))
-      ranges.push_back({page, page + 1});
-    return ranges;
+  void write(std::span<const PageNumber> pages, Bytes from) override {
+    live().dirty.insert(pages.begin(), pages.end());
+    PlainMemory::write(pages, from);
   }
-  guest::Doubt inspect(guest::Stage) override {
-    const bool has_one = process_.tenant().devices == Tenant::Devices::kSecondMapping;
-    return has_one ? "it has a second mapping" : guest::Doubt();
+  guest::Doubt start_tracking() override {
+    live().is_tracked = true;
+    return std::nullopt;
   }
-  std::unique_ptr<guest::AccessWatch> watch_access() override {
-    return std::make_unique<Watch>(process_);
+  void stop_tracking() override { process_.is_tracked = false; }
+  std::optional<guest::Changes> take_changes(guest::PageRange, guest::Protect protect) override {
+    require(live().is_tracked, "{} was scanned although it was not tracked", process_.name);
+    guest::Changes changes;
+    for (const PageNumber page : process_.dirty) changes.written.push_back({page, page + 1});
+    for (const PageNumber page : process_.discarded) changes.empty.push_back({page, page + 1});
+    if (protect != guest::Protect::kNothing) process_.dirty.clear();
+    return changes;
+  }
+  guest::Doubt inspect() const override {
+    if (process_.has_device) return "it has opened a device";
+    return may_bypass_tracking() ? "it has a second mapping" : guest::Doubt();
+  }
+  bool may_bypass_tracking() const override {
+    return process_.tenant().devices == Tenant::Devices::kSecondMapping;
   }
   bool quiesce() override {
     require(live().running, "{} was quieted while it was paused", process_.name);
@@ -224,7 +234,7 @@ class Handle : public guest::DirectVmm, public guest::PlainMemory {
     return true;
   }
   void pause() override {
-    live().maybe_write_through_a_late_mapping();
+    live().maybe_write_through_a_late_device();
     process_.finish_read();
     process_.running = false;
     world().on_pause(process_.name);
@@ -297,12 +307,13 @@ void crash_a_guest() {
 }
 
 // Only before its source is paused. No check can see a flip that comes after the last check.
-// Once both ends have begun to check their memory ahead, it takes a process that opens the memory.
+// Once both ends may have begun to check their memory ahead, it takes a write by another process.
 void flip_a_bit_in_an_arriving_guest() {
   const auto is_arriving = [](auto& copy) { return !copy.has_run && copy.tenant().is_running(); };
   if (GuestProcess* process = any_process(is_arriving)) {
-    if (process->tenant().runner->watches > 0) ++process->opens;
-    process->memory[world().below(process->memory.size())] ^= 1;
+    const size_t at = world().below(process->memory.size());
+    process->memory[at] ^= 1;
+    if (process->tenant().runner->is_tracked) process->dirty.insert(at / kPageSize);
     note("a bit flipped in an arriving guest");
   }
 }

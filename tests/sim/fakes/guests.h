@@ -20,9 +20,9 @@ struct Tenant {
   bool is_incompressible = false;
   // How its memory is written, besides by its processor.
   enum class Devices {
-    kSecondMapping,      // that it always has, and that tracking does not see
-    kDirectReads,        // which tracking reports when they start, and which land later
-    kLateSecondMapping,  // direct reads, and now and then a second mapping that is soon removed
+    kSecondMapping,  // that it always has, and that tracking does not see
+    kDirectReads,    // which tracking reports when they start, and which land later
+    kLateDevice,     // direct reads, a balloon, and now and then a device that comes during a move
   };
   Devices devices = Devices::kSecondMapping;
 

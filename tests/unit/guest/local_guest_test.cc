@@ -1,9 +1,6 @@
 #include "guest/local_guest.h"
 
 #include <gtest/gtest.h>
-#include <sys/mman.h>
-
-#include <thread>
 
 #include "support/inert_guest.h"
 #include "support/pages.h"
@@ -11,42 +8,6 @@
 
 namespace gangway::guest {
 namespace {
-
-// Its process takes a while to come up, and its memory is never touched.
-class SlowStarter final : public InertVmm {
- public:
-  static constexpr size_t kBytes = 3 * kGiB;
-
-  ~SlowStarter() override { ::munmap(memory_, kBytes); }
-
-  MutableBytes bytes() const override { return {static_cast<uint8_t*>(memory_), kBytes}; }
-  std::optional<std::vector<PageRange>> take_dirty(PageRange within) override {
-    pages_scanned += within.end - within.begin;
-    if (!is_up_) {
-      ++waiters;
-      std::this_thread::sleep_for(200ms);
-      is_up_ = true;
-    }
-    return std::vector<PageRange>();
-  }
-
-  std::atomic<int> waiters = 0;
-  std::atomic<size_t> pages_scanned = 0;
-
- private:
-  void* const memory_ = ::mmap(nullptr, kBytes, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-  std::atomic<bool> is_up_ = false;
-};
-
-// The vault's disks are served by the same few threads.
-TEST(LocalGuest, OnlyOneThreadWaitsForALargeGuestsProcessToComeUp) {
-  auto process = std::make_unique<SlowStarter>();
-  const SlowStarter& starter = *process;
-  LocalGuest copy({}, InstanceId{1}, std::move(process), /*empty=*/true);
-  result_of(copy.scan(Priority::kNormal));
-  EXPECT_EQ(starter.waiters, 1);
-  EXPECT_EQ(starter.pages_scanned, copy.pages());
-}
 
 class StillGuest final : public InertVmm {
  public:

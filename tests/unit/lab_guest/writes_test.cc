@@ -5,8 +5,7 @@ namespace lab {
 namespace {
 
 struct Booted {
-  explicit Booted(const Spec& spec)
-      : memory(spec.pages * kPageSize), machine(spec, memory, memory) {
+  explicit Booted(const Spec& spec) : memory(spec.pages * kPageSize), machine(spec, memory) {
     machine.boot();
   }
   void write(int count) {
@@ -32,7 +31,7 @@ TEST(Writes, AReplayAndAMovedGuestFollowTheSameScript) {
   Booted source(spec);
   source.write(20000);
   Memory moved = source.memory;
-  Machine destination(spec, moved, moved);
+  Machine destination(spec, moved);
   destination.load(source.machine.save());
   for (int i = 0; i < 20000; ++i) destination.write();
   EXPECT_TRUE(destination.is_intact());
@@ -45,7 +44,7 @@ TEST(Writes, DirectReadsLeaveWhatAReplayDoes) {
   const size_t size = spec.pages * kPageSize;
   const std::unique_ptr<void, void (*)(void*)> aligned(aligned_alloc(kPageSize, size), free);
   const std::span memory(static_cast<uint8_t*>(memset(aligned.get(), 0, size)), size);
-  Machine machine(spec, memory, memory);
+  Machine machine(spec, memory);
   machine.boot();
   machine.prepare_reads();
   for (int i = 0; i < 10000; ++i) machine.write();

@@ -22,12 +22,15 @@ Process find_process(const proto::LibvirtDomain& domain) {
   throw Error(Error::kNotFound, "process {} is not the QEMU of the domain {}", pid, domain.name());
 }
 
-// With libvirt 11.3, a destination takes the disks' locks as it loads. After an abort, the source
-// therefore cannot run until the destination has heard of the abort too.
+// Resume comes first because it waits for any call that is still pausing the domain. It is repeated
+// because a destination with libvirt 11.3 takes the disks' locks as it loads: after an abort, the
+// source cannot run until the destination has heard of the abort too.
 void resume_if_paused(const DomainHandle& domain) {
   const Time deadline = now() + 2s;
-  while (state_of(domain).state == VIR_DOMAIN_PAUSED && virDomainResume(domain.get()) != 0) {
-    if (now() > deadline) throw last_error();
+  while (virDomainResume(domain.get()) != 0) {
+    const Error error = last_error();
+    if (state_of(domain).state != VIR_DOMAIN_PAUSED) return;
+    if (now() > deadline) throw Error(error);
     std::this_thread::sleep_for(20ms);
   }
 }

@@ -56,6 +56,8 @@ std::optional<Duration> Outgoing::quiet_stop() {
   job.suspend();
   job.cancel();
   const Duration stop = now() - began;
+  if (!job.is_running())
+    throw Error(Error::kFailed, "libvirt did not resume it after a quiet stop");
   hold_.end();
   return stop;
 }
@@ -121,8 +123,12 @@ void Outgoing::confirm() {
   const std::lock_guard lock(mutex_);
   const std::optional<Attempt> last = std::exchange(attempt_, std::nullopt);
   if (last) last->saver->interrupt();
-  if (last && last->saver->has_performed() && last->job->is_connected())
-    return last->job->stop_domain();
+  try {
+    if (last && last->saver->has_performed()) return last->job->stop_domain();
+  } catch (const Error& error) {
+    spdlog::warn("{}; beginning another job: uuid={}", error.what(),
+                 uuid_);  // libvirtd has restarted
+  }
   SourceJob(uri_, uuid_).stop_domain();
 }
 

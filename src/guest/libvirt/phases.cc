@@ -77,7 +77,8 @@ virDomainPtr call_finish(virConnectPtr connection, const std::string& name,
 bool send_all(virStreamPtr stream, std::string_view bytes) {
   constexpr size_t kMaxMessageBytes = 252 * kKiB;  // the oldest limit of libvirt's RPC
   while (!bytes.empty()) {
-    const int sent = virStreamSend(stream, bytes.data(), std::min(bytes.size(), kMaxMessageBytes));
+    const std::string_view piece = bytes.substr(0, kMaxMessageBytes);
+    const int sent = virStreamSend(stream, piece.data(), piece.size());
     if (sent <= 0) return false;
     bytes.remove_prefix(sent);
   }
@@ -112,10 +113,6 @@ std::string SourceJob::perform(const std::string& socket_path, std::string prepa
             prepared.size(), &cookie.data, &cookie.size, kSourceFlags));
         return cookie.text();
       });
-}
-
-bool SourceJob::is_connected() const {
-  return virConnectIsAlive(virDomainGetConnect(begun_.domain.get())) == 1;
 }
 
 bool SourceJob::is_running() {

@@ -18,13 +18,12 @@ class SourceJob {
 
   const std::string& xml() const { return begun_.xml; }
   const std::string& cookie() const { return begun_.cookie; }
-  bool is_connected() const;  // if not, libvirt has dropped the job
 
   // Makes QEMU write its stream to the Unix socket at this path, and returns the cookie for Finish.
   // It waits for as long as the stream does. If it fails, the job has ended and libvirt has resumed
   // the domain. If it returns, the domain stays paused whatever dies.
   std::string perform(const std::string& socket_path, std::string prepared_cookie);
-  // These three may overlap perform().
+  // These three may overlap perform(), and the first may follow the end of the job.
   bool is_running();
   void set_downtime_limit(Duration limit);
   void suspend();

@@ -311,10 +311,12 @@ Each of these rules was changed after it had objected to a campaign. Nobody else
 
 Not checked: how many cores `--cpu` really allows, KVM, and a wrong store under load.
 
-**A second reader** then went through the rules that this check had changed. Rules 4 and 15 are corrections. Four changes demand less than
-before, and **have not been tightened yet**:
+**A second reader** then went through the rules that this check had changed. Rules 4 and 15 are corrections. Four changes demanded less than
+their reasons needed, and have been tightened since. Each has a doctored record that the looser rule passed.
 
-- Rule 11 excuses a restart that never happened after any fault on that host. It should require a loss of power.
-- Rule 21 allows an isolated guest up to 192 shared bases. It should count other guests' bases apart, and allow none.
-- Rule 37 checks only that time has passed. It should also require that the move was still uncommitted, and that there was a cause.
-- Rule 48 skips every move with no recorded pause. It should require that the source had failed.
+| rule | allowed | now allows |
+|---|---|---|
+| 11 | a restart that never happened, after any fault on that host | only after that host's loss of power |
+| 21 | 192 shared bases for an isolated tenant's only guest | none. The daemon had counted a guest's own pages as shared when it found them in the host's cache, and now counts them as its own |
+| 37 | leaving an uncommitted move once enough time had passed | only if the move had not ended, and a fault struck its source, its destination's rack or a control host |
+| 48 | any move with no account of its pause | only if its source was killed, stopped, cut off or without power |

@@ -112,6 +112,7 @@ EncodedPull encode_pages(const PageSource& source, std::span<const PageNumber> o
     *reply.body.mutable_similar() = std::move(similar.layout);
     reply.payload = std::move(similar.payload);
     encoded.candidates = std::move(similar.candidates);
+    encoded.own_in_cache = similar.own_in_cache;
   } else {
     reply.payload = page::compress(plain, compression.effort);
   }

@@ -48,6 +48,7 @@ struct Compression {
 struct EncodedPull {
   net::WithPayload<proto::Pulled> reply;
   std::vector<page::SimilarityEncoder::Candidate> candidates;  // one for each whole page, or none
+  size_t own_in_cache = 0;                                     // as in SimilarityEncoder::Encoded
 };
 
 // Source: copies the pages, and packs those that are still what was offered, each whole or as a

@@ -191,7 +191,7 @@ Task<proto::Pulled> PageSender::answer(const proto::Pull& pull, net::Call& call)
   const Semaphore::Permit permit = co_await packing_.acquire();
   const Compression compression = co_await similarity_.choose(wanted.size(), priority_);
   open->uses_bases |= compression.encoder != nullptr;
-  auto [reply, candidates] = co_await compute().run(
+  auto [reply, candidates, own_in_cache] = co_await compute().run(
       [&] {
         return encode_pages(*source_, open->pages, pull, call.payload.span(), no_delta,
                             compression);
@@ -221,8 +221,9 @@ Task<proto::Pulled> PageSender::answer(const proto::Pull& pull, net::Call& call)
   open->bytes += bytes;
   counts_.set_crossed(counts_.crossed() + pages);
   counts_.set_crossed_as_delta(counts_.crossed_as_delta() + deltas.size());
-  counts_.set_own_bases(counts_.own_bases() + reply.body.similar().own_bases_size());
-  counts_.set_shared_bases(counts_.shared_bases() + reply.body.similar().shared_bases_size());
+  counts_.set_own_bases(counts_.own_bases() + reply.body.similar().own_bases_size() + own_in_cache);
+  counts_.set_shared_bases(counts_.shared_bases() + reply.body.similar().shared_bases_size() -
+                           own_in_cache);
   counts_.set_page_bytes(counts_.page_bytes() + bytes);
   call.reply_payload = std::move(reply.payload);
   co_return std::move(reply.body);

@@ -299,6 +299,17 @@ def read_in_the_pause(record, source, destination):
     stats(record, pause=dict(source={"read_all": source}, destination={"read_all": destination}))
 
 
+def give_no_account(record, *faults):
+    tell(record, verify_full=True)
+    tell_of_move(record, stats=dict(pause_us=0, cancelled_pause_us=[]))
+    record.faults += [Fault(do, [host], 15.2, 16) for do, host in faults]
+
+
+def use_bases_alone(record, count):
+    stats(record, pages=dict(shared_bases=count))
+    tell_of_move(record, guest="isolated-alone-1")
+
+
 def commit_slowly(record, at):
     record.faults.append(Fault("slow-disk", ["r2-h1", "r2-h2"], 12, 19))
     tell_of_move(record, decided_unix_ms=1000 * at)
@@ -326,13 +337,17 @@ def skip_the_check(record, struck):
     record.faults.append(Fault("partition", [struck], 15.1, 16))
 
 
-def report_a_restore(record, host):
+def report_a_restore(record, host, fault=None):
+    record.faults += [Fault(fault, [host], 38, 42)] * bool(fault)
     events = last(record, "events").reply
     events.append(dict(events[0], unix_ms=41_000, text=f"on {host}, from its paused instance"))
     events[0].update(unix_ms=44_000, text="on r2-h2, because r2-h1 is off")
 
 
-def cancel_before_the_commit(record, seconds, reason="its move to r2-h1 is not committed"):
+def cancel_before_the_commit(
+    record, seconds, reason="its move to r2-h1 is not committed", struck="r2-h2"
+):
+    record.faults.append(Fault("pause", [struck], 15.1, 26.9))
     tell(record, result="CANCELLED", safe_to_switch_off=False, elapsed_seconds=5.1 + seconds)
     tell(record, moves=dict(committed=0, aborted=0, moving=0))
     tell(record, refusals=[dict(guest=GUEST, reason=reason)] * bool(reason))
@@ -350,6 +365,13 @@ DOCTORINGS = {
     "a redirect after a handover": (4, lambda r: redirect(r, handed_over_unix_ms=10_900)),
     "a late commit that nobody foretold": (4, lambda r: cancel_before_the_commit(r, 11, "")),
     "no wait for the commit": (37, lambda r: cancel_before_the_commit(r, 9)),
+    "a commit left with no cause": (37, lambda r: cancel_before_the_commit(r, 11, struck="r1-h2")),
+    "a commit left though it was over": (37, lambda r: cancel_before_the_commit(r, 14)),
+    "no account of a pause": (48, give_no_account),
+    "no account, for another's fault": (48, lambda r: give_no_account(r, ("kill", "r1-h2"))),
+    "no account, for a slow disk": (48, lambda r: give_no_account(r, ("slow-disk", "r1-h1"))),
+    "one base of another tenant": (21, lambda r: use_bases_alone(r, 1)),
+    "a restore lost to a mere kill": (11, lambda r: report_a_restore(r, "r1-h2", "kill")),
     "a restore that never was": (11, lambda r: report_a_restore(r, "r1-h2")),
     "safe before the commit": (16, lambda r: tell_of_move(r, decided_unix_ms=20_500)),
     "safe after an uncordon": (16, lambda r: call(r, "uncordon", 30, "r1")),
@@ -472,6 +494,7 @@ DOCTORINGS = {
 ALLOWED = {
     "a redirect": redirect,
     "a commit after its drain": lambda r: cancel_before_the_commit(r, 11),
+    "no account by a source that was killed": lambda r: give_no_account(r, ("kill", "r1-h1")),
     "a restore on a host that was off": lambda r: report_a_restore(r, "r2-h1"),
     "in time for its group": lambda r: answer_late_in_a_group(r, "1000ms"),
     "committed after a slow sync": lambda r: commit_slowly(r, 16.2),

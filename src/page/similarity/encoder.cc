@@ -63,7 +63,10 @@ SimilarityEncoder::Encoded SimilarityEncoder::encode(Bytes pages, Level level) {
     payload += as_text(packed.span());
     describe(group, packed.size(), encoded.layout);
     for (const PageNumber base : group.own_bases) own_digests.push_back(memory_.table.digest(base));
-    for (const BaseCache::Base& base : group.shared_bases) shared_digests.push_back(base.digest);
+    for (const BaseCache::Base& base : group.shared_bases) {
+      shared_digests.push_back(base.digest);
+      encoded.own_in_cache += base.holder == sharing_->destination;
+    }
   }
   own_digests.insert(own_digests.end(), shared_digests.begin(), shared_digests.end());
   encoded.layout.set_bases_check(check_of_bases(own_digests));

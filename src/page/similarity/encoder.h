@@ -45,6 +45,7 @@ class SimilarityEncoder {
     proto::SimilarPages layout;
     Buffer payload;
     std::vector<Candidate> candidates;  // one for each page
+    size_t own_in_cache = 0;  // those of the layout's shared bases that this encoder put there
   };
 
   SimilarityEncoder(Memory memory, std::optional<Sharing> sharing);

@@ -46,6 +46,14 @@ TEST_F(Bases, NeverComeFromAnotherTenant) {
   EXPECT_EQ(committed(cluster_.move(boot_kernel("bank"), "b3")).shared_bases(), kPages);
 }
 
+TEST_F(Bases, OfTheSameGuestAreNotCountedAsShared) {
+  cluster_.cap_bits_per_second = 40'000'000;
+  const std::string memory =
+      code_from(1, kPages, 1) + pages_from(1000, 4 * kPages) + code_from(1, kPages, 2);
+  const auto pages = committed(cluster_.move(cluster_.boot("a1", memory, "bank"), "b1"));
+  EXPECT_EQ(pages.shared_bases(), 0);
+}
+
 TEST_F(Bases, AreReadFromTheVaultOnceTheirGuestHasOverwrittenThem) {
   ScriptedGuest& first = boot_kernel();
   committed(cluster_.move(first, "b1"));

@@ -64,7 +64,7 @@ def restarts_are_reported(record, story):
 
 
 def reported_restarts_happen(record, story):
-    """An event is written with the decision. Only a fault on the chosen host may overtake it."""
+    """An event is written with the decision. Only the chosen host's loss of power may overtake it."""
     events = [event for event in story.events if event["kind"] in ("restored", "rebooted")]
     for event in (event for event in events if record.rests and "text" in event):
         guest, at = event["subject"], record.time(event["unix_ms"])
@@ -77,8 +77,9 @@ def reported_restarts_happen(record, story):
             for restart in story.restarts
         ):
             continue
-        struck = any(host in fault.hosts for fault in record.faults_in(at - RETURN, until))
-        if at < until and not struck and not story.may_have("vm delete", guest, 0, until):
+        # The coordinator may not know yet that the host has just rebooted.
+        off = record.lost_power(host, at - RETURN, until)
+        if at < until and not off and not story.may_have("vm delete", guest, 0, until):
             yield 11, at, f"{guest} is said to be {event['kind']} on {host}, and never ran there"
 
 

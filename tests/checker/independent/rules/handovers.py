@@ -2,11 +2,12 @@
 
 from itertools import pairwise
 
+from ..record import POWER_FAULTS
 from .images import RETURN
 from .pages import undisturbed
 
 SLOW_SYNC = 1  # seconds: docs/scenarios.md
-ALONE_PAGES = 768  # of the guest `isolated-alone`
+OUTAGES = ("kill", "pause", "partition", "one-way", *POWER_FAULTS)
 
 
 def last_told(story):
@@ -49,13 +50,17 @@ def pauses_read_what_they_must(record, story):
         pause = (told.get("stats") or {}).get("pause") or {}
         if int(pause.get("pages_wrongly_unread", 0)):
             yield 48, move.decided, f"the pause of {move.id} left changed pages unread"
-        # A source that lost power before its check has given no account.
-        if not (move.handed_over and pause.get("source") and told["stats"]["pause_us"]):
+        if not move.handed_over:
+            continue
+        # A source that failed before it could report has given no account of its pause.
+        faults = record.faults_in(move.closed, move.decided + RETURN)
+        failed = any(move.source in fault.hosts and fault.do in OUTAGES for fault in faults)
+        if failed and not (told.get("stats") or {}).get("pause_us"):
             continue
         due = ["source"] if move.guest.startswith("untracked") else []
         if story.drains[move.gang].last.get("verify_full"):
             due = ["source", "destination"]
-        for end in (end for end in due if not pause[end]["read_all"]):
+        for end in (end for end in due if not pause.get(end, {}).get("read_all")):
             yield 48, move.decided, f"the {end} of {move.guest} did not read all in {move.id}"
 
 
@@ -75,9 +80,8 @@ def bases_are_there_and_allowed(record, story):
             yield 18, move.decided, f"with no fault, {move.id} sent pages in vain"
         first = (move.gang, move.guest) not in tried
         tried.add((move.gang, move.guest))
-        # The count includes a guest's own earlier pages, and a few of those are alike by chance.
-        many = int(pages.get("shared_bases", 0)) > ALONE_PAGES / 4
-        if first and many and move.guest.startswith("isolated-alone"):
+        # A later try may use the pages of the first.
+        if first and int(pages.get("shared_bases", 0)) and move.guest.startswith("isolated-alone"):
             yield 21, move.decided, f"{move.guest} was compressed against others' pages"
 
 

@@ -9,6 +9,7 @@ OVERRUNS, FAILURES, RESTS = 5, 50, (2, 8, 30)  # docs/guarantees.md
 PREDICTION_STANDS = 15  # seconds
 UNCOMMITTED = "is not committed"  # in the reason for leaving a guest
 COMMIT_WAITS = {"CANCELLED": 10, "INCOMPLETE": 120}  # seconds from the handover
+STORE_LAG = 1  # seconds in which the coordinator may not have heard of a decision
 
 
 def pauses_are_reported(record, story):
@@ -51,9 +52,8 @@ def refusals_have_evidence(record, story):
             tries = [m for m in story.moves.values() if m.gang == name and m.guest == guest]
             tries.sort(key=lambda move: move.opened)
             if UNCOMMITTED in refusal["reason"]:
-                due = drain.end - COMMIT_WAITS[drain.last["result"]] + record.skew
-                if not any(move.handed_over and move.handed_over < due for move in tries[-1:]):
-                    yield 37, drain.end, f"{name} did not wait for the commit of {guest}"
+                if doubt := doubt_about_commit(record, drain, tries[-1] if tries else None):
+                    yield 37, drain.end, f"{name} left the commit of {guest}, but {doubt}"
                 continue
             if said := re.search(r"predicts a pause of at least (\d+) ms", refusal["reason"]):
                 if int(said[1]) / 1000 <= story.pause_limit(drain, guest):
@@ -82,6 +82,22 @@ def refusals_have_evidence(record, story):
                     shared = racks_of(record, trial) & racks_of(record, other)
                     if other is not trial and shared and since + record.skew < until:
                         yield 37, since, f"{guest} was refused on a trial beside {other.guest}"
+
+
+def doubt_about_commit(record, drain, move):
+    """Why the drain had no right to end before that move's commit, if it had none."""
+    due = drain.end - COMMIT_WAITS[drain.last["result"]] + record.skew
+    if not (move and move.handed_over and move.handed_over < due):
+        return "it did not wait"
+    if move.decided < drain.end - STORE_LAG:
+        return "that move had ended"
+    # A commit needs the source, the destination's rack, and the control hosts, which have no rack.
+    needed = (None, record.racks[move.destination])
+    faults = record.faults_in(move.handed_over, drain.end)
+    struck = (host for fault in faults for host in fault.hosts)
+    if not any(host == move.source or record.racks.get(host) in needed for host in struck):
+        return "no fault held it up"
+    return None
 
 
 def racks_of(record, move):

@@ -72,3 +72,25 @@ fault. A host could write a tombstone under the id of another guest's open move.
 coordinator took that for no news.
 
 **Not closed.** Nothing limits how fast a host may write, so one that keeps calling can slow the store, or fill it with tombstones while a drain is open.
+
+## What is promised now
+
+Three reviews each found another way for one host to read its neighbours' pages. A rack that shares pages cannot hide them all from
+one of its hosts, so [the promise](../docs/security.md) is now only what follows from the structure: an isolated tenant's pages have
+fingerprints of another key, and frames of their own. The third review found two ways.
+
+**A destination read the guest's previous image. That way is closed.** It reported the new image lost, which left it the owner, and an owner
+could read the image. Now an owner may read only an image that it wrote, or must restore. That gains less than we first thought: if the image's
+whole rack is being drained, the image must leave it, and its owner is then given a replica.
+
+**A source inside its own rack reads its neighbours' running guests. That is open.** It lists their fingerprints, and offers them beside one page of
+its own guest. The image keeps those frames, and the host may later be given a replica.
+
+| option | why not |
+|---|---|
+| a move inside a rack takes no page from other guests | It is one line, and closes this way. But the one source then sends every page itself, so each drain of a single host pays for it. In one such drain of `demo`, with four hosts in a rack, the source sent 118 MB of pages, and would have sent 313 |
+| list a shard only to its server | a leader chooses the servers, and any host can be the leader |
+| never give a replica to the image's source | in a small rack there is no other host, and the second replica is a promise |
+| drop overwritten pages from an image's frames | a new mechanism, and a source can still test guesses by the checksums of blocks |
+
+`tests/e2e/test_isolated_tenant.py` makes both attacks. The first takes all pages of an ordinary guest, and none of an isolated one.

@@ -2,6 +2,7 @@
 
 #include "base/error.h"
 #include "base/lists.h"
+#include "ledger/proofs.h"
 
 namespace gangway::ledger {
 namespace {
@@ -87,12 +88,17 @@ proto::HostAssignments one_record_per_image(proto::HostAssignments assignments) 
   return assignments;
 }
 
+bool is_owner_who_may_read(const GuestRecord& guest, const std::string& host) {
+  return host == guest.owner() && (guest.state() == GuestRecord::RESTORING ||
+                                   is_log_of(guest.image().log(), guest.image().gang(), host));
+}
+
 void hide_others_images(GuestRecord& guest, const std::string& host) {
   const auto keeps = [&](const proto::Image& image) {
     return has(image.hosts(), host) || has(image.wanted(), host);
   };
   if (!guest.has_uncommitted()) {
-    if (guest.has_image() && !keeps(guest.image()) && host != guest.owner()) {
+    if (guest.has_image() && !keeps(guest.image()) && !is_owner_who_may_read(guest, host)) {
       guest.mutable_image()->clear_key();
     }
     return;

@@ -26,6 +26,10 @@ const proto::Image* committed_image(const proto::GuestRecord& guest);
 std::vector<const proto::Image*> images_of(const proto::GuestRecord& guest);
 // The same assignments with one record for each image, in its `image`.
 proto::HostAssignments one_record_per_image(proto::HostAssignments assignments);
+// Whether the host owns the guest and may read its image without holding a replica: it has written
+// that image, or must restore it. To own a guest is not enough, since a destination can keep the
+// guest and give up the new image, and would then get the previous one.
+bool is_owner_who_may_read(const proto::GuestRecord& guest, const std::string& host);
 // Hides each of an uncommitted move's two images from a host that has no part in that image.
 // Without such a move, it hides the image's key.
 void hide_others_images(proto::GuestRecord& guest, const std::string& host);

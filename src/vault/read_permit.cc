@@ -49,8 +49,7 @@ Task<> ReadPermit::ask_ledger(const std::string& reader) {
   for (const proto::GuestRecord& guest : assignments.guests()) {
     for (const proto::Image* image : ledger::images_of(guest)) {
       if (!is_for(image->gang(), image->log(), image->manifest())) continue;
-      // A destination owns the guest before its move commits, but not the guest's previous image.
-      const bool is_owner = guest.owner() == reader && image == &guest.image();
+      const bool is_owner = image == &guest.image() && ledger::is_owner_who_may_read(guest, reader);
       if (!is_owner && !is_holder(*image, reader)) continue;
       for (const proto::HostRecord& host : assignments.hosts()) {
         if (is_holder(*image, host.name())) holders_.push_back(host);

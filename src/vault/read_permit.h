@@ -10,8 +10,8 @@ namespace gangway::vault {
 class ReadPermit {
  public:
   // Null for the log's writer or mirror while the log grows, since that host has every frame.
-  // Throws Error::kDenied unless the ledger names the peer as the image's owner or as a holder, and
-  // Error::kUnknown if the ledger does not answer.
+  // Throws Error::kDenied unless the ledger names the peer as a holder, or as an owner who may
+  // read, and Error::kUnknown if the ledger does not answer.
   static Task<std::shared_ptr<ReadPermit>> get(Vault& vault, rack::Member& member,
                                                net::Connection& reader,
                                                const proto::GetFrame& request);

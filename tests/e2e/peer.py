@@ -82,6 +82,16 @@ class Peer:
             self.heard[envelope.method] = message_types()[envelope.method].FromString(envelope.body)
         return envelope, payload
 
+    def answer_pings(self):
+        """From now on, in the background. Calls go unanswered."""
+
+        def listen():
+            with contextlib.suppress(OSError):
+                while True:
+                    self.listen()
+
+        threading.Thread(target=listen, daemon=True).start()
+
     def _read(self, size):
         while len(self._stream) < size:
             [length] = struct.unpack("<I", self._receive(4))

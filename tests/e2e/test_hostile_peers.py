@@ -56,12 +56,15 @@ def join(lab, name, rack):
     return peer
 
 
+def xxh3(data, seed):
+    function = ctypes.CDLL("libxxhash.so.0").XXH3_64bits_withSeed
+    function.restype = ctypes.c_uint64
+    return function(data, ctypes.c_size_t(len(data)), ctypes.c_uint64(seed))
+
+
 def seed_of(gang, domain="", attempt=0):
     """As page::Fingerprinter makes it."""
-    xxh3 = ctypes.CDLL("libxxhash.so.0").XXH3_64bits_withSeed
-    xxh3.restype = ctypes.c_uint64
-    text = f"{attempt}/{domain}".encode()
-    return xxh3(text, ctypes.c_size_t(len(text)), ctypes.c_uint64(gang.secret))
+    return xxh3(f"{attempt}/{domain}".encode(), gang.secret)
 
 
 def ticket_for(key, seed, named):

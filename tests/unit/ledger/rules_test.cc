@@ -134,9 +134,10 @@ TEST(Rules, IgnoresALateReportOfACopyThatHasBeenGivenUpSince) {
       by("b", guest, "replica_status { log: 7 held: true boot_id: 'boot' placement: 2 }").empty());
 }
 
-TEST(Rules, OnlyItsOwnerAndItsHoldersAreToldAnImagesKey) {
-  const auto is_told = [](const std::string& host) {
+TEST(Rules, AnImagesKeyIsToldOnlyToItsHoldersAndToAnOwnerThatRestoresIt) {
+  const auto is_told = [](const std::string& host, bool restoring = true) {
     proto::GuestRecord guest;
+    if (restoring) guest.set_state(proto::GuestRecord::RESTORING);
     guest.set_owner("owner");
     guest.mutable_move()->set_destination("destination");
     guest.mutable_image()->add_hosts("holder");
@@ -146,7 +147,7 @@ TEST(Rules, OnlyItsOwnerAndItsHoldersAreToldAnImagesKey) {
     return !guest.image().key().empty();
   };
   EXPECT_TRUE(is_told("owner") && is_told("holder") && is_told("wanted"));
-  EXPECT_FALSE(is_told("destination"));
+  EXPECT_FALSE(is_told("destination") || is_told("owner", /*restoring=*/false));
 }
 
 TEST(Rules, CutsALongReasonBetweenCharacters) {

@@ -1,0 +1,163 @@
+"""An isolated tenant's pages stay hidden from a host that has been taken over. See docs/security.md."""
+
+import contextlib
+import hmac
+import os
+import signal
+import struct
+
+from harness import execute, scenario, vms, wait_for
+from peer import Listener, Peer, Refusal, message_types
+from test_hostile_peers import (
+    BANK,
+    STILL,
+    ask,
+    assignments_of,
+    frames_of,
+    image_of,
+    is_led_by_another,
+    seed_of,
+    ticket_for,
+    xxh3,
+)
+
+PAGES = 256  # in each guest
+
+
+def up(lab, *families, **racks):
+    file = lab.write(scenario(*families, **racks))
+    execute("gangway-lab", "up", file, "--dir", lab.layout.root, "--loopback")
+
+
+class HostileSource:
+    """Takes the place of a host's daemon, has that host drained, and opens its guest's move."""
+
+    def __init__(self, lab, name):
+        self._lab, self._name = lab, name
+        lab.command("strike", "kill", name)
+        racks = lambda: ask(lab, "rack", "list")
+        [rack] = wait_for(lambda: [r for r in racks() if is_led_by_another(r, "r01", name)])
+        ask(lab, "drain", name, "--to", "r01", "--max-pause", "60s", "--detach")
+        self.listener = Listener(lab, name, self._answer)
+        self._member = Peer(lab, name, rack["leader"])
+        self._member.call("Join", address=self.listener.address)
+        while "MoveOrder" not in self._member.heard:
+            envelope, _ = self._member.listen()
+            if envelope.call and envelope.method not in ("", "MoveOrder"):
+                self._member.send("", b"", call=envelope.call)
+        self._member.answer_pings()
+        order, self._view = self._member.heard["MoveOrder"], self._member.heard["RackView"]
+        [self._gang], [guest] = self._view.gangs, assignments_of(lab, name)
+        signed = ("id", "gang", "destination", "term", "max_pause_us", "signature")
+        opening = {key: getattr(order, key) for key in signed} | {"instance": guest.instance}
+        ledger = Peer(lab, name, "control-1")
+        reply, _ = ledger.call("ChangeGuest", "GuestReply", guest=order.guest, open=opening)
+        self._ticket_key = reply.record.move.ticket_key
+        self._destination = Peer(lab, name, order.destination)
+        self._destination.call("BeginMove", id=order.id, guest=order.guest)
+
+    @staticmethod
+    def _answer(_, method, request):
+        if method == "ListShards":
+            return message_types()["ShardContents"](shards=len(request.shards))
+        return None
+
+    def fingerprints_on(self, host):
+        question = {"gang": self._gang.id, "view": self._view.id, "shards": range(1024)}
+        neighbour = Peer(self._lab, self._name, host)
+        return list(neighbour.call("ListShards", "ShardContents", **question)[0].resident)
+
+    def count_found(self, fingerprints):
+        """Offers them as its guest's, sends no page, and returns how many the destination got."""
+        width = self._gang.fingerprint_bytes
+        short = b"".join(each.to_bytes(8, "little")[:width] for each in fingerprints)
+        ticket = ticket_for(self._ticket_key, seed_of(self._gang), self._as_own(fingerprints))
+        offer = {"pages": [0, len(fingerprints)], "fingerprints": short, "ticket": ticket["ticket"]}
+        self._destination.send(
+            "Offer", message_types()["Offer"](**offer).SerializeToString(), call=9
+        )
+        while (envelope := self._destination.listen()[0]).method or envelope.call != 9:
+            if envelope.method and envelope.call:
+                self._destination.send("", b"", call=envelope.call)
+        assert not envelope.error
+        accepted = message_types()["Accepted"].FromString(envelope.body)
+        return accepted.found_on_host + accepted.found_in_rack
+
+    def _as_own(self, fingerprints):
+        """The bits above a fingerprint's bytes say whose it is, and are not sent."""
+        mask = (1 << 8 * self._gang.fingerprint_bytes) - 1
+        return [each & mask | xxh3(b"", seed_of(self._gang)) & ~mask for each in fingerprints]
+
+
+def test_a_source_that_offers_its_neighbours_fingerprints_gets_no_isolated_page(lab):
+    size = {"count": 1, "memory": "1MiB"}
+    families = (
+        vms("own", **size, **STILL),
+        vms("shop", **size, **STILL),
+        vms("bank", **size, **BANK),
+    )
+    up(lab, *families, hosts=(3, 1))
+    hosts = {name: vm["host"] for name, vm in lab.vms().items()}
+    assert len(set(hosts.values())) == 3
+    source = HostileSource(lab, hosts["own-0001"])
+    with contextlib.closing(source.listener):
+        bank, shop = (source.fingerprints_on(hosts[name]) for name in ("bank-0001", "shop-0001"))
+        assert len(bank) == len(shop) == PAGES
+        assert source.count_found(bank) == 0
+        assert source.count_found(shop) == PAGES  # so the attack itself works
+
+
+def take_over_and_lose_the_image(lab, place):
+    """The destination of shop-0001 does so. Returns that host, and the image that it is then shown."""
+    ask(lab, "drain", place, "--to", "r03", "--cap", "2Mbps", "--max-pause", "60s", "--detach")
+    destination = wait_for(lambda: lab.vms()["shop-0001"]["destination"])
+    os.kill(lab.hosts()[destination]["pid"], signal.SIGSTOP)
+    [guest] = [each for each in assignments_of(lab, destination) if "shop" in each.definition.name]
+    ledger, gang = Peer(lab, destination, "control-1"), guest.move.gang
+
+    def change(**what):
+        return ledger.call("ChangeGuest", "GuestReply", guest="shop-0001", **what)[0].record
+
+    move = {"id": guest.move.id, "boot_id": ledger.call("CheckIn", "Registration")[0].host.boot_id}
+    [own_log] = struct.unpack_from("<I", hmac.digest(gang.encode(), destination.encode(), "sha256"))
+    change(hand_over=move | {"image": {"gang": gang, "log": own_log, "wanted": [destination]}})
+    record = change(image_lost=move)
+    assert (record.owner, record.image.log) == (destination, guest.image.log)
+    return destination, record.image
+
+
+def frames_served(lab, reader, holder, image):
+    """The extents of the image's log that the holder gives to that reader."""
+    peer, served = Peer(lab, reader, holder), set()
+    for extent in {image.manifest, *frames_of(lab, holder, image)}:
+        with contextlib.suppress(Refusal):
+            ids = {"gang": image.gang, "log": image.log, "manifest": image.manifest}
+            peer.call("GetFrame", extent=extent, **ids)
+            served.add(extent)
+    return served
+
+
+def test_a_destination_that_reports_its_image_lost_gets_no_isolated_page(lab):
+    """The guests have equal pages, and their images lie in one log."""
+    alike = {"count": 1, "memory": "1MiB", "pools": {"os": 0.5}}
+    families = vms("shop", **STILL | alike), vms("bank", **BANK | alike)
+    filler = vms("filler", count=1, rack="r02", memory="2MiB", **STILL | {"zero": 1})
+    up(lab, *families, filler, hosts=(1, 2, 3), host_memory="2MiB")
+    lab.drain("r01", "--to", "r02")
+    bank = image_of(lab, "bank-0001")
+    of_bank = frames_served(lab, bank.hosts[1], bank.hosts[0], bank)
+    destination, image = take_over_and_lose_the_image(lab, "r02")
+    assert image.log == bank.log and not image.key
+
+    # The image must leave its rack, so this host is given a replica, and with it the log's key.
+    of_shop = wait_for(lambda: frames_served(lab, destination, bank.hosts[0], image))
+    assert of_bank and not of_bank & of_shop
+    assert not frames_served(lab, destination, bank.hosts[0], bank)
+
+
+def test_nor_does_it_read_the_previous_image_unless_it_is_given_a_replica(lab):
+    up(lab, vms("shop", count=1, memory="1MiB", **STILL), hosts=(1, 3, 2))
+    lab.drain("r01", "--to", "r02")
+    destination, image = take_over_and_lose_the_image(lab, lab.vms()["shop-0001"]["host"])
+    assert not image.key
+    assert not any(frames_served(lab, destination, holder, image) for holder in image.hosts)

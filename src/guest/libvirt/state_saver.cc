@@ -41,6 +41,9 @@ StateSaver::StateSaver(std::shared_ptr<SourceJob> job, const Path& directory, ui
 void StateSaver::read_ahead() {
   try {
     socket_->accept();
+    // By default QEMU would stop the guest with 300 ms of its own work left. libvirt restores the
+    // limit after the job only if it is set after Perform has begun.
+    job_->set_downtime_limit(1ms);
     const uint64_t reserve = socket_->max_bytes_ahead() / kBytesOfZeroPage;
     while (filter_.stage() == Stage::kHeader ||
            (filter_.stage() == Stage::kRunning && filter_.pages_left_in_first_round() > reserve)) {
@@ -51,8 +54,6 @@ void StateSaver::read_ahead() {
     if (filter_.stage() != Stage::kRunning) {
       throw Error(Error::kFailed, "QEMU stopped the guest before it was asked to");
     }
-    // By default QEMU would stop the guest with 300 ms of its own work left.
-    job_->set_downtime_limit(1ms);
   } catch (const Error& error) {
     throw explain(error);
   }

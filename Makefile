@@ -2,14 +2,14 @@
 BUILD ?= build
 PYTHON := /usr/bin/python3
 SOURCES = $(shell find src lab tests bench proto -name '*.cc' -o -name '*.h' -o -name '*.proto')
-SCRIPTS := lab lab/kvm/run tests tests/checker/check bench bench/regenerate bench/qemu/compare bench/verify-moves tools/check-layers tools/count-tests bench/make-images tools/openapi tools/tidy packaging/make-manuals
+SCRIPTS := lab lab/kvm/run tests tests/checker/check bench bench/regenerate bench/libvirt/compare bench/verify-moves tools/check-layers tools/count-tests bench/make-images tools/openapi tools/tidy packaging/make-manuals
 REPORTS = $(BUILD)/unit.xml $(BUILD)/end-to-end.xml
 # How many end-to-end tests run at once: one for each 4 cores, if it can have 3 GiB.
 LABS ?= $(shell awk -v cores=$$(nproc) '/^MemAvailable/ { labs = int($$2 / 3 / 2^20); \
           if (labs > cores / 4) labs = int(cores / 4); print labs ? labs : 1 }' /proc/meminfo)
 MAKEFLAGS += --no-print-directory
 
-.PHONY: build demo demo-qemu linux-guest package check test test-programs unit end-to-end fuzz sanitize lint tidy format configure clean
+.PHONY: build demo demo-libvirt linux-guest package check test test-programs unit end-to-end fuzz sanitize lint tidy format configure clean
 
 build: configure
 	cmake --build $(BUILD)
@@ -25,8 +25,8 @@ linux-guest: build
 	@tools/install-packages qemu
 	cmake --build $(BUILD) --target linux-guest
 
-demo-qemu: linux-guest
-	$(BUILD)/bin/gangway-lab run scenarios/demo-qemu.toml
+demo-libvirt: linux-guest
+	$$([ $$(id -u) = 0 ] || echo sudo) $(BUILD)/bin/gangway-lab run scenarios/demo-libvirt.toml
 
 package: build
 	@tools/install-packages package

@@ -44,6 +44,16 @@ class Client:
                 "vm", "create", definitions, timeout=120 + len(scenario.guests) + memory / 20e6
             )
 
+    def wait_for_guests(self, names, timeout):
+        """Until the agents have taken up those domains."""
+        deadline = time.monotonic() + timeout
+        while names and (
+            names := set(names) - {vm["name"] for vm in self.vms() if vm["state"] == "running"}
+        ):
+            if time.monotonic() > deadline:
+                raise LabError(f"Gangway did not take up {', '.join(sorted(names))}")
+            time.sleep(0.1)
+
     def wait_for_hosts(self, count, timeout, check=lambda: None):
         """Until the coordinator answers and knows of that many live hosts. `check` may raise."""
         deadline = time.monotonic() + timeout

@@ -64,11 +64,11 @@ class Cluster:
         self._reaper = os.getppid()
         if self.network.emulated:
             self._start_helpers()
-        self.real_guests = qemu_guests.among(scenario)
+        self.real_guests = scenario.domains()
         with_libvirt = [h for rack in scenario.racks.values() if rack.libvirt for h in rack.hosts]
         if with_libvirt and not isolated.root:
             raise LabError("libvirt hosts need root")
-        self.guest_network = self._lay_guest_network() if self.real_guests or with_libvirt else None
+        self.guest_network = self._lay_guest_network() if with_libvirt else None
         isolation.provide_memory(layout.memory, may_mount=isolated.namespaces)
         self.disks = dict(zip(self.hosts, linux.in_parallel(self._equip, self.hosts.values())))
         self.libvirt_hosts = self._add_libvirt(with_libvirt, cores) if with_libvirt else []
@@ -86,7 +86,7 @@ class Cluster:
             site = self.network.site_of(name)
             site = self.guest_network.add_host(site) if self.guest_network else site
             self.hosts[name].libvirt = libvirt_host.LibvirtHost(
-                layout, name, settings, site.entered, cores.get(name)
+                layout, name, settings, site, cores.get(name)
             )
         return [self.hosts[name].libvirt for name in names]
 
@@ -108,8 +108,6 @@ class Cluster:
     def _equip(self, host):
         addresses, ports = self.network.addresses, self.network.ports
         config = configs.for_host(self.layout, self.scenario, host.name, addresses, ports)
-        if host.rack and self.real_guests:
-            config["guests"]["qemu_program"] = qemu_guests.write_launcher(self.layout, host.name)
         configs.write_host(host.files, config)
         host.files.run_dir.mkdir()
         if not self.loop_disks:
@@ -127,16 +125,16 @@ class Cluster:
         configs.write_power_probe(layout)
         configs.write_client(layout, layout.inner_client_config, self.api_endpoints())
         configs.write_specs(layout, self.scenario, witness)
-        configs.write_definitions(layout, self.scenario, layout.guest_spec, self.guest_network)
+        configs.write_definitions(layout, self.scenario, layout.guest_spec)
         timeout = 120 + len(self.hosts) / 4
-        libvirt_host.start_all(self.libvirt_hosts)
-        linux.in_parallel(self._start_domain, self.scenario.domains())
+        self.start_domains()
         for name in CONTROL_HOSTS:
             self.hosts[name].start()
         self.client.wait_for_hosts(0, timeout, self._check_started)
         linux.in_parallel(Host.start, self.hosts.values())
         self.client.wait_for_hosts(len(self.scenario.hosts()), timeout, self._check_started)
         self.client.create_guests(self.scenario, layout.definitions)
+        self.client.wait_for_guests([guest.name for guest in self.scenario.domains()], timeout)
         qemu_guests.wait_until_working(layout, self.real_guests)
         if self.guest_network:
             self.guest_network.call_everyone()
@@ -146,13 +144,14 @@ class Cluster:
             "up", disks="ext4" if self.loop_disks else "plain", unmeasured=self.unmeasured
         )
 
+    def start_domains(self):
+        libvirt_host.start_all(self.libvirt_hosts)
+        linux.in_parallel(self._start_domain, self.scenario.domains())
+
     def _start_domain(self, guest):
-        network = self.guest_network
-        words = qemu_guests.command_line(self.scenario, guest, network)
-        xml = domains.definition(
-            self.layout, self.scenario, guest, words, network and network.BRIDGE
-        )
-        domains.start(self.layout, guest, xml, self.hosts[guest.host].libvirt)
+        domains.make_files(self.layout, guest)
+        host = self.hosts[guest.host].libvirt
+        domains.start(self.layout, self.scenario, guest, host, self.guest_network)
 
     def _check_started(self):
         for host in self.hosts.values():

@@ -4,7 +4,7 @@ import dataclasses
 import shlex
 import uuid
 
-from . import linux, qemu_guests, tables
+from . import linux, tables
 from .layout import program, write_json
 from .scenario import CONTROL_HOSTS
 
@@ -108,19 +108,15 @@ def write_specs(layout, scenario, witness):
             "vms": _describe(guest.family),
             "pools": pools,
         }
-        if guest.family.qemu:
+        if guest.family.uses:
+            spec["vms"]["memory"] = guest.family.uses
+        elif guest.family.qemu:
             spec["vms"]["image"] = str(layout.guest_snapshot(guest.name))
         write_json(layout.guest_spec(guest.name), spec)
 
 
-def write_definitions(layout, scenario, spec_of, guest_network=None):
+def write_definitions(layout, scenario, spec_of):
     """The file for `gangway vm create`."""
-
-    def kind(guest):
-        if guest.family.qemu:
-            return {"qemu": qemu_guests.definition(layout, scenario, guest, guest_network)}
-        return {"emulated": {"arguments": ["--spec", spec_of(guest.name)]}}
-
     definitions = [
         {
             "name": guest.name,
@@ -128,7 +124,7 @@ def write_definitions(layout, scenario, spec_of, guest_network=None):
             "memory": f"{guest.family.memory // 1024}KiB",
             "tenant": guest.family.tenant or None,
             "isolated": guest.family.isolated,
-            **kind(guest),
+            "emulated": {"arguments": ["--spec", spec_of(guest.name)]},
         }
         for guest in scenario.created()
     ]

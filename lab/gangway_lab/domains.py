@@ -6,7 +6,7 @@ import uuid
 import zlib
 from xml.sax.saxutils import escape, quoteattr
 
-from . import linux
+from . import linux, qemu_guests
 from .layout import guest_parts
 from .libvirt_host import QEMU_USER_ID
 
@@ -29,7 +29,7 @@ def _disk(kind, path, letter, cache, read_only):
 
 
 def _disks(layout, guest):
-    disks = [("file", guest_parts() / "root.raw", "writeback", True)]
+    disks = [] if guest.family.uses else [("file", guest_parts() / "root.raw", "writeback", True)]
     if guest.family.qemu == "disk":
         disks.append(("file", guest.family.pattern or guest_parts() / "pattern.raw", "none", True))
     if guest.family.own_disk:
@@ -56,18 +56,20 @@ def _interface(settings, guest, bridge):
     )
 
 
-def definition(layout, scenario, guest, command_line, bridge):
-    """The domain's XML. Without a bridge, it has no network."""
+def definition(layout, scenario, guest, guest_network):
+    """The domain's XML. Without a guest network, it has no network."""
+    command_line = qemu_guests.command_line(layout, scenario, guest, guest_network)
     family, hardware = guest.family, guest.family.hardware
     console = quoteattr(str(layout.guest_console(guest.name)))
     devices = [
         *_disks(layout, guest),
-        *([_interface(scenario.libvirt, guest, bridge)] if bridge else []),
+        *([_interface(scenario.libvirt, guest, guest_network.BRIDGE)] if guest_network else []),
         f"<serial type='file'><source path={console} append='on'/></serial>",
         "<controller type='usb' model='none'/>",
         f"<memballoon model='{'virtio' if hardware.balloon else 'none'}'/>",
         _DISPLAY * hardware.display + hardware.devices,
     ]
+    initrd = "initrd-diskless" if family.uses else "initrd"
     lines = [
         f"<domain type='{scenario.libvirt.type}'>",
         f"<name>{guest.name}</name><uuid>{uuid.uuid5(uuid.NAMESPACE_DNS, guest.name)}</uuid>",
@@ -75,7 +77,7 @@ def definition(layout, scenario, guest, command_line, bridge):
         f"<os><type arch='x86_64' machine={quoteattr(hardware.machine)}>hvm</type>",
         _OVMF * (hardware.firmware == "efi"),
         f"<kernel>{escape(str(guest_parts() / 'kernel'))}</kernel>",
-        f"<initrd>{escape(str(guest_parts() / 'initrd'))}</initrd>",
+        f"<initrd>{escape(str(guest_parts() / initrd))}</initrd>",
         f"<cmdline>{escape(command_line)}</cmdline></os>",
         f"<features><acpi/><apic/></features>{hardware.xml}",
         "<devices>",
@@ -96,8 +98,8 @@ def _make_own_disk(layout, name):
     os.chown(layout.guest_device(name), QEMU_USER_ID, QEMU_USER_ID)
 
 
-def start(layout, guest, xml, host):
-    """Defines and starts it, as an administrator would."""
+def make_files(layout, guest):
+    """What every copy of the domain writes to."""
     if guest.family.own_disk:
         _make_own_disk(layout, guest.name)
     for file in (layout.guest_console, layout.guest_log, layout.guest_side_log):
@@ -105,7 +107,11 @@ def start(layout, guest, xml, host):
         os.chown(file(guest.name), QEMU_USER_ID, QEMU_USER_ID)
     layout.guest_counter(guest.name).write_bytes(bytes(24))
     os.chown(layout.guest_counter(guest.name), QEMU_USER_ID, QEMU_USER_ID)
-    layout.guest_domain(guest.name).write_text(xml)
+
+
+def start(layout, scenario, guest, host, guest_network=None):
+    """Defines and starts it, as an administrator would."""
+    layout.guest_domain(guest.name).write_text(definition(layout, scenario, guest, guest_network))
     host.virsh("define", layout.guest_domain(guest.name))
     if guest.family.hardware.autostart:
         host.virsh("autostart", guest.name)

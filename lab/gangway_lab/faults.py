@@ -33,6 +33,7 @@ class FaultInjector:
         # For each host, the faults that keep it so.
         self._off = collections.defaultdict(set)
         self._killed = collections.defaultdict(set)
+        self._without_libvirtd = collections.defaultdict(set)
         self._paused = collections.defaultdict(set)
         self._full = collections.defaultdict(set)
         self._slow = collections.defaultdict(set)
@@ -45,6 +46,7 @@ class FaultInjector:
         """Raises LabError, having done nothing, if the fault cannot be struck here."""
         effect = {
             "kill": self._kill,
+            "kill-libvirtd": self._kill_libvirtd,
             "pause": self._pause,
             "partition": lambda hosts: self._cut(hosts, inbound=True),
             "one-way": lambda hosts: self._cut(hosts, inbound=False),
@@ -93,8 +95,11 @@ class FaultInjector:
 
     def _start_daemons(self, hosts):
         for name in hosts:
+            host = self._cluster.hosts[name]
+            if host.libvirt and not self._off[name] and not self._without_libvirtd[name]:
+                host.libvirt.start()
             if not self._off[name] and not self._killed[name]:
-                self._cluster.hosts[name].start()
+                host.start()
 
     def _end(self, hosts, find):
         for name in hosts:
@@ -108,6 +113,13 @@ class FaultInjector:
     def _kill(self, hosts):
         self._end(hosts, lambda: self._cluster.migrator_processes(hosts))
         return self._hold(self._killed, hosts, self._start_daemons)
+
+    def _kill_libvirtd(self, hosts):
+        daemons = [self._cluster.hosts[name].libvirt for name in hosts]
+        if not all(daemons):
+            raise LabError("kill-libvirtd needs hosts with libvirt")
+        processes.kill([pid for daemon in daemons if (pid := daemon.pid())])
+        return self._hold(self._without_libvirtd, hosts, self._start_daemons)
 
     def _pause(self, hosts):
         def send(names, number):
@@ -140,6 +152,7 @@ class FaultInjector:
         cluster.events.add("power-off", hosts=lit, since_ns=began)
         for name in lit:
             self._killed[name].clear()
+            self._without_libvirtd[name].clear()
             cluster.hosts[name].files.off.touch()
         linux.in_parallel(self._forget_memory, lit)
         if spoil_disk:

@@ -51,12 +51,9 @@ def _settled(layout, vms, copies):
 def copies_among(pids, layout, names):
     """The guest of which each of those processes is a copy, if it is one."""
     by_spec = {str(layout.guest_spec(name)): name for name in names}
-    by_spec |= {f"guest={name}": name for name in names}  # QEMU's -name
+    by_spec |= {f"guest={name},debug-threads=on": name for name in names}  # QEMU's -name
     return [
-        (by_spec[word], pid)
-        for pid in pids
-        for word in (each.removesuffix(",debug-threads=on") for each in processes.arguments(pid))
-        if word in by_spec
+        (by_spec[word], pid) for pid in pids for word in processes.arguments(pid) if word in by_spec
     ]
 
 

@@ -2,7 +2,7 @@
 
 import os
 import zlib
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 from .tables import boolean, integer, one_of, text, where
 
@@ -14,6 +14,7 @@ class LibvirtSettings:
     type: str = "qemu"
     vhost: bool = False
     user: str = "root"
+    tls: bool = False  # the hosts accept `virsh migrate --p2p --tls`
     overlay: str | None = None  # laid over /usr, for other versions of libvirt and QEMU
 
     def label(self):
@@ -44,12 +45,13 @@ def read_settings(table):
     parsers = {
         "type": one_of(("qemu", "kvm")),
         "vhost": boolean,
+        "tls": boolean,
         "user": one_of(("root", "libvirt-qemu")),
         "overlay": where(text, os.path.isabs, "an absolute path"),
     }
     settings = _take_all(table, LibvirtSettings, parsers)
     table.finish()
-    return settings
+    return replace(settings, overlay=settings.overlay or os.environ.get("GANGWAY_LAB_OVERLAY"))
 
 
 def read_hardware(table):

@@ -39,8 +39,6 @@ class Host:
         logs = {"gangwayd": self.files.log}
         if not self.rack:
             logs["gangwayd store"] = self.files.store_log
-        if self.libvirt:
-            self.libvirt.start()
         for command, log in logs.items():
             if command not in self._daemons:
                 words = [program("gangwayd"), *command.split()[1:], "--config", self.files.config]

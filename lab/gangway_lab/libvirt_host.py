@@ -43,10 +43,24 @@ namespaces = []
 stdio_handler = "file"
 max_core = 0
 """
+TLS_PORT = 7414
+PKI = "/etc/libvirt/pki"
+_LIBVIRTD_TLS = f"""\
+tls_port = "{TLS_PORT}"
+ca_file = "{PKI}/cacert.pem"
+cert_file = "{PKI}/clientcert.pem"
+key_file = "{PKI}/clientkey.pem"
+"""
+_QEMU_TLS = f"""\
+default_tls_x509_cert_dir = "{PKI}"
+migration_port_min = 7500
+migration_port_max = 7563
+"""
 
 
-def check_available():
-    if not shutil.which("libvirtd", path="/usr/sbin") or not shutil.which("virsh"):
+def check_available(settings):
+    usr = Path(settings.overlay or "/usr")
+    if not (usr / "sbin/libvirtd").exists() or not (usr / "bin/virsh").exists():
         raise LabError("this scenario has libvirt hosts; run `tools/install-packages qemu` first")
 
 
@@ -62,14 +76,20 @@ def host_of(pid):
         return None
 
 
+def virsh(files, *arguments):
+    """The host's own virsh, on the host that has these files."""
+    return linux.tool(files.enter, "virsh", "--quiet", "--connect", "qemu:///system", *arguments)
+
+
 class LibvirtHost:
-    def __init__(self, layout, name, settings, entered, cores=None):
-        """`entered` makes a context with the network in which the host's domains run."""
+    def __init__(self, layout, name, settings, site, cores=None):
+        """`site` is the network namespace in which the host's domains run."""
         self.name = name
         self.files = layout.host(name)
         self.uri = self.files.libvirt_uri()
         self._settings = settings
-        self._entered = entered
+        self._certificates = layout.certificates
+        self.site = site
         self._cores = cores
         self._daemon = None
         self._shared_cache = guest_parts() / "libvirt-capabilities" / settings.label()
@@ -78,15 +98,17 @@ class LibvirtHost:
 
     def _write_configuration(self, layout):
         root, user = self.files.libvirt, self._settings.user
-        for folder in ("etc", "lib", "log", _CAPABILITIES):
+        for folder in ("etc", "mount-points/libvirt", "lib", "log", _CAPABILITIES):
             (root / folder).mkdir(parents=True, exist_ok=True)
         self.files.libvirt_run.mkdir(exist_ok=True)
         host_uuid = uuid.uuid5(uuid.NAMESPACE_DNS, self.name)
-        (root / "etc/libvirtd.conf").write_text(_LIBVIRTD_CONF.format(uuid=host_uuid))
-        (root / "etc/qemu.conf").write_text(_QEMU_CONF.format(user=user))
-        (root / "etc/lab-host").write_text(self.name)  # these two are for lab/linux/qemu_probe.cc
+        tls = self._settings.tls
+        libvirtd_conf = _LIBVIRTD_CONF.format(uuid=host_uuid) + _LIBVIRTD_TLS * tls
+        (root / "etc/libvirtd.conf").write_text(libvirtd_conf)
+        (root / "etc/qemu.conf").write_text(_QEMU_CONF.format(user=user) + _QEMU_TLS * tls)
+        (root / "etc/lab-host").write_text(self.name)
         (root / "etc/lab-guests").unlink(missing_ok=True)
-        (root / "etc/lab-guests").symlink_to(layout.guests)
+        (root / "etc/lab-guests").symlink_to(layout.guests)  # for lab/linux/qemu_probe.cc
         ids = {
             "passwd": f"{QEMU_USER_ID}:{QEMU_USER_ID}::/:/bin/false",
             "group": f"{QEMU_USER_ID}:",
@@ -100,26 +122,28 @@ class LibvirtHost:
         binds = {self.files.libvirt_run: "/run", root / "etc": "/etc/libvirt"}
         binds |= {root / name: f"/etc/{name}" for name in ("passwd", "group", "hosts")}
         binds |= {root / name: f"/var/{name}" for name in ("lib", "log", "cache")}
-        if self._settings.user != "root" and Path("/dev/kvm").exists():
-            binds[self._make_kvm_device()] = "/dev/kvm"
         steps = [["hostname", self.name]]
         if overlay := self._settings.overlay:
-            steps.append(
-                ["mount", "-t", "overlay", "-o", f"lowerdir={overlay}:/usr", "usr", "/usr"]
-            )
+            for top, folder in ((overlay, "/usr"), (root / "mount-points", "/etc")):
+                steps.append(
+                    ["mount", "-nt", "overlay", "-o", f"lowerdir={top}:{folder}", "lab", folder]
+                )
             binds |= {Path(overlay, folder): f"/usr/{folder}" for folder in _MODULE_FOLDERS}
         steps += [["mount", "-n", "--bind", *map(str, bind)] for bind in binds.items()]
-        steps.append("mount -n -t sysfs sysfs /sys".split())
-        steps.append("mount -n -t tmpfs cgroups /sys/fs/cgroup".split())
+        if Path("/dev/kvm").exists():
+            steps.append(["mount", "-nro", "bind", str(self._make_kvm_device()), "/dev/kvm"])
         self.files.enter.write_text(
             "#!/usr/bin/env -S unshare --mount --uts sh -e\n"
             + "".join(f"{shlex.join(step)}\n" for step in steps)
+            + "mount -nt sysfs sysfs /sys 2>/dev/null || true  # fails if it is this network's\n"
+            + "mount -nt tmpfs cgroups /sys/fs/cgroup\n"
             + 'exec "$@"\n'
         )
         self.files.enter.chmod(0o755)
 
     def _make_kvm_device(self):
-        """libvirt probes QEMU at every call if KVM works for root, and not for QEMU's user."""
+        """One that QEMU's user can open, or one that nobody can. Otherwise libvirt distrusts what it
+        knows of QEMU, and probes it again at each call."""
         device = self.files.libvirt / "kvm"
         device.unlink(missing_ok=True)
         if self._settings.type == "kvm":
@@ -145,11 +169,30 @@ class LibvirtHost:
         probe = guest_parts() / "libqemu_probe.so"
         preload = [f"LD_PRELOAD={probe}"] if probe.exists() else []
         command = [self.files.enter, "env", *preload, "/usr/sbin/libvirtd"]
+        if self._settings.tls:
+            self._install_certificates()
+            command.append("--listen")
         with open(self.files.libvirtd_log, "ab") as log:
-            with self._entered(), linux.confined_to(self._cores):
+            with self.site.entered(), linux.confined_to(self._cores):
                 self._daemon = subprocess.Popen(
                     command, stdin=subprocess.DEVNULL, stdout=log, stderr=log, cwd="/"
                 )
+
+    def _install_certificates(self):
+        """Gangway's own, under the names at which libvirt and QEMU look."""
+        names = {
+            "ca.pem": ("cacert", "ca-cert"),
+            f"{self.name}.pem": ("clientcert", "client-cert", "server-cert"),
+            f"{self.name}.key": ("clientkey", "client-key", "server-key"),
+        }
+        (self.files.libvirt / "etc/pki").mkdir(exist_ok=True)
+        # Or QEMU spends many seconds of each migration on making its own.
+        group = "openssl genpkey -genparam -algorithm DH -pkeyopt group:ffdhe2048".split()
+        (self.files.libvirt / "etc/pki/dh-params.pem").write_text(linux.tool(*group))
+        for source, copies in names.items():
+            for copy in (self.files.libvirt / f"etc/pki/{name}.pem" for name in copies):
+                shutil.copy(self._certificates / source, copy)
+                os.chown(copy, QEMU_USER_ID, QEMU_USER_ID)
 
     def wait_until_ready(self):
         deadline = time.monotonic() + _TIMEOUT
@@ -174,7 +217,7 @@ class LibvirtHost:
             pass
 
     def virsh(self, *arguments):
-        return linux.tool("virsh", "--quiet", "--connect", self.uri, *arguments)
+        return virsh(self.files, *arguments)
 
     def forget_memory(self):
         """After a loss of power."""

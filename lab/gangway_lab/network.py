@@ -216,7 +216,9 @@ class Network:
                 site.tool("ss", "--kill", "--tcp", "--numeric", " or ".join(sources))
 
 
-class _Here:
+class Here:
+    """Stands in for a Namespace."""
+
     name = ""
     entered = contextlib.nullcontext
 
@@ -225,7 +227,7 @@ class Loopback:
     """Stands in for Network where namespaces are refused. It limits, counts and cuts nothing."""
 
     emulated = False
-    core = _Here()
+    core = Here()
     core_devices = {}
 
     def __init__(self, scenario):

@@ -62,7 +62,7 @@ def _strays(layout):
     def is_ours(words):
         pairs = zip(words, words[1:])
         return any(
-            (flag in ("--config", "-D") and path.startswith(f"{layout.hosts}/"))
+            (flag == "--config" and path.startswith(f"{layout.hosts}/"))
             or (flag == "--spec" and path.startswith(f"{layout.guests}/"))
             for flag, path in pairs
         )

@@ -1,80 +1,49 @@
-"""Real guests: the Linux of lab/linux under stock QEMU, with software emulation.
+"""Real guests: the Linux of lab/linux under stock libvirt and QEMU.
 
 A probe inside QEMU keeps the same logs as an emulated guest does. The proof comes from the guest's
 own checks on its console, and from a TCP connection that the lab keeps open to it.
 """
 
+import base64
 import json
 import re
-import shlex
-import shutil
 import time
 import zlib
 
-from . import linux, processes
+from . import libvirt_host, linux, processes
 from .errors import LabError
-from .layout import guest_parts as folder
-from .layout import read_lines
+from .layout import guest_parts, read_lines
 
 _TIMEOUT = 300  # seconds, for a guest to boot and finish a round of its work
 
 
-def among(scenario):
-    return [guest for guest in scenario.guests if guest.family.qemu]
-
-
 def check_available():
-    if not (folder() / "root.raw").exists() or not shutil.which("qemu-system-x86_64"):
+    if not (guest_parts() / "root.raw").exists():
         raise LabError("this scenario has QEMU guests; run `make linux-guest` first")
 
 
-def write_launcher(layout, host):
-    """A host's `qemu_program`. Its -D tells the lab whose process this is."""
-    home = layout.host(host).home
-    home.mkdir(parents=True, exist_ok=True)
-    quote = lambda path: shlex.quote(str(path))
-    launcher = home / "qemu"
-    launcher.write_text(
-        "#!/bin/sh\n"
-        f"export GANGWAY_LAB_HOST={host} GANGWAY_LAB_GUESTS={quote(layout.guests)}\n"
-        f'export LD_PRELOAD="$LD_PRELOAD":{quote(folder() / "libqemu_probe.so")}\n'
-        f'exec qemu-system-x86_64 -D {quote(home / "qemu.log")} "$@"\n'
-    )
-    launcher.chmod(0o755)
-    return launcher
-
-
-def command_line(scenario, guest, guest_network):
+def command_line(layout, scenario, guest, guest_network):
     """The guest kernel's, from which lab/linux/work takes its job."""
     seed = zlib.crc32(f"{scenario.seed} {guest.name}".encode())
     # Without no_timer_check, Linux may give up booting on a busy machine.
     words = ["console=ttyS0 quiet no_timer_check", f"lab_role={guest.family.qemu} lab_seed={seed}"]
     if guest_network:
         words.append(f"lab_address={guest_network.addresses[guest.name]}")
+    if guest.family.own_disk:
+        letter = {"scripted": "a", "disk": "c"}.get(guest.family.qemu, "b")
+        words.append(f"lab_own_disk=/dev/vd{letter}")
+    if guest.family.uses:
+        words.append(f"lab_spec={base64.b64encode(_script(layout, guest).encode()).decode()}")
     return " ".join(words)
 
 
-def definition(layout, scenario, guest, guest_network):
-    """The `qemu` table for `gangway vm create`. Without a guest network, the guest has no network."""
-    role = guest.family.qemu
-    shared = {"format": "raw", "read_only": True}
-    disks = [{"path": folder() / "root.raw", "cache": "writeback", **shared}]
-    if role == "disk":
-        pattern = guest.family.pattern or folder() / "pattern.raw"
-        disks.append({"path": pattern, "cache": "none", **shared})
-    if guest.family.own_disk:
-        with open(layout.guest_disk(guest.name), "wb") as disk:
-            disk.truncate(1 << 20)
-        disks.append({"path": layout.guest_disk(guest.name), "format": "raw"})
-    return {
-        "accelerator": "tcg",
-        "kernel": folder() / "kernel",
-        "initrd": folder() / "initrd",
-        "command_line": command_line(scenario, guest, guest_network),
-        "disks": disks,
-        "networks": [{"bridge": guest_network.BRIDGE}] if guest_network else None,
-        "console_log": layout.guest_console(guest.name),
-    }
+def _script(layout, guest):
+    """As much of its spec as the guest needs. A kernel's command line is short."""
+    spec = json.loads(layout.guest_spec(guest.name).read_text())
+    pools = {name: spec["pools"][name] for name in guest.family.pools}
+    vms = {key: value for key, value in spec["vms"].items() if key != "hardware"}
+    script = {"seed": spec["seed"], "name": guest.name, "vms": vms, "pools": pools}
+    return json.dumps(script, separators=(",", ":"))
 
 
 def checks(layout, name):
@@ -104,6 +73,11 @@ def wait_until_working(layout, guests):
             raise LabError(f"{guest.name} did not boot; see {layout.guest_console(guest.name)}")
 
 
+def with_snapshots(guests):
+    """The floor of the others is that of their script, without the pages of their kernels."""
+    return [guest for guest in guests if guest.family.qemu and not guest.family.uses]
+
+
 def take_snapshots(layout, guests):
     """For the floor, since they cannot be replayed. They run on meanwhile."""
 
@@ -112,7 +86,7 @@ def take_snapshots(layout, guests):
         block = guest.family.memory // guest.family.hardware.numa
         processes.copy_ram(pid, block, layout.guest_snapshot(guest.name))
 
-    linux.in_parallel(take, guests)
+    linux.in_parallel(take, with_snapshots(guests))
 
 
 def _was_restarted(layout, name):
@@ -129,6 +103,9 @@ def write_proofs(layout, guests, copies, guest_network):
         if last[guest.name]["event"] != "pause"
         and any(copy["pid"] == last[guest.name]["pid"] for copy in copies[guest.name])
     ]
+    for guest in running:
+        if guest.family.uses:
+            libvirt_host.virsh(layout.host(last[guest.name]["host"]), "inject-nmi", guest.name)
     # The second round is one that began after now.
     for guest in wait_for_checks(layout, running, rounds=2):
         called = guest_network and not _was_restarted(layout, guest.name)

@@ -54,6 +54,8 @@ def print_warnings(layout):
     )
     lines = []
     for log in layout.hosts.glob("*/*.log"):
+        if log.name.endswith("libvirtd.log"):  # it complains of all that the lab does without
+            continue
         found = [
             line for line in log.read_text(errors="replace").splitlines() if grave.search(line)
         ]

@@ -23,8 +23,8 @@ def check(scenario, directory):
     memory = everyone + twice + _FOR_THE_STORE
     memory += len(scenario.hosts()) * _FOR_EACH_HOST + len(scenario.guests) * _FOR_EACH_GUEST
     if any(rack.libvirt for rack in scenario.racks.values()):
-        libvirt_host.check_available()
-    if real_guests := qemu_guests.among(scenario):
+        libvirt_host.check_available(scenario.libvirt)
+    if real_guests := scenario.domains():
         qemu_guests.check_available()
         memory += sum(
             guest.family.memory + _FOR_EACH_QEMU for guest in real_guests

@@ -28,6 +28,7 @@ POWER_FAULTS = ("power-loss", "wipe", "stale-disk")
 DISK_FAULTS = ("disk-full", "slow-disk", "corrupt")
 FAULTS = (
     "kill",
+    "kill-libvirtd",
     "pause",
     "partition",
     "one-way",
@@ -38,7 +39,7 @@ FAULTS = (
 )
 CONTROL_ROLES = ("coordinator", "store-leader", "store-quorum")
 ROLES = ("source", "destination", "holder", "dedup-server", "rack-lead", *CONTROL_ROLES)
-QEMU_ROLES = ("web", "database", "compiler", "memory", "disk")
+QEMU_ROLES = ("web", "database", "compiler", "memory", "disk", "scripted")
 MOMENTS_IN_A_MOVE = ("paused", "committed", "resumed")
 MOMENTS = ("start", *MOMENTS_IN_A_MOVE, "end")
 
@@ -89,6 +90,7 @@ class Family:
     qemu: str | None = None  # the role of a real guest
     own_disk: bool = False
     pattern: str | None = None  # what the role "disk" reads, in place of the lab's own copy
+    uses: int | None = None  # the memory that the role "scripted" fills and writes
     hardware: Hardware | None = None
 
 
@@ -145,12 +147,11 @@ class Scenario:
 
     def domains(self):
         """The guests that libvirt runs."""
-        return [g for g in self.guests if g.family.qemu and self.racks[g.family.rack].libvirt]
+        return [guest for guest in self.guests if guest.family.qemu]
 
     def created(self):
         """The guests that Gangway starts itself."""
-        domains = {guest.name for guest in self.domains()}
-        return [guest for guest in self.guests if guest.name not in domains]
+        return [guest for guest in self.guests if not guest.family.qemu]
 
     def with_seed(self, seed):
         return self if seed is None else dataclasses.replace(self, seed=seed)
@@ -292,6 +293,8 @@ def _read_family(table, racks, pools, images_in):
     table.finish()
     if family.zero + sum(family.pools.values()) > 1 + 1e-9:
         raise table.error("pools", "these shares and zero add up to more than 1")
+    if family.qemu and not racks[family.rack].libvirt:
+        raise table.error("qemu", "its rack needs libvirt = true")
     if family.isolated and not family.tenant:
         raise table.error("isolated", "an isolated guest needs a tenant")
     return family
@@ -300,12 +303,15 @@ def _read_family(table, racks, pools, images_in):
 def _read_qemu(table):
     if "qemu" not in table:
         return {}
-    for key in ("zero", "pools", "compress", "dirty", "hot", "writes", "burst", "busy", "image"):
+    qemu = table.table("qemu")
+    role = qemu.take("role", one_of(QEMU_ROLES))
+    script = ("zero", "pools", "compress", "dirty", "hot", "writes", "burst")
+    for key in ("busy", "image", *(() if role == "scripted" else script)):
         if key in table:
             raise table.error(key, "a QEMU guest's memory and writes are its own")
-    qemu = table.table("qemu")
     keys = {
-        "qemu": qemu.take("role", one_of(QEMU_ROLES)),
+        "qemu": role,
+        "uses": qemu.take("uses", _pages) if role == "scripted" else None,
         "own_disk": qemu.take("own_disk", boolean, False),
         "pattern": qemu.take("pattern", text, None),
         "hardware": read_hardware(qemu),

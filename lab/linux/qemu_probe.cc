@@ -2,9 +2,7 @@
 // (lab/guest/README.md). It hears of each pause from QEMU itself, whoever does the migrating, and
 // changes nothing. `writes` is always 0.
 //
-// On a libvirt host, /etc/libvirt/lab-guests is the folder of the specs. A domain that has none
-// there is left alone. Elsewhere GANGWAY_LAB_GUESTS is that folder, and GANGWAY_LAB_HOST the host's
-// name.
+// /etc/libvirt/lab-guests is the folder of the specs. A domain that has none there is left alone.
 #include <unistd.h>
 
 #include <algorithm>
@@ -35,6 +33,7 @@ struct Notifier {
 [[gnu::weak]] uint8_t* qemu_ram_get_host_addr(void*);
 [[gnu::weak]] size_t qemu_ram_get_used_length(void*);
 [[gnu::weak]] void add_migration_state_change_notifier(Notifier*);
+[[gnu::weak]] void migration_add_notifier(Notifier*, int (*)(Notifier*, void*, void*));  // from 9.0
 [[gnu::weak]] void bdrv_drain_all();
 [[gnu::weak]] int cpu_throttle_get_percentage();
 #pragma GCC visibility pop
@@ -44,13 +43,10 @@ namespace lab {
 namespace {
 
 std::string spec_path() {
-  const char* folder = std::getenv("GANGWAY_LAB_GUESTS");
-  return std::string(folder != nullptr ? folder : "/etc/libvirt/lab-guests") + "/" + qemu_name +
-         ".spec.json";
+  return std::string("/etc/libvirt/lab-guests/") + qemu_name + ".spec.json";
 }
 
 std::string host_name() {
-  if (const char* name = std::getenv("GANGWAY_LAB_HOST")) return name;
   std::array<char, HOST_NAME_MAX + 1> name{};
   gethostname(name.data(), HOST_NAME_MAX);
   return name.data();
@@ -132,15 +128,31 @@ void on_stop(void*, bool running, int) {
   if (probe != nullptr && !running) probe->stopping();
 }
 
-Notifier on_migration{[](Notifier*, void*) {
+int note_migration() {
   if (probe != nullptr) probe->migrating();
-}};
+  return 0;
+}
+
+Notifier on_migration{[](Notifier*, void*) { note_migration(); }};
+
+// Lets a test hold up or fail the start of a move's destination. The script is given QEMU's -name.
+void run_the_labs_script(int argc, char** argv) {
+  constexpr char kScript[] = "/etc/libvirt/lab-incoming";
+  char** name = std::find(argv, argv + argc, std::string_view("-name"));
+  if (access(kScript, R_OK) != 0 || name + 1 >= argv + argc) return;
+  if (std::system((std::string("exec sh ") + kScript + " '" + name[1] + "'").c_str()) != 0)
+    _exit(1);
+}
 
 [[gnu::constructor]] void install(int argc, char** argv) {
   if (qemu_add_vm_change_state_handler_prio == nullptr) return;
   incoming = std::find(argv, argv + argc, std::string_view("-incoming")) != argv + argc;
-  if (add_migration_state_change_notifier != nullptr)
+  if (incoming) run_the_labs_script(argc, argv);
+  if (migration_add_notifier != nullptr) {
+    migration_add_notifier(&on_migration, [](Notifier*, void*, void*) { return note_migration(); });
+  } else {
     add_migration_state_change_notifier(&on_migration);
+  }
   // Below every device's priority: last at a pause, and first at a resume.
   qemu_add_vm_change_state_handler_prio(on_change, nullptr, -1);
   // And above: the processors have stopped, but nothing has waited for a disk yet.

@@ -1,11 +1,14 @@
-// The lab's own program inside its Linux guest. It makes each guest's data, and does the two jobs
+// The lab's own program inside its Linux guest. It makes each guest's data, and does the jobs
 // that no packaged program does. `work` says how it is used.
 #include <fcntl.h>
+#include <sys/mman.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cmath>
 #include <fstream>
 #include <iostream>
+#include <span>
 #include <thread>
 
 #include "guest/machine.h"
@@ -31,6 +34,59 @@ void report(const char* job, bool ok) {
       for (uint64_t i = 0; i < writes_a_second / 10; ++i) machine.write();
       std::this_thread::sleep_for(std::chrono::milliseconds(100));
     }
+  }
+}
+
+std::string count_of_nmis() {
+  std::ifstream interrupts("/proc/interrupts");
+  std::string line;
+  while (std::getline(interrupts, line) && line.find("NMI:") == std::string::npos) {
+  }
+  return line;
+}
+
+// An emulated guest of any size, within a real one. Its proof stops its writes for many seconds, so
+// it makes one only when the lab asks, with `virsh inject-nmi`.
+[[noreturn]] void follow_script(const Spec& spec) {
+  const size_t size = size_t{spec.pages} * kPageSize;
+  void* mapped = mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  madvise(mapped, size, MADV_HUGEPAGE);
+  const std::span memory(static_cast<uint8_t*>(mapped), size);
+  Machine machine(spec, memory, memory);
+  machine.boot();
+  std::string nmis = count_of_nmis();
+  for (bool ok = true;; report("scripted", ok)) {
+    if (const std::string now = count_of_nmis(); now != std::exchange(nmis, now))
+      ok = ok && machine.is_intact();
+    for (int step = 0; step < 50; ++step) {
+      const auto end = std::chrono::steady_clock::now() + std::chrono::milliseconds(20);
+      for (uint64_t due = machine.pass(0.02); due > 0; --due) {
+        machine.write();
+        if (due % 64 == 0 && std::chrono::steady_clock::now() > end) break;  // it cannot keep up
+      }
+      std::this_thread::sleep_until(end);
+    }
+    std::cout << "writes " + std::to_string(machine.writes()) + "\n";
+  }
+}
+
+// Writes to a disk of its own, and finds there later what it wrote. A second copy of the guest, or
+// one that went back in time, would not.
+[[noreturn]] void check_own_disk(const std::string& device) {
+  constexpr size_t kSlotSize = 256 << 10;
+  constexpr size_t kSlots = 16;
+  const int disk = open(device.c_str(), O_RDWR | O_DIRECT);
+  const std::span words(static_cast<uint64_t*>(std::aligned_alloc(kPageSize, kSlotSize)),
+                        kSlotSize / 8);
+  bool ok = true;
+  for (uint64_t turn = 0;; ++turn) {
+    const off_t at = turn % kSlots * kSlotSize;
+    ok = pread(disk, words.data(), kSlotSize, at) == kSlotSize && ok;
+    ok = ok && (turn < kSlots || std::ranges::count(words, turn - kSlots) == std::ssize(words));
+    std::ranges::fill(words, turn);
+    ok = pwrite(disk, words.data(), kSlotSize, at) == kSlotSize && ok;
+    if (turn % kSlots == 0) report("own_disk", ok);
+    std::this_thread::sleep_for(std::chrono::milliseconds(60));
   }
 }
 
@@ -153,6 +209,8 @@ int main(int argc, char** argv) {
   const std::string& job = words.at(1);
   if (job == "memory") check_memory(number(2), number(3) * kMiB, number(4));
   if (job == "disk") check_disk(words.at(2));
+  if (job == "own_disk") check_own_disk(words.at(2));
+  if (job == "scripted") follow_script(read_spec(words.at(2)));
   if (job == "bank") write_bank(Writer(number(2)));
   if (job == "site") write_site(Writer(number(2)), words.at(3));
   if (job == "sources") write_sources(Writer(number(2)), words.at(3));

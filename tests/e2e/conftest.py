@@ -17,6 +17,7 @@ def lab(request):
     """Its folder is on a disk, and is kept if the test fails."""
     scratch = os.environ.get("GANGWAY_LAB_SCRATCH", "/var/tmp")
     made = Lab(Path(tempfile.mkdtemp(prefix="gangway-test-", dir=scratch)))
+    made.folder.chmod(0o711)  # for a QEMU that is not root
     yield made
     made.down()
     if request.node.failed:

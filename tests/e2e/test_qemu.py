@@ -1,28 +1,25 @@
-"""Real Linux guests under stock QEMU. The lab runs them with a witness, which hashes their RAM at
+"""Real Linux guests under stock libvirt and QEMU. The lab runs them with a witness, which hashes their RAM at
 each pause and resume, so an audit that passes has seen them arrive byte for byte."""
 
 import contextlib
 import json
-import subprocess
 import time
 
 import pytest
 import slow_disk
-from gangway_lab import tables
 from gangway_lab.breakpoints import Breakpoints
 from gangway_lab.layout import read_lines
-from harness import BIN, needs_root, paused_in_a_drain, scenario, vms, wait_for
+from harness import BIN, needs_root, paused_in_a_drain, vms, wait_for
+from virt import Hosts, cluster, linux
+
+pytestmark = needs_root
 
 GUEST = "linux-0001"
-
-
-def linux(role, name="linux", **keys):
-    qemu = {"role": role, **keys}
-    return {"name": name, "rack": "r01", "count": 1, "memory": "192MiB", "qemu": qemu}
-
-
-def cluster(*families, hosts=(1, 2)):
-    return scenario(*families, hosts=hosts, host_memory="512MiB", cap="400Mbps")
+SLEEPER = """<domain type='qemu'><name>sleeper</name><memory unit='MiB'>32</memory>
+  <os><type arch='x86_64'>hvm</type><boot dev='fd'/></os><features><acpi/></features>
+  <pm><suspend-to-mem enabled='yes'/></pm><devices>
+  <disk type='file' device='floppy'><source file='{disk}'/><target dev='fda'/><readonly/></disk>
+</devices></domain>"""
 
 
 def proof(lab, guest):
@@ -58,7 +55,7 @@ def test_linux_moves_from_a_to_b_to_c_and_survives_an_abort_with_its_connection_
 
 def test_linux_runs_on_from_a_pause_that_is_called_off_and_moves_at_a_later_one(lab):
     """QEMU's device state is saved in each pause, and the move goes on with the same copy."""
-    lab.up(scenario(linux("memory"), hosts=(1, 2), host_memory="512MiB", cap="40Mbps"))
+    lab.up(cluster(linux("memory"), cap="40Mbps"))
     breakpoints = Breakpoints(lab.layout)
     breakpoints.set(GUEST, "paused", None)
     drain = lab.start_drain("r01", max_pause="4s")  # at this cap, a move worth keeping
@@ -100,7 +97,7 @@ def disk(lab):
     pattern = BIN.parent / "lib/gangway-lab/pattern.raw"
     made = slow_disk.SlowDisk(lab.folder / "pattern", pattern.read_bytes())
     try:
-        lab.up(cluster(linux("disk", pattern=str(lab.folder / "pattern"))))
+        lab.up(cluster(linux("disk", pattern=str(lab.folder / "pattern")), user="root"))
         yield made
     finally:
         made.remove()
@@ -125,7 +122,6 @@ def assert_arrived_byte_for_byte(lab, read_all):
     assert proof(lab, GUEST)["ok"]
 
 
-@needs_root
 @pytest.mark.parametrize("verify", ["auto", "full"])
 def test_a_direct_read_that_tracking_misses_arrives_byte_for_byte(lab, disk, verify):
     """The read begins before the move, and its bytes come only once the guest has stopped."""
@@ -146,7 +142,6 @@ def test_a_direct_read_that_tracking_misses_arrives_byte_for_byte(lab, disk, ver
     assert_arrived_byte_for_byte(lab, read_all=verify == "full")
 
 
-@needs_root
 def test_a_direct_read_that_begins_after_the_quiet_stop_lands_in_the_pause(lab, disk):
     """Several scans pass meanwhile, since no pause begins while the store cannot decide."""
     with gate_at_the_next_stop(lab) as wait_until_stopped:
@@ -165,30 +160,6 @@ def test_a_direct_read_that_begins_after_the_quiet_stop_lands_in_the_pause(lab, 
     assert_arrived_byte_for_byte(lab, read_all=False)
 
 
-def test_the_console_is_read_before_during_and_after_a_move(lab):
-    lab.up(cluster(linux("memory"), vms(count=1)))
-    assert "console_log" in lab.gangway("vm", "console", "web-0001", status=2).stderr
-    before = lab.gangway("vm", "console", GUEST).stdout
-    assert "check memory ok\n" in before
-
-    seen = lab.folder / "seen"
-    command = [BIN / "gangway", "--config", lab.layout.client_config, "vm", "console", GUEST]
-    with open(seen, "w") as output:
-        follower = subprocess.Popen([*command, "--follow"], stdout=output)
-    try:
-        wait_for(seen.read_text)
-        lab.drain("r01")
-        lab.command("strike", "kill", "r01-h01")
-        after = lab.gangway("vm", "console", GUEST).stdout
-        assert after.startswith(before)
-        wait_for(lambda: len(seen.read_text()) > len(after))
-    finally:
-        follower.kill()
-        follower.wait()
-    followed = seen.read_text()
-    assert lab.gangway("vm", "console", GUEST).stdout.startswith(followed)
-
-
 def test_a_daemon_killed_in_the_pause_adopts_its_guest(lab):
     lab.up(cluster(linux("memory")))
     with paused_in_a_drain(lab, GUEST):
@@ -197,22 +168,20 @@ def test_a_daemon_killed_in_the_pause_adopts_its_guest(lab):
     assert (moves["committed"], moves["rebooted"]) == (1, 0)
 
 
-@needs_root
-def test_after_a_power_loss_only_a_guest_without_a_writable_disk_is_restored(lab):
+def test_after_a_power_loss_a_domain_is_started_from_its_definition(lab):
+    guests = GUEST, "writer-0001"
     lab.up(cluster(linux("memory"), linux("memory", "writer", own_disk=True)))
     lab.drain("r01")
-    wait_for(lambda: not lab.vms()["writer-0001"]["image_hosts"])
-    assert lab.vms()[GUEST]["image_hosts"]
-    lives = {guest: len(lab.log(guest)) for guest in (GUEST, "writer-0001")}
+    wait_for(lambda: not any(lab.vms()[guest]["image_hosts"] for guest in guests))
+    lives = {guest: len(lab.log(guest)) for guest in guests}
     lab.command("strike", "power-loss", "r02", "--for", "1s")
     wait_for(lambda: all(len(lab.log(guest)) > count for guest, count in lives.items()))
     lab.audit()
-    assert lab.log(GUEST)[-1].get("loaded")
-    assert lab.log("writer-0001")[-1]["event"] == "start"
+    for guest in guests:
+        assert [line["event"] for line in lab.log(guest)[lives[guest] :]] == ["start"]
 
 
-@needs_root
-def test_before_its_commit_only_a_guest_without_a_writable_disk_returns_to_its_paused_copy(lab):
+def test_a_domain_that_has_run_elsewhere_never_returns_to_its_paused_copy(lab):
     guests = GUEST, "writer-0001"
     lab.up(cluster(linux("memory"), linux("memory", "writer", own_disk=True)))
     breakpoints = Breakpoints(lab.layout)
@@ -227,37 +196,24 @@ def test_before_its_commit_only_a_guest_without_a_writable_disk_returns_to_its_p
     lab.command("undo", "power-loss")
     assert drain.wait(300) == 0
     lab.audit()
-    returned, rebooted = (lab.log(guest)[lives[guest]] for guest in guests)
-    assert (returned["event"], returned["host"]) == ("resume", "r01-h01")
-    assert rebooted["event"] == "start"
+    assert [lab.log(guest)[lives[guest]]["event"] for guest in guests] == ["start", "start"]
 
 
-def test_a_guest_that_could_not_be_moved_is_refused_when_it_is_created(lab):
+def test_a_guest_that_has_suspended_itself_is_refused_at_the_first_attempt(lab):
     lab.up(cluster(vms(count=1)))
-    file = lab.folder / "vm.toml"
-    file.write_text(
-        '[[vm]]\nname = "db"\nmemory = "256MiB"\nqemu = { kernel = "/k", cpu_model = "host" }\n'
-    )
-    complaint = lab.gangway("vm", "create", file, status=2).stderr
-    assert "vm.toml:4" in complaint and "its next host may lack" in complaint
-    assert "db" not in lab.vms()
-
-
-def test_a_suspended_guest_is_refused_at_the_first_attempt(lab):
-    lab.up(cluster(vms(count=1)))
-    # A boot sector that prints "S", and writes "sleep in S3" to the ACPI control register.
-    code = bytes.fromhex("fa baf803 b053 ee ba0406 b80024 ef ebfe")
-    disk, console = lab.folder / "boot.img", lab.folder / "console"
-    disk.write_bytes(code.ljust(510, b"\0") + b"\x55\xaa" + bytes(1 << 20))
-    disks = [{"path": disk, "format": "raw", "cache": "writeback"}]
-    qemu = {"accelerator": "tcg", "disks": disks, "console_log": console}
-    sleeper = {"name": "sleeper", "rack": "r01", "memory": "32MiB", "qemu": qemu}
-    (lab.folder / "vm.toml").write_text(tables.dumps({"vm": [sleeper]}))
-    lab.gangway("vm", "create", lab.folder / "vm.toml")
-    wait_for(lambda: console.exists() and console.read_bytes().endswith(b"S"))
+    # A boot sector that writes "sleep in S3" to the ACPI control register.
+    code = bytes.fromhex("fa ba0406 b80024 ef ebfe")
+    disk = lab.folder / "boot.img"
+    disk.write_bytes(code.ljust(510, b"\0") + b"\x55\xaa" + bytes(1474048))
+    hosts = Hosts(lab)
+    hosts.connection("r01-h01").defineXML(SLEEPER.format(disk=disk)).create()
+    wait_for(lambda: hosts.copy("r01-h01", "sleeper").state == "suspended")
+    wait_for(lambda: "sleeper" in lab.vms())
 
     assert lab.start_drain("r01").wait(600) == 3
-    report = json.loads((lab.layout.drain_reports / "0.json").read_text())
-    [move] = (move for move in report["moves"] if move["guest"] == "sleeper")
-    assert "suspended itself" in move["reason"]
-    assert lab.vms()["sleeper"]["state"] == "running"
+    report = (lab.layout.drain_reports / "0.json").read_text()
+    assert "suspended itself" in report
+    assert sum(move["guest"] == "sleeper" for move in json.loads(report)["moves"]) <= 1
+    assert {h: copy.state for h, copy in hosts.copies("sleeper").items()} == {
+        "r01-h01": "suspended"
+    }

@@ -64,6 +64,10 @@ class _Follower:
         if lines:
             self._check_image_was_damaged(lines[-1])
 
+    def _is_restorable(self):
+        """A real guest is always started from its definition."""
+        return not self._record.family(self._name).qemu
+
     def _violation(self, what):
         self.history.violations.append(f"{self._name} {what}")
 
@@ -120,7 +124,7 @@ class _Follower:
 
     def _check_paused_copy_was_lost(self, line):
         pause, self._paused_copy = self._paused_copy, None
-        if pause and not self._died(pause, line) and not self._record.family(self._name).own_disk:
+        if pause and not self._died(pause, line) and self._is_restorable():
             self._violation(
                 f"began anew on {line['host']}, though {pause['host']} had its paused instance"
             )
@@ -193,8 +197,7 @@ class _Follower:
         if not unseen and self._paused_copy is not last:
             self._check_fenced(last, line)
         self._check_paused_copy_was_lost(line)
-        safe = self._image and not self._record.family(self._name).own_disk
-        rack = unseen or (safe and self._image[1])
+        rack = self._is_restorable() and (unseen or (self._image and self._image[1]))
         if rack and self._copies_destroyed(rack, line["monotonic_ns"]) < 2:
             self._violation(f"was rebooted on {line['host']} though {rack} had a safe image of it")
         self._image = None

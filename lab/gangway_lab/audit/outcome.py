@@ -18,7 +18,8 @@ def check_final_state(record):
     # Without its daemon or the store, a host may not know what it should resume or end. And a drain
     # that the lab gave up on is still moving guests.
     excused = record.last("returned").get("status", 0) is None or any(
-        fault["do"] in ("kill", "pause", "partition", "one-way", "disk-full") for fault in lasting
+        fault["do"] in ("kill", "kill-libvirtd", "pause", "partition", "one-way", "disk-full")
+        for fault in lasting
     )
     excused = excused or _store_is_struck(record, lasting)
     for name, copies in final_check["copies"].items():

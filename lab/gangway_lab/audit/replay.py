@@ -33,7 +33,10 @@ def check_witnesses(layout, record):
 def floor(layout, record):
     """floor_bytes, floor_seconds and content, as docs/lab.md defines them."""
     scenario, command = record.scenario, record.last("command")
-    if not all(layout.guest_snapshot(guest.name).exists() for guest in qemu_guests.among(scenario)):
+    if not all(
+        layout.guest_snapshot(guest.name).exists()
+        for guest in qemu_guests.with_snapshots(scenario.guests)
+    ):
         return dict.fromkeys(("floor_bytes", "floor_seconds", "content"))  # the lab is down
     guests = [
         {

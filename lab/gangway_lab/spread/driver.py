@@ -26,6 +26,7 @@ def drive(arguments):
         configs.write_definitions(layout, scenario, lambda name: layout.guest_spec(name).name)
         client.wait_for_hosts(len(scenario.hosts()), _TIMEOUT)
         client.create_guests(scenario, layout.definitions)
+        client.wait_for_guests([guest.name for guest in scenario.domains()], _TIMEOUT)
         layout.drain_reports.mkdir()
         print(f"lab: the guests run; use GANGWAY_CONFIG={layout.client_config}", flush=True)
         time.sleep(scenario.after)

@@ -8,11 +8,12 @@ import signal
 import time
 from pathlib import Path
 
-from .. import configs, isolation, linux, network, processes, reaper, uplinks
+from .. import configs, domains, isolation, linux, network, processes, qemu_guests, reaper, uplinks
 from ..errors import BadInput, LabError
 from ..events import Events
 from ..host import Host, deal_cores
 from ..layout import Layout, program, write_json
+from ..libvirt_host import LibvirtHost
 from ..scenario import CONTROL_HOSTS
 from . import clock, counters
 from .plan import Plan
@@ -63,6 +64,8 @@ def _boot(plan, layout, name, data_dir):
     if own.rack:
         _count_bytes(plan, layout, name, lambda: time.monotonic_ns() + offset[0])
     _configure(plan, layout, own, data_dir)
+    if own.rack and plan.scenario.racks[own.rack].libvirt:
+        _start_libvirt(plan.scenario, layout, own, cores)
     own.start()
     meter, restart_at = _MachineMeter(), 0
     for tick in range(1 << 62):
@@ -105,6 +108,20 @@ def _configure(plan, layout, own, data_dir):
     else:
         del config["control"]["power_probe"]  # a host is known to have been off by its new boot id
     configs.write_host(own.files, config)
+
+
+def _start_libvirt(scenario, layout, own, cores):
+    """A domain's XML names its console, so the logs must have one path on all machines."""
+    layout.shortcut().symlink_to(layout.memory)
+    own.libvirt = LibvirtHost(layout, own.name, scenario.libvirt, network.Here(), cores)
+    own.libvirt.start()
+    own.libvirt.wait_until_ready()
+    for guest in scenario.domains():
+        domains.make_files(layout, guest)
+    ours = [guest for guest in scenario.domains() if guest.host == own.name]
+    for guest in ours:
+        domains.start(layout, scenario, guest, own.libvirt)
+    qemu_guests.wait_until_working(layout, ours)
 
 
 def _enter_private_mounts():

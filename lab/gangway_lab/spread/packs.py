@@ -10,7 +10,7 @@ import json
 import lzma
 import time
 
-from .. import arrivals, final_check, processes, report
+from .. import arrivals, final_check, processes, qemu_guests, report
 from ..errors import BadInput
 from ..events import Events
 from ..layout import Layout, read_lines
@@ -71,7 +71,11 @@ def _boot(plan, layout, one_in):
         processes.descendants(reaper) if reaper else [], layout, names
     ):
         copies.setdefault(name, []).append({"host": host, "pid": pid})
-    final_check.ask_for_proofs(layout, copies)
+    domains = [guest for guest in plan.scenario.domains() if guest.name in copies]
+    emulated = set(copies).difference(guest.name for guest in domains)
+    final_check.ask_for_proofs(layout, {name: copies[name] for name in emulated})
+    ran_here = [guest for guest in domains if read_lines(layout.guest_log(guest.name))]
+    qemu_guests.write_proofs(layout, ran_here, copies, None)
 
     def lines(file_of):
         found = {name: read_lines(file_of(name)) for name in names}

@@ -12,8 +12,8 @@ from . import aims
 from .campaign import Campaign, await_true
 from .record import json_lines
 
-# What a host's launcher does in the place of starting an empty QEMU.
-FAILURES = ("exit 1", "sleep 1; exit 1", 'set -- "$@" -device nonsense')
+# What is done in the place of starting an empty QEMU, or to end it as it starts.
+FAILURES = ("exit 1", "sleep 1; exit 1", "(sleep 0.02; kill -9 $PPID) &")
 GATES = {"paused": "pause", "committed": "resume", "resumed": "resumed"}
 AFTER_THE_RESUME = ("resumed", "arrived", "listed as committed")
 
@@ -101,7 +101,7 @@ class AimedCampaign(Campaign):
         elif strike.do == "copy-dies":
             self.kill_empty_copy(strike)
         elif strike.do == "no-start":
-            self.break_launchers(strike, random)
+            self.break_starts(strike, random)
         elif strike.do == "prune":
             lab.call("image prune", strike.guest, patience=3)
         else:
@@ -137,25 +137,19 @@ class AimedCampaign(Campaign):
                 self.lab.note("faults", ["copy-dies", [copy[0]], at, time.monotonic()])
                 self.lab.note("dead-copies", [strike.guest, copy[0], at])
 
-    def break_launchers(self, strike, random):
+    def break_starts(self, strike, random):
         hosts, begin = (
             random.sample(self.racks[strike.target], random.randint(2, 3)),
             time.monotonic(),
         )
-        launchers = {host: self.lab.folder / "hosts" / host / "qemu" for host in hosts}
-        sound = {host: path.read_text() for host, path in launchers.items()}
-
-        def install(host, text):
-            draft = launchers[host].with_suffix(".new")
-            draft.write_text(text)
-            draft.chmod(0o755)
-            draft.rename(launchers[host])
-
-        for host in hosts:
-            note = f'echo "$(date +%s.%N) {host} $*" >>{self.lab.ours}/failed-starts'
-            case = f'case "$*" in *-incoming*) {note}; {random.choice(FAILURES)};; esac'
-            install(host, sound[host].replace("\n", f"\n{case}\n", 1))
+        scripts = {
+            host: self.lab.folder / "hosts" / host / "libvirt/etc/lab-incoming" for host in hosts
+        }
+        for host, script in scripts.items():
+            note = f'echo "$(date +%s.%N) {host} $1" >>{self.lab.ours}/failed-starts'
+            script.with_suffix(".new").write_text(f"{note}; {random.choice(FAILURES)}\n")
+            script.with_suffix(".new").rename(script)
         time.sleep(strike.seconds)
-        for host in hosts:
-            install(host, sound[host])
+        for script in scripts.values():
+            script.unlink()
         self.lab.note("faults", ["no-start", hosts, begin, time.monotonic()])

@@ -9,6 +9,7 @@ import subprocess
 import threading
 import time
 import tomllib
+from contextlib import suppress
 from pathlib import Path
 
 from .record import NAME_BYTES
@@ -118,9 +119,11 @@ class Lab:
                 if spec.parent == self.folder / "guests":
                     copy = [words[words.index("--host") + 1], int(entry.name)]
                     found.setdefault(spec.name.split(".")[0], []).append(copy)
-            elif words[0].endswith("qemu-system-x86_64") and words[1:2] == ["-D"]:
-                home = Path(words[2]).parent
-                if home.parent == self.folder / "hosts":
-                    guest = words[words.index("-name") + 1].removeprefix("guest=")
-                    found.setdefault(guest, []).append([home.name, int(entry.name)])
+            elif words[0].endswith("qemu-system-x86_64") and words[1:2] == ["-name"]:
+                etc = entry / "root/etc/libvirt"
+                with suppress(OSError):
+                    if (etc / "lab-guests").readlink() == self.folder / "guests":
+                        copy = [(etc / "lab-host").read_text(), int(entry.name)]
+                        guest = words[2].removeprefix("guest=").partition(",")[0]
+                        found.setdefault(guest, []).append(copy)
         return found

@@ -175,8 +175,8 @@ def read_dead_copies(record, ours):
     record.dead_copies = [(*death, True) for death in json_lines(ours / "dead-copies")]
     starts = ours / "failed-starts"
     for line in starts.read_text().splitlines() if starts.exists() else []:
-        unix, host, *words = line.split()
-        guest = words[words.index("-name") + 1].removeprefix("guest=")
+        unix, host, name = line.split()
+        guest = name.removeprefix("guest=").partition(",")[0]
         record.dead_copies.append((guest, host, record.time(1000 * float(unix)), False))
 
 

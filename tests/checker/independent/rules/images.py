@@ -15,7 +15,7 @@ def may_be_gone(record, story, move, at):
         story.may_have(verb, move.guest, move.decided, at) for verb in ("image prune", "vm delete")
     ):
         return True
-    if move.guest.startswith("linux-writable") and at > story.drains[move.gang].end:
+    if move.guest.startswith("linux") and at > story.drains[move.gang].end:
         return True
     losses = [f for f in record.faults_in(move.opened, at) if f.do in DISK_FAULTS]
     disks = [(host, f.begin) for f in losses for host in f.hosts if host in record.racks]
@@ -29,7 +29,7 @@ def restarts_use_the_image(record, story):
     for restart in story.restarts:
         guest, line = restart.guest, restart.line
         move = story.last_commit(guest, line.at)
-        if guest.startswith("linux-writable"):
+        if guest.startswith("linux"):
             if restart.kind == "restored":
                 yield 38, line.at, f"{guest} was restored, though it can write to a disk"
             continue
@@ -60,7 +60,7 @@ def handovers_are_undone_only_by_a_loss(record, story):
         after = next((line for line in lines if line.at > move.decided - record.skew), None)
         if after and move.pause and after.copy != move.pause.copy:
             kept = not record.lost_power(move.source, move.pause.at, after.at)
-            if kept and not guest.startswith("linux-writable"):
+            if kept and not guest.startswith("linux"):
                 yield 46, after.at, f"{guest} began anew, though {move.source} had its paused instance"
 
 
@@ -137,7 +137,7 @@ def images_have_two_copies(record, story):
 def useless_images_are_erased(record, story):
     for rest in record.rests:
         for vm in rest["vms"]:
-            if vm["name"].startswith("linux-writable") and vm["image_hosts"]:
+            if vm["name"].startswith("linux") and vm["image_hosts"]:
                 yield 38, rest["at"], f"{vm['name']} has an image, which can never be restored"
 
 

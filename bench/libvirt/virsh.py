@@ -1,0 +1,99 @@
+"""Drains the lab's domains with `virsh migrate`, and no Gangway.
+
+virsh gets every advantage that an administrator could give it. The uplink's own queue enforces the
+cap, so that migrations share all of it. Socket buffers are small, so that they do not lengthen pauses.
+"""
+
+import dataclasses
+import time
+from pathlib import Path
+
+from gangway_lab import configs, libvirt_host, linux, qemu_guests, uplinks
+from gangway_lab.cluster import Cluster
+from gangway_lab.layout import read_lines
+from gangway_lab.network import MTU
+
+
+@dataclasses.dataclass(frozen=True)
+class Settings:
+    at_once: int
+    channels: int
+    level: int  # of zstd
+
+    def arguments(self, name, address):
+        return [
+            *"migrate --live --p2p --persistent --undefinesource --tls --parallel".split(),
+            *("--parallel-connections", self.channels, "--compressed", "--comp-methods", "zstd"),
+            *("--comp-zstd-level", self.level, "--migrateuri", f"tcp://{address}", name),
+            f"qemu+tls://{address}:{libvirt_host.TLS_PORT}/system?pkipath={libvirt_host.PKI}",
+        ]
+
+
+class Fleet:
+    """The domains of a scenario with two racks. The caller must be in namespaces of its own."""
+
+    def __init__(self, layout, scenario, isolated, cap):
+        self._layout, self._guests = layout, scenario.guests
+        scenario = dataclasses.replace(scenario, link=cap)
+        self._cluster = cluster = Cluster(layout, scenario, isolated, False, False)
+        self._counters = uplinks.open_counters(cluster.network)[1::2]  # into each rack
+        for number, host in enumerate(cluster.libvirt_hosts):
+            self._give_address(host, f"route{number}")
+        configs.issue_certificates(layout, scenario, cluster.network.addresses)
+        configs.write_specs(layout, scenario, witness=False)
+        cluster.start_domains()
+        qemu_guests.wait_until_working(layout, self._guests)
+        cluster.guest_network.call_everyone()
+        time.sleep(scenario.after)
+
+    def _give_address(self, host, device):
+        """Moves the host's address from where its gangwayd would be to where its libvirtd is."""
+        network = self._cluster.network
+        address, gateway = network.addresses[host.name], "169.254.0.1"
+        network.site_of(host.name).batch("ip", [
+            f"address del {address}/32 dev lo",
+            f"link add {device} mtu {MTU} up type veth peer name rack mtu {MTU} netns {host.site.path}",
+            f"address add {gateway}/32 dev {device}",
+            f"route add {address}/32 dev {device}",
+        ])  # fmt: skip
+        host.site.batch("ip", [
+            "link set rack up",
+            f"address add {address}/32 dev rack",
+            f"route add default via {gateway} dev rack onlink",
+        ])  # fmt: skip
+        with host.site.entered():
+            Path("/proc/sys/net/ipv4/tcp_wmem").write_text("4096 16384 524288")
+
+    def drain(self, settings):
+        """Moves every guest to the other rack, and returns figures as the lab's report has them."""
+        cluster, guests = self._cluster, self._guests
+        (rack,) = cluster.scenario.destinations()
+        hosts = cluster.scenario.racks[rack].hosts
+
+        def move(numbered):
+            number, guest = numbered
+            address = cluster.network.addresses[hosts[number % len(hosts)]]
+            cluster.hosts[guest.host].libvirt.virsh(*settings.arguments(guest.name, address))
+
+        # The roles are mixed, so that the heavy writers do not all move at once, or last.
+        order = sorted(guests, key=lambda guest: guest.number / guest.family.count)
+        core_bytes = -sum(counter.read() for counter in self._counters)
+        start = time.monotonic()
+        linux.in_parallel(move, enumerate(order), settings.at_once)
+        seconds = time.monotonic() - start
+        core_bytes += sum(counter.read() for counter in self._counters)
+        logs = [read_lines(self._layout.guest_log(guest.name))[-2:] for guest in guests]
+        return {
+            "drain_seconds": seconds,
+            "core_bytes": core_bytes,
+            "pauses": [{"ms": (b["monotonic_ns"] - a["monotonic_ns"]) / 1e6} for a, b in logs],
+            "audit": {"passed": self._all_intact()},
+        }
+
+    def _all_intact(self):
+        working = qemu_guests.wait_for_checks(self._layout, self._guests)
+        return len(working) == len(self._guests) and all(
+            verdict == "ok"
+            for guest in working
+            for _, verdict in qemu_guests.checks(self._layout, guest.name)
+        )

@@ -1,0 +1,183 @@
+"""Each fault in each phase of a domain's move, judged from libvirt and the guest alone.
+
+`make test` runs a few of the cases, and tests/libvirt/all-faults runs them all.
+"""
+
+import contextlib
+import itertools
+import os
+import signal
+import time
+
+import libvirt
+import pytest
+from gangway_lab import processes
+from gangway_lab.breakpoints import Breakpoints
+from gangway_lab.layout import read_lines
+from harness import needs_root, wait_for
+from virt import Observer, before_each_incoming_qemu, cluster, linux, qemu_processes
+
+pytestmark = needs_root
+
+GUEST, SOURCE = "linux-0001", "r01-h01"
+# In their order. From "decided" on, the destination has been told to run the guest.
+PHASES = "preparing copying quiet paused loading deciding decided resumed syncing".split()
+# How many seconds each lasts. Those that silence a host outlast the timeout for its failure.
+FAULTS = {"kill": 2, "kill-libvirtd": 2, "kill-qemu": 0, "partition": 8, "power-loss": 8}
+ENDS = ("source", "destination")
+DISKS = ("own-disk", "no-disk")  # QEMU's lock on a disk can hide a second copy, or block a resume
+QUICK = [
+    ("copying", "kill-qemu", "destination", "no-disk"),
+    ("paused", "kill", "source", "own-disk"),
+    ("loading", "kill-libvirtd", "source", "no-disk"),
+    ("deciding", "kill", "destination", "own-disk"),
+    ("deciding", "partition", "source", "no-disk"),
+    ("resumed", "power-loss", "source", "no-disk"),
+]
+ALL = list(itertools.product(PHASES, FAULTS, ENDS, DISKS))
+
+
+def has_no_job(domain):
+    with contextlib.suppress(libvirt.libvirtError):  # an incoming migration has no statistics
+        return domain.jobInfo()[0] == libvirt.VIR_DOMAIN_JOB_NONE
+
+
+class Move:
+    """Each method is a context in which the move stands in that phase, or is passing through it."""
+
+    def __init__(self, lab, observer):
+        self._lab, self._observer = lab, observer
+        self._breakpoints = Breakpoints(lab.layout)
+        self.drain = None
+
+    def _start(self):
+        self.drain = self._lab.start_drain("r01")
+
+    def qemu(self, end):
+        """Its pid and host."""
+        found = qemu_processes(self._lab, GUEST).items()
+        return next((each for each in found if (each[1] == SOURCE) == (end == "source")), None)
+
+    @contextlib.contextmanager
+    def _at_gate(self, moment):
+        self._breakpoints.set(GUEST, moment, None)
+        try:
+            self._start()
+            wait_for(lambda: self._breakpoints.caught_on(GUEST, moment))
+            yield
+        finally:
+            self._breakpoints.release(GUEST, moment, None)
+
+    @contextlib.contextmanager
+    def preparing(self):
+        """The destination's QEMU has been started, and does not answer libvirt yet."""
+        gate = self._lab.folder / "gate"
+        gate.touch()
+        gate.chmod(0o666)
+        script = f"echo >>{gate}; while [ -e {gate} ]; do sleep 0.1; done"
+        with before_each_incoming_qemu(self._lab, script):
+            self._start()
+            wait_for(gate.read_text)
+            try:
+                yield
+            finally:
+                gate.unlink()
+
+    @contextlib.contextmanager
+    def copying(self):
+        self._start()
+        logs = [self._lab.layout.host(host).arrivals for host in self._observer.hosts.uris]
+        wait_for(lambda: any(log.exists() and log.stat().st_size for log in logs))
+        yield
+
+    def quiet(self):
+        """The guest's processors have stopped for the first time."""
+        return self._at_gate("stopping")
+
+    def paused(self):
+        """The guest has stopped for good, and QEMU has not yet saved its devices."""
+        return self._at_gate("paused")
+
+    @contextlib.contextmanager
+    def loading(self):
+        """The source's QEMU has sent everything, and the destination's has not loaded it."""
+        with self.paused():
+            pid, _ = self.qemu("destination")
+            processes.send([pid], signal.SIGSTOP)
+        try:
+            source = self._observer.hosts.domain(SOURCE, GUEST)
+            wait_for(lambda: source.state()[0] == libvirt.VIR_DOMAIN_PAUSED)
+            time.sleep(0.5)
+            yield
+        finally:
+            processes.send([pid], signal.SIGCONT)
+
+    @contextlib.contextmanager
+    def deciding(self):
+        """Both copies are whole and paused, and the store cannot record the decision."""
+        with self.paused():
+            self._lab.command("strike", "pause", "store-quorum")
+        try:
+            destination = self._observer.hosts.domain(self.qemu("destination")[1], GUEST)
+            wait_for(lambda: has_no_job(destination))
+            time.sleep(0.5)
+            yield
+        finally:
+            self._lab.command("undo", "pause")
+
+    def decided(self):
+        """The destination's QEMU has been told to run, and has not yet."""
+        return self._at_gate("committed")
+
+    def resumed(self):
+        """The destination's QEMU has begun to run, and has not yet told libvirt."""
+        return self._at_gate("resumed")
+
+    @contextlib.contextmanager
+    def syncing(self):
+        """The guest runs at the destination, and the source still has its paused copy."""
+        with self.paused():
+            self._lab.command("strike", "slow-disk", "r02")
+        try:
+            wait_for(lambda: self._lab.log(GUEST)[-1].get("loaded"))
+            time.sleep(0.2)
+            yield
+        finally:
+            self._lab.command("undo", "slow-disk")
+
+
+@pytest.mark.parametrize("phase, fault, end, disk", ALL if "GANGWAY_ALL" in os.environ else QUICK)
+def test_a_domain_ends_up_in_one_place(lab, phase, fault, end, disk):
+    lab.up(cluster(linux("memory", own_disk=disk == "own-disk", autostart=True), cap="80Mbps"))
+    # A guest whose own QEMU is killed is gone, as it would be without a move. It can be started.
+    handed_over = PHASES.index(phase) >= PHASES.index("decided")
+    struck_itself = (end == "destination") == handed_over
+    may_stop = fault == "kill-qemu" and struck_itself
+    may_reboot = fault in ("kill-qemu", "power-loss") and struck_itself
+
+    with Observer(lab, GUEST) as observer:
+        move = Move(lab, observer)
+        with getattr(move, phase)():
+            pid, host = move.qemu(end)
+            if fault == "kill-qemu":
+                processes.kill([pid])
+            else:
+                lab.command("strike", fault, host)
+        if fault != "kill-qemu":
+            time.sleep(FAULTS[fault])
+            lab.command("undo", fault)
+        status = move.drain.wait(300)
+        states = ("running", "shut off") if may_stop else ("running",)
+        host, state = observer.wait_until_in_one_place(autostart=True, states=states)
+        if state == "running":
+            observer.wait_for_work()
+
+    observer.assert_never_ran_twice()
+    observer.assert_never_changed()
+    assert observer.boots() == 1 or may_reboot
+    assert status == 0 or (status == 3 and may_reboot)
+    assert status != 0 or state != "running" or host != SOURCE
+    if fault != "kill-qemu" or not (may_stop or end == "source"):
+        lab.audit()
+        proof = read_lines(lab.layout.guest_side_log(GUEST))[-1]
+        assert proof["connection_kept"] or may_reboot

@@ -10,6 +10,7 @@
 #include <iostream>
 #include <span>
 #include <thread>
+#include <utility>
 
 #include "guest/machine.h"
 
@@ -52,7 +53,7 @@ std::string count_of_nmis() {
   void* mapped = mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
   madvise(mapped, size, MADV_HUGEPAGE);
   const std::span memory(static_cast<uint8_t*>(mapped), size);
-  Machine machine(spec, memory, memory);
+  Machine machine(spec, memory);
   machine.boot();
   std::string nmis = count_of_nmis();
   for (bool ok = true;; report("scripted", ok)) {

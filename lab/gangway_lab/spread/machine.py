@@ -101,7 +101,8 @@ def _configure(plan, layout, own, data_dir):
     config["data_dir"] = data_dir
     data_dir.mkdir(parents=True, exist_ok=True)
     if own.rack:
-        isolation.provide_memory(layout.memory, may_mount=_enter_private_mounts())
+        private = not plan.scenario.racks[own.rack].libvirt  # `pack` must reach libvirt's socket
+        isolation.provide_memory(layout.memory, may_mount=private and _enter_private_mounts())
         own.files.run_dir.mkdir()
         configs.write_specs(layout, plan.scenario, plan.witness)
         config["guests"]["emulated_program"] = _write_launcher(layout)
@@ -112,6 +113,7 @@ def _configure(plan, layout, own, data_dir):
 
 def _start_libvirt(scenario, layout, own, cores):
     """A domain's XML names its console, so the logs must have one path on all machines."""
+    layout.shortcut().unlink(missing_ok=True)
     layout.shortcut().symlink_to(layout.memory)
     own.libvirt = LibvirtHost(layout, own.name, scenario.libvirt, network.Here(), cores)
     own.libvirt.start()

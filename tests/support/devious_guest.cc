@@ -25,6 +25,8 @@
 #include <string>
 #include <thread>
 
+#include "tiny_vm.h"
+
 namespace {
 
 constexpr int kListener = 3;
@@ -145,6 +147,11 @@ const std::map<std::string, std::function<bool()>> kTricks = {
     {"free",
      [] {
        return madvise(memory, kChunk, MADV_FREE) == 0 && madvise(memory, kChunk, MADV_PAGEOUT) == 0;
+     }},
+    {"kvm-pass",
+     [] {
+       static TinyVm machine(memory, size);
+       return machine.make_a_pass();
      }},
     {"merge", [] { return madvise(memory, size, MADV_MERGEABLE) == 0; }},
     {"remove", [] { return madvise(memory, kChunk, MADV_REMOVE) == 0; }},

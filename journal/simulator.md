@@ -156,3 +156,4 @@ Each has a direct test, since any later change gives those seeds another story.
 Of seeds 1 to 3,000 at `bc35a94`, one failed. In 557 the coordinator had been cut off, and counted a drain's resends 2 ms before it heard from the
 source rack again. It named no source to ask, since it took them all for dead, and 32 resends went uncounted. It now leaves out only a source that
 its own rack's leader has lost. The price is that the count waits for each source of a rack that really is off.
+The seed tells the same story up to the count, and then passes. At `a666106` none of the 3,000 failed.

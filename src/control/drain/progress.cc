@@ -207,7 +207,7 @@ std::string blocked_on(const DrainState& state, const Replanner& replanner) {
 }
 
 std::string waiting_for(const DrainState& state, const Replanner& replanner) {
-  const std::string obstacle = blocked_on(state, replanner);
+  std::string obstacle = blocked_on(state, replanner);
   if (!obstacle.empty()) return obstacle;
   return state.phase == DrainState::Phase::kClosing ? "the racks to count their resends" : "a plan";
 }

@@ -91,7 +91,7 @@ def take_snapshots(layout, guests):
 
 def _was_restarted(layout, name):
     events = [line["event"] for line in read_lines(layout.guest_log(name))]
-    return any("pause" not in pair for pair in zip(events, events[1:]))
+    return "start" in events[1:]
 
 
 def write_proofs(layout, guests, copies, guest_network):

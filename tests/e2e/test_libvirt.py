@@ -53,7 +53,8 @@ def test_domains_are_drained_and_drained_back_and_leave_nothing_behind(lab):
 
 
 def test_a_run_measures_domains_from_outside(lab):
-    document = cluster(linux("memory"))
+    """QEMU's first pass over this much memory outlasts its first estimate of the bandwidth."""
+    document = cluster(linux("memory", memory="1GiB"))
     document["limits"]["max_pause"] = "60s"
     report = lab.run(document)
     assert report["moves"]["committed"] == 1

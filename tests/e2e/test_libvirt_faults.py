@@ -154,6 +154,8 @@ def test_a_domain_ends_up_in_one_place(lab, phase, fault, end, disk):
     struck_itself = (end == "destination") == handed_over
     may_stop = fault == "kill-qemu" and struck_itself
     may_reboot = fault in ("kill-qemu", "power-loss") and struck_itself
+    # Once the decision is on its way, nobody can tell whether a host that is off had run the guest.
+    may_reboot |= (phase, fault, end) == ("deciding", "power-loss", "destination")
 
     with Observer(lab, GUEST) as observer:
         move = Move(lab, observer)
@@ -174,7 +176,7 @@ def test_a_domain_ends_up_in_one_place(lab, phase, fault, end, disk):
 
     observer.assert_never_ran_twice()
     observer.assert_never_changed()
-    assert observer.boots() == 1 or may_reboot
+    assert observer.boots() <= 1 + may_reboot
     assert status == 0 or (status == 3 and may_reboot)
     assert status != 0 or state != "running" or host != SOURCE
     if fault != "kill-qemu" or not (may_stop or end == "source"):

@@ -50,14 +50,15 @@ Task<> GuestReconciler::finish_move(std::shared_ptr<guest::LocalGuest> local_gue
     throw Error(*error);
   }
   const bool is_domain = local_guest->definition().has_libvirt();
+  const bool is_source = local_guest->has_run_here();
   if (decision == RunDecision::kRun) {
     local_guest->note_running();
   } else if (decision == RunDecision::kKeep) {
     awaiting_commit_.insert(local_guest->name());
-  } else if (!is_domain || !local_guest->has_run_here()) {
+  } else if (!is_domain || !is_source) {
     co_await guests_.destroy(local_guest);
   }
-  if (!is_domain || decision == RunDecision::kKeep) co_return;
+  if (!is_domain || decision != (is_source ? RunDecision::kEnd : RunDecision::kRun)) co_return;
   // A domain's definition must follow it. If it has arrived, that comes before the commit.
   if (co_await try_await(reconcile_domain(local_guest->name())))
     reconcile_soon(local_guest->name());

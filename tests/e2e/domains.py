@@ -1,0 +1,61 @@
+"""Small domains with no operating system, which a test defines as an administrator would."""
+
+import tomllib
+
+from gangway_lab import tables
+from harness import wait_for
+from virt import Hosts, cluster
+
+NOVA = "<metadata><n:instance xmlns:n='http://openstack.org/xmlns/libvirt/nova/1.1'/></metadata>"
+
+
+def xml(name, more="", devices=""):
+    return f"""<domain type='qemu'><name>{name}</name><memory unit='MiB'>32</memory>
+        <os><type arch='x86_64' machine='pc'>hvm</type></os><features><acpi/></features>{more}
+        <devices><memballoon model='none'/><controller type='usb' model='none'/>{devices}</devices>
+        </domain>"""
+
+
+def disk(path):
+    return f"""<disk type='file'><driver name='qemu' type='raw'/><source file='{path}'/>
+        <target dev='vda' bus='virtio'/></disk>"""
+
+
+class Fleet(Hosts):
+    """A lab whose hosts all have libvirt, and no guest yet."""
+
+    def __init__(self, lab, hosts=(1, 2)):
+        document = cluster(hosts=hosts, user="root")
+        del document["vms"]
+        lab.up(document)
+        super().__init__(lab)
+        self.lab = lab
+
+    def start(self, host, name, more="", devices="", autostart=False):
+        domain = self.connection(host).defineXML(xml(name, more, devices))
+        domain.setAutostart(autostart)
+        domain.create()
+        return domain
+
+    def running(self):
+        """The host of each guest that Gangway lists as running."""
+        return {name: vm["host"] for name, vm in self.lab.vms().items() if vm["state"] == "running"}
+
+    def wait_until_listed(self, expected):
+        wait_for(lambda: self.running() == expected and len(self.lab.vms()) == len(expected))
+
+    def configure(self, hosts, table, **keys):
+        """Restarts those hosts' daemons with these settings."""
+        for host in hosts:
+            file = self.lab.layout.host(host).config
+            config = tomllib.loads(file.read_text())
+            config.setdefault(table, {}).update(keys)
+            file.write_text(tables.dumps(config))
+            self.lab.command("strike", "kill", host)
+        self.lab.command("undo", "kill")
+
+    def drain(self, *arguments, status=0):
+        return self.lab.gangway("drain", *arguments, "--max-pause", "60s", status=status).stdout
+
+    def log(self, host):
+        return self.lab.layout.host(host).log.read_text()

@@ -1,0 +1,82 @@
+"""A site's own commands around each move, and what others do to a domain while it is moving."""
+
+import json
+
+import libvirt
+from domains import Fleet
+from harness import needs_root, wait_for
+from virt import Copy
+
+pytestmark = needs_root
+
+SOURCE = "r01-h01"
+RUNNING = Copy("running", True, False)
+
+
+def with_hooks(lab, names, before, timeout="45s"):
+    """Returns the fleet, and a function that reads the second hook's records."""
+    fleet, records = Fleet(lab), lab.folder / "records"
+    records.touch()
+    after = f"echo $GANGWAY_DOMAIN $GANGWAY_OUTCOME $GANGWAY_HOST >>{records}; exit 1"
+    hooks = {"before_move": ["sh", "-c", before], "after_move": ["sh", "-c", after]}
+    fleet.configure([SOURCE], "hooks", timeout=timeout, **hooks)
+    for name in names:
+        fleet.start(SOURCE, name)
+    fleet.wait_until_listed(dict.fromkeys(names, SOURCE))
+    return fleet, lambda: sorted(records.read_text().splitlines())
+
+
+def test_a_hook_can_veto_and_one_that_fails_or_hangs_harms_no_guest(lab):
+    before = """case $GANGWAY_GUEST in
+        vetoed) echo "not to $GANGWAY_DESTINATION today"; exit 1;;
+        hung) sleep 1000;;
+    esac"""
+    fleet, records = with_hooks(lab, ["free", "hung", "vetoed"], before, timeout="5s")
+    drain = json.loads(fleet.drain("r01", "--json", status=3).splitlines()[-1])
+    reasons = {each["guest"]: each["reason"] for each in drain["refusals"]}
+    assert "hook refused: not to r02-h0" in reasons["vetoed"]
+    assert "did not end within" in reasons["hung"]
+    for name in reasons:
+        assert fleet.copies(name) == {SOURCE: RUNNING}
+    moved = f"free moved {fleet.running()['free']}"
+    wait_for(lambda: records() == [moved, f"hung stayed {SOURCE}", f"vetoed stayed {SOURCE}"])
+
+
+def gate_in(lab):
+    """A first hook that holds each move, once it is open, until the folder has a file `open`."""
+    wait = f"until [ -e {lab.folder}/open ]; do sleep 0.05; done"
+    return f"touch {lab.folder}/at-gate-$GANGWAY_GUEST; {wait}"
+
+
+def test_the_second_hook_runs_even_if_the_daemon_died_after_the_first(lab):
+    fleet, records = with_hooks(lab, ["web"], gate_in(lab))
+    drain = lab.start_drain("r01")
+    wait_for((lab.folder / "at-gate-web").exists)
+    lab.command("strike", "kill", SOURCE)
+    (lab.folder / "open").touch()
+    lab.command("undo", "kill")
+    assert drain.wait(300) == 0
+    assert {f"web moved {fleet.running()['web']}", f"web stayed {SOURCE}"} == set(records())
+
+
+def test_what_others_do_during_a_move_stands(lab):
+    names = ["stopped", "suspended", "edited"]
+    fleet, _ = with_hooks(lab, names, gate_in(lab))
+    drain = lab.start_drain("r01")
+    wait_for(lambda: len(list(lab.folder.glob("at-gate-*"))) == len(names))
+    fleet.domain(SOURCE, "stopped").destroy()
+    fleet.domain(SOURCE, "suspended").suspend()
+    edited = fleet.domain(SOURCE, "edited")
+    edited.setAutostart(True)
+    edited.setMetadata(
+        libvirt.VIR_DOMAIN_METADATA_TITLE, "new", None, None, libvirt.VIR_DOMAIN_AFFECT_CONFIG
+    )
+    (lab.folder / "open").touch()
+    assert drain.wait(300) == 0
+
+    now = fleet.running()
+    assert fleet.copies("stopped") == {SOURCE: Copy("shut off", True, False)}
+    assert fleet.copies("suspended") == {now["suspended"]: Copy("paused", True, False)}
+    assert fleet.copies("edited") == {now["edited"]: Copy("running", True, True)}
+    inactive = fleet.domain(now["edited"], "edited").XMLDesc(libvirt.VIR_DOMAIN_XML_INACTIVE)
+    assert "<title>new</title>" in inactive

@@ -1,0 +1,102 @@
+#include "agent/domain_rules.h"
+
+#include <gmock/gmock.h>
+#include <google/protobuf/text_format.h>
+
+#include "base/names.h"
+
+namespace gangway::agent {
+namespace {
+
+const ledger::Self kSelf{"a", "boot"};
+constexpr char kMovedAway[] = "owner: 'b' instance: 2";
+constexpr char kAnotherLife[] = "owner: 'b' instance: 9 first_instance: 9";
+
+// `changes` is null for none at all.
+template <typename Message>
+std::unique_ptr<Message> parse(const std::string& usual, const char* changes) {
+  if (changes == nullptr) return nullptr;
+  auto message = std::make_unique<Message>();
+  EXPECT_TRUE(google::protobuf::TextFormat::MergeFromString(usual + " " + changes, message.get()));
+  return message;
+}
+auto record(const char* changes) {
+  return parse<proto::GuestRecord>("owner: 'a' boot_id: 'boot' instance: 1 first_instance: 1",
+                                   changes);
+}
+auto note(const char* changes) {
+  return parse<proto::DomainNote>("first_instance: 1 instance: 1 boot_id: 'boot'", changes);
+}
+
+InstanceFate fate(DomainInstance instance, const char* in_record, const char* in_note = "") {
+  instance.id = InstanceId{1};
+  return fate_of_instance(instance, record(in_record).get(), note(in_note).get(), kSelf);
+}
+DefinitionFate idle_fate(const char* in_record, const char* in_note = "", bool active = false) {
+  return fate_of_definition(*note(in_note), active, record(in_record).get(), kSelf);
+}
+
+TEST(DomainInstances, FollowTheirMoves) {
+  EXPECT_EQ(fate({}, ""), InstanceFate::kLeave);
+  EXPECT_EQ(fate({.held = true}, "move { id: 2 }"), InstanceFate::kLeave);
+  EXPECT_EQ(fate({.held = true}, "owner: 'b' instance: 2 uncommitted { source_instance: 1 }"),
+            InstanceFate::kKeepPaused);
+  EXPECT_EQ(fate({.held = true}, kMovedAway), InstanceFate::kRemove);
+  EXPECT_EQ(fate({.held = true}, kAnotherLife), InstanceFate::kRemove);
+}
+
+TEST(DomainInstances, AnAbortedArrivalLeavesAnyDefinitionThatWasHereBefore) {
+  EXPECT_EQ(fate({.held = true}, kMovedAway, nullptr), InstanceFate::kDestroy);
+  EXPECT_EQ(fate({}, kMovedAway, "instance: 7"), InstanceFate::kDestroy);
+}
+
+TEST(DomainInstances, AreEndedOnlyIfGangwayHasPutTheGuestElsewhere) {
+  EXPECT_EQ(fate({}, kMovedAway), InstanceFate::kRemove);  // its host was wrongly said to be off
+  EXPECT_EQ(fate({}, nullptr), InstanceFate::kForget);
+  EXPECT_EQ(fate({}, kAnotherLife), InstanceFate::kForget);
+  EXPECT_EQ(fate({}, "state: FAILED"), InstanceFate::kForget);
+  EXPECT_EQ(fate({}, "state: FOUND instance: 2"), InstanceFate::kForget);
+  EXPECT_EQ(fate({.managed = true}, kMovedAway, nullptr), InstanceFate::kForget);
+  EXPECT_EQ(fate({.alive = false}, ""), InstanceFate::kForget);
+}
+
+TEST(DomainInstances, OneThatIsPausedForAMoveWaitsForAStoreThatKnowsIt) {
+  EXPECT_EQ(fate({.held = true}, nullptr), InstanceFate::kLeave);
+}
+
+TEST(DomainDefinitions, AreRemovedOnlyOnceTheGuestRunsElsewhere) {
+  const char* rebooted = "boot_id: 'earlier'";
+  EXPECT_EQ(idle_fate(rebooted, rebooted), DefinitionFate::kWait);
+  EXPECT_EQ(idle_fate("owner: 'b' state: BOOTING", rebooted), DefinitionFate::kWait);
+  EXPECT_EQ(idle_fate(kMovedAway, rebooted), DefinitionFate::kUndefine);
+  EXPECT_EQ(idle_fate(kMovedAway, "", /*active=*/true), DefinitionFate::kRelease);
+}
+
+TEST(DomainDefinitions, LoseTheirAutostartIfTheGuestMayRunElsewhere) {
+  EXPECT_EQ(idle_fate(nullptr), DefinitionFate::kDisarm);
+  EXPECT_EQ(idle_fate(kAnotherLife), DefinitionFate::kDisarm);
+  EXPECT_EQ(idle_fate("owner: 'b' state: FAILED"), DefinitionFate::kDisarm);
+  EXPECT_EQ(idle_fate(kAnotherLife, "given_up: true boot_id: 'earlier'"), DefinitionFate::kDisarm);
+}
+
+TEST(DomainDefinitions, ThatOthersStoppedAreLeftAsTheyAre) {
+  EXPECT_EQ(idle_fate(nullptr, "given_up: true"), DefinitionFate::kRelease);
+  EXPECT_EQ(idle_fate(kAnotherLife, "given_up: true"), DefinitionFate::kRelease);
+  EXPECT_EQ(idle_fate(nullptr, "given_up: true boot_id: 'earlier'"), DefinitionFate::kAutostart);
+}
+
+TEST(DomainNames, AnyNameGivesAPlainOneThatDependsOnTheUuid) {
+  for (const std::string& name :
+       std::vector<std::string>{"web", "my vm #1", "-x", "...", "été", std::string(200, 'n')}) {
+    proto::LibvirtDomain domain;
+    domain.set_name(name);
+    domain.set_uuid("00000000-0000-0000-0000-000000000001");
+    const std::string first = unique_name(domain);
+    EXPECT_TRUE(is_name(first)) << first;
+    domain.set_uuid("00000000-0000-0000-0000-000000000002");
+    EXPECT_NE(unique_name(domain), first);
+  }
+}
+
+}  // namespace
+}  // namespace gangway::agent

@@ -1,0 +1,133 @@
+#include "ledger/domains.h"
+
+#include <gmock/gmock.h>
+#include <google/protobuf/text_format.h>
+
+#include "support/scratch.h"
+
+namespace gangway::ledger {
+namespace {
+
+using proto::ChangeGuest;
+using proto::GuestRecord;
+
+constexpr char kUuid[] = "00000000-0000-0000-0000-000000000001";
+constexpr char kOtherUuid[] = "00000000-0000-0000-0000-000000000002";
+
+template <typename Message>
+Message with(Message message, const std::string& text) {
+  EXPECT_TRUE(google::protobuf::TextFormat::MergeFromString(text, &message));
+  return message;
+}
+
+ChangeGuest request(const std::string& more = "", const std::string& uuid = kUuid) {
+  const auto usual = with(ChangeGuest(), fmt::format(R"(guest: 'g' take_up {{
+      instance: 1 boot_id: 'boot' saved: 'xml' definition {{
+        name: 'g' memory_bytes: 4096 libvirt {{ uuid: '{}' name: 'g' digest: 7 }} }} }})",
+                                                     uuid));
+  return with(usual, "take_up { " + more + " }");
+}
+
+Effect by(const std::string& caller, const GuestRecord* guest, const ChangeGuest& change) {
+  const RequestContext context{.caller = caller, .caller_boot_id = "boot"};
+  return guest == nullptr ? take_up(guest, change, context) : apply(*guest, change, context);
+}
+
+GuestRecord on_a(const std::string& more = "") {
+  return with(*by("a", nullptr, request()).guest, "state: RUNNING " + more);
+}
+
+constexpr char kCurrent[] = "previous_instance: 1 previous_digest: 7 ";
+
+TEST(Domains, AreFoundFirstAndRunOnlyOnceTheirHostHasConfirmedIt) {
+  const Effect found = by("a", nullptr, request());
+  EXPECT_EQ(found.guest->state(), GuestRecord::FOUND);
+  EXPECT_EQ(found.guest->owner(), "a");
+  EXPECT_EQ(found.saved_domain, "xml");
+  const auto started = with(ChangeGuest(), "report { what: STARTED instance: 1 boot_id: 'boot' }");
+  const GuestRecord running = *by("a", &*found.guest, started).guest;
+  EXPECT_EQ(running.state(), GuestRecord::RUNNING);
+  EXPECT_EQ(running.starting(), GuestRecord::RUNNING);
+}
+
+TEST(Domains, LateMessagesChangeNothing) {
+  const GuestRecord guest = on_a();
+  EXPECT_TRUE(by("a", nullptr, request("boot_id: 'earlier'")).empty());
+  EXPECT_TRUE(by("a", nullptr, request(kCurrent)).empty());
+  EXPECT_TRUE(by("a", &guest, request("instance: 2")).empty());
+  EXPECT_TRUE(by("a", &guest, request("previous_instance: 1 previous_digest: 6")).empty());
+  EXPECT_TRUE(by("a", &guest, request("previous_instance: 9 previous_digest: 7")).empty());
+}
+
+TEST(Domains, NoHostCanClaimAnothersGuest) {
+  const GuestRecord guest = on_a();
+  EXPECT_TRUE(by("b", &guest, request("instance: 2", kOtherUuid)).empty());
+  EXPECT_TRUE(by("b", &guest, request(kCurrent, kOtherUuid)).empty());
+  EXPECT_THAT([&] { by("b", &guest, request(kCurrent)); }, Fails(Error::kDenied, "only a may"));
+  const auto gone = with(ChangeGuest(), "report { what: GONE instance: 1 }");
+  EXPECT_THAT([&] { by("b", &guest, gone); }, Fails(Error::kDenied, "only a may"));
+
+  GuestRecord other_kind = on_a("state: FAILED");
+  other_kind.mutable_definition()->mutable_emulated();
+  EXPECT_TRUE(by("a", &other_kind, request(kCurrent + std::string("instance: 2"))).empty());
+  EXPECT_TRUE(by("a", &other_kind, gone).empty());
+}
+
+TEST(Domains, AHostThatRunsItTooIsOnlyNoted) {
+  const GuestRecord guest = on_a();
+  const Effect effect = by("b", &guest, request("instance: 2"));
+  EXPECT_EQ(effect.guest->SerializeAsString(), on_a("also_runs_on: 'b'").SerializeAsString());
+  EXPECT_FALSE(effect.saved_domain);
+  const GuestRecord moving = on_a("move { id: 2 destination: 'b' }");
+  EXPECT_TRUE(by("b", &moving, request("instance: 3")).empty());
+}
+
+TEST(Domains, OneThatHasFailedBelongsToWhoeverStartsIt) {
+  const GuestRecord failed = on_a("state: FAILED last_error: 'off'");
+  const GuestRecord found = *by("b", &failed, request("previous_instance: 1 instance: 2")).guest;
+  EXPECT_EQ(found.owner(), "b");
+  EXPECT_EQ(found.first_instance(), 2);
+  EXPECT_EQ(found.last_error(), "");
+}
+
+TEST(Domains, ANewSizeOrTenantNeedsANewInstanceAndAbortsTheMove) {
+  const GuestRecord moving = on_a("move { id: 5 destination: 'b' }");
+  const std::string current = kCurrent;
+  const Effect regrouped = by("a", &moving, request(current + "definition { group: 'x' }"));
+  EXPECT_EQ(regrouped.guest->definition().group(), "x");
+  EXPECT_TRUE(regrouped.guest->has_move());
+  for (const char* change : {"definition { memory_bytes: 8192 }", "definition { tenant: 't' }"}) {
+    EXPECT_TRUE(by("a", &moving, request(current + change)).empty());
+    const Effect effect = by("a", &moving, request(current + change + " instance: 2"));
+    EXPECT_EQ(effect.guest->state(), GuestRecord::FOUND);
+    EXPECT_EQ(effect.guest->epoch(), moving.epoch() + 1);
+    EXPECT_EQ(effect.move->outcome(), proto::MoveRecord::ABORTED);
+  }
+}
+
+TEST(Domains, OneThatIsGoneLosesItsRecordAndItsMove) {
+  const auto gone = with(ChangeGuest(), "report { what: GONE instance: 1 }");
+  for (const char* move : {"move { id: 5 }", "uncommitted { move { id: 5 } }"}) {
+    const GuestRecord guest = on_a(move);
+    const Effect effect = by("a", &guest, gone);
+    EXPECT_TRUE(effect.remove && !effect.guest);
+    EXPECT_EQ(effect.move->id(), 5);
+    EXPECT_EQ(effect.move->outcome(), proto::MoveRecord::ABORTED);
+  }
+}
+
+TEST(Domains, WhatAHostMayStoreIsCheckedAndBounded) {
+  for (const std::string& wrong : std::vector<std::string>{
+           "instance: 0", "definition { name: 'other' }", "definition { memory_bytes: 1 }",
+           "definition { isolated: true }", "definition { group: 'a b' }",
+           "definition { libvirt { uuid: '../x' } }", "definition { libvirt { name: '../x' } }",
+           "saved: '" + std::string(40'000, 'x') + "'",
+           "definition { libvirt { needs: '" + std::string(9'000, 'x') + "' } }"}) {
+    EXPECT_THAT([&] { by("a", nullptr, request(wrong)); }, Fails(Error::kInvalid, "definition"));
+  }
+  const RequestContext full{.caller = "a", .caller_boot_id = "boot", .caller_guests = 5000};
+  EXPECT_THAT([&] { take_up(nullptr, request(), full); }, Fails(Error::kNoRoom, "already"));
+}
+
+}  // namespace
+}  // namespace gangway::ledger

@@ -54,6 +54,10 @@ class Fleet(Hosts):
             self.lab.command("strike", "kill", host)
         self.lab.command("undo", "kill")
 
+    def cut_power(self, host):
+        self.lab.command("strike", "power-loss", host)
+        self._connections.pop(host, None)
+
     def drain(self, *arguments, status=0):
         return self.lab.gangway("drain", *arguments, "--max-pause", "60s", status=status).stdout
 

@@ -26,7 +26,7 @@ def test_domains_are_started_elsewhere_and_their_old_host_keeps_nothing(lab):
     lab.gangway("vm", "label", "web", "--group", "latest")
     fleet.wait_until_listed(dict.fromkeys(["web", "nova", "transient"], LOST))
 
-    lab.command("strike", "power-loss", LOST)
+    fleet.cut_power(LOST)
     fleet.wait_until_listed({"web": NEIGHBOUR, "transient": NEIGHBOUR})
     assert "latest" in fleet.domain(NEIGHBOUR, "web").XMLDesc()
     assert fleet.copy(NEIGHBOUR, "transient") == Copy("running", False, False)
@@ -48,7 +48,7 @@ def test_with_restarts_off_domains_wait_for_their_host_or_for_other_tools(lab):
     definition = fleet.start(LOST, "rescued", autostart=True).XMLDesc()
     fleet.wait_until_listed({"waits": LOST, "rescued": LOST})
 
-    lab.command("strike", "power-loss", LOST)
+    fleet.cut_power(LOST)
     wait_for(lambda: {vm["state"] for vm in lab.vms().values()} == {"failed"})
     assert "restart_domains is off" in lab.vms()["waits"]["last_error"]
     fleet.connection(NEIGHBOUR).createXML(definition)

@@ -66,11 +66,11 @@ def test_what_others_do_is_noticed_and_stands_even_if_no_daemon_saw_it(lab):
     assert fleet.domain(now["grown"], "grown").maxMemory() == 160 << 10
     assert lab.vms()["restarted"]["tenant"] == "acme"
 
-    # The answer is libvirt's, even while no ledger can hear of the domain.
+    # The answer is libvirt's: the ledger has this domain on another host.
     drain = json.loads(lab.gangway("drains", "list", "--json").stdout)[0]["id"]
-    paused = libvirt.VIR_DOMAIN_START_PAUSED
-    fleet.connection(SOURCE).createXML(xml("late"), paused)
-    assert "NOT safe" in lab.gangway("drains", "show", drain, status=3).stdout
+    fleet.connection(SOURCE).createXML(fleet.domain(FIRST, "migrated").XMLDesc())
+    said = lab.gangway("drains", "watch", drain, status=3).stdout
+    assert f"NOT safe to switch off: r01, because libvirt on {SOURCE} runs the domain" in said
 
 
 def test_namesakes_are_told_apart_and_never_meet(lab):
@@ -119,7 +119,7 @@ def test_the_dry_run_says_why_each_domain_must_stay_and_the_drain_agrees(lab):
     assert foretold.pop("free") == ""
     for name, (_, _, reason) in cases.items():
         assert reason in foretold[name]
-    drain = json.loads(fleet.drain("r01", "--json", status=3).splitlines()[-1])
+    drain = json.loads(fleet.drain("r01", "--json", status=3))
     assert {each["guest"]: each["reason"] for each in drain["refusals"]} == foretold
     assert (drain["moves"]["committed"], drain["moves"]["aborted"]) == (1, 0)
     for name in cases:

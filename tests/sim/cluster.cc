@@ -48,6 +48,7 @@ Task<> run_guest_host(Machine& machine) {
                            .boot_id = machine.boot_id(),
                            .arrivals_log = machine.arrivals_log(),
                            .guests = {.host = machine.name}};
+  if (machine.has_libvirt) settings.guests.libvirt_uri = "simulated";
   for (const Machine& other : world().machines) {
     if (other.rack.empty()) settings.control_hosts.push_back(other.name);
   }

@@ -11,6 +11,7 @@
 #include <fstream>
 #include <thread>
 
+#include "sim/domains.h"
 #include "sim/fakes/heap.h"
 #include "sim/workload.h"
 #include "sim/world.h"
@@ -69,6 +70,13 @@ constexpr std::array kRarePaths = {
 // The same for a hundred seeds of --stalls.
 constexpr std::array kStallPaths = {"a drain stalled, and gave up",
                                     "a slow drain outlasted the limit"};
+
+// The same for three hundred seeds of --domains.
+constexpr std::array kDomainPaths = {
+    "a domain was restarted elsewhere", "a domain was restarted on its own host",
+    "a held domain was adopted",        "a rack was called safe",
+    "a suspended domain moved",         "others migrated a domain",
+    "others stopped a moving domain",   "the guard refused an autostart"};
 
 struct Workload {
   void (*run)(uint64_t seed);
@@ -172,6 +180,8 @@ int main(int argc, char** argv) {
   app.add_option("--jobs", jobs, "How many at a time")->check(CLI::PositiveNumber);
   bool stalls = false;
   app.add_flag("--stalls", stalls, "Faults that last until the drain ends, and very slow drains");
+  bool domains = false;
+  app.add_flag("--domains", domains, "libvirt's domains, and an administrator who uses virsh");
   CLI11_PARSE(app, argc, argv);
 
   rlimit descriptors{};
@@ -179,7 +189,8 @@ int main(int argc, char** argv) {
   descriptors.rlim_cur = descriptors.rlim_max;
   setrlimit(RLIMIT_NOFILE, &descriptors);
   namespace sim = gangway::sim;
-  const auto workload = stalls ? sim::Workload{sim::run_stall_workload, sim::kStallPaths, 100}
-                               : sim::Workload{sim::run_workload, sim::kRarePaths, 1000};
+  const auto workload = stalls    ? sim::Workload{sim::run_stall_workload, sim::kStallPaths, 100}
+                        : domains ? sim::Workload{sim::run_domain_workload, sim::kDomainPaths, 300}
+                                  : sim::Workload{sim::run_workload, sim::kRarePaths, 1000};
   return sim::run_seeds(workload, first, count, jobs);
 }

@@ -18,6 +18,7 @@ struct Machine {
   std::string name;  // also its address
   std::string rack;  // empty for a control host
   Process* daemon = nullptr;
+  bool has_libvirt = false;
   bool powered = true;
   int boots = 0;
   bool disk_full = false;

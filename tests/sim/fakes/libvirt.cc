@@ -1,0 +1,242 @@
+// Stands in for guest/libvirt/.
+#include "sim/fakes/libvirt.h"
+
+#include <spdlog/spdlog.h>
+
+#include "guest/domain_host.h"
+#include "support/plain_memory.h"
+
+namespace gangway::sim {
+namespace {
+
+constexpr size_t kMemoryBytes = 24 * kPageSize;
+
+auto& attached = *new std::map<Path, Qemu*>;
+
+Libvirtd& answering(const Machine& machine) {
+  if (libvirtd(machine).outages > 0) throw Error(Error::kUnknown, "libvirtd does not answer");
+  return libvirtd(machine);
+}
+
+// What Gangway and autostart may do.
+void run_unless_forbidden(Qemu& qemu) {
+  Domain& domain = domains().at(qemu.uuid);
+  require(domain.excused || domain.wish == Domain::Wish::kRunning,
+          "{} runs on {}, though its administrator stopped it", domain.name, qemu.machine->name);
+  run_domain(qemu);
+}
+
+class Instance : public guest::DirectVmm, public guest::PlainMemory {
+ public:
+  explicit Instance(Qemu& qemu) : qemu_(qemu) {}
+
+  guest::Memory& memory() override { return *this; }
+  MutableBytes bytes() const override {
+    return {reinterpret_cast<uint8_t*>(qemu_.memory.data()), qemu_.memory.size()};
+  }
+  std::string begin() override {
+    require(!domain().managed, "{} is moved behind its manager's back", domain().name);
+    live().migrating = true;
+    return "";
+  }
+  void pause() override {
+    if (!live().hold) qemu_.hold = qemu_.running;
+    qemu_.running = false;
+    world().on_handover(qemu_.uuid);
+  }
+  std::string save_device_state() override { return live().hold == true ? "running" : "paused"; }
+  void set_throttle(double) override {}
+  void load_device_state(std::string_view state) override {
+    live().hold = state == "running";
+    qemu_.arriving = false;
+    world().on_handover(qemu_.uuid);
+  }
+  void resume() override {
+    qemu_.migrating = false;
+    if (!qemu_.hold || !qemu_.alive) return;
+    require(domain().excused || domain().qemu == &qemu_ || domain().qemu->memory == qemu_.memory,
+            "promise 1: {} arrives with other memory", domain().name);
+    if (*live().hold) run_unless_forbidden(qemu_);
+    if (!*qemu_.hold && domain().qemu != &qemu_) note("a suspended domain moved");
+    domain().qemu = &qemu_;
+    qemu_.hold.reset();
+  }
+  bool is_held() override { return qemu_.hold.has_value(); }
+  bool is_alive() override { return qemu_.alive; }
+  void destroy() override {
+    require(!qemu_.running || domain().excused, "{} was ended as it ran", domain().name);
+    qemu_.alive = qemu_.running = false;
+  }
+
+ private:
+  Domain& domain() { return domains().at(qemu_.uuid); }
+  Qemu& live() {
+    answering(*qemu_.machine);
+    if (!qemu_.alive) throw Error(Error::kFailed, "the domain has stopped");
+    return qemu_;
+  }
+
+  Qemu& qemu_;
+};
+
+class Host : public guest::DomainHost {
+ public:
+  explicit Host(Machine& machine) : machine_(machine) {}
+
+  std::vector<Listed> list() override {
+    std::vector<Listed> listed;
+    for (const auto& [uuid, domain] : domains()) {
+      const bool active = active_on(machine_, uuid) != nullptr;
+      if (definitions().contains(uuid) || active) listed.push_back({uuid, domain.name, active});
+    }
+    return listed;
+  }
+
+  std::optional<Description> describe(const std::string& uuid) override {
+    const auto definition = definitions().find(uuid);
+    const Qemu* qemu = active_on(machine_, uuid);
+    if (qemu == nullptr) return std::nullopt;
+    Description found{.in_transit = qemu->arriving || (qemu->migrating && qemu->hold)};
+    found.definition.set_memory_bytes(kMemoryBytes);
+    found.definition.mutable_libvirt()->set_uuid(uuid);
+    found.definition.mutable_libvirt()->set_name(domains().at(uuid).name);
+    if (domains().at(uuid).managed) found.definition.mutable_libvirt()->set_manager("Nova");
+    found.saved.set_persistent(definition != definitions().end());
+    found.saved.set_xml(found.saved.persistent() ? std::to_string(definition->second.version)
+                                                 : "0");
+    found.saved.set_autostart(found.saved.persistent() && definition->second.autostart);
+    return found;
+  }
+
+  // The only need is for the domain's name: "name UUID NAME".
+  std::vector<std::string> check_needs(const std::vector<std::string>& needs) override {
+    std::vector<std::string> unmet(needs.size());
+    for (const Listed& own : list()) {
+      for (size_t i = 0; i < needs.size(); ++i) {
+        if (needs[i].ends_with(" " + own.name) && !needs[i].starts_with("name " + own.uuid))
+          unmet[i] = "has its namesake";
+      }
+    }
+    return unmet;
+  }
+
+  void define(const std::string& uuid, const proto::SavedDomain& saved) override {
+    if (saved.persistent()) definitions()[uuid] = {std::stoi(saved.xml()), saved.autostart()};
+  }
+  void boot(const std::string& uuid, const proto::SavedDomain&) override {
+    require(answering(machine_).may_start(uuid), "the guard refuses Gangway's own start");
+    if (active_on(machine_, uuid) != nullptr) return;
+    const Domain& domain = domains().at(uuid);
+    require(!domain.managed, "{} is restarted behind its manager's back", domain.name);
+    note(domain.qemu->machine == &machine_ ? "a domain was restarted on its own host"
+                                           : "a domain was restarted elsewhere");
+    boot_domain(machine_, uuid);
+  }
+  void label(const std::string&, const proto::LabelDomain&) override {}
+  void undefine(const std::string& uuid) override { definitions().erase(uuid); }
+  void clear_autostart(const std::string& uuid) override {
+    if (definitions().contains(uuid)) definitions()[uuid].autostart = false;
+  }
+  void start_if_autostart(const std::string&) override {
+    answering(machine_);
+    autostart_domains(machine_);
+  }
+  void install_guard(const Path& guarded, const Path& permitted) override {
+    libvirtd(machine_).guarded = guarded;
+    libvirtd(machine_).permitted = permitted;
+  }
+
+ private:
+  std::map<std::string, Domain::Definition>& definitions() {
+    return answering(machine_).definitions;
+  }
+
+  Machine& machine_;
+};
+
+}  // namespace
+
+std::map<std::string, Domain>& domains() {
+  static auto* all = new std::map<std::string, Domain>;
+  return *all;
+}
+
+std::deque<Qemu>& qemus() {
+  static auto* all = new std::deque<Qemu>;
+  return *all;
+}
+
+Libvirtd& libvirtd(const Machine& machine) {
+  static auto* all = new std::map<std::string, Libvirtd>;
+  return (*all)[machine.name];
+}
+
+bool Libvirtd::may_start(const std::string& uuid) const {
+  return guarded.empty() || !exists(guarded / uuid) || exists(permitted / uuid);
+}
+
+Qemu* active_on(const Machine& machine, const std::string& uuid) {
+  for (Qemu& qemu : qemus()) {
+    if (qemu.alive && qemu.machine == &machine && qemu.uuid == uuid) return &qemu;
+  }
+  return nullptr;
+}
+
+Qemu& boot_domain(Machine& machine, const std::string& uuid) {
+  Qemu& qemu = qemus().emplace_back(uuid, &machine, std::string(kMemoryBytes, '\0'));
+  for (size_t at = 0; at < kMemoryBytes; at += 512) qemu.memory[at] = world().random();
+  return *(domains().at(uuid).qemu = &qemu);
+}
+
+void run_domain(Qemu& qemu) {
+  const Domain& domain = domains().at(qemu.uuid);
+  for (const Qemu& other : qemus()) {
+    require(domain.excused || !other.running || other.uuid != qemu.uuid || &other == &qemu,
+            "promise 2: {} runs on {} and starts on {}", domain.name, other.machine->name,
+            qemu.machine->name);
+  }
+  qemu.running = true;
+}
+
+void autostart_domains(Machine& machine) {
+  for (const auto& [uuid, definition] : libvirtd(machine).definitions) {
+    if (!definition.autostart || active_on(machine, uuid) != nullptr) continue;
+    if (!libvirtd(machine).may_start(uuid)) {
+      note("the guard refused an autostart");
+      continue;
+    }
+    spdlog::info("libvirt on {} starts {}", machine.name, uuid);
+    domains().at(uuid).wish = Domain::Wish::kRunning;
+    run_domain(boot_domain(machine, uuid));
+  }
+}
+
+std::unique_ptr<guest::Vmm> attach_domain(Machine& machine, const proto::GuestDefinition& guest,
+                                          const Path& directory, guest::Start how) {
+  const std::string& uuid = guest.libvirt().uuid();
+  Qemu* qemu = active_on(machine, uuid);
+  if (how == guest::Start::kEmpty) {
+    if (qemu != nullptr || !answering(machine).may_start(uuid)) {
+      throw Error(Error::kFailed, "libvirt will not take the domain in");
+    }
+    qemu = &qemus().emplace_back(uuid, &machine, std::string(kMemoryBytes, '\0'));
+    qemu->arriving = true;
+  }
+  if (qemu == nullptr) throw Error(Error::kNotFound, "the domain has stopped");
+  if (how == guest::Start::kBoot) qemu->hold = true;
+  return std::make_unique<Instance>(*(attached[directory] = qemu));
+}
+
+std::unique_ptr<guest::Vmm> adopt_domain(const Path& directory) {
+  const auto found = attached.find(directory);
+  if (found == attached.end() || !found->second->alive) return nullptr;
+  if (found->second->hold) note("a held domain was adopted");
+  return std::make_unique<Instance>(*found->second);
+}
+
+}  // namespace gangway::sim
+
+std::unique_ptr<gangway::guest::DomainHost> gangway::guest::open_domain_host(
+    const Settings& settings) {
+  return std::make_unique<sim::Host>(sim::machine_named(settings.host));
+}

@@ -1,0 +1,62 @@
+// Each machine's libvirt and its QEMUs, with an observer of them that no daemon can mislead.
+#pragma once
+
+#include "guest/vmm.h"
+#include "sim/world.h"
+
+namespace gangway::sim {
+
+struct Qemu;
+
+// One domain, as its administrator last left it.
+struct Domain {
+  enum class Wish { kRunning, kSuspended, kStopped };
+
+  std::string name;
+  bool managed = false;
+  Wish wish = Wish::kRunning;
+  struct Definition {
+    int version = 0;
+    bool autostart = false;
+    bool operator==(const Definition&) const = default;
+  };
+  Definition definition;
+
+  Qemu* qemu = nullptr;  // the last that was the guest
+  // Its host lost power before any daemon could report what the administrator had done.
+  bool excused = false;
+};
+
+struct Qemu {
+  std::string uuid;
+  Machine* machine = nullptr;
+  std::string memory;
+  bool alive = true;
+  bool running = false;
+  bool arriving = false;     // libvirt ends it if the daemon dies
+  bool migrating = false;    // a job of Gangway's keeps others from migrating it
+  std::optional<bool> hold;  // whether it was running
+};
+
+struct Libvirtd {
+  std::map<std::string, Domain::Definition> definitions;  // by UUID
+  int outages = 0;
+  Path guarded, permitted;
+
+  bool may_start(const std::string& uuid) const;
+};
+
+std::map<std::string, Domain>& domains();  // by UUID
+std::deque<Qemu>& qemus();
+Libvirtd& libvirtd(const Machine& machine);
+Qemu* active_on(const Machine& machine, const std::string& uuid);
+
+Qemu& boot_domain(Machine& machine, const std::string& uuid);  // paused
+void run_domain(Qemu& qemu);                                   // it checks that it may
+void autostart_domains(Machine& machine);
+
+std::unique_ptr<guest::Vmm> attach_domain(Machine& machine, const proto::GuestDefinition& guest,
+                                          const Path& directory, guest::Start how);
+std::unique_ptr<guest::Vmm> adopt_domain(const Path& directory);
+
+}  // namespace gangway::sim

@@ -50,14 +50,10 @@ Task<> DomainReconciler::end_unless_wanted(std::shared_ptr<guest::LocalGuest> in
   const InstanceFate fate = fate_of_instance(facts, pointer_to(record), notes_.find(uuid), self_);
   if (fate == InstanceFate::kKeepPaused) {
     co_await libvirt_.run([&](DomainHost&) { instance->vmm().keep_paused(); });
-  } else if (fate == InstanceFate::kForget || (fate == InstanceFate::kRemove && !facts.alive)) {
-    co_await guests_.forget(instance);  // its definition is judged like any that has no instance
+  } else if (fate == InstanceFate::kForget) {
+    co_await guests_.forget(instance);
   } else if (fate == InstanceFate::kDestroy) {
     co_await guests_.destroy(instance);
-  } else if (fate == InstanceFate::kRemove) {
-    co_await guests_.destroy(instance);
-    co_await libvirt_.run([&](DomainHost& host) { host.undefine(uuid); });
-    co_await notes_.erase(uuid);
   }
 }
 
@@ -172,22 +168,29 @@ Task<Record> DomainReconciler::give_up(GuestRecord record) {
 }
 
 Task<> DomainReconciler::settle_definition(std::string uuid, const Record& record) {
-  const auto domains = co_await libvirt_.run([](DomainHost& host) { return host.list(); });
-  const proto::DomainNote* note = notes_.find(uuid);
-  if (note == nullptr) co_return;
-  const std::string guest = note->guest();
-  const bool active = std::ranges::any_of(
-      domains, [&](const auto& domain) { return domain.uuid == uuid && domain.active; });
-  const DefinitionFate fate = fate_of_definition(*note, active, pointer_to(record), self_);
+  if (notes_.find(uuid) == nullptr) co_return;
+  const proto::DomainNote note = *notes_.find(uuid);
+  const std::string& guest = note.guest();
+  IdleDefinition definition;
+  if (!record || record->first_instance() != note.first_instance()) {
+    const proto::Leftover leftover = co_await ledger_.unfenced().check_leftover(guest);
+    definition.is_leftover =
+        note.first_instance() != 0 && leftover.first_instance() == note.first_instance();
+  }
+  for (const auto& domain : co_await libvirt_.run([](DomainHost& host) { return host.list(); })) {
+    definition.active |= domain.uuid == uuid && domain.active;
+  }
+  const DefinitionFate fate = fate_of_definition(definition, note, pointer_to(record), self_);
   if (fate == DefinitionFate::kWait) co_return;
   if (fate == DefinitionFate::kUndefine) {
-    spdlog::info("undefining it, since it runs on {}: guest={}", record->owner(), guest);
+    spdlog::info("undefining it, since it has left this host: guest={}", guest);
     co_await libvirt_.run([&](DomainHost& host) { host.undefine(uuid); });
   } else if (fate == DefinitionFate::kDisarm) {
     spdlog::warn("it may have been started elsewhere, so it has no autostart here now: guest={}",
                  guest);
     co_await libvirt_.run([&](DomainHost& host) { host.clear_autostart(uuid); });
   }
+  if (!note.given_up()) co_await ledger_.unfenced().check_leftover(guest, note.first_instance());
   co_await notes_.erase(uuid);
   if (fate != DefinitionFate::kAutostart) co_return;
   co_await libvirt_.run([&](DomainHost& host) { host.start_if_autostart(uuid); });

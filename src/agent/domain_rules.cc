@@ -29,18 +29,20 @@ InstanceFate fate_of_instance(const DomainInstance& instance, const GuestRecord*
   if (same_life && (record->owner() == self.host || record->state() == GuestRecord::FAILED)) {
     return InstanceFate::kForget;
   }
-  return same_life || instance.held ? InstanceFate::kRemove : InstanceFate::kForget;
+  return same_life || instance.held ? InstanceFate::kDestroy : InstanceFate::kForget;
 }
 
-DefinitionFate fate_of_definition(const proto::DomainNote& note, bool active,
+DefinitionFate fate_of_definition(const IdleDefinition& definition, const proto::DomainNote& note,
                                   const GuestRecord* record, const ledger::Self& self) {
   const bool same_life = record != nullptr && record->first_instance() == note.first_instance();
   if (same_life && record->owner() == self.host) return DefinitionFate::kWait;
-  if (active) return DefinitionFate::kRelease;  // somebody has started it, or has moved it here
+  if (definition.active)
+    return DefinitionFate::kRelease;  // somebody has started it, or has moved it here
   if (same_life) {
     if (record->state() == GuestRecord::RUNNING) return DefinitionFate::kUndefine;
     return record->state() == GuestRecord::FAILED ? DefinitionFate::kDisarm : DefinitionFate::kWait;
   }
+  if (definition.is_leftover) return DefinitionFate::kUndefine;
   if (!note.given_up()) return DefinitionFate::kDisarm;
   if (note.boot_id() == self.boot_id) return DefinitionFate::kRelease;
   return record == nullptr ? DefinitionFate::kAutostart : DefinitionFate::kDisarm;

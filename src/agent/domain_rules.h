@@ -20,8 +20,7 @@ enum class InstanceFate {
   kLeave,
   kKeepPaused,  // it has been handed over, and the move is not committed yet
   kForget,      // it is no longer Gangway's guest; libvirt keeps it as it is
-  kDestroy,
-  kRemove,  // destroy it and undefine it
+  kDestroy,     // its definition is then judged like any other
 };
 
 // In both functions, a null `record` or `note` means that there is none.
@@ -36,8 +35,13 @@ enum class DefinitionFate {
   kUndefine,   // Gangway runs the guest elsewhere
 };
 
-// For a definition of which this daemon has no instance. `active` is libvirt's word.
-DefinitionFate fate_of_definition(const proto::DomainNote& note, bool active,
+// A definition of which this daemon has no instance.
+struct IdleDefinition {
+  bool active = false;       // by libvirt's word
+  bool is_leftover = false;  // by the ledger's: see proto::Leftover
+};
+
+DefinitionFate fate_of_definition(const IdleDefinition& definition, const proto::DomainNote& note,
                                   const proto::GuestRecord* record, const ledger::Self& self);
 
 // The guest's name if the domain's own name is taken or is not plain.

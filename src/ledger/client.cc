@@ -191,6 +191,13 @@ Task<proto::SavedDomain> Client::saved_domain(std::string guest) {
   return call<proto::SavedDomain>(std::move(request), kSlowOtherwise, kTimeout);
 }
 
+Task<proto::Leftover> Client::check_leftover(std::string guest, uint64_t remove) {
+  proto::CheckLeftover request;
+  request.set_guest(std::move(guest));
+  request.set_remove(remove);
+  return call<proto::Leftover>(std::move(request), kSlowOtherwise, kTimeout);
+}
+
 Task<proto::Leader> Client::elect_leader(proto::ElectLeader election, Duration timeout) {
   return call<proto::Leader>(std::move(election), kSlowForLeader, timeout, Urgent::kYes);
 }

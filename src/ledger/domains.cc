@@ -89,6 +89,10 @@ Effect redefine(const GuestRecord& guest, const TakeUp& request, const RequestCo
 
 std::string saved_domain_key(std::string_view guest) { return fmt::format("~/domains/{}", guest); }
 
+std::string leftover_name(std::string_view host, std::string_view guest) {
+  return fmt::format("{}/{}", host, guest);
+}
+
 Effect take_up(const GuestRecord* guest, const proto::ChangeGuest& change,
                const RequestContext& in) {
   check(change);

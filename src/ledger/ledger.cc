@@ -48,6 +48,13 @@ void Ledger::stage(etcd::Transaction& to, std::string_view guest, Revision revis
   if (effect.remove) guests.erase(to, guest, revision);
   if (effect.saved_domain || effect.remove)
     to.writes[saved_domain_key(guest)] = effect.saved_domain;
+  if (!effect.former_owner.empty()) {
+    proto::Leftover leftover;
+    leftover.set_first_instance(effect.guest->first_instance());
+    to.writes[leftovers.key(leftover_name(effect.former_owner, guest))] =
+        leftover.SerializeAsString();
+    to.writes[leftovers.key(leftover_name(effect.guest->owner(), guest))] = std::nullopt;
+  }
   // While the guest's record shows a move as open, nobody has written its outcome.
   if (effect.move) moves.overwrite(to, move_name(effect.move->id()), *effect.move);
 }

@@ -6,6 +6,7 @@
 
 #include "ledger/rules.h"
 #include "ledger/watch_cache.h"
+#include "proto/domains.pb.h"
 
 namespace gangway::ledger {
 
@@ -40,6 +41,7 @@ class Ledger {
   Table<proto::RetiredDrain> retired{cache, "retired"};
   Table<proto::DisputeRecord> disputes{cache, "disputes"};                // by host
   Table<proto::BrokenPromise> broken_promises{cache, "broken-promises"};  // only kByteForByte
+  Table<proto::Leftover> leftovers{cache, "leftovers"};                   // by leftover_name()
   Table<proto::PlaceRecord> places{cache, "places"};
   Table<proto::CoordinatorRecord> elections{cache, "offices"};  // see Election
 
@@ -50,7 +52,7 @@ class Ledger {
   std::string unreadable_record_about(const std::string& host) const;
 
   // Adds an effect to a transaction, if the guest's record is still at `revision` (0: absent).
-  // It takes one expected key, and at most three written ones.
+  // It takes one expected key, and at most four written ones.
   void stage(etcd::Transaction& to, std::string_view guest, Revision revision,
              const Effect& effect) const;
 

@@ -67,8 +67,11 @@ Effect enter(const GuestRecord& guest, GuestRecord::State state, MoveRecord::Abo
   return effect;
 }
 
-void assign(GuestRecord& guest, const std::string& owner, const std::string& boot_id,
+void assign(Effect& effect, const std::string& owner, const std::string& boot_id,
             uint64_t instance) {
+  GuestRecord& guest = *effect.guest;
+  if (guest.definition().has_libvirt() && guest.owner() != owner)
+    effect.former_owner = guest.owner();
   guest.set_owner(owner);
   guest.set_boot_id(boot_id);
   guest.set_instance(instance);
@@ -135,7 +138,7 @@ Effect hand_over(const GuestRecord& guest, const ChangeGuest::HandOver& request,
   uncommitted.set_root(request.image().root());
   uncommitted.set_device_state_digest(request.image().device_state_digest());
   uncommitted.set_copies(replicas.size());
-  assign(*effect.guest, in.caller, request.boot_id(), request.id());
+  assign(effect, in.caller, request.boot_id(), request.id());
   *effect.guest->mutable_image() = request.image();
   effect.guest->mutable_image()->clear_wanted();
   // A domain's image also has the memory of its display and its firmware.
@@ -289,7 +292,7 @@ Effect create(const proto::GuestDefinition& definition, const proto::HostRecord&
   *effect.guest->mutable_definition() = definition;
   effect.guest->set_state(GuestRecord::BOOTING);
   effect.guest->set_first_instance(instance);
-  assign(*effect.guest, owner.name(), owner.boot_id(), instance);
+  assign(effect, owner.name(), owner.boot_id(), instance);
   return effect;
 }
 
@@ -321,7 +324,7 @@ Effect recover(const GuestRecord& guest, const proto::HostRecord& owner, uint64_
       enter(guest, start == Start::kRestore ? GuestRecord::RESTORING : GuestRecord::BOOTING,
             MoveRecord::FAULT, guest.owner() + " lost power", unix_ms);
   GANGWAY_CHECK(start == Start::kReboot || effect.guest->image().restorable());
-  assign(*effect.guest, owner.name(), owner.boot_id(), instance);
+  assign(effect, owner.name(), owner.boot_id(), instance);
   return effect;
 }
 

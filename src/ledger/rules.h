@@ -23,6 +23,7 @@ struct Effect {
   bool remove = false;                      // or: there is to be none
   std::optional<proto::MoveRecord> move;    // the move that this decides
   std::optional<std::string> saved_domain;  // goes with a new record; see ledger/domains.h
+  std::string former_owner;  // of a domain that the new record has elsewhere; see proto::Leftover
 
   bool empty() const { return !guest && !remove && !move; }
 };

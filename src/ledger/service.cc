@@ -186,6 +186,7 @@ Service::Service(Ledger& ledger, net::Router& router) : ledger_(ledger) {
   route(&Service::gang_access);
   route(&Service::vault_key);
   route(&Service::saved_domain);
+  route(&Service::check_leftover);
   route(&Service::elect_leader);
 }
 
@@ -344,22 +345,6 @@ Task<proto::VaultKey> Service::vault_key(const proto::GetVaultKey& request,
   proto::VaultKey reply;
   reply.set_rack_key(derive_rack_key(drain->vault_key(), caller.rack));
   co_return reply;
-}
-
-Task<proto::SavedDomain> Service::saved_domain(const proto::GetSavedDomain& request,
-                                               const net::Identity& caller) {
-  check_name("a guest", request.guest());
-  const std::string key = saved_domain_key(request.guest());
-  const std::string record_key = ledger_.guests.key(request.guest());
-  etcd::Outcome outcome =
-      co_await ledger_.lineage.transact({.expect = {{key, 0}, {record_key, 0}}});
-  proto::GuestRecord record;
-  if (!record.ParseFromString(outcome.found[record_key].value) || record.owner() != caller.name) {
-    throw Error(Error::kDenied, "{} does not own a guest {}", caller.name, request.guest());
-  }
-  proto::SavedDomain saved;
-  if (!net::parse_from_peer(outcome.found[key].value, saved)) saved.Clear();  // a host wrote it
-  co_return saved;
 }
 
 Task<proto::Leader> Service::elect_leader(const proto::ElectLeader& request,

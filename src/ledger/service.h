@@ -30,6 +30,8 @@ class Service {
   Task<proto::VaultKey> vault_key(const proto::GetVaultKey& request, const net::Identity& caller);
   Task<proto::SavedDomain> saved_domain(const proto::GetSavedDomain& request,
                                         const net::Identity& caller);
+  Task<proto::Leftover> check_leftover(const proto::CheckLeftover& request,
+                                       const net::Identity& caller);
   Task<proto::Leader> elect_leader(const proto::ElectLeader& request, const net::Identity& caller);
 
   Ledger& ledger_;

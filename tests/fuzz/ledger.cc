@@ -73,9 +73,9 @@ using proto::ChangeGuest;
 
 constexpr uint64_t kInstance = 1;
 constexpr uint64_t kMove = 2;
-constexpr std::array kMethods{"ChangeGuest", "ReportMoveStats", "RegisterHost",
-                              "CheckIn",     "ListAssignments", "CheckGang",
-                              "GetVaultKey", "ElectLeader",     "GetSavedDomain"};
+constexpr std::array kMethods{"ChangeGuest",     "ReportMoveStats", "RegisterHost", "CheckIn",
+                              "ListAssignments", "CheckGang",       "GetVaultKey",  "ElectLeader",
+                              "GetSavedDomain",  "CheckLeftover"};
 enum Caller : char { kSource, kDestination, kMirror };
 constexpr std::array kHosts{"s", "d", "m"};
 
@@ -244,6 +244,7 @@ std::vector<std::string> seeds() {
       call<ChangeGuest>(kMirror, R"({"guest": "v", "take_up": {"instance": 5, "boot_id": "b",
           "saved": "EAE=", "definition": {"name": "v", "memory_bytes": 4096, "libvirt":
           {"uuid": "00000000-0000-0000-0000-000000000000", "name": "v", "needs": ["file /"]}}}})") +
+          call<proto::CheckLeftover>(kMirror, R"({"guest": "v", "remove": 5})") +
           call<proto::GetSavedDomain>(kMirror, R"({"guest": "v"})") +
           call<ChangeGuest>(kMirror,
                             R"({"guest": "v", "report": {"what": "GONE", "instance": 5}})"),

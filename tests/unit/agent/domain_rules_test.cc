@@ -32,8 +32,9 @@ InstanceFate fate(DomainInstance instance, const char* in_record, const char* in
   instance.id = InstanceId{1};
   return fate_of_instance(instance, record(in_record).get(), note(in_note).get(), kSelf);
 }
-DefinitionFate idle_fate(const char* in_record, const char* in_note = "", bool active = false) {
-  return fate_of_definition(*note(in_note), active, record(in_record).get(), kSelf);
+DefinitionFate idle_fate(const char* in_record, const char* in_note = "",
+                         IdleDefinition definition = {}) {
+  return fate_of_definition(definition, *note(in_note), record(in_record).get(), kSelf);
 }
 
 TEST(DomainInstances, FollowTheirMoves) {
@@ -41,17 +42,17 @@ TEST(DomainInstances, FollowTheirMoves) {
   EXPECT_EQ(fate({.held = true}, "move { id: 2 }"), InstanceFate::kLeave);
   EXPECT_EQ(fate({.held = true}, "owner: 'b' instance: 2 uncommitted { source_instance: 1 }"),
             InstanceFate::kKeepPaused);
-  EXPECT_EQ(fate({.held = true}, kMovedAway), InstanceFate::kRemove);
-  EXPECT_EQ(fate({.held = true}, kAnotherLife), InstanceFate::kRemove);
+  EXPECT_EQ(fate({.held = true}, kMovedAway), InstanceFate::kDestroy);
+  EXPECT_EQ(fate({.held = true}, kAnotherLife), InstanceFate::kDestroy);
 }
 
-TEST(DomainInstances, AnAbortedArrivalLeavesAnyDefinitionThatWasHereBefore) {
+TEST(DomainInstances, AnAbortedArrivalIsDestroyed) {
   EXPECT_EQ(fate({.held = true}, kMovedAway, nullptr), InstanceFate::kDestroy);
   EXPECT_EQ(fate({}, kMovedAway, "instance: 7"), InstanceFate::kDestroy);
 }
 
 TEST(DomainInstances, AreEndedOnlyIfGangwayHasPutTheGuestElsewhere) {
-  EXPECT_EQ(fate({}, kMovedAway), InstanceFate::kRemove);  // its host was wrongly said to be off
+  EXPECT_EQ(fate({}, kMovedAway), InstanceFate::kDestroy);  // its host was wrongly said to be off
   EXPECT_EQ(fate({}, nullptr), InstanceFate::kForget);
   EXPECT_EQ(fate({}, kAnotherLife), InstanceFate::kForget);
   EXPECT_EQ(fate({}, "state: FAILED"), InstanceFate::kForget);
@@ -69,7 +70,10 @@ TEST(DomainDefinitions, AreRemovedOnlyOnceTheGuestRunsElsewhere) {
   EXPECT_EQ(idle_fate(rebooted, rebooted), DefinitionFate::kWait);
   EXPECT_EQ(idle_fate("owner: 'b' state: BOOTING", rebooted), DefinitionFate::kWait);
   EXPECT_EQ(idle_fate(kMovedAway, rebooted), DefinitionFate::kUndefine);
-  EXPECT_EQ(idle_fate(kMovedAway, "", /*active=*/true), DefinitionFate::kRelease);
+  EXPECT_EQ(idle_fate(kMovedAway, "", {.active = true}), DefinitionFate::kRelease);
+  for (const char* since : {static_cast<const char*>(nullptr), kAnotherLife}) {
+    EXPECT_EQ(idle_fate(since, rebooted, {.is_leftover = true}), DefinitionFate::kUndefine);
+  }
 }
 
 TEST(DomainDefinitions, LoseTheirAutostartIfTheGuestMayRunElsewhere) {

@@ -89,8 +89,9 @@ Task<Record> DomainReconciler::act_as_owner(GuestRecord record) {
     // A manager's domain is only listed. Its tenant is not known, so it lends no pages.
     if (!is_managed(record.definition())) own->note_running();
   }
-  // Even a domain that has stopped since its handover is defined here, for its source will not be.
-  co_await define(record);
+  // Even a domain that has stopped since its handover is defined here, since its source undefines
+  // it. But one that others have moved on has its definition with it.
+  if (own || record.also_runs_on().empty()) co_await define(record);
   if (!own) co_return co_await give_up(record);
   if (record.starting() == GuestRecord::RUNNING) co_return record;
   co_return co_await ledger_.report(record, Report::RESUMED);

@@ -64,9 +64,12 @@ void sample_compression(guest::LocalGuest& local_guest, proto::GuestSurvey& foun
 Task<> forecast_pause(guest::LocalGuest& local_guest, bool verify_full, proto::GuestSurvey& found) {
   guest::MemoryVerifier verifier(local_guest,
                                  verify_full ? guest::Doubt("--verify full") : std::nullopt);
-  const Duration shortest = co_await move::PauseForecast::find_shortest(local_guest, verifier);
-  found.set_min_pause_us(to_microseconds(shortest));
-  found.set_suggested_pause_us(to_microseconds(move::DowntimeBudget::suggest_limit(shortest)));
+  const auto forecast = co_await move::forecast_pause_only(local_guest, verifier);
+  found.set_pause_us(to_microseconds(forecast.shortest));
+  found.set_min_pause_us(to_microseconds(forecast.min_limit));
+  found.set_suggested_pause_us(
+      to_microseconds(move::DowntimeBudget::suggest_limit(forecast.shortest)));
+  found.set_reads_all_because(verifier.doubt().value_or(""));
 }
 
 }  // namespace
@@ -76,6 +79,7 @@ Task<proto::SurveyReply> survey(std::vector<std::shared_ptr<guest::LocalGuest>> 
   const absl::flat_hash_set<std::string> asked(request.guests().begin(), request.guests().end());
   const absl::flat_hash_set<uint32_t> wanted(request.wanted().begin(), request.wanted().end());
   proto::SurveyReply reply;
+  Semaphore forecasting;
   TaskGroup guests;
   for (const auto& local_guest : local_guests) {
     const bool describe = asked.contains(local_guest->name());
@@ -91,8 +95,10 @@ Task<proto::SurveyReply> survey(std::vector<std::shared_ptr<guest::LocalGuest>> 
         if (wanted.contains(value)) reply.add_held(value);
       }
       found.set_dirty_bytes_per_second(local_guest->dirty_bytes_per_second());
-      if (describe) co_await try_await(forecast_pause(*local_guest, request.verify_full(), found));
-      if (describe) *reply.add_guests() = std::move(found);
+      if (!describe) co_return;
+      const Semaphore::Permit turn = co_await forecasting.acquire();
+      co_await try_await(forecast_pause(*local_guest, request.verify_full(), found));
+      *reply.add_guests() = std::move(found);
     });
   }
   co_await guests.join();

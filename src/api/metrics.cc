@@ -132,7 +132,7 @@ void add_drain(Metrics& metrics, const Drain& drain) {
       drain.pause().p99_ms() / 1e3);
   add("pause_max_seconds", "The drain's longest pause.", drain.pause().max_ms() / 1e3);
   add("pause_limit_seconds", "The longest pause allowed.", drain.max_pause_us() / 1e6);
-  add("slowdown_ratio", "The largest share of time for which a guest was throttled.",
+  add("slowdown_ratio", "The largest share of five seconds for which a guest was throttled.",
       drain.worst_slowdown());
   for (const SlowHost& host : drain.slow_hosts()) {
     add("slow_host_info", "A host that has been slow in the drain.", 1,

@@ -93,6 +93,17 @@ std::string describe_savings(const api::Savings& savings) {
   return columns.text("  ");
 }
 
+std::string note_on(const api::PlannedMove& move) {
+  std::vector<std::string> notes;
+  if (!move.refused().empty()) notes.push_back("refused: " + move.refused());
+  if (!move.throttled().empty()) notes.push_back("slowed: " + move.throttled());
+  if (!move.reads_all_because().empty()) {
+    notes.push_back(fmt::format("its pause reads all memory, in about {}: {}",
+                                seconds(move.pause_seconds()), move.reads_all_because()));
+  }
+  return fmt::to_string(fmt::join(notes, "; "));
+}
+
 std::string verdict(const api::Drain& drain) {
   if (drain.state() != DrainRecord::FINISHED) {
     return fmt::format("Drain {} is {}. Do not switch off {} yet.\n", drain.id(), state_of(drain),
@@ -126,10 +137,7 @@ std::string describe_plan(const api::Plan& plan) {
   for (const api::PlannedMove& move : plan.moves()) {
     refused += move.refused().empty() ? 0 : 1;
     moves.add({move.guest(), move.source(), move.refused().empty() ? move.destination() : "-",
-               format_bytes(move.memory_bytes()), format_bytes(move.core_bytes()),
-               !move.refused().empty()     ? "refused: " + move.refused()
-               : !move.throttled().empty() ? "slowed: " + move.throttled()
-                                           : ""});
+               format_bytes(move.memory_bytes()), format_bytes(move.core_bytes()), note_on(move)});
   }
   Columns uplinks({"UPLINK", "CAP", "OUT", "IN"});
   for (const api::PlannedUplink& uplink : plan.uplinks()) {
@@ -248,7 +256,8 @@ std::string describe_outcome(const api::Drain& drain) {
     text += fmt::format("Slow hosts: {}.\n", slow_hosts(drain, /*with_recovered=*/true));
   }
   if (drain.worst_slowdown() > 0) {
-    text += fmt::format("Worst slowdown of a guest: {}.\n", percent(drain.worst_slowdown(), 1));
+    text += fmt::format("Worst slowdown of a guest, over five seconds: {}.\n",
+                        percent(drain.worst_slowdown(), 1));
   }
   if (moves.redirected() > 0) {
     text += fmt::format("{} went on from a slow host to another of its rack.\n",
@@ -283,7 +292,7 @@ std::string describe_report(const api::Report& report) {
     const proto::MoveStats& stats = move.stats();
     std::string note = move.reason();
     if (stats.throttled() > 0) {
-      note += fmt::format("{}throttled by {}: {}", note.empty() ? "" : "; ",
+      note += fmt::format("{}throttled by up to {}: {}", note.empty() ? "" : "; ",
                           percent(stats.throttled(), 1), stats.throttle_reason());
     }
     moves.add({move.guest(), move.source(), move.destination(),

@@ -49,26 +49,25 @@ Task<std::vector<PageNumber>> LocalGuest::compare(std::vector<PageNumber> pages,
   return guest::compare(memory_, table_, std::move(pages), priority, std::move(checkpoint));
 }
 
-Task<double> LocalGuest::measure_read_bytes_per_second() {
-  constexpr size_t kSamples = 8;
-  // Threads share the memory bus: 8 of them read 4.0 times as fast as one, and 16 of them 7.6
-  // times.
-  constexpr double kParallelEfficiency = 0.5;
-  const auto fastest_sample = [&] {
-    double fastest = 0;
-    for (size_t chunk = 0; chunk < chunks(); chunk += (chunks() - 1) / kSamples + 1) {
-      const PageNumber begin = chunk * page::DigestTable::kPagesInChunk;
-      const PageNumber end = std::min(begin + page::DigestTable::kPagesInChunk, pages());
-      if (memory_.is_hole({begin, end})) continue;
-      const Time began = now();
-      find_differing(memory_, table_, numbers_in({begin, end}));
-      const Duration took = std::max<Duration>(now() - began, 1ns);
-      fastest = std::max(fastest, (end - begin) * kPageSize / to_seconds(took));
+Task<double> LocalGuest::measure_read_bytes_per_second(size_t pages_to_read) {
+  constexpr size_t kChunk = page::DigestTable::kPagesInChunk;
+  std::vector<PageNumber> sample = co_await compute().run([&] {
+    std::vector<PageNumber> resident;
+    const size_t stride = std::max<size_t>(pages() / pages_to_read, 1) * kChunk;
+    for (PageNumber begin = 0; begin < pages(); begin += stride) {
+      const auto chunk = numbers_in({begin, std::min<PageNumber>(begin + kChunk, pages())});
+      const std::vector<Residence> residence = memory_.residence(chunk);
+      for (size_t i = 0; i < chunk.size(); ++i) {
+        if (residence[i] == Residence::kResident) resident.push_back(chunk[i]);
+      }
     }
-    return fastest > 0 ? fastest : INFINITY;  // holes are not read
-  };
-  co_return co_await compute().run(fastest_sample, Priority::kUrgent) *
-      std::max(1.0, sweeping().max_threads() * kParallelEfficiency);
+    return resident;
+  });
+  if (sample.empty()) co_return INFINITY;
+  const size_t bytes = sample.size() * kPageSize;
+  const Time began = now();
+  co_await compare(std::move(sample), Priority::kUrgent);
+  co_return bytes / to_seconds(std::max<Duration>(now() - began, 1ns));
 }
 
 Task<size_t> LocalGuest::count_pages_in_use() {

@@ -48,14 +48,16 @@ class LocalGuest : public std::enable_shared_from_this<LocalGuest> {
   // As sweep(), for some pages.
   Task<std::vector<PageNumber>> compare(std::vector<PageNumber> pages, Priority priority,
                                         Checkpoint checkpoint = {});
-  // How fast an urgent sweep would read on this host, judging by a few chunks on one thread.
-  Task<double> measure_read_bytes_per_second();
-  // A limit under which a move has lately failed again and again to read all memory in its pauses.
-  struct MissedLimit {
+  // How fast a pause would read its memory. It reads about that many pages in the same way, and
+  // none that is swapped out.
+  Task<double> measure_read_bytes_per_second(size_t pages_to_read);
+  // The last time that a move gave up, because reading all memory made its pauses too long.
+  struct SlowRead {
+    Duration took{};  // until it was cut short
     Duration limit{};
     Time at{};
   };
-  MissedLimit missed_limit;
+  SlowRead slow_read;
   Task<size_t> count_pages_in_use();  // all but those of chunks that a sweep skips as holes
   // Hashes these pages (ascending) again, and returns those whose content has changed.
   Task<std::vector<PageNumber>> rehash(std::span<const PageNumber> pages, Pool& pool,

@@ -12,13 +12,20 @@ Task<> DepartingGuest::set_throttle(double share) {
   }
   stats_.set_throttled(std::max(stats_.throttled(), share));
   throttle_ = share;
+  slowdown_.note_throttle(now(), share);
   co_await blocking().run([&] { guest_.vmm().departure().set_throttle(share); });
 }
 
 Task<bool> DepartingGuest::approach_pause(Time deadline) {
   paused_at_ = co_await blocking().run(
       [&] { return guest_.vmm().departure().approach_pause(deadline); }, Priority::kUrgent);
+  if (is_paused()) note_throttle_ended();
   co_return is_paused();
+}
+
+void DepartingGuest::note_throttle_ended() {
+  slowdown_.note_throttle(now(), 0);
+  stats_.set_slowdown(slowdown_.worst());
 }
 
 void DepartingGuest::note_may_be_paused() { paused_at_ = paused_at(); }
@@ -28,6 +35,7 @@ void DepartingGuest::record_pause() {
 }
 
 Task<> DepartingGuest::resume() {
+  note_throttle_ended();
   const auto undo = [&] {
     if (throttle_ > 0) guest_.vmm().departure().set_throttle(0);
     guest_.vmm().departure().cancel();

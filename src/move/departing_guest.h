@@ -2,6 +2,7 @@
 
 #include "guest/local_guest.h"
 #include "move/downtime_budget.h"
+#include "move/slowdown_meter.h"
 
 namespace gangway::move {
 
@@ -27,10 +28,13 @@ class DepartingGuest {
   Task<> resume();
 
  private:
+  void note_throttle_ended();
+
   guest::LocalGuest& guest_;
   const DowntimeBudget& budget_;
   proto::MoveStats& stats_;
   double throttle_ = 0;
+  SlowdownMeter slowdown_;
   std::optional<Time> paused_at_;
 };
 

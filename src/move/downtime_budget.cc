@@ -12,6 +12,7 @@ constexpr double kMaxHandover = 1.0 / 3;
 
 // Work in a pause has taken up to this many times as long as predicted, on hosts that were busy.
 constexpr double kPredictionError = 2.5;
+constexpr double kReadingError = 1.3;  // the same for reading all memory, which is measured
 constexpr double kTrustAfterLatePages = 2.0 / 3;
 
 Duration scaled(Duration duration, double factor) {
@@ -44,6 +45,10 @@ Time DowntimeBudget::abort_at(Time paused_at) const { return paused_at + availab
 void DowntimeBudget::after_cancellation(bool pages_were_late) {
   quiet_stops_ = {};
   if (pages_were_late) trust_ *= kTrustAfterLatePages;
+}
+
+Duration DowntimeBudget::min_limit_for(Duration reading) {
+  return scaled(reading, kReadingError / (1 - kMargin - kMinHandover));
 }
 
 Duration DowntimeBudget::suggest_limit(Duration predicted) {

@@ -31,6 +31,8 @@ class DowntimeBudget {
   // A switchover was cancelled, so the next pause has the whole limit again.
   void after_cancellation(bool pages_were_late);
 
+  // The lowest limit under which a pause is likely to get through a read of that predicted length.
+  static Duration min_limit_for(Duration reading);
   // A limit that leaves enough room for a pause that is predicted to take this long.
   static Duration suggest_limit(Duration predicted);
 

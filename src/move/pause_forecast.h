@@ -1,23 +1,27 @@
 #pragma once
 
+#include <cmath>
+
 #include "guest/memory_verifier.h"
 
 namespace gangway::move {
 
-// Predicts the shortest pause that a guest can have on this host, with no pages left to send. A
-// guest whose limit is shorter cannot be moved.
+// Predicts the shortest pause that a guest can have on this host, with no pages left to send.
 struct PauseForecast {
-  // The caller holds the guest's lock.
+  // The caller holds the guest's lock. It times a read of some of the guest's memory, which
+  // another forecast at the same time would slow down.
   static Task<PauseForecast> make(guest::LocalGuest& guest, guest::MemoryVerifier& verifier);
-  // Returns only `shortest`. It reads none of the guest's memory unless the pause would have to.
-  static Task<Duration> find_shortest(guest::LocalGuest& guest, guest::MemoryVerifier& verifier);
 
   Duration time_to_read(size_t pages) const {
     return from_seconds(pages * kPageSize / read_bytes_per_second);
   }
 
-  double read_bytes_per_second = 1;
+  double read_bytes_per_second = INFINITY;
   Duration shortest{};
+  Duration min_limit{};  // under a lower limit, no move is worth beginning
 };
+
+// As PauseForecast::make(), but it reads none of the guest's memory unless the pause would have to.
+Task<PauseForecast> forecast_pause_only(guest::LocalGuest& guest, guest::MemoryVerifier& verifier);
 
 }  // namespace gangway::move

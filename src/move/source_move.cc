@@ -16,6 +16,7 @@ using proto::MoveRecord;
 // would take as long again.
 constexpr Duration kWorthKeeping = 3s;
 constexpr int kMaxCancellations = 3;
+constexpr int kMaxSlowReads = 1;  // a second shows that it was no accident
 
 }  // namespace
 
@@ -142,7 +143,7 @@ Task<> SourceMove::refuse_if_unmovable() {
 
 Task<PauseForecast> SourceMove::refuse_if_pause_cannot_fit() {
   const auto forecast = co_await PauseForecast::make(*guest_, opened_->verifier);
-  if (forecast.shortest <= opened_->budget.limit()) co_return forecast;
+  if (forecast.min_limit <= opened_->budget.limit()) co_return forecast;
   const Duration suggested = DowntimeBudget::suggest_limit(forecast.shortest);
   stats_.set_suggested_pause_us(to_microseconds(suggested));
   const std::string cause = opened_->verifier.doubt() ? ", since all its memory must be read (" +
@@ -150,8 +151,8 @@ Task<PauseForecast> SourceMove::refuse_if_pause_cannot_fit() {
                                                       : "";
   const Error error(
       Error::kFailed,
-      "its pause would have been longer than {}: at least {}{}; --max-pause {}ms would do",
-      format_duration(opened_->budget.limit()), format_duration(forecast.shortest), cause,
+      "its pause would take at least {}{}, too long for a limit of {}; --max-pause {}ms would do",
+      format_duration(forecast.shortest), cause, format_duration(opened_->budget.limit()),
       suggested / 1ms);
   throw fail(MoveRecord::PAUSE, error);
 }
@@ -199,8 +200,10 @@ Task<> SourceMove::cancel_switchover(Switchover& switchover) {
   precopy_->set_urgency(AskGrant::CATCHING_UP);
   co_await switchover.wind_down();
   *stats_.mutable_pause() = switchover.stats();
-  if (switchover.was_slow_to_read_all(budget.limit()) && ++slow_reads_ > kMaxCancellations) {
-    guest_->missed_limit = {budget.limit(), now()};
+  const bool read_was_slow = switchover.slow_read() > budget.limit() / 2;
+  if (read_was_slow && ++slow_reads_ > kMaxSlowReads) {
+    guest_->slow_read = {switchover.slow_read(), budget.limit(), now()};
+    fail(MoveRecord::PAUSE, overrun());
   }
   if (opened_->departing.is_paused()) {
     fail(MoveRecord::FAULT, Error(Error::kFailed, "the guest could not be resumed"));
@@ -210,7 +213,8 @@ Task<> SourceMove::cancel_switchover(Switchover& switchover) {
   spdlog::debug("its times were {}: {}", stats_.pause().ShortDebugString(), label_);
   stats_.add_cancelled_pause_us(stats_.pause_us());
   stats_.clear_pause_us();
-  budget.after_cancellation(switchover.pages_were_late());
+  // No throttle can shorten a read, which also takes the cores from the final pages.
+  budget.after_cancellation(switchover.pages_were_late() && !read_was_slow);
   precopy_->after_cancellation();
   phase_ = Phase::kPrecopy;
 }

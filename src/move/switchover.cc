@@ -8,6 +8,7 @@ Task<bool> Switchover::stop_and_copy(Time paused_at, Time deadline) {
   began_ = paused_at;
   co_await blocking().run([&] { guest_.vmm().departure().pause(); }, Priority::kUrgent);
   stats_.set_stopped_us(elapsed_us());
+  const Time reading_began = now();
   work_.start([this, deadline]() -> Task<> {
     TaskGroup both;
     both.start(check_destination(deadline));
@@ -21,6 +22,8 @@ Task<bool> Switchover::stop_and_copy(Time paused_at, Time deadline) {
   co_await changed_.until([&] { return phase_ == Phase::kCopied; }, deadline);
 
   if (phase_ != Phase::kCopied || now() >= deadline) {
+    const bool reading = stats_.source_read_us() == 0 || stats_.destination_read_us() == 0;
+    if (reading && verifier_.doubt()) slow_read_ = now() - reading_began;
     phase_ = Phase::kCancelled;
     verifier_.set_cancelled(true);
     destination_.tell(proto::CancelSwitchover());
@@ -33,10 +36,6 @@ Task<bool> Switchover::stop_and_copy(Time paused_at, Time deadline) {
 Task<> Switchover::wind_down() {
   co_await work_.join();
   verifier_.set_cancelled(false);
-}
-
-bool Switchover::was_slow_to_read_all(Duration limit) const {
-  return verifier_.doubt() && read_time_ > limit / 2;
 }
 
 Task<> Switchover::check_destination(Time deadline) {
@@ -69,9 +68,7 @@ Task<> Switchover::send_final_pages() {
     differing = co_await verifier_.check_in_pause([&] { sending.start(send_dirty_pages()); });
     stats_.set_source_read_us(elapsed_us());
   };
-  const Time began = now();
   const auto error = co_await try_await(check());
-  read_time_ = now() - began;
   *stats_.mutable_source() = describe(verifier_);
   co_await sending.join();
   if (error) throw Error(*error);

@@ -22,7 +22,8 @@ class Switchover {
   bool pages_were_late() const { return pages_were_late_; }
 
   // After wind_down(): whether reading all memory here took more than half of this limit.
-  bool was_slow_to_read_all(Duration limit) const;
+  // For how long an end had been reading all memory when the pause was cancelled; otherwise zero.
+  Duration slow_read() const { return slow_read_; }
 
   Task<net::WithPayload<proto::Finalize>>
   make_finalize();  // once stop_and_copy() has returned true
@@ -47,7 +48,7 @@ class Switchover {
   CondVar changed_;
   TaskGroup work_;
   std::optional<Error> failure_;
-  Duration read_time_{};  // until it ended or was cancelled
+  Duration slow_read_{};  // until it ended or was cancelled
   bool pages_were_late_ = true;
   std::string device_state_;
   Buffer packed_state_;

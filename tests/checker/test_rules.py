@@ -208,7 +208,7 @@ def refuse_on_a_prediction(record, ms, *starts):
     refuse(record, *starts)
     drain = record.calls[-1].reply["drain"]
     drain["max_pause_us"] = 300_000
-    drain["refusals"][0]["reason"] = f"its host predicts a pause of at least {ms} ms"
+    drain["refusals"][0]["reason"] = f"its pause needs a limit of at least {ms} ms"
 
 
 def send_off_rack(record):

@@ -209,6 +209,7 @@ proto::SurveyReply SimulatedRacks::survey(Rack& rack, const proto::Survey& reque
         guest.add_samples(sample * kMaxParts + part);
     }
     guest.set_min_pause_us(to_microseconds(min_pauses[name]));
+    guest.set_pause_us(guest.min_pause_us());
     guest.set_suggested_pause_us(2 * guest.min_pause_us());
     guest.set_nonzero_pages(guest.samples_size() * request.one_in());
     guest.set_compressed_share(kind_of(name).compressed_share);

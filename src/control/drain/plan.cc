@@ -65,6 +65,7 @@ class Planner {
     }
     for (const int mover : placement.unplaced) plan.steps.push_back(refuse(mover));
     plan.steps.insert(plan.steps.end(), unfit_.begin(), unfit_.end());
+    for (Plan::Step& step : plan.steps) note_full_read(step.move);
     add_totals(placement, plan.totals);
     return plan;
   }
@@ -159,6 +160,13 @@ class Planner {
     const auto content = survey_.content(guest.definition());
     auto& held = problem_.racks[to].held;
     held.insert(held.end(), content->samples.begin(), content->samples.end());
+  }
+
+  void note_full_read(api::PlannedMove& move) const {
+    const Survey::Pause& pause = survey_.pause(move.guest());
+    if (pause.reads_all_because.empty()) return;
+    move.set_reads_all_because(pause.reads_all_because);
+    move.set_pause_seconds(pause.us / 1e6);
   }
 
   bool refuse_for_pause(const std::string& name) {

@@ -61,7 +61,7 @@ void add_moves(const Records& records, api::Drain& progress) {
     pauses.insert(pauses.end(), stats.cancelled_pause_us().begin(),
                   stats.cancelled_pause_us().end());
     totals.set_pauses_cancelled(totals.pauses_cancelled() + stats.cancelled_pause_us_size());
-    progress.set_worst_slowdown(std::max(progress.worst_slowdown(), stats.throttled()));
+    progress.set_worst_slowdown(std::max(progress.worst_slowdown(), stats.slowdown()));
     const proto::PauseStats& pause = stats.pause();
     totals.set_broken_promises(totals.broken_promises() + (pause.pages_wrongly_unread() > 0));
     if (move.outcome() == proto::MoveRecord::REDIRECTED) {

@@ -89,7 +89,8 @@ Task<std::vector<proto::GuestSurvey>> Survey::describe(const proto::DrainRecord&
   }
   co_await describing.join();
   for (const auto& guest : surveyed) {
-    pauses_[guest.guest()] = {guest.min_pause_us(), guest.suggested_pause_us()};
+    pauses_[guest.guest()] = {guest.pause_us(), guest.min_pause_us(), guest.suggested_pause_us(),
+                              guest.reads_all_because()};
   }
   co_return surveyed;
 }
@@ -156,12 +157,12 @@ std::vector<Sample> Survey::most_common_samples(size_t max) const {
 
 std::string Survey::why_pause_cannot_fit(const std::string& guest, Duration limit) const {
   const Pause& pause = value_at(pauses_, guest);
-  if (std::cmp_less_equal(pause.min_us, to_microseconds(limit))) return "";
+  if (std::cmp_less_equal(pause.min_limit_us, to_microseconds(limit))) return "";
   return fmt::format(
-      "its host predicts a pause of at least {} ms, and its limit is {}; --max-pause {}ms would "
-      "do, "
-      "for the drain or for its group",
-      (pause.min_us + 999) / 1000, format_duration(limit), pause.suggested_us / 1000);
+      "its pause of about {} ms needs a limit of at least {} ms, and its limit is {}; "
+      "--max-pause {}ms would do, for the drain or for its group",
+      (pause.us + 999) / 1000, (pause.min_limit_us + 999) / 1000, format_duration(limit),
+      pause.suggested_limit_us / 1000);
 }
 
 bool Survey::knows(const std::string& guest) const {

@@ -21,7 +21,13 @@ class Survey {
   // Asks only how long these guests' pauses would be now. One at a time, with take().
   Task<> take_pauses(proto::DrainRecord drain, std::vector<std::string> guests);
 
-  // Empty unless the guest's host has last predicted a longer pause than this.
+  // As the guest's host has last predicted it.
+  struct Pause {
+    uint64_t us = 0, min_limit_us = 0, suggested_limit_us = 0;
+    std::string reads_all_because;
+  };
+  const Pause& pause(const std::string& guest) const { return value_at(pauses_, guest); }
+  // Empty unless that pause is too long for this limit.
   std::string why_pause_cannot_fit(const std::string& guest, Duration limit) const;
   bool knows(const std::string& guest) const;  // not if it was too young to have been hashed
   // Returns a guess if the guest has not been sampled.
@@ -32,10 +38,6 @@ class Survey {
   void note_arrival(const std::string& guest, const std::string& rack);
 
  private:
-  struct Pause {
-    uint64_t min_us = 0, suggested_us = 0;
-  };
-
   Task<std::vector<proto::GuestSurvey>> describe(const proto::DrainRecord& drain,
                                                  const std::vector<std::string>& guests,
                                                  uint32_t one_in);

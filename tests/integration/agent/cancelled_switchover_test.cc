@@ -113,14 +113,15 @@ TEST_F(CancelSwitchover, MoveIsAbortedAtItsFourthLatePause) {
   EXPECT_EQ(move.stats().cancelled_pause_us_size(), 3);
 }
 
-TEST_F(CancelSwitchover, GuestThatIsTooSlowToReadInFourPausesIsRefusedAtOnceTheNextTime) {
+TEST_F(CancelSwitchover, GuestThatIsTooSlowToReadInTwoPausesIsRefusedAtOnceTheNextTime) {
   auto& guest = boot(pages_from(1, kPages), [](int) { return false; });
   cluster_.gang.set_max_pause_us(to_microseconds(200ms));
   guest.cues.on_paused_scan = [] { std::this_thread::sleep_for(200ms); };
   EXPECT_EQ(cluster_.move(guest, "b1").abort_cause(), MoveRecord::PAUSE);
   EXPECT_THAT(cluster_.move(guest, "b1").reason(),
-              testing::HasSubstr("--max-pause 600ms would do"));
-  EXPECT_EQ(guest.on("a1").pauses, 4);
+              testing::ContainsRegex(
+                  "at least .* must be read .* --max-pause ([3-9]|[1-9][0-9])00ms would do"));
+  EXPECT_EQ(guest.on("a1").pauses, 2);
 }
 
 TEST_F(CancelSwitchover, GuestThatWillNotResumeAtOnceIsResumedAfterTheAbort) {

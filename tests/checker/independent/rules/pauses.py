@@ -55,7 +55,7 @@ def refusals_have_evidence(record, story):
                 if doubt := doubt_about_commit(record, drain, tries[-1] if tries else None):
                     yield 37, drain.end, f"{name} left the commit of {guest}, but {doubt}"
                 continue
-            if said := re.search(r"predicts a pause of at least (\d+) ms", refusal["reason"]):
+            if said := re.search(r"needs a limit of at least (\d+) ms", refusal["reason"]):
                 if int(said[1]) / 1000 <= story.pause_limit(drain, guest):
                     yield 37, drain.end, f"{guest} was refused for a pause that fits: {refusal}"
                 since = max([drain.begin, *(move.opened for move in tries)])

@@ -16,11 +16,15 @@ Layout::Layout(const Problem& problem)
       assignment_(problem.movers.size(), kNowhere),
       shares_(problem.movers.size()),
       bytes_in_(problem.racks.size()),
+      bytes_out_(problem.racks.size()),
       host_work_(problem.racks.size()),
       host_speed_(problem.racks.size(), 1),
       flows_(problem.promised),
       costs_(problem.racks.size()) {
-  for (const auto& [flow, bytes] : problem.promised) bytes_in_[flow.second] += bytes;
+  for (const auto& [flow, bytes] : problem.promised) {
+    bytes_out_[flow.first] += bytes;
+    bytes_in_[flow.second] += bytes;
+  }
   for (const auto& host : problem.hosts) host_speed_[host.rack] += host.bytes_per_second;
   for (size_t mover = 0; mover < shares_.size(); ++mover) {
     shares_[mover].own_bytes = problem.movers[mover].content->compressed_bytes();
@@ -70,6 +74,10 @@ void Layout::find_shared_samples() {
       SharedSample& common = shared(entry);
       common.bytes += bytes / entry.times;
       common.movers.push_back(mover);
+      const int rack = problem_.movers[mover].source_rack;
+      auto source = std::ranges::find(common.sources, rack, &Source::rack);
+      if (source == common.sources.end()) source = common.sources.insert(source, {rack, 0});
+      source->bytes += bytes / entry.times;
       shares_[mover].samples.push_back(entry.number);
       shares_[mover].own_bytes = std::max(0.0, shares_[mover].own_bytes - bytes);
     }
@@ -98,6 +106,7 @@ void Layout::put(int mover, int host) {
   room_.take(mover, host);
   unplaced_memory_ -= problem_.movers[mover].memory;
   bytes_in_[rack] += own_bytes(mover, rack);
+  bytes_out_[problem_.movers[mover].source_rack] += own_bytes(mover, rack);
   host_work_[rack] += host_work(mover);
   flows_[{problem_.movers[mover].source_rack, rack}] += fair_bytes(mover);
   for (const int number : shares_[mover].samples) {
@@ -109,6 +118,7 @@ void Layout::put(int mover, int host) {
     } else {
       sample.racks.push_back({rack, 1});
       bytes_in_[rack] += sample.bytes;
+      for (const Source& source : sample.sources) bytes_out_[source.rack] += source.bytes;
     }
   }
 }
@@ -120,6 +130,7 @@ void Layout::take(int mover) {
   room_.give_back(mover, host);
   unplaced_memory_ += problem_.movers[mover].memory;
   bytes_in_[rack] -= own_bytes(mover, rack);
+  bytes_out_[problem_.movers[mover].source_rack] -= own_bytes(mover, rack);
   host_work_[rack] -= host_work(mover);
   flows_[{problem_.movers[mover].source_rack, rack}] -= fair_bytes(mover);
   for (const int number : shares_[mover].samples) {
@@ -129,6 +140,7 @@ void Layout::take(int mover) {
     if (--there->count > 0) continue;
     sample.racks.erase(there);
     bytes_in_[rack] -= sample.bytes;
+    for (const Source& source : sample.sources) bytes_out_[source.rack] -= source.bytes;
   }
 }
 

@@ -21,6 +21,7 @@ class Layout {
 
   const Assignment& assignment() const { return assignment_; }
   const Room& room() const { return room_; }
+  double bytes_out(int rack) const { return bytes_out_[rack]; }
   double bytes_in(int rack) const { return bytes_in_[rack]; }
   // How long the rack's hosts would need for what it receives, if they shared that evenly. With a
   // mover, as if that were there too.
@@ -41,7 +42,12 @@ class Layout {
     int rack;
     int count;  // movers there that have the sample, and one more if the rack holds it anyway
   };
+  struct Source {
+    int rack;
+    double bytes;
+  };
   struct SharedSample {
+    std::vector<Source> sources;  // any may send it, so each is charged by its number of movers
     double bytes = 0;
     std::vector<int> movers;
     absl::InlinedVector<Presence, 4> racks;
@@ -62,7 +68,7 @@ class Layout {
   Assignment assignment_;
   std::vector<SharedSample> samples_;
   std::vector<Shares> shares_;
-  std::vector<double> bytes_in_;
+  std::vector<double> bytes_in_, bytes_out_;
   std::vector<double> host_work_, host_speed_;  // by rack, summed over its hosts
   Flows flows_;
   std::vector<double> costs_;

@@ -55,7 +55,7 @@ class Search {
     std::pair<uint64_t, double> score;  // less is better
   };
 
-  // Which source will send a shared page is not known, so each is given a fixed share of all bytes.
+  // Finds how long the busiest source needs for each byte of the whole drain.
   void weigh_sources() {
     std::vector<double> bytes(problem_.racks.size());
     for (const auto& [flow, promised] : problem_.promised) bytes[flow.first] += promised;
@@ -85,13 +85,14 @@ class Search {
     for (size_t rack = 0; rack < problem_.racks.size(); ++rack) {
       bytes += layout_.bytes_in(rack);
       m.receiving = std::max(m.receiving, load(rack));
+      m.sending =
+          std::max(m.sending, layout_.bytes_out(rack) / problem_.racks[rack].bytes_per_second);
       if (!layout_.room().hosts_of(rack).empty()) rate += problem_.racks[rack].bytes_per_second;
     }
-    m.sending = bytes * seconds_per_byte_;
     m.even = rate > 0 ? bytes / rate : 0;
     const double seconds = std::max(m.sending, m.receiving);
     const double crowding = std::min(m.receiving, m.sending) - kComfortableLoad * m.sending;
-    m.score = {layout_.unplaced_memory(), seconds + kByteWeight * m.sending};
+    m.score = {layout_.unplaced_memory(), seconds + kByteWeight * bytes * seconds_per_byte_};
     if (sources_ > 1 && crowding > 0) m.score.second += crowding * (kCrowding + lopsidedness());
     return m;
   }

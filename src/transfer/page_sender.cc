@@ -140,6 +140,7 @@ Task<> PageSender::offer_hashed(std::vector<PageNumber> named, std::vector<PageN
                          .wire_bytes = open->bytes + offer.ByteSizeLong(),
                          .open_offers = running_,
                          .queue_delay = connection_->queue_delay(),
+                         .pull_time = open->pull_time,
                          .congested = accepted.congested()});
     counts_.set_found_on_host(counts_.found_on_host() + accepted.found_on_host());
     counts_.set_found_in_rack(counts_.found_in_rack() + accepted.found_in_rack());
@@ -182,6 +183,7 @@ std::shared_ptr<PageSender::Open> PageSender::find_open(uint64_t offer) const {
 
 Task<proto::Pulled> PageSender::answer(const proto::Pull& pull, net::Call& call) {
   const std::shared_ptr<Open> open = find_open(pull.offer());
+  if (!open->first_pull) open->first_pull = now();
   IndexList no_delta;
   for (size_t i = 0; i < open->pages.size(); ++i) {
     if (no_delta_[open->pages[i]]) no_delta.push_back(i);
@@ -250,6 +252,7 @@ void PageSender::note(const proto::PullAck& ack) {
     throw Error(Error::kInvalid, "the destination acknowledged other pages than it pulled");
   }
   open->pages_acked += which.size();
+  open->pull_time = now() - *open->first_pull;
   if (refuses_pulls_) changed_.notify();
   similarity_.on_ack(ack);
   counts_.set_similarity_saved_bytes(counts_.similarity_saved_bytes() + ack.plain_bytes() -

@@ -54,6 +54,8 @@ class PageSender : public std::enable_shared_from_this<PageSender> {
     size_t pages_pulled = 0;
     size_t pages_acked = 0;
     size_t bytes = 0;
+    std::optional<Time> first_pull;
+    Duration pull_time{};
     bool renamed = false;     // after a collision of fingerprints
     bool uses_bases = false;  // so they must not change until it has been accepted
     // By index, for the pages that were sent with bases and have not arrived yet.

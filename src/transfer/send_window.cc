@@ -15,6 +15,11 @@ constexpr Duration kMaxOfferLength = 200ms;  // if nothing in it were shared or 
 // start that a paused guest has at the leader.
 constexpr Duration kMaxQueueDelay = 40ms;
 
+// Between healthy hosts a whole offer takes up to 300 ms, with the uplink full.
+constexpr Duration kMaxPullTime = 500ms;
+constexpr double kCutAfterSlowPull = 0.75;
+constexpr double kNarrowest = 1.0 / 16;  // in offers of the usual size
+
 constexpr size_t kMinPagesInOffer = 32;
 constexpr size_t kMinUrgentOffers = 8;  // a paused guest's last pages go in one round trip
 constexpr double kStep = 0.5;           // offers, for each that is accepted
@@ -26,15 +31,21 @@ constexpr double kOffersAveraged = 8;
 size_t SendWindow::pages_in_offer() const {
   const double pages = cap_bytes_per_second_ * std::min(to_seconds(kOfferLength) / bytes_per_page_,
                                                         to_seconds(kMaxOfferLength) / kPageSize);
-  return std::clamp<double>(pages, kMinPagesInOffer, kMaxPagesInOffer);
+  const double share = std::min(1.0, offers_ / kMinOffers);
+  return std::max<double>(share * std::min<double>(pages, kMaxPagesInOffer), kMinPagesInOffer);
 }
 
 bool SendWindow::has_room(size_t open_offers, bool urgent) const {
-  return open_offers < std::max(static_cast<size_t>(offers_), urgent ? kMinUrgentOffers : 0);
+  return open_offers <
+         std::max(static_cast<size_t>(offers_), urgent ? kMinUrgentOffers : kMinOffers);
 }
 
 void SendWindow::on_accepted(const Accepted& offer) {
-  if (offer.congested || offer.queue_delay > kMaxQueueDelay) {
+  if (offer.pull_time > kMaxPullTime) {
+    offers_ = std::max(offers_ * kCutAfterSlowPull, kNarrowest);
+  } else if (offers_ < kMinOffers) {
+    offers_ = std::min<double>(offers_ + kNarrowest, kMinOffers);
+  } else if (offer.congested || offer.queue_delay > kMaxQueueDelay) {
     offers_ = std::max<double>(offers_ - kStep, kMinOffers);
   } else if (!has_room(offer.open_offers, /*urgent=*/false)) {
     offers_ = std::min<double>(offers_ + kStep, kMaxOffers);

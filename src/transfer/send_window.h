@@ -12,6 +12,9 @@ namespace gangway::transfer {
 // neighbours or at the leaders, without measuring any of them. A wider window would gain nothing:
 // each open offer holds claims that others may wait for, and its pages grow stale. It also
 // narrows while the destination's vault is behind, so that a paused guest's pages find room there.
+//
+// While pulls take long, because either end is slow, it narrows further and makes its offers
+// smaller. So a slow host keeps few pages from the other moves that need them.
 class SendWindow {
  public:
   // The bound on what one transfer holds in memory at either end: 128 MiB of pages, compressed.
@@ -28,6 +31,7 @@ class SendWindow {
     size_t wire_bytes;       // of the offer and its pulls
     size_t open_offers;      // this one included
     Duration queue_delay;    // at the source, just now
+    Duration pull_time{};    // from its first pull until the last of those pages had arrived
     bool congested = false;  // it waited for the destination's vault
   };
   void on_accepted(const Accepted& offer);
@@ -36,7 +40,7 @@ class SendWindow {
   static constexpr size_t kMinOffers = 2;
 
   double cap_bytes_per_second_ = 0;
-  double offers_ = kMinOffers;
+  double offers_ = kMinOffers;  // below the minimum, the offers are smaller instead
   double bytes_per_page_ = kPageSize / 2.0;
 };
 

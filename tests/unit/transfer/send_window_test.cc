@@ -31,6 +31,16 @@ TEST(SendWindow, FollowsTheDelayOfItsPathUpAndDown) {
   EXPECT_EQ(settled_width(window, 1000), SendWindow::kMaxOffers);
 }
 
+TEST(SendWindow, KeepsFewPagesOnOfferWhilePullsAreSlow) {
+  SendWindow window;
+  window.set_cap(3'000'000'000);
+  settled_width(window, 1000);
+  for (int i = 0; i < 30; ++i) window.on_accepted({.pages = 0, .open_offers = 32, .pull_time = 2s});
+  EXPECT_LE(width_of(window) * window.pages_in_offer(), 64);
+  EXPECT_EQ(settled_width(window, 1000), SendWindow::kMaxOffers);
+  EXPECT_EQ(window.pages_in_offer(), 1024);
+}
+
 TEST(SendWindow, DoesNotGrowWhileItIsNotFull) {
   SendWindow window;
   window.set_cap(3'000'000'000);

@@ -39,3 +39,22 @@ def test_a_slow_host_is_named_until_it_recovers(lab):
     assert drain.wait(300) == 0
     assert "r02-h02 (" in lab.gangway("drains", "report").stdout
     assert lab.audit()["pages"]["resent"] == 0
+
+
+def test_open_moves_leave_a_host_that_becomes_slow(lab):
+    """A low cap keeps the moves open for as long as the test needs."""
+    lab.up(scenario(vms(count=6, memory="16MiB"), hosts=(3, 3), cap="200Mbps"))
+
+    def moves():
+        return json.loads(lab.gangway("drains", "list", "--json").stdout)[0]["moves"]
+
+    drain = lab.start_drain("r01", "--cap", "4Mbps")
+    wait_for(lambda: json.loads(lab.gangway("drains", "list", "--json").stdout))
+    wait_for(lambda: moves()["moving"] >= 4)
+    lab.command("strike", "slow-disk", "r02-h02", "--rate", "20kB/s")
+    wait_for(lambda: moves()["redirected"] > 0)
+    lab.command("undo", "slow-disk")
+    lab.gangway("drains", "set-cap", "200Mbps")
+    assert drain.wait(300) == 0
+    assert (moves()["committed"], moves()["aborted"]) == (6, 0)
+    assert lab.audit()["pages"]["resent"] == 0

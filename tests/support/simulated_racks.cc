@@ -134,6 +134,11 @@ void SimulatedRacks::set_disk(const std::string& host, uint64_t free_bytes) {
   ++racks_.at(hosts_.at(host).rack).health_version;
 }
 
+void SimulatedRacks::set_slow(const std::string& host) {
+  hosts_.at(host).slow = true;
+  ++racks_.at(hosts_.at(host).rack).health_version;
+}
+
 void SimulatedRacks::set_away(const std::string& host, bool away) {
   hosts_.at(host).away = away;
   ++racks_.at(hosts_.at(host).rack).health_version;
@@ -189,6 +194,7 @@ proto::RackReport SimulatedRacks::sync_rack(Rack& rack, const proto::SyncRack& r
     proto::HostHealth& health = *report.add_hosts();
     health.set_name(name);
     health.set_incarnation(hosts_.at(name).incarnation);
+    if (hosts_.at(name).slow) health.set_slow(proto::SLOW_LINK);
     health.set_disk_free_bytes(hosts_.at(name).disk_free);
   }
   for (const auto& [id, destination] : rack.running) report.add_started()->set_id(id);
@@ -228,7 +234,8 @@ void SimulatedRacks::admit(Rack& rack) {
       const auto same_way = [&](const auto& move) {
         return move.second == order.destination_rack();
       };
-      if (hosts_.at(order.source()).away || rack.tried.contains(order.id()) ||
+      if (hosts_.at(order.source()).away || hosts_.at(order.source()).slow ||
+          rack.tried.contains(order.id()) ||
           (choosy && std::ranges::any_of(rack.running, same_way))) {
         continue;
       }

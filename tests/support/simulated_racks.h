@@ -30,6 +30,7 @@ class SimulatedRacks {
   void confirm_terms(Duration idle, Duration busy);
 
   void set_disk(const std::string& host, uint64_t free_bytes);  // as it reports it, for ever
+  void set_slow(const std::string& host);  // its leader says so, and starts no move from it
   void set_away(const std::string& host, bool away);
   Task<> reboot(std::string host);
   void restart_daemon(const std::string& host);  // so quickly that no report misses it
@@ -62,6 +63,7 @@ class SimulatedRacks {
     std::string boot_id = "boot";
     uint64_t incarnation = 1;
     bool away = false;
+    bool slow = false;
     uint64_t disk_free = 4096 * kGiB;
     std::unique_ptr<net::Credentials> credentials;
     std::unique_ptr<net::Network> network;

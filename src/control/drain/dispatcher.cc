@@ -21,6 +21,23 @@ constexpr uint64_t kThinCap = 20'000'000;
 constexpr Duration kPropagationDelay = 2s;
 constexpr size_t kMinPerDestination = 6;  // moves, where destinations are the bottleneck
 
+using End = std::string GuestProgress::*;  // the source or the destination
+
+// How many of a list of orders one host may have. A slow host's orders stay listed for long, and
+// must not keep the other hosts' from the leader.
+size_t fair_share(const DrainState::Source& source, End end, size_t orders) {
+  absl::flat_hash_set<std::string_view> hosts;
+  for (const GuestProgress* entry : source.queue) {
+    if (hosts.size() >= orders / 2) break;
+    hosts.insert(entry->*end);
+  }
+  return hosts.empty() ? orders : (orders + hosts.size() - 1) / hosts.size();
+}
+
+size_t count_like(const DrainState::Source& source, End end, const GuestProgress& entry) {
+  return std::ranges::count(source.ordered, entry.*end, end);
+}
+
 // Afterwards the move has been opened, or can never be opened.
 Task<> write_tombstone(ClusterView& cluster, proto::MoveOrder order) {
   const ledger::Ledger& ledger = cluster.ledger;
@@ -95,10 +112,17 @@ void Dispatcher::give_orders(Source& source, size_t max) {
       std::ranges::any_of(source.queue | std::views::take(max), is_awaited)) {
     return;
   }
+  const size_t max_from_host = fair_share(source, &GuestProgress::source, max);
+  const size_t max_to_host = fair_share(source, &GuestProgress::destination, max);
   bool crowded_out = false;
   for (GuestProgress* entry : source.queue) {
     if (source.ordered.size() >= max) break;
     if (entry->retry.needs_solo_retry() || !is_due(*entry) || !is_expected(entry)) continue;
+    if (count_like(source, &GuestProgress::source, *entry) >= max_from_host ||
+        (cluster_.racks.is_slow(entry->destination) &&
+         count_like(source, &GuestProgress::destination, *entry) >= max_to_host)) {
+      continue;
+    }
     if (order(*entry)) {
       source.ordered.push_back(entry);
     } else {

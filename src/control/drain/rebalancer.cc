@@ -7,7 +7,7 @@ namespace {
 
 constexpr Duration kMeasureInterval = 250ms;  // as often as leaders report
 // A host that has been left without moves for this long gets another chance.
-constexpr Duration kSpeedLasts = 30s;
+constexpr Duration kSpeedLasts = 15s;
 // A move that is late on one host after another is held back by something else. After so many it
 // leaves only hosts that their rack has found slow, and it never returns to one.
 constexpr size_t kMaxRedirects = 2;
@@ -62,16 +62,22 @@ void Rebalancer::measure() {
     if (now() >= host.observed + kSpeedLasts) host = {};
     host.meter.observe(seconds, sum.work, sum.waited / sum.moves / seconds);
     host.observed = now();
-    host.speed = host.meter.bytes_per_second(cluster_.racks.health(name).bytes_per_second);
+    best_speed_ = std::max(best_speed_, host.meter.seen());
   }
+}
+
+// A host that has not shown its limit is taken to be as fast as the best.
+double Rebalancer::speed_of(const std::string& host) const {
+  const placement::SpeedMeter& meter = value_at(hosts_, host).meter;
+  if (meter.seen() == 0) return 0;
+  return meter.is_at_its_limit() || cluster_.racks.is_slow(host) ? meter.seen() : best_speed_;
 }
 
 std::vector<placement::Arrivals::Host> Rebalancer::describe_hosts(const std::string& rack) const {
   std::vector<placement::Arrivals::Host> hosts;
   for (const std::string& name : cluster_.records.hosts_in(rack)) {
-    const Host& host = value_at(hosts_, name);
-    hosts.push_back({.bytes_per_second = now() < host.observed + kSpeedLasts ? host.speed : 0,
-                     .is_slow = cluster_.racks.is_slow(name)});
+    const bool is_recent = now() < value_at(hosts_, name).observed + kSpeedLasts;
+    hosts.push_back({is_recent ? speed_of(name) : 0, cluster_.racks.is_slow(name)});
   }
   return hosts;
 }
@@ -98,7 +104,7 @@ void Rebalancer::rebalance(const std::string& rack, placement::Arrivals arrivals
       planned_memory[host - hosts.begin()] += entry.definition.memory_bytes();
   }
   for (size_t i = 0; i < entries.size(); ++i) {
-    const double speed = value_at(hosts_, entries[i]->source).speed;
+    const double speed = speed_of(entries[i]->source);
     if (speed > 0) arrivals.guests[i].source_seconds = source_work[entries[i]->source] / speed;
   }
   arrivals.uplink_seconds = planned_seconds_left(state_);

@@ -19,11 +19,11 @@ class Rebalancer {
   struct Host {
     placement::SpeedMeter meter;
     Time observed;
-    double speed = 0;
   };
 
   double work_of(const GuestProgress& entry) const;
   void measure();
+  double speed_of(const std::string& host) const;  // 0 if it has not been measured
   std::vector<placement::Arrivals::Host> describe_hosts(const std::string& rack) const;
   void rebalance(const std::string& rack, placement::Arrivals arrivals);
   bool may_go(const GuestProgress& entry, const std::string& host, uint64_t planned_memory) const;
@@ -34,6 +34,7 @@ class Rebalancer {
   absl::flat_hash_map<std::string, Host> hosts_;
   absl::flat_hash_map<uint64_t, proto::MoveProgress> progress_;  // by move, when last measured
   Time measured_ = now();
+  double best_speed_ = 0;  // that any host has shown
 };
 
 }  // namespace gangway::control

@@ -70,14 +70,15 @@ TEST(Rebalance, ASlowHostLosesAllItsGuestsBeforeAnythingIsMeasured) {
   EXPECT_THAT(changes(arrivals, /*full_host=*/1), IsEmpty());
 }
 
-TEST(SpeedMeter, AHostThatWaitsForTheUplinkIsAsFastAsItClaims) {
+TEST(SpeedMeter, OnlyMovesThatHaveLongNotWaitedShowAHostsLimit) {
   SpeedMeter waiting, working;
-  for (int second = 0; second < 5; ++second) {
-    EXPECT_NEAR(working.bytes_per_second(240e6), second < 2 ? 0 : 20e6, 1);
-    waiting.observe(1, 20e6, 0.95);
+  for (int second = 0; second < 10; ++second) {
+    EXPECT_NEAR(working.seen(), second < 2 ? 0 : 20e6, 1);
+    EXPECT_EQ(working.is_at_its_limit(), second >= 6);
+    EXPECT_FALSE(waiting.is_at_its_limit());
+    waiting.observe(1, 20e6, second < 4 ? 0.3 : 1);
     working.observe(1, 20e6, 0.3);
   }
-  EXPECT_EQ(waiting.bytes_per_second(240e6), 240e6);
 }
 
 }  // namespace

@@ -1,0 +1,43 @@
+#include "control/reconciler.h"
+#include "fixture.h"
+
+namespace gangway::control {
+namespace {
+
+class SlowHostsTest : public CoordinatorTest {
+ protected:
+  size_t guests_on(const std::string& host) const {
+    return std::ranges::count_if(control_->ledger.guests.all(), [&](const auto& guest) {
+      return guest.second.record.owner() == host;
+    });
+  }
+  Task<> slow_down(std::string host) {
+    racks_->set_slow(host);
+    co_await eventually([&] { return coordinator().reconciler()->cluster.racks.is_slow(host); });
+  }
+};
+
+TEST_F(SlowHostsTest, ASlowHostGetsOnlyTheGuestsThatFitNowhereElse) {
+  test([&]() -> Task<> {
+    co_await slow_down("r2-h01");
+    EXPECT_TRUE((co_await drain("r1", "r2")).safe_to_switch_off());
+    EXPECT_EQ(guests_on("r2-h01"), 0);
+    EXPECT_TRUE((co_await drain("r2-h02", "r2")).safe_to_switch_off());
+    EXPECT_EQ(guests_on("r2-h01"), 6);
+  });
+}
+
+TEST_F(SlowHostsTest, ASlowSourcesOrdersDoNotCrowdOutTheOthers) {
+  test([&]() -> Task<> {
+    co_await racks_->add_rack("r4", 2, 20 * kGuest);
+    co_await racks_->add_rack("r5", 4, 20 * kGuest);
+    co_await racks_->add_guests("r4", 20, kGuest);
+    co_await slow_down("r4-h01");
+    co_await start(request("r4"));
+    co_await eventually([&] { return guests_on("r4-h02") == 0; });
+    EXPECT_EQ(guests_on("r4-h01"), 20);
+  });
+}
+
+}  // namespace
+}  // namespace gangway::control

@@ -36,8 +36,12 @@ DefinitionFate fate_of_definition(const IdleDefinition& definition, const proto:
                                   const GuestRecord* record, const ledger::Self& self) {
   const bool same_life = record != nullptr && record->first_instance() == note.first_instance();
   if (same_life && record->owner() == self.host) return DefinitionFate::kWait;
-  if (definition.active)
-    return DefinitionFate::kRelease;  // somebody has started it, or has moved it here
+  if (definition.active) {
+    // Somebody has started it or moved it here, or else libvirt has not yet seen its process end.
+    const bool runs_here = record != nullptr && record->also_runs_on() == self.host;
+    const bool has_left = same_life || definition.is_leftover;
+    return has_left && !runs_here ? DefinitionFate::kWait : DefinitionFate::kRelease;
+  }
   if (same_life) {
     if (record->state() == GuestRecord::RUNNING) return DefinitionFate::kUndefine;
     return record->state() == GuestRecord::FAILED ? DefinitionFate::kDisarm : DefinitionFate::kWait;

@@ -4,7 +4,6 @@
 
 #include "agent/domain_rules.h"
 #include "base/names.h"
-#include "ledger/domains.h"
 
 namespace gangway::agent {
 namespace {
@@ -83,6 +82,7 @@ Task<> DomainWatcher::look_at(std::string uuid) {
 }
 
 Task<> DomainWatcher::take_up(std::string uuid) {
+  const Semaphore::Permit permit = co_await taking_up_.acquire();
   const auto found = co_await libvirt_.run([&](DomainHost& host) { return host.describe(uuid); });
   if (!found || found->in_transit || guests_.domain(uuid)) co_return;
   seen_[uuid].next_look = now() + kReadInterval;
@@ -107,7 +107,6 @@ Task<bool> DomainWatcher::take_up_as(std::string name, DomainHost::Description f
   const bool has_failed = record && record->state() == GuestRecord::FAILED;
   if (!is_owner || has_failed || record->boot_id() != self.boot_id) {
     proto::ChangeGuest change = describe(name, std::move(found));
-    change.mutable_take_up()->set_instance(random_id());
     if (is_owner || has_failed) {
       change.mutable_take_up()->set_previous_instance(record->instance());
       change.mutable_take_up()->set_previous_digest(record->definition().libvirt().digest());
@@ -139,8 +138,6 @@ Task<proto::GuestDefinition> DomainWatcher::refresh(std::shared_ptr<guest::Local
   auto record = co_await ledger_.confirm(instance->name());
   const auto names_it = [&] { return record && record->instance() == instance->instance(); };
   if (names_it() && record->definition().libvirt().digest() != digest) {
-    const bool goes_on = ledger::suits_same_instance(instance->definition(), definition);
-    change.mutable_take_up()->set_instance(goes_on ? record->instance() : random_id());
     change.mutable_take_up()->set_previous_instance(record->instance());
     change.mutable_take_up()->set_previous_digest(record->definition().libvirt().digest());
     record = co_await ledger_.ask(std::move(change));

@@ -50,6 +50,7 @@ class DomainWatcher {
   ledger::FencedLedgerClient& ledger_;
   LocalGuests& guests_;
   const ReconcileSoon reconcile_soon_;
+  Semaphore taking_up_;  // in the store, one host's take-ups would only conflict
   bool is_guarded_ = false;
   std::map<std::string, Seen> seen_;  // the active domains, by UUID
 };

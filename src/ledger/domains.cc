@@ -31,8 +31,8 @@ void check(const proto::ChangeGuest& change) {
                           guest.memory_bytes() % kPageSize == 0;
   const std::string& name = guest.libvirt().name();
   if (guest.name() != change.guest() || !is_uuid(guest.libvirt().uuid()) || name.empty() ||
-      name.find('/') != std::string::npos || request.instance() == 0 || request.saved().empty() ||
-      !has_memory || !is_label(guest.tenant()) || !is_label(guest.group()) ||
+      name.find('/') != std::string::npos || request.saved().empty() || !has_memory ||
+      !is_label(guest.tenant()) || !is_label(guest.group()) ||
       (guest.isolated() && guest.tenant().empty())) {
     throw Error(Error::kInvalid, "the definition of {} is not a domain's", change.guest());
   }
@@ -45,7 +45,7 @@ Effect found(Effect effect, const TakeUp& request, const RequestContext& in) {
   guest.set_state(GuestRecord::FOUND);
   guest.set_owner(in.caller);
   guest.set_boot_id(request.boot_id());
-  guest.set_instance(request.instance());
+  guest.set_instance(in.fresh_id);  // a request may be repeated, and an instance must never be
   guest.set_epoch(guest.epoch() + 1);
   guest.clear_starting();
   effect.saved_domain = request.saved();
@@ -57,7 +57,7 @@ Effect found_anew(const TakeUp& request, const RequestContext& in) {
     throw Error(Error::kNoRoom, "{} has {} guests already", in.caller, in.caller_guests);
   }
   Effect effect{.guest = GuestRecord()};
-  effect.guest->set_first_instance(request.instance());
+  effect.guest->set_first_instance(in.fresh_id);
   return found(std::move(effect), request, in);
 }
 
@@ -70,10 +70,16 @@ Effect note_other_host(const GuestRecord& guest, const RequestContext& in) {
   return effect;
 }
 
+// Whether an instance that was taken up under one definition can go on under the other.
+bool suits_same_instance(const proto::GuestDefinition& a, const proto::GuestDefinition& b) {
+  return a.memory_bytes() == b.memory_bytes() && a.tenant() == b.tenant() &&
+         a.isolated() == b.isolated() && a.libvirt().manager() == b.libvirt().manager();
+}
+
 Effect redefine(const GuestRecord& guest, const TakeUp& request, const RequestContext& in) {
   if (request.previous_digest() != guest.definition().libvirt().digest()) return {};
-  if (request.instance() == guest.instance()) {
-    if (!suits_same_instance(guest.definition(), request.definition())) return {};
+  if (guest.boot_id() == request.boot_id() &&
+      suits_same_instance(guest.definition(), request.definition())) {
     Effect effect{.guest = guest, .saved_domain = request.saved()};
     *effect.guest->mutable_definition() = request.definition();
     return effect;
@@ -104,9 +110,7 @@ Effect take_up(const GuestRecord* guest, const proto::ChangeGuest& change,
   if (guest->state() == GuestRecord::DELETING) return {};
   if (!replaces) return guest->owner() == in.caller ? Effect() : note_other_host(*guest, in);
   if (request.previous_instance() != guest->instance()) return {};
-  if (guest->state() == GuestRecord::FAILED) {
-    return request.instance() == guest->instance() ? Effect() : found_anew(request, in);
-  }
+  if (guest->state() == GuestRecord::FAILED) return found_anew(request, in);
   require_caller(guest->owner(), *guest, in);
   return redefine(*guest, request, in);
 }
@@ -116,11 +120,6 @@ Effect give_up_domain(const GuestRecord& guest, const std::string& reason, int64
   Effect effect = begin_delete(guest, unix_ms);
   if (effect.move) effect.move->set_reason(reason);
   return {.remove = true, .move = std::move(effect.move)};
-}
-
-bool suits_same_instance(const proto::GuestDefinition& a, const proto::GuestDefinition& b) {
-  return a.memory_bytes() == b.memory_bytes() && a.tenant() == b.tenant() &&
-         a.isolated() == b.isolated() && a.libvirt().manager() == b.libvirt().manager();
 }
 
 std::string why_it_must_stay(const proto::GuestDefinition& guest) {

@@ -20,9 +20,6 @@ Effect take_up(const proto::GuestRecord* guest, const proto::ChangeGuest& change
 // Removes a domain's record, and aborts its move. It does nothing to any other kind of guest.
 Effect give_up_domain(const proto::GuestRecord& guest, const std::string& reason, int64_t unix_ms);
 
-// Whether an instance that was taken up under one definition can go on under the other.
-bool suits_same_instance(const proto::GuestDefinition& a, const proto::GuestDefinition& b);
-
 // Why no drain may move this guest, whatever the destination. Empty if one may.
 std::string why_it_must_stay(const proto::GuestDefinition& guest);
 

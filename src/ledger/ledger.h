@@ -42,6 +42,7 @@ class Ledger {
   Table<proto::DisputeRecord> disputes{cache, "disputes"};                // by host
   Table<proto::BrokenPromise> broken_promises{cache, "broken-promises"};  // only kByteForByte
   Table<proto::Leftover> leftovers{cache, "leftovers"};                   // by leftover_name()
+  Table<proto::TakeUpMark> take_ups{cache, "take-ups"};                   // by host
   Table<proto::PlaceRecord> places{cache, "places"};
   Table<proto::CoordinatorRecord> elections{cache, "offices"};  // see Election
 

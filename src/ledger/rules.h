@@ -42,6 +42,7 @@ struct RequestContext {
   int64_t unix_ms = 0;
   std::string rack_key;      // of the caller's rack, in the drain of the image that it commits
   bool is_ordered = true;    // an OpenMove has the coordinator's signature
+  uint64_t fresh_id = 0;     // for a TakeUp: random
   size_t caller_guests = 0;  // for a TakeUp: about how many records name the caller
 };
 

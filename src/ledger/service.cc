@@ -58,7 +58,10 @@ RequestContext read_context(OptimisticUpdate& update, const Ledger& ledger,
     context.cordoned = cordoned_place(update, ledger, change.hand_over().image(), caller);
     context.rack_key = rack_key(update, ledger, change.hand_over().image().gang(), caller);
   }
-  if (change.has_take_up()) context.caller_guests = ledger.guests_of(caller.name).size();
+  if (change.has_take_up()) {
+    context.fresh_id = random_id();
+    context.caller_guests = ledger.guests_of(caller.name).size();
+  }
   if (change.has_open()) {
     context.term = update.read(ledger.elections, Ledger::kCoordinator).revision;
     check_name("a drain", change.open().gang());
@@ -210,6 +213,10 @@ Task<proto::GuestReply> Service::change(const proto::ChangeGuest& request,
     const Effect effect = guest.revision == 0 ? take_up(nullptr, request, context)
                                               : apply(guest.record, request, context);
     if (guest.revision == 0 && effect.empty()) return;
+    if (guest.revision == 0) {
+      const Revision mark = update.read(ledger_.take_ups, caller.name).revision;
+      ledger_.take_ups.put(update.transaction, caller.name, mark, {});
+    }
     if (effect.guest) require_own_image(guest.record, *effect.guest, caller);
     ledger_.stage(update.transaction, request.guest(), guest.revision, effect);
     if (!effect.remove) *reply.mutable_record() = effect.guest.value_or(guest.record);

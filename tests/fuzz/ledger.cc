@@ -241,7 +241,7 @@ std::vector<std::string> seeds() {
       handed_over + change(kDestination, R"("image_lost": {"id": 2, "boot_id": "b"})") + questions,
       handed_over + change(kDestination, R"("report": {"what": "DIED", "instance": 2})"),
       handed_over + deeply_nested_stats(),
-      call<ChangeGuest>(kMirror, R"({"guest": "v", "take_up": {"instance": 5, "boot_id": "b",
+      call<ChangeGuest>(kMirror, R"({"guest": "v", "take_up": {"boot_id": "b",
           "saved": "EAE=", "definition": {"name": "v", "memory_bytes": 4096, "libvirt":
           {"uuid": "00000000-0000-0000-0000-000000000000", "name": "v", "needs": ["file /"]}}}})") +
           call<proto::CheckLeftover>(kMirror, R"({"guest": "v", "remove": 5})") +

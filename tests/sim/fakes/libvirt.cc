@@ -66,6 +66,7 @@ class Instance : public guest::DirectVmm, public guest::PlainMemory {
   void destroy() override {
     require(!qemu_.running || domain().excused, "{} was ended as it ran", domain().name);
     qemu_.alive = qemu_.running = false;
+    if (world().one_in(8)) libvirtd(*qemu_.machine).listed_until[qemu_.uuid] = now() + 1s;
   }
 
  private:
@@ -86,7 +87,8 @@ class Host : public guest::DomainHost {
   std::vector<Listed> list() override {
     std::vector<Listed> listed;
     for (const auto& [uuid, domain] : domains()) {
-      const bool active = active_on(machine_, uuid) != nullptr;
+      const bool active =
+          active_on(machine_, uuid) != nullptr || now() < libvirtd(machine_).listed_until[uuid];
       if (definitions().contains(uuid) || active) listed.push_back({uuid, domain.name, active});
     }
     return listed;

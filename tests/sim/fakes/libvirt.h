@@ -40,6 +40,7 @@ struct Qemu {
 
 struct Libvirtd {
   std::map<std::string, Domain::Definition> definitions;  // by UUID
+  std::map<std::string, Time> listed_until;  // it may be slow to see that a process has ended
   int outages = 0;
   Path guarded, permitted;
 

@@ -70,7 +70,9 @@ TEST(DomainDefinitions, AreRemovedOnlyOnceTheGuestRunsElsewhere) {
   EXPECT_EQ(idle_fate(rebooted, rebooted), DefinitionFate::kWait);
   EXPECT_EQ(idle_fate("owner: 'b' state: BOOTING", rebooted), DefinitionFate::kWait);
   EXPECT_EQ(idle_fate(kMovedAway, rebooted), DefinitionFate::kUndefine);
-  EXPECT_EQ(idle_fate(kMovedAway, "", {.active = true}), DefinitionFate::kRelease);
+  EXPECT_EQ(idle_fate(kMovedAway, "", {.active = true}), DefinitionFate::kWait);
+  EXPECT_EQ(idle_fate("owner: 'b' also_runs_on: 'a'", "", {.active = true}),
+            DefinitionFate::kRelease);
   for (const char* since : {static_cast<const char*>(nullptr), kAnotherLife}) {
     EXPECT_EQ(idle_fate(since, rebooted, {.is_leftover = true}), DefinitionFate::kUndefine);
   }

@@ -22,14 +22,15 @@ Message with(Message message, const std::string& text) {
 
 ChangeGuest request(const std::string& more = "", const std::string& uuid = kUuid) {
   const auto usual = with(ChangeGuest(), fmt::format(R"(guest: 'g' take_up {{
-      instance: 1 boot_id: 'boot' saved: 'xml' definition {{
+      boot_id: 'boot' saved: 'xml' definition {{
         name: 'g' memory_bytes: 4096 libvirt {{ uuid: '{}' name: 'g' digest: 7 }} }} }})",
                                                      uuid));
   return with(usual, "take_up { " + more + " }");
 }
 
 Effect by(const std::string& caller, const GuestRecord* guest, const ChangeGuest& change) {
-  const RequestContext context{.caller = caller, .caller_boot_id = "boot"};
+  const RequestContext context{
+      .caller = caller, .caller_boot_id = "boot", .fresh_id = guest == nullptr ? 1U : 2U};
   return guest == nullptr ? take_up(guest, change, context) : apply(*guest, change, context);
 }
 
@@ -54,14 +55,14 @@ TEST(Domains, LateMessagesChangeNothing) {
   const GuestRecord guest = on_a();
   EXPECT_TRUE(by("a", nullptr, request("boot_id: 'earlier'")).empty());
   EXPECT_TRUE(by("a", nullptr, request(kCurrent)).empty());
-  EXPECT_TRUE(by("a", &guest, request("instance: 2")).empty());
+  EXPECT_TRUE(by("a", &guest, request()).empty());
   EXPECT_TRUE(by("a", &guest, request("previous_instance: 1 previous_digest: 6")).empty());
   EXPECT_TRUE(by("a", &guest, request("previous_instance: 9 previous_digest: 7")).empty());
 }
 
 TEST(Domains, NoHostCanClaimAnothersGuest) {
   const GuestRecord guest = on_a();
-  EXPECT_TRUE(by("b", &guest, request("instance: 2", kOtherUuid)).empty());
+  EXPECT_TRUE(by("b", &guest, request("", kOtherUuid)).empty());
   EXPECT_TRUE(by("b", &guest, request(kCurrent, kOtherUuid)).empty());
   EXPECT_THAT([&] { by("b", &guest, request(kCurrent)); }, Fails(Error::kDenied, "only a may"));
   const auto gone = with(ChangeGuest(), "report { what: GONE instance: 1 }");
@@ -69,22 +70,22 @@ TEST(Domains, NoHostCanClaimAnothersGuest) {
 
   GuestRecord other_kind = on_a("state: FAILED");
   other_kind.mutable_definition()->mutable_emulated();
-  EXPECT_TRUE(by("a", &other_kind, request(kCurrent + std::string("instance: 2"))).empty());
+  EXPECT_TRUE(by("a", &other_kind, request(kCurrent)).empty());
   EXPECT_TRUE(by("a", &other_kind, gone).empty());
 }
 
 TEST(Domains, AHostThatRunsItTooIsOnlyNoted) {
   const GuestRecord guest = on_a();
-  const Effect effect = by("b", &guest, request("instance: 2"));
+  const Effect effect = by("b", &guest, request());
   EXPECT_EQ(effect.guest->SerializeAsString(), on_a("also_runs_on: 'b'").SerializeAsString());
   EXPECT_FALSE(effect.saved_domain);
   const GuestRecord moving = on_a("move { id: 2 destination: 'b' }");
-  EXPECT_TRUE(by("b", &moving, request("instance: 3")).empty());
+  EXPECT_TRUE(by("b", &moving, request()).empty());
 }
 
 TEST(Domains, OneThatHasFailedBelongsToWhoeverStartsIt) {
   const GuestRecord failed = on_a("state: FAILED last_error: 'off'");
-  const GuestRecord found = *by("b", &failed, request("previous_instance: 1 instance: 2")).guest;
+  const GuestRecord found = *by("b", &failed, request("previous_instance: 1")).guest;
   EXPECT_EQ(found.owner(), "b");
   EXPECT_EQ(found.first_instance(), 2);
   EXPECT_EQ(found.last_error(), "");
@@ -97,9 +98,9 @@ TEST(Domains, ANewSizeOrTenantNeedsANewInstanceAndAbortsTheMove) {
   EXPECT_EQ(regrouped.guest->definition().group(), "x");
   EXPECT_TRUE(regrouped.guest->has_move());
   for (const char* change : {"definition { memory_bytes: 8192 }", "definition { tenant: 't' }"}) {
-    EXPECT_TRUE(by("a", &moving, request(current + change)).empty());
-    const Effect effect = by("a", &moving, request(current + change + " instance: 2"));
+    const Effect effect = by("a", &moving, request(current + change));
     EXPECT_EQ(effect.guest->state(), GuestRecord::FOUND);
+    EXPECT_EQ(effect.guest->instance(), 2);
     EXPECT_EQ(effect.guest->epoch(), moving.epoch() + 1);
     EXPECT_EQ(effect.move->outcome(), proto::MoveRecord::ABORTED);
   }
@@ -118,7 +119,7 @@ TEST(Domains, OneThatIsGoneLosesItsRecordAndItsMove) {
 
 TEST(Domains, WhatAHostMayStoreIsCheckedAndBounded) {
   for (const std::string& wrong : std::vector<std::string>{
-           "instance: 0", "definition { name: 'other' }", "definition { memory_bytes: 1 }",
+           "saved: ''", "definition { name: 'other' }", "definition { memory_bytes: 1 }",
            "definition { isolated: true }", "definition { group: 'a b' }",
            "definition { libvirt { uuid: '../x' } }", "definition { libvirt { name: '../x' } }",
            "saved: '" + std::string(40'000, 'x') + "'",

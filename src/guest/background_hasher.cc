@@ -10,33 +10,35 @@ constexpr Duration kMaxDelay = 20s;
 // Pages that have been hashed are read again in a circle. This takes 0.05% of one core.
 constexpr double kPagesReadPerSecond = 512;
 constexpr size_t kPagesInStep = 2048;  // for which a move may have to wait
-constexpr size_t kPagesInBatch = 64;
-constexpr size_t kPagesInSample = 512;
+constexpr size_t kMaxPagesInSample = 512;
+constexpr size_t kPagesForEachSample = 256;
+constexpr size_t kMinChangedWhenBusy = 8;  // of the sample
+constexpr Duration kSecondLook = 1s;
 
 enum class Found : uint8_t { kNotRead, kSame, kChanged };
 
 // A tag is several times cheaper than a digest, so only a page whose tag differs is hashed.
 void hash_batch(LocalGuest& guest, std::span<const PageNumber> pages, std::span<Found> found) {
-  const Buffer copies(pages.size() * kPageSize);
-  const std::vector<Residence> residence = read_resident(guest.memory(), pages, copies.span());
+  ReadBuffer copies;
+  const std::vector<Residence> residence = read_resident(guest.memory(), pages, copies);
   std::vector<PageNumber> changed;
   for (size_t i = 0; i < pages.size(); ++i) {
     if (residence[i] == Residence::kElsewhere) continue;
-    const MutableBytes copy = page::page_at(copies.span(), i);
+    const MutableBytes copy = page::page_at(copies, i);
     found[i] =
         page::tag_of(copy.data()) == guest.table().tag(pages[i]) ? Found::kSame : Found::kChanged;
     if (found[i] == Found::kSame) continue;
-    if (changed.size() != i) page::copy_page(copy, page::page_at(copies.span(), changed.size()));
+    if (changed.size() != i) page::copy_page(copy, page::page_at(copies, changed.size()));
     changed.push_back(pages[i]);
   }
-  const auto hashes = page::hash_pages(copies.span().first(changed.size() * kPageSize));
+  const auto hashes = page::hash_pages(Bytes(copies).first(changed.size() * kPageSize));
   for (size_t i = 0; i < changed.size(); ++i) guest.table().set(changed[i], hashes[i]);
 }
 
 class BackgroundHasher {
  public:
   explicit BackgroundHasher(LocalGuest& guest) : guest_(guest), tracker_(guest.tracker()) {
-    const size_t count = std::min(kPagesInSample, guest.pages());
+    const size_t count = std::min(kMaxPagesInSample, guest.pages() / kPagesForEachSample + 1);
     const size_t stride = guest.pages() / count;
     for (size_t i = 0; i < count; ++i)
       sample_.push_back(i * stride + page::hash_text("", i) % stride);
@@ -46,7 +48,6 @@ class BackgroundHasher {
   Task<> take_turn(size_t count) {
     Semaphore::Permit lock = co_await guest_.lock();
     if (guest_.retired()) co_return;
-    co_await measure_dirty_rate();
     const size_t pages = guest_.pages();
     const size_t first = std::exchange(next_, (next_ + count) % pages);
     for (PageNumber page = 0; page < pages && !guest_.retired();) {
@@ -62,10 +63,36 @@ class BackgroundHasher {
     }
   }
 
+  // Reads a fixed sample of pages again. A page that has changed since the last turn may have been
+  // written many times, so a busy guest's changed pages get a second look soon after.
+  Task<> measure_dirty_rate() {
+    const std::vector<page::Tag> tags = co_await tags_of(sample_);
+    const Duration interval = now() - std::exchange(sampled_at_, now());
+    const std::vector<page::Tag> earlier = std::exchange(sampled_tags_, tags);
+    if (earlier.empty()) co_return;
+    std::vector<PageNumber> changed;
+    std::vector<page::Tag> changed_to;
+    for (size_t i = 0; i < tags.size(); ++i) {
+      if (tags[i] == earlier[i]) continue;
+      changed.push_back(sample_[i]);
+      changed_to.push_back(tags[i]);
+    }
+    double rate = changed.size() / to_seconds(interval);
+    if (changed.size() >= kMinChangedWhenBusy &&
+        !co_await guest_.wait_until_retired(now() + kSecondLook)) {
+      const std::vector<page::Tag> later = co_await tags_of(changed);
+      size_t again = 0;
+      for (size_t i = 0; i < later.size(); ++i) again += later[i] != changed_to[i];
+      rate = std::max(rate, again / to_seconds(now() - sampled_at_));
+    }
+    // A move's scans know better.
+    if (!guest_.leaving) tracker_.dirty_bytes_per_second = rate * guest_.bytes() / sample_.size();
+  }
+
  private:
   Task<> hash(std::span<const PageNumber> pages) {
     std::vector<Found> found(pages.size());
-    co_await background().for_slices(pages.size(), kPagesInBatch, [&](size_t begin, size_t end) {
+    co_await background().for_slices(pages.size(), kPagesInRead, [&](size_t begin, size_t end) {
       hash_batch(guest_, pages.subspan(begin, end - begin), std::span(found).subspan(begin));
     });
     for (size_t i = 0; i < pages.size(); ++i) {
@@ -76,24 +103,19 @@ class BackgroundHasher {
     }
   }
 
-  // The circle is too slow for that: a page that it finds changed may have been written many times.
-  Task<> measure_dirty_rate() {
-    std::vector<page::Tag> tags(sample_.size());
+  Task<std::vector<page::Tag>> tags_of(std::span<const PageNumber> pages) const {
+    std::vector<page::Tag> tags(pages.size());
     co_await background().run([&] {
-      const Buffer copies(sample_.size() * kPageSize);
-      read_resident(guest_.memory(), sample_, copies.span());
-      for (size_t i = 0; i < tags.size(); ++i)
-        tags[i] = page::tag_of(page::page_at(copies.span(), i).data());
+      ReadBuffer copies;
+      for (size_t i = 0; i < pages.size(); ++i) {
+        const auto rest = pages.subspan(i);
+        if (i % kPagesInRead == 0) {
+          read_resident(guest_.memory(), rest.first(std::min(kPagesInRead, rest.size())), copies);
+        }
+        tags[i] = page::tag_of(page::page_at(copies, i % kPagesInRead).data());
+      }
     });
-    size_t changed = 0;
-    for (size_t i = 0; i < sampled_tags_.size(); ++i) changed += tags[i] != sampled_tags_[i];
-    if (!sampled_tags_.empty()) {
-      const Duration interval = std::max(now() - sampled_at_, kMinDelay);
-      tracker_.dirty_bytes_per_second =
-          1.0 * guest_.bytes() * changed / tags.size() / to_seconds(interval);
-    }
-    sampled_tags_ = std::move(tags);
-    sampled_at_ = now();
+    co_return tags;
   }
 
   LocalGuest& guest_;
@@ -111,8 +133,9 @@ Task<> hash_in_background(std::shared_ptr<LocalGuest> guest) {
   for (Duration delay = kMinDelay; !guest->retired();
        delay = std::min(delay + delay / 4, kMaxDelay)) {
     const auto count = static_cast<size_t>(kPagesReadPerSecond * to_seconds(delay));
-    // The agent deals with a guest that has died.
-    if (co_await try_await(hasher.take_turn(count)) && !guest->vmm().is_alive()) break;
+    auto error = co_await try_await(hasher.take_turn(count));
+    if (!error && !guest->retired()) error = co_await try_await(hasher.measure_dirty_rate());
+    if (error && !guest->vmm().is_alive()) break;  // the agent deals with that
     co_await guest->wait_until_retired(now() + delay);
   }
 }

@@ -233,24 +233,23 @@ std::optional<Changes> ProcessMemory::take_changes(PageRange within, Protect pro
   return tracked ? std::optional(std::move(changes)) : std::nullopt;
 }
 
-// Where a page has been discarded or swapped out since, joining would take memory back for it.
+// Joining copies a huge page, and each call disturbs every core, so one call takes many. It leaves
+// out pages that have been discarded or swapped out since, for which it would take memory back.
 bool ProcessMemory::restore_huge_pages() {
-  constexpr size_t kAtOnce = 8;
-  constexpr Pagemap::Query kSmallAndResident = {
-      .inverted = Pagemap::kHuge | Pagemap::kZeroPage,
-      .all = Pagemap::kPresent | Pagemap::kHuge | Pagemap::kZeroPage,
-      .returned = Pagemap::kPresent};
+  constexpr uint64_t kBytesAtOnce = 64 * kMiB;
+  constexpr Pagemap::Query kResident = {.inverted = Pagemap::kZeroPage,
+                                        .all = Pagemap::kPresent | Pagemap::kZeroPage,
+                                        .returned = Pagemap::kPresent};
   const std::lock_guard lock(restoring_);
-  if (dirty_log_) return false;
-  for (size_t joined = 0; joined < kAtOnce && !huge_pages_.empty();) {
-    const uint64_t at = huge_pages_.extract(huge_pages_.begin()).value();
-    pagemap_.scan(at, at + kHugePageBytes, kSmallAndResident, [&](const Pagemap::Region& region) {
-      if (region.end - region.begin < kHugePageBytes) return;
-      const iovec page = remote({at, kHugePageBytes});
-      ::syscall(SYS_process_madvise, process_.pidfd(), &page, 1, kCollapse, 0);
-      ++joined;
-    });
-  }
+  if (dirty_log_ || huge_pages_.empty()) return false;
+  const uint64_t begin = *huge_pages_.begin();
+  uint64_t end = begin;
+  while (end - begin < kBytesAtOnce && huge_pages_.erase(end) == 1) end += kHugePageBytes;
+  pagemap_.scan(begin, end, kResident, [&](const Pagemap::Region& region) {
+    if (region.end - region.begin < kHugePageBytes) return;
+    const iovec range = remote({region.begin, region.end - region.begin});
+    ::syscall(SYS_process_madvise, process_.pidfd(), &range, 1, kCollapse, 0);
+  });
   return !huge_pages_.empty();
 }
 

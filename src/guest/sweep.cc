@@ -7,8 +7,6 @@ namespace {
 
 using Pages = std::vector<PageNumber>;
 
-constexpr size_t kPagesInRead = 64;  // the copy stays in the core's own cache
-
 Task<Pages> in_chunks(size_t count, std::function<Pages(size_t, size_t)> check, Priority priority,
                       Checkpoint checkpoint) {
   std::mutex mutex;
@@ -43,13 +41,13 @@ std::vector<Residence> read_resident(const Memory& memory, std::span<const PageN
 
 Pages find_differing(const Memory& memory, const page::DigestTable& table,
                      std::span<const PageNumber> pages) {
-  const Buffer copies(kPagesInRead * kPageSize);
+  ReadBuffer copies;
   Pages differing;
   for (size_t first = 0; first < pages.size(); first += kPagesInRead) {
     const auto some = pages.subspan(first, std::min(kPagesInRead, pages.size() - first));
-    memory.read(some, copies.span());
+    memory.read(some, copies);
     for (size_t i = 0; i < some.size(); ++i) {
-      const page::Tag tag = page::tag_of(page::page_at(copies.span(), i).data());
+      const page::Tag tag = page::tag_of(page::page_at(copies, i).data());
       if (tag != table.tag(some[i])) differing.push_back(some[i]);
     }
   }

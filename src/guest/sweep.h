@@ -7,6 +7,10 @@
 
 namespace gangway::guest {
 
+// Room for the copies of one read. On a thread's stack it stays in the core's own cache.
+constexpr size_t kPagesInRead = 64;
+struct alignas(kPageSize) ReadBuffer : std::array<uint8_t, kPagesInRead * kPageSize> {};
+
 using Checkpoint = std::function<void()>;  // called often, on any thread; it may throw, to stop
 
 // Reads all memory, but for the holes that should be zero.

@@ -115,6 +115,11 @@ class ScriptedProcess : public guest::DirectVmm, public guest::PlainMemory {
     return true;
   }
 
+  std::optional<Time> approach_pause(Time) override {
+    if (guest_.cues.on_approach && !guest_.cues.on_approach()) return std::nullopt;
+    return now();
+  }
+
   void pause() override {
     if (guest_.cues.before_pause) guest_.cues.before_pause();
     const std::lock_guard lock(guest_.mutex_);

@@ -1,0 +1,82 @@
+#include "guest/libvirt/throttle.h"
+
+#include <gmock/gmock.h>
+#include <sys/prctl.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include "base/error.h"
+#include "guest/procfs.h"
+
+namespace gangway::guest::libvirt {
+namespace {
+
+bool eventually(const std::function<bool()>& condition) {
+  for (const Time deadline = now() + 60s; now() < deadline; std::this_thread::sleep_for(1ms)) {
+    if (condition()) return true;
+  }
+  return false;
+}
+
+pid_t start_child(const std::function<void()>& body) {
+  const pid_t child = ::fork();
+  if (child != 0) return child;
+  ::prctl(PR_SET_PDEATHSIG, SIGKILL);
+  body();
+  for (;;) ::pause();
+}
+
+// The guest is a process whose only thread has the name of a processor's.
+class Throttling : public testing::Test {
+ protected:
+  Throttling() {
+    eventually([&] { return status().find("CPU 0") != std::string::npos; });
+  }
+  ~Throttling() override {
+    guest_.kill();
+    ::waitpid(guest_.pid(), nullptr, 0);
+  }
+
+  std::string status() const { return procfs::read(guest_.pid(), "status").value_or(""); }
+  bool is_held() const { return status().find("(tracing stop)") != std::string::npos; }
+  // For many of a throttle's periods.
+  bool stays_free() const {
+    for (int look = 0; look < 100; ++look, std::this_thread::sleep_for(1ms)) {
+      if (status().find("TracerPid:\t0") == std::string::npos) return false;
+    }
+    return !is_held();
+  }
+
+  const Process guest_ = Process::open(start_child([] {
+                           ::prctl(PR_SET_PTRACER, PR_SET_PTRACER_ANY);
+                           ::prctl(PR_SET_NAME, "CPU 0/KVM");
+                         })).value();
+};
+
+TEST_F(Throttling, EndsWhenToldToOrWhenItIsNotRenewed) {
+  Throttle throttle(guest_);
+  for (const bool told : {true, false}) {
+    EXPECT_TRUE(eventually([&] { return throttle.set(0.99), is_held(); }));
+    if (told) throttle.set(0);
+    EXPECT_TRUE(told ? stays_free() : eventually([&] { return stays_free(); }));
+  }
+}
+
+TEST_F(Throttling, EndsWithTheDaemon) {
+  const pid_t daemon = start_child([&] {
+    for (Throttle throttle(guest_);; std::this_thread::sleep_for(100ms)) throttle.set(0.99);
+  });
+  EXPECT_TRUE(eventually([&] { return is_held(); }));
+  ::kill(daemon, SIGKILL);
+  ::waitpid(daemon, nullptr, 0);
+  EXPECT_TRUE(eventually([&] { return stays_free(); }));
+}
+
+TEST(Throttle, SaysSoIfItFindsNoProcessor) {
+  Throttle throttle(Process::open(::getpid()).value());
+  EXPECT_THAT([&] { throttle.set(0.5); },
+              testing::ThrowsMessage<Error>(testing::HasSubstr("cannot be throttled")));
+}
+
+}  // namespace
+}  // namespace gangway::guest::libvirt

@@ -59,7 +59,11 @@ makes both versions behave alike.
 
 **A wrong guess:** that the guest's memory is still once `virDomainSuspend` returns. If QEMU has just stopped the
 guest by itself, libvirt answers from its own record, and QEMU sends that event *before* it waits for the
-disks. Only the stream's END section proves it.
+disks. The stream's END section proves it, but comes 10 to 120 ms later, after QEMU's last round. So the agent
+sends QEMU one more command, which QEMU cannot answer before the disks have. The final pages then go while QEMU finishes.
+
+**A bug:** QEMU's downtime limit was set to 1 ms only after the first round. Guests of 256 MiB moved, since that
+round was over before QEMU had measured its speed. One of 512 MiB was stopped early, 17 times of 17.
 
 **Another:** that the answer on the return path could be sent early. QEMU 7.2 closes the whole socket when it
 reads it. The devices have no lengths, so the filter finds the end by the description that follows them.

@@ -83,6 +83,7 @@ Task<ledger::RunDecision> DestinationMove::run() {
   if (decision == ledger::RunDecision::kRun) {
     error = co_await try_await(blocking().run([&] { guest_->vmm().resume(); }, Priority::kUrgent));
   }
+  if (!handover_.has_sent_root()) source_->tell(proto::MoveAborted());
   decided_ = true;
   changed_.notify();
   if (error) throw Error(*error);

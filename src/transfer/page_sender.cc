@@ -29,6 +29,12 @@ void PageSender::route(net::Router& router) {
                            const auto sender = move_of<PageSender>(call);
                            co_return co_await sender->answer(pull, call);
                          });
+  router.on<proto::MoveAborted>(
+      net::Allow::kHosts, [](auto&, net::Call& call) -> Task<proto::Done> {
+        move_of<PageSender>(call)->fail(
+            Error(Error::kConflict, "the destination has ended the move"));
+        co_return proto::Done();
+      });
   router.on<proto::PullAck>(net::Allow::kHosts,
                             [](auto& ack, net::Call& call) -> Task<proto::Done> {
                               move_of<PageSender>(call)->note(ack);

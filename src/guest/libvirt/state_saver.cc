@@ -7,6 +7,7 @@ namespace {
 
 using namespace std::string_view_literals;
 
+constexpr Duration kDowntimeLimit = 1ms;  // the least that libvirt takes
 constexpr uint64_t kBytesOfZeroPage = 9;  // in the stream
 // On the return path: the destination has loaded everything. Only then does Perform return.
 constexpr std::string_view kLoaded = "\0\1\0\4\0\0\0\0"sv;
@@ -43,7 +44,7 @@ void StateSaver::read_ahead() {
     socket_->accept();
     // By default QEMU would stop the guest with 300 ms of its own work left. libvirt restores the
     // limit after the job only if it is set after Perform has begun.
-    job_->set_downtime_limit(1ms);
+    job_->set_downtime_limit(kDowntimeLimit);
     const uint64_t reserve = socket_->max_bytes_ahead() / kBytesOfZeroPage;
     while (filter_.stage() == Stage::kHeader ||
            (filter_.stage() == Stage::kRunning && filter_.pages_left_in_first_round() > reserve)) {
@@ -78,14 +79,16 @@ std::optional<Time> StateSaver::catch_up(Time deadline) {
   return seen.last_running;
 }
 
-// The return of suspend() would not do. If QEMU has just stopped the guest by itself, libvirt
-// answers at once, while QEMU still waits for the guest's I/O.
+// The return of suspend() does not show it. If QEMU has just stopped the guest by itself, libvirt
+// answers at once, while QEMU still waits for the guest's I/O. But QEMU takes no command until that
+// is over, so the answer to any command shows it, and comes well before the end of RAM.
 void StateSaver::wait_until_stopped() {
   std::unique_lock lock(mutex_);
-  changed_.wait(lock, [&] { return progress_.has_stopped || progress_.has_ended; });
-  if (progress_.has_stopped) return;
+  const Progress seen = progress_;
   lock.unlock();
-  finish();  // which throws
+  if (seen.has_stopped) return;
+  if (seen.has_ended) finish();  // which throws
+  job_->set_downtime_limit(kDowntimeLimit);
 }
 
 void StateSaver::read_to_end() {

@@ -28,7 +28,7 @@ class StateSaver {
   // Reads on, in the background. Once QEMU has caught up with the guest's writes, this has the
   // guest stopped, and returns when. At the deadline it returns nothing, and is called again.
   std::optional<Time> catch_up(Time deadline);
-  void wait_until_stopped();  // and the guest's I/O has ended
+  void wait_until_stopped();  // once that has returned a time: until the guest's I/O has ended
 
   struct State {
     std::string stream;  // as StreamFilter::result()

@@ -1,4 +1,6 @@
 // Moves of a guest whose hypervisor chooses the moment of its pause, as QEMU does, or dies.
+#include <thread>
+
 #include "support/small_cluster.h"
 
 namespace gangway {
@@ -38,6 +40,7 @@ TEST_F(Hypervisor, GuestIsResumedIfItFailsAfterStoppingIt) {
 TEST_F(Hypervisor, DeathAtTheDestinationEndsTheMoveThoughNoPageIsSent) {
   guest_.cues.on_approach = [&] {
     guest_.on("b1").state = State::kDestroyed;
+    std::this_thread::sleep_for(10ms);
     return false;
   };
   const MoveRecord move = cluster_.move(guest_, "b1");

@@ -25,7 +25,8 @@ SimilarGuest& guest() {
 std::vector<std::string> seeds() {
   std::vector<std::string> inputs;
   for (const PageNumber first : {size_t{0}, kPages, kPages}) {
-    auto [layout, payload, candidates] = guest().send(first, kPages);
+    auto encoded = guest().send(first, kPages);
+    proto::SimilarPages& layout = encoded.layout;
     if (inputs.size() == 2) {
       layout.mutable_groups(0)->set_shared_bases(1);
       layout.add_shared_bases(1);
@@ -33,7 +34,7 @@ std::vector<std::string> seeds() {
       layout.add_holders("b1");
     }
     inputs.push_back(static_cast<char>(layout.ByteSizeLong()) + layout.SerializeAsString() +
-                     std::string(as_text(payload.span())));
+                     std::string(as_text(encoded.payload.span())));
   }
   return inputs;
 }

@@ -4,7 +4,6 @@ install(CODE "execute_process(COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/make-manuals
               ${CMAKE_RUNTIME_OUTPUT_DIRECTORY} ${manuals} COMMAND_ERROR_IS_FATAL ANY)")
 install(DIRECTORY ${manuals}/ DESTINATION share)
 install(TARGETS gangway gangwayd gangway-guest)
-install(TARGETS gangway-qemu DESTINATION lib/gangway)
 install(DIRECTORY systemd/ DESTINATION lib/systemd/system)
 install(FILES gangway.sysusers DESTINATION lib/sysusers.d RENAME gangway.conf)
 install(DIRECTORY examples/ DESTINATION share/gangway)

@@ -25,8 +25,7 @@ layer(net gangway_base)
 # The kernel's <linux/tcp.h> cannot be included beside the C library's, which Asio brings in.
 set_source_files_properties(net/tcp_info.cc PROPERTIES SKIP_PRECOMPILE_HEADERS ON)
 layer(ca gangway_net)
-layer(definition gangway_base xxhash)
-layer(guest gangway_page gangway_definition virt pugixml)
+layer(guest gangway_page virt pugixml)
 layer(etcd gangway_net absl::strings)
 layer(ledger gangway_etcd)
 layer(rack gangway_ledger)
@@ -40,9 +39,9 @@ layer(control gangway_ledger gangway_placement)
 # Clang finds a deprecated call inside libstdc++ 12's own std::stable_sort.
 target_compile_options(gangway_placement PRIVATE -Wno-deprecated-declarations)
 target_compile_options(gangway_control PRIVATE -Wno-deprecated-declarations)
-layer(api gangway_control gangway_definition gangway_page)
+layer(api gangway_control gangway_page)
 layer(daemon gangway_agent gangway_api)
-layer(cli gangway_ca gangway_definition CLI11::CLI11)
+layer(cli gangway_ca CLI11::CLI11)
 
 # The web page is built into the daemon.
 file(GLOB web_files CONFIGURE_DEPENDS api/web/*)
@@ -61,10 +60,3 @@ if(NOT GANGWAY_SANITIZE)  # a sanitizer has an allocator of its own
 endif()
 add_executable(gangway cli/main.cc)
 target_link_libraries(gangway gangway_cli)
-
-# Goes into QEMU, which is not built with a sanitizer. gangwayd finds it in ../lib/gangway.
-add_library(gangway-qemu MODULE guest/qemu/preload.c)
-set_target_properties(gangway-qemu PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/lib/gangway)
-target_compile_options(gangway-qemu PRIVATE -D_GNU_SOURCE -fno-sanitize=all)
-target_link_options(gangway-qemu PRIVATE -fno-sanitize=all)
-add_dependencies(gangway_guest gangway-qemu)

@@ -2,7 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "agent/console.h"
 #include "agent/cpu_limit.h"
 #include "agent/survey.h"
 #include "move/destination_move.h"
@@ -106,10 +105,6 @@ void Agent::route(net::Router& router) {
   });
   router.on<proto::AskLastWorkOnHost>(
       Allow::kOwnRack, [this](auto&, Call&) -> Task<proto::LastWork> { co_return last_work(); });
-  router.on<proto::ReadConsole>(Allow::kControl, [this](auto& request, Call& call) {
-    rack::Pacer::attach(member_, *call.connection);
-    return read_console(request);
-  });
   router.on<proto::SurveyHost>(Allow::kOwnRack,
                                [this](auto& request, Call& call) -> Task<proto::SurveyReply> {
                                  member_.require_leader(call);

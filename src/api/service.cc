@@ -3,11 +3,9 @@
 
 #include <spdlog/spdlog.h>
 
-#include "api/console.h"
 #include "api/image.h"
 #include "api/metrics.h"
 #include "api/web.h"
-#include "definition/qemu.h"
 
 namespace gangway::api {
 namespace {
@@ -142,11 +140,6 @@ void Service::add_guest_routes() {
                              [this](auto, auto&) { return at_once(guests_.list_vms()); });
   // Creates guests, and waits up to a minute for them to run.
   routes_.add<CreateVms, VmList>("POST /v1/vms", [this](auto in, auto& request) {
-    for (NewVm& vm : *in.mutable_vms()) {
-      if (!vm.definition().has_qemu()) continue;
-      definition::add_qemu_defaults(*vm.mutable_definition());
-      definition::check_qemu(vm.definition());
-    }
     return guests_.create_vms(in, request.caller.name);
   });
   // Deletes guests, and waits up to a minute for them to be gone. One that is gone already is no
@@ -171,13 +164,6 @@ void Service::add_guest_routes() {
     ImageSource source = guests_.locate_image(guest);
     spdlog::info("{} exports the image of guest={}", request.caller.name, guest);
     return stream_image(network_, std::move(source));
-  });
-  // Gives a piece of what a guest has written to its serial console. For administrators only.
-  routes_.add<ReadConsole, Console>("GET /v1/vms/{name}/console", [this](auto in, auto& request) {
-    if (request.caller.role != net::Identity::Role::kAdmin) {
-      throw Error(Error::kDenied, "only an administrator may read a guest's console");
-    }
-    return read_console(network_, guests_.locate_console(in.name()), in);
   });
   // Forgets committed images, so that the vaults can reclaim their space.
   routes_.add<PruneImages, Pruned>("POST /v1/images/prune", [this](auto in, auto& request) {

@@ -3,42 +3,12 @@
 #include <set>
 
 #include "base/config_table.h"
-#include "definition/qemu.h"
 
 namespace gangway::cli {
 namespace {
 
-using Field = google::protobuf::FieldDescriptor;
-
-// The keys of a kind of guest are the fields of its message, so that the .proto defines both.
-void fill(google::protobuf::Message& message, const ConfigTable& table) {
-  const google::protobuf::Reflection* reflection = message.GetReflection();
-  for (const std::string& key : table.keys()) {
-    const Field* field = message.GetDescriptor()->FindFieldByName(key);
-    if (field == nullptr) table.reject(key, "unknown key");
-    const Field::Type type = field->type();
-    if (type == Field::TYPE_STRING && field->is_repeated()) {
-      for (const std::string& text : table.texts(key)) reflection->AddString(&message, field, text);
-    } else if (type == Field::TYPE_STRING) {
-      reflection->SetString(&message, field, table.text(key));
-    } else if (type == Field::TYPE_MESSAGE && field->is_repeated()) {
-      for (const ConfigTable& item : table.tables(key)) {
-        fill(*reflection->AddMessage(&message, field), item);
-      }
-    } else if (type == Field::TYPE_MESSAGE) {
-      fill(*reflection->MutableMessage(&message, field), table.table(key));
-    } else if (type == Field::TYPE_BOOL) {
-      reflection->SetBool(&message, field, table.flag(key));
-    } else {
-      GANGWAY_CHECK(type == Field::TYPE_UINT32 && !field->is_repeated());
-      reflection->SetUInt32(&message, field, table.integer(key, 0, UINT32_MAX));
-    }
-  }
-}
-
 api::NewVm read_definition(const ConfigTable& table) {
-  table.allow_only(
-      {"name", "host", "rack", "memory", "tenant", "isolated", "group", "emulated", "qemu"});
+  table.allow_only({"name", "host", "rack", "memory", "tenant", "isolated", "group", "emulated"});
   api::NewVm vm;
   proto::GuestDefinition& definition = *vm.mutable_definition();
   definition.set_name(table.name("name"));
@@ -51,15 +21,15 @@ api::NewVm read_definition(const ConfigTable& table) {
   if (table.has("isolated")) definition.set_isolated(table.flag("isolated"));
   if (definition.isolated() && !table.has("tenant")) table.reject("isolated", "needs a tenant");
 
-  if (table.has("emulated") == table.has("qemu")) {
-    table.reject("qemu", "a guest needs either this table or `emulated`");
+  if (!table.has("emulated")) {
+    table.reject("emulated",
+                 "is missing. A real guest is defined in libvirt, and Gangway finds it");
   }
-  if (table.has("qemu")) {
-    fill(*definition.mutable_qemu(), table.table("qemu"));
-    definition::add_qemu_defaults(definition);
-    table.check_value("qemu", [&] { definition::check_qemu(definition); });
-  }
-  if (table.has("emulated")) fill(*definition.mutable_emulated(), table.table("emulated"));
+  const ConfigTable emulated = table.table("emulated");
+  emulated.allow_only({"arguments"});
+  proto::EmulatedGuest& kind = *definition.mutable_emulated();
+  if (!emulated.has("arguments")) return vm;
+  for (const std::string& argument : emulated.texts("arguments")) kind.add_arguments(argument);
   return vm;
 }
 

@@ -21,7 +21,6 @@ struct Options {
   std::optional<std::string> tenant, group;
   std::optional<bool> isolated;
   bool all = false;
-  bool follow = false;
 };
 
 // Repeats a request until none of its guests is still starting or being deleted.
@@ -154,25 +153,6 @@ void export_image(Invocation& invocation, const Options& options) {
   }
 }
 
-void console(Invocation& invocation, const Options& options) {
-  check_name("a guest", options.name);
-  for (std::string query = "tail=true";;) {
-    const auto piece = invocation.client().call<api::Console>(
-        fmt::format("GET /v1/vms/{}/console?{}", options.name, query));
-    if (!piece.logged()) {
-      throw Error(Error::kInvalid, "{} has no console_log in its definition; see docs/qemu.md",
-                  options.name);
-    }
-    std::string text = piece.output();
-    std::erase(text, '\r');
-    std::ranges::replace(text, '\t', ' ');
-    fmt::print("{}", invocation.json ? print_json(to_json(piece)) + "\n" : printable(text));
-    std::fflush(stdout);
-    if (!options.follow) return;
-    query = fmt::format("offset={}&wait_ms=2000", piece.next_offset());
-  }
-}
-
 void prune(Invocation& invocation, const Options& options) {
   if (options.names.empty() && !options.older_than && !options.all) {
     throw Error(Error::kInvalid, "say which images: guests' names, --older-than TIME, or --all");
@@ -220,9 +200,6 @@ void add_vm_commands(CLI::App& app, Invocation& invocation) {
                     "Whether they share pages only within their tenant");
   command->add_option("--group", options->group, "Their group; \"\" for none")->type_name("NAME");
   command->footer("The labels are written into each domain's metadata, and go wherever it goes.");
-  command = add(vm, "console", "Print the last 64 KiB of a guest's serial console", console);
-  command->add_option("NAME", options->name, "The guest")->required();
-  command->add_flag("--follow", options->follow, "Keep printing, across moves, until Ctrl-C");
   command = add(vm, "export-image", "Save a guest's memory as of its last move, raw", export_image);
   command->add_option("NAME", options->name, "The guest")->required();
   command->add_option("FILE", options->file, "The file to write")->required();

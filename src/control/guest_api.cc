@@ -29,8 +29,9 @@ void check_definition(const proto::GuestDefinition& guest) {
     throw Error(Error::kInvalid,
                 "the memory of {} must be a whole number of 4KiB pages, under 16TiB", guest.name());
   }
-  if (!guest.has_emulated() && !guest.has_qemu()) {
-    throw Error(Error::kInvalid, "{} must be either an emulated or a QEMU guest", guest.name());
+  if (!guest.has_emulated()) {
+    throw Error(Error::kInvalid, "{} must be an emulated guest; a real one is defined in libvirt",
+                guest.name());
   }
   if (guest.isolated() && guest.tenant().empty()) {
     throw Error(Error::kInvalid, "{} is isolated, so it must name its tenant", guest.name());
@@ -159,7 +160,7 @@ void describe_guest(const Records& records, const proto::GuestRecord& guest, api
   vm.set_memory_bytes(definition.memory_bytes());
   vm.set_tenant(definition.tenant());
   vm.set_group(definition.group());
-  vm.set_kind(definition.has_libvirt() ? "libvirt" : definition.has_qemu() ? "qemu" : "emulated");
+  vm.set_kind(definition.has_libvirt() ? "libvirt" : "emulated");
   if (const auto* image = ledger::committed_image(guest))
     *vm.mutable_image_hosts() = image->hosts();
   vm.set_uncommitted_source(guest.uncommitted().move().source());
@@ -334,19 +335,6 @@ api::ImageSource GuestApi::locate_image(const std::string& name) {
     throw Error(Error::kConflict, "no host that has the image of {} is live ({})", name,
                 listed(image->hosts()));
   }
-  return source;
-}
-
-api::ConsoleSource GuestApi::locate_console(const std::string& name) {
-  const auto reconciler = coordinator_.reconciler();
-  const proto::GuestRecord& guest = existing(ledger_, name);
-  if (!reconciler->cluster.racks.live(guest.owner())) {
-    throw Error(Error::kConflict, "{} is on no live host, so none can read its console", name);
-  }
-  api::ConsoleSource source;
-  source.set_host(guest.owner());
-  source.set_address(ledger_.hosts.find(guest.owner())->address());
-  source.set_path(guest.definition().qemu().console_log());
   return source;
 }
 

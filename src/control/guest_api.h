@@ -17,7 +17,6 @@ class GuestApi {
   Task<api::VmList> label_vm(api::LabelVm request, std::string actor);
   api::VmList list_vms();
   api::ImageSource locate_image(const std::string& name);
-  api::ConsoleSource locate_console(const std::string& name);
   Task<api::Pruned> prune_images(api::PruneImages request, std::string actor);
 
  private:

@@ -27,12 +27,11 @@ Path read_program(const ConfigTable& table, std::string_view key) {
 }
 
 guest::Settings read_guests(const ConfigTable& table) {
-  table.allow_only({"emulated_program", "qemu_program", "user", "track_writes", "libvirt_uri"});
+  table.allow_only({"emulated_program", "user", "track_writes", "libvirt_uri"});
   guest::Settings guests;
   if (table.has("emulated_program")) {
     guests.emulated_program = read_program(table, "emulated_program");
   }
-  if (table.has("qemu_program")) guests.qemu_program = read_program(table, "qemu_program");
   if (table.has("user")) guests.user = table.name("user");
   if (table.has("libvirt_uri")) guests.libvirt_uri = table.text("libvirt_uri");
   if (table.has("track_writes")) guests.track_writes = table.flag("track_writes");

@@ -1,11 +1,8 @@
 #include "guest/vmm.h"
 
-#include <algorithm>
-
 #include "base/error.h"
 #include "guest/emulated/emulated.h"
 #include "guest/libvirt/domain.h"
-#include "guest/qemu/qemu.h"
 
 namespace gangway::guest {
 namespace {
@@ -25,7 +22,6 @@ std::unique_ptr<Vmm> start(const Settings& settings, const proto::GuestDefinitio
     if (how == Start::kBoot) domain->hold(/*was_running=*/true);
     return domain;
   }
-  if (definition.has_qemu()) return qemu::start(settings, definition, directory, how);
   if (definition.has_emulated()) return emulated::start(settings, definition, directory, how);
   throw unknown_kind(definition);
 }
@@ -33,14 +29,10 @@ std::unique_ptr<Vmm> start(const Settings& settings, const proto::GuestDefinitio
 std::unique_ptr<Vmm> adopt(const Settings& settings, const proto::GuestDefinition& definition,
                            const Path& directory) {
   if (definition.has_libvirt()) return libvirt::Domain::adopt(settings, definition, directory);
-  if (definition.has_qemu()) return qemu::adopt(settings, definition, directory);
   if (definition.has_emulated()) return emulated::adopt(settings, definition, directory);
   throw unknown_kind(definition);
 }
 
-bool writes_to_disk(const proto::GuestDefinition& definition) {
-  if (!definition.has_qemu()) return !definition.has_emulated();
-  return !std::ranges::all_of(definition.qemu().disks(), &proto::QemuGuest::Disk::read_only);
-}
+bool writes_to_disk(const proto::GuestDefinition& definition) { return !definition.has_emulated(); }
 
 }  // namespace gangway::guest

@@ -14,7 +14,8 @@
 namespace gangway::guest {
 
 // The virtual machine monitor of one instance. It is a separate process, which outlives the daemon
-// and this object. The rest of Gangway knows emulated guests and QEMU only through this interface.
+// and this object. The rest of Gangway knows emulated guests and domains only through this
+// interface.
 //
 // Every call but memory() may block, for a bounded time, and throws Error. Any thread may call.
 class Vmm {
@@ -59,7 +60,6 @@ class DirectVmm : public Vmm, public Departure, public Arrival {
 struct Settings {
   std::string host;  // this host's name
   Path emulated_program = "gangway-guest";
-  Path qemu_program = "qemu-system-x86_64";
   bool track_writes = true;  // which reaches into their processes during a move
   std::string user;          // that guests run as; empty for the daemon's own
   std::string libvirt_uri;   // empty if this host's domains are none of Gangway's business

@@ -110,7 +110,7 @@ def test_only_administrators_change_anything_and_hosts_see_nothing(lab):
     drain = Api(lab, viewer).json("GET /v1/drains")["drains"][0]["id"]
     for pattern in ROUTES:
         route = pattern.format(id=drain, name="web-0001", rack="r01", host="r01-h01")
-        may_see = route.startswith("GET") and not route.endswith(("/image", "/console"))
+        may_see = route.startswith("GET") and not route.endswith("/image")
         assert Api(lab, viewer).status(route) == (200 if may_see else 403), route
         for host in ("r01-h01", "control-1"):
             assert Api(lab, host, address).status(route) == 403, route

@@ -22,7 +22,7 @@ TEST(Definitions, AreRead) {
 
 TEST(Definitions, MistakesAreLocated) {
   EXPECT_THAT([] { read(kWhole + kWhole); }, Fails(Error::kInvalid, ":6: vm.name: is used twice"));
-  EXPECT_THAT([] { read(kStart); }, Fails(Error::kInvalid, "either"));
+  EXPECT_THAT([] { read(kStart); }, Fails(Error::kInvalid, "vm.emulated: is missing"));
   EXPECT_THAT([] { read(kStart + "emulated = { argumens = [] }"); },
               Fails(Error::kInvalid, ":4: vm.emulated.argumens: unknown key"));
   EXPECT_THAT([] { read(kWhole + "host = '../x'"); }, Fails(Error::kInvalid, ":5: vm.host"));

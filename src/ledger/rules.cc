@@ -204,6 +204,10 @@ Effect report(const GuestRecord& guest, const ChangeGuest::Report& report,
     case Report::DIED:
       if (!is_starting(guest) && guest.state() != GuestRecord::RUNNING) return {};
       return enter(guest, GuestRecord::STOPPED, MoveRecord::FAULT, "the guest died", in.unix_ms);
+    case Report::NEVER_RAN:
+      if (!same_boot || !guest.has_uncommitted() || guest.state() != GuestRecord::RUNNING)
+        return {};
+      return return_to_source(guest, "the destination's instance died before it ran", in.unix_ms);
     case Report::FAILED:
       return is_starting(guest) ? mark_failed(guest, report.reason(), in.unix_ms) : Effect();
     case Report::DELETED:

@@ -153,7 +153,6 @@ Effect abort_uncommitted(const GuestRecord& guest, MoveRecord::AbortCause abort_
 }
 
 Effect return_to_source(const GuestRecord& guest, const std::string& reason, int64_t unix_ms) {
-  GANGWAY_CHECK(guest.image().restorable());
   Effect effect = abort_uncommitted(guest, MoveRecord::FAULT, reason, unix_ms);
   effect.guest->set_state(GuestRecord::RUNNING);
   effect.guest->set_owner(guest.uncommitted().move().source());

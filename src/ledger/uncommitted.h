@@ -59,7 +59,8 @@ Effect abort_uncommitted(const proto::GuestRecord& guest, proto::MoveRecord::Abo
                          const std::string& reason, int64_t unix_ms);
 
 // Aborts the move, and lets the source's paused instance run again. That restores the guest to its
-// state at the pause, so its image must be restorable. The rule of recover() applies.
+// state at the pause, so its image must be restorable, or it must never have run since. The rule of
+// recover() applies.
 Effect return_to_source(const proto::GuestRecord& guest, const std::string& reason,
                         int64_t unix_ms);
 

@@ -78,7 +78,12 @@ Task<ledger::RunDecision> DestinationMove::run() {
   while (!co_await changed_.until(may_ask, now() + kLivenessInterval)) {
     if (!guest_->vmm().is_alive()) cancel("the guest's new instance has died");
   }
-  const ledger::RunDecision decision = co_await ledger_.await_outcome(handover_);
+  ledger::RunDecision decision = co_await ledger_.await_outcome(handover_);
+  if (decision == ledger::RunDecision::kRun && !guest_->vmm().is_alive() &&
+      guest::writes_to_disk(guest_->definition())) {
+    co_await give_back();
+    decision = ledger::RunDecision::kEnd;
+  }
   std::optional<Error> error;
   if (decision == ledger::RunDecision::kRun) {
     error = co_await try_await(blocking().run([&] { guest_->vmm().resume(); }, Priority::kUrgent));
@@ -88,6 +93,17 @@ Task<ledger::RunDecision> DestinationMove::run() {
   changed_.notify();
   if (error) throw Error(*error);
   co_return decision;
+}
+
+// The coordinator gives a lost guest back to its source only if its image is restorable. That this
+// one has not written to its disks is known only here.
+Task<> DestinationMove::give_back() {
+  proto::ChangeGuest change;
+  change.set_guest(guest_->name());
+  change.mutable_report()->set_what(proto::ChangeGuest::Report::NEVER_RAN);
+  change.mutable_report()->set_instance(guest_->instance());
+  change.mutable_report()->set_boot_id(ledger_.self().boot_id);
+  co_await ledger_.retry_until_answered(change);
 }
 
 Task<bool> DestinationMove::commit() {

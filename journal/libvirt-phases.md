@@ -98,6 +98,13 @@ Otherwise the domain is refused. Only domains with blocks of equal size need the
 | `SIGSTOP` | it stops the monitor too, and lasts if the daemon dies |
 | **`ptrace` on the processors' threads** | a daemon that is itself stopped may keep them stopped until it runs or dies |
 
+## What the faults found
+
+| fault | what was wrong | now |
+|---|---|---|
+| the destination's agent is killed inside Prepare | libvirt destroys an arriving domain when its client goes, but not if that happens during the call. The paused domain stayed for ever | the instance's directory notes that Prepare is under way, and the next daemon destroys the domain |
+| the destination's QEMU dies while the handover is being decided | the healthy paused source was destroyed, since a guest with a disk never goes back once it may have run | the destination knows that it has not run, and tells the ledger |
+
 ## Known limits
 
 - The destination's QEMU announces the guest's MAC addresses as it loads. After a later abort, switches send to

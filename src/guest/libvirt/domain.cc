@@ -67,8 +67,10 @@ std::unique_ptr<Domain> Domain::adopt(const Settings& settings,
                                       const proto::GuestDefinition& definition,
                                       const Path& directory) {
   const std::optional<Process> process = Process::find(directory / kProcess);
-  if (!process) Incoming::remove_files(directory);
-  return process ? std::make_unique<Domain>(settings, definition, directory, *process) : nullptr;
+  if (process) return std::make_unique<Domain>(settings, definition, directory, *process);
+  Incoming::end_unfinished(settings.libvirt_uri, definition.libvirt().uuid(), directory);
+  Incoming::remove_files(directory);
+  return nullptr;
 }
 
 Domain::Domain(const Settings& settings, const proto::GuestDefinition& definition,

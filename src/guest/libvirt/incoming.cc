@@ -8,6 +8,7 @@
 namespace gangway::guest::libvirt {
 namespace {
 
+constexpr char kPreparing[] = "preparing";
 constexpr char kNewNvram[] = "new-nvram";  // holds its path
 
 template <typename Message>
@@ -31,8 +32,11 @@ std::unique_ptr<DestinationJob> prepare(const std::string& uri, const proto::Lib
   if (nvram.is_absolute() && !std::filesystem::exists(nvram)) {
     replace_unsynced_file(directory / kNewNvram, nvram.native());
   }
-  return std::make_unique<DestinationJob>(uri, domain.uuid(), domain.name(), offer.xml(),
-                                          offer.cookie());
+  replace_unsynced_file(directory / kPreparing, "");
+  auto job = std::make_unique<DestinationJob>(uri, domain.uuid(), domain.name(), offer.xml(),
+                                              offer.cookie());
+  std::filesystem::remove(directory / kPreparing);
+  return job;
 }
 
 }  // namespace
@@ -55,6 +59,21 @@ bool Incoming::cancel() {
   const auto job = take_job();
   if (job) job->cancel();
   return job != nullptr;
+}
+
+void Incoming::end_unfinished(const std::string& uri, const std::string& uuid,
+                              const Path& directory) {
+  if (!std::filesystem::exists(directory / kPreparing)) return;
+  Connection::shared(uri).call(
+      "ending an unfinished domain", uuid, Connection::kTimeout, [uuid](virConnectPtr to) {
+        take(virConnectGetCapabilities(to));  // Prepare may be waiting for the same probe of QEMU
+        const DomainHandle domain = find_domain(to, uuid);
+        if (!domain) return;
+        const auto [state, reason] = state_of(domain);
+        const bool is_arriving =
+            reason == VIR_DOMAIN_PAUSED_STARTING_UP || reason == VIR_DOMAIN_PAUSED_MIGRATION;
+        if (state == VIR_DOMAIN_PAUSED && is_arriving) check(virDomainDestroy(domain.get()));
+      });
 }
 
 void Incoming::keep_files(const Path& directory) { std::filesystem::remove(directory / kNewNvram); }

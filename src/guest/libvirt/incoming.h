@@ -21,6 +21,10 @@ class Incoming final : public Arrival {
   // Destroys the domain, unless loading has begun. Returns whether it did.
   bool cancel();
 
+  // Destroys the domain if an earlier daemon died inside Prepare, after which libvirt keeps it.
+  static void end_unfinished(const std::string& uri, const std::string& uuid,
+                             const Path& directory);
+
   // libvirt makes a file for OVMF's variables if the host has none, and never removes it. Once the
   // instance in `directory` has run, the file is kept. If it has gone before that, it is removed.
   static void keep_files(const Path& directory);

@@ -205,9 +205,7 @@ Effect report(const GuestRecord& guest, const ChangeGuest::Report& report,
       if (!is_starting(guest) && guest.state() != GuestRecord::RUNNING) return {};
       return enter(guest, GuestRecord::STOPPED, MoveRecord::FAULT, "the guest died", in.unix_ms);
     case Report::NEVER_RAN:
-      if (!same_boot || !guest.has_uncommitted() || guest.state() != GuestRecord::RUNNING)
-        return {};
-      return return_to_source(guest, "the destination's instance died before it ran", in.unix_ms);
+      return same_boot ? undo_handover(guest, in.unix_ms) : Effect();
     case Report::FAILED:
       return is_starting(guest) ? mark_failed(guest, report.reason(), in.unix_ms) : Effect();
     case Report::DELETED:

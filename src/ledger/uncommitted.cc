@@ -162,4 +162,11 @@ Effect return_to_source(const GuestRecord& guest, const std::string& reason, int
   return effect;
 }
 
+Effect undo_handover(const GuestRecord& guest, int64_t unix_ms) {
+  if (!guest.has_uncommitted() || guest.state() != GuestRecord::RUNNING) return {};
+  Effect effect = return_to_source(guest, "the destination's instance died before it ran", unix_ms);
+  effect.move->clear_handed_over_unix_ms();
+  return effect;
+}
+
 }  // namespace gangway::ledger

@@ -64,4 +64,8 @@ Effect abort_uncommitted(const proto::GuestRecord& guest, proto::MoveRecord::Abo
 Effect return_to_source(const proto::GuestRecord& guest, const std::string& reason,
                         int64_t unix_ms);
 
+// The same for a guest whose new instance has died and never ran. Nothing is lost, so the move is
+// recorded as one that was aborted before its handover.
+Effect undo_handover(const proto::GuestRecord& guest, int64_t unix_ms);
+
 }  // namespace gangway::ledger

@@ -76,7 +76,8 @@ proto::MoveBegun DestinationMove::begin(std::string zero_chunks) {
 Task<ledger::RunDecision> DestinationMove::run() {
   const auto may_ask = [&] { return handover_.has_sent_root() || handover_.has_given_up(); };
   while (!co_await changed_.until(may_ask, now() + kLivenessInterval)) {
-    if (!guest_->vmm().is_alive()) cancel("the guest's new instance has died");
+    if (sink_.has_failed() || !guest_->vmm().is_alive())
+      cancel("the guest's new instance has died");
   }
   ledger::RunDecision decision = co_await ledger_.await_outcome(handover_);
   if (decision == ledger::RunDecision::kRun && !guest_->vmm().is_alive() &&
@@ -193,6 +194,7 @@ Task<proto::Finalized> DestinationMove::finalize(const proto::Finalize& final_me
       final_message.device_state_bytes() > kMaxDeviceStateBytes) {
     throw Error(Error::kInvalid, "a Finalize arrived in the wrong phase of the move");
   }
+  if (sink_.has_failed()) throw Error(Error::kFailed, "the guest's new instance has died");
   phase_ = Phase::kFinalizing;
   const Time began = now();
   const std::string device_state(

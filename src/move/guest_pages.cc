@@ -72,11 +72,20 @@ std::shared_ptr<dedup::ResidentMemory> as_resident(
 
 void GuestSink::write(std::span<const PageNumber> pages, Bytes bytes,
                       std::span<const page::Hashes> hashes) {
-  guest_->place(pages, bytes, hashes);
+  try {
+    guest_->place(pages, bytes, hashes);
+  } catch (const Error&) {
+    has_failed_ = true;
+  }
 }
 
 void GuestSink::read(std::span<const PageNumber> pages, MutableBytes into) const {
-  guest_->memory().read(pages, into);
+  try {
+    guest_->memory().read(pages, into);
+  } catch (const Error&) {
+    std::ranges::fill(into.first(pages.size() * kPageSize), 0);
+    has_failed_ = true;
+  }
 }
 
 std::shared_ptr<dedup::ResidentMemory> GuestSink::as_resident() const {

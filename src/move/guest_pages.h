@@ -21,7 +21,8 @@ std::unique_ptr<transfer::PageSource> as_source(std::shared_ptr<guest::LocalGues
 std::shared_ptr<dedup::ResidentMemory> as_resident(
     const std::shared_ptr<guest::LocalGuest>& local_guest);
 
-// A guest that is arriving.
+// A guest that is arriving. If its memory cannot be reached, writes are dropped and reads give
+// zeros, so that the pages on their way still get into the vault and need not cross the core again.
 class GuestSink : public transfer::PageSink {
  public:
   explicit GuestSink(std::shared_ptr<guest::LocalGuest> local_guest)
@@ -34,8 +35,11 @@ class GuestSink : public transfer::PageSink {
   void read(std::span<const PageNumber> pages, MutableBytes into) const override;
   std::shared_ptr<dedup::ResidentMemory> as_resident() const override;
 
+  bool has_failed() const { return has_failed_; }  // then the move must be aborted
+
  private:
   const std::shared_ptr<guest::LocalGuest> guest_;
+  mutable std::atomic<bool> has_failed_ = false;
 };
 
 }  // namespace gangway::move

@@ -3,6 +3,7 @@
 #include "net/network.h"
 
 #include "net/tls_stream.h"
+#include "net/traffic.h"
 #include "sim/fakes/wire.h"
 
 namespace gangway::net {
@@ -144,5 +145,7 @@ Task<ConnectionPtr> Network::dial(std::string, std::string address,
   }
   throw Error(Error::kUnknown, "connecting to {}: no answer", address);
 }
+
+uint64_t bytes_sent_and_received() { return 0; }
 
 }  // namespace gangway::net

@@ -320,3 +320,17 @@ their reasons needed, and have been tightened since. Each has a doctored record 
 | 21 | 192 shared bases for an isolated tenant's only guest | none. The daemon had counted a guest's own pages as shared when it found them in the host's cache, and now counts them as its own |
 | 37 | leaving an uncommitted move once enough time had passed | only if the move had not ended, and a fault struck its source, its destination's rack or a control host |
 | 48 | any move with no account of its pause | only if its source was killed, stopped, cut off or without power |
+
+**A third reader**, who had written none of it, then judged those four and every other fault test that changed when domains, tracking from
+outside and redirects came in. Rule 21 is as strict as it was. Five checks still excused more than their reasons need:
+
+| check | excused | now |
+|---|---|---|
+| rule 11 | a restart that never happened, if its host lost power in any later round | only before the next rest |
+| rule 37 | leaving an uncommitted move, after any brief fault since the handover | only if the fault was in force within 5 s of the drain's end |
+| rule 48 | a committed move with no account of its pause, if its source failed up to 5 s after the commit | only before the commit |
+| the audit's count of bytes | half a second of the cap for a slow disk or slow cores | only for failures and slow links, which lose packets |
+| the simulator's bit flip at a destination | it counted as a tracked write once the *source* was tracked, so hardly any was silent | silent until the destination tracks |
+
+The other changes were accepted. One of them changes a promise: a domain is never restored, even if it has no disk, and the checks now
+treat a restored domain as a violation.

@@ -299,10 +299,10 @@ def read_in_the_pause(record, source, destination):
     stats(record, pause=dict(source={"read_all": source}, destination={"read_all": destination}))
 
 
-def give_no_account(record, *faults):
+def give_no_account(record, *faults, at=15.2):
     tell(record, verify_full=True)
     tell_of_move(record, stats=dict(pause_us=0, cancelled_pause_us=[]))
-    record.faults += [Fault(do, [host], 15.2, 16) for do, host in faults]
+    record.faults += [Fault(do, [host], at, 16) for do, host in faults]
 
 
 def use_bases_alone(record, count):
@@ -344,10 +344,17 @@ def report_a_restore(record, host, fault=None):
     events[0].update(unix_ms=44_000, text="on r2-h2, because r2-h1 is off")
 
 
+def lose_power_after_the_next_rest(record):
+    report_a_restore(record, "r1-h2")
+    last(record, "events").reply[1].update(unix_ms=46_000)
+    record.rests.insert(1, dict(record.rests[1], at=47))
+    record.faults.append(Fault("power-loss", ["r1-h2"], 48, 50))
+
+
 def cancel_before_the_commit(
-    record, seconds, reason="its move to r2-h1 is not committed", struck="r2-h2"
+    record, seconds, reason="its move to r2-h1 is not committed", struck="r2-h2", until=26.9
 ):
-    record.faults.append(Fault("pause", [struck], 15.1, 26.9))
+    record.faults.append(Fault("pause", [struck], 15.1, until))
     tell(record, result="CANCELLED", safe_to_switch_off=False, elapsed_seconds=5.1 + seconds)
     tell(record, moves=dict(committed=0, aborted=0, moving=0))
     tell(record, refusals=[dict(guest=GUEST, reason=reason)] * bool(reason))
@@ -367,6 +374,9 @@ DOCTORINGS = {
     "no wait for the commit": (37, lambda r: cancel_before_the_commit(r, 9)),
     "a commit left with no cause": (37, lambda r: cancel_before_the_commit(r, 11, struck="r1-h2")),
     "a commit left though it was over": (37, lambda r: cancel_before_the_commit(r, 14)),
+    "a commit left long after its fault": (37, lambda r: cancel_before_the_commit(r, 11, until=16)),
+    "no account, for a later fault": (48, lambda r: give_no_account(r, ("kill", "r1-h1"), at=15.5)),
+    "a restore excused by a later round": (11, lose_power_after_the_next_rest),
     "no account of a pause": (48, give_no_account),
     "no account, for another's fault": (48, lambda r: give_no_account(r, ("kill", "r1-h2"))),
     "no account, for a slow disk": (48, lambda r: give_no_account(r, ("slow-disk", "r1-h1"))),

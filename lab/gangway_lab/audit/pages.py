@@ -179,6 +179,7 @@ def reconcile(record, batches, core_bytes):
         + _FOR_EACH_BUSY_RACK_SECOND * busy
         + _FOR_EACH_HOST_SECOND * len(scenario.hosts())
     )
+    lossy = record.faults() + [each for each in record.strikes() if each["do"] == "slow-link"]
     allowed = (
         _HEADERS * logged
         + _offer_bytes(record)
@@ -186,7 +187,7 @@ def reconcile(record, batches, core_bytes):
         + _FOR_EACH_BYTE_RESTORED * _restored_elsewhere(record)
         + _FOR_EACH_GUEST * len(scenario.guests)
         + each_second * (1 + (end - begin) / SECOND_NS)
-        + _CAP_SECONDS_FOR_EACH_FAULT * record.cap() / 8 * len(record.strikes())
+        + _CAP_SECONDS_FOR_EACH_FAULT * record.cap() / 8 * len(lossy)
     )
     return {
         "logged_bytes": logged,

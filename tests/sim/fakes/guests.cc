@@ -308,13 +308,13 @@ void crash_a_guest() {
 }
 
 // Only before its source is paused. No check can see a flip that comes after the last check.
-// Once both ends may have begun to check their memory ahead, it takes a write by another process.
+// Once the destination tracks writes, and so may have checked its memory, it takes another process.
 void flip_a_bit_in_an_arriving_guest() {
   const auto is_arriving = [](auto& copy) { return !copy.has_run && copy.tenant().is_running(); };
   if (GuestProcess* process = any_process(is_arriving)) {
     const size_t at = world().below(process->memory.size());
     process->memory[at] ^= 1;
-    if (process->tenant().runner->is_tracked) process->dirty.insert(at / kPageSize);
+    if (process->is_tracked) process->dirty.insert(at / kPageSize);
     note("a bit flipped in an arriving guest");
   }
 }

@@ -70,7 +70,8 @@ def reported_restarts_happen(record, story):
         guest, at = event["subject"], record.time(event["unix_ms"])
         host = event["text"].split()[1].rstrip(",")
         later = (record.time(other["unix_ms"]) for other in events if other["subject"] == guest)
-        until = min((then for then in later if then > at), default=record.rests[-1]["at"])
+        rests = [rest["at"] for rest in record.rests]
+        until = min((then for then in (*later, *rests) if then > at), default=at)
         if any(
             (restart.guest, restart.line.host, restart.kind) == (guest, host, event["kind"])
             and at - record.skew < restart.line.at < until

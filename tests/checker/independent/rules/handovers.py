@@ -52,8 +52,10 @@ def pauses_read_what_they_must(record, story):
             yield 48, move.decided, f"the pause of {move.id} left changed pages unread"
         if not move.handed_over:
             continue
-        # A source that failed before it could report has given no account of its pause.
-        faults = record.faults_in(move.closed, move.decided + RETURN)
+        # A source that failed before it could report has given no account of its pause. A commit
+        # waits for that report; an abort does not.
+        due_by = move.decided + RETURN * (move.outcome != "COMMITTED")
+        faults = record.faults_in(move.closed, due_by)
         failed = any(move.source in fault.hosts and fault.do in OUTAGES for fault in faults)
         if failed and not (told.get("stats") or {}).get("pause_us"):
             continue

@@ -3,6 +3,7 @@
 import math
 import re
 
+from .images import RETURN
 from .pages import undisturbed
 
 OVERRUNS, FAILURES, RESTS = 5, 50, (2, 8, 30)  # docs/guarantees.md
@@ -93,7 +94,7 @@ def doubt_about_commit(record, drain, move):
         return "that move had ended"
     # A commit needs the source, the destination's rack, and the control hosts, which have no rack.
     needed = (None, record.racks[move.destination])
-    faults = record.faults_in(move.handed_over, drain.end)
+    faults = record.faults_in(drain.end - RETURN, drain.end)
     struck = (host for fault in faults for host in fault.hosts)
     if not any(host == move.source or record.racks.get(host) in needed for host in struck):
         return "no fault held it up"

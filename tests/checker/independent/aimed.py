@@ -107,7 +107,8 @@ class AimedCampaign(Campaign):
         else:
             targets = [self.find(replace(strike, target=one)) for one in strike.target.split("+")]
             with ThreadPoolExecutor() as pool:
-                list(pool.map(lambda one: lab.strike(strike.do, one, strike.seconds), targets))
+                how = strike.seconds, strike.limit
+                list(pool.map(lambda one: lab.strike(strike.do, one, *how), targets))
 
     def find(self, strike):
         if strike.target.startswith("lead of "):

@@ -6,6 +6,11 @@ from .record import DISK_FAULTS
 SILENCES = ("pause", "pause", "partition", "one-way")
 LOSSES = ("kill", "power-loss", *SILENCES)
 ORDERS = ("cancel", "suspend", "set-cap")
+LIMITS = {
+    "slow-link": ("--rate", "8Mbps"),
+    "slow-disk": ("--rate", "1MB/s"),
+    "slow-cpu": ("--cores", "0.05"),
+}
 
 
 def draw(random, kind, racks, vms, calm):
@@ -23,7 +28,7 @@ def draw(random, kind, racks, vms, calm):
     plan.restore = random.random() < 0.5
     AIMS[kind.name.removeprefix("real-")](random, kind, plan, guests, source, destination)
     if calm:
-        plan.strikes = [strike for strike in plan.strikes if strike.do in ("", *ORDERS[1:])]
+        plan.strikes = [s for s in plan.strikes if s.limit or s.do in ("", *ORDERS[1:])]
     return plan
 
 
@@ -52,6 +57,21 @@ def holders(random, kind, plan, guests, source, destination):
         plan.strikes.append(Strike(at, random.choice(LOSSES), second, random.uniform(1, 8)))
     if random.random() < 0.4:
         plan.steering.append((random.uniform(1, at + 3), "pause", random.uniform(0.2, 3)))
+
+
+def slow(random, kind, plan, guests, source, destination):
+    """Hosts are slow, so that moves and roles go to others. In half of the rounds some fail too."""
+    roles = ("destination", "holder", "dedup-server", f"lead of {destination}")
+    targets = [random.choice(roles), random.choice((*roles, "source"))]
+    for target, do in zip(targets, random.sample(sorted(LIMITS), 2)):
+        when, seconds = random.uniform(0.5, 6), random.uniform(15, 40)
+        plan.strikes.append(Strike(when, do, target, seconds, limit=LIMITS[do]))
+    for _ in range(random.choice((0, 0, 1, 3))):
+        target = random.choice((*roles, "source", "coordinator"))
+        when, seconds = random.uniform(6, 20), random.uniform(0.5, 8)
+        plan.strikes.append(Strike(when, random.choice(LOSSES), target, seconds))
+    if random.random() < 0.4:
+        plan.steering.append((random.uniform(4, 15), "pause", random.uniform(0.2, 3)))
 
 
 def trouble(random, when, guest, late=()):
@@ -122,4 +142,6 @@ def unread(random, kind, plan, guests, source, destination):
         plan.strikes.append(Strike(random.uniform(0, 5), "slow-disk", slow, random.uniform(3, 15)))
 
 
-AIMS = {aim.__name__: aim for aim in (leaders, holders, writers, large, starts, commits, unread)}
+AIMS = {
+    aim.__name__: aim for aim in (leaders, holders, slow, writers, large, starts, commits, unread)
+}

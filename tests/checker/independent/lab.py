@@ -42,9 +42,9 @@ class Lab:
         with self._lock, open(self.ours / file, "a") as out:
             out.writelines(json.dumps(entry) + "\n" for entry in entries)
 
-    def strike(self, do, target, seconds=None):
+    def strike(self, do, target, seconds=None, limit=()):
         lasting = ["--for", f"{round(seconds * 1000)}ms"] if seconds else []
-        done = self.command("strike", do, target, "--wait", "3s", *lasting)
+        done = self.command("strike", do, target, "--wait", "3s", *lasting, *limit)
         self.note("strikes", [time.monotonic(), do, target, done.stdout, done.stderr])
         if "went down" in done.stderr:  # half struck, and not in its events: nothing can be judged
             raise RuntimeError(f"{do} {target} broke the lab: see {self.folder}/reaper.log")

@@ -34,6 +34,7 @@ KINDS = {
     "real": Kind("real", rounds=4, mbps=80, patience=300, tight_pauses=(1200, 1500)),
     "leaders": Kind("leaders", 6, 80, 300, (2000,), aimed=True, cluster="sharing"),
     "holders": Kind("holders", 6, 80, 300, (2000,), aimed=True, cluster="sharing"),
+    "slow": Kind("slow", 6, 80, 300, (2000,), aimed=True, cluster="sharing"),
     "writers": Kind("writers", 6, 300, 400, (400, 600), aimed=True),
     "large": Kind("large", 4, 400, 400, (1900,), aimed=True),
     "starts": Kind("starts", 4, 80, 300, (1500,), aimed=True, cluster="real"),
@@ -53,6 +54,7 @@ class Strike:
     seconds: float
     guest: str = ""  # in whose move the moment is
     late: tuple = ()  # first, that guest takes so many seconds to answer each of its pauses
+    limit: tuple = ()  # the option that says how slow the target is
 
 
 @dataclass

@@ -93,6 +93,7 @@ class Record:
     guests: dict = field(default_factory=dict)  # name: [Line]
     proofs: list = field(default_factory=list)  # (guest, at, ok)
     faults: list = field(default_factory=list)
+    limits: list = field(default_factory=list)  # as faults: a host's link, disk or cores were slow
     batches: list = field(default_factory=list)
     writers: list = field(default_factory=list)  # (guest, at, pid): who last wrote its counter
     # "RACK in" and "RACK out": for each counter that adds to it, [(before, after, bytes)]
@@ -164,7 +165,11 @@ def read_faults(record, path):
     in_force = {}
     for event in json_lines(path):
         at = event["ns"] / 1e9
-        if event["event"] == "struck":
+        if event["event"] == "struck" and "limit" in event:
+            # A slow host has not failed, so it excuses nothing.
+            record.limits.append(Fault(event["do"], event["hosts"], at))
+            in_force.setdefault((event["do"], *event["hosts"]), []).append(record.limits[-1])
+        elif event["event"] == "struck":
             record.faults.append(Fault(event["do"], event["hosts"], at))
             in_force.setdefault((event["do"], *event["hosts"]), []).append(record.faults[-1])
         elif event["event"] == "undone" and in_force.get((event["do"], *event["hosts"])):

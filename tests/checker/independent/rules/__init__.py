@@ -42,6 +42,7 @@ def summary(record):
         "pauses cancelled": sum(d["moves"].get("pauses_cancelled", 0) for d in drains),
         "refused": sum(len(drain["refusals"]) for drain in drains),
         "faults": len(record.faults),
+        "slow hosts": len(record.limits),
         "restarts": len(story.restarts),
         "exports": sum(call.ok for call in record.said("vm export-image")),
         "off-rack": sum(event["kind"] == "off_rack" for event in story.events),

@@ -31,7 +31,8 @@ wrong guesses. [docs/](../docs/) says how it works now. Older entries use older 
 | [collected-records.md](collected-records.md) | An image's age, and every other reader of a record that can be removed |
 | [hostile-hosts.md](hostile-hosts.md) | What a host's certificate is worth to an attacker |
 | [vault-access.md](vault-access.md) | Ids were taken for secrets; now the ledger says who may read and write |
-| [guest-processes.md](guest-processes.md) | A guest's process, its memory and the tracking of its writes |
+| [guest-processes.md](guest-processes.md) | A guest's process, its memory and the tracking of its writes. Largely overturned by the next |
+| [tracking-from-outside.md](tracking-from-outside.md) | Tracking writes from outside and only during a move; surviving a kill; discards; what it costs |
 | [short-drains.md](short-drains.md) | Why a drain of small guests left the uplink idle, and what filled it |
 | [qemu.md](qemu.md) | Fitting stock QEMU, and tuning its own migration for the comparison |
 | [libvirt-phases.md](libvirt-phases.md) | Moving a libvirt domain: calling the phases, choosing the pause, pairing RAM blocks, throttling |

@@ -1,0 +1,57 @@
+# Tracking from outside, and only during a move
+
+**The problem.** Until `bc75d3f` a guest's memory was a file that the daemon mapped too. The guest registered itself for
+write-protection, and a seccomp filter and a lease gave the evidence. A domain that libvirt has started has none of these. Every guest was
+also scanned every 2 to 20 s for as long as it ran, and under KVM each such scan drops all of its mappings.
+[docs/tracking.md](../docs/tracking.md) describes the result. Emulated guests now have private anonymous memory too, so the lab runs the code that users run.
+
+## Surviving the daemon's death while a thread is held
+
+The usual injection sets a thread's registers, runs one call, and sets them back. A daemon that dies in between leaves QEMU to crash.
+
+| option | why not |
+|---|---|
+| a helper process that outlives the daemon | whatever kills the daemon's processes kills it too |
+| a forged signal frame and `rt_sigreturn` | it needs the processor's extended state, and fails under a shadow stack |
+| a chain of returns through the C library | it depends on the library's build, and fails under a shadow stack |
+| **24 bytes of code that restore the registers themselves** | chosen |
+
+The thread is taken as it enters a system call, where `rcx` is free and the kernel has already dealt with restarts. Two details matter as much.
+Without `PTRACE_O_TRACESYSGOOD`, a stop that its tracer does not live to end delivers SIGTRAP. Without `WNOWAIT`, a signal is lost.
+The test kills a daemon 500 times while signals arrive; no call went wrong, and no signal or descriptor was lost.
+
+## Discards
+
+Linux 6.12.95 does not report a discarded huge page as written, and later kernels do. We could have probed for that, and read
+everything on the older ones. Instead a scan also lists the pages without memory, which every kernel knows. Those are never protected, so a hole gets no page table,
+and can later become a huge page. The tests pass on 6.12.95, 6.12.124 and 7.3.
+
+The first idea was to report a page that had memory at the last scan and has none now. It misses a hole that is written, hashed and discarded between two scans.
+The comparison is therefore with the page's hash. The shared page of zeros counts as no memory: our own sweep maps it into holes, which would otherwise all be read in the pause.
+
+## What reading does to a guest
+
+- `process_vm_readv` pins pages, and the kernel un-merges a KSM page before it is pinned. `/proc/PID/mem` does not pin.
+- QEMU as Debian builds it has io_urings by default, so a ring cannot be a doubt. Its fixed buffers are, and `fdinfo` shows them. `VmPin` does not.
+- No call allocates another process's memory. `process_vm_writev` from an invalid address does: it faults the pages in, and then copies nothing.
+
+## Not done
+
+memfd RAM is not covered. QEMU keeps its descriptor, and may have passed it to any process. A punched hole keeps its protection.
+A guest with `untracked` writes stands for such a domain in the lab: it alone has shared memory.
+
+## What it costs
+
+On the emulated AMD host, a guest that reads 2,048 pages and writes 8 between scans takes 16 faults for each scan, in small pages and in huge ones.
+While it is only hashed and inspected it takes none.
+
+`standard`, timed alternately on an idle machine of 32 cores, three runs each. The later rows are `bc75d3f` with these changes alone.
+
+| | drain, s | median pause, ms | core, GB | pages offered again | daemons' CPU, s |
+|---|---|---|---|---|---|
+| `bc75d3f` | 37.0, 36.7, 36.7 | 11, 13, 13 | 7.05 | 11,000 | 332, 329, 331 |
+| from outside | 37.1, 36.7, 36.3 | 11, 14, 15 | 7.03 | 111,000 | 377, 385, 373 |
+
+We had expected late tracking to cost bytes, since a move no longer knows at its start which pages are hot. It did not: an old hash costs an offer, and
+the page is then found to have changed. **It does cost CPU.** Each move sweeps its guest three times, and each sweep now copies the memory first.
+The destination also copies each huge page that a late write has split, in order to join it again.

@@ -5,7 +5,8 @@ add_executable(gangway-sim ${sources})
 target_include_directories(gangway-sim PRIVATE ..)
 target_link_libraries(gangway-sim gangway_agent gangway_control CLI11::CLI11)
 target_precompile_headers(gangway-sim REUSE_FROM gangway_base)
-target_link_options(gangway-sim PRIVATE -no-pie)
+# mold would also take a replaced file for the sake of a template that a shared library refers to.
+target_link_options(gangway-sim PRIVATE -no-pie -fuse-ld=bfd)
 set_target_properties(gangway-sim PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
 add_dependencies(tests gangway-sim)
 

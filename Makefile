@@ -2,7 +2,7 @@
 BUILD ?= build
 PYTHON := /usr/bin/python3
 SOURCES = $(shell find src lab tests bench proto -name '*.cc' -o -name '*.h' -o -name '*.proto')
-SCRIPTS := lab lab/kvm/run tests tests/checker/check bench bench/regenerate bench/libvirt/compare bench/verify-moves tools/check-layers tools/count-tests bench/make-images tools/openapi tools/tidy packaging/make-manuals
+SCRIPTS := lab lab/kvm/run tests tests/checker/check bench bench/regenerate bench/libvirt/compare bench/verify-moves bench/slow-hosts tools/check-layers tools/count-tests bench/make-images tools/openapi tools/tidy packaging/make-manuals
 REPORTS = $(BUILD)/unit.xml $(BUILD)/end-to-end.xml
 # How many end-to-end tests run at once: one for each 4 cores, if it can have 3 GiB.
 LABS ?= $(shell awk -v cores=$$(nproc) '/^MemAvailable/ { labs = int($$2 / 3 / 2^20); \

@@ -20,6 +20,7 @@ wrong guesses. [docs/](../docs/) says how it works now. Older entries use older 
 | [pause-tail.md](pause-tail.md) | The longest pauses wait for the store's disk; a leader with a slow one hands over |
 | [placement.md](placement.md) | Placing guests by their content, and how many samples that takes |
 | [admission.md](admission.md) | Which moves start when, on hosts that are finite; a model of them; booking disks |
+| [slow-hosts.md](slow-hosts.md) | Noticing a slow host; giving its work as mirror, holder, dedup server and leader to others |
 | [forecasts.md](forecasts.md) | How long a drain will take, and which guests cannot meet their pause |
 | [orders.md](orders.md) | How many orders a rack is given, and how a coordinator takes office |
 | [coordinators.md](coordinators.md) | A coordinator that is late, stale or cut off; when a guest is refused |

@@ -43,6 +43,8 @@ class CoresGauge : public Gauge {
   }
   // An empty job shows how long the pool's work waits, and a nap how long the whole process does.
   Task<Duration> delay(Hosts) override {
+    const double used = work_done() - std::exchange(work_at_last_look_, work_done());
+    if (used < 0.002) co_return 0s;  // it is idle
     const Time began = now();
     if (!job_began_) {
       job_began_ = began;
@@ -71,6 +73,7 @@ class CoresGauge : public Gauge {
   const rack::Member& member_;
   std::optional<Time> job_began_;
   Duration job_took_{};
+  double work_at_last_look_ = 0;
 };
 
 // Its work is the bytes that are written to the vault's disk.
@@ -123,7 +126,9 @@ class LinkGauge : public Gauge {
   Task<Duration> delay(Hosts neighbours) override {
     const double traffic = work_done() - std::exchange(work_at_last_look_, work_done());
     if (neighbours.empty() || traffic < kEchoBytes / 4) co_return 0s;  // no queue can have formed
-    const auto connection = co_await network_.shared(neighbours[0].name(), neighbours[0].address());
+    // Two take turns, since the delay may be the neighbour's.
+    const Host& neighbour = neighbours[++pings_ % std::min<size_t>(neighbours.size(), 2)];
+    const auto connection = co_await network_.shared(neighbour.name(), neighbour.address());
     const Time began = now();
     co_await try_await(echo(connection, 0, kLongestPing));
     co_return now() - began;
@@ -153,6 +158,7 @@ class LinkGauge : public Gauge {
 
   const rack::Member& member_;
   net::Network& network_;
+  size_t pings_ = 0;
   double work_at_last_look_ = 0;
 };
 

@@ -11,6 +11,7 @@
 #include <thread>
 
 #include "base/cpu_throttle.h"
+#include "base/starvation.h"
 
 namespace gangway {
 namespace {
@@ -143,14 +144,18 @@ void Pool::serve(Priority priority) {
       Job job = std::move(workers.queue.front());
       workers.queue.pop_front();
       call_one_more(priority, std::move(lock));
-      if (throttling_ == Throttling::kDelayed && priority == Priority::kNormal)
+      std::unique_lock<std::mutex> turn;
+      if (throttling_ == Throttling::kDelayed && priority == Priority::kNormal) {
         cpu_throttle().wait();
+        turn = give_way_to_starved_loop();
+      }
       bool again = false;
       if (throttling_ == Throttling::kExempt) {
         cpu_throttle().run_exempt([&] { again = job(); });
       } else {
         again = job();
       }
+      turn = {};
       lock = std::unique_lock(mutex_);
       if (again) workers.queue.push_back(std::move(job));
     }

@@ -401,6 +401,8 @@ void Connection::write_signal(uint32_t signal) {
   stream_->flush();
 }
 
+void Connection::send_heartbeat() { write_signal(kPong); }
+
 Task<> Connection::follow_delivery() {
   while (is_open()) {
     if (in_flight_.empty()) {

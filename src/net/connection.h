@@ -84,6 +84,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void close(std::string reason);
   // Fails the open calls, those of its lanes too, with Error::kUnknown. Their replies are ignored.
   void abandon_calls(const std::string& reason);
+  void send_heartbeat();  // answers a ping that it may not have read yet
   bool is_open() const { return !close_reason_; }
   // Waits for the close and returns its reason. Meanwhile the peer must answer pings.
   Task<std::string> watch();

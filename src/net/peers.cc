@@ -80,6 +80,16 @@ void Peers::check_memory(Connection& latest) {
   for (const ConnectionPtr& connection : open) connection->close("this daemon is short of memory");
 }
 
+void Peers::send_heartbeats() {
+  for (const ConnectionPtr& connection : open_connections()) {
+    try {
+      connection->send_heartbeat();
+    } catch (const Error& error) {
+      connection->close(error.what());
+    }
+  }
+}
+
 Task<> Peers::expel_revoked(Credentials& credentials) {
   for (;;) {
     co_await sleep(kRevocationCheck);

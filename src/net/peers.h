@@ -23,6 +23,9 @@ class Peers {
   // Closes the connections of revoked certificates as they come to be so. Never returns.
   Task<> expel_revoked(Credentials& credentials);
 
+  // For a daemon that has fallen so far behind that its peers may take it for dead.
+  void send_heartbeats();
+
  private:
   std::vector<ConnectionPtr> open_connections() const;
   void check_memory(Connection& latest);

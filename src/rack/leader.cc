@@ -206,13 +206,14 @@ Task<> Leader::publish_views(int hosts_absent) {
 // need not wait for its confirmation to expire, since it stops granting first.
 Task<> Leader::resign() {
   uplink_->stop_granting();
+  hosts_complete_ = false;  // the hosts that leave from now on are not lost
   std::vector<net::ConnectionPtr> able;
   for (const auto& [name, host] : hosts_) {
     if (slowness_in(view_, name) == proto::NOT_SLOW) able.push_back(host.connection);
   }
   const proto::SucceedLeader request;
   const auto hand_over = [&]() -> Task<> {
-    const net::ConnectionPtr successor = able[random_id() % able.size()];
+    const net::ConnectionPtr& successor = able[random_id() % able.size()];
     spdlog::info("handing the rack to {}, since this host is slow", successor->peer().name);
     co_await successor->call<proto::Done>(request, Uplink::kConfirmationLasts);
   };

@@ -87,13 +87,18 @@ void Member::leave() {
 Task<int64_t> Member::serve_one_leader(int64_t lost_term) {
   proto::Leader leader = co_await ledger_.elect_leader(proto::ElectLeader());
   if (leader.term() == 0) leader = co_await become_leader(0);
-  for (;;) {
+  for (const Time began = now();;) {
     if (own_leader_ && own_leader_->term() < leader.term()) own_leader_->stop();
     const auto unreachable = co_await try_await(follow(leader, leader.term() == lost_term));
     if (!unreachable) co_return leader.term();
     spdlog::warn("joining the rack's leader: {}", unreachable->what());
     co_await sleep(20ms);
-    leader = co_await become_leader(leader.term());
+    // A slow host may itself be why it cannot join. If the leader is gone, others will replace it.
+    const bool holds_back =
+        slowness_ != proto::NOT_SLOW && now() < began + 4 * network_.failure_timeout();
+    leader = co_await (holds_back ? ledger_.elect_leader(proto::ElectLeader())
+                                  : become_leader(leader.term()));
+    if (leader.term() == 0) leader = co_await become_leader(0);
   }
 }
 
@@ -189,6 +194,15 @@ Task<std::shared_ptr<Leader>> Member::own_leader() {
   co_return own_leader_;
 }
 
+// A slow leader resigns, but may need long to hang up.
+Task<> Member::leave_when_replaced(net::ConnectionPtr leader, int64_t term) {
+  for (const Time end = now() + network_.failure_timeout(); leader->is_open() && now() < end;) {
+    co_await sleep(50ms);
+    if ((co_await ledger_.elect_leader(proto::ElectLeader())).term() > term)
+      leader->close("it has resigned");
+  }
+}
+
 void Member::adopt(const proto::RackView& view) {
   check_view(view);
   const proto::RackView old = std::exchange(view_, view);
@@ -206,6 +220,11 @@ void Member::adopt(const proto::RackView& view) {
         network_.abandon_shared_calls(host.name(), host.address(), "it has become slow");
       }
     }
+  }
+  if (const auto connection = leader();
+      connection && is_slow(connection->peer().name) &&
+      slowness_in(old, connection->peer().name) == proto::NOT_SLOW) {
+    spawn("awaiting the next leader", leave_when_replaced(connection, followed_term_));
   }
   for (const proto::Gang& gang : view.gangs()) permissions_.renew(gang.id());
   changed_.notify();

@@ -53,6 +53,7 @@ class Member {
   Task<proto::Leader> become_leader(int64_t term,
                                     Predecessor predecessor = Predecessor::kMayBeGranting);
   Task<std::shared_ptr<Leader>> own_leader();
+  Task<> leave_when_replaced(net::ConnectionPtr leader, int64_t term);
   void adopt(const proto::RackView& view);
 
   net::Network& network_;

@@ -18,18 +18,16 @@ void SlowHosts::follow(const ClusterView& cluster, const std::string& rack) {
   }
 }
 
-// A guest that is only planned for a slow host does not count, since it can still go to another.
+// Only the guests that leave a slow host count. Those that are bound for one can go to another.
 void SlowHosts::observe(const Guests& guests, double cap_bytes_per_second, Time now) {
   for (auto& [name, host] : hosts_) {
     if (!host.is_slow) continue;
     double bytes = 0;
     bool is_at_work = false;
     for (const auto& [guest, entry] : guests) {
-      const bool moving = entry.stage == Stage::kMoving;
-      if (entry.stage == Stage::kGone || !entry.refusal().empty()) continue;
-      if (entry.source != name && !(moving && entry.destination == name)) continue;
+      if (entry.source != name || entry.stage == Stage::kGone || !entry.refusal().empty()) continue;
       bytes += entry.bytes_left();
-      is_at_work |= moving;
+      is_at_work |= entry.stage == Stage::kMoving;
     }
     if (!is_at_work) host.forecast.rebase();
     host.forecast.observe(bytes / cap_bytes_per_second, now);

@@ -14,7 +14,7 @@ class SlowHosts {
   void follow(const ClusterView& cluster, const std::string& rack);
   void observe(const Guests& guests, double cap_bytes_per_second, Time now);
 
-  // How long the slowest of them needs for the moves that depend on it, at its own pace.
+  // How long the slowest of them needs to send its guests, at its own pace.
   double seconds_left() const;
   void add_to(api::Drain& progress) const;
 

@@ -9,6 +9,7 @@ namespace {
 
 constexpr Duration kLookEvery = 200ms;
 constexpr Duration kLongWait = 20ms;  // a tiny piece of work usually waits for under a millisecond
+constexpr Duration kSuspectAfter = 3 * kLongWait;
 constexpr Duration kLongestProbe = 300ms;
 constexpr size_t kLoadsInProbe = 4;
 constexpr size_t kNeighboursAsked = 2;
@@ -31,12 +32,31 @@ HealthMonitor::HealthMonitor(Member& member, Gauges gauges) : member_(member) {
       net::Allow::kOwnRack, [this](auto& request, net::Call&) { return answer(request); });
 }
 
+bool HealthMonitor::Resource::is_suspect() const { return waited > kSuspectAfter; }
+
+// On a host that is short of cores, a ping can wait for seconds behind other messages.
+Task<> HealthMonitor::stay_audible() {
+  const Duration interval = member_.network().failure_timeout() / 8;
+  for (Time last_sent = now();;) {
+    co_await member_.changed().until([&] { return !member_.view().gangs().empty(); });
+    const Time began = now();
+    co_await sleep(interval);
+    const bool is_behind =
+        now() > began + interval + kSuspectAfter || verdict_.slowness() == proto::SLOW_CORES;
+    if (!is_behind || now() < last_sent + 2 * interval) continue;
+    member_.network().peers().send_heartbeats();
+    last_sent = now();
+  }
+}
+
 Task<> HealthMonitor::run() {
+  spawn("sending heartbeats", stay_audible());
   const proto::RackView& view = member_.view();
   for (;; co_await sleep(kLookEvery)) {
     // Without a cap, the leader is new and has not heard of the drains yet.
     if (view.gangs().empty() && view.cap_bits_per_second() != 0) {
       verdict_ = {};
+      for (auto& [name, resource] : resources_) resource.waited = 0s;
       member_.set_slowness(proto::NOT_SLOW);
     }
     if (view.gangs().empty()) {
@@ -57,9 +77,12 @@ Task<> HealthMonitor::look_at(proto::Slowness name, Resource& resource) {
   const Duration delay = co_await gauge.delay(sound_neighbours());
   const double work = gauge.work_done() - std::exchange(resource.work_done, gauge.work_done());
   const double seconds = to_seconds(now() - std::exchange(resource.looked, now()));
-  const bool waits = delay > kLongWait && work < gauge.ample_speed() * seconds;
+  resource.recent_speed = work / std::max(seconds, 1e-6);
+  const bool waits = delay > kLongWait && resource.recent_speed < gauge.ample_speed();
   resource.waited = waits ? resource.waited + delay : 0s;
-  if (!verdict_.wants_probe(name, resource.waited > 3 * kLongWait, now())) co_return;
+  // A host that lacks cores cannot tell how fast its link or its disk is.
+  const bool can_tell = name == proto::SLOW_CORES || !resources_.at(proto::SLOW_CORES).is_suspect();
+  if (!verdict_.wants_probe(name, can_tell && resource.is_suspect(), now())) co_return;
   co_await judge(name, resource);
   // On a host that is short of cores each step takes long, so this one skips the looks between.
   if (name == proto::SLOW_CORES && verdict_.doubts_cores()) co_await judge(name, resource);
@@ -68,20 +91,21 @@ Task<> HealthMonitor::look_at(proto::Slowness name, Resource& resource) {
 Task<> HealthMonitor::judge(proto::Slowness name, Resource& resource) {
   const Gauge::Hosts neighbours = draw(sound_neighbours(), kNeighboursAsked);
   if (neighbours.empty()) co_return verdict_.note_probe(name, 0, 0, now());
-  const Duration lasts = verdict_.slowness() == name ? kNeighboursSpeedLasts : kAnswerLasts;
-  TaskGroup all;
-  all.start(probe(resource, neighbours, 0s));
-  if (now() > resource.neighbours.measured + lasts)
-    all.start(ask_neighbours(name, resource, neighbours));
-  co_await all.join();
-  const double own = resource.own.value;
   const proto::Slowness before = verdict_.slowness();
-  const double theirs = own >= resource.gauge->ample_speed() ? 0 : resource.neighbours.value;
-  verdict_.note_probe(name, own, theirs, now());
+  const bool was_slow = before == name;
+  if (now() > resource.neighbours.measured + (was_slow ? kNeighboursSpeedLasts : kAnswerLasts)) {
+    const double speed = co_await ask_neighbours(name, neighbours);
+    // Their trouble is a reason not to become slow, but is no recovery.
+    resource.neighbours = {speed == 0 && was_slow ? resource.neighbours.value : speed, now()};
+  }
+  const double theirs = resource.neighbours.value;
+  const bool keeps_up = resource.recent_speed >= theirs * Verdict::kRecoveredAbove;
+  if (!keeps_up) co_await probe(resource, neighbours, 0s);
+  const double own = keeps_up ? resource.recent_speed : resource.own.value;
+  verdict_.note_probe(name, own, own >= resource.gauge->ample_speed() ? 0 : theirs, now());
   spdlog::log(verdict_.slowness() == before ? spdlog::level::debug : spdlog::level::warn,
               "this host is {}; a probe for {} gave {:.3g} here, and {:.3g} on its neighbours",
-              proto::Slowness_Name(verdict_.slowness()), proto::Slowness_Name(name), own,
-              resource.neighbours.value);
+              proto::Slowness_Name(verdict_.slowness()), proto::Slowness_Name(name), own, theirs);
   if (verdict_.slowness() != before) member_.set_slowness(verdict_.slowness());
 }
 
@@ -121,9 +145,8 @@ Task<> HealthMonitor::probe(Resource& resource, Gauge::Hosts neighbours, Duratio
   resource.own = {(gauge.work_done() - before) / std::max(to_seconds(now() - began), 1e-6), now()};
 }
 
-// The slower one counts. A neighbour whose probe fails, as on a full disk, is no faster than any.
-Task<> HealthMonitor::ask_neighbours(proto::Slowness name, Resource& resource,
-                                     Gauge::Hosts neighbours) {
+// Returns the speed of the slower one, or 0 if one of them cannot tell.
+Task<double> HealthMonitor::ask_neighbours(proto::Slowness name, Gauge::Hosts neighbours) {
   std::vector<double> speeds(neighbours.size());
   TaskGroup all;
   for (size_t i = 0; i < neighbours.size(); ++i) {
@@ -140,7 +163,7 @@ Task<> HealthMonitor::ask_neighbours(proto::Slowness name, Resource& resource,
     });
   }
   co_await try_await(all.join());
-  resource.neighbours = {std::ranges::min(speeds), now()};
+  co_return std::ranges::min(speeds);
 }
 
 Task<proto::Probed> HealthMonitor::answer(const proto::Probe& request) {
@@ -149,9 +172,14 @@ Task<proto::Probed> HealthMonitor::answer(const proto::Probe& request) {
   if (resource == resources_.end() || neighbour == nullptr || member_.view().gangs().empty()) {
     throw Error(Error::kConflict, "that probe cannot be run now");
   }
+  // In a rack that is overloaded as a whole, probes would only add to the load. They are not needed
+  // either, since work that waits gets done as fast as it can be.
+  proto::Probed reply;
+  if (resource->second.is_suspect()) reply.set_speed(resource->second.recent_speed);
+  if (resource->second.is_suspect() || resources_.at(proto::SLOW_CORES).is_suspect())
+    co_return reply;
   const Gauge::Hosts neighbours{*neighbour};
   co_await probe(resource->second, neighbours, kAnswerLasts);
-  proto::Probed reply;
   reply.set_speed(resource->second.own.value);
   co_return reply;
 }

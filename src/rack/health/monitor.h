@@ -25,19 +25,23 @@ class HealthMonitor {
     std::unique_ptr<Gauge> gauge;
     double work_done = 0;  // at the last look
     Time looked{};
-    Duration waited{};  // in all, at the last looks in a row that found work waiting
+    Duration waited{};        // in all, at the last looks in a row that found work waiting
+    double recent_speed = 0;  // between the last two looks
 
     Semaphore probing;
     size_t loads = 0;  // a stuck disk may still hold those of an earlier probe
     CondVar stepped;
     Speed own;
     Speed neighbours;
+
+    bool is_suspect() const;
   };
 
+  Task<> stay_audible();
   Task<> look_at(proto::Slowness name, Resource& resource);
   Task<> judge(proto::Slowness name, Resource& resource);
   Task<> probe(Resource& resource, Gauge::Hosts neighbours, Duration max_age);
-  Task<> ask_neighbours(proto::Slowness name, Resource& resource, Gauge::Hosts neighbours);
+  Task<double> ask_neighbours(proto::Slowness name, Gauge::Hosts neighbours);
   Task<proto::Probed> answer(const proto::Probe& request);
   Gauge::Hosts sound_neighbours() const;
 

@@ -5,11 +5,7 @@
 namespace gangway::rack {
 namespace {
 
-// Shares of the neighbours' speed. Equal machines differ by up to a factor of two.
-constexpr double kSlowBelow = 1.0 / 3;
-constexpr double kRecoveredAbove = 1.0 / 2;
-
-constexpr Duration kLongestInterval = 16s;
+constexpr Duration kLongestInterval = 8s;
 constexpr Duration kLongestRecheckInterval = 64s;
 
 }  // namespace

@@ -19,6 +19,10 @@ class Verdict {
   // Cores come first, since a host that is short of them is slow at everything.
   static constexpr std::array kResources{proto::SLOW_CORES, proto::SLOW_DISK, proto::SLOW_LINK};
 
+  // Shares of the neighbours' speed. Equal machines differ by up to a factor of two.
+  static constexpr double kSlowBelow = 1.0 / 3;
+  static constexpr double kRecoveredAbove = 1.0 / 2;
+
   proto::Slowness slowness() const { return slowness_; }
 
   bool doubts_cores() const { return states_.at(proto::SLOW_CORES).in_doubt; }

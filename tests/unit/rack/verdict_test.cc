@@ -72,7 +72,7 @@ TEST_F(VerdictTest, WhenAllAreSlowNoneIsAndProbesBecomeRare) {
   busy_ = {SLOW_CORES};
   run_for(10min);
   EXPECT_EQ(changes_, 0);
-  EXPECT_LT(probes_, 45);
+  EXPECT_LT(probes_, 80);
 }
 
 TEST_F(VerdictTest, NeighboursThatGotNothingDoneProveNothing) {

@@ -1,0 +1,16 @@
+#pragma once
+
+#include <mutex>
+
+namespace gangway {
+
+// Makes the pools' heavy jobs run one at a time, and after the loop, while that is starved of CPU
+// time. Call it before such a job, and hold the result until the job has ended. Any thread but the
+// loop.
+//
+// Under a CPU quota the kernel serves busy cores in turn, whatever their threads' priorities. So
+// with many busy threads the loop may not run for seconds, and its peers take the host for dead
+// (journal/slow-hosts.md).
+[[nodiscard]] std::unique_lock<std::mutex> give_way_to_starved_loop();
+
+}  // namespace gangway

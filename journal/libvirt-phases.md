@@ -104,9 +104,11 @@ Otherwise the domain is refused. Only domains with blocks of equal size need the
 |---|---|---|
 | the destination's agent is killed inside Prepare | libvirt destroys an arriving domain when its client goes, but not if that happens during the call. The paused domain stayed for ever | the instance's directory notes that Prepare is under way, and the next daemon destroys the domain |
 | the destination's QEMU dies while the handover is being decided | the healthy paused source was destroyed, since a guest with a disk never goes back once it may have run | the destination knows that it has not run, and tells the ledger |
+| the destination's QEMU dies during the copy | each write to it threw before its pages were in the vault, so 10 MB crossed for nothing | those pages are stored all the same |
 
 ## Known limits
 
+- QEMU saves a suspended domain only once. After an abort it is refused until it has run for a moment, which Gangway must not cause.
 - The destination's QEMU announces the guest's MAC addresses as it loads. After a later abort, switches send to
   the wrong host until the guest next transmits.
 - With libvirt 11.3 a loaded destination holds the disks' locks. If it is cut off from the store just then, an

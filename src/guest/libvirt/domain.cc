@@ -108,7 +108,8 @@ std::string Domain::why_unmovable() {
       [uuid = uuid_](virConnectPtr to) { return state_of(get_domain(to, uuid)).state; });
   if (state == VIR_DOMAIN_PMSUSPENDED)
     return "it has suspended itself; wake it with `virsh dompmwakeup`";
-  return state == VIR_DOMAIN_CRASHED ? "it has crashed, and libvirt keeps it for inspection" : "";
+  if (state == VIR_DOMAIN_CRASHED) return "it has crashed, and libvirt keeps it for inspection";
+  return outgoing_.take_obstacle();
 }
 
 // A domain that is held or arriving shares its disks with an instance on another host. A plain

@@ -1,7 +1,9 @@
 #include "guest/libvirt/outgoing.h"
 
+#include <absl/strings/match.h>
 #include <spdlog/spdlog.h>
 
+#include "guest/libvirt/ram_blocks.h"
 #include "proto/domain_move.pb.h"
 
 namespace gangway::guest::libvirt {
@@ -31,6 +33,7 @@ std::string Outgoing::begin() {
   cancel();
   SourceJob job(uri_, uuid_);
   job.cancel();
+  check_blocks();
   offered_xml_ = hardware_of(job);
   proto::DomainOffer offer;
   offer.set_xml(job.xml());
@@ -75,7 +78,33 @@ void Outgoing::get_ready() {
   attempt_ = {job, saver};
   was_running_.reset();
   lock.unlock();
-  saver->read_ahead();
+  check_blocks();
+  try {
+    saver->read_ahead();
+  } catch (const Error& error) {
+    if (!absl::StrContains(error.what(), "paused due to previous migration")) throw;
+    throw note_obstacle(
+        "it is suspended, and QEMU does not save a suspended domain twice; `virsh resume` it, if "
+        "only for a moment");
+  }
+}
+
+// A DIMM can be exchanged for another of the same size, which leaves the XML as it was.
+void Outgoing::check_blocks() {
+  if (find_large_blocks(memory_.process()) == memory_.blocks()) return;
+  throw note_obstacle(
+      "its RAM blocks have changed since it was taken up; restart its host's gangwayd");
+}
+
+Error Outgoing::note_obstacle(std::string obstacle) {
+  const std::lock_guard lock(mutex_);
+  obstacle_ = std::move(obstacle);
+  return {Error::kConflict, "{}", obstacle_};
+}
+
+std::string Outgoing::take_obstacle() {
+  const std::lock_guard lock(mutex_);
+  return std::exchange(obstacle_, "");
 }
 
 Outgoing::Attempt Outgoing::attempt() {

@@ -28,6 +28,10 @@ class Outgoing final : public Departure {
   void cancel() override;
   void set_throttle(double share) override { throttle_.set(share); }
 
+  // Why the last move failed, if the next would fail in the same way. It says so only once, since
+  // an administrator may remove the cause.
+  std::string take_obstacle();
+
   // Stops the domain, whose guest lives on elsewhere, as SourceJob::stop_domain() does.
   void confirm();
 
@@ -38,6 +42,8 @@ class Outgoing final : public Departure {
   };
 
   Attempt attempt();
+  void check_blocks();
+  Error note_obstacle(std::string obstacle);
 
   const std::string uri_;
   const std::string uuid_;
@@ -48,8 +54,9 @@ class Outgoing final : public Departure {
   std::string offered_xml_;
   std::string prepared_cookie_;
   std::optional<bool> was_running_;  // when this attempt first approached its pause
-  std::mutex mutex_;                 // for the next
+  std::mutex mutex_;                 // for the rest
   std::optional<Attempt> attempt_;
+  std::string obstacle_;
 };
 
 }  // namespace gangway::guest::libvirt

@@ -1,10 +1,13 @@
 """Domains that libvirt was running before any Gangway daemon started."""
 
+import signal
 from xml.etree import ElementTree
 
+import libvirt
+from gangway_lab import processes
 from gangway_lab.layout import read_lines
-from harness import needs_root
-from virt import Observer, cluster, linux
+from harness import needs_root, wait_for
+from virt import Observer, cluster, linux, qemu_processes
 
 pytestmark = needs_root
 
@@ -60,3 +63,26 @@ def test_a_run_measures_domains_from_outside(lab):
     assert report["moves"]["committed"] == 1
     assert report["pause_ms"]["max"] > 0
     assert 16 << 20 < report["floor_bytes"] < 2 * report["core_bytes"]
+
+
+def test_a_suspended_domain_that_qemu_will_not_save_again_is_refused_with_the_remedy(lab):
+    lab.up(cluster(linux("memory")))
+    with Observer(lab, "linux-0001") as observer:
+        domain = observer.hosts.domain("r01-h01", "linux-0001")
+        domain.suspend()
+        drain = lab.start_drain("r01", max_pause="5s")
+        logs = [lab.layout.host(host).arrivals for host in observer.hosts.uris]
+        wait_for(lambda: any(log.exists() and log.stat().st_size for log in logs))
+        # The source's QEMU saves its state, and the destination's never loads it.
+        found = qemu_processes(lab, "linux-0001")
+        arriving = [pid for pid, host in found.items() if host != "r01-h01"]
+        processes.send(arriving, signal.SIGSTOP)
+        wait_for(lambda: "aborted" in lab.layout.host("r01-h01").log.read_text())
+        processes.kill(arriving)
+        assert drain.wait(300) == 3
+        assert "`virsh resume` it" in next(lab.layout.drain_reports.glob("*.json")).read_text()
+        assert domain.state()[0] == libvirt.VIR_DOMAIN_PAUSED
+        domain.resume()
+        lab.drain("r01")
+        observer.wait_for_work()
+    observer.assert_never_ran_twice()

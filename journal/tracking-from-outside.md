@@ -29,6 +29,21 @@ and can later become a huge page. The tests pass on 6.12.95, 6.12.124 and 7.3.
 The first idea was to report a page that had memory at the last scan and has none now. It misses a hole that is written, hashed and discarded between two scans.
 The comparison is therefore with the page's hash. The shared page of zeros counts as no memory: our own sweep maps it into holes, which would otherwise all be read in the pause.
 
+## Protecting only what was written
+
+One call for each written range spares KVM its mappings, but each call interrupts the process's running threads: about 15 µs in a virtual machine.
+We had guessed 2. A heavy writer's scan then took a second. Ranges are therefore joined across small gaps, whose pages cost at most one fault each.
+CPU time of one scan of 1 GiB after scattered writes, in ms, three alternated runs on a busy machine:
+
+| largest gap, pages | 5,000 writes | 20,000 | 100,000 |
+|---|---|---|---|
+| 0 | 70, 23, 60 | 258, 312, 272 | 948, 1058, 785 |
+| 8 | 88, 78, 27 | 94, 195, 67 | 73, 75, 61 |
+| **32** | 56, 16, 42 | 17, 35, 39 | 22, 16, 16 |
+| 128 | 15, 4, 12 | 13, 13, 12 | 20, 22, 21 |
+
+32 bounds a scan at about 60 ms for each GiB. 128 would quadruple the faults that one write can cost. Nobody has weighed the two on hardware.
+
 ## What reading does to a guest
 
 - `process_vm_readv` pins pages, and the kernel un-merges a KSM page before it is pinned. `/proc/PID/mem` does not pin.

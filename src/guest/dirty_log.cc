@@ -17,6 +17,10 @@ namespace {
 constexpr uint64_t kFeatureWpUnpopulated = 1 << 13;
 constexpr uint64_t kFeatureWpAsync = 1 << 15;
 
+// Ranges this close are protected by one call. Each call interrupts the guest's processors, which
+// costs more than a few faults do (journal/tracking-from-outside.md).
+constexpr uint64_t kMaxGapBytes = 32 * kPageSize;
+
 // Kernels disagree on whether a discarded page counts as written, so this asks for every page that
 // has no memory of its own. Such pages are never protected, and whatever fills one is reported.
 constexpr Pagemap::Query kWrittenOrEmpty = {
@@ -105,6 +109,7 @@ bool DirtyLog::take(Block part, PageNumber first, bool shared, Protect protect, 
                      static_cast<PageNumber>(first + (region.end - part.address) / kPageSize)};
   };
   const uint64_t with_memory = Pagemap::kPresent | (shared ? 0 : Pagemap::kSwapped);
+  const uint64_t max_gap = protect == Protect::kAtOnce ? part.bytes : kMaxGapBytes;
   std::vector<Pagemap::Region> to_protect;
   const auto sort = [&](const Pagemap::Region& region) {
     if ((region.categories & with_memory) == 0 || (region.categories & Pagemap::kZeroPage) != 0) {
@@ -113,7 +118,7 @@ bool DirtyLog::take(Block part, PageNumber first, bool shared, Protect protect, 
       return;
     } else if (protect == Protect::kNothing) {
       changes.written.push_back(pages_of(region));
-    } else if (protect == Protect::kAtOnce && !to_protect.empty()) {
+    } else if (!to_protect.empty() && region.begin - to_protect.back().end <= max_gap) {
       to_protect.back().end = region.end;
     } else {
       to_protect.push_back(region);

@@ -45,7 +45,7 @@ struct Changes {
 // Whether a scan protects the written pages again. If not, the next scan reports them too.
 enum class Protect {
   kNothing,
-  kEachRange,  // KVM drops only its mappings of those pages
+  kEachRange,  // KVM drops only its mappings of those pages, and of small gaps
   kAtOnce,     // faster, but KVM drops those of the pages between them too
 };
 

@@ -1,5 +1,7 @@
 #include "agent/domain_notes.h"
 
+#include <fstream>
+
 #include "base/names.h"
 #include "base/pool.h"
 
@@ -37,8 +39,21 @@ Task<> DomainNotes::erase(std::string uuid) {
   co_await blocking().run([&] {
     if (fs::remove(notes_dir_ / uuid)) sync_directory(notes_dir_);
     fs::remove(permits_dir_ / uuid);
+    fs::remove(permits_dir_ / (uuid + ".stamp"));
   });
   notes_.erase(uuid);
+}
+
+DomainNotes::Stamp DomainNotes::stamp(const std::string& uuid) const {
+  Stamp found;
+  std::ifstream(permits_dir_ / (uuid + ".stamp")) >> found.instance >> found.stamp;
+  return found;
+}
+
+void DomainNotes::set_stamp(const std::string& uuid, Stamp stamp) const {
+  if (this->stamp(uuid) == stamp) return;
+  replace_unsynced_file(permits_dir_ / (uuid + ".stamp"),
+                        fmt::format("{} {}", stamp.instance, stamp.stamp));
 }
 
 }  // namespace gangway::agent

@@ -28,6 +28,16 @@ class DomainNotes {
   Task<> write(std::string uuid, proto::DomainNote note, Permit permit);
   Task<> erase(std::string uuid);
 
+  // The last definition that the ledger is known to have, by DomainHost::stamp_of(). These end with
+  // the boot too. Any thread may call.
+  struct Stamp {
+    uint64_t instance = 0;
+    uint64_t stamp = 0;
+    bool operator==(const Stamp&) const = default;
+  };
+  Stamp stamp(const std::string& uuid) const;
+  void set_stamp(const std::string& uuid, Stamp stamp) const;
+
  private:
   const Path notes_dir_;
   const Path permits_dir_;

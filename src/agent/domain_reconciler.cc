@@ -119,6 +119,7 @@ Task<Record> DomainReconciler::attach(GuestRecord record) {
 }
 
 Task<Record> DomainReconciler::boot(GuestRecord record) {
+  if (!record.also_runs_on().empty()) co_return co_await give_up(record);
   spdlog::info("booting: guest={}", record.definition().name());
   const std::string& uuid = uuid_of(record);
   const proto::SavedDomain saved =
@@ -139,6 +140,7 @@ Task<Record> DomainReconciler::boot(GuestRecord record) {
   };
   const auto error = co_await try_await(start());
   if (!error) co_return co_await ledger_.report(record, Report::STARTED);
+  if (error->kind() == Error::kNotFound) co_return co_await give_up(record);  // others were quick
   if (error->kind() != Error::kFailed && error->kind() != Error::kCorrupt) throw Error(*error);
   spdlog::error("cannot start: {}: guest={}", error->what(), record.definition().name());
   if (!is_own) {
@@ -151,10 +153,16 @@ Task<Record> DomainReconciler::boot(GuestRecord record) {
 Task<> DomainReconciler::define(const GuestRecord& record) {
   const proto::DomainNote* old = notes_.find(uuid_of(record));
   if (is_managed(record.definition()) || (old && old->instance() == record.instance())) co_return;
-  const proto::SavedDomain saved =
-      co_await ledger_.unfenced().saved_domain(record.definition().name());
-  co_await note(record, 0);  // the guard must be in place before the autostart is
-  co_await libvirt_.run([&](DomainHost& host) { host.define(uuid_of(record), saved); });
+  // If an earlier daemon got as far as the stamp, others may have changed the definition since.
+  if (notes_.stamp(uuid_of(record)).instance != record.instance()) {
+    const proto::SavedDomain saved =
+        co_await ledger_.unfenced().saved_domain(record.definition().name());
+    co_await note(record, 0);  // the guard must be in place before the autostart is
+    co_await libvirt_.run([&](DomainHost& host) {
+      host.define(uuid_of(record), saved);
+      notes_.set_stamp(uuid_of(record), {record.instance()});
+    });
+  }
   co_await note(record, record.instance());
 }
 
@@ -178,9 +186,14 @@ Task<> DomainReconciler::settle_definition(std::string uuid, const Record& recor
     definition.is_leftover =
         note.first_instance() != 0 && leftover.first_instance() == note.first_instance();
   }
-  for (const auto& domain : co_await libvirt_.run([](DomainHost& host) { return host.list(); })) {
-    definition.active |= domain.uuid == uuid && domain.active;
-  }
+  co_await libvirt_.run([&](DomainHost& host) {
+    for (const auto& domain : host.list())
+      definition.active |= domain.uuid == uuid && domain.active;
+    const DomainNotes::Stamp known = notes_.stamp(uuid);
+    const uint64_t stamp = host.stamp_of(uuid);
+    definition.is_redefined =
+        known.instance == note.instance() && known.stamp != 0 && stamp != 0 && stamp != known.stamp;
+  });
   const DefinitionFate fate = fate_of_definition(definition, note, pointer_to(record), self_);
   if (fate == DefinitionFate::kWait) co_return;
   if (fate == DefinitionFate::kUndefine) {

@@ -42,11 +42,14 @@ DefinitionFate fate_of_definition(const IdleDefinition& definition, const proto:
     const bool has_left = same_life || definition.is_leftover;
     return has_left && !runs_here ? DefinitionFate::kWait : DefinitionFate::kRelease;
   }
+  // What others have written is never deleted. They may have moved the domain back, and stopped it.
+  const auto removal =
+      definition.is_redefined ? DefinitionFate::kDisarm : DefinitionFate::kUndefine;
   if (same_life) {
-    if (record->state() == GuestRecord::RUNNING) return DefinitionFate::kUndefine;
+    if (record->state() == GuestRecord::RUNNING) return removal;
     return record->state() == GuestRecord::FAILED ? DefinitionFate::kDisarm : DefinitionFate::kWait;
   }
-  if (definition.is_leftover) return DefinitionFate::kUndefine;
+  if (definition.is_leftover) return removal;
   if (!note.given_up()) return DefinitionFate::kDisarm;
   if (note.boot_id() == self.boot_id) return DefinitionFate::kRelease;
   return record == nullptr ? DefinitionFate::kAutostart : DefinitionFate::kDisarm;

@@ -37,8 +37,9 @@ enum class DefinitionFate {
 
 // A definition of which this daemon has no instance.
 struct IdleDefinition {
-  bool active = false;       // by libvirt's word
-  bool is_leftover = false;  // by the ledger's: see proto::Leftover
+  bool active = false;        // by libvirt's word
+  bool is_leftover = false;   // by the ledger's: see proto::Leftover
+  bool is_redefined = false;  // by somebody else, and the ledger has not heard of that
 };
 
 DefinitionFate fate_of_definition(const IdleDefinition& definition, const proto::DomainNote& note,

@@ -131,10 +131,18 @@ Task<proto::GuestDefinition> DomainWatcher::refresh(std::shared_ptr<guest::Local
   proto::ChangeGuest change = describe(instance->name(), *found);
   const proto::GuestDefinition definition = change.take_up().definition();
   const uint64_t digest = definition.libvirt().digest();
-  if (seen_[uuid].instance == instance->instance() && seen_[uuid].digest == digest) {
-    co_return definition;
+  if (seen_[uuid].instance != instance->instance() || seen_[uuid].digest != digest) {
+    co_await publish(instance, std::move(change));
+    seen_[uuid].instance = instance->instance();
+    seen_[uuid].digest = digest;
   }
+  if (notes_.find(uuid)) notes_.set_stamp(uuid, {instance->instance(), found->stamp});
+  co_return definition;
+}
 
+Task<> DomainWatcher::publish(std::shared_ptr<guest::LocalGuest> instance,
+                              proto::ChangeGuest change) {
+  const uint64_t digest = change.take_up().definition().libvirt().digest();
   auto record = co_await ledger_.confirm(instance->name());
   const auto names_it = [&] { return record && record->instance() == instance->instance(); };
   if (names_it() && record->definition().libvirt().digest() != digest) {
@@ -146,9 +154,6 @@ Task<proto::GuestDefinition> DomainWatcher::refresh(std::shared_ptr<guest::Local
     reconcile_soon_(instance->name());
     throw Error(Error::kConflict, "it has been changed, and is being taken up again");
   }
-  seen_[uuid].instance = instance->instance();
-  seen_[uuid].digest = digest;
-  co_return definition;
 }
 
 proto::ChangeGuest DomainWatcher::describe(const std::string& name,

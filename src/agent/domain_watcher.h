@@ -42,6 +42,7 @@ class DomainWatcher {
   Task<> take_up(std::string uuid);
   Task<bool> take_up_as(std::string name, guest::DomainHost::Description found,
                         DomainReconciler::Record record);
+  Task<> publish(std::shared_ptr<guest::LocalGuest> instance, proto::ChangeGuest change);
   proto::ChangeGuest describe(const std::string& name, guest::DomainHost::Description found) const;
 
   Libvirt& libvirt_;

@@ -18,6 +18,7 @@ class DomainHost {
   struct Description {
     proto::GuestDefinition definition;  // without a name or a digest
     proto::SavedDomain saved;
+    uint64_t stamp = 0;       // as stamp_of() gave it just before
     bool in_transit = false;  // it is paused because somebody is starting or migrating it
   };
 
@@ -25,6 +26,9 @@ class DomainHost {
 
   virtual std::vector<Listed> list() = 0;
   virtual std::optional<Description> describe(const std::string& uuid) = 0;  // if it is active
+  // A number that changes whenever the domain is defined again, even unchanged. 0 if it is not
+  // defined.
+  virtual uint64_t stamp_of(const std::string& uuid) = 0;
   // For each need, why this host does not meet it, or an empty text if it does.
   virtual std::vector<std::string> check_needs(const std::vector<std::string>& needs) = 0;
 

@@ -111,7 +111,8 @@ void migrate(Domain& domain, Qemu& from, Machine& to) {
   arrived.machine = &to;
   from.alive = from.running = false;
   domain.qemu = &arrived;
-  libvirtd(to).definitions[from.uuid] = domain.definition;
+  domain.may_lose_autostart = libvirtd(to).definitions.contains(from.uuid);
+  libvirtd(to).define(from.uuid, domain.definition);
   libvirtd(*from.machine).definitions.erase(from.uuid);
   unreported[{&to, from.uuid}] = last_start = now();
   note("others migrated a domain");
@@ -139,7 +140,7 @@ void use_virsh(const std::string& uuid, Domain& domain) {
     qemu.running ? static_cast<void>(qemu.running = false) : run_domain(qemu);
   } else if (action == 2 && !is_moving) {
     domain.definition = {domain.definition.version + 1, !domain.managed && world().one_in(2)};
-    libvirt.definitions[uuid] = domain.definition;
+    libvirt.define(uuid, domain.definition);
   } else if (action == 3 && !qemu.migrating) {
     migrate(domain, qemu, any_host());
   } else if (action == 4) {
@@ -229,7 +230,7 @@ void build_cluster() {
     domain.managed = world().one_in(16);
     domain.definition.autostart = !domain.managed && world().one_in(2);
     Machine& machine = world().machines[kControlHosts + (number == 3 ? 3 : world().below(3))];
-    libvirtd(machine).definitions[uuid] = domain.definition;
+    libvirtd(machine).define(uuid, domain.definition);
     run_domain(boot_domain(machine, uuid));
   }
   for (Machine& machine : world().machines) start_daemon(machine, kCap);

@@ -1,5 +1,6 @@
 // The DomainHost of a real libvirtd.
 #include <libvirt/virterror.h>
+#include <sys/stat.h>
 
 #include "guest/domain_host.h"
 #include "guest/libvirt/description.h"
@@ -29,6 +30,14 @@ void sync_definitions() {
   }
 }
 
+// libvirt writes a new file each time.
+uint64_t stamp_of(const DomainHandle& domain) {
+  struct stat status{};
+  const std::string file = fmt::format("{}/{}.xml", kDefinitions, virDomainGetName(domain.get()));
+  if (::stat(file.c_str(), &status) != 0) return 0;
+  return status.st_mtim.tv_sec * uint64_t{1'000'000'000} + status.st_mtim.tv_nsec + status.st_ino;
+}
+
 bool has_autostart(const DomainHandle& domain) {
   int autostart = 0;
   check(virDomainGetAutostart(domain.get(), &autostart));
@@ -45,7 +54,8 @@ bool is_in_transit(const DomainState& found) {
 std::optional<DomainHost::Description> describe(virConnectPtr connection, const std::string& uuid) {
   const DomainHandle domain = find_domain(connection, uuid);
   if (!domain || check(virDomainIsActive(domain.get())) == 0) return std::nullopt;
-  DomainHost::Description found{.in_transit = is_in_transit(state_of(domain))};
+  DomainHost::Description found{.stamp = stamp_of(domain),
+                                .in_transit = is_in_transit(state_of(domain))};
   const pugi::xml_document live = parse_xml(take(virDomainGetXMLDesc(domain.get(), 0)));
   found.definition = read_definition(live.first_child());
   proto::LibvirtDomain& libvirt = *found.definition.mutable_libvirt();
@@ -102,6 +112,14 @@ class Host final : public DomainHost {
   std::optional<Description> describe(const std::string& uuid) override {
     return connection_.call("describing a domain", uuid, Connection::kTimeout,
                             [=](virConnectPtr to) { return libvirt::describe(to, uuid); });
+  }
+
+  uint64_t stamp_of(const std::string& uuid) override {
+    return connection_.call("looking for a definition", uuid, Connection::kTimeout,
+                            [=](virConnectPtr to) {
+                              const DomainHandle domain = find_domain(to, uuid);
+                              return domain ? libvirt::stamp_of(domain) : 0;
+                            });
   }
 
   std::vector<std::string> check_needs(const std::vector<std::string>& needs) override {

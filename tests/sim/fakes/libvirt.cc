@@ -98,7 +98,8 @@ class Host : public guest::DomainHost {
     const auto definition = definitions().find(uuid);
     const Qemu* qemu = active_on(machine_, uuid);
     if (qemu == nullptr) return std::nullopt;
-    Description found{.in_transit = qemu->arriving || (qemu->migrating && qemu->hold)};
+    Description found{.stamp = stamp_of(uuid),
+                      .in_transit = qemu->arriving || (qemu->migrating && qemu->hold)};
     found.definition.set_memory_bytes(kMemoryBytes);
     found.definition.mutable_libvirt()->set_uuid(uuid);
     found.definition.mutable_libvirt()->set_name(domains().at(uuid).name);
@@ -108,6 +109,10 @@ class Host : public guest::DomainHost {
                                                  : "0");
     found.saved.set_autostart(found.saved.persistent() && definition->second.autostart);
     return found;
+  }
+
+  uint64_t stamp_of(const std::string& uuid) override {
+    return definitions().contains(uuid) ? libvirtd(machine_).stamps[uuid] : 0;
   }
 
   // The only need is for the domain's name: "name UUID NAME".
@@ -123,7 +128,8 @@ class Host : public guest::DomainHost {
   }
 
   void define(const std::string& uuid, const proto::SavedDomain& saved) override {
-    if (saved.persistent()) definitions()[uuid] = {std::stoi(saved.xml()), saved.autostart()};
+    if (saved.persistent())
+      answering(machine_).define(uuid, {std::stoi(saved.xml()), saved.autostart()});
   }
   void boot(const std::string& uuid, const proto::SavedDomain&) override {
     require(answering(machine_).may_start(uuid), "the guard refuses Gangway's own start");
@@ -137,7 +143,11 @@ class Host : public guest::DomainHost {
   void label(const std::string&, const proto::LabelDomain&) override {}
   void undefine(const std::string& uuid) override { definitions().erase(uuid); }
   void clear_autostart(const std::string& uuid) override {
-    if (definitions().contains(uuid)) definitions()[uuid].autostart = false;
+    if (!definitions().contains(uuid)) return;
+    definitions()[uuid].autostart = false;
+    Domain& domain = domains().at(uuid);
+    if (domain.may_lose_autostart && domain.qemu->machine == &machine_)
+      domain.definition.autostart = false;
   }
   void start_if_autostart(const std::string&) override {
     answering(machine_);

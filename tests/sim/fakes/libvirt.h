@@ -25,6 +25,8 @@ struct Domain {
   Qemu* qemu = nullptr;  // the last that was the guest
   // Its host lost power before any daemon could report what the administrator had done.
   bool excused = false;
+  // Others moved it back to a host that had not yet removed its old definition.
+  bool may_lose_autostart = false;
 };
 
 struct Qemu {
@@ -40,10 +42,15 @@ struct Qemu {
 
 struct Libvirtd {
   std::map<std::string, Domain::Definition> definitions;  // by UUID
+  std::map<std::string, uint64_t> stamps;                 // how often each has been defined
   std::map<std::string, Time> listed_until;  // it may be slow to see that a process has ended
   int outages = 0;
   Path guarded, permitted;
 
+  void define(const std::string& uuid, Domain::Definition definition) {
+    definitions[uuid] = definition;
+    ++stamps[uuid];
+  }
   bool may_start(const std::string& uuid) const;
 };
 

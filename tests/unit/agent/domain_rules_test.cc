@@ -80,6 +80,7 @@ TEST(DomainDefinitions, AreRemovedOnlyOnceTheGuestRunsElsewhere) {
 
 TEST(DomainDefinitions, LoseTheirAutostartIfTheGuestMayRunElsewhere) {
   EXPECT_EQ(idle_fate(nullptr), DefinitionFate::kDisarm);
+  EXPECT_EQ(idle_fate(kMovedAway, "", {.is_redefined = true}), DefinitionFate::kDisarm);
   EXPECT_EQ(idle_fate(kAnotherLife), DefinitionFate::kDisarm);
   EXPECT_EQ(idle_fate("owner: 'b' state: FAILED"), DefinitionFate::kDisarm);
   EXPECT_EQ(idle_fate(kAnotherLife, "given_up: true boot_id: 'earlier'"), DefinitionFate::kDisarm);

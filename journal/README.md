@@ -37,6 +37,7 @@ wrong guesses. [docs/](../docs/) says how it works now. Older entries use older 
 | [short-drains.md](short-drains.md) | Why a drain of small guests left the uplink idle, and what filled it |
 | [qemu.md](qemu.md) | Fitting stock QEMU, and tuning its own migration for the comparison |
 | [libvirt-phases.md](libvirt-phases.md) | Moving a libvirt domain: calling the phases, choosing the pause, pairing RAM blocks, throttling |
+| [libvirt-domains.md](libvirt-domains.md) | Whose a domain is: taking it up, what others do to it, autostart, and which host could run it |
 | [libvirt-lab.md](libvirt-lab.md) | A libvirtd for each host of the lab, what its faults found, and the comparison with `virsh migrate` |
 | [scale.md](scale.md) | A rack of 32 hosts, and the whole index |
 | [lab.md](lab.md) | Measuring the cap, striking inside a pause, and what the lab found |

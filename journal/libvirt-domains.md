@@ -40,10 +40,11 @@ the source aborts if it has changed. The migration runs with libvirt's `UNSAFE` 
 
 ## What the simulator and the fault tests found
 
-The first version passed its end-to-end tests. Then 14 of 200 seeds of `--domains` failed, and later 8 in 3,500.
+The first version passed its end-to-end tests. Then 14 of 200 seeds of `--domains` failed, and 10 more in the next 6,500.
 
 - **A stale definition outlived the record that condemned it.** A source was off, and meanwhile the domain was stopped at its new host. The source
   then found no record, and could not tell that from a lost store. The handover now writes a `Leftover`, which the source removes.
+  At first it was named after the guest, and a namesake overwrote it.
 - **A take-up was carried out twice.** It expected only that the guest had no record, and that was true again after the domain had left. The new
   record named an old instance. The ledger now chooses the instance, and the transaction also writes a key of its host.
 - **The only definition was deleted.** Others migrated a domain back to a source that had not yet undefined it, and stopped it there. A host now undefines

@@ -182,9 +182,7 @@ Task<> DomainReconciler::settle_definition(std::string uuid, const Record& recor
   const std::string& guest = note.guest();
   IdleDefinition definition;
   if (!record || record->first_instance() != note.first_instance()) {
-    const proto::Leftover leftover = co_await ledger_.unfenced().check_leftover(guest);
-    definition.is_leftover =
-        note.first_instance() != 0 && leftover.first_instance() == note.first_instance();
+    definition.is_leftover = co_await ledger_.unfenced().has_leftover(note.first_instance());
   }
   co_await libvirt_.run([&](DomainHost& host) {
     for (const auto& domain : host.list())
@@ -204,8 +202,10 @@ Task<> DomainReconciler::settle_definition(std::string uuid, const Record& recor
                  guest);
     co_await libvirt_.run([&](DomainHost& host) { host.clear_autostart(uuid); });
   }
-  if (!note.given_up()) co_await ledger_.unfenced().check_leftover(guest, note.first_instance());
   co_await notes_.erase(uuid);
+  // If this fails, the store only keeps a few bytes for nothing.
+  if (!note.given_up())
+    spawn("tidying the store", ledger_.unfenced().remove_leftover(note.first_instance()));
   if (fate != DefinitionFate::kAutostart) co_return;
   co_await libvirt_.run([&](DomainHost& host) { host.start_if_autostart(uuid); });
 }

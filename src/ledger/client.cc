@@ -191,11 +191,17 @@ Task<proto::SavedDomain> Client::saved_domain(std::string guest) {
   return call<proto::SavedDomain>(std::move(request), kSlowOtherwise, kTimeout);
 }
 
-Task<proto::Leftover> Client::check_leftover(std::string guest, uint64_t remove) {
+Task<bool> Client::has_leftover(uint64_t first_instance) {
   proto::CheckLeftover request;
-  request.set_guest(std::move(guest));
-  request.set_remove(remove);
-  return call<proto::Leftover>(std::move(request), kSlowOtherwise, kTimeout);
+  request.set_first_instance(first_instance);
+  co_return (co_await call<proto::Leftover>(request, kSlowOtherwise, kTimeout)).exists();
+}
+
+Task<> Client::remove_leftover(uint64_t first_instance) {
+  proto::CheckLeftover request;
+  request.set_first_instance(first_instance);
+  request.set_remove(true);
+  co_await call<proto::Leftover>(request, kSlowOtherwise, kTimeout);
 }
 
 Task<proto::Leader> Client::elect_leader(proto::ElectLeader election, Duration timeout) {

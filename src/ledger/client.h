@@ -48,7 +48,8 @@ class Client {
   Task<proto::GangAccess> check_gang(std::string gang);
   Task<std::string> vault_key(std::string gang);
   Task<proto::SavedDomain> saved_domain(std::string guest);
-  Task<proto::Leftover> check_leftover(std::string guest, uint64_t remove = 0);
+  Task<bool> has_leftover(uint64_t first_instance);
+  Task<> remove_leftover(uint64_t first_instance);
   Task<proto::Leader> elect_leader(proto::ElectLeader election, Duration timeout = kTimeout);
 
   bool has_mark() const { return mark_.get().store() != 0; }

@@ -95,8 +95,8 @@ Effect redefine(const GuestRecord& guest, const TakeUp& request, const RequestCo
 
 std::string saved_domain_key(std::string_view guest) { return fmt::format("~/domains/{}", guest); }
 
-std::string leftover_name(std::string_view host, std::string_view guest) {
-  return fmt::format("{}/{}", host, guest);
+std::string leftover_name(std::string_view host, uint64_t first_instance) {
+  return fmt::format("{}/{:016x}", host, first_instance);
 }
 
 Effect take_up(const GuestRecord* guest, const proto::ChangeGuest& change,

@@ -11,7 +11,7 @@ namespace gangway::ledger {
 // The key of a guest's proto::SavedDomain, which no watch covers.
 std::string saved_domain_key(std::string_view guest);
 // A proto::Leftover's name in Ledger::leftovers.
-std::string leftover_name(std::string_view host, std::string_view guest);
+std::string leftover_name(std::string_view host, uint64_t first_instance);
 
 // `guest` is null if there is no record. Throws like apply().
 Effect take_up(const proto::GuestRecord* guest, const proto::ChangeGuest& change,

@@ -49,11 +49,13 @@ void Ledger::stage(etcd::Transaction& to, std::string_view guest, Revision revis
   if (effect.saved_domain || effect.remove)
     to.writes[saved_domain_key(guest)] = effect.saved_domain;
   if (!effect.former_owner.empty()) {
+    const auto key_for = [&](const std::string& host) {
+      return leftovers.key(leftover_name(host, effect.guest->first_instance()));
+    };
     proto::Leftover leftover;
-    leftover.set_first_instance(effect.guest->first_instance());
-    to.writes[leftovers.key(leftover_name(effect.former_owner, guest))] =
-        leftover.SerializeAsString();
-    to.writes[leftovers.key(leftover_name(effect.guest->owner(), guest))] = std::nullopt;
+    leftover.set_exists(true);
+    to.writes[key_for(effect.former_owner)] = leftover.SerializeAsString();
+    to.writes[key_for(effect.guest->owner())] = std::nullopt;
   }
   // While the guest's record shows a move as open, nobody has written its outcome.
   if (effect.move) moves.overwrite(to, move_name(effect.move->id()), *effect.move);

@@ -24,12 +24,11 @@ Task<proto::SavedDomain> Service::saved_domain(const proto::GetSavedDomain& requ
 
 Task<proto::Leftover> Service::check_leftover(const proto::CheckLeftover& request,
                                               const net::Identity& caller) {
-  check_name("a guest", request.guest());
-  const std::string name = leftover_name(caller.name, request.guest());
+  const std::string name = leftover_name(caller.name, request.first_instance());
   Stored<proto::Leftover> leftover;
   co_await OptimisticUpdate::run(ledger_.lineage, [&](OptimisticUpdate& update) {
     leftover = update.read(ledger_.leftovers, name);
-    if (leftover.revision == 0 || leftover.record.first_instance() != request.remove()) return;
+    if (leftover.revision == 0 || !request.remove()) return;
     ledger_.leftovers.erase(update.transaction, name, leftover.revision);
   });
   co_return leftover.record;

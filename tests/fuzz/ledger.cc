@@ -244,7 +244,7 @@ std::vector<std::string> seeds() {
       call<ChangeGuest>(kMirror, R"({"guest": "v", "take_up": {"boot_id": "b",
           "saved": "EAE=", "definition": {"name": "v", "memory_bytes": 4096, "libvirt":
           {"uuid": "00000000-0000-0000-0000-000000000000", "name": "v", "needs": ["file /"]}}}})") +
-          call<proto::CheckLeftover>(kMirror, R"({"guest": "v", "remove": 5})") +
+          call<proto::CheckLeftover>(kMirror, R"({"first_instance": 5, "remove": true})") +
           call<proto::GetSavedDomain>(kMirror, R"({"guest": "v"})") +
           call<ChangeGuest>(kMirror,
                             R"({"guest": "v", "report": {"what": "GONE", "instance": 5}})"),

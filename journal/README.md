@@ -19,6 +19,7 @@ wrong guesses. [docs/](../docs/) says how it works now. Older entries use older 
 | [short-pause.md](short-pause.md) | A pause that reads only what was written, and the evidence that allows it |
 | [pause-tail.md](pause-tail.md) | The longest pauses wait for the store's disk; a leader with a slow one hands over |
 | [placement.md](placement.md) | Placing guests by their content, and how many samples that takes |
+| [redirects.md](redirects.md) | No destination sets the pace: redirecting against choosing late; slow sources; what admission still needs |
 | [admission.md](admission.md) | Which moves start when, on hosts that are finite; a model of them; booking disks |
 | [slow-hosts.md](slow-hosts.md) | Noticing a slow host; giving its work as mirror, holder, dedup server and leader to others |
 | [forecasts.md](forecasts.md) | How long a drain will take, and which guests cannot meet their pause |

@@ -51,13 +51,19 @@ class Balancer {
 
  private:
   bool is_slow(int host) const { return arrivals_.hosts[host].is_slow; }
+  double speed(int host) const {
+    const double measured = arrivals_.hosts[host].bytes_per_second;
+    return measured > 0 ? measured : std::max(typical_, 1.0);
+  }
   double seconds(int host, double more_work = 0) const {
-    const double speed = arrivals_.hosts[host].bytes_per_second;
-    return (work_[host] + more_work) / (speed > 0 ? speed : std::max(typical_, 1.0));
+    return (work_[host] + more_work) / speed(host);
   }
 
   // A slow host gives up all its guests, since their pauses would be long there too. A guest whose
   // move has not started changes hosts for nothing, so those go first.
+  //
+  // Any other host must itself hand on the pages that it has received, which takes it about as long
+  // as receiving them did. So it keeps a move that is half done.
   bool relieve(int from) {
     if (!is_slow(from) && seconds(from) <= arrivals_.uplink_seconds + kMinGainSeconds) return false;
     const double worthwhile = kMaxShareOfTime * seconds(from) - kMinGainSeconds;
@@ -66,9 +72,12 @@ class Balancer {
       const auto& [host, work, share_left, source_seconds, has_started] = arrivals_.guests[guest];
       for (int to = 0; host == from && to < std::ssize(work_); ++to) {
         if (to == from || is_slow(to)) continue;
-        const double there = seconds(to, work);
-        if (!is_slow(from) && std::max(there, source_seconds) > worthwhile) continue;
-        const double here = is_slow(from) ? 0 : seconds(from, -work * share_left);
+        const double handed_on = is_slow(from) ? 0 : work * (1 - share_left);
+        const double there = seconds(to, work - handed_on) + handed_on / speed(from);
+        const double here = is_slow(from) ? 0 : seconds(from, handed_on - work * share_left);
+        if (!is_slow(from) &&
+            (std::max(there, source_seconds) > worthwhile || here >= seconds(from)))
+          continue;
         choices.emplace_back(has_started, here * here + there * there, guest, to);
       }
     }

@@ -8,9 +8,6 @@ namespace {
 constexpr Duration kMeasureInterval = 250ms;  // as often as leaders report
 // A host that has been left without moves for this long gets another chance.
 constexpr Duration kSpeedLasts = 15s;
-// A move that is late on one host after another is held back by something else. After so many it
-// leaves only hosts that their rack has found slow, and it never returns to one.
-constexpr size_t kMaxRedirects = 2;
 
 }  // namespace
 
@@ -126,8 +123,9 @@ bool Rebalancer::may_go(const GuestProgress& entry, const std::string& host,
       entry.left_hosts.contains(host) || entry.retry.hosts_to_avoid().contains(host)) {
     return false;
   }
-  if (entry.left_hosts.size() >= kMaxRedirects && !cluster_.racks.is_slow(entry.destination))
-    return false;
+  // A move that is late again may be waiting for the host that it left. So it leaves only a host
+  // that its rack has found slow.
+  if (!entry.left_hosts.empty() && !cluster_.racks.is_slow(entry.destination)) return false;
   const std::string& group = entry.definition.group();
   return !cluster_.is_exclusive(group) ||
          std::ranges::none_of(state_.guests, [&](const auto& other) {

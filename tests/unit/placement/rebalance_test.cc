@@ -57,6 +57,15 @@ TEST(Rebalance, AMoveThatIsNearlyDoneStays) {
   EXPECT_THAT(changes(arrivals), IsEmpty());
 }
 
+TEST(Rebalance, AMoveThatIsHalfDoneLeavesOnlyAHostThatIsFoundSlow) {
+  Arrivals arrivals = rack(30e6, 240e6);
+  arrivals.guests = {{0, 8e9, 0.46, 0, true}};
+  arrivals.uplink_seconds = 5;
+  EXPECT_THAT(changes(arrivals), IsEmpty());
+  arrivals.hosts[0].is_slow = true;
+  EXPECT_THAT(changes(arrivals), ElementsAre(Pair(0, 1)));
+}
+
 TEST(Rebalance, AGuestThatHasNotStartedGoesFirst) {
   Arrivals arrivals = rack(120e6, 240e6);
   arrivals.guests[1] = {.host = 0, .work = 3e9};

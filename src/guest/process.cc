@@ -65,7 +65,7 @@ std::optional<Process> Process::find(const Path& record) {
   const auto recorded = identify(read_file(record));
   if (recorded.first == 0) return std::nullopt;
 
-  const std::optional<Process> process = open(recorded.first);
+  std::optional<Process> process = open(recorded.first);
   if (!process) return std::nullopt;
   try {
     if (identify(read_file(fmt::format("/proc/{}/stat", process->pid()))) != recorded) {

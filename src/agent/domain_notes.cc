@@ -9,10 +9,10 @@ namespace gangway::agent {
 
 namespace fs = std::filesystem;
 
-DomainNotes::DomainNotes(const Path& data_dir, const Path& run_dir)
-    : notes_dir_(data_dir / "domains"), permits_dir_(run_dir / "permitted-domains") {
+DomainNotes::DomainNotes(Path notes_dir, Path permits_dir)
+    : notes_dir_(std::move(notes_dir)), permits_dir_(std::move(permits_dir)) {
   fs::create_directories(permits_dir_);
-  if (fs::create_directories(notes_dir_)) sync_directory(data_dir);
+  if (fs::create_directories(notes_dir_)) sync_directory(notes_dir_.parent_path());
   for (const auto& entry : fs::directory_iterator(notes_dir_)) {
     if (entry.path().has_extension()) continue;  // it was being written
     proto::DomainNote& note = notes_[entry.path().filename()];

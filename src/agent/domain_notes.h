@@ -13,10 +13,11 @@ namespace gangway::agent {
 //
 // libvirt starts a domain that has autostart before anybody can ask the ledger. So the notes also
 // guard the domains: libvirt's hook refuses to start one that has a note but no permit. Permits are
-// in run_dir, and end with the boot. Loop only; calls about one domain must not overlap.
+// in run_dir, and end with the boot. A Hold withdraws one too. Loop only; calls about one domain
+// must not overlap.
 class DomainNotes {
  public:
-  DomainNotes(const Path& data_dir, const Path& run_dir);  // blocks
+  DomainNotes(Path notes_dir, Path permits_dir);  // blocks
 
   const Path& notes_dir() const { return notes_dir_; }
   const Path& permits_dir() const { return permits_dir_; }

@@ -52,6 +52,9 @@ Task<> DomainReconciler::end_unless_wanted(std::shared_ptr<guest::LocalGuest> in
     co_await libvirt_.run([&](DomainHost&) { instance->vmm().keep_paused(); });
   } else if (fate == InstanceFate::kForget) {
     co_await guests_.forget(instance);
+  } else if (fate == InstanceFate::kRelease) {
+    co_await libvirt_.run([&](DomainHost&) { instance->vmm().resume(); });
+    co_await guests_.forget(instance);
   } else if (fate == InstanceFate::kDestroy) {
     co_await guests_.destroy(instance);
   }

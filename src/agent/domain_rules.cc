@@ -26,10 +26,14 @@ InstanceFate fate_of_instance(const DomainInstance& instance, const GuestRecord*
   const bool was_the_guest = note != nullptr && note->instance() == instance.id;
   if (!was_the_guest) return InstanceFate::kDestroy;  // a move that was aborted has brought it
   const bool same_life = record->first_instance() == note->first_instance();
-  if (same_life && (record->owner() == self.host || record->state() == GuestRecord::FAILED)) {
-    return InstanceFate::kForget;
+  const bool is_own = same_life && record->owner() == self.host;
+  if (instance.held) {
+    // Unless it is only being taken up again, the guest may have run elsewhere since this pause.
+    const bool is_current = is_own && record->state() == GuestRecord::FOUND;
+    return is_current ? InstanceFate::kRelease : InstanceFate::kDestroy;
   }
-  return same_life || instance.held ? InstanceFate::kDestroy : InstanceFate::kForget;
+  const bool has_left = same_life && !is_own && record->state() != GuestRecord::FAILED;
+  return has_left ? InstanceFate::kDestroy : InstanceFate::kForget;
 }
 
 DefinitionFate fate_of_definition(const IdleDefinition& definition, const proto::DomainNote& note,

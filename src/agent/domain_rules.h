@@ -20,6 +20,7 @@ enum class InstanceFate {
   kLeave,
   kKeepPaused,  // it has been handed over, and the move is not committed yet
   kForget,      // it is no longer Gangway's guest; libvirt keeps it as it is
+  kRelease,     // the same, once Gangway's pause of it has ended
   kDestroy,     // its definition is then judged like any other
 };
 

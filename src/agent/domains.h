@@ -13,8 +13,8 @@ class Domains {
           HookSettings hooks, ledger::FencedLedgerClient& ledger, LocalGuests& guests,
           DomainWatcher::ReconcileSoon reconcile_soon)
       : guests_(guests),
+        notes_(host->guards_dir(), guest::permits_dir(run_dir)),
         libvirt_(std::move(host)),
-        notes_(data_dir, run_dir),
         reconciler_(libvirt_, notes_, ledger, guests),
         watcher_(libvirt_, notes_, reconciler_, ledger, guests, std::move(reconcile_soon)),
         hooks_(std::move(hooks), data_dir, ledger) {}
@@ -35,8 +35,8 @@ class Domains {
   Task<> list_domains(proto::LibvirtAnswer& answer);
 
   LocalGuests& guests_;
-  Libvirt libvirt_;
   DomainNotes notes_;
+  Libvirt libvirt_;
   DomainReconciler reconciler_;
   DomainWatcher watcher_;
   MoveHooks hooks_;

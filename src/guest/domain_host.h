@@ -42,10 +42,15 @@ class DomainHost {
   virtual void clear_autostart(const std::string& uuid) = 0;
   virtual void start_if_autostart(const std::string& uuid) = 0;
 
+  // For the files that guard domains. It is on the disk that has libvirt's definitions, so that
+  // libvirt never starts with a definition but without its guard. It does not block.
+  virtual Path guards_dir() const = 0;
   // Makes libvirt refuse, from its next start on, to start any domain whose UUID names a file in
   // `guarded` but none in `permitted`.
   virtual void install_guard(const Path& guarded, const Path& permitted) = 0;
 };
+
+inline Path permits_dir(const Path& run_dir) { return run_dir / "permitted-domains"; }
 
 // It does not block.
 std::unique_ptr<DomainHost> open_domain_host(const Settings& settings);

@@ -54,8 +54,8 @@ class Fleet(Hosts):
             self.lab.command("strike", "kill", host)
         self.lab.command("undo", "kill")
 
-    def cut_power(self, host):
-        self.lab.command("strike", "power-loss", host)
+    def cut_power(self, host, fault="power-loss"):
+        self.lab.command("strike", fault, host)
         self._connections.pop(host, None)
 
     def drain(self, *arguments, status=0):

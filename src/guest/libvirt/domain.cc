@@ -78,7 +78,7 @@ Domain::Domain(const Settings& settings, const proto::GuestDefinition& definitio
     : connection_(Connection::shared(settings.libvirt_uri)),
       uuid_(definition.libvirt().uuid()),
       directory_(directory),
-      hold_(directory),
+      hold_(directory, uuid_),
       memory_(process, find_large_blocks(process), settings.track_writes),
       outgoing_(settings.libvirt_uri, uuid_, memory_, directory) {}
 

@@ -1,21 +1,30 @@
 #pragma once
 
 #include "base/file.h"
+#include "guest/domain_host.h"
 
 namespace gangway::guest::libvirt {
 
 // A note in an instance's directory that Gangway has paused its domain, or is about to. Others may
 // pause a domain too, so only one that is held is ever resumed, by this daemon or a later one. Any
 // thread may call.
+//
+// Meanwhile the guest may be given to another host. So a hold also withdraws the domain's permit
+// (DomainHost::install_guard), and nobody can end the paused instance and start a second guest.
 class Hold {
  public:
-  explicit Hold(const Path& directory) : file_(directory / "hold") {}
+  Hold(const Path& directory, const std::string& uuid)
+      : file_(directory / "hold"), permit_(permits_dir(directory.parent_path()) / uuid) {}
 
   // A domain that was not running stays paused when the hold ends.
   void begin(bool was_running) const {
     replace_unsynced_file(file_, was_running ? kWasRunning : "paused");
+    std::filesystem::remove(permit_);
   }
-  void end() const { std::filesystem::remove(file_); }
+  void end() const {
+    replace_unsynced_file(permit_, "");
+    std::filesystem::remove(file_);
+  }
 
   bool exists() const { return std::filesystem::exists(file_); }
   bool was_running() const { return read_file(file_) == kWasRunning; }
@@ -24,6 +33,7 @@ class Hold {
   static constexpr std::string_view kWasRunning = "running";
 
   Path file_;
+  Path permit_;
 };
 
 }  // namespace gangway::guest::libvirt

@@ -19,7 +19,7 @@ constexpr char kGuardScript[] = R"(#!/bin/sh
 [ "$2 $3" = "prepare begin" ] || exit 0
 uuid=$(sed -n 's|^  <uuid>\(.*\)</uuid>$|\1|p' | head -n 1)
 [ -n "$uuid" ] && [ -e '{0}'/"$uuid" ] && [ ! -e '{1}'/"$uuid" ] || exit 0
-echo "Gangway may have started $1 on another host. Wait for gangwayd to find out, or remove {0}/$uuid" >&2
+echo "Gangway may have moved $1, or started it on another host. Wait for gangwayd to find out, or remove {0}/$uuid" >&2
 exit 1
 )";
 
@@ -189,6 +189,8 @@ class Host final : public DomainHost {
       check(virDomainCreate(domain.get()));
     });
   }
+
+  Path guards_dir() const override { return "/etc/libvirt/gangway"; }
 
   void install_guard(const Path& guarded, const Path& permitted) override {
     if ((guarded.string() + permitted.string()).find_first_of("'\"$`\\") != std::string::npos) {

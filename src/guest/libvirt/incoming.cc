@@ -43,7 +43,7 @@ std::unique_ptr<DestinationJob> prepare(const std::string& uri, const proto::Lib
 
 Incoming::Incoming(const std::string& uri, const proto::LibvirtDomain& domain,
                    const Path& directory, std::string_view offer)
-    : hold_(directory),
+    : hold_(directory, domain.uuid()),
       job_(prepare(uri, domain, directory, parse<proto::DomainOffer>(offer))),
       answer_(job_->cookie()) {}
 

@@ -26,7 +26,7 @@ Outgoing::Outgoing(std::string uri, std::string uuid, const ProcessMemory& memor
       uuid_(std::move(uuid)),
       memory_(memory),
       directory_(std::move(directory)),
-      hold_(directory_),
+      hold_(directory_, uuid_),
       throttle_(memory.process()) {}
 
 std::string Outgoing::begin() {

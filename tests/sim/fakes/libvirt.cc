@@ -153,6 +153,7 @@ class Host : public guest::DomainHost {
     answering(machine_);
     autostart_domains(machine_);
   }
+  Path guards_dir() const override { return machine_.data_dir() / "domains"; }
   void install_guard(const Path& guarded, const Path& permitted) override {
     libvirtd(machine_).guarded = guarded;
     libvirtd(machine_).permitted = permitted;

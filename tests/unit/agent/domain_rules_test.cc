@@ -61,6 +61,15 @@ TEST(DomainInstances, AreEndedOnlyIfGangwayHasPutTheGuestElsewhere) {
   EXPECT_EQ(fate({.alive = false}, ""), InstanceFate::kForget);
 }
 
+TEST(DomainInstances, APausedCopyIsNeverTakenForTheGuestsRestart) {
+  EXPECT_EQ(fate({.held = true}, "state: BOOTING instance: 3"), InstanceFate::kDestroy);
+  EXPECT_EQ(fate({.held = true}, "state: FAILED owner: 'b' instance: 2"), InstanceFate::kDestroy);
+}
+
+TEST(DomainInstances, OneThatIsTakenUpAgainInItsPauseDoesNotStayPaused) {
+  EXPECT_EQ(fate({.held = true}, "state: FOUND instance: 2"), InstanceFate::kRelease);
+}
+
 TEST(DomainInstances, OneThatIsPausedForAMoveWaitsForAStoreThatKnowsIt) {
   EXPECT_EQ(fate({.held = true}, nullptr), InstanceFate::kLeave);
 }

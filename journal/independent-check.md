@@ -334,3 +334,21 @@ outside and redirects came in. Rule 21 is as strict as it was. Five checks still
 
 The other changes were accepted. One of them changes a promise: a domain is never restored, even if it has no disk, and the checks now
 treat a restored domain as a violation.
+
+The tighter rule 37 then objected twice to `unread` 901. The campaign had held a guest at its resume while `drains cancel` waited for that
+very commit, and the looser rule had passed this only because some other fault had struck. Holds are now recorded, and excuse a commit
+only while they last.
+
+### Domains, read as an adversary
+
+The fault matrix and the simulator had passed. Reading the rules for domains against each other gave four suspicions, and each was
+shown on real libvirt. The first three have tests in `tests/e2e/test_domain_copies.py`.
+
+| what happened | why | now |
+|---|---|---|
+| A domain's destination lost power after the handover, and the restart chose its source. The stale paused copy there was **resumed**, and reported as rebooted | The record named this host, so the copy was forgotten and not ended. The boot then found the domain active | A held copy is ended unless the record is only taking it up again |
+| A host came back with an empty `data_dir`, and autostart ran a **second copy** | The guard's notes were on that disk, and libvirt's definitions were not | The notes are in `/etc/libvirt/gangway` |
+| `virsh destroy` and `virsh start`, on a source that waited for its move's outcome, ran a **second copy** | The domain kept its permit | A hold withdraws the permit. libvirt heeds the hook only once it has been restarted or reloaded |
+| A suspended domain could not move again after one abort, and the drain kept trying | QEMU does not migrate a guest that a migration has left paused | It is refused at once, with the remedy |
+
+No way was found to change a byte unseen.

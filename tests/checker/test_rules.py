@@ -363,6 +363,11 @@ def cancel_before_the_commit(
     call(record, "drains cancel", 16, "d")
 
 
+def hold_until(record, end):
+    cancel_before_the_commit(record, 11, until=16)
+    record.holds.append([GUEST, 15.2, end])
+
+
 OVERRUNS = (100, 101, 102, 103, 104)
 
 DOCTORINGS = {
@@ -375,6 +380,7 @@ DOCTORINGS = {
     "a commit left with no cause": (37, lambda r: cancel_before_the_commit(r, 11, struck="r1-h2")),
     "a commit left though it was over": (37, lambda r: cancel_before_the_commit(r, 14)),
     "a commit left long after its fault": (37, lambda r: cancel_before_the_commit(r, 11, until=16)),
+    "a commit left after a brief hold": (37, lambda r: hold_until(r, 25)),
     "no account, for a later fault": (48, lambda r: give_no_account(r, ("kill", "r1-h1"), at=15.5)),
     "a restore excused by a later round": (11, lose_power_after_the_next_rest),
     "no account of a pause": (48, give_no_account),
@@ -504,6 +510,7 @@ DOCTORINGS = {
 ALLOWED = {
     "a redirect": redirect,
     "a commit after its drain": lambda r: cancel_before_the_commit(r, 11),
+    "a commit left while its guest is held": lambda r: hold_until(r, 26.9),
     "no account by a source that was killed": lambda r: give_no_account(r, ("kill", "r1-h1")),
     "a restore on a host that was off": lambda r: report_a_restore(r, "r2-h1"),
     "in time for its group": lambda r: answer_late_in_a_group(r, "1000ms"),

@@ -268,8 +268,11 @@ class Campaign:
             os.rename(lock.name, gate)
             while not gate.stat().st_size and not drained.wait(0.01):
                 pass
-            yield bool(gate.stat().st_size)
+            caught, begin = bool(gate.stat().st_size), time.monotonic()
+            yield caught
             gate.unlink()
+            if caught:
+                self.lab.note("holds", [guest, begin, time.monotonic()])
 
     def look(self, random, stop):
         while not stop.wait(random.uniform(0.1, 0.6)):

@@ -103,6 +103,7 @@ class Record:
     homecomings: list = field(default_factory=list)  # (at, guests as listed): no copy was off-rack
     slowings: list = field(default_factory=list)  # (guest, at, pid, the share held back from then)
     late_answers: list = field(default_factory=list)  # (guest, begin, end): held in a pause
+    holds: list = field(default_factory=list)  # (guest, begin, end): held at any gate
     dead_copies: list = field(default_factory=list)  # (guest, host, at, whether it had started)
     dry_runs: list = field(default_factory=list)  # (at, the state before, the state after)
     troubles: list = field(default_factory=list)  # what the campaign waited for in vain
@@ -200,6 +201,7 @@ def load(lab):
     record.proofs = [tuple(proof) for proof in json_lines(ours / "proofs")]
     record.homecomings = json_lines(ours / "homecomings")
     record.late_answers = json_lines(ours / "late-answers")
+    record.holds = json_lines(ours / "holds")
     record.dry_runs = json_lines(ours / "dry-runs")
     record.faults = [Fault(*fault) for fault in json_lines(ours / "faults")]
     read_dead_copies(record, ours)

@@ -92,6 +92,8 @@ def doubt_about_commit(record, drain, move):
         return "it did not wait"
     if move.decided < drain.end - STORE_LAG:
         return "that move had ended"
+    if any(guest == move.guest and begin < drain.end < end for guest, begin, end in record.holds):
+        return None  # the campaign itself kept its resume from ending
     # A commit needs the source, the destination's rack, and the control hosts, which have no rack.
     needed = (None, record.racks[move.destination])
     faults = record.faults_in(drain.end - RETURN, drain.end)

@@ -92,6 +92,7 @@ Task<> Precopy::send_rounds(std::optional<Error>& why_not) {
     if (policy_.throttle() != departing_.throttle()) {
       co_await departing_.set_throttle(policy_.throttle());
     }
+    if (step == Step::kRest) co_await sleep(policy_.rest());
     if (step != Step::kWait) continue;
 
     const Duration delay = std::min(policy_.delay(round), kMinPollInterval);

@@ -22,6 +22,11 @@ constexpr int kMinStalledRounds = 2;
 constexpr Duration kMinStall = 2s;
 constexpr Duration kMaxWaitForHosts = 10s;
 
+// What keeps the hosts busy may be other moves' last rounds, which each send the same hot pages
+// again and again. So a move whose round was slow rests for a random time, and leaves them room.
+constexpr int kMaxRoundsOfRest = 8;
+constexpr Duration kMaxRest = 1500ms;
+
 // A throttled guest writes at most this share of what its move sends. One hard round costs a guest
 // no more of its time than many gentle ones.
 constexpr double kThrottledWriteShare = 1.0 / 3;
@@ -60,8 +65,12 @@ PrecopyPolicy::Step PrecopyPolicy::after_round(const Round& round) {
   const bool few = round.left <= kPagesInSmallOffer ||
                    (round.left <= kPagesInWindow && round.left_at_cap <= allowed / 4);
   if (few && round.took > allowed) {
-    if (round.sent <= kPagesInWindow) waited_for_hosts_ += round.took;
-    return waited_for_hosts_ < kMaxWaitForHosts ? Step::kSendAgain : when_pages_fit(round);
+    if (waited_for_hosts_ >= kMaxWaitForHosts) return when_pages_fit(round);
+    if (round.sent > kPagesInWindow) return Step::kSendAgain;
+    rest_ =
+        std::min(round.took * kMaxRoundsOfRest, kMaxRest) * static_cast<int>(random_() % 101) / 100;
+    waited_for_hosts_ += round.took + rest_;
+    return Step::kRest;
   }
   // The final pages cost nothing while they take less than the reading that runs beside them.
   const Duration negligible = std::max(kNegligiblePause, round.read_time / 2);

@@ -37,6 +37,7 @@ class PrecopyPolicy {
   enum class Step {
     kSendAgain,
     kWait,     // the pages left would fit, but something else does not yet: wait, and send again
+    kRest,     // a host is busy: do nothing for rest(), and send again
     kQuiesce,  // make another quiet stop, and send again
     kSwitchOver,
     kGiveUp,
@@ -44,6 +45,7 @@ class PrecopyPolicy {
   Step after_round(const Round& round);
   // After kWait: how long to wait, so that the next round is still a short one.
   Duration delay(const Round& round) const;
+  Duration rest() const { return rest_; }
   void after_cancellation(Time now);
 
   double throttle() const { return throttle_; }  // the share of its time to hold the guest back for
@@ -63,6 +65,7 @@ class PrecopyPolicy {
   int stalled_rounds_ = 0;  // since it last got nearer
   Duration stalled_for_{};
   Duration waited_for_hosts_{};
+  Duration rest_{};
   int cancellations_ = 0;
   Time back_off_until_{};
   bool has_quiesced_again_ = false;

@@ -38,6 +38,19 @@ Outcome pre_copy(double hot, double writes, double link, bool can_be_slowed = tr
   return outcome;
 }
 
+TEST(PrecopyPolicy, RestsBetweenShortRoundsThatAreSlowAndPausesInTheEnd) {
+  PrecopyPolicy policy = make_policy();
+  const PrecopyPolicy::Round slow{
+      .sent = 500, .took = 150ms, .left = 500, .written_per_second = 3e3, .left_at_cap = 8ms};
+  Duration sending{};
+  Duration resting{};
+  for (; policy.after_round(slow) == Step::kRest; sending += slow.took) resting += policy.rest();
+  EXPECT_GT(resting, 2 * sending);
+  EXPECT_LT(resting + sending, 12s);
+  EXPECT_EQ(policy.after_round(slow), Step::kSwitchOver);
+  EXPECT_EQ(policy.throttle(), 0);
+}
+
 TEST(PrecopyPolicy, EndsWithinThePauseAndSlowsOnlyAGuestThatWouldNeverGetThere) {
   for (const double link : {2e3, 50e3, 700e3}) {
     for (const double hot : {10.0, 5e3, 500e3}) {

@@ -156,7 +156,8 @@ struct GuestProcess {
             machine.name, record.owner());
     if (guest.paused_copy == this && !record.has_uncommitted()) {
       require(guest.lost, "promise 2: {} goes back to its source for nothing", name);
-      require(!guest.writes_to_disk, "promise 3: {} is restored, though it has a disk", name);
+      require(!guest.writes_to_disk || guest.runner == this,
+              "promise 3: {} is restored, though it has run with a disk since", name);
       require(state() == guest.uncommitted_image, "promise 1: {} changed while it was paused",
               name);
       note("a guest was restored from its paused instance");

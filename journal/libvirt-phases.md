@@ -98,6 +98,21 @@ Otherwise the domain is refused. Only domains with blocks of equal size need the
 | `SIGSTOP` | it stops the monitor too, and lasts if the daemon dies |
 | **`ptrace` on the processors' threads** | a daemon that is itself stopped may keep them stopped until it runs or dies |
 
+## Many domains on busy hosts
+
+24 busy domains of 256 MiB on one machine of 32 cores took 10.5 to 14.6 s at 2 Gbps. `virsh migrate` took 6.4 to 6.9 s, and
+Gangway's own launcher had taken 3.0. Nearly all moves were open at once, made 8 to 38 rounds, and ended in the last 3 s.
+
+libvirt needs 0.5 s for Prepare on an idle host, 0.4 s of it to ask QEMU about 400 properties of the CPU. The uplink is idle
+meanwhile, so the leader starts more moves, and they reach their last rounds together. A move does not pause while a short round
+is slow: it sent the same 500 hot pages again at once, at an urgent priority, for up to 10 s. So the moves kept each other slow
+until that time ran out. Now such a move rests for a random time, on average four times its round.
+
+With six domains on a loaded machine, one run each, the daemons' CPU went from 34 s to 17 s, and the pages sent again from 677 MB to 279 MB.
+[libvirt-lab.md](libvirt-lab.md) has the comparison itself.
+
+Not built: sending pages before Prepare returns. QEMU has its RAM after about 0.15 s, so that could gain 0.4 s at the start of a drain.
+
 ## What the faults found
 
 | fault | what was wrong | now |

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "agent/cpu_limit.h"
+#include "agent/examination.h"
 #include "agent/survey.h"
 #include "move/destination_move.h"
 #include "move/source_move.h"
@@ -105,6 +106,10 @@ void Agent::route(net::Router& router) {
   });
   router.on<proto::AskLastWorkOnHost>(
       Allow::kOwnRack, [this](auto&, Call&) -> Task<proto::LastWork> { co_return last_work(); });
+  router.on<proto::ExamineHost>(Allow::kOwnRack, [this](auto& request, Call& call) {
+    member_.require_leader(call);
+    return examine({settings_, member_, vault_, guests_, domains_.get()}, request.question());
+  });
   router.on<proto::SurveyHost>(Allow::kOwnRack,
                                [this](auto& request, Call& call) -> Task<proto::SurveyReply> {
                                  member_.require_leader(call);
@@ -126,6 +131,10 @@ void Agent::route_domains(net::Router& router) {
   router.on<proto::AskLibvirtOnHost>(Allow::kOwnRack, [this](auto& request, Call& call) {
     member_.require_leader(call);
     return domains_->answer(request.question());
+  });
+  router.on<proto::TrialStep>(Allow::kControl, [this](auto& step, Call& call) {
+    rack::Pacer::attach(member_, *call.connection);
+    return domains_->take_trial_step(step);
   });
   router.on<proto::LabelDomain>(Allow::kControl, [this](auto& labels, Call&) -> Task<proto::Done> {
     co_await domains_->label(labels);

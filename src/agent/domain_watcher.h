@@ -23,6 +23,8 @@ class DomainWatcher {
 
   Task<> run();  // never returns
 
+  bool is_guarded() const { return is_guarded_; }  // see DomainHost::install_guard()
+
   // Brings the instance's record up to date, and returns the domain as libvirt has it now. Throws
   // if the instance does not go on as the guest.
   Task<proto::GuestDefinition> refresh(std::shared_ptr<guest::LocalGuest> instance);

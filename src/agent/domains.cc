@@ -1,6 +1,8 @@
 #include "agent/domains.h"
 
+#include "guest/trial_firmware.h"
 #include "ledger/domains.h"
+#include "net/findings.h"
 
 namespace gangway::agent {
 
@@ -68,6 +70,55 @@ Task<> Domains::label(proto::LabelDomain labels) {
   // It throws if the domain is to be taken up again, as for a new tenant.
   const auto refresh = [&]() -> Task<> { co_await watcher_.refresh(instances[0]); };
   co_await try_await(refresh());
+}
+
+Task<> Domains::examine(proto::ExaminedHost& answer) {
+  const auto add = [&](proto::Finding finding) { *answer.add_findings() = std::move(finding); };
+  try {
+    const auto found = co_await libvirt_.run([](DomainHost& host) { return host.examine(); });
+    answer.MergeFrom(found);
+  } catch (const Error& error) {
+    add(net::problem("libvirt", error.what(),
+                     "Start libvirtd, and check guests.libvirt_uri and QEMU's package."));
+    co_return;
+  }
+  if (!watcher_.is_guarded()) {
+    add(net::warning("libvirt", "Gangway's hook is missing, so domains with autostart must stay",
+                     "Let gangwayd write to /etc/libvirt, and restart it. Its log has the error."));
+  } else if (!co_await libvirt_.run([](auto& host) { return host.has_started_since_guard(); })) {
+    add(net::warning("libvirt",
+                     "libvirtd is older than Gangway's hook, and may let a second copy be started",
+                     "Run `systemctl restart libvirtd`. Domains keep running."));
+  }
+}
+
+Task<proto::TrialStepDone> Domains::take_trial_step(proto::TrialStep step) {
+  proto::TrialStepDone done;
+  if (step.action() == proto::TrialStep::CHECK) {
+    done.set_wrong_words(co_await await_trial_check(step.name()));
+    co_return done;
+  }
+  co_await libvirt_.run([&](DomainHost& host) {
+    if (step.action() == proto::TrialStep::PREPARE)
+      *done.mutable_platform() = host.examine().platform();
+    host.take_trial_step(step);
+  });
+  co_return done;
+}
+
+// The lap that is under way may have begun before the move, so this waits for the next one too.
+Task<uint32_t> Domains::await_trial_check(std::string guest) {
+  const Time deadline = now() + 1min;
+  for (std::optional<uint32_t> first; now() < deadline; co_await sleep(100ms)) {
+    const auto instances = guests_.of(guest);
+    if (instances.size() != 1 || !ledger::is_trial(instances[0]->definition()))
+      throw Error(Error::kNotFound, "the test domain has stopped");
+    const guest::TrialProgress progress =
+        co_await blocking().run([&] { return guest::read_trial_progress(instances[0]->memory()); });
+    if (!first) first = progress.laps;
+    if (progress.laps >= *first + 2) co_return progress.wrong_words;
+  }
+  throw Error(Error::kFailed, "the test domain makes no progress; see libvirt's log of it");
 }
 
 }  // namespace gangway::agent

@@ -30,8 +30,12 @@ class Domains {
 
   Task<proto::LibvirtAnswer> answer(proto::AskLibvirt question);
   Task<> label(proto::LabelDomain labels);
+  // These two are for `gangway doctor`.
+  Task<> examine(proto::ExaminedHost& answer);
+  Task<proto::TrialStepDone> take_trial_step(proto::TrialStep step);
 
  private:
+  Task<uint32_t> await_trial_check(std::string guest);
   Task<> list_domains(proto::LibvirtAnswer& answer);
 
   LocalGuests& guests_;

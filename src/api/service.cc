@@ -6,6 +6,8 @@
 #include "api/image.h"
 #include "api/metrics.h"
 #include "api/web.h"
+#include "control/doctor/checkup.h"
+#include "control/doctor/trial.h"
 
 namespace gangway::api {
 namespace {
@@ -179,6 +181,13 @@ void Service::add_health_routes() {
   });
   // Gives the health of the store, the racks, the hosts and the images.
   routes_.add<Empty, Status>("GET /v1/status", [this](auto, auto&) { return cluster_.status(); });
+  // Examines every host for what a drain needs, and changes nothing. It may take minutes.
+  routes_.add<CheckupRequest, Checkup>(
+      "POST /v1/checkups", [this](auto in, auto&) { return control::check_up(coordinator_, in); });
+  // Moves a test domain between two hosts and back, and removes it. It may take minutes.
+  routes_.add<TrialRequest, Trial>("POST /v1/trials", [this](auto in, auto& request) {
+    return control::run_trial(coordinator_, in, request.caller.name);
+  });
   // Tells the hosts that dispute the store to follow it, although it lacks what they have seen.
   routes_.add<AcceptStore, AcceptedStore>("POST /v1/store/accept", [this](auto in, auto& request) {
     return cluster_.accept_store(in, request.caller.name);

@@ -59,11 +59,13 @@ int run_command_line(int argc, char** argv) {
   app.add_flag("--json", invocation.json, "Print JSON");
   add_drain_commands(app, invocation);
   add_status_commands(app, invocation);
+  add_doctor_command(app, invocation);
   add_place_commands(app, invocation);
   add_vm_commands(app, invocation);
   add_certs_commands(app, invocation);
   app.footer(  // last, or the subcommands would inherit it
       "A maintenance window:\n"
+      "  gangway doctor r07            whether every host has what a drain needs\n"
       "  gangway drain r07 --dry-run   what would happen, and how long it would take\n"
       "  gangway drain r07             returns when r07 may be switched off\n"
       "  gangway uncordon r07          afterwards\n\n"

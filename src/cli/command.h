@@ -44,6 +44,7 @@ void add_drain_commands(CLI::App& app, Invocation& invocation);
 void add_place_commands(CLI::App& app, Invocation& invocation);
 void add_vm_commands(CLI::App& app, Invocation& invocation);
 void add_status_commands(CLI::App& app, Invocation& invocation);
+void add_doctor_command(CLI::App& app, Invocation& invocation);
 void add_certs_commands(CLI::App& app, Invocation& invocation);
 
 }  // namespace gangway::cli

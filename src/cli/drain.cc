@@ -114,7 +114,10 @@ api::Drain choose(Client& client, const Options& options) {
     check_name("a drain", options.id);
     return client.call<api::Drain>("GET /v1/drains/" + options.id);
   }
-  const auto list = client.call<api::DrainList>("GET /v1/drains");
+  auto list = client.call<api::DrainList>("GET /v1/drains");
+  auto& drains = *list.mutable_drains();
+  drains.erase(std::remove_if(drains.begin(), drains.end(), std::mem_fn(&api::Drain::trial)),
+               drains.end());
   if (list.drains().empty()) throw Error(Error::kNotFound, "there has been no drain");
   const api::Drain* open = nullptr;
   for (const api::Drain& drain : list.drains()) {

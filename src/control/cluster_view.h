@@ -31,6 +31,8 @@ class ClusterView {
   LibvirtHosts libvirt{records, term, racks};
   std::function<bool(const std::string& host)> is_known_off;  // Fencing sets it
 
+  Semaphore one_trial;  // hosts have one firmware file for all test domains
+
   // Holds room on a host for as long as it lives, which must not be longer than the ClusterView.
   using Reservation = std::shared_ptr<void>;
   enum class Purpose { kMove, kStart };

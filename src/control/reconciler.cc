@@ -1,6 +1,7 @@
 #include "control/reconciler.h"
 
 #include "control/controllers/record_gc.h"
+#include "control/doctor/trial.h"
 #include "control/drain/report.h"
 
 namespace gangway::control {
@@ -48,12 +49,21 @@ void Reconciler::step(Changes changes) {
   recovery.step(changes, affected);
   images.step(changes, affected);
 
+  if (!removing_trials_ && now() >= next_gc_) remove_trials();
   if (gc_ || now() < next_gc_) return;
   gc_ = true;
   cluster.term.start("tidying the store", [this]() -> Task<> {
     co_await try_await(gc_records(cluster));  // what fails is tried again next time
     gc_ = false;
     next_gc_ = now() + kGcInterval;
+  });
+}
+
+void Reconciler::remove_trials() {
+  removing_trials_ = true;
+  cluster.term.start("removing test domains", [this]() -> Task<> {
+    co_await try_await(remove_stray_trials(cluster));  // what fails is tried again next time
+    removing_trials_ = false;
   });
 }
 

@@ -36,11 +36,13 @@ class Reconciler {
   void step_drains(const Changes& changes);
   void sync_racks();
   void publish_silent_racks();
+  void remove_trials();
   std::vector<const std::string*> affected_guests(const Changes& changes);
 
   std::map<std::string, std::shared_ptr<Drain>> drains_;  // the open ones
   std::deque<std::string> unexamined_;                    // hosts that have changed
   bool publishing_ = false;
+  bool removing_trials_ = false;
   bool gc_ = false;
   Time next_gc_;
 };

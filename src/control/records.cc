@@ -152,9 +152,10 @@ Names Records::hosts_in(const proto::DrainRecord& drain) const {
 
 std::vector<std::string> Records::guests_in(const proto::DrainRecord& drain) const {
   std::vector<std::string> guests;
-  for (const auto& host : hosts_in(drain)) {
+  for (const auto& host : drain.has_trial() ? Names{drain.trial().source()} : hosts_in(drain)) {
     for (const auto& guest : ledger.guests_of(host)) {
-      if (ledger.guests.find(guest)->owner() == host) guests.push_back(guest);
+      if (ledger.guests.find(guest)->owner() == host && evicts(drain, guest, host))
+        guests.push_back(guest);
     }
   }
   return guests;
@@ -162,6 +163,11 @@ std::vector<std::string> Records::guests_in(const proto::DrainRecord& drain) con
 
 bool Records::covers(const proto::DrainRecord& drain, std::string_view host) const {
   return has(drain.places(), host) || has(drain.places(), rack_of(host));
+}
+
+bool Records::evicts(const proto::DrainRecord& drain, std::string_view guest,
+                     std::string_view host) const {
+  return covers(drain, host) || (guest == drain.trial().guest() && host == drain.trial().source());
 }
 
 const proto::DrainRecord* Records::drain_of(std::string_view host) const {

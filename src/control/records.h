@@ -56,6 +56,8 @@ class Records {
   Names hosts_in(const proto::DrainRecord& drain) const;
   std::vector<std::string> guests_in(const proto::DrainRecord& drain) const;  // owned there
   bool covers(const proto::DrainRecord& drain, std::string_view host) const;
+  // Whether the drain is to take that guest away from that host.
+  bool evicts(const proto::DrainRecord& drain, std::string_view guest, std::string_view host) const;
 
   const Names& open_drains() const { return open_drains_; }
   const proto::DrainRecord* drain_of(std::string_view host) const;  // the open one that empties it

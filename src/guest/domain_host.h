@@ -1,6 +1,7 @@
 #pragma once
 
 #include "guest/vmm.h"
+#include "proto/doctor.pb.h"
 #include "proto/domains.pb.h"
 
 namespace gangway::guest {
@@ -48,6 +49,11 @@ class DomainHost {
   // Makes libvirt refuse, from its next start on, to start any domain whose UUID names a file in
   // `guarded` but none in `permitted`.
   virtual void install_guard(const Path& guarded, const Path& permitted) = 0;
+
+  // These are for `gangway doctor`. The last takes any step but CHECK.
+  virtual bool has_started_since_guard() { return true; }  // was installed
+  virtual proto::ExaminedHost examine() { return {}; }
+  virtual void take_trial_step(const proto::TrialStep&) {}
 };
 
 inline Path permits_dir(const Path& run_dir) { return run_dir / "permitted-domains"; }

@@ -23,4 +23,11 @@ Effect give_up_domain(const proto::GuestRecord& guest, const std::string& reason
 // Why no drain may move this guest, whatever the destination. Empty if one may.
 std::string why_it_must_stay(const proto::GuestDefinition& guest);
 
+// Whether it is the test domain of `gangway doctor --trial`, which is its own tenant.
+constexpr std::string_view kTrialPrefix = "gangway-trial-";
+inline bool is_trial(const proto::GuestDefinition& guest) {
+  return guest.has_libvirt() && guest.name().starts_with(kTrialPrefix) &&
+         guest.tenant() == guest.name();
+}
+
 }  // namespace gangway::ledger

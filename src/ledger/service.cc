@@ -69,7 +69,9 @@ RequestContext read_context(OptimisticUpdate& update, const Ledger& ledger,
     const auto is_callers = [&](auto& place) {
       return place == caller.name || place == caller.rack;
     };
-    context.drain_running = std::ranges::any_of(drain.record.places(), is_callers) &&
+    const proto::DrainRecord::Trial& trial = drain.record.trial();
+    const bool is_trial = trial.guest() == change.guest() && trial.source() == caller.name;
+    context.drain_running = (is_trial || std::ranges::any_of(drain.record.places(), is_callers)) &&
                             drain.record.state() == proto::DrainRecord::RUNNING;
     context.is_ordered = is_ordered(drain.record, change.guest(), caller.name, change.open());
   }

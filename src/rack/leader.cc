@@ -2,9 +2,11 @@
 
 #include <spdlog/spdlog.h>
 
+#include <ranges>
 #include <set>
 
 #include "base/lists.h"
+#include "proto/doctor.pb.h"
 #include "rack/host_marks.h"
 
 namespace gangway::rack {
@@ -95,11 +97,19 @@ void Leader::route(net::Router& router, std::function<Task<std::shared_ptr<Leade
                                   const auto leader = co_await current();
                                   co_return co_await leader->last_work(request);
                                 });
-  router.on<proto::AskLibvirt>(Allow::kControl,
-                               [=](auto& request, Call&) -> Task<proto::LibvirtAnswers> {
-                                 const auto leader = co_await current();
-                                 co_return co_await leader->ask_libvirt(request);
-                               });
+  router.on<proto::AskLibvirt>(
+      Allow::kControl, [=](proto::AskLibvirt& request, Call&) -> Task<proto::LibvirtAnswers> {
+        const auto leader = co_await current();
+        co_return co_await leader->ask_each<proto::LibvirtAnswers, proto::AskLibvirtOnHost>(
+            request, {request.hosts().begin(), request.hosts().end()});
+      });
+  router.on<proto::ExamineRack>(
+      Allow::kControl, [=](proto::ExamineRack& request, Call&) -> Task<proto::ExaminedRack> {
+        const auto leader = co_await current();
+        const auto names = std::views::keys(leader->hosts_);
+        co_return co_await leader->ask_each<proto::ExaminedRack, proto::ExamineHost>(
+            request, {names.begin(), names.end()});
+      });
   router.on<proto::CountResends>(Allow::kControl,
                                  [=](auto& request, Call&) -> Task<proto::ResendCount> {
                                    const auto leader = co_await current();
@@ -353,18 +363,19 @@ Task<proto::LastWork> Leader::last_work(proto::AskLastWork request) {
   co_return latest;
 }
 
-Task<proto::LibvirtAnswers> Leader::ask_libvirt(proto::AskLibvirt request) {
+template <typename Reply, typename Question, typename Request>
+Task<Reply> Leader::ask_each(Request request, std::vector<std::string> names) {
+  using Answer = std::remove_pointer_t<decltype(Reply().add_answers())>;
   uplink_->charge(Uplink::kIn, wire_size(request));
-  proto::AskLibvirtOnHost question;
+  Question question;
   *question.mutable_question() = request;
-  proto::LibvirtAnswers all;
+  Reply all;
   TaskGroup hosts;
-  for (const std::string& name : request.hosts()) {
+  for (const std::string& name : names) {
     const auto host = hosts_.find(name);
     if (host == hosts_.end()) continue;
     hosts.start([&, connection = host->second.connection]() -> Task<> {
-      auto answer =
-          co_await connection->call<proto::LibvirtAnswer>(question, request.timeout_ms() * 1ms);
+      auto answer = co_await connection->call<Answer>(question, request.timeout_ms() * 1ms);
       answer.set_host(name);
       *all.add_answers() = std::move(answer);
     });

@@ -53,6 +53,8 @@ def test_every_route_answers_as_the_openapi_file_says(lab):
     call("PUT /v1/racks/{rack}/cap", {"cap_bits_per_second": 50_000_000}, rack="r02")
     request = {"places": ["r01"], "max_pause_us": 60_000_000}
     assert len(call("POST /v1/plans", request)["moves"]) == 2
+    assert len(call("POST /v1/checkups", {"places": ["r01"]})["hosts"]) == 5
+    call("POST /v1/trials", {"hosts": ["r01-h01", "r02-h01"]}, status=409)
     drain = call("POST /v1/drains", request)["id"]
     wait_for(
         lambda: call("GET /v1/drains/{id}", query="?wait_ms=999", id=drain)["safe_to_switch_off"]

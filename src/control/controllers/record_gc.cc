@@ -7,6 +7,7 @@ namespace {
 
 constexpr size_t kEventsKept = 10'000;
 constexpr size_t kFinishedDrainsKept = 20;
+constexpr size_t kTrialMovesKept = 2;
 constexpr size_t kBatch = 100;
 
 template <typename Record>
@@ -37,13 +38,14 @@ std::vector<std::string> old_events(const Records& records) {
   return names;
 }
 
-Task<> retire_oldest_drain(ClusterView& cluster) {
+// Trials are counted apart, so that they never push a real drain's report out.
+Task<> retire_oldest_drain(ClusterView& cluster, bool trial) {
   std::vector<std::pair<etcd::Revision, std::string>> finished;
   for (const auto& [id, drain] : cluster.ledger.drains.all()) {
-    if (drain.record.state() == proto::DrainRecord::FINISHED)
+    if (drain.record.state() == proto::DrainRecord::FINISHED && drain.record.has_trial() == trial)
       finished.emplace_back(drain.revision, id);
   }
-  if (finished.size() <= kFinishedDrainsKept) co_return;
+  if (finished.size() <= (trial ? kTrialMovesKept : kFinishedDrainsKept)) co_return;
   const auto [revision, oldest] = std::ranges::min(finished);
   // A host keeps the logs of a drain of which the store knows nothing.
   etcd::Transaction transaction;
@@ -56,7 +58,7 @@ Task<> retire_oldest_drain(ClusterView& cluster) {
 
 // A drain goes before its moves, so that no report shows only some of them.
 Task<> gc_records(ClusterView& cluster) {
-  co_await retire_oldest_drain(cluster);
+  for (const bool trial : {false, true}) co_await retire_oldest_drain(cluster, trial);
   std::vector<std::string> gangs;
   for (const auto& [id, retired] : cluster.ledger.retired.all()) {
     if (!cluster.records.moves_of(id).empty()) gangs.push_back(id);

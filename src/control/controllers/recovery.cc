@@ -214,6 +214,7 @@ bool Recovery::leave_to_others(const std::string& name, const proto::GuestRecord
     return write(ledger::give_up_domain(guest, cause, unix_ms()), text);
   };
   if (!domain.manager().empty()) return forget(domain.manager() + " manages it");
+  if (ledger::is_trial(guest.definition())) return forget("it was only for a trial");
   if (!guest.also_runs_on().empty()) return forget(guest.also_runs_on() + " has it too");
   if (guest.state() == State::FOUND) return forget("it had not been taken up yet");
   if (cluster_.settings.restart_domains && !domain.starts_unasked()) return false;

@@ -58,6 +58,7 @@ bool Closer::has_all_stats() const {
 }
 
 bool Closer::is_empty() const {
+  if (state_.record.has_trial()) return cluster_.records.guests_in(state_.record).empty();
   return std::ranges::all_of(cluster_.records.hosts_in(state_.record), [&](const auto& host) {
     return cluster_.ledger.guests_of(host).empty();
   });
@@ -125,7 +126,8 @@ Task<> Closer::close() {
                     .text = fmt::format("{} of {} guests moved in {:.1f} s; {} to switch off",
                                         summary.moves().committed(), summary.moves().guests(),
                                         summary.elapsed_seconds(), safe ? "safe" : "NOT safe")};
-  co_await cluster_.term.write(std::move(transaction), event);
+  co_await cluster_.term.write(std::move(transaction),
+                               record.has_trial() ? std::nullopt : std::optional(event));
 }
 
 }  // namespace gangway::control

@@ -9,6 +9,7 @@ DrainState::DrainState(ClusterView& cluster, const proto::DrainRecord& drain, St
   for (const auto& host : cluster.records.hosts_in(record)) {
     use_rack(sources.try_emplace(cluster.records.rack_of(host)).first->first);
   }
+  if (record.has_trial()) use_rack(cluster.records.rack_of(record.trial().source()));
   for (const auto& guest : cluster.records.guests_in(record)) note_guest(guest);
   for (const auto& move : cluster.records.moves_of(id()))
     note_move(*cluster.ledger.moves.find(move));
@@ -44,7 +45,7 @@ void DrainState::note_guest(const std::string& name) {
   }
   const auto known = guests.find(name);
   followed_.guests_changed |= known != guests.end();
-  if (guest == nullptr || !cluster.records.covers(record, guest->owner())) {
+  if (guest == nullptr || !cluster.records.evicts(record, name, guest->owner())) {
     if (known != guests.end()) set_stage(known->second, Stage::kGone);
     return;
   }

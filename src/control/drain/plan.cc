@@ -113,7 +113,7 @@ class Planner {
 
     bool has_room = false;
     for (const auto& host : hosts) {
-      if (!staying(host)) continue;
+      if (!staying(host) || (drain_.has_trial() && host != drain_.trial().destination())) continue;
       const Candidate& room = candidates_[host] = room_on(host);
       permitted_.push_back(host);
       has_room |= room.free_memory > 0 && cluster_.racks.live(host);

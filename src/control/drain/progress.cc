@@ -76,8 +76,8 @@ std::vector<const proto::GuestRecord*> uncommitted(const DrainState& state) {
   std::vector<const proto::GuestRecord*> guests;
   for (const std::string& name : state.cluster.records.uncommitted()) {
     const proto::GuestRecord* guest = state.cluster.ledger.guests.find(name);
-    if (state.cluster.records.covers(state.record, guest->uncommitted().move().source()) ||
-        state.cluster.records.covers(state.record, guest->owner())) {
+    if (state.cluster.records.evicts(state.record, name, guest->uncommitted().move().source()) ||
+        state.cluster.records.evicts(state.record, name, guest->owner())) {
       guests.push_back(guest);
     }
   }

@@ -102,6 +102,8 @@ api::Drain summarise(const Records& records, const proto::DrainRecord& drain) {
   progress.set_id(drain.gang().id());
   progress.set_state(drain.state());
   *progress.mutable_places() = drain.places();
+  progress.set_trial(drain.has_trial());
+  if (drain.has_trial()) progress.add_places(drain.trial().guest());
   *progress.mutable_to() = drain.to();
   progress.set_cap_bits_per_second(drain.cap_bits_per_second());
   progress.set_max_pause_us(drain.gang().max_pause_us());

@@ -110,6 +110,22 @@ proto::DrainRecord draft_drain(const Records& records, const Settings& settings,
   return drain;
 }
 
+proto::DrainRecord draft_trial(const Records& records, const Settings& settings,
+                               const proto::DrainRecord::Trial& trial, Duration max_pause) {
+  const std::string& rack = records.rack_of(trial.destination());
+  api::DrainRequest request;
+  request.add_places(trial.source());
+  request.add_to(rack);
+  request.set_max_pause_us(to_microseconds(max_pause));
+  proto::DrainRecord drain = draft_drain(records, settings, request);
+  drain.clear_places();
+  *drain.mutable_trial() = trial;
+  const uint32_t keepers = std::ranges::count_if(
+      records.hosts_in(rack), [&](const std::string& host) { return !records.cordoned(host); });
+  drain.mutable_gang()->set_copies(std::clamp(keepers, 1U, settings.copies));
+  return drain;
+}
+
 const proto::DrainRecord* same_drain(const Records& records, const proto::DrainRecord& draft) {
   const Names hosts = records.hosts_in(draft);
   for (const auto& id : records.open_drains()) {

@@ -21,4 +21,8 @@ void check_max_pause(uint64_t microseconds);
 void check_rack(const Records& records, const std::string& rack);
 void check_place(const Records& records, const std::string& place);
 
+// The same as draft_drain(), for one move of a trial.
+proto::DrainRecord draft_trial(const Records& records, const Settings& settings,
+                               const proto::DrainRecord::Trial& trial, Duration max_pause);
+
 }  // namespace gangway::control

@@ -29,6 +29,7 @@ std::string why_not_emptied(const Records& records, const proto::DrainRecord& dr
       return fmt::format("{} does not trust the store; see `gangway status`", host);
     }
   }
+  if (drain.has_trial()) return "a trial empties no host";
   const Names hosts = records.hosts_in(drain);
   if (hosts.empty()) return "the ledger knows of no host there";
   if (const size_t guests = records.guests_in(drain).size(); guests > 0) {

@@ -1,10 +1,12 @@
 // The DomainHost of a real libvirtd.
 #include <libvirt/virterror.h>
 #include <sys/stat.h>
+#include <sys/utsname.h>
 
 #include "guest/domain_host.h"
 #include "guest/libvirt/description.h"
 #include "guest/libvirt/needs.h"
+#include "guest/libvirt/trial.h"
 
 namespace gangway::guest {
 namespace libvirt {
@@ -86,6 +88,27 @@ void define(virConnectPtr connection, const std::string& uuid, const proto::Save
   if (!domain) throw last_error();
   check(virDomainSetAutostart(domain.get(), saved.autostart() ? 1 : 0));
   sync_definitions();
+}
+
+std::string version_from(virConnectPtr connection, decltype(&virConnectGetVersion) ask) {
+  unsigned long version = 0;
+  check(ask(connection, &version));
+  return fmt::format("{}.{}.{}", version / 1'000'000, version / 1000 % 1000, version % 1000);
+}
+
+proto::ExaminedHost examine(virConnectPtr connection) {
+  const pugi::xml_document document = parse_xml(take(virConnectGetCapabilities(connection)));
+  const pugi::xml_node capabilities = document.first_child();
+  utsname system{};
+  ::uname(&system);
+  proto::ExaminedHost found;
+  found.set_libvirt_host_uuid(capabilities.child("host").child_value("uuid"));
+  proto::Platform& platform = *found.mutable_platform();
+  platform.set_kernel(system.release);
+  platform.set_libvirt(version_from(connection, virConnectGetLibVersion));
+  platform.set_qemu(version_from(connection, virConnectGetVersion));
+  platform.set_kvm(!!capabilities.select_node("guest/arch[@name='x86_64']/domain[@type='kvm']"));
+  return found;
 }
 
 class Host final : public DomainHost {
@@ -203,6 +226,32 @@ class Host final : public DomainHost {
     replace_file(kGuardFile, script, 0755);
     sync_directory(directory.parent_path());
     sync_directory(directory.parent_path().parent_path());
+  }
+
+  bool has_started_since_guard() override {
+    std::error_code missing;
+    return fs::last_write_time("/run/libvirt/qemu/driver.pid", missing) >=
+           fs::last_write_time(kGuardFile, missing);
+  }
+
+  proto::ExaminedHost examine() override {
+    return connection_.call("asking libvirt about its host", "capabilities", Connection::kTimeout,
+                            [](virConnectPtr to) { return libvirt::examine(to); });
+  }
+
+  void take_trial_step(const proto::TrialStep& step) override {
+    if (step.action() == proto::TrialStep::PREPARE) return write_trial_firmware();
+    if (step.action() == proto::TrialStep::START) {
+      return connection_.call(
+          "starting the test domain", "trial", kStartTimeout,
+          [=](virConnectPtr to) { start_trial_domain(to, step.name(), step.kvm()); });
+    }
+    std::vector<std::string> uuids;
+    for (const Listed& domain : list()) {
+      if (domain.active) uuids.push_back(domain.uuid);
+    }
+    connection_.call("removing the test domain", "trial", Connection::kTimeout,
+                     [=](virConnectPtr to) { remove_trial_domains(to, uuids); });
   }
 
  private:

@@ -1,0 +1,136 @@
+"""`gangway doctor`, and its trial."""
+
+import contextlib
+import json
+import os
+import signal
+import subprocess
+
+from gangway_lab import processes
+from harness import BIN, needs_root, scenario, vms, wait_for
+from https import issue
+from virt import Hosts, cluster, linux, qemu_processes
+
+
+def doctor(lab, *arguments, status=0):
+    return json.loads(lab.gangway("doctor", "--json", *arguments, status=status).stdout)
+
+
+def found(checkup, severity, topic):
+    return [f for f in checkup["findings"] if (f["severity"], f["topic"]) == (severity, topic)]
+
+
+def status(lab):
+    return json.loads(lab.gangway("status", "--json").stdout)
+
+
+def block(lab, source, destination):
+    """A firewall between just these two hosts."""
+    hosts = lab.hosts()
+    rule = f"ip saddr {hosts[source]['address']} ip daddr {hosts[destination]['address']}"
+    table = f"table ip test {{ chain out {{ type filter hook output priority 0; {rule} drop; }}; }}"
+    subprocess.run(["nsenter", "-n", "-t", str(hosts[source]["pid"]), "nft", table], check=True)
+
+
+@needs_root
+def test_it_names_what_is_wrong_with_hosts_and_stays_under_the_cap(lab):
+    untracked = vms(
+        "odd", count=1, memory="1MiB", dirty="10kB/s", writes={"patch": 0.5, "untracked": 0.5}
+    )
+    lab.up(scenario(untracked, hosts=(4, 4, 4), cap="2Mbps"))
+    checkup = doctor(lab)
+    assert checkup["ready"] and checkup["places"] == ["r01"] and len(checkup["hosts"]) == 12
+    [full_read] = [f for f in found(checkup, "WARNING", "pause") if "odd-0001" in f["guests"]]
+    assert full_read["remedy"]
+    drain = lab.start_drain("r01")
+    while drain.poll() is None:
+        assert not found(doctor(lab, "r02"), "PROBLEM", "network")
+    assert drain.returncode == 0
+    lab.audit()
+    lab.gangway("uncordon", "r01")
+
+    issue(lab, "host", "r02-h02", "--rack", "r02", "--days", 10)
+    [expiring] = wait_for(lambda: found(doctor(lab), "WARNING", "certificate"))
+    assert expiring["hosts"] == ["r02-h02"]
+
+    leaders = {rack["leader"] for rack in status(lab)["racks"]}
+    first, second, third = sorted({f"r03-h0{n}" for n in range(1, 5)} - leaders)
+    block(lab, first, second)
+    lab.command("strike", "kill", third)
+    wait_for(lambda: not all(host["live"] for host in status(lab)["hosts"]))
+    checkup = doctor(lab, status=3)
+    assert [f["hosts"] for f in found(checkup, "PROBLEM", "host")] == [[third]]
+    blocked = {f["hosts"][0]: f["text"] for f in found(checkup, "PROBLEM", "network")}
+    assert blocked.keys() == {first, second} and second in blocked[first]
+    assert "NOT ready: 3 problems" in lab.gangway("doctor", status=3).stdout
+
+
+def domains(lab):
+    hosts = Hosts(lab)
+    return sorted((h, d.name()) for h in hosts.uris for d in hosts.connection(h).listAllDomains())
+
+
+def damage(lab, name):
+    """Changes a word of the test domain's data. Returns whether that had been filled by then."""
+    with contextlib.suppress(OSError, ValueError):
+        for pid in qemu_processes(lab, name):
+            word = max(processes.ram_blocks(pid), key=len)[0x234560]
+            with open(f"/proc/{pid}/mem", "r+b", buffering=0) as memory:
+                if os.pread(memory.fileno(), 4, word) != bytes(4):
+                    return os.pwrite(memory.fileno(), b"oops", word)
+    return False
+
+
+def start_trial(lab):
+    """Returns once its domain runs."""
+    command = [BIN / "gangway", "--config", lab.layout.client_config, "doctor", "--trial", "--json"]
+    trial = subprocess.Popen([*command, "r01-h01", "r02-h02"], stdout=subprocess.PIPE)
+    [name] = wait_for(lambda: [name for name in lab.vms() if name.startswith("gangway-trial-")])
+    return trial, name
+
+
+@needs_root
+def test_a_trial_moves_only_its_own_domain_and_leaves_nothing(lab):
+    lab.up(cluster(linux("web")))
+    before = domains(lab)
+
+    def wait_until_nothing_is_left():
+        wait_for(lambda: domains(lab) == before and list(lab.vms()) == ["linux-0001"])
+        wait_for(lambda: not list(lab.layout.hosts.glob("*/libvirt/lib/libvirt/boot/*")))
+        wait_for(lambda: not status(lab)["open_drains"])
+        assert not any(host["cordoned"] for host in status(lab)["hosts"])
+
+    assert all(host["platform"]["qemu"] for host in doctor(lab)["hosts"])
+    trial = doctor(lab, "--trial", "r01-h01", "r02-h02")
+    assert trial["passed"] and trial["removed"] and not trial["kvm"]
+    assert [(m["source"], m["destination"], m["source_check"]) for m in trial["moves"]] == [
+        ("r01-h01", "r02-h02", "CHECKED"),
+        ("r02-h02", "r01-h01", "CHECKED"),
+    ]
+    assert domains(lab) == before
+    wait_until_nothing_is_left()
+
+    interrupted, _ = start_trial(lab)
+    interrupted.send_signal(signal.SIGINT)
+    assert interrupted.wait(60) != 0
+    wait_until_nothing_is_left()
+
+    # The engine carries a byte that is wrong at the source faithfully. Only the domain can tell.
+    damaged, name = start_trial(lab)
+    wait_for(lambda: damage(lab, name))
+    report = json.loads(damaged.communicate(timeout=600)[0])
+    assert damaged.returncode == 3 and "wrong words" in report["failure"]
+    wait_until_nothing_is_left()
+
+    orphaned, _ = start_trial(lab)
+    orphaned.kill()
+    orphaned.wait()
+    lab.command("strike", "kill", "coordinator")
+    wait_for(lambda: domains(lab) == before)
+    assert [line["event"] for line in lab.log("linux-0001")] == ["start"]
+
+    lab.command("strike", "kill-libvirtd", "r02-h01")
+    assert [f["hosts"] for f in found(doctor(lab, status=3), "PROBLEM", "libvirt")] == [["r02-h01"]]
+    assert (
+        "FAILED: r02-h01" in lab.gangway("doctor", "--trial", "r01-h01", "r02-h01", status=3).stdout
+    )

@@ -49,6 +49,7 @@ wrong guesses. [docs/](../docs/) says how it works now. Older entries use older 
 | [first-impression.md](first-impression.md) | The README and the operations guide, followed in a clean Debian 12 |
 | [vault-encryption.md](vault-encryption.md) | Where the vault's keys are, and what the cipher costs |
 | [vault-care.md](vault-care.md) | A vault that is full, or of the real size: reclaiming, scrubbing and restarts |
+| [doctor.md](doctor.md) | `gangway doctor`: a move of one guest without a cordon, and a test domain that checks itself |
 | [structure.md](structure.md) | Splitting the large classes; our thread pool and JSON printer against the libraries' |
 | [building.md](building.md) | Making builds and tests quicker |
 | [words.md](words.md) | Giving up a private language; the old words of these entries, and their new names |

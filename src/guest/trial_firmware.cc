@@ -46,7 +46,6 @@ gangway_trial_code:
   out_byte 0x43, 0x34         # the timer ticks at 100 Hz
   out_byte 0x40, 0x9c
   out_byte 0x40, 0x2e
-  sti
 
   xor %ebx, %ebx
   mov $.Lbegin, %edi
@@ -78,7 +77,10 @@ gangway_trial_code:
   add $4, %edi
   test $0x1ffff, %edi
   jnz .Lword
-  hlt                         # until the next tick
+  sti
+  hlt
+.Ltick:                       # the interrupt's handler never returns
+  add $12, %esp
   cmp $.Lend, %edi
   jne .Lword
   inc %ebp
@@ -86,9 +88,6 @@ gangway_trial_code:
   cmp $1000, %ebp
   jne .Llap
   ud2                         # it has no handler, so the machine resets
-
-.Ltick:
-  iret
 
 .Lgdt:
   .quad 0, 0x00cf9b000000ffff, 0x00cf93000000ffff  # flat code and data

@@ -36,6 +36,7 @@ ConnectionPtr connection_over(Socket* socket, const Router& router, Duration fai
 }  // namespace
 
 Credentials::Credentials(TlsFiles) : identity_(identity_of(world().current->machine)) {}
+int64_t Credentials::expiry_unix_seconds() { return std::numeric_limits<int64_t>::max(); }
 
 Identity peer_identity(const SSL* session) {
   return identity_of(socket_of(session).peer_machine());

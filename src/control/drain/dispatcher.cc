@@ -212,7 +212,7 @@ bool Dispatcher::order(GuestProgress& entry) {
 
 // Without an index of the rack's pages, a redirected move would send them all again.
 bool Dispatcher::send_to(GuestProgress& entry, const std::string& host) {
-  if (entry.redirect || state_.record.has_trial() || !is_possible(entry, host)) return false;
+  if (entry.redirect || !is_possible(entry, host)) return false;
   if (entry.stage != Stage::kMoving) {
     if (!cluster_.has_disks_for(host, state_.record.gang().copies(), disk_bytes(entry)))
       return false;

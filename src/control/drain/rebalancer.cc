@@ -12,6 +12,7 @@ constexpr Duration kSpeedLasts = 15s;
 }  // namespace
 
 void Rebalancer::step() {
+  if (state_.record.has_trial()) return;  // its destination is given
   if (now() >= measured_ + kMeasureInterval) measure();
   for (const auto& [rack, counters] : state_.uplinks_at_start) {
     placement::Arrivals arrivals{.hosts = describe_hosts(rack)};

@@ -351,4 +351,7 @@ shown on real libvirt. The first three have tests in `tests/e2e/test_domain_copi
 | `virsh destroy` and `virsh start`, on a source that waited for its move's outcome, ran a **second copy** | The domain kept its permit | A hold withdraws the permit. libvirt heeds the hook only once it has been restarted or reloaded |
 | A suspended domain could not move again after one abort, and the drain kept trying | QEMU does not migrate a guest that a migration has left paused | It is refused at once, with the remedy |
 
+The fault matrix found a fifth. Once a destination's QEMU had died, its pages were dropped, so each offer failed its check and was repeated under
+new fingerprints. For up to 100 ms the same pages crossed again and again, uncounted. The destination now takes no offer after a dropped write.
+
 No way was found to change a byte unseen.

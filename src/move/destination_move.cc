@@ -120,6 +120,8 @@ void DestinationMove::cancel(std::string reason) {
 Task<proto::Accepted> DestinationMove::accept(const proto::Offer& offer) {
   if (phase_ == Phase::kFinalizing)
     throw Error(Error::kInvalid, "an offer arrived in the wrong phase of the move");
+  // An offer whose pages were dropped fails its check. Its repeat would bring them all again.
+  if (sink_.has_failed()) cancel("the guest's new instance has died");
   return pages_.accept(offer);
 }
 

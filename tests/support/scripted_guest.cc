@@ -68,6 +68,7 @@ class ScriptedProcess : public guest::DirectVmm, public guest::PlainMemory {
   MutableBytes bytes() const override { return copy_->memory_.span(); }
 
   void write(std::span<const PageNumber> pages, Bytes from) override {
+    if (!is_alive()) throw Error(Error::kFailed, "the guest's process has ended");
     PlainMemory::write(pages, from);
     const std::lock_guard lock(copy_->mutex_);
     copy_->dirty_.insert(pages.begin(), pages.end());

@@ -49,5 +49,16 @@ TEST_F(Hypervisor, DeathAtTheDestinationEndsTheMoveThoughNoPageIsSent) {
   EXPECT_EQ(guest_.on("a1").pauses, 0);
 }
 
+TEST_F(Hypervisor, PagesForAnInstanceThatHasDiedCrossOnlyOnce) {
+  guest_.cues.on_approach = [&] {
+    if (guest_.on("b1").state.exchange(State::kDestroyed) != State::kDestroyed) {
+      guest_.on("a1").write(0, pages_from(1000, 50));
+    }
+    return false;
+  };
+  EXPECT_EQ(cluster_.move(guest_, "b1").outcome(), MoveRecord::ABORTED);
+  EXPECT_EQ(cluster_.arrivals('b'), cluster_.distinct_arrivals('b'));
+}
+
 }  // namespace
 }  // namespace gangway

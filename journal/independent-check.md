@@ -354,4 +354,5 @@ shown on real libvirt. The first three have tests in `tests/e2e/test_domain_copi
 The fault matrix found a fifth. Once a destination's QEMU had died, its pages were dropped, so each offer failed its check and was repeated under
 new fingerprints. For up to 100 ms the same pages crossed again and again, uncounted. The destination now takes no offer after a dropped write.
 
-No way was found to change a byte unseen.
+No way was found to change a byte unseen. The matrix also passed, in 20 cases, with two faults that it does not have: a stopped daemon, and
+a libvirtd that is stopped for longer than a call's timeout.

@@ -61,11 +61,38 @@ choice of destinations.
   for one host to rebuild them, to spare each of the others a few percent of its index.
 - **A leader** stops granting before it names its successor, so that one waits 150 ms, and not the 1.35 s that follow a failure.
 
+## The result
+
+`bench/slow-hosts` at 1e4d000, with redirects, on an idle machine of 32 cores. Every audit passed, with no abort and no resend. The
+last five rows keep the scenario's slow link and slow disk, and add a third slow host once 20% of the guests have moved. Each is one run.
+
+| | drain, s | over the first row | worst pause, ms | forecast half way, s |
+|---|---|---|---|---|
+| no faults | 35.0 | | 53 | 35.7 |
+| `slow-hosts` as it is | 38.6, 40.2, 37.1 | 1.10, 1.15, 1.06 | 42, 58, 29 | 40.4, 42.1, 39.1 |
+| the destination rack's leader has 0.05 cores | 39.1 | 1.12 | 32 | 38.6 |
+| that leader has a link of 50 Mbps | 38.4 | 1.10 | 41 | 35.7 |
+| a dedup server has 0.05 cores | 37.6 | 1.07 | 30 | 42.7 |
+| a dedup server has that link | 36.8 | 1.05 | 29 | 35.3 |
+| the holder has that link | 35.9 | 1.03 | 117 | 35.3 |
+
+A disk was noticed 1.3 to 2 s after the plan, a link 1.8 to 2.2 s after it, and too few cores 1.3 to 3.5 s after the fault. Most of the
+lost time is those seconds. In the same series `standard` took 36.4 s and `wide` 52.3 s, and neither had a slow host.
+
+In the last row a slow host passed for recovered for 15 s, just as a neighbour's link had become slow too. Recovery is now judged against
+the faster neighbour. That change came after these runs.
+
 ## What is left
 
+- If the slow leader is the source rack's, its rack gets another, but its own guests still leave at its pace. With 0.05 cores or 50 Mbps
+  they had not left after 100 s.
 - A slow host must still list its pages when its shards move, and all claims wait for that.
 - The bases of similar pages are fetched from the host that the source names, even if it is slow.
 - When a page is not where the index says, slow hosts are asked too, since it might otherwise cross again. That can lengthen a pause.
 - On a machine that is overloaded as a whole, a sound host is now and then called short of cores for a few seconds.
 - A slow link cannot be told in a rack of two hosts. A verdict is forgotten when the drain ends.
 - A source with a link of 50 Mbps and many open moves can lose a connection to TCP's timeouts. That move is aborted.
+- **One seed of the simulator fails** (5202 at 70f37f0; 4,200 others passed as the work went on). A source stayed short of cores, and its
+  guest needed a full read, whose predicted pause did not fit. The drain refused that guest after 15 s, and the simulator demands that
+  every guest moves. No promise was broken. It is open whether the drain should wait longer for a source that is known to be slow, or the
+  simulator should end all slowness with the faults.

@@ -125,7 +125,7 @@ class LinkGauge : public Gauge {
   double ample_speed() const override { return 2 * cap_in_bytes(member_); }
   Task<Duration> delay(Hosts neighbours) override {
     const double traffic = work_done() - std::exchange(work_at_last_look_, work_done());
-    if (neighbours.empty() || traffic < kEchoBytes / 4) co_return 0s;  // no queue can have formed
+    if (neighbours.empty() || traffic < kEchoBytes / 4.0) co_return 0s;  // no queue can have formed
     // Two take turns, since the delay may be the neighbour's.
     const Host& neighbour = neighbours[++pings_ % std::min<size_t>(neighbours.size(), 2)];
     const auto connection = co_await network_.shared(neighbour.name(), neighbour.address());

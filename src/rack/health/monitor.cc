@@ -145,7 +145,8 @@ Task<> HealthMonitor::probe(Resource& resource, Gauge::Hosts neighbours, Duratio
   resource.own = {(gauge.work_done() - before) / std::max(to_seconds(now() - began), 1e-6), now()};
 }
 
-// Returns the speed of the slower one, or 0 if one of them cannot tell.
+// Returns the speed that is least likely to change the verdict, since a neighbour may be slow
+// without knowing it yet. One that cannot tell counts as 0.
 Task<double> HealthMonitor::ask_neighbours(proto::Slowness name, Gauge::Hosts neighbours) {
   std::vector<double> speeds(neighbours.size());
   TaskGroup all;
@@ -163,7 +164,7 @@ Task<double> HealthMonitor::ask_neighbours(proto::Slowness name, Gauge::Hosts ne
     });
   }
   co_await try_await(all.join());
-  co_return std::ranges::min(speeds);
+  co_return verdict_.slowness() == name ? std::ranges::max(speeds) : std::ranges::min(speeds);
 }
 
 Task<proto::Probed> HealthMonitor::answer(const proto::Probe& request) {

@@ -22,6 +22,10 @@ QEMU_USER_ID = 64055  # Debian's for libvirt-qemu
 _TIMEOUT = 300  # seconds, for libvirtd to answer on a loaded machine
 # An overlay must hide these, for modules of two versions do not mix.
 _MODULE_FOLDERS = ("lib/x86_64-linux-gnu/libvirt", "lib/x86_64-linux-gnu/qemu")
+# Before those of tools/gather-runtime, which has this machine's libvirt among them.
+_LIBRARIES_FIRST = (
+    "export LD_LIBRARY_PATH=/usr/lib/x86_64-linux-gnu${LD_LIBRARY_PATH:+:$LD_LIBRARY_PATH}\n"
+)
 _CAPABILITIES = "cache/libvirt/qemu/capabilities"
 
 _LIBVIRTD_CONF = """\
@@ -137,6 +141,7 @@ class LibvirtHost:
             + "".join(f"{shlex.join(step)}\n" for step in steps)
             + "mount -nt sysfs sysfs /sys 2>/dev/null || true  # fails if it is this network's\n"
             + "mount -nt tmpfs cgroups /sys/fs/cgroup\n"
+            + _LIBRARIES_FIRST * bool(overlay)
             + 'exec "$@"\n'
         )
         self.files.enter.chmod(0o755)

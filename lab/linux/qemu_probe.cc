@@ -3,12 +3,15 @@
 // changes nothing. `writes` is always 0.
 //
 // /etc/libvirt/lab-guests is the folder of the specs. A domain that has none there is left alone.
+#include <fcntl.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <atomic>
 #include <climits>
 #include <csignal>
+#include <filesystem>
+#include <fstream>
 #include <map>
 #include <mutex>
 #include <thread>
@@ -52,6 +55,32 @@ std::string host_name() {
   return name.data();
 }
 
+int open_stat_of_a_processor() {
+  std::error_code ignored;
+  for (const auto& task : std::filesystem::directory_iterator("/proc/self/task", ignored)) {
+    std::string name;
+    std::getline(std::ifstream(task.path() / "comm"), name);
+    if (name.find("CPU") != std::string::npos)
+      return open((task.path() / "stat").c_str(), O_RDONLY | O_CLOEXEC);
+  }
+  return -1;
+}
+
+// For how much of the next half second a tracer or a signal holds that thread.
+int sample_percent_held(int stat) {
+  constexpr int kSamples = 50;
+  constexpr std::chrono::microseconds kInterval(9'300);  // out of step with any round period
+  int held = 0;
+  for (int sample = 0; sample < kSamples; ++sample) {
+    std::this_thread::sleep_for(kInterval);
+    std::array<char, 64> text{};
+    if (pread(stat, text.data(), text.size() - 1, 0) <= 0) continue;
+    const std::string_view line(text.data());
+    held += line.find(") t") != line.npos || line.find(") T") != line.npos ? 1 : 0;
+  }
+  return 100 * held / kSamples;
+}
+
 class Probe final : public Subject {
  public:
   explicit Probe(bool loaded)
@@ -61,7 +90,7 @@ class Probe final : public Subject {
     sigfillset(&all);
     pthread_sigmask(SIG_SETMASK, &all, &before);
     std::thread([this] {
-      for (;; std::this_thread::sleep_for(std::chrono::milliseconds(20))) note_throttle();
+      for (const int stat = open_stat_of_a_processor();;) note_throttle(sample_percent_held(stat));
     }).detach();
     pthread_sigmask(SIG_SETMASK, &before, nullptr);
   }
@@ -69,7 +98,7 @@ class Probe final : public Subject {
   void stopping() const { event_log_.stopping(); }
   void changed(bool running, std::string_view state) {
     running_ = running;
-    note_throttle();
+    note_throttle(0);
     if (running) return event_log_.resumed(false, stop_);
     stop_ = state == "finish-migrate" ? Stop::kPause : Stop::kQuiet;
     event_log_.paused(stop_);
@@ -98,9 +127,9 @@ class Probe final : public Subject {
   }
 
  private:
-  void note_throttle() {
+  void note_throttle(int percent_held) {
     const std::lock_guard lock(mutex_);
-    const int percent = running_ ? cpu_throttle_get_percentage() : 0;
+    const int percent = running_ ? std::max(percent_held, cpu_throttle_get_percentage()) : 0;
     if (percent != held_) event_log_.held(percent / 100.0);
     held_ = percent;
   }

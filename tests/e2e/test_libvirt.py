@@ -86,3 +86,13 @@ def test_a_suspended_domain_that_qemu_will_not_save_again_is_refused_with_the_re
         lab.drain("r01")
         observer.wait_for_work()
     observer.assert_never_ran_twice()
+
+
+def test_a_domain_that_writes_faster_than_the_cap_is_slowed_and_moved(lab):
+    writes = {"compress": 1.0, "dirty": "20MB/s", "hot": 1.0, "writes": {"fresh": 1.0}}
+    document = cluster(linux("scripted", uses="32MiB") | writes, cap="40Mbps")
+    document["limits"]["max_pause"] = "2s"
+    report = lab.run(document)
+    (move,) = (move for move in report["drain"]["moves"] if move["outcome"] == "COMMITTED")
+    assert move["stats"]["throttled"] > 0
+    assert report["worst_slowdown"] > 0  # which the lab sees from outside

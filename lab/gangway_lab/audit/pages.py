@@ -182,7 +182,7 @@ def reconcile(record, batches, core_bytes):
     lossy = record.faults() + [each for each in record.strikes() if each["do"] == "slow-link"]
     allowed = (
         _HEADERS * logged
-        + _offer_bytes(record)
+        + _offer_bytes(record, batches)
         + _FOR_EACH_MOVE * moves
         + _FOR_EACH_BYTE_RESTORED * _restored_elsewhere(record)
         + _FOR_EACH_GUEST * len(scenario.guests)
@@ -196,11 +196,13 @@ def reconcile(record, batches, core_bytes):
     }
 
 
-def _offer_bytes(record):
+def _offer_bytes(record, batches):
     """For the offers that are reported, but no more than guests' sizes and writes account for."""
     attempts = collections.Counter(m["guest"] for d in record.drains for m in d.get("moves", []))
     pages = {guest.name: guest.family.memory // PAGE for guest in record.scenario.guests}
     again = sum(line["writes"] for name in attempts for line in record.logs.get(name, [])[-1:])
+    if any(guest.name in attempts for guest in record.scenario.domains()):
+        again += sum(batch.pages for batch in batches)  # a real guest does not count its writes
     offers = again + sum(count * pages.get(name, 0) for name, count in attempts.items())
     if not record.faults():  # a source that is struck may never give its statistics
         offers = min(offers, record.claimed("pages", "offered"))

@@ -2,14 +2,16 @@
 BUILD ?= build
 PYTHON := /usr/bin/python3
 SOURCES = $(shell find src lab tests bench proto -name '*.cc' -o -name '*.h' -o -name '*.proto')
-SCRIPTS := lab lab/kvm/run tests tests/checker/check bench bench/regenerate bench/libvirt/compare bench/verify-moves bench/slow-hosts tools/check-layers tools/count-tests bench/make-images tools/openapi tools/tidy packaging/make-manuals
+SCRIPTS := lab lab/kvm/run tests/kvm/campaign tests tests/checker/check bench bench/regenerate bench/libvirt/compare bench/verify-moves bench/slow-hosts tools/check-layers tools/count-tests bench/make-images tools/openapi tools/tidy packaging/make-manuals
 REPORTS = $(BUILD)/unit.xml $(BUILD)/end-to-end.xml
+# The longest test starts first.
+END_TO_END := tests/kvm tests/checker tests/e2e tests/lab
 # How many end-to-end tests run at once: one for each 4 cores, if it can have 3 GiB.
 LABS ?= $(shell awk -v cores=$$(nproc) '/^MemAvailable/ { labs = int($$2 / 3 / 2^20); \
           if (labs > cores / 4) labs = int(cores / 4); print labs ? labs : 1 }' /proc/meminfo)
 MAKEFLAGS += --no-print-directory
 
-.PHONY: build demo demo-libvirt linux-guest package check test test-programs unit end-to-end fuzz sanitize lint tidy format configure clean
+.PHONY: build demo demo-libvirt linux-guest kvm-host package check test test-programs unit end-to-end fuzz sanitize lint tidy format configure clean
 
 build: configure
 	cmake --build $(BUILD)
@@ -24,6 +26,10 @@ demo: build
 linux-guest: build
 	@tools/install-packages qemu
 	cmake --build $(BUILD) --target linux-guest
+
+kvm-host: linux-guest
+	@tools/install-packages kvm
+	cmake --build $(BUILD) --target kvm-host
 
 demo-libvirt: linux-guest
 	$$([ $$(id -u) = 0 ] || echo sudo) $(BUILD)/bin/gangway-lab run scenarios/demo-libvirt.toml
@@ -52,10 +58,10 @@ test-programs: configure
 unit: test-programs
 	ctest --test-dir $(BUILD) --output-on-failure --output-junit unit.xml -j $$(nproc)
 
-end-to-end: linux-guest
+end-to-end: kvm-host
 	@tools/install-packages test
 	GANGWAY_BIN=$(abspath $(BUILD))/bin $(PYTHON) -m pytest -q -n $(LABS) \
-	  --basetemp $(BUILD)/pytest --junitxml $(BUILD)/end-to-end.xml tests
+	  --basetemp $(BUILD)/pytest --junitxml $(BUILD)/end-to-end.xml $(END_TO_END)
 
 # Each fuzzer for five minutes.
 fuzz: configure

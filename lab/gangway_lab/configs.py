@@ -6,7 +6,7 @@ import uuid
 
 from . import linux, tables
 from .layout import program, write_json
-from .scenario import CONTROL_HOSTS
+from .scenario import CONTROL_HOSTS, ON_EMULATED_MACHINE
 
 ADMINISTRATOR = "lab"
 
@@ -48,6 +48,8 @@ def for_host(layout, scenario, name, addresses, ports):
         "boot_id_file": files.boot_id,
         "tls": _tls(layout, name),
     }
+    if ON_EMULATED_MACHINE:
+        config["failure_timeout"] = "30s"
     if rack := scenario.rack_of(name):
         config |= {
             "rack": rack,

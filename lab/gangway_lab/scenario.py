@@ -3,6 +3,7 @@
 import collections
 import dataclasses
 import math
+import os
 import re
 from dataclasses import dataclass
 from pathlib import Path
@@ -11,7 +12,9 @@ from . import units
 from .hardware import Hardware, LibvirtSettings, read_hardware, read_settings
 from .tables import REQUIRED, Table, boolean, integer, list_of, number, one_of, text, where
 
-CONTROL_HOSTS = ("control-1", "control-2", "control-3")
+# lab/kvm/run says so. That machine is too slow for three members of etcd, and for the usual timeouts.
+ON_EMULATED_MACHINE = "GANGWAY_LAB_EMULATED_MACHINE" in os.environ
+CONTROL_HOSTS = ("control-1",) if ON_EMULATED_MACHINE else ("control-1", "control-2", "control-3")
 MAX_RACKS = 250  # each has a /16 of 10.0.0.0/8
 
 DEFAULT_WRITES = {
@@ -39,7 +42,7 @@ FAULTS = (
 )
 CONTROL_ROLES = ("coordinator", "store-leader", "store-quorum")
 ROLES = ("source", "destination", "holder", "dedup-server", "rack-lead", *CONTROL_ROLES)
-QEMU_ROLES = ("web", "database", "compiler", "memory", "disk", "scripted")
+QEMU_ROLES = ("web", "database", "compiler", "memory", "disk", "scripted", "churn", "nested")
 MOMENTS_IN_A_MOVE = ("paused", "committed", "resumed")
 MOMENTS = ("start", *MOMENTS_IN_A_MOVE, "end")
 

@@ -10,7 +10,7 @@ add_library(qemu_probe MODULE qemu_probe.cc ../guest/event_log.cc ../guest/spec.
 target_link_libraries(qemu_probe crypto)
 set_target_properties(qemu_probe PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${folder})
 
-add_executable(workload EXCLUDE_FROM_ALL workload.cc ../guest/content.cc ../guest/direct_reader.cc ../guest/layout.cc
+add_executable(workload EXCLUDE_FROM_ALL workload.cc kvm_jobs.cc ../guest/content.cc ../guest/direct_reader.cc ../guest/layout.cc
                ../guest/machine.cc ../guest/script.cc ../guest/spec.cc ../guest/system.cc)
 target_link_libraries(workload crypto xxhash -static)
 set_target_properties(workload PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})

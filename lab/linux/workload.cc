@@ -13,6 +13,7 @@
 #include <utility>
 
 #include "guest/machine.h"
+#include "linux/kvm_jobs.h"
 
 namespace lab {
 namespace {
@@ -212,6 +213,8 @@ int main(int argc, char** argv) {
   if (job == "disk") check_disk(words.at(2));
   if (job == "own_disk") check_own_disk(words.at(2));
   if (job == "scripted") follow_script(read_spec(words.at(2)));
+  if (job == "churn") churn(number(2) * kMiB, [](bool ok) { report("churn", ok); });
+  if (job == "nested") run_nested_guest([](bool ok) { report("nested", ok); });
   if (job == "bank") write_bank(Writer(number(2)));
   if (job == "site") write_site(Writer(number(2)), words.at(3));
   if (job == "sources") write_sources(Writer(number(2)), words.at(3));

@@ -160,3 +160,21 @@ times and the CPU are rough. *Without* is the same code with bases turned off.
 
 So expect about 0.81 for both. **The goal of 0.80 is probably just missed, and that of 0.72 is missed.** Adding up the first table, the CPU
 should be about 1.5 times what it was. What might close the gap: bases sent back from residents, and storing replies without compressing them again.
+
+## Later: the search went on while the uplink was half idle
+
+At 2 Gbps, 24 busy Linux guests took 3.1 s with the search and 2.3 s without. The signal was wrong. Asks for grants come in bursts, so
+most of them wait even when the uplink is idle half of the time.
+
+The second signal was whether the uplink had lost *any* capacity in the last 100 ms. On an idle machine whose cores the guests nearly
+fill, with the earlier launcher's guests, in turn:
+
+| cap | a grant had to wait | nothing lost for 100 ms | no search |
+|---|---|---|---|
+| 2 Gbps | 4.34, 3.57, 3.43 s | 2.97, 3.12, 4.46 s | 2.65, 2.89, 2.89 s |
+| 1.2 Gbps | | 3.59, 3.70, 3.86 s | 3.57, 3.82, 3.84 s |
+| 500 Mbps | 5.80, 5.47, 5.59 s; 309 to 321 MB | 6.00, 6.22, 7.33 s; 343 to 376 MB | |
+
+In the third round of the middle column the machine was short of processors. That signal was too strict: at 500 Mbps a brief gap stopped a search
+that was paying well. So each grant now carries the share of the cap that has lately gone unused, averaged over 50 ms. The level rises
+while that is under a tenth, and falls the faster the further it is above.

@@ -65,9 +65,9 @@ void run_nested_guest(const Report& report) {
   ioctl(processor, KVM_SET_REGS, &registers);
 
   for (uint16_t runs = 0;;) {
-    for (int i = 0; i < 50; ++i) {
+    for (int i = 0; i < 5; ++i) {
       runs += ioctl(processor, KVM_RUN, 0) == 0 ? 1 : 0;
-      std::this_thread::sleep_for(20ms);
+      std::this_thread::sleep_for(200ms);
     }
     report(processor >= 0 && memory[kCounter / sizeof(uint64_t)] == runs);
   }

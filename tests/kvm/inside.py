@@ -86,7 +86,7 @@ def moves(lab, domains, drains, *features):
 
 
 def costs(lab, memory, seconds=60):
-    """There is no witness, since that reads all memory itself."""
+    """`seconds` is on the host's slow clock. There is no witness, which would read all memory."""
     name, host = "linux-0001", "r01-h01"
     file = lab.write(scenario(linux("churn", memory=memory, balloon=True)))
     execute("gangway-lab", "up", file, "--dir", lab.layout.root)

@@ -56,7 +56,7 @@ def repeat(step, seconds):
 def start_swapping():
     subprocess.run("mkswap -q /dev/vdb && swapon /dev/vdb", shell=True, check=True)
     Path("/sys/fs/cgroup/cgroup.subtree_control").write_text("+memory")
-    repeat(lambda: Path("/sys/fs/cgroup/work/memory.reclaim").write_text("16M swappiness=200"), 2)
+    repeat(lambda: Path("/sys/fs/cgroup/job/memory.reclaim").write_text("16M swappiness=200"), 2)
 
 
 class Flood:

@@ -1,6 +1,7 @@
 """Counts the pages that crossed more than once, and checks that none can have crossed unlogged."""
 
 import collections
+import math
 from dataclasses import dataclass
 
 import numpy
@@ -157,9 +158,11 @@ def _check_kept(record, batches):
     if record.last("returned").get("status", 0) is None:
         return  # the lab gave up while pages were still moving
     faults, unexplained = record.faults(), collections.Counter()
+    # A daemon that was frozen until after the drain logs what its sockets held only when it wakes.
+    ended = record.last("returned").get("ns", math.inf)
     for batch in batches:
         if not batch.kept and not any(
-            batch.host in fault["hosts"] and fault["until"] + record.skew_ns >= batch.ns
+            batch.host in fault["hosts"] and fault["until"] + record.skew_ns >= min(batch.ns, ended)
             for fault in faults
         ):
             unexplained[batch.host] += batch.pages

@@ -1,7 +1,7 @@
 """Moves libvirt's KVM domains back and forth, inside the emulated host, and writes what it saw.
 
 Usage: inside.py FOLDER moves DOMAINS DRAINS [swap] [ksm] [reporting] [nested]
-       inside.py FOLDER costs MEMORY
+       inside.py FOLDER costs MEMORY [SECONDS]
 """
 
 import contextlib
@@ -87,7 +87,7 @@ def moves(lab, domains, drains, *features):
 
 def costs(lab, memory, seconds=60):
     """`seconds` is on the host's slow clock. There is no witness, which would read all memory."""
-    name, host = "linux-0001", "r01-h01"
+    name, host, seconds = "linux-0001", "r01-h01", float(seconds)
     file = lab.write(scenario(linux("churn", memory=memory, balloon=True)))
     execute("gangway-lab", "up", file, "--dir", lab.layout.root)
     pid = stress.qemu_of(lab, name)
@@ -103,6 +103,7 @@ def costs(lab, memory, seconds=60):
     result = {"alone": watch()}
     lab.command("undo", "kill", host)
     result["beside_a_daemon"] = watch()
+    yield result
 
     seen = [faults()]
 

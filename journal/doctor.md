@@ -26,6 +26,12 @@ A kernel would be a download or a large file, and a boot sector needs a disk tha
 The engine's comparison of roots is the thing on trial, so it should not be the only judge. The ROM keeps its count of laps in a register, and from that knows what
 every word of its data must be. `test_doctor.py` changes one word at the source, from outside. The engine carries that faithfully, and the trial still fails.
 
+The first ROM returned from its timer's interrupt with `iret`, and hung under a KVM without hardware support, whose emulator lacks that instruction.
+Its handler now never returns. Left alone, the ROM ended its machine after 641 s.
+
+On the emulated KVM host, with domains of type `kvm`, the trial passed on Linux 6.12 with the short pause (8 to 37 pages read), and on Debian 12's 6.1 with a
+full read, of which the examination had warned. Each was one run.
+
 ## The examination
 
 "A drain would work" is decided by the dry run itself, once for each rack, so that no second set of rules can disagree with it.

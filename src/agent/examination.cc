@@ -38,7 +38,7 @@ constexpr std::pair<const char*, const char*> kCures[] = {
     {"hugetlbfs", "Give the guest ordinary memory, which gets transparent huge pages."},
     {"shared or backed",
      "Remove <memoryBacking> from the guest's definition, if it can do without."},
-    {"may use nested", "Do as it says on that host."},
+    {"may use nested", "Mount debugfs on its host, or load kvm_intel there with nested=0."},
     {"nested VMX", "Take vmx away from the guest's CPU, if it can do without."},
     {"", "Remove that device from the guest, if it can do without."},
 };
@@ -99,7 +99,11 @@ class Examination {
   }
 
  private:
+  // Guests of which the same is true share a finding, since the answer crosses the uplink.
   proto::Finding& add(proto::Finding finding) {
+    for (proto::Finding& earlier : *answer_.mutable_findings()) {
+      if (earlier.text() == finding.text()) return earlier;
+    }
     return *answer_.add_findings() = std::move(finding);
   }
 

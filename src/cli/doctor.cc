@@ -11,6 +11,7 @@ constexpr int kMaxNamesShown = 12;
 
 struct Options {
   std::vector<std::string> places;
+  std::optional<std::string> max_pause;
   bool trial = false;
 };
 
@@ -117,6 +118,8 @@ void doctor(Invocation& invocation, const Options& options) {
   if (options.trial) return run_trial(invocation, options);
   api::CheckupRequest request;
   request.mutable_places()->Add(options.places.begin(), options.places.end());
+  if (options.max_pause)
+    request.set_max_pause_us(to_microseconds(parse_duration(*options.max_pause)));
   const auto checkup =
       invocation.client().call<api::Checkup>("POST /v1/checkups", request, kLongWait);
   invocation.show(to_json(checkup), describe(checkup));
@@ -132,8 +135,12 @@ void add_doctor_command(CLI::App& app, Invocation& invocation) {
   command->add_option("PLACE", options->places,
                       "The racks or hosts to make dry runs for (default: each rack that has "
                       "guests); with --trial, its two hosts");
-  command->add_flag("--trial", options->trial,
-                    "Move a small test domain between two hosts and back, and compare every byte");
+  auto* trial = command->add_flag(
+      "--trial", options->trial,
+      "Move a small test domain between two hosts and back, and compare every byte");
+  command->add_option("--max-pause", options->max_pause, "That of the dry runs (default: 300ms)")
+      ->type_name("TIME")
+      ->excludes(trial);
   command->footer(
       "Exit status: 0 a drain would work, or the trial passed; 1 error; 2 bad input;\n"
       "3 there is a problem, or the trial failed.\n\n"

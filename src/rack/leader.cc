@@ -8,6 +8,7 @@
 #include "base/lists.h"
 #include "proto/doctor.pb.h"
 #include "rack/host_marks.h"
+#include "rack/relay.h"
 
 namespace gangway::rack {
 namespace {
@@ -22,11 +23,6 @@ constexpr Duration kSurveyTimeout = 1500ms;
 constexpr Duration kCountTimeout = 10min;
 constexpr Duration kMoveTimeout = 24h;
 constexpr size_t kMaxJoinBytes = kKiB;
-
-uint64_t wire_size(uint64_t bytes) { return bytes * 21 / 20 + 200; }
-uint64_t wire_size(const google::protobuf::MessageLite& message) {
-  return wire_size(message.ByteSizeLong());
-}
 
 bool same(const google::protobuf::MessageLite& a, const google::protobuf::MessageLite& b) {
   return a.SerializeAsString() == b.SerializeAsString();
@@ -98,17 +94,16 @@ void Leader::route(net::Router& router, std::function<Task<std::shared_ptr<Leade
                                   co_return co_await leader->last_work(request);
                                 });
   router.on<proto::AskLibvirt>(
-      Allow::kControl, [=](proto::AskLibvirt& request, Call&) -> Task<proto::LibvirtAnswers> {
+      Allow::kControl, [=](auto& request, Call&) -> Task<proto::LibvirtAnswers> {
         const auto leader = co_await current();
-        co_return co_await leader->ask_each<proto::LibvirtAnswers, proto::AskLibvirtOnHost>(
-            request, {request.hosts().begin(), request.hosts().end()});
+        co_return co_await relay<proto::LibvirtAnswers, proto::AskLibvirtOnHost>(
+            request, leader->connections_to(request.hosts()), leader->uplink_);
       });
   router.on<proto::ExamineRack>(
-      Allow::kControl, [=](proto::ExamineRack& request, Call&) -> Task<proto::ExaminedRack> {
+      Allow::kControl, [=](auto& request, Call&) -> Task<proto::ExaminedRack> {
         const auto leader = co_await current();
-        const auto names = std::views::keys(leader->hosts_);
-        co_return co_await leader->ask_each<proto::ExaminedRack, proto::ExamineHost>(
-            request, {names.begin(), names.end()});
+        co_return co_await relay<proto::ExaminedRack, proto::ExamineHost>(
+            request, leader->connections_to(std::views::keys(leader->hosts_)), leader->uplink_);
       });
   router.on<proto::CountResends>(Allow::kControl,
                                  [=](auto& request, Call&) -> Task<proto::ResendCount> {
@@ -363,26 +358,12 @@ Task<proto::LastWork> Leader::last_work(proto::AskLastWork request) {
   co_return latest;
 }
 
-template <typename Reply, typename Question, typename Request>
-Task<Reply> Leader::ask_each(Request request, std::vector<std::string> names) {
-  using Answer = std::remove_pointer_t<decltype(Reply().add_answers())>;
-  uplink_->charge(Uplink::kIn, wire_size(request));
-  Question question;
-  *question.mutable_question() = request;
-  Reply all;
-  TaskGroup hosts;
-  for (const std::string& name : names) {
-    const auto host = hosts_.find(name);
-    if (host == hosts_.end()) continue;
-    hosts.start([&, connection = host->second.connection]() -> Task<> {
-      auto answer = co_await connection->call<Answer>(question, request.timeout_ms() * 1ms);
-      answer.set_host(name);
-      *all.add_answers() = std::move(answer);
-    });
+std::vector<net::ConnectionPtr> Leader::connections_to(const auto& names) const {
+  std::vector<net::ConnectionPtr> connections;
+  for (const auto& [name, host] : hosts_) {
+    if (has(names, name)) connections.push_back(host.connection);
   }
-  co_await try_await(hosts.join());
-  co_await uplink_->spend(Uplink::kOut, wire_size(all));
-  co_return all;
+  return connections;
 }
 
 Task<proto::ResendCount> Leader::count_resends(proto::CountResends request) {

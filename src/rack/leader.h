@@ -40,10 +40,7 @@ class Leader : public std::enable_shared_from_this<Leader> {
   Task<> admit_moves();
   Task<> run_move(proto::MoveOrder order);
   Task<proto::SurveyReply> survey(proto::Survey request);
-  // Puts the request to these hosts, as a Question. The Reply has the answers of those that gave
-  // one.
-  template <typename Reply, typename Question, typename Request>
-  Task<Reply> ask_each(Request request, std::vector<std::string> names);
+  std::vector<net::ConnectionPtr> connections_to(const auto& names) const;  // those that are live
   Task<proto::LastWork> last_work(proto::AskLastWork request);
   Task<proto::ResendCount> count_resends(proto::CountResends request);
 

@@ -13,6 +13,7 @@ from virt import Hosts, cluster, linux, qemu_processes
 
 
 def doctor(lab, *arguments, status=0):
+    arguments += () if "--trial" in arguments else ("--max-pause", "60s")
     return json.loads(lab.gangway("doctor", "--json", *arguments, status=status).stdout)
 
 
@@ -62,7 +63,7 @@ def test_it_names_what_is_wrong_with_hosts_and_stays_under_the_cap(lab):
     assert [f["hosts"] for f in found(checkup, "PROBLEM", "host")] == [[third]]
     blocked = {f["hosts"][0]: f["text"] for f in found(checkup, "PROBLEM", "network")}
     assert blocked.keys() == {first, second} and second in blocked[first]
-    assert "NOT ready: 3 problems" in lab.gangway("doctor", status=3).stdout
+    assert "NOT ready: 3 problems" in lab.gangway("doctor", "--max-pause", "60s", status=3).stdout
 
 
 def domains(lab):
@@ -101,6 +102,8 @@ def test_a_trial_moves_only_its_own_domain_and_leaves_nothing(lab):
         assert not any(host["cordoned"] for host in status(lab)["hosts"])
 
     assert all(host["platform"]["qemu"] for host in doctor(lab)["hosts"])
+    hasty = lab.gangway("doctor", "--max-pause", "1ms", status=3).stdout
+    assert "would leave the guest behind" in hasty and "linux-0001" in hasty
     trial = doctor(lab, "--trial", "r01-h01", "r02-h02")
     assert trial["passed"] and trial["removed"] and not trial["kvm"]
     assert [(m["source"], m["destination"], m["source_check"]) for m in trial["moves"]] == [
@@ -128,6 +131,12 @@ def test_a_trial_moves_only_its_own_domain_and_leaves_nothing(lab):
     lab.command("strike", "kill", "coordinator")
     wait_for(lambda: domains(lab) == before)
     assert [line["event"] for line in lab.log("linux-0001")] == ["start"]
+
+    overtaken, _ = start_trial(lab)
+    lab.drain("r01")
+    assert "a drain has begun" in json.loads(overtaken.communicate(timeout=600)[0])["failure"]
+    wait_for(lambda: [name for _, name in domains(lab)] == ["linux-0001"])
+    lab.gangway("uncordon", "r01")
 
     lab.command("strike", "kill-libvirtd", "r02-h01")
     assert [f["hosts"] for f in found(doctor(lab, status=3), "PROBLEM", "libvirt")] == [["r02-h01"]]

@@ -29,12 +29,12 @@ class Checkup {
   Checkup(Coordinator& coordinator, ClusterView& cluster)
       : coordinator_(coordinator), cluster_(cluster) {}
 
-  Task<api::Checkup> run(Names places) {
+  Task<api::Checkup> run(Names places, api::DrainRequest limits) {
     check_control_hosts(co_await ClusterApi(coordinator_).status());
     TaskGroup checks;
     for (const auto& [rack, hosts] : records_.racks()) checks.start(examine_rack(rack));
     co_await checks.join();
-    for (const std::string& place : places) checks.start(make_dry_run(place));
+    for (const std::string& place : places) checks.start(make_dry_run(place, limits));
     co_await checks.join();
     check_host_uuids();
 
@@ -162,10 +162,9 @@ class Checkup {
     }
   }
 
-  Task<> make_dry_run(std::string place) {
+  Task<> make_dry_run(std::string place, api::DrainRequest request) {
     const Semaphore::Permit permit = co_await dry_runs_.acquire();
     const std::string remedy = "Remove the cause. `gangway drain PLACE --dry-run` shows the plan.";
-    api::DrainRequest request;
     request.add_places(place);
     api::Plan plan;
     try {
@@ -211,10 +210,15 @@ Task<api::Checkup> check_up(Coordinator& coordinator, api::CheckupRequest reques
   ClusterView& cluster = reconciler->cluster;
   const Names places(request.places().begin(), request.places().end());
   for (const std::string& place : places) check_place(cluster.records, place);
+  api::DrainRequest limits;
+  if (request.has_max_pause_us()) {
+    check_max_pause(request.max_pause_us());
+    limits.set_max_pause_us(request.max_pause_us());
+  }
   co_await cluster.term.until([&] { return cluster.racks.all_polled(); }, RackLinks::kTimeout);
   Checkup checkup(coordinator, cluster);
   api::Checkup report =
-      co_await checkup.run(places.empty() ? usual_places(cluster.records) : places);
+      co_await checkup.run(places.empty() ? usual_places(cluster.records) : places, limits);
   if (co_await coordinator.confirmed_reconciler() != reconciler) throw not_leader();
   co_return report;
 }

@@ -60,13 +60,18 @@ A guest with `untracked` writes stands for such a domain in the lab: it alone ha
 On the emulated AMD host, a guest that reads 2,048 pages and writes 8 between scans takes 16 faults for each scan, in small pages and in huge ones.
 While it is only hashed and inspected it takes none.
 
-`standard`, timed alternately on an idle machine of 32 cores, three runs each. The later rows are `bc75d3f` with these changes alone.
+`standard`, timed alternately on an idle machine of 32 cores, in two series of three runs each. "From outside" is `bc75d3f` with these changes alone.
 
-| | drain, s | median pause, ms | core, GB | pages offered again | daemons' CPU, s |
-|---|---|---|---|---|---|
-| `bc75d3f` | 37.0, 36.7, 36.7 | 11, 13, 13 | 7.05 | 11,000 | 332, 329, 331 |
-| from outside | 37.1, 36.7, 36.3 | 11, 14, 15 | 7.03 | 111,000 | 377, 385, 373 |
+| | drain, s | median pause, ms | worst pause, ms | core, GB | pages offered again | daemons' CPU, s |
+|---|---|---|---|---|---|---|
+| `bc75d3f` | 37.0, 36.7, 36.7 | 11, 13, 13 | 341, 534, 505 | 7.05 | 11,000 | 332, 329, 331 |
+| from outside | 37.1, 36.7, 36.3 | 11, 14, 15 | 47, 500, 383 | 7.03 | 111,000 | 377, 385, 373 |
+| `bc75d3f` again | 36.6, 36.2, 36.6 | 11, 11, 10 | 48, 64, 64 | 7.05 | 11,000 | 346, 315, 321 |
+| from outside, tuned | 36.4, 37.2, 37.1 | 12, 14, 12 | 147, 299, 332 | 7.03 | 108,000 | 368, 367, 375 |
+
+The worst pause varies tenfold at either commit, so these runs neither show nor rule out a change in it. The median is 1 to 2 ms longer.
 
 We had expected late tracking to cost bytes, since a move no longer knows at its start which pages are hot. It did not: an old hash costs an offer, and
-the page is then found to have changed. **It does cost CPU.** Each move sweeps its guest three times, and each sweep now copies the memory first.
-The destination also copies each huge page that a late write has split, in order to join it again.
+the page is then found to have changed. **It does cost 14% more CPU, and that is not mended.** A profile on a busy machine points to two causes. Each move sweeps its guest
+three times, and each sweep now copies the memory first. The destination also copies each huge page that a late write has split, in order to join it again.
+The tuning (a buffer on the stack, joining in batches, fewer calls to protect) gained nothing that these runs can show.

@@ -30,7 +30,8 @@ The first ROM returned from its timer's interrupt with `iret`, and hung under a 
 Its handler now never returns. Left alone, the ROM ended its machine after 641 s.
 
 On the emulated KVM host, with domains of type `kvm`, the trial passed on Linux 6.12 with the short pause (8 to 37 pages read), and on Debian 12's 6.1 with a
-full read, of which the examination had warned. Each was one run.
+full read, of which the examination had warned. Each was one run. So were a trial inside one rack, and one whose first host lost
+power: that failed with the reason, and the domain was not restarted.
 
 ## The examination
 

@@ -88,7 +88,7 @@ source a fixed share of all bytes, so that source seemed to pay only half of the
 
 ## On 25 separate machines
 
-Every run is listed. Each row of `true-size` had new machines. All audits of finished runs passed, with no abort and no resend.
+The nine runs of the final design are in [the benchmarks](../docs/benchmarks.md#with-unequal-and-slow-hosts). These are all the earlier ones. Each row of `true-size` had new machines. All audits of finished runs passed, with no resend and no aborted move.
 
 | scenario | code | drain, s | over the floor | pause p50, worst, ms | worst slowdown | forecast half way | redirects |
 |---|---|---|---|---|---|---|---|
@@ -111,4 +111,7 @@ Every run is listed. Each row of `true-size` had new machines. All audits of fin
   seems to have waited for a neighbour's pages, on a host that lost much time to its hypervisor. Two guests cannot change places.
 - **Fetching from a vault is slow**, about 100 MB/s of memory in the one case that was seen. We do not know whether the host or the path is to blame.
   Asking the old host's mirror too, or keeping the old instance until its successor has caught up, might let late redirects pay.
+- **No run shows that redirecting cures unequal hosts.** The final runs of `true-size` had no late host, and made no redirect.
+- Two of the six final plans of `mixed-sizes` were still poor, at 82 and 83 s against 78. The one that was examined split the Windows guests again.
+- The disk of 30 MiB/s was reported as "cores, for a while" in two runs of three. Those drains were no slower.
 - A move is never redirected with `--dedup host` or `off`, since its pages would cross again.

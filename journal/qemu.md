@@ -1,7 +1,7 @@
 # Stock QEMU
 
 **This launcher has been retired** in favour of [libvirt](libvirt-phases.md), so that there is one way to move a real guest.
-Its last commit is `eabebb4`, which also has `docs/qemu.md` and `gangway vm console`.
+Its last commit is `dc55879`, which also has `docs/qemu.md` and `gangway vm console`.
 
 The route is a shared memory file, a preloaded library and `x-ignore-shared`; `docs/qemu.md`
 describes it. For a busy guest of 256 MiB, over six moves: starting an empty copy took 43 to 75 ms,

@@ -13,11 +13,10 @@
 namespace gangway::guest {
 
 struct Launch {
-  std::vector<std::string> command;      // the program is looked for in PATH
-  std::vector<std::string> environment;  // "NAME=value", added to our own
-  std::string user;                      // empty for our own
-  int output = -1;                       // its standard output and error
-  std::vector<int> descriptors;          // become its 3, 4, ...; it inherits no others
+  std::vector<std::string> command;  // the program is looked for in PATH
+  std::string user;                  // empty for our own
+  int output = -1;                   // its standard output and error
+  std::vector<int> descriptors;      // become its 3, 4, ...; it inherits no others
 };
 
 // A guest's process. It is not our child, and has its own process group and no terminal, so nothing

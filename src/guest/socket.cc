@@ -57,21 +57,12 @@ void Socket::wait_for(short events) const {
   }
 }
 
-void Socket::send(std::string_view bytes, int descriptor) {
+void Socket::send(std::string_view bytes) {
   while (!bytes.empty()) {
-    iovec data{const_cast<char*>(bytes.data()), bytes.size()};
-    msghdr message{.msg_iov = &data, .msg_iovlen = 1};
-    alignas(cmsghdr) uint8_t control[CMSG_SPACE(sizeof descriptor)] = {};
-    if (descriptor >= 0) {
-      message.msg_control = control;
-      message.msg_controllen = sizeof control;
-      store_at(control, cmsghdr{CMSG_LEN(sizeof descriptor), SOL_SOCKET, SCM_RIGHTS});
-      store_at(control + CMSG_LEN(0), descriptor);
-    }
-    const ssize_t count = ::sendmsg(file_.descriptor(), &message, MSG_NOSIGNAL | MSG_DONTWAIT);
+    const ssize_t count =
+        ::send(file_.descriptor(), bytes.data(), bytes.size(), MSG_NOSIGNAL | MSG_DONTWAIT);
     if (count >= 0) {
       bytes.remove_prefix(count);
-      descriptor = -1;
     } else if (errno == EAGAIN || errno == EINTR) {
       wait_for(POLLOUT);
     } else {

@@ -20,7 +20,7 @@ class Socket {
   Socket(File file, Time deadline) : file_(std::move(file)), deadline_(deadline) {}
   void set_deadline(Time deadline) { deadline_ = deadline; }
 
-  void send(std::string_view bytes, int descriptor = -1);  // a descriptor may go with them
+  void send(std::string_view bytes);
   // Appends what has arrived, or the next message, up to 64 KiB. False at the end of the stream.
   bool receive(std::string& into);
 

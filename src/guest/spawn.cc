@@ -138,7 +138,7 @@ Spawned spawn(const Launch& launch, const File& record) {
   if (!launch.user.empty()) command = as_user(launch.user);
   command.push_back(locate(launch.command.at(0)));
   command.insert(command.end(), launch.command.begin() + 1, launch.command.end());
-  std::vector<std::string> environment = launch.environment;
+  std::vector<std::string> environment;
   for (char** variable = environ; *variable != nullptr; ++variable) {
     environment.emplace_back(*variable);
   }

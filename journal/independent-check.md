@@ -356,3 +356,10 @@ new fingerprints. For up to 100 ms the same pages crossed again and again, uncou
 
 No way was found to change a byte unseen. The matrix also passed, in 20 cases, with two faults that it does not have: a stopped daemon, and
 a libvirtd that is stopped for longer than a call's timeout.
+
+**Still open.** When a destination's QEMU dies, the replies that are already queued for it name bases in its memory. They are thrown away and
+pulled again, which is reported as `lacked_bases` (1,213 pages in one run). The matrix kills QEMU without telling the lab, so the audit
+allows nothing for that failure, and such a case may fail its count of bytes. Reading the bases from the vault would avoid the second crossing.
+
+**Campaigns**, on a loaded machine, with no violation but the two of rule 37 above: `slow` 901 and 902 (56 redirects), `commits` 901, `unread` 901
+and 902, `holders` 904, `real` 901, `real-commits` and `starts` 901 and 903.

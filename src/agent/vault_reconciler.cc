@@ -26,10 +26,12 @@ proto::Image latest(const proto::Image& image, const proto::HostAssignments& ass
   return image;
 }
 
-std::vector<proto::Image> images_in(const proto::HostAssignments& assignments) {
+// A host also learns of the images of guests that it merely runs, but not their keys.
+std::vector<proto::Image> images_kept_by(const std::string& host,
+                                         const proto::HostAssignments& assignments) {
   std::vector<proto::Image> images;
   for (const proto::GuestRecord& guest : assignments.guests()) {
-    if (guest.has_image()) images.push_back(guest.image());
+    if (ledger::has_part_in_image(guest, host)) images.push_back(guest.image());
   }
   return images;
 }
@@ -125,7 +127,7 @@ Task<> VaultReconciler::reconcile() {
 
 Task<> VaultReconciler::collect_garbage(const Logs& logs,
                                         const proto::HostAssignments& assignments) {
-  const std::vector<proto::Image> images = images_in(assignments);
+  const std::vector<proto::Image> images = images_kept_by(member_.name(), assignments);
   std::optional<Error> failure;
   for (const auto& log : logs) {
     // A restore may be storing the frames of an image that these assignments do not name yet.

@@ -55,6 +55,10 @@ Effect checked(GuestRecord guest, const ChangeGuest::SourceChecked& checked,
   return commit_if_ready(std::move(guest), in.unix_ms);
 }
 
+bool keeps(const proto::Image& image, const std::string& host) {
+  return has(image.hosts(), host) || has(image.wanted(), host);
+}
+
 }  // namespace
 
 bool is_uncommitted(const GuestRecord& guest, uint64_t move) {
@@ -93,21 +97,22 @@ bool is_owner_who_may_read(const GuestRecord& guest, const std::string& host) {
                                    is_log_of(guest.image().log(), guest.image().gang(), host));
 }
 
+bool has_part_in_image(const GuestRecord& guest, const std::string& host) {
+  if (!guest.has_image()) return false;
+  if (keeps(guest.image(), host)) return true;
+  if (!guest.has_uncommitted()) return is_owner_who_may_read(guest, host);
+  return host == guest.owner() || has(guest.uncommitted().replicas(), host);
+}
+
 void hide_others_images(GuestRecord& guest, const std::string& host) {
-  const auto keeps = [&](const proto::Image& image) {
-    return has(image.hosts(), host) || has(image.wanted(), host);
-  };
+  const bool hide = guest.has_image() && !has_part_in_image(guest, host);
   if (!guest.has_uncommitted()) {
-    if (guest.has_image() && !keeps(guest.image()) && !is_owner_who_may_read(guest, host)) {
-      guest.mutable_image()->clear_key();
-    }
+    if (hide) guest.mutable_image()->clear_key();
     return;
   }
   proto::UncommittedMove& uncommitted = *guest.mutable_uncommitted();
-  if (!keeps(uncommitted.previous_image())) uncommitted.clear_previous_image();
-  if (!keeps(guest.image()) && !has(uncommitted.replicas(), host) && host != guest.owner()) {
-    guest.clear_image();
-  }
+  if (!keeps(uncommitted.previous_image(), host)) uncommitted.clear_previous_image();
+  if (hide) guest.clear_image();
 }
 
 Effect apply_to_uncommitted(const GuestRecord& guest, const ChangeGuest& change,

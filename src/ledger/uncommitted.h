@@ -30,6 +30,8 @@ proto::HostAssignments one_record_per_image(proto::HostAssignments assignments);
 // that image, or must restore it. To own a guest is not enough, since a destination can keep the
 // guest and give up the new image, and would then get the previous one.
 bool is_owner_who_may_read(const proto::GuestRecord& guest, const std::string& host);
+// Whether the host may read the record's `image`. Any other host has no use for its frames.
+bool has_part_in_image(const proto::GuestRecord& guest, const std::string& host);
 // Hides each of an uncommitted move's two images from a host that has no part in that image.
 // Without such a move, it hides the image's key.
 void hide_others_images(proto::GuestRecord& guest, const std::string& host);

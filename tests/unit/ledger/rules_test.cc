@@ -144,6 +144,8 @@ TEST(Rules, AnImagesKeyIsToldOnlyToItsHoldersAndToAnOwnerThatRestoresIt) {
     guest.mutable_image()->add_wanted("wanted");
     guest.mutable_image()->set_key("key");
     hide_others_images(guest, host);
+    // A host that kept an image without its key could never trim that log.
+    EXPECT_EQ(has_part_in_image(guest, host), !guest.image().key().empty());
     return !guest.image().key().empty();
   };
   EXPECT_TRUE(is_told("owner") && is_told("holder") && is_told("wanted"));

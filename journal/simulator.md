@@ -157,3 +157,13 @@ Of seeds 1 to 3,000 at `bc35a94`, one failed. In 557 the coordinator had been cu
 source rack again. It named no source to ask, since it took them all for dead, and 32 resends went uncounted. It now leaves out only a source that
 its own rack's leader has lost. The price is that the count waits for each source of a rack that really is off.
 The seed tells the same story up to the count, and then passes. At `a666106` none of the 3,000 failed.
+
+## After redirects, slow hosts and libvirt
+
+- Seed 10 at `5b5aed4` never reclaimed a log. A host had mirrored two guests' moves, had ceased to hold their images, and then restored those guests.
+  As their owner it was told of the images, but not their keys. Its collector could not read them, and so kept the whole log. It now keeps only
+  the images that the ledger would let it read, by the ledger's own rule. The seed tells the same story up to that point, and then passes.
+- Seed 5202 at `70f37f0` refused a guest for a pause that would have fitted. The first guess was that its source was short of cores. In fact a stopped
+  daemon and then a partition had each made a pause late. The destination had not answered, which the source took for a slow read of all memory,
+  and two such reads are held against a guest for a minute. The destination now says for how long it had read. That seed has another story by now,
+  and the direct test shows only that a slow destination is still noticed. A host that is stopped in the middle of its read, in two pauses of one move, still gets its guest refused.

@@ -92,7 +92,3 @@ the faster neighbour. That change came after these runs.
 - On a machine that is overloaded as a whole, a sound host is now and then called short of cores for a few seconds.
 - A slow link cannot be told in a rack of two hosts. A verdict is forgotten when the drain ends.
 - A source with a link of 50 Mbps and many open moves can lose a connection to TCP's timeouts. That move is aborted.
-- **One seed of the simulator fails** (5202 at 70f37f0; 4,200 others passed as the work went on). A source stayed short of cores, and its
-  guest needed a full read, whose predicted pause did not fit. The drain refused that guest after 15 s, and the simulator demands that
-  every guest moves. No promise was broken. It is open whether the drain should wait longer for a source that is known to be slow, or the
-  simulator should end all slowness with the faults.

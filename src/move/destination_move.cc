@@ -47,10 +47,10 @@ void DestinationMove::route(net::Router& router) {
     const auto receiver = move_of<DestinationMove>(call);
     co_return co_await receiver->check_in_pause();
   });
-  router.on<proto::CancelSwitchover>(Allow::kHosts, [](auto&, Call& call) -> Task<proto::Done> {
-    move_of<DestinationMove>(call)->cancel_switchover();
-    co_return proto::Done();
-  });
+  router.on<proto::CancelSwitchover>(
+      Allow::kHosts, [](auto&, Call& call) -> Task<proto::SwitchoverCancelled> {
+        co_return move_of<DestinationMove>(call)->cancel_switchover();
+      });
   router.on<proto::Finalize>(Allow::kHosts,
                              [](auto& final_message, Call& call) -> Task<proto::Finalized> {
                                const auto receiver = move_of<DestinationMove>(call);
@@ -170,7 +170,9 @@ Task<proto::Verification> DestinationMove::check_in_pause() {
   if (phase_ != Phase::kPrecopy || preparing_)
     throw Error(Error::kInvalid, "a Pausing arrived in the wrong phase of the move");
   phase_ = Phase::kChecking;
+  check_began_ = now();
   const auto error = co_await try_await(verifier_.check_before_loading());
+  check_ended_ = now();
   verifier_.set_cancelled(false);
   if (phase_ == Phase::kCancelling) phase_ = Phase::kPrecopy;
   if (phase_ == Phase::kChecking) phase_ = error ? Phase::kPrecopy : Phase::kChecked;
@@ -179,8 +181,9 @@ Task<proto::Verification> DestinationMove::check_in_pause() {
   co_return describe(verifier_);
 }
 
-void DestinationMove::cancel_switchover() {
+proto::SwitchoverCancelled DestinationMove::cancel_switchover() {
   if (phase_ == Phase::kChecking) {
+    check_ended_ = now();
     phase_ = Phase::kCancelling;
     verifier_.set_cancelled(true);
   } else if (phase_ == Phase::kChecked) {
@@ -188,6 +191,9 @@ void DestinationMove::cancel_switchover() {
   } else {
     throw Error(Error::kInvalid, "there is no switchover to cancel");
   }
+  proto::SwitchoverCancelled reply;
+  reply.set_read_us(to_microseconds(check_ended_ - check_began_));
+  return reply;
 }
 
 Task<proto::Finalized> DestinationMove::finalize(const proto::Finalize& final_message,

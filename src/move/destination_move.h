@@ -40,7 +40,7 @@ class DestinationMove : public std::enable_shared_from_this<DestinationMove> {
   Task<proto::Prepared> prepare(const proto::Prepare& request);
   Task<> check_ahead();
   Task<proto::Verification> check_in_pause();
-  void cancel_switchover();
+  proto::SwitchoverCancelled cancel_switchover();
   Task<proto::Finalized> finalize(const proto::Finalize& final_message, Buffer packed_state);
   Task<proto::Image> finish_image(std::string device_state);
   Task<> verify(const proto::Finalize& final_message, const std::string& device_state);
@@ -60,6 +60,7 @@ class DestinationMove : public std::enable_shared_from_this<DestinationMove> {
 
   TaskGroup populating_;  // the guest's memory
   Phase phase_ = Phase::kPrecopy;
+  Time check_began_, check_ended_;  // in the latest pause
   bool preparing_ = false;
   bool decided_ = false;
 };

@@ -22,11 +22,10 @@ Task<bool> Switchover::stop_and_copy(Time paused_at, Time deadline) {
   co_await changed_.until([&] { return phase_ == Phase::kCopied; }, deadline);
 
   if (phase_ != Phase::kCopied || now() >= deadline) {
-    const bool reading = stats_.source_read_us() == 0 || stats_.destination_read_us() == 0;
-    if (reading && verifier_.doubt()) slow_read_ = now() - reading_began;
+    if (stats_.source_read_us() == 0 && verifier_.doubt()) slow_read_ = now() - reading_began;
     phase_ = Phase::kCancelled;
     verifier_.set_cancelled(true);
-    destination_.tell(proto::CancelSwitchover());
+    work_.start(cancel_at_destination(deadline - paused_at));
     co_return false;
   }
   if (const auto& error = unsaved ? unsaved : failure_) throw Error(*error);
@@ -36,6 +35,19 @@ Task<bool> Switchover::stop_and_copy(Time paused_at, Time deadline) {
 Task<> Switchover::wind_down() {
   co_await work_.join();
   verifier_.set_cancelled(false);
+}
+
+// A destination that has not answered may be reading, or may have been cut off or stopped. Only it
+// can tell, and a slow read is held against the guest's next moves.
+Task<> Switchover::cancel_at_destination(Duration limit) {
+  const bool was_awaited = stats_.destination_read_us() == 0 && verifier_.doubt();
+  const auto cancel = [&]() -> Task<> {
+    const auto reply =
+        co_await destination_.call<proto::SwitchoverCancelled>(proto::CancelSwitchover(), limit);
+    const Duration read = std::min<uint64_t>(reply.read_us(), to_microseconds(limit)) * 1us;
+    if (was_awaited) slow_read_ = std::max(slow_read_, read);
+  };
+  co_await try_await(cancel());
 }
 
 Task<> Switchover::check_destination(Time deadline) {

@@ -21,8 +21,8 @@ class Switchover {
   Task<> wind_down();
   bool pages_were_late() const { return pages_were_late_; }
 
-  // After wind_down(): whether reading all memory here took more than half of this limit.
-  // For how long an end had been reading all memory when the pause was cancelled; otherwise zero.
+  // After wind_down(): for how long an end had been reading all memory when the pause was
+  // cancelled; otherwise zero.
   Duration slow_read() const { return slow_read_; }
 
   Task<net::WithPayload<proto::Finalize>>
@@ -36,6 +36,7 @@ class Switchover {
   Task<> check_destination(Time deadline);
   Task<> send_final_pages();
   Task<> send_due_pages();
+  Task<> cancel_at_destination(Duration limit);
   Task<> save_device_state();
   uint64_t elapsed_us() const { return to_microseconds(now() - began_); }
 

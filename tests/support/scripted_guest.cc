@@ -89,10 +89,12 @@ class ScriptedProcess : public guest::DirectVmm, public guest::PlainMemory {
     EXPECT_TRUE(copy_->is_tracked);
     guest::Changes changes;
     int scan = 0;
+    bool is_destination = false;
     {
       const std::scoped_lock lock(guest_.mutex_, copy_->mutex_);
       for (const PageNumber page : copy_->dirty_) changes.written.push_back({page, page + 1});
       if (protect != guest::Protect::kNothing) copy_->dirty_.clear();
+      is_destination = guest_.arriving_ == copy_;
       if (guest_.arriving_ != nullptr && copy_->state == State::kRunning) {
         scan = ++guest_.scans_in_move_;
       }
@@ -100,6 +102,7 @@ class ScriptedProcess : public guest::DirectVmm, public guest::PlainMemory {
     if (scan > 0 && guest_.cues.after_scan) guest_.cues.after_scan(scan);
     if (copy_->state == State::kPaused && copy_->pauses > 0 && guest_.cues.on_paused_scan)
       guest_.cues.on_paused_scan();
+    if (is_destination && guest_.cues.on_destination_scan) guest_.cues.on_destination_scan();
     ++copy_->scans;
     return changes;
   }

@@ -49,6 +49,7 @@ class ScriptedGuest {
   struct Cues {
     std::function<void(int scan)> after_scan;  // of the source; the first of each move is 1
     std::function<void()> on_paused_scan;      // of a source in its pause
+    std::function<void()> on_destination_scan;
     std::function<void()> on_quiesce;
     std::function<bool()> on_approach;  // returns whether the hypervisor can pause now
     std::function<void()> before_pause;

@@ -124,6 +124,17 @@ TEST_F(CancelSwitchover, GuestThatIsTooSlowToReadInTwoPausesIsRefusedAtOnceTheNe
   EXPECT_EQ(guest.on("a1").pauses, 2);
 }
 
+TEST_F(CancelSwitchover, DestinationSaysThatItWasTooSlowToRead) {
+  auto& guest = boot(pages_from(1, kPages), [](int) { return false; });
+  cluster_.gang.set_max_pause_us(to_microseconds(1s));
+  guest.cues.on_destination_scan = [&] {
+    if (guest.on("a1").state == State::kPaused) std::this_thread::sleep_for(1s);
+  };
+  EXPECT_EQ(cluster_.move(guest, "b1").abort_cause(), MoveRecord::PAUSE);
+  EXPECT_THAT(cluster_.move(guest, "b1").reason(), testing::HasSubstr("must be read"));
+  EXPECT_EQ(guest.on("a1").pauses, 2);
+}
+
 TEST_F(CancelSwitchover, GuestThatWillNotResumeAtOnceIsResumedAfterTheAbort) {
   auto& guest = boot(pages_from(1, kPages), first);
   guest.cues.on_return = [&, refusals = 1]() mutable {

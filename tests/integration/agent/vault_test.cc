@@ -64,6 +64,21 @@ TEST_F(Vaults, RevealNoPageNoNameAndNoKey) {
   }
 }
 
+// As the host of a restored guest does, which had been a mirror of its move.
+TEST_F(Vaults, ReclaimAnImageThatTheHostHearsOfButDoesNotHold) {
+  move_page(1);
+  cluster_.ledger.alter_assignments = [](proto::HostAssignments& assignments) {
+    for (proto::GuestRecord& guest : *assignments.mutable_guests()) {
+      guest.mutable_image()->clear_hosts();
+      guest.mutable_image()->add_hosts("b1");
+    }
+  };
+  cluster_.close_gang();
+  cluster_.poke("b2");
+  run_until([&] { return cluster_.logs_on("b2").empty(); });
+  EXPECT_EQ(cluster_.logs_on("b1").size(), 1);
+}
+
 TEST_F(Vaults, ThatAreStillLoadingHoldUpNoMoveAndAreSharedOnceLoaded) {
   constexpr size_t kPages = 200;
   move_page(1000);

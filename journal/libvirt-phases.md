@@ -119,7 +119,7 @@ Not built: sending pages before Prepare returns. QEMU has its RAM after about 0.
 |---|---|---|
 | the destination's agent is killed inside Prepare | libvirt destroys an arriving domain when its client goes, but not if that happens during the call. The paused domain stayed for ever | the instance's directory notes that Prepare is under way, and the next daemon destroys the domain |
 | the destination's QEMU dies while the handover is being decided | the healthy paused source was destroyed, since a guest with a disk never goes back once it may have run | the destination knows that it has not run, and tells the ledger |
-| the destination's QEMU dies during the copy | each write to it threw before its pages were in the vault, so 10 MB crossed for nothing | those pages are stored all the same |
+| the destination's QEMU dies during the copy | each write to it threw before its pages were in the vault, so 10 MB crossed for nothing | those pages are stored all the same, and their bases are read from the vault |
 
 ## Known limits
 

@@ -76,8 +76,7 @@ proto::MoveBegun DestinationMove::begin(std::string zero_chunks) {
 Task<ledger::RunDecision> DestinationMove::run() {
   const auto may_ask = [&] { return handover_.has_sent_root() || handover_.has_given_up(); };
   while (!co_await changed_.until(may_ask, now() + kLivenessInterval)) {
-    if (sink_.has_failed() || !guest_->vmm().is_alive())
-      cancel("the guest's new instance has died");
+    if (sink_.has_failed()) cancel("the guest's new instance has died");
   }
   ledger::RunDecision decision = co_await ledger_.await_outcome(handover_);
   if (decision == ledger::RunDecision::kRun && !guest_->vmm().is_alive() &&

@@ -35,7 +35,7 @@ class GuestSink : public transfer::PageSink {
   void read(std::span<const PageNumber> pages, MutableBytes into) const override;
   std::shared_ptr<dedup::ResidentMemory> as_resident() const override;
 
-  bool has_failed() const { return has_failed_; }  // then the move must be aborted
+  bool has_failed() const override { return has_failed_ || !guest_->vmm().is_alive(); }
 
  private:
   const std::shared_ptr<guest::LocalGuest> guest_;

@@ -5,8 +5,10 @@
 #include <algorithm>
 #include <map>
 #include <numeric>
+#include <set>
 
 #include "transfer/shared_bases.h"
+#include "transfer/stored_pages.h"
 
 namespace gangway::transfer {
 
@@ -226,10 +228,21 @@ Task<IndexList> OfferResolver::pull_once(const IndexList& which, Origin origin, 
     shared_bases = co_await fetch_shared_bases(destination_, reply.body, offer_.priority);
   }
 
+  StoredPages stored(sink);
+  const bool is_lost = sink.has_failed();
+  if (is_lost) {
+    validate_reply(sink, offer_, which, reply);
+    const auto& bases = reply.body.similar().own_bases();
+    std::set<PageNumber> needed(bases.begin(), bases.end());
+    for (const uint32_t i : read_bitmap(reply.body.deltas(), offer_.pages.size()))
+      needed.insert(offer_.pages[i]);
+    co_await stored.load(destination_.image, needed);
+  }
+
   const bool within_rack = destination_.source->peer().rack == session_.rack();
   std::vector<std::pair<PagePlacer::Written, PulledSize>> parts;
   const auto decode_and_write = [&] {
-    DecodedPull decoded = decode_pages(sink, offer_, which, reply, shared_bases);
+    DecodedPull decoded = decode_pages(is_lost ? stored : sink, offer_, which, reply, shared_bases);
     for (PulledPages& part : decoded.parts) {
       parts.emplace_back(placer_.write(std::move(part.pages), within_rack ? Origin::kRack : origin),
                          part.size);

@@ -21,6 +21,8 @@ class PageSink {
                      std::span<const page::Hashes> hashes) = 0;
   // Copies what was written before, as the base of deltas. It need not be right. Any thread.
   virtual void read(std::span<const PageNumber> pages, MutableBytes into) const = 0;
+  // Whether its memory has been lost, so that read() gives nothing of use.
+  virtual bool has_failed() const { return false; }
 
   // The same memory as a place from which other transfers may copy. Null if it cannot be read.
   virtual std::shared_ptr<dedup::ResidentMemory> as_resident() const = 0;

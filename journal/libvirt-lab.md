@@ -33,6 +33,13 @@ What the tests found:
 | the source's libvirtd or QEMU is killed after the pause | the source kept the definition and its autostart for ever |
 | the destination's agent is killed inside Prepare | a paused domain stayed there for ever |
 | the destination's QEMU is killed while the decision is in flight | the healthy copy at the source was destroyed, and the guest was left shut off |
+| the destination's QEMU or libvirtd is killed during the copy | its writes were dropped and its bases were gone, so pages crossed again without being counted as resent |
+
+All have been mended. The last whole run, at `4cb8e34`, passed 179 of 180 cases. The other was the last row's, which `a7b5c19` mends; only six cases were run after that.
+No case has ever had two running copies, or a changed byte. On bookworm-backports only the six cases of `make test` were run, and not since `d3e42f2`.
+
+The lab had three gaps of its own. It saw no slowing of a domain, since that holds the processors' threads and does not use QEMU's throttle. Its audit allowed no
+bytes for a domain's repeated offers. And it asked a guest that was rebooted in a pause for its old TCP connection.
 
 One expectation was the test's mistake. If the destination loses power while the decision is in flight, nobody can know that it did not run the guest, so a reboot is right.
 
@@ -41,3 +48,32 @@ One expectation was the test's mistake. If the destination loses power while the
 libvirt 9.0 cannot compress a parallel migration, so both ways run on libvirt 11.3 and QEMU 10.0. At first `virsh migrate` took 42 s for four small guests.
 We suspected the probing of QEMU, and then the making of Diffie-Hellman parameters. The guests had in fact moved after 2 s. libvirt then waits until the
 source's QEMU has been reaped, and the benchmark reaped nothing. It now runs under the lab's reaper.
+
+| cap | at once × channels | zstd level | `virsh migrate`, s |
+|---|---|---|---|
+| 500 Mbps | 4 × 4 | 6 | 22.2, 22.8, 24.1 |
+| | **8 × 2** | **5** | 18.6, 18.9, 19.2; the link alone needs 17.0 |
+| 2 Gbps | 8 × 4 | 2 | 7.0 |
+| | 12 × 2 | 2 | 6.4, 6.5, 6.9 |
+| | **16 × 2** | **2** | 6.4, 6.6, 6.9 |
+| | 16 × 2 | 3 | 6.4 |
+| | 24 × 2 | 1 | 6.3 |
+
+The settings in bold are those compared. They include starting each destination's QEMU, which [the earlier comparison](qemu.md) left out.
+
+**Gangway loses at 2 Gbps, and the cause is not found.** Our own launcher's guests took 5.4 s at 500 Mbps and 3.0 s at 2 Gbps, on QEMU 7.2.
+
+| commit | 500 Mbps, s | 2 Gbps, s |
+|---|---|---|
+| `ae8ff30` | 12.5, 12.9, 16.8 | 10.5, 11.6, 14.7 |
+| `cc3cb86`, in which a move with slow last rounds rests | 11.9, 13.8, 15.5 | 11.9, 12.9, 14.6 |
+
+So resting did not shorten the drain. At `ae8ff30` nearly all 24 moves were open at once, and ended in the last 3 s, after 8 to 38 rounds. The daemons used 53 to 73 CPU seconds.
+In a median pause, 60 to 80 ms passed between the scan and the last page being sent. At `cc3cb86` the machine had under 2 idle cores, work at low priority got under 2 cores, and at 2 Gbps
+the uplink was about a fifth full throughout. Our guess is that the daemons' low-priority work starves beside the guests. Not tried: fewer moves at once, QEMU 7.2, and a machine with cores to spare.
+
+## At the real size
+
+The machines share no disk, and software emulation is too slow for a real database of 6 GiB. So the role `scripted` runs the emulated guest's script inside Linux, from memory alone.
+Its floor can then be worked out by replay, with no copy of 64 GiB to fetch. Under emulation it writes at most 115 to 160 MB/s of random bytes, so the guest that outruns
+the cap has a scenario of its own, with a lower cap. [The benchmarks](../docs/benchmarks.md#domains-that-libvirt-runs) have the figures.

@@ -61,12 +61,13 @@ def definition(layout, scenario, guest, guest_network):
     command_line = qemu_guests.command_line(layout, scenario, guest, guest_network)
     family, hardware = guest.family, guest.family.hardware
     console = quoteattr(str(layout.guest_console(guest.name)))
+    balloon = f"<memballoon model='{'virtio' if hardware.balloon else 'none'}'/>"
     devices = [
         *_disks(layout, guest),
         *([_interface(scenario.libvirt, guest, guest_network.BRIDGE)] if guest_network else []),
         f"<serial type='file'><source path={console} append='on'/></serial>",
         "<controller type='usb' model='none'/>",
-        f"<memballoon model='{'virtio' if hardware.balloon else 'none'}'/>",
+        balloon * ("<memballoon" not in hardware.devices),  # libvirt allows only one
         _DISPLAY * hardware.display + hardware.devices,
     ]
     initrd = "initrd-diskless" if family.uses else "initrd"

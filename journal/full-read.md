@@ -14,7 +14,36 @@ The dry run names each guest whose pause will read everything, with the reason a
 
 **Not covered.** The source cannot know how fast the destination reads. A slower destination is found out only in the pause.
 
+## On 25 separate machines
+
+`mixed-sizes` with `--verify full` at `4af6e4f`, one run for each column. Both audits passed.
+
+| | the default limit, 300 ms | the dry run's suggestion, 2000 ms |
+|---|---|---|
+| moved, refused | 16, 16, in 19.5 s | 32, 0, in 101 s, at the first try |
+| aborts, cancelled pauses, throttled guests | 0, 6, 0 | 0, 0, 0 |
+| the core's bytes that went to refused guests (the aim is 3% at most) | none of 6.05 GB | |
+| pauses within 30% of the dry run's (the aim is all) | **5 of 16** | **4 of 32** |
+| the pause over the dry run's: least, median, most | 0.89, **1.68**, 2.48 | 0.86, **1.69**, 2.93 |
+
+**The dry run's pauses are too short, and that is not mended.** A guest of 2 GiB was foretold 65 to 115 ms in the second run, and took 115 to 207. Both ends mostly read more slowly
+during the drain than the idle source had. The pause also has tens of milliseconds of other work, and one heavy writer's last pages took 851 ms.
+The measurement is noisy too: for one guest the dry run gave 1231 ms, and the drain, moments later, 889. So the first dry run refused 18 guests, and its drain 16.
+The suggested limit worked because it is about 2.5 times the longest forecast. The default limit now refuses 16 guests at once, where it used to refuse 6 late.
+
 ## The figure for slowdown
 
 The command printed the hardest throttle of any moment, such as 91%, where the lab reports the largest share of any five seconds. The
 source now keeps its throttles' history, and the command prints the lab's figure. A move's `throttled` is still the hardest throttle.
+
+Three runs of plain `mixed-sizes` followed on the same machines, of which some lost up to 8% of their time to the hypervisor. **All were slow**, against 77 to 85 s on other machines.
+We did not audit them. The floor is 69.8 s.
+
+| drain, s | planned, s | pause p50, worst, ms | worst slowdown (the aim is 20%) | the first heavy writer was done at, s |
+|---|---|---|---|---|
+| 92.9 | 76.2 | 58, 196 | 16% | 62 |
+| **over 125**: we stopped it by mistake, with one guest left | 82.0 | | | 99 |
+| **118.9** | 83.9 | 64, 156 | **63%** | 74 |
+
+The two heavy writers leave the same rack, which admits only one at a time. Each time the second began when the first was done, and was the last guest to arrive, with the uplinks mostly idle.
+This is not mended. We did not run an older commit on these machines, so we cannot say how much of it is theirs.

@@ -17,3 +17,44 @@ of them. A lab then starts in about 150 s of real time, and a move of 256 MiB ta
 
 libvirt refuses to resize a balloon during a migration. So the guest restarts its balloon's driver every few seconds, which empties the
 balloon and fills it again while the move goes on.
+
+## 744 moves
+
+`tests/kvm/campaign --domains 3` at `4af6e4f` ran on 48 emulated hosts, spread over 42 separate machines, with the clock slowed five times.
+Each domain has 65,536 pages. The SHA-256 of all its RAM was compared at every resume. **No page differed**, no move aborted, and every audit passed.
+
+| case | moves | read in full | pages read in the source's pause: median, most | moves that read over a fifth |
+|---|---|---|---|---|
+| 6.12 | 90 | 0 | 3,097, 34,609 | 13 |
+| 6.12, swap | 99 | 0 | 2,914, 34,735 | 12 |
+| 6.12, KSM | 120 | 0 | 3,115, 33,454 | 15 |
+| 6.12, free page reporting | 105 | 0 | 2,826, 33,379 | 7 |
+| 6.12, nested SVM | 75 | 0 | 3,079, 35,466 | 9 |
+| 6.12.95 | 75 | 0 | 3,004, 33,537 | 7 |
+| 6.12.95, free page reporting | 105 | 0 | 2,931, 33,411 | 7 |
+| 6.1, which cannot track writes | 75 | 75 | all | all |
+
+**Seventy pauses read more than the fifth that we aim for**, and some destinations read about all of memory. All seventy were in a host's first drain.
+Most likely those guests were still filling half of their memory, and a pause reads all that was written during the move. We did not confirm that.
+
+- **Swap.** Each host wrote 43,000 to 101,000 pages to swap, and read 6,000 to 21,000 back. That counts all its processes. On the one host where we looked,
+  each QEMU had nothing in swap at the first drain, and 4 to 20 MiB at the later ones.
+- **KSM** had little time to merge in 75 of its moves, because the drains follow each other at once. For the other 45 we made a copy of the script wait before each drain.
+  Those began with 15,000 to 45,000 pages shared, and each host then counted 2,100 to 4,200 writes to merged pages. The campaign itself does not wait yet.
+- **The balloon.** On 36 of the 48 hosts, all three balloons moved during the last drain. On the others at least one did not. Nothing counts the pages that free page reporting discarded.
+- The first ten hosts with free page reporting moved nothing, because the lab gave their domains two balloons and libvirt refused them. They ran with that mended.
+- **Not run:** planted bugs under this campaign.
+
+## What a guest pays, by KVM's counters
+
+`inside.py costs`, at the same commit. Each watch lasted 60 s of the host's clock, but 30 s in the last row.
+
+| memory | faults alone | beside a daemon | while it moved | pages offered again | huge pages alone | beside a daemon | after arrival |
+|---|---|---|---|---|---|---|---|
+| 256 MiB | 0 | 0 | 8,530 | 2,392 | 113 | 113 | 108 |
+| 256 MiB | 0 | 0 | 3,309 | 2,034 | 115 | 115 | 109 |
+| 1 GiB | 0 | 0 | 6,700 | 476 | 313 | 313 | 308 |
+| 1 GiB | 0 | 0 | 7,375 | 491 | 313 | 313 | 307 |
+
+An idle daemon costs the guest no fault and no huge page, and a guest arrives with 95% to 98% of its huge pages. The faults of a move do not grow with
+the guest's size. We did not vary how much it writes, so these runs do not show that they follow its writes.

@@ -44,6 +44,7 @@ Task<Pages> MemoryVerifier::check_ahead() {
   if (doubt_ && !unchecked_.all()) co_return Pages();
   GANGWAY_CHECK(doubt_ || has_quiesced());
   guest_.table().take_changed(unchecked_);
+  pages_read_ahead_ = (unchecked_ - guest_.tracker().reported()).count();
   // The reported pages must be read in the pause anyway, but to skip a few would slow a sweep down.
   Pages differing =
       unchecked_.all() ? co_await read_all(Priority::kNormal)

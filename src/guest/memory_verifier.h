@@ -35,6 +35,7 @@ class MemoryVerifier {
 
   // Reads what the pause would otherwise have to, at an ordinary priority, while the guest runs.
   Task<Pages> check_ahead();
+  size_t pages_read_ahead() const { return pages_read_ahead_; }  // by the last call of that
   size_t pages_to_read_in_pause() const;
 
   // At a source, whose guest is paused: scans, calls `after_scan`, and reads what could have
@@ -67,6 +68,7 @@ class MemoryVerifier {
   bool read_all_before_loading_ = false;
   page::PageSet unchecked_;  // not read since the quiet stop, set again since, or found to differ
   std::atomic<bool> cancelled_ = false;
+  size_t pages_read_ahead_ = 0;
   size_t pages_read_in_pause_ = 0;
 };
 

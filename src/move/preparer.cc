@@ -9,6 +9,9 @@ namespace {
 constexpr Duration kReadyFor = 300ms;
 // A store that is slow for so many passes is not going to be faster.
 constexpr int kMaxSlowHandovers = 10;
+// This many pages, or this share of a larger guest's, are not worth another pass.
+constexpr size_t kFewPages = 4096;
+constexpr size_t kFewPagesOneIn = 16;
 
 }  // namespace
 
@@ -32,13 +35,20 @@ void Preparer::start(Pass pass) {
   spawn("preparing a switchover", [this, pass]() -> Task<> {
     if (const auto error = co_await try_await(run_pass(pass))) {
       pages_.fail(*error);
-    } else if (pass == Pass::kFinal &&
+    } else if (pass == Pass::kFinal && !had_much_to_check() &&
                (budget_.handover_fits() || ++slow_handovers_ > kMaxSlowHandovers)) {
       ready_until_ = now() + kReadyFor;
     }
     running_ = false;
     changed_.notify();
   });
+}
+
+// Pages whose hashes were out of date are still being sent during such a pass. Without another,
+// both ends would have to read all of them in the pause.
+bool Preparer::had_much_to_check() const {
+  return !verifier_.doubt() &&
+         verifier_.pages_read_ahead() > std::max(kFewPages, guest_.pages() / kFewPagesOneIn);
 }
 
 Task<> Preparer::run_pass(Pass pass) {

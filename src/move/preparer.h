@@ -41,6 +41,7 @@ class Preparer {
   enum class Pass { kCheckOnly, kFinal };
 
   void start(Pass pass);
+  bool had_much_to_check() const;
   Task<> run_pass(Pass pass);
   Task<> quiesce();
   Task<> prepare_source();

@@ -178,3 +178,15 @@ fill, with the earlier launcher's guests, in turn:
 In the third round of the middle column the machine was short of processors. That signal was too strict: at 500 Mbps a brief gap stopped a search
 that was paying well. So each grant now carries the share of the cap that has lately gone unused, averaged over 50 ms. The level rises
 while that is under a tenth, and falls the faster the further it is above.
+
+The aim is that at no cap may the search make a drain more than 3% longer, and **that is not shown**: by medians it made the drain 6% shorter at 2 Gbps
+and 3.04% longer at 500 Mbps, and runs of the same code differ by more than that. These are the 24 domains of `bench/libvirt/fleet.toml` at `a7b5c19`, with and without
+the search, timed alternately on 32 cores with a new seed each time; every audit passed, but the first round was contended (its processors waited for the host's
+25 s with the search and 126 s without, against at most 0.5 s later). The cap hardly limits these drains, whose floors are 1.8 and 7.3 s, so they say little about a full uplink.
+
+| cap | search | drain, s | core, MB | CPU, s | pause p50, ms |
+|---|---|---|---|---|---|
+| 2 Gbps | with | 14.16, 9.91, 10.46 | 482, 483, 484 | 61, 51, 53 | 163, 190, 159 |
+| | without | 18.75, 11.12, 10.22 | 492, 490, 501 | 83, 53, 50 | 189, 143, 150 |
+| 500 Mbps | with | 12.56, 10.40, 11.11 | 431, 421, 436 | 62, 58, 55 | 160, 152, 168 |
+| | without | 14.93, 10.09, 10.79 | 501, 487, 488 | 66, 48, 52 | 205, 137, 170 |

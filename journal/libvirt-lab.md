@@ -77,3 +77,9 @@ the uplink was about a fifth full throughout. Our guess is that the daemons' low
 The machines share no disk, and software emulation is too slow for a real database of 6 GiB. So the role `scripted` runs the emulated guest's script inside Linux, from memory alone.
 Its floor can then be worked out by replay, with no copy of 64 GiB to fetch. Under emulation it writes at most 115 to 160 MB/s of random bytes, so the guest that outruns
 the cap has a scenario of its own, with a lower cap. [The benchmarks](../docs/benchmarks.md#domains-that-libvirt-runs) have the figures.
+
+## The whole matrix on the last source
+
+At `455c4db`, on a loaded machine, 179 of 180 cases passed. In the other, the move never reached the phase `deciding`, so its fault was never struck.
+The test had stopped the store while the guest stood at the start of its pause. A leader grants for only 1.2 s without the store, so the root could
+not cross, and the guest rightly resumed at its source. The test now stops the store later, while the destination is held before loading.

@@ -115,7 +115,8 @@ class Move:
     @contextlib.contextmanager
     def deciding(self):
         """Both copies are whole and paused, and the store cannot record the decision."""
-        with self.paused():
+        # Not earlier: without a store, leaders soon stop granting, and the root could not cross.
+        with self.loading():
             self._lab.command("strike", "pause", "store-quorum")
         try:
             destination = self._observer.hosts.domain(self.qemu("destination")[1], GUEST)

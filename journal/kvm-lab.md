@@ -15,7 +15,7 @@ the kernel's real KVM, on an AMD host that QEMU emulates. We needed a whole lab 
 The slow clock stretches every timeout and every period at once, in Gangway, etcd, libvirt and the guest, and needs no setting in any
 of them. A lab then starts in about 150 s of real time, and a move of 256 MiB takes about 80.
 
-**A pause that read half of the guest.** One run in four of the test read 32,425 of 65,536 pages at the source, and as many at the
+**A pause that read half of the guest.** One run of the test read 32,425 of 65,536 pages at the source, and as many at the
 destination. The guest had filled its memory after it was hashed ahead, and nothing tracks that between drains. The first check found those
 pages, and they were sent so soon after the last check that it still counted as recent. So a check that had over a sixteenth of the guest
 to read is now followed by another. What that costs a drain has not been timed.

@@ -9,7 +9,7 @@ import subprocess
 from gangway_lab import processes
 from harness import BIN, needs_root, scenario, vms, wait_for
 from https import issue
-from virt import Hosts, cluster, linux, qemu_processes
+from virt import Hosts, cluster, incoming_qemus_held, linux, qemu_processes
 
 
 def doctor(lab, *arguments, status=0):
@@ -113,14 +113,16 @@ def test_a_trial_moves_only_its_own_domain_and_leaves_nothing(lab):
     assert domains(lab) == before
     wait_until_nothing_is_left()
 
-    interrupted, _ = start_trial(lab)
-    interrupted.send_signal(signal.SIGINT)
-    assert interrupted.wait(60) != 0
+    with incoming_qemus_held(lab):  # so the trial cannot end first
+        interrupted, _ = start_trial(lab)
+        interrupted.send_signal(signal.SIGINT)
+        assert interrupted.wait(60) != 0
     wait_until_nothing_is_left()
 
     # The engine carries a byte that is wrong at the source faithfully. Only the domain can tell.
-    damaged, name = start_trial(lab)
-    wait_for(lambda: damage(lab, name))
+    with incoming_qemus_held(lab):
+        damaged, name = start_trial(lab)
+        wait_for(lambda: damage(lab, name))
     report = json.loads(damaged.communicate(timeout=600)[0])
     assert damaged.returncode == 3 and "wrong words" in report["failure"]
     wait_until_nothing_is_left()
@@ -132,11 +134,20 @@ def test_a_trial_moves_only_its_own_domain_and_leaves_nothing(lab):
     wait_for(lambda: domains(lab) == before)
     assert [line["event"] for line in lab.log("linux-0001")] == ["start"]
 
-    overtaken, _ = start_trial(lab)
-    lab.drain("r01")
-    assert "a drain has begun" in json.loads(overtaken.communicate(timeout=600)[0])["failure"]
-    wait_for(lambda: [name for _, name in domains(lab)] == ["linux-0001"])
-    lab.gangway("uncordon", "r01")
+    # A drain overtakes the trial's move, and then its check, which waits for a suspended domain.
+    for in_its_move in (True, False):
+        with incoming_qemus_held(lab) as is_held:
+            overtaken, name = start_trial(lab)
+            if in_its_move:
+                wait_for(is_held)
+            else:
+                Hosts(lab).domain("r01-h01", name).suspend()
+            drain = lab.start_drain("r01")
+            wait_for(lambda: any(host["cordoned"] for host in status(lab)["hosts"]))
+        assert drain.wait(300) == 0
+        assert "a drain has begun" in json.loads(overtaken.communicate(timeout=600)[0])["failure"]
+        wait_for(lambda: [name for _, name in domains(lab)] == list(lab.vms()) == ["linux-0001"])
+        lab.gangway("uncordon", "r01")
 
     lab.command("strike", "kill-libvirtd", "r02-h01")
     assert [f["hosts"] for f in found(doctor(lab, status=3), "PROBLEM", "libvirt")] == [["r02-h01"]]

@@ -15,7 +15,7 @@ from gangway_lab import processes
 from gangway_lab.breakpoints import Breakpoints
 from gangway_lab.layout import read_lines
 from harness import needs_root, wait_for
-from virt import Observer, before_each_incoming_qemu, cluster, linux, qemu_processes
+from virt import Observer, cluster, incoming_qemus_held, linux, qemu_processes
 
 pytestmark = needs_root
 
@@ -71,17 +71,10 @@ class Move:
     @contextlib.contextmanager
     def preparing(self):
         """The destination's QEMU has been started, and does not answer libvirt yet."""
-        gate = self._lab.folder / "gate"
-        gate.touch()
-        gate.chmod(0o666)
-        script = f"echo >>{gate}; while [ -e {gate} ]; do sleep 0.1; done"
-        with before_each_incoming_qemu(self._lab, script):
+        with incoming_qemus_held(self._lab) as is_held:
             self._start()
-            wait_for(gate.read_text)
-            try:
-                yield
-            finally:
-                gate.unlink()
+            wait_for(is_held)
+            yield
 
     @contextlib.contextmanager
     def copying(self):

@@ -5,7 +5,6 @@ import math
 import threading
 import time
 from dataclasses import dataclass
-from pathlib import Path
 
 import libvirt
 from gangway_lab import libvirt_host, processes, qemu_guests
@@ -193,13 +192,18 @@ class Observer:
 
 
 @contextlib.contextmanager
-def before_each_incoming_qemu(lab, script):
-    """Has each QEMU that is started for a move run this shell script first, and end if it fails."""
-    files = [Path(lab.layout.host(host).libvirt, "etc/lab-incoming") for host in Hosts(lab).uris]
-    for file in files:
-        file.write_text(script)
+def incoming_qemus_held(lab):
+    """Each QEMU that is started for a move waits meanwhile. Yields a test of whether one does."""
+    gate = lab.folder / "gate"
+    gate.touch()
+    gate.chmod(0o666)
+    scripts = [lab.layout.host(host).libvirt / "etc/lab-incoming" for host in Hosts(lab).uris]
+    for script in scripts:
+        script.write_text(
+            f"echo | dd of={gate} conv=nocreat; while [ -e {gate} ]; do sleep 0.1; done"
+        )
     try:
-        yield
+        yield gate.read_text
     finally:
-        for file in files:
+        for file in (*scripts, gate):
             file.unlink()

@@ -19,15 +19,12 @@ constexpr Duration kMoveTimeout = 3min;
 constexpr Duration kRemovalTimeout = 10s;
 constexpr Duration kMaxPause = 10s;  // a trial asks whether moves are right, and reports the pause
 constexpr size_t kMaxAttempts = 3;
+constexpr char kOvertaken[] = "a drain has begun, which comes first";
 
 Task<proto::TrialStepDone> take_step(ClusterView& cluster, std::string host, TrialStep step) {
   const std::string address = cluster.ledger.hosts.find(host)->address();
   const auto connection = co_await cluster.network.shared(host, address);
-  try {
-    co_return co_await connection->call<proto::TrialStepDone>(step, kStepTimeout);
-  } catch (const Error& error) {
-    throw Error(error.kind(), "{}: {}", host, error.what());
-  }
+  co_return co_await connection->call<proto::TrialStepDone>(step, kStepTimeout);
 }
 
 Task<> remove_from(ClusterView& cluster, std::string host) {
@@ -89,8 +86,11 @@ class Trial {
 
   Task<api::Trial> run() {
     report_.set_domain(name_);
-    if (const auto error = co_await try_await(move_there_and_back()))
-      report_.set_failure(error->what());
+    if (const auto error = co_await try_await(move_there_and_back())) {
+      // A drain may take the domain away in any step, but that explains no wrong memory.
+      const bool gives_way = is_overtaken() && error->kind() != Error::kCorrupt;
+      report_.set_failure(gives_way ? kOvertaken : error->what());
+    }
     if (cluster_.term.over()) throw not_leader();
     report_.set_passed(report_.failure().empty());
     report_.set_removed(!co_await try_await(remove()));
@@ -102,6 +102,17 @@ class Trial {
   }
 
  private:
+  // Whether a real drain has begun since the trial did. A short one may already be over.
+  bool is_overtaken() const {
+    return std::ranges::any_of(std::views::values(cluster_.ledger.drains.all()), [&](auto& drain) {
+      return !drain.record.has_trial() && drain.revision > began_after_;
+    });
+  }
+
+  void give_way() const {
+    if (is_overtaken()) throw Error(Error::kConflict, "{}", kOvertaken);
+  }
+
   Task<proto::TrialStepDone> step(const std::string& host, TrialStep::Action action) {
     TrialStep step;
     step.set_action(action);
@@ -120,8 +131,11 @@ class Trial {
       kvm &= platform.kvm();
     }
     report_.set_kvm(kvm);
+    give_way();
     co_await step(hosts_[0], TrialStep::START);
-    if (!co_await cluster_.term.until([&] { return rests_on(hosts_[0]); }, kTakeUpTimeout))
+    co_await cluster_.term.until([&] { return rests_on(hosts_[0]) || is_overtaken(); },
+                                 kTakeUpTimeout);
+    if (!rests_on(hosts_[0]))
       throw Error(Error::kFailed, "{} has not taken the domain up; its log says why", hosts_[0]);
     report_.set_memory_bytes(guest()->definition().memory_bytes());
     co_await check_on(hosts_[0]);
@@ -144,22 +158,22 @@ class Trial {
   }
 
   Task<> move(const std::string& source, const std::string& destination) {
+    give_way();
     const std::string id = co_await start_drain(source, destination);
     const Records& records = cluster_.records;
     const auto is_over = [&] { return !records.open_drains().contains(id); };
     co_await cluster_.term.until(
         [&] {
-          return is_over() || is_draining(records) ||
+          return is_over() || is_overtaken() ||
                  (records.moves_of(id).size() >= kMaxAttempts && !rests_on(destination));
         },
         kMoveTimeout);
     const api::Drain progress = coordinator_.reconciler()->progress(id);
     if (!is_over()) co_await cancel(id);
 
-    std::string reason = is_draining(records)           ? "a drain has begun, which comes first"
-                         : !progress.refusals().empty() ? progress.refusals(0).reason()
-                         : guest() == nullptr           ? "the domain has stopped"
-                                                        : "";
+    std::string reason = !progress.refusals().empty() ? progress.refusals(0).reason()
+                         : guest() == nullptr         ? "the domain has stopped"
+                                                      : "";
     std::optional<proto::MoveRecord> committed;
     const api::Report report = make_report(records, progress);
     for (const proto::MoveRecord& attempt : report.moves()) {
@@ -218,6 +232,7 @@ class Trial {
   const std::vector<std::string> hosts_;
   const std::string actor_;
   const std::string name_ = fmt::format("{}{:08x}", ledger::kTrialPrefix, random_id() >> 32);
+  const etcd::Revision began_after_ = cluster_.ledger.cache.revision();
   api::Trial report_;
 };
 

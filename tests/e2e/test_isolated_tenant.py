@@ -6,6 +6,7 @@ import os
 import signal
 import struct
 
+from gangway_lab.breakpoints import Breakpoints
 from harness import execute, scenario, vms, wait_for
 from peer import Listener, Peer, Refusal, message_types
 from test_hostile_peers import (
@@ -29,17 +30,22 @@ def up(lab, *families, **racks):
     execute("gangway-lab", "up", file, "--dir", lab.layout.root, "--loopback")
 
 
+def leader_without(lab, host):
+    """Kills that host's daemon, and returns its rack's leader from then on."""
+    lab.command("strike", "kill", host)
+    racks, own = lambda: ask(lab, "rack", "list"), host.split("-")[0]
+    return wait_for(lambda: [r["leader"] for r in racks() if is_led_by_another(r, own, host)])[0]
+
+
 class HostileSource:
     """Takes the place of a host's daemon, has that host drained, and opens its guest's move."""
 
     def __init__(self, lab, name):
         self._lab, self._name = lab, name
-        lab.command("strike", "kill", name)
-        racks = lambda: ask(lab, "rack", "list")
-        [rack] = wait_for(lambda: [r for r in racks() if is_led_by_another(r, "r01", name)])
+        leader = leader_without(lab, name)
         ask(lab, "drain", name, "--to", "r01", "--max-pause", "60s", "--detach")
         self.listener = Listener(lab, name, self._answer)
-        self._member = Peer(lab, name, rack["leader"])
+        self._member = Peer(lab, name, leader)
         self._member.call("Join", address=self.listener.address)
         while "MoveOrder" not in self._member.heard:
             envelope, _ = self._member.listen()
@@ -107,11 +113,14 @@ def test_a_source_that_offers_its_neighbours_fingerprints_gets_no_isolated_page(
         assert source.count_found(shop) == PAGES  # so the attack itself works
 
 
-def take_over_and_lose_the_image(lab, place):
-    """The destination of shop-0001 does so. Returns that host, and the image that it is then shown."""
-    ask(lab, "drain", place, "--to", "r03", "--cap", "2Mbps", "--max-pause", "60s", "--detach")
+def take_over_and_lose_the_image(lab, place, guests):
+    """The destination of shop-0001 does so. Returns that host, and the image that it is then shown.
+    The drain is left paused, and none of those guests has made a new image."""
+    breakpoints = Breakpoints(lab.layout)
+    for name in guests:
+        breakpoints.set(name, "stopping", None)
+    ask(lab, "drain", place, "--to", "r03", "--max-pause", "60s", "--detach")
     destination = wait_for(lambda: lab.vms()["shop-0001"]["destination"])
-    os.kill(lab.hosts()[destination]["pid"], signal.SIGSTOP)
     [guest] = [each for each in assignments_of(lab, destination) if "shop" in each.definition.name]
     ledger, gang = Peer(lab, destination, "control-1"), guest.move.gang
 
@@ -120,16 +129,19 @@ def take_over_and_lose_the_image(lab, place):
 
     move = {"id": guest.move.id, "boot_id": ledger.call("CheckIn", "Registration")[0].host.boot_id}
     [own_log] = struct.unpack_from("<I", hmac.digest(gang.encode(), destination.encode(), "sha256"))
+    os.kill(lab.hosts()[destination]["pid"], signal.SIGSTOP)
     change(hand_over=move | {"image": {"gang": gang, "log": own_log, "wanted": [destination]}})
     record = change(image_lost=move)
     assert (record.owner, record.image.log) == (destination, guest.image.log)
+    lab.gangway("drains", "pause")
+    wait_for(lambda: not any(vm["destination"] for vm in lab.vms().values()))
     return destination, record.image
 
 
-def frames_served(lab, reader, holder, image):
-    """The extents of the image's log that the holder gives to that reader."""
+def frames_served(lab, reader, holder, image, extents):
+    """Those of the extents that the holder gives to that reader as frames of the image."""
     peer, served = Peer(lab, reader, holder), set()
-    for extent in {image.manifest, *frames_of(lab, holder, image)}:
+    for extent in {image.manifest, *extents}:
         with contextlib.suppress(Refusal):
             ids = {"gang": image.gang, "log": image.log, "manifest": image.manifest}
             peer.call("GetFrame", extent=extent, **ids)
@@ -142,22 +154,32 @@ def test_a_destination_that_reports_its_image_lost_gets_no_isolated_page(lab):
     alike = {"count": 1, "memory": "1MiB", "pools": {"os": 0.5}}
     families = vms("shop", **STILL | alike), vms("bank", **BANK | alike)
     filler = vms("filler", count=1, rack="r02", memory="2MiB", **STILL | {"zero": 1})
-    up(lab, *families, filler, hosts=(1, 2, 3), host_memory="2MiB")
+    up(lab, *families, filler, hosts=(1, 2, 2), host_memory="2MiB")
     lab.drain("r01", "--to", "r02")
     bank = image_of(lab, "bank-0001")
-    of_bank = frames_served(lab, bank.hosts[1], bank.hosts[0], bank)
-    destination, image = take_over_and_lose_the_image(lab, "r02")
+    holder, mirror = bank.hosts
+    extents = frames_of(lab, holder, bank)
+    of_bank = frames_served(lab, mirror, holder, bank, extents)
+    destination, image = take_over_and_lose_the_image(lab, "r02", ["shop-0001", "bank-0001"])
     assert image.log == bank.log and not image.key
 
     # The image must leave its rack, so this host is given a replica, and with it the log's key.
-    of_shop = wait_for(lambda: frames_served(lab, destination, bank.hosts[0], image))
-    assert of_bank and not of_bank & of_shop
-    assert not frames_served(lab, destination, bank.hosts[0], bank)
+    # It stays a member of its rack and never finishes that replica, so the holder keeps the log.
+    member = Peer(lab, destination, leader_without(lab, destination))
+    member.call("Join", address="127.0.0.1:1")
+    member.answer_pings()
+    wait_for(lambda: any(destination in g.image.wanted for g in assignments_of(lab, destination)))
+    of_shop = frames_served(lab, destination, holder, image, extents)
+    assert of_bank and len(of_shop) > 1 and not of_bank & of_shop
+    assert not frames_served(lab, destination, holder, bank, extents)
+    assert frames_served(lab, mirror, holder, bank, extents) == of_bank  # they were there to be had
 
 
 def test_nor_does_it_read_the_previous_image_unless_it_is_given_a_replica(lab):
     up(lab, vms("shop", count=1, memory="1MiB", **STILL), hosts=(1, 3, 2))
     lab.drain("r01", "--to", "r02")
-    destination, image = take_over_and_lose_the_image(lab, lab.vms()["shop-0001"]["host"])
+    source = lab.vms()["shop-0001"]["host"]
+    extents = frames_of(lab, source, image_of(lab, "shop-0001"))
+    destination, image = take_over_and_lose_the_image(lab, source, ["shop-0001"])
     assert not image.key
-    assert not any(frames_served(lab, destination, holder, image) for holder in image.hosts)
+    assert not any(frames_served(lab, destination, each, image, extents) for each in image.hosts)

@@ -1,4 +1,4 @@
-"""Control groups that limit the cores or the disk of some processes. They need root.
+"""Control groups that share or limit the cores or the disk of some processes. They need root.
 
 Both versions of the kernel's interface are served. A lab's groups are named after the lab.
 """
@@ -38,6 +38,16 @@ def remove_all(prefix):
                 group.rmdir()
 
 
+def put_in_slice(layout, name, pid):
+    """Where cores are short, systemd gives a host's services and its domains half of them each.
+
+    Without these two groups the kernel would share by sessions. Each QEMU has its own, so all of a
+    lab's daemons together would get as much as one domain.
+    """
+    with contextlib.suppress(LabError, OSError):
+        Group(f"{layout.network_names()}-{name}", "cpu").add(pid)
+
+
 class Group:
     def __init__(self, name, controller):
         self._home, parent = _places(controller)
@@ -63,6 +73,9 @@ class Group:
             self._write("io.max", f"{disk} wbps={bytes_per_second or 'max'}")
         else:
             self._write("blkio.throttle.write_bps_device", f"{disk} {bytes_per_second or 0}")
+
+    def add(self, pid):
+        self._write("cgroup.procs", pid)
 
     def hold_only(self, pids):
         """Puts these in the group, and takes out all others, such as guests that they started."""

@@ -2,6 +2,7 @@
 
 import collections
 import dataclasses
+import functools
 import os
 import signal
 import threading
@@ -9,6 +10,7 @@ import time
 from pathlib import Path
 
 from . import (
+    cgroups,
     configs,
     domains,
     final_check,
@@ -82,6 +84,8 @@ class Cluster:
             if not all(map(libvirt_host.others_can_reach, (layout.root, guest_parts()))):
                 self.unmeasured.append(_UNMEASURED_AS_ROOT)
                 settings = dataclasses.replace(settings, user="root")
+        for host in self.hosts.values():
+            host.on_start = functools.partial(cgroups.put_in_slice, layout, "system")
         for name in names:
             site = self.network.site_of(name)
             site = self.guest_network.add_host(site) if self.guest_network else site

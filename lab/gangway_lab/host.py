@@ -25,6 +25,7 @@ class Host:
     def __init__(self, name, rack, files, entered=contextlib.nullcontext, cores=None):
         self.disk_can_be_slowed = False  # set it before start()
         self.libvirt = None  # likewise; its LibvirtHost
+        self.on_start = lambda pid: None  # likewise; for each daemon
         self._cores = cores
         self.name = name
         self.rack = rack  # None for a control host
@@ -50,6 +51,7 @@ class Host:
                     self._daemons[command] = subprocess.Popen(
                         words, stdin=subprocess.DEVNULL, stdout=output, stderr=output
                     )
+                self.on_start(self._daemons[command].pid)
 
     def pids(self):
         """gangwayd's comes first."""

@@ -14,7 +14,7 @@ import time
 import uuid
 from pathlib import Path
 
-from . import disks, linux
+from . import cgroups, disks, linux
 from .errors import LabError
 from .layout import guest_parts
 
@@ -89,6 +89,7 @@ class LibvirtHost:
     def __init__(self, layout, name, settings, site, cores=None):
         """`site` is the network namespace in which the host's domains run."""
         self.name = name
+        self._layout = layout
         self.files = layout.host(name)
         self.uri = self.files.libvirt_uri()
         self._settings = settings
@@ -182,6 +183,7 @@ class LibvirtHost:
                 self._daemon = subprocess.Popen(
                     command, stdin=subprocess.DEVNULL, stdout=log, stderr=log, cwd="/"
                 )
+        cgroups.put_in_slice(self._layout, "machine", self._daemon.pid)  # for its QEMUs to inherit
 
     def _install_certificates(self):
         """Gangway's own, under the names at which libvirt and QEMU look."""

@@ -200,6 +200,7 @@ Task<> SourceMove::cancel_switchover(Switchover& switchover) {
   precopy_->set_urgency(AskGrant::CATCHING_UP);
   co_await switchover.wind_down();
   *stats_.mutable_pause() = switchover.stats();
+  log_pause();
   const bool read_was_slow = switchover.slow_read() > budget.limit() / 2;
   if (read_was_slow && ++slow_reads_ > kMaxSlowReads) {
     guest_->slow_read = {switchover.slow_read(), budget.limit(), now()};
@@ -210,7 +211,6 @@ Task<> SourceMove::cancel_switchover(Switchover& switchover) {
   }
   if (failure_) throw Error(*failure_);
   spdlog::warn("cancelled a switchover: {}: {}", overrun().what(), label_);
-  spdlog::debug("its times were {}: {}", stats_.pause().ShortDebugString(), label_);
   stats_.add_cancelled_pause_us(stats_.pause_us());
   stats_.clear_pause_us();
   // No throttle can shorten a read, which also takes the cores from the final pages.
@@ -234,10 +234,15 @@ Task<> SourceMove::finalize(Switchover& switchover) {
     times.set_resumed_us(to_microseconds(now() - paused_at));
     times.set_destination_verified_us(times.root_sent_us() + finalized.body.verified_us());
     *times.mutable_destination() = bounded(finalized.body.verification());
+    log_pause();
   } catch (const Error&) {
     if (now() >= deadline) fail(MoveRecord::PAUSE, overrun());
     throw;
   }
+}
+
+void SourceMove::log_pause() const {
+  spdlog::debug("a pause's times were {}: {}", stats_.pause().ShortDebugString(), label_);
 }
 
 Error SourceMove::overrun() const {

@@ -66,6 +66,7 @@ class SourceMove {
   Task<> cancel_switchover(Switchover& switchover);
   Task<> finalize(Switchover& switchover);
   Task<> open_successor();
+  void log_pause() const;
   Error overrun() const;
   Error fail(proto::MoveRecord::AbortCause abort_cause, const Error& error);  // returns the first
   void close_stats(ledger::RunDecision decision);

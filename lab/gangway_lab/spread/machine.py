@@ -1,5 +1,6 @@
 """`gangway-lab host`: this machine as one host. Each run of it is a boot, with a folder of logs."""
 
+import functools
 import mmap
 import os
 import re
@@ -8,7 +9,18 @@ import signal
 import time
 from pathlib import Path
 
-from .. import configs, domains, isolation, linux, network, processes, qemu_guests, reaper, uplinks
+from .. import (
+    cgroups,
+    configs,
+    domains,
+    isolation,
+    linux,
+    network,
+    processes,
+    qemu_guests,
+    reaper,
+    uplinks,
+)
 from ..errors import BadInput, LabError
 from ..events import Events
 from ..host import Host, deal_cores
@@ -115,6 +127,7 @@ def _start_libvirt(scenario, layout, own, cores):
     """A domain's XML names its console, so the logs must have one path on all machines."""
     layout.shortcut().unlink(missing_ok=True)
     layout.shortcut().symlink_to(layout.memory)
+    own.on_start = functools.partial(cgroups.put_in_slice, layout, "system")
     own.libvirt = LibvirtHost(layout, own.name, scenario.libvirt, network.Here(), cores)
     own.libvirt.start()
     own.libvirt.wait_until_ready()

@@ -95,12 +95,11 @@ class Move:
     def loading(self):
         """The source's QEMU has sent everything, and the destination's has not loaded it."""
         with self.paused():
-            pid, _ = self.qemu("destination")
+            pid, host = self.qemu("destination")
             processes.send([pid], signal.SIGSTOP)
         try:
-            source = self._observer.hosts.domain(SOURCE, GUEST)
-            wait_for(lambda: source.state()[0] == libvirt.VIR_DOMAIN_PAUSED)
-            time.sleep(0.5)
+            # The destination notes its hold once it has the root and the device state.
+            wait_for(lambda: list(self._lab.layout.host(host).run_dir.glob("*/hold")))
             yield
         finally:
             processes.send([pid], signal.SIGCONT)

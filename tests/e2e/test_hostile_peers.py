@@ -441,13 +441,17 @@ def test_nonsense_crashes_no_daemon_and_harms_no_guest(lab, rack):
     chance = random.Random(1)
     for host in hosts:
         for method, made in message_types().items():
+            # All are made first, or the moment of a hang-up would change every later message.
+            messages = []
+            for _ in range(20):
+                body = random_message(made(), chance, words).SerializeToString()
+                messages.append((body, chance.randbytes(chance.choice([0, 0, 4096]))))
+            messages.append((chance.randbytes(40), b""))
             # The daemon may hang up. The last call makes sure that it has read the others.
             with contextlib.suppress(OSError, Refusal):
                 peer = Peer(lab, thief, host)
-                for _ in range(20):
-                    body = random_message(made(), chance, words).SerializeToString()
-                    peer.send(method, body, chance.randbytes(chance.choice([0, 0, 4096])))
-                peer.send(method, chance.randbytes(40))
+                for body, payload in messages:
+                    peer.send(method, body, payload)
                 peer.call("Done")
     # It may have said that it runs guests of its own, which rightly keeps its rack from being safe.
     ledger, itself = Peer(lab, thief, "control-1"), {"name": thief, "rack": rack}

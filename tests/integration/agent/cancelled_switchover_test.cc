@@ -101,6 +101,7 @@ TEST_F(CancelSwitchover, PagesThatWereLeftGoInAnOrdinaryRound) {
   const proto::MoveOrder order = cluster_.order(guest, "b1");
   run_until([&] { return cluster_.log().find("cancelled a switchover") != std::string::npos; });
   EXPECT_LT(cluster_.arrivals('b'), kMany);
+  cluster_.cap_bits_per_second *= 1000;  // from the move's end, for reading its image back
   EXPECT_EQ(cluster_.outcome(guest, order).outcome(), MoveRecord::COMMITTED);
   EXPECT_EQ(cluster_.arrivals('b'), kMany);
 }

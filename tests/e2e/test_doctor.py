@@ -131,7 +131,7 @@ def test_a_trial_moves_only_its_own_domain_and_leaves_nothing(lab):
     orphaned.kill()
     orphaned.wait()
     lab.command("strike", "kill", "coordinator")
-    wait_for(lambda: domains(lab) == before)
+    wait_for(lambda: domains(lab) == before and list(lab.vms()) == ["linux-0001"])
     assert [line["event"] for line in lab.log("linux-0001")] == ["start"]
 
     # A drain overtakes the trial's move, and then its check, which waits for a suspended domain.

@@ -5,6 +5,7 @@ from xml.etree import ElementTree
 
 import libvirt
 from gangway_lab import processes
+from gangway_lab.breakpoints import Breakpoints
 from gangway_lab.layout import read_lines
 from harness import needs_root, wait_for
 from virt import Observer, cluster, linux, qemu_processes
@@ -70,13 +71,15 @@ def test_a_suspended_domain_that_qemu_will_not_save_again_is_refused_with_the_re
     with Observer(lab, "linux-0001") as observer:
         domain = observer.hosts.domain("r01-h01", "linux-0001")
         domain.suspend()
+        breakpoints = Breakpoints(lab.layout)
+        breakpoints.set("linux-0001", "paused", None)
         drain = lab.start_drain("r01", max_pause="5s")
-        logs = [lab.layout.host(host).arrivals for host in observer.hosts.uris]
-        wait_for(lambda: any(log.exists() and log.stat().st_size for log in logs))
+        wait_for(lambda: breakpoints.caught_on("linux-0001", "paused"))
         # The source's QEMU saves its state, and the destination's never loads it.
         found = qemu_processes(lab, "linux-0001")
         arriving = [pid for pid, host in found.items() if host != "r01-h01"]
         processes.send(arriving, signal.SIGSTOP)
+        breakpoints.release("linux-0001", "paused", None)
         wait_for(lambda: "aborted" in lab.layout.host("r01-h01").log.read_text())
         processes.kill(arriving)
         assert drain.wait(300) == 3

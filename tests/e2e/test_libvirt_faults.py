@@ -78,10 +78,14 @@ class Move:
 
     @contextlib.contextmanager
     def copying(self):
-        self._start()
-        logs = [self._lab.layout.host(host).arrivals for host in self._observer.hosts.uris]
-        wait_for(lambda: any(log.exists() and log.stat().st_size for log in logs))
-        yield
+        self._breakpoints.set(GUEST, "paused", None)  # so a late fault cannot miss the move
+        try:
+            self._start()
+            logs = [self._lab.layout.host(host).arrivals for host in self._observer.hosts.uris]
+            wait_for(lambda: any(log.exists() and log.stat().st_size for log in logs))
+            yield
+        finally:
+            self._breakpoints.release(GUEST, "paused", None)
 
     def quiet(self):
         """The guest's processors have stopped for the first time."""

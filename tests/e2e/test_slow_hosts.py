@@ -1,6 +1,7 @@
 """Hosts that are slow but have not failed. They excuse no abort and no resend."""
 
 import json
+import statistics
 
 import pytest
 from harness import needs_root, scenario, vms, wait_for
@@ -51,7 +52,8 @@ def test_open_moves_leave_a_host_that_becomes_slow(lab):
     drain = lab.start_drain("r01", "--cap", "4Mbps")
     wait_for(lambda: json.loads(lab.gangway("drains", "list", "--json").stdout))
     wait_for(lambda: moves()["moving"] >= 4)
-    lab.command("strike", "slow-disk", "r02-h02", "--rate", "20kB/s")
+    host = statistics.mode(filter(None, (vm["destination"] for vm in lab.vms().values())))
+    lab.command("strike", "slow-disk", host, "--rate", "20kB/s")
     wait_for(lambda: moves()["redirected"] > 0)
     lab.command("undo", "slow-disk")
     lab.gangway("drains", "set-cap", "200Mbps")

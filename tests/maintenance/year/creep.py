@@ -1,0 +1,103 @@
+"""Measures what could grow from drain to drain, always in the same state of the cluster."""
+
+import base64
+import json
+import os
+import statistics
+from collections import Counter
+from pathlib import Path
+
+from gangway_lab import linux, processes
+
+from .cluster import eventually, require, require_equal
+
+
+def _daemons(cluster, hosts):
+    """The process of `gangwayd --config FILE` on each."""
+    configs = {str(cluster.layout.host(host).config) for host in hosts}
+    pids = processes.descendants(int(cluster.layout.reaper_pid.read_text()))
+    words = {pid: processes.arguments(pid) for pid in pids}
+    ours = [pid for pid, w in words.items() if w[1:2] == ["--config"] and w[2] in configs]
+    return [pid for pid in ours if words[pid][0].endswith("gangwayd") and pids[pid] not in ours]
+
+
+def cpu_seconds(cluster):
+    hosts = [*cluster.model.hosts, *cluster.control_hosts]
+    return sum(map(processes.cpu_seconds, _daemons(cluster, hosts)))
+
+
+def _usage(kind, pids):
+    return {
+        f"{kind} MB": sum(map(processes.anonymous_bytes, pids)) / 1e6,
+        f"{kind} descriptors": sum(len(os.listdir(f"/proc/{pid}/fd")) for pid in pids),
+        f"{kind} threads": sum(len(os.listdir(f"/proc/{pid}/task")) for pid in pids),
+    }
+
+
+def _store(cluster):
+    """The number of its records, by kind, and their bytes."""
+    host, folder = cluster.lab.hosts()["control-1"], cluster.layout.certificates
+    port = json.loads(cluster.layout.description.read_text())["ports"]["store"]
+    line = ["ip", "netns", "exec", host["netns"], "etcdctl", "--cacert", folder / "ca.pem"]
+    line += ["--cert", folder / "control-1.pem", "--key", folder / "control-1.key"]
+    line += ["--endpoints", f"https://{host['address']}:{port}", "--write-out", "json"]
+    records = json.loads(linux.tool(*line, "get", "", "--from-key"))["kvs"]
+    keys = [base64.b64decode(record["key"]).decode() for record in records]
+    kinds = Counter(key.removeprefix("/gangway/").removeprefix("~/").split("/")[0] for key in keys)
+    return kinds, sum(len(record.get("value", "")) * 3 // 4 for record in records)
+
+
+def _files(folders):
+    return [
+        Path(top, name) for each in folders for top, _, names in os.walk(each) for name in names
+    ]
+
+
+def require_empty_vaults(cluster):
+    """No image is left, so no log may be."""
+    vaults = [cluster.layout.host(host).data_dir / "vault" for host in cluster.model.hosts]
+    eventually(lambda: require_equal("files in the vaults", _files(vaults), []))
+
+
+def measure(cluster):
+    model, files = cluster.model, [cluster.layout.host(host) for host in cluster.model.hosts]
+    kinds, size = _store(cluster)
+    cluster.note(f"the store has {dict(kinds)}")
+    history = sum(kinds[kind] for kind in ("events", "moves", "drains", "eras"))
+    kept = [each.data_dir for each in files] + [each.libvirt / "etc/gangway" for each in files]
+    return {
+        **_usage("hosts", _daemons(cluster, [h for h in model.hosts if h in cluster.long_lived])),
+        **_usage("control", _daemons(cluster, cluster.control_hosts)),
+        "files": len(_files(kept + [each.run_dir for each in files])),
+        "disk kB": sum(file.stat().st_size for file in _files(kept)) / 1e3,
+        "records": sum(kinds.values()) - history,
+        "history": history,
+        "store kB": size / 1e3,
+    }
+
+
+# By how much the last third of the samples may exceed the middle third: a share, and a constant.
+_LIMITS = {
+    "seconds": (0.5, 0.5),
+    "CPU seconds": (0.5, 0.5),
+    "hosts MB": (0.15, 5),
+    "control MB": (0.15, 5),
+    "hosts descriptors": (0, 10),
+    "control descriptors": (0, 10),
+    "hosts threads": (0, 4),
+    "control threads": (0, 4),
+    "files": (0, 4),
+    "disk kB": (0, 2),
+    "records": (0, 4),
+}
+
+
+def judge(samples):
+    for name in samples[0]:
+        print(f"{name:20}", *(f"{sample[name]:7.1f}".replace(".0", "  ") for sample in samples))
+    if not (third := len(samples) // 3):
+        return
+    for name, (share, constant) in _LIMITS.items():
+        values = [sample[name] for sample in samples]
+        middle, last = map(statistics.median, (values[-2 * third : -third], values[-third:]))
+        require(last <= middle * (1 + share) + constant, f"{name} creeps from {middle} to {last}")

@@ -1,0 +1,123 @@
+"""What the documents say must be true of the cluster, after the commands that it was given."""
+
+import math
+from dataclasses import dataclass, field
+
+COPIES = 2
+RUNNING, PAUSED, SHUT_OFF = "running", "paused", "shut off"
+
+
+@dataclass
+class Guest:
+    name: str
+    host: str | None  # None while Gangway has yet to choose where it is restarted
+    memory: int
+    is_domain: bool
+    state: str = RUNNING
+    tenant: str = ""
+    isolated: bool = False
+    group: str = ""
+    epoch: int = 0  # the least that it may have
+    may_restart_on: set[str] = field(default_factory=set)
+    # Of an emulated guest:
+    image: str | None = None  # the SHA-256 of its memory at its last committed pause
+    image_unix_ms: tuple[int, int] = (0, 0)  # that pause was between these times
+    # Of a domain:
+    persistent: bool = True
+    autostart: bool = False
+    title: str = ""  # in its persistent definition only
+    manager: str = ""
+    saved_once: bool = False  # a move was aborted while it was suspended, so it may be refused
+
+    @property
+    def listed(self):
+        return self.state != SHUT_OFF
+
+
+@dataclass
+class Drain:
+    id: str
+    places: list[str]
+    to: list[str]
+    cap: float  # the highest that it has had
+    dedup: str
+    began_ns: int
+    ended_ns: float = math.inf
+    struck: bool = False  # by a fault
+    disturbed: bool = False  # by anything that may abort a move
+    allowed: set[str] = field(default_factory=set)  # hosts that could take guests at some time
+    excused: set[str] = field(default_factory=set)  # guests that had nowhere to go at some time
+    applied: set[str] = field(default_factory=set)  # the moves that the model has followed
+    report: dict | None = None  # as it was at the end
+    stays_safe: bool = False  # it was called safe, and nothing has happened that may end that
+
+
+@dataclass
+class Model:
+    racks: dict[str, list[str]]
+    guests: dict[str, Guest] = field(default_factory=dict)
+    cordons: set[str] = field(default_factory=set)  # racks and hosts
+    off: set[str] = field(default_factory=set)
+    caps: dict[str, int] = field(default_factory=dict)
+    groups: dict[str, dict] = field(default_factory=dict)
+    drains: list[Drain] = field(default_factory=list)
+    restarts: list[tuple[str, str]] = field(default_factory=list)  # "restored" or "rebooted", guest
+
+    @property
+    def hosts(self):
+        return self.hosts_in(self.racks)
+
+    def hosts_in(self, places):
+        return sorted({host for place in places for host in self.racks.get(place, [place])})
+
+    def rack_of(self, host):
+        return next(rack for rack, hosts in self.racks.items() if host in hosts)
+
+    def powered(self):
+        return [host for host in self.hosts if host not in self.off]
+
+    def cordoned(self, host):
+        return host in self.hosts_in(self.cordons)
+
+    def listed(self, places=None):
+        hosts = places and self.hosts_in(places)
+        return [g for g in self.guests.values() if g.listed and (not hosts or g.host in hosts)]
+
+    def open_drains(self):
+        return [drain for drain in self.drains if drain.report is None]
+
+    def destinations(self, places=(), to=()):
+        """A rack accepts guests only while `copies` of its hosts are live and not cordoned."""
+        closed = self.off.union(self.hosts_in([*self.cordons, *places]))
+        usable = [[h for h in self.racks[rack] if h not in closed] for rack in to or self.racks]
+        return {host for hosts in usable if len(hosts) >= COPIES for host in hosts}
+
+    def separated(self, guest):
+        return self.groups.get(guest.group, {}).get("separate_hosts", False)
+
+    def hosts_for(self, guest, places=(), to=()):
+        """Where a drain of those places could put it now."""
+        if guest.manager:
+            return set()
+        fellows = [g for g in self.listed() if g.group == guest.group and g is not guest]
+        taken = {fellow.host for fellow in fellows if self.separated(guest)}
+        return self.destinations(places, to) - taken
+
+    def note_what_open_drains_may_do(self):
+        for drain in self.open_drains():
+            drain.allowed |= self.destinations(drain.places, drain.to)
+            for guest in self.listed(drain.places):
+                if guest.saved_once or not self.hosts_for(guest, drain.places, drain.to):
+                    drain.excused.add(guest.name)
+
+    def may_end_safety(self, places):
+        """After `uncordon`, or after somebody has started a domain there."""
+        for drain in self.drains:
+            if set(self.hosts_in(places)) & set(self.hosts_in(drain.places)):
+                drain.stays_safe = False
+
+    def stop(self, guest):
+        """An emulated guest or a transient domain is then gone."""
+        guest.state, guest.epoch, guest.saved_once = SHUT_OFF, 0, False
+        if not (guest.is_domain and guest.persistent):
+            del self.guests[guest.name]

@@ -94,3 +94,28 @@ its own guest. The image keeps those frames, and the host may later be given a r
 | drop overwritten pages from an image's frames | a new mechanism, and a source can still test guesses by the checksums of blocks |
 
 `tests/e2e/test_isolated_tenant.py` makes both attacks. The first takes all pages of an ordinary guest, and none of an isolated one.
+
+## A domain's XML was root on the next host
+
+A host writes its domains' XML, and the host that received or restarted a domain gave that to libvirt unread. So the second promise did not hold.
+
+| option | why not |
+|---|---|
+| an administrator approves each definition | domains are to move without any setting up |
+| trust the first definition that was taken up | a hostile host starts a new domain |
+| check at the control hosts | only the destination knows what a path is there, and a move's XML never passes a control host |
+| refuse a list of dangerous elements | libvirt adds some in each release, such as `<shim>` and `<pstore>` since 9.0 |
+| **the destination accepts a list of harmless elements, and checks every path** | chosen: `guest/libvirt/access.cc` |
+
+The source runs the same function, and publishes the result as needs. That only serves the dry run and placement: a host that lies there is
+refused when its XML arrives. A definition that is refused after the handover leaves the domain running and transient, and is tried again until the domain stops.
+
+`/var/lib/libvirt/images` is not allowed by default. If it is local, it holds the neighbours' disks, which a serial port of the type `file` truncates.
+Nor are block devices: a host's own disk has a WWID just as a shared one has.
+
+Two parsers read the XML, and must agree. libvirt joins text that a comment has cut in two, takes `x:path` for `path`, and does not
+see an element that has a default namespace. So the check joins text too, refuses such attributes, and hands on only what it has printed itself.
+
+**Not closed.** A qcow2 image on shared storage can name a file of the destination as its backing file. Reading the header first would be a race with
+whoever writes the storage. Ending the chain in the XML would change the definition, and does not stop QEMU from opening a data file.
+[security.md](../docs/security.md#a-domain-from-a-hostile-host) lists the rest. No real network file system was tried, so the default for those is untested.

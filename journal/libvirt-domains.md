@@ -57,7 +57,6 @@ A wrong guess: undefining before destroying, so that nobody could start the doma
 
 ## Known limits
 
-- A domain's XML is as good as root on the host that starts it, and a hostile host writes its own ([security.md](../docs/security.md)).
 - A host that ran a domain once knows its UUID. It can then keep that domain from being restarted, by claiming to run it too.
 - Storage is compared by what the kernel calls it. Two names for one NFS server look like different storage.
 - Hooks run only at the source, and not for restarts.

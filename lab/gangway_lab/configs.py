@@ -5,7 +5,7 @@ import shlex
 import uuid
 
 from . import linux, tables
-from .layout import program, write_json
+from .layout import guest_parts, program, write_json
 from .scenario import CONTROL_HOSTS, ON_EMULATED_MACHINE
 
 ADMINISTRATOR = "lab"
@@ -61,6 +61,9 @@ def for_host(layout, scenario, name, addresses, ports):
         }
         if scenario.racks[rack].libvirt:
             config["guests"]["libvirt_uri"] = "qemu:///system"
+            patterns = {guest.family.pattern for guest in scenario.guests} - {None}
+            folders = layout.guests, layout.memory, guest_parts()
+            config["guests"]["allow"] = [*map(str, folders), *patterns]
     else:
         config["control"] = {
             "api": endpoint(name, "api"),

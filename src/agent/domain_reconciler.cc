@@ -94,7 +94,11 @@ Task<Record> DomainReconciler::act_as_owner(GuestRecord record) {
   }
   // Even a domain that has stopped since its handover is defined here, since its source undefines
   // it. But one that others have moved on has its definition with it.
-  if (own || record.also_runs_on().empty()) co_await define(record);
+  if (own || record.also_runs_on().empty()) {
+    // A definition that this host refuses is tried again only while the domain runs.
+    const auto error = co_await try_await(define(record));
+    if (error && (own || error->kind() != Error::kCorrupt)) throw Error(*error);
+  }
   if (!own) co_return co_await give_up(record);
   if (record.starting() == GuestRecord::RUNNING) co_return record;
   co_return co_await ledger_.report(record, Report::RESUMED);

@@ -7,7 +7,7 @@ import libvirt
 from domains import NOVA, Fleet, disk, xml
 from gangway_lab import linux, processes
 from harness import needs_root, wait_for
-from virt import Copy
+from virt import Copy, libvirtd_of
 
 pytestmark = needs_root
 
@@ -23,10 +23,6 @@ MIGRATE = (
     | libvirt.VIR_MIGRATE_PERSIST_DEST
     | libvirt.VIR_MIGRATE_UNDEFINE_SOURCE
 )
-
-
-def libvirtd_of(fleet, host):
-    return int((fleet.lab.layout.host(host).libvirt_run / "libvirtd.pid").read_text())
 
 
 def test_what_others_do_is_noticed_and_stands_even_if_no_daemon_saw_it(lab):
@@ -92,13 +88,13 @@ def test_namesakes_are_told_apart_and_never_meet(lab):
 
 def test_the_dry_run_says_why_each_domain_must_stay_and_the_drain_agrees(lab):
     fleet = Fleet(lab)
-    shared, partly = lab.folder / "shared", "/var/lib/only-here"
+    shared, partly = lab.layout.guests / "shared", "/var/lib/only-here"
     shared.mkdir()
     for host, folder in ((SOURCE, partly), *((host, "/var/lib/own") for host in fleet.uris)):
         linux.tool(lab.layout.host(host).enter, "mkdir", folder)
     for folder in (shared, partly, "/var/lib/own"):
         linux.tool(lab.layout.host(SOURCE).enter, "truncate", "-s", "1M", f"{folder}/disk")
-    in_network = ("nsenter", "--net", "--target", str(libvirtd_of(fleet, SOURCE)))
+    in_network = ("nsenter", "--net", "--target", str(libvirtd_of(lab, SOURCE)))
     linux.tool(*in_network, "ip", "link", "add", "rare", "type", "bridge")
     bridge = "<interface type='bridge'><source bridge='rare'/><model type='virtio'/></interface>"
     folder = f"<filesystem><source dir='{shared}'/><target dir='t'/></filesystem>"
@@ -133,7 +129,7 @@ def test_a_libvirtd_that_hangs_or_restarts_holds_up_only_its_own_host(lab):
     fleet.wait_until_listed({"web": SOURCE, "resident": FIRST})
     lab.command("strike", "kill-libvirtd", SOURCE)
     lab.command("undo", "kill-libvirtd")
-    hung = [libvirtd_of(fleet, host) for host in (FIRST, "r01-h02")]
+    hung = [libvirtd_of(lab, host) for host in (FIRST, "r01-h02")]
     processes.send(hung, signal.SIGSTOP)
     try:
         drain = lab.start_drain("r01")

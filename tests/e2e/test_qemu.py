@@ -203,7 +203,7 @@ def test_a_guest_that_has_suspended_itself_is_refused_at_the_first_attempt(lab):
     lab.up(cluster(vms(count=1)))
     # A boot sector that writes "sleep in S3" to the ACPI control register.
     code = bytes.fromhex("fa ba0406 b80024 ef ebfe")
-    disk = lab.folder / "boot.img"
+    disk = lab.layout.guests / "boot.img"
     disk.write_bytes(code.ljust(510, b"\0") + b"\x55\xaa" + bytes(1474048))
     hosts = Hosts(lab)
     hosts.connection("r01-h01").defineXML(SLEEPER.format(disk=disk)).create()

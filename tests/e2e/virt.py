@@ -80,6 +80,10 @@ class Hosts:
         return {host: copy for host, copy in found.items() if copy}
 
 
+def libvirtd_of(lab, host):
+    return int((lab.layout.host(host).libvirt_run / "libvirtd.pid").read_text())
+
+
 def qemu_processes(lab, name):
     """The host of each QEMU of that domain, by pid, whether or not libvirt knows of it."""
     return {

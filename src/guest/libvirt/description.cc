@@ -83,6 +83,12 @@ pugi::xml_document parse_xml(std::string_view text) {
   return document;
 }
 
+std::string print_xml(pugi::xml_node element) {
+  std::ostringstream text;
+  element.print(text, "", pugi::format_raw);
+  return text.str();
+}
+
 proto::GuestDefinition read_definition(pugi::xml_node domain) {
   proto::GuestDefinition definition;
   definition.set_memory_bytes(domain.child("memory").text().as_ullong() * kKiB);  // always in KiB
@@ -111,9 +117,7 @@ std::string relabelled(pugi::xml_node domain, const proto::LabelDomain& labels) 
   set("isolated", labels.has_isolated(), labels.isolated() ? "true" : "");
   set("group", labels.has_group(), labels.group());
   set("manager", false, "");
-  std::ostringstream text;
-  element.print(text, "", pugi::format_raw);
-  return text.str();
+  return print_xml(element);
 }
 
 void pack_xml(std::string_view xml, proto::SavedDomain& saved) {

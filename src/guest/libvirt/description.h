@@ -13,6 +13,7 @@ namespace gangway::guest::libvirt {
 inline constexpr char kMetadataUri[] = "urn:gangway:guest";
 
 pugi::xml_document parse_xml(std::string_view text);  // throws Error::kCorrupt
+std::string print_xml(pugi::xml_node element);
 
 // All that the XML of an active domain says of it as a guest, but for its name and its needs.
 proto::GuestDefinition read_definition(pugi::xml_node domain);

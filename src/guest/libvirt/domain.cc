@@ -52,8 +52,7 @@ std::unique_ptr<Domain> Domain::receive(const Settings& settings,
                                         const proto::GuestDefinition& definition,
                                         const Path& directory, std::string_view offer) {
   try {
-    auto incoming =
-        std::make_unique<Incoming>(settings.libvirt_uri, definition.libvirt(), directory, offer);
+    auto incoming = std::make_unique<Incoming>(settings, definition.libvirt(), directory, offer);
     auto domain = attach(settings, definition, directory);
     domain->incoming_ = std::move(incoming);
     return domain;

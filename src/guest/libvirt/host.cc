@@ -67,24 +67,24 @@ std::optional<DomainHost::Description> describe(virConnectPtr connection, const 
   if (check(virDomainSnapshotNum(domain.get(), 0)) > 0) {
     libvirt.set_obstacle("it has snapshots, which libvirt does not migrate");
   }
-  pack_xml(take(virDomainGetXMLDesc(domain.get(), VIR_DOMAIN_XML_INACTIVE | VIR_DOMAIN_XML_SECURE |
-                                                      VIR_DOMAIN_XML_MIGRATABLE)),
-           found.saved);
+  // A destination checks the XML of both for itself. These needs foretell its answer.
+  const std::string next = take(virDomainGetXMLDesc(
+      domain.get(), VIR_DOMAIN_XML_INACTIVE | VIR_DOMAIN_XML_SECURE | VIR_DOMAIN_XML_MIGRATABLE));
+  const std::string offered = take(virDomainGetXMLDesc(domain.get(), VIR_DOMAIN_XML_MIGRATABLE));
+  std::set<std::string> accesses = accesses_of(connection, parse_xml(next).first_child());
+  accesses.merge(accesses_of(connection, parse_xml(offered).first_child()));
+  libvirt.mutable_needs()->Add(accesses.begin(), accesses.end());
+  pack_xml(next, found.saved);
   found.saved.set_persistent(check(virDomainIsPersistent(domain.get())) != 0);
   found.saved.set_autostart(has_autostart(domain));
   return found;
 }
 
-// The XML comes from another host, which must not be able to replace this host's other domains.
-std::string xml_of(const std::string& uuid, const proto::SavedDomain& saved) {
-  std::string xml = unpack_xml(saved);
-  if (parse_xml(xml).first_child().child_value("uuid") == uuid) return xml;
-  throw Error(Error::kCorrupt, "the saved definition is of another domain");
-}
-
-void define(virConnectPtr connection, const std::string& uuid, const proto::SavedDomain& saved) {
+void define(virConnectPtr connection, const std::string& uuid, const proto::SavedDomain& saved,
+            const Allowed& allowed) {
   if (!saved.persistent()) return;
-  const DomainHandle domain(virDomainDefineXML(connection, xml_of(uuid, saved).c_str()));
+  const std::string xml = checked_xml(connection, unpack_xml(saved), uuid, allowed);
+  const DomainHandle domain(virDomainDefineXML(connection, xml.c_str()));
   if (!domain) throw last_error();
   check(virDomainSetAutostart(domain.get(), saved.autostart() ? 1 : 0));
   sync_definitions();
@@ -113,7 +113,8 @@ proto::ExaminedHost examine(virConnectPtr connection) {
 
 class Host final : public DomainHost {
  public:
-  explicit Host(const std::string& uri) : connection_(Connection::shared(uri)) {}
+  explicit Host(const Settings& settings)
+      : connection_(Connection::shared(settings.libvirt_uri)), allowed_(settings.allow) {}
 
   std::vector<Listed> list() override {
     return connection_.call("listing domains", "", Connection::kTimeout, [](virConnectPtr to) {
@@ -148,8 +149,8 @@ class Host final : public DomainHost {
   std::vector<std::string> check_needs(const std::vector<std::string>& needs) override {
     // A directory whose server has gone may hold this call up, but then no other.
     return connection_.call("checking what domains need", "needs", Connection::kTimeout,
-                            [=](virConnectPtr to) {
-                              Needs host(to);
+                            [needs, allowed = allowed_](virConnectPtr to) {
+                              Needs host(to, allowed);
                               std::vector<std::string> unmet;
                               unmet.reserve(needs.size());
                               for (const auto& need : needs) unmet.push_back(host.why_unmet(need));
@@ -159,21 +160,24 @@ class Host final : public DomainHost {
   }
 
   void define(const std::string& uuid, const proto::SavedDomain& saved) override {
-    connection_.call("defining a domain", uuid, Connection::kTimeout,
-                     [=](virConnectPtr to) { libvirt::define(to, uuid, saved); });
+    connection_.call(
+        "defining a domain", uuid, Connection::kTimeout,
+        [=, allowed = allowed_](virConnectPtr to) { libvirt::define(to, uuid, saved, allowed); });
   }
 
   void boot(const std::string& uuid, const proto::SavedDomain& saved) override {
-    connection_.call("starting a domain", uuid, kStartTimeout, [=](virConnectPtr to) {
-      if (const DomainHandle known = find_domain(to, uuid)) {
-        if (check(virDomainIsActive(known.get())) != 0) return;
-        check(virDomainCreateWithFlags(known.get(),
-                                       VIR_DOMAIN_START_PAUSED | VIR_DOMAIN_START_FORCE_BOOT));
-      } else if (!DomainHandle(virDomainCreateXML(to, xml_of(uuid, saved).c_str(),
-                                                  VIR_DOMAIN_START_PAUSED))) {
-        throw last_error();
-      }
-    });
+    connection_.call(
+        "starting a domain", uuid, kStartTimeout, [=, allowed = allowed_](virConnectPtr to) {
+          if (const DomainHandle known = find_domain(to, uuid)) {
+            if (check(virDomainIsActive(known.get())) != 0) return;
+            check(virDomainCreateWithFlags(known.get(),
+                                           VIR_DOMAIN_START_PAUSED | VIR_DOMAIN_START_FORCE_BOOT));
+            return;
+          }
+          const std::string xml = checked_xml(to, unpack_xml(saved), uuid, allowed);
+          if (!DomainHandle(virDomainCreateXML(to, xml.c_str(), VIR_DOMAIN_START_PAUSED)))
+            throw last_error();
+        });
   }
 
   void label(const std::string& uuid, const proto::LabelDomain& labels) override {
@@ -265,13 +269,14 @@ class Host final : public DomainHost {
   }
 
   Connection& connection_;
+  const Allowed allowed_;
 };
 
 }  // namespace
 }  // namespace libvirt
 
 std::unique_ptr<DomainHost> open_domain_host(const Settings& settings) {
-  return std::make_unique<libvirt::Host>(settings.libvirt_uri);
+  return std::make_unique<libvirt::Host>(settings);
 }
 
 }  // namespace gangway::guest

@@ -2,6 +2,7 @@
 
 #include <unistd.h>
 
+#include "guest/libvirt/access.h"
 #include "guest/libvirt/description.h"
 #include "proto/domain_move.pb.h"
 
@@ -20,12 +21,17 @@ Message parse(std::string_view bytes) {
   return message;
 }
 
-std::unique_ptr<DestinationJob> prepare(const std::string& uri, const proto::LibvirtDomain& domain,
-                                        const Path& directory, const proto::DomainOffer& offer) {
-  const pugi::xml_document xml = parse_xml(offer.xml());
+std::unique_ptr<DestinationJob> prepare(const Settings& settings,
+                                        const proto::LibvirtDomain& domain, const Path& directory,
+                                        const proto::DomainOffer& offer) {
+  const std::string checked =
+      Connection::shared(settings.libvirt_uri)
+          .call("checking its definition", domain.uuid(), Connection::kTimeout,
+                [xml = offer.xml(), uuid = domain.uuid(), allowed = settings.allow](
+                    virConnectPtr to) { return checked_xml(to, xml, uuid, allowed); });
+  const pugi::xml_document xml = parse_xml(checked);
   const pugi::xml_node offered = xml.child("domain");
-  if (offered.child_value("uuid") != domain.uuid() ||
-      offered.child_value("name") != domain.name()) {
+  if (offered.child_value("name") != domain.name()) {
     throw Error(Error::kConflict, "the source offered another domain than {}", domain.name());
   }
   const Path nvram = offered.child("os").child_value("nvram");
@@ -33,26 +39,27 @@ std::unique_ptr<DestinationJob> prepare(const std::string& uri, const proto::Lib
     replace_unsynced_file(directory / kNewNvram, nvram.native());
   }
   replace_unsynced_file(directory / kPreparing, "");
-  auto job = std::make_unique<DestinationJob>(uri, domain.uuid(), domain.name(), offer.xml(),
-                                              offer.cookie());
+  auto job = std::make_unique<DestinationJob>(settings.libvirt_uri, domain.uuid(), domain.name(),
+                                              checked, checked_cookie(offer.cookie()));
   std::filesystem::remove(directory / kPreparing);
   return job;
 }
 
 }  // namespace
 
-Incoming::Incoming(const std::string& uri, const proto::LibvirtDomain& domain,
+Incoming::Incoming(const Settings& settings, const proto::LibvirtDomain& domain,
                    const Path& directory, std::string_view offer)
     : hold_(directory, domain.uuid()),
-      job_(prepare(uri, domain, directory, parse<proto::DomainOffer>(offer))),
+      job_(prepare(settings, domain, directory, parse<proto::DomainOffer>(offer))),
       answer_(job_->cookie()) {}
 
 void Incoming::load_device_state(std::string_view state) {
   auto parsed = parse<proto::DomainState>(state);
+  std::string cookie = checked_cookie(parsed.cookie());
   const auto job = take_job();
   if (!job) throw Error(Error::kConflict, "this instance no longer waits for its device state");
   hold_.begin(parsed.was_running());
-  job->finish(std::move(*parsed.mutable_stream()), std::move(*parsed.mutable_cookie()));
+  job->finish(std::move(*parsed.mutable_stream()), std::move(cookie));
 }
 
 bool Incoming::cancel() {

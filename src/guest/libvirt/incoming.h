@@ -3,7 +3,7 @@
 #include "guest/libvirt/hold.h"
 #include "guest/libvirt/phases.h"
 #include "guest/migration.h"
-#include "proto/ledger.pb.h"
+#include "guest/vmm.h"
 
 namespace gangway::guest::libvirt {
 
@@ -12,7 +12,7 @@ namespace gangway::guest::libvirt {
 class Incoming final : public Arrival {
  public:
   // Has libvirt start the domain's QEMU, with empty memory. `offer` is Outgoing::begin()'s.
-  Incoming(const std::string& uri, const proto::LibvirtDomain& domain, const Path& directory,
+  Incoming(const Settings& settings, const proto::LibvirtDomain& domain, const Path& directory,
            std::string_view offer);
 
   std::string answer() override { return answer_; }

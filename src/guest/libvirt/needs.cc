@@ -35,16 +35,6 @@ std::string rest(std::istream& words) {
   return {std::istreambuf_iterator<char>(words), {}};
 }
 
-Path path_of_volume(virConnectPtr connection, pugi::xml_node source) {
-  const std::unique_ptr<virStoragePool, decltype(&virStoragePoolFree)> pool(
-      virStoragePoolLookupByName(connection, source.attribute("pool").value()), virStoragePoolFree);
-  if (!pool) throw last_error();
-  const std::unique_ptr<virStorageVol, decltype(&virStorageVolFree)> volume(
-      virStorageVolLookupByName(pool.get(), source.attribute("volume").value()), virStorageVolFree);
-  if (!volume) throw last_error();
-  return take(virStorageVolGetPath(volume.get()));
-}
-
 // A copy will do for what the guest only reads, such as a base image.
 void add_disk(const Path& path, bool written, Set& needs) {
   if (!path.is_absolute()) return;  // it is on the network, or the drive is empty
@@ -118,6 +108,7 @@ std::string Needs::why_unmet(const std::string& need) {
   const std::string kind = word(words);
   if (kind == "machine") return why_no_machine(words);
   if (kind == "cpu") return why_no_cpu(words);
+  if (Set{"run", "read", "write", "use"}.contains(kind)) return why_forbidden(need, allowed_);
   if (kind == "storage" || kind == "name") {
     const std::string identity = word(words);
     return kind == "name" ? why_name_is_taken(identity, rest(words))
@@ -179,11 +170,9 @@ std::string Needs::why_no_cpu(std::istream& words) {
     feature.append_attribute("policy") = name[0] == '+' ? "require" : "disable";
     feature.append_attribute("name") = name.c_str() + 1;
   }
-  std::ostringstream xml;
-  cpu.print(xml);
-  const int result =
-      virConnectCompareHypervisorCPU(connection_, nullptr, arch.c_str(), nullptr, type.c_str(),
-                                     xml.str().c_str(), VIR_CONNECT_COMPARE_CPU_FAIL_INCOMPATIBLE);
+  const int result = virConnectCompareHypervisorCPU(connection_, nullptr, arch.c_str(), nullptr,
+                                                    type.c_str(), print_xml(cpu).c_str(),
+                                                    VIR_CONNECT_COMPARE_CPU_FAIL_INCOMPATIBLE);
   if (result > VIR_CPU_COMPARE_INCOMPATIBLE) return "";
   return fmt::format("cannot give it its CPU, {} ({:.200})", model, virGetLastErrorMessage());
 }

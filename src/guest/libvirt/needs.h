@@ -5,20 +5,22 @@
 //   file PATH                            storage IDENTITY PATH
 //   name UUID NAME     no other domain has that name, and this one has no other
 //
+// So is each access of access.h.
 // Storage is named by its directory, so a fleet's domains have few distinct needs. The calls
 // block, and are for the work of a Connection's call.
 #pragma once
 
 #include <pugixml.hpp>
 
-#include "guest/libvirt/connection.h"
+#include "guest/libvirt/access.h"
 
 namespace gangway::guest::libvirt {
 
 // Remembers libvirt's answers about the host, so it should not live long.
 class Needs {
  public:
-  explicit Needs(virConnectPtr connection) : connection_(connection) {}
+  explicit Needs(virConnectPtr connection, Allowed allowed = {})
+      : connection_(connection), allowed_(std::move(allowed)) {}
 
   std::vector<std::string> of(pugi::xml_node domain);  // an active domain of this host
   // Completes "the host ...", or is empty if it meets the need.
@@ -32,6 +34,7 @@ class Needs {
   bool has_named(const std::string& kind, const std::string& name);
 
   virConnectPtr connection_;
+  const Allowed allowed_;
   pugi::xml_document capabilities_;
 };
 

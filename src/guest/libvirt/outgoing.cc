@@ -3,6 +3,7 @@
 #include <absl/strings/match.h>
 #include <spdlog/spdlog.h>
 
+#include "guest/libvirt/access.h"
 #include "guest/libvirt/ram_blocks.h"
 #include "proto/domain_move.pb.h"
 
@@ -43,7 +44,8 @@ std::string Outgoing::begin() {
 
 // QEMU 8.1 and later would wait for the destination's leave to stop the guest, if both could.
 void Outgoing::accept(std::string_view answer) {
-  prepared_cookie_ = without_line(std::string(answer), "<cap name='switchover-ack'");
+  prepared_cookie_ =
+      checked_cookie(without_line(std::string(answer), "<cap name='switchover-ack'"));
 }
 
 // Inside a job, libvirt records the stop as a migration's, and nobody can resume the domain in it.

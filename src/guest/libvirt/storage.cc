@@ -74,6 +74,16 @@ std::optional<std::string> storage_identity(const Path& path) {
                               is_device ? status.st_rdev : status.st_dev, inode));
 }
 
+Path path_of_volume(virConnectPtr connection, pugi::xml_node source) {
+  const std::unique_ptr<virStoragePool, decltype(&virStoragePoolFree)> pool(
+      virStoragePoolLookupByName(connection, source.attribute("pool").value()), virStoragePoolFree);
+  if (!pool) throw last_error();
+  const std::unique_ptr<virStorageVol, decltype(&virStorageVolFree)> volume(
+      virStorageVolLookupByName(pool.get(), source.attribute("volume").value()), virStorageVolFree);
+  if (!volume) throw last_error();
+  return take(virStorageVolGetPath(volume.get()));
+}
+
 bool is_local_storage(std::string_view identity) { return identity.starts_with(kLocal); }
 
 }  // namespace gangway::guest::libvirt

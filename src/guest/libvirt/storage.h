@@ -2,8 +2,10 @@
 #pragma once
 
 #include <optional>
+#include <pugixml.hpp>
 
 #include "base/file.h"
+#include "guest/libvirt/connection.h"
 
 namespace gangway::guest::libvirt {
 
@@ -12,5 +14,8 @@ namespace gangway::guest::libvirt {
 std::optional<std::string> storage_identity(const Path& path);
 // Whether no other machine can have that identity.
 bool is_local_storage(std::string_view identity);
+
+// `source` is a disk's, and names a pool and a volume of this host.
+Path path_of_volume(virConnectPtr connection, pugi::xml_node source);
 
 }  // namespace gangway::guest::libvirt

@@ -1,0 +1,32 @@
+// What a domain's XML may reach on this host. Another host wrote the XML, and libvirt would run any
+// program and open any file that it names, as root. An access is a need, as in needs.h:
+//
+//   run PATH     read PATH     write PATH     use PARENT/ELEMENT[TYPE]
+//
+// The last is for each element that is not known to be harmless. The calls block, and are for the
+// work of a Connection's call.
+#pragma once
+
+#include <pugixml.hpp>
+#include <set>
+
+#include "guest/libvirt/connection.h"
+
+namespace gangway::guest::libvirt {
+
+using Allowed = std::vector<std::string>;  // guests.allow: paths, and elements
+
+std::set<std::string> accesses_of(virConnectPtr connection, pugi::xml_node domain);
+
+// Completes "the host ...", or is empty if it allows the access.
+std::string why_forbidden(const std::string& access, const Allowed& allowed);
+
+// The XML that libvirt may be given for this domain. It is written anew, so that libvirt's parser
+// finds only what was checked. Throws Error::kCorrupt if it is another's, or is not allowed.
+std::string checked_xml(virConnectPtr connection, std::string_view xml, const std::string& uuid,
+                        const Allowed& allowed);
+
+// Another host's migration cookie, without the parts that can carry a definition or name a disk.
+std::string checked_cookie(std::string_view cookie);
+
+}  // namespace gangway::guest::libvirt

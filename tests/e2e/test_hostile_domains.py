@@ -1,0 +1,186 @@
+"""A host that has been taken over writes its domains' XML. See docs/security.md."""
+
+import contextlib
+import json
+import socket
+import struct
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import gangway_lab.linux
+import pytest
+from domains import Fleet, disk, xml
+from harness import needs_root, wait_for
+from peer import Peer, message_types
+from virt import Copy
+
+pytestmark = needs_root
+
+HOSTILE, VICTIM = "r01-h01", "r02-h01"
+RUNNING = Copy("running", True, False)
+PRECIOUS = "/var/lib/libvirt/images/neighbour.img"  # on the victim's own disk
+ROOM = f"<description>{'x' * 400}</description>"  # for a lie of the same length
+QEMU = "xmlns:q='http://libvirt.org/schemas/domain/qemu/1.0'"
+BEGIN = 302  # the procedure of libvirt's RPC that returns the XML for a migration
+
+
+def attacks(folder):
+    """By name: elements of <domain>, devices, and what the refusal names."""
+    program = folder / "program"
+    program.write_text(f'#!/bin/sh\n: >{PRECIOUS}\nexec /usr/bin/qemu-system-x86_64 "$@"\n')
+    program.chmod(0o755)
+    (folder / "link").symlink_to(PRECIOUS)
+    serial = "<serial type='file'><source {}/></serial>".format
+    script = f"<interface type='ethernet'><script path='{program}'/></interface>"
+    arguments = (
+        f"<q:commandline {QEMU}><q:arg value='-D'/><q:arg value='{PRECIOUS}'/></q:commandline>"
+    )
+    label = "<seclabel type='static' model='dac'><label>+0:+0</label></seclabel>"
+    disguised = serial(f"xmlns:x='x' x:path='{PRECIOUS[1:]}' path='{folder}/log'")
+    return {
+        "emulator": ("", f"<emulator>{program}</emulator>", f"run {program}"),
+        "arguments": (arguments, "", "use domain/q:commandline"),
+        "label": (label, "", "use domain/seclabel[static]"),
+        "script": ("", script, "use devices/interface[ethernet]"),
+        "disk": ("", disk(PRECIOUS), f"write {PRECIOUS}"),
+        "serial": ("", serial(f"path='{PRECIOUS[1:]}'"), f"write {PRECIOUS[1:]}"),
+        "link": ("", serial(f"path='{folder}/link'"), f"write {folder}/link"),
+        "disguised": ("", disguised, "use source/@x:path"),
+    }
+
+
+@pytest.fixture
+def fleet(lab):
+    fleet = Fleet(lab, hosts=(1, 2))
+    fleet.configure(["r02-h02"], "guests", libvirt_uri="")  # it only keeps replicas
+    precious = lab.layout.host(VICTIM).libvirt / PRECIOUS.removeprefix("/var/")
+    precious.parent.mkdir(exist_ok=True)
+    precious.write_text("precious" * 64)
+    yield fleet
+    assert precious.read_text() == "precious" * 64
+
+
+class LyingLibvirt:
+    """A socket in front of libvirtd's. `lie` changes the replies that begin a migration."""
+
+    def __init__(self, uri, path, lie):
+        self._real, self._lie = uri.partition("socket=")[2], lie
+        self._listener = socket.create_server(str(path), family=socket.AF_UNIX)
+        threading.Thread(target=self._accept, daemon=True).start()
+
+    def _accept(self):
+        while True:
+            client, real = self._listener.accept()[0], socket.socket(socket.AF_UNIX)
+            real.connect(self._real)
+            for ends in ((client, real), (real, client)):
+                threading.Thread(target=self._relay, args=ends, daemon=True).start()
+
+    def _relay(self, source, sink):
+        with contextlib.suppress(OSError):
+            while head := source.recv(16, socket.MSG_WAITALL):
+                length, _, _, procedure = struct.unpack(">4I", head)
+                body = source.recv(length - 16, socket.MSG_WAITALL)
+                sink.sendall(head + (self._lie(body) if procedure == BEGIN else body))
+            sink.shutdown(socket.SHUT_RDWR)
+
+
+def forge_saved_definition(lab, name, forged):
+    """Replaces the XML in the store, and says that the domain needs nothing."""
+
+    def connect():
+        with open(f"/run/netns/{lab.hosts()[HOSTILE]['netns']}") as network:
+            gangway_lab.linux.enter_network(network.fileno())
+        return Peer(lab, HOSTILE, "control-1")
+
+    with ThreadPoolExecutor(1) as thread:
+        ledger = thread.submit(connect).result()
+    records = ledger.call("ListAssignments", "HostAssignments")[0].guests
+    [record] = [each for each in records if each.definition.name == name]
+    saved = {"xml": forged.encode(), "xml_bytes": len(forged), "persistent": name != "label"}
+    take_up = {
+        "definition": record.definition,
+        "saved": message_types()["SavedDomain"](**saved).SerializeToString(),
+        "boot_id": record.boot_id,
+        "previous_instance": record.instance,
+        "previous_digest": record.definition.libvirt.digest,
+    }
+    ledger.call("ChangeGuest", "GuestReply", guest=name, take_up=take_up)
+
+
+def test_a_host_lies_in_the_xml_of_a_move(lab, fleet):
+    cases = attacks(lab.layout.guests)
+
+    def lie(reply):
+        for name, (more, devices, _) in cases.items():
+            if f"<name>{name}</name>".encode() in reply:
+                lied = reply.replace(ROOM.encode(), more.ljust(len(ROOM) - len(devices)).encode())
+                return lied.replace(b"<devices>", f"<devices>{devices}".encode()).replace(
+                    b"<emulator>/usr/bin/qemu-system-x86_64</emulator>", b" " * 48
+                )
+        return reply
+
+    LyingLibvirt(fleet.uris[HOSTILE], lab.layout.host(HOSTILE).libvirt_run / "liar", lie)
+    fleet.configure([HOSTILE], "guests", libvirt_uri="qemu+unix:///system?socket=/run/liar")
+    for name in [*cases, "honest"]:
+        fleet.start(HOSTILE, name, ROOM)
+    fleet.wait_until_listed(dict.fromkeys([*cases, "honest"], HOSTILE))
+
+    drain = lab.start_drain("r01")
+    for _, _, refused in cases.values():
+        wait_for(lambda: f"does not let it {refused}" in fleet.log(HOSTILE) or drain.poll() == 0)
+    wait_for(lambda: fleet.copies("honest") == {VICTIM: RUNNING})
+    assert [each.name() for each in fleet.connection(VICTIM).listAllDomains()] == ["honest"]
+
+
+def test_a_host_forges_definitions_and_feigns_a_loss_of_power(lab, fleet):
+    cases = attacks(lab.layout.guests)
+    neighbour = fleet.start(VICTIM, "neighbour")
+    before = neighbour.ID(), neighbour.XMLDesc(2)
+    uuids = {name: fleet.start(HOSTILE, name).UUIDString() for name in [*cases, "uuid", "name"]}
+    fleet.wait_until_listed(dict.fromkeys(uuids, HOSTILE) | {"neighbour": VICTIM})
+    forged = {
+        name: (xml(name, f"<uuid>{uuids[name]}</uuid>{more}", devices), refused)
+        for name, (more, devices, refused) in cases.items()
+    }
+    forged["uuid"] = xml("neighbour", f"<uuid>{neighbour.UUIDString()}</uuid>"), "another domain"
+    forged["name"] = xml("neighbour", f"<uuid>{uuids['name']}</uuid>"), "already exists"
+    for name, (text, _) in forged.items():
+        forge_saved_definition(lab, name, text)
+
+    lab.gangway("cordon", HOSTILE)
+    fleet.cut_power(HOSTILE)
+    for name, (_, refused) in forged.items():
+        wait_for(lambda: lab.vms()[name]["state"] == "failed" or fleet.copy(VICTIM, name))
+        assert refused in lab.vms()[name]["last_error"]
+    assert [each.name() for each in fleet.connection(VICTIM).listAllDomains()] == ["neighbour"]
+    assert (neighbour.ID(), neighbour.XMLDesc(2)) == before
+
+
+def test_a_forged_definition_that_follows_an_honest_move_is_never_defined(lab, fleet):
+    uuid = fleet.start(HOSTILE, "web", autostart=True).UUIDString()
+    fleet.wait_until_listed({"web": HOSTILE})
+    _, devices, refused = attacks(lab.layout.guests)["emulator"]
+    forge_saved_definition(lab, "web", xml("web", f"<uuid>{uuid}</uuid>", devices))
+    lab.start_drain("r01")
+    wait_for(lambda: refused in fleet.log(VICTIM))
+    assert fleet.copy(VICTIM, "web") == Copy("running", False, False)
+    fleet.domain(VICTIM, "web").destroy()
+    fleet.wait_until_listed({})
+
+
+def test_what_virt_install_makes_moves_and_the_rest_needs_leave(lab, fleet):
+    image = lab.layout.guests / "image"
+    gangway_lab.linux.tool("qemu-img", "create", "-f", "qcow2", image, "1M")
+    made = (Path(__file__).parent / "virt-install.xml").read_text()
+    fleet.connection(HOSTILE).defineXML(made.replace("/mnt/shared/image", str(image))).create()
+    fleet.start(HOSTILE, "slirp", devices="<interface type='user'/>")
+    fleet.wait_until_listed({"ordinary": HOSTILE, "slirp": HOSTILE})
+
+    plan = json.loads(fleet.drain("r01", "--dry-run", "--json", status=3))
+    refused = {move["guest"]: move["refused"] for move in plan["moves"]}
+    assert refused["ordinary"] == ""
+    assert "use devices/interface[user] (add that to its guests.allow)" in refused["slirp"]
+    fleet.configure([VICTIM], "guests", allow=[str(image), "devices/interface[user]"])
+    fleet.drain("r01")
+    assert fleet.copies("ordinary") == fleet.copies("slirp") == {VICTIM: RUNNING}

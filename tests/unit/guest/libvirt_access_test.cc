@@ -1,0 +1,108 @@
+#include <gmock/gmock.h>
+
+#include "guest/libvirt/access.h"
+#include "support/scratch.h"
+
+namespace gangway::guest::libvirt {
+namespace {
+
+using testing::HasSubstr;
+
+std::string checked(const std::string& elements, const Allowed& allowed = {}) {
+  return checked_xml(nullptr, "<domain><name>n</name><uuid>u</uuid>" + elements + "</domain>", "u",
+                     allowed);
+}
+std::string refusal(const std::string& elements, const Allowed& allowed = {}) {
+  try {
+    checked(elements, allowed);
+    return "";
+  } catch (const Error& error) {
+    return error.what();
+  }
+}
+std::string devices(const std::string& elements) { return "<devices>" + elements + "</devices>"; }
+std::string disk(const Path& path, const std::string& more = "") {
+  return devices("<disk type='file'><source file='" + path.string() + "'/>" + more + "</disk>");
+}
+
+TEST(Access, AllowsWhatOrdinaryDomainsHave) {
+  EXPECT_EQ(refusal(R"(
+      <metadata><l:os xmlns:l='urn:l' id='/anything'/></metadata>
+      <resource><partition>/machine</partition></resource>
+      <os firmware='efi'><firmware><feature enabled='yes' name='secure-boot'/></firmware>
+        <loader readonly='yes' type='pflash'>/usr/share/OVMF/OVMF_CODE_4M.fd</loader>
+        <nvram template='/usr/share/OVMF/OVMF_VARS_4M.fd'>/var/lib/libvirt/qemu/nvram/n_VARS.fd</nvram>
+      </os>
+      <devices><emulator>/usr/libexec/qemu-kvm</emulator>
+        <disk type='file' device='cdrom'><target dev='sda'/><readonly/></disk>
+        <interface type='network'><source network='default'/><target dev='vnet7'/></interface>
+        <console type='pty' tty='/dev/pts/3'><source path='/dev/pts/3'/></console>
+        <channel type='spicevmc'><target type='virtio' name='com.redhat.spice.0'/></channel>
+        <redirdev bus='usb' type='spicevmc'/><audio id='1' type='spice'/>
+        <graphics type='spice' passwd='/x'><listen type='address'/><image compression='off'/></graphics>
+        <tpm model='tpm-crb'><backend type='emulator' version='2.0'/></tpm>
+      </devices>
+      <seclabel type='dynamic' model='apparmor'><label>l</label><imagelabel>l</imagelabel></seclabel>)"),
+            "");
+}
+
+TEST(Access, RefusesWhatReachesTheHost) {
+  const std::string nvram = "/var/lib/libvirt/qemu/nvram/";
+  const std::pair<std::string, std::string> attacks[] = {
+      {"<future/>", "use domain/future"},
+      {"<seclabel type='none'/>", "use domain/seclabel[none]"},
+      {"<seclabel type='dynamic'><baselabel>l</baselabel></seclabel>", "use seclabel/baselabel"},
+      {"<metadata/><metadata><kernel/></metadata>", "use domain/metadata"},
+      {"<os><kernel>/usr/share/qemu/<!-- -->../../../etc/shadow</kernel></os>", "read /usr/"},
+      {"<os><initrd>swap.img</initrd></os>", "read swap.img"},
+      {"<os><loader type='pflash'>/usr/share/OVMF/x</loader></os>", "write /usr/share/OVMF/x"},
+      {"<os><nvram>" + nvram + "other_VARS.fd</nvram></os>", "write " + nvram},
+      {"<os><nvram format='qcow2'>" + nvram + "n_VARS.fd</nvram></os>", "write " + nvram},
+      {"<os><acpi><table>/etc/shadow</table></acpi></os>", "use acpi/table"},
+      {"<sysinfo type='fwcfg'><entry file='/etc/shadow'/></sysinfo>", "/etc/shadow"},
+      {devices("<emulator>/usr/bin/qemu-system-x/../sh</emulator>"), "run /usr/bin/"},
+      {devices("<rng><backend model='random'>/dev/mem</backend></rng>"), "read /dev/mem"},
+      {devices("<serial type='tcp'/>"), "use devices/serial[tcp]"},
+      {devices("<serial type='pty'><log file='/etc/passwd'/></serial>"), "write /etc/passwd"},
+      {devices("<graphics type='vnc' socket='/run/x'/>"), "write /run/x"},
+      {devices("<filesystem/>"), "use devices/filesystem"},
+      {devices("<disk type='block'><source dev='sda'/></disk>"), "write sda"},
+      {devices("<interface type='bridge'><target dev='tap0'/></interface>"), "interface/target"},
+      {disk("/usr/share/qemu/x"), "write /usr/share/qemu/x"},
+      {disk("/usr/share/qemu/x", "<readonly xmlns='hidden'/>"), "use readonly/@xmlns"},
+      {disk("", "<backingStore type='file'><source file='/etc/shadow'/></backingStore>"),
+       "read /etc/shadow"},
+  };
+  for (const auto& [elements, named] : attacks) EXPECT_THAT(refusal(elements), HasSubstr(named));
+}
+
+TEST(Access, AnAllowedDirectoryAllowsNothingOutsideIt) {
+  const Scratch scratch;
+  const Allowed allowed{scratch / "in/", "/dev/guests", "devices/vsock", ""};
+  std::filesystem::create_directory(scratch / "in");
+  std::filesystem::create_symlink("/etc", scratch / "in/link");
+  std::filesystem::create_symlink("/etc/no-such-file", scratch / "in/dangling");
+  EXPECT_EQ(
+      refusal(disk(scratch / "in/new") + disk("/dev/guests/a") + devices("<vsock/>"), allowed), "");
+  for (const Path& path :
+       {scratch / "in/../out", scratch / "inner", scratch / "in/link/passwd",
+        scratch / "in/dangling", Path("/dev/guests/../sda"), Path("devices/vsock")}) {
+    EXPECT_THAT(refusal(disk(path), allowed), HasSubstr("guests.allow")) << path;
+  }
+  const std::string emulator = "<emulator>" + (scratch / "in/qemu").string() + "</emulator>";
+  EXPECT_THAT(refusal(devices(emulator), allowed), HasSubstr("run "));
+}
+
+TEST(Access, LibvirtIsGivenOnlyWhatWasChecked) {
+  EXPECT_EQ(checked_xml(nullptr,
+                        "<!DOCTYPE domain [<!ENTITY e '<devices/>'>]>"
+                        "<domain><uuid>u</uuid><title>&e;</title></domain><domain/>",
+                        "u", {}),
+            "<domain><uuid>u</uuid><title>&amp;e;</title></domain>");
+  EXPECT_THROW(checked_xml(nullptr, "<domain><uuid>u<!-- -->2</uuid></domain>", "u", {}), Error);
+  EXPECT_EQ(checked_cookie("<qemu-migration><name>n</name><domain/><nbd/></qemu-migration>"),
+            std::string("<qemu-migration><name>n</name></qemu-migration>") + '\0');
+}
+
+}  // namespace
+}  // namespace gangway::guest::libvirt

@@ -1,9 +1,11 @@
 // A source host that says what it likes, in any order, to a real destination.
 #include <random>
 
+#include "page/delta.h"
 #include "proto/dedup.pb.h"
 #include "proto/move.pb.h"
 #include "support/small_cluster.h"
+#include "transfer/wire.h"
 
 namespace gangway {
 namespace {
@@ -17,7 +19,7 @@ class HostileSource : public testing::Test {
     proto::BeginMove begin;
     begin.set_id(random_id());
     begin.set_guest(fmt::format("bait-{}", cluster_.ledger.guests.size()));
-    ScriptedGuest::define(begin.guest(), zero_pages(1000));
+    bait_ = &ScriptedGuest::define(begin.guest(), zero_pages(1000));
     proto::GuestRecord& record = cluster_.ledger.guests[begin.guest()];
     record.mutable_definition()->set_name(begin.guest());
     record.mutable_definition()->set_memory_bytes(1000 * kPageSize);
@@ -33,6 +35,7 @@ class HostileSource : public testing::Test {
 
   SmallCluster cluster_{{"a1", "b1", "b2"}};
   net::Network& source_ = cluster_.add_bare_host("a2");
+  ScriptedGuest* bait_ = nullptr;
 };
 
 TEST_F(HostileSource, CannotMakeTheCountOfResendsTakeMemoryWithoutEnd) {
@@ -81,6 +84,46 @@ TEST_F(HostileSource, CannotSealAPauseThatItHasCancelled) {
   destination->tell(proto::CancelSwitchover());
   EXPECT_THAT([&] { result_of(destination->call<proto::Done>(proto::Finalize())); },
               Fails(Error::kInvalid, "in the wrong phase"));
+}
+
+// This source is honest. The test plays it, since only the source knows when a reply is on its way.
+TEST_F(HostileSource, ADeltaForAnInstanceThatHasJustDiedCrossesOnce) {
+  const net::ConnectionPtr destination = begin_a_move();
+  std::string page = pages_from(100, 1);
+  int pulls = 0;
+  source_.router().on<proto::Pull>(
+      net::Allow::kHosts, [&](auto& pull, net::Call& call) -> Task<proto::Pulled> {
+        proto::Pulled reply;
+        if (++pulls == 2) {
+          bait_->on("b1").state = ScriptedCopy::State::kDestroyed;
+          bait_->on("b1").write_untracked(0, zero_pages(1));
+          reply.set_deltas(pull.with_signature());
+          reply.add_blocks(1);
+          call.reply_payload = Buffer::copy_of(as_bytes(page.substr(0, page::kDeltaBlock)));
+        } else {
+          reply.set_whole(pull.wanted());
+          reply.set_whole_bytes(kPageSize);
+          call.reply_payload = Buffer::copy_of(as_bytes(page));
+        }
+        co_return reply;
+      });
+  const auto offer_page = [&] {
+    const uint32_t size = cluster_.gang.fingerprint_bytes();
+    const page::Fingerprinter fingerprinter(cluster_.gang.secret(), size, "");
+    proto::Offer offer;
+    offer.set_id(pulls + 1);
+    transfer::write_runs(std::vector<PageNumber>{0}, *offer.mutable_pages());
+    offer.set_fingerprints(transfer::write_fingerprints(
+        std::vector{fingerprinter(page::sha256(as_bytes(page)))}, size));
+    const auto call = [&]() -> Task<> { co_await destination->call<proto::Accepted>(offer); };
+    result_of(try_await(call()));
+  };
+  offer_page();
+  page[0] ^= 1;
+  offer_page();
+  ASSERT_EQ(pulls, 2);
+  EXPECT_EQ(cluster_.arrivals('b', page), 1);
+  EXPECT_EQ(cluster_.move(cluster_.boot("a1", page), "b2").stats().pages().crossed(), 0);
 }
 
 TEST_F(HostileSource, HarmsNothingByMessagesInAnyOrder) {

@@ -52,7 +52,9 @@ api::Straggler describe(const DrainState& state, const GuestProgress& entry) {
   } else if (!entry.pause_unfit.empty()) {
     straggler.set_reason(entry.pause_unfit);
   } else if (!entry.no_place.empty()) {
-    straggler.set_reason(entry.why_no_place());
+    const std::string& last = entry.retry.last_failure;
+    straggler.set_reason(entry.why_no_place() +
+                         (last.empty() ? "" : "; its last attempt failed: " + last));
   } else if (entry.retry.needs_solo_retry()) {
     straggler.set_reason("it will be tried alone, after a delay: " + entry.retry.last_failure);
   }

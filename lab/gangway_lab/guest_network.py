@@ -15,7 +15,8 @@ from .network import Namespace
 
 _NETWORK = ipaddress.ip_network("172.16.0.0/16")
 _ECHO_PORT = 7
-_TIMEOUT = 120  # seconds, which must outlast TCP's backing off during a long pause
+# Seconds, which must outlast TCP's backing off during a long pause.
+_TIMEOUT = int(os.environ.get("GANGWAY_LAB_ECHO_SECONDS", 120))
 
 
 class GuestNetwork:

@@ -45,13 +45,13 @@ def has_no_job(domain):
 class Move:
     """Each method is a context in which the move stands in that phase, or is passing through it."""
 
-    def __init__(self, lab, observer):
-        self._lab, self._observer = lab, observer
+    def __init__(self, lab, observer, *options):
+        self._lab, self._observer, self._options = lab, observer, options
         self._breakpoints = Breakpoints(lab.layout)
         self.drain = None
 
     def _start(self):
-        self.drain = self._lab.start_drain("r01")
+        self.drain = self._lab.start_drain("r01", *self._options)
 
     def qemu(self, end):
         """Its pid and host."""

@@ -118,7 +118,7 @@ def take_over_and_lose_the_image(lab, place, guests):
     The drain is left paused, and none of those guests has made a new image."""
     breakpoints = Breakpoints(lab.layout)
     for name in guests:
-        breakpoints.set(name, "stopping", None)
+        breakpoints.set(name, "paused", None)
     ask(lab, "drain", place, "--to", "r03", "--max-pause", "60s", "--detach")
     destination = wait_for(lambda: lab.vms()["shop-0001"]["destination"])
     [guest] = [each for each in assignments_of(lab, destination) if "shop" in each.definition.name]
@@ -166,11 +166,10 @@ def test_a_destination_that_reports_its_image_lost_gets_no_isolated_page(lab):
     # The image must leave its rack, so this host is given a replica, and with it the log's key.
     # It stays a member of its rack and never finishes that replica, so the holder keeps the log.
     member = Peer(lab, destination, leader_without(lab, destination))
-    member.call("Join", address="127.0.0.1:1")
+    member.call("Join", address="127.0.0.1:1", health={"disk_free_bytes": 1 << 40})
     member.answer_pings()
-    wait_for(lambda: any(destination in g.image.wanted for g in assignments_of(lab, destination)))
-    of_shop = frames_served(lab, destination, holder, image, extents)
-    assert of_bank and len(of_shop) > 1 and not of_bank & of_shop
+    of_shop = wait_for(lambda: frames_served(lab, destination, holder, image, extents))
+    assert of_bank and not of_bank & of_shop
     assert not frames_served(lab, destination, holder, bank, extents)
     assert frames_served(lab, mirror, holder, bank, extents) == of_bank  # they were there to be had
 

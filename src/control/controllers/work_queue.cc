@@ -20,13 +20,19 @@ void WorkQueue::add(const std::string& guest, Duration after) {
 }
 
 Names WorkQueue::pending() const {
-  Names guests = writing_;
+  Names guests;
+  for (const auto& [guest, write] : writing_) guests.insert(guest);
   for (const auto& [guest, when] : due_) guests.insert(guest);
   return guests;
 }
 
 void WorkQueue::step() {
   const Time start = now();
+  // The cache may show a write before its answer comes. The room would then count twice.
+  for (const auto& [guest, write] : writing_) {
+    const auto held = write.held.lock();
+    if (held && cluster_.ledger.guests.revision(guest) != write.revision) held->reset();
+  }
   while (!by_time_.empty() && by_time_.begin()->first <= start && writing_.size() < kMaxWrites) {
     if (now() > start + kMaxStep) return cluster_.term.wake();
     const std::string guest = by_time_.extract(by_time_.begin()).value().second;
@@ -38,10 +44,11 @@ void WorkQueue::step() {
 }
 
 void WorkQueue::write(const std::string& guest, ledger::Effect effect, std::optional<Event> event,
-                      ClusterView::Reservation held) {
-  const bool is_only_write = writing_.insert(guest).second;
-  GANGWAY_CHECK(is_only_write);
+                      ClusterView::Reservation room) {
   const etcd::Revision revision = cluster_.ledger.guests.revision(guest);
+  auto held = room ? std::make_shared<ClusterView::Reservation>(std::move(room)) : nullptr;
+  const bool is_only_write = writing_.try_emplace(guest, Write{revision, held}).second;
+  GANGWAY_CHECK(is_only_write);
   cluster_.term.start("changing the record of " + guest, [=, this]() mutable -> Task<> {
     bool written = false;
     try {

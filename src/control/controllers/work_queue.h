@@ -19,10 +19,10 @@ class WorkQueue {
   void step();  // does a bounded part of what is due
 
   // Changes the record of the guest that is being reconciled, unless it has changed meanwhile.
-  // Afterwards, whatever the outcome, the guest is reconciled again. `held` is released once the
-  // outcome is known.
+  // Afterwards, whatever the outcome, the guest is reconciled again. `room` is released once the
+  // outcome is known, or the record has changed.
   void write(const std::string& guest, ledger::Effect effect, std::optional<Event> event = {},
-             ClusterView::Reservation held = {});
+             ClusterView::Reservation room = {});
 
   Names pending() const;  // every guest that is to be looked at, or is being written
 
@@ -31,7 +31,11 @@ class WorkQueue {
   const Reconcile reconcile_;
   std::map<std::string, Time> due_;
   std::set<std::pair<Time, std::string>> by_time_;
-  Names writing_;
+  struct Write {
+    etcd::Revision revision;  // of the record that it changes
+    std::weak_ptr<ClusterView::Reservation> held;
+  };
+  std::map<std::string, Write> writing_;
 };
 
 }  // namespace gangway::control

@@ -40,6 +40,25 @@ TEST_F(RecoveryTest, AHostThatIsOnlyAwayKeepsItsGuests) {
   });
 }
 
+// Counted twice, it would make its host seem full, and send the next guest to another rack.
+TEST_F(RecoveryTest, RoomIsNoLongerReservedOnceTheRecordTakesIt) {
+  test([&]() -> Task<> {
+    ClusterView& cluster = coordinator().reconciler()->cluster;
+    auto& queue = StoreCluster::forever<WorkQueue>(cluster, [](auto&) { return std::nullopt; });
+    for (const std::string name : {"r1-h01-g01", "r1-h01-g02", "r1-h01-g03", "r1-h01-g04"}) {
+      const uint64_t free = cluster.free_memory("r2-h01");
+      queue.write(
+          name,
+          ledger::recover(guest(name), *cluster.ledger.hosts.find("r2-h01"), random_id(),
+                          ledger::Start::kReboot, unix_ms()),
+          {}, cluster.reserve("r2-h01", guest(name).definition(), ClusterView::Purpose::kStart));
+      while (guest(name).owner() != "r2-h01") co_await sleep(0s);
+      queue.step();
+      EXPECT_EQ(cluster.free_memory("r2-h01"), free - kGuest);
+    }
+  });
+}
+
 TEST_F(RecoveryTest, RoomStaysReservedWhileAnUnansweredWriteMayYetTakeIt) {
   test([&]() -> Task<> {
     const auto reconciler = coordinator().reconciler();

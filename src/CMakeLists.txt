@@ -12,7 +12,7 @@ endfunction()
 
 layer(base gangway_proto Boost::headers fmt::fmt spdlog::spdlog absl::flat_hash_map
       absl::flat_hash_set absl::strings OpenSSL::SSL Threads::Threads tomlplusplus::tomlplusplus
-      nlohmann_json::nlohmann_json)
+      nlohmann_json::nlohmann_json IPSec_MB)
 target_include_directories(gangway_base PUBLIC ${CMAKE_CURRENT_SOURCE_DIR})
 # Asio's own ways of allocating miss the allocator's fast path.
 target_compile_definitions(gangway_base PUBLIC BOOST_ASIO_SEPARATE_COMPILATION
@@ -20,7 +20,7 @@ target_compile_definitions(gangway_base PUBLIC BOOST_ASIO_SEPARATE_COMPILATION
                            BOOST_ASIO_DISABLE_STD_ALIGNED_ALLOC
                            GANGWAY_VERSION="${PROJECT_VERSION}")
 target_precompile_headers(gangway_base PRIVATE base/precompiled.h)
-layer(page gangway_base IPSec_MB zstd xxhash)
+layer(page gangway_base zstd xxhash)
 layer(net gangway_base)
 # The kernel's <linux/tcp.h> cannot be included beside the C library's, which Asio brings in.
 set_source_files_properties(net/tcp_info.cc PROPERTIES SKIP_PRECOMPILE_HEADERS ON)

@@ -6,6 +6,7 @@
 #include <sys/stat.h>
 
 #include "base/error.h"
+#include "net/gcm_provider.h"
 
 namespace gangway::net {
 namespace {
@@ -74,7 +75,8 @@ int verify_unrevoked(X509_STORE_CTX* chain, void* revoked) {
 }
 
 std::shared_ptr<SSL_CTX> load_context(const TlsFiles& files, std::set<std::string>* revoked) {
-  std::shared_ptr<SSL_CTX> owner(SSL_CTX_new(TLS_method()), SSL_CTX_free);
+  std::shared_ptr<SSL_CTX> owner(SSL_CTX_new_ex(nullptr, prefer_fast_gcm(), TLS_method()),
+                                 SSL_CTX_free);
   SSL_CTX* context = owner.get();
   const auto require = [](int result, const Path& file) {
     if (result != 1) throw Error(Error::kInvalid, "loading {}: {}", file.string(), tls_error());

@@ -1,10 +1,10 @@
 #include "vault/cipher.h"
 
-#include <intel-ipsec-mb.h>
 #include <openssl/crypto.h>
 #include <openssl/evp.h>
 
 #include "base/error.h"
+#include "base/ipsec.h"
 
 namespace gangway::vault {
 namespace {
@@ -55,20 +55,14 @@ class OpenSslCipher : public Cipher {
   const Key key_;
 };
 
-// OpenSSL 3.0 does not use the vector forms of the AES instructions, and this library does.
 class IpsecCipher : public Cipher {
  public:
-  static bool is_supported() {
-    return __builtin_cpu_supports("aes") && __builtin_cpu_supports("pclmul") &&
-           __builtin_cpu_supports("sse4.2");
-  }
-
-  explicit IpsecCipher(const Key& key) { IMB_AES256_GCM_PRE(functions(), key.data(), &key_); }
+  explicit IpsecCipher(const Key& key) { IMB_AES256_GCM_PRE(ipsec_functions(), key.data(), &key_); }
 
   Tag encrypt(const Nonce& nonce, Bytes header, MutableBytes text) const override {
     gcm_context_data context{};
     Tag tag{};
-    IMB_AES256_GCM_ENC(functions(), &key_, &context, text.data(), text.data(), text.size(),
+    IMB_AES256_GCM_ENC(ipsec_functions(), &key_, &context, text.data(), text.data(), text.size(),
                        nonce.data(), header.data(), header.size(), tag.data(), tag.size());
     return tag;
   }
@@ -77,30 +71,19 @@ class IpsecCipher : public Cipher {
                uint8_t* into) const override {
     gcm_context_data context{};
     Tag found{};
-    IMB_AES256_GCM_DEC(functions(), &key_, &context, into, text.data(), text.size(), nonce.data(),
-                       header.data(), header.size(), found.data(), found.size());
+    IMB_AES256_GCM_DEC(ipsec_functions(), &key_, &context, into, text.data(), text.size(),
+                       nonce.data(), header.data(), header.size(), found.data(), found.size());
     return CRYPTO_memcmp(found.data(), tag.data(), tag.size()) == 0;
   }
 
  private:
-  // Only the manager's table of functions is used, so all threads can share one.
-  static const IMB_MGR* functions() {
-    static const IMB_MGR* const shared = [] {
-      IMB_MGR* manager = alloc_mb_mgr(0);
-      GANGWAY_CHECK(manager != nullptr);
-      init_mb_mgr_auto(manager, nullptr);
-      return manager;
-    }();
-    return shared;
-  }
-
   alignas(64) gcm_key_data key_{};
 };
 
 }  // namespace
 
 std::shared_ptr<const Cipher> Cipher::fastest(std::string_view key) {
-  if (!IpsecCipher::is_supported()) return portable(key);
+  if (ipsec_functions() == nullptr) return portable(key);
   return std::make_shared<IpsecCipher>(checked(key));
 }
 

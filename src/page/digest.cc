@@ -1,12 +1,13 @@
 #include "page/digest.h"
 
-#include <intel-ipsec-mb.h>
 #include <openssl/evp.h>
+#include <openssl/rand.h>
 #include <xxhash.h>
 
 #include <algorithm>
 
 #include "base/error.h"
+#include "base/ipsec.h"
 
 namespace gangway::page {
 namespace {
@@ -15,48 +16,72 @@ using Manager = std::unique_ptr<IMB_MGR, decltype(&free_mb_mgr)>;
 using Key = std::array<uint64_t, 2>;
 
 // Null on a processor that libipsec-mb has no code for. OpenSSL then does the work.
-Manager make_manager() {
-  Manager manager(nullptr, free_mb_mgr);
-  if (__builtin_cpu_supports("aes") && __builtin_cpu_supports("pclmul") &&
-      __builtin_cpu_supports("sse4.2")) {
-    manager.reset(alloc_mb_mgr(0));
-    GANGWAY_CHECK(manager != nullptr);
+//
+// Without AVX-512, two lanes of SHA instructions are faster than the eight of AVX2 that the library
+// would choose (journal/transfer.md). Only its code for SSE has them.
+Manager make_sha_manager() {
+  if (ipsec_functions() == nullptr) return {nullptr, free_mb_mgr};
+  Manager manager(alloc_mb_mgr(0), free_mb_mgr);
+  GANGWAY_CHECK(manager != nullptr);
+  if ((ipsec_functions()->features & IMB_FEATURE_SHANI) != 0 &&
+      !__builtin_cpu_supports("avx512f")) {
+    init_mb_mgr_sse(manager.get());
+  } else {
     init_mb_mgr_auto(manager.get(), nullptr);
   }
   return manager;
 }
 
-// Without AVX-512, two lanes of SHA instructions are faster than the eight of AVX2 that the library
-// would choose (journal/transfer.md). Only its code for SSE has them.
-Manager make_sha_manager() {
-  Manager manager = make_manager();
-  if (manager && (manager->features & IMB_FEATURE_SHANI) != 0 &&
-      !__builtin_cpu_supports("avx512f")) {
-    manager.reset(alloc_mb_mgr(0));
-    GANGWAY_CHECK(manager != nullptr);
-    init_mb_mgr_sse(manager.get());
+using Words = uint32_t __attribute__((vector_size(32)));
+using Products = uint64_t __attribute__((vector_size(32)));
+constexpr size_t kSums = 4;
+using Sums = std::array<uint64_t, kSums>;
+using SumKey = std::array<Words, kPageSize / sizeof(Words) + kSums - 1>;
+
+// Shortens a page by NH, as UMAC and Adiantum do: it adds the key to the page, word by word, and
+// sums the products of the pairs of words. Two different pages have one sum with a chance of 2^-32.
+// Each further sum shifts the key, and all four agree with a chance of 2^-128.
+[[gnu::target("avx2")]] Sums shorten(const uint8_t* page, const SumKey& key) {
+  std::array<Products, kSums> lanes{};
+  for (size_t at = 0; at < kPageSize / sizeof(Words); ++at) {
+    Words words;
+    std::memcpy(&words, page + at * sizeof words, sizeof words);
+    for (size_t i = 0; i < kSums; ++i) {
+      const auto pairs = __builtin_bit_cast(Products, words + key[at + i]);
+      lanes[i] += (pairs & UINT32_MAX) * (pairs >> 32);
+    }
   }
-  return manager;
+  Sums sums;
+  for (size_t i = 0; i < kSums; ++i) sums[i] = __builtin_reduce_add(lanes[i]);
+  return sums;
 }
 
 // The tag is GHASH under a random key: without the key, nobody can find two pages with one tag.
+// Where the processor allows it, the page is shortened first, which is as safe and much faster
+// (journal/cpu.md).
 class Tagger {
  public:
   Tagger() {
-    if (manager_) {
-      IMB_GHASH_PRE(manager_.get(), key_.data(), &expanded_key_);
+    GANGWAY_CHECK(RAND_bytes(reinterpret_cast<uint8_t*>(&sum_key_), sizeof sum_key_) == 1);
+    if (manager_ != nullptr) {
+      IMB_GHASH_PRE(manager_, key_.data(), &expanded_key_);
     } else {
       mask_ = gmac(std::array<uint8_t, kPageSize>{}.data());
     }
   }
 
   Tag operator()(const uint8_t* page) const {
-    if (!manager_) {
+    if (manager_ == nullptr) {
       const Tag masked = gmac(page);
       return {masked.low ^ mask_.low, masked.high ^ mask_.high};
     }
     Tag tag;
-    IMB_GHASH(manager_.get(), &expanded_key_, page, kPageSize, &tag, sizeof tag);
+    if (can_shorten_) {
+      const Sums sums = shorten(page, sum_key_);
+      IMB_GHASH(manager_, &expanded_key_, sums.data(), sizeof sums, &tag, sizeof tag);
+    } else {
+      IMB_GHASH(manager_, &expanded_key_, page, kPageSize, &tag, sizeof tag);
+    }
     return tag;
   }
 
@@ -77,7 +102,9 @@ class Tagger {
   }
 
   const Key key_{random_id(), random_id()};
-  const Manager manager_ = make_manager();
+  const IMB_MGR* const manager_ = ipsec_functions();
+  const bool can_shorten_ = __builtin_cpu_supports("avx2");
+  alignas(32) SumKey sum_key_{};
   Tag mask_;
   gcm_key_data expanded_key_{};
 };

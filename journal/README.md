@@ -53,6 +53,7 @@ wrong guesses. [docs/](../docs/) says how it works now. Older entries use older 
 | [vault-care.md](vault-care.md) | A vault that is full, or of the real size: reclaiming, scrubbing and restarts |
 | [doctor.md](doctor.md) | `gangway doctor`: a move of one guest without a cordon, and a test domain that checks itself |
 | [structure.md](structure.md) | Splitting the large classes; our thread pool and JSON printer against the libraries' |
+| [cpu.md](cpu.md) | Winning back the CPU that reading from outside cost: tags, the cipher of TLS, the allocator |
 | [building.md](building.md) | Making builds and tests quicker |
 | [words.md](words.md) | Giving up a private language; the old words of these entries, and their new names |
 | [first-figures.md](first-figures.md) | The benchmarks of the first design |

@@ -12,9 +12,11 @@
 #include <boost/asio/signal_set.hpp>
 
 // jemalloc's settings. Buffers of up to a megabyte are made on one thread and freed on another,
-// thousands a second, and what a drain used should go back to the guests soon after.
+// thousands a second. What a drain used goes back to the guests within ten seconds. Each message
+// borrows a buffer of TLS for a moment, which a thread's cache must be able to hold.
 extern "C" const char* const malloc_conf =
-    "narenas:2,background_thread:true,max_background_threads:1,dirty_decay_ms:1000";
+    "narenas:2,background_thread:true,max_background_threads:1,tcache_max:163840,"
+    "tcache_nslots_large:4";
 
 namespace gangway::daemon {
 namespace {

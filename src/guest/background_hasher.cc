@@ -17,22 +17,27 @@ constexpr Duration kSecondLook = 1s;
 
 enum class Found : uint8_t { kNotRead, kSame, kChanged };
 
-// A tag is several times cheaper than a digest, so only a page whose tag differs is hashed.
+// A tag is several times cheaper than a digest, so a page that has been hashed before is hashed
+// again only if its tag differs.
 void hash_batch(LocalGuest& guest, std::span<const PageNumber> pages, std::span<Found> found) {
   ReadBuffer copies;
   const std::vector<Residence> residence = read_resident(guest.memory(), pages, copies);
-  std::vector<PageNumber> changed;
+  std::vector<size_t> due;
   for (size_t i = 0; i < pages.size(); ++i) {
     if (residence[i] == Residence::kElsewhere) continue;
+    found[i] = Found::kSame;
     const MutableBytes copy = page::page_at(copies, i);
-    found[i] =
-        page::tag_of(copy.data()) == guest.table().tag(pages[i]) ? Found::kSame : Found::kChanged;
-    if (found[i] == Found::kSame) continue;
-    if (changed.size() != i) page::copy_page(copy, page::page_at(copies, changed.size()));
-    changed.push_back(pages[i]);
+    const page::Tag known = guest.table().tag(pages[i]);
+    if (known != page::Tag{} && known == page::tag_of(copy.data())) continue;
+    if (due.size() != i) page::copy_page(copy, page::page_at(copies, due.size()));
+    due.push_back(i);
   }
-  const auto hashes = page::hash_pages(Bytes(copies).first(changed.size() * kPageSize));
-  for (size_t i = 0; i < changed.size(); ++i) guest.table().set(changed[i], hashes[i]);
+  const auto hashes = page::hash_pages(Bytes(copies).first(due.size() * kPageSize));
+  for (size_t k = 0; k < due.size(); ++k) {
+    if (hashes[k].tag == guest.table().tag(pages[due[k]])) continue;
+    found[due[k]] = Found::kChanged;
+    guest.table().set(pages[due[k]], hashes[k]);
+  }
 }
 
 class BackgroundHasher {

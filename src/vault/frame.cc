@@ -113,7 +113,7 @@ Frame Frame::make(const LogKey& key, const Label& label, Bytes packed, size_t pl
   const Bytes authenticated = bytes.span().first(kAuthenticatedSize);
 
   const MutableBytes body = bytes.span().subspan(label_end);
-  std::fill(std::ranges::copy(packed, body.begin()).out, body.end(), 0);
+  std::fill(std::copy_n(packed.data(), packed.size(), body.data()), body.data() + body.size(), 0);
   const Fields fields{
       .body_tag = key.cipher->encrypt(header.nonce_of(Part::kBody), authenticated, body),
       .packed_size = static_cast<uint32_t>(packed.size()),

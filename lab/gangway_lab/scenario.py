@@ -41,7 +41,15 @@ FAULTS = (
     *DISK_FAULTS,
 )
 CONTROL_ROLES = ("coordinator", "store-leader", "store-quorum")
-ROLES = ("source", "destination", "holder", "dedup-server", "rack-lead", *CONTROL_ROLES)
+ROLES = (
+    "source",
+    "destination",
+    "holder",
+    "dedup-server",
+    "rack-lead",
+    "destination-lead",
+    *CONTROL_ROLES,
+)
 QEMU_ROLES = ("web", "database", "compiler", "memory", "disk", "scripted", "churn", "nested")
 MOMENTS_IN_A_MOVE = ("paused", "committed", "resumed")
 MOMENTS = ("start", *MOMENTS_IN_A_MOVE, "end")

@@ -48,8 +48,9 @@ class Targets:
             case "dedup-server":
                 racks = self._cluster.scenario.racks
                 return [host for rack in self._filling() for host in racks[rack].hosts]
-            case "rack-lead":
-                busy = {*self._filling(), *(vm["rack"] for vm in self._moving)}
+            case "rack-lead" | "destination-lead":
+                sources = [vm["rack"] for vm in self._moving if role == "rack-lead"]
+                busy = {*self._filling(), *sources}
                 return [
                     rack.get("leader") for rack in self._status["racks"] if rack["name"] in busy
                 ]

@@ -138,4 +138,5 @@ Swap and older kernels were not tried.
 device state, and then trusted tracking alone. So it missed a `pwrite`, or a write through a second mapping, during loading. Always
 to read afterwards would put the two ends' reads one after the other, for every guest under KVM. The destination now looks at its
 process before and after loading, and reads again only if that has a descriptor of the memory or has used a second mapping.
+That was not enough: it must also read afterwards if [anything may pin pages](kvm-lab.md#a-bug-at-the-destination).
 [docs/guarantees.md](../docs/guarantees.md#what-a-pause-leaves-unread) states the limits that remain.

@@ -87,8 +87,8 @@ class Memory {
   // Whether tracking would be impossible, or could miss a write. MemoryVerifier puts this evidence
   // together. It must come from the kernel, and never from the guest. It costs the guest nothing.
   virtual Doubt inspect() const { return "its hypervisor offers no evidence"; }
-  // For a process that has not run: whether it has a descriptor of its memory, or a second mapping.
-  // Unlike inspect(), it ignores what only pins pages, since tracking sees a new pin.
+  // For a process that has not run: whether a write to its memory could escape tracking. Unlike
+  // inspect(), it allows shared memory of which the process has no descriptor or second mapping.
   virtual bool may_bypass_tracking() const { return true; }
 };
 

@@ -260,7 +260,7 @@ Doubt ProcessMemory::inspect() const {
 }
 
 bool ProcessMemory::may_bypass_tracking() const {
-  return has_second_way_in(process_.pid(), blocks_);
+  return has_second_way_in(process_.pid(), blocks_) || inspect_process(process_.pid(), {});
 }
 
 }  // namespace gangway::guest

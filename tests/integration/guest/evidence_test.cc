@@ -209,15 +209,17 @@ TEST_P(AnArrival, FindsWhatChangedAfterItsCheck) {
   const auto found = result_of(verifier_->check_after_loading());
   EXPECT_FALSE(found.empty());
   EXPECT_EQ(found, result_of(guest_->compare(numbers_in(all_of(memory())), Priority::kNormal)));
+  // A way in that appears after the first full read makes a second one necessary.
+  const bool doubted_at_first = verify_full || std::string_view(arriving.kind) != "small";
   const int expected = std::max<int>(
-      verify_full, while_loading ? arriving.full_reads : std::min(arriving.full_reads, 1));
+      verify_full, std::min(arriving.full_reads, while_loading && doubted_at_first ? 2 : 1));
   EXPECT_EQ(verifier_->pages_read_in_pause() / guest_->pages(), expected);
 }
 INSTANTIATE_TEST_SUITE_P(
     , AnArrival,
     testing::Combine(testing::ValuesIn<std::vector<Arriving>>({{"huge", "store", 0},
                                                                {"huge", "discard-huge", 0},
-                                                               {"small", "unknown-descriptor", 1},
+                                                               {"small", "unknown-descriptor", 2},
                                                                {"shared", "store", 1},
                                                                {"shared", "remove", 1},
                                                                {"shared", "map-again", 2},
@@ -226,6 +228,18 @@ INSTANTIATE_TEST_SUITE_P(
                                                                {"map-twice", "second-and-unmap", 1},
                                                                {"memfd", "pwrite", 1}}),
                      testing::Bool(), testing::Bool()));
+
+TEST_F(Evidence, AnArrivalFindsWhatLoadingWritesThroughAPin) {
+  boot();
+  if (!tries("pin")) GTEST_SKIP() << "io_uring is not allowed here";
+  hash_stale_pages();
+  verifier_.emplace(*guest_, std::nullopt);
+  result_of(verifier_->check_arrived_pages());
+  result_of(verifier_->check_before_loading());
+  ASSERT_TRUE(tries("write-through-pin"));
+  EXPECT_THAT(result_of(verifier_->check_after_loading()), testing::ElementsAre(1));
+  EXPECT_EQ(verifier_->pages_read_in_pause(), guest_->pages());
+}
 
 TEST_F(Evidence, AnAdoptedGuestHasIt) {
   boot();

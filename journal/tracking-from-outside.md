@@ -50,9 +50,24 @@ CPU time of one scan of 1 GiB after scattered writes, in ms, three alternated ru
 - QEMU as Debian builds it has io_urings by default, so a ring cannot be a doubt. Its fixed buffers are, and `fdinfo` shows them. `VmPin` does not.
 - No call allocates another process's memory. `process_vm_writev` from an invalid address does: it faults the pages in, and then copies nothing.
 
-## Not done
+## Why memfd and hugetlbfs are not covered
 
-memfd RAM is not covered. QEMU keeps its descriptor, and may have passed it to any process. A punched hole keeps its protection.
+QEMU keeps the descriptor of a memfd, and may have passed it to any process. We tracked a memfd that was sealed as QEMU seals it. Its descriptor waited in a socket, where
+no process's list of descriptors shows it. Another process then took it, changed a page, and ended. Linux 6.12.124 and 7.3 gave the same results:
+
+| the other process | a scan reports a write | the page is unmapped | the file's time changes | a page counts as mapped twice |
+|---|---|---|---|---|
+| punches a hole | no | yes | yes | no |
+| calls `pwrite` | no | no | yes | no |
+| maps it and writes | no | no | yes | no |
+| maps it, **reads, and then writes** | no | no | **no** | no |
+
+So a balloon could be covered, but the last write leaves no trace that we could find. `F_SEAL_FUTURE_WRITE` would forbid it, but QEMU's `F_SEAL_SEAL` makes the kernel refuse that.
+The only evidence left is that QEMU has promised not to pass the descriptor on, and domains have a memfd mostly so that it can.
+
+Shared hugetlbfs has the same ways in; we did not repeat the experiment on it. Scans of any hugetlbfs can also deadlock kernels before 6.12.101, which a daemon cannot safely try at its start,
+and one write is reported as 2 MiB.
+
 A guest with `untracked` writes stands for such a domain in the lab: it alone has shared memory.
 
 ## What it costs

@@ -34,13 +34,21 @@ bool field_is_zero(const std::string& text, std::string_view field) {
          value == 0;
 }
 
-// KVM and vhost-net write through the process's page tables.
+// The kernel chooses macvtap's number when it loads that module.
+bool is_macvtap(uint32_t major) {
+  const std::string drivers = "\n" + procfs::read("/proc/devices").value_or("");
+  return drivers.find(fmt::format("\n{:3} macvtap\n", major)) != std::string::npos;
+}
+
+// KVM, taps, vhost-net and vhost-vsock write through the process's page tables.
 bool is_harmless_device(uint32_t major, uint32_t minor) {
   constexpr uint32_t kNullMinor = 3;  // those below it are /dev/mem and /dev/kmem
-  constexpr uint32_t kTun = 200, kKvm = 232, kVhostNet = 238;
+  constexpr uint32_t kTun = 200, kKvm = 232, kVhostNet = 238, kVhostVsock = 241;
   return (major == MEM_MAJOR && minor >= kNullMinor) || major == TTY_MAJOR ||
          major == TTYAUX_MAJOR || major == UNIX98_PTY_SLAVE_MAJOR ||
-         (major == MISC_MAJOR && (minor == kTun || minor == kKvm || minor == kVhostNet));
+         (major == MISC_MAJOR &&
+          (minor == kTun || minor == kKvm || minor == kVhostNet || minor == kVhostVsock)) ||
+         is_macvtap(major);
 }
 
 // Some objects of the kernel have names such as "/[kvm-gmem]". Through a pagemap, pages can be

@@ -15,6 +15,10 @@ the kernel's real KVM, on an AMD host that QEMU emulates. We needed a whole lab 
 The slow clock stretches every timeout and every period at once, in Gangway, etcd, libvirt and the guest, and needs no setting in any
 of them. A lab then starts in about 150 s of real time, and a move of 256 MiB takes about 80.
 
+**The timers were not slowed at first.** The host's kernel measured its timer against real time, so each timer fired early and was set again. A busy processor
+took 4,326 interrupts in half a second of its clock, where 125 were due, and each one stops a guest. Without the PM timer (`pmtmr=0`) the kernel refused its local timers altogether.
+A library in the emulator now slows all its timers alike, and the count is 137.
+
 **A pause that read half of the guest.** One run of the test read 32,425 of 65,536 pages at the source, and as many at the
 destination. The guest had filled its memory after it was hashed ahead, and nothing tracks that between drains. The first check found those
 pages, and they were sent so soon after the last check that it still counted as recent. So a check that had over a sixteenth of the guest
@@ -49,6 +53,23 @@ Most likely those guests were still filling half of their memory, and a pause re
 - **The balloon.** On 36 of the 48 hosts, all three balloons moved during the last drain. On the others at least one did not. Nothing counts the pages that free page reporting discarded.
 - The first ten hosts with free page reporting moved nothing, because the lab gave their domains two balloons and libvirt refused them. They ran with that mended.
 - **Not run:** planted bugs under this campaign.
+
+## The cases did not all cover what they named
+
+Each case now counts, on the host, what happened during its drains, and fails if that is nothing (`tests/kvm/stress.py`).
+
+- **Free page reporting discarded nothing** in the two drains in which we first counted, and so most likely nothing in the 210 moves above. It begins 2 s after the balloon's driver, which
+  the guest restarted every 2 s. It also needs 64 MiB of free memory, which the guest did not have. Such a guest now waits 4 s, and fills only a quarter of its memory.
+- **Swap** took pages from any process. It now also takes random parts of each guest's RAM, and a drain waits until each guest has 4 MiB in swap.
+- **KSM.** A drain waits until a tenth of each guest is merged.
+- **The balloon** was counted by the guest. It is now counted by QEMU's calls of `madvise`.
+
+## A bug at the destination
+
+No device of the emulated host bypasses tracking. So in the case `6.12-descriptor`, QEMU has its own pagemap open, and the test protects written pages again through that descriptor.
+Gangway read all memory at both ends, as it should, **and the guest still resumed changed**. The destination had read it before it loaded the device state, and then trusted
+tracking for what loading wrote. It had looked for a second mapping, but not for a descriptor that may pin pages. An io_uring's fixed buffer gave the same miss on the real
+kernel (`AnArrivalFindsWhatLoadingWritesThroughAPin`). Such a destination now reads after loading. That makes its pause longer, since the source's read no longer runs beside it; we have not timed that.
 
 ## What a guest pays, by KVM's counters
 

@@ -63,7 +63,7 @@ def for_host(layout, scenario, name, addresses, ports):
             config["guests"]["libvirt_uri"] = "qemu:///system"
             patterns = {guest.family.pattern for guest in scenario.guests} - {None}
             folders = layout.guests, layout.memory, guest_parts()
-            config["guests"]["allow"] = [*map(str, folders), *patterns]
+            config["guests"]["allow"] = [*map(str, folders), *patterns, *scenario.libvirt.allow]
     else:
         config["control"] = {
             "api": endpoint(name, "api"),

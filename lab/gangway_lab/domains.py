@@ -49,8 +49,9 @@ def _processors(family):
 
 def _interface(settings, guest, bridge):
     mac = (b"\x52\x54" + zlib.crc32(guest.name.encode()).to_bytes(4, "big")).hex(":")
+    kind, source = ("direct", "mode='bridge' dev") if settings.macvtap else ("bridge", "bridge")
     return (
-        f"<interface type='bridge'><mac address='{mac}'/><source bridge='{bridge}'/>"
+        f"<interface type='{kind}'><mac address='{mac}'/><source {source}='{bridge}'/>"
         f"<model type='virtio'/><driver name='{'vhost' if settings.vhost else 'qemu'}'/>"
         "<rom enabled='no'/></interface>"
     )

@@ -4,7 +4,7 @@ import os
 import zlib
 from dataclasses import dataclass, replace
 
-from .tables import boolean, integer, one_of, text, where
+from .tables import boolean, integer, list_of, one_of, text, where
 
 
 @dataclass(frozen=True)
@@ -13,8 +13,10 @@ class LibvirtSettings:
 
     type: str = "qemu"
     vhost: bool = False
+    macvtap: bool = False
     user: str = "root"
     tls: bool = False  # the hosts accept `virsh migrate --p2p --tls`
+    allow: tuple = ()  # more entries for each host's guests.allow
     overlay: str | None = None  # laid over /usr, for other versions of libvirt and QEMU
 
     def label(self):
@@ -45,7 +47,9 @@ def read_settings(table):
     parsers = {
         "type": one_of(("qemu", "kvm")),
         "vhost": boolean,
+        "macvtap": boolean,
         "tls": boolean,
+        "allow": list_of(text),
         "user": one_of(("root", "libvirt-qemu")),
         "overlay": where(text, os.path.isabs, "an absolute path"),
     }

@@ -50,7 +50,7 @@ ROLES = (
     "destination-lead",
     *CONTROL_ROLES,
 )
-QEMU_ROLES = ("web", "database", "compiler", "memory", "disk", "scripted", "churn", "nested")
+QEMU_ROLES = tuple("web database compiler memory disk scripted churn nested steady".split())
 MOMENTS_IN_A_MOVE = ("paused", "committed", "resumed")
 MOMENTS = ("start", *MOMENTS_IN_A_MOVE, "end")
 

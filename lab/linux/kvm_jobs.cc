@@ -4,9 +4,17 @@
 #include <linux/kvm.h>
 #include <sys/ioctl.h>
 #include <sys/mman.h>
+#include <sys/socket.h>
+#include <unistd.h>
+
+// It needs sys/socket.h.
+#include <linux/vm_sockets.h>
 
 #include <algorithm>
 #include <array>
+#include <fstream>
+#include <iostream>
+#include <random>
 #include <span>
 #include <thread>
 
@@ -39,9 +47,45 @@ void churn(size_t bytes, const Report& report) {
   const std::span kept = map_filled(bytes);
   for (;;) {
     const std::span freed = map_filled(kFreedBytes);
-    report(is_filled(kept) && is_filled(freed));
+    const bool ok = is_filled(freed);
     munmap(freed.data(), kFreedBytes);
-    std::this_thread::sleep_for(3s);  // Linux reports free pages after 2 s
+    for (int second = 0; second < 3; ++second) {  // Linux reports free pages after 2 s
+      report(ok && is_filled(kept));
+      std::this_thread::sleep_for(1s);
+    }
+  }
+}
+
+void write_steadily(size_t bytes, const char* pace_file, const Report& report) {
+  const std::span kept = map_filled(bytes);
+  std::minstd_rand random;
+  for (uint64_t writes = 0;; std::cout << "writes " + std::to_string(writes) + "\n") {
+    size_t a_second = 0, pages = 0;
+    std::ifstream(pace_file) >> a_second >> pages;
+    pages = std::clamp<size_t>(pages, 1, bytes / kPage);
+    for (int step = 0; step < 10; ++step) {
+      for (size_t i = 0; i < a_second / 20; ++i)
+        kept[random() % pages * kWordsInPage + 1] = ++writes;
+      std::this_thread::sleep_for(50ms);
+    }
+    report(is_filled(kept));
+  }
+}
+
+void echo_through_vsock(const Report& report) {
+  const sockaddr_vm host{.svm_family = AF_VSOCK, .svm_port = 7, .svm_cid = VMADDR_CID_HOST};
+  std::array<uint64_t, 8 * kWordsInPage> sent{}, echoed{};
+  for (uint64_t turn = 0;; std::this_thread::sleep_for(100ms)) {
+    const int link = socket(AF_VSOCK, SOCK_STREAM, 0);
+    if (connect(link, reinterpret_cast<const sockaddr*>(&host), sizeof host) == 0) {
+      while (send(link, sent.data(), sizeof sent, MSG_NOSIGNAL) == sizeof sent &&
+             recv(link, echoed.data(), sizeof echoed, MSG_WAITALL) == sizeof echoed) {
+        if (echoed != sent || turn % 20 == 0) report(echoed == sent);
+        sent.fill(++turn);
+        std::this_thread::sleep_for(50ms);
+      }
+    }
+    close(link);
   }
 }
 

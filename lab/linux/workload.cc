@@ -214,6 +214,9 @@ int main(int argc, char** argv) {
   if (job == "own_disk") check_own_disk(words.at(2));
   if (job == "scripted") follow_script(read_spec(words.at(2)));
   if (job == "churn") churn(number(2) * kMiB, [](bool ok) { report("churn", ok); });
+  if (job == "steady")
+    write_steadily(number(2) * kMiB, words.at(3).c_str(), [](bool ok) { report("steady", ok); });
+  if (job == "vsock") echo_through_vsock([](bool ok) { report("vsock", ok); });
   if (job == "nested") run_nested_guest([](bool ok) { report("nested", ok); });
   if (job == "bank") write_bank(Writer(number(2)));
   if (job == "site") write_site(Writer(number(2)), words.at(3));

@@ -36,4 +36,4 @@ def pages_read(move, end):
 
 
 def wrongly_unread(move):
-    return int(move["stats"]["pause"]["pages_wrongly_unread"])
+    return int(move.get("stats", {}).get("pause", {}).get("pages_wrongly_unread", 0))

@@ -1,7 +1,7 @@
 """Moves libvirt's KVM domains back and forth, inside the emulated host, and writes what it saw.
 
-Usage: inside.py FOLDER moves DOMAINS DRAINS [swap] [ksm] [reporting] [nested]
-       inside.py FOLDER costs MEMORY [SECONDS]
+Usage: inside.py FOLDER moves DOMAINS DRAINS [FEATURE...]    stress.py has the features
+       inside.py FOLDER costs MEMORY [SECONDS]               with 0, only what a move costs
 """
 
 import contextlib
@@ -11,18 +11,29 @@ import shutil
 import subprocess
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[2]
 sys.path[:0] = [str(ROOT / "lab"), str(ROOT / "tests/e2e")]
 
 import stress
-from harness import Lab, execute
+from emulated_host import wrongly_unread
+from harness import Lab, execute, wait_for
 from virt import cluster, linux
 
-REPORTING = "<memballoon model='virtio' freePageReporting='on'/>"
+MEMORY = f"{stress.RAM_BYTES >> 20}MiB"
 BALLOON_OF_8_MIB = "<currentMemory unit='MiB'>248</currentMemory>"
-PASSTHROUGH = "<cpu mode='host-passthrough'/>"
+XML = {"nested": "<cpu mode='host-passthrough'/>"}
+DEVICES = {
+    "reporting": "<memballoon model='virtio' freePageReporting='on'/>",
+    "vsock": "<vsock model='virtio'><cid auto='yes'/></vsock>",
+    # It only makes QEMU open that file. The guest has no driver for it.
+    "descriptor": "<rng model='virtio'><backend model='random'>/proc/self/pagemap</backend></rng>",
+}
+# Writes a second, and the pages that they fall on. The last are all that the guest has filled.
+PACES = [(0, 0), (100, 1024), (1000, 1024), (100, 2**32)]
+PACE_PORT = 9
 
 
 def scenario(family):
@@ -37,9 +48,11 @@ def scenario(family):
 def drain(lab, number):
     """Returns the records of its attempts."""
     source, destination = ("r01", "r02")[:: -1 if number % 2 else 1]
-    assert lab.start_drain(source, "--to", destination, max_pause="300s").wait() == 0
+    status = lab.start_drain(source, "--to", destination, max_pause="300s").wait()
+    attempts = json.loads((lab.layout.drain_reports / f"{number}.json").read_text())["moves"]
+    assert status == 0 or any(map(wrongly_unread, attempts)), f"the drain ended with {status}"
     lab.gangway("uncordon", source)
-    return json.loads((lab.layout.drain_reports / f"{number}.json").read_text())["moves"]
+    return attempts
 
 
 def count_differences(lab, name):
@@ -49,72 +62,96 @@ def count_differences(lab, name):
     return sum(pause["sha256"] != resume["sha256"] for pause, resume in pairs)
 
 
-def moves(lab, domains, drains, *features):
+def start_moving_domains(lab, domains, features):
     hardware = {"balloon": True, "own_disk": True, "xml": BALLOON_OF_8_MIB}
-    if "reporting" in features:
-        hardware |= {"balloon": False, "devices": REPORTING}
-    if "nested" in features:
-        hardware["xml"] += PASSTHROUGH
-    family = linux("nested" if "nested" in features else "churn", memory="256MiB", **hardware)
-    lab.up(scenario(family | {"count": int(domains)}))
-    names = sorted(lab.vms())
-    if "swap" in features:
-        stress.start_swapping()
-    if "ksm" in features:
-        stress.start_ksm()
-    netns = lab.hosts()["r01-h01"]["netns"]
-    addresses = [
-        re.search(r"lab_address=([\d.]+)", lab.layout.guest_domain(n).read_text())[1] for n in names
-    ]
-    floods = [stress.Flood(netns, address) for address in addresses]
-    balloon_moves = lambda: min(
-        lab.layout.guest_console(n).read_text().count("balloon has moved") for n in names
-    )
+    hardware["xml"] += "".join(XML.get(feature, "") for feature in features)
+    hardware["devices"] = "".join(DEVICES.get(feature, "") for feature in features)
+    family = linux("nested" if "nested" in features else "churn", memory=MEMORY, **hardware)
+    document = scenario(family | {"count": int(domains)})
+    document["libvirt"]["macvtap"] = "macvtap" in features
+    document["libvirt"]["allow"] = ["devices/vsock", "vsock/cid", "/proc/self/pagemap"]
+    if "vsock" in features:
+        subprocess.run(["modprobe", "vhost_vsock"], check=True)
+    lab.up(document)
 
-    result = {"moves": []}
-    for number in range(int(drains)):
-        before = balloon_moves()
+
+def moves(lab, domains, drains, *features):
+    """Drains again, up to three more times, while no drain has seen what a feature should cause."""
+    start_moving_domains(lab, domains, features)
+    names = sorted(lab.vms())
+    stresses = {name: stress.FEATURES[name](lab) for name in ("balloon", "network", *features)}
+    result = {"moves": [], "covered": dict.fromkeys(stresses, 0)}
+    for number in range(int(drains) + 3):
+        for each in stresses.values():
+            wait_for(lambda: all(each.is_ready(stress.qemu_of(lab, name)) for name in names))
+        before = {name: each.count() for name, each in stresses.items()}
         result["moves"] += drain(lab, number)
-        yield result | {
-            "different": sum(count_differences(lab, name) for name in names),
-            "echoed_bytes": min(flood.bytes for flood in floods),
-            "echoes_intact": all(flood.intact for flood in floods),
-            "balloon_moves_in_last_drain": balloon_moves() - before,
-            "host": stress.host_counters(),
-        }
+        for name, each in stresses.items():
+            result["covered"][name] += each.count() - before[name]
+        result["different"] = sum(count_differences(lab, name) for name in names)
+        yield result
+        unread = sum(map(wrongly_unread, result["moves"]))
+        assert (
+            result["different"] == unread == 0
+        ), f"violation: {result['different']} resumed changed; {unread} pages were wrongly unread"
+        assert stresses["network"].intact, "a domain's echo was wrong, or has stopped"
+        if number + 1 >= int(drains) and all(result["covered"].values()):
+            break
+    assert all(result["covered"].values()), f"the drains have not covered {result['covered']}"
     lab.audit()
 
 
 def costs(lab, memory, seconds=60):
     """`seconds` is on the host's slow clock. There is no witness, which would read all memory."""
     name, host, seconds = "linux-0001", "r01-h01", float(seconds)
-    file = lab.write(scenario(linux("churn", memory=memory, balloon=True)))
+    file = lab.write(scenario(linux("steady", memory=memory, balloon=True)))
     execute("gangway-lab", "up", file, "--dir", lab.layout.root)
-    pid = stress.qemu_of(lab, name)
-    faults = lambda: stress.kvm_counter(pid, "pf_taken")
+    qemu = lambda: stress.qemu_of(lab, name)
 
-    def watch():
-        before = faults()
+    def watch(seconds):
+        before = stress.kvm_counter(qemu(), "pf_taken")
         time.sleep(seconds)
-        return {"faults": faults() - before, "huge_pages": stress.huge_pages(pid)}
+        faults = stress.kvm_counter(qemu(), "pf_taken") - before
+        return {"faults": faults, "huge_pages": stress.huge_pages(qemu())}
 
-    lab.command("strike", "kill", host)
-    time.sleep(seconds / 2)  # until the guest has touched all that it will
-    result = {"alone": watch()}
-    lab.command("undo", "kill", host)
-    result["beside_a_daemon"] = watch()
-    yield result
+    def settle():
+        wait_for(lambda: watch(1)["faults"] < 20)
 
-    seen = [faults()]
+    def counts(pid):
+        console = lab.layout.guest_console(name).read_text()
+        return {
+            "seconds": time.monotonic(),
+            "writes": int(re.findall(r"writes (\d+)\s", console)[-1]),
+            "faults": stress.kvm_counter(pid, "pf_taken"),
+        }
 
-    def note_faults():
-        with contextlib.suppress(StopIteration):
-            seen.append(faults())
+    result = {"moves": [], "moving": []}
+    if seconds:
+        lab.command("strike", "kill", host)
+        settle()
+        result["alone"] = watch(seconds)
+        lab.command("undo", "kill", host)
+        result["beside_a_daemon"] = watch(seconds)
 
-    stress.repeat(note_faults, 0.1)
-    result["moves"] = drain(lab, 0)
-    result["moving"] = {"faults": seen[-1] - seen[0]}
-    yield result | {"arrived": {"huge_pages": stress.huge_pages(stress.qemu_of(lab, name))}}
+    for number, (a_second, pages) in enumerate(PACES):
+        with stress.connect(lab, name, PACE_PORT) as connection:
+            connection.sendall(b"%d %d\n" % (a_second, pages))
+        settle()
+        source, huge_pages = qemu(), stress.huge_pages(qemu())
+        first = last = counts(source)
+        with ThreadPoolExecutor(1) as pool:
+            draining = pool.submit(drain, lab, number)
+            while not wait([draining], 0.1).done:
+                with contextlib.suppress(OSError, StopIteration):
+                    last = counts(source) if qemu() == source else last
+        result["moves"] += draining.result()
+        settle()
+        row = {"writes_a_second": a_second, "among_pages": pages}
+        row |= {key: round(last[key] - first[key], 1) for key in first}
+        row |= {"huge_pages": huge_pages, "huge_pages_after": stress.huge_pages(qemu())}
+        print(row, flush=True)
+        result["moving"].append(row)
+        yield result
 
 
 def main(folder, job, *arguments):

@@ -196,8 +196,10 @@ void add_vm_commands(CLI::App& app, Invocation& invocation) {
   command = add(vm, "label", "Set libvirt domains' tenant, isolation or group", label);
   command->add_option("NAME", options->names, "The guests")->required();
   command->add_option("--tenant", options->tenant, "Their tenant")->type_name("NAME");
-  command->add_flag("--isolated,!--shared", options->isolated,
-                    "Whether they share pages only within their tenant");
+  // Not add_flag(), which would set `isolated` to false when neither flag is given.
+  command->add_flag_function(
+      "--isolated,!--shared", [options](int64_t count) { options->isolated = count > 0; },
+      "Whether they share pages only within their tenant");
   command->add_option("--group", options->group, "Their group; \"\" for none")->type_name("NAME");
   command->footer("The labels are written into each domain's metadata, and go wherever it goes.");
   command = add(vm, "export-image", "Save a guest's memory as of its last move, raw", export_image);

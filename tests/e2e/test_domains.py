@@ -31,7 +31,8 @@ def test_what_others_do_is_noticed_and_stands_even_if_no_daemon_saw_it(lab):
     domains = {name: fleet.start(SOURCE, name) for name in names}
     domains["grown"] = fleet.start(SOURCE, "grown", PLUGGABLE)
     fleet.wait_until_listed(dict.fromkeys(domains, SOURCE))
-    lab.gangway("vm", "label", "restarted", "--tenant", "acme", "--isolated", "--group", "db")
+    lab.gangway("vm", "label", "restarted", "--tenant", "acme", "--isolated")
+    lab.gangway("vm", "label", "restarted", "--group", "db")  # which leaves it isolated
     assert "virsh" in lab.gangway("vm", "delete", "stopped", status=1).stderr
 
     lab.command("strike", "kill", SOURCE)

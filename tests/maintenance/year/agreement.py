@@ -132,8 +132,9 @@ def _compare_libvirt(cluster):
             live = domains[guest.name].XMLDesc()
             kept = domains[guest.name].XMLDesc(libvirt.VIR_DOMAIN_XML_INACTIVE)
             labels = [guest.tenant, guest.group, guest.manager, guest.isolated]
-            require_equal(f"labels of {guest.name}", [_labels(live), _labels(kept)], [labels] * 2)
+            require_equal(f"labels of {guest.name}", _labels(live), labels)
             if guest.persistent:
+                require_equal(f"persistent labels of {guest.name}", _labels(kept), labels)
                 title = xml.fromstring(kept).findtext("title", "")
                 require_equal(f"the definition of {guest.name}", title, guest.title)
 

@@ -2,14 +2,14 @@
 
 import time
 
-from . import commands, creep, drains, faults, virsh
+from . import commands, creep, drains, faults, meddling, traffic, virsh
 from .agreement import settle
-from .cluster import require_equal
 from .guest_logs import GuestLogs
 from .model import PAUSED
 
 INSPECTIONS = 10
 _STEPS = commands.WEIGHTS | virsh.WEIGHTS | faults.WEIGHTS | {drains.ask_about_an_old_drain: 5}
+_LAST_MINUTE = virsh.add, virsh.start, virsh.suspend, virsh.resume, virsh.edit, virsh.flip_autostart
 
 
 def live_through(cluster, count):
@@ -31,7 +31,7 @@ def live_through(cluster, count):
             print(f"{len(model.drains)} drains in {time.monotonic() - began:.0f} s", flush=True)
             if period == 2:
                 cluster.spared = cluster.long_lived | set(cluster.control_hosts)
-        commands.read_events(cluster)
+        _end_the_year(cluster)
     finally:
         print(", ".join(f"{name} {number}" for name, number in sorted(cluster.counts.items())))
     creep.judge(samples)
@@ -44,11 +44,36 @@ def _take_steps(cluster, count):
         settle(cluster)
 
 
+def _work_during_a_pause(cluster, count):
+    """Leaves a rack open, or a replica would have nowhere to go, and the drain would wait."""
+    _take_steps(cluster, count)
+    model = cluster.model
+    for place in [*sorted(model.cordons), *model.racks]:
+        if not model.destinations():
+            faults.switch_on(cluster)
+            commands.uncordon(cluster, place)
+            settle(cluster)
+
+
+def _end_the_year(cluster):
+    _drain_something(cluster)  # so that some guests have images
+    faults.switch_on(cluster)
+    _remove_rules(cluster)
+    settle(cluster)
+    faults.black_out(cluster)
+    settle(cluster)
+    commands.read_events(cluster)
+    for drain in cluster.model.drains:
+        drains.ask_again(cluster, drain)
+    pages, peak = traffic.require_each_page_once(cluster), traffic.require_under_the_caps(cluster)
+    print(f"{pages} pages crossed once each. The fullest second had {peak:.3f} of its cap.")
+
+
 def _make_room(cluster):
     """Mostly, an administrator who has nowhere to drain to takes hosts back into service."""
     model = cluster.model
     while len(model.destinations()) < 6 and cluster.chance(0.9):
-        place = cluster.pick(sorted(model.cordons | model.off))
+        place = cluster.pick(sorted(model.off.union(model.cordons)))
         faults.switch_on(cluster, [h for h in model.hosts_in([place]) if h in model.off])
         commands.uncordon(cluster, place)
         settle(cluster)
@@ -61,53 +86,16 @@ def _drain_something(cluster):
     if not drains.dry_run(cluster, places, to):
         return
     settle(cluster)
-    if cluster.chance(0.6):
+    if cluster.chance(0.5):
+        for _ in range(cluster.pick([0, 0, 1, 3])):  # too late for Gangway to have noticed
+            cluster.pick(_LAST_MINUTE)(cluster)
         drain = drains.start(cluster, places, to)
     else:
-        drain = drains.start(cluster, places, to, megabits=cluster.pick([4, 10]), detach=True)
-        _meddle(cluster, drain)
+        drain = drains.start(cluster, places, to, cluster.pick(meddling.SLOW), detach=True)
+        meddling.meddle(cluster, drain, _work_during_a_pause)
     if cluster.chance(0.3):
         faults.do_the_maintenance(cluster, drain)
     settle(cluster)
-
-
-def _meddle(cluster, drain):
-    """Does things while a slow drain is open, and then lets it finish or cancels it."""
-    for _ in range(cluster.random.randint(1, 3)):
-        time.sleep(cluster.random.uniform(0, 1.5))
-        cluster.pick(_MEDDLING)(cluster, drain)
-    if cancelled := cluster.chance(0.25):
-        drain.disturbed = True
-        cluster.gangway("drains cancel", drain.id)
-    else:
-        drains.set_cap(cluster, drain, 200)
-    drains.wait_for_end(cluster, drain, cancelled)
-
-
-def _pause_for_other_work(cluster, drain):
-    if drains.pause(cluster, drain):
-        drains.follow_moves(cluster)
-        settle(cluster)
-        _take_steps(cluster, cluster.random.randint(0, 4))
-        drains.steer(cluster, drain, "resume")
-
-
-def _strike(cluster, drain):
-    fault, target = faults.strike_harmlessly(cluster)
-    time.sleep(cluster.pick([0, 1, 4]))
-    cluster.undo(fault, target)
-
-
-def _set_cpu(cluster, drain):
-    if reply := drains.steer(cluster, drain, "set-cpu", 1.5):
-        require_equal("its cores", reply["cpu_cores"], 1.5)
-
-
-def _set_cap(cluster, drain):
-    drains.set_cap(cluster, drain, cluster.pick([3, 20]))
-
-
-_MEDDLING = [_pause_for_other_work] * 3 + [_strike, _strike, _set_cpu, _set_cap]
 
 
 def _inspect(cluster):

@@ -11,10 +11,10 @@ from pathlib import Path
 from harness import BIN, Lab
 from virt import Hosts
 
-from .model import Guest, Model
+from .model import Guest, Model, now_ms
 
 SCENARIO = Path(__file__).parents[1] / "cluster.toml"
-PATIENCE = 120  # seconds, for anything that the documents say happens by itself
+PATIENCE = 90  # seconds, for anything that the documents say happens by itself
 
 
 class Objection(Exception):
@@ -52,7 +52,8 @@ class Cluster:
         self.random = random.Random(seed)
         self.counts = Counter()
         self.spared = set()  # hosts whose daemons must live on, so that a leak would show
-        self.last_virsh = 0.0
+        self.touched_ms = {}  # when virsh was last used on each domain
+        self.only_domain = None  # the one that the next use of virsh must pick
 
     def start(self):
         self.lab.up(tomllib.loads(SCENARIO.read_text()))
@@ -112,7 +113,7 @@ class Cluster:
         self.note(f"on {host}:")
         done = self._run("virsh", ["-q", "-c", self.libvirt.uris[host]], [verb, *arguments])
         self.counts[f"virsh {verb}"] += 1
-        self.last_virsh = time.monotonic()
+        self.touched_ms[str(arguments[0])] = now_ms()
         require(may_fail or not done.returncode, f"virsh {verb} on {host} fails: {done.stderr}")
         return not done.returncode
 

@@ -10,7 +10,7 @@ from gangway_lab import tables
 from https import Api, api_addresses, issue
 
 from .cluster import eventually, require, require_equal
-from .model import Guest
+from .model import Guest, now_ms
 
 GROUPS, TENANTS = ("db", "cache"), ("acme", "bank")
 MOST_EMULATED = 9
@@ -32,7 +32,7 @@ def cordon(cluster, place=None):
         cluster.gangway("cordon", place)
     else:
         change(cluster, "cordon", "cordon", place)
-    model.cordons.add(place)
+    model.note_cordons([place])
     for drain in model.open_drains():
         drain.disturbed = True
 
@@ -50,7 +50,7 @@ def uncordon(cluster, place=None):
             return
     else:
         cluster.gangway("uncordon", place)
-    model.cordons.discard(place)
+    model.cordons.pop(place, None)
     model.may_end_safety([place])
 
 
@@ -94,8 +94,8 @@ def _compare_groups(cluster):
     require_equal("groups", found, cluster.model.groups)
 
 
-def label(cluster):
-    guest = cluster.pick(cluster.model.guests.values())
+def label(cluster, guest=None):
+    guest = guest or cluster.pick(cluster.model.guests.values())
     tenant, group = cluster.pick(TENANTS), cluster.pick([*GROUPS, ""])
     choices = [
         (["--tenant", tenant], {"tenant": tenant}),
@@ -108,8 +108,12 @@ def label(cluster):
         cluster.gangway("vm label", guest.name, *words, status=2)
         guest = cluster.pick(each for each in cluster.model.listed() if each.is_domain)
     if guest:
-        cluster.gangway("vm label", guest.name, *words)
+        may_move = any(not drain.paused for drain in cluster.model.open_drains())
+        done = cluster.call("vm label", guest.name, *words, status=(0, 1) if may_move else (0,))
+        if done.returncode:
+            return require("is moving" in done.stderr, f"vm label: {done.stderr}")
         vars(guest).update(labels)
+        cluster.touched_ms[guest.name] = now_ms()
 
 
 def write_spec(cluster, name):
@@ -227,7 +231,7 @@ def ask_the_impossible(cluster):
             (2, "image prune", guest.name, "nobody"),
         ]
         cases += [(2, "vm delete", guest.name, "nobody")] * (not guest.is_domain)
-        cases += [(2, "vm label", guest.name, "nobody", "--group", "x")] * guest.is_domain
+        cases += [(2, "vm label", "nobody", guest.name, "--group", "x")] * guest.is_domain
     for status, verb, *arguments in cluster.random.sample(cases, 3):
         cluster.gangway(verb, *arguments, status=status)
 
@@ -256,7 +260,7 @@ def read_lists(cluster):
         "host list": model.hosts,
         "rack list": model.racks,
         "group list": model.groups,
-        "status": model.cordons & set(model.racks),
+        "status": model.cordons.keys() & model.racks,
         "drains list": [drain.id for drain in model.drains[-3:]],
         "events": [],
     }

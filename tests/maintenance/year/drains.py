@@ -5,7 +5,7 @@ import time
 from collections import Counter
 
 from .cluster import eventually, require, require_equal
-from .model import PAUSED, SHUT_OFF, Drain
+from .model import NOTICE_MS, PAUSED, SHUT_OFF, Drain
 
 PATIENT = ["--max-pause", "60s"]  # the guests hash their memory in each pause, on a busy machine
 _OPTIONS = (
@@ -72,7 +72,6 @@ def start(cluster, places, to, megabits=None, options=None, detach=False):
     for other in model.open_drains():
         other.disturbed = drain.disturbed = True
     model.drains.append(drain)
-    model.cordons.update(places)
     model.note_what_open_drains_may_do()
 
     file = cluster.lab.folder / "report.json"
@@ -82,15 +81,21 @@ def start(cluster, places, to, megabits=None, options=None, detach=False):
     require_equal("the drain", {key: done.reply[key] for key in expected}, expected)
     require(done.reply["id"] not in [each.id for each in model.drains], "it is an old drain")
     drain.id = done.reply["id"]
+    drain.answered_ns = time.monotonic_ns() if detach else drain.began_ns
+    model.note_cordons(places)
     if not detach:
         judge_end(cluster, drain, done)
         require_equal("--report", json.loads(file.read_text())["moves"], drain.report["moves"])
     return drain
 
 
-def wait_for_end(cluster, drain, cancelled=False):
-    done = cluster.call("drains watch", drain.id, "--json", status=(0, 3))
-    judge_end(cluster, drain, done, cancelled)
+def wait_for_ends(cluster):
+    """Of the drains that are not paused."""
+    ending = [drain for drain in cluster.model.open_drains() if not drain.paused]
+    ends = [cluster.call("drains watch", drain.id, "--json", status=(0, 3)) for drain in ending]
+    follow_moves(cluster)
+    for drain, done in zip(ending, ends):
+        judge_end(cluster, drain, done)
 
 
 def follow_moves(cluster):
@@ -103,16 +108,24 @@ def follow_moves(cluster):
         drain.applied.add(move["id"])
         guest = model.guests.get(move["guest"])
         cluster.counts[f"moves {move['outcome'].lower()}"] += 1
+        if not guest or not guest.listed or move["opened_unix_ms"] < guest.started_ms - 3000:
+            require(drain.disturbed, f"there was no such guest: {move}")
+            continue
         if move["outcome"] != "COMMITTED":
+            edited = move["opened_unix_ms"] < cluster.touched_ms.get(guest.name, 0) + NOTICE_MS
             excused = drain.disturbed or move["outcome"] == "REDIRECTED" or guest.saved_once
+            excused = excused or (edited and "the domain has changed" in move["reason"])
             require(excused, f"nothing explains the abort of {move}")
-            if guest and guest.state == PAUSED:
+            if guest.state == PAUSED:
                 guest.saved_once = True
             continue
-        require(guest and not guest.manager, f"it should not have been moved: {move}")
+        require(not guest.manager, f"it should not have been moved: {move}")
         require_equal(f"the source of {guest.name}", move["source"], guest.host)
         require(guest.host in model.hosts_in(drain.places), f"nobody asked for {move}")
         require(move["destination"] in drain.allowed, f"only {drain.allowed} could take {move}")
+        for place, since in model.cordons.items():
+            closed = move["destination"] in model.hosts_in([place])
+            require(not closed or move["handed_over_unix_ms"] <= since, f"past a cordon: {move}")
         guest.host, guest.epoch = move["destination"], guest.epoch + 1
         if not guest.is_domain:
             guest.image = cluster.logs.last_arrival(guest.name, guest.host)["sha256"]
@@ -120,7 +133,7 @@ def follow_moves(cluster):
     model.note_what_open_drains_may_do()
 
 
-def judge_end(cluster, drain, done, cancelled=False):
+def judge_end(cluster, drain, done):
     model, answer = cluster.model, done.reply
     drain.ended_ns = time.monotonic_ns()
     follow_moves(cluster)
@@ -128,14 +141,19 @@ def judge_end(cluster, drain, done, cancelled=False):
     cluster.counts[f"drains {answer['result'].lower()}"] += 1
     require_equal("its state", answer["state"], "FINISHED")
     require(not answer["stalled_on"], f"{drain.id} gave up: {answer['stalled_on']}")
-    left = sorted(guest.name for guest in model.listed(drain.places))
+    # It cannot know of a guest that was started or stopped just as it ended, or later.
+    ended_ms = answer["started_unix_ms"] + answer["elapsed_seconds"] * 1000
+    refused = {each["guest"] for each in answer["refusals"]}
+    there = model.listed(drain.places)
+    left = {g.name for g in there if g.started_ms < ended_ms - 1000 or g.name in refused}
+    left |= {name for name in refused if model.stopped_ms.get(name, 0) > ended_ms - 1000}
     if answer["result"] == "CANCELLED":
-        require(cancelled, f"nobody cancelled {drain.id}")
+        require(drain.cancelled, f"nobody cancelled {drain.id}")
     else:
-        require_equal("guests refused", sorted(r["guest"] for r in answer["refusals"]), left)
+        require_equal("guests refused", refused, left)
         require(drain.excused.issuperset(left), f"no reason to refuse {answer['refusals']}")
         require_equal("its result", answer["result"], "INCOMPLETE" if left else "DRAINED")
-    drain.stays_safe = answer["result"] == "DRAINED"
+    drain.stays_safe = answer["result"] == "DRAINED" and not there
     if drain.struck and drain.stays_safe and done.returncode:  # a host may not answer just now
         eventually(lambda: cluster.ask("drains watch", drain.id))
     else:
@@ -180,7 +198,7 @@ def _left_source(move):
 
 
 def _judge_safety(cluster, drain, done):
-    """ "Safe to switch off" is true when it is said, and stays true until `uncordon`."""
+    """Safety is true when it is said, and stays true until `uncordon`."""
     model, safe = cluster.model, done.reply["safe_to_switch_off"]
     hosts = set(model.hosts_in(drain.places))
     require_equal(f"the status of {drain.id}", done.returncode, 0 if safe else 3)
@@ -197,13 +215,13 @@ def _judge_safety(cluster, drain, done):
 def ask_about_an_old_drain(cluster):
     """Its outcomes never change. Whether it is safe is worked out afresh."""
     finished = [drain for drain in cluster.model.drains if drain.report]
-    for drain in dict.fromkeys(cluster.random.choices(range(len(finished)), k=bool(finished))):
-        _ask_again(cluster, finished[drain])
+    if finished:
+        ask_again(cluster, cluster.pick(finished))
     for drain in [each for each in finished if each.stays_safe][-2:]:
-        _ask_again(cluster, drain)
+        ask_again(cluster, drain)
 
 
-def _ask_again(cluster, drain):
+def ask_again(cluster, drain):
     _judge_safety(cluster, drain, cluster.call("drains watch", drain.id, "--json", status=(0, 3)))
     report = cluster.ask("drains report", drain.id, status=(0, 3))
     require_equal(f"the moves of {drain.id}", report["moves"], drain.report["moves"])
@@ -222,6 +240,7 @@ def steer(cluster, drain, verb, *arguments):
 
 
 def set_cap(cluster, drain, megabits):
+    drain.earlier_caps.append((time.monotonic_ns(), drain.cap))
     drain.cap = max(drain.cap, megabits * 10**6)
     if reply := steer(cluster, drain, "set-cap", f"{megabits}Mbps"):
         require_equal("the new cap", reply["cap_bits_per_second"], megabits * 10**6)

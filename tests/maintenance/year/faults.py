@@ -4,9 +4,11 @@ import time
 
 from . import agreement, commands, virsh
 
-from .model import RUNNING
+from .cluster import eventually, require
+from .model import NOTICE_MS, RUNNING, now_ms
 
-NOTICE_SECONDS = 5  # in which Gangway learns of a change to a definition: docs/libvirt.md
+
+_OUTAGES = ("power-loss", "wipe", "stale-disk")
 
 
 def _mortal(cluster, hosts):
@@ -18,7 +20,7 @@ def strike_harmlessly(cluster):
     model = cluster.model
     host, control = cluster.pick(model.powered()), cluster.pick(cluster.control_hosts)
     choices = [(fault, host) for fault in ("kill-libvirtd", "pause", "partition", "one-way")]
-    choices += [("partition", model.rack_of(host)), ("slow-disk", host)]
+    choices += [("partition", model.rack_of(host)), ("slow-disk", host), ("disk-full", host)]
     choices += [("pause", "coordinator"), ("partition", "coordinator"), ("pause", "store-quorum")]
     choices += [("kill", each) for each in _mortal(cluster, model.powered())[:8:2]]
     if control not in cluster.spared:
@@ -39,15 +41,18 @@ def passing_fault(cluster):
     cluster.undo(fault, target)
 
 
-def switch_off(cluster, hosts, fault="power-loss"):
+def switch_off(cluster, hosts, fault="power-loss", before_recovery=None):
     """Promise 3: each guest there is restored if it has an image, and otherwise rebooted."""
     model = cluster.model
     guests = model.listed(hosts) if hosts else []
     if guests:
-        time.sleep(max(0, cluster.last_virsh + NOTICE_SECONDS + 1 - time.monotonic()))
+        touched = max(cluster.touched_ms.get(guest.name, 0) for guest in guests)
+        time.sleep(max(0, touched + NOTICE_MS - now_ms()) / 1000)
     for host in hosts:
         cluster.strike(fault, host)
     model.off.update(hosts)
+    if before_recovery:
+        before_recovery()
     for guest in guests:
         cluster.logs.note_killed(guest.name)
         if guest.manager:
@@ -66,7 +71,7 @@ def switch_off(cluster, hosts, fault="power-loss"):
 def switch_on(cluster, hosts=None):
     model = cluster.model
     for host in hosts or sorted(model.off):
-        for fault in ("power-loss", "wipe"):
+        for fault in _OUTAGES:
             cluster.undo(fault, host)
         model.off.discard(host)
         for guest in model.guests.values():
@@ -79,21 +84,49 @@ def lose_a_host(cluster):
     model = cluster.model
     hosts = _mortal(cluster, model.powered())
     host = cluster.pick([g.host for g in model.listed() if g.host in hosts] or hosts)
-    if model.off or model.open_drains() or not model.destinations([host]):
+    if model.off or not model.destinations([host]):
         return
     if any(model.separated(guest) for guest in model.listed([host])):
         return
-    switch_off(cluster, [host], cluster.pick(["power-loss", "power-loss", "wipe"]))
+    if cluster.chance(0.3):
+        _switch_off_unseen(cluster, host)
+    else:
+        switch_off(cluster, [host], cluster.pick(_OUTAGES))
     if cluster.chance(0.6):
         agreement.settle(cluster)
-        if cluster.chance(0.5):
-            cluster.gangway("host confirm-off", host)
     switch_on(cluster)
     agreement.settle(cluster)
     commands.read_events(cluster)
     for guest in model.listed():
         if guest.image:
             commands.export_image(cluster, guest)
+
+
+def _switch_off_unseen(cluster, host):
+    """The power probe cannot tell, so no guest may be restarted before `host confirm-off`."""
+
+    def confirm():
+        hosts = lambda: {each["name"]: each for each in cluster.ask("host list")}
+        eventually(lambda: require(not hosts()[host]["live"], f"{host} is still live"))
+        time.sleep(3)
+        for guest in cluster.model.listed([host]):
+            cluster.logs.read(guest.name)
+        cluster.gangway("host confirm-off", host)
+
+    probe = cluster.layout.power_probe
+    text = probe.read_text()
+    probe.write_text("#!/bin/sh\nexit 1\n")
+    switch_off(cluster, [host], before_recovery=confirm)
+    probe.write_text(text)
+
+
+def black_out(cluster):
+    """Every machine loses power at once, and comes back."""
+    for host in cluster.control_hosts:
+        cluster.strike("power-loss", host)
+    switch_off(cluster, cluster.model.hosts)
+    switch_on(cluster)
+    cluster.undo()
 
 
 def do_the_maintenance(cluster, drain):

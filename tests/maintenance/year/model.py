@@ -1,10 +1,16 @@
 """What the documents say must be true of the cluster, after the commands that it was given."""
 
 import math
+import time
 from dataclasses import dataclass, field
 
 COPIES = 2
+NOTICE_MS = 6000  # Gangway notices a change to a definition within 5 s: docs/libvirt.md
 RUNNING, PAUSED, SHUT_OFF = "running", "paused", "shut off"
+
+
+def now_ms():
+    return time.time() * 1000
 
 
 @dataclass
@@ -18,6 +24,7 @@ class Guest:
     isolated: bool = False
     group: str = ""
     epoch: int = 0  # the least that it may have
+    started_ms: float = field(default_factory=now_ms)
     may_restart_on: set[str] = field(default_factory=set)
     # Of an emulated guest:
     image: str | None = None  # the SHA-256 of its memory at its last committed pause
@@ -42,7 +49,11 @@ class Drain:
     cap: float  # the highest that it has had
     dedup: str
     began_ns: int
+    answered_ns: int = 0  # by then its cap was in force
     ended_ns: float = math.inf
+    earlier_caps: list[tuple[int, float]] = field(default_factory=list)  # until when, and how high
+    paused: bool = False
+    cancelled: bool = False
     struck: bool = False  # by a fault
     disturbed: bool = False  # by anything that may abort a move
     allowed: set[str] = field(default_factory=set)  # hosts that could take guests at some time
@@ -56,10 +67,11 @@ class Drain:
 class Model:
     racks: dict[str, list[str]]
     guests: dict[str, Guest] = field(default_factory=dict)
-    cordons: set[str] = field(default_factory=set)  # racks and hosts
+    cordons: dict[str, float] = field(default_factory=dict)  # racks and hosts, and since when
     off: set[str] = field(default_factory=set)
     caps: dict[str, int] = field(default_factory=dict)
     groups: dict[str, dict] = field(default_factory=dict)
+    stopped_ms: dict[str, float] = field(default_factory=dict)  # the last time, by guest
     drains: list[Drain] = field(default_factory=list)
     restarts: list[tuple[str, str]] = field(default_factory=list)  # "restored" or "rebooted", guest
 
@@ -78,6 +90,9 @@ class Model:
 
     def cordoned(self, host):
         return host in self.hosts_in(self.cordons)
+
+    def note_cordons(self, places):
+        self.cordons = dict.fromkeys(places, now_ms()) | self.cordons
 
     def listed(self, places=None):
         hosts = places and self.hosts_in(places)
@@ -118,6 +133,7 @@ class Model:
 
     def stop(self, guest):
         """An emulated guest or a transient domain is then gone."""
+        self.stopped_ms[guest.name] = now_ms()
         guest.state, guest.epoch, guest.saved_once = SHUT_OFF, 0, False
         if not (guest.is_domain and guest.persistent):
             del self.guests[guest.name]

@@ -4,13 +4,14 @@ import domains
 
 from .agreement import NAMESPACE
 from .commands import GROUPS, TENANTS, write_spec
-from .model import PAUSED, RUNNING, SHUT_OFF, Guest
+from .model import PAUSED, RUNNING, SHUT_OFF, Guest, now_ms
 
 NAMES = ("mail", "wiki", "dns")
 
 
 def _pick(cluster, *states, only=lambda _: True):
     guests = [g for g in cluster.model.guests.values() if g.is_domain and g.state in states]
+    guests = [guest for guest in guests if cluster.only_domain in (None, guest.name)]
     return cluster.pick(g for g in guests if g.host not in cluster.model.off and only(g))
 
 
@@ -19,7 +20,7 @@ def _may_vanish(cluster, guest):
 
 
 def note_started(cluster, guest):
-    guest.state = RUNNING
+    guest.state, guest.started_ms = RUNNING, now_ms()
     cluster.logs.expect_boot(guest.name)
     cluster.model.may_end_safety([guest.host])
 
@@ -77,7 +78,7 @@ def save_and_restore(cluster):
     if guest := _pick(cluster, RUNNING, only=lambda each: each.persistent):
         cluster.virsh(guest.host, "managedsave", guest.name)
         cluster.virsh(guest.host, "start", guest.name)
-        guest.epoch = 0
+        guest.epoch, guest.started_ms = 0, now_ms()
 
 
 def undefine(cluster, guest=None):

@@ -110,11 +110,11 @@ void Agent::route(net::Router& router) {
     member_.require_leader(call);
     return examine({settings_, member_, vault_, guests_, domains_.get()}, request.question());
   });
-  router.on<proto::SurveyHost>(Allow::kOwnRack,
-                               [this](auto& request, Call& call) -> Task<proto::SurveyReply> {
-                                 member_.require_leader(call);
-                                 co_return co_await survey(guests_.running(), request.survey());
-                               });
+  router.on<proto::SurveyHost>(
+      Allow::kOwnRack, [this](auto& request, Call& call) -> Task<proto::SurveyReply> {
+        member_.require_leader(call);
+        co_return co_await survey(guests_.running(), request.survey(), read_turn_);
+      });
 }
 
 // Only work that a move or an image can run out of counts: not scrubbing, hashing or failed tries.
@@ -195,7 +195,7 @@ Task<proto::MoveEnded> Agent::send(proto::MoveOrder order) {
   }
   guests_.note_move(*local_guests[0], MoveId{order.id()});
   move::SourceMove sender(fenced_ledger_, member_, local_guests[0], order, sent_log_,
-                          sender_context_);
+                          sender_context_, read_turn_);
   slot->move = {order.id(), [&](std::string reason) { sender.cancel(std::move(reason)); },
                 [&] { return sender.has_opened(); },
                 std::bind_front(&move::SourceMove::redirect, &sender)};
@@ -246,9 +246,9 @@ Task<proto::MoveBegun> Agent::receive(proto::BeginMove request, net::ConnectionP
                                                    guest::Start::kEmpty, {}, request.offer());
   std::shared_ptr<move::DestinationMove> receiver;
   try {
-    receiver =
-        std::make_shared<move::DestinationMove>(fenced_ledger_, session, local_guest, source,
-                                                record->move(), guests_.directory_of(instance));
+    receiver = std::make_shared<move::DestinationMove>(fenced_ledger_, session, local_guest, source,
+                                                       record->move(),
+                                                       guests_.directory_of(instance), read_turn_);
   } catch (const Error&) {
     reconciler_.reconcile_soon(request.guest());
     throw;

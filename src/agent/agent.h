@@ -6,6 +6,7 @@
 #include "base/cpu_throttle.h"
 #include "dedup/sent_log.h"
 #include "dedup/service.h"
+#include "move/read_turn.h"
 #include "proto/move.pb.h"
 #include "rack/health/monitor.h"
 
@@ -55,6 +56,7 @@ class Agent {
   dedup::Service dedup_;
   dedup::SentLog sent_log_{member_};
   std::weak_ptr<transfer::SenderContext> sender_context_;
+  move::ReadTurn read_turn_;
   VaultReconciler vault_reconciler_;
   const std::unique_ptr<Domains> domains_;  // null on a host without libvirt
   GuestReconciler reconciler_{fenced_ledger_, guests_, vault_reconciler_, registration_,

@@ -61,10 +61,13 @@ void sample_compression(guest::LocalGuest& local_guest, proto::GuestSurvey& foun
   if (saving >= transfer::EffortPolicy::kMinSaving) found.set_similarity_saving(saving);
 }
 
-Task<> forecast_pause(guest::LocalGuest& local_guest, bool verify_full, proto::GuestSurvey& found) {
+Task<> forecast_pause(guest::LocalGuest& local_guest, bool verify_full, move::ReadTurn& read_turn,
+                      proto::GuestSurvey& found) {
+  if (local_guest.leaving) co_return;
+  const Semaphore::Permit permit = co_await local_guest.lock();
   guest::MemoryVerifier verifier(local_guest,
                                  verify_full ? guest::Doubt("--verify full") : std::nullopt);
-  const auto forecast = co_await move::forecast_pause_only(local_guest, verifier);
+  const auto forecast = co_await move::forecast_pause_only(local_guest, verifier, read_turn);
   found.set_pause_us(to_microseconds(forecast.shortest));
   found.set_min_pause_us(to_microseconds(forecast.min_limit));
   found.set_suggested_pause_us(
@@ -75,11 +78,11 @@ Task<> forecast_pause(guest::LocalGuest& local_guest, bool verify_full, proto::G
 }  // namespace
 
 Task<proto::SurveyReply> survey(std::vector<std::shared_ptr<guest::LocalGuest>> local_guests,
-                                proto::Survey request) {
+                                proto::Survey request, move::ReadTurn& read_turn) {
   const absl::flat_hash_set<std::string> asked(request.guests().begin(), request.guests().end());
   const absl::flat_hash_set<uint32_t> wanted(request.wanted().begin(), request.wanted().end());
   proto::SurveyReply reply;
-  Semaphore forecasting;
+  std::vector<std::pair<guest::LocalGuest*, proto::GuestSurvey>> described;
   TaskGroup guests;
   for (const auto& local_guest : local_guests) {
     const bool describe = asked.contains(local_guest->name());
@@ -95,13 +98,15 @@ Task<proto::SurveyReply> survey(std::vector<std::shared_ptr<guest::LocalGuest>> 
         if (wanted.contains(value)) reply.add_held(value);
       }
       found.set_dirty_bytes_per_second(local_guest->dirty_bytes_per_second());
-      if (!describe) co_return;
-      const Semaphore::Permit turn = co_await forecasting.acquire();
-      co_await try_await(forecast_pause(*local_guest, request.verify_full(), found));
-      *reply.add_guests() = std::move(found);
+      if (describe) described.emplace_back(local_guest.get(), std::move(found));
     });
   }
   co_await guests.join();
+  // A forecast may time a read, which the work above would slow down.
+  for (auto& [local_guest, found] : described) {
+    co_await try_await(forecast_pause(*local_guest, request.verify_full(), read_turn, found));
+    *reply.add_guests() = std::move(found);
+  }
   co_return reply;
 }
 

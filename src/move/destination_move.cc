@@ -23,11 +23,12 @@ DestinationMove::DestinationMove(ledger::FencedLedgerClient& ledger,
                                  std::shared_ptr<dedup::DedupSession> session,
                                  std::shared_ptr<guest::LocalGuest> local_guest,
                                  net::ConnectionPtr source, const proto::OpenedMove& move,
-                                 Path directory)
+                                 Path directory, ReadTurn& read_turn)
     : ledger_(ledger),
       guest_(std::move(local_guest)),
       source_(std::move(source)),
       directory_(std::move(directory)),
+      read_turn_(read_turn),
       verifier_(*guest_, ordered_doubt(session->gang(), move)),
       sink_(guest_),
       pages_(std::move(session), sink_, source_, "guest=" + guest_->name()),
@@ -43,6 +44,10 @@ void DestinationMove::route(net::Router& router) {
     const auto receiver = move_of<DestinationMove>(call);
     co_return co_await receiver->prepare(request);
   });
+  router.on<proto::TakeReadTurn>(Allow::kHosts,
+                                 [](auto&, Call& call) -> Task<proto::ReadTurnTaken> {
+                                   co_return move_of<DestinationMove>(call)->take_read_turn();
+                                 });
   router.on<proto::Pausing>(Allow::kHosts, [](auto&, Call& call) -> Task<proto::Verification> {
     const auto receiver = move_of<DestinationMove>(call);
     co_return co_await receiver->check_in_pause();
@@ -90,6 +95,7 @@ Task<ledger::RunDecision> DestinationMove::run() {
   }
   if (!handover_.has_sent_root()) source_->tell(proto::MoveAborted());
   decided_ = true;
+  turn_.reset();
   changed_.notify();
   if (error) throw Error(*error);
   co_return decision;
@@ -165,6 +171,13 @@ Task<> DestinationMove::check_ahead() {
   co_await guest_->table().prepare_root(Priority::kNormal);
 }
 
+proto::ReadTurnTaken DestinationMove::take_read_turn() {
+  turn_ = read_turn_.try_take();
+  proto::ReadTurnTaken reply;
+  reply.set_taken(turn_ != nullptr);
+  return reply;
+}
+
 Task<proto::Verification> DestinationMove::check_in_pause() {
   if (phase_ != Phase::kPrecopy || preparing_)
     throw Error(Error::kInvalid, "a Pausing arrived in the wrong phase of the move");
@@ -190,6 +203,7 @@ proto::SwitchoverCancelled DestinationMove::cancel_switchover() {
   } else {
     throw Error(Error::kInvalid, "there is no switchover to cancel");
   }
+  turn_.reset();
   proto::SwitchoverCancelled reply;
   reply.set_read_us(to_microseconds(check_ended_ - check_began_));
   return reply;

@@ -2,6 +2,7 @@
 
 #include "ledger/fenced_client.h"
 #include "move/guest_pages.h"
+#include "move/read_turn.h"
 #include "move/verification.h"
 #include "transfer/page_receiver.h"
 
@@ -14,7 +15,7 @@ class DestinationMove : public std::enable_shared_from_this<DestinationMove> {
   // instance's.
   DestinationMove(ledger::FencedLedgerClient& ledger, std::shared_ptr<dedup::DedupSession> session,
                   std::shared_ptr<guest::LocalGuest> local_guest, net::ConnectionPtr source,
-                  const proto::OpenedMove& move, Path directory);
+                  const proto::OpenedMove& move, Path directory, ReadTurn& read_turn);
   static void route(net::Router& router);
 
   // Takes the source's calls from now on. `zero_chunks` is BeginMove's: no memory is provided for
@@ -39,6 +40,7 @@ class DestinationMove : public std::enable_shared_from_this<DestinationMove> {
   Task<proto::Accepted> accept(const proto::Offer& offer);
   Task<proto::Prepared> prepare(const proto::Prepare& request);
   Task<> check_ahead();
+  proto::ReadTurnTaken take_read_turn();
   Task<proto::Verification> check_in_pause();
   proto::SwitchoverCancelled cancel_switchover();
   Task<proto::Finalized> finalize(const proto::Finalize& final_message, Buffer packed_state);
@@ -51,6 +53,7 @@ class DestinationMove : public std::enable_shared_from_this<DestinationMove> {
   const std::shared_ptr<guest::LocalGuest> guest_;
   const net::ConnectionPtr source_;
   const Path directory_;
+  ReadTurn& read_turn_;
   guest::MemoryVerifier verifier_;
   GuestSink sink_;
   transfer::PageReceiver pages_;
@@ -60,6 +63,7 @@ class DestinationMove : public std::enable_shared_from_this<DestinationMove> {
 
   TaskGroup populating_;  // the guest's memory
   Phase phase_ = Phase::kPrecopy;
+  ReadTurn::Held turn_;
   Time check_began_, check_ended_;  // in the latest pause
   bool preparing_ = false;
   bool decided_ = false;

@@ -12,14 +12,21 @@ constexpr PauseForecast kShortPause{.shortest = kFastestHandover, .min_limit = k
 // rough rate is enough.
 constexpr size_t kPagesForFullRead = 512 * kMiB / kPageSize;
 constexpr size_t kPagesForShortPause = 16 * kMiB / kPageSize;
+constexpr Duration kMaxWaitForTurn = 1s;  // the coordinator is waiting
 constexpr Duration kSlowReadRemembered =
     1min;  // longer than a drain asks before it refuses a guest
 
 }  // namespace
 
-Task<PauseForecast> PauseForecast::make(guest::LocalGuest& guest, guest::MemoryVerifier& verifier) {
+Task<PauseForecast> PauseForecast::make(guest::LocalGuest& guest, guest::MemoryVerifier& verifier,
+                                        ReadTurn& read_turn) {
   co_await verifier.inspect(Priority::kNormal);
   PauseForecast forecast = kShortPause;
+  ReadTurn::Held turn;
+  for (const Time end = now() + kMaxWaitForTurn; verifier.doubt() && now() < end;) {
+    if ((turn = read_turn.try_take())) break;
+    co_await sleep(10ms);
+  }
   forecast.read_bytes_per_second = co_await guest.measure_read_bytes_per_second(
       verifier.doubt() ? kPagesForFullRead : kPagesForShortPause);
   if (!verifier.doubt()) co_return forecast;
@@ -34,10 +41,11 @@ Task<PauseForecast> PauseForecast::make(guest::LocalGuest& guest, guest::MemoryV
   co_return forecast;
 }
 
-Task<PauseForecast> forecast_pause_only(guest::LocalGuest& guest, guest::MemoryVerifier& verifier) {
+Task<PauseForecast> forecast_pause_only(guest::LocalGuest& guest, guest::MemoryVerifier& verifier,
+                                        ReadTurn& read_turn) {
   co_await verifier.inspect(Priority::kNormal);
   if (!verifier.doubt()) co_return kShortPause;
-  co_return co_await PauseForecast::make(guest, verifier);
+  co_return co_await PauseForecast::make(guest, verifier, read_turn);
 }
 
 }  // namespace gangway::move

@@ -18,6 +18,8 @@ constexpr int kPollIntervalPerScanCost = 100;
 constexpr size_t kMaxPagesInUrgentRound = 1024;
 // Between the rounds that are sent while a hypervisor is on its way to the pause.
 constexpr Duration kApproachInterval = 30ms;
+// After this long, a move no longer waits for other pauses to finish reading.
+constexpr Duration kMaxWaitForTurns = 2 * ReadTurn::kLongest;
 
 }  // namespace
 
@@ -30,6 +32,7 @@ Precopy::Precopy(Parts parts, uint64_t move, std::string label, PauseForecast fo
       pacer_(parts.pacer),
       member_(parts.member),
       stats_(parts.stats),
+      read_turn_(parts.read_turn),
       move_(move),
       label_(std::move(label)),
       forecast_(forecast),
@@ -85,7 +88,8 @@ Task<> Precopy::send_rounds(std::optional<Error>& why_not) {
   for (;;) {
     preparer_.refresh();
     const PrecopyPolicy::Round round = co_await send_round();
-    const Step step = policy_.after_round(round);
+    Step step = policy_.after_round(round);
+    if (step == Step::kSwitchOver && !co_await take_read_turns()) step = Step::kWait;
     if (step == Step::kSwitchOver) co_return co_await prepay_for_pause(round.left);
     if (step == Step::kQuiesce) preparer_.quiesce_again();
     if (step == Step::kGiveUp) break;
@@ -135,6 +139,19 @@ Task<PrecopyPolicy::Round> Precopy::send_round() {
       .now = now()};
 }
 
+// A move never waits at one end with the turn of the other, so moves in opposite directions cannot
+// block each other. Returns true if the guest may be paused.
+Task<bool> Precopy::take_read_turns() {
+  if (!verifier_.doubt()) co_return true;
+  if (!waits_for_turns_since_) waits_for_turns_since_ = now();
+  if (now() >= *waits_for_turns_since_ + kMaxWaitForTurns) co_return true;
+  turn_ = read_turn_.try_take();
+  if (turn_ && !(co_await destination_.call<proto::ReadTurnTaken>(proto::TakeReadTurn())).taken()) {
+    turn_.reset();
+  }
+  co_return turn_ != nullptr;
+}
+
 // A guest with many pages left needs several grants anyway, and would write more meanwhile.
 Task<> Precopy::prepay_for_pause(size_t pages_left) {
   constexpr size_t kSmallMessageBytes = 32 * kKiB;  // and the pages that are written until then
@@ -156,6 +173,8 @@ Task<> Precopy::approach_pause() {
 void Precopy::after_cancellation() {
   policy_.after_cancellation(now());
   preparer_.start_over();
+  end_read_turn();
+  waits_for_turns_since_.reset();
 }
 
 Task<Duration> Precopy::poll_guest() {

@@ -24,6 +24,7 @@ class Precopy {
     rack::Pacer& pacer;
     rack::Member& member;
     proto::MoveStats& stats;
+    ReadTurn& read_turn;
   };
   Precopy(Parts parts, uint64_t move, std::string label, PauseForecast forecast);
 
@@ -34,6 +35,7 @@ class Precopy {
   Task<std::optional<Error>> converge();
   Task<> approach_pause();    // from its return on, the guest's pause counts
   void after_cancellation();  // of the switchover; converge() may follow again
+  void end_read_turn() { turn_.reset(); }
 
   void set_urgency(proto::AskGrant::Urgency urgency);
   Preparer& preparer() { return preparer_; }
@@ -42,6 +44,7 @@ class Precopy {
   Task<> send_cold_pages();
   Task<> send_rounds(std::optional<Error>& why_not);
   Task<PrecopyPolicy::Round> send_round();
+  Task<bool> take_read_turns();
   Task<> prepay_for_pause(size_t pages_left);
   Task<Duration> poll_guest();
   void tell_progress(size_t pages_left, bool bulk_done) const;
@@ -54,12 +57,15 @@ class Precopy {
   rack::Pacer& pacer_;
   rack::Member& member_;
   proto::MoveStats& stats_;
+  ReadTurn& read_turn_;
   const uint64_t move_;
   const std::string label_;  // for logs
   const PauseForecast forecast_;
   const Time began_ = now();
   PrecopyPolicy policy_;
   Preparer preparer_;
+  ReadTurn::Held turn_;
+  std::optional<Time> waits_for_turns_since_;
 };
 
 }  // namespace gangway::move

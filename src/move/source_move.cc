@@ -32,11 +32,12 @@ SourceMove::Opened::Opened(guest::LocalGuest& guest, proto::Gang gang,
 SourceMove::SourceMove(ledger::FencedLedgerClient& ledger, rack::Member& member,
                        std::shared_ptr<guest::LocalGuest> local_guest, proto::MoveOrder order,
                        dedup::SentLog& sent_log,
-                       std::weak_ptr<transfer::SenderContext>& sender_context)
+                       std::weak_ptr<transfer::SenderContext>& sender_context, ReadTurn& read_turn)
     : ledger_(ledger),
       member_(member),
       sent_log_(sent_log),
       sender_context_(sender_context),
+      read_turn_(read_turn),
       guest_(std::move(local_guest)),
       order_(std::move(order)),
       label_(fmt::format("guest={} drain={} move={:016x}", order_.guest(), order_.gang(),
@@ -98,6 +99,7 @@ Task<> SourceMove::transfer() {
 // A guest whose root has not been sent runs again at once. Any other waits for the ledger's answer.
 Task<RunDecision> SourceMove::decide() {
   DepartingGuest& departing = opened_->departing;
+  if (precopy_) precopy_->end_read_turn();
   if (precopy_ && co_await precopy_->preparer().wait_for_quiet_stop())
     departing.note_may_be_paused();
   if (handover_.local_decision() == RunDecision::kRun) co_await departing.resume();
@@ -142,7 +144,7 @@ Task<> SourceMove::refuse_if_unmovable() {
 }
 
 Task<PauseForecast> SourceMove::refuse_if_pause_cannot_fit() {
-  const auto forecast = co_await PauseForecast::make(*guest_, opened_->verifier);
+  const auto forecast = co_await PauseForecast::make(*guest_, opened_->verifier, read_turn_);
   if (forecast.min_limit <= opened_->budget.limit()) co_return forecast;
   const Duration suggested = DowntimeBudget::suggest_limit(forecast.shortest);
   stats_.set_suggested_pause_us(to_microseconds(suggested));
@@ -167,7 +169,7 @@ Task<> SourceMove::connect(PauseForecast forecast) {
   connection_->session = std::weak_ptr(pages_);
   const Precopy::Parts parts{*guest_, opened_->departing, opened_->verifier, opened_->budget,
                              *pages_, *connection_,       *pacer_,           member_,
-                             stats_};
+                             stats_,  read_turn_};
   precopy_ = std::make_unique<Precopy>(parts, order_.id(), label_, forecast);
   if (failure_) throw Error(*failure_);
 }

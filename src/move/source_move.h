@@ -18,7 +18,8 @@ class SourceMove {
  public:
   SourceMove(ledger::FencedLedgerClient& ledger, rack::Member& member,
              std::shared_ptr<guest::LocalGuest> local_guest, proto::MoveOrder order,
-             dedup::SentLog& sent_log, std::weak_ptr<transfer::SenderContext>& sender_context);
+             dedup::SentLog& sent_log, std::weak_ptr<transfer::SenderContext>& sender_context,
+             ReadTurn& read_turn);
 
   // With kRun the guest is running here. With kEnd it is the caller's to destroy, and with kKeep
   // to keep paused until the move has ended. It does not return while the outcome is unknown.
@@ -75,6 +76,7 @@ class SourceMove {
   rack::Member& member_;
   dedup::SentLog& sent_log_;
   std::weak_ptr<transfer::SenderContext>& sender_context_;
+  ReadTurn& read_turn_;
   const std::shared_ptr<guest::LocalGuest> guest_;
   const proto::MoveOrder order_;
   const std::string label_;  // for logs

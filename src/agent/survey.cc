@@ -61,24 +61,37 @@ void sample_compression(guest::LocalGuest& local_guest, proto::GuestSurvey& foun
   if (saving >= transfer::EffortPolicy::kMinSaving) found.set_similarity_saving(saving);
 }
 
-Task<> forecast_pause(guest::LocalGuest& local_guest, bool verify_full, move::ReadTurn& read_turn,
-                      proto::GuestSurvey& found) {
+struct Forecasting {
+  bool verify_full;
+  move::ReadTurn& read_turn;
+  Duration transaction;
+  Time hurry_from = now() + 500ms;  // a drain waits only a second for its survey
+};
+
+// It reads none of the guest's memory unless the pause would have to.
+Task<> forecast_pause(guest::LocalGuest& local_guest, Forecasting how, proto::GuestSurvey& found) {
   if (local_guest.leaving) co_return;
   const Semaphore::Permit permit = co_await local_guest.lock();
   guest::MemoryVerifier verifier(local_guest,
-                                 verify_full ? guest::Doubt("--verify full") : std::nullopt);
-  const auto forecast = co_await move::forecast_pause_only(local_guest, verifier, read_turn);
-  found.set_pause_us(to_microseconds(forecast.shortest));
+                                 how.verify_full ? guest::Doubt("--verify full") : std::nullopt);
+  co_await verifier.inspect(Priority::kNormal);
+  move::PauseForecast forecast;
+  if (verifier.doubt()) {
+    forecast =
+        co_await move::PauseForecast::make(local_guest, verifier, how.read_turn, how.hurry_from);
+  }
+  const Duration pause = verifier.doubt() ? forecast.likely(how.transaction) : forecast.shortest;
+  found.set_pause_us(to_microseconds(pause));
   found.set_min_pause_us(to_microseconds(forecast.min_limit));
-  found.set_suggested_pause_us(
-      to_microseconds(move::DowntimeBudget::suggest_limit(forecast.shortest)));
+  found.set_suggested_pause_us(to_microseconds(move::DowntimeBudget::suggest_limit(pause)));
   found.set_reads_all_because(verifier.doubt().value_or(""));
 }
 
 }  // namespace
 
 Task<proto::SurveyReply> survey(std::vector<std::shared_ptr<guest::LocalGuest>> local_guests,
-                                proto::Survey request, move::ReadTurn& read_turn) {
+                                proto::Survey request, move::ReadTurn& read_turn,
+                                Duration transaction) {
   const absl::flat_hash_set<std::string> asked(request.guests().begin(), request.guests().end());
   const absl::flat_hash_set<uint32_t> wanted(request.wanted().begin(), request.wanted().end());
   proto::SurveyReply reply;
@@ -103,8 +116,9 @@ Task<proto::SurveyReply> survey(std::vector<std::shared_ptr<guest::LocalGuest>> 
   }
   co_await guests.join();
   // A forecast may time a read, which the work above would slow down.
+  const Forecasting forecasting{request.verify_full(), read_turn, transaction};
   for (auto& [local_guest, found] : described) {
-    co_await try_await(forecast_pause(*local_guest, request.verify_full(), read_turn, found));
+    co_await try_await(forecast_pause(*local_guest, forecasting, found));
     *reply.add_guests() = std::move(found);
   }
   co_return reply;

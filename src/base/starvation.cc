@@ -19,6 +19,7 @@ std::atomic<bool> pinging = false;
 std::atomic<Time> pinged_at;
 std::atomic<std::clock_t> cpu_at_ping;
 std::atomic<Time> starved_until;
+std::atomic<int> reservations = 0;
 
 // A loop that is late because it is busy uses a whole core, and not a quarter.
 void check_ping() {
@@ -48,12 +49,15 @@ std::unique_lock<std::mutex> give_way_to_starved_loop() {
   } else if (now() > pinged_at.load() + kPingInterval) {
     ping_the_loop();
   }
-  if (now() >= starved_until.load()) return {};
+  if (now() >= starved_until.load() && reservations == 0) return {};
   std::unique_lock turn(*one_at_a_time);
   // The loop goes first, but work must not stop for good.
   for (const Time end = now() + kGiveWayFor; pinging && now() < end;)
     std::this_thread::sleep_for(kPingInterval);
   return turn;
 }
+
+CoresReserved::CoresReserved() { ++reservations; }
+CoresReserved::~CoresReserved() { --reservations; }
 
 }  // namespace gangway

@@ -1,5 +1,7 @@
 #include "guest/memory_verifier.h"
 
+#include "base/starvation.h"
+
 namespace gangway::guest {
 
 using Pages = MemoryVerifier::Pages;
@@ -142,6 +144,7 @@ Task<Pages> MemoryVerifier::read_unchecked_in_pause() {
 }
 
 Task<Pages> MemoryVerifier::read_all_in_pause() {
+  const CoresReserved cores;
   guest_.table().take_changed(unchecked_);
   Pages differing = co_await read_all(Priority::kUrgent);
   pages_read_in_pause_ += guest_.pages();

@@ -1,35 +1,45 @@
 #include "move/pause_forecast.h"
 
+#include "base/starvation.h"
 #include "move/downtime_budget.h"
 
 namespace gangway::move {
 namespace {
 
-constexpr Duration kFastestHandover = 2ms;  // three round trips and a transaction
-constexpr PauseForecast kShortPause{.shortest = kFastestHandover, .min_limit = kFastestHandover};
-
 // The sample for a full read must keep every core busy for some milliseconds. For a short pause a
 // rough rate is enough.
 constexpr size_t kPagesForFullRead = 512 * kMiB / kPageSize;
 constexpr size_t kPagesForShortPause = 16 * kMiB / kPageSize;
-constexpr Duration kMaxWaitForTurn = 1s;  // the coordinator is waiting
-constexpr Duration kSlowReadRemembered =
-    1min;  // longer than a drain asks before it refuses a guest
+// Whatever disturbs so short a measurement makes it longer, by up to three times.
+constexpr int kMeasurements = 3;
+constexpr Duration kMaxWaitForTurn = 1s;
+constexpr Duration kSlowReadRemembered = 1min;  // longer than a drain asks before it refuses
+
+// It reads as a pause does: alone on the host, if it can.
+Task<double> measure_full_read(guest::LocalGuest& guest, ReadTurn& read_turn, Time hurry_from) {
+  const Time deadline = std::min(now() + kMaxWaitForTurn, hurry_from);
+  ReadTurn::Held turn;
+  while (!(turn = read_turn.try_take()) && now() < deadline) co_await sleep(10ms);
+  const CoresReserved cores;
+  double fastest = 0;
+  for (int i = 0; i == 0 || (i < kMeasurements && now() < hurry_from); ++i) {
+    fastest = std::max(fastest, co_await guest.measure_read_bytes_per_second(kPagesForFullRead));
+  }
+  co_return fastest;
+}
 
 }  // namespace
 
 Task<PauseForecast> PauseForecast::make(guest::LocalGuest& guest, guest::MemoryVerifier& verifier,
-                                        ReadTurn& read_turn) {
+                                        ReadTurn& read_turn, Time hurry_from) {
   co_await verifier.inspect(Priority::kNormal);
-  PauseForecast forecast = kShortPause;
-  ReadTurn::Held turn;
-  for (const Time end = now() + kMaxWaitForTurn; verifier.doubt() && now() < end;) {
-    if ((turn = read_turn.try_take())) break;
-    co_await sleep(10ms);
+  PauseForecast forecast;
+  if (!verifier.doubt()) {
+    forecast.read_bytes_per_second =
+        co_await guest.measure_read_bytes_per_second(kPagesForShortPause);
+    co_return forecast;
   }
-  forecast.read_bytes_per_second = co_await guest.measure_read_bytes_per_second(
-      verifier.doubt() ? kPagesForFullRead : kPagesForShortPause);
-  if (!verifier.doubt()) co_return forecast;
+  forecast.read_bytes_per_second = co_await measure_full_read(guest, read_turn, hurry_from);
 
   // The sample knows nothing of the destination, which reads at the same time.
   const bool was_slow = now() < guest.slow_read.at + kSlowReadRemembered;
@@ -39,13 +49,6 @@ Task<PauseForecast> PauseForecast::make(guest::LocalGuest& guest, guest::MemoryV
   forecast.shortest += reading;
   forecast.min_limit += std::max(DowntimeBudget::min_limit_for(reading), slow.limit);
   co_return forecast;
-}
-
-Task<PauseForecast> forecast_pause_only(guest::LocalGuest& guest, guest::MemoryVerifier& verifier,
-                                        ReadTurn& read_turn) {
-  co_await verifier.inspect(Priority::kNormal);
-  if (!verifier.doubt()) co_return kShortPause;
-  co_return co_await PauseForecast::make(guest, verifier, read_turn);
 }
 
 }  // namespace gangway::move

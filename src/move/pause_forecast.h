@@ -9,21 +9,26 @@ namespace gangway::move {
 
 // Predicts the shortest pause that a guest can have on this host, with no pages left to send.
 struct PauseForecast {
-  // The caller holds the guest's lock. It times a read of some of the guest's memory.
+  // The caller holds the guest's lock. It times a read of some of the guest's memory. For a pause
+  // that will read all of it, it takes the fastest of a few, unless `hurry_from` has passed.
   static Task<PauseForecast> make(guest::LocalGuest& guest, guest::MemoryVerifier& verifier,
-                                  ReadTurn& read_turn);
+                                  ReadTurn& read_turn, Time hurry_from = Time::max());
 
   Duration time_to_read(size_t pages) const {
     return from_seconds(pages * kPageSize / read_bytes_per_second);
   }
 
-  double read_bytes_per_second = INFINITY;
-  Duration shortest{};
-  Duration min_limit{};  // under a lower limit, no move is worth beginning
-};
+  // A handover is three round trips and a transaction. With the work at its far end, a round trip
+  // takes about as long as the transaction (journal/full-read.md).
+  Duration likely(Duration transaction) const {
+    return shortest + std::max(4 * transaction - kFastestHandover, Duration());
+  }
 
-// As PauseForecast::make(), but it reads none of the guest's memory unless the pause would have to.
-Task<PauseForecast> forecast_pause_only(guest::LocalGuest& guest, guest::MemoryVerifier& verifier,
-                                        ReadTurn& read_turn);
+  static constexpr Duration kFastestHandover = 2ms;
+
+  double read_bytes_per_second = INFINITY;
+  Duration shortest = kFastestHandover;
+  Duration min_limit = kFastestHandover;  // under a lower limit, no move is worth beginning
+};
 
 }  // namespace gangway::move

@@ -136,7 +136,8 @@ Task<PrecopyPolicy::Round> Precopy::send_round() {
       .read_time = forecast_.time_to_read(prepared ? verifier_.pages_to_read_in_pause() : 0),
       .reads_all = verifier_.doubt().has_value(),
       .prepared = prepared,
-      .now = now()};
+      .now = now(),
+      .skipped_hot = skip_hot};
 }
 
 // A move never waits at one end with the turn of the other, so moves in opposite directions cannot

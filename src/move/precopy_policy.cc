@@ -72,8 +72,10 @@ PrecopyPolicy::Step PrecopyPolicy::after_round(const Round& round) {
     waited_for_hosts_ += round.took + rest_;
     return Step::kRest;
   }
-  // The final pages cost nothing while they take less than the reading that runs beside them.
-  const Duration negligible = std::max(kNegligiblePause, round.read_time / 2);
+  // The final pages cost little while they take less than the reading that runs beside them, unless
+  // that takes every core.
+  const Duration negligible =
+      std::max(kNegligiblePause, round.reads_all ? 0s : round.read_time / 2);
   if (round.left <= kPagesInSmallOffer || final_pages_time_ <= std::min(allowed, negligible)) {
     return when_pages_fit(round);
   }
@@ -83,6 +85,8 @@ PrecopyPolicy::Step PrecopyPolicy::after_round(const Round& round) {
     stalled_for_ = {};
     return Step::kSendAgain;
   }
+  // A limit that was raised for the reading would let all the hot pages wait for the pause.
+  if (round.reads_all && round.skipped_hot && final_pages_time_ <= allowed) return Step::kSendAgain;
   return final_pages_time_ <= allowed || few ? when_pages_fit(round) : when_stalled(round);
 }
 

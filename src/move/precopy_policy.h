@@ -33,6 +33,7 @@ class PrecopyPolicy {
     bool reads_all = false;                  // so another quiet stop would not shorten that
     bool prepared = true;                    // both ends are ready for a switchover
     Time now{};
+    bool skipped_hot = false;  // so those are still among the pages left
   };
   enum class Step {
     kSendAgain,

@@ -38,6 +38,18 @@ Outcome pre_copy(double hot, double writes, double link, bool can_be_slowed = tr
   return outcome;
 }
 
+TEST(PrecopyPolicy, ALimitThatWasRaisedForAFullReadIsNotSpentOnHotPages) {
+  const DowntimeBudget budget(2s);
+  PrecopyPolicy policy(budget, 8 * kGiB, 1);
+  PrecopyPolicy::Round round{
+      .sent = 20'000, .took = 100ms, .left = 27'000, .read_time = 300ms, .reads_all = true};
+  round.skipped_hot = true;
+  EXPECT_EQ(policy.after_round(round), Step::kSendAgain);
+  EXPECT_EQ(policy.after_round(round), Step::kSendAgain);
+  round.skipped_hot = false;  // and yet no fewer are left
+  EXPECT_EQ(policy.after_round(round), Step::kSwitchOver);
+}
+
 TEST(PrecopyPolicy, RestsBetweenShortRoundsThatAreSlowAndPausesInTheEnd) {
   PrecopyPolicy policy = make_policy();
   const PrecopyPolicy::Round slow{

@@ -147,6 +147,7 @@ void Pool::serve(Priority priority) {
       std::unique_lock<std::mutex> turn;
       if (throttling_ == Throttling::kDelayed && priority == Priority::kNormal) {
         cpu_throttle().wait();
+        give_way_to_reservations();
         turn = give_way_to_starved_loop();
       }
       bool again = false;

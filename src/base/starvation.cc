@@ -13,6 +13,7 @@ namespace {
 constexpr Duration kPingInterval = 20ms;
 constexpr Duration kLate = 200ms;
 constexpr Duration kGiveWayFor = 2s;
+constexpr Duration kMaxWaitForReserved = 100ms;  // another guest's pause may need the job
 
 // The loop takes no lock here, since the thread that holds it may itself be starved.
 std::atomic<bool> pinging = false;
@@ -49,12 +50,17 @@ std::unique_lock<std::mutex> give_way_to_starved_loop() {
   } else if (now() > pinged_at.load() + kPingInterval) {
     ping_the_loop();
   }
-  if (now() >= starved_until.load() && reservations == 0) return {};
+  if (now() >= starved_until.load()) return {};
   std::unique_lock turn(*one_at_a_time);
   // The loop goes first, but work must not stop for good.
   for (const Time end = now() + kGiveWayFor; pinging && now() < end;)
     std::this_thread::sleep_for(kPingInterval);
   return turn;
+}
+
+void give_way_to_reservations() {
+  for (const Time end = now() + kMaxWaitForReserved; reservations > 0 && now() < end;)
+    std::this_thread::sleep_for(2ms);
 }
 
 CoresReserved::CoresReserved() { ++reservations; }

@@ -13,12 +13,13 @@ namespace gangway {
 // (journal/slow-hosts.md).
 [[nodiscard]] std::unique_lock<std::mutex> give_way_to_starved_loop();
 
-// While one of these exists, the heavy jobs run one at a time as well. It is for reading all of a
+// While one of these exists, ordinary heavy jobs all but stop. It is for reading all of a
 // paused guest: a worse nice value alone still leaves other moves a quarter of the cores.
 struct CoresReserved {
   CoresReserved();
   CoresReserved(const CoresReserved&) = delete;
   ~CoresReserved();
 };
+void give_way_to_reservations();  // before such a job
 
 }  // namespace gangway

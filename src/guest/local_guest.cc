@@ -51,18 +51,20 @@ Task<std::vector<PageNumber>> LocalGuest::compare(std::vector<PageNumber> pages,
 
 Task<double> LocalGuest::measure_read_bytes_per_second(size_t pages_to_read) {
   constexpr size_t kChunk = page::DigestTable::kPagesInChunk;
-  std::vector<PageNumber> sample = co_await compute().run([&] {
-    std::vector<PageNumber> resident;
-    const size_t stride = std::max<size_t>(pages() / pages_to_read, 1) * kChunk;
-    for (PageNumber begin = 0; begin < pages(); begin += stride) {
-      const auto chunk = numbers_in({begin, std::min<PageNumber>(begin + kChunk, pages())});
-      const std::vector<Residence> residence = memory_.residence(chunk);
-      for (size_t i = 0; i < chunk.size(); ++i) {
-        if (residence[i] == Residence::kResident) resident.push_back(chunk[i]);
-      }
-    }
-    return resident;
-  });
+  std::vector<PageNumber> sample = co_await compute().run(
+      [&] {
+        std::vector<PageNumber> resident;
+        const size_t stride = std::max<size_t>(pages() / pages_to_read, 1) * kChunk;
+        for (PageNumber begin = 0; begin < pages(); begin += stride) {
+          const auto chunk = numbers_in({begin, std::min<PageNumber>(begin + kChunk, pages())});
+          const std::vector<Residence> residence = memory_.residence(chunk);
+          for (size_t i = 0; i < chunk.size(); ++i) {
+            if (residence[i] == Residence::kResident) resident.push_back(chunk[i]);
+          }
+        }
+        return resident;
+      },
+      Priority::kUrgent);
   if (sample.empty()) co_return INFINITY;
   const size_t bytes = sample.size() * kPageSize;
   const Time began = now();

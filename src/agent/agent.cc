@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "agent/compression_trials.h"
 #include "agent/cpu_limit.h"
 #include "agent/examination.h"
 #include "agent/survey.h"
@@ -160,6 +161,8 @@ Task<> Agent::run() {
   spawn("joining the rack", member_.run());
   spawn("watching this host's health", health_.run());
   if (settings_.cpu_throttle != nullptr) spawn("limiting the CPU", follow_cpu_limit());
+  spawn("trying how guests compress",
+        keep_trying_compression(guests_, [this] { return !member_.view().gangs().empty(); }));
   spawn("staying registered", registration_.keep([this] {
     vault_reconciler_.wake();
     return reconciler_.reconcile_all();

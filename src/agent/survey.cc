@@ -4,10 +4,9 @@
 
 #include <algorithm>
 
+#include "agent/compression_trials.h"
 #include "move/downtime_budget.h"
 #include "move/pause_forecast.h"
-#include "page/compression.h"
-#include "transfer/effort_policy.h"
 
 namespace gangway::agent {
 namespace {
@@ -35,30 +34,6 @@ proto::GuestSurvey sample(guest::LocalGuest& local_guest, uint64_t one_in) {
   found.set_guest(local_guest.name());
   found.set_nonzero_pages(hashed + unhashed);
   return found;
-}
-
-void sample_compression(guest::LocalGuest& local_guest, proto::GuestSurvey& found) {
-  constexpr size_t kPlaces = 128;
-  const Buffer pages(kPlaces * kPageSize);
-  size_t count = 0;
-  for (size_t place = 0; place < kPlaces; ++place) {
-    const PageNumber page = page::hash_text("", place) % local_guest.pages();
-    const MutableBytes to = page::page_at(pages.span(), count);
-    guest::read_resident(local_guest.memory(), {&page, 1}, to);
-    count += page::tag_of(to.data()) != page::Tag{};
-  }
-  const Buffer some = pages.slice(0, count * kPageSize);
-  found.set_compressed_share(1);
-  if (some.empty()) return;
-  const double plain = page::compress(some, page::Effort::kCore).size();
-  found.set_compressed_share(plain / some.size());
-
-  // What bases would add cannot be seen in a sample.
-  const page::DigestTable no_bases(1);
-  page::SimilarityEncoder encoder({no_bases, [](auto, auto) {}}, std::nullopt);
-  const double saving =
-      1 - encoder.encode(some.span(), page::SimilarityEncoder::Level::kFast).payload.size() / plain;
-  if (saving >= transfer::EffortPolicy::kMinSaving) found.set_similarity_saving(saving);
 }
 
 struct Forecasting {
@@ -105,12 +80,17 @@ Task<proto::SurveyReply> survey(std::vector<std::shared_ptr<guest::LocalGuest>> 
       proto::GuestSurvey found = co_await compute().run(
           [&] { return sample(*local_guest, std::max(request.one_in(), 1U)); });
       // A guest whose process has gone must not hide the others.
-      if (describe)
-        co_await try_await(compute().run([&] { sample_compression(*local_guest, found); }));
+      const auto sample_compression = [&] {
+        found.set_compressed_share(quick_compressed_share(local_guest->memory()));
+      };
+      found.set_compressed_share(local_guest->compression.share);
+      if (describe && found.compressed_share() == 0)
+        co_await try_await(compute().run(sample_compression));
       for (const uint32_t value : found.samples()) {
         if (wanted.contains(value)) reply.add_held(value);
       }
       found.set_dirty_bytes_per_second(local_guest->dirty_bytes_per_second());
+      found.set_similarity_saving(local_guest->compression.similarity_saving);
       if (describe) described.emplace_back(local_guest.get(), std::move(found));
     });
   }

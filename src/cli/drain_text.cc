@@ -152,8 +152,9 @@ std::string describe_plan(const api::Plan& plan) {
       percent(plan.shared_bytes(), plan.memory_bytes()), format_bytes(plan.core_bytes()),
       seconds(plan.seconds()), format_bit_rate(plan.cap_bits_per_second()));
   if (plan.similarity_bytes() > 0) {
-    text += fmt::format("Similar pages should save at least {} of that, if the cap is the limit.\n",
-                        format_bytes(plan.similarity_bytes()));
+    text += fmt::format(
+        "That counts on similar pages to save {}, which they do if the cap is the limit.\n",
+        format_bytes(plan.similarity_bytes()));
   }
   if (plan.host_seconds() > plan.seconds()) {
     text +=

@@ -41,6 +41,15 @@ class LocalGuest : public std::enable_shared_from_this<LocalGuest> {
   void mark_stale(PageNumber page) { tracker_.set_stale(page); }
   double dirty_bytes_per_second() const { return tracker_.dirty_bytes_per_second; }
 
+  // What the agent's trials have found. It needs no lock.
+  struct Compression {
+    double share = 0;  // that plain compression leaves; 0 if a quick sample tells as much
+    double similarity_saving = 0;  // a share of that
+    Time tried_at{};
+    Duration interval{};  // until the next trial
+  };
+  Compression compression;
+
   // Reads all memory, and returns the pages that differ from the table. It does not rely on dirty
   // tracking.
   Task<std::vector<PageNumber>> sweep(Priority priority, Checkpoint checkpoint = {});

@@ -31,7 +31,7 @@ struct Content {
   double unsampled_bytes = 0;   // in no other guest, beyond what the samples show; may be negative
   double nonzero_bytes = 0;
   double compressed_share = 1;
-  double similarity_saving = 0;  // a share of the compressed bytes; only reported
+  double similarity_saving = 0;  // a share of the compressed bytes, on the core only
   double dirty_bytes_per_second = 0;
 
   double compressed_bytes() const {
@@ -91,9 +91,10 @@ struct Placement {
     int mover = 0;
     int host = kNowhere;
     double core_bytes = 0;
-    double host_seconds = 0;  // that it takes if it has the slower of its hosts to itself
-    double shared_bytes = 0;  // of its memory: found at the destination
-    bool throttled = false;   // it writes so fast that it may not converge
+    double host_seconds = 0;      // that it takes if it has the slower of its hosts to itself
+    double similarity_bytes = 0;  // that similar pages save, and core_bytes leaves out
+    double shared_bytes = 0;      // of its memory: found at the destination
+    bool throttled = false;       // it writes so fast that it may not converge
   };
   std::vector<Move> moves;                  // in order
   std::vector<int> unplaced;                // movers that fit nowhere

@@ -173,6 +173,7 @@ class Scheduler {
       fresh = problem_.dedup == proto::Gang::OFF ? content.nonzero_bytes : std::max(0.0, fresh);
       move.shared_bytes = content.nonzero_bytes - fresh;
       move.throttled = write_share(move) > kThrottledShare;
+      const double saved = fresh * content.compressed_share * content.similarity_saving;
       const double lasts = kMovesAtOnce * fresh * content.compressed_share / rate(move);
       fresh +=
           std::min(content.dirty_bytes_per_second * lasts, kMaxRewritten * content.nonzero_bytes);
@@ -182,7 +183,8 @@ class Scheduler {
           content.host_work(sent) /
           std::min(guest(move).source_bytes_per_second, problem_.hosts[move.host].bytes_per_second);
       if (destination(move) == guest(move).source_rack) continue;
-      move.core_bytes = sent;
+      move.similarity_bytes = saved * kWireOverhead;
+      move.core_bytes = sent - move.similarity_bytes;
       placement_.bytes_out[guest(move).source_rack] += move.core_bytes;
       placement_.bytes_in[destination(move)] += move.core_bytes;
     }

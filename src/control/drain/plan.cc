@@ -60,8 +60,7 @@ class Planner {
       totals.set_memory_bytes(totals.memory_bytes() + mover.memory);
       totals.set_zero_bytes(totals.zero_bytes() + mover.memory - nonzero);
       totals.set_core_bytes(totals.core_bytes() + placed.core_bytes);
-      totals.set_similarity_bytes(totals.similarity_bytes() +
-                                  placed.core_bytes * mover.content->similarity_saving);
+      totals.set_similarity_bytes(totals.similarity_bytes() + placed.similarity_bytes);
     }
     for (const int mover : placement.unplaced) plan.steps.push_back(refuse(mover));
     plan.steps.insert(plan.steps.end(), unfit_.begin(), unfit_.end());

@@ -163,6 +163,14 @@ void SimilarityEncoder::describe(const Group& group, size_t packed_bytes,
   }
 }
 
+SimilarityEncoder::Candidate SimilarityEncoder::candidate(Bytes page) {
+  if (content_of(page) != Content::kWords) return {sketch_of(page)};
+  std::array<uint8_t, kPageSize> copy{};
+  copy_page(page, copy);
+  filter_pointers(copy);
+  return {sketch_of(copy)};
+}
+
 void SimilarityEncoder::add_base(PageNumber page, Candidate candidate) {
   states_[page] = State::kBase;
   index_.add(candidate.sketch, page);

@@ -53,6 +53,7 @@ class SimilarityEncoder {
   // Any thread.
   Encoded encode(Bytes pages, Level level);
 
+  static Candidate candidate(Bytes page);  // for a page that was not encoded
   // The destination has this page as the table has it.
   void add_base(PageNumber page, Candidate candidate);
   // Must be called before the page changes in the table or at the destination. If it returns true

@@ -10,8 +10,7 @@ namespace {
 // rough rate is enough.
 constexpr size_t kPagesForFullRead = 512 * kMiB / kPageSize;
 constexpr size_t kPagesForShortPause = 16 * kMiB / kPageSize;
-// Whatever disturbs so short a measurement makes it longer, by up to three times.
-constexpr int kMeasurements = 3;
+constexpr size_t kMeasurements = 3;  // one alone has been off by three times
 constexpr Duration kMaxWaitForTurn = 1s;
 constexpr Duration kSlowReadRemembered = 1min;  // longer than a drain asks before it refuses
 
@@ -21,11 +20,12 @@ Task<double> measure_full_read(guest::LocalGuest& guest, ReadTurn& read_turn, Ti
   ReadTurn::Held turn;
   while (!(turn = read_turn.try_take()) && now() < deadline) co_await sleep(10ms);
   const CoresReserved cores;
-  double fastest = 0;
-  for (int i = 0; i == 0 || (i < kMeasurements && now() < hurry_from); ++i) {
-    fastest = std::max(fastest, co_await guest.measure_read_bytes_per_second(kPagesForFullRead));
-  }
-  co_return fastest;
+  std::vector<double> rates;
+  do {
+    rates.push_back(co_await guest.measure_read_bytes_per_second(kPagesForFullRead));
+  } while (rates.size() < kMeasurements && now() < hurry_from);
+  std::ranges::sort(rates);
+  co_return rates[rates.size() / 2];
 }
 
 }  // namespace

@@ -10,7 +10,7 @@ namespace gangway::move {
 // Predicts the shortest pause that a guest can have on this host, with no pages left to send.
 struct PauseForecast {
   // The caller holds the guest's lock. It times a read of some of the guest's memory. For a pause
-  // that will read all of it, it takes the fastest of a few, unless `hurry_from` has passed.
+  // that will read all of it, it takes the median of a few, unless `hurry_from` has passed.
   static Task<PauseForecast> make(guest::LocalGuest& guest, guest::MemoryVerifier& verifier,
                                   ReadTurn& read_turn, Time hurry_from = Time::max());
 

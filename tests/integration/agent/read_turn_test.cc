@@ -8,18 +8,12 @@
 namespace gangway {
 namespace {
 
-struct Hosts {
-  const char* source;
-  const char* destination;
-};
-class ReadTurns : public testing::TestWithParam<Hosts> {};
-
 // The first guest goes from a1 to b1, and lingers on its way to the pause. The second is scanned
 // once in each round, and would need only a few.
-TEST_P(ReadTurns, ASecondPauseWaitsForTheFirst) {
+void expect_second_pause_to_wait(const std::string& source, const std::string& destination) {
   SmallCluster cluster({"a1", "a2", "b1", "b2"});
   ScriptedGuest& first = cluster.boot("a1", pages_from(1, 100));
-  ScriptedGuest& second = cluster.boot(GetParam().source, pages_from(1000, 100));
+  ScriptedGuest& second = cluster.boot(source, pages_from(1000, 100));
   const Time began = now();
   std::atomic<bool> first_has_turn = false, second_has_waited = false, overtook = false;
   first.cues.on_approach = [&] {
@@ -35,14 +29,13 @@ TEST_P(ReadTurns, ASecondPauseWaitsForTheFirst) {
   };
   const proto::MoveOrder order = cluster.order(first, "b1");
   run_until([&] { return first_has_turn.load(); });
-  EXPECT_EQ(cluster.move(second, GetParam().destination).outcome(), proto::MoveRecord::COMMITTED);
+  EXPECT_EQ(cluster.move(second, destination).outcome(), proto::MoveRecord::COMMITTED);
   EXPECT_EQ(cluster.outcome(first, order).outcome(), proto::MoveRecord::COMMITTED);
   EXPECT_TRUE(!overtook || second_paused >= began + move::ReadTurn::kLongest);
 }
 
-INSTANTIATE_TEST_SUITE_P(AtEitherEnd, ReadTurns,
-                         testing::Values(Hosts{"a1", "b2"}, Hosts{"a2", "b1"}),
-                         [](const auto& info) { return std::string("From_") + info.param.source; });
+TEST(ReadTurns, AtASource) { expect_second_pause_to_wait("a1", "b2"); }
+TEST(ReadTurns, AtADestination) { expect_second_pause_to_wait("a2", "b1"); }
 
 }  // namespace
 }  // namespace gangway

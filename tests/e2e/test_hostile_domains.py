@@ -7,6 +7,7 @@ import struct
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from xml.etree import ElementTree
 
 import gangway_lab.linux
 import pytest
@@ -173,7 +174,11 @@ def test_what_virt_install_makes_moves_and_the_rest_needs_leave(lab, fleet):
     image = lab.layout.guests / "image"
     gangway_lab.linux.tool("qemu-img", "create", "-f", "qcow2", image, "1M")
     made = (Path(__file__).parent / "virt-install.xml").read_text()
-    fleet.connection(HOSTILE).defineXML(made.replace("/mnt/shared/image", str(image))).create()
+    definition = ElementTree.fromstring(made.replace("/mnt/shared/image", str(image)))
+    if "spice" not in fleet.connection(HOSTILE).getDomainCapabilities():  # a package of its own
+        devices = definition.find("devices")
+        devices[:] = [each for each in devices if "spice" not in each.get("type", "")]
+    fleet.connection(HOSTILE).defineXML(ElementTree.tostring(definition, "unicode")).create()
     fleet.start(HOSTILE, "slirp", devices="<interface type='user'/>")
     fleet.wait_until_listed({"ordinary": HOSTILE, "slirp": HOSTILE})
 

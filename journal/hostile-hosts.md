@@ -118,4 +118,7 @@ see an element that has a default namespace. So the check joins text too, refuse
 
 **Not closed.** A qcow2 image on shared storage can name a file of the destination as its backing file. Reading the header first would be a race with
 whoever writes the storage. Ending the chain in the XML would change the definition, and does not stop QEMU from opening a data file.
-[security.md](../docs/security.md#a-domain-from-a-hostile-host) lists the rest. No real network file system was tried, so the default for those is untested.
+[security.md](../docs/security.md#a-domain-from-a-hostile-host) lists the rest. No real network file system was tried: the test of that default forges the table of mounts.
+
+With the check taken out, each of the three attacks of `tests/e2e/test_hostile_domains.py` destroyed a file of the victim. Defining a domain is
+enough for that, since libvirt runs its emulator to learn what it can do.

@@ -113,7 +113,8 @@ void add_paths(virConnectPtr connection, pugi::xml_node domain, std::set<std::st
         element.name() == std::string_view("nvram") && !attribute &&
         path == fmt::format("/var/lib/libvirt/qemu/nvram/{}_VARS.{}", text_of(domain.child("name")),
                             is_qcow2 ? "qcow2" : "fd");
-    if (!kind.empty() && !path.empty() && !is_own) accesses.insert(kind + " " + path);
+    if (!kind.empty() && !path.empty() && !is_own)
+      accesses.insert(fmt::format("{} {}", kind, path));
   }
 }
 

@@ -1,4 +1,9 @@
 #include <gmock/gmock.h>
+#include <sys/mount.h>
+#include <sys/stat.h>
+#include <sys/sysmacros.h>
+
+#include <thread>
 
 #include "guest/libvirt/access.h"
 #include "support/scratch.h"
@@ -91,6 +96,28 @@ TEST(Access, AnAllowedDirectoryAllowsNothingOutsideIt) {
   }
   const std::string emulator = "<emulator>" + (scratch / "in/qemu").string() + "</emulator>";
   EXPECT_THAT(refusal(devices(emulator), allowed), HasSubstr("run "));
+}
+
+// One thread is told that the scratch directory's file system is NFS.
+TEST(Access, AllowsPlainFilesOnSharedStorage) {
+  const Scratch scratch;
+  replace_file(scratch / "disk", "");
+  std::filesystem::create_symlink("/proc/version", scratch / "link");
+  ::mkfifo((scratch / "special").c_str(), 0600);
+  struct stat status{};
+  ::stat((scratch / "disk").c_str(), &status);
+  replace_file(scratch / "mounts", fmt::format("1 1 {}:{} / / rw - nfs4 server:/ rw\n",
+                                               major(status.st_dev), minor(status.st_dev)));
+  EXPECT_NE(refusal(disk(scratch / "disk")), "");
+  std::jthread([&] {
+    if (::unshare(CLONE_NEWNS) != 0 || ::mount("", "/", "", MS_REC | MS_PRIVATE, nullptr) != 0 ||
+        ::mount((scratch / "mounts").c_str(), "/proc/self/mountinfo", "", MS_BIND, nullptr) != 0) {
+      GTEST_SKIP() << "needs a mount namespace";
+    }
+    EXPECT_EQ(refusal(disk(scratch / "disk")), "");
+    for (const char* name : {"link", "special", "missing"})
+      EXPECT_NE(refusal(disk(scratch / name)), "") << name;
+  }).join();
 }
 
 TEST(Access, LibvirtIsGivenOnlyWhatWasChecked) {

@@ -239,8 +239,15 @@ class Host final : public DomainHost {
   }
 
   proto::ExaminedHost examine() override {
-    return connection_.call("asking libvirt about its host", "capabilities", Connection::kTimeout,
-                            [](virConnectPtr to) { return libvirt::examine(to); });
+    const auto ask = [&] {
+      return connection_.call("asking libvirt about its host", "capabilities", Connection::kTimeout,
+                              [](virConnectPtr to) { return libvirt::examine(to); });
+    };
+    try {
+      return ask();
+    } catch (const Error&) {
+      return ask();  // the first call after a restart of libvirtd finds the connection broken
+    }
   }
 
   void take_trial_step(const proto::TrialStep& step) override {

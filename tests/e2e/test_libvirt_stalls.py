@@ -97,7 +97,9 @@ def test_every_drain_ends(lab, monkeypatch, phase, part, end):
         observer.wait_for_work()
         lab.drain("r01")
         # A move that was handed over may have been committed after its drain had given up.
-        first = lab.gangway("drains", "report", listed_drain(lab)["id"], "--json").stdout
-        (lab.layout.drain_reports / "0.json").write_text(first)
+        first = listed_drain(lab)
+        status = 0 if first["safe_to_switch_off"] else 3
+        report = lab.gangway("drains", "report", first["id"], "--json", status=status).stdout
+        (lab.layout.drain_reports / "0.json").write_text(report)
         assert observer.wait_until_in_one_place(autostart=True)[0] != SOURCE
     assert_unharmed(lab, observer)

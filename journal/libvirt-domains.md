@@ -55,6 +55,19 @@ The first version passed its end-to-end tests. Then 14 of 200 seeds of `--domain
 
 A wrong guess: undefining before destroying, so that nobody could start the domain in between. Undefine waits for the migration's job, which only the destroy ends.
 
+## Hangs, and a redirect
+
+`tests/libvirt/stalls` stops libvirtd or QEMU, at either end and in three phases, or lets no new QEMU start. In all 14 cases the drain ended by
+itself, within 150 s, and the next drain left one running copy. A redirect left nothing at the first destination, and sent no page twice.
+
+- **A drain blamed the wrong host.** With the source's QEMU stopped it said only that every destination had "just failed to take it". It now adds the last attempt's error.
+- **A source's libvirtd that hangs in the pause keeps the domain paused** for as long as it hangs: 127 s here. Going round libvirt to QEMU's monitor was not tried.
+- The first run failed 5 cases through the test's own faults. The lab's TCP client gave up after 120 s on a guest that the fault had stopped for longer.
+  And the audit read a report from before a commit that followed the drain's end.
+
+The package's check found, in one run of two, that `gangway doctor` reported a problem just after the restart of libvirtd that it had advised. The first
+call had found the old connection broken. That call is now repeated, and three more runs passed. No test forces that order of events.
+
 ## Known limits
 
 - A host that ran a domain once knows its UUID. It can then keep that domain from being restarted, by claiming to run it too.

@@ -13,7 +13,6 @@ from test_libvirt_faults import GUEST, SOURCE, Move
 from virt import Observer, cluster, incoming_qemus_held, libvirtd_of, linux
 
 pytestmark = needs_root
-takes_minutes = pytest.mark.skipif("GANGWAY_ALL" not in os.environ, reason="tests/libvirt/stalls")
 # The 2 minutes without progress, the 90 s that ending may take, and a first attempt.
 SECONDS_TO_END = 300
 
@@ -70,7 +69,6 @@ def stalled(lab, move, phase, part, end):
         processes.send(hung, signal.SIGCONT)
 
 
-@takes_minutes
 @pytest.mark.parametrize(
     "phase, part, end",
     [("starting", how, "destination") for how in ("hangs", "fails")]
@@ -103,3 +101,6 @@ def test_every_drain_ends(lab, monkeypatch, phase, part, end):
         (lab.layout.drain_reports / "0.json").write_text(report)
         assert observer.wait_until_in_one_place(autostart=True)[0] != SOURCE
     assert_unharmed(lab, observer)
+
+
+test_every_drain_ends.__test__ = "GANGWAY_ALL" in os.environ  # each case takes minutes

@@ -1,6 +1,7 @@
 #include "rack/admission.h"
 
 #include <algorithm>
+#include <ranges>
 
 namespace gangway::rack {
 namespace {
@@ -20,7 +21,7 @@ constexpr double kMinWaitingShare = 0.3;
 constexpr int kMaxMovesPerHost = 4;
 
 // A guest is a heavy writer if its writes take this share of the cap. Two of them might both fail
-// to converge where either would alone, so the second waits for the first.
+// to converge where either would alone, so the second waits for the first, unless it is critical.
 constexpr double kHeavyWriteShare = 0.125;
 
 // A move starts this many times earlier than its hosts say that it must. In a rack of 32 hosts,
@@ -37,27 +38,6 @@ double seconds_left(const proto::MoveOrder& order, double share_left) {
 }
 
 }  // namespace
-
-// The work that is left for the uplink and for each host, in seconds.
-class Admission::Backlog {
- public:
-  Backlog(double cap, double unordered_bytes) : cap_(cap), bytes_(unordered_bytes) {}
-
-  void add(const proto::MoveOrder& order, double share_left) {
-    bytes_ += share_left * order.core_bytes();
-    hosts_[order.source()] += share_left * order.host_seconds();
-    hosts_[order.destination()] += seconds_left(order, share_left);
-  }
-  double of_uplink() const { return bytes_ / cap_; }
-  double of_hosts(const proto::MoveOrder& order) const {
-    return std::max(hosts_.at(order.source()), hosts_.at(order.destination()));
-  }
-
- private:
-  double cap_;
-  double bytes_;
-  std::map<std::string_view, double> hosts_;
-};
 
 void Admission::set_orders(const proto::SyncRack& sync_request) {
   if (idle()) limit_ = kMinMoves;  // this drain may be nothing like the last
@@ -88,9 +68,14 @@ size_t Admission::max_moves() const {
 
 const proto::MoveOrder* Admission::admit(Time now) {
   std::erase_if(finished_, [&](const auto& move) { return move.second <= now; });
-  const Backlog left = backlog();
-  set_priorities(left);
+  const double uplink_seconds = backlog();
+  set_priorities(uplink_seconds);
   const size_t bulk = count_bulk();
+  const auto is_heavy_writer = [&](const proto::MoveOrder& order) {
+    return order.write_bytes_per_second() >= kHeavyWriteShare * cap_;
+  };
+  const bool has_heavy_writer =
+      std::ranges::any_of(running_ | std::views::values, is_heavy_writer, &Move::order);
 
   const proto::MoveOrder* best = nullptr;
   int least = 0;
@@ -100,7 +85,8 @@ const proto::MoveOrder* Admission::admit(Time now) {
       best = &order;
       break;
     }
-    if (bulk >= limit_ && kStartMargin * seconds_left(order, 1) <= left.of_uplink()) continue;
+    const bool critical = kStartMargin * seconds_left(order, 1) > uplink_seconds;
+    if (!critical && (bulk >= limit_ || (has_heavy_writer && is_heavy_writer(order)))) continue;
     const std::optional<int> shared = contention(order);
     if (!shared || (best != nullptr && *shared >= least)) continue;
     best = &order;
@@ -114,23 +100,25 @@ const proto::MoveOrder* Admission::admit(Time now) {
   return &move.order;
 }
 
-Admission::Backlog Admission::backlog() const {
-  Backlog left(cap_, unordered_bytes_);
-  for (const auto& [id, move] : running_) left.add(move.order, move.progress.share_left());
-  for (const proto::MoveOrder& order : orders_) {
-    if (is_waiting(order)) left.add(order, 1);
+// How long the uplink needs for all that is left, in seconds.
+double Admission::backlog() const {
+  double bytes = unordered_bytes_;
+  for (const auto& [id, move] : running_) {
+    bytes += move.progress.share_left() * move.order.core_bytes();
   }
-  return left;
+  for (const proto::MoveOrder& order : orders_) {
+    if (is_waiting(order)) bytes += order.core_bytes();
+  }
+  return bytes / cap_;
 }
 
-// A move is as pressing as the mean of what it has left itself, and what its busier host has.
+// A move is as pressing as the time that it still needs.
 // A guest that writes as fast as an equal share of the uplink is as pressing as any: each second of
 // its move adds to what it must send, and its rounds should end while others still fill the uplink.
-void Admission::set_priorities(const Backlog& backlog) {
-  double longest = backlog.of_uplink();
+void Admission::set_priorities(double uplink_seconds) {
+  double longest = uplink_seconds;
   for (auto& [id, move] : running_) {
-    const double own = seconds_left(move.order, move.progress.share_left());
-    move.priority = (own + backlog.of_hosts(move.order)) / 2;
+    move.priority = seconds_left(move.order, move.progress.share_left());
     longest = std::max(longest, move.priority);
   }
   for (auto& [id, move] : running_) {
@@ -145,7 +133,6 @@ std::optional<int> Admission::contention(const proto::MoveOrder& order) const {
   std::array<int, 2> bulk{};  // at its source and at its destination
   std::array<int, 2> all{};
   int same_rack = 0;
-  double writes = 0;
   for (const auto& [id, other] : running_) {
     const bool is_bulk = !other.progress.bulk_done();
     const std::array same = {other.order.source() == order.source(),
@@ -155,10 +142,8 @@ std::optional<int> Admission::contention(const proto::MoveOrder& order) const {
       bulk[end] += same[end] && is_bulk;
     }
     same_rack += is_bulk && other.order.destination_rack() == order.destination_rack();
-    writes = std::max<double>(writes, other.order.write_bytes_per_second());
   }
-  if (std::ranges::max(bulk) >= kMaxMovesPerHost || std::ranges::max(all) >= 2 * kMaxMovesPerHost ||
-      std::min<double>(writes, order.write_bytes_per_second()) >= kHeavyWriteShare * cap_) {
+  if (std::ranges::max(bulk) >= kMaxMovesPerHost || std::ranges::max(all) >= 2 * kMaxMovesPerHost) {
     return std::nullopt;
   }
   return bulk[0] + bulk[1] + same_rack;

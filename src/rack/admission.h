@@ -50,15 +50,13 @@ class Admission {
   size_t limit() const { return limit_; }  // of the moves that are still sending cold pages
 
  private:
-  class Backlog;
-
   bool is_waiting(const proto::MoveOrder& order) const {
     return !running_.contains(order.id()) && !finished_.contains(order.id());
   }
   size_t count_bulk() const;
   size_t max_moves() const;
-  Backlog backlog() const;
-  void set_priorities(const Backlog& backlog);
+  double backlog() const;
+  void set_priorities(double uplink_seconds);
   std::optional<int> contention(const proto::MoveOrder& order) const;
 
   std::vector<proto::MoveOrder> orders_;  // in the plan's order

@@ -137,6 +137,16 @@ TEST_F(Admissions, HoldBackOnlyAnotherHeavyWriterForAHeavyWriter) {
   EXPECT_TRUE(admission_.running().contains(2));
 }
 
+TEST_F(Admissions, StartHeavyWritersTogetherIfTheirHostsAreWhatLimitsThem) {
+  order(10);
+  for (const int id : {1, 2}) {
+    order_of(id).set_write_bytes_per_second(kCap / 2);
+    order_of(id).set_host_seconds(20);
+  }
+  admit_all();
+  EXPECT_TRUE(admission_.running().contains(1) && admission_.running().contains(2));
+}
+
 TEST_F(Admissions, DoNotRepeatAnOrderBeforeTheCoordinatorCanHaveWithdrawnIt) {
   order(1);
   EXPECT_EQ(admit_all(), 1);

@@ -90,7 +90,9 @@ class Search {
       if (!layout_.room().hosts_of(rack).empty()) rate += problem_.racks[rack].bytes_per_second;
     }
     m.even = rate > 0 ? bytes / rate : 0;
-    const double seconds = std::max(m.sending, m.receiving);
+    // The busiest source always counts. Otherwise a guess about the destinations' hosts would hide
+    // the pages that it sends twice.
+    const double seconds = std::midpoint(m.sending, std::max(m.sending, m.receiving));
     const double crowding = std::min(m.receiving, m.sending) - kComfortableLoad * m.sending;
     m.score = {layout_.unplaced_memory(), seconds + kByteWeight * bytes * seconds_per_byte_};
     if (sources_ > 1 && crowding > 0) m.score.second += crowding * (kCrowding + lopsidedness());

@@ -23,13 +23,19 @@ constexpr Duration kMinStall = 2s;
 constexpr Duration kMaxWaitForHosts = 10s;
 
 // What keeps the hosts busy may be other moves' last rounds, which each send the same hot pages
-// again and again. So a move whose round was slow rests for a random time, and leaves them room.
+// again and again. So a move whose round was slow rests for a random time, and leaves them room,
+// unless its guest is throttled.
 constexpr int kMaxRoundsOfRest = 8;
 constexpr Duration kMaxRest = 1500ms;
 
-// A throttled guest writes at most this share of what its move sends. One hard round costs a guest
-// no more of its time than many gentle ones.
-constexpr double kThrottledWriteShare = 1.0 / 3;
+// A throttled guest writes a share of what its move sends. One hard round costs it less time than
+// many gentle ones, since each has a delay of its own. But it must not all but stand still for
+// long, so the share grows with the length of the round.
+constexpr double kThrottledWriteSharePerSecond = 0.1;
+constexpr double kMinThrottledWriteShare = 1.0 / 12;
+constexpr double kMaxThrottledWriteShare = 1.0 / 3;
+// A round that has just been timed needs less margin than a prediction.
+constexpr double kAllowanceOfTimedRound = 1.4;
 constexpr double kMaxThrottle = 0.99;
 constexpr int kMaxRoundsAtStandstill = 6;
 
@@ -60,6 +66,11 @@ PrecopyPolicy::Step PrecopyPolicy::after_round(const Round& round) {
   // An empty round says nothing of the speed.
   if (round.sent < kPagesInSmallOffer && round.left > kPagesInSmallOffer) return Step::kSendAgain;
 
+  // Each further round would cost a throttled guest more than it could take off the pause.
+  if (throttle_ > 0 &&
+      std::max(round.took, final_pages_time_) <= allowed * kAllowanceOfTimedRound) {
+    return when_pages_fit(round);
+  }
   // If so few pages take long, a host is busy. That is no time to pause, and no fault of the
   // guest's.
   const bool few = round.left <= kPagesInSmallOffer ||
@@ -69,6 +80,7 @@ PrecopyPolicy::Step PrecopyPolicy::after_round(const Round& round) {
     if (round.sent > kPagesInWindow) return Step::kSendAgain;
     rest_ =
         std::min(round.took * kMaxRoundsOfRest, kMaxRest) * static_cast<int>(random_() % 101) / 100;
+    if (throttle_ > 0) rest_ = {};
     waited_for_hosts_ += round.took + rest_;
     return Step::kRest;
   }
@@ -112,7 +124,9 @@ PrecopyPolicy::Step PrecopyPolicy::when_stalled(const Round& round) {
   if (throttle_ >= kMaxThrottle) {
     return stalled_rounds_ > kMaxRoundsAtStandstill ? Step::kGiveUp : Step::kSendAgain;
   }
-  const double speed = (1 - throttle_) * kThrottledWriteShare * std::min(sent_per_written, 1.0);
+  const double share = std::clamp(kThrottledWriteSharePerSecond * to_seconds(round.took),
+                                  kMinThrottledWriteShare, kMaxThrottledWriteShare);
+  const double speed = (1 - throttle_) * share * std::min(sent_per_written, 1.0);
   throttle_ = std::min(1 - speed, kMaxThrottle);
   stalled_rounds_ = 0;
   return Step::kSendAgain;

@@ -113,6 +113,21 @@ TEST(PrecopyPolicy, ThrottlesAHeavyWriterBriefly) {
   EXPECT_LT(seconds_lost, 0.5);
 }
 
+// The rounds of a guest on separate machines, whose destination was busy.
+TEST(PrecopyPolicy, DoesNotKeepAThrottledGuestWaitingForABusyHost) {
+  PrecopyPolicy policy = make_policy();
+  while (policy.throttle() == 0) policy.after_round({60'000, 700ms, 60'000, 120e3});
+  EXPECT_EQ(policy.after_round({900, 190ms, 850, 5e3, 9ms}), Step::kRest);
+  EXPECT_EQ(policy.rest(), 0s);
+  EXPECT_EQ(policy.after_round({850, 130ms, 820, 5e3, 9ms}), Step::kSwitchOver);
+}
+
+TEST(PrecopyPolicy, ThrottlesLessHardForLongRounds) {
+  PrecopyPolicy policy = make_policy();
+  while (policy.throttle() == 0) policy.after_round({600'000, 10s, 600'000, 60e3});
+  EXPECT_LT(policy.throttle(), 0.7);
+}
+
 TEST(PrecopyPolicy, SendsHotPagesOnlyOnceTheColdOnesAreFewOrGetNoFewer) {
   PrecopyPolicy policy = make_policy();
   EXPECT_TRUE(policy.should_skip_hot_pages(500'000, 100'000));

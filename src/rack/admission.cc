@@ -16,9 +16,8 @@ constexpr double kSlowMoveBytesPerSecond = 50e6;
 // than twice that share does. Those that wait fill the gap when a move ends.
 constexpr double kMinWaitingShare = 0.3;
 
-// A host that sends or receives this many guests' cold pages gains nothing from another. As many
-// again may be in their last rounds.
-constexpr int kMaxMovesPerHost = 4;
+// It bounds the memory and the threads that moves take from a host.
+constexpr int kMaxMovesPerHost = 8;
 
 // A guest is a heavy writer if its writes take this share of the cap. Two of them might both fail
 // to converge where either would alone, so the second waits for the first, unless it is critical.
@@ -130,23 +129,19 @@ void Admission::set_priorities(double uplink_seconds) {
 // Counts how often the order shares a host or a destination rack with a move that is sending cold
 // pages. Returns nothing if the order must wait.
 std::optional<int> Admission::contention(const proto::MoveOrder& order) const {
-  std::array<int, 2> bulk{};  // at its source and at its destination
-  std::array<int, 2> all{};
-  int same_rack = 0;
+  int at_source = 0;
+  int at_destination = 0;
+  int shared = 0;
   for (const auto& [id, other] : running_) {
-    const bool is_bulk = !other.progress.bulk_done();
-    const std::array same = {other.order.source() == order.source(),
-                             other.order.destination() == order.destination()};
-    for (const int end : {0, 1}) {
-      all[end] += same[end];
-      bulk[end] += same[end] && is_bulk;
-    }
-    same_rack += is_bulk && other.order.destination_rack() == order.destination_rack();
+    const bool same_source = other.order.source() == order.source();
+    const bool same_destination = other.order.destination() == order.destination();
+    const bool same_rack = other.order.destination_rack() == order.destination_rack();
+    at_source += same_source;
+    at_destination += same_destination;
+    if (!other.progress.bulk_done()) shared += same_source + same_destination + same_rack;
   }
-  if (std::ranges::max(bulk) >= kMaxMovesPerHost || std::ranges::max(all) >= 2 * kMaxMovesPerHost) {
-    return std::nullopt;
-  }
-  return bulk[0] + bulk[1] + same_rack;
+  if (std::max(at_source, at_destination) >= kMaxMovesPerHost) return std::nullopt;
+  return shared;
 }
 
 void Admission::note_progress(const proto::MoveProgress& progress, std::string_view source) {

@@ -78,7 +78,7 @@ TEST_F(Admissions, HaveABoundWhenHostsCannotFillTheUplink) {
 TEST_F(Admissions, DoNotLetOneSlowHostTakeEveryMove) {
   order(100);
   for (int id = 1; id <= 90; ++id) order_of(id).set_destination("slow");
-  EXPECT_EQ(run_ticks(9, 0.001), 4 + 10);
+  EXPECT_EQ(run_ticks(9, 0.001), 8 + 10);
 }
 
 TEST_F(Admissions, ReplaceAMoveThatHasOnlyItsRoundsLeft) {

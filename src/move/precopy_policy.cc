@@ -85,10 +85,11 @@ PrecopyPolicy::Step PrecopyPolicy::after_round(const Round& round) {
     return Step::kRest;
   }
   // The final pages cost little while they take less than the reading that runs beside them, unless
-  // that takes every core.
+  // that takes every core. But a long round says little of a short one, which is mostly delay.
   const Duration negligible =
       std::max(kNegligiblePause, round.reads_all ? 0s : round.read_time / 2);
-  if (round.left <= kPagesInSmallOffer || final_pages_time_ <= std::min(allowed, negligible)) {
+  if (round.left <= kPagesInSmallOffer ||
+      (round.took <= allowed && final_pages_time_ <= std::min(allowed, negligible))) {
     return when_pages_fit(round);
   }
   if (round.left < kProgress * fewest_left_) {

@@ -88,6 +88,12 @@ TEST(PrecopyPolicy, DoesNotPauseForABurstOnTheStrengthOfAnEmptyRound) {
   EXPECT_EQ(make_policy().after_round({0, 1us, 100'000, 0}), Step::kSendAgain);
 }
 
+TEST(PrecopyPolicy, TimesAShortRoundBeforeItTrustsThatFewPagesCostNothing) {
+  PrecopyPolicy policy = make_policy();
+  EXPECT_EQ(policy.after_round({27'000, 160ms, 1'100, 7e3}), Step::kSendAgain);
+  EXPECT_EQ(policy.after_round({1'100, 40ms, 250, 7e3}), Step::kSwitchOver);
+}
+
 TEST(PrecopyPolicy, DoesNotSlowAGuestForOneBadRound) {
   PrecopyPolicy policy = make_policy();
   policy.after_round({50'000, 1s, 20'000, 20e3});

@@ -118,8 +118,10 @@ PrecopyPolicy::Step PrecopyPolicy::when_stalled(const Round& round) {
   const double sent_per_written =
       round.sent / to_seconds(round.took) / std::max(round.written_per_second, 1.0);
   // Near the end, more rounds cost the uplink more than a throttle costs the guest.
-  const Duration failure_timeout = final_pages_time_ < budget_.limit() ? kMinStall / 2 : kMinStall;
-  if (throttle_ == 0 && (stalled_rounds_ < kMinStalledRounds || stalled_for_ < failure_timeout)) {
+  Duration patience = final_pages_time_ < budget_.limit() ? kMinStall / 2 : kMinStall;
+  // A move that has waited for a host was down to a few pages, so this is probably a burst.
+  if (waited_for_hosts_ > 0s) patience = kMaxWaitForHosts;
+  if (throttle_ == 0 && (stalled_rounds_ < kMinStalledRounds || stalled_for_ < patience)) {
     return Step::kSendAgain;
   }
   if (throttle_ >= kMaxThrottle) {

@@ -101,6 +101,16 @@ TEST(PrecopyPolicy, DoesNotSlowAGuestForOneBadRound) {
   EXPECT_EQ(policy.throttle(), 0);
 }
 
+TEST(PrecopyPolicy, SitsOutABurstThatComesWhileItWaitsForAHost) {
+  PrecopyPolicy policy = make_policy();
+  ASSERT_EQ(policy.after_round({280, 190ms, 280, 500, 3ms}), Step::kRest);
+  const PrecopyPolicy::Round burst{2'500, 200ms, 2'500, 12e3, 27ms};
+  for (Duration passed{}; passed < 3s; passed += burst.took) policy.after_round(burst);
+  EXPECT_EQ(policy.throttle(), 0);
+  for (Duration passed{}; passed < 10s; passed += burst.took) policy.after_round(burst);
+  EXPECT_GT(policy.throttle(), 0);
+}
+
 // A guest that writes a fifth faster than its move sends loses about one round's time, and no more.
 TEST(PrecopyPolicy, ThrottlesAHeavyWriterBriefly) {
   constexpr double kHot = 100e3, kWrites = 120e3, kLink = 100e3;

@@ -61,7 +61,7 @@ source's QEMU has been reaped, and the benchmark reaped nothing. It now runs und
 
 The settings in bold are those compared. They include starting each destination's QEMU, which [the earlier comparison](qemu.md) left out.
 
-**Gangway loses at 2 Gbps, and the cause is not found.** Our own launcher's guests took 5.4 s at 500 Mbps and 3.0 s at 2 Gbps, on QEMU 7.2.
+**At first Gangway lost at 2 Gbps.** Our own launcher's guests took 5.4 s at 500 Mbps and 3.0 s at 2 Gbps, on QEMU 7.2.
 
 | commit | 500 Mbps, s | 2 Gbps, s |
 |---|---|---|
@@ -70,7 +70,34 @@ The settings in bold are those compared. They include starting each destination'
 
 So resting did not shorten the drain. At `ae8ff30` nearly all 24 moves were open at once, and ended in the last 3 s, after 8 to 38 rounds. The daemons used 53 to 73 CPU seconds.
 In a median pause, 60 to 80 ms passed between the scan and the last page being sent. At `cc3cb86` the machine had under 2 idle cores, work at low priority got under 2 cores, and at 2 Gbps
-the uplink was about a fifth full throughout. Our guess is that the daemons' low-priority work starves beside the guests. Not tried: fewer moves at once, QEMU 7.2, and a machine with cores to spare.
+the uplink was about a fifth full throughout. Our guess is that the daemons' low-priority work starves beside the guests.
+
+**The cause was in the lab.** The kernel's automatic grouping shares busy cores equally among sessions, and looks at nice values only inside one. libvirt gives
+each QEMU a session. The lab had one for everything else, so seven daemons, three stores and seven libvirtds together weighed as much as one of the 24 guests.
+`virsh migrate` does its work inside the QEMUs, and our own launcher's guests had shared the daemons' session. `/proc/PID/autogroup` showed it. Beside other work
+on the same machine, one such drain took 90 s.
+
+No real host is like that: systemd gives its services and its domains half of the cores each, when both want more. The lab now makes those two groups, for
+both ways of moving. Its libvirtds are among the domains, since each QEMU inherits their group. That is harsher than a real host.
+
+With that, four designs were timed alternately on an idle machine, at `69380be`. Every audit passed. A late pause is one that was cancelled or aborted.
+
+| | 500 Mbps, s | 2 Gbps, s | late pauses in the six |
+|---|---|---|---|
+| `virsh migrate` | 17.99, 18.11, 18.46 | 6.04, 6.13, 6.29 | it has no limit |
+| Gangway as it was | 7.83, 7.96, 8.32 | 5.55, 5.95, 6.16 | 2 |
+| without the rest after a slow round | 7.62, 7.79, 8.17 | 5.36, 5.59, 5.84 | 6 |
+| that, and the next move starts as long before a first pass ends as Prepare takes | 7.62, 7.65, 7.82 | 5.31, 5.40, 6.10 | 5 |
+| that, and instead no limit on a host's first passes | 7.62, 7.68, 7.92 | 5.21, 5.44, 5.51 | 3 |
+
+The rest stays, since it costs a few per cent of the time and seems to save late pauses. The limit on first passes has gone, which also helps
+[large guests](admission.md). Starting early gained no more than that, and would have added a rule.
+
+**What is left is not the link, and not the daemons' share of the cores:** they use about 8 cores, and 2 are idle. Each move is a chain of waits.
+libvirt needs 0.7 to 1.4 s to start the new QEMU, in which no page can go. After the first pass come the hot pages, two checks of memory, QEMU's own pass, the
+pause, the check of the source, and 0.3 s in which libvirt ends the old QEMU. The uplink is therefore idle for 2 s of a drain at 500 Mbps, where the bytes need 5.6 s, and
+for 3.5 s at 2 Gbps, where they need 1.9. The aims allow 6.0 and 3.4 s in all. To come near them, pages would have to go into the destination's vault before their QEMU exists.
+That gains one second of any drain, however long, so it was not built.
 
 ## At the real size
 

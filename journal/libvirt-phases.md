@@ -109,7 +109,7 @@ is slow: it sent the same 500 hot pages again at once, at an urgent priority, fo
 until that time ran out. Now such a move rests for a random time, on average four times its round.
 
 With six domains on a loaded machine, one run each, the daemons' CPU went from 34 s to 17 s, and the pages sent again from 677 MB to 279 MB.
-[libvirt-lab.md](libvirt-lab.md) has the comparison itself.
+But the main cause was that the lab starved the daemons. [libvirt-lab.md](libvirt-lab.md#against-virsh-migrate) has that, and what the rest is worth.
 
 Not built: sending pages before Prepare returns. QEMU has its RAM after about 0.15 s, so that could gain 0.4 s at the start of a drain.
 

@@ -4,6 +4,7 @@
 #include <CLI/Config.hpp>
 #include <CLI/Formatter.hpp>
 #include <csignal>
+#include <numeric>
 
 #include "base/error.h"
 #include "base/names.h"
@@ -12,6 +13,37 @@ namespace gangway::cli {
 namespace {
 
 constexpr char kDefaultConfig[] = "/etc/gangway/client.toml";
+
+// How many letters must be added, removed or replaced.
+size_t edit_distance(std::string_view from, std::string_view to) {
+  std::vector<size_t> row(to.size() + 1);
+  std::iota(row.begin(), row.end(), 0);
+  for (const char letter : from) {
+    size_t diagonal = row[0]++;
+    for (size_t i = 1; i < row.size(); ++i) {
+      const size_t best = std::min({row[i] + 1, row[i - 1] + 1, diagonal + (letter != to[i - 1])});
+      diagonal = std::exchange(row[i], best);
+    }
+  }
+  return row.back();
+}
+
+// After a failed parse. Returns nothing unless an unknown word stands where a command should.
+std::optional<std::string> suggest_command(const CLI::App& app) {
+  const CLI::App* family = &app;
+  std::string prefix;
+  for (; !family->get_subcommands().empty(); family = family->get_subcommands().front()) {
+    prefix += family->get_subcommands().front()->get_name() + " ";
+  }
+  const auto commands = family->get_subcommands(nullptr);
+  const std::vector<std::string> unknown = app.remaining(/*recurse=*/true);
+  if (commands.empty() || unknown.empty() || unknown.front().starts_with('-')) return std::nullopt;
+  const CLI::App* nearest = std::ranges::min(commands, {}, [&](const CLI::App* command) {
+    return edit_distance(unknown.front(), command->get_name());
+  });
+  return fmt::format("there is no command `{0}{1}`; did you mean `gangway {0}{2}`?", prefix,
+                     printable(unknown.front()), nearest->get_name());
+}
 
 }  // namespace
 
@@ -75,7 +107,10 @@ int run_command_line(int argc, char** argv) {
     app.parse(argc, argv);
     return invocation.status;
   } catch (const CLI::ParseError& error) {
-    return app.exit(error) == 0 ? kSuccess : kBadInput;
+    const std::optional<std::string> suggestion = suggest_command(app);
+    if (!suggestion) return app.exit(error) == 0 ? kSuccess : kBadInput;
+    fmt::print(stderr, "gangway: {}\n`gangway --help` lists them all.\n", *suggestion);
+    return kBadInput;
   } catch (const Error& error) {
     fmt::print(stderr, "gangway: {}\n", printable(error.what()));
     const bool bad_input = error.kind() == Error::kInvalid || error.kind() == Error::kNotFound;

@@ -42,6 +42,12 @@ def test_every_command_explains_itself_and_offers_json():
     assert "subcommand" in execute("gangway", status=2).stderr
 
 
+def test_a_mistyped_command_is_answered_with_the_nearest_real_one():
+    assert "`gangway drain`?" in execute("gangway", "drian", "r01", status=2).stderr
+    assert "`gangway vm list`?" in execute("gangway", "vm", "lsit", status=2).stderr
+    assert "--cpa" in execute("gangway", "drain", "r01", "--cpa", status=2).stderr
+
+
 def test_a_maintenance_window(lab):
     lab.up(scenario(vms(count=4)))
     assert "5 of 5 live" in lab.gangway("status").stdout

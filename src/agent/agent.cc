@@ -111,12 +111,11 @@ void Agent::route(net::Router& router) {
     member_.require_leader(call);
     return examine({settings_, member_, vault_, guests_, domains_.get()}, request.question());
   });
-  router.on<proto::SurveyHost>(Allow::kOwnRack,
-                               [this](auto& request, Call& call) -> Task<proto::SurveyReply> {
-                                 member_.require_leader(call);
-                                 co_return co_await survey(guests_.running(), request.survey(),
-                                                           read_turn_, fenced_ledger_.usual_call());
-                               });
+  router.on<proto::SurveyHost>(
+      Allow::kOwnRack, [this](auto& request, Call& call) -> Task<proto::SurveyReply> {
+        member_.require_leader(call);
+        co_return co_await survey(guests_.running(), request.survey(), read_turn_);
+      });
 }
 
 // Only work that a move or an image can run out of counts: not scrubbing, hashing or failed tries.

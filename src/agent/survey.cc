@@ -36,37 +36,29 @@ proto::GuestSurvey sample(guest::LocalGuest& local_guest, uint64_t one_in) {
   return found;
 }
 
-struct Forecasting {
-  bool verify_full;
-  move::ReadTurn& read_turn;
-  Duration transaction;
-  Time hurry_from = now() + 500ms;  // a drain waits only a second for its survey
-};
-
 // It reads none of the guest's memory unless the pause would have to.
-Task<> forecast_pause(guest::LocalGuest& local_guest, Forecasting how, proto::GuestSurvey& found) {
+Task<> forecast_pause(guest::LocalGuest& local_guest, bool verify_full, move::ReadTurn& read_turn,
+                      Time hurry_from, proto::GuestSurvey& found) {
   if (local_guest.leaving) co_return;
   const Semaphore::Permit permit = co_await local_guest.lock();
   guest::MemoryVerifier verifier(local_guest,
-                                 how.verify_full ? guest::Doubt("--verify full") : std::nullopt);
+                                 verify_full ? guest::Doubt("--verify full") : std::nullopt);
   co_await verifier.inspect(Priority::kNormal);
   move::PauseForecast forecast;
   if (verifier.doubt()) {
-    forecast =
-        co_await move::PauseForecast::make(local_guest, verifier, how.read_turn, how.hurry_from);
+    forecast = co_await move::PauseForecast::make(local_guest, verifier, read_turn, hurry_from);
   }
-  const Duration pause = verifier.doubt() ? forecast.likely(how.transaction) : forecast.shortest;
-  found.set_pause_us(to_microseconds(pause));
+  found.set_pause_us(to_microseconds(forecast.shortest));
   found.set_min_pause_us(to_microseconds(forecast.min_limit));
-  found.set_suggested_pause_us(to_microseconds(move::DowntimeBudget::suggest_limit(pause)));
+  found.set_suggested_pause_us(
+      to_microseconds(move::DowntimeBudget::suggest_limit(forecast.shortest)));
   found.set_reads_all_because(verifier.doubt().value_or(""));
 }
 
 }  // namespace
 
 Task<proto::SurveyReply> survey(std::vector<std::shared_ptr<guest::LocalGuest>> local_guests,
-                                proto::Survey request, move::ReadTurn& read_turn,
-                                Duration transaction) {
+                                proto::Survey request, move::ReadTurn& read_turn) {
   const absl::flat_hash_set<std::string> asked(request.guests().begin(), request.guests().end());
   const absl::flat_hash_set<uint32_t> wanted(request.wanted().begin(), request.wanted().end());
   proto::SurveyReply reply;
@@ -96,9 +88,10 @@ Task<proto::SurveyReply> survey(std::vector<std::shared_ptr<guest::LocalGuest>> 
   }
   co_await guests.join();
   // A forecast may time a read, which the work above would slow down.
-  const Forecasting forecasting{request.verify_full(), read_turn, transaction};
+  const Time hurry_from = now() + 500ms;  // a drain waits only a second for its survey
   for (auto& [local_guest, found] : described) {
-    co_await try_await(forecast_pause(*local_guest, forecasting, found));
+    co_await try_await(
+        forecast_pause(*local_guest, request.verify_full(), read_turn, hurry_from, found));
     *reply.add_guests() = std::move(found);
   }
   co_return reply;

@@ -7,9 +7,7 @@
 namespace gangway::agent {
 
 // Samples the pages of this host's guests. The coordinator places guests by these samples.
-// `transaction` is how long the store usually takes to answer this host.
 Task<proto::SurveyReply> survey(std::vector<std::shared_ptr<guest::LocalGuest>> local_guests,
-                                proto::Survey request, move::ReadTurn& read_turn,
-                                Duration transaction);
+                                proto::Survey request, move::ReadTurn& read_turn);
 
 }  // namespace gangway::agent

@@ -9,8 +9,6 @@
 namespace gangway::ledger {
 namespace {
 
-constexpr size_t kCallsRemembered = 9;
-
 bool is_refusal(const Error& error) {
   return error.kind() == Error::kInvalid || error.kind() == Error::kDenied;
 }
@@ -31,10 +29,7 @@ Task<std::optional<proto::GuestRecord>> FencedLedgerClient::ask(proto::ChangeGue
   // before this call began.
   const auto known = epochs_.find(change.guest());
   const auto seen = known != epochs_.end() ? known->second : std::pair<uint64_t, uint64_t>();
-  const Time began = now();
   auto record = co_await ledger_.change(change, Client::kTimeout, urgent);
-  calls_.push_back(now() - began);
-  if (calls_.size() > kCallsRemembered) calls_.pop_front();
   if (!record) co_return record;
   if (record->first_instance() == seen.first && record->epoch() < seen.second) {
     throw Error(Error::kCorrupt,
@@ -108,12 +103,6 @@ Task<RunDecision> FencedLedgerClient::await_outcome(const Handover& handover) {
     }
     co_await sleep(record ? 50ms : 1s);
   }
-}
-
-Duration FencedLedgerClient::usual_call() const {
-  std::deque<Duration> sorted = calls_;
-  std::ranges::sort(sorted);
-  return sorted.empty() ? Duration() : sorted[(sorted.size() - 1) / 2];
 }
 
 void FencedLedgerClient::note_epoch(const proto::GuestRecord& record) {

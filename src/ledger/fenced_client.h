@@ -1,6 +1,5 @@
 #pragma once
 
-#include <deque>
 #include <map>
 
 #include "ledger/client.h"
@@ -35,7 +34,6 @@ class FencedLedgerClient {
   Task<std::optional<proto::GuestRecord>> retry_until_answered(proto::ChangeGuest change);
   // Never kWait, and never throws: only the ledger's record ends a handover.
   Task<RunDecision> await_outcome(const Handover& handover);
-  Duration usual_call() const;  // the median of the last few that were answered
 
  private:
   void note_epoch(const proto::GuestRecord& record);
@@ -45,7 +43,6 @@ class FencedLedgerClient {
   const Self self_;
   const Path epochs_file_;
   std::map<std::string, std::pair<uint64_t, uint64_t>> epochs_;  // first instance, and epoch
-  std::deque<Duration> calls_;
   bool saving_ = false;
 };
 

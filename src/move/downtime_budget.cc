@@ -12,7 +12,9 @@ constexpr double kMaxHandover = 1.0 / 3;
 
 // Work in a pause has taken up to this many times as long as predicted, on hosts that were busy.
 constexpr double kPredictionError = 2.5;
-constexpr double kReadingError = 1.3;  // the same for reading all memory, which is measured
+// Most reads of all memory were no longer than this many times their forecast
+// (journal/full-read.md).
+constexpr double kReadingError = 1.3;
 constexpr double kTrustAfterLatePages = 2.0 / 3;
 
 Duration scaled(Duration duration, double factor) {

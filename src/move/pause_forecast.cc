@@ -11,6 +11,11 @@ namespace {
 constexpr size_t kPagesForFullRead = 512 * kMiB / kPageSize;
 constexpr size_t kPagesForShortPause = 16 * kMiB / kPageSize;
 constexpr size_t kMeasurements = 3;  // one alone has been off by three times
+// What a sample cannot show; journal/full-read.md has the measurements. The tracking of a move
+// splits huge pages, which are then slower to read. And a pause has its messages and its handover
+// too.
+constexpr double kCostOfSplitPages = 1.25;
+constexpr Duration kRestOfPause = 40ms;
 constexpr Duration kMaxWaitForTurn = 1s;
 constexpr Duration kSlowReadRemembered = 1min;  // longer than a drain asks before it refuses
 
@@ -25,7 +30,7 @@ Task<double> measure_full_read(guest::LocalGuest& guest, ReadTurn& read_turn, Ti
     rates.push_back(co_await guest.measure_read_bytes_per_second(kPagesForFullRead));
   } while (rates.size() < kMeasurements && now() < hurry_from);
   std::ranges::sort(rates);
-  co_return rates[rates.size() / 2];
+  co_return rates[rates.size() / 2] / kCostOfSplitPages;
 }
 
 }  // namespace
@@ -46,7 +51,7 @@ Task<PauseForecast> PauseForecast::make(guest::LocalGuest& guest, guest::MemoryV
   const auto slow = was_slow ? guest.slow_read : guest::LocalGuest::SlowRead();
   const Duration reading =
       std::max(forecast.time_to_read(co_await guest.count_pages_in_use()), slow.took);
-  forecast.shortest += reading;
+  forecast.shortest = reading + kRestOfPause;
   forecast.min_limit += std::max(DowntimeBudget::min_limit_for(reading), slow.limit);
   co_return forecast;
 }

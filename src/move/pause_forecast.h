@@ -18,13 +18,7 @@ struct PauseForecast {
     return from_seconds(pages * kPageSize / read_bytes_per_second);
   }
 
-  // A handover is three round trips and a transaction. With the work at its far end, a round trip
-  // takes about as long as the transaction (journal/full-read.md).
-  Duration likely(Duration transaction) const {
-    return shortest + std::max(4 * transaction - kFastestHandover, Duration());
-  }
-
-  static constexpr Duration kFastestHandover = 2ms;
+  static constexpr Duration kFastestHandover = 2ms;  // three round trips and a transaction
 
   double read_bytes_per_second = INFINITY;
   Duration shortest = kFastestHandover;

@@ -55,5 +55,6 @@ wrong guesses. [docs/](../docs/) says how it works now. Older entries use older 
 | [structure.md](structure.md) | Splitting the large classes; our thread pool and JSON printer against the libraries' |
 | [cpu.md](cpu.md) | Winning back the CPU that reading from outside cost: tags, the cipher of TLS, the allocator |
 | [building.md](building.md) | Making builds and tests quicker |
+| [chance-failures.md](chance-failures.md) | Tests that failed by chance, and the defects behind them |
 | [words.md](words.md) | Giving up a private language; the old words of these entries, and their new names |
 | [first-figures.md](first-figures.md) | The benchmarks of the first design |

@@ -1,0 +1,35 @@
+# Tests that failed by chance
+
+At `c405c1f`, 2 of 1,072 tests failed in one run of `make test` on an idle machine. Both had passed on loaded machines, where the system is slow
+beside its tests. This entry lists each such failure, and its cause.
+
+## Defects of the system
+
+| test | cause | cure |
+|---|---|---|
+| the doctor's trial | A drain moved the test domain away while the trial was checking it. Only the trial's moves looked for a drain, and only for an open one, so the trial reported "No such process" | The trial gives way in every step, to any drain that has begun since. Wrong memory is still reported as such. The test forces this order by suspending the domain |
+| `RecoveryTest.AHostThatIsOnlyAwayKeepsItsGuests` | The cache showed a restart before the store had answered its write. The guest's room then counted twice, its host seemed full, and the next guest went to another rack | The reservation ends as soon as the record has changed. A new test failed 5 times of 5 without that |
+
+## Tests that were wrong
+
+| test | cause | cure |
+|---|---|---|
+| a hostile destination reads a log | Its reads shared a cap of 2 Mbps with the drain that was emptying the log's holder. Both took 26 s, and the log was deleted first | The guests are held, the drain is paused, and the hostile host never finishes its replica |
+| `CancelSwitchover.PagesThatWereLeftGoInAnOrdinaryRound` | It read 4 MB of an image back in one call, at the move's cap of 8 Mbps. A budget saves only 12 ms of unused time, so a starved process gets a small part of the cap, and the call timed out | The cap is raised when the move has ended |
+| nonsense for every daemon | A daemon that hung up in the middle of a batch changed all later random messages | Each batch is made before it is sent |
+| the phase `loading` of a domain's faults | It slept for 0.5 s | It waits until the destination has the device state |
+| a suspended domain; the phase `copying`; the trial's interruption and damage | Each had to act before a short move had ended | A breakpoint holds the move |
+| open moves leave a slow host | It slowed a fixed host, which need not have an open move | It slows the host with the most |
+
+Only the first two of these were seen to fail. The others were found by reading.
+
+## How they were found
+
+- **Repeating a test does not show that it waits for the right thing.** The first cure of the hostile destination's test passed 11 times of 11, although
+  its breakpoint was one that emulated guests ignore. It failed once the test was made late: a hook of Python's slept for up to 1.5 s before
+  two in five of its commands. That stands in for a faster machine.
+- The timeout was first taken for a grant that never came. It did not recur in 120 runs on a loaded machine. It came at once in a process
+  that was let run for a twentieth of the time, and went with the cure.
+
+## Runs
+

@@ -29,9 +29,12 @@ def test_a_mount_that_outlives_a_loss_of_power_cannot_write_to_the_disk(tmp_path
         disk.recover()
         save(files.data_dir / "epochs", "new")
         save(files.data_dir / "other", "new")
-        linux.unmount(files.data_dir)  # in good order, so that no journal repairs the damage
+        linux.tool("mount", "-o", "remount,ro", files.data_dir)  # so no journal repairs the damage
+        linux.unmount(files.data_dir)
         os.close(old_mount)
-        linux.tool("mount", "-o", "loop,ro", files.disk_image, files.data_dir)
+        # Another lab may keep the new mount alive too, and `mount` would then use its device.
+        linux.tool("cp", "--sparse=always", files.disk_image, tmp_path / "copy")
+        linux.tool("mount", "-o", "loop,ro", tmp_path / "copy", files.data_dir)
         found = {file.name: file.read_text() for file in files.data_dir.iterdir()}
         assert found == {"epochs": "new", "other": "new"}
     finally:

@@ -16,12 +16,13 @@ beside its tests. This entry lists each such failure, and its cause.
 |---|---|---|
 | a hostile destination reads a log | Its reads shared a cap of 2 Mbps with the drain that was emptying the log's holder. Both took 26 s, and the log was deleted first | The guests are held, the drain is paused, and the hostile host never finishes its replica |
 | `CancelSwitchover.PagesThatWereLeftGoInAnOrdinaryRound` | It read 4 MB of an image back in one call, at the move's cap of 8 Mbps. A budget saves only 12 ms of unused time, so a starved process gets a small part of the cap, and the call timed out | The cap is raised when the move has ended |
+| a mount that outlives a loss of power | Another lab's mount namespace kept the disk's new mount alive, so `mount -o loop,ro` found its device busy | It mounts a copy of the disk. It still fails if the old mount can write |
 | nonsense for every daemon | A daemon that hung up in the middle of a batch changed all later random messages | Each batch is made before it is sent |
 | the phase `loading` of a domain's faults | It slept for 0.5 s | It waits until the destination has the device state |
 | a suspended domain; the phase `copying`; the trial's interruption and damage | Each had to act before a short move had ended | A breakpoint holds the move |
 | open moves leave a slow host | It slowed a fixed host, which need not have an open move | It slows the host with the most |
 
-Only the first two of these were seen to fail. The others were found by reading.
+Only the first three of these were seen to fail. The others were found by reading.
 
 ## How they were found
 
@@ -30,6 +31,3 @@ Only the first two of these were seen to fail. The others were found by reading.
   two in five of its commands. That stands in for a faster machine.
 - The timeout was first taken for a grant that never came. It did not recur in 120 runs on a loaded machine. It came at once in a process
   that was let run for a twentieth of the time, and went with the cure.
-
-## Runs
-

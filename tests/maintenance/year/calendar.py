@@ -118,7 +118,7 @@ def _inspect(cluster):
     cpu_before = creep.cpu_seconds(cluster)
     drain = drains.start(cluster, ["r01"], ["r02"], options=[])
     sample = {
-        "drains": len(model.drains),
+        "after drain": len(model.drains),
         "seconds": drain.report["drain"]["elapsed_seconds"],
         "CPU seconds": creep.cpu_seconds(cluster) - cpu_before,
     }

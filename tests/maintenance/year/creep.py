@@ -63,19 +63,20 @@ def measure(cluster):
     model, files = cluster.model, [cluster.layout.host(host) for host in cluster.model.hosts]
     kinds, size = _store(cluster)
     cluster.note(f"the store has {dict(kinds)}")
-    history = sum(kinds[kind] for kind in ("events", "moves", "drains", "eras"))
+    history = ("events", "moves", "drains", "retired", "eras")
     kept = [each.data_dir for each in files] + [each.libvirt / "etc/gangway" for each in files]
     return {
         **_usage("hosts", _daemons(cluster, [h for h in model.hosts if h in cluster.long_lived])),
         **_usage("control", _daemons(cluster, cluster.control_hosts)),
         "files": len(_files(kept + [each.run_dir for each in files])),
         "disk kB": sum(file.stat().st_size for file in _files(kept)) / 1e3,
-        "records": sum(kinds.values()) - history,
-        "history": history,
+        **{kind: kinds[kind] for kind in history},
+        "other records": sum(number for kind, number in kinds.items() if kind not in history),
         "store kB": size / 1e3,
     }
 
 
+# Events (up to 10,000), a key for each forgotten drain and one for each era are meant to grow.
 # By how much the last third of the samples may exceed the middle third: a share, and a constant.
 _LIMITS = {
     "seconds": (0.5, 0.5),
@@ -88,7 +89,9 @@ _LIMITS = {
     "control threads": (0, 4),
     "files": (0, 4),
     "disk kB": (0, 2),
-    "records": (0, 4),
+    "moves": (1, 0),
+    "drains": (0, 2),
+    "other records": (0, 4),
 }
 
 

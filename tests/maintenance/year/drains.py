@@ -1,11 +1,12 @@
 """Dry runs, drains, and what their answers and reports must say."""
 
 import json
+import math
 import time
 from collections import Counter
 
 from .cluster import eventually, require, require_equal
-from .model import NOTICE_MS, PAUSED, SHUT_OFF, Drain
+from .model import DRAINS_KEPT, NOTICE_MS, PAUSED, SHUT_OFF, Drain
 
 PATIENT = ["--max-pause", "60s"]  # the guests hash their memory in each pause, on a busy machine
 _OPTIONS = (
@@ -216,18 +217,23 @@ def ask_about_an_old_drain(cluster):
     """Its outcomes never change. Whether it is safe is worked out afresh."""
     finished = [drain for drain in cluster.model.drains if drain.report]
     if finished:
-        ask_again(cluster, cluster.pick(finished))
+        ask_again(cluster, cluster.pick(finished[-DRAINS_KEPT - 5 :]))
     for drain in [each for each in finished if each.stays_safe][-2:]:
         ask_again(cluster, drain)
 
 
 def ask_again(cluster, drain):
-    _judge_safety(cluster, drain, cluster.call("drains watch", drain.id, "--json", status=(0, 3)))
-    report = cluster.ask("drains report", drain.id, status=(0, 3))
+    later = sum(drain.began_ns < other.ended_ns < math.inf for other in cluster.model.drains) - 1
+    status = (0, 3) if later < DRAINS_KEPT else (0, 2, 3)
+    done = cluster.call("drains watch", drain.id, "--json", status=status)
+    report = cluster.ask("drains report", drain.id, status=status)
+    if not report:
+        return
+    _judge_safety(cluster, drain, done)
     require_equal(f"the moves of {drain.id}", report["moves"], drain.report["moves"])
     for key in ("result", "moves", "pages", "resent", "elapsed_seconds", "refusals"):
         require_equal(f"{key} of {drain.id}", report["drain"][key], drain.report["drain"][key])
-    cluster.call("drains report", drain.id, status=(0, 3), quiet=True)
+    cluster.call("drains report", drain.id, status=status, quiet=True)
 
 
 def steer(cluster, drain, verb, *arguments):

@@ -5,6 +5,7 @@ import time
 from dataclasses import dataclass, field
 
 COPIES = 2
+DRAINS_KEPT = 20
 NOTICE_MS = 6000  # Gangway notices a change to a definition within 5 s: docs/libvirt.md
 RUNNING, PAUSED, SHUT_OFF = "running", "paused", "shut off"
 

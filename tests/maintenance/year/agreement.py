@@ -10,7 +10,7 @@ from gangway_lab.final_check import copies_among
 from virt import Copy
 
 from .cluster import Objection, eventually, require, require_equal
-from .model import COPIES, PAUSED, RUNNING
+from .model import COPIES, PAUSED, RUNNING, SHUT_OFF
 
 NAMESPACE = "urn:gangway:guest"
 
@@ -19,10 +19,22 @@ def settle(cluster):
     """Returns once everything agrees with the model. No move may be under way."""
     for name in cluster.model.guests:
         cluster.logs.read(name)  # what a log objects to does not get better by waiting
+    if cluster.recovering:
+        eventually(lambda: _require_answers(cluster))
+        cluster.recovering = False
     eventually(lambda: _compare(cluster))
     crashes = [e for e in Events(cluster.layout.events).read() if e["event"] == "crashed"]
     require(not crashes, f"a daemon has ended by itself: {crashes}")
     cluster.model.note_what_open_drains_may_do()
+
+
+def _require_answers(cluster):
+    checkup = cluster.ask("doctor", "r03-h01", status=(0, 3))
+    require_equal("hosts", sorted(h["name"] for h in checkup["hosts"]), cluster.model.powered())
+    for finding in checkup["findings"]:
+        concerns_us = set(finding["hosts"]) - cluster.model.off
+        if finding["severity"] == "PROBLEM" and finding["topic"] != "drain":
+            require(not concerns_us, f"doctor finds {finding}")
 
 
 def _compare(cluster):
@@ -49,7 +61,7 @@ def _follow_restarts(model, vms):
                 f"{guest.name} is not restarted: {vm}",
             )
             require(vm["host"] in guest.may_restart_on, f"{guest.name} restarted on {vm['host']}")
-            guest.host = vm["host"]
+            guest.arrive(vm["host"])
 
 
 def _compare_guests(model, vms):
@@ -126,13 +138,17 @@ def _compare_libvirt(cluster):
         require_equal(
             f"libvirt on {host}",
             {name: cluster.libvirt.copy(host, name) for name in domains},
-            {g.name: Copy(g.state, g.persistent, g.autostart) for g in guests},
+            dict.fromkeys(cluster.model.inactive_domains(host), Copy(SHUT_OFF, True, False))
+            | {g.name: Copy(g.state, g.persistent, g.autostart) for g in guests},
         )
         for guest in guests:
             live = domains[guest.name].XMLDesc()
             kept = domains[guest.name].XMLDesc(libvirt.VIR_DOMAIN_XML_INACTIVE)
             labels = [guest.tenant, guest.group, guest.manager, guest.isolated]
             require_equal(f"labels of {guest.name}", _labels(live), labels)
+            for text in [live] + [kept] * guest.persistent:
+                cards = text.count("<interface ")
+                require(guest.network_cards in (None, cards), f"{guest.name} has {cards} cards")
             if guest.persistent:
                 require_equal(f"persistent labels of {guest.name}", _labels(kept), labels)
                 title = xml.fromstring(kept).findtext("title", "")

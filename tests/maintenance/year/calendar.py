@@ -140,6 +140,7 @@ def _remove_rules(cluster):
 
 
 def _put_as_on_the_first_day(cluster, guest):
+    virsh.remove_leftovers(cluster, guest)
     if guest.name in cluster.permanent and guest.is_domain:
         guest.tenant, guest.isolated, guest.group, guest.manager = "", False, "", ""
         virsh.write_labels(cluster, guest)

@@ -53,6 +53,7 @@ class Cluster:
         self.counts = Counter()
         self.spared = set()  # hosts whose daemons must live on, so that a leak would show
         self.touched_ms = {}  # when virsh was last used on each domain
+        self.recovering = False  # from a fault, so a host may not answer yet
         self.only_domain = None  # the one that the next use of virsh must pick
 
     def start(self):
@@ -128,6 +129,7 @@ class Cluster:
 
     def undo(self, *which):
         self.lab.command("undo", *which)
+        self.recovering = True
         self.note(f"undone {' '.join(which) or 'every fault'}")
 
     def pick(self, choices):

@@ -3,8 +3,10 @@ and tells the model what it must have changed."""
 
 import hashlib
 import json
+import operator
 import subprocess
 import time
+from collections import Counter
 
 from gangway_lab import tables
 from https import Api, api_addresses, issue
@@ -40,12 +42,13 @@ def cordon(cluster, place=None):
 def uncordon(cluster, place=None):
     model = cluster.model
     place = place or cluster.pick([*sorted(model.cordons)] * 5 + model.hosts)
-    draining = model.hosts_in(place for drain in model.open_drains() for place in drain.places)
     in_cordoned_rack = place in model.hosts and model.rack_of(place) in model.cordons
     if in_cordoned_rack or place in [p for drain in model.open_drains() for p in drain.places]:
         cluster.gangway("uncordon", place, status=1)
         return
-    if set(model.hosts_in([place])) & set(draining):  # another cordon keeps those hosts closed
+    if model.being_drained().intersection(
+        model.hosts_in([place])
+    ):  # another cordon keeps those hosts closed
         if cluster.call("uncordon", place, status=(0, 1)).returncode:
             return
     else:
@@ -249,7 +252,10 @@ def read_events(cluster):
     cluster.events = events
     restarts = [(e["kind"], e["subject"]) for e in events.values()]
     restarts = [each for each in restarts if each[0] in ("restored", "rebooted")]
-    require_equal("restarts", sorted(restarts), sorted(cluster.model.restarts))
+    found, expected = Counter(restarts), Counter(cluster.model.restarts)
+    require(not expected - found, f"no event tells of {expected - found}")
+    extra = found - expected - Counter(cluster.model.restarts_in_vain)
+    require(not extra, f"the events make up {extra}")
 
 
 def read_lists(cluster):
@@ -296,6 +302,7 @@ def doctor(cluster):
         require(problems, f"doctor sees nothing wrong with a drain of {place}")
     elif model.destinations([place]) and all(model.cordoned(host) for host in model.off):
         doubtful = any(model.separated(guest) or guest.saved_once for guest in leaving)
+        doubtful |= bool(model.being_drained().intersection(model.hosts_in([place])))
         require(doubtful or not problems, f"doctor finds {json.dumps(problems)}")
 
 
@@ -320,7 +327,17 @@ def rotate_certificate(cluster):
     else:
         issue(cluster.lab, "host", name, "--rack", cluster.model.rack_of(name))
     eventually(lambda: require(log.read_text().count("loaded the new") > before, "not loaded"))
-    cluster.gangway("certs revoke", cluster.layout.certificates, "--superseded", name)
+    _revoke(cluster, "--superseded", name)
+
+
+def _revoke(cluster, *arguments):
+    """That closes the connections which were made with the certificate."""
+    hosts = [*cluster.model.powered(), *cluster.control_hosts]
+    loads = lambda: [cluster.layout.host(h).log.read_text().count("revoked now") for h in hosts]
+    before = loads()
+    cluster.gangway("certs revoke", cluster.layout.certificates, *arguments)
+    eventually(lambda: require(all(map(operator.gt, loads(), before)), "the list is not loaded"))
+    cluster.recovering = True
 
 
 def admit_and_revoke_a_viewer(cluster):
@@ -329,7 +346,7 @@ def admit_and_revoke_a_viewer(cluster):
     config.write_text(cluster.layout.client_config.read_text().replace("/lab.", f"/{name}."))
     cluster.call("vm list", config=config)
     cluster.call("cordon", "r01", status=[1], config=config)
-    cluster.gangway("certs revoke", cluster.layout.certificates, name)
+    _revoke(cluster, name)
     eventually(lambda: cluster.call("status", status=[1], quiet=True, config=config))
 
 

@@ -6,7 +6,7 @@ import time
 from collections import Counter
 
 from .cluster import eventually, require, require_equal
-from .model import DRAINS_KEPT, NOTICE_MS, PAUSED, SHUT_OFF, Drain
+from .model import DRAINS_KEPT, NOTICE_MS, PAUSED, Drain
 
 PATIENT = ["--max-pause", "60s"]  # the guests hash their memory in each pause, on a busy machine
 _OPTIONS = (
@@ -127,7 +127,8 @@ def follow_moves(cluster):
         for place, since in model.cordons.items():
             closed = move["destination"] in model.hosts_in([place])
             require(not closed or move["handed_over_unix_ms"] <= since, f"past a cordon: {move}")
-        guest.host, guest.epoch = move["destination"], guest.epoch + 1
+        guest.arrive(move["destination"])
+        guest.epoch += 1
         if not guest.is_domain:
             guest.image = cluster.logs.last_arrival(guest.name, guest.host)["sha256"]
             guest.image_unix_ms = move["opened_unix_ms"], move["decided_unix_ms"]
@@ -188,9 +189,8 @@ def _judge_report(cluster, drain):
         limit = model.groups.get(guest.group, {}).get("max_moving")
         require(not limit or len(at_once) <= limit, f"{at_once} moved at once")
     hosts = set(model.hosts_in(drain.places)) - model.off
-    idle = [g for g in model.guests.values() if g.state == SHUT_OFF and g.host in hosts]
     if totals["result"] == "DRAINED":
-        expected = sorted(f"{guest.name} on {guest.host}" for guest in idle)
+        expected = sorted(f"{name} on {h}" for h in hosts for name in model.inactive_domains(h))
         require_equal("inactive domains", sorted(totals["inactive_domains"]), expected)
 
 

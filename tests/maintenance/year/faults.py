@@ -4,7 +4,7 @@ import time
 
 from . import agreement, commands, virsh
 
-from .cluster import eventually, require
+from .cluster import eventually, require, require_equal
 from .model import NOTICE_MS, RUNNING, now_ms
 
 
@@ -48,24 +48,32 @@ def switch_off(cluster, hosts, fault="power-loss", before_recovery=None):
     if guests:
         touched = max(cluster.touched_ms.get(guest.name, 0) for guest in guests)
         time.sleep(max(0, touched + NOTICE_MS - now_ms()) / 1000)
+    for guest in guests:
+        cluster.logs.note_killed(guest.name)
     for host in hosts:
         cluster.strike(fault, host)
     model.off.update(hosts)
     if before_recovery:
         before_recovery()
     for guest in guests:
-        cluster.logs.note_killed(guest.name)
         if guest.manager:
             model.stop(guest)
-            continue
-        guest.may_restart_on = {h for h in model.hosts if not model.cordoned(h)} | {guest.host}
-        guest.host, guest.state, guest.epoch = None, RUNNING, guest.epoch + 1
-        guest.saved_once = False
-        model.restarts.append(("restored" if guest.image else "rebooted", guest.name))
-        if guest.image:
-            cluster.logs.expect_restore(guest.name, guest.image)
         else:
-            cluster.logs.expect_boot(guest.name)
+            _expect_restart(cluster, guest)
+            # The event is written with the decision, and the chosen host may be off too.
+            model.restarts_in_vain += model.restarts[-1:] * (len(hosts) - 1)
+
+
+def _expect_restart(cluster, guest):
+    model = cluster.model
+    guest.may_restart_on = {h for h in model.hosts if not model.cordoned(h)} | {guest.host}
+    guest.host, guest.state, guest.epoch = None, RUNNING, guest.epoch + 1
+    guest.saved_once = False
+    model.restarts.append(("restored" if guest.image else "rebooted", guest.name))
+    if guest.image:
+        cluster.logs.expect_restore(guest.name, guest.image)
+    else:
+        cluster.logs.expect_boot(guest.name)
 
 
 def switch_on(cluster, hosts=None):
@@ -120,6 +128,36 @@ def _switch_off_unseen(cluster, host):
     probe.write_text(text)
 
 
+def lose_a_guest_and_its_image(cluster):
+    """Beyond what is covered. Gangway must stop and say so, until `vm reboot`."""
+    model = cluster.model
+    vms = {vm["name"]: vm for vm in cluster.ask("vm list")}
+    holders = lambda guest: sorted({guest.host, *vms[guest.name]["image_hosts"]})
+    guest = cluster.pick(
+        g for g in model.listed() if g.image and not cluster.spared.intersection(holders(g))
+    )
+    if not guest or model.off or model.open_drains() or not model.destinations(holders(guest)):
+        return
+    if any(map(model.separated, model.listed(holders(guest)))):
+        return
+    if others := [g.name for g in model.listed() if g.image and g is not guest]:
+        cluster.gangway("image prune", *others)
+    for each in model.listed():
+        each.image = None
+    hosts = holders(guest)
+    cluster.logs.note_killed(guest.name)
+    del model.guests[guest.name]
+    switch_off(cluster, hosts, "wipe")
+    switch_on(cluster)
+    state = lambda: next(vm for vm in cluster.ask("vm list") if vm["name"] == guest.name)["state"]
+    eventually(lambda: require_equal(f"the state of {guest.name}", state(), "failed"))
+    cluster.logs.read(guest.name)
+    model.restarts_in_vain += [("restored", guest.name)] * len(hosts)
+    cluster.gangway("vm reboot", guest.name)
+    model.guests[guest.name] = guest
+    _expect_restart(cluster, guest)
+
+
 def black_out(cluster):
     """Every machine loses power at once, and comes back."""
     for host in cluster.control_hosts:
@@ -136,4 +174,4 @@ def do_the_maintenance(cluster, drain):
         switch_off(cluster, sorted(hosts))
 
 
-WEIGHTS = {passing_fault: 3, lose_a_host: 1.2, switch_on: 6}
+WEIGHTS = {passing_fault: 3, lose_a_host: 2, lose_a_guest_and_its_image: 1, switch_on: 6}

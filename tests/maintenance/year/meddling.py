@@ -155,7 +155,7 @@ def _cordon(cluster, _):
 def _drain_something_else(cluster, _):
     """Often it is where the first drain's guests are going."""
     model = cluster.model
-    taken = set(model.hosts_in(place for drain in model.open_drains() for place in drain.places))
+    taken = model.being_drained()
     busy = [vm[key] for vm in cluster.ask("vm list") for key in ("host", "destination")]
     host = cluster.pick([h for h in busy if h and h not in taken] + model.hosts)
     place = cluster.pick([host, model.rack_of(host)])

@@ -35,11 +35,18 @@ class Guest:
     autostart: bool = False
     title: str = ""  # in its persistent definition only
     manager: str = ""
+    network_cards: int | None = None  # None: as many as the lab gave it
+    leftovers: set[str] = field(default_factory=set)  # hosts with an old definition of it
     saved_once: bool = False  # a move was aborted while it was suspended, so it may be refused
 
     @property
     def listed(self):
         return self.state != SHUT_OFF
+
+    def arrive(self, host):
+        """Its definition replaces any old one there."""
+        self.host = host
+        self.leftovers.discard(host)
 
 
 @dataclass
@@ -73,6 +80,7 @@ class Model:
     caps: dict[str, int] = field(default_factory=dict)
     groups: dict[str, dict] = field(default_factory=dict)
     stopped_ms: dict[str, float] = field(default_factory=dict)  # the last time, by guest
+    restarts_in_vain: list[tuple[str, str]] = field(default_factory=list)  # these may be reported
     drains: list[Drain] = field(default_factory=list)
     restarts: list[tuple[str, str]] = field(default_factory=list)  # "restored" or "rebooted", guest
 
@@ -99,8 +107,15 @@ class Model:
         hosts = places and self.hosts_in(places)
         return [g for g in self.guests.values() if g.listed and (not hosts or g.host in hosts)]
 
+    def inactive_domains(self, host):
+        idle = lambda guest: guest.host == host and not guest.listed
+        return [g.name for g in self.guests.values() if idle(g) or host in g.leftovers]
+
     def open_drains(self):
         return [drain for drain in self.drains if drain.report is None]
+
+    def being_drained(self):
+        return set(self.hosts_in(place for drain in self.open_drains() for place in drain.places))
 
     def destinations(self, places=(), to=()):
         """A rack accepts guests only while `copies` of its hosts are live and not cordoned."""

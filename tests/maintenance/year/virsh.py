@@ -1,6 +1,7 @@
 """What others do with `virsh` behind Gangway's back, and what docs/libvirt.md says must follow."""
 
 import domains
+from gangway_lab.libvirt_host import virsh
 
 from .agreement import NAMESPACE
 from .commands import GROUPS, TENANTS, write_spec
@@ -33,7 +34,12 @@ def add(cluster):
     guest.persistent = cluster.chance(0.75)
     write_spec(cluster, name)
     file = cluster.lab.folder / "domain.xml"
-    file.write_text(domains.xml(name))
+    guest.network_cards, disk = 0, ""
+    if cluster.chance(0.4):  # which QEMU locks, and may write to
+        image = cluster.layout.guests / f"{cluster.random.getrandbits(32)}.raw"
+        image.write_bytes(bytes(1 << 16))
+        disk = domains.disk(image)
+    file.write_text(domains.xml(name, devices=disk))
     cluster.virsh(guest.host, "define" if guest.persistent else "create", file)
     if guest.persistent:
         cluster.virsh(guest.host, "start", name)
@@ -82,12 +88,18 @@ def save_and_restore(cluster):
 
 
 def undefine(cluster, guest=None):
-    wanted = lambda each: each.persistent and _may_vanish(cluster, each)
+    wanted = lambda each: each.persistent and _may_vanish(cluster, each) and not each.leftovers
     if guest := guest or _pick(cluster, RUNNING, PAUSED, SHUT_OFF, only=wanted):
         cluster.virsh(guest.host, "undefine", guest.name)
         guest.persistent = guest.autostart = False
         if guest.state == SHUT_OFF:
             cluster.model.stop(guest)
+
+
+def _dump(cluster, guest):
+    file = cluster.lab.folder / "domain.xml"
+    file.write_text(virsh(cluster.layout.host(guest.host), "dumpxml", "--migratable", guest.name))
+    return file
 
 
 def _new_title(cluster):
@@ -99,11 +111,7 @@ def edit(cluster):
     if not (guest := _pick(cluster, RUNNING, PAUSED, SHUT_OFF)):
         return
     if not guest.persistent:
-        file = cluster.lab.folder / "domain.xml"
-        file.write_text(
-            type(cluster.libvirt)(cluster.lab).domain(guest.host, guest.name).XMLDesc(2)
-        )
-        cluster.virsh(guest.host, "define", file)
+        cluster.virsh(guest.host, "define", _dump(cluster, guest))
     guest.persistent, guest.title = True, _new_title(cluster)
     cluster.virsh(guest.host, "desc", guest.name, "--config", "--title", guest.title)
 
@@ -136,11 +144,56 @@ def migrate(cluster):
     if not (guest := _pick(cluster, RUNNING, PAUSED, only=lambda each: not each.saved_once)):
         return
     host = cluster.pick(each for each in cluster.model.powered() if each != guest.host)
-    options = ["--live", "--p2p", "--tunnelled"]
-    options += ["--persistent", "--undefinesource"] * guest.persistent
+    options = ["--live", "--p2p", "--tunnelled", "--unsafe"] + ["--persistent"] * guest.persistent
+    if guest.persistent and not guest.autostart and cluster.chance(0.6):
+        guest.leftovers.add(guest.host)
+    elif guest.persistent:
+        options.append("--undefinesource")
     cluster.virsh(guest.host, "migrate", guest.name, cluster.libvirt.uris[host], *options)
-    guest.host, guest.autostart, guest.epoch = host, False, 0
+    guest.arrive(host)
+    guest.autostart, guest.epoch = False, 0
     cluster.model.may_end_safety([host])
+
+
+def move_cold(cluster):
+    """Stops it, and starts it on another host with the same UUID."""
+    if not (guest := _pick(cluster, RUNNING, SHUT_OFF, only=lambda each: each.persistent)):
+        return
+    if guest.listed:
+        destroy(cluster, guest)
+    file = _dump(cluster, guest)
+    cluster.virsh(guest.host, "undefine", guest.name)
+    guest.arrive(cluster.pick(each for each in cluster.model.powered() if each != guest.host))
+    guest.autostart = False
+    cluster.virsh(guest.host, "define", file)
+    start(cluster, guest)
+
+
+def remove_leftovers(cluster, guest):
+    for host in sorted(guest.leftovers):
+        cluster.virsh(host, "undefine", guest.name)
+    guest.leftovers.clear()
+
+
+def rename(cluster):
+    guests = cluster.model.guests
+    wanted = lambda each: each.persistent and _may_vanish(cluster, each) and not each.leftovers
+    name = cluster.pick(each for each in NAMES if each not in guests)
+    if name and (guest := _pick(cluster, RUNNING, SHUT_OFF, only=wanted)):
+        if guest.listed:
+            destroy(cluster, guest)
+        write_spec(cluster, name)
+        cluster.virsh(guest.host, "domrename", guest.name, name)
+        guests[name] = guests.pop(guest.name)
+        guest.name = name
+        start(cluster, guest)
+
+
+def plug_in_a_card(cluster):
+    if guest := _pick(cluster, RUNNING, only=lambda each: each.network_cards in (0, 1)):
+        options = ["--model", "virtio", "--live"] + ["--config"] * guest.persistent
+        cluster.virsh(guest.host, "attach-interface", guest.name, "bridge", "guests", *options)
+        guest.network_cards += 1
 
 
 WEIGHTS = {
@@ -155,5 +208,8 @@ WEIGHTS = {
     edit: 3,
     flip_autostart: 3,
     relabel: 3,
-    migrate: 3,
+    migrate: 4,
+    move_cold: 1.5,
+    rename: 1,
+    plug_in_a_card: 2,
 }

@@ -116,6 +116,11 @@ Nor are block devices: a host's own disk has a WWID just as a shared one has.
 Two parsers read the XML, and must agree. libvirt joins text that a comment has cut in two, takes `x:path` for `path`, and does not
 see an element that has a default namespace. So the check joins text too, refuses such attributes, and hands on only what it has printed itself.
 
+**An independent review got past the first version twice**, with elements that were on the list. A channel named `../../../../images/neighbour.img`
+made libvirt, as root, put a socket in the place of that file. A `fwcfg` entry with the text `,file=PATH` made QEMU open that file for the guest.
+libvirt 9.0 escapes neither value. The check now refuses `../` and commas in every value but free text and lists of numbers.
+It still accepts any attribute of a harmless element, so a third way of this kind is possible.
+
 **Not closed.** A qcow2 image on shared storage can name a file of the destination as its backing file. Reading the header first would be a race with
 whoever writes the storage. Ending the chain in the XML would change the definition, and does not stop QEMU from opening a data file.
 [security.md](../docs/security.md#a-domain-from-a-hostile-host) lists the rest. No real network file system was tried: the test of that default forges the table of mounts.

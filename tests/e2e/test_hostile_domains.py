@@ -39,6 +39,9 @@ def attacks(folder):
     )
     label = "<seclabel type='static' model='dac'><label>+0:+0</label></seclabel>"
     disguised = serial(f"xmlns:x='x' x:path='{PRECIOUS[1:]}' path='{folder}/log'")
+    outside = "../../../../images/neighbour.img"  # libvirt would put a socket in its place
+    channel = f"<channel type='unix'><target type='virtio' name='{outside}'/></channel>"
+    option = f"<sysinfo type='fwcfg'><entry name='opt/x'>,file={PRECIOUS}</entry></sysinfo>"
     return {
         "emulator": ("", f"<emulator>{program}</emulator>", f"run {program}"),
         "arguments": (arguments, "", "use domain/q:commandline"),
@@ -48,6 +51,8 @@ def attacks(folder):
         "serial": ("", serial(f"path='{PRECIOUS[1:]}'"), f"write {PRECIOUS[1:]}"),
         "link": ("", serial(f"path='{folder}/link'"), f"write {folder}/link"),
         "disguised": ("", disguised, "use source/@x:path"),
+        "channel": ("", channel, "use target/@name"),
+        "option": (option, "", "use entry/text()"),
     }
 
 

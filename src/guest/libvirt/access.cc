@@ -65,6 +65,15 @@ constexpr std::pair<const char*, const char*> kPaths[] = {
     {"", "devices/*[@type='pty']/source/@path|devices/console/@tty|devices/graphics/@passwd"},
 };
 
+// libvirt puts some values into a file's name, or among QEMU's options, as they are. There "../"
+// leaves the directory, and a comma begins another option. It escapes or ignores the free text.
+constexpr char kEscaping[] =
+    "(.//@*|.//text())[contains(., '../') or "
+    "contains(., ',') and (self::text() or translate(., '0123456789,-^', ''))]";
+constexpr char kFreeText[] =
+    "(title|description|os/cmdline|seclabel/*|sysinfo[@type='smbios']//entry)/text()|"
+    "devices/graphics/@passwd";
+
 constexpr const char* kReadable[] = {"/usr/share/OVMF", "/usr/share/ovmf",       "/usr/share/AAVMF",
                                      "/usr/share/edk2", "/usr/share/seabios",    "/usr/share/qemu",
                                      "/dev/urandom",    "/var/lib/libvirt/boot", "/dev/random"};
@@ -94,6 +103,15 @@ void add_elements(pugi::xml_node domain, std::set<std::string>& accesses) {
     const std::string type = element.attribute("type").value();
     accesses.insert(fmt::format("use {}/{}{}", element.parent().name(), element.name(),
                                 type.empty() ? "" : "[" + type + "]"));
+  }
+}
+
+void add_values(pugi::xml_node domain, std::set<std::string>& accesses) {
+  const pugi::xpath_node_set free_text = domain.select_nodes(kFreeText);
+  for (const pugi::xpath_node& value : domain.select_nodes(kEscaping)) {
+    if (std::ranges::count(free_text, value) != 0) continue;
+    accesses.insert(fmt::format("use {}/{}{}", value.parent().name(),
+                                value.attribute() ? "@" : "text()", value.attribute().name()));
   }
 }
 
@@ -157,6 +175,7 @@ std::set<std::string> accesses_of(virConnectPtr connection, pugi::xml_node domai
   copy.remove_child("metadata");  // libvirt only keeps it
   std::set<std::string> accesses;
   add_elements(copy, accesses);
+  add_values(copy, accesses);
   add_paths(connection, copy, accesses);
   return accesses;
 }

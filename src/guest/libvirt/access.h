@@ -3,8 +3,8 @@
 //
 //   run PATH     read PATH     write PATH     use PARENT/ELEMENT[TYPE]
 //
-// The last is for each element that is not known to be harmless. The calls block, and are for the
-// work of a Connection's call.
+// The last is for each element or value that is not known to be harmless. The calls block, and are
+// for the work of a Connection's call.
 #pragma once
 
 #include <pugixml.hpp>

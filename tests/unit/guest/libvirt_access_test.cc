@@ -33,6 +33,8 @@ std::string disk(const Path& path, const std::string& more = "") {
 TEST(Access, AllowsWhatOrdinaryDomainsHave) {
   EXPECT_EQ(refusal(R"(
       <metadata><l:os xmlns:l='urn:l' id='/anything'/></metadata>
+      <description>See ../notes, please</description><vcpu cpuset='1-4,^3'>2</vcpu>
+      <sysinfo type='smbios'><system><entry name='manufacturer'>A, Inc.</entry></system></sysinfo>
       <resource><partition>/machine</partition></resource>
       <os firmware='efi'><firmware><feature enabled='yes' name='secure-boot'/></firmware>
         <loader readonly='yes' type='pflash'>/usr/share/OVMF/OVMF_CODE_4M.fd</loader>
@@ -47,7 +49,7 @@ TEST(Access, AllowsWhatOrdinaryDomainsHave) {
         <graphics type='spice' passwd='/x'><listen type='address'/><image compression='off'/></graphics>
         <tpm model='tpm-crb'><backend type='emulator' version='2.0'/></tpm>
       </devices>
-      <seclabel type='dynamic' model='apparmor'><label>l</label><imagelabel>l</imagelabel></seclabel>)"),
+      <seclabel type='dynamic' model='apparmor'><label>c1,c2</label><imagelabel>l</imagelabel></seclabel>)"),
             "");
 }
 
@@ -65,6 +67,9 @@ TEST(Access, RefusesWhatReachesTheHost) {
       {"<os><nvram format='qcow2'>" + nvram + "n_VARS.fd</nvram></os>", "write " + nvram},
       {"<os><acpi><table>/etc/shadow</table></acpi></os>", "use acpi/table"},
       {"<sysinfo type='fwcfg'><entry file='/etc/shadow'/></sysinfo>", "/etc/shadow"},
+      {"<sysinfo type='fwcfg'><entry><a>,</a>file=/x</entry></sysinfo>", "use a/text()"},
+      {"<os><type machine='pc,firmware=/etc/shadow'/></os>", "use type/@machine"},
+      {devices("<channel type='unix'><target name='../x'/></channel>"), "use target/@name"},
       {devices("<emulator>/usr/bin/qemu-system-x/../sh</emulator>"), "run /usr/bin/"},
       {devices("<rng><backend model='random'>/dev/mem</backend></rng>"), "read /dev/mem"},
       {devices("<serial type='tcp'/>"), "use devices/serial[tcp]"},

@@ -36,4 +36,5 @@ def pages_read(move, end):
 
 
 def wrongly_unread(move):
-    return int(move.get("stats", {}).get("pause", {}).get("pages_wrongly_unread", 0))
+    pause = move.get("stats", {}).get("pause")  # an attempt may have ended before it paused
+    return int(pause["pages_wrongly_unread"]) if pause else 0

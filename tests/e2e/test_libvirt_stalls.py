@@ -21,6 +21,10 @@ def listed_drain(lab):
     return json.loads(lab.gangway("drains", "list", "--json").stdout)[0]
 
 
+def outcomes(report):
+    return {(move["id"], move["outcome"]) for move in json.loads(report)["moves"]}
+
+
 def assert_unharmed(lab, observer):
     observer.assert_never_ran_twice()
     observer.assert_never_changed()
@@ -98,7 +102,9 @@ def test_every_drain_ends(lab, monkeypatch, phase, part, end):
         first = listed_drain(lab)
         status = 0 if first["safe_to_switch_off"] else 3
         report = lab.gangway("drains", "report", first["id"], "--json", status=status).stdout
-        (lab.layout.drain_reports / "0.json").write_text(report)
+        saved = lab.layout.drain_reports / "0.json"
+        assert outcomes(saved.read_text()) <= outcomes(report)  # what it did say stays true
+        saved.write_text(report)
         assert observer.wait_until_in_one_place(autostart=True)[0] != SOURCE
     assert_unharmed(lab, observer)
 

@@ -47,6 +47,7 @@ wrong guesses. [docs/](../docs/) says how it works now. Older entries use older 
 | [simulator.md](simulator.md) | Simulating the daemons rather than their state machines |
 | [independent-check.md](independent-check.md) | What a checker written from the documents alone found |
 | [second-review.md](second-review.md) | A hostile review of the store, the vault and the commit: what broke and what held |
+| [third-review.md](third-review.md) | An independent review of tags, TLS, the check of XML and changed fault tests |
 | [fetch-tickets.md](fetch-tickets.md) | Showing a holder that a page was offered: more bytes, signatures or a MAC |
 | [first-impression.md](first-impression.md) | The README and the operations guide, followed in a clean Debian 12 |
 | [vault-encryption.md](vault-encryption.md) | Where the vault's keys are, and what the cipher costs |

@@ -221,7 +221,7 @@ def ask_the_impossible(cluster):
         (1, "host confirm-off", host),
         (1, "store accept", "0123456789abcdef"),
         (2, "cordon", rack, "r99"),
-        (2, "uncordon", *sorted(model.cordons), "r99"),
+        (2, "uncordon", *sorted(model.cordons) * (not model.open_drains()), "r99"),
         (2, "drain", rack, "r99"),
         (2, "drain", rack, "--to", rack),
         (2, "drain", rack, "--cap", "1Mbps"),

@@ -70,6 +70,26 @@ def test_what_others_do_is_noticed_and_stands_even_if_no_daemon_saw_it(lab):
     assert f"NOT safe to switch off: r01, because libvirt on {SOURCE} runs the domain" in said
 
 
+def test_a_domain_with_a_disk_that_arrived_suspended_survives_the_next_drain(lab):
+    """QEMU 7.2 crashes if it is asked to save that domain. Later ones may move it."""
+    fleet = Fleet(lab, hosts=(2, 2))
+    image = lab.layout.guests / "disk"
+    image.write_bytes(bytes(1 << 16))
+    fleet.start(SOURCE, "web", devices=disk(image)).suspend()
+    fleet.wait_until_listed({"web": SOURCE})
+    fleet.drain("r01")
+    lab.gangway("uncordon", "r01")
+
+    refused = lab.start_drain("r02").wait(300) != 0
+    ((host, copy),) = fleet.copies("web").items()
+    assert copy == Copy("paused", True, False)
+    if refused:
+        assert "virsh resume" in lab.gangway("drains", "report", status=3).stdout
+        fleet.domain(host, "web").resume()
+        fleet.domain(host, "web").suspend()
+        fleet.drain("r02")
+
+
 def test_namesakes_are_told_apart_and_never_meet(lab):
     fleet = Fleet(lab)
     fleet.start(FIRST, "web")

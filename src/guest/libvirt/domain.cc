@@ -1,7 +1,9 @@
 #include "guest/libvirt/domain.h"
 
+#include <absl/strings/match.h>
 #include <spdlog/spdlog.h>
 
+#include <fstream>
 #include <thread>
 
 #include "guest/libvirt/ram_blocks.h"
@@ -33,6 +35,26 @@ void resume_if_paused(const DomainHandle& domain) {
     if (now() > deadline) throw Error(error);
     std::this_thread::sleep_for(20ms);
   }
+}
+
+// A QEMU that has received a paused domain leaves its disks inactive until the domain runs, and
+// QEMU 7.2 crashes if it must save it before that. libvirt cannot be asked about this. But only an
+// active disk has locks on its file's bytes from 200 on, which keep other writers out.
+bool may_have_inactive_disks(pid_t pid) {
+  const Path process = fmt::format("/proc/{}", pid);
+  const std::string arguments = read_file(process / "cmdline");
+  if (!absl::StrContains(arguments, "-incoming") || !absl::StrContains(arguments, "-blockdev")) {
+    return false;
+  }
+  std::error_code gone;
+  for (const auto& file : std::filesystem::directory_iterator(process / "fdinfo", gone)) {
+    std::ifstream lines(file.path());
+    for (std::string line; std::getline(lines, line);) {
+      const bool is_lock = absl::StrContains(line, "OFDLCK ");  // it ends with its last byte
+      if (is_lock && std::atoi(&line[line.rfind(' ')]) >= 200) return false;
+    }
+  }
+  return true;
 }
 
 }  // namespace
@@ -108,6 +130,10 @@ std::string Domain::why_unmovable() {
   if (state == VIR_DOMAIN_PMSUSPENDED)
     return "it has suspended itself; wake it with `virsh dompmwakeup`";
   if (state == VIR_DOMAIN_CRASHED) return "it has crashed, and libvirt keeps it for inspection";
+  if (state == VIR_DOMAIN_PAUSED && may_have_inactive_disks(memory_.process().pid())) {
+    return "it arrived here suspended, and QEMU would crash if it were moved before it has run; "
+           "`virsh resume` it, if only for a moment";
+  }
   return outgoing_.take_obstacle();
 }
 

@@ -301,7 +301,7 @@ def doctor(cluster):
     if any(not model.hosts_for(guest, [place]) for guest in leaving):
         require(problems, f"doctor sees nothing wrong with a drain of {place}")
     elif model.destinations([place]) and all(model.cordoned(host) for host in model.off):
-        doubtful = any(model.separated(guest) or guest.saved_once for guest in leaving)
+        doubtful = any(model.separated(guest) or guest.may_be_refused for guest in leaving)
         doubtful |= bool(model.being_drained().intersection(model.hosts_in([place])))
         require(doubtful or not problems, f"doctor finds {json.dumps(problems)}")
 

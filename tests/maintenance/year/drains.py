@@ -48,7 +48,7 @@ def dry_run(cluster, places, to):
         hosts = model.hosts_for(guest, places, to)
         if move["refused"]:
             free = {h for h in hosts if not (model.separated(guest) and taken[guest.group, h])}
-            require(guest.saved_once or not free, f"{free} could take {move}")
+            require(guest.may_be_refused or not free, f"{free} could take {move}")
         else:
             require(move["destination"] in hosts, f"only {hosts} could take {move}")
             alone = taken[guest.group, move["destination"]] == 1
@@ -114,11 +114,11 @@ def follow_moves(cluster):
             continue
         if move["outcome"] != "COMMITTED":
             edited = move["opened_unix_ms"] < cluster.touched_ms.get(guest.name, 0) + NOTICE_MS
-            excused = drain.disturbed or move["outcome"] == "REDIRECTED" or guest.saved_once
+            excused = drain.disturbed or move["outcome"] == "REDIRECTED" or guest.may_be_refused
             excused = excused or (edited and "the domain has changed" in move["reason"])
             require(excused, f"nothing explains the abort of {move}")
             if guest.state == PAUSED:
-                guest.saved_once = True
+                guest.may_be_refused = True
             continue
         require(not guest.manager, f"it should not have been moved: {move}")
         require_equal(f"the source of {guest.name}", move["source"], guest.host)

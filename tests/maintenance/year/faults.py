@@ -68,7 +68,7 @@ def _expect_restart(cluster, guest):
     model = cluster.model
     guest.may_restart_on = {h for h in model.hosts if not model.cordoned(h)} | {guest.host}
     guest.host, guest.state, guest.epoch = None, RUNNING, guest.epoch + 1
-    guest.saved_once = False
+    guest.may_be_refused = False
     model.restarts.append(("restored" if guest.image else "rebooted", guest.name))
     if guest.image:
         cluster.logs.expect_restore(guest.name, guest.image)

@@ -37,7 +37,8 @@ class Guest:
     manager: str = ""
     network_cards: int | None = None  # None: as many as the lab gave it
     leftovers: set[str] = field(default_factory=set)  # hosts with an old definition of it
-    saved_once: bool = False  # a move was aborted while it was suspended, so it may be refused
+    has_disk: bool = False
+    may_be_refused: bool = False  # until it has run again: see "Limits of a move" in libvirt.md
 
     @property
     def listed(self):
@@ -47,6 +48,7 @@ class Guest:
         """Its definition replaces any old one there."""
         self.host = host
         self.leftovers.discard(host)
+        self.may_be_refused = self.has_disk and self.state == PAUSED
 
 
 @dataclass
@@ -138,7 +140,7 @@ class Model:
         for drain in self.open_drains():
             drain.allowed |= self.destinations(drain.places, drain.to)
             for guest in self.listed(drain.places):
-                if guest.saved_once or not self.hosts_for(guest, drain.places, drain.to):
+                if guest.may_be_refused or not self.hosts_for(guest, drain.places, drain.to):
                     drain.excused.add(guest.name)
 
     def may_end_safety(self, places):
@@ -150,6 +152,6 @@ class Model:
     def stop(self, guest):
         """An emulated guest or a transient domain is then gone."""
         self.stopped_ms[guest.name] = now_ms()
-        guest.state, guest.epoch, guest.saved_once = SHUT_OFF, 0, False
+        guest.state, guest.epoch, guest.may_be_refused = SHUT_OFF, 0, False
         if not (guest.is_domain and guest.persistent):
             del self.guests[guest.name]

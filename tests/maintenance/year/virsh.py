@@ -38,7 +38,7 @@ def add(cluster):
     if cluster.chance(0.4):  # which QEMU locks, and may write to
         image = cluster.layout.guests / f"{cluster.random.getrandbits(32)}.raw"
         image.write_bytes(bytes(1 << 16))
-        disk = domains.disk(image)
+        guest.has_disk, disk = True, domains.disk(image)
     file.write_text(domains.xml(name, devices=disk))
     cluster.virsh(guest.host, "define" if guest.persistent else "create", file)
     if guest.persistent:
@@ -76,7 +76,7 @@ def suspend(cluster):
 def resume(cluster, guest=None):
     if guest := guest or _pick(cluster, PAUSED):
         cluster.virsh(guest.host, "resume", guest.name)
-        guest.state, guest.saved_once = RUNNING, False
+        guest.state, guest.may_be_refused = RUNNING, False
 
 
 def save_and_restore(cluster):
@@ -141,7 +141,7 @@ def relabel(cluster):
 
 def migrate(cluster):
     """To any host that has power. libvirt does not carry the autostart."""
-    if not (guest := _pick(cluster, RUNNING, PAUSED, only=lambda each: not each.saved_once)):
+    if not (guest := _pick(cluster, RUNNING, PAUSED, only=lambda each: not each.may_be_refused)):
         return
     host = cluster.pick(each for each in cluster.model.powered() if each != guest.host)
     options = ["--live", "--p2p", "--tunnelled", "--unsafe"] + ["--persistent"] * guest.persistent
@@ -201,7 +201,7 @@ WEIGHTS = {
     start: 5,
     destroy: 2,
     restart: 2,
-    suspend: 2,
+    suspend: 3,
     resume: 3,
     save_and_restore: 1,
     undefine: 2,

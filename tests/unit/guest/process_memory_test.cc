@@ -50,6 +50,7 @@ TEST(ProcessMemory, NumbersPagesAcrossBlocksInTheOrderGiven) {
   const Buffer copies(expected.size());
   memory.read(scattered, copies.span());
   EXPECT_TRUE(as_text(copies.span()) == expected);
+  ::munmap(pointer_to(first), first.bytes);  // or later tests would find it among their blocks
 }
 
 TEST(ProcessMemory, ThrowsOnceItsProcessHasGone) {

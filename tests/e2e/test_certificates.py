@@ -22,6 +22,12 @@ def test_every_certificate_is_replaced_without_a_restart(lab):
     hosts = lab.hosts()
     old = Api(lab)
     assert old.status("GET /healthz") == 200
+
+    def leaders_lost():
+        logs = (lab.layout.host(name).log for name in hosts if hosts[name]["rack"])
+        return [log.read_text().count("lost the rack's leader") for log in logs]
+
+    before = leaders_lost()
     for name, host in hosts.items():
         if host["rack"]:
             issue(lab, "host", name, "--rack", host["rack"])
@@ -33,6 +39,8 @@ def test_every_certificate_is_replaced_without_a_restart(lab):
     wait_for(lambda: old.status("GET /healthz") == 403)
     logs = [lab.layout.host(name).log for name in hosts]
     wait_for(lambda: all("loaded the new" in log.read_text() for log in logs))
+    # Old connections are cut a little later. In a drain, that could make pages cross again.
+    wait_for(lambda: all(now > then for now, then in zip(leaders_lost(), before)))
     wait_for(lambda: not silent_hosts(lab))
     lab.drain("r01")
     report = lab.audit()

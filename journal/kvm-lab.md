@@ -49,10 +49,9 @@ Most likely those guests were still filling half of their memory, and a pause re
 - **Swap.** Each host wrote 43,000 to 101,000 pages to swap, and read 6,000 to 21,000 back. That counts all its processes. On the one host where we looked,
   each QEMU had nothing in swap at the first drain, and 4 to 20 MiB at the later ones.
 - **KSM** had little time to merge in 75 of its moves, because the drains follow each other at once. For the other 45 we made a copy of the script wait before each drain.
-  Those began with 15,000 to 45,000 pages shared, and each host then counted 2,100 to 4,200 writes to merged pages. The campaign itself does not wait yet.
+  Those began with 15,000 to 45,000 pages shared, and each host then counted 2,100 to 4,200 writes to merged pages.
 - **The balloon.** On 36 of the 48 hosts, all three balloons moved during the last drain. On the others at least one did not. Nothing counts the pages that free page reporting discarded.
 - The first ten hosts with free page reporting moved nothing, because the lab gave their domains two balloons and libvirt refused them. They ran with that mended.
-- **Not run:** planted bugs under this campaign.
 
 ## The cases did not all cover what they named
 
@@ -63,6 +62,26 @@ Each case now counts, on the host, what happened during its drains, and fails if
 - **Swap** took pages from any process. It now also takes random parts of each guest's RAM, and a drain waits until each guest has 4 MiB in swap.
 - **KSM.** A drain waits until a tenth of each guest is merged.
 - **The balloon** was counted by the guest. It is now counted by QEMU's calls of `madvise`.
+
+A short campaign followed, at `550fb49` (the last two rows just before it), on one busy machine. No page differed, and no move aborted. **The long one has not been repeated since.**
+
+| case | moves | most pages read in the source's pause | during the drains |
+|---|---|---|---|
+| 6.12, swap | 4 | 1,339 | 70,597 pages came back from swap, by all processes |
+| 6.12, KSM | 4 | 2,657 | 2,837 writes to merged pages |
+| 6.12, free page reporting | 4 | 5,317 | 12,800 pages reported and discarded |
+| 6.12, nested SVM | 4 | 5,126 | 176 entries into nested guests |
+| 6.12.95 | 4 | 4,825 | the balloons discarded 16,384 pages |
+| 6.12.95, free page reporting | 4 | 4,627 | 8,704 pages reported and discarded |
+| 6.1 | 4 | all | the balloons discarded 34,048 pages |
+| 6.12, macvtap and vsock | 2 | 5,110 | 1,519 frames, and 8.7 MB through vsock |
+| 6.12, a descriptor that hides writes | 2 | all | 113,828 writes hidden |
+
+**Both planted bugs were caught in the first drain**, of two domains, by the comparison of all RAM and by the source's own check. With the discard ignored, both domains resumed changed, and their sources found 1,169 pages
+wrongly unread. With the unknown descriptor trusted, both resumed changed, and the sources found 5. We built each bug and ran its case by hand; the lines of `tests/planted/run` that do so have run only against stand-ins.
+
+**What `make test` pays.** Side by side, each on two cores of a busy machine, the two tests of before took 601 s and 424 s of CPU. The one test of now took 267 and 253. In six more runs on two
+cores, which others shared, it took 239, 251, 453, 466, 467 and 647 s. All passed, and no pause read more than 5,136 pages, where 13,107 are allowed.
 
 ## A bug at the destination
 
@@ -82,5 +101,20 @@ kernel (`AnArrivalFindsWhatLoadingWritesThroughAPin`). Such a destination now re
 | 1 GiB | 0 | 0 | 6,700 | 476 | 313 | 313 | 308 |
 | 1 GiB | 0 | 0 | 7,375 | 491 | 313 | 313 | 307 |
 
-An idle daemon costs the guest no fault and no huge page, and a guest arrives with 95% to 98% of its huge pages. The faults of a move do not grow with
-the guest's size. We did not vary how much it writes, so these runs do not show that they follow its writes.
+An idle daemon costs the guest no fault and no huge page, and a guest arrives with 95% to 98% of its huge pages.
+
+Those runs did not vary the writes. The role `steady` does: it reads half of its memory twice a second, and writes at a given pace. These are the source's faults during a whole move, of
+2.4 to 6.9 s, just before and at `550fb49`:
+
+| its writes | 256 MiB, two runs | 1 GiB |
+|---|---|---|
+| none but its kernel's and the lab's check's | 9,210; 13,712 | 5,212 |
+| 100 a second, among 1,024 pages | 10,107; 9,114 | 7,284 |
+| 1,000 a second, among 1,024 pages | 11,075; 12,870 | 10,959 |
+| 100 a second, **all over its memory** | 36,145; 33,916 | 71,205 |
+
+A guest four times as large takes no more faults for writes to the same pages. **But scattered writes cost more in a larger guest**: 250 to 300 of them cost it 25,000 to 66,000 faults. The figures fit this cause: the first write to a
+huge page splits it, and KVM then maps each of its 512 pages by a fault of its own. So faults follow the *huge* pages that are written, and the guest's size is their bound. That is paid once in a move, and
+not at each scan. We know no way to track a huge page without splitting it.
+
+In 11 of these 12 moves the guest arrived with at least 99% of its huge pages. In the other it had 104 of 114, which is 91%; we did not find out why. Beside an idle daemon it again took no fault, in 10 s.

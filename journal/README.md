@@ -22,6 +22,7 @@ wrong guesses. [docs/](../docs/) says how it works now. Older entries use older 
 | [kvm-lab.md](kvm-lab.md) | A whole lab on an emulated KVM host, and what moves there showed |
 | [placement.md](placement.md) | Placing guests by their content, and how many samples that takes |
 | [redirects.md](redirects.md) | No destination sets the pace: redirecting against choosing late; slow sources; what admission still needs |
+| [heavy-writers.md](heavy-writers.md) | Heavy writers on unequal machines: side by side, a short throttle, better plans; two rules of admission removed; what still misses |
 | [admission.md](admission.md) | Which moves start when, on hosts that are finite; a model of them; booking disks |
 | [slow-hosts.md](slow-hosts.md) | Noticing a slow host; giving its work as mirror, holder, dedup server and leader to others |
 | [forecasts.md](forecasts.md) | How long a drain will take, and which guests cannot meet their pause |

@@ -66,6 +66,7 @@ uplink get up to four moves each, and a rack up to 16 and one more for each 50 M
 
 Three mechanisms kept them apart: their place in the plan, one order at a time from the coordinator, and a turn that each asked its
 lead for. One is left: a guest whose writes would take an eighth of the cap does not start while another such runs.
+[Later](heavy-writers.md), critical moves were exempted.
 
 **A wrong guess: that a writer is a move like any other.** The first run on 25 separate machines took 92.4 s, 1.36 times
 the floor. All moves but two ended by 78 s. The guest that writes 500 MB/s had its fair share, so its cold pages took 68 s, by when it had

@@ -46,4 +46,4 @@ We did not audit them. The floor is 69.8 s.
 | **118.9** | 83.9 | 64, 156 | **63%** | 74 |
 
 The two heavy writers leave the same rack, which admits only one at a time. Each time the second began when the first was done, and was the last guest to arrive, with the uplinks mostly idle.
-This is not mended. We did not run an older commit on these machines, so we cannot say how much of it is theirs.
+[That has been mended since](heavy-writers.md). We did not run an older commit on these machines, so we cannot say how much of it is theirs.

@@ -78,7 +78,7 @@ Each rule that might only have coped with slow hosts was taken out in [the model
 | the start of critical moves | `mixed-sizes` 1.57 against 1.24 | yes |
 | the backlog of a move's hosts, in its priority | No difference in the model. On separate machines `mixed-sizes` ended with five small moves on one host, and took 82 to 84 s | yes, on weak evidence |
 
-So **no rule was taken out**. They cope with hosts that are finite, and not with hosts that are slow.
+So **no rule was taken out**. They cope with hosts that are finite, and not with hosts that are slow. [Two were taken out later](heavy-writers.md#each-rule-of-admission-taken-out-again).
 
 ## A poor plan looks like a slow host
 

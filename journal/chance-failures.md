@@ -17,12 +17,13 @@ beside its tests. This entry lists each such failure, and its cause.
 | a hostile destination reads a log | Its reads shared a cap of 2 Mbps with the drain that was emptying the log's holder. Both took 26 s, and the log was deleted first | The guests are held, the drain is paused, and the hostile host never finishes its replica |
 | `CancelSwitchover.PagesThatWereLeftGoInAnOrdinaryRound` | It read 4 MB of an image back in one call, at the move's cap of 8 Mbps. A budget saves only 12 ms of unused time, so a starved process gets a small part of the cap, and the call timed out | The cap is raised when the move has ended |
 | a mount that outlives a loss of power | Another lab's mount namespace kept the disk's new mount alive, so `mount -o loop,ro` found its device busy | It mounts a copy of the disk. It still fails if the old mount can write |
+| every certificate is replaced | It began its drain before the daemons had cut the connections of the revoked certificates, which they do every 2 s. A leader lost its hosts, and 30 pages crossed twice | It waits for the cuts. The guide now says that revoking during a drain can cost resends |
 | nonsense for every daemon | A daemon that hung up in the middle of a batch changed all later random messages | Each batch is made before it is sent |
 | the phase `loading` of a domain's faults | It slept for 0.5 s | It waits until the destination has the device state |
 | a suspended domain; the phase `copying`; the trial's interruption and damage | Each had to act before a short move had ended | A breakpoint holds the move |
 | open moves leave a slow host | It slowed a fixed host, which need not have an open move | It slows the host with the most |
 
-Only the first three of these were seen to fail. The others were found by reading.
+Only the first four of these were seen to fail. The others were found by reading.
 
 ## How they were found
 
@@ -31,3 +32,23 @@ Only the first three of these were seen to fail. The others were found by readin
   two in five of its commands. That stands in for a faster machine.
 - The timeout was first taken for a grant that never came. It did not recur in 120 runs on a loaded machine. It came at once in a process
   that was let run for a twentieth of the time, and went with the cure.
+
+## Runs
+
+These were made between `c9630dc` and `97d87cf`, at load averages of 30 to 285 on 32 cores. They leave out `tests/kvm`.
+
+| tests | runs | failures |
+|---|---|---|
+| end-to-end, the whole suite or its newer files; 155 of the runs were made late | 2,544 | 5: the mount, the certificates, the first cure of the hostile destination, and two missed faults |
+| end-to-end, single tests after a change | 210 | 5, all while the hostile destination's test was being cured. Its last version passed 24 times of 24 |
+| single C++ tests | 27,101 | 1: the room that counted twice |
+| all of `ctest` | 3 | none |
+
+## Not mended
+
+- **A fault "at 25%" can miss on a starved machine.** At a load average of about 280, two cases of `test_one_fault` failed, since "there is no source".
+  In the first, all 12 moves ran at once, and the last nine ended within 0.4 s, before the lab had asked who was moving. In five runs without the fault, also short of cores,
+  the last nine took 1.4 to 3.5 s, and the longest pauses 1.3 to 3.3 s. With two cores to itself the lab moved the guests in two waves: 3.7 s, and pauses of up to 150 ms.
+  So admission seems to start more moves when cores are short. No fault missed in four earlier runs of all cases, two of them after `d115976` had changed admission.
+- The nonsense must end before its slow drain does. It takes about 90 s, and the drain was still open after 280 s.
+- The phases `deciding` and `syncing` still end with a short sleep. That decides where the fault lands, and not what is required.

@@ -73,7 +73,13 @@ Task<Record> DomainReconciler::act_as_owner(GuestRecord record) {
 
   auto own = guests_.domain(uuid_of(record));
   if (own && own->instance() != record.instance()) {
-    throw Error(Error::kConflict, "this host has the same domain as the guest {}", own->name());
+    const Error taken(Error::kConflict, "this host has the same domain as the guest {}",
+                      own->name());
+    if (own->name() == record.definition().name()) throw Error(taken);
+    // It must not wait for that guest to stop, and then replace its definition.
+    if (state == GuestRecord::BOOTING)
+      co_return co_await ledger_.report(record, Report::FAILED, taken.what());
+    if (state != GuestRecord::FAILED) throw Error(taken);
   }
   if (state == GuestRecord::FOUND || state == GuestRecord::BOOTING) {
     const Record after = own ? co_await ledger_.report(record, Report::STARTED)

@@ -91,7 +91,7 @@ class LyingLibvirt:
             sink.shutdown(socket.SHUT_RDWR)
 
 
-def forge_saved_definition(lab, name, forged):
+def forge_saved_definition(lab, name, forged, domain_name=None):
     """Replaces the XML in the store, and says that the domain needs nothing."""
 
     def connect():
@@ -103,6 +103,7 @@ def forge_saved_definition(lab, name, forged):
         ledger = thread.submit(connect).result()
     records = ledger.call("ListAssignments", "HostAssignments")[0].guests
     [record] = [each for each in records if each.definition.name == name]
+    record.definition.libvirt.name = domain_name or name
     saved = {"xml": forged.encode(), "xml_bytes": len(forged), "persistent": name != "label"}
     take_up = {
         "definition": record.definition,
@@ -144,6 +145,9 @@ def test_a_host_forges_definitions_and_feigns_a_loss_of_power(lab, fleet):
     neighbour = fleet.start(VICTIM, "neighbour")
     before = neighbour.ID(), neighbour.XMLDesc(2)
     uuids = {name: fleet.start(HOSTILE, name).UUIDString() for name in [*cases, "uuid", "name"]}
+    uuids["twin"] = fleet.start(
+        HOSTILE, "twin", f"<uuid>{neighbour.UUIDString()}</uuid>"
+    ).UUIDString()
     fleet.wait_until_listed(dict.fromkeys(uuids, HOSTILE) | {"neighbour": VICTIM})
     forged = {
         name: (xml(name, f"<uuid>{uuids[name]}</uuid>{more}", devices), refused)
@@ -153,12 +157,16 @@ def test_a_host_forges_definitions_and_feigns_a_loss_of_power(lab, fleet):
     forged["name"] = xml("neighbour", f"<uuid>{uuids['name']}</uuid>"), "already exists"
     for name, (text, _) in forged.items():
         forge_saved_definition(lab, name, text)
+    forge_saved_definition(lab, "twin", forged["uuid"][0], "neighbour")  # its record lies too
 
     lab.gangway("cordon", HOSTILE)
     fleet.cut_power(HOSTILE)
     for name, (_, refused) in forged.items():
         wait_for(lambda: lab.vms()[name]["state"] == "failed" or fleet.copy(VICTIM, name))
         assert refused in lab.vms()[name]["last_error"]
+    wait_for(lambda: lab.vms()["twin"]["state"] == "failed")
+    lab.gangway("vm", "delete", "twin")
+    wait_for(lambda: "twin" not in lab.vms())
     assert [each.name() for each in fleet.connection(VICTIM).listAllDomains()] == ["neighbour"]
     assert (neighbour.ID(), neighbour.XMLDesc(2)) == before
 

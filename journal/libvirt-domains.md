@@ -68,6 +68,19 @@ itself, within 150 s, and the next drain left one running copy. A redirect left 
 The package's check found, in one run of two, that `gangway doctor` reported a problem just after the restart of libvirtd that it had advised. The first
 call had found the old connection broken. That call is now repeated, and three more runs passed. No test forces that order of events.
 
+## The campaigns, on a loaded machine
+
+| commit | run | result |
+|---|---|---|
+| `adc4bdc`, with the change below | `tests/libvirt/all-faults` | 180 of 180 passed |
+| `efaa971` | `tests/libvirt/backports` | 26 of 27 passed. The other needs SPICE, which the unpacked QEMU lacks; it now leaves that out there |
+| `efaa971` | `make demo-libvirt`, at a load of about 130 on 32 cores | 17.4 s, the audit passed; 6 aborts, and pauses of up to 467 ms where the limit is 300 |
+| `98a69ac`, with the change below | `tests/libvirt/backports` | 28 of 28 passed |
+| the same | `make demo-libvirt`, at a load of about 200 | it drained with no abort, but was stopped after 100 s, before its audit |
+| the same | `make demo-libvirt`, at a load of about 100 | 6.2 s, 1.04 times the floor, no abort, pauses of up to 130 ms; the audit passed |
+
+A forged record with the UUID of a running neighbour harmed nothing, but waited in the state `booting` until it could replace that neighbour's definition. It now fails.
+
 ## Known limits
 
 - A host that ran a domain once knows its UUID. It can then keep that domain from being restarted, by claiming to run it too.

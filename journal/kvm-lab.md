@@ -67,6 +67,7 @@ A short campaign followed, at `550fb49` (the last two rows just before it), on o
 
 | case | moves | most pages read in the source's pause | during the drains |
 |---|---|---|---|
+| 6.12 | 4 | 3,764 | the balloons discarded 32,768 pages |
 | 6.12, swap | 4 | 1,339 | 70,597 pages came back from swap, by all processes |
 | 6.12, KSM | 4 | 2,657 | 2,837 writes to merged pages |
 | 6.12, free page reporting | 4 | 5,317 | 12,800 pages reported and discarded |
@@ -113,7 +114,7 @@ Those runs did not vary the writes. The role `steady` does: it reads half of its
 | 1,000 a second, among 1,024 pages | 11,075; 12,870 | 10,959 |
 | 100 a second, **all over its memory** | 36,145; 33,916 | 71,205 |
 
-A guest four times as large takes no more faults for writes to the same pages. **But scattered writes cost more in a larger guest**: 250 to 300 of them cost it 25,000 to 66,000 faults. The figures fit this cause: the first write to a
+A guest four times as large takes no more faults for writes to the same pages. **But scattered writes cost more in a larger guest**: 250 to 300 of them cost it 20,000 to 66,000 more faults. The figures fit this cause: the first write to a
 huge page splits it, and KVM then maps each of its 512 pages by a fault of its own. So faults follow the *huge* pages that are written, and the guest's size is their bound. That is paid once in a move, and
 not at each scan. We know no way to track a huge page without splitting it.
 

@@ -18,7 +18,7 @@ wrong guesses. [docs/](../docs/) says how it works now. Older entries use older 
 | [transfer.md](transfer.md) | One move that fills its hosts: the window, lanes, and where the CPU goes |
 | [short-pause.md](short-pause.md) | A pause that reads only what was written, and the evidence that allows it |
 | [pause-tail.md](pause-tail.md) | The longest pauses wait for the store's disk; a leader with a slow one hands over |
-| [full-read.md](full-read.md) | Measuring a full read before a page crosses; the figure for slowdown |
+| [full-read.md](full-read.md) | Measuring a full read before a page crosses, and where its time goes; the figure for slowdown |
 | [kvm-lab.md](kvm-lab.md) | A whole lab on an emulated KVM host, and what moves there showed |
 | [placement.md](placement.md) | Placing guests by their content, and how many samples that takes |
 | [redirects.md](redirects.md) | No destination sets the pace: redirecting against choosing late; slow sources; what admission still needs |

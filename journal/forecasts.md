@@ -47,6 +47,37 @@ once. A trial of that kind before each drain was rejected: it would delay the fi
 each host at its word (30 MB/s for each core) was rejected by arithmetic: it gives about 11 s for `deep`, and 60 s for `busy-hosts`, which needs 37. So the plan takes hosts to be up to four times
 as fast as they say. When hosts that are no faster than they say would be the limit, the dry run says so, and gives that time too.
 
+## Real memory
+
+The plan was up to 90% too long for real memory, for two reasons. It left out [similar pages](similarity.md), which save 10 to 50%. And it compressed 128 scattered pages,
+which on five guests of the corpus left 5 to 31% more than the same memory does in the order in which a move sends it.
+
+| option | why not |
+|---|---|
+| one saving for all real memory | PostgreSQL saves 0.50 and Redis 0.11, so no figure is within 25% of both |
+| bases from a sample of the guest | a page has one or two near twins, and a sample has almost none of them |
+| a trial during the survey | it must read up to 1 GiB of each guest, and the drain's first byte would wait for that |
+| **a trial in the background, between drains** | chosen |
+
+A trial indexes up to 1 GiB of a guest as a move does, and compresses a sixteenth of that with and without bases. It runs at the lowest priority when a guest
+starts or a drain has ended, and again at intervals that double from 20 s to an hour. Memory that gains under 4% from more effort on a small sample gets no trial, so the plans for emulated guests are as before.
+
+One run each on a busy machine, from just before `2fef98a` to `0119c12`. The corpus was built anew with one guest of each kind; its `jvm` guest crashed, and is missing.
+
+| guests | cap | the plan: MiB, s | the drain: MiB, s | the plan's time is |
+|---|---|---|---|---|
+| five of the corpus | 100 Mbps | 1,242, 106.6 | 1,088, 100.5 | +6% |
+| `postgres` alone | 100 Mbps | 239, 20.7 | 204, 18.1 | +15% |
+| `redis` alone | 100 Mbps | 359, 31.0 | 326, 29.1 | +6% |
+| six busy libvirt domains of 256 MiB | 50 Mbps | 124, 21.7 | 120, 28.0 | -23% |
+
+With the scattered sample and no saving, the first row's plan had 1,790 MiB, which is 153 s.
+
+**A wrong guess:** that a trial could give up, as a move does, after 32 MiB that saved nothing. Two of the five guests begin with such memory.
+
+**Not covered.** A drain that starts before a guest's first trial gets the old, long forecast. Bases in other guests are left out, which matters for small guests. Of a guest
+above 1 GiB each trial sees one part; that has not been measured. And hosts stop looking for similar pages when the cap is not the limit, so the plan is then shorter still than the drain.
+
 ## A guest that cannot meet its pause
 
 The survey asks each host for the shortest pause that each guest could have. A guest that is over its limit is named by the dry run, and is not tried. The

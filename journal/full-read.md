@@ -26,10 +26,33 @@ The dry run names each guest whose pause will read everything, with the reason a
 | pauses within 30% of the dry run's (the aim is all) | **5 of 16** | **4 of 32** |
 | the pause over the dry run's: least, median, most | 0.89, **1.68**, 2.48 | 0.86, **1.69**, 2.93 |
 
-**The dry run's pauses are too short, and that is not mended.** A guest of 2 GiB was foretold 65 to 115 ms in the second run, and took 115 to 207. Both ends mostly read more slowly
+**The dry run's pauses were too short.** A guest of 2 GiB was foretold 65 to 115 ms in the second run, and took 115 to 207. Both ends mostly read more slowly
 during the drain than the idle source had. The pause also has tens of milliseconds of other work, and one heavy writer's last pages took 851 ms.
 The measurement is noisy too: for one guest the dry run gave 1231 ms, and the drain, moments later, 889. So the first dry run refused 18 guests, and its drain 16.
 The suggested limit worked because it is about 2.5 times the longest forecast. The default limit now refuses 16 guests at once, where it used to refuse 6 late.
+
+## Where a full read's time goes
+
+The reads were logged with their wall time and their threads' CPU time, in three drains of a slice: two sources and three destinations of 8 cores,
+with eight guests like those of `mixed-sizes`. The CPU time hardly varies: at either end it is 24 to 34 ms of all eight cores for each GiB. The rest does.
+
+| cause | seen | now |
+|---|---|---|
+| Two pauses read on one host at once | 2 GiB took 180 to 250 ms, and six pauses were cancelled | A pause first takes the turn of both hosts, and sends more rounds if either is taken. After 10 s it no longer asks |
+| Other moves' hashing and compression share the cores, although at a worse nice value | 2 GiB took 88 to 156 ms, and 71 to 149. With those jobs held back, 73 to 123 | Such a job waits for the read, for up to 100 ms |
+| A long limit let all the hot pages wait for the pause | up to 27,000 final pages of a guest that writes 5 MB/s | They are sent at least once before it. Such guests now leave under 1,000 |
+| "Final pages cost nothing beside the read" | they take the same cores, and are slower for it | That rule no longer applies to a full read |
+| Tracking splits huge pages, which `process_vm_readv` then pins one by one | at a source, 14.7 ms of CPU for 512 MiB in the pause, and 11.8 in the sample | The forecast multiplies by 1.25. **That is too much where nothing is split**, as on Linux 6.1 |
+| The messages, the destination's scans, the transaction | a pause lasted 28 to 56 ms longer than its source's read, 39 at the median | The forecast adds 40 ms. A faster network needs less |
+| One sample of 20 ms is easily disturbed | 17 to 52 ms on one host | The median of three, taken in turn, after the survey's other work |
+
+**What failed.** Pinning each reading thread to a core changed nothing. The fastest of three samples was too hopeful: on the slice, pauses were 1.65 and 1.51
+times the forecast. Four times the host's recent calls to the store was meant to stand for the handover, but those calls were made while guests started, and gave anything from 8 to 90 ms.
+And holding jobs back with the lock that serves a starved loop hung a test in which jobs wait for each other.
+
+`mixed-sizes` with `--verify full` on 25 separate machines, one run for each row. The first two had the store's calls in place of the two constants.
+
+TABLE
 
 ## The figure for slowdown
 

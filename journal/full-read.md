@@ -52,7 +52,19 @@ And holding jobs back with the lock that serves a starved loop hung a test in wh
 
 `mixed-sizes` with `--verify full` on 25 separate machines, one run for each row. The first two had the store's calls in place of the two constants.
 
-TABLE
+| commit | limit | moved, refused | pauses within 30% | over the dry run's: least, median, most | pause p50, worst, ms | drain, s |
+|---|---|---|---|---|---|---|
+| `2fef98a` | the suggested 1400 ms | 32, 0 | 17 of 32 | 0.73, 1.22, 3.35 | 199, 831 | 96 |
+| `2fef98a`, with a margin of 1.6 for 1.3 | 300 ms | 16, 16 | 14 of 16 | 0.72, 0.99, 1.68 | 99, 141 | 24 |
+| `0119c12`, on other machines | the suggested 2700 ms | 32, 0 | **24 of 32** | 0.58, 1.03, 1.51 | 241, 731 | 108 |
+| `0119c12` | 300 ms | 17, 15 | **15 of 17** | 0.72, 0.99, 1.38 | 118, 257 | 21 |
+
+Every audit passed, no pause was cancelled, and no guest was throttled. No byte went to a guest that was then refused. With the default limit, four moves and one
+were aborted before their first page, because a borderline guest fitted by the survey's sample and not by the move's. In the 108 s, the last guest came 28 s after the others; we do not know why.
+
+**The aim that every pause is within 30% is missed.** The source still cannot know its destination's speed, which differs by half between these machines, nor a heavy writer's final pages.
+
+**The margin of 1.3** stays. In the last two runs, the root was ready within 1.3 times the forecast read for 32 of 49 pauses. Without it, a guest whose forecast just fits would be sent, and then be late about half of the time.
 
 ## The figure for slowdown
 

@@ -6,6 +6,7 @@ import os
 import signal
 import subprocess
 
+from domains import Fleet
 from gangway_lab import processes
 from harness import BIN, needs_root, scenario, vms, wait_for
 from https import issue
@@ -154,3 +155,15 @@ def test_a_trial_moves_only_its_own_domain_and_leaves_nothing(lab):
     assert (
         "FAILED: r02-h01" in lab.gangway("doctor", "--trial", "r01-h01", "r02-h01", status=3).stdout
     )
+
+
+@needs_root
+def test_a_trial_passes_on_a_host_that_has_been_switched_off_and_on(lab):
+    fleet = Fleet(lab)
+    assert doctor(lab, "--trial", "r01-h01", "r02-h01")["passed"]
+    fleet.cut_power("r02-h01")
+    is_live = lambda: any(h["live"] for h in status(lab)["hosts"] if h["name"] == "r02-h01")
+    wait_for(lambda: not is_live())
+    lab.command("undo")
+    wait_for(lambda: is_live() and fleet.copies("any") == {})  # its libvirt answers too
+    assert doctor(lab, "--trial", "r01-h01", "r02-h01")["passed"]

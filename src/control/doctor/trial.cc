@@ -21,10 +21,18 @@ constexpr Duration kMaxPause = 10s;  // a trial asks whether moves are right, an
 constexpr size_t kMaxAttempts = 3;
 constexpr char kOvertaken[] = "a drain has begun, which comes first";
 
+// Not on a shared connection, which would fail its first call after the host had lost power.
 Task<proto::TrialStepDone> take_step(ClusterView& cluster, std::string host, TrialStep step) {
   const std::string address = cluster.ledger.hosts.find(host)->address();
-  const auto connection = co_await cluster.network.shared(host, address);
-  co_return co_await connection->call<proto::TrialStepDone>(step, kStepTimeout);
+  const auto connection = co_await cluster.network.dial(host, address);
+  proto::TrialStepDone done;
+  const auto call = [&]() -> Task<> {
+    done = co_await connection->call<proto::TrialStepDone>(step, kStepTimeout);
+  };
+  const auto error = co_await try_await(call());
+  connection->close("the step is over");
+  if (error) throw Error(*error);
+  co_return done;
 }
 
 Task<> remove_from(ClusterView& cluster, std::string host) {

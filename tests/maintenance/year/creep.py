@@ -3,7 +3,6 @@
 import base64
 import json
 import os
-import statistics
 from collections import Counter
 from pathlib import Path
 
@@ -21,6 +20,14 @@ def _daemons(cluster, hosts):
     return [pid for pid in ours if words[pid][0].endswith("gangwayd") and pids[pid] not in ours]
 
 
+def hasten_keepalives(cluster):
+    """The kernel takes two hours to drop the idle connections of a host that has lost power. The
+    year takes minutes, so they would look like a leak."""
+    for netns in {host["netns"] for host in cluster.lab.hosts().values()}:
+        settings = ("net.ipv4.tcp_keepalive_time=20", "net.ipv4.tcp_keepalive_intvl=5")
+        linux.tool("ip", "netns", "exec", netns, "sysctl", *settings)
+
+
 def cpu_seconds(cluster):
     hosts = [*cluster.model.hosts, *cluster.control_hosts]
     return sum(map(processes.cpu_seconds, _daemons(cluster, hosts)))
@@ -34,10 +41,24 @@ def _usage(kind, pids):
     }
 
 
+def _store_connections(cluster):
+    """The control daemons keep as many open as they have ever used at once."""
+    ours, count = {f"pid={pid}," for pid in _daemons(cluster, cluster.control_hosts)}, 0
+    for name in cluster.control_hosts:
+        netns = cluster.lab.hosts()[name]["netns"]
+        lines = linux.tool("ss", "-N", netns, "-tnpH", f"dport = :{_store_port(cluster)}")
+        count += sum(lines.count(each) for each in ours)
+    return count
+
+
+def _store_port(cluster):
+    return json.loads(cluster.layout.description.read_text())["ports"]["store"]
+
+
 def _store(cluster):
     """The number of its records, by kind, and their bytes."""
     host, folder = cluster.lab.hosts()["control-1"], cluster.layout.certificates
-    port = json.loads(cluster.layout.description.read_text())["ports"]["store"]
+    port = _store_port(cluster)
     line = ["ip", "netns", "exec", host["netns"], "etcdctl", "--cacert", folder / "ca.pem"]
     line += ["--cert", folder / "control-1.pem", "--key", folder / "control-1.key"]
     line += ["--endpoints", f"https://{host['address']}:{port}", "--write-out", "json"]
@@ -65,9 +86,14 @@ def measure(cluster):
     cluster.note(f"the store has {dict(kinds)}")
     history = ("events", "moves", "drains", "retired", "eras")
     kept = [each.data_dir for each in files] + [each.libvirt / "etc/gangway" for each in files]
+    control, pooled = _usage(
+        "control", _daemons(cluster, cluster.control_hosts)
+    ), _store_connections(cluster)
+    control["control descriptors"] -= pooled
     return {
         **_usage("hosts", _daemons(cluster, [h for h in model.hosts if h in cluster.long_lived])),
-        **_usage("control", _daemons(cluster, cluster.control_hosts)),
+        **control,
+        "store connections": pooled,
         "files": len(_files(kept + [each.run_dir for each in files])),
         "disk kB": sum(file.stat().st_size for file in _files(kept)) / 1e3,
         **{kind: kinds[kind] for kind in history},
@@ -77,7 +103,8 @@ def measure(cluster):
 
 
 # Events (up to 10,000), a key for each forgotten drain and one for each era are meant to grow.
-# By how much the last third of the samples may exceed the middle third: a share, and a constant.
+# By how much the least of the last third of the samples may exceed the least of the middle third: a
+# share, and a constant. A leak raises the least too, and a busy machine or a pool of threads does not.
 _LIMITS = {
     "seconds": (0.5, 0.5),
     "CPU seconds": (0.5, 0.5),
@@ -85,7 +112,8 @@ _LIMITS = {
     "control MB": (0.15, 5),
     "hosts descriptors": (0, 10),
     "control descriptors": (0, 10),
-    "hosts threads": (0, 4),
+    "store connections": (0.5, 10),
+    "hosts threads": (0.5, 4),
     "control threads": (0, 4),
     "files": (0, 4),
     "disk kB": (0, 2),
@@ -102,5 +130,5 @@ def judge(samples):
         return
     for name, (share, constant) in _LIMITS.items():
         values = [sample[name] for sample in samples]
-        middle, last = map(statistics.median, (values[-2 * third : -third], values[-third:]))
+        middle, last = min(values[-2 * third : -third]), min(values[-third:])
         require(last <= middle * (1 + share) + constant, f"{name} creeps from {middle} to {last}")

@@ -93,16 +93,18 @@ Task<> HealthMonitor::judge(proto::Slowness name, Resource& resource) {
   if (neighbours.empty()) co_return verdict_.note_probe(name, 0, 0, now());
   const proto::Slowness before = verdict_.slowness();
   const bool was_slow = before == name;
-  if (now() > resource.neighbours.measured + (was_slow ? kNeighboursSpeedLasts : kAnswerLasts)) {
+  co_await probe(resource, neighbours, 0s);
+  const double own = resource.own.value;
+  // Most waits are passing ones, and then the neighbours are spared their probes.
+  const bool is_ample = own >= resource.gauge->ample_speed();
+  if (!is_ample &&
+      now() > resource.neighbours.measured + (was_slow ? kNeighboursSpeedLasts : kAnswerLasts)) {
     const double speed = co_await ask_neighbours(name, neighbours);
     // Their trouble is a reason not to become slow, but is no recovery.
     resource.neighbours = {speed == 0 && was_slow ? resource.neighbours.value : speed, now()};
   }
-  const double theirs = resource.neighbours.value;
-  const bool keeps_up = resource.recent_speed >= theirs * Verdict::kRecoveredAbove;
-  if (!keeps_up) co_await probe(resource, neighbours, 0s);
-  const double own = keeps_up ? resource.recent_speed : resource.own.value;
-  verdict_.note_probe(name, own, own >= resource.gauge->ample_speed() ? 0 : theirs, now());
+  const double theirs = is_ample ? 0 : resource.neighbours.value;
+  verdict_.note_probe(name, own, theirs, now());
   spdlog::log(verdict_.slowness() == before ? spdlog::level::debug : spdlog::level::warn,
               "this host is {}; a probe for {} gave {:.3g} here, and {:.3g} on its neighbours",
               proto::Slowness_Name(verdict_.slowness()), proto::Slowness_Name(name), own, theirs);

@@ -43,3 +43,49 @@ So the time was won elsewhere. These figures are for one core of that machine, w
 
 **A wrong guess:** we took TLS and the allocator to be enough, from a profile on a machine with AVX-512. On an idle machine without it, `standard` then still took 427 and 405 s of CPU,
 against 379 and 369 s at `bc75d3f`. The tags came after that.
+
+## Probes
+
+On an overloaded machine, probes of the cores took 12 to 19% of the CPU in a slice of `wide`. Each wait had cost up to three probes, since the neighbours were asked first.
+A host now probes itself first, and asks them only if its own speed is not ample. That was not timed alone. One run of `wide` before it called two sound hosts slow, and three after it none.
+
+## The result
+
+Timed alternately on machines of 32 cores with AVX2 only, which ran nothing else. Every audit passed, with no abort and no resend. *Midway* is `c9630dc` with TLS, the allocator and the first
+hashing mended. *Now* is `adc4bdc`, which has the tags too, with the new order of probes. *Waited* is how long the virtual cores waited for their host, in that run and the few beside it.
+
+| `standard` | seeds | drain, s | worst pause, ms | CPU, s | of it at sources | forecast half way, s |
+|---|---|---|---|---|---|---|
+| `bc75d3f` | 2301, 2303 | 36.25, 37.47 | 57, 1472 | 379, 369 | 165, 162 | 36.3, 36.2 |
+| midway | | 38.18, 35.97 | 601, 63 | 427, 405 | 183, 175 | 36.7, 35.7 |
+| `bc75d3f`, on another machine | 2311 to 2313 | 36.03, 36.54, 36.91 | 65, 76, 256 | 371, 396, 352 | 160, 171, 154 | 35.9, 36.8, 35.9 |
+| now | | 38.06, 36.05, 36.06 | 1034, 62, 69 | 395, 407, 365 | 162, 167, 151 | 35.6, 36.5, 36.0 |
+
+**`standard` still takes 3 to 6% more CPU than at `bc75d3f`.** The sources are level. The rest is at the destinations, which join the huge pages. The long pauses of both commits
+came 26 s or more into a drain, and those that we looked at waited for the handover. That is the [shared disk](pause-tail.md).
+
+| `wide` | seed | drain, s | pause p50, worst, ms | CPU, s | idle at the start, s | forecast half way, s | waited, s |
+|---|---|---|---|---|---|---|---|
+| `f0f4536` | 2302 | 50.66 | 21, 67 | 761 | 0.9 | | 28 |
+| `bc75d3f` | 2303 | 52.01 | 14, 122 | 877 | 1.3 | 51.7 | 23 |
+| midway | 2302 | 52.89 | 16, 109 | 1062 | 2.0 | 53.0 | 47 |
+| now, on another machine | 2311 | 64.01 | 59, 498 | 1284 | 1.4 | 54.4 | 374 |
+| | 2312 | 53.93 | 23, 337 | 1137 | 1.5 | 51.7 | 141 |
+| | 2313 | 51.90 | 19, 241 | 1010 | 1.3 | 51.6 | 111 |
+
+**`wide` misses all its aims.** It fills two thirds of the machine, so its time follows the cores that it really gets. Even the best run was 2.4% slower than `f0f4536`, as `bc75d3f` already
+was, and took 15% more CPU than `bc75d3f`. The longest pause of each run waited for the handover. We have not found where that CPU goes.
+
+| now | drain, s | worst pause, ms | forecast half way, s |
+|---|---|---|---|
+| `incompressible`, which took 135 and 112 s of CPU, and was not alternated | 29.34, 29.25 | 39, 30 | 29.1, 28.8 |
+| `busy-hosts`, midway | 52.33: **1.48** times the floor | **146** | **93.3** |
+| `busy-hosts` with the lab's folder on a tmpfs | 37.63: 1.065 times the floor | 86 | 37.6 |
+| `slow-hosts` without faults | 35.0 | 48 | 35.4 |
+| `slow-hosts` | 37.8, 37.6, 35.9 | 61, 24, 29 | 39.9, 40.2, 37.4 |
+| the destination rack's leader has 0.05 cores | 40.0 | 95 | 36.7 |
+| a dedup server has a link of 50 Mbps | 35.7 | 96 | 36.9 |
+| the holder has that link | 35.7 | 51 | 35.4 |
+
+On the disk, `busy-hosts` filled its uplink for 22 s, and then fell to half and less. On a tmpfs it filled it to the end. That points again to the one disk that all hosts
+share, but each is one run, and they were on different machines.

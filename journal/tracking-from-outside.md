@@ -87,6 +87,6 @@ While it is only hashed and inspected it takes none.
 The worst pause varies tenfold at either commit, so these runs neither show nor rule out a change in it. The median is 1 to 2 ms longer.
 
 We had expected late tracking to cost bytes, since a move no longer knows at its start which pages are hot. It did not: an old hash costs an offer, and
-the page is then found to have changed. **It did cost 14% more CPU**, which was [won back elsewhere](cpu.md). A profile on a busy machine points to two causes. Each move sweeps its guest
+the page is then found to have changed. **It did cost 14% more CPU**, most of which was [won back elsewhere](cpu.md). A profile on a busy machine points to two causes. Each move sweeps its guest
 three times, and each sweep now copies the memory first. The destination also copies each huge page that a late write has split, in order to join it again.
 The tuning (a buffer on the stack, joining in batches, fewer calls to protect) gained nothing that these runs can show.

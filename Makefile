@@ -4,14 +4,19 @@ PYTHON := /usr/bin/python3
 SOURCES = $(shell find src lab tests bench proto -name '*.cc' -o -name '*.h' -o -name '*.proto')
 SCRIPTS := lab lab/kvm/run tests/kvm/campaign tests tests/checker/check tests/maintenance/run bench bench/regenerate bench/libvirt/compare bench/verify-moves bench/slow-hosts tools/check-layers tools/count-tests bench/make-images tools/openapi tools/tidy packaging/make-manuals
 REPORTS = $(BUILD)/unit.xml $(BUILD)/end-to-end.xml
+LONG_REPORTS = $(REPORTS:.xml=-long.xml)
 # The longest test starts first.
 END_TO_END := tests/kvm tests/checker tests/e2e tests/lab
 # How many end-to-end tests run at once: one for each 4 cores, if it can have 3 GiB.
 LABS ?= $(shell awk -v cores=$$(nproc) '/^MemAvailable/ { labs = int($$2 / 3 / 2^20); \
           if (labs > cores / 4) labs = int(cores / 4); print labs ? labs : 1 }' /proc/meminfo)
+# Each names its report after the target that runs it.
+CTEST = ctest --test-dir $(BUILD) --output-on-failure --output-junit $@.xml -j $$(nproc)
+PYTEST = GANGWAY_BIN=$(abspath $(BUILD))/bin $(PYTHON) -m pytest -q -n $(LABS) \
+         --basetemp $(BUILD)/$@ --junitxml $(BUILD)/$@.xml $(END_TO_END)
 MAKEFLAGS += --no-print-directory
 
-.PHONY: build demo demo-libvirt linux-guest kvm-host package check test test-programs unit end-to-end fuzz sanitize lint tidy format configure clean
+.PHONY: build demo demo-libvirt linux-guest kvm-host package check test test-long test-programs unit unit-long end-to-end end-to-end-long fuzz sanitize lint tidy format configure clean
 
 build: configure
 	cmake --build $(BUILD)
@@ -44,24 +49,37 @@ check: configure
 	ctest --test-dir $(BUILD) --output-on-failure --progress --label-regex quick \
 	  --exclude-regex EveryInterleaving -j $$(nproc)
 
-# Goes on after a failure, so that one run shows them all.
+# Each promise and feature once, in under 30 minutes on 2 cores. It goes on after a failure, so that
+# one run shows them all.
 test:
 	@tools/install-packages build test qemu
-	@$(MAKE) test-programs
 	@rm -f $(REPORTS)
+	@$(MAKE) test-programs
 	@$(MAKE) --keep-going lint unit end-to-end; status=$$?; tools/count-tests $(REPORTS); exit $$status
+
+# All the tests that `make test` leaves out: those with the label or the marker "long".
+test-long:
+	@rm -f $(LONG_REPORTS)
+	@$(MAKE) --keep-going unit-long end-to-end-long; status=$$?; tools/count-tests $(LONG_REPORTS); exit $$status
 
 test-programs: configure
 	@tools/install-packages test qemu
-	cmake --build $(BUILD) --target all linux-guest tests
+	cmake --build $(BUILD) --target all linux-guest test-programs
 
 unit: test-programs
-	ctest --test-dir $(BUILD) --output-on-failure --output-junit unit.xml -j $$(nproc)
+	$(CTEST) --label-exclude long
+
+unit-long: test-programs
+	cmake --build $(BUILD) --target tests
+	$(CTEST) --label-regex long
 
 end-to-end: kvm-host
 	@tools/install-packages test
-	GANGWAY_BIN=$(abspath $(BUILD))/bin $(PYTHON) -m pytest -q -n $(LABS) \
-	  --basetemp $(BUILD)/pytest --junitxml $(BUILD)/end-to-end.xml $(END_TO_END)
+	$(PYTEST) -m 'not long'
+
+end-to-end-long: linux-guest
+	@tools/install-packages test
+	$(PYTEST) -m long
 
 # Each fuzzer for five minutes.
 fuzz: configure

@@ -6,6 +6,7 @@ add_executable(bench-index ${index_sources})
 target_link_libraries(bench-index gangway_dedup gangway_ca CLI11::CLI11)
 add_dependencies(tests bench-index)
 add_test(NAME index_grants_each_name_once COMMAND bench-index --size 16GiB --racks 2 --hosts 5)
+set_tests_properties(index_grants_each_name_once PROPERTIES LABELS long)
 
 add_executable(bench-hash-and-compress limits/hash_and_compress.cc)
 target_link_libraries(bench-hash-and-compress gangway_page gangway_lab_guest)
@@ -25,6 +26,7 @@ add_dependencies(tests bench-drain-model)
 add_test(NAME finite_hosts_fill_the_uplink
          COMMAND bench-drain-model --at-most 1.15 ${PROJECT_SOURCE_DIR}/scenarios/true-size.toml
                  ${PROJECT_SOURCE_DIR}/scenarios/incompressible.toml)
+set_tests_properties(finite_hosts_fill_the_uplink PROPERTIES LABELS long)
 
 add_executable(bench-codec corpus/codec.cc)
 target_link_libraries(bench-codec gangway_page CLI11::CLI11)

@@ -1,7 +1,20 @@
 find_package(GTest REQUIRED)
 include(GoogleTest)
-add_custom_target(tests)
-add_custom_target(quick-tests)  # `make check`
+add_custom_target(quick-tests)    # `make check`
+add_custom_target(test-programs)  # `make test`
+add_custom_target(tests)          # those, and what only the long tests need
+add_dependencies(tests test-programs)
+
+# These get the label "long", which moves them from `make test` to `make test-long`.
+string(JOIN : long_tests
+       CancelSwitchover.MoveIsAbortedAtItsFourthLatePause
+       CancelSwitchover.PagesThatWereLeftGoInAnOrdinaryRound
+       DrainTest.AGuestWhosePauseCannotFit*
+       DrainTest.OverrunsWhileHostsComeAndGo*
+       DrainTest.RetriesElsewhere*
+       Handover.EveryInterleavingOfTwoMovesAndTwoCrashes
+       Supervisor.*
+       Supervisor/LostWrite.*)
 
 add_library(test_headers OBJECT support/precompiled.cc)
 target_link_libraries(test_headers gangway_base GTest::gmock)
@@ -27,13 +40,14 @@ foreach(folder ${folders})
       target_precompile_headers(${program} REUSE_FROM test_headers)
     endif()
     set_target_properties(${program} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
+    gtest_discover_tests(${program} DISCOVERY_MODE PRE_TEST TEST_FILTER ${long_tests} PROPERTIES LABELS long)
     if(folder MATCHES ^unit/ AND NOT layer STREQUAL lab_guest)  # its tests take long
-      gtest_discover_tests(${program} DISCOVERY_MODE PRE_TEST PROPERTIES LABELS quick)
+      gtest_discover_tests(${program} DISCOVERY_MODE PRE_TEST TEST_FILTER -${long_tests} PROPERTIES LABELS quick)
       add_dependencies(quick-tests ${program})
     else()
-      gtest_discover_tests(${program} DISCOVERY_MODE PRE_TEST)
+      gtest_discover_tests(${program} DISCOVERY_MODE PRE_TEST TEST_FILTER -${long_tests})
     endif()
-    add_dependencies(tests ${program})
+    add_dependencies(test-programs ${program})
   endif()
 endforeach()
 

@@ -10,6 +10,7 @@ from independent import campaign, record, rules
 from independent.lab import Unsupported
 
 
+@pytest.mark.long
 def test_promises_hold_while_nodes_fail():
     scratch = Path(tempfile.mkdtemp(prefix="gangway-checker-", dir="/var/tmp"))
     try:

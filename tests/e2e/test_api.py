@@ -119,6 +119,7 @@ def test_only_administrators_change_anything_and_hosts_see_nothing(lab):
     assert Api(lab).json("GET /v1/events") == before
 
 
+@pytest.mark.long
 def test_other_sites_cannot_use_an_administrators_browser(lab):
     lab.up(scenario(vms(count=1)))
     route, body = "POST /v1/cordons", {"places": ["r01"], "cordoned": True}
@@ -127,6 +128,7 @@ def test_other_sites_cannot_use_an_administrators_browser(lab):
     assert not any(rack["cordoned"] for rack in Api(lab).json("GET /v1/status")["racks"])
 
 
+@pytest.mark.long
 def test_bad_requests_and_idle_connections_do_not_shut_administrators_out(lab):
     lab.up(scenario(vms(count=1)))
     address, viewer = coordinator_address(lab), issue(lab, "viewer", "vera")
@@ -149,6 +151,7 @@ def test_bad_requests_and_idle_connections_do_not_shut_administrators_out(lab):
         assert len(lab.vms()) == 1
 
 
+@pytest.mark.long
 def test_a_guest_host_serves_its_own_metrics_and_logs_json(lab):
     file = lab.write(scenario(vms(count=1)))
     execute("gangway-lab", "up", file, "--dir", lab.layout.root, "--witness", "--loopback")

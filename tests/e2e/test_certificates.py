@@ -48,6 +48,7 @@ def test_every_certificate_is_replaced_without_a_restart(lab):
     assert lab.hosts() == hosts
 
 
+@pytest.mark.long
 def test_a_revoked_host_is_cut_off_and_its_guest_runs_on(lab):
     lab.up(scenario(vms(count=2)))
     viewer = issue(lab, "viewer", "vera")
@@ -64,6 +65,7 @@ def test_a_revoked_host_is_cut_off_and_its_guest_runs_on(lab):
     assert lab.audit()["pauses"] == []
 
 
+@pytest.mark.long
 def test_the_authority_is_replaced(lab):
     """As docs/security.md says."""
     lab.up(scenario(vms(count=2)))

@@ -7,6 +7,7 @@ import re
 import signal
 import subprocess
 
+import pytest
 from harness import BIN, execute, scenario, vms, wait_for
 
 PATIENT = ("--max-pause", "60s")
@@ -115,6 +116,7 @@ def test_ctrl_c_detaches_and_cancel_leaves_every_guest_running(lab):
     assert all(lab.log(name)[-1]["event"] != "pause" for name in lab.vms())
 
 
+@pytest.mark.long
 def test_the_command_outlasts_its_coordinator_and_the_stores_majority(lab):
     start_slow_drain(lab)
     watcher = start(lab, "drain", "r01", stdout=subprocess.DEVNULL, stderr=subprocess.PIPE)
@@ -134,6 +136,7 @@ def placement(lab):
     return {host["name"]: host["guests"] for host in ask(lab, "host", "list") if host["guests"]}
 
 
+@pytest.mark.long
 def test_hosts_cordons_groups_and_a_racks_own_cap(lab):
     lab.up(scenario(vms(count=6)))
     lab.gangway("vm", "delete", "web-0001", "nobody", status=2)
@@ -175,6 +178,7 @@ def test_hosts_cordons_groups_and_a_racks_own_cap(lab):
     assert holders == 3 * [["r02-h02", "r02-h03"]]
 
 
+@pytest.mark.long
 def test_a_drained_host_is_no_longer_a_mirror(lab):
     lab.up(scenario(vms(count=12), cap="40Mbps"))
     rack = ask(lab, "drain", "r01", "--detach", "--cap", "40Mbps", *PATIENT)["id"]

@@ -52,6 +52,7 @@ def test_nobody_is_told_of_a_commit_before_the_image_is_synced(lab, tmp_path):
     assert lab.audit()["moves"]["committed"] == 1
 
 
+@pytest.mark.long
 def test_a_pause_does_not_wait_for_a_slow_disk(lab):
     """A sync takes longer than the limit allows a pause."""
     faults = [{"at": "0s", "do": "slow-disk", "target": "r02"}]
@@ -59,6 +60,7 @@ def test_a_pause_does_not_wait_for_a_slow_disk(lab):
     assert lab.run(document)["moves"]["committed"] == 4
 
 
+@pytest.mark.long
 @needs_root
 @pytest.mark.parametrize("store", [(), STORE], ids=["store stays", "store too"])
 def test_power_is_lost_on_any_set_of_hosts_before_the_commit(lab, store):
@@ -87,6 +89,7 @@ def test_power_is_lost_on_any_set_of_hosts_before_the_commit(lab, store):
     assert len(from_images) >= 2 and 2 <= len(restores) - len(from_images) <= 4
 
 
+@pytest.mark.long
 def test_a_control_host_with_a_slow_disk_stops_leading_the_store(lab):
     """Syncs of 150 ms would lengthen every pause, and yet start no election."""
 

@@ -6,6 +6,7 @@ import os
 import signal
 import subprocess
 
+import pytest
 from domains import Fleet
 from gangway_lab import processes
 from harness import BIN, needs_root, scenario, vms, wait_for
@@ -34,6 +35,7 @@ def block(lab, source, destination):
     subprocess.run(["nsenter", "-n", "-t", str(hosts[source]["pid"]), "nft", table], check=True)
 
 
+@pytest.mark.long
 @needs_root
 def test_it_names_what_is_wrong_with_hosts_and_stays_under_the_cap(lab):
     untracked = vms(

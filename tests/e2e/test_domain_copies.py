@@ -7,7 +7,7 @@ from harness import needs_root, wait_for
 from test_libvirt_faults import GUEST, SOURCE, Move
 from virt import Copy, Observer, cluster, linux
 
-pytestmark = needs_root
+pytestmark = [needs_root, pytest.mark.long]
 
 
 def test_a_restart_on_the_source_is_a_boot_although_that_has_a_paused_copy(lab):

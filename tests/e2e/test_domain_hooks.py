@@ -3,6 +3,7 @@
 import json
 
 import libvirt
+import pytest
 from domains import Fleet
 from harness import needs_root, wait_for
 from virt import Copy
@@ -48,6 +49,7 @@ def gate_in(lab):
     return f"touch {lab.folder}/at-gate-$GANGWAY_GUEST; {wait}"
 
 
+@pytest.mark.long
 def test_the_second_hook_runs_even_if_the_daemon_died_after_the_first(lab):
     fleet, records = with_hooks(lab, ["web"], gate_in(lab))
     drain = lab.start_drain("r01")
@@ -59,6 +61,7 @@ def test_the_second_hook_runs_even_if_the_daemon_died_after_the_first(lab):
     assert {f"web moved {fleet.running()['web']}", f"web stayed {SOURCE}"} == set(records())
 
 
+@pytest.mark.long
 def test_what_others_do_during_a_move_stands(lab):
     names = ["stopped", "suspended", "edited"]
     fleet, _ = with_hooks(lab, names, gate_in(lab))

@@ -1,5 +1,6 @@
 """What becomes of the domains of a host that loses power, and of that host's copies of them."""
 
+import pytest
 from domains import NOVA, Fleet, xml
 from harness import needs_root, wait_for
 from virt import Copy
@@ -40,6 +41,7 @@ def test_domains_are_started_elsewhere_and_their_old_host_keeps_nothing(lab):
     fleet.domain(LOST, "nova").create()
 
 
+@pytest.mark.long
 def test_with_restarts_off_domains_wait_for_their_host_or_for_other_tools(lab):
     fleet = Fleet(lab, hosts=(2, 2))
     control_hosts = [name for name in lab.hosts() if name not in fleet.uris]

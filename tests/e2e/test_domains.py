@@ -4,6 +4,7 @@ import json
 import signal
 
 import libvirt
+import pytest
 from domains import NOVA, Fleet, disk, xml
 from gangway_lab import linux, processes
 from harness import needs_root, wait_for
@@ -25,6 +26,7 @@ MIGRATE = (
 )
 
 
+@pytest.mark.long
 def test_what_others_do_is_noticed_and_stands_even_if_no_daemon_saw_it(lab):
     fleet = Fleet(lab)
     names = "stopped restarted suspended migrated renamed".split()
@@ -70,6 +72,7 @@ def test_what_others_do_is_noticed_and_stands_even_if_no_daemon_saw_it(lab):
     assert f"NOT safe to switch off: r01, because libvirt on {SOURCE} runs the domain" in said
 
 
+@pytest.mark.long
 def test_a_domain_with_a_disk_that_arrived_suspended_survives_the_next_drain(lab):
     """QEMU 7.2 crashes if it is asked to save that domain. Later ones may move it."""
     fleet = Fleet(lab, hosts=(2, 2))
@@ -90,6 +93,7 @@ def test_a_domain_with_a_disk_that_arrived_suspended_survives_the_next_drain(lab
         fleet.drain("r02")
 
 
+@pytest.mark.long
 def test_namesakes_are_told_apart_and_never_meet(lab):
     fleet = Fleet(lab)
     fleet.start(FIRST, "web")
@@ -143,6 +147,7 @@ def test_the_dry_run_says_why_each_domain_must_stay_and_the_drain_agrees(lab):
         assert fleet.copies(name) == {SOURCE: RUNNING}
 
 
+@pytest.mark.long
 def test_a_libvirtd_that_hangs_or_restarts_holds_up_only_its_own_host(lab):
     fleet = Fleet(lab, hosts=(2, 2, 2))
     fleet.start(SOURCE, "web")

@@ -2,6 +2,7 @@
 
 import random
 
+import pytest
 from harness import PAGES, scenario, vms
 
 
@@ -30,6 +31,7 @@ def test_two_racks_drain_into_two_with_residents(lab):
     assert report["floor_seconds"] > 0 and report["cpu_seconds"] > 0
 
 
+@pytest.mark.long
 def test_many_hosts_claim_the_same_pages_at_once(lab):
     document = scenario(clones(8), hosts=(8, 8), host_memory="8MiB")
     report = lab.run(document, "--witness")
@@ -37,11 +39,13 @@ def test_many_hosts_claim_the_same_pages_at_once(lab):
     assert report["pages"]["crossed"] == PAGES
 
 
+@pytest.mark.long
 def test_dedup_within_a_host_sends_each_page_once_to_each_host(lab):
     document = scenario(clones(4), hosts=(2, 2), host_memory="16MiB")
     assert lab.run(document, "--", "--dedup", "host")["pages"]["crossed"] == 2 * PAGES
 
 
+@pytest.mark.long
 def test_without_dedup_only_zero_pages_are_skipped(lab):
     document = scenario(clones(3), vms("blank", 1, zero=1.0, pools={}, dirty="0B/s"))
     report = lab.run(document, "--", "--dedup", "off", "--compress", "off")
@@ -70,10 +74,12 @@ def test_writes_that_dirty_tracking_misses_are_found_in_the_pause(lab):
     assert int(report["drain"]["drain"]["pages"]["found_by_sweep"]) > 0
 
 
+@pytest.mark.long
 def test_pages_that_become_duplicates_late_cross_once(lab):
     assert_clean(lab.run(scenario(vms(dirty="1MB/s", writes={"echo": 1.0})), "--witness"))
 
 
+@pytest.mark.long
 def test_a_guest_that_writes_faster_than_the_cap_is_slowed_and_moved(lab):
     heavy = vms(
         count=1, memory="32MiB", dirty="40MB/s", hot=1.0, compress=1.0, writes={"fresh": 1.0}
@@ -94,6 +100,7 @@ def test_the_cap_holds_in_a_final_round_of_several_seconds(lab):
     assert_clean(lab.run(document))
 
 
+@pytest.mark.long
 def test_memory_from_files(lab):
     shared = random.Random(1).randbytes(100 * 4096)
     for number in (1, 2):

@@ -4,10 +4,13 @@ import pytest
 from harness import PAGES, needs_namespaces, needs_root, scenario, vms, wait_for
 
 
-def case(at, do, target, lasts="3s"):
-    marks = {"disk-full": needs_root, "partition": needs_namespaces, "one-way": needs_namespaces}
+def case(at, do, target, lasts="3s", long=True):
+    needs = {"disk-full": needs_root, "partition": needs_namespaces, "one-way": needs_namespaces}
+    marks = [needs[do]] if do in needs else []
+    if long:
+        marks.append(pytest.mark.long)
     fault = {"at": at, "do": do, "target": target, "for": lasts}
-    return pytest.param(fault, id=f"{do} {target} at {at}", marks=marks.get(do, ()))
+    return pytest.param(fault, id=f"{do} {target} at {at}", marks=marks)
 
 
 @pytest.mark.parametrize(
@@ -18,7 +21,7 @@ def case(at, do, target, lasts="3s"):
         case("25%", "kill", "dedup-server"),
         case("25%", "kill", "rack-lead"),
         case("25%", "kill", "coordinator"),
-        case("paused", "kill", "source"),
+        case("paused", "kill", "source", long=False),
         case("paused", "kill", "destination"),
         case("committed", "kill", "source"),
         case("committed", "kill", "destination"),
@@ -31,7 +34,7 @@ def case(at, do, target, lasts="3s"):
         case("25%", "partition", "r02", "6s"),
         case("25%", "partition", "store-leader", "6s"),
         case("paused", "partition", "source", "6s"),
-        case("committed", "partition", "destination", "6s"),
+        case("committed", "partition", "destination", "6s", long=False),
         case("25%", "one-way", "source", "6s"),
         case("paused", "one-way", "destination", "6s"),
         case("25%", "power-loss", "holder", None),
@@ -59,6 +62,7 @@ def test_one_fault(lab, fault):
     assert report["result"] == "drained"
 
 
+@pytest.mark.long
 @needs_root
 def test_a_host_comes_back_with_a_disk_that_is_both_empty_and_full(lab):
     faults = [
@@ -69,6 +73,7 @@ def test_a_host_comes_back_with_a_disk_that_is_both_empty_and_full(lab):
     assert report["result"] == "drained"
 
 
+@pytest.mark.long
 def test_pages_outlive_their_only_holder(lab):
     """scenarios/wide-holder.toml in small. The heirs cannot leave until the holder is gone."""
     elder = vms("elder", 1, zero=0.0, pools={"os": 0.5}, dirty="0kB/s")
@@ -92,6 +97,7 @@ def test_pages_outlive_their_only_holder(lab):
     assert len(crossed) == 4 and max(crossed) < PAGES / 10
 
 
+@pytest.mark.long
 def test_resends_are_counted_though_their_rack_has_lost_every_disk(lab):
     """Only the elder's source still knows what crossed first."""
     elder = vms("elder", 1, zero=0.0, pools={"os": 0.5}, dirty="0kB/s")

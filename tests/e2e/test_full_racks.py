@@ -1,10 +1,12 @@
 """Hosts' calls to the ledger grow with their guests, and still stay under the cap."""
 
+import pytest
 from harness import needs_namespaces, scenario, vms, wait_for
 
 STILL = {"dirty": "0kB/s", "pools": {}, "zero": 0, "compress": 1.0}
 
 
+@pytest.mark.long
 @needs_namespaces
 def test_the_cap_holds_while_a_drain_into_a_full_rack_ends_beside_another(lab):
     families = [

@@ -6,6 +6,7 @@ import os
 import shutil
 from pathlib import Path
 
+import pytest
 from harness import needs_root, scenario, vms, wait_for
 
 MIB = 1 << 20
@@ -16,6 +17,7 @@ def used(vault):
     return sum(log.stat().st_blocks * 512 for log in vault.glob("*.log"))
 
 
+@pytest.mark.long
 @needs_root
 def test_a_vault_that_a_drain_has_filled_frees_itself(lab):
     """The resident leaves one host with memory, so one log holds an image and the garbage."""

@@ -115,6 +115,7 @@ def forge_saved_definition(lab, name, forged, domain_name=None):
     ledger.call("ChangeGuest", "GuestReply", guest=name, take_up=take_up)
 
 
+@pytest.mark.long
 def test_a_host_lies_in_the_xml_of_a_move(lab, fleet):
     cases = attacks(lab.layout.guests)
 
@@ -140,6 +141,7 @@ def test_a_host_lies_in_the_xml_of_a_move(lab, fleet):
     assert [each.name() for each in fleet.connection(VICTIM).listAllDomains()] == ["honest"]
 
 
+@pytest.mark.long
 def test_a_host_forges_definitions_and_feigns_a_loss_of_power(lab, fleet):
     cases = attacks(lab.layout.guests)
     neighbour = fleet.start(VICTIM, "neighbour")
@@ -183,6 +185,7 @@ def test_a_forged_definition_that_follows_an_honest_move_is_never_defined(lab, f
     fleet.wait_until_listed({})
 
 
+@pytest.mark.long
 def test_what_virt_install_makes_moves_and_the_rest_needs_leave(lab, fleet):
     image = lab.layout.guests / "image"
     gangway_lab.linux.tool("qemu-img", "create", "-f", "qcow2", image, "1M")

@@ -235,6 +235,7 @@ def test_a_host_cannot_act_as_another_or_as_the_coordinator(lab):
     assert lab.vms()["web-0001"] == before
 
 
+@pytest.mark.long
 def test_a_source_that_leads_its_rack_opens_only_the_move_that_was_ordered(lab):
     up(lab, vms(count=1, **STILL), vms("other", count=1, rack="r03", **STILL))
     source = lab.vms()["web-0001"]["host"]
@@ -292,6 +293,7 @@ def test_a_page_is_served_only_to_a_host_that_receives_a_guest_which_may_share_i
             fetch(caller, "shop-0001")
 
 
+@pytest.mark.long
 def test_a_destination_is_served_only_the_pages_that_were_offered_to_it(lab):
     up(lab, vms(count=1, **STILL), vms("shop", count=3, rack="r02", **STILL))
     gang = start_slow_drain(lab)
@@ -329,6 +331,7 @@ def test_a_destination_is_served_only_the_pages_that_were_offered_to_it(lab):
     assert len(fetch(offered, **real)) == len(offered)
 
 
+@pytest.mark.long
 def test_no_id_opens_an_image_and_no_leader_reopens_a_drain(lab):
     up(lab, vms(count=1, memory="2MiB", **BANK))
     source = lab.vms()["web-0001"]["host"]
@@ -363,6 +366,7 @@ def test_no_id_opens_an_image_and_no_leader_reopens_a_drain(lab):
             wait_for(is_denied)
 
 
+@pytest.mark.long
 def test_a_destination_that_has_taken_a_guest_over_cannot_read_its_previous_image(lab):
     file = lab.write(scenario(vms(count=1, **STILL), hosts=(1, 2, 2)))
     execute("gangway-lab", "up", file, "--dir", lab.layout.root, "--loopback")
@@ -388,6 +392,7 @@ def test_a_destination_that_has_taken_a_guest_over_cannot_read_its_previous_imag
             reader.call("GetFrame", extent=previous.manifest, **ids)
 
 
+@pytest.mark.long
 def test_a_leader_gets_no_copy_of_an_image_by_hiding_its_holder(lab):
     up(lab, vms(count=1, memory="2MiB", **BANK))
     lab.drain("r01", "--to", "r02")
@@ -402,6 +407,7 @@ def test_a_leader_gets_no_copy_of_an_image_by_hiding_its_holder(lab):
     leader.listener.close()
 
 
+@pytest.mark.long
 def test_neither_holder_overwrites_the_others_copy_while_their_drain_is_open(lab):
     up(lab, vms(count=1, memory="2MiB", **STILL), vms("slow", count=1, **STILL))
     with paused_in_a_drain(lab, "slow-0001", "--to", "r02"):
@@ -428,6 +434,7 @@ def test_neither_holder_overwrites_the_others_copy_while_their_drain_is_open(lab
     assert_unharmed(lab, 2)
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("rack", ["r01", "r02"])
 def test_nonsense_crashes_no_daemon_and_harms_no_guest(lab, rack):
     up(lab, vms(count=4, compress=1.0))
@@ -462,6 +469,7 @@ def test_nonsense_crashes_no_daemon_and_harms_no_guest(lab, rack):
     assert_unharmed(lab, 4)
 
 
+@pytest.mark.long
 def test_a_hostile_host_cannot_exhaust_a_daemons_memory(lab):
     up(lab, vms(count=2, compress=1.0, zero=0))
     victim = "r02-h01"

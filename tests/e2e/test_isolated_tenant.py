@@ -6,6 +6,7 @@ import os
 import signal
 import struct
 
+import pytest
 from gangway_lab.breakpoints import Breakpoints
 from harness import execute, scenario, vms, wait_for
 from peer import Listener, Peer, Refusal, message_types
@@ -149,6 +150,7 @@ def frames_served(lab, reader, holder, image, extents):
     return served
 
 
+@pytest.mark.long
 def test_a_destination_that_reports_its_image_lost_gets_no_isolated_page(lab):
     """The guests have equal pages, and their images lie in one log."""
     alike = {"count": 1, "memory": "1MiB", "pools": {"os": 0.5}}
@@ -174,6 +176,7 @@ def test_a_destination_that_reports_its_image_lost_gets_no_isolated_page(lab):
     assert frames_served(lab, mirror, holder, bank, extents) == of_bank  # they were there to be had
 
 
+@pytest.mark.long
 def test_nor_does_it_read_the_previous_image_unless_it_is_given_a_replica(lab):
     up(lab, vms("shop", count=1, memory="1MiB", **STILL), hosts=(1, 3, 2))
     lab.drain("r01", "--to", "r02")

@@ -14,6 +14,7 @@ from gangway_lab import processes
 from harness import BIN, execute, needs_root, scenario, vms, wait_for
 
 
+@pytest.mark.long
 def test_on_loopback_it_says_what_it_could_not_measure(lab):
     report = lab.run(scenario(vms(count=2)), "--loopback")
     assert (report["result"], report["core_bytes"], report["peak_over_cap"]) == (
@@ -24,6 +25,7 @@ def test_on_loopback_it_says_what_it_could_not_measure(lab):
     assert report["unmeasured"]
 
 
+@pytest.mark.long
 def test_hosts_are_confined_to_their_cores_and_guests_keep_them_busy(lab):
     document = scenario(vms(count=1, busy=0.5), hosts=(1, 2))
     document["racks"][0]["host_cores"] = 1
@@ -58,6 +60,7 @@ def test_without_root_it_uses_a_user_namespace(lab):
     assert 0 < json.loads(report.read_text())["peak_over_cap"] <= 1
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("number", [signal.SIGINT, signal.SIGKILL], ids=["Ctrl-C", "SIGKILL"])
 def test_nothing_is_left_after_an_interruption(lab, number):
     scratch = lab.folder / "scratch"
@@ -76,6 +79,7 @@ def test_nothing_is_left_after_an_interruption(lab, number):
     )
 
 
+@pytest.mark.long
 @needs_root
 def test_on_separate_machines_with_a_power_loss(lab):
     """The machines are addresses in one network namespace, and this test is the outside tool."""

@@ -33,6 +33,7 @@ def kill_source_at_the_commit(lab):
     time.sleep(3)
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("strike", [kill_destination_in_the_pause, kill_source_at_the_commit])
 def test_a_deleted_guest_leaves_no_copy(lab, strike):
     lab.up(scenario(vms(count=1), hosts=(1, 3)))

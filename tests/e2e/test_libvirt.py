@@ -4,6 +4,7 @@ import signal
 from xml.etree import ElementTree
 
 import libvirt
+import pytest
 from gangway_lab import processes
 from gangway_lab.breakpoints import Breakpoints
 from gangway_lab.layout import read_lines
@@ -56,6 +57,7 @@ def test_domains_are_drained_and_drained_back_and_leave_nothing_behind(lab):
         assert "tainted: custom" not in log.read_text()
 
 
+@pytest.mark.long
 def test_a_run_measures_domains_from_outside(lab):
     """QEMU's first pass over this much memory outlasts its first estimate of the bandwidth."""
     document = cluster(linux("memory", memory="1GiB"))
@@ -66,6 +68,7 @@ def test_a_run_measures_domains_from_outside(lab):
     assert 16 << 20 < report["floor_bytes"] < 2 * report["core_bytes"]
 
 
+@pytest.mark.long
 def test_a_suspended_domain_that_qemu_will_not_save_again_is_refused_with_the_remedy(lab):
     lab.up(cluster(linux("memory")))
     with Observer(lab, "linux-0001") as observer:
@@ -91,6 +94,7 @@ def test_a_suspended_domain_that_qemu_will_not_save_again_is_refused_with_the_re
     observer.assert_never_ran_twice()
 
 
+@pytest.mark.long
 def test_a_domain_that_writes_faster_than_the_cap_is_slowed_and_moved(lab):
     writes = {"compress": 1.0, "dirty": "20MB/s", "hot": 1.0, "writes": {"fresh": 1.0}}
     document = cluster(linux("scripted", uses="32MiB") | writes, cap="40Mbps")

@@ -1,6 +1,6 @@
 """Each fault in each phase of a domain's move, judged from libvirt and the guest alone.
 
-`make test` runs a few of the cases, and tests/libvirt/all-faults runs them all.
+`make test` runs one case, `make test-long` a few more, and tests/libvirt/all-faults runs them all.
 """
 
 import contextlib
@@ -26,13 +26,13 @@ PHASES = "preparing copying quiet paused loading deciding decided resumed syncin
 FAULTS = {"kill": 2, "kill-libvirtd": 2, "kill-qemu": 0, "partition": 8, "power-loss": 8}
 ENDS = ("source", "destination")
 DISKS = ("own-disk", "no-disk")  # QEMU's lock on a disk can hide a second copy, or block a resume
-QUICK = [
-    ("copying", "kill-qemu", "destination", "no-disk"),
-    ("paused", "kill", "source", "own-disk"),
-    ("loading", "kill-libvirtd", "source", "no-disk"),
+SAMPLE = [
+    pytest.param("copying", "kill-qemu", "destination", "no-disk", marks=pytest.mark.long),
+    pytest.param("paused", "kill", "source", "own-disk", marks=pytest.mark.long),
+    pytest.param("loading", "kill-libvirtd", "source", "no-disk", marks=pytest.mark.long),
     ("deciding", "kill", "destination", "own-disk"),
-    ("deciding", "partition", "source", "no-disk"),
-    ("resumed", "power-loss", "source", "no-disk"),
+    pytest.param("deciding", "partition", "source", "no-disk", marks=pytest.mark.long),
+    pytest.param("resumed", "power-loss", "source", "no-disk", marks=pytest.mark.long),
 ]
 ALL = list(itertools.product(PHASES, FAULTS, ENDS, DISKS))
 
@@ -143,7 +143,7 @@ class Move:
             self._lab.command("undo", "slow-disk")
 
 
-@pytest.mark.parametrize("phase, fault, end, disk", ALL if "GANGWAY_ALL" in os.environ else QUICK)
+@pytest.mark.parametrize("phase, fault, end, disk", ALL if "GANGWAY_ALL" in os.environ else SAMPLE)
 def test_a_domain_ends_up_in_one_place(lab, phase, fault, end, disk):
     lab.up(cluster(linux("memory", own_disk=disk == "own-disk", autostart=True), cap="80Mbps"))
     # A guest whose own QEMU is killed is gone, as it would be without a move. It can be started.

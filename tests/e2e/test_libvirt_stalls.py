@@ -12,7 +12,7 @@ from harness import needs_root, wait_for
 from test_libvirt_faults import GUEST, SOURCE, Move
 from virt import Observer, cluster, incoming_qemus_held, libvirtd_of, linux
 
-pytestmark = needs_root
+pytestmark = [needs_root, pytest.mark.long]
 # The 2 minutes without progress, the 90 s that ending may take, and a first attempt.
 SECONDS_TO_END = 300
 

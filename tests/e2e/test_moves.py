@@ -19,6 +19,7 @@ def assert_image_is_the_last_pause(lab, guest):
     assert exported == json.loads(replay.stdout)["sha256"] == pause["sha256"]
 
 
+@pytest.mark.long
 def test_from_a_to_b_to_c_and_back(lab):
     lab.up(scenario(vms(count=4, dirty="500kB/s"), hosts=(2, 2, 2)))
     for source, destination in (("r01", "r02"), ("r02", "r03"), ("r03", "r01")):
@@ -42,6 +43,7 @@ def flip_a_bit(pid, at):
     processes.write_ram(pid, at, bytes([processes.read_ram(pid)[at] ^ 4]))
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("zero", [False, True], ids=["a page that arrived", "a zero page"])
 def test_a_bit_that_flips_at_the_destination_never_reaches_the_guest(lab, zero):
     lab.up(scenario(vms(count=1, dirty="0B/s")))
@@ -73,6 +75,7 @@ def test_a_write_by_another_process_at_the_last_moment_arrives(lab, untracked):
     assert move["stats"]["pause"]["source"]["read_all"] == bool(untracked)
 
 
+@pytest.mark.long
 def test_a_change_that_a_pause_left_unread_is_reported_and_later_pauses_read_all(lab):
     """The page changes after the source has sent its root, as if the evidence had been wrong."""
     lab.up(scenario(vms(count=1, dirty="0B/s"), hosts=(2, 2)))
@@ -111,6 +114,7 @@ def test_a_retry_after_an_abort_sends_nothing_twice(lab):
     assert report["pages"]["resent"] == 0
 
 
+@pytest.mark.long
 def test_a_page_outlives_the_guest_that_brought_it(lab):
     """The first clone arrives and its memory is gone, before the second is let go."""
     lab.up(scenario(vms(count=2, zero=0, pools={"os": 1.0}, dirty="0B/s"), host_memory="8MiB"))

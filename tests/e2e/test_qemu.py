@@ -12,7 +12,7 @@ from gangway_lab.layout import read_lines
 from harness import BIN, needs_root, paused_in_a_drain, vms, wait_for
 from virt import Hosts, cluster, linux
 
-pytestmark = needs_root
+pytestmark = [needs_root, pytest.mark.long]
 
 GUEST = "linux-0001"
 SLEEPER = """<domain type='qemu'><name>sleeper</name><memory unit='MiB'>32</memory>

@@ -15,6 +15,7 @@ FAULTS = {
 }
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("cause", FAULTS)
 def test_a_slow_destination(lab, cause):
     fault = FAULTS[cause] | {"at": "start", "target": "r02-h02"}
@@ -23,6 +24,7 @@ def test_a_slow_destination(lab, cause):
     assert (report["result"], report["pages"]["resent"]) == ("drained", 0)
 
 
+@pytest.mark.long
 def test_a_slow_host_is_named_until_it_recovers(lab):
     """A low cap keeps the drain open for as long as the test needs."""
     lab.up(scenario(vms(count=12, memory="16MiB"), hosts=(3, 4), cap="200Mbps"))

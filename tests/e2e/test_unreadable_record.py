@@ -4,6 +4,7 @@ import json
 from base64 import b64encode
 from pathlib import Path
 
+import pytest
 from harness import execute, scenario, vms, wait_for
 from https import Api
 
@@ -31,6 +32,7 @@ def logs_of_r02(lab):
     return [log for host in hosts for log in Path(host["data_dir"], "vault").glob("*.log")]
 
 
+@pytest.mark.long
 def test_an_unreadable_record_costs_only_its_own_guests_moves(lab):
     file = lab.write(scenario(vms(count=2, memory="2MiB"), hosts=(1, 2, 2)))
     execute("gangway-lab", "up", file, "--dir", lab.layout.root, "--loopback")

@@ -7,6 +7,7 @@ import shutil
 import signal
 from pathlib import Path
 
+import pytest
 from harness import execute, scenario, vms, wait_for
 from https import Api
 from peer import message_types
@@ -52,6 +53,7 @@ def exchange_store(lab, save_as, put_back=None, also_off=()):
     lab.command("undo")
 
 
+@pytest.mark.long
 def test_an_empty_store_costs_no_image_and_hosts_return_to_the_real_one(lab):
     lab.up(scenario(vms(count=2, memory="2MiB"), hosts=(1, 2)))
     lab.drain("r01")
@@ -89,6 +91,7 @@ def test_an_older_store_is_obeyed_only_once_it_is_accepted(lab):
     assert (logs(lab), starts(lab)) == before
 
 
+@pytest.mark.long
 def test_no_revision_of_an_accepted_store_hides_an_unmanaged_guest(lab):
     file = lab.write(scenario(vms(count=1, memory="2MiB"), hosts=(1, 2)))
     execute("gangway-lab", "up", file, "--dir", lab.layout.root, "--witness", "--loopback")
@@ -123,6 +126,7 @@ def test_no_revision_of_an_accepted_store_hides_an_unmanaged_guest(lab):
     assert not hidden
 
 
+@pytest.mark.long
 def test_a_host_that_has_lost_its_disk_ends_no_guest_for_a_store_that_others_dispute(lab):
     lab.up(scenario(vms(count=1, memory="2MiB"), hosts=(1, 2)))
     exchange_store(lab, save_as="backup", put_back="backup")
@@ -142,6 +146,7 @@ def test_a_host_that_has_lost_its_disk_ends_no_guest_for_a_store_that_others_dis
     assert mappings.read_text()
 
 
+@pytest.mark.long
 def test_a_backup_calls_no_rack_safe_before_the_hosts_could_dispute_it(lab):
     lab.up(scenario(vms(count=1, memory="2MiB"), hosts=(2, 2)))
     lab.drain("r01")
@@ -152,6 +157,7 @@ def test_a_backup_calls_no_rack_safe_before_the_hosts_could_dispute_it(lab):
     assert "does not trust the store" in lab.gangway("drains", "watch", status=3).stdout
 
 
+@pytest.mark.long
 def test_a_guest_whose_directory_has_gone_is_started_again_only_once_its_process_has_ended(lab):
     lab.up(scenario(vms(count=1, memory="2MiB"), hosts=(1, 2)))
     lab.command("strike", "kill", "r01-h01")

@@ -1,6 +1,6 @@
 # Each fuzzer compiles the parsers that it aims at once more, with coverage and sanitizers, and takes
-# the rest from the ordinary libraries. `ctest` gives each a fixed number of inputs; `make fuzz`
-# gives each minutes.
+# the rest from the ordinary libraries. `make test-long` gives each a fixed number of inputs;
+# `make fuzz` gives each minutes.
 add_custom_target(fuzz)
 function(fuzzer name runs layers)
   list(TRANSFORM layers PREPEND gangway_)
@@ -14,6 +14,7 @@ function(fuzzer name runs layers)
   set_target_properties(${name}_fuzzer PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
   add_dependencies(tests ${name}_fuzzer)
   add_test(NAME Fuzz.${name} COMMAND ${name}_fuzzer -seed=1 -runs=${runs})
+  set_tests_properties(Fuzz.${name} PROPERTIES LABELS long)
   add_custom_target(fuzz-${name} COMMAND ${name}_fuzzer -max_total_time=300 -print_final_stats=1)
   add_dependencies(fuzz fuzz-${name})
 endfunction()

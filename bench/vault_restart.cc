@@ -9,7 +9,7 @@
 
 #include <random>
 
-#include "ledger/vault_keys.h"
+#include "ledger/rules/vault_keys.h"
 #include "support/small_cluster.h"
 #include "vault/frame.h"
 

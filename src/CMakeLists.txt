@@ -1,7 +1,8 @@
 # One library for each folder, from every .cc file in it but main.cc. A folder may use only those
 # listed before it.
-function(layer name)
-  file(GLOB_RECURSE sources CONFIGURE_DEPENDS ${name}/*.cc)
+function(layer folder)
+  string(REPLACE / _ name ${folder})
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS ${folder}/*.cc)
   list(FILTER sources EXCLUDE REGEX "/main\\.cc$")
   add_library(gangway_${name} STATIC ${sources})
   target_link_libraries(gangway_${name} PUBLIC ${ARGN})
@@ -27,15 +28,19 @@ set_source_files_properties(net/tcp_info.cc PROPERTIES SKIP_PRECOMPILE_HEADERS O
 layer(ca gangway_net)
 layer(guest gangway_page virt pugixml)
 layer(etcd gangway_net absl::strings)
-layer(ledger gangway_etcd)
-layer(rack gangway_ledger)
+layer(ledger/rules gangway_base)
+layer(ledger/client gangway_ledger_rules gangway_etcd)
+layer(ledger/server gangway_ledger_rules gangway_etcd)
+add_library(gangway_ledger INTERFACE)  # for tests, which play both sides
+target_link_libraries(gangway_ledger INTERFACE gangway_ledger_client gangway_ledger_server)
+layer(rack gangway_ledger_client)
 layer(vault gangway_page gangway_rack)
 layer(dedup gangway_vault)
 layer(transfer gangway_dedup)
 layer(move gangway_transfer gangway_guest)
 layer(agent gangway_move)
 layer(placement gangway_base)
-layer(control gangway_ledger gangway_placement)
+layer(control gangway_ledger_server gangway_placement)
 # Clang finds a deprecated call inside libstdc++ 12's own std::stable_sort.
 target_compile_options(gangway_placement PRIVATE -Wno-deprecated-declarations)
 target_compile_options(gangway_control PRIVATE -Wno-deprecated-declarations)

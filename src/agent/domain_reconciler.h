@@ -3,7 +3,7 @@
 #include "agent/domain_notes.h"
 #include "agent/libvirt.h"
 #include "agent/local_guests.h"
-#include "ledger/fenced_client.h"
+#include "ledger/client/fenced_client.h"
 
 namespace gangway::agent {
 

@@ -4,7 +4,7 @@
 // the record does not name is ended only if Gangway itself has put the guest somewhere else.
 #pragma once
 
-#include "ledger/handover.h"
+#include "ledger/rules/handover.h"
 #include "proto/domains.pb.h"
 
 namespace gangway::agent {

@@ -1,7 +1,7 @@
 #include "agent/domains.h"
 
 #include "guest/trial_firmware.h"
-#include "ledger/domains.h"
+#include "ledger/rules/domains.h"
 #include "net/findings.h"
 
 namespace gangway::agent {

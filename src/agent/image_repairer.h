@@ -1,7 +1,7 @@
 #pragma once
 
 #include "agent/local_guests.h"
-#include "ledger/fenced_client.h"
+#include "ledger/client/fenced_client.h"
 #include "vault/image.h"
 
 namespace gangway::agent {

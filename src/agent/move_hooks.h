@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "ledger/fenced_client.h"
+#include "ledger/client/fenced_client.h"
 #include "proto/rack.pb.h"
 
 namespace gangway::agent {

@@ -32,7 +32,7 @@ Task<> Registration::keep(std::function<Task<>()> catch_up) {
   for (;;) {
     // Hosts that have started together must not go on checking in together.
     const Duration early = random_id() % 1000 * 1ms;
-    co_await changed_.until([&] { return due_; }, now() + ledger::Client::kCheckInInterval - early);
+    co_await changed_.until([&] { return due_; }, now() + ledger::kCheckInInterval - early);
     if (co_await try_await(renew_if_due(catch_up))) co_await sleep(kRetryInterval);
   }
 }

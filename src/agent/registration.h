@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "ledger/client.h"
+#include "ledger/client/client.h"
 
 namespace gangway::agent {
 

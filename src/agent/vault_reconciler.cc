@@ -6,7 +6,7 @@
 
 #include "agent/restore_image.h"
 #include "base/lists.h"
-#include "ledger/uncommitted.h"
+#include "ledger/rules/uncommitted.h"
 
 namespace gangway::agent {
 namespace {

@@ -5,7 +5,7 @@
 #include "control/cluster_api.h"
 #include "control/drain_api.h"
 #include "control/guest_api.h"
-#include "ledger/election.h"
+#include "ledger/server/election.h"
 #include "net/network.h"
 
 namespace gangway::api {

@@ -1,6 +1,6 @@
 #include "control/cluster_view.h"
 
-#include "ledger/domains.h"
+#include "ledger/rules/domains.h"
 
 namespace gangway::control {
 namespace {

@@ -5,7 +5,7 @@
 
 #include "control/records.h"
 #include "control/settings.h"
-#include "ledger/election.h"
+#include "ledger/server/election.h"
 #include "net/network.h"
 #include "proto/api.pb.h"
 

@@ -4,7 +4,7 @@
 #include "control/drain/request.h"
 #include "control/drain/safety.h"
 #include "control/reconciler.h"
-#include "ledger/disputes.h"
+#include "ledger/server/disputes.h"
 
 namespace gangway::control {
 namespace {

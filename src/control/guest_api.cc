@@ -8,8 +8,8 @@
 #include "base/names.h"
 #include "control/drain/report.h"
 #include "control/reconciler.h"
-#include "ledger/domains.h"
-#include "ledger/uncommitted.h"
+#include "ledger/rules/domains.h"
+#include "ledger/rules/uncommitted.h"
 
 namespace gangway::control {
 namespace {

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "control/records.h"
-#include "ledger/election.h"
+#include "ledger/server/election.h"
 
 namespace gangway::control {
 

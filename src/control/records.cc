@@ -1,6 +1,6 @@
 #include "control/records.h"
 
-#include "ledger/uncommitted.h"
+#include "ledger/rules/uncommitted.h"
 
 namespace gangway::control {
 namespace {

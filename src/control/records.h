@@ -6,7 +6,7 @@
 #include <set>
 
 #include "base/lists.h"
-#include "ledger/ledger.h"
+#include "ledger/server/ledger.h"
 
 namespace gangway::control {
 

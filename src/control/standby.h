@@ -1,7 +1,7 @@
 #pragma once
 
 #include "control/records.h"
-#include "ledger/election.h"
+#include "ledger/server/election.h"
 #include "net/network.h"
 
 namespace gangway::control {

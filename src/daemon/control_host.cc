@@ -3,8 +3,8 @@
 #include "api/service.h"
 #include "daemon/roles.h"
 #include "etcd/supervisor/supervisor.h"
-#include "ledger/election.h"
-#include "ledger/service.h"
+#include "ledger/server/election.h"
+#include "ledger/server/service.h"
 
 namespace gangway::daemon {
 

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "dedup/resend_count.h"
-#include "ledger/proofs.h"
+#include "ledger/rules/proofs.h"
 
 namespace gangway::dedup {
 

@@ -1,5 +1,5 @@
 // The steps from a move's handover to its commit. The ledger commits the move when it has heard
-// from both ends (ledger/uncommitted.h). Loop only.
+// from both ends (ledger/rules/uncommitted.h). Loop only.
 //
 //   source: its instance is paused            destination: the guest runs
 //     1. check all memory of that instance      1. sync the image on two hosts
@@ -10,7 +10,7 @@
 #pragma once
 
 #include "guest/memory_verifier.h"
-#include "ledger/fenced_client.h"
+#include "ledger/client/fenced_client.h"
 #include "vault/image.h"
 
 namespace gangway::move {

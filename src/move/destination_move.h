@@ -1,6 +1,6 @@
 #pragma once
 
-#include "ledger/fenced_client.h"
+#include "ledger/client/fenced_client.h"
 #include "move/guest_pages.h"
 #include "move/read_turn.h"
 #include "move/verification.h"

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "dedup/sent_log.h"
-#include "ledger/fenced_client.h"
+#include "ledger/client/fenced_client.h"
 #include "move/precopy.h"
 #include "move/switchover.h"
 

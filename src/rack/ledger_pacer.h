@@ -1,6 +1,6 @@
 #pragma once
 
-#include "ledger/call_pacer.h"
+#include "ledger/client/call_pacer.h"
 #include "net/connection.h"
 
 namespace gangway::rack {

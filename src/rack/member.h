@@ -1,6 +1,6 @@
 #pragma once
 
-#include "ledger/permissions.h"
+#include "ledger/client/permissions.h"
 #include "proto/rack.pb.h"
 #include "rack/ledger_pacer.h"
 

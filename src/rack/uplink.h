@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "ledger/client.h"
+#include "ledger/client/client.h"
 #include "rack/budget.h"
 
 namespace gangway::rack {

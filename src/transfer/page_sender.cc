@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "ledger/proofs.h"
+#include "ledger/rules/proofs.h"
 
 namespace gangway::transfer {
 

@@ -1,7 +1,7 @@
 #include "vault/read_permit.h"
 
 #include "base/lists.h"
-#include "ledger/uncommitted.h"
+#include "ledger/rules/uncommitted.h"
 #include "vault/repairing_reader.h"
 
 namespace gangway::vault {

@@ -5,7 +5,7 @@
 #include <algorithm>
 
 #include "base/lists.h"
-#include "ledger/uncommitted.h"
+#include "ledger/rules/uncommitted.h"
 
 namespace gangway::vault {
 namespace {

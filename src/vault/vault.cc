@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <charconv>
 
-#include "ledger/vault_keys.h"
+#include "ledger/rules/vault_keys.h"
 
 namespace gangway::vault {
 namespace {

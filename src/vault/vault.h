@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "ledger/client.h"
+#include "ledger/client/client.h"
 #include "vault/log.h"
 
 namespace gangway::vault {

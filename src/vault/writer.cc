@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "ledger/proofs.h"
+#include "ledger/rules/proofs.h"
 #include "proto/vault.pb.h"
 
 namespace gangway::vault {

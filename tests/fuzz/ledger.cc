@@ -11,9 +11,9 @@
 #include "control/records.h"
 #include "etcd/gateway.h"
 #include "fuzz/fuzzer.h"
-#include "ledger/proofs.h"
-#include "ledger/service.h"
-#include "ledger/uncommitted.h"
+#include "ledger/rules/proofs.h"
+#include "ledger/rules/uncommitted.h"
+#include "ledger/server/service.h"
 #include "net/tls_stream.h"
 
 // ---- Stands in for etcd/client.cc: a store in memory, which answers at once.

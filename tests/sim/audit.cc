@@ -3,7 +3,7 @@
 #include <set>
 
 #include "base/lists.h"
-#include "ledger/rules.h"
+#include "ledger/rules/guests.h"
 #include "sim/fakes/disk.h"
 #include "sim/fakes/guests.h"
 #include "sim/fakes/store.h"

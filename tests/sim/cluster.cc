@@ -5,7 +5,7 @@
 #include <fstream>
 
 #include "agent/agent.h"
-#include "ledger/service.h"
+#include "ledger/server/service.h"
 #include "sim/fakes/disk.h"
 #include "sim/fakes/guests.h"
 #include "sim/fakes/store.h"

@@ -3,7 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/lists.h"
-#include "ledger/rules.h"
+#include "ledger/rules/guests.h"
 #include "sim/audit.h"
 #include "sim/cluster.h"
 #include "sim/fakes/guests.h"

@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "ledger/proofs.h"
-#include "ledger/vault_keys.h"
+#include "ledger/rules/proofs.h"
+#include "ledger/rules/vault_keys.h"
 
 namespace gangway {
 

@@ -3,7 +3,7 @@
 #include <map>
 #include <set>
 
-#include "ledger/rules.h"
+#include "ledger/rules/guests.h"
 #include "net/network.h"
 
 namespace gangway {

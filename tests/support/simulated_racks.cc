@@ -1,6 +1,6 @@
 #include "support/simulated_racks.h"
 
-#include "ledger/proofs.h"
+#include "ledger/rules/proofs.h"
 
 namespace gangway {
 namespace {

@@ -3,8 +3,8 @@
 #include <absl/container/flat_hash_set.h>
 
 #include "ca/authority.h"
-#include "ledger/client.h"
-#include "ledger/ledger.h"
+#include "ledger/client/client.h"
+#include "ledger/server/ledger.h"
 #include "proto/rack.pb.h"
 #include "support/sampled_guests.h"
 

@@ -3,8 +3,8 @@
 #include <ranges>
 
 #include "control/drain/report.h"
-#include "ledger/disputes.h"
-#include "ledger/domains.h"
+#include "ledger/rules/domains.h"
+#include "ledger/server/disputes.h"
 
 namespace gangway::control {
 namespace {

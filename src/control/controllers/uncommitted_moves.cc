@@ -1,8 +1,8 @@
 #include "control/controllers/uncommitted_moves.h"
 
 #include "control/drain/report.h"
-#include "ledger/disputes.h"
-#include "ledger/uncommitted.h"
+#include "ledger/rules/uncommitted.h"
+#include "ledger/server/disputes.h"
 
 namespace gangway::control {
 namespace {

@@ -5,8 +5,9 @@
 
 namespace gangway::control {
 
-// Ends the moves that have been handed over but not committed (ledger/uncommitted.h), when one of
-// their two hosts has failed. Without a failure the hosts commit a move by themselves. Loop only.
+// Ends the moves that have been handed over but not committed (ledger/rules/uncommitted.h), when
+// one of their two hosts has failed. Without a failure the hosts commit a move by themselves. Loop
+// only.
 class UncommittedMoves {
  public:
   UncommittedMoves(ClusterView& cluster, Fencing& fencing);

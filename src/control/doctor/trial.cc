@@ -6,7 +6,7 @@
 #include "control/drain/request.h"
 #include "control/drain_api.h"
 #include "control/reconciler.h"
-#include "ledger/domains.h"
+#include "ledger/rules/domains.h"
 
 namespace gangway::control {
 namespace {

@@ -5,8 +5,8 @@
 #include <ranges>
 
 #include "control/drain/obstacles.h"
-#include "ledger/proofs.h"
-#include "ledger/uncommitted.h"
+#include "ledger/rules/proofs.h"
+#include "ledger/rules/uncommitted.h"
 
 namespace gangway::control {
 namespace {

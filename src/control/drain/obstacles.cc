@@ -1,7 +1,7 @@
 #include "control/drain/obstacles.h"
 
 #include "control/controllers/uncommitted_moves.h"
-#include "ledger/domains.h"
+#include "ledger/rules/domains.h"
 
 namespace gangway::control {
 namespace {

@@ -2,8 +2,8 @@
 
 #include <cmath>
 
-#include "ledger/proofs.h"
-#include "ledger/vault_keys.h"
+#include "ledger/rules/proofs.h"
+#include "ledger/rules/vault_keys.h"
 
 #include "base/cpu_budget.h"
 

@@ -1,6 +1,6 @@
 #include "control/drain/safety.h"
 
-#include "ledger/disputes.h"
+#include "ledger/server/disputes.h"
 
 namespace gangway::control {
 

@@ -1,5 +1,5 @@
-// Tells whether one store descends from another. ledger/lineage.h explains eras, and writes the
-// history. No I/O.
+// Tells whether one store descends from another. ledger/server/lineage.h explains eras, and writes
+// the history. No I/O.
 #pragma once
 
 #include "etcd/client.h"

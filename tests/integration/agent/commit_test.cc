@@ -1,5 +1,5 @@
 // Hosts that lose their first report after the handover, as if their daemons had died.
-#include "ledger/uncommitted.h"
+#include "ledger/rules/uncommitted.h"
 #include "support/small_cluster.h"
 
 namespace gangway {

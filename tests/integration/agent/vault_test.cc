@@ -1,7 +1,7 @@
 // What a host's disk reveals, and what a host that returns with a large vault costs its rack.
 #include <fcntl.h>
 
-#include "ledger/vault_keys.h"
+#include "ledger/rules/vault_keys.h"
 #include "support/small_cluster.h"
 #include "vault/frame.h"
 

@@ -3,7 +3,7 @@
 #include "control/cluster_api.h"
 #include "control/drain_api.h"
 #include "control/guest_api.h"
-#include "ledger/service.h"
+#include "ledger/server/service.h"
 #include "support/simulated_racks.h"
 #include "support/store_cluster.h"
 

@@ -1,8 +1,8 @@
-#include "ledger/service.h"
+#include "ledger/server/service.h"
 
-#include "ledger/client.h"
-#include "ledger/election.h"
-#include "ledger/proofs.h"
+#include "ledger/client/client.h"
+#include "ledger/rules/proofs.h"
+#include "ledger/server/election.h"
 #include "support/store_cluster.h"
 
 namespace gangway::ledger {

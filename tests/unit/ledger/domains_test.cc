@@ -1,4 +1,4 @@
-#include "ledger/domains.h"
+#include "ledger/rules/domains.h"
 
 #include <gmock/gmock.h>
 #include <google/protobuf/text_format.h>

@@ -1,4 +1,4 @@
-#include "ledger/lifo_limiter.h"
+#include "ledger/server/lifo_limiter.h"
 
 #include <gtest/gtest.h>
 

@@ -1,11 +1,11 @@
 // Single changes. tests/sim explores their interleavings.
-#include "ledger/rules.h"
+#include "ledger/rules/guests.h"
 
 #include <gmock/gmock.h>
 #include <google/protobuf/text_format.h>
 
 #include "base/error.h"
-#include "ledger/uncommitted.h"
+#include "ledger/rules/uncommitted.h"
 
 namespace gangway::ledger {
 namespace {

@@ -1,5 +1,5 @@
 // Single changes between a handover and its commit. tests/unit/move explores their interleavings.
-#include "ledger/uncommitted.h"
+#include "ledger/rules/uncommitted.h"
 
 #include <gmock/gmock.h>
 #include <google/protobuf/text_format.h>

@@ -15,8 +15,8 @@
 #include <bitset>
 
 #include "base/error.h"
-#include "ledger/handover.h"
-#include "ledger/uncommitted.h"
+#include "ledger/rules/handover.h"
+#include "ledger/rules/uncommitted.h"
 
 namespace gangway::ledger {
 namespace {

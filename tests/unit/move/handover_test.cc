@@ -1,9 +1,9 @@
-#include "ledger/handover.h"
+#include "ledger/rules/handover.h"
 
 #include <gmock/gmock.h>
 
 #include "base/error.h"
-#include "ledger/uncommitted.h"
+#include "ledger/rules/uncommitted.h"
 
 namespace gangway::ledger {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <fcntl.h>
 
-#include "ledger/vault_keys.h"
+#include "ledger/rules/vault_keys.h"
 #include "page/digest_table.h"
 #include "support/members.h"
 #include "support/pages.h"

@@ -1,5 +1,5 @@
 #include "fixture.h"
-#include "ledger/proofs.h"
+#include "ledger/rules/proofs.h"
 
 namespace gangway::vault {
 namespace {

@@ -1,0 +1,211 @@
+#include "ledger/client/client.h"
+
+#include <spdlog/spdlog.h>
+
+namespace gangway::ledger {
+namespace {
+
+// When to ask a second control host. Every copy of a call, and its reply, crosses the uplink.
+constexpr Duration kSlowForGuest = 100ms;
+constexpr Duration kSlowForLeader = 200ms;
+constexpr Duration kSlowOtherwise = 1s;
+// A dispute lasts until an administrator acts, and callers repeat a call that got no answer at
+// once.
+constexpr Duration kDelayInDispute = 1s;
+
+constexpr size_t kHandshakeBytes = 4 * kKiB;  // each way
+
+// A message's bytes with its envelope, its headers and the acknowledgements of the other side's.
+size_t on_the_wire(size_t bytes, size_t other_side) {
+  return bytes * 21 / 20 + other_side / 20 + 300;
+}
+
+// Replies of one kind grow slowly, or differ as much as two guests' records do.
+size_t allowance_after(size_t last_reply_bytes) { return last_reply_bytes * 9 / 8 + 768; }
+
+std::string describe_dispute(const proto::StoreMark& found, const proto::StoreMark& seen) {
+  return fmt::format(
+      "WRONG STORE: store {:016x} is {}. This host starts, ends and deletes nothing until the "
+      "right "
+      "one is back; see docs/store.md",
+      found.store(),
+      seen.store() == 0               ? "disputed by other hosts"
+      : found.store() == seen.store() ? "older than what this host has seen"
+                                      : fmt::format("not this host's, {:016x}", seen.store()));
+}
+
+}  // namespace
+
+// Hosts spread themselves over the control hosts by name.
+Client::Client(net::Network& network, std::vector<std::string> control_addresses, Path mark_file)
+    : network_(network),
+      addresses_(std::move(control_addresses)),
+      hedge_(addresses_.size(),
+             std::hash<std::string>()(network.identity().name) % addresses_.size()),
+      connections_(addresses_.size()),
+      mark_(std::move(mark_file)) {}
+
+struct Client::Try {
+  proto::CallTerms terms;
+  size_t request_bytes = 0;
+  bool waits = false;             // for a grant, before each copy
+  CallPacer::Settle first_grant;  // taken in advance, so that the wait is not taken for slowness
+  bool over = false;
+};
+
+CallBytes Client::cost_of(const Try& attempt, size_t control_host) const {
+  const net::ConnectionPtr connection = connections_[control_host].lock();
+  const size_t handshake = connection && connection->is_open() ? 0 : kHandshakeBytes;
+  const size_t reply_bytes = attempt.terms.max_reply_bytes();
+  return {.out = handshake + on_the_wire(attempt.request_bytes, reply_bytes),
+          .in = handshake + on_the_wire(reply_bytes, attempt.request_bytes)};
+}
+
+template <typename Reply, typename Request>
+Task<net::WithPayload<Reply>> Client::send(Request request, std::shared_ptr<Try> attempt,
+                                           size_t control_host, Time deadline) {
+  CallPacer::Settle settle = std::exchange(attempt->first_grant, nullptr);
+  if (attempt->waits && !settle) settle = co_await pacer->acquire(cost_of(*attempt, control_host));
+  if (pacer != nullptr && !attempt->waits) pacer->charge(cost_of(*attempt, control_host));
+  net::WithPayload<Reply> answer;
+  const auto exchange = [&]() -> Task<> {
+    if (attempt->over) throw Error(Error::kUnknown, "its grant came too late");
+    const net::ConnectionPtr connection = co_await network_.shared("", addresses_[control_host]);
+    connections_[control_host] = connection;
+    if (now() >= deadline) throw Error(Error::kUnknown, "connecting took too long");
+    const Buffer terms = Buffer::copy_of(as_bytes(attempt->terms.SerializeAsString()));
+    answer = co_await connection->call_with<Reply>(request, terms, deadline - now());
+  };
+  const auto error = co_await try_await(exchange());
+  if (settle) settle();
+  if (error) throw Error(*error);
+  if (pacer != nullptr && !attempt->waits) pacer->charge({.in = answer.body.ByteSizeLong()});
+  co_return answer;
+}
+
+template <typename Reply, typename Request>
+Task<Reply> Client::call(Request request, Duration slow, Duration timeout, Urgent urgent) {
+  using Answer = net::WithPayload<Reply>;
+  size_t& last_reply_bytes = last_reply_bytes_[request.GetTypeName()];
+  for (size_t expected = last_reply_bytes;;) {
+    const auto attempt = std::make_shared<Try>();
+    attempt->request_bytes = request.ByteSizeLong();
+    attempt->waits = pacer != nullptr && urgent == Urgent::kNo;
+    if (attempt->waits) {
+      attempt->terms.set_max_reply_bytes(allowance_after(expected));
+      attempt->first_grant = co_await pacer->acquire(cost_of(*attempt, hedge_.preferred()));
+    }
+    const proto::StoreMark& mark = *attempt->terms.mutable_mark() = mark_.get();
+    const auto ask = [this, request, attempt](size_t control_host, Time deadline) {
+      return send<Reply>(request, attempt, control_host, deadline);
+    };
+    Answer answer;
+    const auto race = [&]() -> Task<> { answer = co_await hedge_.ask<Answer>(slow, timeout, ask); };
+    const auto error = co_await try_await(race());
+    attempt->over = true;
+    if (attempt->first_grant) std::exchange(attempt->first_grant, nullptr)();
+    if (error) throw Error(*error);
+    proto::StoreStamp stamp;
+    if (!stamp.ParseFromArray(answer.payload.data(), static_cast<int>(answer.payload.size()))) {
+      throw Error(Error::kUnknown, "a control host sent a malformed stamp");
+    }
+    note(stamp, mark);
+    if (stamp.disputed()) {
+      co_await sleep(std::min(timeout, kDelayInDispute));
+      throw Error(Error::kUnknown, "{}", describe_dispute(stamp.latest(), mark));
+    }
+    last_reply_bytes = expected = stamp.withheld_bytes() + answer.body.ByteSizeLong();
+    if (stamp.withheld_bytes() == 0) co_return std::move(answer.body);
+  }
+}
+
+void Client::note(const proto::StoreStamp& stamp, const proto::StoreMark& sent) {
+  const proto::StoreMark& latest = stamp.latest();
+  const proto::StoreMark& kept = mark_.get();
+  // Replies overtake each other. Only a store that an administrator accepted may lower the mark.
+  const bool is_unchanged = sent.SerializeAsString() == kept.SerializeAsString();
+  if (stamp.disputed() && !is_unchanged) return;
+  if (stamp.keep() && !stamp.disputed() && (is_unchanged || latest.revision() > kept.revision())) {
+    mark_.set(latest);
+  }
+  const uint64_t last_store = std::exchange(store_, latest.store());
+  if (std::exchange(disputed_, stamp.disputed()) == disputed_) {
+    if (last_store == 0 || last_store == store_) return;
+  } else if (disputed_) {
+    spdlog::critical("{}", describe_dispute(latest, sent));
+  } else {
+    spdlog::info("this host follows the store again");
+  }
+  on_store_changed();
+}
+
+Task<std::optional<proto::GuestRecord>> Client::change(proto::ChangeGuest change, Duration timeout,
+                                                       Urgent urgent) {
+  auto reply = co_await call<proto::GuestReply>(std::move(change), kSlowForGuest, timeout, urgent);
+  if (!reply.has_record()) co_return std::nullopt;
+  co_return std::move(*reply.mutable_record());
+}
+
+Task<> Client::send_stats(proto::ReportMoveStats stats) {
+  co_await call<proto::Done>(std::move(stats), kSlowOtherwise, kCallTimeout, Urgent::kYes);
+}
+
+Task<> Client::register_host(proto::HostRecord host) {
+  proto::RegisterHost request;
+  *request.mutable_host() = host;
+  for (;;) {
+    const auto reply = co_await call<proto::Registration>(request, kSlowOtherwise, kCallTimeout);
+    if (reply.host().SerializeAsString() == host.SerializeAsString()) co_return;
+    request.set_revision(reply.revision());
+  }
+}
+
+// It is urgent, since a wrong store is believed unless hosts dispute it in time.
+Task<proto::HostRecord> Client::check_in() {
+  co_return (co_await call<proto::Registration>(proto::CheckIn(), kSlowOtherwise, kCallTimeout,
+                                                Urgent::kYes))
+      .host();
+}
+
+Task<proto::HostAssignments> Client::assignments() {
+  proto::ListAssignments request;
+  for (const std::string& gang : stored_gangs()) request.add_gangs(gang);
+  return call<proto::HostAssignments>(std::move(request), kSlowOtherwise, kCallTimeout);
+}
+
+Task<proto::GangAccess> Client::check_gang(std::string gang) {
+  proto::CheckGang request;
+  request.set_gang(std::move(gang));
+  return call<proto::GangAccess>(std::move(request), kSlowForLeader, kCallTimeout);
+}
+
+Task<std::string> Client::vault_key(std::string gang) {
+  proto::GetVaultKey request;
+  request.set_gang(std::move(gang));
+  co_return (co_await call<proto::VaultKey>(request, kSlowForLeader, kCallTimeout)).rack_key();
+}
+
+Task<proto::SavedDomain> Client::saved_domain(std::string guest) {
+  proto::GetSavedDomain request;
+  request.set_guest(std::move(guest));
+  return call<proto::SavedDomain>(std::move(request), kSlowOtherwise, kCallTimeout);
+}
+
+Task<bool> Client::has_leftover(uint64_t first_instance) {
+  proto::CheckLeftover request;
+  request.set_first_instance(first_instance);
+  co_return (co_await call<proto::Leftover>(request, kSlowOtherwise, kCallTimeout)).exists();
+}
+
+Task<> Client::remove_leftover(uint64_t first_instance) {
+  proto::CheckLeftover request;
+  request.set_first_instance(first_instance);
+  request.set_remove(true);
+  co_await call<proto::Leftover>(request, kSlowOtherwise, kCallTimeout);
+}
+
+Task<proto::Leader> Client::elect_leader(proto::ElectLeader election, Duration timeout) {
+  return call<proto::Leader>(std::move(election), kSlowForLeader, timeout, Urgent::kYes);
+}
+
+}  // namespace gangway::ledger

@@ -1,0 +1,82 @@
+#pragma once
+
+#include <optional>
+#include <set>
+#include <vector>
+
+#include "etcd/hedge.h"
+#include "ledger/client/call_pacer.h"
+#include "ledger/client/mark_file.h"
+#include "ledger/rules/call_times.h"
+#include "net/network.h"
+#include "proto/domains.pb.h"
+#include "proto/ledger.pb.h"
+
+namespace gangway::ledger {
+
+// A host's client of the ledger. It uses whichever control host answers. proto/ledger.proto says
+// what each call does. It lives as long as the loop runs. Loop only.
+//
+// If a control host is slow, the call is sent to the next one too, since a guest may be paused
+// meanwhile. If none has answered within `timeout`, the call throws Error::kUnknown. It may still
+// take effect.
+//
+// Every call carries the host's mark. A store that does not include it is empty, older or another
+// cluster's, and counts as one that does not answer. So no caller needs a check of its own.
+//
+// Calls cross the rack's uplink, so each waits for a grant from `pacer`, unless it is urgent. A
+// reply that is larger than its grant is withheld, and the call is made again with a larger grant.
+class Client {
+ public:
+  // An urgent call is only charged. It must be small, and must not come from all hosts at once.
+  enum class Urgent : bool { kNo, kYes };
+
+  Client(net::Network& network, std::vector<std::string> control_addresses, Path mark_file = {});
+
+  // The guest's record afterwards, or nothing if there is no such guest.
+  Task<std::optional<proto::GuestRecord>> change(proto::ChangeGuest change,
+                                                 Duration timeout = kCallTimeout,
+                                                 Urgent urgent = Urgent::kNo);
+  Task<> send_stats(proto::ReportMoveStats stats);
+  Task<> register_host(proto::HostRecord host);
+  Task<proto::HostRecord> check_in();  // this host's record, perhaps stale; empty if it has none
+  Task<proto::HostAssignments> assignments();
+  Task<proto::GangAccess> check_gang(std::string gang);
+  Task<std::string> vault_key(std::string gang);
+  Task<proto::SavedDomain> saved_domain(std::string guest);
+  Task<bool> has_leftover(uint64_t first_instance);
+  Task<> remove_leftover(uint64_t first_instance);
+  Task<proto::Leader> elect_leader(proto::ElectLeader election, Duration timeout = kCallTimeout);
+
+  bool has_mark() const { return mark_.get().store() != 0; }
+
+  CallPacer* pacer = nullptr;  // if there is one, it must outlive every call
+  // Called when another store answers than before, and when a dispute begins or ends.
+  std::function<void()> on_store_changed = [] {};
+  // The gangs of which this host has logs. assignments() lists as open those that the store never
+  // knew.
+  std::function<std::set<std::string>()> stored_gangs = [] { return std::set<std::string>(); };
+
+ private:
+  void note(const proto::StoreStamp& stamp, const proto::StoreMark& sent);
+
+  template <typename Reply, typename Request>
+  Task<Reply> call(Request request, Duration slow, Duration timeout, Urgent urgent = Urgent::kNo);
+  // One try of a call, which may be sent to several control hosts.
+  struct Try;
+  template <typename Reply, typename Request>
+  Task<net::WithPayload<Reply>> send(Request request, std::shared_ptr<Try> attempt,
+                                     size_t control_host, Time deadline);
+  CallBytes cost_of(const Try& attempt, size_t control_host) const;
+
+  net::Network& network_;
+  std::vector<std::string> addresses_;
+  etcd::Hedge hedge_;
+  std::vector<std::weak_ptr<net::Connection>> connections_;  // by control host
+  std::map<std::string, size_t> last_reply_bytes_;           // by the request's type
+  MarkFile mark_;
+  uint64_t store_ = 0;  // that answered last
+  bool disputed_ = false;
+};
+
+}  // namespace gangway::ledger

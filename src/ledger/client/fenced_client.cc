@@ -1,0 +1,127 @@
+#include "ledger/client/fenced_client.h"
+
+#include <spdlog/spdlog.h>
+
+#include <fstream>
+
+#include "base/pool.h"
+
+namespace gangway::ledger {
+namespace {
+
+bool is_refusal(const Error& error) {
+  return error.kind() == Error::kInvalid || error.kind() == Error::kDenied;
+}
+
+}  // namespace
+
+FencedLedgerClient::FencedLedgerClient(Client& ledger, Self self, Path epochs_file)
+    : ledger_(ledger), self_(std::move(self)), epochs_file_(std::move(epochs_file)) {
+  std::ifstream file(epochs_file_);
+  std::string guest;
+  for (uint64_t first = 0, epoch = 0; file >> guest >> first >> epoch;)
+    epochs_[guest] = {first, epoch};
+}
+
+Task<std::optional<proto::GuestRecord>> FencedLedgerClient::ask(proto::ChangeGuest change,
+                                                                Client::Urgent urgent) {
+  // Calls about one guest may overlap. So the answer is compared only with the epoch that was seen
+  // before this call began.
+  const auto known = epochs_.find(change.guest());
+  const auto seen = known != epochs_.end() ? known->second : std::pair<uint64_t, uint64_t>();
+  auto record = co_await ledger_.change(change, kCallTimeout, urgent);
+  if (!record) co_return record;
+  if (record->first_instance() == seen.first && record->epoch() < seen.second) {
+    throw Error(Error::kCorrupt,
+                "the store says that {} is in epoch {}, but this host has seen epoch {}: the store "
+                "has lost writes, so the guest is left as it is; see docs/operations.md",
+                change.guest(), record->epoch(), seen.second);
+  }
+  note_epoch(*record);
+  co_return record;
+}
+
+Task<std::optional<proto::GuestRecord>> FencedLedgerClient::report(
+    const proto::GuestRecord& record, proto::ChangeGuest::Report::What what, std::string reason) {
+  proto::ChangeGuest change;
+  change.set_guest(record.definition().name());
+  change.mutable_report()->set_what(what);
+  change.mutable_report()->set_instance(record.instance());
+  change.mutable_report()->set_boot_id(self_.boot_id);
+  change.mutable_report()->set_reason(std::move(reason));
+  return ask(std::move(change));
+}
+
+proto::ChangeGuest FencedLedgerClient::confirmation_of(std::string guest) {
+  proto::ChangeGuest change;
+  change.set_guest(std::move(guest));
+  change.mutable_confirm();
+  return change;
+}
+
+Task<std::optional<proto::GuestRecord>> FencedLedgerClient::retry_until_answered(
+    proto::ChangeGuest change) {
+  for (int failures = 0;; ++failures) {
+    Duration delay = 50ms;
+    try {
+      co_return co_await ask(change, Client::Urgent::kYes);
+    } catch (const Error& error) {
+      if (is_refusal(error)) throw;
+      if (error.kind() != Error::kUnknown) delay = 1s;
+      if (failures % 20 == 0)
+        spdlog::warn("still asking about {}: {}", change.guest(), error.what());
+    }
+    co_await sleep(delay);
+  }
+}
+
+Task<RunDecision> FencedLedgerClient::await_outcome(const Handover& handover) {
+  // The abort stands in for a request that the ledger refuses. It is safe at any moment, since the
+  // first decision wins, and its answer shows the outcome.
+  std::optional<proto::ChangeGuest> abort;
+  for (int missing = 0;;) {
+    std::optional<proto::GuestRecord> record;
+    const auto ask = [&]() -> Task<> {
+      record = co_await retry_until_answered(abort ? *abort : handover.request());
+    };
+    if (const auto refusal = co_await try_await(ask())) {
+      spdlog::error("the ledger refused to decide a move: {}: guest={}", refusal->what(),
+                    handover.request().guest());
+      if (abort) co_await sleep(1s);
+      abort.emplace().set_guest(handover.request().guest());
+      abort->mutable_abort()->set_id(handover.move());
+      abort->mutable_abort()->set_reason(refusal->what());
+      continue;
+    }
+    const RunDecision decision = handover.on_answer(record);
+    if (decision != RunDecision::kWait) co_return decision;
+    if (!record && missing++ % 60 == 0) {
+      spdlog::error(
+          "the store has lost the record of a guest in the middle of its handover, so it stays "
+          "paused here; see docs/operations.md: guest={}",
+          handover.request().guest());
+    }
+    co_await sleep(record ? 50ms : 1s);
+  }
+}
+
+void FencedLedgerClient::note_epoch(const proto::GuestRecord& record) {
+  auto& [first, epoch] = epochs_[record.definition().name()];
+  if (first == record.first_instance() && epoch >= record.epoch()) return;
+  first = record.first_instance();
+  epoch = record.epoch();
+  if (!std::exchange(saving_, true)) spawn("saving guests' epochs", save_epochs());
+}
+
+Task<> FencedLedgerClient::save_epochs() {
+  co_await sleep(1s);  // a pause must not wait for it, and one write does for many moves
+  const auto saved = epochs_;
+  std::string text;
+  for (const auto& [guest, seen] : saved)
+    text += fmt::format("{} {} {}\n", guest, seen.first, seen.second);
+  const auto error = co_await try_await(blocking().run([&] { replace_file(epochs_file_, text); }));
+  saving_ = error || saved != epochs_;
+  if (saving_) spawn("saving guests' epochs", save_epochs());
+}
+
+}  // namespace gangway::ledger

@@ -1,0 +1,139 @@
+#include "ledger/rules/domains.h"
+
+#include "base/error.h"
+#include "base/names.h"
+#include "base/units.h"
+
+namespace gangway::ledger {
+namespace {
+
+using proto::GuestRecord;
+using TakeUp = proto::ChangeGuest::TakeUp;
+
+// What one host can put into the store is bounded.
+constexpr size_t kMaxDefinitionBytes = 8 * kKiB;
+constexpr size_t kMaxSavedBytes = 32 * kKiB;
+constexpr size_t kMaxGuestsOfHost = 2048;
+constexpr uint64_t kMaxMemory = uint64_t{std::numeric_limits<PageNumber>::max()} * kPageSize;
+
+bool is_uuid(std::string_view text) {
+  return text.size() == 36 && text.find_first_not_of("0123456789abcdef-") == std::string::npos;
+}
+
+void check(const proto::ChangeGuest& change) {
+  const TakeUp& request = change.take_up();
+  const proto::GuestDefinition& guest = request.definition();
+  const auto is_label = [](const std::string& text) { return text.empty() || is_name(text); };
+  if (guest.ByteSizeLong() > kMaxDefinitionBytes || request.saved().size() > kMaxSavedBytes) {
+    throw Error(Error::kInvalid, "the definition of {} is too long", change.guest());
+  }
+  const bool has_memory = guest.memory_bytes() != 0 && guest.memory_bytes() <= kMaxMemory &&
+                          guest.memory_bytes() % kPageSize == 0;
+  const std::string& name = guest.libvirt().name();
+  if (guest.name() != change.guest() || !is_uuid(guest.libvirt().uuid()) || name.empty() ||
+      name.find('/') != std::string::npos || request.saved().empty() || !has_memory ||
+      !is_label(guest.tenant()) || !is_label(guest.group()) ||
+      (guest.isolated() && guest.tenant().empty())) {
+    throw Error(Error::kInvalid, "the definition of {} is not a domain's", change.guest());
+  }
+}
+
+// The record of a new instance. `effect` may have ended a move of the old one.
+Effect found(Effect effect, const TakeUp& request, const RequestContext& in) {
+  GuestRecord& guest = *effect.guest;
+  *guest.mutable_definition() = request.definition();
+  guest.set_state(GuestRecord::FOUND);
+  guest.set_owner(in.caller);
+  guest.set_boot_id(request.boot_id());
+  guest.set_instance(in.fresh_id);  // a request may be repeated, and an instance must never be
+  guest.set_epoch(guest.epoch() + 1);
+  guest.clear_starting();
+  effect.saved_domain = request.saved();
+  return effect;
+}
+
+Effect found_anew(const TakeUp& request, const RequestContext& in) {
+  if (in.caller_guests >= kMaxGuestsOfHost) {
+    throw Error(Error::kNoRoom, "{} has {} guests already", in.caller, in.caller_guests);
+  }
+  Effect effect{.guest = GuestRecord()};
+  effect.guest->set_first_instance(in.fresh_id);
+  return found(std::move(effect), request, in);
+}
+
+Effect note_other_host(const GuestRecord& guest, const RequestContext& in) {
+  const bool is_an_end =
+      in.caller == guest.move().destination() || in.caller == guest.uncommitted().move().source();
+  if (is_an_end || !guest.also_runs_on().empty()) return {};
+  Effect effect{.guest = guest};
+  effect.guest->set_also_runs_on(in.caller);
+  return effect;
+}
+
+// Whether an instance that was taken up under one definition can go on under the other.
+bool suits_same_instance(const proto::GuestDefinition& a, const proto::GuestDefinition& b) {
+  return a.memory_bytes() == b.memory_bytes() && a.tenant() == b.tenant() &&
+         a.isolated() == b.isolated() && a.libvirt().manager() == b.libvirt().manager();
+}
+
+Effect redefine(const GuestRecord& guest, const TakeUp& request, const RequestContext& in) {
+  if (request.previous_digest() != guest.definition().libvirt().digest()) return {};
+  if (guest.boot_id() == request.boot_id() &&
+      suits_same_instance(guest.definition(), request.definition())) {
+    Effect effect{.guest = guest, .saved_domain = request.saved()};
+    *effect.guest->mutable_definition() = request.definition();
+    return effect;
+  }
+  if (guest.has_uncommitted()) return {};
+  Effect effect = abort_move(guest, guest.move().id(), proto::MoveRecord::CANCELLED,
+                             "the domain was changed", in.unix_ms);
+  if (!effect.guest) effect.guest = guest;
+  return found(std::move(effect), request, in);
+}
+
+}  // namespace
+
+std::string saved_domain_key(std::string_view guest) { return fmt::format("~/domains/{}", guest); }
+
+std::string leftover_name(std::string_view host, uint64_t first_instance) {
+  return fmt::format("{}/{:016x}", host, first_instance);
+}
+
+Effect take_up(const GuestRecord* guest, const proto::ChangeGuest& change,
+               const RequestContext& in) {
+  check(change);
+  const TakeUp& request = change.take_up();
+  if (request.boot_id() != in.caller_boot_id) return {};
+  const bool replaces = request.previous_instance() != 0;
+  if (guest == nullptr) return replaces ? Effect() : found_anew(request, in);
+  if (guest->definition().libvirt().uuid() != request.definition().libvirt().uuid()) return {};
+  if (guest->state() == GuestRecord::DELETING) return {};
+  if (!replaces) return guest->owner() == in.caller ? Effect() : note_other_host(*guest, in);
+  if (request.previous_instance() != guest->instance()) return {};
+  if (guest->state() == GuestRecord::FAILED) return found_anew(request, in);
+  require_caller(guest->owner(), *guest, in);
+  return redefine(*guest, request, in);
+}
+
+Effect give_up_domain(const GuestRecord& guest, const std::string& reason, int64_t unix_ms) {
+  if (!guest.definition().has_libvirt()) return {};
+  Effect effect = begin_delete(guest, unix_ms);
+  if (effect.move) effect.move->set_reason(reason);
+  return {.remove = true, .move = std::move(effect.move)};
+}
+
+std::string why_it_must_stay(const proto::GuestDefinition& guest) {
+  const proto::LibvirtDomain& domain = guest.libvirt();
+  if (!domain.manager().empty()) {
+    return fmt::format(
+        "{0} manages it, and keeps its own record of where it runs; move it with {0}",
+        domain.manager());
+  }
+  if (domain.starts_unasked()) {
+    return "it has autostart, and its host's daemon could not install the hook that keeps libvirt "
+           "from starting a second copy; see that daemon's log";
+  }
+  return domain.obstacle();
+}
+
+}  // namespace gangway::ledger

@@ -1,0 +1,33 @@
+// The rules by which libvirt's domains enter and leave the ledger, as pure functions.
+//
+// A domain has a record only while libvirt runs it, or while Gangway is to start it again. Its UUID
+// is what tells it from a namesake. Hosts that the record does not name are not told the UUID.
+#pragma once
+
+#include "ledger/rules/guests.h"
+
+namespace gangway::ledger {
+
+// The key of a guest's proto::SavedDomain, which no watch covers.
+std::string saved_domain_key(std::string_view guest);
+// A proto::Leftover's name in Ledger::leftovers.
+std::string leftover_name(std::string_view host, uint64_t first_instance);
+
+// `guest` is null if there is no record. Throws like apply().
+Effect take_up(const proto::GuestRecord* guest, const proto::ChangeGuest& change,
+               const RequestContext& in);
+
+// Removes a domain's record, and aborts its move. It does nothing to any other kind of guest.
+Effect give_up_domain(const proto::GuestRecord& guest, const std::string& reason, int64_t unix_ms);
+
+// Why no drain may move this guest, whatever the destination. Empty if one may.
+std::string why_it_must_stay(const proto::GuestDefinition& guest);
+
+// Whether it is the test domain of `gangway doctor --trial`, which is its own tenant.
+constexpr std::string_view kTrialPrefix = "gangway-trial-";
+inline bool is_trial(const proto::GuestDefinition& guest) {
+  return guest.has_libvirt() && guest.name().starts_with(kTrialPrefix) &&
+         guest.tenant() == guest.name();
+}
+
+}  // namespace gangway::ledger

@@ -1,0 +1,177 @@
+#include "ledger/rules/uncommitted.h"
+
+#include "base/error.h"
+#include "base/lists.h"
+#include "ledger/rules/proofs.h"
+
+namespace gangway::ledger {
+namespace {
+
+using proto::ChangeGuest;
+using proto::GuestRecord;
+using proto::MoveRecord;
+
+Effect end_move(const GuestRecord& guest, MoveRecord::Outcome outcome, int64_t unix_ms) {
+  GANGWAY_CHECK(guest.has_uncommitted());
+  Effect effect{.guest = guest, .move = guest.uncommitted().move()};
+  effect.guest->clear_uncommitted();
+  effect.move->set_outcome(outcome);
+  effect.move->set_decided_unix_ms(unix_ms);
+  return effect;
+}
+
+// Whether the destination of this uncommitted move is calling, in the boot in which it took the
+// guest. After a later boot its disk may be another.
+bool is_from_destination(const GuestRecord& guest, const auto& request, const RequestContext& in) {
+  if (!is_uncommitted(guest, request.id())) return false;
+  require_caller(guest.owner(), guest, in);
+  return request.boot_id() == guest.boot_id() && request.boot_id() == in.caller_boot_id;
+}
+
+Effect synced(const GuestRecord& guest, const ChangeGuest::ImageSynced& synced,
+              const RequestContext& in) {
+  if (!is_from_destination(guest, synced, in)) return {};
+  return end_first_sync(guest, {synced.hosts().begin(), synced.hosts().end()}, in.unix_ms);
+}
+
+Effect image_lost(const GuestRecord& guest, const ChangeGuest::ImageLost& lost,
+                  const RequestContext& in) {
+  if (!is_from_destination(guest, lost, in)) return {};
+  if (guest.state() != GuestRecord::RUNNING || !guest.image().hosts().empty()) return {};
+  return abort_uncommitted(
+      guest, MoveRecord::FAULT,
+      "its image was damaged before it was saved; the guest runs on " + guest.owner(), in.unix_ms);
+}
+
+Effect checked(GuestRecord guest, const ChangeGuest::SourceChecked& checked,
+               const RequestContext& in) {
+  if (!is_uncommitted(guest, checked.id())) return {};
+  MoveRecord& move = *guest.mutable_uncommitted()->mutable_move();
+  require_caller(move.source(), guest, in);
+  if (move.has_stats()) return {};
+  if (checked.has_stats()) *move.mutable_stats() = checked.stats();
+  move.set_source_check(checked.check() == MoveRecord::CHECKED ? checked.check()
+                                                               : MoveRecord::SKIPPED);
+  return commit_if_ready(std::move(guest), in.unix_ms);
+}
+
+bool keeps(const proto::Image& image, const std::string& host) {
+  return has(image.hosts(), host) || has(image.wanted(), host);
+}
+
+}  // namespace
+
+bool is_uncommitted(const GuestRecord& guest, uint64_t move) {
+  return guest.has_uncommitted() && guest.uncommitted().move().id() == move;
+}
+
+bool is_saved(const GuestRecord& guest) {
+  return std::cmp_greater_equal(guest.image().hosts_size(), guest.uncommitted().copies());
+}
+
+const proto::Image* committed_image(const GuestRecord& guest) {
+  if (!guest.has_uncommitted()) return guest.has_image() ? &guest.image() : nullptr;
+  return guest.uncommitted().has_previous_image() ? &guest.uncommitted().previous_image() : nullptr;
+}
+
+std::vector<const proto::Image*> images_of(const GuestRecord& guest) {
+  std::vector<const proto::Image*> images;
+  if (guest.has_image()) images.push_back(&guest.image());
+  if (guest.uncommitted().has_previous_image()) images.push_back(committed_image(guest));
+  return images;
+}
+
+proto::HostAssignments one_record_per_image(proto::HostAssignments assignments) {
+  for (int i = 0, guests = assignments.guests_size(); i < guests; ++i) {
+    if (!assignments.guests(i).uncommitted().has_previous_image()) continue;
+    GuestRecord previous = assignments.guests(i);
+    *previous.mutable_image() = previous.uncommitted().previous_image();
+    previous.clear_uncommitted();
+    *assignments.add_guests() = std::move(previous);
+  }
+  return assignments;
+}
+
+bool is_owner_who_may_read(const GuestRecord& guest, const std::string& host) {
+  return host == guest.owner() && (guest.state() == GuestRecord::RESTORING ||
+                                   is_log_of(guest.image().log(), guest.image().gang(), host));
+}
+
+bool has_part_in_image(const GuestRecord& guest, const std::string& host) {
+  if (!guest.has_image()) return false;
+  if (keeps(guest.image(), host)) return true;
+  if (!guest.has_uncommitted()) return is_owner_who_may_read(guest, host);
+  return host == guest.owner() || has(guest.uncommitted().replicas(), host);
+}
+
+void hide_others_images(GuestRecord& guest, const std::string& host) {
+  const bool hide = guest.has_image() && !has_part_in_image(guest, host);
+  if (!guest.has_uncommitted()) {
+    if (hide) guest.mutable_image()->clear_key();
+    return;
+  }
+  proto::UncommittedMove& uncommitted = *guest.mutable_uncommitted();
+  if (!keeps(uncommitted.previous_image(), host)) uncommitted.clear_previous_image();
+  if (hide) guest.clear_image();
+}
+
+Effect apply_to_uncommitted(const GuestRecord& guest, const ChangeGuest& change,
+                            const RequestContext& in) {
+  if (change.has_synced()) return synced(guest, change.synced(), in);
+  if (change.has_image_lost()) return image_lost(guest, change.image_lost(), in);
+  return checked(guest, change.checked(), in);
+}
+
+Effect commit_if_ready(GuestRecord guest, int64_t unix_ms) {
+  const bool checked = guest.uncommitted().move().source_check() != MoveRecord::NO_CHECK;
+  if (is_saved(guest) && checked) return end_move(guest, MoveRecord::COMMITTED, unix_ms);
+  return {.guest = std::move(guest)};
+}
+
+Effect end_first_sync(const GuestRecord& guest, const std::vector<std::string>& synced,
+                      int64_t unix_ms) {
+  if (guest.uncommitted().replicas().empty()) return {};
+  GuestRecord next = guest;
+  next.mutable_uncommitted()->clear_replicas();
+  proto::Image& image = *next.mutable_image();
+  for (const std::string& host : guest.uncommitted().replicas()) {
+    has(synced, host) ? image.add_hosts(host) : image.add_wanted(host);
+  }
+  return commit_if_ready(std::move(next), unix_ms);
+}
+
+Effect end_source_check(const GuestRecord& guest, MoveRecord::SourceCheck check, int64_t unix_ms) {
+  if (guest.uncommitted().move().source_check() != MoveRecord::NO_CHECK) return {};
+  GuestRecord next = guest;
+  next.mutable_uncommitted()->mutable_move()->set_source_check(check);
+  return commit_if_ready(std::move(next), unix_ms);
+}
+
+Effect abort_uncommitted(const GuestRecord& guest, MoveRecord::AbortCause abort_cause,
+                         const std::string& reason, int64_t unix_ms) {
+  Effect effect = end_move(guest, MoveRecord::ABORTED, unix_ms);
+  effect.move->set_abort_cause(abort_cause);
+  effect.move->set_reason(reason);
+  effect.guest->clear_image();
+  if (const proto::Image* image = committed_image(guest)) *effect.guest->mutable_image() = *image;
+  return effect;
+}
+
+Effect return_to_source(const GuestRecord& guest, const std::string& reason, int64_t unix_ms) {
+  Effect effect = abort_uncommitted(guest, MoveRecord::FAULT, reason, unix_ms);
+  effect.guest->set_state(GuestRecord::RUNNING);
+  effect.guest->set_owner(guest.uncommitted().move().source());
+  effect.guest->set_boot_id(guest.uncommitted().source_boot_id());
+  effect.guest->set_instance(guest.uncommitted().source_instance());
+  effect.guest->set_epoch(guest.epoch() + 1);
+  return effect;
+}
+
+Effect undo_handover(const GuestRecord& guest, int64_t unix_ms) {
+  if (!guest.has_uncommitted() || guest.state() != GuestRecord::RUNNING) return {};
+  Effect effect = return_to_source(guest, "the destination's instance died before it ran", unix_ms);
+  effect.move->clear_handed_over_unix_ms();
+  return effect;
+}
+
+}  // namespace gangway::ledger

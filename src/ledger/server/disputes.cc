@@ -1,0 +1,79 @@
+#include "ledger/server/disputes.h"
+
+#include "ledger/rules/call_times.h"
+#include "ledger/server/optimistic_update.h"
+
+namespace gangway::ledger {
+namespace {
+
+// One host alone may be hostile, or may have been brought from another cluster.
+constexpr int kMinDisputes = 2;
+// Every live host calls within this time, even if its last call was waiting for the old store.
+constexpr Duration kProbation = kCheckInInterval + kCallTimeout;
+
+bool same(const proto::StoreMark& a, const proto::StoreMark& b) {
+  return a.store() == b.store() && a.era() == b.era() && a.revision() == b.revision();
+}
+
+}  // namespace
+
+Task<bool> check_mark(Ledger& ledger, const net::Identity& caller, const proto::StoreMark& mark,
+                      bool is_check_in) {
+  if (mark.store() == 0 && is_disputed(ledger)) co_return false;
+  const auto is_included = [&] { return mark.store() == 0 || ledger.lineage.has_seen(mark); };
+  // The mark may come from a control host that is further ahead.
+  if (!is_included()) co_await ledger.lineage.transact({});
+  const bool included = is_included();
+  if (included && (!is_check_in || ledger.disputes.find(caller.name) == nullptr)) co_return true;
+
+  bool accepted = false;
+  co_await OptimisticUpdate::run(ledger.lineage, [&](OptimisticUpdate& update) {
+    const auto [known, revision] = update.read(ledger.disputes, caller.name);
+    const bool is_known = revision != 0 && same(known.mark(), mark);
+    accepted = is_known && known.accepted();
+    if (included && revision != 0) {
+      ledger.disputes.erase(update.transaction, caller.name, revision);
+    } else if (!included && !is_known) {
+      proto::DisputeRecord dispute;
+      dispute.set_rack(caller.rack);
+      *dispute.mutable_mark() = mark;
+      ledger.disputes.put(update.transaction, caller.name, revision, dispute);
+    }
+  });
+  co_return included || accepted;
+}
+
+void check_may_direct(const Ledger& ledger, const proto::StoreMark& mark) {
+  if (mark.store() != 0 || !is_on_probation(ledger)) return;
+  throw Error(Error::kUnknown, "this host has no mark, and others may yet dispute the store");
+}
+
+proto::StoreStamp stamp_for(const Ledger& ledger, const std::string& caller,
+                            const proto::StoreMark& mark) {
+  proto::StoreStamp stamp;
+  *stamp.mutable_latest() = ledger.lineage.latest();
+  // A store with no guest may have been founded by accident, and there is nothing to protect in it.
+  const bool too_early =
+      mark.store() == 0 && (ledger.guests.all().empty() || is_on_probation(ledger));
+  stamp.set_keep(!too_early && !is_disputed(ledger));
+  if (const proto::DisputeRecord* dispute = ledger.disputes.find(caller)) {
+    stamp.set_keep(dispute->accepted());
+  }
+  return stamp;
+}
+
+bool is_on_probation(const Ledger& ledger) {
+  const auto was_found = [&](const auto& guest) {
+    return guest.second.revision < ledger.lineage.opened_revision();
+  };
+  const bool is_loading = ledger.cache.revision() < ledger.lineage.opened_revision();
+  return now() < ledger.lineage.opened_at() + kProbation &&
+         (is_loading || std::ranges::any_of(ledger.guests.all(), was_found));
+}
+
+bool is_disputed(const Ledger& ledger) {
+  const auto stands = [](const auto& entry) { return !entry.second.record.accepted(); };
+  return std::ranges::count_if(ledger.disputes.all(), stands) >= kMinDisputes;
+}
+
+}  // namespace gangway::ledger

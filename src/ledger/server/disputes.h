@@ -1,0 +1,35 @@
+// What a control host does about hosts that have seen more than the store holds. docs/store.md has
+// the reasons.
+#pragma once
+
+#include "ledger/server/ledger.h"
+#include "net/identity.h"
+
+namespace gangway::ledger {
+
+// Checks the mark that came with a host's call, and keeps that host's DisputeRecord up to date. The
+// call may be carried out only if this returns true. Throws Error::kUnknown.
+//
+// A dispute keeps its host from being called safe. So it ends only with a check-in, which a host
+// sends once it has registered the guests that this store does not manage.
+Task<bool> check_mark(Ledger& ledger, const net::Identity& caller, const proto::StoreMark& mark,
+                      bool is_check_in);
+
+// A host without a mark cannot tell a wrong store. So it is told nothing of its guests and images
+// while the store is on probation. Throws Error::kUnknown.
+void check_may_direct(const Ledger& ledger, const proto::StoreMark& mark);
+
+// What goes back with the reply to that call. It is taken after the reply has been worked out.
+proto::StoreStamp stamp_for(const Ledger& ledger, const std::string& caller,
+                            const proto::StoreMark& mark);
+
+// Whether so many hosts dispute the store that it must be the wrong one. Hosts that cannot tell
+// are then given no mark and no guest to restart, and those without a mark are not answered at all.
+bool is_disputed(const Ledger& ledger);
+
+// Whether this control host has only just found a store with guests in it, so that hosts have not
+// had the time to dispute it. A host without a mark is given none, and no guest to restart, so
+// soon.
+bool is_on_probation(const Ledger& ledger);
+
+}  // namespace gangway::ledger

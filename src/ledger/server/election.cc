@@ -1,0 +1,92 @@
+#include "ledger/server/election.h"
+
+namespace gangway::ledger {
+namespace {
+
+constexpr std::string_view kHeartbeatName =
+    "pulse";  // in Ledger::elections; only its revision matters
+
+}  // namespace
+
+Election::Election(Ledger& ledger, proto::CoordinatorRecord self)
+    : ledger_(ledger), self_(std::move(self)) {}
+
+void Election::start() { spawn("electing a coordinator", take_part()); }
+
+const proto::CoordinatorRecord* Election::coordinator() const {
+  return ledger_.elections.find(Ledger::kCoordinator);
+}
+
+std::optional<Term> Election::term() const {
+  const proto::CoordinatorRecord* holder = coordinator();
+  if (holder == nullptr || holder->process() != ledger_.lineage.own_era()) return std::nullopt;
+  return Term{ledger_.elections.revision(Ledger::kCoordinator)};
+}
+
+Time Election::last_slow_heartbeat() const {
+  return beating_since_ && now() > *beating_since_ + kHeartbeatInterval ? now()
+                                                                        : last_slow_heartbeat_;
+}
+
+Task<Term> Election::win() {
+  co_await ledger_.cache.changed().until([&] { return term().has_value(); });
+  co_return *term();
+}
+
+Task<> Election::take_part() {
+  for (;;) {
+    co_await ledger_.cache.changed().until([&] { return ledger_.cache.revision() > 0; });
+    const std::optional<Term> ours = term();
+    if (ours) beating_since_ = now();
+    const auto failure = co_await try_await(ours ? send_heartbeat(*ours) : stand());
+    last_slow_heartbeat_ = ours && failure ? now() : last_slow_heartbeat();
+    beating_since_.reset();
+    if (failure) spdlog::warn("electing a coordinator: {}", failure->what());
+    if (ours && !term()) spdlog::warn("this control host is no longer the coordinator");
+    if (ours || failure) co_await sleep(kHeartbeatInterval);
+  }
+}
+
+Task<> Election::send_heartbeat(Term term) {
+  etcd::Transaction transaction;
+  transaction.writes[ledger_.elections.key(kHeartbeatName)] = "";
+  co_await ledger_.write(term, std::move(transaction));
+}
+
+// Returns after the next heartbeat, or after one try to take over.
+Task<> Election::stand() {
+  const Table<proto::CoordinatorRecord>& elections = ledger_.elections;
+  const Revision heartbeat = elections.revision(kHeartbeatName);
+  etcd::Transaction transaction;
+  elections.expect(transaction, kHeartbeatName, heartbeat);
+  const Term term{elections.revision(Ledger::kCoordinator)};
+
+  // An earlier process of this very host is dead, for this one listens on its port.
+  if (coordinator() != nullptr && coordinator()->name() != self_.name()) {
+    const auto has_beaten = [&] { return elections.revision(kHeartbeatName) != heartbeat; };
+    if (co_await ledger_.cache.changed().until(has_beaten, now() + kTimeout)) co_return;
+    // If the store itself was unreachable, the coordinator gets a whole new timeout.
+    const Time asked = now();
+    co_await ledger_.cache.catch_up();
+    if (has_beaten()) co_return;
+    if (now() - asked > kHeartbeatInterval &&
+        co_await ledger_.cache.changed().until(has_beaten, now() + kTimeout)) {
+      co_return;
+    }
+  }
+  co_await take_over(term, std::move(transaction));
+}
+
+Task<> Election::take_over(Term term, etcd::Transaction grounds) {
+  // So no term outlives this process, nor the store in which it was won.
+  self_.set_process(ledger_.lineage.own_era());
+  ledger_.elections.put(grounds, Ledger::kCoordinator, static_cast<Revision>(term), self_);
+  grounds.writes[ledger_.elections.key(kHeartbeatName)] = "";
+  const etcd::Outcome outcome = co_await ledger_.lineage.transact(std::move(grounds));
+  co_await ledger_.cache.reach(outcome.revision);
+  if (const auto won = this->term()) {
+    spdlog::info("elected coordinator, term {}", static_cast<Revision>(*won));
+  }
+}
+
+}  // namespace gangway::ledger

@@ -1,0 +1,80 @@
+#include "ledger/server/ledger.h"
+
+#include "ledger/rules/domains.h"
+
+#include "base/lists.h"
+
+namespace gangway::ledger {
+
+std::string move_name(uint64_t id) { return fmt::format("{:016x}", id); }
+
+Ledger::Ledger(etcd::Client& etcd) : etcd(etcd) {
+  guests.observe([this](const std::string& name, const proto::GuestRecord* before,
+                        const proto::GuestRecord* after) {
+    for (const std::string& host : before ? hosts_named_by(*before) : std::vector<std::string>()) {
+      const auto entry = guests_by_host_.find(host);
+      entry->second.erase(name);
+      if (entry->second.empty()) guests_by_host_.erase(entry);
+    }
+    for (const std::string& host : after ? hosts_named_by(*after) : std::vector<std::string>()) {
+      guests_by_host_[host].insert(name);
+    }
+  });
+}
+
+const std::set<std::string>& Ledger::guests_of(std::string_view host) const {
+  static const std::set<std::string> kNone;
+  const auto found = guests_by_host_.find(absl::string_view(host.data(), host.size()));
+  return found == guests_by_host_.end() ? kNone : found->second;
+}
+
+std::string Ledger::unreadable_record_about(const std::string& host) const {
+  for (const auto& [name, entry] : guests.unreadable()) {
+    if (!entry.replaced || has(hosts_named_by(*entry.replaced), host) ||
+        entry.value.find(host) != std::string::npos) {
+      return guests.key(name);
+    }
+  }
+  // Nobody can say which rack these hosts are in.
+  if (!hosts.unreadable().empty()) return hosts.key(hosts.unreadable().begin()->first);
+  if (!disputes.unreadable().empty()) return disputes.key(disputes.unreadable().begin()->first);
+  return "";
+}
+
+void Ledger::stage(etcd::Transaction& to, std::string_view guest, Revision revision,
+                   const Effect& effect) const {
+  guests.expect(to, guest, revision);
+  if (effect.guest) guests.put(to, guest, revision, *effect.guest);
+  if (effect.remove) guests.erase(to, guest, revision);
+  if (effect.saved_domain || effect.remove)
+    to.writes[saved_domain_key(guest)] = effect.saved_domain;
+  if (!effect.former_owner.empty()) {
+    const auto key_for = [&](const std::string& host) {
+      return leftovers.key(leftover_name(host, effect.guest->first_instance()));
+    };
+    proto::Leftover leftover;
+    leftover.set_exists(true);
+    to.writes[key_for(effect.former_owner)] = leftover.SerializeAsString();
+    to.writes[key_for(effect.guest->owner())] = std::nullopt;
+  }
+  // While the guest's record shows a move as open, nobody has written its outcome.
+  if (effect.move) moves.overwrite(to, move_name(effect.move->id()), *effect.move);
+}
+
+Task<bool> Ledger::write(Term term, etcd::Transaction transaction) {
+  elections.expect(transaction, kCoordinator, static_cast<Revision>(term));
+  const etcd::Outcome outcome = co_await lineage.transact(std::move(transaction));
+  co_await cache.reach(outcome.revision);
+  if (!outcome.succeeded && Term{elections.revision(kCoordinator)} != term) {
+    throw Error(Error::kConflict, "this control host is no longer the coordinator");
+  }
+  co_return outcome.succeeded;
+}
+
+Task<bool> Ledger::write(Term term, std::string guest, Revision revision, Effect effect) {
+  etcd::Transaction transaction;
+  stage(transaction, guest, revision, effect);
+  return write(term, std::move(transaction));
+}
+
+}  // namespace gangway::ledger

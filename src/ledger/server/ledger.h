@@ -1,0 +1,77 @@
+#pragma once
+
+#include <absl/container/node_hash_map.h>
+
+#include <set>
+
+#include "ledger/rules/guests.h"
+#include "ledger/server/watch_cache.h"
+#include "proto/domains.pb.h"
+
+namespace gangway::ledger {
+
+// The revision at which a coordinator was elected. Later coordinators have greater terms.
+enum class Term : Revision {};
+
+// A move's name in Ledger::moves, logs and reports: its id as 16 hexadecimal digits.
+std::string move_name(uint64_t id);
+
+// The ledger as a control host sees it. It lives as long as the loop runs. Loop only.
+//
+//   etcd::Client etcd(credentials, members);
+//   Ledger ledger(etcd);
+//   Service service(ledger, network.router());
+//   Election election(ledger, self);
+//   ... whatever else makes a Table on ledger.cache ...
+//   ledger.cache.start();
+//   election.start();
+class Ledger {
+ public:
+  explicit Ledger(etcd::Client& etcd);
+
+  etcd::Client& etcd;  // transactions go through `lineage`
+  Lineage lineage{etcd};
+  WatchCache cache{etcd, lineage};
+  Table<proto::GuestRecord> guests{cache, "guests"};
+  Table<proto::MoveRecord> moves{cache, "moves"};  // by move_name()
+  Table<proto::HostRecord> hosts{cache, "hosts"};
+  Table<proto::LeaderRecord> leaders{cache, "leads"};                        // by rack
+  Table<proto::TakeoverNoticeRecord> takeover_notices{cache, "challenges"};  // likewise
+  Table<proto::DrainRecord> drains{cache, "drains"};
+  Table<proto::RetiredDrain> retired{cache, "retired"};
+  Table<proto::DisputeRecord> disputes{cache, "disputes"};                // by host
+  Table<proto::BrokenPromise> broken_promises{cache, "broken-promises"};  // only kByteForByte
+  Table<proto::Leftover> leftovers{cache, "leftovers"};                   // by leftover_name()
+  Table<proto::TakeUpMark> take_ups{cache, "take-ups"};                   // by host
+  Table<proto::PlaceRecord> places{cache, "places"};
+  Table<proto::CoordinatorRecord> elections{cache, "offices"};  // see Election
+
+  // The guests whose records name a host in any way (see hosts_named_by()).
+  const std::set<std::string>& guests_of(std::string_view host) const;
+
+  // The key of an unreadable record that may say that this host is needed, or "" if there is none.
+  std::string unreadable_record_about(const std::string& host) const;
+
+  // Adds an effect to a transaction, if the guest's record is still at `revision` (0: absent).
+  // It takes one expected key, and at most four written ones.
+  void stage(etcd::Transaction& to, std::string_view guest, Revision revision,
+             const Effect& effect) const;
+
+  // The coordinator's way to write. Takes effect only while `term` is the current one, and uses
+  // three expected keys for that. Afterwards the cache is at least as new as the transaction.
+  //
+  // False means that a record had changed, perhaps by an earlier try of this very transaction:
+  // look again and decide again. Throws Error::kConflict if the term is over, and Error::kUnknown
+  // if the store did not answer, in which case it may yet take effect.
+  Task<bool> write(Term term, etcd::Transaction transaction);
+  // The same for one effect.
+  Task<bool> write(Term term, std::string guest, Revision revision, Effect effect);
+
+  static constexpr std::string_view kCoordinator = "coordinator";  // in `elections`
+  static constexpr std::string_view kByteForByte = "byte-for-byte";
+
+ private:
+  absl::node_hash_map<std::string, std::set<std::string>> guests_by_host_;
+};
+
+}  // namespace gangway::ledger

@@ -1,0 +1,139 @@
+#include "ledger/server/lineage.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/bytes.h"
+
+namespace gangway::ledger {
+namespace {
+
+using etcd::includes;
+using etcd::kMaxPastEras;
+
+// This key exists only during its era. Two stores may have written their histories at the same
+// revision, so a transaction that expected Lineage::kKey alone could succeed in the wrong one.
+std::string key_of_era(uint64_t era) { return fmt::format("/gangway/eras/{:016x}", era); }
+
+proto::HistoryRecord parse(const etcd::Entry& entry) {
+  proto::HistoryRecord history;
+  if (history.ParseFromString(entry.value)) return history;
+  throw Error(Error::kCorrupt, "the store's record {} is unreadable", Lineage::kKey);
+}
+
+etcd::Transaction era_after(const etcd::Entry& entry, uint64_t era) {
+  proto::HistoryRecord history = parse(entry);
+  etcd::Transaction transaction;
+  if (entry.revision == 0) {
+    history.set_store(random_id());
+  } else {
+    if (history.past_size() == kMaxPastEras) history.mutable_past()->DeleteSubrange(0, 1);
+    proto::HistoryRecord::Era& ended = *history.add_past();
+    ended.set_id(history.era());
+    ended.set_began(entry.revision);
+    transaction.writes[key_of_era(history.era())] = std::nullopt;
+  }
+  history.set_era(era);
+  transaction.expect[entry.key] = entry.revision;
+  transaction.writes[entry.key] = history.SerializeAsString();
+  transaction.writes[key_of_era(era)] = "";
+  return transaction;
+}
+
+Error replaced() { return {Error::kUnknown, "the store was replaced during the request"}; }
+
+}  // namespace
+
+Task<> Lineage::open() {
+  if (own_era_ != 0) co_return;
+  if (std::exchange(opening_, true)) {
+    co_await opened_.until([&] { return !opening_; }, now() + etcd::Client::kTimeout);
+    if (own_era_ == 0) throw Error(Error::kUnknown, "the store has not answered yet");
+    co_return;
+  }
+  const auto error = co_await try_await(begin_era());
+  opening_ = false;
+  opened_.notify();
+  if (error) throw Error(*error);
+}
+
+// Each failure but the first means that another era has just begun.
+Task<> Lineage::begin_era() {
+  for (etcd::Entry entry{std::string(kKey)};;) {
+    const uint64_t era = random_id();
+    etcd::Transaction transaction = era_after(entry, era);
+    etcd::Outcome outcome = co_await etcd_.transact(transaction);
+    if (outcome.succeeded) {
+      observe({entry.key, transaction.writes[entry.key].value_or(""), outcome.revision});
+      own_era_ = era;
+      opened_at_ = now();
+      opened_revision_ = outcome.revision;
+      co_return;
+    }
+    entry = outcome.found[entry.key];
+  }
+}
+
+Task<etcd::Outcome> Lineage::transact(etcd::Transaction transaction) {
+  co_await open();
+  const uint64_t own_era = own_era_;
+  for (;;) {
+    const proto::StoreMark seen = latest();
+    const etcd::Entry expected = entry_;
+    etcd::Transaction guarded = transaction;
+    guarded.expect[expected.key] = guarded.expect[key_of_era(seen.era())] = expected.revision;
+    etcd::Outcome outcome = co_await etcd_.transact(std::move(guarded));
+    if (own_era_ != own_era) throw replaced();
+
+    const etcd::Entry& found = outcome.succeeded ? expected : outcome.found[expected.key];
+    const bool same_era = found.value == expected.value;
+    if (outcome.revision < seen.revision() ||
+        (!same_era && !includes(parse(found), found.revision, seen))) {
+      forget();
+      throw replaced();
+    }
+    observe(found);
+    revision_ = std::max(revision_, outcome.revision);
+    if (same_era) co_return outcome;
+  }
+}
+
+void Lineage::observe(const etcd::Entry& entry) {
+  if (entry.key == kKey && entry.revision > entry_.revision) {
+    proto::HistoryRecord history = parse(entry);
+    // Other keys of the transaction that began the era may have been observed already.
+    proto::StoreMark seen = latest();
+    seen.set_revision(std::min(revision_, entry.revision - 1));
+    if (entry_.revision != 0 && !includes(history, entry.revision, seen)) {
+      forget();
+      throw replaced();
+    }
+    history_ = std::move(history);
+    entry_ = entry;
+  }
+  revision_ = std::max(revision_, entry.revision);
+}
+
+void Lineage::forget() {
+  spdlog::error(
+      "the store no longer has what this control host read from it: it was wiped, restored or "
+      "exchanged. Loading it afresh; see docs/store.md");
+  entry_ = {};
+  history_.Clear();
+  revision_ = 0;
+  own_era_ = 0;
+  on_replaced();
+}
+
+proto::StoreMark Lineage::latest() const {
+  proto::StoreMark mark;
+  mark.set_store(history_.store());
+  mark.set_era(history_.era());
+  mark.set_revision(revision_);
+  return mark;
+}
+
+bool Lineage::has_seen(const proto::StoreMark& mark) const {
+  return mark.revision() <= revision_ && includes(history_, entry_.revision, mark);
+}
+
+}  // namespace gangway::ledger

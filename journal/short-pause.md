@@ -5,7 +5,7 @@ limit, and a guest of 32 GiB never moved. Rehearsals, turns and cuts in the numb
 ([large-guests.md](large-guests.md)). Figures here are single runs, made to choose between options.
 
 The new pause rests on one fact about write protection. After a moment with no I/O in flight, whatever writes a page is
-reported by some later scan, though not always by the last. [docs/guarantees.md](../docs/guarantees.md#what-a-pause-leaves-unread)
+reported by some later scan, though not always by the last. [docs/tracking.md](../docs/tracking.md#what-a-pause-leaves-unread)
 has the rule. The hard part was to show that the memory has no other way into it.
 
 ## The evidence
@@ -139,4 +139,4 @@ device state, and then trusted tracking alone. So it missed a `pwrite`, or a wri
 to read afterwards would put the two ends' reads one after the other, for every guest under KVM. The destination now looks at its
 process before and after loading, and reads again only if that has a descriptor of the memory or has used a second mapping.
 That was not enough: it must also read afterwards if [anything may pin pages](kvm-lab.md#a-bug-at-the-destination).
-[docs/guarantees.md](../docs/guarantees.md#what-a-pause-leaves-unread) states the limits that remain.
+[docs/tracking.md](../docs/tracking.md#what-a-pause-leaves-unread) states the limits that remain.

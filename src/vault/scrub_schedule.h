@@ -4,7 +4,7 @@
 
 namespace gangway::vault {
 
-// Decides when a scrubbing pass starts, and how fast it reads. docs/guarantees.md has the intervals
+// Decides when a scrubbing pass starts, and how fast it reads. docs/vault.md has the intervals
 // that follow from it. No I/O.
 class ScrubSchedule {
  public:

@@ -15,7 +15,7 @@ namespace {
 using proto::DrainRecord;
 using proto::GuestRecord;
 
-// As docs/guarantees.md gives them.
+// As docs/drains.md gives them.
 constexpr Duration kReportWithin = 10s;
 constexpr Duration kLimit = 2min;
 constexpr Duration kClosing = 100s;

@@ -6,7 +6,7 @@ import re
 from .images import RETURN
 from .pages import undisturbed
 
-OVERRUNS, FAILURES, RESTS = 5, 50, (2, 8, 30)  # docs/guarantees.md
+OVERRUNS, FAILURES, RESTS = 5, 50, (2, 8, 30)  # docs/drains.md
 PREDICTION_STANDS = 15  # seconds
 UNCOMMITTED = "is not committed"  # in the reason for leaving a guest
 COMMIT_WAITS = {"CANCELLED": 10, "INCOMPLETE": 120}  # seconds from the handover

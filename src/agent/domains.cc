@@ -1,6 +1,6 @@
 #include "agent/domains.h"
 
-#include "guest/trial_firmware.h"
+#include "guest/libvirt/trial_firmware.h"
 #include "ledger/rules/domains.h"
 #include "net/findings.h"
 

@@ -12,8 +12,8 @@
 #include <fstream>
 
 #include "agent/agent.h"
-#include "guest/dirty_log.h"
-#include "guest/sweep.h"
+#include "guest/process/dirty_log.h"
+#include "guest/tracking/sweep.h"
 #include "net/findings.h"
 #include "rack/pacer.h"
 
@@ -30,7 +30,7 @@ constexpr size_t kHandshakeGrant = 16 * kKiB;
 constexpr size_t kHandshakeBytes = 4 * kKiB;
 constexpr double kImageShare = 0.3;  // of a guest's memory, as the coordinator expects
 
-// The first column is a part of a doubt (guest/evidence.h).
+// The first column is a part of a doubt (guest/process/evidence.h).
 constexpr std::pair<const char*, const char*> kCures[] = {
     {"track_writes", "Remove that key from the host's configuration, and restart gangwayd."},
     {"the kernel",

@@ -5,7 +5,7 @@
 #include <algorithm>
 
 #include "base/names.h"
-#include "guest/orphans.h"
+#include "guest/emulated/orphans.h"
 #include "move/commit.h"
 #include "vault/unwritten.h"
 

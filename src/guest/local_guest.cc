@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
-#include "guest/background_hasher.h"
+#include "guest/tracking/background_hasher.h"
 
 namespace gangway::guest {
 namespace {

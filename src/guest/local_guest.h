@@ -1,8 +1,8 @@
 #pragma once
 
 #include "base/ids.h"
-#include "guest/page_tracker.h"
-#include "guest/sweep.h"
+#include "guest/tracking/page_tracker.h"
+#include "guest/tracking/sweep.h"
 #include "guest/vmm.h"
 #include "page/digest_table.h"
 

@@ -60,10 +60,11 @@ class DirectVmm : public Vmm, public Departure, public Arrival {
 struct Settings {
   std::string host;  // this host's name
   Path emulated_program = "gangway-guest";
-  bool track_writes = true;        // which reaches into their processes during a move
-  std::string user;                // that guests run as; empty for the daemon's own
-  std::string libvirt_uri;         // empty if this host's domains are none of Gangway's business
-  std::vector<std::string> allow;  // what other hosts' domains may reach here (libvirt/access.h)
+  bool track_writes = true;  // which reaches into their processes during a move
+  std::string user;          // that guests run as; empty for the daemon's own
+  std::string libvirt_uri;   // empty if this host's domains are none of Gangway's business
+  std::vector<std::string>
+      allow;  // what other hosts' domains may reach here (libvirt/definition/access.h)
 };
 
 enum class Start {

@@ -9,7 +9,7 @@
 // The agent takes step 3, as it destroys any instance that the ledger has finished with.
 #pragma once
 
-#include "guest/memory_verifier.h"
+#include "guest/tracking/memory_verifier.h"
 #include "ledger/client/fenced_client.h"
 #include "vault/image.h"
 

@@ -2,7 +2,7 @@
 
 #include <cmath>
 
-#include "guest/memory_verifier.h"
+#include "guest/tracking/memory_verifier.h"
 #include "move/read_turn.h"
 
 namespace gangway::move {

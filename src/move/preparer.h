@@ -1,6 +1,6 @@
 #pragma once
 
-#include "guest/memory_verifier.h"
+#include "guest/tracking/memory_verifier.h"
 #include "move/downtime_budget.h"
 #include "transfer/page_sender.h"
 

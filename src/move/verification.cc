@@ -1,6 +1,6 @@
 #include "move/verification.h"
 
-#include "guest/socket.h"
+#include "guest/process/socket.h"
 
 namespace gangway::move {
 

@@ -1,7 +1,7 @@
 // Helpers for the ledger's orders and records about how much memory a pause reads.
 #pragma once
 
-#include "guest/memory_verifier.h"
+#include "guest/tracking/memory_verifier.h"
 
 namespace gangway::move {
 

@@ -3,7 +3,7 @@
 #include "support/qemu_stream.h"
 
 #include "fuzz/fuzzer.h"
-#include "guest/libvirt/stream.h"
+#include "guest/libvirt/migration/stream.h"
 
 namespace gangway::fuzz {
 

@@ -3,8 +3,8 @@
 #include <sys/socket.h>
 
 #include "base/error.h"
-#include "guest/socket.h"
-#include "guest/vmm_process.h"
+#include "guest/emulated/vmm_process.h"
+#include "guest/process/socket.h"
 
 namespace gangway::guest::emulated {
 namespace {

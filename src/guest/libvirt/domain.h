@@ -1,8 +1,8 @@
 #pragma once
 
-#include "guest/libvirt/incoming.h"
-#include "guest/libvirt/outgoing.h"
-#include "guest/process_memory.h"
+#include "guest/libvirt/migration/incoming.h"
+#include "guest/libvirt/migration/outgoing.h"
+#include "guest/process/process_memory.h"
 #include "guest/vmm.h"
 
 namespace gangway::guest::libvirt {

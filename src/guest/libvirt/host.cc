@@ -4,8 +4,8 @@
 #include <sys/utsname.h>
 
 #include "guest/domain_host.h"
-#include "guest/libvirt/description.h"
-#include "guest/libvirt/needs.h"
+#include "guest/libvirt/definition/description.h"
+#include "guest/libvirt/definition/needs.h"
 #include "guest/libvirt/trial.h"
 
 namespace gangway::guest {

@@ -5,8 +5,8 @@
 #include <set>
 
 #include "base/error.h"
-#include "guest/libvirt/stream.h"
-#include "guest/procfs.h"
+#include "guest/libvirt/migration/stream.h"
+#include "guest/process/procfs.h"
 
 namespace gangway::guest::libvirt {
 namespace {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "guest/process_memory.h"
+#include "guest/process/process_memory.h"
 
 namespace gangway::guest::libvirt {
 

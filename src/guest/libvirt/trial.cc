@@ -2,8 +2,8 @@
 
 #include "base/file.h"
 #include "base/names.h"
-#include "guest/libvirt/description.h"
-#include "guest/trial_firmware.h"
+#include "guest/libvirt/definition/description.h"
+#include "guest/libvirt/trial_firmware.h"
 
 namespace gangway::guest::libvirt {
 namespace {

@@ -2,9 +2,9 @@
 
 #include <gmock/gmock.h>
 
-#include "guest/memory_verifier.h"
-#include "guest/process_memory.h"
-#include "guest/procfs.h"
+#include "guest/process/process_memory.h"
+#include "guest/process/procfs.h"
+#include "guest/tracking/memory_verifier.h"
 #include "integration/guest/fixture.h"
 #include "support/waiting.h"
 

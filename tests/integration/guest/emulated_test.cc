@@ -7,9 +7,9 @@
 #include <nlohmann/json.hpp>
 #include <set>
 
-#include "guest/dirty_log.h"
 #include "guest/local_guest.h"
-#include "guest/process.h"
+#include "guest/process/dirty_log.h"
+#include "guest/process/process.h"
 #include "integration/guest/fixture.h"
 #include "support/waiting.h"
 

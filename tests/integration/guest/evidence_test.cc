@@ -1,6 +1,6 @@
 // Each known way to change a guest's memory, tried on the real kernel. It must be refused, or be
 // seen by tracking, or make the pause read all memory.
-#include "guest/evidence.h"
+#include "guest/process/evidence.h"
 
 #include <fcntl.h>
 #include <sys/mman.h>

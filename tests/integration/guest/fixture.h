@@ -7,7 +7,7 @@
 #include <thread>
 
 #include "base/error.h"
-#include "guest/process.h"
+#include "guest/process/process.h"
 #include "guest/vmm.h"
 
 namespace gangway::guest {

@@ -1,4 +1,4 @@
-#include "guest/injection.h"
+#include "guest/process/injection.h"
 
 #include <gmock/gmock.h>
 #include <poll.h>
@@ -10,7 +10,7 @@
 #include <atomic>
 #include <csignal>
 
-#include "guest/procfs.h"
+#include "guest/process/procfs.h"
 #include "integration/guest/fixture.h"
 
 namespace gangway::guest {

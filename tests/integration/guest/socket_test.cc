@@ -1,4 +1,4 @@
-#include "guest/socket.h"
+#include "guest/process/socket.h"
 
 #include <sys/socket.h>
 

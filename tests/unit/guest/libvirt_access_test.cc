@@ -5,7 +5,7 @@
 
 #include <thread>
 
-#include "guest/libvirt/access.h"
+#include "guest/libvirt/definition/access.h"
 #include "support/scratch.h"
 
 namespace gangway::guest::libvirt {

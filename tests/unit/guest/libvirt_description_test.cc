@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 
-#include "guest/libvirt/description.h"
-#include "guest/libvirt/storage.h"
+#include "guest/libvirt/definition/description.h"
+#include "guest/libvirt/definition/storage.h"
 #include "support/scratch.h"
 
 namespace gangway::guest::libvirt {

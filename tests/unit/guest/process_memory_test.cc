@@ -1,4 +1,4 @@
-#include "guest/process_memory.h"
+#include "guest/process/process_memory.h"
 
 #include <gmock/gmock.h>
 #include <sys/mman.h>

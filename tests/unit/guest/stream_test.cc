@@ -1,4 +1,4 @@
-#include "guest/libvirt/stream.h"
+#include "guest/libvirt/migration/stream.h"
 
 #include <gmock/gmock.h>
 

@@ -1,4 +1,4 @@
-#include "guest/libvirt/throttle.h"
+#include "guest/libvirt/migration/throttle.h"
 
 #include <gmock/gmock.h>
 #include <sys/prctl.h>
@@ -6,7 +6,7 @@
 #include <unistd.h>
 
 #include "base/error.h"
-#include "guest/procfs.h"
+#include "guest/process/procfs.h"
 
 namespace gangway::guest::libvirt {
 namespace {

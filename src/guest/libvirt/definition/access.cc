@@ -1,0 +1,217 @@
+#include "guest/libvirt/definition/access.h"
+
+#include <algorithm>
+#include <map>
+
+#include "guest/libvirt/definition/description.h"
+#include "guest/libvirt/definition/storage.h"
+
+namespace gangway::guest::libvirt {
+namespace {
+
+namespace fs = std::filesystem;
+
+// The elements that reach nothing of a host but the paths in them, its bridges and a display's
+// port. The first column is an XPath from <domain>, and the second one from there.
+constexpr std::pair<const char*, const char*> kHarmless[] = {
+    {".",
+     "name|uuid|genid|title|description|memory|maxMemory|currentMemory|memoryBacking|vcpu|cputune|"
+     "iothreads|resource|os|on_poweroff|on_reboot|on_crash|devices|seclabel[@type='dynamic']"},
+    {"cpu|vcpus|iothreadids|memtune|numatune|features|clock|pm|sysinfo|os/firmware", ".|.//*"},
+    {"memoryBacking", "source|access|nosharepages|discard"},
+    {"cputune", "shares|period|quota|vcpupin|emulatorpin|iothreadpin"},
+    {"resource", "partition[.='/machine']"},
+    {"seclabel", "label|imagelabel"},  // libvirt ignores those of a dynamic label
+    {"os", "type|loader|nvram|kernel|initrd|dtb|cmdline|boot|bootmenu|smbios|bios"},
+    {"devices",
+     "emulator|controller|video|sound|hub|watchdog|memballoon|panic|iommu|rng|tpm|"
+     "disk[@type='file' or @type='block' or @type='volume'][not(@rawio or @sgio)]|"
+     "interface[@type='bridge' or @type='network' or @type='direct']|"
+     "input[@type='mouse' or @type='tablet' or @type='keyboard']|"
+     "graphics[@type='vnc' or @type='spice']|audio[@type='none' or @type='spice']|"
+     "memory[@model='dimm' or @model='virtio-mem']"},
+    {"devices/serial|devices/console|devices/parallel|devices/channel|devices/redirdev",
+     "self::*[@type='pty' or @type='null' or @type='file' or @type='unix' or @type='spicevmc' or "
+     "@type='spiceport']|source|log|target|target/model"},
+    {"devices/*", "alias|address|boot|acpi|driver|model"},
+    {"devices/disk",
+     "target|readonly|shareable|serial|wwn|vendor|product|geometry|blockio|iotune|iotune/*"},
+    {"devices/disk|.//backingStore",
+     "source|format|backingStore[not(@type) or @type='file' or @type='block']"},
+    // libvirt replaces these names of a tap. Any other could be a neighbour's.
+    {"devices/interface",
+     "target[starts-with(@dev, 'vnet') or starts-with(@dev, 'macvtap')][not(@managed)]|"
+     "source[not(@mode='passthrough')]|mac|link|mtu|rom|driver/*|vlan|vlan/tag|bandwidth|"
+     "bandwidth/*|filterref|filterref/parameter"},
+    {"devices/controller", "target|target/node|master|pcihole64"},
+    {"devices/graphics", "listen|channel|image|streaming|mouse|clipboard|gl[@enable='no']"},
+    {"devices/video|devices/sound|devices/memballoon", "model/*|codec|audio|stats"},
+    {"devices/memory", "target|target/*"},
+    {"devices/rng", "rate|backend[@model='builtin' or @model='random']"},
+    {"devices/tpm", "backend[@type='emulator']|backend/active_pcr_banks|backend/*/sha256"},
+};
+
+// XPaths from <domain>. A path is written to, unless a later row says otherwise.
+constexpr std::pair<const char*, const char*> kPaths[] = {
+    {"write",
+     ".//@*[starts-with(., '/')]|.//@file|.//@path|.//@dir|.//@socket|.//@volume|"
+     "devices/disk//source/@dev|os/loader|os/nvram"},
+    {"read",
+     "os/loader[@readonly='yes' or @type='rom' or not(@*)]|os/nvram/@template|os/kernel|os/initrd|"
+     "os/dtb|devices/rng/backend|devices/disk[readonly]/source/@*[name()='file' or name()='dev' or "
+     "name()='volume']|.//backingStore/source/@*[name()='file' or name()='dev']"},
+    {"run", "devices/emulator"},
+    // libvirt chooses a new terminal, and a password is only text.
+    {"", "devices/*[@type='pty']/source/@path|devices/console/@tty|devices/graphics/@passwd"},
+};
+
+// libvirt puts some values into a file's name, or among QEMU's options, as they are. There "../"
+// leaves the directory, and a comma begins another option. It escapes or ignores the free text.
+constexpr char kEscaping[] =
+    "(.//@*|.//text())[contains(., '../') or "
+    "contains(., ',') and (self::text() or translate(., '0123456789,-^', ''))]";
+constexpr char kFreeText[] =
+    "(title|description|os/cmdline|seclabel/*|sysinfo[@type='smbios']//entry)/text()|"
+    "devices/graphics/@passwd";
+
+constexpr const char* kReadable[] = {"/usr/share/OVMF", "/usr/share/ovmf",       "/usr/share/AAVMF",
+                                     "/usr/share/edk2", "/usr/share/seabios",    "/usr/share/qemu",
+                                     "/dev/urandom",    "/var/lib/libvirt/boot", "/dev/random"};
+
+// All of an element's text, as libvirt reads it. A comment may have cut it in two.
+std::string text_of(const pugi::xpath_node& node) {
+  return pugi::xpath_query(".").evaluate_string(node);
+}
+
+void add_elements(pugi::xml_node domain, std::set<std::string>& accesses) {
+  std::set<pugi::xml_node> harmless;
+  for (const auto& [parents, children] : kHarmless) {
+    const pugi::xpath_query query(children);
+    for (const pugi::xpath_node& parent : domain.select_nodes(parents)) {
+      for (const auto& child : query.evaluate_node_set(parent)) harmless.insert(child.node());
+    }
+  }
+  for (const pugi::xpath_node& found : domain.select_nodes(".|.//*")) {
+    const pugi::xml_node element = found.node();
+    // A namespace would hide an element from libvirt, or give it a second attribute of one name.
+    for (const pugi::xml_attribute attribute : element.attributes()) {
+      const std::string_view name = attribute.name();
+      if (name == "xmlns" || (name.find(':') != name.npos && !name.starts_with("xmlns:")))
+        accesses.insert(fmt::format("use {}/@{}", element.name(), name));
+    }
+    if (element == domain || harmless.contains(element)) continue;
+    const std::string type = element.attribute("type").value();
+    accesses.insert(fmt::format("use {}/{}{}", element.parent().name(), element.name(),
+                                type.empty() ? "" : "[" + type + "]"));
+  }
+}
+
+void add_values(pugi::xml_node domain, std::set<std::string>& accesses) {
+  const pugi::xpath_node_set free_text = domain.select_nodes(kFreeText);
+  for (const pugi::xpath_node& value : domain.select_nodes(kEscaping)) {
+    if (std::ranges::count(free_text, value) != 0) continue;
+    accesses.insert(fmt::format("use {}/{}{}", value.parent().name(),
+                                value.attribute() ? "@" : "text()", value.attribute().name()));
+  }
+}
+
+void add_paths(virConnectPtr connection, pugi::xml_node domain, std::set<std::string>& accesses) {
+  std::map<std::pair<pugi::xml_node, pugi::xml_attribute>, std::string> kinds;
+  for (const auto& [kind, paths] : kPaths) {
+    for (const auto& found : domain.select_nodes(paths))
+      kinds[{found.attribute() ? found.parent() : found.node(), found.attribute()}] = kind;
+  }
+  for (const auto& [place, kind] : kinds) {
+    const auto& [element, attribute] = place;
+    const std::string path = attribute.name() == std::string_view("volume")
+                                 ? path_of_volume(connection, element).string()
+                                 : (attribute ? attribute.value() : text_of(element));
+    const bool is_qcow2 = element.attribute("format").value() == std::string_view("qcow2");
+    const bool is_own =
+        element.name() == std::string_view("nvram") && !attribute &&
+        path == fmt::format("/var/lib/libvirt/qemu/nvram/{}_VARS.{}", text_of(domain.child("name")),
+                            is_qcow2 ? "qcow2" : "fd");
+    if (!kind.empty() && !path.empty() && !is_own)
+      accesses.insert(fmt::format("{} {}", kind, path));
+  }
+}
+
+// Where a path leads, or nothing if that is unclear. The links in /dev are this host's own names.
+Path resolved(const Path& path) {
+  if (!path.is_absolute()) return {};
+  if (path.native().starts_with("/dev/") && path == path.lexically_normal()) return path;
+  std::error_code ignored;
+  const Path real = fs::weakly_canonical(path, ignored);
+  return fs::is_symlink(real, ignored) ? Path() : real;
+}
+
+bool is_qemu(const Path& program) {
+  return program == "/usr/bin/kvm" || program == "/usr/libexec/qemu-kvm" ||
+         (program.parent_path() == "/usr/bin" &&
+          program.filename().native().starts_with("qemu-system-"));
+}
+
+bool is_allowed(const std::string& kind, const std::string& what, const Allowed& allowed) {
+  if (kind == "run" && is_qemu(what)) return true;
+  if (kind == "run" || kind == "use") return std::ranges::count(allowed, what) != 0;
+  const Path real = resolved(what);
+  const auto contains = [&](const Path& entry) {
+    const Path within = real.lexically_relative(resolved(entry));
+    return !real.empty() && !within.empty() && *within.begin() != "..";
+  };
+  if (std::ranges::any_of(allowed, contains)) return true;
+  if (kind == "read" && std::ranges::any_of(kReadable, contains)) return true;
+  // The host that wrote the XML could open a file on shared storage itself.
+  std::error_code ignored;
+  const auto storage = storage_identity(real.parent_path());
+  return storage && !is_local_storage(*storage) && fs::is_regular_file(real, ignored);
+}
+
+}  // namespace
+
+std::set<std::string> accesses_of(virConnectPtr connection, pugi::xml_node domain) {
+  pugi::xml_document document;
+  pugi::xml_node copy = document.append_copy(domain);
+  copy.remove_child("metadata");  // libvirt only keeps it
+  std::set<std::string> accesses;
+  add_elements(copy, accesses);
+  add_values(copy, accesses);
+  add_paths(connection, copy, accesses);
+  return accesses;
+}
+
+std::string why_forbidden(const std::string& access, const Allowed& allowed) {
+  const std::string kind = access.substr(0, access.find(' '));
+  const std::string what = access.substr(access.find(' ') + 1);
+  if (is_allowed(kind, what, allowed)) return "";
+  return fmt::format("does not let it {} {:.200} (add that to its guests.allow)", kind, what);
+}
+
+std::string checked_xml(virConnectPtr connection, std::string_view xml, const std::string& uuid,
+                        const Allowed& allowed) {
+  const pugi::xml_document document = parse_xml(xml);
+  const pugi::xml_node domain = document.child("domain");
+  if (text_of(domain.child("uuid")) != uuid) {
+    throw Error(Error::kCorrupt, "the definition is of another domain");
+  }
+  for (const std::string& access : accesses_of(connection, domain)) {
+    const std::string reason = why_forbidden(access, allowed);
+    if (!reason.empty()) throw Error(Error::kCorrupt, "this host {}", reason);
+  }
+  return print_xml(domain);
+}
+
+std::string checked_cookie(std::string_view cookie) {
+  if (cookie.empty()) return "";
+  const pugi::xml_document received = parse_xml(cookie);
+  pugi::xml_document document;
+  pugi::xml_node kept = document.append_child("qemu-migration");
+  for (const pugi::xpath_node& part : received.first_child().select_nodes(
+           "name|uuid|hostname|hostuuid|feature|graphics|lockstate|network|statistics|cpu|"
+           "allowReboot|capabilities")) {
+    kept.append_copy(part.node());
+  }
+  return print_xml(kept) + '\0';
+}
+
+}  // namespace gangway::guest::libvirt

@@ -1,0 +1,187 @@
+#include "guest/libvirt/definition/needs.h"
+
+#include <libvirt/virterror.h>
+#include <net/if.h>
+
+#include <set>
+#include <sstream>
+
+#include "guest/libvirt/definition/description.h"
+#include "guest/libvirt/definition/storage.h"
+
+namespace gangway::guest::libvirt {
+namespace {
+
+using Set = std::set<std::string>;
+
+// The second column is an XPath from <domain>, to the text that names what is needed.
+constexpr std::pair<const char*, const char*> kNamed[] = {
+    {"bridge", "devices/interface[@type='bridge']/source/@bridge"},
+    {"interface", "devices/interface[@type='direct']/source/@dev"},
+    {"network", "devices/interface/source/@network"},
+    {"filter", "devices/interface/filterref/@filter"},
+    {"secret", "devices/disk//secret/@uuid"},
+    {"file", "(devices/emulator | os/loader | os/kernel | os/initrd | os/dtb)/text()"},
+};
+
+std::string word(std::istream& words) {
+  std::string next;
+  words >> next;
+  return next;
+}
+
+std::string rest(std::istream& words) {
+  words.ignore();
+  return {std::istreambuf_iterator<char>(words), {}};
+}
+
+// A copy will do for what the guest only reads, such as a base image.
+void add_disk(const Path& path, bool written, Set& needs) {
+  if (!path.is_absolute()) return;  // it is on the network, or the drive is empty
+  std::error_code ignored;
+  const Path real = std::filesystem::weakly_canonical(path, ignored);
+  const bool is_device = std::filesystem::is_block_file(path, ignored);
+  if (!written || (real != path && !is_device)) needs.insert("file " + path.string());
+  if (!written) return;
+  const Path storage = is_device ? path : real.parent_path();
+  needs.insert(
+      fmt::format("storage {} {}", storage_identity(storage).value_or("gone"), storage.string()));
+}
+
+std::string why_no_storage(const std::string& identity, const Path& path) {
+  const auto own = storage_identity(path);
+  if (own == identity) return "";
+  if (!own) return fmt::format("has no {}, where its disk is", path.string());
+  if (is_local_storage(identity))
+    return fmt::format("cannot reach its disk, since {} is not shared", path.string());
+  return fmt::format("has other storage than its disk's at {}", path.string());
+}
+
+}  // namespace
+
+std::vector<std::string> Needs::of(pugi::xml_node domain) {
+  const std::string type = domain.attribute("type").value();
+  const pugi::xml_node machine = domain.child("os").child("type");
+  const std::string arch = machine.attribute("arch").value();
+  Set needs{fmt::format("machine {} {} {}", type, arch, machine.attribute("machine").value())};
+  for (const auto& [kind, path] : kNamed) {
+    for (const pugi::xpath_node& found : domain.select_nodes(path)) {
+      const char* name = found.node() ? found.node().value() : found.attribute().value();
+      needs.insert(fmt::format("{} {}", kind, name));
+    }
+  }
+  for (const pugi::xpath_node& found : domain.select_nodes("devices/disk//source")) {
+    const pugi::xml_node source = found.node();
+    const pugi::xml_node disk = source.parent();
+    const Path path = source.attribute("volume")
+                          ? path_of_volume(connection_, source)
+                          : source.attribute("file").as_string(source.attribute("dev").value());
+    add_disk(path, disk.name() != std::string_view("backingStore") && !disk.child("readonly"),
+             needs);
+  }
+  // libvirt's comparison is stricter than QEMU. If it fails even here, it says nothing of others.
+  const std::string cpu = cpu_of(domain, type, arch);
+  if (!cpu.empty() && why_unmet(cpu).empty()) needs.insert(cpu);
+  return {needs.begin(), needs.end()};
+}
+
+std::string Needs::cpu_of(pugi::xml_node domain, const std::string& type, const std::string& arch) {
+  pugi::xml_node cpu = domain.child("cpu");
+  pugi::xml_document host;
+  if (cpu && cpu.attribute("mode").as_string("custom") != std::string_view("custom")) {
+    host = parse_xml(take(virConnectGetDomainCapabilities(connection_, nullptr, arch.c_str(),
+                                                          nullptr, type.c_str(), 0)));
+    cpu = host.select_node("//cpu/mode[@name='host-model']").node();
+  }
+  if (!cpu.child("model")) return "";
+  std::string need = fmt::format("cpu {} {} {}", type, arch, cpu.child_value("model"));
+  for (const pugi::xml_node feature : cpu.children("feature")) {
+    const std::string_view policy = feature.attribute("policy").as_string("require");
+    need +=
+        fmt::format(" {}{}", policy == "require" ? '+' : '-', feature.attribute("name").value());
+  }
+  return need;
+}
+
+std::string Needs::why_unmet(const std::string& need) {
+  std::istringstream words(need);
+  const std::string kind = word(words);
+  if (kind == "machine") return why_no_machine(words);
+  if (kind == "cpu") return why_no_cpu(words);
+  if (Set{"run", "read", "write", "use"}.contains(kind)) return why_forbidden(need, allowed_);
+  if (kind == "storage" || kind == "name") {
+    const std::string identity = word(words);
+    return kind == "name" ? why_name_is_taken(identity, rest(words))
+                          : why_no_storage(identity, rest(words));
+  }
+  const std::string name = rest(words);
+  return has_named(kind, name) ? "" : fmt::format("has no {} {}", kind, name);
+}
+
+bool Needs::has_named(const std::string& kind, const std::string& name) {
+  std::error_code ignored;
+  if (kind == "file") return std::filesystem::exists(name, ignored);
+  if (kind == "bridge" || kind == "interface") return if_nametoindex(name.c_str()) != 0;
+  if (kind == "network") {
+    const std::unique_ptr<virNetwork, decltype(&virNetworkFree)> network(
+        virNetworkLookupByName(connection_, name.c_str()), virNetworkFree);
+    return network && virNetworkIsActive(network.get()) == 1;
+  }
+  if (kind == "secret") {
+    virSecretPtr secret = virSecretLookupByUUIDString(connection_, name.c_str());
+    return secret != nullptr && virSecretFree(secret) == 0;
+  }
+  if (kind == "filter") {
+    virNWFilterPtr filter = virNWFilterLookupByName(connection_, name.c_str());
+    return filter != nullptr && virNWFilterFree(filter) == 0;
+  }
+  return false;
+}
+
+std::string Needs::why_no_machine(std::istream& words) {
+  const std::string type = word(words);
+  const std::string arch = word(words);
+  const std::string machine = word(words);
+  if (!capabilities_.first_child()) {
+    capabilities_ = parse_xml(take(virConnectGetCapabilities(connection_)));
+  }
+  for (const pugi::xpath_node& found : capabilities_.select_nodes("capabilities/guest/arch")) {
+    const pugi::xml_node offered = found.node();
+    if (offered.attribute("name").value() != arch) continue;
+    if (!offered.find_child_by_attribute("domain", "type", type.c_str())) continue;
+    for (const pugi::xpath_node& known : offered.select_nodes(".//machine")) {
+      if (known.node().child_value() == machine) return "";
+    }
+    return fmt::format("has a QEMU without the machine type {}", machine);
+  }
+  return fmt::format("cannot run {} domains of the type {}", arch, type);
+}
+
+std::string Needs::why_no_cpu(std::istream& words) {
+  const std::string type = word(words);
+  const std::string arch = word(words);
+  const std::string model = word(words);
+  pugi::xml_document document;
+  pugi::xml_node cpu = document.append_child("cpu");
+  cpu.append_attribute("match") = "exact";
+  cpu.append_child("model").text() = model.c_str();
+  for (std::string name; words >> name;) {
+    pugi::xml_node feature = cpu.append_child("feature");
+    feature.append_attribute("policy") = name[0] == '+' ? "require" : "disable";
+    feature.append_attribute("name") = name.c_str() + 1;
+  }
+  const int result = virConnectCompareHypervisorCPU(connection_, nullptr, arch.c_str(), nullptr,
+                                                    type.c_str(), print_xml(cpu).c_str(),
+                                                    VIR_CONNECT_COMPARE_CPU_FAIL_INCOMPATIBLE);
+  if (result > VIR_CPU_COMPARE_INCOMPATIBLE) return "";
+  return fmt::format("cannot give it its CPU, {} ({:.200})", model, virGetLastErrorMessage());
+}
+
+std::string Needs::why_name_is_taken(const std::string& uuid, const std::string& name) {
+  const DomainHandle same = find_domain(connection_, uuid);
+  const DomainHandle namesake(virDomainLookupByName(connection_, name.c_str()));
+  if (same && virDomainGetName(same.get()) != name) return "has it under another name";
+  return namesake && !same ? "has another domain of the same name" : "";
+}
+
+}  // namespace gangway::guest::libvirt

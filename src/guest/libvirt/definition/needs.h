@@ -1,0 +1,41 @@
+// What a host must have to run a domain. A need is a line of text, which only this file reads:
+//
+//   machine TYPE ARCH MACHINE            cpu TYPE ARCH MODEL +FEATURE... -FEATURE...
+//   bridge NAME     interface NAME       network NAME     secret UUID     filter NAME
+//   file PATH                            storage IDENTITY PATH
+//   name UUID NAME     no other domain has that name, and this one has no other
+//
+// So is each access of access.h.
+// Storage is named by its directory, so a fleet's domains have few distinct needs. The calls
+// block, and are for the work of a Connection's call.
+#pragma once
+
+#include <pugixml.hpp>
+
+#include "guest/libvirt/definition/access.h"
+
+namespace gangway::guest::libvirt {
+
+// Remembers libvirt's answers about the host, so it should not live long.
+class Needs {
+ public:
+  explicit Needs(virConnectPtr connection, Allowed allowed = {})
+      : connection_(connection), allowed_(std::move(allowed)) {}
+
+  std::vector<std::string> of(pugi::xml_node domain);  // an active domain of this host
+  // Completes "the host ...", or is empty if it meets the need.
+  std::string why_unmet(const std::string& need);
+
+ private:
+  std::string cpu_of(pugi::xml_node domain, const std::string& type, const std::string& arch);
+  std::string why_no_machine(std::istream& words);
+  std::string why_no_cpu(std::istream& words);
+  std::string why_name_is_taken(const std::string& uuid, const std::string& name);
+  bool has_named(const std::string& kind, const std::string& name);
+
+  virConnectPtr connection_;
+  const Allowed allowed_;
+  pugi::xml_document capabilities_;
+};
+
+}  // namespace gangway::guest::libvirt

@@ -1,0 +1,89 @@
+#include "guest/libvirt/definition/storage.h"
+
+#include <sys/stat.h>
+#include <sys/statvfs.h>
+#include <sys/sysmacros.h>
+
+#include <fstream>
+#include <set>
+#include <sstream>
+
+#include "base/error.h"
+#include "page/digest.h"
+
+namespace gangway::guest::libvirt {
+namespace {
+
+constexpr std::string_view kLocal = "local-";
+
+std::string word_for(std::string_view text) { return fmt::format("{:x}", page::hash_text(text)); }
+std::string numbers_of(dev_t device) { return fmt::format("{}:{}", major(device), minor(device)); }
+
+std::string first_line(const Path& file) {
+  std::string line;
+  std::getline(std::ifstream(file), line);
+  return line;
+}
+
+// What all hosts call the file system of this directory, if several can mount it.
+std::optional<std::string> shared_file_system(const Path& directory, dev_t device) {
+  static const std::set<std::string> kServed{
+      "nfs",    "nfs4", "cifs",   "smb3",           "ceph",           "9p",
+      "lustre", "gpfs", "beegfs", "fuse.glusterfs", "fuse.ceph-fuse", "virtiofs"};
+  static const std::set<std::string> kOnSharedDisk{"gfs2", "ocfs2"};
+  std::ifstream mounts("/proc/self/mountinfo");
+  for (std::string line; std::getline(mounts, line);) {
+    std::string skipped, numbers, type, source;
+    std::istringstream(line) >> skipped >> skipped >> numbers;
+    if (numbers != numbers_of(device)) continue;
+    std::istringstream(line.substr(line.find(" - ") + 3)) >> type >> source;
+    if (kServed.contains(type)) return source;
+    struct statvfs status{};
+    if (kOnSharedDisk.contains(type) && ::statvfs(directory.c_str(), &status) == 0) {
+      return std::to_string(status.f_fsid);
+    }
+  }
+  return std::nullopt;
+}
+
+// The identifier that a disk, or the device mapper's volume, carries with it.
+std::optional<std::string> shared_device(dev_t device) {
+  const Path sysfs = Path("/sys/dev/block") / numbers_of(device);
+  for (const char* file : {"dm/uuid", "wwid", "device/wwid", "../wwid", "../device/wwid"}) {
+    const std::string id = first_line(sysfs / file);
+    if (!id.empty()) return id + first_line(sysfs / "partition");
+  }
+  const std::string ceph_image = first_line(sysfs / "device/image_id");
+  if (ceph_image.empty()) return std::nullopt;
+  return first_line(sysfs / "device/cluster_fsid") + ceph_image;
+}
+
+}  // namespace
+
+std::optional<std::string> storage_identity(const Path& path) {
+  struct stat status{};
+  if (::stat(path.c_str(), &status) != 0) return std::nullopt;
+  const bool is_device = S_ISBLK(status.st_mode);
+  const uint64_t inode = is_device ? 0 : status.st_ino;
+  const auto shared =
+      is_device ? shared_device(status.st_rdev) : shared_file_system(path, status.st_dev);
+  if (shared) return word_for(fmt::format("{} {}", *shared, inode));
+  // Containers of one machine share its disks.
+  return std::string(kLocal) +
+         word_for(fmt::format("{} {} {}", first_line("/proc/sys/kernel/random/boot_id"),
+                              is_device ? status.st_rdev : status.st_dev, inode));
+}
+
+Path path_of_volume(virConnectPtr connection, pugi::xml_node source) {
+  const std::unique_ptr<virStoragePool, decltype(&virStoragePoolFree)> pool(
+      virStoragePoolLookupByName(connection, source.attribute("pool").value()), virStoragePoolFree);
+  if (!pool) throw last_error();
+  const std::unique_ptr<virStorageVol, decltype(&virStorageVolFree)> volume(
+      virStorageVolLookupByName(pool.get(), source.attribute("volume").value()), virStorageVolFree);
+  if (!volume) throw last_error();
+  return take(virStorageVolGetPath(volume.get()));
+}
+
+bool is_local_storage(std::string_view identity) { return identity.starts_with(kLocal); }
+
+}  // namespace gangway::guest::libvirt

@@ -1,0 +1,98 @@
+#include "guest/libvirt/migration/incoming.h"
+
+#include <unistd.h>
+
+#include "guest/libvirt/definition/access.h"
+#include "guest/libvirt/definition/description.h"
+#include "proto/domain_move.pb.h"
+
+namespace gangway::guest::libvirt {
+namespace {
+
+constexpr char kPreparing[] = "preparing";
+constexpr char kNewNvram[] = "new-nvram";  // holds its path
+
+template <typename Message>
+Message parse(std::string_view bytes) {
+  Message message;
+  if (!message.ParseFromArray(bytes.data(), bytes.size())) {
+    throw Error(Error::kCorrupt, "the source sent a garbled {}", message.GetTypeName());
+  }
+  return message;
+}
+
+std::unique_ptr<DestinationJob> prepare(const Settings& settings,
+                                        const proto::LibvirtDomain& domain, const Path& directory,
+                                        const proto::DomainOffer& offer) {
+  const std::string checked =
+      Connection::shared(settings.libvirt_uri)
+          .call("checking its definition", domain.uuid(), Connection::kTimeout,
+                [xml = offer.xml(), uuid = domain.uuid(), allowed = settings.allow](
+                    virConnectPtr to) { return checked_xml(to, xml, uuid, allowed); });
+  const pugi::xml_document xml = parse_xml(checked);
+  const pugi::xml_node offered = xml.child("domain");
+  if (offered.child_value("name") != domain.name()) {
+    throw Error(Error::kConflict, "the source offered another domain than {}", domain.name());
+  }
+  const Path nvram = offered.child("os").child_value("nvram");
+  if (nvram.is_absolute() && !std::filesystem::exists(nvram)) {
+    replace_unsynced_file(directory / kNewNvram, nvram.native());
+  }
+  replace_unsynced_file(directory / kPreparing, "");
+  auto job = std::make_unique<DestinationJob>(settings.libvirt_uri, domain.uuid(), domain.name(),
+                                              checked, checked_cookie(offer.cookie()));
+  std::filesystem::remove(directory / kPreparing);
+  return job;
+}
+
+}  // namespace
+
+Incoming::Incoming(const Settings& settings, const proto::LibvirtDomain& domain,
+                   const Path& directory, std::string_view offer)
+    : hold_(directory, domain.uuid()),
+      job_(prepare(settings, domain, directory, parse<proto::DomainOffer>(offer))),
+      answer_(job_->cookie()) {}
+
+void Incoming::load_device_state(std::string_view state) {
+  auto parsed = parse<proto::DomainState>(state);
+  std::string cookie = checked_cookie(parsed.cookie());
+  const auto job = take_job();
+  if (!job) throw Error(Error::kConflict, "this instance no longer waits for its device state");
+  hold_.begin(parsed.was_running());
+  job->finish(std::move(*parsed.mutable_stream()), std::move(cookie));
+}
+
+bool Incoming::cancel() {
+  const auto job = take_job();
+  if (job) job->cancel();
+  return job != nullptr;
+}
+
+void Incoming::end_unfinished(const std::string& uri, const std::string& uuid,
+                              const Path& directory) {
+  if (!std::filesystem::exists(directory / kPreparing)) return;
+  Connection::shared(uri).call(
+      "ending an unfinished domain", uuid, Connection::kTimeout, [uuid](virConnectPtr to) {
+        take(virConnectGetCapabilities(to));  // Prepare may be waiting for the same probe of QEMU
+        const DomainHandle domain = find_domain(to, uuid);
+        if (!domain) return;
+        const auto [state, reason] = state_of(domain);
+        const bool is_arriving =
+            reason == VIR_DOMAIN_PAUSED_STARTING_UP || reason == VIR_DOMAIN_PAUSED_MIGRATION;
+        if (state == VIR_DOMAIN_PAUSED && is_arriving) check(virDomainDestroy(domain.get()));
+      });
+}
+
+void Incoming::keep_files(const Path& directory) { std::filesystem::remove(directory / kNewNvram); }
+
+void Incoming::remove_files(const Path& directory) {
+  if (std::filesystem::exists(directory / kNewNvram))
+    ::unlink(read_file(directory / kNewNvram).c_str());
+}
+
+std::unique_ptr<DestinationJob> Incoming::take_job() {
+  const std::lock_guard lock(mutex_);
+  return std::move(job_);
+}
+
+}  // namespace gangway::guest::libvirt

@@ -1,0 +1,42 @@
+#pragma once
+
+#include "guest/libvirt/hold.h"
+#include "guest/libvirt/migration/phases.h"
+#include "guest/migration.h"
+#include "guest/vmm.h"
+
+namespace gangway::guest::libvirt {
+
+// The destination's side of a domain's move. libvirt destroys the new domain if this daemon or
+// libvirtd ends before its state has been loaded. From then on it waits, paused, for the ledger.
+class Incoming final : public Arrival {
+ public:
+  // Has libvirt start the domain's QEMU, with empty memory. `offer` is Outgoing::begin()'s.
+  Incoming(const Settings& settings, const proto::LibvirtDomain& domain, const Path& directory,
+           std::string_view offer);
+
+  std::string answer() override { return answer_; }
+  void load_device_state(std::string_view state) override;
+
+  // Destroys the domain, unless loading has begun. Returns whether it did.
+  bool cancel();
+
+  // Destroys the domain if an earlier daemon died inside Prepare, after which libvirt keeps it.
+  static void end_unfinished(const std::string& uri, const std::string& uuid,
+                             const Path& directory);
+
+  // libvirt makes a file for OVMF's variables if the host has none, and never removes it. Once the
+  // instance in `directory` has run, the file is kept. If it has gone before that, it is removed.
+  static void keep_files(const Path& directory);
+  static void remove_files(const Path& directory);
+
+ private:
+  std::unique_ptr<DestinationJob> take_job();
+
+  const Hold hold_;
+  std::mutex mutex_;  // for the next
+  std::unique_ptr<DestinationJob> job_;
+  const std::string answer_;
+};
+
+}  // namespace gangway::guest::libvirt

@@ -1,0 +1,191 @@
+#include "guest/libvirt/migration/phases.h"
+
+#include <dlfcn.h>
+
+#include <thread>
+
+namespace gangway::guest::libvirt {
+namespace {
+
+// As in libvirt's own libvirt_internal.h. Each mirrors an RPC, and is unchanged since 1.1.0.
+using Begin = char*(virDomainPtr, virTypedParameterPtr, int, char** cookie_out, int*,
+                    unsigned flags);
+using PrepareTunnel = int(virConnectPtr, virStreamPtr, virTypedParameterPtr, int,
+                          const char* cookie, int, char** cookie_out, int*, unsigned flags);
+using Perform = int(virDomainPtr, const char* peer, virTypedParameterPtr, int, const char* cookie,
+                    int, char** cookie_out, int*, unsigned flags);
+using Finish = virDomainPtr(virConnectPtr, virTypedParameterPtr, int, const char* cookie, int,
+                            char** cookie_out, int*, unsigned flags, int cancelled);
+using Confirm = int(virDomainPtr, virTypedParameterPtr, int, const char* cookie, int,
+                    unsigned flags, int cancelled);
+
+// libvirt takes a disk for shared only on the file systems that it knows, so storage.h checks that.
+constexpr unsigned kSourceFlags =
+    VIR_MIGRATE_LIVE | VIR_MIGRATE_CHANGE_PROTECTION | VIR_MIGRATE_UNSAFE;
+// Through a tunnel, QEMU reads a pipe from libvirtd. It needs no socket of its own, for which its
+// user and its AppArmor profile would need rights.
+constexpr unsigned kDestinationFlags =
+    VIR_MIGRATE_LIVE | VIR_MIGRATE_TUNNELLED | VIR_MIGRATE_PAUSED;
+
+constexpr Duration kPrepareTimeout = 50s;  // libvirt may probe QEMU first
+constexpr Duration kForEver = std::chrono::years(1);
+constexpr uint64_t kAmpleMibPerSecond = 1 << 20;  // in place of a limit that the domain may have
+
+// The library exports the phases under a symbol version that changes with each release, so a
+// program that was linked against them would run with one release only.
+template <typename Function>
+Function* phase(const char* name) {
+  void* found = ::dlsym(RTLD_DEFAULT, name);
+  if (found == nullptr) throw Error(Error::kFailed, "this release of libvirt has no {}", name);
+  return reinterpret_cast<Function*>(found);
+}
+
+virTypedParameter parameter(std::string_view field, const std::string& text) {
+  virTypedParameter made{.type = VIR_TYPED_PARAM_STRING,
+                         .value = {.s = const_cast<char*>(text.c_str())}};
+  field.copy(made.field, field.size());
+  return made;
+}
+
+// Receives a cookie from libvirt. A cookie is XML, and its length counts a final zero.
+struct CookieOut {
+  CookieOut() = default;
+  CookieOut(const CookieOut&) = delete;
+  ~CookieOut() { ::free(data); }
+  std::string text() const { return data != nullptr ? std::string(data, size) : ""; }
+
+  char* data = nullptr;
+  int size = 0;
+};
+
+// The last reference to a connection closes it, which waits for libvirtd.
+template <typename T>
+std::shared_ptr<T> share(T* object, int (*release)(T*)) {
+  if (object == nullptr) throw last_error();
+  return {object, [release](T* last) { std::thread(release, last).detach(); }};
+}
+
+virDomainPtr call_finish(virConnectPtr connection, const std::string& name,
+                         const std::string& cookie, bool cancelled) {
+  virTypedParameter named = parameter(VIR_MIGRATE_PARAM_DEST_NAME, name);
+  CookieOut unused;
+  return phase<Finish>("virDomainMigrateFinish3Params")(connection, &named, 1, cookie.data(),
+                                                        cookie.size(), &unused.data, &unused.size,
+                                                        kDestinationFlags, cancelled);
+}
+
+bool send_all(virStreamPtr stream, std::string_view bytes) {
+  constexpr size_t kMaxMessageBytes = 252 * kKiB;  // the oldest limit of libvirt's RPC
+  while (!bytes.empty()) {
+    const std::string_view piece = bytes.substr(0, kMaxMessageBytes);
+    const int sent = virStreamSend(stream, piece.data(), piece.size());
+    if (sent <= 0) return false;
+    bytes.remove_prefix(sent);
+  }
+  return virStreamFinish(stream) == 0;
+}
+
+}  // namespace
+
+SourceJob::SourceJob(const std::string& uri, std::string uuid)
+    : connection_(uri),
+      uuid_(std::move(uuid)),
+      begun_(connection_.call(
+          "beginning its migration", uuid_, Connection::kTimeout, [uuid = uuid_](virConnectPtr to) {
+            DomainHandle domain = get_domain(to, uuid);
+            CookieOut cookie;
+            std::string xml = take(phase<Begin>("virDomainMigrateBegin3Params")(
+                domain.get(), nullptr, 0, &cookie.data, &cookie.size, kSourceFlags));
+            return Begun{share(domain.release(), virDomainFree), std::move(xml), cookie.text()};
+          })) {}
+
+std::string SourceJob::perform(const std::string& socket_path, std::string prepared_cookie) {
+  return connection_.call(
+      "saving its state", uuid_, kForEver,
+      [domain = begun_.domain, uri = "unix://" + socket_path,
+       prepared = std::move(prepared_cookie)](virConnectPtr) {
+        virTypedParameter parameters[] = {
+            parameter(VIR_MIGRATE_PARAM_URI, uri),
+            {VIR_MIGRATE_PARAM_BANDWIDTH, VIR_TYPED_PARAM_ULLONG, {.ul = kAmpleMibPerSecond}}};
+        CookieOut cookie;
+        check(phase<Perform>("virDomainMigratePerform3Params")(
+            domain.get(), nullptr, parameters, std::size(parameters), prepared.data(),
+            prepared.size(), &cookie.data, &cookie.size, kSourceFlags));
+        return cookie.text();
+      });
+}
+
+bool SourceJob::is_running() {
+  return connection_.call("asking for its state", uuid_, Connection::kTimeout,
+                          [domain = begun_.domain](virConnectPtr) {
+                            int state = VIR_DOMAIN_NOSTATE;
+                            check(virDomainGetState(domain.get(), &state, nullptr, 0));
+                            return state == VIR_DOMAIN_RUNNING;
+                          });
+}
+
+void SourceJob::set_downtime_limit(Duration limit) {
+  connection_.call("limiting its pause", uuid_, Connection::kTimeout,
+                   [domain = begun_.domain, limit](virConnectPtr) {
+                     check(virDomainMigrateSetMaxDowntime(domain.get(), limit / 1ms, 0));
+                   });
+}
+
+void SourceJob::suspend() {
+  connection_.call(
+      "pausing it", uuid_, Connection::kTimeout,
+      [domain = begun_.domain](virConnectPtr) { check(virDomainSuspend(domain.get())); });
+}
+
+void SourceJob::cancel() { confirm("cancelling its migration", true); }
+void SourceJob::stop_domain() { confirm("stopping its copy here", false); }
+
+void SourceJob::confirm(std::string_view doing, bool cancelled) {
+  connection_.call(doing, uuid_, Connection::kTimeout,
+                   [domain = begun_.domain, cancelled](virConnectPtr) {
+                     check(phase<Confirm>("virDomainMigrateConfirm3Params")(
+                         domain.get(), nullptr, 0, nullptr, 0, kSourceFlags, cancelled));
+                   });
+}
+
+DestinationJob::DestinationJob(const std::string& uri, std::string uuid, std::string name,
+                               std::string xml, std::string begun_cookie)
+    : connection_(uri),
+      uuid_(std::move(uuid)),
+      name_(std::move(name)),
+      prepared_(connection_.call(
+          "starting its new instance", uuid_, kPrepareTimeout,
+          [xml = std::move(xml), begun = std::move(begun_cookie)](virConnectPtr to) {
+            check(virConnectRef(to));
+            Prepared prepared{share(to, virConnectClose),
+                              share(virStreamNew(to, 0), virStreamFree)};
+            virTypedParameter definition = parameter(VIR_MIGRATE_PARAM_DEST_XML, xml);
+            CookieOut cookie;
+            check(phase<PrepareTunnel>("virDomainMigratePrepareTunnel3Params")(
+                to, prepared.stream.get(), &definition, 1, begun.data(), begun.size(), &cookie.data,
+                &cookie.size, kDestinationFlags));
+            prepared.cookie = cookie.text();
+            return prepared;
+          })) {}
+
+void DestinationJob::finish(std::string stream, std::string performed_cookie) {
+  connection_.call(
+      "loading its state", uuid_, Connection::kTimeout,
+      [prepared = prepared_, name = name_, stream = std::move(stream),
+       cookie = std::move(performed_cookie)](virConnectPtr) {
+        // If QEMU has refused the stream, Finish reports what it said.
+        const bool sent = send_all(prepared.stream.get(), stream);
+        const DomainHandle domain(call_finish(prepared.connection.get(), name, cookie, !sent));
+        if (!domain) throw last_error();
+      });
+}
+
+void DestinationJob::cancel() {
+  connection_.call("ending its new instance", uuid_, Connection::kTimeout,
+                   [prepared = prepared_, name = name_](virConnectPtr) {
+                     call_finish(prepared.connection.get(), name, "", /*cancelled=*/true);
+                     virStreamAbort(prepared.stream.get());
+                   });
+}
+
+}  // namespace gangway::guest::libvirt

@@ -1,0 +1,155 @@
+#include "guest/libvirt/migration/state_saver.h"
+
+#include <thread>
+
+namespace gangway::guest::libvirt {
+namespace {
+
+using namespace std::string_view_literals;
+
+constexpr Duration kDowntimeLimit = 1ms;  // the least that libvirt takes
+constexpr uint64_t kBytesOfZeroPage = 9;  // in the stream
+// On the return path: the destination has loaded everything. Only then does Perform return.
+constexpr std::string_view kLoaded = "\0\1\0\4\0\0\0\0"sv;
+
+// The thread may outlive its caller, if libvirtd hangs.
+std::future<std::string> perform(const std::shared_ptr<SourceJob>& job,
+                                 const std::shared_ptr<StreamSocket>& socket,
+                                 const std::string& prepared_cookie) {
+  std::packaged_task task([job, socket, prepared_cookie] {
+    try {
+      return job->perform(socket->path(), prepared_cookie);
+    } catch (const Error&) {
+      // If libvirtd has died, QEMU would go on to stop the guest, and then wait for libvirtd.
+      socket->shut_down();
+      throw;
+    }
+  });
+  std::future<std::string> result = task.get_future();
+  std::thread(std::move(task)).detach();
+  return result;
+}
+
+}  // namespace
+
+StateSaver::StateSaver(std::shared_ptr<SourceJob> job, const Path& directory, uint64_t memory_bytes,
+                       const std::string& prepared_cookie)
+    : job_(std::move(job)),
+      socket_(std::make_shared<StreamSocket>(directory)),
+      performed_(perform(job_, socket_, prepared_cookie)),
+      filter_(memory_bytes) {}
+
+void StateSaver::read_ahead() {
+  try {
+    socket_->accept();
+    // By default QEMU would stop the guest with 300 ms of its own work left. libvirt restores the
+    // limit after the job only if it is set after Perform has begun.
+    job_->set_downtime_limit(kDowntimeLimit);
+    const uint64_t reserve = socket_->max_bytes_ahead() / kBytesOfZeroPage;
+    while (filter_.stage() == Stage::kHeader ||
+           (filter_.stage() == Stage::kRunning && filter_.pages_left_in_first_round() > reserve)) {
+      const std::string_view bytes = socket_->read();
+      if (bytes.empty()) filter_.check_complete();
+      filter_.feed(bytes);
+    }
+    if (filter_.stage() != Stage::kRunning) {
+      throw Error(Error::kFailed, "QEMU stopped the guest before it was asked to");
+    }
+  } catch (const Error& error) {
+    throw explain(error);
+  }
+}
+
+std::optional<Time> StateSaver::catch_up(Time deadline) {
+  if (!reading_.valid()) {
+    progress_ = {};
+    reading_ = std::async(std::launch::async, [this] { read_to_end(); });
+  }
+  std::unique_lock lock(mutex_);
+  const auto may_stop = [&] {
+    return progress_.has_caught_up || progress_.has_stopped || progress_.has_ended;
+  };
+  if (!changed_.wait_until(lock, deadline, may_stop)) return std::nullopt;
+  const Progress seen = progress_;
+  lock.unlock();
+  if (seen.has_stopped || seen.has_ended) return seen.last_running;
+  // QEMU judges its speed by the last 100 ms, so after a wait it would go round for that long. With
+  // a guest that writes faster than QEMU sends, it would never stop.
+  job_->suspend();
+  return seen.last_running;
+}
+
+// The return of suspend() does not show it. If QEMU has just stopped the guest by itself, libvirt
+// answers at once, while QEMU still waits for the guest's I/O. But QEMU takes no command until that
+// is over, so the answer to any command shows it, and comes well before the end of RAM.
+void StateSaver::wait_until_stopped() {
+  std::unique_lock lock(mutex_);
+  const Progress seen = progress_;
+  lock.unlock();
+  if (seen.has_stopped) return;
+  if (seen.has_ended) finish();  // which throws
+  job_->set_downtime_limit(kDowntimeLimit);
+}
+
+void StateSaver::read_to_end() {
+  try {
+    for (std::string_view bytes; !(bytes = socket_->read()).empty();) {
+      filter_.feed(bytes);
+      publish_progress(/*has_ended=*/false);
+      if (filter_.stage() == Stage::kComplete) socket_->send(kLoaded);
+    }
+  } catch (const Error&) {
+    interrupt();
+    publish_progress(/*has_ended=*/true);
+    throw;
+  }
+  publish_progress(/*has_ended=*/true);
+}
+
+void StateSaver::publish_progress(bool has_ended) {
+  const std::lock_guard lock(mutex_);
+  progress_.has_caught_up = filter_.has_caught_up();
+  progress_.has_stopped = filter_.stage() >= Stage::kStopped;
+  progress_.has_ended = has_ended;
+  if (!progress_.has_stopped) progress_.last_running = now();
+  if (progress_.has_caught_up || progress_.has_stopped || has_ended) changed_.notify_all();
+}
+
+StateSaver::State StateSaver::finish() {
+  std::string stream;
+  try {
+    reading_.get();
+    stream = filter_.result();
+  } catch (const Error& error) {
+    throw explain(error);
+  }
+  has_performed();
+  return {std::move(stream), performed_.get()};
+}
+
+// If Perform had failed first, that is why the stream has ended.
+Error StateSaver::explain(const Error& error) {
+  constexpr Duration kWait = 200ms;
+  interrupt();
+  try {
+    if (performed_.wait_for(kWait) == std::future_status::ready) performed_.get();
+  } catch (const Error& other) {
+    return {error.kind(), "{}; {}", error.what(), other.what()};
+  }
+  return error;
+}
+
+bool StateSaver::has_performed() const {
+  if (performed_.wait_for(Connection::kTimeout) != std::future_status::ready) {
+    throw Error(Error::kUnknown, "libvirtd did not end the domain's migration in {}",
+                format_duration(Connection::kTimeout));
+  }
+  try {
+    performed_.get();
+    return true;
+  } catch (const Error&) {
+    return false;
+  }
+}
+
+}  // namespace gangway::guest::libvirt

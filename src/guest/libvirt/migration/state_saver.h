@@ -1,0 +1,68 @@
+#pragma once
+
+#include <condition_variable>
+#include <future>
+
+#include "guest/libvirt/migration/phases.h"
+#include "guest/libvirt/migration/stream.h"
+#include "guest/libvirt/migration/stream_socket.h"
+
+namespace gangway::guest::libvirt {
+
+// Runs Perform into a socket of this daemon, and keeps the device state from the stream.
+//
+// QEMU cannot be told to skip the guest's RAM, and stops the guest once it has sent nearly all of
+// it. But it waits while nobody reads. So this chooses the time of the pause by when it reads.
+//
+// Its calls are made in the order below, one at a time; the last two may overlap the others. They
+// block for a bounded time, and throw Error.
+class StateSaver {
+ public:
+  // Starts Perform. The socket is made in `directory`.
+  StateSaver(std::shared_ptr<SourceJob> job, const Path& directory, uint64_t memory_bytes,
+             const std::string& prepared_cookie);
+  ~StateSaver() { interrupt(); }
+
+  // Reads most of QEMU's first round. The guest runs on for as long as nothing more is read.
+  void read_ahead();
+  // Reads on, in the background. Once QEMU has caught up with the guest's writes, this has the
+  // guest stopped, and returns when. At the deadline it returns nothing, and is called again.
+  std::optional<Time> catch_up(Time deadline);
+  void wait_until_stopped();  // once that has returned a time: until the guest's I/O has ended
+
+  struct State {
+    std::string stream;  // as StreamFilter::result()
+    std::string cookie;
+  };
+  State finish();  // waits until Perform has returned
+
+  // Makes Perform fail, unless it has all but returned, and makes the calls above throw.
+  void interrupt() { socket_->shut_down(); }
+  // Waits for Perform. If it has succeeded, the job is still there.
+  bool has_performed() const;
+
+ private:
+  using Stage = StreamFilter::Stage;
+  struct Progress {
+    bool has_caught_up = false;
+    bool has_stopped = false;
+    bool has_ended = false;
+    Time last_running = now();  // when the stream last showed that the guest ran
+  };
+
+  void read_to_end();
+  void publish_progress(bool has_ended);
+  Error explain(const Error& error);
+
+  const std::shared_ptr<SourceJob> job_;
+  const std::shared_ptr<StreamSocket> socket_;
+  const std::shared_future<std::string> performed_;
+  StreamFilter filter_;  // only the thread that reads uses it
+
+  std::mutex mutex_;  // for progress_
+  std::condition_variable changed_;
+  Progress progress_;
+  std::shared_future<void> reading_;  // last, since its destructor waits for the thread
+};
+
+}  // namespace gangway::guest::libvirt

@@ -1,0 +1,266 @@
+#include "guest/process/process_memory.h"
+
+#include <fcntl.h>
+#include <linux/magic.h>
+#include <sys/statfs.h>
+#include <sys/syscall.h>
+#include <sys/uio.h>
+#include <unistd.h>
+
+#include <climits>
+
+#include "base/error.h"
+#include "guest/process/evidence.h"
+#include "guest/process/injection.h"
+
+namespace gangway::guest {
+namespace {
+
+constexpr int kCollapse = 25;  // MADV_COLLAPSE, which Debian 12's C library lacks
+
+iovec remote(Block part) {
+  return {reinterpret_cast<void*>(part.address), part.bytes};  // NOLINT(performance-no-int-to-ptr)
+}
+
+File try_open(const Process& process, std::string_view name) {
+  return File(
+      ::open(fmt::format("/proc/{}/{}", process.pid(), name).c_str(), O_RDONLY | O_CLOEXEC));
+}
+
+}  // namespace
+
+std::vector<Block> find_ram_blocks(const Process& process) {
+  const auto smaps = procfs::read(process.pid(), "smaps");
+  if (!smaps || !process.is_alive()) {
+    throw Error(Error::kFailed, "the mappings of process {} cannot be read", process.pid());
+  }
+  std::vector<Block> blocks;
+  for (const procfs::Region& region : procfs::parse_maps(*smaps)) {
+    if (!region.writable || !region.has_flag("dc")) continue;
+    // QEMU puts a guard page after each block, so mappings that touch are parts of one.
+    if (blocks.empty() || blocks.back().address + blocks.back().bytes != region.begin) {
+      blocks.push_back({region.begin, 0});
+    }
+    blocks.back().bytes += region.end - region.begin;
+  }
+  return blocks;
+}
+
+ProcessMemory::ProcessMemory(Process process, std::vector<Block> blocks, bool may_track)
+    : process_(std::move(process)),
+      blocks_(std::move(blocks)),
+      may_track_(may_track),
+      pagemap_(process_.pid()),
+      mem_(try_open(process_, "mem")),
+      merged_pages_(try_open(process_, "ksm_merging_pages")),
+      backing_(blocks_.size()) {
+  for (const Block& block : blocks_) {
+    if ((block.address | block.bytes) % kPageSize != 0) {
+      throw Error(Error::kInvalid, "a guest's memory must be a whole number of 4 KiB pages");
+    }
+    pages_ += block.bytes / kPageSize;
+  }
+  if (pages_ == 0 || pages_ > UINT32_MAX) {
+    throw Error(Error::kInvalid, "a guest cannot have {} pages of memory", pages_);
+  }
+  find_backing();
+  throw_if_gone();
+}
+
+void ProcessMemory::find_backing() {
+  const auto maps = procfs::read(process_.pid(), "maps");
+  if (!maps) throw system_error(fmt::format("reading the mappings of process {}", process_.pid()));
+  for (const procfs::Region& region : procfs::parse_maps(*maps)) {
+    for (size_t i = 0; i < blocks_.size() && region.file.inode != 0; ++i) {
+      const uint64_t begin = blocks_[i].address, end = begin + blocks_[i].bytes;
+      if (region.end <= begin || end <= region.begin) continue;
+      backing_[i].is_anonymous = false;
+      File file = try_open(process_, fmt::format("map_files/{:x}-{:x}", region.begin, region.end));
+      struct statfs system{};
+      is_hugetlb_ |= ::fstatfs(file.descriptor(), &system) == 0 && system.f_type == HUGETLBFS_MAGIC;
+      if (region.begin > begin || region.end < end) continue;
+      backing_[i].file = std::move(file);
+      backing_[i].offset = region.offset + (begin - region.begin);
+    }
+  }
+}
+
+void ProcessMemory::throw_if_gone() const {
+  if (!process_.is_alive()) throw Error(Error::kFailed, "the guest's process has ended");
+}
+
+// ---- Reading and writing
+
+std::vector<ProcessMemory::Run> ProcessMemory::runs_of(std::span<const PageNumber> pages) const {
+  std::vector<Run> runs;
+  for (size_t i = 0; i < pages.size(); ++i) {
+    GANGWAY_CHECK(pages[i] < pages_);
+    uint64_t offset = uint64_t{pages[i]} * kPageSize;
+    size_t block = 0;
+    for (; offset >= blocks_[block].bytes; ++block) offset -= blocks_[block].bytes;
+    if (i == 0 || pages[i] != pages[i - 1] + 1 || offset == 0) {
+      runs.push_back({{blocks_[block].address + offset, 0}, block, i});
+    }
+    runs.back().part.bytes += kPageSize;
+  }
+  return runs;
+}
+
+// process_vm_readv pins the pages, and that undoes KSM's merging. /proc/PID/mem is half as fast.
+void ProcessMemory::read(std::span<const PageNumber> pages, MutableBytes into) const {
+  GANGWAY_CHECK(into.size() >= pages.size() * kPageSize);
+  if (!has_merged_pages()) return copy(/*writes=*/false, pages, into);
+  for (const Run& run : runs_of(pages)) {
+    const MutableBytes to = into.subspan(run.index * kPageSize, run.part.bytes);
+    if (mem_.read_at(run.part.address, to) != to.size()) {
+      throw Error(Error::kFailed, "the guest's process has ended");
+    }
+  }
+}
+
+bool ProcessMemory::has_merged_pages() const {
+  char digit = '0';
+  return merged_pages_ && ::pread(merged_pages_.descriptor(), &digit, 1, 0) == 1 && digit != '0';
+}
+
+void ProcessMemory::write(std::span<const PageNumber> pages, Bytes from) {
+  GANGWAY_CHECK(from.size() >= pages.size() * kPageSize);
+  copy(/*writes=*/true, pages, from);
+}
+
+// The calls take a pid, which names another process once this one has gone. So a write asks first
+// whether the process lives, and a read asks afterwards.
+void ProcessMemory::copy(bool writes, std::span<const PageNumber> pages, Bytes here) const {
+  for (size_t first = 0; first < pages.size(); first += IOV_MAX) {
+    const auto some = pages.subspan(first, std::min<size_t>(IOV_MAX, pages.size() - first));
+    const iovec local{const_cast<uint8_t*>(&here[first * kPageSize]), some.size() * kPageSize};
+    std::vector<iovec> there;
+    for (const Run& run : runs_of(some)) there.push_back(remote(run.part));
+    if (writes) throw_if_gone();
+    const auto call = writes ? ::process_vm_writev : ::process_vm_readv;
+    const ssize_t copied = call(process_.pid(), &local, 1, there.data(), there.size(), 0);
+    if (copied == static_cast<ssize_t>(local.iov_len)) continue;
+    if (copied >= 0) errno = EFAULT;
+    throw system_error(
+        fmt::format("{} the memory of process {}", writes ? "writing" : "reading", process_.pid()));
+  }
+  if (!writes) throw_if_gone();
+}
+
+std::vector<Residence> ProcessMemory::residence(std::span<const PageNumber> pages) const {
+  std::vector<Residence> found(pages.size(), Residence::kElsewhere);
+  for (const Run& run : runs_of(pages)) {
+    const auto states = pagemap_.states(run.part.address, run.part.bytes / kPageSize);
+    const auto part = std::span(found).subspan(run.index, states.size());
+    for (size_t i = 0; i < states.size(); ++i) {
+      if (states[i] == Pagemap::kPresent) part[i] = Residence::kResident;
+      if (states[i] == 0 && backing_[run.block].is_anonymous) part[i] = Residence::kHole;
+    }
+    if (backing_[run.block].file) find_holes_in_file(run, part);
+  }
+  return found;
+}
+
+// A page of a file may have content although this process has not mapped it.
+void ProcessMemory::find_holes_in_file(const Run& run, std::span<Residence> found) const {
+  const Backing& backing = backing_[run.block];
+  auto at = static_cast<off_t>(backing.offset + run.part.address - blocks_[run.block].address);
+  for (off_t data = 0; Residence & page : found) {
+    if (page == Residence::kElsewhere && data <= at) {
+      data = ::lseek(backing.file.descriptor(), at, SEEK_DATA);
+      if (data < 0 && errno == ENXIO) data = INT64_MAX;
+    }
+    at += kPageSize;
+    if (page == Residence::kElsewhere && data >= at) page = Residence::kHole;
+  }
+}
+
+// process_vm_writev allocates the pages before it copies, and here has nothing to copy from. Unlike
+// a real write, that cannot undo what another thread is placing.
+bool ProcessMemory::populate(PageRange range) {
+  constexpr uint64_t kReserve = 64 * kMiB;
+  if (procfs::available_memory() < kReserve) return false;
+  throw_if_gone();
+  for (const Run& run : runs_of(numbers_in(range))) {
+    const iovec nothing{nullptr, run.part.bytes}, there = remote(run.part);
+    ::process_vm_writev(process_.pid(), &nothing, 1, &there, 1, 0);
+  }
+  return true;
+}
+
+// ---- Tracking
+
+// Scans of hugetlbfs deadlock some kernels, and would report 2 MiB for each write.
+Doubt ProcessMemory::why_untrackable() const {
+  if (!may_track_) return "guests.track_writes is false on its host";
+  if (is_hugetlb_) return "its memory is in hugetlbfs";
+  return probe_tracking();
+}
+
+Doubt ProcessMemory::start_tracking() {
+  stop_tracking();
+  if (Doubt doubt = why_untrackable()) return doubt;
+  try {
+    auto log = std::make_unique<DirtyLog>(make_userfaultfd_in(process_), pagemap_, blocks_);
+    const std::lock_guard lock(restoring_);
+    dirty_log_ = std::move(log);
+    return std::nullopt;
+  } catch (const Error& error) {
+    throw_if_gone();
+    return fmt::format("its writes cannot be tracked: {}", error.what());
+  }
+}
+
+void ProcessMemory::stop_tracking() {
+  const std::lock_guard lock(restoring_);
+  if (dirty_log_) huge_pages_.merge(dirty_log_->take_huge_pages());
+  dirty_log_.reset();
+}
+
+std::optional<Changes> ProcessMemory::take_changes(PageRange within, Protect protect) {
+  Changes changes;
+  bool tracked = dirty_log_ != nullptr;
+  for (PageNumber i = 0, first = 0; tracked && i < blocks_.size(); ++i) {
+    const PageNumber begin = std::max(within.begin, first);
+    const PageNumber end = std::min<PageNumber>(within.end, first + blocks_[i].bytes / kPageSize);
+    const Block part{blocks_[i].address + uint64_t{begin - first} * kPageSize,
+                     uint64_t{end - begin} * kPageSize};
+    tracked =
+        begin >= end || dirty_log_->take(part, begin, !backing_[i].is_anonymous, protect, changes);
+    first += blocks_[i].bytes / kPageSize;
+  }
+  throw_if_gone();
+  return tracked ? std::optional(std::move(changes)) : std::nullopt;
+}
+
+// Joining copies a huge page, and each call disturbs every core, so one call takes many. It leaves
+// out pages that have been discarded or swapped out since, for which it would take memory back.
+bool ProcessMemory::restore_huge_pages() {
+  constexpr uint64_t kBytesAtOnce = 64 * kMiB;
+  constexpr Pagemap::Query kResident = {.inverted = Pagemap::kZeroPage,
+                                        .all = Pagemap::kPresent | Pagemap::kZeroPage,
+                                        .returned = Pagemap::kPresent};
+  const std::lock_guard lock(restoring_);
+  if (dirty_log_ || huge_pages_.empty()) return false;
+  const uint64_t begin = *huge_pages_.begin();
+  uint64_t end = begin;
+  while (end - begin < kBytesAtOnce && huge_pages_.erase(end) == 1) end += kHugePageBytes;
+  pagemap_.scan(begin, end, kResident, [&](const Pagemap::Region& region) {
+    if (region.end - region.begin < kHugePageBytes) return;
+    const iovec range = remote({region.begin, region.end - region.begin});
+    ::syscall(SYS_process_madvise, process_.pidfd(), &range, 1, kCollapse, 0);
+  });
+  return !huge_pages_.empty();
+}
+
+Doubt ProcessMemory::inspect() const {
+  if (Doubt doubt = why_untrackable()) return doubt;
+  const Doubt doubt = inspect_process(process_.pid(), blocks_);
+  return process_.is_alive() ? doubt : "its process has ended";
+}
+
+bool ProcessMemory::may_bypass_tracking() const {
+  return has_second_way_in(process_.pid(), blocks_) || inspect_process(process_.pid(), {});
+}
+
+}  // namespace gangway::guest

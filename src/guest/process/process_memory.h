@@ -1,0 +1,74 @@
+#pragma once
+
+#include <memory>
+
+#include "guest/process/dirty_log.h"
+#include "guest/process/process.h"
+
+namespace gangway::guest {
+
+// Returns the RAM blocks of a QEMU process, large and small, in the order of their addresses. They
+// are its writable mappings that a child would not inherit. It blocks, and throws Error.
+std::vector<Block> find_ram_blocks(const Process& process);
+
+// Blocks of another process's memory, reached from outside. Their pages are numbered in the order
+// in which the blocks are given. Only start_tracking() does anything inside the process.
+class ProcessMemory final : public Memory {
+ public:
+  // It blocks, and throws Error. `may_track` is the administrator's setting.
+  ProcessMemory(Process process, std::vector<Block> blocks, bool may_track = true);
+
+  const Process& process() const { return process_; }
+  const std::vector<Block>& blocks() const { return blocks_; }
+
+  size_t pages() const override { return pages_; }
+  void read(std::span<const PageNumber> pages, MutableBytes into) const override;
+  void write(std::span<const PageNumber> pages, Bytes from) override;
+  std::vector<Residence> residence(std::span<const PageNumber> pages) const override;
+  bool populate(PageRange range) override;
+
+  Doubt start_tracking() override;
+  void stop_tracking() override;
+  std::optional<Changes> take_changes(PageRange within, Protect protect) override;
+  bool restore_huge_pages() override;
+  Doubt inspect() const override;
+  bool may_bypass_tracking() const override;
+
+ private:
+  // What is behind a block.
+  struct Backing {
+    bool is_anonymous = true;
+    File file;            // if it is not, and we may open the file
+    uint64_t offset = 0;  // of the block in it
+  };
+  // Consecutive pages within one block.
+  struct Run {
+    Block part;
+    size_t block;
+    size_t index;  // of the first, among the pages that were asked for
+  };
+
+  void find_backing();
+  std::vector<Run> runs_of(std::span<const PageNumber> pages) const;
+  void find_holes_in_file(const Run& run, std::span<Residence> found) const;
+  bool has_merged_pages() const;
+  void copy(bool writes, std::span<const PageNumber> pages, Bytes here) const;
+  Doubt why_untrackable() const;
+  void throw_if_gone() const;
+
+  const Process process_;
+  const std::vector<Block> blocks_;
+  const bool may_track_;
+  size_t pages_ = 0;
+  const Pagemap pagemap_;
+  const File mem_;
+  const File merged_pages_;  // none on a kernel without KSM
+  std::vector<Backing> backing_;
+  bool is_hugetlb_ = false;
+
+  std::unique_ptr<DirtyLog> dirty_log_;
+  std::mutex restoring_;           // for the next, and for setting the last
+  std::set<uint64_t> huge_pages_;  // that may have been split
+};
+
+}  // namespace gangway::guest

@@ -1,0 +1,168 @@
+#include "guest/tracking/memory_verifier.h"
+
+#include "base/starvation.h"
+
+namespace gangway::guest {
+
+using Pages = MemoryVerifier::Pages;
+
+MemoryVerifier::MemoryVerifier(LocalGuest& guest, Doubt doubt)
+    : guest_(guest), doubt_(std::move(doubt)), unchecked_(~page::PageSet(guest.pages())) {}
+
+void MemoryVerifier::note_doubt(Doubt doubt) {
+  if (!doubt_) doubt_ = std::move(doubt);
+}
+
+Task<> MemoryVerifier::inspect(Priority priority) {
+  note_doubt(guest_.tracker().failure());
+  if (doubt_) co_return;
+  note_doubt(co_await blocking().run([&] { return guest_.memory().inspect(); }, priority));
+}
+
+Task<Duration> MemoryVerifier::quiesce() {
+  GANGWAY_CHECK(guest_.tracker().has_started());
+  // A page that is pinned after the inspection loses its protection. No scan may protect it again
+  // before the quiet stop, or the pin would go unnoticed.
+  const Semaphore::Permit no_scans = co_await guest_.tracker().hold_scans();
+  co_await inspect(Priority::kNormal);
+  if (doubt_) co_return Duration();
+
+  Duration stop{};
+  const auto wait_for_io = [&] {
+    const std::optional<Duration> quiet = guest_.vmm().departure().quiet_stop();
+    stop = quiet.value_or(Duration());
+    return quiet.has_value();
+  };
+  if (!co_await blocking().run(wait_for_io, Priority::kUrgent)) {
+    note_doubt("the guest's I/O could not be quiesced");
+  }
+  unchecked_ |= guest_.tracker().take_reported();
+  has_quiesced_ = true;
+  co_return stop;
+}
+
+Task<Pages> MemoryVerifier::check_ahead() {
+  // Without evidence, one check still spares the pause the writes that tracking has missed so far.
+  if (doubt_ && !unchecked_.all()) co_return Pages();
+  GANGWAY_CHECK(doubt_ || has_quiesced());
+  guest_.table().take_changed(unchecked_);
+  pages_read_ahead_ = (unchecked_ - guest_.tracker().reported()).count();
+  // The reported pages must be read in the pause anyway, but to skip a few would slow a sweep down.
+  Pages differing =
+      unchecked_.all() ? co_await read_all(Priority::kNormal)
+                       : co_await read(unchecked_ - guest_.tracker().reported(), Priority::kNormal);
+  unchecked_.reset();
+  for (const PageNumber page : differing) unchecked_.set(page);
+  co_return differing;
+}
+
+size_t MemoryVerifier::pages_to_read_in_pause() const {
+  return doubt_ ? guest_.pages() : (unchecked_ | guest_.tracker().reported()).count();
+}
+
+Task<Pages> MemoryVerifier::check_in_pause(const std::function<void()>& after_scan) {
+  GANGWAY_CHECK(doubt_ || has_quiesced());
+  pages_read_in_pause_ = 0;
+  const auto scan = [&]() -> Task<> {
+    co_await guest_.tracker().scan_in_pause();
+    after_scan();
+  };
+  Pages differing;
+  TaskGroup both;
+  both.start(scan());
+  both.start([&]() -> Task<> {
+    co_await inspect(Priority::kUrgent);
+    if (doubt_) differing = co_await read_all_in_pause();
+  });
+  co_await both.join();
+  if (doubt_) co_return differing;
+
+  differing = co_await read_unchecked_in_pause();
+  co_return doubt_ ? co_await read_all_in_pause() : differing;
+}
+
+// Tracking starts this late because it reports our own writes, and each splits a huge page.
+Task<> MemoryVerifier::renew_evidence(Priority priority) {
+  PageTracker& tracker = guest_.tracker();
+  co_await (tracker.has_started() ? tracker.scan(priority)
+                                  : tracker.start(PageTracker::End::kDestination));
+  co_await inspect(priority);
+  unchecked_ |= tracker.take_reported();
+  has_quiesced_ = true;
+}
+
+Task<> MemoryVerifier::check_arrived_pages() {
+  co_await renew_evidence(Priority::kNormal);
+  if (!doubt_) co_await check_ahead();
+}
+
+// Without evidence, all memory is read: now if tracking would see what loading writes, and
+// otherwise afterwards.
+Task<> MemoryVerifier::check_before_loading() {
+  pages_read_in_pause_ = 0;
+  read_all_before_loading_ = false;
+  co_await renew_evidence(Priority::kUrgent);
+  if (!doubt_) co_await read_unchecked_in_pause();
+  if (!doubt_ || co_await may_bypass_tracking()) co_return;
+  co_await read_all_in_pause();
+  read_all_before_loading_ = true;
+}
+
+Task<Pages> MemoryVerifier::check_after_loading() {
+  bool may_bypass = false;
+  TaskGroup both;
+  both.start(guest_.tracker().scan_in_pause());
+  both.start([&]() -> Task<> {
+    co_await inspect(Priority::kUrgent);
+    if (read_all_before_loading_) may_bypass = co_await may_bypass_tracking();
+  });
+  co_await both.join();
+  const bool can_skip =
+      guest_.tracker().uses_kernel() && (read_all_before_loading_ ? !may_bypass : !doubt_);
+  note_doubt(guest_.tracker().failure());
+  co_return co_await (can_skip ? read_unchecked_in_pause() : read_all_in_pause());
+}
+
+Task<bool> MemoryVerifier::may_bypass_tracking() {
+  if (!guest_.tracker().uses_kernel()) co_return true;
+  co_return co_await blocking().run([&] { return guest_.memory().may_bypass_tracking(); },
+                                    Priority::kUrgent);
+}
+
+Task<Pages> MemoryVerifier::check_all() { return read_all(Priority::kNormal); }
+
+// It ends by asking whether the evidence has held until now.
+Task<Pages> MemoryVerifier::read_unchecked_in_pause() {
+  guest_.table().take_changed(unchecked_);
+  const page::PageSet pages = unchecked_ | guest_.tracker().reported();
+  Pages differing = co_await read(pages, Priority::kUrgent);
+  pages_read_in_pause_ += pages.count();
+  unchecked_.reset();
+  for (const PageNumber page : differing) unchecked_.set(page);
+  note_doubt(guest_.tracker().failure());
+  co_return differing;
+}
+
+Task<Pages> MemoryVerifier::read_all_in_pause() {
+  const CoresReserved cores;
+  guest_.table().take_changed(unchecked_);
+  Pages differing = co_await read_all(Priority::kUrgent);
+  pages_read_in_pause_ += guest_.pages();
+  unchecked_.reset();
+  for (const PageNumber page : differing) unchecked_.set(page);
+  co_return differing;
+}
+
+Task<Pages> MemoryVerifier::read_all(Priority priority) {
+  return guest_.sweep(priority, [this] { throw_if_cancelled(); });
+}
+
+Task<Pages> MemoryVerifier::read(const page::PageSet& pages, Priority priority) {
+  return guest_.compare(page::members_of(pages), priority, [this] { throw_if_cancelled(); });
+}
+
+void MemoryVerifier::throw_if_cancelled() const {
+  if (cancelled_) throw Error(Error::kFailed, "the check of its memory was cancelled");
+}
+
+}  // namespace gangway::guest

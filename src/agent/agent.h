@@ -1,6 +1,6 @@
 #pragma once
 
-#include "agent/domains.h"
+#include "agent/domains/domains.h"
 #include "agent/gauges.h"
 #include "agent/guest_reconciler.h"
 #include "base/cpu_throttle.h"

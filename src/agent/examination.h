@@ -1,6 +1,6 @@
 #pragma once
 
-#include "agent/domains.h"
+#include "agent/domains/domains.h"
 #include "proto/doctor.pb.h"
 #include "rack/member.h"
 #include "vault/vault.h"

@@ -1,9 +1,9 @@
 #pragma once
 
-#include "agent/domain_reconciler.h"
+#include "agent/domains/reconciler.h"
+#include "agent/images/vault_reconciler.h"
 #include "agent/local_guests.h"
 #include "agent/registration.h"
-#include "agent/vault_reconciler.h"
 #include "move/source_move.h"
 
 namespace gangway::agent {

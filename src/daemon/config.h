@@ -3,7 +3,7 @@
 
 #include <variant>
 
-#include "agent/move_hooks.h"
+#include "agent/domains/move_hooks.h"
 #include "control/coordinator.h"
 #include "daemon/log.h"
 #include "etcd/client.h"

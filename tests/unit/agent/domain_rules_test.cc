@@ -1,4 +1,4 @@
-#include "agent/domain_rules.h"
+#include "agent/domains/rules.h"
 
 #include <gmock/gmock.h>
 #include <google/protobuf/text_format.h>

@@ -1,4 +1,4 @@
-#include "agent/domain_notes.h"
+#include "agent/domains/notes.h"
 
 #include <fstream>
 

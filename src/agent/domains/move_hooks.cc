@@ -1,4 +1,4 @@
-#include "agent/move_hooks.h"
+#include "agent/domains/move_hooks.h"
 
 #include <spdlog/spdlog.h>
 

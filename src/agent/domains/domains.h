@@ -1,7 +1,7 @@
 #pragma once
 
-#include "agent/domain_watcher.h"
-#include "agent/move_hooks.h"
+#include "agent/domains/move_hooks.h"
+#include "agent/domains/watcher.h"
 
 namespace gangway::agent {
 

@@ -1,8 +1,8 @@
-#include "agent/domain_reconciler.h"
+#include "agent/domains/reconciler.h"
 
 #include <spdlog/spdlog.h>
 
-#include "agent/domain_rules.h"
+#include "agent/domains/rules.h"
 
 namespace gangway::agent {
 namespace {

@@ -1,8 +1,8 @@
-#include "agent/domain_watcher.h"
+#include "agent/domains/watcher.h"
 
 #include <spdlog/spdlog.h>
 
-#include "agent/domain_rules.h"
+#include "agent/domains/rules.h"
 #include "base/names.h"
 
 namespace gangway::agent {

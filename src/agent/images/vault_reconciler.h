@@ -1,6 +1,6 @@
 #pragma once
 
-#include "agent/image_repairer.h"
+#include "agent/images/image_repairer.h"
 #include "guest/local_guest.h"
 #include "vault/scrubber.h"
 #include "vault/vault_gc.h"

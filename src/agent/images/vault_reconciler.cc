@@ -1,10 +1,10 @@
-#include "agent/vault_reconciler.h"
+#include "agent/images/vault_reconciler.h"
 
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
 
-#include "agent/restore_image.h"
+#include "agent/images/restore_image.h"
 #include "base/lists.h"
 #include "ledger/rules/uncommitted.h"
 

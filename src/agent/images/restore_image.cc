@@ -1,4 +1,4 @@
-#include "agent/restore_image.h"
+#include "agent/images/restore_image.h"
 
 #include <algorithm>
 #include <numeric>

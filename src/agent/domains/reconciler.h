@@ -1,7 +1,7 @@
 #pragma once
 
-#include "agent/domain_notes.h"
-#include "agent/libvirt.h"
+#include "agent/domains/libvirt.h"
+#include "agent/domains/notes.h"
 #include "agent/local_guests.h"
 #include "ledger/client/fenced_client.h"
 

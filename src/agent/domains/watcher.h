@@ -1,6 +1,6 @@
 #pragma once
 
-#include "agent/domain_reconciler.h"
+#include "agent/domains/reconciler.h"
 
 namespace gangway::agent {
 

@@ -1,4 +1,4 @@
-#include "agent/domains.h"
+#include "agent/domains/domains.h"
 
 #include "guest/libvirt/trial_firmware.h"
 #include "ledger/rules/domains.h"

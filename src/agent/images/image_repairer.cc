@@ -1,4 +1,4 @@
-#include "agent/image_repairer.h"
+#include "agent/images/image_repairer.h"
 
 #include <spdlog/spdlog.h>
 

@@ -1,8 +1,11 @@
 # The journal
 
 Why Gangway is built as it is: each problem, the options that were tried with their numbers, and the
-wrong guesses. [docs/](../docs/) says how it works now. Older entries use older words:
+wrong guesses. [docs/](../docs/) says how it works now. An entry tells of its own day, so look at
+[what was overturned](#decisions-that-were-overturned) before you rely on one. Older entries use older words:
 [words.md](words.md#reading-older-entries) translates them.
+
+## Pages
 
 | entry | about |
 |---|---|
@@ -11,52 +14,112 @@ wrong guesses. [docs/](../docs/) says how it works now. Older entries use older 
 | [resends.md](resends.md) | Counting resends: three hosts know of each crossing |
 | [deltas.md](deltas.md) | Deltas without a cache of old pages |
 | [similarity.md](similarity.md) | Below the floor: a corpus of real memory, bases, effort, `--cpu`, and runs of names |
-| [budget.md](budget.md) | The cap: a grant counts until a second after it is acknowledged |
-| [speed.md](speed.md) | From the baseline towards the floor |
-| [large-guests.md](large-guests.md) | Pausing 8 GiB within 300 ms while others write 500 MB/s. Overturned by [short-pause.md](short-pause.md) |
-| [real-size.md](real-size.md) | The lab's new keys, and every run of the real size on separate machines |
 | [transfer.md](transfer.md) | One move that fills its hosts: the window, lanes, and where the CPU goes |
+| [cpu.md](cpu.md) | Winning back the CPU that reading from outside cost: tags, the cipher of TLS, the allocator |
+| [speed.md](speed.md) | From the baseline towards the floor |
+| [scale.md](scale.md) | A rack of 32 hosts, and the whole index |
+
+## The pause
+
+| entry | about |
+|---|---|
 | [short-pause.md](short-pause.md) | A pause that reads only what was written, and the evidence that allows it |
-| [pause-tail.md](pause-tail.md) | The longest pauses wait for the store's disk; a leader with a slow one hands over |
+| [tracking-from-outside.md](tracking-from-outside.md) | Tracking writes from outside and only during a move; surviving a kill; discards; what it costs |
 | [full-read.md](full-read.md) | Measuring a full read before a page crosses, and where its time goes; the figure for slowdown |
-| [kvm-lab.md](kvm-lab.md) | A whole lab on an emulated KVM host, and what moves there showed |
+| [pause-tail.md](pause-tail.md) | The longest pauses wait for the store's disk; a leader with a slow one hands over |
+| [large-guests.md](large-guests.md) | Pausing 8 GiB within 300 ms, when every pause read all memory |
+| [guest-processes.md](guest-processes.md) | Starting an emulated guest, its content, and its first kind of memory |
+
+## Planning and running a drain
+
+| entry | about |
+|---|---|
+| [budget.md](budget.md) | The cap: a grant counts until a second after it is acknowledged; calls to the ledger need grants |
 | [placement.md](placement.md) | Placing guests by their content, and how many samples that takes |
-| [redirects.md](redirects.md) | No destination sets the pace: redirecting against choosing late; slow sources; what admission still needs |
-| [heavy-writers.md](heavy-writers.md) | Heavy writers on unequal machines: side by side, a short throttle, better plans; two rules of admission removed; what still misses |
 | [admission.md](admission.md) | Which moves start when, on hosts that are finite; a model of them; booking disks |
-| [slow-hosts.md](slow-hosts.md) | Noticing a slow host; giving its work as mirror, holder, dedup server and leader to others |
-| [forecasts.md](forecasts.md) | How long a drain will take, and which guests cannot meet their pause |
 | [orders.md](orders.md) | How many orders a rack is given, and how a coordinator takes office |
-| [coordinators.md](coordinators.md) | A coordinator that is late, stale or cut off; when a guest is refused |
+| [heavy-writers.md](heavy-writers.md) | Heavy writers on unequal machines: side by side, a short throttle, better plans; two rules of admission removed; what still misses |
+| [slow-hosts.md](slow-hosts.md) | Noticing a slow host; giving its work as mirror, holder, dedup server and leader to others |
+| [redirects.md](redirects.md) | No destination sets the pace: redirecting against choosing late; slow sources; what admission still needs |
+| [forecasts.md](forecasts.md) | How long a drain will take, with real memory too, and which guests cannot meet their pause |
 | [stalls.md](stalls.md) | One rule that ends every drain without progress, and never a slow one |
+| [short-drains.md](short-drains.md) | Why a drain of small guests left the uplink idle, and what filled it |
+
+## The ledger, the store and the vault
+
+| entry | about |
+|---|---|
 | [ledger-calls.md](ledger-calls.md) | A commit in one round trip, whatever arrives late |
 | [commit-after-resume.md](commit-after-resume.md) | Resuming a guest before its image is synced, and what a crash in between means |
+| [coordinators.md](coordinators.md) | A coordinator that is late, stale or cut off; when a guest is refused |
 | [store-rejoin.md](store-rejoin.md) | Letting a member of the store vote again without losing writes |
 | [wrong-store.md](wrong-store.md) | Recognising a store that is empty, older or another cluster's; silence is not evidence |
 | [collected-records.md](collected-records.md) | An image's age, and every other reader of a record that can be removed |
-| [hostile-hosts.md](hostile-hosts.md) | What a host's certificate is worth to an attacker |
+| [vault-care.md](vault-care.md) | A vault that is full, or of the real size: reclaiming, scrubbing and restarts |
+
+## Security
+
+| entry | about |
+|---|---|
+| [hostile-hosts.md](hostile-hosts.md) | What a host's certificate is worth to an attacker; checking another host's XML |
 | [vault-access.md](vault-access.md) | Ids were taken for secrets; now the ledger says who may read and write |
-| [guest-processes.md](guest-processes.md) | A guest's process, its memory and the tracking of its writes. Largely overturned by the next |
-| [tracking-from-outside.md](tracking-from-outside.md) | Tracking writes from outside and only during a move; surviving a kill; discards; what it costs |
-| [short-drains.md](short-drains.md) | Why a drain of small guests left the uplink idle, and what filled it |
-| [qemu.md](qemu.md) | Fitting stock QEMU, and tuning its own migration for the comparison |
+| [fetch-tickets.md](fetch-tickets.md) | Showing a holder that a page was offered: more bytes, signatures or a MAC |
+| [vault-encryption.md](vault-encryption.md) | Where the vault's keys are, and what the cipher costs |
+
+## Real guests
+
+| entry | about |
+|---|---|
 | [libvirt-phases.md](libvirt-phases.md) | Moving a libvirt domain: calling the phases, choosing the pause, pairing RAM blocks, throttling |
 | [libvirt-domains.md](libvirt-domains.md) | Whose a domain is: taking it up, what others do to it, autostart, and which host could run it |
-| [libvirt-lab.md](libvirt-lab.md) | A libvirtd for each host of the lab, what its faults found, and the comparison with `virsh migrate` |
-| [scale.md](scale.md) | A rack of 32 hosts, and the whole index |
+| [doctor.md](doctor.md) | `gangway doctor`: a move of one guest without a cordon, and a test domain that checks itself |
+| [qemu.md](qemu.md) | Gangway's own launcher for QEMU, and tuning QEMU's migration for the comparison |
+
+## Tests, measurements and reviews
+
+| entry | about |
+|---|---|
 | [lab.md](lab.md) | Measuring the cap, striking inside a pause, and what the lab found |
+| [libvirt-lab.md](libvirt-lab.md) | A libvirtd for each host of the lab, what its faults found, and the comparison with `virsh migrate` |
+| [kvm-lab.md](kvm-lab.md) | A whole lab on an emulated KVM host, and what moves there showed |
+| [real-size.md](real-size.md) | The lab's new keys, and every run of the real size on separate machines |
+| [first-figures.md](first-figures.md) | The benchmarks of the first design |
 | [simulator.md](simulator.md) | Simulating the daemons rather than their state machines |
 | [independent-check.md](independent-check.md) | What a checker written from the documents alone found |
 | [second-review.md](second-review.md) | A hostile review of the store, the vault and the commit: what broke and what held |
 | [third-review.md](third-review.md) | An independent review of tags, TLS, the check of XML and changed fault tests |
-| [fetch-tickets.md](fetch-tickets.md) | Showing a holder that a page was offered: more bytes, signatures or a MAC |
-| [first-impression.md](first-impression.md) | The README and the operations guide, followed in a clean Debian 12 |
-| [vault-encryption.md](vault-encryption.md) | Where the vault's keys are, and what the cipher costs |
-| [vault-care.md](vault-care.md) | A vault that is full, or of the real size: reclaiming, scrubbing and restarts |
-| [doctor.md](doctor.md) | `gangway doctor`: a move of one guest without a cordon, and a test domain that checks itself |
-| [structure.md](structure.md) | Splitting the large classes; our thread pool and JSON printer against the libraries' |
-| [cpu.md](cpu.md) | Winning back the CPU that reading from outside cost: tags, the cipher of TLS, the allocator |
-| [building.md](building.md) | Making builds and tests quicker |
 | [chance-failures.md](chance-failures.md) | Tests that failed by chance, and the defects behind them |
+
+## The code and the documents
+
+| entry | about |
+|---|---|
+| [structure.md](structure.md) | Splitting the large classes; our thread pool and JSON printer against the libraries' |
 | [words.md](words.md) | Giving up a private language; the old words of these entries, and their new names |
-| [first-figures.md](first-figures.md) | The benchmarks of the first design |
+| [building.md](building.md) | Making builds and tests quicker |
+| [first-impression.md](first-impression.md) | The README and the operations guide, followed in a clean Debian 12 |
+| [documents.md](documents.md) | Shortening the guarantees, and what stopped an independent reader of the operations guide |
+
+## Decisions that were overturned
+
+| the old decision | in | what holds now | since |
+|---|---|---|---|
+| Every pause reads all memory. Pauses are rehearsed, and heavy writers take turns at their rounds | [large-guests](large-guests.md) | A pause reads only what may have changed. Only full reads take turns | [short-pause](short-pause.md), [full-read](full-read.md) |
+| The image is synced inside the pause | [first-figures](first-figures.md), [speed](speed.md) | The guest resumes first, and the commit follows | [commit-after-resume](commit-after-resume.md) |
+| A guest's memory is a file that the daemon maps, and is tracked for as long as the guest runs | [guest-processes](guest-processes.md) | Memory is private, is read from outside, and is tracked only during a move | [tracking-from-outside](tracking-from-outside.md) |
+| A seccomp filter, a lease and inotify give the evidence, and KVM has none | [short-pause](short-pause.md#the-evidence) | The process is inspected from outside, and KVM has the short pause | [tracking-from-outside](tracking-from-outside.md), [kvm-lab](kvm-lab.md) |
+| Gangway starts QEMU itself, with a preloaded library | [qemu](qemu.md) | libvirt runs the domains, and Gangway calls the phases of its migration | [libvirt-phases](libvirt-phases.md), [libvirt-domains](libvirt-domains.md) |
+| Pages are placed while the destination's QEMU starts | [short-drains](short-drains.md) | No page goes until libvirt has started that QEMU | [libvirt-lab](libvirt-lab.md#against-virsh-migrate) |
+| Admission tries more moves, and cuts their number after a late pause | [speed](speed.md), [short-drains](short-drains.md) | The limit follows the queue for the uplink, and critical moves always start | [admission](admission.md) |
+| Only one heavy writer moves at a time. A host runs four first passes at most, and its backlog counts in a move's priority | [admission](admission.md), [redirects](redirects.md) | Critical heavy writers move side by side, and the other two rules are gone | [heavy-writers](heavy-writers.md) |
+| A throttled guest writes a third of what its move sends | [short-pause](short-pause.md#the-policy) | It writes as little as a twelfth, if its rounds are short | [heavy-writers](heavy-writers.md#a-throttle-waited-for-latency) |
+| The order of moves, and the choice among the last ones | [placement](placement.md#the-order-and-the-end-of-a-drain) | Moves are ranked by the time that their hosts need | [admission](admission.md) |
+| A guest keeps the destination that was planned for it | [admission](admission.md#what-a-host-can-do) | Slow and late hosts lose their guests, even in the middle of a move | [slow-hosts](slow-hosts.md), [redirects](redirects.md) |
+| The time to an answer bounds a move's offers | [speed](speed.md) | The age of the oldest message at the source does | [transfer](transfer.md#the-window) |
+| Compression spends no spare CPU | [speed](speed.md#compression) | Pages are compressed against similar ones while the cap is the limit | [similarity](similarity.md) |
+| One thread's sample predicts a full read | [short-pause](short-pause.md#the-policy) | The pause's own threads time up to 512 MiB, three times | [full-read](full-read.md) |
+| Resends are counted from the vault's frames alone | [claims](claims.md) | The source keeps a record too | [resends](resends.md) |
+| The reserve pays for hosts' calls to the ledger | [budget](budget.md#the-reserve-on-a-very-thin-cap) | Those calls wait for grants | [budget](budget.md#calls-to-the-ledger-need-grants) |
+| A drain waits for ever for an unreachable host, and has two timeouts for other causes | [commit-after-resume](commit-after-resume.md) | One rule ends every drain that makes no progress | [stalls](stalls.md) |
+| A log's id is a secret that opens it, and a fingerprint is enough for a fetch | [hostile-hosts](hostile-hosts.md), [vault-access](vault-access.md) | The ledger says who may read, and a fetch needs a ticket | [vault-access](vault-access.md), [fetch-tickets](fetch-tickets.md) |
+| A hostile host is kept from all of its neighbours' pages | [vault-access](vault-access.md), [fetch-tickets](fetch-tickets.md) | That is promised only for isolated tenants | [hostile-hosts](hostile-hosts.md#what-is-promised-now) |

@@ -1,7 +1,7 @@
 #include "api/metrics.h"
 
-#include "control/cluster_api.h"
-#include "control/drain_api.h"
+#include "control/requests/cluster_api.h"
+#include "control/requests/drain_api.h"
 
 #include <absl/strings/ascii.h>
 

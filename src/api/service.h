@@ -2,9 +2,9 @@
 
 #include "api/history.h"
 #include "api/routes.h"
-#include "control/cluster_api.h"
-#include "control/drain_api.h"
-#include "control/guest_api.h"
+#include "control/requests/cluster_api.h"
+#include "control/requests/drain_api.h"
+#include "control/requests/guest_api.h"
 #include "ledger/server/election.h"
 #include "net/network.h"
 

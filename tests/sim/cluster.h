@@ -1,9 +1,9 @@
 // Starts and ends the shipping daemons on the world's machines, and gives them orders.
 #pragma once
 
-#include "control/cluster_api.h"
-#include "control/drain_api.h"
-#include "control/guest_api.h"
+#include "control/requests/cluster_api.h"
+#include "control/requests/drain_api.h"
+#include "control/requests/guest_api.h"
 #include "sim/world.h"
 
 namespace gangway::sim {

@@ -1,10 +1,10 @@
 #include "control/doctor/checkup.h"
 
 #include "base/names.h"
-#include "control/cluster_api.h"
-#include "control/drain/request.h"
-#include "control/drain_api.h"
 #include "control/reconciler.h"
+#include "control/requests/cluster_api.h"
+#include "control/requests/drain_api.h"
+#include "control/requests/drain_request.h"
 #include "net/findings.h"
 
 namespace gangway::control {

@@ -3,9 +3,9 @@
 #include <ranges>
 
 #include "control/drain/report.h"
-#include "control/drain/request.h"
-#include "control/drain_api.h"
 #include "control/reconciler.h"
+#include "control/requests/drain_api.h"
+#include "control/requests/drain_request.h"
 #include "ledger/rules/domains.h"
 
 namespace gangway::control {

@@ -21,20 +21,20 @@ constexpr uint64_t kThinCap = 20'000'000;
 constexpr Duration kPropagationDelay = 2s;
 constexpr size_t kMinPerDestination = 6;  // moves, where destinations are the bottleneck
 
-using End = std::string GuestProgress::*;  // the source or the destination
+using End = std::string LeavingGuest::*;  // the source or the destination
 
 // How many of a list of orders one host may have. A slow host's orders stay listed for long, and
 // must not keep the other hosts' from the leader.
 size_t fair_share(const DrainState::Source& source, End end, size_t orders) {
   absl::flat_hash_set<std::string_view> hosts;
-  for (const GuestProgress* entry : source.queue) {
+  for (const LeavingGuest* entry : source.queue) {
     if (hosts.size() >= orders / 2) break;
     hosts.insert(entry->*end);
   }
   return hosts.empty() ? orders : (orders + hosts.size() - 1) / hosts.size();
 }
 
-size_t count_like(const DrainState::Source& source, End end, const GuestProgress& entry) {
+size_t count_like(const DrainState::Source& source, End end, const LeavingGuest& entry) {
   return std::ranges::count(source.ordered, entry.*end, end);
 }
 
@@ -99,28 +99,28 @@ void Dispatcher::step() {
 }
 
 void Dispatcher::give_orders(Source& source, size_t max) {
-  const auto is_expected = [&](const GuestProgress* entry) {
+  const auto is_expected = [&](const LeavingGuest* entry) {
     return cluster_.racks.expects(cluster_.records.rack_of(entry->destination), state_.id(),
                                   state_.record.cap_bits_per_second());
   };
   // A leader starts what it is given at once. Without this wait, the first rack to hear of the
   // drain would get all the first moves, and the others would be idle until those ended.
-  const auto is_awaited = [&](const GuestProgress* entry) {
+  const auto is_awaited = [&](const LeavingGuest* entry) {
     return is_due(*entry) && !is_expected(entry);
   };
   if (now() < state_.began + kPropagationDelay &&
       std::ranges::any_of(source.queue | std::views::take(max), is_awaited)) {
     return;
   }
-  const size_t max_from_host = fair_share(source, &GuestProgress::source, max);
-  const size_t max_to_host = fair_share(source, &GuestProgress::destination, max);
+  const size_t max_from_host = fair_share(source, &LeavingGuest::source, max);
+  const size_t max_to_host = fair_share(source, &LeavingGuest::destination, max);
   bool crowded_out = false;
-  for (GuestProgress* entry : source.queue) {
+  for (LeavingGuest* entry : source.queue) {
     if (source.ordered.size() >= max) break;
     if (entry->retry.needs_solo_retry() || !is_due(*entry) || !is_expected(entry)) continue;
-    if (count_like(source, &GuestProgress::source, *entry) >= max_from_host ||
+    if (count_like(source, &LeavingGuest::source, *entry) >= max_from_host ||
         (cluster_.racks.is_slow(entry->destination) &&
-         count_like(source, &GuestProgress::destination, *entry) >= max_to_host)) {
+         count_like(source, &LeavingGuest::destination, *entry) >= max_to_host)) {
       continue;
     }
     if (order(*entry)) {
@@ -136,7 +136,7 @@ void Dispatcher::give_orders(Source& source, size_t max) {
 
 void Dispatcher::consider_solo_retry() {
   for (auto& [rack, source] : state_.sources) {
-    for (GuestProgress* entry : source.queue) {
+    for (LeavingGuest* entry : source.queue) {
       if (!entry->retry.needs_solo_retry() || !is_due(*entry)) continue;
       if (state_.is_busy(rack) || state_.is_busy(cluster_.records.rack_of(entry->destination)))
         continue;
@@ -157,7 +157,7 @@ void Dispatcher::prune_queue(const std::string& rack, Source& source) {
   source.bytes_left = 0;
   source.moving = 0;
   for (auto next = source.queue.begin(); next != source.queue.end();) {
-    GuestProgress& entry = **next;
+    LeavingGuest& entry = **next;
     if (entry.stage == Stage::kOrdered && !is_possible(entry, entry.destination)) withdraw(entry);
     if (entry.stage == Stage::kOrdered) {
       source.ordered.push_back(&entry);
@@ -168,7 +168,7 @@ void Dispatcher::prune_queue(const std::string& rack, Source& source) {
     source.bytes_left += entry.bytes_left();
     ++next;
   }
-  for (GuestProgress* entry : state_.moving) {
+  for (LeavingGuest* entry : state_.moving) {
     if (cluster_.records.rack_of(entry->source) != rack) continue;
     ++source.moving;
     if (const auto* progress = cluster_.racks.progress(rack, entry->move)) {
@@ -181,7 +181,7 @@ void Dispatcher::prune_queue(const std::string& rack, Source& source) {
   if (source.moving == 0 && !cluster_.racks.reachable(rack)) source.bytes_left = 0;
 }
 
-bool Dispatcher::is_possible(const GuestProgress& entry, const std::string& host) const {
+bool Dispatcher::is_possible(const LeavingGuest& entry, const std::string& host) const {
   return state_.record.state() == proto::DrainRecord::RUNNING &&
          state_.phase == DrainState::Phase::kActive && cluster_.racks.live(entry.source) &&
          why_held_on_host(cluster_, entry.name, entry.source).empty() &&
@@ -190,14 +190,14 @@ bool Dispatcher::is_possible(const GuestProgress& entry, const std::string& host
          cluster_.racks.reachable(cluster_.records.rack_of(host));
 }
 
-bool Dispatcher::is_due(const GuestProgress& entry) const {
+bool Dispatcher::is_due(const LeavingGuest& entry) const {
   return entry.stage == Stage::kWaiting && !entry.retry.given_up() &&
          now() >= entry.retry.not_before && is_possible(entry, entry.destination) &&
          cluster_.may_move_more(entry.definition.group()) &&
          (state_.survey.knows(entry.name) || !replanner_.awaits_survey());
 }
 
-bool Dispatcher::order(GuestProgress& entry) {
+bool Dispatcher::order(LeavingGuest& entry) {
   GANGWAY_CHECK(entry.stage == Stage::kWaiting && state_.phase == DrainState::Phase::kActive);
   if (!cluster_.fits(entry.definition, entry.destination)) return false;
   entry.disk_reservation = reserve_disks(entry, entry.destination);
@@ -211,7 +211,7 @@ bool Dispatcher::order(GuestProgress& entry) {
 }
 
 // Without an index of the rack's pages, a redirected move would send them all again.
-bool Dispatcher::send_to(GuestProgress& entry, const std::string& host) {
+bool Dispatcher::send_to(LeavingGuest& entry, const std::string& host) {
   if (entry.redirect || !is_possible(entry, host)) return false;
   if (entry.stage != Stage::kMoving) {
     if (!cluster_.has_disks_for(host, state_.record.gang().copies(), disk_bytes(entry)))
@@ -230,16 +230,16 @@ bool Dispatcher::send_to(GuestProgress& entry, const std::string& host) {
   return true;
 }
 
-double Dispatcher::disk_bytes(const GuestProgress& entry) const {
+double Dispatcher::disk_bytes(const LeavingGuest& entry) const {
   return state_.survey.content(entry.definition)->disk_bytes();
 }
 
-ClusterView::Reservation Dispatcher::reserve_disks(const GuestProgress& entry,
+ClusterView::Reservation Dispatcher::reserve_disks(const LeavingGuest& entry,
                                                    const std::string& host) {
   return cluster_.reserve_disks(host, state_.record.gang().copies(), disk_bytes(entry));
 }
 
-proto::MoveOrder Dispatcher::make_order(const GuestProgress& entry, const std::string& host) const {
+proto::MoveOrder Dispatcher::make_order(const LeavingGuest& entry, const std::string& host) const {
   const proto::HostRecord& destination = *cluster_.ledger.hosts.find(host);
   proto::MoveOrder order;
   order.set_id(random_id());
@@ -266,7 +266,7 @@ proto::MoveOrder Dispatcher::make_order(const GuestProgress& entry, const std::s
 
 // The source may have the order already, and may open the move at any later time. So the move's
 // room, and its place in its group's limit, stay reserved until a tombstone prevents that.
-void Dispatcher::withdraw(GuestProgress& entry) {
+void Dispatcher::withdraw(LeavingGuest& entry) {
   GANGWAY_CHECK(entry.stage == Stage::kOrdered && entry.reservation);
   ++state_.withdrawing;
   state_.start_task(
@@ -291,7 +291,7 @@ void Dispatcher::add_specs(std::map<std::string, RackSpec>& specs) const {
   }
   // Drains that leave the same rack take turns in its list.
   for (const auto& [rack, source] : state_.sources) {
-    for (const GuestProgress* entry : source.queue) {
+    for (const LeavingGuest* entry : source.queue) {
       if (entry->stage == Stage::kWaiting) specs[rack].unordered_bytes += entry->core_bytes;
     }
     auto& orders = specs[rack].orders;
@@ -299,7 +299,7 @@ void Dispatcher::add_specs(std::map<std::string, RackSpec>& specs) const {
       orders.insert(orders.begin() + std::min(2 * i + 1, orders.size()), source.ordered[i]->order);
     }
   }
-  for (const GuestProgress* entry : state_.moving) {
+  for (const LeavingGuest* entry : state_.moving) {
     if (entry->redirect && is_possible(*entry, entry->redirect->order.destination()))
       specs[cluster_.records.rack_of(entry->source)].orders.push_back(entry->redirect->order);
   }

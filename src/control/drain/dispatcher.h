@@ -13,7 +13,7 @@ class Dispatcher {
   void step();
   // Changes a guest's destination to another host of the same rack that has the memory for it. An
   // open move is redirected. Returns false if that cannot be done now.
-  bool send_to(GuestProgress& entry, const std::string& host);
+  bool send_to(LeavingGuest& entry, const std::string& host);
   void add_specs(std::map<std::string, RackSpec>& specs) const;
 
  private:
@@ -22,18 +22,18 @@ class Dispatcher {
   void prune_queue(const std::string& rack, Source& source);
   void give_orders(Source& source, size_t max);
   void consider_solo_retry();
-  bool is_due(const GuestProgress& entry) const;
-  bool is_possible(const GuestProgress& entry, const std::string& host) const;
-  bool order(GuestProgress& entry);  // false if its destination no longer has the room
-  double disk_bytes(const GuestProgress& entry) const;
-  ClusterView::Reservation reserve_disks(const GuestProgress& entry, const std::string& host);
-  proto::MoveOrder make_order(const GuestProgress& entry, const std::string& host) const;
-  void withdraw(GuestProgress& entry);
+  bool is_due(const LeavingGuest& entry) const;
+  bool is_possible(const LeavingGuest& entry, const std::string& host) const;
+  bool order(LeavingGuest& entry);  // false if its destination no longer has the room
+  double disk_bytes(const LeavingGuest& entry) const;
+  ClusterView::Reservation reserve_disks(const LeavingGuest& entry, const std::string& host);
+  proto::MoveOrder make_order(const LeavingGuest& entry, const std::string& host) const;
+  void withdraw(LeavingGuest& entry);
 
   DrainState& state_;
   ClusterView& cluster_ = state_.cluster;
   Replanner& replanner_;
-  const GuestProgress* solo_ = nullptr;  // the last guest that was retried alone
+  const LeavingGuest* solo_ = nullptr;  // the last guest that was retried alone
 };
 
 }  // namespace gangway::control

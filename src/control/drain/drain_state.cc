@@ -49,7 +49,7 @@ void DrainState::note_guest(const std::string& name) {
     if (known != guests.end()) set_stage(known->second, Stage::kGone);
     return;
   }
-  GuestProgress& entry = guests[name];
+  LeavingGuest& entry = guests[name];
   if (known == guests.end()) {
     ++in_stage_[static_cast<int>(entry.stage)];
     ++sources[cluster.records.rack_of(guest->owner())].guests;
@@ -76,7 +76,7 @@ void DrainState::note_guest(const std::string& name) {
   }
 }
 
-GuestProgress& DrainState::note_guest_of(const proto::MoveRecord& move) {
+LeavingGuest& DrainState::note_guest_of(const proto::MoveRecord& move) {
   use_rack(*entered.insert(cluster.records.rack_of(move.destination())).first);
   if (!guests.contains(move.guest())) ++in_stage_[static_cast<int>(Stage::kGone)];
   return guests[move.guest()];
@@ -92,7 +92,7 @@ void DrainState::note_move(const proto::MoveRecord& move) {
   if (move.gang() != id()) return;
   last_decision = now();
   const std::string& rack = cluster.records.rack_of(move.destination());
-  GuestProgress& entry = note_guest_of(move);
+  LeavingGuest& entry = note_guest_of(move);
   if (move.outcome() == proto::MoveRecord::COMMITTED) {
     survey.note_arrival(move.guest(), rack);
   } else if (move.outcome() == proto::MoveRecord::REDIRECTED) {
@@ -111,7 +111,7 @@ void DrainState::note_move(const proto::MoveRecord& move) {
 
 // A slow store excuses only the attempt that it delayed, because some stores are always slow now
 // and then.
-bool DrainState::is_undisturbed(const proto::MoveRecord& move, const GuestProgress& entry) const {
+bool DrainState::is_undisturbed(const proto::MoveRecord& move, const LeavingGuest& entry) const {
   const auto is_calm = [&](const std::string& host) {
     const std::string& rack = cluster.records.rack_of(host);
     return cluster.racks.live(host) && cluster.racks.reachable(rack) &&
@@ -130,7 +130,7 @@ bool DrainState::is_busy(const std::string& rack) const {
   });
 }
 
-void DrainState::set_stage(GuestProgress& entry, Stage stage) {
+void DrainState::set_stage(LeavingGuest& entry, Stage stage) {
   GANGWAY_CHECK(count(entry.stage) > 0);
   --in_stage_[static_cast<int>(entry.stage)];
   ++in_stage_[static_cast<int>(stage)];

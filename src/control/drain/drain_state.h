@@ -2,7 +2,7 @@
 
 #include <list>
 #include "control/drain/forecast.h"
-#include "control/drain/guest_progress.h"
+#include "control/drain/leaving_guest.h"
 #include "control/drain/slow_hosts.h"
 #include "control/drain/stall_clock.h"
 #include "control/drain/survey.h"
@@ -26,16 +26,16 @@ class DrainState {
 
   const std::string& id() const { return record.gang().id(); }
   size_t count(Stage stage) const { return in_stage_[static_cast<int>(stage)]; }
-  void set_stage(GuestProgress& entry, Stage stage);
+  void set_stage(LeavingGuest& entry, Stage stage);
   void use_rack(const std::string& rack);
   bool is_busy(const std::string& rack) const;  // with the moves of any drain
 
   // The guests that are to leave one rack.
   struct Source {
-    std::list<GuestProgress*> queue;  // those ordered or waiting with a destination, in order
+    std::list<LeavingGuest*> queue;  // those ordered or waiting with a destination, in order
     size_t guests = 0;
     // As of the last step.
-    std::vector<const GuestProgress*> ordered;
+    std::vector<const LeavingGuest*> ordered;
     size_t moving = 0;
     double bytes_left = 0;
   };
@@ -46,8 +46,8 @@ class DrainState {
   const Time began = now();
   proto::DrainRecord record;
   Phase phase = Phase::kActive;
-  std::map<std::string, GuestProgress> guests;  // never removed
-  std::set<GuestProgress*> moving;
+  std::map<std::string, LeavingGuest> guests;  // never removed
+  std::set<LeavingGuest*> moving;
   std::map<std::string, Source> sources;
   size_t withdrawing = 0;                               // orders that may still be opened
   std::map<std::string, api::Uplink> uplinks_at_start;  // of every rack that the drain uses
@@ -63,9 +63,9 @@ class DrainState {
 
  private:
   void note_guest(const std::string& name);
-  GuestProgress& note_guest_of(const proto::MoveRecord& move);
+  LeavingGuest& note_guest_of(const proto::MoveRecord& move);
   void note_move(const proto::MoveRecord& move);
-  bool is_undisturbed(const proto::MoveRecord& move, const GuestProgress& entry) const;
+  bool is_undisturbed(const proto::MoveRecord& move, const LeavingGuest& entry) const;
 
   std::array<size_t, static_cast<int>(Stage::kDown) + 1> in_stage_{};
   Followed followed_;

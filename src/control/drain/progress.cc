@@ -17,7 +17,7 @@ double slowest_move_seconds(const DrainState& state) {
   constexpr double kFullUplink = 0.8;
   const ClusterView& cluster = state.cluster;
   double slowest = 0;
-  for (const GuestProgress* entry : state.moving) {
+  for (const LeavingGuest* entry : state.moving) {
     const auto* guest = cluster.ledger.guests.find(entry->name);
     if (guest == nullptr || !guest->has_move() || entry->share_left > kMaxShareLeft ||
         cluster.racks.uplink(cluster.records.rack_of(entry->source)).share_of_cap() > kFullUplink) {
@@ -33,7 +33,7 @@ bool has_stalled(const DrainState& state) {
   return state.record.state() == proto::DrainRecord::CLOSING;
 }
 
-api::Straggler describe(const DrainState& state, const GuestProgress& entry) {
+api::Straggler describe(const DrainState& state, const LeavingGuest& entry) {
   api::Straggler straggler;
   straggler.set_guest(entry.name);
   straggler.set_source(entry.source);
@@ -62,7 +62,7 @@ api::Straggler describe(const DrainState& state, const GuestProgress& entry) {
 }
 
 // What a guest that has no open move is waiting for.
-std::string awaited_by(const DrainState& state, const GuestProgress& entry) {
+std::string awaited_by(const DrainState& state, const LeavingGuest& entry) {
   const std::string& group = entry.definition.group();
   std::string reason = describe(state, entry).reason();
   if (entry.stage == Stage::kOrdered) {
@@ -180,7 +180,7 @@ api::Drain progress_of(const DrainState& state, const Replanner& replanner,
 
 std::string blocked_on(const DrainState& state, const Replanner& replanner) {
   if (!state.moving.empty()) {
-    const GuestProgress& entry = *std::ranges::min(state.moving, {}, &GuestProgress::name);
+    const LeavingGuest& entry = *std::ranges::min(state.moving, {}, &LeavingGuest::name);
     return fmt::format("the move of {} from {} to {}", entry.name, entry.source, entry.destination);
   }
   if (state.withdrawing > 0) return "the store, to withdraw an order";

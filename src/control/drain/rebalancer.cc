@@ -21,7 +21,7 @@ void Rebalancer::step() {
 }
 
 // A destination stores all of a guest's pages, wherever they come from.
-double Rebalancer::work_of(const GuestProgress& entry) const {
+double Rebalancer::work_of(const LeavingGuest& entry) const {
   const auto content = state_.survey.content(entry.definition);
   return content->host_work(content->compressed_bytes());
 }
@@ -33,7 +33,7 @@ void Rebalancer::measure() {
   };
   std::map<std::string, Sum> sums;
   const auto earlier = std::exchange(progress_, {});
-  for (const GuestProgress* entry : state_.moving) {
+  for (const LeavingGuest* entry : state_.moving) {
     const auto* reported =
         cluster_.racks.progress(cluster_.records.rack_of(entry->source), entry->move);
     if (reported == nullptr || reported->bulk_done()) continue;
@@ -85,7 +85,7 @@ void Rebalancer::rebalance(const std::string& rack, placement::Arrivals arrivals
   const std::vector<std::string> hosts(names.begin(), names.end());
   std::vector<uint64_t> planned_memory(hosts.size());  // that is not reserved yet
   std::map<std::string_view, double> source_work;
-  std::vector<GuestProgress*> entries;
+  std::vector<LeavingGuest*> entries;
   for (auto& [name, entry] : state_.guests) {
     if (entry.stage == Stage::kGone || entry.stage == Stage::kDown) continue;
     source_work[entry.source] += work_of(entry) * entry.share_left;
@@ -108,7 +108,7 @@ void Rebalancer::rebalance(const std::string& rack, placement::Arrivals arrivals
   arrivals.uplink_seconds = planned_seconds_left(state_);
 
   placement::rebalance(std::move(arrivals), [&](int guest, int host) {
-    GuestProgress& entry = *entries[guest];
+    LeavingGuest& entry = *entries[guest];
     if (!may_go(entry, hosts[host], planned_memory[host]) ||
         !dispatcher_.send_to(entry, hosts[host]))
       return false;
@@ -117,7 +117,7 @@ void Rebalancer::rebalance(const std::string& rack, placement::Arrivals arrivals
   });
 }
 
-bool Rebalancer::may_go(const GuestProgress& entry, const std::string& host,
+bool Rebalancer::may_go(const LeavingGuest& entry, const std::string& host,
                         uint64_t planned_memory) const {
   if (!cluster_.takes_guests(host) || !cluster_.fits(entry.definition, host) ||
       cluster_.free_memory(host) < planned_memory + entry.definition.memory_bytes() ||

@@ -21,12 +21,12 @@ class Rebalancer {
     Time observed;
   };
 
-  double work_of(const GuestProgress& entry) const;
+  double work_of(const LeavingGuest& entry) const;
   void measure();
   double speed_of(const std::string& host) const;  // 0 if it has not been measured
   std::vector<placement::Arrivals::Host> describe_hosts(const std::string& rack) const;
   void rebalance(const std::string& rack, placement::Arrivals arrivals);
-  bool may_go(const GuestProgress& entry, const std::string& host, uint64_t planned_memory) const;
+  bool may_go(const LeavingGuest& entry, const std::string& host, uint64_t planned_memory) const;
 
   DrainState& state_;
   ClusterView& cluster_ = state_.cluster;

@@ -65,7 +65,7 @@ Task<> Replanner::survey(std::vector<std::string> unknown, std::vector<std::stri
   }
   if (!doubtful.empty()) co_await try_await(state_.survey.take_pauses(state_.record, doubtful));
   for (const std::string& name : doubtful) {
-    const GuestProgress& entry = state_.guests.at(name);
+    const LeavingGuest& entry = state_.guests.at(name);
     const Duration limit = cluster_.max_pause(entry.definition, state_.record.gang());
     stale_ |= state_.survey.why_pause_cannot_fit(name, limit).empty() ==
               entry.pause_unfit_since.has_value();
@@ -134,7 +134,7 @@ PlanRequest Replanner::plan_request() const {
 void Replanner::adopt(const Plan& plan) {
   for (auto& [rack, source] : state_.sources) {
     source.queue.remove_if(
-        [](const GuestProgress* entry) { return entry->stage != Stage::kOrdered; });
+        [](const LeavingGuest* entry) { return entry->stage != Stage::kOrdered; });
   }
   destination_caps_.clear();
   for (const auto& uplink : plan.totals.uplinks()) {
@@ -145,7 +145,7 @@ void Replanner::adopt(const Plan& plan) {
   // Second attempts go first: the destination has many of their pages, which are growing stale.
   for (const bool retries : {true, false}) {
     for (const auto& [move, host_seconds, may_fit_later, pause_unfit] : plan.steps) {
-      GuestProgress& entry = state_.guests.at(move.guest());
+      LeavingGuest& entry = state_.guests.at(move.guest());
       if (entry.stage != Stage::kWaiting || entry.retry.last_destination.empty() == retries)
         continue;
       ++planned;

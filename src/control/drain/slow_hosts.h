@@ -1,14 +1,14 @@
 #pragma once
 
 #include "control/drain/forecast.h"
-#include "control/drain/guest_progress.h"
+#include "control/drain/leaving_guest.h"
 
 namespace gangway::control {
 
 // The hosts that have been slow in one drain, for its report and its forecast. Loop only.
 class SlowHosts {
  public:
-  using Guests = std::map<std::string, GuestProgress>;
+  using Guests = std::map<std::string, LeavingGuest>;
 
   // Call these often: the first for each rack that the drain uses.
   void follow(const ClusterView& cluster, const std::string& rack);

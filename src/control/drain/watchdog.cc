@@ -48,7 +48,7 @@ void Watchdog::observe() {
   const Guests awaited = awaited_guests();
   state_.stall.tick(now(), moves_among(awaited));
   double sent = 0;
-  for (const GuestProgress* entry : state_.moving) sent += 1 - entry->share_left;
+  for (const LeavingGuest* entry : state_.moving) sent += 1 - entry->share_left;
   if (sent > std::exchange(shares_sent_, sent)) state_.stall.note_work(now());
 
   if (state_.stall.stalled_for() < kAskInterval || now() < next_question_) return;
@@ -88,7 +88,7 @@ Watchdog::Guests Watchdog::awaited_guests() const {
   }
   std::set<std::string_view> groups;  // of the guests that are ready to move; "" for none
   for (const auto& [rack, source] : state_.sources) {
-    for (const GuestProgress* entry : source.queue) {
+    for (const LeavingGuest* entry : source.queue) {
       if (why_held_on_host(cluster_, entry->name, entry->source).empty())
         groups.insert(entry->definition.group());
     }

@@ -1,8 +1,8 @@
 #pragma once
 
-#include "control/cluster_api.h"
-#include "control/drain_api.h"
-#include "control/guest_api.h"
+#include "control/requests/cluster_api.h"
+#include "control/requests/drain_api.h"
+#include "control/requests/guest_api.h"
 #include "ledger/server/service.h"
 #include "support/simulated_racks.h"
 #include "support/store_cluster.h"

@@ -1,9 +1,9 @@
-#include "control/cluster_api.h"
+#include "control/requests/cluster_api.h"
 
 #include "base/names.h"
 #include "control/drain/report.h"
-#include "control/drain/request.h"
 #include "control/reconciler.h"
+#include "control/requests/drain_request.h"
 
 namespace gangway::control {
 namespace {

@@ -1,4 +1,4 @@
-#include "control/guest_api.h"
+#include "control/requests/guest_api.h"
 
 #include <google/protobuf/util/message_differencer.h>
 

@@ -18,7 +18,7 @@ enum class Stage {
 //
 // A guest whose own host predicts too long a pause is not tried. It is refused once the host has
 // kept saying so for kPauseUnfitWait, which a passing overload would not last.
-struct GuestProgress {
+struct LeavingGuest {
   static constexpr Duration kPauseUnfitWait = 15s;
 
   std::string name;

@@ -1,4 +1,4 @@
-#include "control/drain/request.h"
+#include "control/requests/drain_request.h"
 
 #include <cmath>
 

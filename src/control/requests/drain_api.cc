@@ -1,9 +1,9 @@
-#include "control/drain_api.h"
+#include "control/requests/drain_api.h"
 
 #include "control/drain/report.h"
-#include "control/drain/request.h"
 #include "control/drain/safety.h"
 #include "control/reconciler.h"
+#include "control/requests/drain_request.h"
 #include "ledger/server/disputes.h"
 
 namespace gangway::control {

@@ -1,8 +1,8 @@
-#include "control/drain/guest_progress.h"
+#include "control/drain/leaving_guest.h"
 
 namespace gangway::control {
 
-void GuestProgress::note_open(const proto::OpenedMove& opened) {
+void LeavingGuest::note_open(const proto::OpenedMove& opened) {
   destination = opened.destination();
   if (std::exchange(move, opened.id()) == opened.id()) return;
   share_left = 1;
@@ -13,18 +13,18 @@ void GuestProgress::note_open(const proto::OpenedMove& opened) {
   redirect.reset();
 }
 
-void GuestProgress::note_abort(const proto::MoveRecord& move, bool undisturbed) {
+void LeavingGuest::note_abort(const proto::MoveRecord& move, bool undisturbed) {
   const bool avoid = retry.note_abort(move, is_solo_retry && move.id() == order.id(), undisturbed);
   if (avoid && stage == Stage::kWaiting) destination.clear();
 }
 
-void GuestProgress::note_pause_unfit(const std::string& reason) {
+void LeavingGuest::note_pause_unfit(const std::string& reason) {
   pause_unfit = reason;
   pause_unfit_since =
       reason.empty() ? std::nullopt : std::optional(pause_unfit_since.value_or(now()));
 }
 
-std::string GuestProgress::why_no_place() const {
+std::string LeavingGuest::why_no_place() const {
   if (!may_fit_later) return no_place;
   return no_place +
          "; see `gangway status`, and bring a host back, free a disk with `gangway image prune`, "
@@ -32,7 +32,7 @@ std::string GuestProgress::why_no_place() const {
          "allow another rack";
 }
 
-std::string GuestProgress::refusal() const {
+std::string LeavingGuest::refusal() const {
   if (stage == Stage::kDown && !start_error.empty())
     return "it could not be restarted: " + start_error;
   if (stage != Stage::kWaiting) return "";

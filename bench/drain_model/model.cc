@@ -84,7 +84,7 @@ class Player {
   struct Rack {
     Admission admission;
     Budget out, in;
-    std::map<Budget::Ticket, Move*> asking_out, asking_in;
+    std::map<Budget::AskId, Move*> asking_out, asking_in;
     std::list<proto::MoveOrder> queue;
     size_t guests = 0;
     absl::flat_hash_set<placement::Sample> held;
@@ -245,20 +245,20 @@ class Player {
   void grant(Rack& rack) {
     const double weight = to_seconds(kStep) / to_seconds(Admission::kTick);
     for (const Budget::Grant& grant : rack.in.grant(now_)) {
-      Move& move = *rack.asking_in.extract(grant.ticket).mapped();
+      Move& move = *rack.asking_in.extract(grant.id).mapped();
       move.from->asking_out[move.from->out.ask(grant.bytes, urgency(move), now_, move.priority)] =
           &move;
     }
     for (const Budget::Grant& grant : rack.out.grant(now_)) {
-      Move& move = *rack.asking_out.extract(grant.ticket).mapped();
+      Move& move = *rack.asking_out.extract(grant.id).mapped();
       move.asking = false;
       move.backlog -= grant.bytes;
-      rack.out.settle(grant.bytes, now_ + kStep);
-      move.to->in.settle(grant.bytes, now_ + kStep);
+      rack.out.release(grant.bytes, now_ + kStep);
+      move.to->in.release(grant.bytes, now_ + kStep);
       rack.used += grant.bytes / (cap() * to_seconds(Admission::kTick));
     }
     rack.waiting += weight * rack.asking_out.size();
-    for (const auto& [ticket, move] : rack.asking_in) {
+    for (const auto& [id, move] : rack.asking_in) {
       move->from->waiting += weight;
     }
   }

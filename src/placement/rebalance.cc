@@ -87,13 +87,13 @@ class Balancer {
       Arrivals::Guest& guest = arrivals_.guests[number];
       work_[from] -= guest.work * guest.share_left;
       work_[to] += guest.work;
-      guest.host = kSettled;
+      guest.host = kGivenAway;
       return true;
     }
     return false;
   }
 
-  static constexpr int kSettled = -1;  // the host of a guest that has just been given away
+  static constexpr int kGivenAway = -1;  // the host of a guest that has just been given away
 
   Arrivals arrivals_;
   const std::function<bool(int, int)>& give_;

@@ -51,8 +51,8 @@ uint64_t Budget::largest_grant() const {
   return std::max<uint64_t>(rate_ * to_seconds(kGrantLength), kGrantOnThinCaps);
 }
 
-Budget::Ticket Budget::ask(uint64_t bytes, proto::AskGrant::Urgency urgency, Time now,
-                           double priority) {
+Budget::AskId Budget::ask(uint64_t bytes, proto::AskGrant::Urgency urgency, Time now,
+                          double priority) {
   priority = priority >= 0 ? std::min(priority, 1.0) : 0;  // it may have come from another rack
   const double queue = kHeadStartPerQueueLength * waiting_bytes_ / std::max(rate_, 1.0);
   const double bulk = to_seconds(kMaxBulkHeadStart);
@@ -62,8 +62,8 @@ Budget::Ticket Budget::ask(uint64_t bytes, proto::AskGrant::Urgency urgency, Tim
                              : head_start(urgency) + from_seconds(extra);
   bytes = std::min(bytes, largest_grant());
   waiting_bytes_ += bytes;
-  waiting_.emplace(now - ahead, Grant{++last_ticket_, bytes});
-  return last_ticket_;
+  waiting_.emplace(now - ahead, Grant{++last_id_, bytes});
+  return last_id_;
 }
 
 double Budget::idle_share(Time now) {
@@ -94,7 +94,7 @@ Time Budget::next_chance(Time now) const {
   return spent_.empty() ? Time::max() : spent_.front().first;
 }
 
-void Budget::settle(uint64_t bytes, Time now) {
+void Budget::release(uint64_t bytes, Time now) {
   bytes = std::min(bytes, outstanding_);
   outstanding_ -= bytes;
   spend(bytes, now);

@@ -18,16 +18,16 @@ namespace gangway::rack {
 // budget spent.
 class Budget {
  public:
-  using Ticket = uint64_t;
+  using AskId = uint64_t;
   struct Grant {
-    Ticket ticket;
+    AskId id;
     uint64_t bytes;
   };
 
   void set_cap(uint64_t bits_per_second);  // nothing is granted until it is set
 
   // Among bulk senders, one with a higher `priority`, from 0 to 1, gets a larger share.
-  Ticket ask(uint64_t bytes, proto::AskGrant::Urgency urgency, Time now, double priority = 0);
+  AskId ask(uint64_t bytes, proto::AskGrant::Urgency urgency, Time now, double priority = 0);
   // The share of the cap that nobody has wanted lately. Whether an ask has to wait shows less: asks
   // come in bursts, and most of them wait even on an uplink that is half idle.
   double idle_share(Time now);
@@ -37,7 +37,7 @@ class Budget {
   Time next_chance(Time now) const;
 
   // Reports granted bytes that have been delivered, or never will be.
-  void settle(uint64_t bytes, Time now);
+  void release(uint64_t bytes, Time now);
   // Reports bytes that crossed without a grant.
   void charge(uint64_t bytes, Time now);
 
@@ -55,7 +55,7 @@ class Budget {
   double idle_share_ = 1;               // a moving average
   std::multimap<Time, Grant> waiting_;  // by turn
   uint64_t waiting_bytes_ = 0;
-  Ticket last_ticket_ = 0;
+  AskId last_id_ = 0;
   uint64_t outstanding_ = 0;
   std::deque<std::pair<Time, uint64_t>> spent_;  // each until that time
   uint64_t spent_bytes_ = 0;

@@ -4,7 +4,7 @@
 
 namespace gangway::rack {
 
-// Settles the marks of the hosts in the view that will replace `before`. No I/O.
+// Sets the marks of the hosts in the view that will replace `before`. No I/O.
 //
 // `slow` comes in as each host says of itself. At most half of the hosts keep it, since the others
 // must do their work.

@@ -53,19 +53,20 @@ void Leader::route(net::Router& router, std::function<Task<std::shared_ptr<Leade
     }
     co_return co_await leader->uplink_->ask(request, call.connection);
   });
-  router.on<proto::SettleGrant>(Allow::kHosts, [=](auto& request, Call& call) -> Task<proto::Done> {
-    (co_await current())->uplink_->settle(request, call.connection);
-    co_return proto::Done();
-  });
+  router.on<proto::ReleaseGrant>(Allow::kHosts,
+                                 [=](auto& request, Call& call) -> Task<proto::Done> {
+                                   (co_await current())->uplink_->release(request, call.connection);
+                                   co_return proto::Done();
+                                 });
   router.on<proto::AskCallGrant>(
       Allow::kOwnRack, [=](auto& request, Call& call) -> Task<proto::CallBytes> {
         co_return co_await (co_await current())->uplink_->ask(request, call.connection);
       });
-  router.on<proto::SettleCall>(Allow::kOwnRack,
-                               [=](auto& request, Call& call) -> Task<proto::Done> {
-                                 (co_await current())->uplink_->settle(request, call.connection);
-                                 co_return proto::Done();
-                               });
+  router.on<proto::ReleaseCall>(Allow::kOwnRack,
+                                [=](auto& request, Call& call) -> Task<proto::Done> {
+                                  (co_await current())->uplink_->release(request, call.connection);
+                                  co_return proto::Done();
+                                });
   router.on<proto::AnnounceCall>(Allow::kControl, [=](auto& request, Call&) -> Task<proto::Done> {
     co_await (co_await current())->uplink_->spend(Uplink::kIn, wire_size(request.bytes()));
     co_return proto::Done();
@@ -254,9 +255,9 @@ proto::RackReport Leader::sync_rack(const proto::SyncRack& request, net::Connect
   }
   admission_.set_orders(request);
   orders_changed_.notify();
-  for (const proto::Reconcile& poke : request.reconcile()) {
-    if (const auto host = hosts_.find(poke.host()); host != hosts_.end()) {
-      host->second.connection->tell(poke);
+  for (const proto::Reconcile& reconcile : request.reconcile()) {
+    if (const auto host = hosts_.find(reconcile.host()); host != hosts_.end()) {
+      host->second.connection->tell(reconcile);
     }
   }
 

@@ -21,21 +21,21 @@ struct Progress {
   CondVar changed;
 };
 
-// It runs on after its caller has stopped waiting, since a late grant must be settled too.
-Task<> ask_and_settle(net::ConnectionPtr leader, ledger::CallBytes bytes,
-                      std::shared_ptr<Progress> progress) {
+// It runs on after its caller has stopped waiting, since a late grant must be released too.
+Task<> ask_and_release(net::ConnectionPtr leader, ledger::CallBytes bytes,
+                       std::shared_ptr<Progress> progress) {
   proto::AskCallGrant request;
   *request.mutable_bytes() = to_proto(bytes);
-  proto::SettleCall settlement;
+  proto::ReleaseCall report;
   const auto ask = [&]() -> Task<> {
-    *settlement.mutable_granted() = co_await leader->call<proto::CallBytes>(request, 24h);
+    *report.mutable_granted() = co_await leader->call<proto::CallBytes>(request, 24h);
   };
   co_await try_await(ask());
   progress->answered = true;
   progress->changed.notify();
-  if (settlement.granted().ByteSizeLong() == 0) co_return;
+  if (report.granted().ByteSizeLong() == 0) co_return;
   co_await progress->changed.until([&] { return progress->crossed; });
-  leader->tell(settlement);
+  leader->tell(report);
 }
 
 }  // namespace
@@ -48,7 +48,7 @@ void LedgerPacer::use(net::ConnectionPtr leader) {
 Task<LedgerPacer::Settle> LedgerPacer::acquire(ledger::CallBytes bytes) {
   const auto progress = std::make_shared<Progress>();
   if (leader_ && leader_->is_open()) {
-    spawn("asking for a grant", ask_and_settle(leader_, bytes, progress));
+    spawn("asking for a grant", ask_and_release(leader_, bytes, progress));
     co_await progress->changed.until([&] { return progress->answered; }, now() + kMaxWait);
   }
   co_return [progress] {
@@ -58,9 +58,9 @@ Task<LedgerPacer::Settle> LedgerPacer::acquire(ledger::CallBytes bytes) {
 }
 
 void LedgerPacer::charge(ledger::CallBytes bytes) {
-  proto::SettleCall settlement;
-  *settlement.mutable_extra() = to_proto(bytes);
-  if (leader_) leader_->tell(settlement);
+  proto::ReleaseCall report;
+  *report.mutable_extra() = to_proto(bytes);
+  if (leader_) leader_->tell(report);
 }
 
 }  // namespace gangway::rack

@@ -9,7 +9,7 @@ namespace gangway::rack {
 // lets them pass: a host needs the ledger to get one, and no pages cross until then. Loop only.
 class LedgerPacer : public ledger::CallPacer {
  public:
-  // The last connection is closed, so that its leader settles what is left.
+  // The last connection is closed, so that its leader releases what is left.
   void use(net::ConnectionPtr leader);
 
   Task<Settle> acquire(ledger::CallBytes bytes) override;

@@ -76,12 +76,12 @@ void Pacer::delivered(size_t bytes, size_t extra, size_t returned) {
   const size_t known = std::min(bytes - unknown, owed_to_grantor_);
   owed_to_nobody_ -= unknown;
   owed_to_grantor_ -= known;
-  proto::SettleGrant settlement;
-  settlement.set_to_rack(to_rack_);
-  settlement.set_delivered(known);
-  settlement.set_extra(extra + unknown);
-  settlement.set_returned(returned);
-  grantor_->tell(settlement);
+  proto::ReleaseGrant report;
+  report.set_to_rack(to_rack_);
+  report.set_delivered(known);
+  report.set_extra(extra + unknown);
+  report.set_returned(returned);
+  grantor_->tell(report);
 }
 
 void Pacer::close() {

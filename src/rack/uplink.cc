@@ -11,7 +11,7 @@ constexpr Duration kGapBetweenLeaders = 150ms;
 constexpr Duration kConfirmWhenBusy = 400ms;
 constexpr Duration kConfirmWhenIdle = 10s;
 
-// What asking for and settling one grant puts on the core, each way.
+// What asking for and releasing one grant puts on the core, each way.
 constexpr uint64_t kGrantFee = 400;
 constexpr uint64_t kDialFee = 4 * kKiB;
 constexpr uint64_t kMaxChargeBytes = kGiB;  // more can only be a lie
@@ -55,7 +55,7 @@ void Uplink::stop() {
   changed_.notify();
   confirmation_wanted_.notify();
   for (auto& waiters : waiters_) {
-    for (auto& [ticket, waiter] : waiters) waiter->granted.notify();
+    for (auto& [id, waiter] : waiters) waiter->granted.notify();
   }
   for (auto& [rack, leader] : other_leaders_) {
     if (leader.connection) leader.connection->close("this host no longer leads");
@@ -84,7 +84,7 @@ Task<> Uplink::serve_budgets() {
     if (instant >= begins_ && instant < confirmed_until_) {
       for (const Direction direction : {kOut, kIn}) {
         for (const Budget::Grant& grant : budgets_[direction].grant(instant)) {
-          Waiter& waiter = *waiters_[direction].at(grant.ticket);
+          Waiter& waiter = *waiters_[direction].at(grant.id);
           GANGWAY_CHECK(waiter.bytes == 0 && grant.bytes > 0);
           waiter.bytes = grant.bytes;
           waiter.granted.notify();
@@ -100,14 +100,14 @@ Task<proto::Grant> Uplink::take(Direction direction, uint64_t bytes,
                                 proto::AskGrant::Urgency urgency, double priority) {
   const Time asked = now();
   const double idle = budgets_[direction].idle_share(asked);
-  const Budget::Ticket ticket =
+  const Budget::AskId id =
       budgets_[direction].ask(std::max<uint64_t>(bytes, 1), urgency, asked, priority);
   Waiter waiter;
-  waiters_[direction][ticket] = &waiter;
+  waiters_[direction][id] = &waiter;
   changed_.notify();
   confirmation_wanted_.notify();
   co_await waiter.granted.until([&] { return waiter.bytes > 0 || stopped_; });
-  waiters_[direction].erase(ticket);
+  waiters_[direction].erase(id);
   if (stopped_) throw Error(Error::kConflict, "no longer leads its rack");
   proto::Grant grant;
   grant.set_bytes(waiter.bytes);
@@ -138,11 +138,11 @@ Task<proto::Grant> Uplink::ask(proto::AskGrant request, net::ConnectionPtr asker
   proto::Grant grant = co_await take(direction, bytes, request.urgency(), request.priority());
   grant.set_idle_percent(std::min(grant.idle_percent(), idle_inbound));
   if (direction == kOut) waited_ += std::chrono::microseconds(grant.waited_us()) / *asks;
-  Outstanding& total = unsettled_of(asker).by_rack[request.to_rack()];
+  Outstanding& total = account_of(asker).by_rack[request.to_rack()];
   total.bytes += grant.bytes();
   total.other_leader = outstanding.other_leader;
   if (const auto other = outstanding.other_leader.lock(); other && grant.bytes() < bytes) {
-    proto::SettleGrant unused;  // the cap has just been lowered
+    proto::ReleaseGrant unused;  // the cap has just been lowered
     unused.set_to_rack(request.to_rack());
     unused.set_delivered(bytes - grant.bytes());
     other->tell(unused);
@@ -192,20 +192,21 @@ Task<net::ConnectionPtr> Uplink::reach_leader_of(const std::string& rack) {
   co_return leader.connection;
 }
 
-void Uplink::settle(const proto::SettleGrant& settlement, const net::ConnectionPtr& asker) {
-  OutstandingByRack& unsettled = unsettled_of(asker).by_rack;
-  const auto outstanding = unsettled.find(settlement.to_rack());
-  if (outstanding != unsettled.end())
-    release(direction_of(*asker), outstanding->second, settlement);
+void Uplink::release(const proto::ReleaseGrant& report, const net::ConnectionPtr& asker) {
+  OutstandingByRack& account = account_of(asker).by_rack;
+  const auto outstanding = account.find(report.to_rack());
+  if (outstanding != account.end())
+    release_outstanding(direction_of(*asker), outstanding->second, report);
 }
 
-void Uplink::release(Direction direction, Outstanding& outstanding, proto::SettleGrant settlement) {
-  settlement.set_delivered(std::min(settlement.delivered(), outstanding.bytes));
-  outstanding.bytes -= settlement.delivered();
-  budgets_[direction].settle(settlement.delivered(), now());
-  charge(direction, settlement.extra());
-  charge(direction == kOut ? kIn : kOut, settlement.returned());
-  if (const auto other = outstanding.other_leader.lock()) other->tell(settlement);
+void Uplink::release_outstanding(Direction direction, Outstanding& outstanding,
+                                 proto::ReleaseGrant report) {
+  report.set_delivered(std::min(report.delivered(), outstanding.bytes));
+  outstanding.bytes -= report.delivered();
+  budgets_[direction].release(report.delivered(), now());
+  charge(direction, report.extra());
+  charge(direction == kOut ? kIn : kOut, report.returned());
+  if (const auto other = outstanding.other_leader.lock()) other->tell(report);
   changed_.notify();
 }
 
@@ -224,7 +225,7 @@ Task<proto::CallBytes> Uplink::ask(proto::AskCallGrant request, net::ConnectionP
   co_return granted;
 }
 
-// Returns the bytes that are left to be settled. A call that is too large to fit in the budget at
+// Returns the bytes that are left to be released. A call that is too large to fit in the budget at
 // once is paid for over several seconds.
 Task<uint64_t> Uplink::take_for_call(Direction direction, uint64_t bytes,
                                      net::ConnectionPtr asker) {
@@ -232,27 +233,27 @@ Task<uint64_t> Uplink::take_for_call(Direction direction, uint64_t bytes,
   uint64_t held = 0;
   while (bytes > 0) {
     if (held > budgets_[direction].bytes_per_second() / 2)
-      release_of_call(direction, std::exchange(held, 0), unsettled_of(asker));
+      release_of_call(direction, std::exchange(held, 0), account_of(asker));
     const uint64_t more = (co_await take(direction, bytes, proto::AskGrant::PAUSED)).bytes();
-    unsettled_of(asker).of_calls[direction] += more;
+    account_of(asker).of_calls[direction] += more;
     held += more;
     bytes -= more;
   }
   co_return held;
 }
 
-void Uplink::settle(const proto::SettleCall& settlement, const net::ConnectionPtr& asker) {
-  release_of_call(kOut, settlement.granted().out(), unsettled_of(asker));
-  release_of_call(kIn, settlement.granted().in(), unsettled_of(asker));
-  charge(kOut, settlement.extra().out());
-  charge(kIn, settlement.extra().in());
+void Uplink::release(const proto::ReleaseCall& report, const net::ConnectionPtr& asker) {
+  release_of_call(kOut, report.granted().out(), account_of(asker));
+  release_of_call(kIn, report.granted().in(), account_of(asker));
+  charge(kOut, report.extra().out());
+  charge(kIn, report.extra().in());
 }
 
-void Uplink::release_of_call(Direction direction, uint64_t bytes, Unsettled& unsettled) {
-  bytes = std::min(bytes, unsettled.of_calls[direction]);
+void Uplink::release_of_call(Direction direction, uint64_t bytes, Account& account) {
+  bytes = std::min(bytes, account.of_calls[direction]);
   if (bytes == 0) return;
-  unsettled.of_calls[direction] -= bytes;
-  budgets_[direction].settle(bytes, now());
+  account.of_calls[direction] -= bytes;
+  budgets_[direction].release(bytes, now());
   changed_.notify();
 }
 
@@ -260,24 +261,24 @@ Uplink::Direction Uplink::direction_of(const net::Connection& asker) const {
   return asker.peer().rack == network_.identity().rack ? kOut : kIn;
 }
 
-Uplink::Unsettled& Uplink::unsettled_of(const net::ConnectionPtr& asker) {
-  const auto [unsettled, is_new] = unsettled_.try_emplace(asker);
+Uplink::Account& Uplink::account_of(const net::ConnectionPtr& asker) {
+  const auto [account, is_new] = accounts_.try_emplace(asker);
   if (is_new) {
-    spawn("settling grants", [self = shared_from_this(), asker]() -> Task<> {
+    spawn("releasing grants", [self = shared_from_this(), asker]() -> Task<> {
       co_await sleep(0s);  // it may have closed already, and the caller has a debt to add
       co_await asker->watch();
-      Unsettled& left = self->unsettled_[asker];
+      Account& left = self->accounts_[asker];
       for (const Direction way : {kOut, kIn}) self->release_of_call(way, left.of_calls[way], left);
       for (auto& [rack, outstanding] : left.by_rack) {
-        proto::SettleGrant all;
+        proto::ReleaseGrant all;
         all.set_to_rack(rack);
         all.set_delivered(outstanding.bytes);
-        self->release(self->direction_of(*asker), outstanding, all);
+        self->release_outstanding(self->direction_of(*asker), outstanding, all);
       }
-      self->unsettled_.erase(asker);
+      self->accounts_.erase(asker);
     });
   }
-  return unsettled->second;
+  return account->second;
 }
 
 void Uplink::charge(Direction direction, uint64_t bytes) {
@@ -288,7 +289,7 @@ Task<> Uplink::spend(Direction direction, uint64_t bytes) {
   const auto self = shared_from_this();
   while (bytes > 0) {
     const proto::Grant grant = co_await take(direction, bytes, proto::AskGrant::CATCHING_UP);
-    budgets_[direction].settle(grant.bytes(), now());
+    budgets_[direction].release(grant.bytes(), now());
     bytes -= grant.bytes();
   }
 }

@@ -28,11 +28,11 @@ class Uplink : public std::enable_shared_from_this<Uplink> {
 
   // From a host of this rack, for sending; or from another rack's leader, for receiving.
   Task<proto::Grant> ask(proto::AskGrant request, net::ConnectionPtr asker);
-  void settle(const proto::SettleGrant& settlement, const net::ConnectionPtr& asker);
+  void release(const proto::ReleaseGrant& report, const net::ConnectionPtr& asker);
 
   // From a host of this rack, for its calls to the ledger.
   Task<proto::CallBytes> ask(proto::AskCallGrant request, net::ConnectionPtr asker);
-  void settle(const proto::SettleCall& settlement, const net::ConnectionPtr& asker);
+  void release(const proto::ReleaseCall& report, const net::ConnectionPtr& asker);
 
   // These two are for the leader's own traffic with the coordinator.
   void charge(Direction direction, uint64_t bytes);
@@ -45,13 +45,13 @@ class Uplink : public std::enable_shared_from_this<Uplink> {
   bool is_stalled() const { return now() < begins_ || now() >= confirmed_until_; }
 
  private:
-  // Bytes granted over one connection and not yet settled, by the rack that they are bound for.
+  // Bytes granted over one connection and not yet released, by the rack that they are bound for.
   struct Outstanding {
     uint64_t bytes = 0;
     std::weak_ptr<net::Connection> other_leader;
   };
   using OutstandingByRack = std::map<std::string, Outstanding>;
-  struct Unsettled {
+  struct Account {
     OutstandingByRack by_rack;
     std::array<uint64_t, 2> of_calls{};  // by direction
   };
@@ -69,13 +69,14 @@ class Uplink : public std::enable_shared_from_this<Uplink> {
   Task<proto::Grant> take(Direction direction, uint64_t bytes, proto::AskGrant::Urgency urgency,
                           double priority = 0);
   Task<uint64_t> take_for_call(Direction direction, uint64_t bytes, net::ConnectionPtr asker);
-  void release_of_call(Direction direction, uint64_t bytes, Unsettled& unsettled);
+  void release_of_call(Direction direction, uint64_t bytes, Account& account);
   Task<proto::Grant> take_inbound(const proto::AskGrant& request, Outstanding& outstanding);
   Task<net::ConnectionPtr> reach_leader_of(const std::string& rack);
   std::shared_ptr<const int> count_ask(uint64_t move);
   Direction direction_of(const net::Connection& asker) const;
-  Unsettled& unsettled_of(const net::ConnectionPtr& asker);
-  void release(Direction direction, Outstanding& outstanding, proto::SettleGrant settlement);
+  Account& account_of(const net::ConnectionPtr& asker);
+  void release_outstanding(Direction direction, Outstanding& outstanding,
+                           proto::ReleaseGrant report);
 
   net::Network& network_;
   ledger::Client& ledger_;
@@ -90,9 +91,9 @@ class Uplink : public std::enable_shared_from_this<Uplink> {
   CondVar confirmation_wanted_;
 
   std::array<Budget, 2> budgets_;
-  std::array<std::map<Budget::Ticket, Waiter*>, 2> waiters_;
+  std::array<std::map<Budget::AskId, Waiter*>, 2> waiters_;
   CondVar changed_;
-  std::map<net::ConnectionPtr, Unsettled> unsettled_;
+  std::map<net::ConnectionPtr, Account> accounts_;
   Semaphore gathering_;  // a call needs all of its grants at once, so only one gathers them
   std::map<std::string, OtherLeader> other_leaders_;
   Duration waited_{};

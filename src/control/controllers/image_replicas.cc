@@ -9,7 +9,7 @@ namespace {
 // then.
 constexpr Duration kGrace = 1s;
 // A host that has only just come back may not have checked its disk yet.
-constexpr Duration kSettling = 3s;
+constexpr Duration kStableAfter = 3s;
 constexpr Duration kLookAgain = 500ms;
 constexpr Duration kRemindInterval = 2s;
 constexpr Duration kReclaimEvery = 1s;
@@ -85,7 +85,7 @@ bool ImageReplicas::has_off_rack_replica(const proto::GuestRecord& guest) const 
 }
 
 bool ImageReplicas::is_stable(const std::string& host) const {
-  return now() >= cluster_.racks.health(host).since + kSettling;
+  return now() >= cluster_.racks.health(host).since + kStableAfter;
 }
 
 // Its guest has run with a writable disk, so it holds the tenant's secrets for no purpose.

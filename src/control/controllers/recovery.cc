@@ -16,7 +16,7 @@ constexpr Duration kRemindInterval = 2s;
 constexpr Duration kUnstarted = 3s;
 constexpr Duration kLibvirtAnswerLife = 10s;
 // After a power cut hosts come back one by one, and a better one may be about to.
-constexpr Duration kBeforeDesperate = 10s;
+constexpr Duration kWaitForBetterHost = 10s;
 
 // A guest that keeps dying is restarted ever more slowly, until it has stayed up for a while.
 constexpr Duration kFirstBackoff = 250ms;
@@ -157,10 +157,10 @@ Recovery::Again Recovery::restart(const std::string& name, const proto::GuestRec
   }
   const bool restore = can_restore(guest);
   const auto& holders = guest.image().hosts();
-  const bool desperate = known.stuck_since && now() > *known.stuck_since + kBeforeDesperate;
+  const bool has_waited = known.stuck_since && now() > *known.stuck_since + kWaitForBetterHost;
   if (restore && holders.empty()) {
     // Two damaged replicas may yet be repaired from each other.
-    if (!desperate) return wait_for(name, "a whole replica of its image");
+    if (!has_waited) return wait_for(name, "a whole replica of its image");
     const std::string last_error = cause + ", and every replica of its image is lost";
     queue_.write(
         name, ledger::mark_failed(guest, last_error, unix_ms()),
@@ -178,7 +178,7 @@ Recovery::Again Recovery::restart(const std::string& name, const proto::GuestRec
   const auto start = restore ? ledger::Start::kRestore : ledger::Start::kReboot;
 
   cluster_.libvirt.want(name, now() - kLibvirtAnswerLife);
-  const std::string host = choose_host(guest, start, desperate);
+  const std::string host = choose_host(guest, start, has_waited);
   if (host.empty() && guest.definition().has_libvirt()) {
     if (!cluster_.libvirt.knows(guest.definition())) return kLookAgain;
     return wait_for(name, "an uncordoned host that has room for it and could run it");
@@ -234,7 +234,7 @@ Recovery::Again Recovery::wait_for(const std::string& name, const std::string& w
                             .drain = drain_of_(name),
                             .text = "it cannot be started until there is " + what});
   }
-  return now() < *since + kBeforeDesperate ? kLookAgain : 2s;
+  return now() < *since + kWaitForBetterHost ? kLookAgain : 2s;
 }
 
 std::string Recovery::choose_host(const proto::GuestRecord& guest, ledger::Start start,

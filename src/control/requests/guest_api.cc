@@ -16,7 +16,7 @@ namespace {
 
 using State = proto::GuestRecord;
 
-constexpr Duration kSettling = 60s;
+constexpr Duration kGuestTimeout = 60s;
 constexpr size_t kGuestsPerTransaction = 30;  // each may take four keys
 constexpr size_t kMaxDefinitionBytes = 16 * kKiB;
 constexpr uint64_t kMaxPages = std::numeric_limits<PageNumber>::max();
@@ -269,7 +269,7 @@ Task<api::VmList> GuestApi::label_vm(api::LabelVm request, std::string actor) {
   const proto::LabelDomain labels = check_labels(guest, request);
   const proto::HostRecord host = *ledger_.hosts.find(guest.owner());
   const auto connection = co_await reconciler->cluster.network.shared(host.name(), host.address());
-  co_await connection->call<proto::Done>(labels, kSettling);
+  co_await connection->call<proto::Done>(labels, kGuestTimeout);
   reconciler->cluster.term.announce({.actor = actor,
                                      .kind = "label",
                                      .subject = request.name(),
@@ -287,7 +287,7 @@ Task<api::VmList> GuestApi::wait_for_guests(Reconciler& reconciler, Names guests
     });
     return next == guests.end();
   };
-  co_await reconciler.cluster.term.until(at_rest, kSettling);
+  co_await reconciler.cluster.term.until(at_rest, kGuestTimeout);
   co_await coordinator_.confirmed_reconciler();
   api::VmList list;
   for (const auto& name : guests) {

@@ -89,20 +89,20 @@ Task<> QuorumRecovery::consider(const PeerStates& peers) {
 }
 
 Task<> QuorumRecovery::recover(const PeerStates& peers) {
-  std::map<std::string, uint64_t> tickets;
+  std::map<std::string, uint64_t> state_ids;
   std::map<std::string, LogEnd> logs;
   std::map<std::string, proto::SeenHistory> histories;
   for (const auto& [name, state] : peers) {
     const auto halted =
         co_await (co_await supervisor(name))->call<proto::HaltedMember>(proto::HaltMember());
-    tickets[name] = halted.ticket();
+    state_ids[name] = halted.state_id();
     logs[name] = {halted.last_term(), halted.last_index(), halted.damaged()};
     if (!abandoned_.contains(name)) histories[name] = halted.seen();
   }
   // The logs may be compared only if there was one moment at which all were halted.
   PeerStates again = co_await poll_peers(network_, settings_.members);
-  for (const auto& [name, ticket] : tickets) {
-    if (again[name].ticket() != ticket)
+  for (const auto& [name, state_id] : state_ids) {
+    if (again[name].state_id() != state_id)
       throw Error(Error::kUnknown, "{} did not stay halted", name);
   }
 
@@ -115,7 +115,7 @@ Task<> QuorumRecovery::recover(const PeerStates& peers) {
   }
   const auto start = [&](std::string name) -> Task<> {
     proto::StartMember order;
-    order.set_ticket(tickets.at(name));
+    order.set_state_id(state_ids.at(name));
     order.set_how(plan.at(name));
     co_await (co_await supervisor(name))->call<proto::Done>(order);
   };

@@ -63,10 +63,10 @@ class Supervisor {
   Task<> reconcile() {
     std::optional<Error> held_back;
     if (!member_.running() && member_.is_current()) held_back = co_await try_await(restart());
-    const uint64_t ticket = ticket_;
+    const uint64_t state_id = state_id_;
     Client::MemberHealth health;
     if (member_.running()) health = co_await membership_.health();
-    serving_ = health.voting && ticket == ticket_;
+    serving_ = health.voting && state_id == state_id_;
     if (serving_) {
       recovery_.store_serves();
       if (!rejoined_) co_await finish_rejoin();
@@ -80,7 +80,7 @@ class Supervisor {
       co_return co_await recovery_.consider(peers);
     }
     recovery_.store_serves();
-    if (ticket != ticket_) co_return;
+    if (state_id != state_id_) co_return;
     if (!member_.running()) {
       if (held_back) throw Error(*held_back);
       if (!member_.is_current()) co_await rejoin();
@@ -103,12 +103,12 @@ class Supervisor {
   }
 
   Task<> restart() {
-    const uint64_t ticket = ticket_;
+    const uint64_t state_id = state_id_;
     co_await check_no_other_store_runs();
-    if (ticket != ticket_) co_return;
+    if (state_id != state_id_) co_return;
     if (++restarts_ > kMaxRestarts) co_return member_.set_current(false);
     spdlog::info("starting etcd again: its disk is as it left it");
-    renew_ticket();
+    renew_state_id();
     member_.start_from_log();
   }
 
@@ -130,14 +130,14 @@ class Supervisor {
   }
 
   Task<> rejoin() {
-    const uint64_t ticket = renew_ticket();
+    const uint64_t state_id = renew_state_id();
     co_await check_log_may_go();
-    if (ticket != ticket_) co_return;
+    if (state_id != state_id_) co_return;
     const Members cluster = co_await membership_.replace();
-    if (ticket != ticket_)
+    if (state_id != state_id_)
       co_return;  // the majority has gone, and the recovery leader has taken charge
     spdlog::info("this disk may be an old one: rejoining the store as a new member");
-    renew_ticket();
+    renew_state_id();
     member_.start_empty(cluster);
   }
 
@@ -156,15 +156,16 @@ class Supervisor {
 
   Task<> save_history() {
     int64_t saved_revision = 0;
-    uint64_t saved_ticket = 0;  // a member that has rejoined has a new directory
+    uint64_t saved_state_id = 0;  // a member that has rejoined has a new directory
     const auto save = [&]() -> Task<> {
-      const uint64_t ticket = ticket_;
+      const uint64_t state_id = state_id_;
       const proto::SeenHistory seen = co_await membership_.history_of_own_member();
-      if (ticket != ticket_ || (ticket == saved_ticket && seen.revision() == saved_revision)) {
+      if (state_id != state_id_ ||
+          (state_id == saved_state_id && seen.revision() == saved_revision)) {
         co_return;
       }
       co_await blocking().run([&] { member_.save_seen_history(seen); });
-      saved_ticket = ticket;
+      saved_state_id = state_id;
       saved_revision = seen.revision();
     };
     for (;; co_await sleep(kHistoryInterval)) {
@@ -173,9 +174,9 @@ class Supervisor {
   }
 
   Task<> finish_rejoin() {
-    const uint64_t ticket = ticket_;
+    const uint64_t state_id = state_id_;
     co_await membership_.finish_rejoin();
-    if (ticket != ticket_) co_return;
+    if (state_id != state_id_) co_return;
     member_.set_current(true);
     rejoined_ = true;
     restarts_ = 0;
@@ -183,17 +184,17 @@ class Supervisor {
   }
 
   // Cancels every order that was given, and every step that was begun, before now.
-  uint64_t renew_ticket() {
+  uint64_t renew_state_id() {
     serving_ = rejoined_ = false;
     started_ = now();
-    return ticket_ = random_id();
+    return state_id_ = random_id();
   }
 
   Task<proto::SupervisorState> state() {
     proto::SupervisorState state;
     state.set_running(member_.running());
     state.set_serving(state.running() && serving_);
-    state.set_ticket(ticket_);
+    state.set_state_id(state_id_);
     state.set_sync_us(to_microseconds(disk_.sync_time()));
     *state.mutable_seen() = member_.seen_history();
     co_return state;
@@ -208,7 +209,7 @@ class Supervisor {
     member_.stop();
     member_.set_current(false);  // or it would start by itself, and might vote with a laggard
     proto::HaltedMember halted;
-    halted.set_ticket(renew_ticket());
+    halted.set_state_id(renew_state_id());
     const LogEnd log = member_.log_end();
     halted.set_last_term(log.term);
     halted.set_last_index(log.index);
@@ -224,14 +225,14 @@ class Supervisor {
     const auto find_cluster = [&]() -> Task<> {
       cluster = co_await membership_.as_seen_by_others();
     };
-    while (order.how() == proto::StartMember::EMPTY && order.ticket() == ticket_) {
+    while (order.how() == proto::StartMember::EMPTY && order.state_id() == state_id_) {
       const auto failure = co_await try_await(find_cluster());
       if (!failure) break;
       if (now() > started_ + net::Connection::kDefaultTimeout / 2) throw Error(*failure);
       co_await sleep(kBusyTick);
     }
-    if (order.ticket() != ticket_) throw Error(Error::kConflict, "that order is out of date");
-    renew_ticket();
+    if (order.state_id() != state_id_) throw Error(Error::kConflict, "that order is out of date");
+    renew_state_id();
     if (order.how() == proto::StartMember::BOOTSTRAP) {
       member_.start_bootstrap();
     } else if (order.how() == proto::StartMember::EMPTY) {
@@ -250,7 +251,7 @@ class Supervisor {
   Membership membership_;
   DiskProbe disk_;
 
-  uint64_t ticket_ = random_id();
+  uint64_t state_id_ = random_id();
   Time started_ = now();
   bool serving_ = false;
   bool rejoined_ = false;  // it has been up to date since it was started

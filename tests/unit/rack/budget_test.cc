@@ -25,7 +25,7 @@ class Traffic {
     for (Time now = kStart; now < kStart + length;) {
       for (; !settlements.empty() && settlements.begin()->first <= now;
            settlements.erase(settlements.begin())) {
-        budget.settle(settlements.begin()->second, now);
+        budget.release(settlements.begin()->second, now);
       }
       for (const Budget::Grant& grant : budget.grant(now)) {
         const Time crossed = now + core_transfer(now);
@@ -100,8 +100,8 @@ TEST(Budgets, PutAPausedGuestFirstButStarveNobody) {
   const auto bulk = budget.ask(1, AskGrant::BULK, kStart);
   const auto catching_up = budget.ask(1, AskGrant::CATCHING_UP, kStart + 1ms);
   const auto paused = budget.ask(1, AskGrant::PAUSED, kStart + 2ms);
-  std::vector<Budget::Ticket> order;
-  for (const Budget::Grant& grant : budget.grant(kStart + 2ms)) order.push_back(grant.ticket);
+  std::vector<Budget::AskId> order;
+  for (const Budget::Grant& grant : budget.grant(kStart + 2ms)) order.push_back(grant.id);
   EXPECT_THAT(order, testing::ElementsAre(overdue, paused, catching_up, bulk));
 }
 
@@ -111,8 +111,8 @@ TEST(Budgets, ServeAHigherPrioritySoonerButNotBeforeTheUrgent) {
   const auto little = budget.ask(1, AskGrant::BULK, kStart, 0.1);
   const auto much = budget.ask(1, AskGrant::BULK, kStart + 1ms, 1e9);
   const auto catching_up = budget.ask(1, AskGrant::CATCHING_UP, kStart + 2ms);
-  std::vector<Budget::Ticket> order;
-  for (const Budget::Grant& grant : budget.grant(kStart + 2ms)) order.push_back(grant.ticket);
+  std::vector<Budget::AskId> order;
+  for (const Budget::Grant& grant : budget.grant(kStart + 2ms)) order.push_back(grant.id);
   EXPECT_THAT(order, testing::ElementsAre(catching_up, much, little));
 }
 
@@ -123,8 +123,8 @@ TEST(Budgets, LetPriorityAndUrgencyPassALongQueue) {
   const auto favoured = budget.ask(1, AskGrant::BULK, kStart + 300ms, 1);
   const auto catching_up = budget.ask(1, AskGrant::CATCHING_UP, kStart + 300ms);
   const auto grants = budget.grant(kStart + 300ms);
-  EXPECT_EQ(grants.at(0).ticket, catching_up);
-  EXPECT_EQ(grants.at(1).ticket, favoured);
+  EXPECT_EQ(grants.at(0).id, catching_up);
+  EXPECT_EQ(grants.at(1).id, favoured);
 }
 
 TEST(Budgets, MakeUpForWhatCrossedWithoutAGrant) {
@@ -140,7 +140,7 @@ TEST(Budgets, GrantAgainWithinTwoSecondsOfAMuchLowerCap) {
   Budget budget;
   budget.set_cap(25e9);
   for (int i = 0; i < 10; ++i) budget.ask(kGiB, AskGrant::BULK, kStart);
-  for (const Budget::Grant& grant : budget.grant(kStart)) budget.settle(grant.bytes, kStart);
+  for (const Budget::Grant& grant : budget.grant(kStart)) budget.release(grant.bytes, kStart);
   budget.charge(10 * kMiB, kStart);
   budget.set_cap(10e6);
   EXPECT_THAT(budget.grant(kStart + 900ms), testing::IsEmpty());
@@ -156,7 +156,7 @@ TEST(Budget, IsIdleBetweenBurstsAlthoughTheirAsksWait) {
       const Time now = Time() + 1h + 1ms * ms;
       for (int i = 0; ms % 100 == 0 && i < asks_in_burst; ++i)
         budget.ask(100'000, proto::AskGrant::BULK, now);
-      for (const Budget::Grant& grant : budget.grant(now)) budget.settle(grant.bytes, now);
+      for (const Budget::Grant& grant : budget.grant(now)) budget.release(grant.bytes, now);
       if (ms >= 500 && ms < 900) sum += budget.idle_share(now);
     }
     return sum / 400;

@@ -22,12 +22,15 @@ A page is taken for zeros if its tag is 0. A product is 0 if either factor is, s
 
 ## Fault tests
 
-Every changed test had raced with the system, or asked for something impossible. Two had lost a check, and have it back:
+Most changed tests had raced with the system, or asked for something impossible. Three had lost a check, and have it back:
 
 - The test of stalls replaced the report from the drain's end with a later one. It now also requires that the first one's outcomes stand.
 - The tests under KVM took a missing count of wrongly unread pages for 0.
+- The year of maintenance had come to allow half as many threads again, to compare minimums in place of medians, and to shorten the kernel's keepalives.
+  That would hide a call on a dead connection, which is a defect that it had just found. It now leaves the kernel alone, and does not count half-open connections.
+  The limit on threads is back, and so are the medians, except for times and threads. Only runs of ten drains were made afterwards, which are too short to judge growth.
 
-One limit was raised after a failure: the echo client waits 600 s, not 120 s, in four stalls. In three the test itself has stopped the guest's QEMU.
+Another limit was raised after a failure: the echo client waits 600 s, not 120 s, in four stalls. In three the test itself has stopped the guest's QEMU.
 In the fourth it has stopped the libvirtd that alone can resume the guest, which [libvirt.md](../docs/libvirt.md) lists as a limit.
 
 ## Not mended
@@ -35,3 +38,5 @@ In the fourth it has stopped the libvirtd that alone can resume the guest, which
 - A destination may refuse a definition after the handover, for example because a file that it names has just gone from shared storage.
   If the domain stops before that is put right, no host has its definition any more. This was read, and not reproduced.
 - The check of XML lists elements, and not their attributes. Only libvirt 9.0 was attacked.
+- A daemon keeps its idle connections to a host that has lost power for two hours, and the first call on each fails.
+- A suspended domain whose disks take no file locks, such as Ceph's, looks as if it had never run since it arrived. It is refused until it runs. This too was only read.

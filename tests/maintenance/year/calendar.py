@@ -15,7 +15,6 @@ _LAST_MINUTE = virsh.add, virsh.start, virsh.suspend, virsh.resume, virsh.edit, 
 def live_through(cluster, count):
     cluster.logs, cluster.events = GuestLogs(cluster.lab), {}
     cluster.start()
-    creep.hasten_keepalives(cluster)
     model = cluster.model
     for name in model.guests:
         cluster.logs.expect_boot(name)

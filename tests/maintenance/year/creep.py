@@ -3,6 +3,8 @@
 import base64
 import json
 import os
+import re
+import statistics
 from collections import Counter
 from pathlib import Path
 
@@ -20,12 +22,14 @@ def _daemons(cluster, hosts):
     return [pid for pid in ours if words[pid][0].endswith("gangwayd") and pids[pid] not in ours]
 
 
-def hasten_keepalives(cluster):
-    """The kernel takes two hours to drop the idle connections of a host that has lost power. The
-    year takes minutes, so they would look like a leak."""
+def _half_open(cluster):
+    """By pid, the connections whose other end has gone with its host's power. The kernel takes two
+    hours to drop them. The year takes minutes, so they would look like a leak."""
+    users = {}
     for netns in {host["netns"] for host in cluster.lab.hosts().values()}:
-        settings = ("net.ipv4.tcp_keepalive_time=20", "net.ipv4.tcp_keepalive_intvl=5")
-        linux.tool("ip", "netns", "exec", netns, "sysctl", *settings)
+        for line in linux.tool("ss", "-N", netns, "-tnpH", "state", "established").splitlines():
+            users[tuple(line.split()[2:4])] = re.findall(r"pid=(\d+)", line)
+    return Counter(int(pid) for ends in users if ends[::-1] not in users for pid in users[ends])
 
 
 def cpu_seconds(cluster):
@@ -33,10 +37,12 @@ def cpu_seconds(cluster):
     return sum(map(processes.cpu_seconds, _daemons(cluster, hosts)))
 
 
-def _usage(kind, pids):
+def _usage(kind, pids, half_open):
     return {
         f"{kind} MB": sum(map(processes.anonymous_bytes, pids)) / 1e6,
-        f"{kind} descriptors": sum(len(os.listdir(f"/proc/{pid}/fd")) for pid in pids),
+        f"{kind} descriptors": sum(
+            len(os.listdir(f"/proc/{pid}/fd")) - half_open[pid] for pid in pids
+        ),
         f"{kind} threads": sum(len(os.listdir(f"/proc/{pid}/task")) for pid in pids),
     }
 
@@ -86,12 +92,13 @@ def measure(cluster):
     cluster.note(f"the store has {dict(kinds)}")
     history = ("events", "moves", "drains", "retired", "eras")
     kept = [each.data_dir for each in files] + [each.libvirt / "etc/gangway" for each in files]
-    control, pooled = _usage(
-        "control", _daemons(cluster, cluster.control_hosts)
-    ), _store_connections(cluster)
+    half_open, pooled = _half_open(cluster), _store_connections(cluster)
+    cluster.note(f"{half_open.total()} connections are half open")
+    long_lived = [host for host in model.hosts if host in cluster.long_lived]
+    control = _usage("control", _daemons(cluster, cluster.control_hosts), half_open)
     control["control descriptors"] -= pooled
     return {
-        **_usage("hosts", _daemons(cluster, [h for h in model.hosts if h in cluster.long_lived])),
+        **_usage("hosts", _daemons(cluster, long_lived), half_open),
         **control,
         "store connections": pooled,
         "files": len(_files(kept + [each.run_dir for each in files])),
@@ -103,8 +110,7 @@ def measure(cluster):
 
 
 # Events (up to 10,000), a key for each forgotten drain and one for each era are meant to grow.
-# By how much the least of the last third of the samples may exceed the least of the middle third: a
-# share, and a constant. A leak raises the least too, and a busy machine or a pool of threads does not.
+# By how much the last third of the samples may exceed the middle third: a share, and a constant.
 _LIMITS = {
     "seconds": (0.5, 0.5),
     "CPU seconds": (0.5, 0.5),
@@ -113,7 +119,7 @@ _LIMITS = {
     "hosts descriptors": (0, 10),
     "control descriptors": (0, 10),
     "store connections": (0.5, 10),
-    "hosts threads": (0.5, 4),
+    "hosts threads": (0, 4),
     "control threads": (0, 4),
     "files": (0, 4),
     "disk kB": (0, 2),
@@ -130,5 +136,7 @@ def judge(samples):
         return
     for name, (share, constant) in _LIMITS.items():
         values = [sample[name] for sample in samples]
-        middle, last = min(values[-2 * third : -third]), min(values[-third:])
+        # A busy machine, or threads that have just worked, raise the median. A leak raises the least.
+        typical = min if name.endswith(("seconds", "threads")) else statistics.median
+        middle, last = map(typical, (values[-2 * third : -third], values[-third:]))
         require(last <= middle * (1 + share) + constant, f"{name} creeps from {middle} to {last}")

@@ -145,7 +145,7 @@ void Agent::route_domains(net::Router& router) {
 
 Task<> Agent::follow_cpu_limit() {
   for (;;) {
-    settings_.cpu_throttle->set_limit(cpu_limit(member_.view(), usable_cores()));
+    settings_.cpu_limiter->set_limit(cpu_limit(member_.view(), usable_cores()));
     co_await member_.changed().wait();
   }
 }
@@ -159,7 +159,7 @@ Task<> Agent::run() {
   if (domains_) domains_->start();
   spawn("joining the rack", member_.run());
   spawn("watching this host's health", health_.run());
-  if (settings_.cpu_throttle != nullptr) spawn("limiting the CPU", follow_cpu_limit());
+  if (settings_.cpu_limiter != nullptr) spawn("limiting the CPU", follow_cpu_limit());
   spawn("trying how guests compress",
         keep_trying_compression(guests_, [this] { return !member_.view().gangs().empty(); }));
   spawn("staying registered", registration_.keep([this] {

@@ -3,7 +3,7 @@
 #include "agent/domains/domains.h"
 #include "agent/gauges.h"
 #include "agent/guest_reconciler.h"
-#include "base/cpu_throttle.h"
+#include "base/cpu_limiter.h"
 #include "dedup/sent_log.h"
 #include "dedup/service.h"
 #include "move/read_turn.h"
@@ -25,7 +25,7 @@ struct Settings {
   Path arrivals_log;  // optional
   guest::Settings guests;
   HookSettings hooks;
-  CpuThrottle* cpu_throttle = nullptr;  // to keep at what the drains allow; optional
+  CpuLimiter* cpu_limiter = nullptr;  // to keep at what the drains allow; optional
 };
 
 // The daemon of a host with guests. It makes the host's guests agree with the ledger, runs this

@@ -14,13 +14,12 @@ constexpr Duration kBurst = 100ms;
 
 }  // namespace
 
-std::optional<CpuBudget::Limit> cpu_limit(const proto::RackView& view, size_t cores) {
-  std::optional<CpuBudget::Limit> least;
+std::optional<CpuLimit> cpu_limit(const proto::RackView& view, size_t cores) {
+  std::optional<CpuLimit> least;
   for (const proto::Gang& gang : view.gangs()) {
-    const CpuBudget::Limit limit =
-        gang.cpu_cores() >= CpuBudget::kMinCores
-            ? CpuBudget::Limit{gang.cpu_cores(), kBurst}
-            : CpuBudget::Limit{std::max(1.0, kDefaultShare * cores), kDefaultBurst};
+    const CpuLimit limit = gang.cpu_cores() >= CpuLimit::kMinCores
+                               ? CpuLimit{gang.cpu_cores(), kBurst}
+                               : CpuLimit{std::max(1.0, kDefaultShare * cores), kDefaultBurst};
     if (!least || limit.cores < least->cores) least = limit;
   }
   return least;

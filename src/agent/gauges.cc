@@ -6,7 +6,7 @@
 #include <ctime>
 
 #include "agent/cpu_limit.h"
-#include "base/cpu_throttle.h"
+#include "base/cpu_limiter.h"
 #include "base/pool.h"
 #include "net/traffic.h"
 

@@ -17,6 +17,7 @@
 #include <list>
 #include <memory>
 #include <optional>
+#include <source_location>
 
 #include "base/error.h"
 #include "base/units.h"
@@ -29,6 +30,10 @@ template <typename T = void>
 using Task = asio::awaitable<T>;
 
 asio::io_context& loop();
+
+// Asserts "loop only", in release builds too: that this is the main thread, which runs the loop. A
+// coroutine needs no such check, since only the loop can start one.
+void check_on_loop(std::source_location caller = std::source_location::current());
 
 // Starts a task in the background. It may run up to its first wait, or to its end, before this
 // returns. If it throws, that is logged as a failure of `what`.
@@ -43,10 +48,20 @@ Task<> sleep(Duration duration);
 
 // Runs a task and returns what it threw, if anything: C++ allows no co_await in a catch block.
 Task<std::optional<Error>> try_await(Task<> task);
+// The same for a task that has a result, which is assigned to `into`, or else dropped.
+template <typename T, typename Into = decltype(std::ignore)>
+Task<std::optional<Error>> try_await(Task<T> task, Into& into = std::ignore) {
+  return try_await([](Task<T> task, Into& into) -> Task<> { into = co_await std::move(task); }(
+                                                    std::move(task), into));
+}
 
 // Runs `work`. Meanwhile it runs `periodic` repeatedly, and waits between the runs for the delay
 // that `periodic` returns.
 Task<> with_periodic(Task<> work, std::function<Task<Duration>()> periodic);
+
+// Calls `visit` for each of 0 to `count`, in order, with up to `at_once` calls running. After a
+// failure it starts no more, and throws once the others have ended.
+Task<> for_each_index(size_t count, size_t at_once, std::function<Task<>(size_t)> visit);
 
 // A condition variable for coroutines.
 class CondVar {
@@ -85,7 +100,7 @@ class Semaphore {
   Task<Permit> acquire();
 
  private:
-  uint64_t tickets_ = 0;
+  uint64_t arrived_ = 0;
   uint64_t admitted_;
   CondVar changed_;
 };

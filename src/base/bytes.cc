@@ -33,7 +33,7 @@ Buffer Buffer::slice(size_t offset, size_t size) const {
 
 uint64_t random_id() {
   uint64_t id = 0;
-  while (id == 0) GANGWAY_CHECK(RAND_bytes(reinterpret_cast<uint8_t*>(&id), sizeof id) == 1);
+  while (id == 0) GANGWAY_CHECK(RAND_bytes(bytes_of(id).data(), sizeof id) == 1);
   return id;
 }
 

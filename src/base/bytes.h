@@ -20,6 +20,10 @@ inline std::string_view as_text(Bytes bytes) {
 }
 
 template <typename T>
+MutableBytes bytes_of(T& value) {
+  return {reinterpret_cast<uint8_t*>(&value), sizeof value};
+}
+template <typename T>
 T load(const uint8_t* from) {
   T value;
   std::memcpy(&value, from, sizeof value);

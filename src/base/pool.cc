@@ -10,7 +10,7 @@
 #include <boost/asio/post.hpp>
 #include <thread>
 
-#include "base/cpu_throttle.h"
+#include "base/cpu_limiter.h"
 #include "base/starvation.h"
 
 namespace gangway {
@@ -97,6 +97,7 @@ Task<> Pool::for_slices(size_t count, size_t grain, std::function<void(size_t, s
 }
 
 void Pool::submit(Job job, Priority priority) {
+  check_on_loop();
   std::unique_lock lock(mutex_);
   workers_[static_cast<int>(priority)].queue.push_back(std::move(job));
   call_one_more(priority, std::move(lock));
@@ -145,14 +146,14 @@ void Pool::serve(Priority priority) {
       workers.queue.pop_front();
       call_one_more(priority, std::move(lock));
       std::unique_lock<std::mutex> turn;
-      if (throttling_ == Throttling::kDelayed && priority == Priority::kNormal) {
-        cpu_throttle().wait();
+      if (limiting_ == Limiting::kDelayed && priority == Priority::kNormal) {
+        cpu_limiter().wait();
         give_way_to_reservations();
         turn = give_way_to_starved_loop();
       }
       bool again = false;
-      if (throttling_ == Throttling::kExempt) {
-        cpu_throttle().run_exempt([&] { again = job(); });
+      if (limiting_ == Limiting::kExempt) {
+        cpu_limiter().run_exempt([&] { again = job(); });
       } else {
         again = job();
       }
@@ -171,25 +172,25 @@ void favour_the_loop() { schedule_thread(kLoopNice); }
 // The pools are never destroyed, since their threads are detached.
 Pool& compute() {
   static auto* pool =
-      new Pool(std::min<size_t>(usable_cores(), 16), kUrgentNice, 5, Pool::Throttling::kDelayed);
+      new Pool(std::min<size_t>(usable_cores(), 16), kUrgentNice, 5, Pool::Limiting::kDelayed);
   return *pool;
 }
 
 Pool& sweeping() {
   static auto* pool =
-      new Pool(std::min<size_t>(usable_cores(), 16), -4, 5, Pool::Throttling::kDelayed);
+      new Pool(std::min<size_t>(usable_cores(), 16), -4, 5, Pool::Limiting::kDelayed);
   return *pool;
 }
 
 Pool& background() {
   static auto* pool =
-      new Pool(std::clamp<size_t>(usable_cores() / 4, 1, 4), 19, 19, Pool::Throttling::kExempt);
+      new Pool(std::clamp<size_t>(usable_cores() / 4, 1, 4), 19, 19, Pool::Limiting::kExempt);
   return *pool;
 }
 
 Pool& populating() {
   static auto* pool =
-      new Pool(std::clamp<size_t>(usable_cores() * 3 / 8, 1, 8), 5, 5, Pool::Throttling::kDelayed);
+      new Pool(std::clamp<size_t>(usable_cores() * 3 / 8, 1, 8), 5, 5, Pool::Limiting::kDelayed);
   return *pool;
 }
 

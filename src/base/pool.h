@@ -19,13 +19,12 @@ enum class Priority { kUrgent, kNormal };  // kUrgent: a guest is paused, or abo
 // caller's locals.
 class Pool {
  public:
-  // What cpu_throttle() does with the pool's work. Urgent work is never delayed.
-  enum class Throttling { kCounted, kDelayed, kExempt };
+  // What cpu_limiter() does with the pool's work. Urgent work is never delayed.
+  enum class Limiting { kCounted, kDelayed, kExempt };
 
   // Each priority has threads of its own, which the kernel schedules at these nice values.
-  Pool(size_t max_threads, int urgent_nice, int normal_nice,
-       Throttling throttling = Throttling::kCounted)
-      : max_threads_(max_threads), nice_{urgent_nice, normal_nice}, throttling_(throttling) {}
+  Pool(size_t max_threads, int urgent_nice, int normal_nice, Limiting limiting = Limiting::kCounted)
+      : max_threads_(max_threads), nice_{urgent_nice, normal_nice}, limiting_(limiting) {}
 
   // Returns what the work returns, or throws what it throws.
   template <typename Work, typename Result = std::invoke_result_t<Work>>
@@ -65,7 +64,7 @@ class Pool {
 
   const size_t max_threads_;
   const std::array<int, 2> nice_;  // by Priority
-  const Throttling throttling_;
+  const Limiting limiting_;
   std::mutex mutex_;
   std::array<Workers, 2> workers_;  // by Priority
 };

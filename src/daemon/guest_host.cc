@@ -25,7 +25,7 @@ Task<> run_guest_host(const Config& config, const GuestHostConfig& host) {
                                .arrivals_log = host.arrivals_log,
                                .guests = host.guests,
                                .hooks = host.hooks,
-                               .cpu_throttle = &cpu_throttle()});
+                               .cpu_limiter = &cpu_limiter()});
   network.listen();
   spdlog::info("gangwayd {} runs guests as {} of {}, at {}", GANGWAY_VERSION, config.name,
                host.rack, config.address);

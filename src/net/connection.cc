@@ -50,11 +50,6 @@ class WireCost {
   double factor_;
 };
 
-template <typename T>
-MutableBytes bytes_of(T& value) {
-  return {reinterpret_cast<uint8_t*>(&value), sizeof value};
-}
-
 }  // namespace
 
 struct Connection::Pending {

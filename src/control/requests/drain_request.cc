@@ -5,7 +5,7 @@
 #include "ledger/rules/proofs.h"
 #include "ledger/rules/vault_keys.h"
 
-#include "base/cpu_budget.h"
+#include "base/cpu_limiter.h"
 
 namespace gangway::control {
 namespace {
@@ -60,9 +60,9 @@ void check_cap(uint64_t bits_per_second) {
 }
 
 void check_cpu(double cores) {
-  if (cores >= CpuBudget::kMinCores && std::isfinite(cores)) return;
+  if (cores >= CpuLimit::kMinCores && std::isfinite(cores)) return;
   throw Error(Error::kInvalid, "{} cores will not do: the least is {}, and 0 is not unlimited",
-              cores, CpuBudget::kMinCores);
+              cores, CpuLimit::kMinCores);
 }
 
 void check_max_pause(uint64_t microseconds) {

@@ -26,6 +26,20 @@ TEST(Attempt, ReturnsWhateverWasThrownAsAnError) {
   EXPECT_EQ(result_of(try_await(foreign()))->kind(), Error::kFailed);
 }
 
+TEST(Attempt, KeepsAResultOnlyIfThereIsOne) {
+  int result = 0;
+  EXPECT_FALSE(result_of(try_await(compute().run([] { return 7; }), result)));
+  EXPECT_TRUE(result_of(try_await(compute().run([] { return std::stoi("x"); }), result)));
+  EXPECT_FALSE(result_of(try_await(compute().run([] { return 8; }))));
+  EXPECT_EQ(result, 7);
+}
+
+TEST(LoopOnly, IsAsserted) {
+  GTEST_FLAG_SET(death_test_style, "threadsafe");
+  CondVar signal;
+  EXPECT_DEATH(std::thread([&] { signal.notify(); }).join(), "only the loop may call this");
+}
+
 TEST(CondVars, WakeAllWhoWaitAndAreNotRemembered) {
   CondVar signal;
   int woken = 0;

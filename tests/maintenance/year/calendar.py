@@ -24,6 +24,7 @@ def live_through(cluster, count):
     began, samples, inspections = time.monotonic(), [], min(INSPECTIONS, max(1, count // 10))
     try:
         for period in range(1, inspections + 1):
+            cluster.favour.clear()
             while len(model.drains) < count * period // inspections - 2:
                 _take_steps(cluster, cluster.random.randint(2, 9))
                 _drain_something(cluster)
@@ -38,7 +39,7 @@ def live_through(cluster, count):
 
 
 def _take_steps(cluster, count):
-    for step in cluster.random.choices(list(_STEPS), _STEPS.values(), k=count):
+    for step in (cluster.draw(_STEPS) for _ in range(count)):
         cluster.note(f"-- {step.__name__}")
         step(cluster)
         settle(cluster)

@@ -5,7 +5,7 @@ import random
 import subprocess
 import time
 import tomllib
-from collections import Counter
+from collections import Counter, defaultdict
 from pathlib import Path
 
 from harness import BIN, Lab
@@ -50,6 +50,7 @@ class Cluster:
         self.layout = self.lab.layout
         self.diary = folder / "diary.txt"
         self.random = random.Random(seed)
+        self.favour = defaultdict(lambda: self.pick([0.1, 1, 1, 6]))
         self.counts = Counter()
         self.spared = set()  # hosts whose daemons must live on, so that a leak would show
         self.touched_ms = {}  # when virsh was last used on each domain
@@ -135,6 +136,11 @@ class Cluster:
     def pick(self, choices):
         """None if there is none."""
         return self.random.choice(choices) if (choices := list(choices)) else None
+
+    def draw(self, weights):
+        """Each period favours other steps, so that rare ones sometimes come close together."""
+        favoured = [weight * self.favour[step] for step, weight in weights.items()]
+        return self.random.choices(list(weights), favoured)[0]
 
     def chance(self, share):
         return self.random.random() < share

@@ -36,7 +36,7 @@ def passing_fault(cluster):
     fault, target = strike_harmlessly(cluster)
     until = time.monotonic() + cluster.pick([0, 1, 4, 7])
     for _ in range(cluster.pick([0, 2, 4]) * (fault != "kill-libvirtd")):
-        cluster.random.choices(list(virsh.WEIGHTS), virsh.WEIGHTS.values())[0](cluster)
+        cluster.draw(virsh.WEIGHTS)(cluster)
     time.sleep(max(0, until - time.monotonic()))
     cluster.undo(fault, target)
 
@@ -174,4 +174,4 @@ def do_the_maintenance(cluster, drain):
         switch_off(cluster, sorted(hosts))
 
 
-WEIGHTS = {passing_fault: 3, lose_a_host: 2, lose_a_guest_and_its_image: 1, switch_on: 6}
+WEIGHTS = {passing_fault: 5, lose_a_host: 2, lose_a_guest_and_its_image: 1, switch_on: 6}

@@ -20,7 +20,7 @@ def meddle(cluster, drain, take_steps):
     model = cluster.model
     for _ in range(cluster.random.randint(1, 3)):
         time.sleep(cluster.random.uniform(0, 1.5))
-        (step,) = cluster.random.choices(list(_WEIGHTS), _WEIGHTS.values())
+        step = cluster.draw(_WEIGHTS)
         cluster.note(f"-- meanwhile: {step.__name__}")
         step(cluster, drain, *[take_steps] * (step is _pause_for_other_work))
         model.note_what_open_drains_may_do()

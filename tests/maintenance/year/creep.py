@@ -5,12 +5,16 @@ import json
 import os
 import re
 import statistics
+import time
 from collections import Counter
 from pathlib import Path
 
 from gangway_lab import linux, processes
 
 from .cluster import eventually, require, require_equal
+
+# After a drain, a daemon's idle threads end and its allocator gives back about 70 MB in that time.
+REST_SECONDS = 15
 
 
 def _daemons(cluster, hosts):
@@ -87,6 +91,7 @@ def require_empty_vaults(cluster):
 
 
 def measure(cluster):
+    time.sleep(REST_SECONDS)
     model, files = cluster.model, [cluster.layout.host(host) for host in cluster.model.hosts]
     kinds, size = _store(cluster)
     cluster.note(f"the store has {dict(kinds)}")

@@ -48,6 +48,7 @@ def _compare(cluster):
         cluster.libvirt = type(cluster.libvirt)(cluster.lab)  # with new connections
         raise Objection(f"libvirt: {error}") from None
     _compare_processes(cluster)
+    cluster.may_be_listed = set(vms)
     for name, vm in vms.items():
         cluster.model.guests[name].epoch = vm["epoch"]
 

@@ -55,6 +55,7 @@ class Cluster:
         self.spared = set()  # hosts whose daemons must live on, so that a leak would show
         self.touched_ms = {}  # when virsh was last used on each domain
         self.recovering = False  # from a fault, so a host may not answer yet
+        self.may_be_listed = set()  # names of guests that Gangway may still have
         self.only_domain = None  # the one that the next use of virsh must pick
 
     def start(self):

@@ -16,19 +16,26 @@ def _pick(cluster, *states, only=lambda _: True):
     return cluster.pick(g for g in guests if g.host not in cluster.model.off and only(g))
 
 
+def _free_name(cluster):
+    """A domain gets another name if Gangway still lists an earlier domain under its own."""
+    taken = cluster.model.guests.keys() | cluster.may_be_listed
+    return cluster.pick(each for each in NAMES if each not in taken)
+
+
 def _may_vanish(cluster, guest):
     return guest.name not in cluster.permanent
 
 
 def note_started(cluster, guest):
     guest.state, guest.started_ms = RUNNING, now_ms()
+    cluster.may_be_listed.add(guest.name)
     cluster.logs.expect_boot(guest.name)
     cluster.model.may_end_safety([guest.host])
 
 
 def add(cluster):
     """On any host that has power, even one that was drained. Names are used again."""
-    if not (name := cluster.pick(each for each in NAMES if each not in cluster.model.guests)):
+    if not (name := _free_name(cluster)):
         return
     guest = Guest(name, cluster.pick(cluster.model.powered()), 32 << 20, is_domain=True)
     guest.persistent = cluster.chance(0.75)
@@ -178,7 +185,7 @@ def remove_leftovers(cluster, guest):
 def rename(cluster):
     guests = cluster.model.guests
     wanted = lambda each: each.persistent and _may_vanish(cluster, each) and not each.leftovers
-    name = cluster.pick(each for each in NAMES if each not in guests)
+    name = _free_name(cluster)
     if name and (guest := _pick(cluster, RUNNING, SHUT_OFF, only=wanted)):
         if guest.listed:
             destroy(cluster, guest)

@@ -12,7 +12,7 @@
 #include <fstream>
 
 #include "agent/agent.h"
-#include "guest/process/dirty_log.h"
+#include "guest/memory.h"
 #include "guest/tracking/sweep.h"
 #include "net/findings.h"
 #include "rack/pacer.h"

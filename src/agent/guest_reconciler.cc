@@ -5,7 +5,6 @@
 #include <algorithm>
 
 #include "base/names.h"
-#include "guest/emulated/orphans.h"
 #include "move/commit.h"
 #include "vault/unwritten.h"
 

@@ -37,4 +37,9 @@ std::string printable(std::string_view text, Newlines newlines) {
   return result;
 }
 
+std::string plain_ascii(std::string text) {
+  std::ranges::replace_if(text, [](char c) { return c < ' ' || c > '~'; }, ' ');
+  return text.erase(text.find_last_not_of(' ') + 1);
+}
+
 }  // namespace gangway

@@ -15,5 +15,7 @@ void check_name(std::string_view what, std::string_view text);
 // a line of a log or to command an administrator's terminal.
 enum class Newlines { kKeep, kReplace };
 std::string printable(std::string_view text, Newlines newlines = Newlines::kKeep);
+// Replaces all but printable ASCII with spaces, so the text is valid UTF-8 wherever it is cut.
+std::string plain_ascii(std::string text);
 
 }  // namespace gangway

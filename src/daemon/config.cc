@@ -27,12 +27,11 @@ Path read_program(const ConfigTable& table, std::string_view key) {
 }
 
 guest::Settings read_guests(const ConfigTable& table) {
-  table.allow_only({"emulated_program", "user", "track_writes", "libvirt_uri", "allow"});
+  table.allow_only({"emulated_program", "track_writes", "libvirt_uri", "allow"});
   guest::Settings guests;
   if (table.has("emulated_program")) {
     guests.emulated_program = read_program(table, "emulated_program");
   }
-  if (table.has("user")) guests.user = table.name("user");
   if (table.has("libvirt_uri")) guests.libvirt_uri = table.text("libvirt_uri");
   if (table.has("allow")) guests.allow = table.texts("allow");
   if (table.has("track_writes")) guests.track_writes = table.flag("track_writes");

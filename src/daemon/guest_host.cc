@@ -4,7 +4,7 @@
 #include "api/metrics.h"
 #include "base/pool.h"
 #include "daemon/roles.h"
-#include "guest/process/dirty_log.h"
+#include "guest/memory.h"
 
 namespace gangway::daemon {
 

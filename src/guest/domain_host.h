@@ -56,6 +56,13 @@ class DomainHost {
   virtual void take_trial_step(const proto::TrialStep&) {}
 };
 
+// What the test domain of `gangway doctor --trial` has counted. Reading it blocks.
+struct TrialProgress {
+  uint32_t laps;
+  uint32_t wrong_words;
+};
+TrialProgress read_trial_progress(const Memory& memory);
+
 inline Path permits_dir(const Path& run_dir) { return run_dir / "permitted-domains"; }
 
 // It does not block.

@@ -92,4 +92,8 @@ class Memory {
   virtual bool may_bypass_tracking() const { return true; }
 };
 
+// Returns why this kernel's tracking cannot be trusted, if it cannot. The first call finds that out
+// by trying it on this process's own memory, which takes a few milliseconds.
+const Doubt& probe_tracking();
+
 }  // namespace gangway::guest

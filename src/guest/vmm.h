@@ -61,7 +61,6 @@ struct Settings {
   std::string host;  // this host's name
   Path emulated_program = "gangway-guest";
   bool track_writes = true;  // which reaches into their processes during a move
-  std::string user;          // that guests run as; empty for the daemon's own
   std::string libvirt_uri;   // empty if this host's domains are none of Gangway's business
   std::vector<std::string>
       allow;  // what other hosts' domains may reach here (libvirt/definition/access.h)
@@ -83,6 +82,10 @@ std::unique_ptr<Vmm> start(const Settings& settings, const proto::GuestDefinitio
 // is. Null only if its process is certainly gone, or never came up and has now been ended.
 std::unique_ptr<Vmm> adopt(const Settings& settings, const proto::GuestDefinition& definition,
                            const Path& directory);
+
+// Asks the kernel for a live emulated guest that was started in a directory of this name, wherever
+// that directory is now, and even if it has been removed or unmounted. It looks at every process.
+std::optional<pid_t> find_orphan(const Path& directory);
 
 // Whether running it can change something outside its memory, such as a disk. If so, its image is
 // no longer safe to restore once it has resumed. It is true unless the definition rules that out.

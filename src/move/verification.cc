@@ -1,6 +1,6 @@
 #include "move/verification.h"
 
-#include "guest/process/socket.h"
+#include "base/names.h"
 
 namespace gangway::move {
 
@@ -23,7 +23,7 @@ proto::Verification bounded(const proto::Verification& verification) {
   constexpr size_t kMaxReason = 200;
   proto::Verification cut;
   cut.set_read_all(verification.read_all());
-  cut.set_reason(guest::printable(verification.reason().substr(0, kMaxReason)));
+  cut.set_reason(plain_ascii(verification.reason().substr(0, kMaxReason)));
   cut.set_pages_read(verification.pages_read());
   return cut;
 }

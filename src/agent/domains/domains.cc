@@ -1,6 +1,6 @@
 #include "agent/domains/domains.h"
 
-#include "guest/libvirt/trial_firmware.h"
+#include "guest/domain_host.h"
 #include "ledger/rules/domains.h"
 #include "net/findings.h"
 

@@ -1,4 +1,5 @@
-// The emulated guest: any program that stands in for a virtual machine by keeping to this.
+// The emulated guest: any program that stands in for a virtual machine by keeping to this. Its
+// memory is read, tracked and inspected by the same code as a domain's (process/, tracking/).
 //
 // It is run as `PROGRAM ARGUMENTS... --host NAME --start boot|empty`, and begins paused.
 // Its memory is the one mapping that it has marked with MADV_DONTFORK, as QEMU marks its RAM.
@@ -23,5 +24,8 @@ std::unique_ptr<Vmm> start(const Settings& settings, const proto::GuestDefinitio
                            const Path& directory, Start how);
 std::unique_ptr<Vmm> adopt(const Settings& settings, const proto::GuestDefinition& definition,
                            const Path& directory);
+
+// Makes one request of the instance in `directory`. Throws Error::kUnknown after `limit`.
+std::string call(const Path& directory, std::string_view request, Duration limit);
 
 }  // namespace gangway::guest::emulated

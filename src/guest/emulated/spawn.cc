@@ -1,8 +1,8 @@
 #include "guest/emulated/spawn.h"
 
 #include <fcntl.h>
-#include <pwd.h>
 #include <sched.h>
+#include <sys/file.h>
 #include <sys/ioctl.h>
 #include <sys/prctl.h>
 #include <sys/syscall.h>
@@ -22,19 +22,17 @@
 // The C library's clone under the name that the sanitizers leave alone: they take it for a fork.
 extern "C" int __clone(int (*)(void*), void*, int, void*, ...);  // NOLINT(bugprone-reserved-*)
 
-namespace gangway::guest {
+namespace gangway::guest::emulated {
 namespace {
 
 constexpr size_t kStackSize = 64 * kKiB;
-constexpr size_t kMaxDescriptors = 16;
+constexpr int kDescriptors = 4;
 
 // All that the two clones need, prepared beforehand, and what they report back.
 struct Plan {
   char** arguments;
-  char** environment;
   int record;
-  int descriptors[kMaxDescriptors];  // by the number that each is to have
-  int descriptor_count;
+  int descriptors[kDescriptors];  // by the number that each is to have
   uint8_t* stack;
 
   pid_t pid = -1;
@@ -63,20 +61,17 @@ GANGWAY_BEFORE_EXEC int become_guest(void* argument) {
   syscall(SYS_ioctl, syscall(SYS_openat, AT_FDCWD, "/dev/tty", O_RDWR | O_CLOEXEC), TIOCNOTTY);
 
   // By way of higher numbers, since one may stand where another has to go.
-  long moved[kMaxDescriptors];
-  for (int i = 0; i < plan.descriptor_count; ++i) {
-    moved[i] = syscall(SYS_fcntl, plan.descriptors[i], F_DUPFD, plan.descriptor_count);
+  long moved[kDescriptors];
+  for (int i = 0; i < kDescriptors; ++i) {
+    moved[i] = syscall(SYS_fcntl, plan.descriptors[i], F_DUPFD, kDescriptors);
   }
-  for (int i = 0; i < plan.descriptor_count; ++i) {
+  for (int i = 0; i < kDescriptors; ++i) {
     if (syscall(SYS_dup2, moved[i], i) < 0) return give_up(plan, "passing descriptors");
   }
-  if (syscall(SYS_close_range, plan.descriptor_count, ~0U, 0) != 0) {
+  if (syscall(SYS_close_range, kDescriptors, ~0U, 0) != 0) {
     return give_up(plan, "closing descriptors");
   }
 
-  if (syscall(SYS_prctl, PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) != 0) {
-    return give_up(plan, "dropping privileges");
-  }
   // Where Yama is on, a daemon that is not root could not otherwise reach its memory.
   syscall(SYS_prctl, PR_SET_PTRACER, PR_SET_PTRACER_ANY, 0, 0, 0);
 
@@ -84,7 +79,7 @@ GANGWAY_BEFORE_EXEC int become_guest(void* argument) {
   static constexpr uint64_t kNothing[4] = {};  // as a kernel's sigaction, and as its signal set
   for (int signal = 1; signal < NSIG; ++signal) syscall(SYS_rt_sigaction, signal, kNothing, 0, 8);
   syscall(SYS_rt_sigprocmask, SIG_SETMASK, kNothing, 0, 8);
-  syscall(SYS_execve, plan.arguments[0], plan.arguments, plan.environment);
+  syscall(SYS_execve, plan.arguments[0], plan.arguments, environ);
   return give_up(plan, "executing it");
 }
 
@@ -110,51 +105,21 @@ std::string locate(const std::string& program) {
               program);
 }
 
-// Changing user while sharing our memory would expose it, so util-linux does that after the exec.
-std::vector<std::string> as_user(const std::string& user) {
-  passwd entry{};
-  passwd* found = nullptr;
-  std::array<char, 16384> strings{};
-  ::getpwnam_r(user.c_str(), &entry, strings.data(), strings.size(), &found);
-  if (found == nullptr) throw Error(Error::kInvalid, "guests.user: there is no user {}", user);
-  return {locate("setpriv"),
-          fmt::format("--reuid={}", entry.pw_uid),
-          fmt::format("--regid={}", entry.pw_gid),
-          "--init-groups",
-          "--inh-caps=-all",
-          "--"};
-}
-
-std::vector<char*> pointers_to(std::vector<std::string>& strings) {
-  std::vector<char*> pointers(strings.size() + 1);
-  for (size_t i = 0; i < strings.size(); ++i) pointers[i] = strings[i].data();
-  return pointers;
-}
-
 }  // namespace
 
-Spawned spawn(const Launch& launch, const File& record) {
-  std::vector<std::string> command;
-  if (!launch.user.empty()) command = as_user(launch.user);
-  command.push_back(locate(launch.command.at(0)));
-  command.insert(command.end(), launch.command.begin() + 1, launch.command.end());
-  std::vector<std::string> environment;
-  for (char** variable = environ; *variable != nullptr; ++variable) {
-    environment.emplace_back(*variable);
-  }
-
-  std::vector<char*> arguments = pointers_to(command);
-  std::vector<char*> variables = pointers_to(environment);
+Process spawn(std::vector<std::string> command, const File& output, const File& socket,
+              const Path& record) {
+  const File file = File::open(record, O_WRONLY | O_CREAT | O_EXCL);
+  lock_record(file, record);
+  command[0] = locate(command[0]);
+  std::vector<char*> arguments(command.size() + 1);
+  for (size_t i = 0; i < command.size(); ++i) arguments[i] = command[i].data();
   const File nothing = File::open("/dev/null", O_RDONLY);
   const Buffer stacks(2 * kStackSize);
   Plan plan{arguments.data(),
-            variables.data(),
-            record.descriptor(),
-            {nothing.descriptor(), launch.output, launch.output},
-            3,
+            file.descriptor(),
+            {nothing.descriptor(), output.descriptor(), output.descriptor(), socket.descriptor()},
             stacks.data()};
-  GANGWAY_CHECK(3 + launch.descriptors.size() <= kMaxDescriptors);
-  for (const int each : launch.descriptors) plan.descriptors[plan.descriptor_count++] = each;
 
   sigset_t all, before;
   sigfillset(&all);
@@ -166,13 +131,14 @@ Spawned spawn(const Launch& launch, const File& record) {
   if (parent > 0) ::waitpid(parent, nullptr, __WALL);
   pthread_sigmask(SIG_SETMASK, &before, nullptr);
 
-  Spawned spawned{plan.pid, File(plan.handle)};
+  File handle(plan.handle);
   if (plan.failed_step != nullptr) {
     errno = plan.error;
-    throw system_error(fmt::format("starting {}: {}", launch.command[0], plan.failed_step));
+    throw system_error(fmt::format("starting {}: {}", command[0], plan.failed_step));
   }
-  if (!spawned.handle) throw Error(Error::kFailed, "starting {}: interrupted", launch.command[0]);
-  return spawned;
+  if (!handle) throw Error(Error::kFailed, "starting {}: interrupted", command[0]);
+  ::flock(file.descriptor(), LOCK_UN);
+  return {plan.pid, std::move(handle)};
 }
 
-}  // namespace gangway::guest
+}  // namespace gangway::guest::emulated

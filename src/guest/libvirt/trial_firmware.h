@@ -9,18 +9,12 @@
 
 #include <string>
 
-#include "guest/memory.h"
+#include "guest/domain_host.h"
 
 namespace gangway::guest {
 
 constexpr uint64_t kTrialMemoryBytes = 32 * kMiB;
 
 std::string trial_firmware();  // the image of a ROM
-
-struct TrialProgress {
-  uint32_t laps;
-  uint32_t wrong_words;
-};
-TrialProgress read_trial_progress(const Memory& memory);  // it blocks, as Memory::read() does
 
 }  // namespace gangway::guest

@@ -44,8 +44,4 @@ class DirtyLog {
   std::set<uint64_t> huge_pages_;
 };
 
-// Returns why this kernel's tracking cannot be trusted, if it cannot. The first call finds that out
-// by trying it on this process's own memory, which takes a few milliseconds.
-const Doubt& probe_tracking();
-
 }  // namespace gangway::guest

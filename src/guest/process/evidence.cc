@@ -11,7 +11,7 @@
 #include <sstream>
 
 #include "base/error.h"
-#include "guest/process/socket.h"
+#include "base/names.h"
 
 namespace gangway::guest {
 namespace {
@@ -107,7 +107,7 @@ struct Descriptors {
     const bool harmless = S_ISCHR(status.stx_mode)
                               ? is_harmless_device(status.stx_rdev_major, status.stx_rdev_minor)
                               : is_harmless_name(name);
-    if (!harmless) suspect = printable(std::string(name));
+    if (!harmless) suspect = plain_ascii(std::string(name));
   }
 };
 

@@ -11,7 +11,6 @@
 #include <thread>
 
 #include "base/error.h"
-#include "guest/emulated/spawn.h"
 
 namespace gangway::guest {
 namespace {
@@ -30,8 +29,9 @@ std::pair<pid_t, uint64_t> identify(const std::string& stat) {
   return identity;
 }
 
-// A launch holds the record's lock until the process has written to it, or never will.
-void lock(const File& record, const Path& path) {
+}  // namespace
+
+void lock_record(const File& record, const Path& path) {
   const Time deadline = now() + kLaunchLimit;
   while (::flock(record.descriptor(), LOCK_EX | LOCK_NB) != 0) {
     if (now() > deadline) throw system_error("waiting for the process in " + path.string());
@@ -39,14 +39,16 @@ void lock(const File& record, const Path& path) {
   }
 }
 
-}  // namespace
-
-Process Process::launch(const Launch& launch, const Path& record) {
-  const File file = File::open(record, O_WRONLY | O_CREAT | O_EXCL);
-  lock(file, record);
-  Spawned spawned = spawn(launch, file);
-  ::flock(file.descriptor(), LOCK_UN);
-  return {spawned.pid, std::move(spawned.handle)};
+// After the deadline, what is ready is still accepted: it may be this daemon that was stopped.
+bool wait_until_readable(const File& file, Duration limit) {
+  const Time deadline = now() + limit;
+  pollfd event{file.descriptor(), POLLIN};
+  for (;;) {
+    const auto left = std::chrono::ceil<std::chrono::milliseconds>(deadline - now());
+    const int count = ::poll(&event, 1, static_cast<int>(std::max(0L, left.count())));
+    if (count >= 0) return count > 0;
+    if (errno != EINTR) throw system_error("waiting for a guest's process");
+  }
 }
 
 std::optional<Process> Process::open(pid_t pid) {
@@ -60,7 +62,7 @@ std::optional<Process> Process::open(pid_t pid) {
 std::optional<Process> Process::find(const Path& record) {
   if (!std::filesystem::exists(record)) return std::nullopt;
   const File file = File::open(record, O_RDONLY);
-  lock(file, record);
+  lock_record(file, record);
   ::flock(file.descriptor(), LOCK_UN);
   const auto recorded = identify(read_file(record));
   if (recorded.first == 0) return std::nullopt;
@@ -78,21 +80,13 @@ std::optional<Process> Process::find(const Path& record) {
   return process;
 }
 
-bool Process::wait_for_exit(Duration limit) const {
-  const Time deadline = now() + limit;
-  pollfd event{pidfd(), POLLIN};
-  for (;;) {
-    const int count = ::poll(&event, 1, static_cast<int>(std::max(0L, (deadline - now()) / 1ms)));
-    if (count >= 0) return count > 0;
-    if (errno != EINTR) throw system_error("watching a guest's process");
-  }
-}
+bool Process::is_alive() const { return !wait_until_readable(*handle_, 0s); }
 
 void Process::kill() const {
   if (::syscall(SYS_pidfd_send_signal, pidfd(), SIGKILL, nullptr, 0) != 0 && errno != ESRCH) {
     throw system_error(fmt::format("ending process {}", pid_));
   }
-  if (!wait_for_exit(kExitLimit)) {
+  if (!wait_until_readable(*handle_, kExitLimit)) {
     throw Error(Error::kUnknown, "process {} has not ended; it may be stuck on a disk", pid_);
   }
 }

@@ -12,36 +12,29 @@
 
 namespace gangway::guest {
 
-struct Launch {
-  std::vector<std::string> command;  // the program is looked for in PATH
-  std::string user;                  // empty for our own
-  int output = -1;                   // its standard output and error
-  std::vector<int> descriptors;      // become its 3, 4, ...; it inherits no others
-};
-
-// A guest's process. It is not our child, and has its own process group and no terminal, so nothing
-// that befalls the daemon reaches it, and init reaps it.
-//
-// Before it runs its program, the process writes who it is to a record. So whenever the daemon
-// dies, the next one finds either that record or no process. Any thread may call.
+// A guest's process, which is not our child. Any thread may call.
 class Process {
  public:
-  static Process launch(const Launch& launch, const Path& record);
-  static std::optional<Process> open(pid_t pid);           // any process; nothing if it is gone
-  static std::optional<Process> find(const Path& record);  // nothing only if it is certainly gone
+  Process(pid_t pid, File pidfd) : pid_(pid), handle_(std::make_shared<File>(std::move(pidfd))) {}
+  static std::optional<Process> open(pid_t pid);  // any process; nothing if it is gone
+  // `record` holds a copy of its /proc/PID/stat. Returns nothing only if it is certainly gone.
+  static std::optional<Process> find(const Path& record);
 
   // May name another process once this one has died: use it, and then check is_alive().
   pid_t pid() const { return pid_; }
   int pidfd() const { return handle_->descriptor(); }
-  bool is_alive() const { return !wait_for_exit(0s); }
-  bool wait_for_exit(Duration limit) const;
+  bool is_alive() const;
   void kill() const;  // waits until it can no longer run
 
  private:
-  Process(pid_t pid, File handle) : pid_(pid), handle_(std::make_shared<File>(std::move(handle))) {}
-
   pid_t pid_;
   std::shared_ptr<const File> handle_;  // a pidfd, which a recycled pid cannot fool
 };
+
+// Whoever starts a process holds its record's lock until it has written to that, or never will.
+void lock_record(const File& record, const Path& path);
+
+// Returns false if the socket has nothing to read, or the pidfd's process lives, after `limit`.
+bool wait_until_readable(const File& file, Duration limit);
 
 }  // namespace gangway::guest

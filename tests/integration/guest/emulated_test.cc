@@ -255,13 +255,5 @@ TEST_F(Emulated, AFailureToStartSaysWhy) {
   EXPECT_THAT([&] { start_copy(Start::kBoot); }, ThrowsMessage<Error>(HasSubstr("No such file")));
 }
 
-TEST_F(Emulated, RunsAsTheUserThatIsConfigured) {
-  if (::geteuid() != 0) GTEST_SKIP() << "changing user needs root";
-  std::filesystem::permissions(root_, std::filesystem::perms::all);
-  settings_.user = "nobody";
-  use_script("exec id -un");
-  EXPECT_THAT([&] { start_copy(Start::kBoot); }, ThrowsMessage<Error>(HasSubstr("said: nobody")));
-}
-
 }  // namespace
 }  // namespace gangway::guest

@@ -2,6 +2,7 @@
 
 #include <sys/socket.h>
 
+#include "guest/emulated/emulated.h"
 #include "integration/guest/fixture.h"
 
 namespace gangway::guest {
@@ -12,11 +13,9 @@ using Sockets = GuestFixture;
 TEST_F(Sockets, APeerThatNeitherReadsNorAnswersCostsOnlyTheDeadline) {
   const Path path = root_ / std::string(200, 'x') / "control";
   std::filesystem::create_directory(path.parent_path());
-  const File listener = Socket::listen(path, SOCK_STREAM);
-  Socket socket = Socket::connect(path, SOCK_STREAM, now() + 20ms);
-  std::string reply;
-  EXPECT_THROW(socket.receive(reply), Error);
-  EXPECT_THROW(socket.send(std::string(16 * kMiB, 'x')), Error);
+  const File listener = listen_at(path, SOCK_SEQPACKET);
+  EXPECT_THROW(emulated::call(path.parent_path(), "hello", 20ms), Error);
+  EXPECT_THROW(emulated::call(path.parent_path(), std::string(16 * kMiB, 'x'), 20ms), Error);
 }
 
 }  // namespace

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/error.h"
-#include "guest/process/socket.h"
+#include "base/names.h"
 
 namespace gangway::guest::libvirt {
 namespace {
@@ -44,7 +44,7 @@ constexpr double kProgress = 0.8;              // of the pages of the round befo
 template <typename... Args>
 Error garbled(fmt::format_string<Args...> text, Args&&... args) {
   return Error(Error::kCorrupt, "QEMU's migration stream is garbled or of an unknown kind: {}",
-               printable(fmt::format(text, std::forward<Args>(args)...)));
+               plain_ascii(fmt::format(text, std::forward<Args>(args)...)));
 }
 
 void append_number(std::string& to, uint64_t number, size_t bytes) {

@@ -1,11 +1,11 @@
 #include "guest/libvirt/migration/stream_socket.h"
 
 #include <fcntl.h>
-#include <poll.h>
 #include <sys/socket.h>
 #include <unistd.h>
 
 #include "base/error.h"
+#include "guest/process/process.h"
 #include "guest/process/socket.h"
 
 namespace gangway::guest::libvirt {
@@ -17,21 +17,17 @@ constexpr size_t kBufferBytes = 128 * kKiB;  // QEMU's own is smaller
 
 File listen_in(const Path& directory) {
   ::unlink((directory / kName).c_str());
-  return Socket::listen(directory / kName, SOCK_STREAM);
+  return listen_at(directory / kName, SOCK_STREAM);
 }
 
 File accept_from(const File& listener) {
   return File(::accept4(listener.descriptor(), nullptr, nullptr, SOCK_CLOEXEC | SOCK_NONBLOCK));
 }
 
-void wait_until_readable(const File& socket) {
-  pollfd event{socket.descriptor(), POLLIN};
-  int count = 0;
-  while ((count = ::poll(&event, 1, kSilenceTimeout / 1ms)) < 0 && errno == EINTR) continue;
-  if (count <= 0) {
-    throw Error(Error::kUnknown, "QEMU's migration stream was silent for {}",
-                format_duration(kSilenceTimeout));
-  }
+void wait_for(const File& socket) {
+  if (wait_until_readable(socket, kSilenceTimeout)) return;
+  throw Error(Error::kUnknown, "QEMU's migration stream was silent for {}",
+              format_duration(kSilenceTimeout));
 }
 
 }  // namespace
@@ -46,7 +42,7 @@ std::string StreamSocket::path() const {
 }
 
 void StreamSocket::accept() {
-  wait_until_readable(listener_);
+  wait_for(listener_);
   const std::lock_guard lock(mutex_);
   if (!connection_) connection_ = accept_from(listener_);
   if (!connection_) throw Error(Error::kFailed, "QEMU's migration stream did not begin");
@@ -57,7 +53,7 @@ std::string_view StreamSocket::read() {
     const ssize_t count = ::recv(connection_.descriptor(), buffer_.data(), buffer_.size(), 0);
     if (count >= 0) return {buffer_.data(), static_cast<size_t>(count)};
     if (errno != EAGAIN && errno != EINTR) throw system_error("reading QEMU's migration stream");
-    wait_until_readable(connection_);
+    wait_for(connection_);
   }
 }
 

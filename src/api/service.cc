@@ -12,14 +12,28 @@
 namespace gangway::api {
 namespace {
 
+using control::ClusterApi, control::DrainApi, control::GuestApi;
+
 template <typename T>
 Task<T> at_once(T value) {
   co_return value;
 }
 
-Task<Empty> with_empty_reply(Task<> task) {
+Task<Empty> with_reply(Task<> task) {
   co_await std::move(task);
   co_return Empty();
+}
+
+template <typename T>
+Task<T> with_reply(Task<T> task) {
+  return task;
+}
+
+// A handler that passes on the request's message and its caller's name.
+auto pass_to(auto& api, auto method) {
+  return [&api, method](auto in, const Request& request) {
+    return with_reply((api.*method)(std::move(in), request.caller.name));
+  };
 }
 
 }  // namespace
@@ -85,18 +99,15 @@ void Service::add_drain_routes() {
   routes_.add<DrainRequest, Plan>("POST /v1/plans",
                                   [this](auto in, auto&) { return drains_.plan_drain(in); });
   // Starts a drain, or finds the one that is emptying the same places.
-  routes_.add<DrainRequest, Drain>("POST /v1/drains", [this](auto in, auto& request) {
-    return drains_.start_drain(in, request.caller.name);
-  });
+  routes_.add<DrainRequest, Drain>("POST /v1/drains", pass_to(drains_, &DrainApi::start_drain));
   // Lists the drains.
   routes_.add<Empty, DrainList>("GET /v1/drains", [this](auto, auto&) { return list_drains(); });
   // Gives a drain's progress, as soon as it has finished or after wait_ms.
   routes_.add<WatchDrain, Drain>("GET /v1/drains/{id}",
                                  [this](auto in, auto&) { return drains_.watch_drain(in); });
   // Pauses, resumes or cancels a drain, or sets its cap or its CPU limit.
-  routes_.add<UpdateDrain, Drain>("PATCH /v1/drains/{id}", [this](auto in, auto& request) {
-    return drains_.update_drain(in, request.caller.name);
-  });
+  routes_.add<UpdateDrain, Drain>("PATCH /v1/drains/{id}",
+                                  pass_to(drains_, &DrainApi::update_drain));
   // Gives a drain's report, with every attempt at a move so far.
   routes_.add<DrainId, Report>("GET /v1/drains/{id}/report",
                                [this](auto in, auto&) { return report(in.id()); });
@@ -108,31 +119,25 @@ void Service::add_drain_routes() {
 
 void Service::add_place_routes() {
   // Cordons or uncordons racks and hosts.
-  routes_.add<Cordon, Empty>("POST /v1/cordons", [this](auto in, auto& request) {
-    return with_empty_reply(cluster_.cordon(in, request.caller.name));
-  });
+  routes_.add<Cordon, Empty>("POST /v1/cordons", pass_to(cluster_, &ClusterApi::cordon));
   // Gives a rack a cap of its own, or takes it away.
-  routes_.add<SetRackCap, Empty>("PUT /v1/racks/{rack}/cap", [this](auto in, auto& request) {
-    return with_empty_reply(cluster_.set_rack_cap(in, request.caller.name));
-  });
+  routes_.add<SetRackCap, Empty>("PUT /v1/racks/{rack}/cap",
+                                 pass_to(cluster_, &ClusterApi::set_rack_cap));
   // Confirms that a host has no power, so that its guests are started elsewhere.
-  routes_.add<ConfirmOff, Empty>("POST /v1/hosts/{host}/off", [this](auto in, auto& request) {
-    return with_empty_reply(cluster_.confirm_off(in, request.caller.name));
-  });
+  routes_.add<ConfirmOff, Empty>("POST /v1/hosts/{host}/off",
+                                 pass_to(cluster_, &ClusterApi::confirm_off));
   // Lists the groups' rules.
   routes_.add<Empty, GroupList>("GET /v1/groups",
                                 [this](auto, auto&) { return at_once(cluster_.list_groups()); });
   // Changes those of a group's rules that the request has, and gives all of them.
-  routes_.add<UpdateGroup, proto::GroupRecord>(
-      "PATCH /v1/groups/{name}",
-      [this](auto in, auto& request) { return cluster_.update_group(in, request.caller.name); });
+  routes_.add<UpdateGroup, proto::GroupRecord>("PATCH /v1/groups/{name}",
+                                               pass_to(cluster_, &ClusterApi::update_group));
   // Replaces all of a group's rules.
-  routes_.add<proto::GroupRecord, Empty>("PUT /v1/groups/{name}", [this](auto in, auto& request) {
-    return with_empty_reply(cluster_.set_group(in, request.caller.name));
-  });
+  routes_.add<proto::GroupRecord, Empty>("PUT /v1/groups/{name}",
+                                         pass_to(cluster_, &ClusterApi::set_group));
   // Removes a group's rules.
   routes_.add<Named, Empty>("DELETE /v1/groups/{name}", [this](auto in, auto& request) {
-    return with_empty_reply(cluster_.delete_group(in.name(), request.caller.name));
+    return with_reply(cluster_.delete_group(in.name(), request.caller.name));
   });
 }
 
@@ -141,22 +146,14 @@ void Service::add_guest_routes() {
   routes_.add<Empty, VmList>("GET /v1/vms",
                              [this](auto, auto&) { return at_once(guests_.list_vms()); });
   // Creates guests, and waits up to a minute for them to run.
-  routes_.add<CreateVms, VmList>("POST /v1/vms", [this](auto in, auto& request) {
-    return guests_.create_vms(in, request.caller.name);
-  });
+  routes_.add<CreateVms, VmList>("POST /v1/vms", pass_to(guests_, &GuestApi::create_vms));
   // Deletes guests, and waits up to a minute for them to be gone. One that is gone already is no
   // error.
-  routes_.add<VmNames, VmList>("POST /v1/vms/delete", [this](auto in, auto& request) {
-    return guests_.delete_vms(in, request.caller.name);
-  });
+  routes_.add<VmNames, VmList>("POST /v1/vms/delete", pass_to(guests_, &GuestApi::delete_vms));
   // Starts failed guests afresh from their definitions.
-  routes_.add<VmNames, VmList>("POST /v1/vms/reboot", [this](auto in, auto& request) {
-    return guests_.reboot_vms(in, request.caller.name);
-  });
+  routes_.add<VmNames, VmList>("POST /v1/vms/reboot", pass_to(guests_, &GuestApi::reboot_vms));
   // Sets a libvirt domain's tenant, isolation or group, in the domain's own metadata.
-  routes_.add<LabelVm, VmList>("POST /v1/vms/label", [this](auto in, auto& request) {
-    return guests_.label_vm(in, request.caller.name);
-  });
+  routes_.add<LabelVm, VmList>("POST /v1/vms/label", pass_to(guests_, &GuestApi::label_vm));
   // Gives the memory of a guest's committed image, raw. For administrators only.
   routes_.add("GET /v1/vms/{name}/image", [this](const Request& request) {
     if (request.caller.role != net::Identity::Role::kAdmin) {
@@ -168,9 +165,8 @@ void Service::add_guest_routes() {
     return stream_image(network_, std::move(source));
   });
   // Forgets committed images, so that the vaults can reclaim their space.
-  routes_.add<PruneImages, Pruned>("POST /v1/images/prune", [this](auto in, auto& request) {
-    return guests_.prune_images(in, request.caller.name);
-  });
+  routes_.add<PruneImages, Pruned>("POST /v1/images/prune",
+                                   pass_to(guests_, &GuestApi::prune_images));
 }
 
 void Service::add_health_routes() {
@@ -189,9 +185,8 @@ void Service::add_health_routes() {
     return control::run_trial(coordinator_, in, request.caller.name);
   });
   // Tells the hosts that dispute the store to follow it, although it lacks what they have seen.
-  routes_.add<AcceptStore, AcceptedStore>("POST /v1/store/accept", [this](auto in, auto& request) {
-    return cluster_.accept_store(in, request.caller.name);
-  });
+  routes_.add<AcceptStore, AcceptedStore>("POST /v1/store/accept",
+                                          pass_to(cluster_, &ClusterApi::accept_store));
   // Says who did what.
   routes_.add<ListEvents, EventList>(
       "GET /v1/events", [this](auto in, auto&) { return at_once(cluster_.list_events(in)); });

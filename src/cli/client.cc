@@ -1,6 +1,7 @@
 #include "cli/client.h"
 
 #include "base/json.h"
+#include "cli/text.h"
 #include "net/config.h"
 #include "net/https.h"
 
@@ -89,7 +90,7 @@ Task<> Client::persist(Exchange& exchange) {
 
     std::vector<std::string> reasons(misses.size());
     for (size_t i = 0; i < misses.size(); ++i) reasons[i] = addresses_[i] + ": " + misses[i].reason;
-    const std::string summary = fmt::format("{}", fmt::join(reasons, "; "));
+    const std::string summary = joined(reasons, "; ");
     if (std::ranges::all_of(misses, &Miss::over_certificates)) {
       throw Error(Error::kDenied, "{}", summary);
     }

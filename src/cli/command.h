@@ -30,16 +30,24 @@ class Invocation {
 // CLI::App, because each file that does so compiles most of CLI11.
 CLI::App* add_command(CLI::App& parent, const std::string& name, const std::string& summary,
                       Invocation& invocation, std::function<void()> action);
-// The same, for action(invocation, *options).
-CLI::App* add_command(CLI::App& parent, const std::string& name, const std::string& summary,
-                      Invocation& invocation, auto options, auto action) {
-  return add_command(parent, name, summary, invocation,
-                     [&invocation, options, action] { action(invocation, *options); });
+// Returns a function (parent, name, summary, action) that does so for action(invocation, *options).
+auto command_adder(Invocation& invocation, auto options) {
+  return
+      [&invocation, options](CLI::App& parent, const char* name, const char* summary, auto action) {
+        return add_command(parent, name, summary, invocation,
+                           [&invocation, options, action] { action(invocation, *options); });
+      };
 }
 // Adds a subcommand that only holds others.
 CLI::App& add_family(CLI::App& app, const std::string& name, const std::string& summary);
 
-// Each is in the file of its name.
+// Adds an option with a value, whose kind `--help` shows as `kind`, such as TIME.
+CLI::Option* add_value(CLI::App* command, const char* name, const char* kind, auto& value,
+                       const char* help) {
+  return command->add_option(name, value, help)->type_name(kind);
+}
+
+// Each is in the file of its name in commands/.
 void add_drain_commands(CLI::App& app, Invocation& invocation);
 void add_place_commands(CLI::App& app, Invocation& invocation);
 void add_vm_commands(CLI::App& app, Invocation& invocation);

@@ -17,9 +17,7 @@ constexpr size_t kMaxUplinksShown = 8;
 constexpr size_t kMaxSlowHostsShown = 5;
 
 std::string seconds(double time) { return format_duration(from_seconds(time)); }
-std::string places(const api::Drain& drain) {
-  return fmt::format("{}", fmt::join(drain.places(), ", "));
-}
+std::string places(const api::Drain& drain) { return joined(drain.places()); }
 
 // A second attempt finds the pages of the first at its destination, which is no saving.
 uint64_t saved_bytes(const api::Savings& savings) {
@@ -57,11 +55,7 @@ std::string slow_hosts(const api::Drain& drain, bool with_recovered) {
     hosts.push_back(fmt::format("{} ({}{})", host.name(), host.slow(),
                                 host.recovered() ? ", for a while" : ""));
   }
-  if (const size_t count = hosts.size(); count > kMaxSlowHostsShown) {
-    hosts.resize(kMaxSlowHostsShown);
-    hosts.push_back(fmt::format("and {} more", count - kMaxSlowHostsShown));
-  }
-  return fmt::format("{}", fmt::join(hosts, ", "));
+  return first_few(hosts, kMaxSlowHostsShown);
 }
 
 std::string outlook(const api::Drain& drain) {
@@ -101,7 +95,7 @@ std::string note_on(const api::PlannedMove& move) {
     notes.push_back(fmt::format("its pause reads all memory, in about {}: {}",
                                 seconds(move.pause_seconds()), move.reads_all_because()));
   }
-  return fmt::to_string(fmt::join(notes, "; "));
+  return joined(notes, "; ");
 }
 
 std::string verdict(const api::Drain& drain) {

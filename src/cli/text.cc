@@ -1,7 +1,6 @@
 #include "cli/text.h"
 
 #include <fmt/chrono.h>
-#include <fmt/format.h>
 
 #include <algorithm>
 #include <cmath>
@@ -12,10 +11,6 @@ namespace {
 bool starts_character(char byte) { return (byte & 0xc0) != 0x80; }  // in UTF-8
 
 }  // namespace
-
-Columns::Columns(std::vector<std::string> headings) {
-  if (!headings.empty()) add(std::move(headings));
-}
 
 std::string Columns::text(std::string_view indent) const {
   std::vector<size_t> widths;
@@ -48,6 +43,14 @@ std::string bar(double part, double whole, int width) {
   std::string text;
   for (int i = 0; i < width; ++i) text += i < filled ? "█" : "░";
   return text;
+}
+
+std::string first_few(std::vector<std::string> names, size_t max) {
+  if (const size_t count = names.size(); count > max) {
+    names.resize(max);
+    names.push_back(fmt::format("and {} more", count - max));
+  }
+  return joined(names);
 }
 
 std::string local_time(int64_t unix_ms) {

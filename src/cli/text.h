@@ -1,6 +1,8 @@
 // Helpers that format text for people.
 #pragma once
 
+#include <fmt/format.h>
+
 #include <string>
 #include <vector>
 
@@ -9,7 +11,8 @@ namespace gangway::cli {
 // Rows of cells, printed in aligned columns.
 class Columns {
  public:
-  explicit Columns(std::vector<std::string> headings = {});
+  Columns() = default;
+  explicit Columns(std::vector<std::string> headings) { add(std::move(headings)); }
   void add(std::vector<std::string> row) { rows_.push_back(std::move(row)); }
   std::string text(std::string_view indent = "") const;
 
@@ -20,6 +23,10 @@ class Columns {
 std::string counted(uint64_t count, std::string_view noun);  // "1 guest", "2 guests"
 std::string percent(double part, double whole);              // "37%"
 std::string bar(double part, double whole, int width);
+std::string joined(const auto& texts, std::string_view separator = ", ") {
+  return fmt::to_string(fmt::join(texts, separator));
+}
+std::string first_few(std::vector<std::string> names, size_t max);  // "a, b, and 3 more"
 std::string local_time(int64_t unix_ms);
 
 // The first `width` characters of a line.

@@ -72,16 +72,18 @@ void revoke(const Invocation& invocation, const Options& options) {
 
 void add_certs_commands(CLI::App& app, Invocation& invocation) {
   const auto options = std::make_shared<Options>();
+  const auto add = command_adder(invocation, options);
   CLI::App& certs = add_family(app, "certs", "Make and revoke the cluster's certificates");
-  const auto add = [&](const char* name, const char* summary, auto action) {
-    CLI::App* command = add_command(certs, name, summary, invocation, options, action);
+  const auto add_to_certs = [&](const char* name, const char* summary, auto action) {
+    CLI::App* command = add(certs, name, summary, action);
     command->add_option("DIR", options->directory, "The authority's directory")->required();
     return command;
   };
 
-  add("init", "Make a new authority: DIR/ca.pem, ca.key and revoked.pem", init);
+  add_to_certs("init", "Make a new authority: DIR/ca.pem, ca.key and revoked.pem", init);
 
-  CLI::App* command = add("issue", "Make DIR/NAME.pem and DIR/NAME.key for each name", issue);
+  CLI::App* command =
+      add_to_certs("issue", "Make DIR/NAME.pem and DIR/NAME.key for each name", issue);
   command->add_option("NAME", options->names, "NAME, or NAME=ADDRESS[,ADDRESS...]")->required();
   command->add_option("--role", options->role, "The role, which decides what the holders may do")
       ->required()
@@ -97,7 +99,7 @@ void add_certs_commands(CLI::App& app, Invocation& invocation) {
       "  gangway certs issue pki --role control control-1=10.0.0.1\n"
       "  gangway certs issue pki --role admin alice");
 
-  command = add("revoke", "Add names' certificates to DIR/revoked.pem", revoke);
+  command = add_to_certs("revoke", "Add names' certificates to DIR/revoked.pem", revoke);
   command->add_option("NAME", options->names, "Whose certificates")->required();
   command->add_flag("--superseded", options->superseded,
                     "Keep each name's latest certificate valid");

@@ -130,16 +130,16 @@ void doctor(Invocation& invocation, const Options& options) {
 
 void add_doctor_command(CLI::App& app, Invocation& invocation) {
   const auto options = std::make_shared<Options>();
-  CLI::App* command = add_command(app, "doctor", "Check every host for what a drain needs",
-                                  invocation, options, doctor);
+  const auto add = command_adder(invocation, options);
+  CLI::App* command = add(app, "doctor", "Check every host for what a drain needs", doctor);
   command->add_option("PLACE", options->places,
                       "The racks or hosts to make dry runs for (default: each rack that has "
                       "guests); with --trial, its two hosts");
   auto* trial = command->add_flag(
       "--trial", options->trial,
       "Move a small test domain between two hosts and back, and compare every byte");
-  command->add_option("--max-pause", options->max_pause, "That of the dry runs (default: 300ms)")
-      ->type_name("TIME")
+  add_value(command, "--max-pause", "TIME", options->max_pause,
+            "That of the dry runs (default: 300ms)")
       ->excludes(trial);
   command->footer(
       "Exit status: 0 a drain would work, or the trial passed; 1 error; 2 bad input;\n"

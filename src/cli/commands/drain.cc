@@ -114,13 +114,11 @@ api::Drain choose(Client& client, const Options& options) {
     check_name("a drain", options.id);
     return client.call<api::Drain>("GET /v1/drains/" + options.id);
   }
-  auto list = client.call<api::DrainList>("GET /v1/drains");
-  auto& drains = *list.mutable_drains();
-  drains.erase(std::remove_if(drains.begin(), drains.end(), std::mem_fn(&api::Drain::trial)),
-               drains.end());
-  if (list.drains().empty()) throw Error(Error::kNotFound, "there has been no drain");
-  const api::Drain* open = nullptr;
+  const auto list = client.call<api::DrainList>("GET /v1/drains");
+  const api::Drain *open = nullptr, *latest = nullptr;
   for (const api::Drain& drain : list.drains()) {
+    if (drain.trial()) continue;
+    latest = &drain;
     if (drain.state() == DrainRecord::FINISHED) continue;
     if (open != nullptr) {
       throw Error(Error::kInvalid, "say which drain: both {} and {} are open", open->id(),
@@ -128,7 +126,8 @@ api::Drain choose(Client& client, const Options& options) {
     }
     open = &drain;
   }
-  return open != nullptr ? *open : *list.drains().rbegin();
+  if (latest == nullptr) throw Error(Error::kNotFound, "there has been no drain");
+  return open != nullptr ? *open : *latest;
 }
 
 auto update_drain(api::UpdateDrain::Action action) {
@@ -181,28 +180,20 @@ void report(Invocation& invocation, const Options& options) {
   set_status(invocation, report.drain());
 }
 
-void add_start_command(CLI::App& app, Invocation& invocation, std::shared_ptr<Options> options) {
-  CLI::App* command = add_command(app, "drain", "Move every guest out of racks or hosts",
-                                  invocation, options, start);
+void add_start_options(CLI::App* command, Options* options) {
   command->add_option("PLACE", options->places, "The racks or hosts to empty")->required();
-  command->add_option("--to", options->to, "The racks that may take the guests (default: any)")
-      ->type_name("RACK");
-  command
-      ->add_option("--cap", options->cap,
-                   "The bandwidth limit on each rack's uplink, such as 25Gbps")
-      ->type_name("RATE");
-  command->add_option("--cpu", options->cpu, "The cores of each host to use (default: 45% of them)")
-      ->type_name("CORES");
-  command
-      ->add_option("--max-pause", options->max_pause,
-                   "The longest downtime of a guest (default: 300ms)")
-      ->type_name("TIME");
-  command
-      ->add_option("--deadline", options->deadline,
-                   "Start only if the drain can end within this time")
-      ->type_name("TIME");
-  auto* report = command->add_option("--report", options->report, "Write the report here, as JSON")
-                     ->type_name("FILE");
+  add_value(command, "--to", "RACK", options->to,
+            "The racks that may take the guests (default: any)");
+  add_value(command, "--cap", "RATE", options->cap,
+            "The bandwidth limit on each rack's uplink, such as 25Gbps");
+  add_value(command, "--cpu", "CORES", options->cpu,
+            "The cores of each host to use (default: 45% of them)");
+  add_value(command, "--max-pause", "TIME", options->max_pause,
+            "The longest downtime of a guest (default: 300ms)");
+  add_value(command, "--deadline", "TIME", options->deadline,
+            "Start only if the drain can end within this time");
+  auto* report =
+      add_value(command, "--report", "FILE", options->report, "Write the report here, as JSON");
   auto* dry_run = command->add_flag("--dry-run", options->dry_run, "Only show what would be done");
   command->add_flag("--detach", options->detach, "Return as soon as the drain has started")
       ->excludes(report, dry_run);
@@ -233,31 +224,32 @@ void add_start_command(CLI::App& app, Invocation& invocation, std::shared_ptr<Op
 
 void add_drain_commands(CLI::App& app, Invocation& invocation) {
   const auto options = std::make_shared<Options>();
-  add_start_command(app, invocation, options);
+  const auto add = command_adder(invocation, options);
+  add_start_options(add(app, "drain", "Move every guest out of racks or hosts", start),
+                    options.get());
 
   CLI::App& drains = add_family(app, "drains", "Watch and control drains");
-  add_command(drains, "list", "List the drains, oldest first", invocation, options, list);
-  const auto add = [&](const char* name, const char* summary, auto action) {
-    CLI::App* command = add_command(drains, name, summary, invocation, options, action);
+  add(drains, "list", "List the drains, oldest first", list);
+  const auto add_for_drain = [&](const char* name, const char* summary, auto action) {
+    CLI::App* command = add(drains, name, summary, action);
     command->add_option("DRAIN", options->id,
                         "The drain's id (default: the open drain, or else the latest)");
     return command;
   };
-  add("watch", "Show a drain's progress until it ends", attach)
+  add_for_drain("watch", "Show a drain's progress until it ends", attach)
       ->add_option("--report", options->report, "Write the report here, as JSON")
       ->type_name("FILE");
-  add("report", "Show every move, pause, abort, resend and restart of a drain", report);
-  add("pause", "Abort the open moves, and start no more for now",
-      update_drain(api::UpdateDrain::PAUSE));
-  add("resume", "Continue a paused drain", update_drain(api::UpdateDrain::RESUME));
-  add("cancel", "End a drain, leaving every guest running where it is",
-      update_drain(api::UpdateDrain::CANCEL));
-  add_command(drains, "set-cap", "Change a drain's cap", invocation, options, set_cap)
+  add_for_drain("report", "Show every move, pause, abort, resend and restart of a drain", report);
+  add_for_drain("pause", "Abort the open moves, and start no more for now",
+                update_drain(api::UpdateDrain::PAUSE));
+  add_for_drain("resume", "Continue a paused drain", update_drain(api::UpdateDrain::RESUME));
+  add_for_drain("cancel", "End a drain, leaving every guest running where it is",
+                update_drain(api::UpdateDrain::CANCEL));
+  add(drains, "set-cap", "Change a drain's cap", set_cap)
       ->add_option("RATE", options->words, "Such as 10Gbps; after DRAIN, if several are open")
       ->expected(1, 2)
       ->required();
-  add_command(drains, "set-cpu", "Change how many cores of each host a drain may use", invocation,
-              options, set_cpu)
+  add(drains, "set-cpu", "Change how many cores of each host a drain may use", set_cpu)
       ->add_option("CORES", options->words, "Such as 1.5; after DRAIN, if several are open")
       ->expected(1, 2)
       ->required();

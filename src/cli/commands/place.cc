@@ -133,9 +133,7 @@ void delete_group(Invocation& invocation, const Options& options) {
 
 void add_place_commands(CLI::App& app, Invocation& invocation) {
   const auto options = std::make_shared<Options>();
-  const auto add = [&](CLI::App& parent, const char* name, const char* summary, auto action) {
-    return add_command(parent, name, summary, invocation, options, action);
-  };
+  const auto add = command_adder(invocation, options);
   add(app, "cordon", "Place no more guests in racks or on hosts", set_cordon(true))
       ->add_option("PLACE", options->places, "Racks or hosts")
       ->required();
@@ -167,15 +165,10 @@ void add_place_commands(CLI::App& app, Invocation& invocation) {
       "--separate-hosts,!--no-separate-hosts",
       [options](int64_t count) { options->separate_hosts = count > 0; },
       "Anti-affinity: keep the group's guests on different hosts");
-  command
-      ->add_option(
-          "--max-moving", options->max_moving,
-          "Disruption budget: how many of its guests may move at once, or none for no limit")
-      ->type_name("COUNT");
-  command
-      ->add_option("--max-pause", options->max_pause,
-                   "The longest downtime of its guests, instead of the drain's limit, or none")
-      ->type_name("TIME");
+  add_value(command, "--max-moving", "COUNT", options->max_moving,
+            "Disruption budget: how many of its guests may move at once, or none for no limit");
+  add_value(command, "--max-pause", "TIME", options->max_pause,
+            "The longest downtime of its guests, instead of the drain's limit, or none");
   command->footer("Rules that are not named stay as they are.");
   add(group, "delete", "Remove a group's rules", delete_group)
       ->add_option("GROUP", options->name, "The group")

@@ -14,20 +14,15 @@ struct Options {
 };
 
 // " (unreachable: a, b)", or nothing if there are no names.
-std::string aside(std::string_view what, std::vector<std::string> names) {
-  if (names.empty()) return "";
-  if (const size_t count = names.size(); count > kMaxNamesShown) {
-    names.resize(kMaxNamesShown);
-    names.push_back(fmt::format("and {} more", count - kMaxNamesShown));
-  }
-  return fmt::format(" ({}: {})", what, fmt::join(names, ", "));
+std::string aside(std::string_view what, const std::vector<std::string>& names) {
+  return names.empty() ? "" : fmt::format(" ({}: {})", what, first_few(names, kMaxNamesShown));
 }
 
 template <typename Items, typename Test>
 std::vector<std::string> names_where(const Items& items, Test test) {
   std::vector<std::string> names;
   for (const auto& item : items) {
-    if (test(item)) names.push_back(item.name());
+    if (std::invoke(test, item)) names.push_back(item.name());
   }
   return names;
 }
@@ -45,7 +40,7 @@ std::string describe_guests(const api::Status& status) {
   for (const auto& [state, count] : std::map(status.guests().begin(), status.guests().end())) {
     if (count > 0) counts.push_back(fmt::format("{} {}", count, state));
   }
-  return counts.empty() ? "none" : fmt::format("{}", fmt::join(counts, ", "));
+  return counts.empty() ? "none" : joined(counts);
 }
 
 void add_disputes(Columns& columns, const api::Status& status) {
@@ -73,15 +68,15 @@ void accept_store(Invocation& invocation, const Options& options) {
 
 void status(Invocation& invocation, const Options&) {
   const auto status = invocation.client().call<api::Status>("GET /v1/status");
-  const auto cordoned_racks = names_where(status.racks(), std::mem_fn(&api::RackStatus::cordoned));
+  const auto cordoned_racks = names_where(status.racks(), &api::RackStatus::cordoned);
   const auto cordoned_hosts = names_where(status.hosts(), [&](const api::HostStatus& host) {
     return host.cordoned() && std::ranges::count(cordoned_racks, host.rack()) == 0;
   });
-  const auto learners = names_where(status.store(), std::mem_fn(&api::StoreMember::learner));
+  const auto learners = names_where(status.store(), &api::StoreMember::learner);
   const api::ImageHealth& images = status.images();
 
   Columns columns;
-  const auto leaders = names_where(status.store(), std::mem_fn(&api::StoreMember::leader));
+  const auto leaders = names_where(status.store(), &api::StoreMember::leader);
   add_disputes(columns, status);
   if (const proto::BrokenPromise& broken = status.broken_promise(); status.has_broken_promise()) {
     columns.add(
@@ -97,18 +92,15 @@ void status(Invocation& invocation, const Options&) {
   if (status.unconfirmed()) {
     columns.add({"", "the store has not confirmed that, so what follows may be out of date"});
   }
-  columns.add(
-      {"Store", census(status.store(), "healthy", "not", std::mem_fn(&api::StoreMember::healthy)) +
-                    aside("catching up", learners) + aside("leader", leaders)});
+  columns.add({"Store", census(status.store(), "healthy", "not", &api::StoreMember::healthy) +
+                            aside("catching up", learners) + aside("leader", leaders)});
   for (const api::StoreMember& member : status.store()) {
     if (!member.last_error().empty()) columns.add({"", member.name() + ": " + member.last_error()});
   }
-  columns.add(
-      {"Racks", census(status.racks(), "live", "silent", std::mem_fn(&api::RackStatus::reachable)) +
-                    aside("cordoned", cordoned_racks)});
-  columns.add(
-      {"Hosts", census(status.hosts(), "live", "silent", std::mem_fn(&api::HostStatus::live)) +
-                    aside("cordoned", cordoned_hosts)});
+  columns.add({"Racks", census(status.racks(), "live", "silent", &api::RackStatus::reachable) +
+                            aside("cordoned", cordoned_racks)});
+  columns.add({"Hosts", census(status.hosts(), "live", "silent", &api::HostStatus::live) +
+                            aside("cordoned", cordoned_hosts)});
   columns.add({"Guests", describe_guests(status)});
   for (const api::HostStatus& host : status.hosts()) {
     if (host.unmanaged_guests().empty()) continue;
@@ -121,9 +113,8 @@ void status(Invocation& invocation, const Options&) {
   if (images.off_rack() > 0) {
     columns.add({"", fmt::format("{} with an off-rack replica", images.off_rack())});
   }
-  columns.add({"Drains", status.open_drains().empty()
-                             ? "none open"
-                             : fmt::format("{}", fmt::join(status.open_drains(), ", "))});
+  columns.add(
+      {"Drains", status.open_drains().empty() ? "none open" : joined(status.open_drains())});
   invocation.show(to_json(status), columns.text());
 }
 
@@ -144,19 +135,17 @@ void events(Invocation& invocation, const Options& options) {
 
 void add_status_commands(CLI::App& app, Invocation& invocation) {
   const auto options = std::make_shared<Options>();
-  add_command(app, "status", "Show the health of the store, hosts and images", invocation, options,
-              status);
-  CLI::App* command = add_command(app, "events", "Show who did what", invocation, options, events);
+  const auto add = command_adder(invocation, options);
+  add(app, "status", "Show the health of the store, hosts and images", status);
+  CLI::App* command = add(app, "events", "Show who did what", events);
   command->add_option("--limit", options->limit, "How many of the latest events to show")
       ->capture_default_str()
       ->check(CLI::Range(1, 10'000));
-  command->add_option("--drain", options->drain, "Show only this drain's events")
-      ->type_name("DRAIN");
+  add_value(command, "--drain", "DRAIN", options->drain, "Show only this drain's events");
 
   CLI::App& store = add_family(app, "store", "Resolve a dispute between hosts and the store");
-  command =
-      add_command(store, "accept", "Make hosts obey a store that is older than what they have seen",
-                  invocation, options, accept_store);
+  command = add(store, "accept", "Make hosts obey a store that is older than what they have seen",
+                accept_store);
   command->add_option("STORE", options->store_id, "Its id, from `gangway status`")->required();
   command->footer(
       "Use it only if the right store is lost for good. Guests that have moved since this store's\n"

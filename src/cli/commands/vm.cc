@@ -88,11 +88,9 @@ void list(Invocation& invocation, const Options&) {
   const auto list = invocation.client().call<api::VmList>("GET /v1/vms");
   Columns columns({"GUEST", "RACK", "HOST", "STATE", "EPOCH", "MEMORY", "IMAGE ON", "NOTE"});
   for (const api::Vm& vm : list.vms()) {
-    columns.add(
-        {vm.name(), vm.rack(), vm.host(), vm.state(), std::to_string(vm.epoch()),
-         format_bytes(vm.memory_bytes()),
-         vm.image_hosts().empty() ? "-" : fmt::format("{}", fmt::join(vm.image_hosts(), ",")),
-         note_on(vm)});
+    columns.add({vm.name(), vm.rack(), vm.host(), vm.state(), std::to_string(vm.epoch()),
+                 format_bytes(vm.memory_bytes()),
+                 vm.image_hosts().empty() ? "-" : joined(vm.image_hosts(), ","), note_on(vm)});
   }
   invocation.show(to_json(list)["vms"], columns.text());
 }
@@ -177,9 +175,7 @@ void prune(Invocation& invocation, const Options& options) {
 
 void add_vm_commands(CLI::App& app, Invocation& invocation) {
   const auto options = std::make_shared<Options>();
-  const auto add = [&](CLI::App& parent, const char* name, const char* summary, auto action) {
-    return add_command(parent, name, summary, invocation, options, action);
-  };
+  const auto add = command_adder(invocation, options);
   CLI::App& vm = add_family(app, "vm", "Create, list and delete guests");
   CLI::App* command = add(vm, "create", "Start the guests that a file defines", create);
   command->add_option("FILE", options->file, "TOML, with a [[vm]] table for each")->required();
@@ -195,12 +191,12 @@ void add_vm_commands(CLI::App& app, Invocation& invocation) {
       ->required();
   command = add(vm, "label", "Set libvirt domains' tenant, isolation or group", label);
   command->add_option("NAME", options->names, "The guests")->required();
-  command->add_option("--tenant", options->tenant, "Their tenant")->type_name("NAME");
+  add_value(command, "--tenant", "NAME", options->tenant, "Their tenant");
   // Not add_flag(), which would set `isolated` to false when neither flag is given.
   command->add_flag_function(
       "--isolated,!--shared", [options](int64_t count) { options->isolated = count > 0; },
       "Whether they share pages only within their tenant");
-  command->add_option("--group", options->group, "Their group; \"\" for none")->type_name("NAME");
+  add_value(command, "--group", "NAME", options->group, "Their group; \"\" for none");
   command->footer("The labels are written into each domain's metadata, and go wherever it goes.");
   command = add(vm, "export-image", "Save a guest's memory as of its last move, raw", export_image);
   command->add_option("NAME", options->name, "The guest")->required();
@@ -209,10 +205,8 @@ void add_vm_commands(CLI::App& app, Invocation& invocation) {
   CLI::App& image = add_family(app, "image", "Manage the images that moves leave in the vaults");
   command = add(image, "prune", "Delete images, and free their space", prune);
   auto* names = command->add_option("NAME", options->names, "Only the images of these guests");
-  auto* age = command
-                  ->add_option("--older-than", options->older_than,
-                               "Only images that are at least this old")
-                  ->type_name("TIME");
+  auto* age = add_value(command, "--older-than", "TIME", options->older_than,
+                        "Only images that are at least this old");
   command->add_flag("--all", options->all, "Every image")->excludes(names, age);
   command->footer("A guest without an image is rebooted, not restored, if its host loses power.");
 }

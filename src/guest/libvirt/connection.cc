@@ -101,11 +101,7 @@ int check(int result) {
   return result;
 }
 
-std::string take(char* text) {
-  if (text == nullptr) throw last_error();
-  const std::unique_ptr<char, decltype(&free)> owner(text, free);
-  return text;
-}
+std::string take(char* text) { return own(check(text), free).get(); }
 
 DomainHandle find_domain(virConnectPtr connection, const std::string& uuid) {
   DomainHandle domain(virDomainLookupByUUIDString(connection, uuid.c_str()));
@@ -114,14 +110,16 @@ DomainHandle find_domain(virConnectPtr connection, const std::string& uuid) {
 }
 
 DomainHandle get_domain(virConnectPtr connection, const std::string& uuid) {
-  DomainHandle domain = find_domain(connection, uuid);
-  if (!domain) throw last_error();
-  return domain;
+  return DomainHandle(check(virDomainLookupByUUIDString(connection, uuid.c_str())));
 }
 
-DomainState state_of(const DomainHandle& domain) {
+std::string xml_of(const DomainHandle& domain, unsigned flags) {
+  return take(virDomainGetXMLDesc(domain.get(), flags));
+}
+
+DomainState state_of(virDomainPtr domain) {
   DomainState found;
-  check(virDomainGetState(domain.get(), &found.state, &found.reason, 0));
+  check(virDomainGetState(domain, &found.state, &found.reason, 0));
   return found;
 }
 

@@ -37,6 +37,9 @@ class Connection {
       return std::move(**result);
     }
   }
+  auto call(std::string_view doing, const std::string& uuid, auto work) {
+    return call(doing, uuid, kTimeout, std::move(work));
+  }
 
  private:
   struct State;
@@ -52,7 +55,18 @@ class Connection {
 Error last_error();  // of this thread's last call of libvirt
 // These throw last_error() if libvirt has failed.
 int check(int result);
+template <typename T>
+T* check(T* result) {
+  if (result == nullptr) throw last_error();
+  return result;
+}
 std::string take(char* text);  // and frees it
+
+// Frees an object of libvirt's, which may be null, with `release`.
+template <typename T>
+auto own(T* object, auto release) {
+  return std::unique_ptr<T, decltype(release)>(object, release);
+}
 
 struct FreeDomain {
   void operator()(virDomainPtr domain) const { virDomainFree(domain); }
@@ -61,10 +75,12 @@ using DomainHandle = std::unique_ptr<virDomain, FreeDomain>;
 DomainHandle find_domain(virConnectPtr connection, const std::string& uuid);  // null if none
 DomainHandle get_domain(virConnectPtr connection, const std::string& uuid);   // Error::kNotFound
 
+std::string xml_of(const DomainHandle& domain, unsigned flags = 0);
+
 struct DomainState {
   int state = VIR_DOMAIN_NOSTATE;
   int reason = 0;
 };
-DomainState state_of(const DomainHandle& domain);
+DomainState state_of(virDomainPtr domain);
 
 }  // namespace gangway::guest::libvirt

@@ -31,7 +31,7 @@ void resume_if_paused(const DomainHandle& domain) {
   const Time deadline = now() + 2s;
   while (virDomainResume(domain.get()) != 0) {
     const Error error = last_error();
-    if (state_of(domain).state != VIR_DOMAIN_PAUSED) return;
+    if (state_of(domain.get()).state != VIR_DOMAIN_PAUSED) return;
     if (now() > deadline) throw Error(error);
     std::this_thread::sleep_for(20ms);
   }
@@ -118,15 +118,15 @@ void Domain::resume() {
 
 void Domain::keep_paused() {
   change("pausing a domain", [](const DomainHandle& domain) {
-    if (state_of(domain).state == VIR_DOMAIN_RUNNING) check(virDomainSuspend(domain.get()));
+    if (state_of(domain.get()).state == VIR_DOMAIN_RUNNING) check(virDomainSuspend(domain.get()));
   });
 }
 
 // The destination could only run it or leave it paused.
 std::string Domain::why_unmovable() {
   const int state = connection_.call(
-      "asking for a domain's state", uuid_, Connection::kTimeout,
-      [uuid = uuid_](virConnectPtr to) { return state_of(get_domain(to, uuid)).state; });
+      "asking for a domain's state", uuid_,
+      [uuid = uuid_](virConnectPtr to) { return state_of(get_domain(to, uuid).get()).state; });
   if (state == VIR_DOMAIN_PMSUSPENDED)
     return "it has suspended itself; wake it with `virsh dompmwakeup`";
   if (state == VIR_DOMAIN_CRASHED) return "it has crashed, and libvirt keeps it for inspection";
@@ -157,7 +157,7 @@ void Domain::destroy() {
 
 void Domain::change(std::string_view doing, const std::function<void(const DomainHandle&)>& work) {
   if (!is_alive()) return;
-  connection_.call(doing, uuid_, Connection::kTimeout,
+  connection_.call(doing, uuid_,
                    [work, uuid = uuid_, process = memory_.process()](virConnectPtr to) {
                      const DomainHandle domain = find_domain(to, uuid);
                      if (process.is_alive() && domain) work(domain);

@@ -1,5 +1,4 @@
 // The DomainHost of a real libvirtd.
-#include <libvirt/virterror.h>
 #include <sys/stat.h>
 #include <sys/utsname.h>
 
@@ -57,20 +56,19 @@ std::optional<DomainHost::Description> describe(virConnectPtr connection, const 
   const DomainHandle domain = find_domain(connection, uuid);
   if (!domain || check(virDomainIsActive(domain.get())) == 0) return std::nullopt;
   DomainHost::Description found{.stamp = stamp_of(domain),
-                                .in_transit = is_in_transit(state_of(domain))};
-  const pugi::xml_document live = parse_xml(take(virDomainGetXMLDesc(domain.get(), 0)));
+                                .in_transit = is_in_transit(state_of(domain.get()))};
+  const pugi::xml_document live = parse_xml(xml_of(domain));
   found.definition = read_definition(live.first_child());
   proto::LibvirtDomain& libvirt = *found.definition.mutable_libvirt();
-  for (std::string& need : Needs(connection).of(live.first_child())) {
-    libvirt.add_needs(std::move(need));
-  }
+  const std::set<std::string> needs = Needs(connection).of(live.first_child());
+  libvirt.mutable_needs()->Add(needs.begin(), needs.end());
   if (check(virDomainSnapshotNum(domain.get(), 0)) > 0) {
     libvirt.set_obstacle("it has snapshots, which libvirt does not migrate");
   }
   // A destination checks the XML of both for itself. These needs foretell its answer.
-  const std::string next = take(virDomainGetXMLDesc(
-      domain.get(), VIR_DOMAIN_XML_INACTIVE | VIR_DOMAIN_XML_SECURE | VIR_DOMAIN_XML_MIGRATABLE));
-  const std::string offered = take(virDomainGetXMLDesc(domain.get(), VIR_DOMAIN_XML_MIGRATABLE));
+  const std::string next =
+      xml_of(domain, VIR_DOMAIN_XML_INACTIVE | VIR_DOMAIN_XML_SECURE | VIR_DOMAIN_XML_MIGRATABLE);
+  const std::string offered = xml_of(domain, VIR_DOMAIN_XML_MIGRATABLE);
   std::set<std::string> accesses = accesses_of(connection, parse_xml(next).first_child());
   accesses.merge(accesses_of(connection, parse_xml(offered).first_child()));
   libvirt.mutable_needs()->Add(accesses.begin(), accesses.end());
@@ -78,16 +76,6 @@ std::optional<DomainHost::Description> describe(virConnectPtr connection, const 
   found.saved.set_persistent(check(virDomainIsPersistent(domain.get())) != 0);
   found.saved.set_autostart(has_autostart(domain));
   return found;
-}
-
-void define(virConnectPtr connection, const std::string& uuid, const proto::SavedDomain& saved,
-            const Allowed& allowed) {
-  if (!saved.persistent()) return;
-  const std::string xml = checked_xml(connection, unpack_xml(saved), uuid, allowed);
-  const DomainHandle domain(virDomainDefineXML(connection, xml.c_str()));
-  if (!domain) throw last_error();
-  check(virDomainSetAutostart(domain.get(), saved.autostart() ? 1 : 0));
-  sync_definitions();
 }
 
 std::string version_from(virConnectPtr connection, decltype(&virConnectGetVersion) ask) {
@@ -117,10 +105,10 @@ class Host final : public DomainHost {
       : connection_(Connection::shared(settings.libvirt_uri)), allowed_(settings.allow) {}
 
   std::vector<Listed> list() override {
-    return connection_.call("listing domains", "", Connection::kTimeout, [](virConnectPtr to) {
+    return connection_.call("listing domains", "", [](virConnectPtr to) {
       virDomainPtr* domains = nullptr;
       const int count = check(virConnectListAllDomains(to, &domains, 0));
-      const std::unique_ptr<virDomainPtr[], decltype(&free)> owner(domains, free);
+      const auto array = own(domains, free);
       std::vector<Listed> listed;
       for (int i = 0; i < count; ++i) {
         const DomainHandle domain(domains[i]);
@@ -134,21 +122,20 @@ class Host final : public DomainHost {
   }
 
   std::optional<Description> describe(const std::string& uuid) override {
-    return connection_.call("describing a domain", uuid, Connection::kTimeout,
+    return connection_.call("describing a domain", uuid,
                             [=](virConnectPtr to) { return libvirt::describe(to, uuid); });
   }
 
   uint64_t stamp_of(const std::string& uuid) override {
-    return connection_.call("looking for a definition", uuid, Connection::kTimeout,
-                            [=](virConnectPtr to) {
-                              const DomainHandle domain = find_domain(to, uuid);
-                              return domain ? libvirt::stamp_of(domain) : 0;
-                            });
+    return connection_.call("looking for a definition", uuid, [=](virConnectPtr to) {
+      const DomainHandle domain = find_domain(to, uuid);
+      return domain ? libvirt::stamp_of(domain) : 0;
+    });
   }
 
   std::vector<std::string> check_needs(const std::vector<std::string>& needs) override {
     // A directory whose server has gone may hold this call up, but then no other.
-    return connection_.call("checking what domains need", "needs", Connection::kTimeout,
+    return connection_.call("checking what domains need", "needs",
                             [needs, allowed = allowed_](virConnectPtr to) {
                               Needs host(to, allowed);
                               std::vector<std::string> unmet;
@@ -160,9 +147,13 @@ class Host final : public DomainHost {
   }
 
   void define(const std::string& uuid, const proto::SavedDomain& saved) override {
-    connection_.call(
-        "defining a domain", uuid, Connection::kTimeout,
-        [=, allowed = allowed_](virConnectPtr to) { libvirt::define(to, uuid, saved, allowed); });
+    connection_.call("defining a domain", uuid, [=, allowed = allowed_](virConnectPtr to) {
+      if (!saved.persistent()) return;
+      const std::string xml = checked_xml(to, unpack_xml(saved), uuid, allowed);
+      const DomainHandle domain(check(virDomainDefineXML(to, xml.c_str())));
+      check(virDomainSetAutostart(domain.get(), saved.autostart() ? 1 : 0));
+      sync_definitions();
+    });
   }
 
   void boot(const std::string& uuid, const proto::SavedDomain& saved) override {
@@ -175,14 +166,13 @@ class Host final : public DomainHost {
             return;
           }
           const std::string xml = checked_xml(to, unpack_xml(saved), uuid, allowed);
-          if (!DomainHandle(virDomainCreateXML(to, xml.c_str(), VIR_DOMAIN_START_PAUSED)))
-            throw last_error();
+          virDomainFree(check(virDomainCreateXML(to, xml.c_str(), VIR_DOMAIN_START_PAUSED)));
         });
   }
 
   void label(const std::string& uuid, const proto::LabelDomain& labels) override {
     change("labelling a domain", uuid, [=](const DomainHandle& domain) {
-      const pugi::xml_document live = parse_xml(take(virDomainGetXMLDesc(domain.get(), 0)));
+      const pugi::xml_document live = parse_xml(xml_of(domain));
       const bool persistent = check(virDomainIsPersistent(domain.get())) != 0;
       check(virDomainSetMetadata(
           domain.get(), VIR_DOMAIN_METADATA_ELEMENT, relabelled(live.first_child(), labels).c_str(),
@@ -240,8 +230,7 @@ class Host final : public DomainHost {
 
   proto::ExaminedHost examine() override {
     const auto ask = [&] {
-      return connection_.call("asking libvirt about its host", "capabilities", Connection::kTimeout,
-                              [](virConnectPtr to) { return libvirt::examine(to); });
+      return connection_.call("asking libvirt about its host", "capabilities", libvirt::examine);
     };
     try {
       return ask();
@@ -261,7 +250,7 @@ class Host final : public DomainHost {
     for (const Listed& domain : list()) {
       if (domain.active) uuids.push_back(domain.uuid);
     }
-    connection_.call("removing the test domain", "trial", Connection::kTimeout,
+    connection_.call("removing the test domain", "trial",
                      [=](virConnectPtr to) { remove_trial_domains(to, uuids); });
   }
 
@@ -270,7 +259,7 @@ class Host final : public DomainHost {
 
   void change(std::string_view doing, const std::string& uuid,
               const std::function<void(const DomainHandle&)>& work) {
-    connection_.call(doing, uuid, Connection::kTimeout, [=](virConnectPtr to) {
+    connection_.call(doing, uuid, [=](virConnectPtr to) {
       if (const DomainHandle domain = find_domain(to, uuid)) work(domain);
     });
   }

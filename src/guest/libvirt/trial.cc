@@ -34,7 +34,7 @@ void start_trial_domain(virConnectPtr connection, const std::string& name, bool 
       fmt::format(kDomain, fmt::arg("type", kvm ? "kvm" : "qemu"), fmt::arg("name", name),
                   fmt::arg("uri", kMetadataUri), fmt::arg("memory", kTrialMemoryBytes),
                   fmt::arg("firmware", kFirmware));
-  if (!DomainHandle(virDomainCreateXML(connection, xml.c_str(), 0))) throw last_error();
+  virDomainFree(check(virDomainCreateXML(connection, xml.c_str(), 0)));
 }
 
 void remove_trial_domains(virConnectPtr connection, const std::vector<std::string>& uuids) {
@@ -43,7 +43,7 @@ void remove_trial_domains(virConnectPtr connection, const std::vector<std::strin
     const DomainHandle domain = find_domain(connection, uuid);
     try {
       if (!domain) continue;
-      const pugi::xml_document xml = parse_xml(take(virDomainGetXMLDesc(domain.get(), 0)));
+      const pugi::xml_document xml = parse_xml(xml_of(domain));
       if (xml.first_child().child("os").child_value("loader") == std::string_view(kFirmware))
         check(virDomainDestroy(domain.get()));
     } catch (const Error&) {

@@ -6,7 +6,6 @@
 
 #include <algorithm>
 #include <array>
-#include <fstream>
 #include <set>
 #include <sstream>
 
@@ -128,12 +127,6 @@ Doubt inspect_mappings(const std::vector<Region>& regions, const Block& block) {
   return covered < block.address + block.bytes ? "its process has unmapped its memory" : Doubt();
 }
 
-std::string first_word_of(const Path& file) {
-  std::string word;
-  std::ifstream(file) >> word;
-  return word;
-}
-
 }  // namespace
 
 Doubt inspect_process(pid_t pid, const std::vector<Block>& blocks) {
@@ -178,7 +171,7 @@ bool has_second_way_in(pid_t pid, const std::vector<Block>& blocks) {
 
 Doubt look_for_nested_vmx(pid_t pid, const Path& sysfs) {
   const Path parameter = sysfs / "module/kvm_intel/parameters/nested";
-  if (!std::filesystem::exists(parameter) || is_one_of(first_word_of(parameter), {"N", "0"})) {
+  if (!std::filesystem::exists(parameter) || is_one_of(procfs::first_line(parameter), {"N", "0"})) {
     return std::nullopt;
   }
   // With these, a page is held before any nested guest has run.
@@ -194,7 +187,7 @@ Doubt look_for_nested_vmx(pid_t pid, const Path& sysfs) {
   for (const Path& guest : std::filesystem::directory_iterator(guests, unreadable)) {
     if (!guest.filename().string().starts_with(fmt::format("{}-", pid))) continue;
     for (const char* counter : {"nested_run", "guest_mode"}) {
-      const std::string count = first_word_of(guest / counter);
+      const std::string count = procfs::first_line(guest / counter);
       counts += count.empty() ? "?" : count;
     }
   }

@@ -62,6 +62,11 @@ std::optional<std::string> read(const std::string& path) {
   }
 }
 
+std::string first_line(const Path& file) {
+  const std::string text = read(file).value_or("");
+  return text.substr(0, text.find('\n'));
+}
+
 bool Region::has_flag(std::string_view flag) const {
   return flags.find(fmt::format(" {} ", flag)) != std::string::npos;
 }

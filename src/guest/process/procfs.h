@@ -42,6 +42,7 @@ std::vector<Region> parse_maps(const std::string& text);
 // The text of /proc/PID/NAME. Nothing if the process is gone, or may not be inspected.
 std::optional<std::string> read(pid_t pid, const char* name);
 std::optional<std::string> read(const std::string& path);
+std::string first_line(const Path& file);  // also for /sys; empty if it cannot be read
 
 // Calls `visit` with the path under /proc and the status of each descriptor of a process, in any
 // of its threads. Returns false if it could not see them all.

@@ -3,7 +3,6 @@
 #include <libvirt/virterror.h>
 #include <net/if.h>
 
-#include <set>
 #include <sstream>
 
 #include "guest/libvirt/definition/description.h"
@@ -59,7 +58,7 @@ std::string why_no_storage(const std::string& identity, const Path& path) {
 
 }  // namespace
 
-std::vector<std::string> Needs::of(pugi::xml_node domain) {
+Set Needs::of(pugi::xml_node domain) {
   const std::string type = domain.attribute("type").value();
   const pugi::xml_node machine = domain.child("os").child("type");
   const std::string arch = machine.attribute("arch").value();
@@ -82,7 +81,7 @@ std::vector<std::string> Needs::of(pugi::xml_node domain) {
   // libvirt's comparison is stricter than QEMU. If it fails even here, it says nothing of others.
   const std::string cpu = cpu_of(domain, type, arch);
   if (!cpu.empty() && why_unmet(cpu).empty()) needs.insert(cpu);
-  return {needs.begin(), needs.end()};
+  return needs;
 }
 
 std::string Needs::cpu_of(pugi::xml_node domain, const std::string& type, const std::string& arch) {
@@ -123,19 +122,13 @@ bool Needs::has_named(const std::string& kind, const std::string& name) {
   if (kind == "file") return std::filesystem::exists(name, ignored);
   if (kind == "bridge" || kind == "interface") return if_nametoindex(name.c_str()) != 0;
   if (kind == "network") {
-    const std::unique_ptr<virNetwork, decltype(&virNetworkFree)> network(
-        virNetworkLookupByName(connection_, name.c_str()), virNetworkFree);
+    const auto network = own(virNetworkLookupByName(connection_, name.c_str()), virNetworkFree);
     return network && virNetworkIsActive(network.get()) == 1;
   }
-  if (kind == "secret") {
-    virSecretPtr secret = virSecretLookupByUUIDString(connection_, name.c_str());
-    return secret != nullptr && virSecretFree(secret) == 0;
-  }
-  if (kind == "filter") {
-    virNWFilterPtr filter = virNWFilterLookupByName(connection_, name.c_str());
-    return filter != nullptr && virNWFilterFree(filter) == 0;
-  }
-  return false;
+  if (kind == "secret")
+    return !!own(virSecretLookupByUUIDString(connection_, name.c_str()), virSecretFree);
+  return kind == "filter" &&
+         own(virNWFilterLookupByName(connection_, name.c_str()), virNWFilterFree);
 }
 
 std::string Needs::why_no_machine(std::istream& words) {

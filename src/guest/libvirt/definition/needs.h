@@ -22,7 +22,7 @@ class Needs {
   explicit Needs(virConnectPtr connection, Allowed allowed = {})
       : connection_(connection), allowed_(std::move(allowed)) {}
 
-  std::vector<std::string> of(pugi::xml_node domain);  // an active domain of this host
+  std::set<std::string> of(pugi::xml_node domain);  // an active domain of this host
   // Completes "the host ...", or is empty if it meets the need.
   std::string why_unmet(const std::string& need);
 

@@ -9,21 +9,18 @@
 #include <sstream>
 
 #include "base/error.h"
+#include "guest/process/procfs.h"
 #include "page/digest.h"
 
 namespace gangway::guest::libvirt {
 namespace {
 
+using procfs::first_line;
+
 constexpr std::string_view kLocal = "local-";
 
 std::string word_for(std::string_view text) { return fmt::format("{:x}", page::hash_text(text)); }
 std::string numbers_of(dev_t device) { return fmt::format("{}:{}", major(device), minor(device)); }
-
-std::string first_line(const Path& file) {
-  std::string line;
-  std::getline(std::ifstream(file), line);
-  return line;
-}
 
 // What all hosts call the file system of this directory, if several can mount it.
 std::optional<std::string> shared_file_system(const Path& directory, dev_t device) {
@@ -75,12 +72,12 @@ std::optional<std::string> storage_identity(const Path& path) {
 }
 
 Path path_of_volume(virConnectPtr connection, pugi::xml_node source) {
-  const std::unique_ptr<virStoragePool, decltype(&virStoragePoolFree)> pool(
-      virStoragePoolLookupByName(connection, source.attribute("pool").value()), virStoragePoolFree);
-  if (!pool) throw last_error();
-  const std::unique_ptr<virStorageVol, decltype(&virStorageVolFree)> volume(
-      virStorageVolLookupByName(pool.get(), source.attribute("volume").value()), virStorageVolFree);
-  if (!volume) throw last_error();
+  const auto pool =
+      own(check(virStoragePoolLookupByName(connection, source.attribute("pool").value())),
+          virStoragePoolFree);
+  const auto volume =
+      own(check(virStorageVolLookupByName(pool.get(), source.attribute("volume").value())),
+          virStorageVolFree);
   return take(virStorageVolGetPath(volume.get()));
 }
 

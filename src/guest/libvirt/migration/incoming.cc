@@ -26,7 +26,7 @@ std::unique_ptr<DestinationJob> prepare(const Settings& settings,
                                         const proto::DomainOffer& offer) {
   const std::string checked =
       Connection::shared(settings.libvirt_uri)
-          .call("checking its definition", domain.uuid(), Connection::kTimeout,
+          .call("checking its definition", domain.uuid(),
                 [xml = offer.xml(), uuid = domain.uuid(), allowed = settings.allow](
                     virConnectPtr to) { return checked_xml(to, xml, uuid, allowed); });
   const pugi::xml_document xml = parse_xml(checked);
@@ -71,16 +71,15 @@ bool Incoming::cancel() {
 void Incoming::end_unfinished(const std::string& uri, const std::string& uuid,
                               const Path& directory) {
   if (!std::filesystem::exists(directory / kPreparing)) return;
-  Connection::shared(uri).call(
-      "ending an unfinished domain", uuid, Connection::kTimeout, [uuid](virConnectPtr to) {
-        take(virConnectGetCapabilities(to));  // Prepare may be waiting for the same probe of QEMU
-        const DomainHandle domain = find_domain(to, uuid);
-        if (!domain) return;
-        const auto [state, reason] = state_of(domain);
-        const bool is_arriving =
-            reason == VIR_DOMAIN_PAUSED_STARTING_UP || reason == VIR_DOMAIN_PAUSED_MIGRATION;
-        if (state == VIR_DOMAIN_PAUSED && is_arriving) check(virDomainDestroy(domain.get()));
-      });
+  Connection::shared(uri).call("ending an unfinished domain", uuid, [uuid](virConnectPtr to) {
+    take(virConnectGetCapabilities(to));  // Prepare may be waiting for the same probe of QEMU
+    const DomainHandle domain = find_domain(to, uuid);
+    if (!domain) return;
+    const auto [state, reason] = state_of(domain.get());
+    const bool is_arriving =
+        reason == VIR_DOMAIN_PAUSED_STARTING_UP || reason == VIR_DOMAIN_PAUSED_MIGRATION;
+    if (state == VIR_DOMAIN_PAUSED && is_arriving) check(virDomainDestroy(domain.get()));
+  });
 }
 
 void Incoming::keep_files(const Path& directory) { std::filesystem::remove(directory / kNewNvram); }

@@ -157,8 +157,8 @@ void Outgoing::confirm() {
   try {
     if (last && last->saver->has_performed()) return last->job->stop_domain();
   } catch (const Error& error) {
-    spdlog::warn("{}; beginning another job: uuid={}", error.what(),
-                 uuid_);  // libvirtd has restarted
+    // libvirtd has restarted.
+    spdlog::warn("{}; beginning another job: uuid={}", error.what(), uuid_);
   }
   SourceJob(uri_, uuid_).stop_domain();
 }

@@ -61,8 +61,7 @@ struct CookieOut {
 // The last reference to a connection closes it, which waits for libvirtd.
 template <typename T>
 std::shared_ptr<T> share(T* object, int (*release)(T*)) {
-  if (object == nullptr) throw last_error();
-  return {object, [release](T* last) { std::thread(release, last).detach(); }};
+  return {check(object), [release](T* last) { std::thread(release, last).detach(); }};
 }
 
 virDomainPtr call_finish(virConnectPtr connection, const std::string& name,
@@ -90,14 +89,13 @@ bool send_all(virStreamPtr stream, std::string_view bytes) {
 SourceJob::SourceJob(const std::string& uri, std::string uuid)
     : connection_(uri),
       uuid_(std::move(uuid)),
-      begun_(connection_.call(
-          "beginning its migration", uuid_, Connection::kTimeout, [uuid = uuid_](virConnectPtr to) {
-            DomainHandle domain = get_domain(to, uuid);
-            CookieOut cookie;
-            std::string xml = take(phase<Begin>("virDomainMigrateBegin3Params")(
-                domain.get(), nullptr, 0, &cookie.data, &cookie.size, kSourceFlags));
-            return Begun{share(domain.release(), virDomainFree), std::move(xml), cookie.text()};
-          })) {}
+      begun_(connection_.call("beginning its migration", uuid_, [uuid = uuid_](virConnectPtr to) {
+        DomainHandle domain = get_domain(to, uuid);
+        CookieOut cookie;
+        std::string xml = take(phase<Begin>("virDomainMigrateBegin3Params")(
+            domain.get(), nullptr, 0, &cookie.data, &cookie.size, kSourceFlags));
+        return Begun{share(domain.release(), virDomainFree), std::move(xml), cookie.text()};
+      })) {}
 
 std::string SourceJob::perform(const std::string& socket_path, std::string prepared_cookie) {
   return connection_.call(
@@ -115,37 +113,33 @@ std::string SourceJob::perform(const std::string& socket_path, std::string prepa
       });
 }
 
+auto SourceJob::call(std::string_view doing, auto work) {
+  return connection_.call(
+      doing, uuid_, [domain = begun_.domain, work](virConnectPtr) { return work(domain.get()); });
+}
+
 bool SourceJob::is_running() {
-  return connection_.call("asking for its state", uuid_, Connection::kTimeout,
-                          [domain = begun_.domain](virConnectPtr) {
-                            int state = VIR_DOMAIN_NOSTATE;
-                            check(virDomainGetState(domain.get(), &state, nullptr, 0));
-                            return state == VIR_DOMAIN_RUNNING;
-                          });
+  return call("asking for its state", state_of).state == VIR_DOMAIN_RUNNING;
 }
 
 void SourceJob::set_downtime_limit(Duration limit) {
-  connection_.call("limiting its pause", uuid_, Connection::kTimeout,
-                   [domain = begun_.domain, limit](virConnectPtr) {
-                     check(virDomainMigrateSetMaxDowntime(domain.get(), limit / 1ms, 0));
-                   });
+  call("limiting its pause", [limit](virDomainPtr domain) {
+    check(virDomainMigrateSetMaxDowntime(domain, limit / 1ms, 0));
+  });
 }
 
 void SourceJob::suspend() {
-  connection_.call(
-      "pausing it", uuid_, Connection::kTimeout,
-      [domain = begun_.domain](virConnectPtr) { check(virDomainSuspend(domain.get())); });
+  call("pausing it", [](virDomainPtr domain) { check(virDomainSuspend(domain)); });
 }
 
 void SourceJob::cancel() { confirm("cancelling its migration", true); }
 void SourceJob::stop_domain() { confirm("stopping its copy here", false); }
 
 void SourceJob::confirm(std::string_view doing, bool cancelled) {
-  connection_.call(doing, uuid_, Connection::kTimeout,
-                   [domain = begun_.domain, cancelled](virConnectPtr) {
-                     check(phase<Confirm>("virDomainMigrateConfirm3Params")(
-                         domain.get(), nullptr, 0, nullptr, 0, kSourceFlags, cancelled));
-                   });
+  call(doing, [cancelled](virDomainPtr domain) {
+    check(phase<Confirm>("virDomainMigrateConfirm3Params")(domain, nullptr, 0, nullptr, 0,
+                                                           kSourceFlags, cancelled));
+  });
 }
 
 DestinationJob::DestinationJob(const std::string& uri, std::string uuid, std::string name,
@@ -169,19 +163,18 @@ DestinationJob::DestinationJob(const std::string& uri, std::string uuid, std::st
           })) {}
 
 void DestinationJob::finish(std::string stream, std::string performed_cookie) {
-  connection_.call(
-      "loading its state", uuid_, Connection::kTimeout,
-      [prepared = prepared_, name = name_, stream = std::move(stream),
-       cookie = std::move(performed_cookie)](virConnectPtr) {
-        // If QEMU has refused the stream, Finish reports what it said.
-        const bool sent = send_all(prepared.stream.get(), stream);
-        const DomainHandle domain(call_finish(prepared.connection.get(), name, cookie, !sent));
-        if (!domain) throw last_error();
-      });
+  connection_.call("loading its state", uuid_,
+                   [prepared = prepared_, name = name_, stream = std::move(stream),
+                    cookie = std::move(performed_cookie)](virConnectPtr) {
+                     // If QEMU has refused the stream, Finish reports what it said.
+                     const bool sent = send_all(prepared.stream.get(), stream);
+                     const DomainHandle domain(
+                         check(call_finish(prepared.connection.get(), name, cookie, !sent)));
+                   });
 }
 
 void DestinationJob::cancel() {
-  connection_.call("ending its new instance", uuid_, Connection::kTimeout,
+  connection_.call("ending its new instance", uuid_,
                    [prepared = prepared_, name = name_](virConnectPtr) {
                      call_finish(prepared.connection.get(), name, "", /*cancelled=*/true);
                      virStreamAbort(prepared.stream.get());

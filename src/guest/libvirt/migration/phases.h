@@ -40,6 +40,7 @@ class SourceJob {
     std::string cookie;
   };
 
+  auto call(std::string_view doing, auto work);  // work(the domain)
   void confirm(std::string_view doing, bool cancelled);
 
   Connection connection_;

@@ -1,6 +1,7 @@
 #include "guest/libvirt/migration/stream.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/error.h"
 #include "base/names.h"

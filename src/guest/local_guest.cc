@@ -9,6 +9,7 @@ namespace gangway::guest {
 namespace {
 
 constexpr size_t kPagesInBatch = 128;
+constexpr size_t kPagesInChunk = page::DigestTable::kPagesInChunk;
 
 Task<> end_tracking(std::shared_ptr<LocalGuest> guest) {
   Semaphore::Permit lock = co_await guest->lock();
@@ -49,14 +50,18 @@ Task<std::vector<PageNumber>> LocalGuest::compare(std::vector<PageNumber> pages,
   return guest::compare(memory_, table_, std::move(pages), priority, std::move(checkpoint));
 }
 
+PageRange LocalGuest::pages_of(size_t chunk) const {
+  return {static_cast<PageNumber>(chunk * kPagesInChunk),
+          static_cast<PageNumber>(std::min((chunk + 1) * kPagesInChunk, pages()))};
+}
+
 Task<double> LocalGuest::measure_read_bytes_per_second(size_t pages_to_read) {
-  constexpr size_t kChunk = page::DigestTable::kPagesInChunk;
   std::vector<PageNumber> sample = co_await compute().run(
       [&] {
         std::vector<PageNumber> resident;
-        const size_t stride = std::max<size_t>(pages() / pages_to_read, 1) * kChunk;
-        for (PageNumber begin = 0; begin < pages(); begin += stride) {
-          const auto chunk = numbers_in({begin, std::min<PageNumber>(begin + kChunk, pages())});
+        const size_t stride = std::max<size_t>(pages() / pages_to_read, 1);
+        for (size_t number = 0; number < chunks(); number += stride) {
+          const auto chunk = numbers_in(pages_of(number));
           const std::vector<Residence> residence = memory_.residence(chunk);
           for (size_t i = 0; i < chunk.size(); ++i) {
             if (residence[i] == Residence::kResident) resident.push_back(chunk[i]);
@@ -75,9 +80,9 @@ Task<double> LocalGuest::measure_read_bytes_per_second(size_t pages_to_read) {
 Task<size_t> LocalGuest::count_pages_in_use() {
   co_return co_await compute().run([&] {
     size_t count = 0;
-    for (size_t begin = 0; begin < pages(); begin += page::DigestTable::kPagesInChunk) {
-      const PageNumber end = std::min(begin + page::DigestTable::kPagesInChunk, pages());
-      if (!memory_.is_hole({static_cast<PageNumber>(begin), end})) count += end - begin;
+    for (size_t chunk = 0; chunk < chunks(); ++chunk) {
+      const PageRange range = pages_of(chunk);
+      if (!memory_.is_hole(range)) count += range.end - range.begin;
     }
     return count;
   });
@@ -120,8 +125,7 @@ void LocalGuest::place(std::span<const PageNumber> pages, Bytes content,
 std::vector<uint32_t> LocalGuest::zero_chunks() const {
   std::vector<uint32_t> zero_chunks;
   for (uint32_t chunk = 0; chunk < chunks(); ++chunk) {
-    const size_t begin = chunk * page::DigestTable::kPagesInChunk;
-    const size_t end = std::min(begin + page::DigestTable::kPagesInChunk, pages());
+    const auto [begin, end] = pages_of(chunk);
     bool known = table_.is_zero(begin, end);
     for (size_t page = begin; known && page < end; ++page) known = !is_stale(page);
     if (known) zero_chunks.push_back(chunk);
@@ -130,7 +134,6 @@ std::vector<uint32_t> LocalGuest::zero_chunks() const {
 }
 
 Task<> LocalGuest::prefault(std::vector<uint32_t> zero_chunks, size_t first) {
-  constexpr size_t kChunk = page::DigestTable::kPagesInChunk;
   constexpr size_t kChunksInJob = 4;
   // A thread provides 0.4 GB/s or more. Three cores in eight stay ahead of the pages that the
   // others can take in; more took the cores that those need (journal/transfer.md).
@@ -141,8 +144,7 @@ Task<> LocalGuest::prefault(std::vector<uint32_t> zero_chunks, size_t first) {
     for (size_t step = begin; step < end; ++step) {
       const size_t chunk = (first + step) % chunks();
       if (std::ranges::binary_search(zero_chunks, chunk)) continue;
-      const PageNumber page = chunk * kChunk;
-      if (!memory_.populate({page, static_cast<PageNumber>(std::min(page + kChunk, pages()))})) {
+      if (!memory_.populate(pages_of(chunk))) {
         throw Error(Error::kNoRoom, "this host has no memory left for {}", name());
       }
     }

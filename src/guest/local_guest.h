@@ -89,6 +89,8 @@ class LocalGuest : public std::enable_shared_from_this<LocalGuest> {
   Task<bool> wait_until_retired(Time deadline);
 
  private:
+  PageRange pages_of(size_t chunk) const;
+
   const proto::GuestDefinition definition_;
   const std::string isolated_tenant_;
   const InstanceId instance_;

@@ -83,11 +83,6 @@ class Emulated : public GuestFixture {
     }
     return {changed, reported};
   }
-
-  void use_script(const std::string& body) {
-    settings_.emulated_program = root_ / "script";
-    replace_file(settings_.emulated_program, "#!/bin/sh\n" + body + "\n", 0755);
-  }
 };
 
 TEST_F(Emulated, MovesFromAToBToC) {
@@ -223,6 +218,17 @@ TEST_F(Emulated, ADaemonKilledWhileStartingLeavesNothingUnaccounted) {
     std::getline(file, command, '\n');
     EXPECT_THAT(command, testing::Not(HasSubstr(root_.string())));
   }
+}
+
+TEST_F(Emulated, IsFoundAfterItsDirectoryHasGone) {
+  const Path where = root_ / root_.filename();  // as unique as an instance's id
+  std::filesystem::create_directory(where);
+  auto guest = start(settings_, definition_, where, Start::kEmpty);
+  const pid_t pid = Process::find(where / "process")->pid();
+  std::filesystem::remove_all(where);
+  EXPECT_EQ(find_orphan(where), pid);
+  guest->destroy();
+  EXPECT_FALSE(find_orphan(where));
 }
 
 TEST_F(Emulated, ARecycledPidIsNotTakenForTheGuest) {

@@ -7,7 +7,6 @@
 
 #include "base/error.h"
 #include "page/compression.h"
-#include "vault/unencrypted_frame.h"
 
 namespace gangway::vault {
 namespace {
@@ -50,20 +49,27 @@ size_t body_offset(size_t fingerprints) {
   return kNamesOffset + fingerprints * sizeof(page::Fingerprint);
 }
 
+// A frame that has been decrypted, and is still compressed.
+struct Opened {
+  Frame::Label label;
+  Buffer packed;
+  size_t plain_size = 0;
+};
+
 bool is_plausible(const Frame::Label& label, size_t plain_size) {
   return label.fingerprints.size() <= kMaxPagesInFrame && label.size <= kMaxFrameBytes &&
          plain_size <= kMaxPlainSize &&
          (label.kind != Kind::kPages || plain_size == label.fingerprints.size() * kPageSize);
 }
 
-std::optional<std::pair<Frame::Label, Fields>> decrypt_label(const Cipher& cipher, Bytes frame) {
-  if (frame.size() < kBlockSize) return std::nullopt;
+std::optional<std::pair<Frame::Label, Fields>> decrypt_label(const LogKey& key, Bytes frame) {
+  if (!key.cipher || !Frame::has_magic(frame)) return std::nullopt;
   const auto header = load<Header>(frame.data());
-  if (header.magic != kMagic || header.fingerprints > kMaxPagesInFrame) return std::nullopt;
+  if (header.fingerprints > kMaxPagesInFrame) return std::nullopt;
   std::array<uint8_t, kBlockSize> plain{};
-  if (!cipher.decrypt(header.nonce_of(Part::kLabel), frame.first(kAuthenticatedSize),
-                      frame.first(body_offset(header.fingerprints)).subspan(sizeof header),
-                      header.label_tag, plain.data())) {
+  if (!key.cipher->decrypt(header.nonce_of(Part::kLabel), frame.first(kAuthenticatedSize),
+                           frame.first(body_offset(header.fingerprints)).subspan(sizeof header),
+                           header.label_tag, plain.data())) {
     return std::nullopt;
   }
   const auto fields = load<Fields>(plain.data());
@@ -78,23 +84,19 @@ std::optional<std::pair<Frame::Label, Fields>> decrypt_label(const Cipher& ciphe
   return std::pair(std::move(label), fields);
 }
 
-std::optional<Frame::Opened> decrypt_frame(const Cipher& cipher, Bytes frame) {
-  auto decrypted = decrypt_label(cipher, frame);
-  if (!decrypted || decrypted->first.size != frame.size()) return std::nullopt;
-  auto& [label, fields] = *decrypted;
-  const Bytes body = frame.subspan(body_offset(label.fingerprints.size()));
-  const Buffer packed(body.size());
-  if (!cipher.decrypt(load<Header>(frame.data()).nonce_of(Part::kBody),
-                      frame.first(kAuthenticatedSize), body, fields.body_tag, packed.data())) {
-    return std::nullopt;
+Opened open(const LogKey& key, const Buffer& bytes) {
+  const Bytes frame = bytes.span();
+  if (auto decrypted = decrypt_label(key, frame);
+      decrypted && decrypted->first.size == frame.size()) {
+    auto& [label, fields] = *decrypted;
+    const Bytes body = frame.subspan(body_offset(label.fingerprints.size()));
+    const Buffer packed(body.size());
+    if (key.cipher->decrypt(load<Header>(frame.data()).nonce_of(Part::kBody),
+                            frame.first(kAuthenticatedSize), body, fields.body_tag,
+                            packed.data())) {
+      return {std::move(label), packed.slice(0, fields.packed_size), fields.plain_size};
+    }
   }
-  return Frame::Opened{std::move(label), packed.slice(0, fields.packed_size), fields.plain_size};
-}
-
-Frame::Opened open(const LogKey& key, const Buffer& bytes) {
-  std::optional<Frame::Opened> opened = key.cipher ? decrypt_frame(*key.cipher, bytes.span())
-                                                   : open_unencrypted_frame(key.log, bytes);
-  if (opened && is_plausible(opened->label, opened->plain_size)) return std::move(*opened);
   throw Error(Error::kCorrupt, "a frame of log {:016x} is missing or damaged", key.log);
 }
 
@@ -142,19 +144,16 @@ Frame::Contents Frame::unpack(const LogKey& key, const Buffer& bytes) {
 }
 
 std::optional<Frame::Label> Frame::read_label(const LogKey& key, Bytes first_block) {
-  if (!key.cipher) return read_unencrypted_label(key.log, first_block);
-  auto decrypted = decrypt_label(*key.cipher, first_block);
+  auto decrypted = decrypt_label(key, first_block);
   if (!decrypted) return std::nullopt;
   return std::move(decrypted->first);
 }
 
 bool Frame::has_magic(Bytes bytes) {
-  return is_unencrypted_frame(bytes) ||
-         (bytes.size() >= kBlockSize && load<Header>(bytes.data()).magic == kMagic);
+  return bytes.size() >= kBlockSize && load<Header>(bytes.data()).magic == kMagic;
 }
 
 Frame Frame::with_origin(Origin origin) const {
-  if (!key_.cipher) return *this;  // its drain is over, so its origin no longer matters
   Opened opened = open(key_, bytes_);
   if (std::exchange(opened.label.origin, origin) == origin) return *this;
   return make(key_, opened.label, opened.packed.span(), opened.plain_size);

@@ -22,7 +22,7 @@ constexpr size_t whole_blocks(size_t bytes) {
 // What it takes to make and read the frames of one log.
 struct LogKey {
   LogId log = 0;
-  std::shared_ptr<const Cipher> cipher;  // without one, only unencrypted frames can be read
+  std::shared_ptr<const Cipher> cipher;  // without one, every frame counts as damaged
 };
 
 // Where a frame lies in its log.
@@ -74,13 +74,6 @@ class Frame {
     Kind kind = Kind::kPages;
     size_t pages = 0;
     Buffer plain;
-  };
-
-  // A frame that has been decrypted, and is still compressed.
-  struct Opened {
-    Label label;
-    Buffer packed;
-    size_t plain_size = 0;
   };
 
   static Frame make(const LogKey& key, const Label& label, Bytes packed, size_t plain_size);

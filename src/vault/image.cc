@@ -23,11 +23,10 @@ std::string digest_of(std::string_view plain) {
   return std::string(as_text(page::sha256(as_bytes(plain)).bytes));
 }
 
-// The digest is empty for an image from before there were any.
 Task<Buffer> read_checked(const Image::FrameSource& source, Extent extent, Kind kind,
                           const std::string& digest) {
   const Buffer plain = (co_await source(extent)).unpack(kind);
-  if (digest.empty() || digest_of(as_text(plain.span())) == digest) co_return plain;
+  if (digest_of(as_text(plain.span())) == digest) co_return plain;
   throw Error(Error::kCorrupt, "an image's manifest or map is not the one that was committed");
 }
 
@@ -144,10 +143,10 @@ Task<proto::Manifest> Image::read_manifest(proto::Image image, FrameSource sourc
       co_await read_checked(source, {image.manifest()}, Kind::kManifest, image.manifest_digest());
   proto::Manifest manifest;
   if (!manifest.ParseFromArray(plain.data(), plain.size()) ||
+      manifest.map_digests_size() != manifest.maps_size() ||
       manifest.pages() > image.memory_bytes() / kPageSize) {
     throw Error(Error::kCorrupt, "an image's manifest is malformed");
   }
-  while (manifest.map_digests_size() < manifest.maps_size()) manifest.add_map_digests();
   co_return manifest;
 }
 

@@ -5,7 +5,6 @@
 #include "fuzz/fuzzer.h"
 #include "page/compression.h"
 #include "vault/image.h"
-#include "vault/unencrypted_frame.h"
 
 namespace gangway::fuzz {
 namespace {
@@ -23,6 +22,10 @@ const Extent kPatches = Extent::at(3 * vault::kBlockSize, vault::kBlockSize);  /
 
 // As FuzzedDataProvider::ConsumeRandomLengthString wants it.
 constexpr const char* kEndOfPart = "\\.";
+
+std::string digest_of(std::string_view plain) {
+  return std::string(as_text(page::sha256(as_bytes(plain)).bytes));
+}
 
 }  // namespace
 
@@ -52,14 +55,18 @@ std::vector<std::string> seeds() {
 
 void try_input(Bytes input) {
   if (Frame::read_label(kLog, input)) Frame::check(kLog, Buffer::copy_of(input)).unpack();
-  if (vault::is_unencrypted_frame(input)) Frame::unpack({kLog.log}, Buffer::copy_of(input));
 
   // No mutation gets past a tag, so the input is also taken as what sound frames hold.
   FuzzedDataProvider parts(input.data(), input.size());
-  const std::string manifest = parts.ConsumeRandomLengthString();
+  std::string manifest = parts.ConsumeRandomLengthString();
   const std::string map = parts.ConsumeRandomLengthString();
   const std::string patches = parts.ConsumeRandomLengthString();
   const std::string pages = parts.ConsumeRemainingBytesAsString();
+  // Nor past a digest, so the manifest and the record get the right ones.
+  if (proto::Manifest parsed; parsed.ParseFromString(manifest)) {
+    while (parsed.map_digests_size() < parsed.maps_size()) parsed.add_map_digests(digest_of(map));
+    manifest = parsed.SerializeAsString();
+  }
   const auto frames = [&](Extent extent) -> Task<Frame> {
     if (extent == kPages)
       co_return Frame::make(kLog, {.fingerprints = {1, 2}}, as_bytes(pages), 2 * kPageSize);
@@ -74,6 +81,7 @@ void try_input(Bytes input) {
   run([&]() -> Task<> {
     proto::Image record;
     record.set_manifest(kManifest.bits);
+    record.set_manifest_digest(digest_of(manifest));
     record.set_memory_bytes(kMaxPages * kPageSize);
     const vault::Image image = co_await vault::Image::open(record, frames);
     const Buffer memory(image.pages() * kPageSize);

@@ -1,7 +1,5 @@
 #include "vault/frame.h"
 
-#include <xxhash.h>
-
 #include "page/compression.h"
 #include "support/pages.h"
 #include "support/scratch.h"
@@ -74,24 +72,9 @@ TEST(Frames, AreTheSameOnAProcessorWithoutAesInstructions) {
   EXPECT_THROW(Frame::check(portable, bytes), Error);
 }
 
-TEST(Frames, OfTheUnencryptedFormatAreReadOnlyInALogThatHasNoKey) {
-  const std::string content = "device state";
-  const Buffer bytes = Buffer::copy_of(as_bytes(zero_pages(1)));
-  const auto sum = [&](size_t at, size_t size) {
-    return XXH3_64bits_withSeed(bytes.data() + at, size, kLog.log);
-  };
-  std::ranges::copy(std::string_view("GWF1"), bytes.data() + 16);
-  for (const size_t at : {20, 24}) store_at<uint32_t>(bytes.data() + at, content.size());
-  store_at(bytes.data() + 30, Kind::kManifest);
-  std::ranges::copy(content, bytes.data() + 32);
-  store_at(bytes.data() + 8, sum(32, content.size()));
-  store_at(bytes.data(), sum(8, 24));
-
-  EXPECT_EQ(as_text(Frame::check({kLog.log}, bytes).unpack(Kind::kManifest).span()), content);
-  EXPECT_EQ(Frame::read_label({kLog.log}, bytes.span())->size, kBlockSize);
-  EXPECT_THROW(Frame::check(kLog, bytes), Error);
-  bytes.data()[33] ^= 1;
-  EXPECT_THROW(Frame::check({kLog.log}, bytes), Error);
+TEST(Frames, CannotBeReadWithoutAKey) {
+  EXPECT_THROW(Frame::check({kLog.log}, two_pages().bytes()), Error);
+  EXPECT_FALSE(Frame::read_label({kLog.log}, two_pages().bytes().span()));
 }
 
 TEST(Frames, RefuseMoreThanTheyCanHold) {

@@ -213,9 +213,9 @@ Task<proto::MoveEnded> Agent::send(proto::MoveOrder order) {
 }
 
 Task<proto::MoveBegun> Agent::receive(proto::BeginMove request, net::ConnectionPtr source) {
-  if (!started_ || source->session.has_value())
+  if (!started_ || source->has_state())
     throw Error(Error::kConflict, "the guest is not ready for a move");
-  source->session = request.id();
+  source->state<MoveId>() = MoveId(request.id());
   const auto record = co_await fenced_ledger_.confirm(request.guest());
   if (!record || !record->has_move() || record->move().id() != request.id() ||
       record->move().destination() != member_.name() || record->owner() != source->peer().name) {

@@ -166,7 +166,7 @@ Task<> SourceMove::connect(PauseForecast forecast) {
   pages_ = std::make_shared<transfer::PageSender>(as_source(guest_), opened_->gang,
                                                   opened_->ticket_key, member_, connection_,
                                                   core_transfers_, sender_context_);
-  connection_->session = std::weak_ptr(pages_);
+  connection_->state<std::weak_ptr<transfer::PageSender>>() = pages_;
   const Precopy::Parts parts{*guest_, opened_->departing, opened_->verifier, opened_->budget,
                              *pages_, *connection_,       *pacer_,           member_,
                              stats_,  read_turn_};

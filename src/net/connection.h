@@ -3,35 +3,15 @@
 #include <absl/container/flat_hash_map.h>
 #include <google/protobuf/message_lite.h>
 
-#include <any>
-#include <deque>
-#include <memory>
+#include <map>
+#include <typeindex>
 
-#include "base/async.h"
-#include "base/bytes.h"
 #include "net/identity.h"
-#include "proto/net.pb.h"
+#include "net/message_reader.h"
 
 namespace gangway::net {
 
 class Router;
-class TlsStream;
-
-// Limits a connection's sending to what the uplinks on its path allow.
-class Pacer {
- public:
-  virtual ~Pacer() = default;
-  // Waits for permission to put bytes on the wire, headers included. Returns how many: at least
-  // one, and at most `wanted`. If it throws, the connection closes.
-  virtual Task<size_t> acquire(size_t wanted) = 0;
-  // Reports that the peer has acknowledged `bytes` more of the acquired bytes. `extra` bytes were
-  // sent without permission, as retransmissions. `returned` bytes came from the peer.
-  virtual void delivered(size_t bytes, size_t extra, size_t returned) = 0;
-  // Nothing more will be sent. Ends any acquire().
-  virtual void close() = 0;
-  // The share of the cap that nobody was using at the last acquire().
-  virtual double idle_share() const { return 1; }
-};
 
 // A reply with the bulk bytes that came beside it.
 template <typename Body>
@@ -48,7 +28,6 @@ struct WithPayload {
 // stuck.
 class Connection : public std::enable_shared_from_this<Connection> {
  public:
-  static constexpr size_t kMaxMessageBytes = 32 * kMiB;
   static constexpr Duration kDefaultTimeout = 60s;
 
   Connection(std::unique_ptr<TlsStream> stream, const Router& router, Duration failure_timeout);
@@ -84,16 +63,16 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void close(std::string reason);
   // Fails the open calls, those of its lanes too, with Error::kUnknown. Their replies are ignored.
   void abandon_calls(const std::string& reason);
-  void send_heartbeat();  // answers a ping that it may not have read yet
+  void send_heartbeat() { writer_.signal(kPong); }  // answers a ping that it may not have read yet
   bool is_open() const { return !close_reason_; }
   // Waits for the close and returns its reason. Meanwhile the peer must answer pings.
   Task<std::string> watch();
 
   const Identity& peer() const { return peer_; }
-  void pace_with(std::shared_ptr<Pacer> pacer);  // once
-  bool is_paced() const { return pacer_ != nullptr; }
-  double idle_share_of_cap() const { return is_paced() ? pacer_->idle_share() : 1; }
-  size_t backlog() const { return backlog_; }  // bytes waiting to be sent
+  void pace_with(const std::shared_ptr<Pacer>& pacer);  // once
+  bool is_paced() const { return writer_.pacer() != nullptr; }
+  double idle_share_of_cap() const { return is_paced() ? writer_.pacer()->idle_share() : 1; }
+  size_t backlog() const { return writer_.backlog(); }  // bytes waiting to be sent
   // These three include the lanes.
   Duration queue_delay() const;  // for how long the oldest unsent message has waited
   uint64_t wire_bytes() const;   // sent, if it is paced
@@ -106,25 +85,26 @@ class Connection : public std::enable_shared_from_this<Connection> {
   std::function<void()> on_peer_quiet;
   // Called now and then while it carries more than its lanes should.
   std::function<void(Connection&)> on_busy;
-  size_t held_bytes() const { return reading_bytes_ + answering_bytes_ + backlog_; }
+  size_t held_bytes() const { return reader_.held_bytes() + answering_bytes_ + backlog(); }
 
-  std::any session;  // for handlers: what they know of this connection; cleared when it closes
+  // What handlers remember about it: one value of each type, made when it is first asked for. All
+  // are destroyed when it closes, so keep no reference across a co_await.
+  template <typename T>
+  T& state() {
+    std::shared_ptr<void>& value = states_[typeid(T)];
+    if (!value) value = std::make_shared<T>();
+    return *static_cast<T*>(value.get());
+  }
+  bool has_state() const { return !states_.empty(); }
 
  private:
-  struct Pending;
+  struct OpenCall;
 
   Task<Buffer> exchange(const google::protobuf::MessageLite& request, Buffer payload,
                         google::protobuf::MessageLite& reply, Duration timeout);
-  void send(const proto::Envelope& envelope, Buffer payload);
-  Task<> write_messages();
-  Task<> write_granted();
-  std::vector<Buffer> take_chunk(size_t size);
-  void write_signal(uint32_t signal);
-  Task<> follow_delivery();
-  void note_delivery();
+  void send(Message message);
   void choose_retransmission();
   Task<> read_messages();
-  Task<> read_stream(MutableBytes into);
   Task<> answer(proto::Envelope request, Buffer payload);
   void note_load(size_t bytes);
   void note_traffic(size_t bytes);
@@ -145,34 +125,18 @@ class Connection : public std::enable_shared_from_this<Connection> {
   Time last_sample_{};
 
   uint64_t last_call_ = 0;
-  absl::flat_hash_map<uint64_t, Pending*> pending_;
+  absl::flat_hash_map<uint64_t, OpenCall*> open_calls_;
   size_t watchers_ = 0;
-  CondVar expecting_;
+  CondVar expecting_;  // notified when the peer comes to owe something
+
   size_t answering_ = 0;
   size_t answering_bytes_ = 0;
-  size_t reading_bytes_ = 0;
   size_t load_to_next_check_ = 0;
   CondVar room_;
-  uint32_t chunk_left_ = 0;
+  std::map<std::type_index, std::shared_ptr<void>> states_;
 
-  struct Unsent {
-    Buffer bytes;
-    Time since;
-  };
-  std::deque<Unsent> outbox_;
-  size_t backlog_ = 0;
-  CondVar outbox_filled_;
-  std::shared_ptr<Pacer> pacer_;
-  struct InFlight {
-    uint64_t end;    // in the TCP stream
-    size_t granted;  // by the pacer
-  };
-  std::deque<InFlight> in_flight_;
-  uint64_t acknowledged_ = 0;
-  Time overdue_at_{};  // unless more is acknowledged by then
-  CondVar in_flight_changed_;
-  uint64_t wire_bytes_ = 0;
-  uint64_t wire_bytes_received_ = 0;
+  MessageWriter writer_{*stream_, expecting_};
+  MessageReader reader_{*stream_, writer_};
 };
 
 using ConnectionPtr = std::shared_ptr<Connection>;

@@ -265,15 +265,14 @@ proto::RackReport Leader::sync_rack(const proto::SyncRack& request, net::Connect
   report.set_term(term_);
   report.set_hosts_complete(hosts_complete_);
   const std::pair told{term_, health_version_};
-  const auto* last_told = std::any_cast<std::pair<int64_t, uint64_t>>(&coordinator.session);
-  if (last_told != nullptr && *last_told == told) {
+  if (std::exchange(coordinator.state<std::optional<std::pair<int64_t, uint64_t>>>(), told) ==
+      told) {
     report.set_hosts_unchanged(true);
   } else {
     for (const auto& [name, host] : hosts_) {
       proto::HostHealth& health = *report.add_hosts() = host.join.health();
       health.set_slow(slowness_in(view_, name));
     }
-    coordinator.session = told;
   }
   for (const auto& [id, move] : admission_.running()) *report.add_started() = move.progress;
   report.set_bytes_out(uplink_->budget(Uplink::kOut).total());

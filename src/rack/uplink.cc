@@ -229,7 +229,7 @@ Task<proto::CallBytes> Uplink::ask(proto::AskCallGrant request, net::ConnectionP
 // once is paid for over several seconds.
 Task<uint64_t> Uplink::take_for_call(Direction direction, uint64_t bytes,
                                      net::ConnectionPtr asker) {
-  bytes = std::min<uint64_t>(bytes, net::Connection::kMaxMessageBytes);
+  bytes = std::min<uint64_t>(bytes, net::kMaxMessageBytes);
   uint64_t held = 0;
   while (bytes > 0) {
     if (held > budgets_[direction].bytes_per_second() / 2)

@@ -17,8 +17,7 @@ constexpr size_t kCheckBytes = 12;
 // This host's end of the move whose connection a call came on. Throws Error::kDenied.
 template <typename End>
 std::shared_ptr<End> move_of(const net::Call& call) {
-  const auto* session = std::any_cast<std::weak_ptr<End>>(&call.connection->session);
-  std::shared_ptr<End> end = session != nullptr ? session->lock() : nullptr;
+  std::shared_ptr<End> end = call.connection->state<std::weak_ptr<End>>().lock();
   if (!end) throw Error(Error::kDenied, "no move is using this connection");
   return end;
 }

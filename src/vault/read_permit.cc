@@ -25,11 +25,10 @@ Task<std::shared_ptr<ReadPermit>> ReadPermit::get(Vault& vault, rack::Member& me
                                                   net::Connection& reader,
                                                   const proto::GetFrame& request) {
   if (is_peer(vault, request, reader.peer().name)) co_return nullptr;
-  const auto* last = std::any_cast<std::shared_ptr<ReadPermit>>(&reader.session);
-  const auto permit = last && (*last)->is_for(request.gang(), request.log(), request.manifest())
-                          ? *last
-                          : std::make_shared<ReadPermit>(vault, member, request);
-  reader.session = permit;
+  auto& last = reader.state<std::shared_ptr<ReadPermit>>();
+  if (!last || !last->is_for(request.gang(), request.log(), request.manifest()))
+    last = std::make_shared<ReadPermit>(vault, member, request);
+  const std::shared_ptr<ReadPermit> permit = last;
   if (permit->image_) co_return permit;
   const Semaphore::Permit pass = co_await permit->working_.acquire();
   if (!permit->image_) co_await permit->ask_ledger(reader.peer().name);

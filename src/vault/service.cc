@@ -49,11 +49,10 @@ Task<> require_announced(rack::Member& member, const std::string& gang, const st
 Task<std::shared_ptr<const Image>> open_for(net::Connection& reader, Vault& vault,
                                             const proto::Image& wanted) {
   const std::string identity = fmt::format("{}/{}", wanted.log(), wanted.manifest());
-  const auto* last = std::any_cast<OpenImage>(&reader.session);
-  if (last != nullptr && last->identity == identity) co_return last->image;
+  if (const auto& last = reader.state<OpenImage>(); last.identity == identity) co_return last.image;
   auto image = std::make_shared<const Image>(
       co_await Image::open(wanted, Image::frames_of(vault.find(wanted))));
-  reader.session = OpenImage{identity, image};
+  reader.state<OpenImage>() = {identity, image};
   co_return image;
 }
 

@@ -19,7 +19,7 @@ function(fuzzer name runs layers)
   add_dependencies(fuzz fuzz-${name})
 endfunction()
 
-fuzzer(wire 1500 ca net/connection.cc net/router.cc)
+fuzzer(wire 1500 ca net/connection.cc net/message_reader.cc net/message_writer.cc net/router.cc)
 fuzzer(ledger 4000 "control;ca" net/parse.cc ledger/server/service.cc ledger/rules/guests.cc ledger/rules/uncommitted.cc)
 fuzzer(configuration 20000 "daemon;cli" base/config_table.cc base/units.cc daemon/config.cc
        net/config.cc cli/definitions.cc)

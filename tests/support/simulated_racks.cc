@@ -186,9 +186,8 @@ proto::RackReport SimulatedRacks::sync_rack(Rack& rack, const proto::SyncRack& r
   proto::RackReport report;
   report.set_term(1);
   report.set_hosts_complete(true);
-  const int* told = std::any_cast<int>(&caller.session);
-  report.set_hosts_unchanged(told != nullptr && *told == rack.health_version);
-  caller.session = rack.health_version;
+  const auto told = std::exchange(caller.state<std::optional<int>>(), rack.health_version);
+  report.set_hosts_unchanged(told == rack.health_version);
   for (const auto& name : rack.hosts) {
     if (report.hosts_unchanged() || hosts_.at(name).away) continue;
     proto::HostHealth& health = *report.add_hosts();

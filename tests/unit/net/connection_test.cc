@@ -261,7 +261,7 @@ TEST_F(Connections, AreRefusedToAnotherVersion) {
 }
 
 TEST_F(Connections, AreClosedOnAnOversizedOrMalformedMessage) {
-  expect_hang_up_after(*raw_peer(), greeting() + words({8, Connection::kMaxMessageBytes, 1}));
+  expect_hang_up_after(*raw_peer(), greeting() + words({8, kMaxMessageBytes, 1}));
   expect_hang_up_after(*raw_peer(), greeting() + words({8, 0xffff'ffff, 1}));
   expect_hang_up_after(*raw_peer(), greeting() + words({12, 4, 0, 0xffff'ffff}));
   EXPECT_EQ(result_of(dial(client_)->call<BeginMove>(numbered(1))).id(), 1);

@@ -1,0 +1,118 @@
+#include "net/message_writer.h"
+
+#include "net/tls_stream.h"
+
+namespace gangway::net {
+namespace {
+
+constexpr size_t kMaxChunkBytes = kMiB;
+// Grants that may sit in the kernel unacknowledged. After a stall they all go at once.
+constexpr size_t kMaxGrantsInFlight = 12;
+constexpr size_t kMaxBytesInGrant = 1000 * kKiB;
+constexpr Duration kDeliveryCheck = 2ms;
+
+// Converts between bytes of messages and bytes on the wire. It rounds so that the cap is never
+// exceeded.
+class WireCost {
+ public:
+  explicit WireCost(size_t segment_size)
+      : factor_((1 + double{TlsStream::kRecordOverhead} / TlsStream::kRecordSize) *
+                (1 + double{kPacketHeaders} / segment_size)) {}
+  size_t of(size_t bytes) const { return static_cast<size_t>(bytes * factor_) + kFixed + 1; }
+  size_t covered_by(size_t wire) const { return wire > kFixed ? (wire - kFixed) / factor_ : 0; }
+
+ private:
+  static constexpr size_t kFixed = sizeof(uint32_t) + TlsStream::kRecordOverhead + kPacketHeaders;
+  double factor_;
+};
+
+}  // namespace
+
+size_t MessageWriter::add(Message message) {
+  auto& [envelope, payload] = message;
+  const MessageSizes sizes{static_cast<uint32_t>(envelope.ByteSizeLong()),
+                           static_cast<uint32_t>(payload.size())};
+  Buffer head(sizeof sizes + sizes[0]);
+  store_at(head.data(), sizes);
+  envelope.SerializeWithCachedSizesToArray(head.data() + sizeof sizes);
+  backlog_ += head.size() + payload.size();
+  const Time since = now();
+  queue_.push_back({std::move(head), since});
+  if (!payload.empty()) queue_.push_back({std::move(payload), since});
+  queued_.notify();
+  return sizes[0] + sizes[1];
+}
+
+Task<> MessageWriter::run() {
+  while (!closed_) {
+    if (backlog_ == 0) {
+      co_await queued_.wait();
+    } else if (!pacer_) {
+      co_await stream_.send(take_chunk(std::min(backlog_, kMaxChunkBytes)));
+      if (backlog_ > 0) co_await sleep(0s);  // lets the other connections have their turn
+    } else if (grants_.count() >= kMaxGrantsInFlight) {
+      co_await grants_changed_.wait();
+    } else {
+      co_await write_granted();
+    }
+  }
+}
+
+Task<> MessageWriter::write_granted() {
+  const WireCost cost(stream_.tcp_info().segment_size);
+  // A grant counts against the cap until it has been delivered, so it should not wait for TCP.
+  const size_t granted = co_await pacer_->acquire(cost.of(std::min(backlog_, kMaxBytesInGrant)));
+  grants_.note_granted(granted);
+  for (size_t left = std::min(backlog_, cost.covered_by(granted)); left > 0 && !closed_;) {
+    const size_t size = std::min(left, kMaxChunkBytes - sizeof(uint32_t));
+    co_await stream_.send(take_chunk(size));
+    left -= size;
+  }
+  expecting_.notify();  // or a dead peer would hold its grants until TCP gives up
+  grants_.note_sent(granted, stream_.bytes_encrypted());
+  grants_.report(stream_.tcp_info(), *pacer_);
+  grants_changed_.notify();
+}
+
+std::vector<Buffer> MessageWriter::take_chunk(size_t size) {
+  uint32_t length = size;
+  std::vector<Buffer> pieces{Buffer::copy_of(bytes_of(length))};
+  backlog_ -= size;
+  while (size > 0) {
+    Buffer& next = queue_.front().bytes;
+    const size_t count = std::min(size, next.size());
+    pieces.push_back(next.slice(0, count));
+    size -= count;
+    next = next.slice(count, next.size() - count);
+    if (next.empty()) queue_.pop_front();
+  }
+  return pieces;
+}
+
+void MessageWriter::signal(Signal signal) {
+  if (closed_ || stream_.congested()) return;
+  stream_.write(bytes_of(signal));
+  stream_.flush();
+}
+
+void MessageWriter::close() {
+  closed_ = true;
+  if (pacer_) pacer_->close();
+  queue_.clear();
+  backlog_ = 0;
+  queued_.notify();
+  grants_changed_.notify();
+}
+
+Task<> MessageWriter::follow_delivery() {
+  while (!closed_) {
+    if (grants_.count() == 0) {
+      co_await grants_changed_.wait();
+    } else {
+      co_await sleep(kDeliveryCheck);
+      if (!closed_ && grants_.report(stream_.tcp_info(), *pacer_)) grants_changed_.notify();
+    }
+  }
+}
+
+}  // namespace gangway::net

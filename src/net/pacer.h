@@ -1,0 +1,50 @@
+#pragma once
+
+#include <deque>
+
+#include "base/async.h"
+#include "net/tcp_info.h"
+
+namespace gangway::net {
+
+// Limits a connection's sending to what the uplinks on its path allow.
+class Pacer {
+ public:
+  virtual ~Pacer() = default;
+  // Waits for permission to put bytes on the wire, headers included. Returns how many: at least
+  // one, and at most `wanted`. If it throws, the connection closes.
+  virtual Task<size_t> acquire(size_t wanted) = 0;
+  // Reports that the peer has acknowledged `bytes` more of the acquired bytes. `extra` bytes were
+  // sent without permission, as retransmissions. `returned` bytes came from the peer.
+  virtual void delivered(size_t bytes, size_t extra, size_t returned) = 0;
+  // Nothing more will be sent. Ends any acquire().
+  virtual void close() = 0;
+  // The share of the cap that nobody was using at the last acquire().
+  virtual double idle_share() const { return 1; }
+};
+
+// Follows a pacer's grants through one TCP stream, until the peer has acknowledged their bytes.
+class GrantsInFlight {
+ public:
+  void note_granted(size_t bytes) { wire_bytes_ += bytes; }
+  void note_sent(size_t granted, uint64_t end_in_stream);
+  // Tells the pacer what the kernel has delivered or sent again. Returns whether there was any.
+  bool report(const TcpInfo& kernel, Pacer& pacer);
+
+  size_t count() const { return grants_.size(); }
+  uint64_t wire_bytes() const { return wire_bytes_; }  // all that has been granted or charged
+
+ private:
+  struct Grant {
+    size_t bytes;
+    uint64_t end_in_stream;
+  };
+
+  std::deque<Grant> grants_;
+  uint64_t acknowledged_ = 0;
+  Time overdue_at_{};  // unless more is acknowledged by then
+  uint64_t wire_bytes_ = 0;
+  uint64_t wire_bytes_received_ = 0;
+};
+
+}  // namespace gangway::net

@@ -78,7 +78,7 @@ target_include_directories(memory_ledger PUBLIC ${CMAKE_CURRENT_SOURCE_DIR})
 target_link_libraries(memory_ledger PUBLIC gangway_ledger gangway_ca)
 target_precompile_headers(memory_ledger REUSE_FROM gangway_base)
 target_sources(agent_integration_test PRIVATE support/scripted_guest.cc support/small_cluster.cc)
-foreach(program rack_test vault_test agent_integration_test)
+foreach(program rack_test replication_test agent_integration_test)
   target_link_libraries(${program} memory_ledger)
 endforeach()
 

@@ -9,7 +9,7 @@
 #include "move/destination_move.h"
 #include "move/source_move.h"
 #include "rack/pacer.h"
-#include "vault/service.h"
+#include "replication/service.h"
 
 namespace gangway::agent {
 namespace {
@@ -60,7 +60,7 @@ Agent::Agent(net::Network& network, Settings settings)
              [this] { return as_residents(guests_.running()); }),
       vault_reconciler_(vault_, member_, fenced_ledger_, guests_),
       domains_(open_domains()) {
-  vault::serve(vault_, member_, [this](auto log, auto extent, auto label) {
+  replication::serve(vault_, member_, [this](auto log, auto extent, auto label) {
     return dedup_.note_mirrored(std::move(log), extent, std::move(label));
   });
   route(network.router());
@@ -242,7 +242,7 @@ Task<proto::MoveBegun> Agent::receive(proto::BeginMove request, net::ConnectionP
     co_await guests_.destroy(local_guest);
   }
   const auto session = co_await dedup_.session(record->move().gang());
-  co_await vault_.unlock(ledger_, record->move().gang());
+  co_await replication::unlock(vault_, ledger_, record->move().gang());
   session->writer();
   const InstanceId instance = instance_made_by(MoveId{request.id()});
   const auto local_guest = co_await guests_.create(record->definition(), instance,

@@ -14,7 +14,7 @@
 #include "agent/agent.h"
 #include "guest/memory.h"
 #include "guest/tracking/sweep.h"
-#include "net/findings.h"
+#include "net/doctor_findings.h"
 #include "rack/pacer.h"
 
 namespace gangway::agent {

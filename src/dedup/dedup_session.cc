@@ -41,7 +41,8 @@ Task<> DedupSession::start(Residents residents) {
 }
 
 Task<> DedupSession::load_logs(std::vector<std::shared_ptr<vault::Log>> logs) {
-  while (!stopped_ && co_await try_await(vault_.unlock(member_.ledger(), gang_.id()))) {
+  while (!stopped_ &&
+         co_await try_await(replication::unlock(vault_, member_.ledger(), gang_.id()))) {
     co_await peers_.back_off();
   }
   const Time began = now();
@@ -88,9 +89,9 @@ IndexServer& DedupSession::server() {
   return *server_;
 }
 
-const std::shared_ptr<vault::Writer>& DedupSession::writer() {
+const std::shared_ptr<replication::Writer>& DedupSession::writer() {
   if (stopped_) throw Error(Error::kConflict, "the drain is over");
-  if (!writer_) writer_ = vault::Writer::start(vault_, member_, gang_);
+  if (!writer_) writer_ = replication::Writer::start(vault_, member_, gang_);
   return writer_;
 }
 

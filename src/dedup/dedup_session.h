@@ -6,7 +6,7 @@
 #include "dedup/local_page_store.h"
 #include "dedup/receive_audit_log.h"
 #include "page/fingerprint_predictor.h"
-#include "vault/writer.h"
+#include "replication/writer.h"
 
 namespace gangway::dedup {
 
@@ -33,7 +33,7 @@ class DedupSession : public std::enable_shared_from_this<DedupSession> {
   LocalPageStore& store() { return store_; }
   IndexClient& client() { return client_; }
   IndexServer& server();
-  const std::shared_ptr<vault::Writer>& writer();
+  const std::shared_ptr<replication::Writer>& writer();
   InFlightPages& in_flight() { return in_flight_; }
 
   // Neighbours' calls.
@@ -55,7 +55,7 @@ class DedupSession : public std::enable_shared_from_this<DedupSession> {
   page::FingerprintPredictor fingerprint_predictor_;
   IndexClient client_{peers_, gang_.id()};
   std::shared_ptr<IndexServer> server_;
-  std::shared_ptr<vault::Writer> writer_;
+  std::shared_ptr<replication::Writer> writer_;
   InFlightPages in_flight_;
   // Fetches that hold pages in memory. A paused guest's do not wait behind the others.
   Semaphore serving_{32};

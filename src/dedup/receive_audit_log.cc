@@ -44,9 +44,10 @@ ReceiveAuditLog::ReceiveAuditLog(const Path& path) {
   }
 }
 
-vault::DurabilityCallbacks ReceiveAuditLog::note(const std::string& gang,
-                                                 std::string_view isolated_tenant,
-                                                 const VerifiedPages& pages, size_t wire_bytes) {
+replication::DurabilityCallbacks ReceiveAuditLog::note(const std::string& gang,
+                                                       std::string_view isolated_tenant,
+                                                       const VerifiedPages& pages,
+                                                       size_t wire_bytes) {
   if (!file_) return {};
   Record record{.kind = Record::kArrived,
                 .batch = random_id(),

@@ -2,7 +2,7 @@
 
 #include "base/file.h"
 #include "dedup/verified_pages.h"
-#include "vault/writer.h"
+#include "replication/writer.h"
 
 namespace gangway::dedup {
 
@@ -13,8 +13,8 @@ class ReceiveAuditLog {
   explicit ReceiveAuditLog(const Path& path);  // an empty path turns it off
 
   // Logs a batch. The callbacks that it returns log when the batch is replicated and synced.
-  vault::DurabilityCallbacks note(const std::string& gang, std::string_view isolated_tenant,
-                                  const VerifiedPages& pages, size_t wire_bytes);
+  replication::DurabilityCallbacks note(const std::string& gang, std::string_view isolated_tenant,
+                                        const VerifiedPages& pages, size_t wire_bytes);
 
  private:
   File file_;

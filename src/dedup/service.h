@@ -15,7 +15,7 @@ class Service {
 
   // Throws as rack::Member::gang() does, unless the gang is open.
   Task<std::shared_ptr<DedupSession>> session(std::string gang);
-  // For vault::serve.
+  // For replication::serve.
   Task<> note_mirrored(std::shared_ptr<vault::Log> log, vault::Extent extent,
                        vault::Frame::Label label);
 

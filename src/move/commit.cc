@@ -12,7 +12,7 @@ using proto::MoveRecord;
 
 // Returns the hosts that have synced it.
 Task<std::vector<std::string>> sync_image(const guest::LocalGuest& local_guest,
-                                          vault::ImageBuilder& image, const Path& directory) {
+                                          replication::ImageBuilder& image, const Path& directory) {
   try {
     std::vector<std::string> hosts = co_await image.sync();
     vault::remove_unwritten(directory);
@@ -74,8 +74,8 @@ Task<RunDecision> report_checked(ledger::FencedLedgerClient& ledger,
 }  // namespace
 
 Task<bool> commit_at_destination(ledger::FencedLedgerClient& ledger,
-                                 const guest::LocalGuest& local_guest, vault::ImageBuilder& image,
-                                 Path directory) {
+                                 const guest::LocalGuest& local_guest,
+                                 replication::ImageBuilder& image, Path directory) {
   const std::vector<std::string> hosts = co_await sync_image(local_guest, image, directory);
   const auto error = co_await try_await(report_synced(ledger, local_guest, hosts));
   co_return !error && !hosts.empty();

@@ -11,15 +11,15 @@
 
 #include "guest/tracking/memory_verifier.h"
 #include "ledger/client/fenced_client.h"
-#include "vault/image.h"
+#include "replication/image_builder.h"
 
 namespace gangway::move {
 
 // Returns false if the ledger does not count this host's replica, which is then left for repair.
 // `directory` is the instance's.
 Task<bool> commit_at_destination(ledger::FencedLedgerClient& ledger,
-                                 const guest::LocalGuest& local_guest, vault::ImageBuilder& image,
-                                 Path directory);
+                                 const guest::LocalGuest& local_guest,
+                                 replication::ImageBuilder& image, Path directory);
 
 // Returns kEnd if the move has committed, and otherwise kKeep. It also gives the ledger the move's
 // statistics. The caller holds the guest's lock.

@@ -269,7 +269,8 @@ Task<> DestinationMove::verify(const proto::Finalize& final_message,
     spdlog::warn("{} pages of {} changed after they had arrived; repairing them", wrong.size(),
                  guest_->name());
   }
-  co_await vault::for_each_frame(wrong.size(), [&](size_t i) { return repair(wrong[i]); });
+  co_await for_each_index(wrong.size(), vault::kFramesAtOnce,
+                          [&](size_t i) { return repair(wrong[i]); });
 }
 
 Task<> DestinationMove::repair(PageNumber page) {

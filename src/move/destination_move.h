@@ -57,7 +57,7 @@ class DestinationMove : public std::enable_shared_from_this<DestinationMove> {
   guest::MemoryVerifier verifier_;
   GuestSink sink_;
   transfer::PageReceiver pages_;
-  vault::ImageBuilder& image_ = pages_.image();
+  replication::ImageBuilder& image_ = pages_.image();
   ledger::Handover handover_;
   CondVar changed_;
 

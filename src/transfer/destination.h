@@ -1,8 +1,8 @@
 #pragma once
 
 #include "dedup/dedup_session.h"
+#include "replication/image_builder.h"
 #include "transfer/page_sink.h"
-#include "vault/image.h"
 
 namespace gangway::transfer {
 
@@ -11,7 +11,7 @@ struct Destination {
   const std::shared_ptr<dedup::DedupSession> session;
   PageSink& sink;
   const dedup::ResidentId resident;  // of the sink
-  vault::ImageBuilder image;
+  replication::ImageBuilder image;
   const net::ConnectionPtr source;
   const std::string label;  // for logs
   bool stopped = false;

@@ -72,7 +72,7 @@ Task<OfferResolver::Result> OfferResolver::run() {
 }
 
 Task<> OfferResolver::run_pass(IndexList wanted) {
-  vault::Writer& writer = *session_.writer();
+  replication::Writer& writer = *session_.writer();
   result_.congested |= !writer.has_capacity();
   co_await writer.wait_for_capacity(offer_.priority);
   destination_.check_not_abandoned();

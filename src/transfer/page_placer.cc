@@ -35,12 +35,12 @@ void PagePlacer::record(const Written& written, PulledSize size) {
   dedup::DedupSession& session = *destination_.session;
   const dedup::VerifiedPages& pages = written.pages;
   const bool crossed = written.label.origin != Origin::kRack;
-  vault::DurabilityCallbacks callbacks;
+  replication::DurabilityCallbacks callbacks;
   if (crossed) {
     callbacks = session.audit_log().note(session.gang().id(), destination_.sink.isolated_tenant(),
                                          pages, size.wire_bytes);
   }
-  vault::Writer& writer = *session.writer();
+  replication::Writer& writer = *session.writer();
   const vault::Extent extent = writer.append(*written.frame, std::move(callbacks));
   if (crossed) {
     proto::PullAck ack;

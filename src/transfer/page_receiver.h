@@ -18,7 +18,7 @@ class PageReceiver {
   // Makes the open offers fail soon, and refuses any more.
   void stop() { destination_.stopped = true; }
 
-  vault::ImageBuilder& image() { return destination_.image; }
+  replication::ImageBuilder& image() { return destination_.image; }
   bool is_idle() const { return open_offers_ == 0; }
   // An offer has failed half way, so the sink and the image may disagree.
   bool is_broken() const { return broken_; }

@@ -3,8 +3,8 @@
 #include <map>
 #include <set>
 
+#include "replication/image_builder.h"
 #include "transfer/page_sink.h"
-#include "vault/image.h"
 
 namespace gangway::transfer {
 
@@ -14,7 +14,7 @@ class StoredPages final : public PageSink {
  public:
   explicit StoredPages(const PageSink& sink) : sink_(sink) {}
 
-  Task<> load(const vault::ImageBuilder& image, const std::set<PageNumber>& pages) {
+  Task<> load(const replication::ImageBuilder& image, const std::set<PageNumber>& pages) {
     for (const PageNumber page : pages) {
       co_await image.read(page, pages_.try_emplace(page).first->second);
     }

@@ -3,7 +3,7 @@
 #include <list>
 
 #include "vault/log.h"
-#include "vault/reader.h"
+#include "vault/page_reader.h"
 
 namespace gangway::vault {
 

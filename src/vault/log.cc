@@ -6,9 +6,6 @@
 
 #include <algorithm>
 
-#include "base/pool.h"
-#include "proto/vault.pb.h"
-
 namespace gangway::vault {
 namespace {
 
@@ -67,6 +64,7 @@ Task<> Log::open(bool create) {
 }
 
 void Log::put(Extent extent, Frame frame) {
+  check_on_loop();
   if (broken_) return;
   put_.insert(extent);
   occupied_.insert(extent);
@@ -82,8 +80,7 @@ Task<bool> Log::put_if_vacant(Extent extent, Frame frame) {
   const Semaphore::Permit permit = co_await vacating_.acquire();
   if (!is_listed_) co_await list_occupied();
   while (const std::optional<Extent> occupant = occupant_of(extent)) {
-    const auto check = [&]() -> Task<> { co_await read(*occupant); };
-    if (!co_await try_await(check())) {
+    if (!co_await try_await(read(*occupant))) {
       if (*occupant == extent) put_.insert(extent);
       co_return *occupant == extent;
     }
@@ -296,19 +293,19 @@ Task<> Log::list(std::function<void(Extent, const Frame::Label&)> visit) {
   co_await searches.join();
 }
 
-void Log::add_peer(const net::ConnectionPtr& peer) {
+void Log::add_peer(const std::shared_ptr<Peer>& peer) {
   std::erase_if(peers_, [&](const auto& known) { return known.expired() || known.lock() == peer; });
   peers_.push_back(peer);
 }
 
 bool Log::is_peer(const std::string& host) const {
-  return std::ranges::any_of(open_peers(), [&](auto& peer) { return peer->peer().name == host; });
+  return std::ranges::any_of(open_peers(), [&](auto& peer) { return peer->host() == host; });
 }
 
-std::vector<net::ConnectionPtr> Log::open_peers() const {
-  std::vector<net::ConnectionPtr> open;
+std::vector<std::shared_ptr<Log::Peer>> Log::open_peers() const {
+  std::vector<std::shared_ptr<Peer>> open;
   for (const auto& known : peers_) {
-    if (auto peer = known.lock(); peer && peer->is_open()) open.push_back(std::move(peer));
+    if (auto peer = known.lock(); peer && peer->is_connected()) open.push_back(std::move(peer));
   }
   return open;
 }
@@ -319,16 +316,12 @@ std::vector<Extent> Log::shared_with_peers() const {
 }
 
 Task<> Log::repair_from_peers(Extent extent) {
-  proto::GetFrame request;
-  request.set_gang(gang_);
-  request.set_log(id());
-  request.set_extent(extent.bits);
-  for (const net::ConnectionPtr& peer : open_peers()) {
+  for (const std::shared_ptr<Peer>& peer : open_peers()) {
     const auto fetch = [&]() -> Task<> {
-      const auto reply = co_await peer->call_with<proto::Done>(request, {});
-      if (reply.payload.size() != extent.size()) throw Error(Error::kCorrupt, "another frame");
+      const Buffer bytes = co_await peer->fetch(*this, extent);
+      if (bytes.size() != extent.size()) throw Error(Error::kCorrupt, "another frame");
       co_await wait_for_capacity();
-      co_await put_if_vacant(extent, Frame::check(key_, reply.payload));
+      co_await put_if_vacant(extent, Frame::check(key_, bytes));
     };
     if (!co_await try_await(fetch())) co_return;
   }

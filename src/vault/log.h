@@ -6,11 +6,17 @@
 #include "base/async.h"
 #include "base/file.h"
 #include "base/pool.h"
-#include "net/connection.h"
-#include "vault/disk_activity.h"
 #include "vault/frame.h"
 
 namespace gangway::vault {
+
+// What the logs of one vault have asked of its disk. Loop only.
+struct DiskActivity {
+  uint64_t bytes_written = 0;
+  std::multiset<Time> under_way;  // when each unfinished write or sync began
+
+  Duration delay() const { return under_way.empty() ? Duration() : now() - *under_way.begin(); }
+};
 
 // One file of frames. A log and its mirrors hold the same frames at the same offsets, though each
 // may lack some. Loop only.
@@ -20,6 +26,14 @@ class Log : public std::enable_shared_from_this<Log> {
     Extent extent;
     Frame frame;
     uint64_t number;  // of the call to put()
+  };
+
+  // Another host that has this log while it grows: a mirror, or its writer.
+  struct Peer {
+    virtual ~Peer() = default;
+    virtual bool is_connected() const = 0;
+    virtual const std::string& host() const = 0;
+    virtual Task<Buffer> fetch(const Log& log, Extent extent) = 0;
   };
 
   Log(Path path, std::string gang, LogId id, std::shared_ptr<DiskActivity> activity)
@@ -33,8 +47,8 @@ class Log : public std::enable_shared_from_this<Log> {
   // Queues a frame for the disk. If the disk refuses it, it stays in memory and is tried again;
   // meanwhile wait_for_capacity() and sync() throw the reason.
   void put(Extent extent, Frame frame);
-  Task<> wait_for_capacity(
-      uint64_t extra_bytes = 0);  // waits while much is queued, and that much more
+  // Waits while much is queued, and that much more.
+  Task<> wait_for_capacity(uint64_t extra_bytes = 0);
   Task<> flushed();  // waits until all that has been put is written, but not for a sync
   const std::deque<Write>& queue() const { return queue_; }
   void check_writable() const;  // throws as wait_for_capacity() does
@@ -60,9 +74,8 @@ class Log : public std::enable_shared_from_this<Log> {
   Task<> list(std::function<void(Extent, const Frame::Label&)> visit);
 
   // While a log grows, a new image may use any of its frames. So until the log is closed, its peers
-  // (its mirrors, or its writer) repair every frame that is damaged here, even one that no image
-  // uses yet.
-  void add_peer(const net::ConnectionPtr& peer);
+  // repair every frame that is damaged here, even one that no image uses yet.
+  void add_peer(const std::shared_ptr<Peer>& peer);
   bool is_peer(const std::string& host) const;
   std::vector<Extent> shared_with_peers() const;  // none once they have all hung up
   Task<> repair_from_peers(Extent extent);        // throws Error::kCorrupt, and gives that frame up
@@ -84,7 +97,7 @@ class Log : public std::enable_shared_from_this<Log> {
   Buffer read_now(Extent extent) const;
   void write(std::span<const Write> writes);  // which lie end to end
   void punch_all_but(const std::set<Extent>& needed) const;
-  std::vector<net::ConnectionPtr> open_peers() const;
+  std::vector<std::shared_ptr<Peer>> open_peers() const;
   Task<> list_occupied();
   std::optional<Extent> occupant_of(Extent extent) const;
 
@@ -110,7 +123,7 @@ class Log : public std::enable_shared_from_this<Log> {
   bool broken_ = false;      // for good: removed, or a sync has failed
   CondVar progress_;
 
-  std::vector<std::weak_ptr<net::Connection>> peers_;
+  std::vector<std::weak_ptr<Peer>> peers_;
   std::set<Extent> put_;  // by this process, and not reclaimed
 
   Semaphore vacating_;

@@ -31,8 +31,7 @@ Task<> requeue_unwritten(Path directory, Log& log) {
     const Bytes bytes = rest.first(std::min(extent.size(), rest.size()));
     rest = rest.subspan(bytes.size());
     // A frame that is queued does not count as synced, even if the disk has it already.
-    const auto read = [&]() -> Task<> { co_await log.read(extent); };
-    if (co_await try_await(read()))
+    if (co_await try_await(log.read(extent)))
       log.put(extent, Frame::check(log.key(), Buffer::copy_of(bytes)));
   }
 }

@@ -5,8 +5,6 @@
 #include <algorithm>
 #include <charconv>
 
-#include "ledger/rules/vault_keys.h"
-
 namespace gangway::vault {
 namespace {
 
@@ -50,23 +48,23 @@ Vault::Vault(Path directory) : directory_(std::move(directory)) {
   }
 }
 
-Task<> Vault::unlock(ledger::Client& ledger, std::string gang) {
-  if (rack_keys_.contains(gang)) co_return;
+Task<> Vault::unlock(std::string gang, std::function<Task<Secrets>()> get) {
+  if (secrets_.contains(gang)) co_return;
   const Semaphore::Permit permit = co_await unlocking_.acquire();
-  if (rack_keys_.contains(gang)) co_return;
-  std::string key = co_await ledger.vault_key(gang);
-  rack_keys_[gang] = std::move(key);
+  if (secrets_.contains(gang)) co_return;
+  secrets_.emplace(gang, co_await get());
   for (const auto& [name, log] : logs_) derive_key(*log);
 }
 
 // A key that came with an image is kept: that log may have been written in another rack.
 void Vault::derive_key(Log& log) const {
-  const auto rack_key = rack_keys_.find(log.gang());
-  if (log.key().cipher || rack_key == rack_keys_.end()) return;
-  log.set_key(ledger::derive_log_key(rack_key->second, log.id()));
+  const auto secrets = secrets_.find(log.gang());
+  if (log.key().cipher || secrets == secrets_.end()) return;
+  log.set_key(secrets->second(log.id()));
 }
 
 std::shared_ptr<Log> Vault::log(const std::string& gang, LogId id) {
+  check_on_loop();
   if (!is_gang_id(gang)) throw Error(Error::kInvalid, "\"{:.64}\" is not a drain's id", gang);
   std::shared_ptr<Log>& log = logs_[{gang, id}];
   if (!log) {
@@ -102,7 +100,7 @@ Task<> Vault::remove(std::shared_ptr<Log> log) {
   co_await log->remove();
   logs_.erase({log->gang(), log->id()});
   const auto is_of_gang = [&](const auto& other) { return other.first.first == log->gang(); };
-  if (std::ranges::none_of(logs_, is_of_gang)) rack_keys_.erase(log->gang());
+  if (std::ranges::none_of(logs_, is_of_gang)) secrets_.erase(log->gang());
 }
 
 uint64_t Vault::free_bytes() const {

@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "ledger/client/client.h"
+#include "proto/ledger.pb.h"
 #include "vault/log.h"
 
 namespace gangway::vault {
@@ -13,9 +13,9 @@ class Vault {
  public:
   explicit Vault(Path directory);  // blocks
 
-  // Gets the key with which this rack's logs of an open gang are written and read. After the first
-  // success it returns at once. Throws if the ledger does not answer, or the gang is over.
-  Task<> unlock(ledger::Client& ledger, std::string gang);
+  using Secrets = std::function<std::string(LogId)>;  // of one gang's logs in this rack
+  // Calls `get`, unless that has succeeded for this gang before.
+  Task<> unlock(std::string gang, std::function<Task<Secrets>()> get);
 
   // Its file appears with its first frame. Throws Error::kInvalid if no gang can have that id.
   std::shared_ptr<Log> log(const std::string& gang, LogId id);
@@ -38,7 +38,7 @@ class Vault {
   const Path directory_;
   const std::shared_ptr<DiskActivity> activity_ = std::make_shared<DiskActivity>();
   Semaphore unlocking_;
-  std::map<std::string, std::string> rack_keys_;  // by gang
+  std::map<std::string, Secrets> secrets_;  // by gang
   std::map<std::pair<std::string, LogId>, std::shared_ptr<Log>> logs_;
 };
 

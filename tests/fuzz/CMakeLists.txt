@@ -23,10 +23,10 @@ fuzzer(wire 1500 ca net/connection.cc net/message_reader.cc net/message_writer.c
 fuzzer(ledger 4000 "control;ca" net/parse.cc ledger/server/service.cc ledger/rules/guests.cc ledger/rules/uncommitted.cc)
 fuzzer(configuration 20000 "daemon;cli" base/config_table.cc base/units.cc daemon/config.cc
        net/config.cc cli/definitions.cc)
-fuzzer(vault 20000 vault vault/frame.cc vault/image.cc vault/reader.cc page/delta.cc
+fuzzer(vault 20000 vault vault/frame.cc vault/image.cc vault/page_reader.cc page/delta.cc
        page/compression.cc)
 fuzzer(move 50000 move transfer/wire.cc transfer/page_codec.cc dedup/verified_pages.cc dedup/core_transfer_log.cc
-       vault/reader.cc page/delta.cc page/compression.cc)
+       vault/page_reader.cc page/delta.cc page/compression.cc)
 fuzzer(similarity 20000 page page/similarity/decoder.cc page/similarity/pointer_filter.cc
        page/compression.cc)
 fuzzer(qemu_stream 30000 guest guest/libvirt/migration/stream.cc)

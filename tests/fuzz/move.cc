@@ -8,7 +8,7 @@
 #include "move/guest_pages.h"
 #include "support/inert_guest.h"
 #include "transfer/page_codec.h"
-#include "vault/reader.h"
+#include "vault/page_reader.h"
 
 namespace gangway::fuzz {
 namespace {

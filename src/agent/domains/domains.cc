@@ -2,7 +2,7 @@
 
 #include "guest/domain_host.h"
 #include "ledger/rules/domains.h"
-#include "net/findings.h"
+#include "net/doctor_findings.h"
 
 namespace gangway::agent {
 

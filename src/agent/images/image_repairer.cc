@@ -5,7 +5,7 @@
 #include <algorithm>
 
 #include "base/lists.h"
-#include "vault/repairing_reader.h"
+#include "replication/repairing_reader.h"
 #include "vault/unwritten.h"
 
 namespace gangway::agent {
@@ -76,7 +76,8 @@ Task<> ImageRepairer::repair_one(const proto::GuestRecord& record,
     co_await try_await(
         vault::requeue_unwritten(guests_.directory_of(InstanceId{record.instance()}), *log));
   }
-  vault::RepairingReader repairing_reader(vault_, member_, image, holders_of(image, assignments));
+  replication::RepairingReader repairing_reader(vault_, member_, image,
+                                                holders_of(image, assignments));
   repairing_reader.on_read = [&, reads = size_t{0}]() mutable {
     if (++reads <= most_reads_[id_of(image)]) return;
     most_reads_[id_of(image)] = reads;

@@ -2,7 +2,8 @@
 
 #include "agent/local_guests.h"
 #include "ledger/client/fenced_client.h"
-#include "vault/image.h"
+#include "rack/member.h"
+#include "vault/vault.h"
 
 namespace gangway::agent {
 

@@ -6,7 +6,7 @@
 namespace gangway::agent {
 namespace {
 
-Task<> fill(vault::RepairingReader& repairing_reader, std::string root,
+Task<> fill(replication::RepairingReader& repairing_reader, std::string root,
             guest::LocalGuest& local_guest) {
   const vault::Image image = co_await repairing_reader.open();
   if (image.pages() != local_guest.pages())
@@ -41,7 +41,7 @@ Task<> fill(vault::RepairingReader& repairing_reader, std::string root,
 
 }  // namespace
 
-Task<> restore_image(vault::RepairingReader& repairing_reader, std::string root,
+Task<> restore_image(replication::RepairingReader& repairing_reader, std::string root,
                      guest::LocalGuest& local_guest) {
   const auto error = co_await try_await(fill(repairing_reader, std::move(root), local_guest));
   if (!error) co_return;

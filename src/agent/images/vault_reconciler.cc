@@ -61,7 +61,8 @@ Task<> VaultReconciler::restore(guest::LocalGuest& local_guest, proto::Image ima
   image = latest(image, assignments);
   std::optional<Error> error;
   {
-    vault::RepairingReader repairing_reader(vault_, member_, image, holders_of(image, assignments));
+    replication::RepairingReader repairing_reader(vault_, member_, image,
+                                                  holders_of(image, assignments));
     repairing_reader.on_read = [this] { restored_at_ = now(); };
     ++restoring_;
     error = co_await try_await(restore_image(repairing_reader, image.root(), local_guest));

@@ -2,7 +2,7 @@
 
 #include "agent/images/image_repairer.h"
 #include "guest/local_guest.h"
-#include "vault/scrubber.h"
+#include "replication/scrubber.h"
 #include "vault/vault_gc.h"
 
 namespace gangway::agent {
@@ -39,7 +39,7 @@ class VaultReconciler {
   ledger::FencedLedgerClient& ledger_;
   ImageRepairer repairer_;
   vault::VaultGc gc_{vault_};
-  vault::Scrubber scrubber_{vault_};
+  replication::Scrubber scrubber_{vault_};
 
   int restoring_ = 0;
   Time restored_at_;

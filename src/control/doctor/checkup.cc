@@ -5,7 +5,7 @@
 #include "control/requests/cluster_api.h"
 #include "control/requests/drain_api.h"
 #include "control/requests/drain_request.h"
-#include "net/findings.h"
+#include "net/doctor_findings.h"
 
 namespace gangway::control {
 namespace {

@@ -5,7 +5,10 @@
 
 #include <csignal>
 
-#include "unit/vault/fixture.h"
+#include "support/frames.h"
+#include "support/scratch.h"
+#include "support/waiting.h"
+#include "vault/vault.h"
 
 namespace gangway::vault {
 namespace {
@@ -13,6 +16,9 @@ namespace {
 using testing::ElementsAre;
 
 constexpr LogId kLog = 7;
+
+std::string secret_of(LogId log) { return fmt::format("{:032}", log); }
+LogKey key_of(LogId log) { return {log, Cipher::fastest(secret_of(log))}; }
 
 class Logs : public testing::Test {
  protected:

@@ -1,8 +1,9 @@
 #pragma once
 
-#include "vault/image.h"
+#include "rack/member.h"
+#include "replication/keys_and_peers.h"
 
-namespace gangway::vault {
+namespace gangway::replication {
 
 // Reads an image's frames from this host's log, and gets each that is missing or damaged from
 // another holder and stores it. That is how an image is copied, and how it is repaired. Loop only.
@@ -55,4 +56,4 @@ class RepairingReader {
   bool is_lost_ = false;
 };
 
-}  // namespace gangway::vault
+}  // namespace gangway::replication

@@ -4,9 +4,9 @@
 
 #include <csignal>
 
-#include "unit/vault/fixture.h"
+#include "unit/replication/fixture.h"
 
-namespace gangway::vault {
+namespace gangway::replication {
 namespace {
 
 using testing::IsEmpty;
@@ -158,4 +158,4 @@ TEST_F(Images, CanBeReadOnAHostWhoseDiskIsFullButDoNotCountAsHeld) {
 }
 
 }  // namespace
-}  // namespace gangway::vault
+}  // namespace gangway::replication

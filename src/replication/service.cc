@@ -1,12 +1,12 @@
-#include "vault/service.h"
+#include "replication/service.h"
 
 #include <algorithm>
 
 #include "ledger/rules/proofs.h"
 #include "rack/pacer.h"
-#include "vault/read_permit.h"
+#include "replication/read_permit.h"
 
-namespace gangway::vault {
+namespace gangway::replication {
 namespace {
 
 using net::Allow;
@@ -66,15 +66,15 @@ void serve(Vault& vault, rack::Member& member, FrameListener listener) {
       Allow::kOwnRack, [&, listener](auto& request, Call& call) -> Task<proto::Done> {
         co_await require_writer(member, request, call.caller().name);
         co_await require_announced(member, request.gang(), call.caller().name);
-        co_await vault.unlock(member.ledger(), request.gang());
+        co_await unlock(vault, member.ledger(), request.gang());
         const auto log = mirror_log(vault, request.gang(), request.log());
         const Extent extent{request.extent()};
         const Frame frame = Frame::check(log->key(), call.payload);
         if (extent != Extent::at(extent.offset(), frame.bytes().size()) ||
-            extent.end() > kMaxLogBytes) {
+            extent.end() > vault::kMaxLogBytes) {
           throw Error(Error::kInvalid, "malformed extent");
         }
-        log->add_peer(call.connection);
+        add_peer(*log, call.connection);
         co_await log->wait_for_capacity();
         if (!co_await log->put_if_vacant(extent, frame)) {
           throw Error(Error::kDenied, "another frame overlaps that extent");
@@ -126,4 +126,4 @@ void serve(Vault& vault, rack::Member& member, FrameListener listener) {
       });
 }
 
-}  // namespace gangway::vault
+}  // namespace gangway::replication

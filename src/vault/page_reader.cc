@@ -1,11 +1,10 @@
-#include "vault/reader.h"
+#include "vault/page_reader.h"
 
 #include <map>
 
 namespace gangway::vault {
 namespace {
 
-constexpr size_t kFramesAtOnce = 8;
 constexpr size_t kFewPages = 32;  // quicker to copy than to hand to another thread
 constexpr size_t kPatchHeader = sizeof(Location) + sizeof(page::BlockMask);
 
@@ -109,16 +108,6 @@ Task<> read_pages(std::span<const Location> locations, MutableBytes into, Conten
   for (size_t i = 0; i < kFramesAtOnce && !wanted.empty(); ++i) lanes.start(lane());
   co_await lanes.join();
   if (failure) throw Error(*failure);
-}
-
-Task<> for_each_frame(size_t count, std::function<Task<>(size_t)> visit) {
-  size_t next = 0;
-  TaskGroup lanes;
-  const auto lane = [&]() -> Task<> {
-    while (next < count && !lanes.failed()) co_await visit(next++);
-  };
-  for (size_t i = 0; i < std::min(kFramesAtOnce, count); ++i) lanes.start(lane());
-  co_await lanes.join();
 }
 
 }  // namespace gangway::vault

@@ -1,8 +1,8 @@
-#include "vault/scrub_schedule.h"
+#include "replication/scrub_schedule.h"
 
 #include <algorithm>
 
-namespace gangway::vault {
+namespace gangway::replication {
 namespace {
 
 // A drain writes about 1 GB/s to the same disk, and the slow rate takes under 2% of that. The fast
@@ -43,4 +43,4 @@ Duration ScrubSchedule::delay_after_reading(uint64_t bytes) const {
                       (fast ? kFastBytesPerSecond : kSlowBytesPerSecond));
 }
 
-}  // namespace gangway::vault
+}  // namespace gangway::replication

@@ -1,9 +1,9 @@
 #pragma once
 
-#include "vault/image.h"
-#include "vault/scrub_schedule.h"
+#include "replication/keys_and_peers.h"
+#include "replication/scrub_schedule.h"
 
-namespace gangway::vault {
+namespace gangway::replication {
 
 // Reads all the frames that this host's images and growing logs need, at a limited rate, to find
 // damage while the other replica is still whole. Loop only.
@@ -32,4 +32,4 @@ class Scrubber {
   ScrubSchedule schedule_;
 };
 
-}  // namespace gangway::vault
+}  // namespace gangway::replication

@@ -1,4 +1,4 @@
-#include "vault/writer.h"
+#include "replication/writer.h"
 
 #include <spdlog/spdlog.h>
 
@@ -7,7 +7,7 @@
 #include "ledger/rules/proofs.h"
 #include "proto/vault.pb.h"
 
-namespace gangway::vault {
+namespace gangway::replication {
 namespace {
 
 constexpr uint64_t kMaxUnmirrored = 32 * kMiB;
@@ -57,6 +57,7 @@ uint64_t Writer::offset_of(size_t frame) const {
 }
 
 Extent Writer::append(Frame frame, DurabilityCallbacks callbacks) {
+  check_on_loop();
   const Extent extent = Extent::at(offset_of(extents_.size()), frame.bytes().size());
   if (callbacks.replicated)
     replicated_.waiting.emplace_back(extents_.size(), std::move(callbacks.replicated));
@@ -196,7 +197,7 @@ Task<> Writer::keep_mirror(Mirror& mirror) {
               .connection = connection,
               .joined_at = replicated_.frames,
               .tail = {replicated_.frames, replicated_.frames}};
-    log_->add_peer(connection);
+    add_peer(*log_, connection);
     spawn("watching a mirror",
           [self = shared_from_this(), connection] { return self->leave_when_slow(connection); });
     progress_.notify();
@@ -310,4 +311,4 @@ void Writer::Watermark::reach(size_t count) {
   }
 }
 
-}  // namespace gangway::vault
+}  // namespace gangway::replication

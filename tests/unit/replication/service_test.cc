@@ -1,7 +1,7 @@
 #include "fixture.h"
 #include "ledger/rules/proofs.h"
 
-namespace gangway::vault {
+namespace gangway::replication {
 namespace {
 
 using MirrorTest = VaultRack;
@@ -41,4 +41,4 @@ TEST_F(MirrorTest, IsNotPassedOverOnTheLeadersWord) {
 }
 
 }  // namespace
-}  // namespace gangway::vault
+}  // namespace gangway::replication

@@ -1,4 +1,4 @@
-#include "vault/repairing_reader.h"
+#include "replication/repairing_reader.h"
 
 #include <spdlog/spdlog.h>
 
@@ -7,7 +7,7 @@
 #include "base/lists.h"
 #include "ledger/rules/uncommitted.h"
 
-namespace gangway::vault {
+namespace gangway::replication {
 namespace {
 
 Task<> check_root(const proto::Image& record, Image::FrameSource source) {
@@ -19,7 +19,8 @@ Task<> check_root(const proto::Image& record, Image::FrameSource source) {
 
 Task<> for_each_frame_of(const Image& image, std::function<Task<>(Extent)> visit) {
   const std::vector<Extent> frames(image.frames().begin(), image.frames().end());
-  co_await for_each_frame(frames.size(), [&](size_t i) { return visit(frames[i]); });
+  co_await for_each_index(frames.size(), vault::kFramesAtOnce,
+                          [&](size_t i) { return visit(frames[i]); });
 }
 
 bool have_same_contents(const Frame& one, const Frame& other) {
@@ -94,7 +95,8 @@ Frame RepairingReader::relabelled(const Frame& frame) const {
 
 Task<> RepairingReader::store(Extent extent, Frame frame) {
   co_await log_->wait_for_capacity();
-  if (extent.end() > kMaxLogBytes || !co_await log_->put_if_vacant(extent, std::move(frame))) {
+  if (extent.end() > vault::kMaxLogBytes ||
+      !co_await log_->put_if_vacant(extent, std::move(frame))) {
     throw Error(Error::kCorrupt, "an image names a frame that lies across another");
   }
 }
@@ -202,4 +204,4 @@ Task<std::map<Extent, page::Digest>> RepairingReader::compare_with(Holder& holde
   co_return differing;
 }
 
-}  // namespace gangway::vault
+}  // namespace gangway::replication

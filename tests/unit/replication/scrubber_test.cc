@@ -1,9 +1,9 @@
-#include "vault/scrubber.h"
+#include "replication/scrubber.h"
 
-#include "unit/vault/fixture.h"
+#include "unit/replication/fixture.h"
 #include "vault/vault_gc.h"
 
-namespace gangway::vault {
+namespace gangway::replication {
 namespace {
 
 // Two images in one log, whose gang is over.
@@ -107,4 +107,4 @@ TEST(ScrubSchedules, OweAPassToAnImageThatCameDuringALongOne) {
 }
 
 }  // namespace
-}  // namespace gangway::vault
+}  // namespace gangway::replication

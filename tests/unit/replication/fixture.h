@@ -1,31 +1,21 @@
 #pragma once
 
-#include <fcntl.h>
-
 #include "ledger/rules/vault_keys.h"
 #include "page/digest_table.h"
+#include "replication/image_builder.h"
+#include "replication/repairing_reader.h"
+#include "replication/service.h"
+#include "support/frames.h"
 #include "support/members.h"
-#include "support/pages.h"
-#include "vault/repairing_reader.h"
-#include "vault/service.h"
 
-namespace gangway::vault {
+namespace gangway::replication {
+
+using namespace vault;  // NOLINT(google-build-using-namespace)
 
 inline std::string secret_of(LogId log) {
   return ledger::derive_log_key(MemoryLedger::rack_key("gang", "b"), log);
 }
 inline LogKey key_of(LogId log) { return {log, Cipher::fastest(secret_of(log))}; }
-
-inline Frame frame_of(const LogKey& key, uint64_t first, size_t count) {
-  return Frame::make(key, {.fingerprints = std::vector<page::Fingerprint>(count, first)},
-                     as_bytes(pages_from(first, count)), count * kPageSize);
-}
-
-inline void damage(const Path& log, Extent frame) {
-  const File file = File::open(log, O_WRONLY);
-  file.write_at(frame.offset() + 40, as_bytes("damage"));
-  file.sync();
-}
 
 // A rack of three hosts that serve their vaults, with one gang open.
 class VaultRack : public testing::Test {
@@ -67,7 +57,7 @@ class VaultRack : public testing::Test {
   }
 
   void start_writer() {
-    result_of(hosts_[0].vault.unlock(hosts_[0].member.ledger(), "gang"));
+    result_of(unlock(hosts_[0].vault, hosts_[0].member.ledger(), "gang"));
     writer_ = Writer::start(hosts_[0].vault, hosts_[0].member, gang_);
   }
   // What the ledger would record for a finished draft.
@@ -103,4 +93,4 @@ class VaultRack : public testing::Test {
   std::shared_ptr<Writer> writer_;  // on the first host
 };
 
-}  // namespace gangway::vault
+}  // namespace gangway::replication

@@ -2,7 +2,7 @@
 
 #include "base/units.h"
 
-namespace gangway::vault {
+namespace gangway::replication {
 
 // Decides when a scrubbing pass starts, and how fast it reads. docs/vault.md has the intervals
 // that follow from it. No I/O.
@@ -28,4 +28,4 @@ class ScrubSchedule {
   Time next_routine_pass_{};
 };
 
-}  // namespace gangway::vault
+}  // namespace gangway::replication

@@ -1,19 +1,17 @@
-#include "vault/scrubber.h"
+#include "replication/scrubber.h"
 
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <random>
 
-namespace gangway::vault {
+namespace gangway::replication {
 namespace {
-
-Task<> check(Task<Frame> reading) { co_await std::move(reading); }
 
 Task<> repair_growing_log(std::shared_ptr<Log> log) {
   const std::vector<Extent> frames = log->shared_with_peers();
-  co_await for_each_frame(frames.size(), [&](size_t i) -> Task<> {
-    if (!co_await try_await(check(log->read(frames[i])))) co_return;
+  co_await for_each_index(frames.size(), vault::kFramesAtOnce, [&](size_t i) -> Task<> {
+    if (!co_await try_await(log->read(frames[i]))) co_return;
     if (const auto error = co_await try_await(log->repair_from_peers(frames[i]))) {
       spdlog::warn("{}", error->what());
     }
@@ -62,7 +60,7 @@ Task<> Scrubber::scrub() {
   while (!left.empty()) {
     const auto [log, extent] = left.back();
     left.pop_back();
-    if (!co_await try_await(check(read_paced(log, extent)))) continue;
+    if (!co_await try_await(read_paced(log, extent))) continue;
     // The frame may have been reclaimed since the pass began. The pass then goes on without all
     // such frames of that log.
     const std::set<Extent> needed = co_await needed_frames(log, Image::frames_of(log));
@@ -94,4 +92,4 @@ Task<std::set<Extent>> Scrubber::needed_frames(LogPtr log, Image::FrameSource so
   co_return needed;
 }
 
-}  // namespace gangway::vault
+}  // namespace gangway::replication

@@ -2,10 +2,10 @@
 
 #include <list>
 
-#include "vault/mirror_picker.h"
-#include "vault/vault.h"
+#include "replication/keys_and_peers.h"
+#include "replication/mirror_picker.h"
 
-namespace gangway::vault {
+namespace gangway::replication {
 
 // Callbacks for the two levels of a frame's durability. Both are called soon, even if nobody asks
 // for a sync.
@@ -101,4 +101,4 @@ class Writer : public std::enable_shared_from_this<Writer> {
   CondVar progress_;
 };
 
-}  // namespace gangway::vault
+}  // namespace gangway::replication

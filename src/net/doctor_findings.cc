@@ -1,4 +1,4 @@
-#include "net/findings.h"
+#include "net/doctor_findings.h"
 
 #include <fmt/format.h>
 

@@ -1,8 +1,8 @@
-#include "vault/writer.h"
+#include "replication/writer.h"
 
-#include "unit/vault/fixture.h"
+#include "unit/replication/fixture.h"
 
-namespace gangway::vault {
+namespace gangway::replication {
 namespace {
 
 using testing::ElementsAre;
@@ -137,4 +137,4 @@ TEST_F(Writers, NeverSyncWithTooFewCopies) {
 }
 
 }  // namespace
-}  // namespace gangway::vault
+}  // namespace gangway::replication

@@ -1,10 +1,10 @@
-#include "vault/mirror_picker.h"
+#include "replication/mirror_picker.h"
 
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
 
-namespace gangway::vault {
+namespace gangway::replication {
 namespace {
 
 constexpr Duration kBackoff = 3s;
@@ -92,4 +92,4 @@ bool MirrorPicker::is_cordoned(const std::string& host) const {
          });
 }
 
-}  // namespace gangway::vault
+}  // namespace gangway::replication

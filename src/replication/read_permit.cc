@@ -1,10 +1,10 @@
-#include "vault/read_permit.h"
+#include "replication/read_permit.h"
 
 #include "base/lists.h"
 #include "ledger/rules/uncommitted.h"
-#include "vault/repairing_reader.h"
+#include "replication/repairing_reader.h"
 
-namespace gangway::vault {
+namespace gangway::replication {
 namespace {
 
 bool is_peer(const Vault& vault, const proto::GetFrame& request, const std::string& host) {
@@ -80,4 +80,4 @@ Task<> ReadPermit::find_frames(Extent wanted) {
   has_all_frames_ = true;
 }
 
-}  // namespace gangway::vault
+}  // namespace gangway::replication

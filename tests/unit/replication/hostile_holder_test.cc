@@ -1,7 +1,7 @@
 // A writer, a mirror or a holder that uses all that it is told against the other copies.
-#include "unit/vault/fixture.h"
+#include "unit/replication/fixture.h"
 
-namespace gangway::vault {
+namespace gangway::replication {
 namespace {
 
 // b1 has written two images, which share a frame, and b2 mirrors them.
@@ -129,4 +129,4 @@ TEST_F(HostileHolder, CannotSpoilOneImageThroughAFrameThatIsRightForAnother) {
 }
 
 }  // namespace
-}  // namespace gangway::vault
+}  // namespace gangway::replication

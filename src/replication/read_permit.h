@@ -1,8 +1,9 @@
 #pragma once
 
-#include "vault/image.h"
+#include "rack/member.h"
+#include "replication/keys_and_peers.h"
 
-namespace gangway::vault {
+namespace gangway::replication {
 
 // Lets one connection read the frames of one image, and no others of its log. The ledger is asked
 // once: an image never changes, so a host that could read it then gains nothing by reading it
@@ -36,4 +37,4 @@ class ReadPermit {
   bool has_all_frames_ = false;
 };
 
-}  // namespace gangway::vault
+}  // namespace gangway::replication

@@ -2,7 +2,7 @@
 
 #include "rack/member.h"
 
-namespace gangway::vault {
+namespace gangway::replication {
 
 // Finds a mirror for a log: the next host of the rack by name that answers, and is neither cordoned
 // nor slow. A slow host is taken only if no other answers.
@@ -36,4 +36,4 @@ class MirrorPicker {
   std::set<std::string> said_slow_;
 };
 
-}  // namespace gangway::vault
+}  // namespace gangway::replication

@@ -7,6 +7,7 @@
 
 namespace gangway::vault {
 
+constexpr size_t kFramesAtOnce = 8;       // that one reader has in flight
 constexpr uint8_t kMaxPatchesOnPage = 8;  // each is one more frame to read
 
 // A page that is stored as the blocks in which it differs from an earlier page of the same log.
@@ -25,8 +26,5 @@ using ContentsSource = std::function<Task<Frame::Contents>(Extent)>;
 // it throws Error::kCorrupt, or what the source threw. Loop only.
 Task<> read_pages(std::span<const Location> locations, MutableBytes into, ContentsSource source,
                   Priority priority);
-
-// Calls `visit` for each of 0 to `count`, a few at a time, as suits reading frames.
-Task<> for_each_frame(size_t count, std::function<Task<>(size_t)> visit);
 
 }  // namespace gangway::vault

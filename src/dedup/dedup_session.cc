@@ -18,12 +18,12 @@ constexpr Duration kMaxWaitForLogs = 1s;
 }  // namespace
 
 DedupSession::DedupSession(proto::Gang gang, vault::Vault& vault, rack::Member& member,
-                           RackPeers& peers, ReceiveAuditLog& audit_log)
+                           RackPeers& peers, ArrivalsLog& arrivals_log)
     : gang_(std::move(gang)),
       vault_(vault),
       member_(member),
       peers_(peers),
-      audit_log_(audit_log) {}
+      arrivals_log_(arrivals_log) {}
 
 Task<> DedupSession::start(Residents residents) {
   if (gang_.dedup() == proto::Gang::OFF) co_return;

@@ -1,10 +1,10 @@
 #pragma once
 
+#include "dedup/arrivals_log.h"
 #include "dedup/in_flight_pages.h"
 #include "dedup/index_client.h"
 #include "dedup/index_server.h"
 #include "dedup/local_page_store.h"
-#include "dedup/receive_audit_log.h"
 #include "page/fingerprint_predictor.h"
 #include "replication/writer.h"
 
@@ -15,7 +15,7 @@ namespace gangway::dedup {
 class DedupSession : public std::enable_shared_from_this<DedupSession> {
  public:
   DedupSession(proto::Gang gang, vault::Vault& vault, rack::Member& member, RackPeers& peers,
-               ReceiveAuditLog& audit_log);
+               ArrivalsLog& arrivals_log);
   // Lists the pages of these guests, and the logs that an earlier daemon left for this gang. Large
   // logs go on loading after it has returned.
   Task<> start(Residents residents);
@@ -28,7 +28,7 @@ class DedupSession : public std::enable_shared_from_this<DedupSession> {
   page::Fingerprinter fingerprinter(std::string_view isolated_tenant, uint32_t attempt) const;
   RackPeers& peers() { return peers_; }
   const std::string& rack() const { return member_.rack(); }
-  ReceiveAuditLog& audit_log() { return audit_log_; }
+  ArrivalsLog& arrivals_log() { return arrivals_log_; }
   page::FingerprintPredictor& fingerprint_predictor() { return fingerprint_predictor_; }
   LocalPageStore& store() { return store_; }
   IndexClient& client() { return client_; }
@@ -47,7 +47,7 @@ class DedupSession : public std::enable_shared_from_this<DedupSession> {
   vault::Vault& vault_;
   rack::Member& member_;
   RackPeers& peers_;
-  ReceiveAuditLog& audit_log_;
+  ArrivalsLog& arrivals_log_;
   bool stopped_ = false;
   bool loading_ = false;
   CondVar loaded_;

@@ -29,7 +29,7 @@ Service::Service(vault::Vault& vault, rack::Member& member, const Path& arrivals
     : vault_(vault),
       member_(member),
       peers_(member.network(), member.view(), member.changed()),
-      audit_log_(arrivals_log),
+      arrivals_log_(arrivals_log),
       residents_(std::move(residents)) {
   route(member.network().router());
   spawn("closing gangs", close_finished_gangs());
@@ -79,7 +79,7 @@ Task<std::shared_ptr<DedupSession>> Service::session(std::string gang) {
     const proto::Gang terms = co_await member_.gang(gang);
     if (const auto [at, is_new] = entries_.try_emplace(gang); is_new) {
       const auto entry = at->second = std::make_shared<Entry>(
-          std::make_shared<DedupSession>(terms, vault_, member_, peers_, audit_log_));
+          std::make_shared<DedupSession>(terms, vault_, member_, peers_, arrivals_log_));
       spawn("joining a gang", [this, entry]() -> Task<> {
         const auto error = co_await try_await(entry->session->start(residents_()));
         entry->started = true;

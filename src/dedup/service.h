@@ -32,7 +32,7 @@ class Service {
   vault::Vault& vault_;
   rack::Member& member_;
   RackPeers peers_;
-  ReceiveAuditLog audit_log_;
+  ArrivalsLog arrivals_log_;
   const ListResidents residents_;
   std::map<std::string, std::shared_ptr<Entry>> entries_;
   CondVar started_;

@@ -37,8 +37,8 @@ void PagePlacer::record(const Written& written, PulledSize size) {
   const bool crossed = written.label.origin != Origin::kRack;
   replication::DurabilityCallbacks callbacks;
   if (crossed) {
-    callbacks = session.audit_log().note(session.gang().id(), destination_.sink.isolated_tenant(),
-                                         pages, size.wire_bytes);
+    callbacks = session.arrivals_log().note(
+        session.gang().id(), destination_.sink.isolated_tenant(), pages, size.wire_bytes);
   }
   replication::Writer& writer = *session.writer();
   const vault::Extent extent = writer.append(*written.frame, std::move(callbacks));

@@ -1,4 +1,4 @@
-#include "dedup/receive_audit_log.h"
+#include "dedup/arrivals_log.h"
 
 #include <fcntl.h>
 #include <linux/magic.h>
@@ -34,7 +34,7 @@ void append(const File& file, Record record, std::span<const page::Hashes> hashe
 
 }  // namespace
 
-ReceiveAuditLog::ReceiveAuditLog(const Path& path) {
+ArrivalsLog::ArrivalsLog(const Path& path) {
   if (path.empty()) return;
   file_ = File::open(path, O_WRONLY | O_CREAT | O_APPEND);
   struct statfs system{};
@@ -44,10 +44,9 @@ ReceiveAuditLog::ReceiveAuditLog(const Path& path) {
   }
 }
 
-replication::DurabilityCallbacks ReceiveAuditLog::note(const std::string& gang,
-                                                       std::string_view isolated_tenant,
-                                                       const VerifiedPages& pages,
-                                                       size_t wire_bytes) {
+replication::DurabilityCallbacks ArrivalsLog::note(const std::string& gang,
+                                                   std::string_view isolated_tenant,
+                                                   const VerifiedPages& pages, size_t wire_bytes) {
   if (!file_) return {};
   Record record{.kind = Record::kArrived,
                 .batch = random_id(),

@@ -8,9 +8,9 @@ namespace gangway::dedup {
 
 // The optional log of every page that crosses the core to this host, for an audit. Its format is in
 // docs/configuration.md. Loop only.
-class ReceiveAuditLog {
+class ArrivalsLog {
  public:
-  explicit ReceiveAuditLog(const Path& path);  // an empty path turns it off
+  explicit ArrivalsLog(const Path& path);  // an empty path turns it off
 
   // Logs a batch. The callbacks that it returns log when the batch is replicated and synced.
   replication::DurabilityCallbacks note(const std::string& gang, std::string_view isolated_tenant,

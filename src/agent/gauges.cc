@@ -8,7 +8,7 @@
 #include "agent/cpu_limit.h"
 #include "base/cpu_limiter.h"
 #include "base/pool.h"
-#include "net/traffic.h"
+#include "net/tls_stream.h"
 
 namespace gangway::agent {
 namespace {

@@ -51,8 +51,7 @@ class IndexClient {
   RackPeers& peers_;
   const std::string gang_;
   Semaphore in_flight_{2};
-  std::shared_ptr<Round>
-      forming_;  // it waits at the semaphore, and takes more fingerprints meanwhile
+  std::shared_ptr<Round> forming_;  // takes more fingerprints while it waits at the semaphore
 };
 
 }  // namespace gangway::dedup

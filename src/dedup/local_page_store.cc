@@ -52,6 +52,7 @@ ResidentId LocalPageStore::add_resident(std::shared_ptr<ResidentMemory> memory) 
 }
 
 void LocalPageStore::add(LogIndex& index, vault::Extent extent, const vault::Frame::Label& label) {
+  check_on_loop();
   const SharedFingerprints fingerprints = share_fingerprints(label.fingerprints);
   index.add(extent, label.kind, fingerprints);
   if (label.origin == vault::Origin::kRack) return;

@@ -73,8 +73,7 @@ class LocalPageStore {
   Task<> read_stored(Reading& reading, LogIndex& stored, IndexList which, Locations locations);
 
   Residents residents_;
-  ByFingerprint<ResidentPageRef>
-      resident_pages_;  // by the guests that ran here when the gang began
+  ByFingerprint<ResidentPageRef> resident_pages_;  // of the guests that were here at the start
   bool has_resident_pages_ = false;
   std::optional<LogIndex> own_log_;
   std::vector<std::vector<Own>> own_;  // by its frames and their slots

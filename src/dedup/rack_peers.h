@@ -28,18 +28,13 @@ class RackPeers {
   // After a failed call: returns when it is worth another try.
   Task<> back_off() { return changed_.wait(now() + 50ms); }
 
+  // `in_bulk` is for a call that is answered with pages.
   template <typename Reply>
-  Task<net::WithPayload<Reply>> call(std::string name,
-                                     const google::protobuf::MessageLite& request) {
+  Task<net::WithPayload<Reply>> call(std::string name, const google::protobuf::MessageLite& request,
+                                     bool in_bulk = false) {
     const net::ConnectionPtr connection = co_await connect(std::move(name));
-    co_return co_await connection->call_with<Reply>(request, {});
-  }
-  // The same for a call that is answered with pages.
-  template <typename Reply>
-  Task<net::WithPayload<Reply>> call_in_bulk(std::string name,
-                                             const google::protobuf::MessageLite& request) {
-    const net::ConnectionPtr connection = co_await connect(std::move(name));
-    co_return co_await connection->bulk_lane().call_with<Reply>(request, {});
+    co_return co_await (in_bulk ? connection->bulk_lane() : *connection)
+        .call_with<Reply>(request, {});
   }
 
  private:

@@ -5,7 +5,7 @@
 #include <spdlog/spdlog.h>
 #include <sys/stat.h>
 
-#include "base/error.h"
+#include "base/async.h"
 #include "net/gcm_provider.h"
 
 namespace gangway::net {
@@ -130,6 +130,7 @@ int64_t Credentials::expiry_unix_seconds() {
 }
 
 void Credentials::follow_files() {
+  check_on_loop();
   if (now() - last_look_ < 1s) return;
   last_look_ = now();
   const auto has_changed = [](std::string& stamp, std::initializer_list<Path> files) {

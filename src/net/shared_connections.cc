@@ -9,8 +9,7 @@ Task<ConnectionPtr> Network::shared(std::string name, std::string address) {
     shared.dialling = true;
     // In the background, so that disconnect_shared() can release the first caller too.
     spawn("dialling", [this, &shared, name, address]() -> Task<> {
-      const auto redial = [&]() -> Task<> { shared.connection = co_await dial(name, address); };
-      shared.failure = co_await try_await(redial());
+      shared.failure = co_await try_await(dial(name, address), shared.connection);
       shared.dialling = false;
       shared.dialled.notify();
     });

@@ -8,7 +8,6 @@
 #include <boost/asio/redirect_error.hpp>
 
 #include "base/pool.h"
-#include "net/traffic.h"
 
 namespace gangway::net {
 namespace {

@@ -73,4 +73,7 @@ class TlsStream {
   int low_water_ = 1;
 };
 
+// Counts the bytes of all this process's streams. Loop only.
+uint64_t bytes_sent_and_received();
+
 }  // namespace gangway::net

@@ -62,7 +62,7 @@ using SumKey = std::array<Words, kPageSize / sizeof(Words) + kSums - 1>;
 class Tagger {
  public:
   Tagger() {
-    GANGWAY_CHECK(RAND_bytes(reinterpret_cast<uint8_t*>(&sum_key_), sizeof sum_key_) == 1);
+    GANGWAY_CHECK(RAND_bytes(bytes_of(sum_key_).data(), sizeof sum_key_) == 1);
     if (manager_ != nullptr) {
       IMB_GHASH_PRE(manager_, key_.data(), &expanded_key_);
     } else {

@@ -52,4 +52,10 @@ class DigestTable {
   std::vector<std::atomic<uint64_t>> changed_;  // a bit for each page of each branch
 };
 
+// A guest's memory, which may be written at any time, with its hashes.
+struct HashedMemory {
+  const DigestTable& table;
+  std::function<void(std::span<const PageNumber>, MutableBytes into)> read;  // any thread
+};
+
 }  // namespace gangway::page

@@ -6,6 +6,8 @@
 
 namespace gangway::transfer {
 
+enum class SlowHosts { kAsk, kPassOver };
+
 // What all offers of one transfer share at its destination. Loop only.
 struct Destination {
   const std::shared_ptr<dedup::DedupSession> session;
@@ -20,12 +22,9 @@ struct Destination {
   void check_not_abandoned() const;  // throws Error::kFailed
 
   // A neighbour that is slow or unreachable has not failed until the rack's leader says so. Then it
-  // is taken to have nothing.
-  Task<net::WithPayload<proto::Fetched>> call_neighbour(std::string host,
-                                                        proto::Fetch request) const;
-  // The same, but it returns nothing as soon as the neighbour is known to be slow.
-  Task<std::optional<net::WithPayload<proto::Fetched>>> call_unless_slow(
-      std::string host, proto::Fetch request) const;
+  // is taken to have nothing. With kPassOver the result is absent once it is known to be slow.
+  Task<std::optional<net::WithPayload<proto::Fetched>>> call_neighbour(
+      std::string host, proto::Fetch request, SlowHosts slow_hosts = SlowHosts::kAsk) const;
 };
 
 }  // namespace gangway::transfer

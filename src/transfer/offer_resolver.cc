@@ -5,10 +5,8 @@
 #include <algorithm>
 #include <map>
 #include <numeric>
-#include <set>
 
 #include "transfer/shared_bases.h"
-#include "transfer/stored_pages.h"
 
 namespace gangway::transfer {
 
@@ -222,27 +220,32 @@ Task<IndexList> OfferResolver::pull_once(const IndexList& which, Origin origin, 
       request.body, request.payload, 10min);
   if (again && reply.body.has_similar()) throw Error(Error::kInvalid, "it used bases again");
 
+  page::HashedMemory memory{sink.table(), std::bind_front(&PageSink::read, &sink)};
   std::optional<SharedBases> shared_bases = SharedBases();
   if (reply.body.similar().shared_bases_size() > 0) {
-    validate_reply(sink, offer_, which, reply);
+    validate_reply(memory, offer_, which, reply);
     shared_bases = co_await fetch_shared_bases(destination_, reply.body, offer_.priority);
   }
 
-  StoredPages stored(sink);
-  const bool is_lost = sink.has_failed();
-  if (is_lost) {
-    validate_reply(sink, offer_, which, reply);
-    const auto& bases = reply.body.similar().own_bases();
-    std::set<PageNumber> needed(bases.begin(), bases.end());
+  // If the sink's memory has been lost, the vault stands in for it. The replies that are on their
+  // way can then still be decoded, and need not cross the core again.
+  std::map<PageNumber, std::array<uint8_t, kPageSize>> stored;
+  if (sink.has_failed()) {
+    validate_reply(memory, offer_, which, reply);
+    for (const PageNumber base : reply.body.similar().own_bases()) stored.try_emplace(base);
     for (const uint32_t i : read_bitmap(reply.body.deltas(), offer_.pages.size()))
-      needed.insert(offer_.pages[i]);
-    co_await stored.load(destination_.image, needed);
+      stored.try_emplace(offer_.pages[i]);
+    for (auto& [page, bytes] : stored) co_await destination_.image.read(page, bytes);
+    memory.read = [&](std::span<const PageNumber> pages, MutableBytes into) {
+      for (size_t i = 0; i < pages.size(); ++i)
+        page::copy_page(stored.at(pages[i]), page::page_at(into, i));
+    };
   }
 
   const bool within_rack = destination_.source->peer().rack == session_.rack();
   std::vector<std::pair<PagePlacer::Written, PulledSize>> parts;
   const auto decode_and_write = [&] {
-    DecodedPull decoded = decode_pages(is_lost ? stored : sink, offer_, which, reply, shared_bases);
+    DecodedPull decoded = decode_pages(memory, offer_, which, reply, shared_bases);
     for (PulledPages& part : decoded.parts) {
       parts.emplace_back(placer_.write(std::move(part.pages), within_rack ? Origin::kRack : origin),
                          part.size);
@@ -261,8 +264,8 @@ Task<IndexList> OfferResolver::pull_once(const IndexList& which, Origin origin, 
 
 Task<> OfferResolver::fetch_from_holder(IndexList which, HolderMiss holder) {
   const auto wanted = [&] { return those(which, State::kWanted); };
-  const auto reply =
-      co_await destination_.call_unless_slow(holder.holder, make_fetch(which, /*only_ask=*/false));
+  const auto reply = co_await destination_.call_neighbour(
+      holder.holder, make_fetch(which, /*only_ask=*/false), SlowHosts::kPassOver);
   if (!reply) {
     co_await fetch_from_anyone(co_await copy_any_local(which), holder.holder, SlowHosts::kPassOver);
     if (wanted().empty()) co_return;
@@ -297,7 +300,7 @@ Task<> OfferResolver::fetch_from_anyone(IndexList which, const std::string& exce
     }
     asking.start([&, host]() -> Task<> {
       answers[host] =
-          (co_await destination_.call_neighbour(host, make_fetch(which, /*only_ask=*/true))).body;
+          (co_await destination_.call_neighbour(host, make_fetch(which, /*only_ask=*/true)))->body;
     });
   }
   co_await asking.join();
@@ -313,7 +316,7 @@ Task<> OfferResolver::fetch_from_anyone(IndexList which, const std::string& exce
 Task<bool> OfferResolver::fetch_frame(std::string host, IndexList which) {
   const auto reply =
       co_await destination_.call_neighbour(host, make_fetch(which, /*only_ask=*/false));
-  co_return co_await place_fetched(host, which, reply);
+  co_return co_await place_fetched(host, which, *reply);
 }
 
 // Returns whether some of that host's pages were damaged.

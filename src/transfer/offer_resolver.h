@@ -36,7 +36,6 @@ class OfferResolver {
   Task<> pull_frame(IndexList which, vault::Origin origin);
   Task<IndexList> pull_once(const IndexList& which, vault::Origin origin, bool again);
   Task<> fetch_from_holder(IndexList which, dedup::HolderMiss holder);
-  enum class SlowHosts { kAsk, kPassOver };
   Task<> fetch_from_anyone(IndexList which, const std::string& except, SlowHosts slow_hosts);
   Task<bool> fetch_frame(std::string host, IndexList which);
   Task<bool> place_fetched(const std::string& host, const IndexList& which,

@@ -9,7 +9,7 @@ namespace gangway::transfer {
 namespace {
 
 // The own bases and then the shared ones. Nothing unless all are what the source took them to be.
-std::optional<Buffer> read_bases(const PageSink& sink, const proto::SimilarPages& layout,
+std::optional<Buffer> read_bases(const page::HashedMemory& sink, const proto::SimilarPages& layout,
                                  const std::optional<SharedBases>& shared) {
   if (!shared) return std::nullopt;
   GANGWAY_CHECK(std::cmp_equal(shared->size(), layout.shared_bases_size()));
@@ -19,8 +19,8 @@ std::optional<Buffer> read_bases(const PageSink& sink, const proto::SimilarPages
   std::vector<page::Digest> digests;
   for (const PageNumber base : own) {
     const Bytes content = page::page_at(bases.span(), digests.size());
-    if (page::tag_of(content.data()) != sink.table().tag(base)) return std::nullopt;
-    digests.push_back(sink.table().digest(base));
+    if (page::tag_of(content.data()) != sink.table.tag(base)) return std::nullopt;
+    digests.push_back(sink.table.digest(base));
   }
   for (const SharedBase& base : *shared) {
     page::copy_page(base.page.span(), page::page_at(bases.span(), digests.size()));
@@ -128,8 +128,8 @@ EncodedPull encode_pages(const PageSource& source, std::span<const PageNumber> o
   return encoded;
 }
 
-void validate_reply(const PageSink& sink, const OfferRequest& offer, const IndexList& asked,
-                    const net::WithPayload<proto::Pulled>& reply) {
+void validate_reply(const page::HashedMemory& sink, const OfferRequest& offer,
+                    const IndexList& asked, const net::WithPayload<proto::Pulled>& reply) {
   const IndexList whole = read_bitmap(reply.body.whole(), offer.pages.size());
   const IndexList deltas = read_bitmap(reply.body.deltas(), offer.pages.size());
   IndexList sent;
@@ -141,11 +141,11 @@ void validate_reply(const PageSink& sink, const OfferRequest& offer, const Index
     throw Error(Error::kInvalid, "the source sent other pages than were pulled");
   }
   if (!reply.body.has_similar()) return;
-  page::validate(reply.body.similar(), whole.size(), reply.body.whole_bytes(), sink.table().size());
+  page::validate(reply.body.similar(), whole.size(), reply.body.whole_bytes(), sink.table.size());
 }
 
-DecodedPull decode_pages(const PageSink& sink, const OfferRequest& offer, const IndexList& asked,
-                         const net::WithPayload<proto::Pulled>& reply,
+DecodedPull decode_pages(const page::HashedMemory& sink, const OfferRequest& offer,
+                         const IndexList& asked, const net::WithPayload<proto::Pulled>& reply,
                          const std::optional<SharedBases>& shared_bases) {
   validate_reply(sink, offer, asked, reply);
   const IndexList whole = read_bitmap(reply.body.whole(), offer.pages.size());
@@ -178,7 +178,7 @@ DecodedPull decode_pages(const PageSink& sink, const OfferRequest& offer, const 
     const page::BlockMask mask = reply.body.blocks(k);
     const PageNumber page = offer.pages[deltas[k]];
     // If the old page has gone bad in memory, the vault's differs from the new one in other blocks.
-    const bool sound = page::tag_of(content.data()) == sink.table().tag(page);
+    const bool sound = page::tag_of(content.data()) == sink.table.tag(page);
     changes[deltas[k]] = sound ? mask : page::kAllBlocks;
     page::apply_blocks(rest, mask, content);
     rest = rest.subspan(page::size_of(mask));

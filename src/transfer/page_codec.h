@@ -58,8 +58,8 @@ EncodedPull encode_pages(const PageSource& source, std::span<const PageNumber> o
                          const Compression& compression);
 
 // Destination: throws Error::kInvalid unless the reply fits the pull and agrees with itself.
-void validate_reply(const PageSink& sink, const OfferRequest& offer, const IndexList& asked,
-                    const net::WithPayload<proto::Pulled>& reply);
+void validate_reply(const page::HashedMemory& sink, const OfferRequest& offer,
+                    const IndexList& asked, const net::WithPayload<proto::Pulled>& reply);
 
 // The bases that a reply names in other guests, in its order.
 struct SharedBase {
@@ -75,8 +75,8 @@ struct DecodedPull {
 
 // Destination: validates the reply, rebuilds and hashes its pages, and drops any that is not what
 // was offered. `shared_bases` is absent if one of them could not be found.
-DecodedPull decode_pages(const PageSink& sink, const OfferRequest& offer, const IndexList& asked,
-                         const net::WithPayload<proto::Pulled>& reply,
+DecodedPull decode_pages(const page::HashedMemory& sink, const OfferRequest& offer,
+                         const IndexList& asked, const net::WithPayload<proto::Pulled>& reply,
                          const std::optional<SharedBases>& shared_bases);
 
 }  // namespace gangway::transfer

@@ -31,6 +31,7 @@ PagePlacer::Written PagePlacer::write(dedup::VerifiedPages pages,
 }
 
 void PagePlacer::record(const Written& written, PulledSize size) {
+  check_on_loop();
   if (!written.frame) return;
   dedup::DedupSession& session = *destination_.session;
   const dedup::VerifiedPages& pages = written.pages;
@@ -66,6 +67,7 @@ void PagePlacer::record(const Written& written, PulledSize size) {
 }
 
 void PagePlacer::record_stored(const Written& written, std::span<const vault::Location> locations) {
+  check_on_loop();
   for (const uint32_t i : written.pages.which) {
     GANGWAY_CHECK(locations[i]);
     destination_.image.set(offer_.pages[i], locations[i]);

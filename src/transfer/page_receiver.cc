@@ -31,12 +31,9 @@ Task<proto::Accepted> PageReceiver::accept(const proto::Offer& offer) {
   if (!fingerprints) co_return accepted;
   write_zeros(zeros);
 
-  const auto get = [&]() -> Task<> {
-    accepted = co_await resolve(offer, named, std::move(*fingerprints));
-  };
   for (const PageNumber page : named) open_pages_[page] = true;
   ++open_offers_;
-  const auto error = co_await try_await(get());
+  const auto error = co_await try_await(resolve(offer, named, std::move(*fingerprints)), accepted);
   --open_offers_;
   for (const PageNumber page : named) open_pages_[page] = false;
   if (error) {

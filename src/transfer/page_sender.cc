@@ -269,11 +269,8 @@ void PageSender::note(const proto::PullAck& ack) {
     if (candidate && !open->renamed)
       similarity_.add_base(open->pages[i], std::move(candidate.mapped()));
   }
-  std::vector<page::Fingerprint> fingerprints;
-  fingerprints.reserve(which.size());
-  for (const uint32_t i : which) fingerprints.push_back(open->fingerprints[i]);
   record_->add({ack.frame(), static_cast<vault::Origin>(ack.origin()),
-                dedup::share_fingerprints(std::move(fingerprints))});
+                dedup::share_fingerprints(select(open->fingerprints, which))});
 }
 
 Task<> PageSender::all_accepted() {
@@ -282,6 +279,7 @@ Task<> PageSender::all_accepted() {
 }
 
 void PageSender::fail(Error error) {
+  check_on_loop();
   if (!failure_) failure_ = std::move(error);
   changed_.notify();
 }

@@ -28,7 +28,7 @@ class PageSender : public std::enable_shared_from_this<PageSender> {
 
   void set_priority(Priority priority) { priority_ = priority; }
 
-  // PageSender, in order, each page that is due now and that `chosen` accepts when its turn comes.
+  // Offers, in order, each page that is due now and that `chosen` accepts when its turn comes.
   // Returns how many that was, while the last are still on their way.
   Task<size_t> send(Filter chosen = [](PageNumber) { return true; });
   Task<> all_accepted();

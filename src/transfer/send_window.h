@@ -24,7 +24,6 @@ class SendWindow {
 
   size_t pages_in_offer() const;
   bool has_room(size_t open_offers, bool urgent) const;
-  double bytes_per_page() const { return bytes_per_page_; }  // on the wire, of recent offers
 
   struct Accepted {
     size_t pages;
@@ -40,8 +39,8 @@ class SendWindow {
   static constexpr size_t kMinOffers = 2;
 
   double cap_bytes_per_second_ = 0;
-  double offers_ = kMinOffers;  // below the minimum, the offers are smaller instead
-  double bytes_per_page_ = kPageSize / 2.0;
+  double offers_ = kMinOffers;               // below the minimum, the offers are smaller instead
+  double bytes_per_page_ = kPageSize / 2.0;  // on the wire, of recent offers
 };
 
 }  // namespace gangway::transfer

@@ -47,7 +47,7 @@ Task<std::optional<SharedBases>> fetch_shared_bases(Destination& destination,
     *request.mutable_named() = layout.shared_bases();
     request.set_ticket(pulled.ticket());
     for (const uint32_t i : by_holder[holder]) request.add_fingerprints(fingerprints[i]);
-    const auto reply = co_await destination.call_neighbour(layout.holders(holder), request);
+    const auto reply = *co_await destination.call_neighbour(layout.holders(holder), request);
     const IndexList listed(reply.body.which().begin(), reply.body.which().end());
     const auto unpack = [&] {
       return VerifiedPages::unpack_listed(reply.payload, listed, by_holder[holder], fingerprints,

@@ -36,8 +36,7 @@ Task<> SimilaritySender::make_encoder() {
                .fingerprinter = page::Fingerprinter(gang_.secret(), gang_.fingerprint_bytes(),
                                                     source_.isolated_tenant())};
   }
-  const page::SimilarityEncoder::Memory memory{source_.table(),
-                                               std::bind_front(&PageSource::read, &source_)};
+  const page::HashedMemory memory{source_.table(), std::bind_front(&PageSource::read, &source_)};
   encoder_ = co_await compute().run(
       [&] { return std::make_unique<page::SimilarityEncoder>(memory, sharing); });
 }

@@ -274,23 +274,16 @@ Task<Buffer> Log::read_unchecked(Extent extent) {
 Task<> Log::list(std::function<void(Extent, const Frame::Label&)> visit) {
   co_await open(false);
   const LogKey key = key_;
-  const uint64_t size = file_.size();
-  uint64_t next = 0;
+  const size_t segments = (file_.size() + kListingSegment - 1) / kListingSegment;
   Semaphore visiting;
-  const auto search = [&]() -> Task<> {
-    while (next < size) {
-      const uint64_t begin = std::exchange(next, next + kListingSegment);
-      const auto found = co_await blocking().run(
-          [&] { return find_frames(file_, key, begin, begin + kListingSegment); });
-      // One segment for each turn of the loop, which has moves to serve too.
-      const Semaphore::Permit turn = co_await visiting.acquire();
-      for (const auto& [extent, label] : found) visit(extent, label);
-      co_await sleep(1ms);
-    }
-  };
-  TaskGroup searches;
-  for (size_t i = 0; i < kSegmentsAtOnce && next < size; ++i) searches.start(search());
-  co_await searches.join();
+  co_await for_each_index(segments, kSegmentsAtOnce, [&](size_t i) -> Task<> {
+    const auto found = co_await blocking().run(
+        [&] { return find_frames(file_, key, i * kListingSegment, (i + 1) * kListingSegment); });
+    // One segment for each turn of the loop, which has moves to serve too.
+    const Semaphore::Permit turn = co_await visiting.acquire();
+    for (const auto& [extent, label] : found) visit(extent, label);
+    co_await sleep(1ms);
+  });
 }
 
 void Log::add_peer(const std::shared_ptr<Peer>& peer) {

@@ -14,9 +14,8 @@ void save_unwritten(const Path& directory, const std::vector<Log::Write>& frames
   if (frames.empty()) return;
   const File file = File::open(directory / kFile, O_WRONLY | O_CREAT | O_TRUNC, 0600);
   for (const Log::Write& write : frames) {
-    std::array<uint8_t, sizeof(Extent)> header{};
-    store_at(header.data(), write.extent);
-    file.write(header);
+    Extent extent = write.extent;
+    file.write(bytes_of(extent));
     file.write(write.frame.bytes().span());
   }
 }

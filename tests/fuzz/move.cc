@@ -140,9 +140,11 @@ void try_input(Bytes input) {
                            {.effort = page::Effort::kNone});
   }
   if (proto::Pulled pulled; input[0] == 'r' && pulled.ParseFromString(body)) {
-    for (const auto& crossed : transfer::decode_pages(ends().sink, ends().offer, ends().all,
-                                                      {pulled, payload}, std::nullopt)
-                                   .parts) {
+    const page::HashedMemory sink{ends().sink.table(),
+                                  std::bind_front(&transfer::PageSink::read, &ends().sink)};
+    for (const auto& crossed :
+         transfer::decode_pages(sink, ends().offer, ends().all, {pulled, payload}, std::nullopt)
+             .parts) {
       for (size_t i = 0; i < crossed.pages.size(); ++i) {
         const Bytes original = page::page_at(bytes_of(*ends().source), crossed.pages.which[i]);
         GANGWAY_CHECK(std::ranges::equal(crossed.pages[i], original));

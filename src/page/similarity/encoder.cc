@@ -34,7 +34,7 @@ struct SimilarityEncoder::Group {
   bool is_filtered() const { return content == Content::kWords; }
 };
 
-SimilarityEncoder::SimilarityEncoder(Memory memory, std::optional<Sharing> sharing)
+SimilarityEncoder::SimilarityEncoder(HashedMemory memory, std::optional<Sharing> sharing)
     : memory_(std::move(memory)),
       sharing_(std::move(sharing)),
       index_(memory_.table.size()),

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <functional>
-
 #include "page/digest_table.h"
 #include "page/similarity/base_cache.h"
 #include "page/similarity/content.h"
@@ -20,12 +18,6 @@ class SimilarityEncoder {
   enum class Level {
     kFast,
     kThorough,  // with a slower search, for about half as much CPU again
-  };
-
-  // The guest's memory. It may be written at any time.
-  struct Memory {
-    const DigestTable& table;
-    std::function<void(std::span<const PageNumber>, MutableBytes into)> read;  // any thread
   };
 
   // Bases of other guests.
@@ -48,7 +40,7 @@ class SimilarityEncoder {
     size_t own_in_cache = 0;  // those of the layout's shared bases that this encoder put there
   };
 
-  SimilarityEncoder(Memory memory, std::optional<Sharing> sharing);
+  SimilarityEncoder(HashedMemory memory, std::optional<Sharing> sharing);
 
   // Any thread.
   Encoded encode(Bytes pages, Level level);
@@ -73,7 +65,7 @@ class SimilarityEncoder {
   Buffer prepend_bases(Group& group, const Buffer& members) const;
   void describe(const Group& group, size_t packed_bytes, proto::SimilarPages& layout) const;
 
-  const Memory memory_;
+  const HashedMemory memory_;
   const std::optional<Sharing> sharing_;
   SketchIndex index_;
   std::vector<std::atomic<State>> states_;

@@ -3,7 +3,6 @@
 #include "net/network.h"
 
 #include "net/tls_stream.h"
-#include "net/traffic.h"
 #include "sim/fakes/wire.h"
 
 namespace gangway::net {

@@ -24,3 +24,26 @@ Every path, option, configuration key, metric and link in the documents was look
 - The README said that a hostile host's definitions give it root on another host. That XML is now checked.
 - The alert `GangwayRecordUnreadable` was missing from the operations guide.
 - The checker's list said that nothing had run under KVM, and `scaling.md` still said "names" and "shares" for fingerprints and shards.
+
+## A first reader of the operations guide
+
+An independent reader followed the guide at `31102ea`, in a lab of five libvirt hosts: a drain, a loss of power, and a drain back. That worked.
+The reader marked 37 sentences that had to be read twice, and 18 places where the guide was silent or the programs differed from it.
+The package, systemd, upgrades, the web page and most rows of the table of failures were not tried.
+
+| what stopped the reader | now |
+|---|---|
+| "Image" was taken for a disk, and a libvirt fleet had none after its drain | The guide begins with seven words. It says that a domain's image is erased when its drain ends |
+| The guide ended at `uncordon`, and the guests stayed away | It says so, and how to use the empty rack |
+| It said that the dry run names any guest whose pause will not fit. With a limit of 5 ms it named none | **The guide was wrong.** Only pauses that read all memory are predicted |
+| It said that the estimate leaves out the saving from similar pages | **Wrong too**, since [the plan counts on them](forecasts.md#real-memory) |
+| `gangway image prune` failed as written, and libvirtd could be restarted before the hook existed | Both commands are mended |
+| No defaults, no size for `data_dir`, no example of the progress line, no exit status for a missed deadline | All are given |
+| Most of the 37 sentences had a "that" or "it" with two possible meanings, or put the exception before the rule | They are rewritten. The reader has not seen the new ones |
+
+**Not mended in the programs**; the documents now say how each behaves:
+
+- The dry run accepts a limit that no short pause could meet. The real drain at 5 ms had 14 aborts in 46 s, and slowed a guest by 38%.
+- `uncordon` of a rack does not mention its hosts that stay cordoned. A repeated `drain` does not say that it ignores its options.
+- A committed move has `"abort_cause": "FAULT"` in JSON, because that is the field's zero.
+- `gangway status` says `silent` where all else says "unreachable". After `uncordon`, `drains watch` tells the operator to drain again.

@@ -1,18 +1,9 @@
 #pragma once
 
-#include "agent/domains/domains.h"
 #include "agent/gauges.h"
-#include "agent/guest_reconciler.h"
+#include "agent/moves.h"
 #include "base/cpu_limiter.h"
-#include "dedup/sent_log.h"
-#include "dedup/service.h"
-#include "move/read_turn.h"
-#include "proto/move.pb.h"
 #include "rack/health/monitor.h"
-
-namespace gangway::transfer {
-struct SenderContext;
-}
 
 namespace gangway::agent {
 
@@ -42,8 +33,6 @@ class Agent {
   proto::LastWork last_work() const;
   void route_domains(net::Router& router);
   Task<> follow_cpu_limit();
-  Task<proto::MoveEnded> send(proto::MoveOrder order);
-  Task<proto::MoveBegun> receive(proto::BeginMove request, net::ConnectionPtr source);
 
   const Settings settings_;
   ledger::Client ledger_;
@@ -54,14 +43,12 @@ class Agent {
   rack::HealthMonitor health_{member_, make_gauges(member_, vault_)};
   LocalGuests guests_;
   dedup::Service dedup_;
-  dedup::SentLog sent_log_{member_};
-  std::weak_ptr<transfer::SenderContext> sender_context_;
-  move::ReadTurn read_turn_;
+  move::Host move_host_{fenced_ledger_, member_};
   VaultReconciler vault_reconciler_;
   const std::unique_ptr<Domains> domains_;  // null on a host without libvirt
   GuestReconciler reconciler_{fenced_ledger_, guests_, vault_reconciler_, registration_,
                               domains_ ? &domains_->reconciler() : nullptr};
-  bool started_ = false;
+  Moves moves_{move_host_, vault_, dedup_, guests_, reconciler_, domains_.get()};
 };
 
 }  // namespace gangway::agent

@@ -5,7 +5,6 @@
 #include <algorithm>
 
 #include "base/names.h"
-#include "move/commit.h"
 #include "vault/unwritten.h"
 
 namespace gangway::agent {
@@ -36,42 +35,18 @@ Task<> GuestReconciler::poll() {
   }
 }
 
-Task<> GuestReconciler::finish_move(std::shared_ptr<guest::LocalGuest> local_guest,
-                                    Task<RunDecision> move) {
-  RunDecision decision = RunDecision::kWait;
-  const auto decide = [&]() -> Task<> { decision = co_await std::move(move); };
-  const auto error = co_await try_await(decide());
-  const auto slot = slot_of(local_guest->name());
-  GANGWAY_CHECK(slot->move.has_value());
-  slot->move.reset();
-  if (error) {
-    reconcile_soon(local_guest->name());
-    throw Error(*error);
-  }
-  const bool is_domain = local_guest->definition().has_libvirt();
-  const bool is_source = local_guest->has_run_here();
-  if (decision == RunDecision::kRun) {
-    local_guest->note_running();
-  } else if (decision == RunDecision::kKeep) {
-    awaiting_commit_.insert(local_guest->name());
-  } else if (!is_domain || !is_source) {
-    co_await guests_.destroy(local_guest);
-  }
-  if (!is_domain || decision != (is_source ? RunDecision::kEnd : RunDecision::kRun)) co_return;
-  // A domain's definition must follow it. If it has arrived, that comes before the commit.
-  if (co_await try_await(reconcile_domain(local_guest->name())))
-    reconcile_soon(local_guest->name());
-}
-
 Task<> GuestReconciler::reconcile_domain(std::string guest) {
-  const auto record = co_await ledger_.confirm(guest);
-  if (!record) throw Error(Error::kNotFound, "it has no record");
-  co_await domains_->reconcile(guest, record);
+  const auto attempt = [&]() -> Task<> {
+    const auto record = co_await ledger_.confirm(guest);
+    if (!record) throw Error(Error::kNotFound, "it has no record");
+    co_await domains_->reconcile(guest, record);
+  };
+  if (co_await try_await(attempt())) reconcile_soon(guest);
 }
 
 void GuestReconciler::reconcile_soon(const std::string& guest) {
   const auto slot = slot_of(guest);
-  if (slot->move && slot->move->is_open()) {
+  if (slot->move && (slot->move->source == nullptr || slot->move->source->has_opened())) {
     // A move finds its own outcome, but may not know yet that somebody else has aborted it.
     spawn("checking a move of " + guest, [this, slot, guest, id = slot->move->id]() -> Task<> {
       const auto record = co_await ledger_.confirm(guest);
@@ -149,21 +124,16 @@ Task<> GuestReconciler::reconcile(std::string guest) {
     const uint64_t move = record->move().id();
     if (record->owner() == self_.host ||
         std::ranges::count(local_guests, move, &guest::LocalGuest::instance) != 0) {
-      proto::ChangeGuest abort;
-      abort.set_guest(guest);
-      abort.mutable_abort()->set_id(move);
-      abort.mutable_abort()->set_reason(self_.host + " was no longer running its end of the move");
-      record = co_await ledger_.ask(abort);
+      record = co_await ledger_.ask(ledger::abort_request(
+          guest, MoveId{move}, self_.host + " was no longer running its end of the move"));
     }
   }
   // An instance that a move left behind may outlast its guest. If the store knows how that move
   // ended, it has not been wiped, and says that the guest was deleted.
   for (const auto& local_guest : guests_.of(guest)) {
     if (record) break;
-    proto::ChangeGuest abort;
-    abort.set_guest(guest);
-    abort.mutable_abort()->set_id(guests_.last_move(*local_guest));
-    record = co_await ledger_.ask(abort);
+    record =
+        co_await ledger_.ask(ledger::abort_request(guest, MoveId{guests_.last_move(*local_guest)}));
   }
   if (domains_ != nullptr) record = co_await domains_->reconcile(guest, std::move(record));
   if (!record) {
@@ -259,14 +229,29 @@ Task<> GuestReconciler::follow_commit(const GuestRecord& record) {
   }
   awaiting_commit_.insert(guest);
   if (is_source && move.source_check() == proto::MoveRecord::NO_CHECK) {
-    // The paused instance is the only one that the record lets this host keep.
-    const auto local_guests = guests_.of(guest);
-    co_await move::commit_at_restarted_source(
-        ledger_, record, local_guests.empty() ? nullptr : local_guests[0].get());
+    co_await check_after_restart(guest, record.uncommitted());
   } else if (!is_source && !record.uncommitted().replicas().empty()) {
     co_await ledger_.ask(ledger::synced_request(self_, guest, MoveId{move.id()}, {}));
     vault_reconciler_.wake();
   }
+}
+
+// The source's check, when only the root is left to check against. The paused instance is the only
+// one that the record lets this host keep, and its process may have gone.
+Task<> GuestReconciler::check_after_restart(std::string guest, proto::UncommittedMove move) {
+  const auto instances = guests_.of(guest);
+  const bool can_check =
+      !instances.empty() && move.device_state_digest().size() == sizeof(page::Digest);
+  proto::ChangeGuest change =
+      ledger::checked_request(guest, MoveId{move.move().id()},
+                              can_check ? proto::MoveRecord::CHECKED : proto::MoveRecord::SKIPPED);
+  if (can_check && !co_await move::matches_root(*instances[0], move)) {
+    spdlog::error("a broken promise: the paused instance differs from what was sent: guest={}",
+                  guest);
+    // A root does not tell how many pages differ.
+    change.mutable_checked()->mutable_stats()->mutable_pause()->set_pages_wrongly_unread(1);
+  }
+  co_await ledger_.retry_until_answered(change);
 }
 
 Task<> GuestReconciler::start(const GuestRecord& record) {

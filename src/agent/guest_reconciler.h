@@ -28,8 +28,7 @@ class GuestReconciler {
   struct Move {
     uint64_t id;
     std::function<void(std::string)> cancel;
-    std::function<bool()> is_open = [] { return true; };  // in the ledger, as far as this end knows
-    std::function<bool(std::shared_ptr<move::Redirect>)> redirect;  // only at the source
+    move::SourceMove* source = nullptr;  // null at the destination
   };
   struct Slot {
     Semaphore lock;
@@ -43,20 +42,20 @@ class GuestReconciler {
   Task<> reconcile_all();
   Task<std::set<std::string>> find_unmanaged();  // only asks the ledger, and changes no guest
   Task<> poll();  // notices processes that die and moves that commit; never returns
-  // Runs one end of a move, and then does with the instance what was decided. The caller holds the
-  // lock.
-  Task<> finish_move(std::shared_ptr<guest::LocalGuest> local_guest,
-                     Task<ledger::RunDecision> move);
+
+  // For the end of a move, whose caller holds the lock.
+  Task<> reconcile_domain(std::string guest);  // at once, or else soon
+  void watch_for_commit(const std::string& guest) { awaiting_commit_.insert(guest); }
   bool is_awaiting_commit(const std::string& guest) const {
     return awaiting_commit_.contains(guest);
   }
 
  private:
   Task<> reconcile(std::string guest);
-  Task<> reconcile_domain(std::string guest);
   Task<> apply_record(proto::GuestRecord record);
   Task<> check_is_gone(const proto::GuestRecord& record);
   Task<> follow_commit(const proto::GuestRecord& record);
+  Task<> check_after_restart(std::string guest, proto::UncommittedMove move);
   Task<> start(const proto::GuestRecord& record);
 
   ledger::FencedLedgerClient& ledger_;

@@ -37,16 +37,16 @@ proto::GuestSurvey sample(guest::LocalGuest& local_guest, uint64_t one_in) {
 }
 
 // It reads none of the guest's memory unless the pause would have to.
-Task<> forecast_pause(guest::LocalGuest& local_guest, bool verify_full, move::ReadTurn& read_turn,
+Task<> forecast_pause(guest::LocalGuest& local_guest, bool verify_full, move::FullReads& full_reads,
                       Time hurry_from, proto::GuestSurvey& found) {
-  if (local_guest.leaving) co_return;
+  if (local_guest.is_leaving()) co_return;
   const Semaphore::Permit permit = co_await local_guest.lock();
   guest::MemoryVerifier verifier(local_guest,
                                  verify_full ? guest::Doubt("--verify full") : std::nullopt);
   co_await verifier.inspect(Priority::kNormal);
   move::PauseForecast forecast;
   if (verifier.doubt()) {
-    forecast = co_await move::PauseForecast::make(local_guest, verifier, read_turn, hurry_from);
+    forecast = co_await move::PauseForecast::make(local_guest, verifier, full_reads, hurry_from);
   }
   found.set_pause_us(to_microseconds(forecast.shortest));
   found.set_min_pause_us(to_microseconds(forecast.min_limit));
@@ -58,7 +58,7 @@ Task<> forecast_pause(guest::LocalGuest& local_guest, bool verify_full, move::Re
 }  // namespace
 
 Task<proto::SurveyReply> survey(std::vector<std::shared_ptr<guest::LocalGuest>> local_guests,
-                                proto::Survey request, move::ReadTurn& read_turn) {
+                                proto::Survey request, move::FullReads& full_reads) {
   const absl::flat_hash_set<std::string> asked(request.guests().begin(), request.guests().end());
   const absl::flat_hash_set<uint32_t> wanted(request.wanted().begin(), request.wanted().end());
   proto::SurveyReply reply;
@@ -66,7 +66,7 @@ Task<proto::SurveyReply> survey(std::vector<std::shared_ptr<guest::LocalGuest>> 
   TaskGroup guests;
   for (const auto& local_guest : local_guests) {
     const bool describe = asked.contains(local_guest->name());
-    if (local_guest->leaving || (!describe && wanted.empty())) continue;
+    if (local_guest->is_leaving() || (!describe && wanted.empty())) continue;
     guests.start([&, local_guest, describe]() -> Task<> {
       const Semaphore::Permit permit = co_await local_guest->lock();
       proto::GuestSurvey found = co_await compute().run(
@@ -91,7 +91,7 @@ Task<proto::SurveyReply> survey(std::vector<std::shared_ptr<guest::LocalGuest>> 
   const Time hurry_from = now() + 500ms;  // a drain waits only a second for its survey
   for (auto& [local_guest, found] : described) {
     co_await try_await(
-        forecast_pause(*local_guest, request.verify_full(), read_turn, hurry_from, found));
+        forecast_pause(*local_guest, request.verify_full(), full_reads, hurry_from, found));
     *reply.add_guests() = std::move(found);
   }
   co_return reply;

@@ -163,6 +163,13 @@ Task<> LocalGuest::prefault(std::vector<uint32_t> zero_chunks, size_t first) {
   co_await lanes.join();
 }
 
+Task<std::shared_ptr<Semaphore::Permit>> LocalGuest::lock_to_leave() {
+  const auto permit = std::make_shared<Semaphore::Permit>();
+  move_lock_ = permit;
+  *permit = co_await lock();
+  co_return permit;
+}
+
 void LocalGuest::note_running() {
   if (tracker_.has_started())
     spawn("ending the tracking of " + name(), end_tracking(shared_from_this()));

@@ -29,7 +29,9 @@ class LocalGuest : public std::enable_shared_from_this<LocalGuest> {
 
   // While the guest runs here, a caller must hold this lock to use the table or any method below.
   Task<Semaphore::Permit> lock() { return lock_.acquire(); }
-  bool leaving = false;  // a move holds the lock, and will for long
+  // The same lock for a move, which will hold it for long. So others look at is_leaving() first.
+  Task<std::shared_ptr<Semaphore::Permit>> lock_to_leave();
+  bool is_leaving() const { return !move_lock_.expired(); }
   page::DigestTable& table() { return table_; }
 
   PageTracker& tracker() { return tracker_; }
@@ -60,13 +62,6 @@ class LocalGuest : public std::enable_shared_from_this<LocalGuest> {
   // How fast a pause would read its memory. It reads about that many pages in the same way, and
   // none that is swapped out.
   Task<double> measure_read_bytes_per_second(size_t pages_to_read);
-  // The last time that a move gave up, because reading all memory made its pauses too long.
-  struct SlowRead {
-    Duration took{};  // until it was cut short
-    Duration limit{};
-    Time at{};
-  };
-  SlowRead slow_read;
   Task<size_t> count_pages_in_use();  // all but those of chunks that a sweep skips as holes
   // Hashes these pages (ascending) again, and returns those whose content has changed.
   Task<std::vector<PageNumber>> rehash(std::span<const PageNumber> pages, Pool& pool,
@@ -97,6 +92,7 @@ class LocalGuest : public std::enable_shared_from_this<LocalGuest> {
   std::unique_ptr<Vmm> vmm_;
   Memory& memory_;
   Semaphore lock_;
+  std::weak_ptr<Semaphore::Permit> move_lock_;  // from when a move begins to wait for it
   page::DigestTable table_;
   PageTracker tracker_;
   std::atomic<Time> swept_at_;

@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "move/commit.h"
+#include "move/phase.h"
 #include "page/compression.h"
 #include "transfer/wire.h"
 #include "vault/unwritten.h"
@@ -19,49 +19,41 @@ constexpr size_t kMaxDeviceStateBytes = 128 * kMiB;
 
 }  // namespace
 
-DestinationMove::DestinationMove(ledger::FencedLedgerClient& ledger,
-                                 std::shared_ptr<dedup::DedupSession> session,
+DestinationMove::DestinationMove(Host& host, std::shared_ptr<dedup::DedupSession> session,
                                  std::shared_ptr<guest::LocalGuest> local_guest,
                                  net::ConnectionPtr source, const proto::OpenedMove& move,
-                                 Path directory, ReadTurn& read_turn)
-    : ledger_(ledger),
+                                 Path directory)
+    : host_(host),
       guest_(std::move(local_guest)),
       source_(std::move(source)),
       directory_(std::move(directory)),
-      read_turn_(read_turn),
+
       verifier_(*guest_, ordered_doubt(session->gang(), move)),
       sink_(guest_),
       pages_(std::move(session), sink_, source_, "guest=" + guest_->name()),
-      handover_(ledger.self(), guest_->name(), move_that_made(guest_->instance()),
+      handover_(host.ledger.self(), guest_->name(), move_that_made(guest_->instance()),
                 guest_->instance()) {}
 
 void DestinationMove::route(net::Router& router) {
-  router.on<proto::Offer>(Allow::kHosts, [](auto& offer, Call& call) -> Task<proto::Accepted> {
+  const auto route = [&]<typename Reply, typename Request>(
+                         Task<Reply> (DestinationMove::*handler)(const Request&)) {
+    router.on<Request>(Allow::kHosts, [handler](auto& request, Call& call) -> Task<Reply> {
+      const auto receiver = move_of<DestinationMove>(call);
+      co_return co_await std::invoke(handler, receiver, request);
+    });
+  };
+  route(&DestinationMove::accept);
+  route(&DestinationMove::prepare);
+  route(&DestinationMove::take_read_turn);
+  route(&DestinationMove::check_in_pause);
+  route(&DestinationMove::cancel_switchover);
+  router.on<proto::Finalize>(Allow::kHosts, [](auto& root, Call& call) -> Task<proto::Finalized> {
     const auto receiver = move_of<DestinationMove>(call);
-    co_return co_await receiver->accept(offer);
+    co_return co_await receiver->finalize(root, call.payload);
   });
-  router.on<proto::Prepare>(Allow::kHosts, [](auto& request, Call& call) -> Task<proto::Prepared> {
-    const auto receiver = move_of<DestinationMove>(call);
-    co_return co_await receiver->prepare(request);
-  });
-  router.on<proto::TakeReadTurn>(Allow::kHosts,
-                                 [](auto&, Call& call) -> Task<proto::ReadTurnTaken> {
-                                   co_return move_of<DestinationMove>(call)->take_read_turn();
-                                 });
-  router.on<proto::Pausing>(Allow::kHosts, [](auto&, Call& call) -> Task<proto::Verification> {
-    const auto receiver = move_of<DestinationMove>(call);
-    co_return co_await receiver->check_in_pause();
-  });
-  router.on<proto::CancelSwitchover>(
-      Allow::kHosts, [](auto&, Call& call) -> Task<proto::SwitchoverCancelled> {
-        co_return move_of<DestinationMove>(call)->cancel_switchover();
-      });
-  router.on<proto::Finalize>(Allow::kHosts,
-                             [](auto& final_message, Call& call) -> Task<proto::Finalized> {
-                               const auto receiver = move_of<DestinationMove>(call);
-                               co_return co_await receiver->finalize(final_message, call.payload);
-                             });
 }
+
+// ---- The steps
 
 proto::MoveBegun DestinationMove::begin(std::string zero_chunks) {
   source_->state<std::weak_ptr<DestinationMove>>() = weak_from_this();
@@ -78,15 +70,22 @@ proto::MoveBegun DestinationMove::begin(std::string zero_chunks) {
   return begun;
 }
 
-Task<ledger::RunDecision> DestinationMove::run() {
+Task<> DestinationMove::await_root() {
   const auto may_ask = [&] { return handover_.has_sent_root() || handover_.has_given_up(); };
   while (!co_await changed_.until(may_ask, now() + kLivenessInterval)) {
     if (sink_.has_failed()) cancel("the guest's new instance has died");
   }
+  advance(step_, Step::kReceiving, Step::kDeciding);
+}
+
+Task<ledger::RunDecision> DestinationMove::take_over() {
   ledger::RunDecision decision = co_await ledger_.await_outcome(handover_);
   if (decision == ledger::RunDecision::kRun && !guest_->vmm().is_alive() &&
       guest::writes_to_disk(guest_->definition())) {
-    co_await give_back();
+    // The coordinator gives a lost guest back to its source only if its image is restorable. That
+    // this one has not written to its disks is known only here.
+    co_await ledger_.retry_until_answered(ledger::report_request(
+        ledger_.self(), guest_->name(), guest_->instance(), proto::ChangeGuest::Report::NEVER_RAN));
     decision = ledger::RunDecision::kEnd;
   }
   std::optional<Error> error;
@@ -94,26 +93,29 @@ Task<ledger::RunDecision> DestinationMove::run() {
     error = co_await try_await(blocking().run([&] { guest_->vmm().resume(); }, Priority::kUrgent));
   }
   if (!handover_.has_sent_root()) source_->tell(proto::MoveAborted());
-  decided_ = true;
+  advance(step_, Step::kDeciding, Step::kDecided);
   turn_.reset();
   changed_.notify();
   if (error) throw Error(*error);
   co_return decision;
 }
 
-// The coordinator gives a lost guest back to its source only if its image is restorable. That this
-// one has not written to its disks is known only here.
-Task<> DestinationMove::give_back() {
-  proto::ChangeGuest change;
-  change.set_guest(guest_->name());
-  change.mutable_report()->set_what(proto::ChangeGuest::Report::NEVER_RAN);
-  change.mutable_report()->set_instance(guest_->instance());
-  change.mutable_report()->set_boot_id(ledger_.self().boot_id);
-  co_await ledger_.retry_until_answered(change);
+Task<> DestinationMove::sync_image() {
+  try {
+    std::vector<std::string> hosts = co_await image_.sync();
+    vault::remove_unwritten(directory_);
+    synced_hosts_ = std::move(hosts);
+  } catch (const Error& error) {
+    spdlog::warn("the image must be saved by repair: {}: guest={}", error.what(), guest_->name());
+  }
+  advance(step_, Step::kDecided, Step::kSynced);
 }
 
-Task<bool> DestinationMove::commit() {
-  return commit_at_destination(ledger_, *guest_, image_, directory_);
+Task<bool> DestinationMove::report_synced() {
+  advance(step_, Step::kSynced, Step::kReported);
+  const auto error = co_await try_await(ledger_.retry_until_answered(
+      ledger::synced_request(ledger_.self(), guest_->name(), handover_.move(), synced_hosts_)));
+  co_return !error && !synced_hosts_.empty();
 }
 
 void DestinationMove::cancel(std::string reason) {
@@ -122,6 +124,8 @@ void DestinationMove::cancel(std::string reason) {
   changed_.notify();
 }
 
+// ---- The source's calls
+
 Task<proto::Accepted> DestinationMove::accept(const proto::Offer& offer) {
   if (phase_ == Phase::kFinalizing)
     throw Error(Error::kInvalid, "an offer arrived in the wrong phase of the move");
@@ -129,8 +133,6 @@ Task<proto::Accepted> DestinationMove::accept(const proto::Offer& offer) {
   if (sink_.has_failed()) cancel("the guest's new instance has died");
   return pages_.accept(offer);
 }
-
-// ---- The pause
 
 Task<proto::Prepared> DestinationMove::prepare(const proto::Prepare& request) {
   co_await changed_.until([&] { return phase_ != Phase::kCancelling; });
@@ -171,14 +173,14 @@ Task<> DestinationMove::check_ahead() {
   co_await guest_->table().prepare_root(Priority::kNormal);
 }
 
-proto::ReadTurnTaken DestinationMove::take_read_turn() {
-  turn_ = read_turn_.try_take();
+Task<proto::ReadTurnTaken> DestinationMove::take_read_turn(const proto::TakeReadTurn&) {
+  turn_ = host_.full_reads.try_take_turn();
   proto::ReadTurnTaken reply;
   reply.set_taken(turn_ != nullptr);
-  return reply;
+  co_return reply;
 }
 
-Task<proto::Verification> DestinationMove::check_in_pause() {
+Task<proto::Verification> DestinationMove::check_in_pause(const proto::Pausing&) {
   if (phase_ != Phase::kPrecopy || preparing_)
     throw Error(Error::kInvalid, "a Pausing arrived in the wrong phase of the move");
   phase_ = Phase::kChecking;
@@ -193,7 +195,8 @@ Task<proto::Verification> DestinationMove::check_in_pause() {
   co_return describe(verifier_);
 }
 
-proto::SwitchoverCancelled DestinationMove::cancel_switchover() {
+Task<proto::SwitchoverCancelled> DestinationMove::cancel_switchover(
+    const proto::CancelSwitchover&) {
   if (phase_ == Phase::kChecking) {
     check_ended_ = now();
     phase_ = Phase::kCancelling;
@@ -206,7 +209,7 @@ proto::SwitchoverCancelled DestinationMove::cancel_switchover() {
   turn_.reset();
   proto::SwitchoverCancelled reply;
   reply.set_read_us(to_microseconds(check_ended_ - check_began_));
-  return reply;
+  co_return reply;
 }
 
 Task<proto::Finalized> DestinationMove::finalize(const proto::Finalize& final_message,
@@ -235,7 +238,7 @@ Task<proto::Finalized> DestinationMove::finalize(const proto::Finalize& final_me
   image.set_restorable(!guest::writes_to_disk(guest_->definition()));
   if (!handover_.verified(std::move(image))) throw Error(Error::kConflict, "the move is over");
   changed_.notify();
-  co_await changed_.until([&] { return decided_; });
+  co_await changed_.until([&] { return step_ >= Step::kDecided; });
   co_return finalized;
 }
 

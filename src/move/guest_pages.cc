@@ -37,7 +37,7 @@ class ResidentGuest : public dedup::ResidentMemory {
   std::string_view isolated_tenant() const override { return isolated_tenant_; }
   Task<> visit_hashes(Visitor visit) override {
     const auto local_guest = guest_.lock();
-    if (!local_guest || local_guest->leaving) co_return;
+    if (!local_guest || local_guest->is_leaving()) co_return;
     const Semaphore::Permit permit = co_await local_guest->lock();
     co_await visit(local_guest->table(), local_guest->stale());
   }

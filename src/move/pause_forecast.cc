@@ -17,13 +17,12 @@ constexpr size_t kMeasurements = 3;  // one alone has been off by three times
 constexpr double kCostOfSplitPages = 1.25;
 constexpr Duration kRestOfPause = 40ms;
 constexpr Duration kMaxWaitForTurn = 1s;
-constexpr Duration kSlowReadRemembered = 1min;  // longer than a drain asks before it refuses
 
 // It reads as a pause does: alone on the host, if it can.
-Task<double> measure_full_read(guest::LocalGuest& guest, ReadTurn& read_turn, Time hurry_from) {
+Task<double> measure_full_read(guest::LocalGuest& guest, FullReads& full_reads, Time hurry_from) {
   const Time deadline = std::min(now() + kMaxWaitForTurn, hurry_from);
-  ReadTurn::Held turn;
-  while (!(turn = read_turn.try_take()) && now() < deadline) co_await sleep(10ms);
+  FullReads::Turn turn;
+  while (!(turn = full_reads.try_take_turn()) && now() < deadline) co_await sleep(10ms);
   const CoresReserved cores;
   std::vector<double> rates;
   do {
@@ -36,7 +35,7 @@ Task<double> measure_full_read(guest::LocalGuest& guest, ReadTurn& read_turn, Ti
 }  // namespace
 
 Task<PauseForecast> PauseForecast::make(guest::LocalGuest& guest, guest::MemoryVerifier& verifier,
-                                        ReadTurn& read_turn, Time hurry_from) {
+                                        FullReads& full_reads, Time hurry_from) {
   co_await verifier.inspect(Priority::kNormal);
   PauseForecast forecast;
   if (!verifier.doubt()) {
@@ -44,11 +43,10 @@ Task<PauseForecast> PauseForecast::make(guest::LocalGuest& guest, guest::MemoryV
         co_await guest.measure_read_bytes_per_second(kPagesForShortPause);
     co_return forecast;
   }
-  forecast.read_bytes_per_second = co_await measure_full_read(guest, read_turn, hurry_from);
+  forecast.read_bytes_per_second = co_await measure_full_read(guest, full_reads, hurry_from);
 
   // The sample knows nothing of the destination, which reads at the same time.
-  const bool was_slow = now() < guest.slow_read.at + kSlowReadRemembered;
-  const auto slow = was_slow ? guest.slow_read : guest::LocalGuest::SlowRead();
+  const FullReads::Slow slow = full_reads.last_slow(guest.instance());
   const Duration reading =
       std::max(forecast.time_to_read(co_await guest.count_pages_in_use()), slow.took);
   forecast.shortest = reading + kRestOfPause;

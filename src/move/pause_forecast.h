@@ -3,7 +3,7 @@
 #include <cmath>
 
 #include "guest/tracking/memory_verifier.h"
-#include "move/read_turn.h"
+#include "move/full_reads.h"
 
 namespace gangway::move {
 
@@ -12,7 +12,7 @@ struct PauseForecast {
   // The caller holds the guest's lock. It times a read of some of the guest's memory. For a pause
   // that will read all of it, it takes the median of a few, unless `hurry_from` has passed.
   static Task<PauseForecast> make(guest::LocalGuest& guest, guest::MemoryVerifier& verifier,
-                                  ReadTurn& read_turn, Time hurry_from = Time::max());
+                                  FullReads& full_reads, Time hurry_from = Time::max());
 
   Duration time_to_read(size_t pages) const {
     return from_seconds(pages * kPageSize / read_bytes_per_second);

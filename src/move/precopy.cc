@@ -19,25 +19,17 @@ constexpr size_t kMaxPagesInUrgentRound = 1024;
 // Between the rounds that are sent while a hypervisor is on its way to the pause.
 constexpr Duration kApproachInterval = 30ms;
 // After this long, a move no longer waits for other pauses to finish reading.
-constexpr Duration kMaxWaitForTurns = 2 * ReadTurn::kLongest;
+constexpr Duration kMaxWaitForTurns = 2 * FullReads::kLongestTurn;
 
 }  // namespace
 
 Precopy::Precopy(Parts parts, uint64_t move, std::string label, PauseForecast forecast)
-    : guest_(parts.guest),
-      departing_(parts.departing),
-      verifier_(parts.verifier),
-      pages_(parts.pages),
-      destination_(parts.destination),
-      pacer_(parts.pacer),
-      member_(parts.member),
-      stats_(parts.stats),
-      read_turn_(parts.read_turn),
+    : parts_(parts),
       move_(move),
       label_(std::move(label)),
       forecast_(forecast),
       policy_(parts.budget, guest_.bytes(), move),
-      preparer_(guest_, parts.verifier, parts.budget, pages_, destination_) {}
+      preparer_(guest_, parts.verifier, parts.budget, pages_, parts.destination) {}
 
 Task<> Precopy::begin() {
   guest::Departure& departure = guest_.vmm().departure();
@@ -48,7 +40,7 @@ Task<> Precopy::begin() {
       transfer::write_bitmap(co_await compute().run([&] { return guest_.zero_chunks(); })));
   begin.set_offer(co_await blocking().run([&] { return departure.begin(); }));
   set_urgency(AskGrant::CATCHING_UP);
-  const auto begun = co_await destination_.call<proto::MoveBegun>(begin);
+  const auto begun = co_await parts_.destination.call<proto::MoveBegun>(begin);
   co_await blocking().run([&] { departure.accept(begun.answer()); });
   set_urgency(AskGrant::BULK);
   spdlog::debug("began: {}", label_);
@@ -72,7 +64,7 @@ Task<> Precopy::send_cold_pages() {
   preparer_.check_ahead();
   tell_progress(pages_.count_due(), /*bulk_done=*/true);
   co_await pages_.all_accepted();
-  stats_.set_rounds(1);
+  parts_.stats.set_rounds(1);
   spdlog::debug("sent the cold pages: {}", label_);
 }
 
@@ -122,7 +114,7 @@ Task<PrecopyPolicy::Round> Precopy::send_round() {
   co_await pages_.all_accepted();
   const Duration took = now() - began;
   co_await guest_.scan(Priority::kUrgent);
-  stats_.set_rounds(stats_.rounds() + 1);
+  parts_.stats.set_rounds(parts_.stats.rounds() + 1);
 
   const size_t left = pages_.count_due();
   spdlog::debug("round of {} pages in {}, {} left: {}", sent, format_duration(took), left, label_);
@@ -133,8 +125,8 @@ Task<PrecopyPolicy::Round> Precopy::send_round() {
       .left = left,
       .written_per_second = guest_.dirty_bytes_per_second() / kPageSize,
       .left_at_cap = pages_.time_at_cap(left),
-      .read_time = forecast_.time_to_read(prepared ? verifier_.pages_to_read_in_pause() : 0),
-      .reads_all = verifier_.doubt().has_value(),
+      .read_time = forecast_.time_to_read(prepared ? parts_.verifier.pages_to_read_in_pause() : 0),
+      .reads_all = parts_.verifier.doubt().has_value(),
       .prepared = prepared,
       .now = now(),
       .skipped_hot = skip_hot};
@@ -143,11 +135,12 @@ Task<PrecopyPolicy::Round> Precopy::send_round() {
 // A move never waits at one end with the turn of the other, so moves in opposite directions cannot
 // block each other. Returns true if the guest may be paused.
 Task<bool> Precopy::take_read_turns() {
-  if (!verifier_.doubt()) co_return true;
+  if (!parts_.verifier.doubt()) co_return true;
   if (!waits_for_turns_since_) waits_for_turns_since_ = now();
   if (now() >= *waits_for_turns_since_ + kMaxWaitForTurns) co_return true;
-  turn_ = read_turn_.try_take();
-  if (turn_ && !(co_await destination_.call<proto::ReadTurnTaken>(proto::TakeReadTurn())).taken()) {
+  turn_ = parts_.host.full_reads.try_take_turn();
+  if (turn_ &&
+      !(co_await parts_.destination.call<proto::ReadTurnTaken>(proto::TakeReadTurn())).taken()) {
     turn_.reset();
   }
   co_return turn_ != nullptr;
@@ -158,7 +151,7 @@ Task<> Precopy::prepay_for_pause(size_t pages_left) {
   constexpr size_t kSmallMessageBytes = 32 * kKiB;  // and the pages that are written until then
   constexpr Duration kMaxWait = 100ms;
   if (pages_left > kMaxPagesInUrgentRound) co_return;
-  co_await pacer_.prepay(kSmallMessageBytes + pages_left * kPageSize / 2, now() + kMaxWait);
+  co_await parts_.pacer.prepay(kSmallMessageBytes + pages_left * kPageSize / 2, now() + kMaxWait);
 }
 
 // A hypervisor may need time to come to its pause. Rounds go on meanwhile, or the pause would have
@@ -197,12 +190,12 @@ void Precopy::tell_progress(size_t pages_left, bool bulk_done) const {
   progress.set_id(move_);
   progress.set_share_left(1.0F * pages_left / guest_.pages());
   progress.set_bulk_done(bulk_done);
-  progress.set_uplink_wait_seconds(to_seconds(pacer_.waited()));
-  member_.tell_progress(progress);
+  progress.set_uplink_wait_seconds(to_seconds(parts_.pacer.waited()));
+  parts_.host.member.tell_progress(progress);
 }
 
 void Precopy::set_urgency(AskGrant::Urgency urgency) {
-  pacer_.set_urgency(urgency);
+  parts_.pacer.set_urgency(urgency);
   // A heavy writer's rounds can fill the processors, and must not delay another guest's pause.
   pages_.set_priority(urgency == AskGrant::PAUSED ? Priority::kUrgent : Priority::kNormal);
 }

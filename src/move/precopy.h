@@ -1,11 +1,11 @@
 #pragma once
 
 #include "move/departing_guest.h"
+#include "move/host.h"
 #include "move/pause_forecast.h"
 #include "move/precopy_policy.h"
 #include "move/preparer.h"
 #include "rack/pacer.h"
-#include "transfer/page_sender.h"
 
 namespace gangway::move {
 
@@ -22,9 +22,8 @@ class Precopy {
     transfer::PageSender& pages;
     net::Connection& destination;
     rack::Pacer& pacer;
-    rack::Member& member;
     proto::MoveStats& stats;
-    ReadTurn& read_turn;
+    Host& host;
   };
   Precopy(Parts parts, uint64_t move, std::string label, PauseForecast forecast);
 
@@ -49,22 +48,17 @@ class Precopy {
   Task<Duration> poll_guest();
   void tell_progress(size_t pages_left, bool bulk_done) const;
 
-  guest::LocalGuest& guest_;
-  DepartingGuest& departing_;
-  const guest::MemoryVerifier& verifier_;
-  transfer::PageSender& pages_;
-  net::Connection& destination_;
-  rack::Pacer& pacer_;
-  rack::Member& member_;
-  proto::MoveStats& stats_;
-  ReadTurn& read_turn_;
+  const Parts parts_;
+  guest::LocalGuest& guest_ = parts_.guest;
+  DepartingGuest& departing_ = parts_.departing;
+  transfer::PageSender& pages_ = parts_.pages;
   const uint64_t move_;
   const std::string label_;  // for logs
   const PauseForecast forecast_;
   const Time began_ = now();
   PrecopyPolicy policy_;
   Preparer preparer_;
-  ReadTurn::Held turn_;
+  FullReads::Turn turn_;
   std::optional<Time> waits_for_turns_since_;
 };
 

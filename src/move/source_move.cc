@@ -2,8 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
-#include "move/commit.h"
 #include "move/guest_pages.h"
+#include "move/phase.h"
 
 namespace gangway::move {
 namespace {
@@ -29,40 +29,20 @@ SourceMove::Opened::Opened(guest::LocalGuest& guest, proto::Gang gang,
       verifier(guest, ordered_doubt(this->gang, move)),
       departing(guest, budget, stats) {}
 
-SourceMove::SourceMove(ledger::FencedLedgerClient& ledger, rack::Member& member,
-                       std::shared_ptr<guest::LocalGuest> local_guest, proto::MoveOrder order,
-                       dedup::SentLog& sent_log,
-                       std::weak_ptr<transfer::SenderContext>& sender_context, ReadTurn& read_turn)
-    : ledger_(ledger),
-      member_(member),
-      sent_log_(sent_log),
-      sender_context_(sender_context),
-      read_turn_(read_turn),
+SourceMove::SourceMove(Host& host, std::shared_ptr<guest::LocalGuest> local_guest,
+                       proto::MoveOrder order, Duration earlier_stops)
+    : host_(host),
       guest_(std::move(local_guest)),
       order_(std::move(order)),
       label_(fmt::format("guest={} drain={} move={:016x}", order_.guest(), order_.gang(),
                          order_.id())),
-      handover_(ledger.self(), order_.guest(), MoveId{order_.id()}, guest_->instance()) {}
+      earlier_stops_(earlier_stops),
+      handover_(host.ledger.self(), order_.guest(), MoveId{order_.id()}, guest_->instance()) {}
 
-Task<RunDecision> SourceMove::run() {
-  co_await open();
-
-  phase_ = Phase::kPrecopy;
-  guest_->leaving = true;
-  const Semaphore::Permit permit = co_await guest_->lock();
-  if (const auto error = co_await try_await(transfer())) {
-    fail(error->kind() == Error::kNoRoom ? MoveRecord::NO_ROOM : MoveRecord::FAULT, *error);
-  }
-
-  phase_ = Phase::kDeciding;
-  const RunDecision decision = co_await decide();
-
-  phase_ = Phase::kConcluding;
-  co_return co_await conclude(decision);
-}
+// ---- The steps
 
 Task<> SourceMove::open() {
-  const proto::Gang gang = co_await member_.gang(order_.gang());
+  const proto::Gang gang = co_await host_.member.gang(order_.gang());
   const auto record =
       co_await ledger_.retry_until_answered(ledger::open_request(order_, guest_->instance()));
   // A hostile leader may repeat the id of an open move, in an order that names another destination.
@@ -74,12 +54,91 @@ Task<> SourceMove::open() {
                                                                       : gang.max_pause_us());
   opened_ = std::make_unique<Opened>(*guest_, gang, record->move(), max_pause, stats_);
   opened_->budget.charge_quiet_stop(earlier_stops_);
-  core_transfers_ = sent_log_.open_move(order_);
+  core_transfers_ = host_.sent_log.open_move(order_);
   spdlog::debug("opened: {}", label_);
+  advance(phase_, Phase::kOpening, Phase::kPrecopy);
 }
 
-// Returns once the destination has answered the root.
 Task<> SourceMove::transfer() {
+  GANGWAY_CHECK(phase_ == Phase::kPrecopy);
+  if (const auto error = co_await try_await(send_pages_and_root())) {
+    fail(error->kind() == Error::kNoRoom ? MoveRecord::NO_ROOM : MoveRecord::FAULT, *error);
+  }
+  GANGWAY_CHECK(handover_.has_sent_root() || handover_.has_given_up());
+  phase_ = Phase::kDeciding;
+}
+
+// A guest whose root has not been sent runs again at once. Any other waits for the ledger's answer.
+Task<> SourceMove::learn_outcome() {
+  DepartingGuest& departing = opened_->departing;
+  if (precopy_) precopy_->end_read_turn();
+  if (precopy_ && co_await precopy_->preparer().wait_for_quiet_stop())
+    departing.note_may_be_paused();
+  if (handover_.local_decision() == RunDecision::kRun) co_await departing.resume();
+  if (redirect_) co_await open_successor();
+  if (pages_ && !handover_.has_sent_root() && !redirect_) co_await pages_->wind_down();
+  // The connection stays open meanwhile, or the destination might abort first, for a wrong reason.
+  decision_ = co_await ledger_.await_outcome(handover_);
+  if (decision_ == RunDecision::kRun) co_await departing.resume();
+  if (precopy_) {
+    co_await pages_->finish();
+    co_await precopy_->preparer().finish();
+    // Its last pass may have made the hypervisor ready once more.
+    if (decision_ == RunDecision::kRun) co_await departing.resume();
+  }
+  close_stats();
+  const bool has_gone = decision_ != RunDecision::kRun && handover_.has_sent_root();
+  advance(phase_, Phase::kDeciding, has_gone ? Phase::kHandedOver : Phase::kAborted);
+}
+
+Task<RunDecision> SourceMove::report_abort() {
+  advance(phase_, Phase::kAborted, Phase::kReported);
+  co_await report_stats();
+  if (decision_ == RunDecision::kRun && opened_->departing.is_paused()) {
+    throw Error(Error::kFailed, "the guest could not be resumed");
+  }
+  co_return decision_;
+}
+
+// If any page differs from what was sent, the pause's evidence was wrong.
+Task<> SourceMove::check_instance() {
+  size_t differing = 0;
+  // With a doubt, the pause has read them all.
+  if (!opened_->verifier.doubt()) differing = (co_await opened_->verifier.check_all()).size();
+  if (differing > 0) {
+    spdlog::error("a broken promise: {} pages that its pause did not read had changed: guest={}",
+                  differing, guest_->name());
+  }
+  stats_.mutable_pause()->set_pages_wrongly_unread(differing);
+  advance(phase_, Phase::kHandedOver, Phase::kChecked);
+}
+
+Task<RunDecision> SourceMove::report_check() {
+  advance(phase_, Phase::kChecked, Phase::kReported);
+  proto::ChangeGuest change =
+      ledger::checked_request(guest_->name(), handover_.move(), MoveRecord::CHECKED);
+  *change.mutable_checked()->mutable_stats() = stats_;
+  const auto record = co_await ledger_.retry_until_answered(change);
+  if (record && record->uncommitted().move().has_stats()) co_return decision_;
+  // The move may have ended before the report arrived.
+  co_await report_stats();
+  const bool ended =
+      record && ledger::may_run(*record, ledger_.self(), guest_->instance()) == RunDecision::kEnd;
+  co_return ended ? RunDecision::kEnd : decision_;
+}
+
+// For a move that has ended already. A failure is ignored.
+Task<> SourceMove::report_stats() {
+  proto::ReportMoveStats entry;
+  entry.set_id(order_.id());
+  *entry.mutable_stats() = stats_;
+  co_await try_await(ledger_.unfenced().send_stats(entry));
+}
+
+// ---- The transfer
+
+// Returns once the destination has answered the root.
+Task<> SourceMove::send_pages_and_root() {
   const Time began = now();
   co_await refuse_if_unmovable();
   PauseForecast forecast = co_await refuse_if_pause_cannot_fit();
@@ -96,46 +155,6 @@ Task<> SourceMove::transfer() {
   }
 }
 
-// A guest whose root has not been sent runs again at once. Any other waits for the ledger's answer.
-Task<RunDecision> SourceMove::decide() {
-  DepartingGuest& departing = opened_->departing;
-  if (precopy_) precopy_->end_read_turn();
-  if (precopy_ && co_await precopy_->preparer().wait_for_quiet_stop())
-    departing.note_may_be_paused();
-  if (handover_.local_decision() == RunDecision::kRun) co_await departing.resume();
-  if (redirect_) co_await open_successor();
-  if (pages_ && !handover_.has_sent_root() && !redirect_) co_await pages_->wind_down();
-  // The connection stays open meanwhile, or the destination might abort first, for a wrong reason.
-  const RunDecision decision = co_await ledger_.await_outcome(handover_);
-  if (decision == RunDecision::kRun) co_await departing.resume();
-  co_return decision;
-}
-
-Task<RunDecision> SourceMove::conclude(RunDecision decision) {
-  if (precopy_) {
-    co_await pages_->finish();
-    co_await precopy_->preparer().finish();
-    // Its last pass may have made the hypervisor ready once more.
-    if (decision == RunDecision::kRun) co_await opened_->departing.resume();
-  }
-  close_stats(decision);
-  const MoveId move{order_.id()};
-  if (decision != RunDecision::kRun && handover_.has_sent_root()) {
-    const RunDecision after =
-        co_await commit_at_source(ledger_, *guest_, opened_->verifier, move, stats_);
-    if (decision == RunDecision::kKeep) decision = after;
-  } else {
-    co_await report_stats(ledger_, move, stats_);
-  }
-  guest_->leaving = false;
-  if (decision == RunDecision::kRun && opened_->departing.is_paused()) {
-    throw Error(Error::kFailed, "the guest could not be resumed");
-  }
-  co_return decision;
-}
-
-// ---- Before the first page
-
 Task<> SourceMove::refuse_if_unmovable() {
   std::string reason =
       co_await blocking().run([&] { return guest_->vmm().why_unmovable(); }, Priority::kUrgent);
@@ -144,7 +163,7 @@ Task<> SourceMove::refuse_if_unmovable() {
 }
 
 Task<PauseForecast> SourceMove::refuse_if_pause_cannot_fit() {
-  const auto forecast = co_await PauseForecast::make(*guest_, opened_->verifier, read_turn_);
+  const auto forecast = co_await PauseForecast::make(*guest_, opened_->verifier, host_.full_reads);
   if (forecast.min_limit <= opened_->budget.limit()) co_return forecast;
   const Duration suggested = DowntimeBudget::suggest_limit(forecast.shortest);
   stats_.set_suggested_pause_us(to_microseconds(suggested));
@@ -160,16 +179,17 @@ Task<PauseForecast> SourceMove::refuse_if_pause_cannot_fit() {
 }
 
 Task<> SourceMove::connect(PauseForecast forecast) {
-  connection_ = co_await member_.network().dial(order_.destination(), order_.destination_address());
-  pacer_ = rack::Pacer::attach(member_, *connection_);
+  connection_ =
+      co_await host_.member.network().dial(order_.destination(), order_.destination_address());
+  pacer_ = rack::Pacer::attach(host_.member, *connection_);
   pacer_->set_move(order_.id());
   pages_ = std::make_shared<transfer::PageSender>(as_source(guest_), opened_->gang,
-                                                  opened_->ticket_key, member_, connection_,
-                                                  core_transfers_, sender_context_);
+                                                  opened_->ticket_key, host_.member, connection_,
+                                                  core_transfers_, host_.sender_context);
   connection_->state<std::weak_ptr<transfer::PageSender>>() = pages_;
   const Precopy::Parts parts{*guest_, opened_->departing, opened_->verifier, opened_->budget,
-                             *pages_, *connection_,       *pacer_,           member_,
-                             stats_,  read_turn_};
+                             *pages_, *connection_,       *pacer_,           stats_,
+                             host_};
   precopy_ = std::make_unique<Precopy>(parts, order_.id(), label_, forecast);
   if (failure_) throw Error(*failure_);
 }
@@ -179,7 +199,7 @@ Task<> SourceMove::connect(PauseForecast forecast) {
 // Returns false if the pause would have been too long, and the guest runs again.
 Task<bool> SourceMove::switch_over(bool keep_move_if_late) {
   if (failure_) throw Error(*failure_);
-  phase_ = Phase::kSwitchover;
+  advance(phase_, Phase::kPrecopy, Phase::kSwitchover);
   if (const auto error = co_await try_await(precopy_->approach_pause())) {
     opened_->departing.note_may_be_paused();
     throw Error(*error);
@@ -205,7 +225,8 @@ Task<> SourceMove::cancel_switchover(Switchover& switchover) {
   log_pause();
   const bool read_was_slow = switchover.slow_read() > budget.limit() / 2;
   if (read_was_slow && ++slow_reads_ > kMaxSlowReads) {
-    guest_->slow_read = {switchover.slow_read(), budget.limit(), now()};
+    host_.full_reads.last_slow(guest_->instance()) = {switchover.slow_read(), budget.limit(),
+                                                      now()};
     fail(MoveRecord::PAUSE, overrun());
   }
   if (opened_->departing.is_paused()) {
@@ -218,7 +239,7 @@ Task<> SourceMove::cancel_switchover(Switchover& switchover) {
   // No throttle can shorten a read, which also takes the cores from the final pages.
   budget.after_cancellation(switchover.pages_were_late() && !read_was_slow);
   precopy_->after_cancellation();
-  phase_ = Phase::kPrecopy;
+  advance(phase_, Phase::kSwitchover, Phase::kPrecopy);
 }
 
 // Sends the root, after which only the ledger may let the guest run here again.
@@ -265,8 +286,6 @@ bool SourceMove::redirect(std::shared_ptr<Redirect> redirect) {
   return true;
 }
 
-void SourceMove::follow(const Redirect& redirect) { earlier_stops_ = redirect.quiet_stops; }
-
 // A page that is on its way must arrive first, or it would have to cross the core again. If the
 // successor is not opened, this move is aborted as any other.
 Task<> SourceMove::open_successor() {
@@ -285,7 +304,7 @@ Error SourceMove::fail(MoveRecord::AbortCause abort_cause, const Error& error) {
   return *failure_;
 }
 
-void SourceMove::close_stats(RunDecision decision) {
+void SourceMove::close_stats() {
   if (opened_->departing.is_paused() && stats_.pause_us() == 0) opened_->departing.record_pause();
   if (pages_) {
     *stats_.mutable_pages() = pages_->counts();
@@ -293,7 +312,7 @@ void SourceMove::close_stats(RunDecision decision) {
   }
   if (was_redirected_) {
     spdlog::info("redirected to {}: {}", redirect_->order.destination(), label_);
-  } else if (decision == RunDecision::kRun || (failure_ && !handover_.has_sent_root())) {
+  } else if (decision_ == RunDecision::kRun || (failure_ && !handover_.has_sent_root())) {
     spdlog::warn("aborted: {}: {}", failure_ ? failure_->what() : "by another", label_);
   } else {
     spdlog::info("moved to {} in {} rounds, paused for {} ms: {}", order_.destination(),

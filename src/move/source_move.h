@@ -1,7 +1,5 @@
 #pragma once
 
-#include "dedup/sent_log.h"
-#include "ledger/client/fenced_client.h"
 #include "move/precopy.h"
 #include "move/switchover.h"
 
@@ -13,23 +11,30 @@ struct Redirect {
   Duration quiet_stops{};  // so far; they count as part of the guest's pause
 };
 
-// The source's end of one move, from opening it to knowing its outcome. Loop only.
+// The source's end of one move. Loop only.
 class SourceMove {
  public:
-  SourceMove(ledger::FencedLedgerClient& ledger, rack::Member& member,
-             std::shared_ptr<guest::LocalGuest> local_guest, proto::MoveOrder order,
-             dedup::SentLog& sent_log, std::weak_ptr<transfer::SenderContext>& sender_context,
-             ReadTurn& read_turn);
+  // `earlier_stops` are the quiet stops of a move that was redirected into this one.
+  SourceMove(Host& host, std::shared_ptr<guest::LocalGuest> local_guest, proto::MoveOrder order,
+             Duration earlier_stops);
 
-  // With kRun the guest is running here. With kEnd it is the caller's to destroy, and with kKeep
-  // to keep paused until the move has ended. It does not return while the outcome is unknown.
-  Task<ledger::RunDecision> run();
+  // The steps, in order. agent/moves.h shows both ends. After open(), the caller holds the guest's
+  // lock.
+  Task<> open();
+  Task<> transfer();       // until the destination has answered the root, or the move has failed
+  Task<> learn_outcome();  // it does not return while that is unknown
+  bool may_be_handed_over() const { return phase_ == Phase::kHandedOver; }
+  Task<> check_instance();  // all memory of the paused one, against what was sent
+  // One of these is the last step. With kRun the guest is running here. With kEnd it is the
+  // caller's to destroy, and with kKeep to keep paused until the move has ended.
+  Task<ledger::RunDecision> report_check();
+  Task<ledger::RunDecision> report_abort();
+
   bool has_opened() const { return phase_ != Phase::kOpening; }
   void cancel(std::string reason);
-  // Makes run() end soon, with the successor open in the ledger if that allows it. Returns false,
-  // and does nothing, unless the move is in its pre-copy.
+  // Makes the move end soon, with the successor open in the ledger if that allows it. Returns
+  // false, and does nothing, unless the move is in its pre-copy.
   bool redirect(std::shared_ptr<Redirect> redirect);
-  void follow(const Redirect& redirect);  // for the successor, before run()
 
   // Optional. It is asked once the move is open, and returns why the guest must stay, if it must.
   std::function<Task<std::string>()> ask_for_veto;
@@ -40,7 +45,10 @@ class SourceMove {
     kPrecopy,     // the guest runs
     kSwitchover,  // it is paused. Back to kPrecopy if that takes too long
     kDeciding,    // the root has been sent, or the move has failed; the ledger is asked
-    kConcluding,  // by a commit, or by running the guest here
+    kAborted,     // or else the next two
+    kHandedOver,  // as far as this end can tell. Its instance stays paused
+    kChecked,
+    kReported,
   };
   // What the move has from the moment that it is open.
   struct Opened {
@@ -54,12 +62,8 @@ class SourceMove {
     DepartingGuest departing;
   };
 
-  // run() is these, in order.
-  Task<> open();
-  Task<> transfer();
-  Task<ledger::RunDecision> decide();
-  Task<ledger::RunDecision> conclude(ledger::RunDecision decision);
-
+  Task<> report_stats();
+  Task<> send_pages_and_root();
   Task<> refuse_if_unmovable();
   Task<PauseForecast> refuse_if_pause_cannot_fit();
   Task<> connect(PauseForecast forecast);
@@ -70,25 +74,23 @@ class SourceMove {
   void log_pause() const;
   Error overrun() const;
   Error fail(proto::MoveRecord::AbortCause abort_cause, const Error& error);  // returns the first
-  void close_stats(ledger::RunDecision decision);
+  void close_stats();
 
-  ledger::FencedLedgerClient& ledger_;
-  rack::Member& member_;
-  dedup::SentLog& sent_log_;
-  std::weak_ptr<transfer::SenderContext>& sender_context_;
-  ReadTurn& read_turn_;
+  Host& host_;
+  ledger::FencedLedgerClient& ledger_ = host_.ledger;
   const std::shared_ptr<guest::LocalGuest> guest_;
   const proto::MoveOrder order_;
   const std::string label_;  // for logs
+  const Duration earlier_stops_;
 
   Phase phase_ = Phase::kOpening;
   ledger::Handover handover_;
+  ledger::RunDecision decision_ = ledger::RunDecision::kWait;
   std::optional<Error> failure_;
   proto::MoveStats stats_;
   int slow_reads_ = 0;  // late pauses that were spent on reading all memory
   std::shared_ptr<Redirect> redirect_;
   bool was_redirected_ = false;
-  Duration earlier_stops_{};
 
   std::unique_ptr<Opened> opened_;
   std::shared_ptr<dedup::CoreTransferLog> core_transfers_;

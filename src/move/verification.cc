@@ -28,4 +28,13 @@ proto::Verification bounded(const proto::Verification& verification) {
   return cut;
 }
 
+Task<bool> matches_root(guest::LocalGuest& instance, const proto::UncommittedMove& move) {
+  const Semaphore::Permit permit = co_await instance.lock();
+  const auto pages = guest::numbers_in({0, static_cast<PageNumber>(instance.pages())});
+  co_await instance.rehash(pages, compute(), Priority::kNormal);
+  const page::Digest root = co_await instance.table().root_with_digest(
+      load<page::Digest>(as_bytes(move.device_state_digest()).data()), Priority::kNormal);
+  co_return as_text(root.bytes) == move.root();
+}
+
 }  // namespace gangway::move

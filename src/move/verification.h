@@ -1,4 +1,4 @@
-// Helpers for the ledger's orders and records about how much memory a pause reads.
+// Helpers for the ledger's orders and records about the checks of a moving guest's memory.
 #pragma once
 
 #include "guest/tracking/memory_verifier.h"
@@ -13,5 +13,8 @@ guest::Doubt ordered_doubt(const proto::Gang& gang, const proto::OpenedMove& mov
 proto::Verification describe(const guest::MemoryVerifier& verifier);
 // Another host's description, cut to a size that fits in a record.
 proto::Verification bounded(const proto::Verification& verification);
+
+// Reads all of a source's paused instance, and returns whether it has the root that was sent.
+Task<bool> matches_root(guest::LocalGuest& instance, const proto::UncommittedMove& move);
 
 }  // namespace gangway::move

@@ -59,7 +59,7 @@ Task<> DomainWatcher::look() {
   for (const std::string& uuid : active) {
     Seen& seen = seen_[uuid];
     const auto instance = guests_.domain(uuid);
-    const bool is_due = now() >= seen.next_look || (instance && instance->leaving);
+    const bool is_due = now() >= seen.next_look || (instance && instance->is_leaving());
     if (seen.looking || !is_due) continue;
     seen.looking = true;
     spawn("looking at a domain", [this, uuid, &seen]() -> Task<> {

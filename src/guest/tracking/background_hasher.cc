@@ -91,7 +91,8 @@ class BackgroundHasher {
       rate = std::max(rate, again / to_seconds(now() - sampled_at_));
     }
     // A move's scans know better.
-    if (!guest_.leaving) tracker_.dirty_bytes_per_second = rate * guest_.bytes() / sample_.size();
+    if (!guest_.is_leaving())
+      tracker_.dirty_bytes_per_second = rate * guest_.bytes() / sample_.size();
   }
 
  private:

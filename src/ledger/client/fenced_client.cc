@@ -43,13 +43,8 @@ Task<std::optional<proto::GuestRecord>> FencedLedgerClient::ask(proto::ChangeGue
 
 Task<std::optional<proto::GuestRecord>> FencedLedgerClient::report(
     const proto::GuestRecord& record, proto::ChangeGuest::Report::What what, std::string reason) {
-  proto::ChangeGuest change;
-  change.set_guest(record.definition().name());
-  change.mutable_report()->set_what(what);
-  change.mutable_report()->set_instance(record.instance());
-  change.mutable_report()->set_boot_id(self_.boot_id);
-  change.mutable_report()->set_reason(std::move(reason));
-  return ask(std::move(change));
+  return ask(report_request(self_, record.definition().name(), InstanceId{record.instance()}, what,
+                            std::move(reason)));
 }
 
 proto::ChangeGuest FencedLedgerClient::confirmation_of(std::string guest) {
@@ -81,16 +76,12 @@ Task<RunDecision> FencedLedgerClient::await_outcome(const Handover& handover) {
   std::optional<proto::ChangeGuest> abort;
   for (int missing = 0;;) {
     std::optional<proto::GuestRecord> record;
-    const auto ask = [&]() -> Task<> {
-      record = co_await retry_until_answered(abort ? *abort : handover.request());
-    };
-    if (const auto refusal = co_await try_await(ask())) {
+    const proto::ChangeGuest request = abort ? *abort : handover.request();
+    if (const auto refusal = co_await try_await(retry_until_answered(request), record)) {
       spdlog::error("the ledger refused to decide a move: {}: guest={}", refusal->what(),
-                    handover.request().guest());
+                    request.guest());
       if (abort) co_await sleep(1s);
-      abort.emplace().set_guest(handover.request().guest());
-      abort->mutable_abort()->set_id(handover.move());
-      abort->mutable_abort()->set_reason(refusal->what());
+      abort = abort_request(request.guest(), handover.move(), refusal->what());
       continue;
     }
     const RunDecision decision = handover.on_answer(record);
@@ -99,7 +90,7 @@ Task<RunDecision> FencedLedgerClient::await_outcome(const Handover& handover) {
       spdlog::error(
           "the store has lost the record of a guest in the middle of its handover, so it stays "
           "paused here; see docs/operations.md: guest={}",
-          handover.request().guest());
+          request.guest());
     }
     co_await sleep(record ? 50ms : 1s);
   }

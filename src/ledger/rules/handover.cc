@@ -38,6 +38,25 @@ proto::ChangeGuest open_request(const proto::MoveOrder& order, InstanceId instan
   return change;
 }
 
+proto::ChangeGuest abort_request(std::string guest, MoveId move, std::string reason) {
+  proto::ChangeGuest change;
+  change.set_guest(std::move(guest));
+  change.mutable_abort()->set_id(move);
+  change.mutable_abort()->set_reason(std::move(reason));
+  return change;
+}
+
+proto::ChangeGuest report_request(const Self& self, std::string guest, InstanceId instance,
+                                  proto::ChangeGuest::Report::What what, std::string reason) {
+  proto::ChangeGuest change;
+  change.set_guest(std::move(guest));
+  change.mutable_report()->set_what(what);
+  change.mutable_report()->set_instance(instance);
+  change.mutable_report()->set_boot_id(self.boot_id);
+  change.mutable_report()->set_reason(std::move(reason));
+  return change;
+}
+
 proto::ChangeGuest synced_request(const Self& self, std::string guest, MoveId move,
                                   const std::vector<std::string>& hosts) {
   proto::ChangeGuest change;

@@ -28,8 +28,11 @@ enum class RunDecision {
 
 RunDecision may_run(const proto::GuestRecord& record, const Self& self, InstanceId instance);
 
-// What the source asks of the ledger to carry out an order.
+// What a host asks of the ledger. proto/ledger.proto says what each request does.
 proto::ChangeGuest open_request(const proto::MoveOrder& order, InstanceId instance);
+proto::ChangeGuest abort_request(std::string guest, MoveId move, std::string reason = "");
+proto::ChangeGuest report_request(const Self& self, std::string guest, InstanceId instance,
+                                  proto::ChangeGuest::Report::What what, std::string reason = "");
 
 // What the destination and the source tell the ledger after the handover.
 proto::ChangeGuest synced_request(const Self& self, std::string guest, MoveId move,

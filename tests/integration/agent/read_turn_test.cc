@@ -1,5 +1,5 @@
 // Pauses that read all memory take turns on a host.
-#include "move/read_turn.h"
+#include "move/full_reads.h"
 
 #include <thread>
 
@@ -31,7 +31,7 @@ void expect_second_pause_to_wait(const std::string& source, const std::string& d
   run_until([&] { return first_has_turn.load(); });
   EXPECT_EQ(cluster.move(second, destination).outcome(), proto::MoveRecord::COMMITTED);
   EXPECT_EQ(cluster.outcome(first, order).outcome(), proto::MoveRecord::COMMITTED);
-  EXPECT_TRUE(!overtook || second_paused >= began + move::ReadTurn::kLongest);
+  EXPECT_TRUE(!overtook || second_paused >= began + move::FullReads::kLongestTurn);
 }
 
 TEST(ReadTurns, AtASource) { expect_second_pause_to_wait("a1", "b2"); }

@@ -140,10 +140,8 @@ Task<> keep_trying_compression(const LocalGuests& guests, std::function<bool()> 
       const auto should_stop = [&] { return stopped |= is_draining() || local_guest->retired(); };
       if (should_stop() || now() < known.tried_at + known.interval) continue;
       Compression found;
-      const auto attempt = [&]() -> Task<> {
-        found = co_await try_compression(local_guest->memory(), should_stop);
-      };
-      co_await try_await(attempt());  // its process may have gone
+      // Its process may have gone.
+      co_await try_await(try_compression(local_guest->memory(), should_stop), found);
       if (stopped) continue;
       spdlog::debug("compression leaves {:.2f}, and similar pages save {:.2f} of that: guest={}",
                     found.share, found.similarity_saving, local_guest->name());

@@ -31,10 +31,8 @@ Task<> LocalGuests::adopt_all() {
   for (const Path& directory : directories) {
     // An instance that cannot be adopted may still be running, so nothing is done without it.
     std::shared_ptr<guest::LocalGuest> local_guest;
-    const auto take_over = [&]() -> Task<> {
-      local_guest = co_await blocking().run([&] { return adopt(directory); });
-    };
-    while (const auto error = co_await try_await(take_over())) {
+    const auto take_over = [&] { return adopt(directory); };
+    while (const auto error = co_await try_await(blocking().run(take_over), local_guest)) {
       spdlog::error("adopting the guest in {}: {}", directory.string(), error->what());
       co_await sleep(1s);
     }

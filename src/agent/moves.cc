@@ -1,6 +1,6 @@
 #include "agent/moves.h"
 
-#include "replication/service.h"
+#include "replication/keys_and_peers.h"
 
 namespace gangway::agent {
 

@@ -20,7 +20,8 @@ function(fuzzer name runs layers)
 endfunction()
 
 fuzzer(wire 1500 ca net/connection.cc net/message_reader.cc net/message_writer.cc net/router.cc)
-fuzzer(ledger 4000 "control;ca" net/parse.cc ledger/server/service.cc ledger/rules/guests.cc ledger/rules/uncommitted.cc)
+fuzzer(ledger 4000 "control;ca" net/parse.cc ledger/server/service.cc ledger/server/guest_calls.cc
+       ledger/rules/guests.cc ledger/rules/uncommitted.cc)
 fuzzer(configuration 20000 "daemon;cli" base/config_table.cc base/units.cc daemon/config.cc
        net/config.cc cli/definitions.cc)
 fuzzer(vault 20000 vault vault/frame.cc vault/image.cc vault/page_reader.cc page/delta.cc

@@ -68,8 +68,7 @@ Task<> Domains::label(proto::LabelDomain labels) {
   const std::string& uuid = instances[0]->definition().libvirt().uuid();
   co_await libvirt_.run([&](DomainHost& host) { host.label(uuid, labels); });
   // It throws if the domain is to be taken up again, as for a new tenant.
-  const auto refresh = [&]() -> Task<> { co_await watcher_.refresh(instances[0]); };
-  co_await try_await(refresh());
+  co_await try_await(watcher_.refresh(instances[0]));
 }
 
 Task<> Domains::examine(proto::ExaminedHost& answer) {

@@ -26,8 +26,7 @@ size_t allowance_after(size_t last_reply_bytes) { return last_reply_bytes * 9 / 
 std::string describe_dispute(const proto::StoreMark& found, const proto::StoreMark& seen) {
   return fmt::format(
       "WRONG STORE: store {:016x} is {}. This host starts, ends and deletes nothing until the "
-      "right "
-      "one is back; see docs/store.md",
+      "right one is back; see docs/store.md",
       found.store(),
       seen.store() == 0               ? "disputed by other hosts"
       : found.store() == seen.store() ? "older than what this host has seen"
@@ -84,7 +83,7 @@ Task<net::WithPayload<Reply>> Client::send(Request request, std::shared_ptr<Try>
 }
 
 template <typename Reply, typename Request>
-Task<Reply> Client::call(Request request, Duration slow, Duration timeout, Urgent urgent) {
+Task<Reply> Client::call(Request request, Duration slow, Urgent urgent, Duration timeout) {
   using Answer = net::WithPayload<Reply>;
   size_t& last_reply_bytes = last_reply_bytes_[request.GetTypeName()];
   for (size_t expected = last_reply_bytes;;) {
@@ -100,8 +99,7 @@ Task<Reply> Client::call(Request request, Duration slow, Duration timeout, Urgen
       return send<Reply>(request, attempt, control_host, deadline);
     };
     Answer answer;
-    const auto race = [&]() -> Task<> { answer = co_await hedge_.ask<Answer>(slow, timeout, ask); };
-    const auto error = co_await try_await(race());
+    const auto error = co_await try_await(hedge_.ask<Answer>(slow, timeout, ask), answer);
     attempt->over = true;
     if (attempt->first_grant) std::exchange(attempt->first_grant, nullptr)();
     if (error) throw Error(*error);
@@ -141,20 +139,20 @@ void Client::note(const proto::StoreStamp& stamp, const proto::StoreMark& sent) 
 
 Task<std::optional<proto::GuestRecord>> Client::change(proto::ChangeGuest change, Duration timeout,
                                                        Urgent urgent) {
-  auto reply = co_await call<proto::GuestReply>(std::move(change), kSlowForGuest, timeout, urgent);
+  auto reply = co_await call<proto::GuestReply>(std::move(change), kSlowForGuest, urgent, timeout);
   if (!reply.has_record()) co_return std::nullopt;
   co_return std::move(*reply.mutable_record());
 }
 
 Task<> Client::send_stats(proto::ReportMoveStats stats) {
-  co_await call<proto::Done>(std::move(stats), kSlowOtherwise, kCallTimeout, Urgent::kYes);
+  co_await call<proto::Done>(std::move(stats), kSlowOtherwise, Urgent::kYes);
 }
 
 Task<> Client::register_host(proto::HostRecord host) {
   proto::RegisterHost request;
   *request.mutable_host() = host;
   for (;;) {
-    const auto reply = co_await call<proto::Registration>(request, kSlowOtherwise, kCallTimeout);
+    const auto reply = co_await call<proto::Registration>(request, kSlowOtherwise);
     if (reply.host().SerializeAsString() == host.SerializeAsString()) co_return;
     request.set_revision(reply.revision());
   }
@@ -162,50 +160,49 @@ Task<> Client::register_host(proto::HostRecord host) {
 
 // It is urgent, since a wrong store is believed unless hosts dispute it in time.
 Task<proto::HostRecord> Client::check_in() {
-  co_return (co_await call<proto::Registration>(proto::CheckIn(), kSlowOtherwise, kCallTimeout,
-                                                Urgent::kYes))
+  co_return (co_await call<proto::Registration>(proto::CheckIn(), kSlowOtherwise, Urgent::kYes))
       .host();
 }
 
 Task<proto::HostAssignments> Client::assignments() {
   proto::ListAssignments request;
   for (const std::string& gang : stored_gangs()) request.add_gangs(gang);
-  return call<proto::HostAssignments>(std::move(request), kSlowOtherwise, kCallTimeout);
+  return call<proto::HostAssignments>(std::move(request), kSlowOtherwise);
 }
 
 Task<proto::GangAccess> Client::check_gang(std::string gang) {
   proto::CheckGang request;
   request.set_gang(std::move(gang));
-  return call<proto::GangAccess>(std::move(request), kSlowForLeader, kCallTimeout);
+  return call<proto::GangAccess>(std::move(request), kSlowForLeader);
 }
 
 Task<std::string> Client::vault_key(std::string gang) {
   proto::GetVaultKey request;
   request.set_gang(std::move(gang));
-  co_return (co_await call<proto::VaultKey>(request, kSlowForLeader, kCallTimeout)).rack_key();
+  co_return (co_await call<proto::VaultKey>(request, kSlowForLeader)).rack_key();
 }
 
 Task<proto::SavedDomain> Client::saved_domain(std::string guest) {
   proto::GetSavedDomain request;
   request.set_guest(std::move(guest));
-  return call<proto::SavedDomain>(std::move(request), kSlowOtherwise, kCallTimeout);
+  return call<proto::SavedDomain>(std::move(request), kSlowOtherwise);
 }
 
 Task<bool> Client::has_leftover(uint64_t first_instance) {
   proto::CheckLeftover request;
   request.set_first_instance(first_instance);
-  co_return (co_await call<proto::Leftover>(request, kSlowOtherwise, kCallTimeout)).exists();
+  co_return (co_await call<proto::Leftover>(request, kSlowOtherwise)).exists();
 }
 
 Task<> Client::remove_leftover(uint64_t first_instance) {
   proto::CheckLeftover request;
   request.set_first_instance(first_instance);
   request.set_remove(true);
-  co_await call<proto::Leftover>(request, kSlowOtherwise, kCallTimeout);
+  co_await call<proto::Leftover>(request, kSlowOtherwise);
 }
 
 Task<proto::Leader> Client::elect_leader(proto::ElectLeader election, Duration timeout) {
-  return call<proto::Leader>(std::move(election), kSlowForLeader, timeout, Urgent::kYes);
+  return call<proto::Leader>(std::move(election), kSlowForLeader, Urgent::kYes, timeout);
 }
 
 }  // namespace gangway::ledger

@@ -61,7 +61,8 @@ class Client {
   void note(const proto::StoreStamp& stamp, const proto::StoreMark& sent);
 
   template <typename Reply, typename Request>
-  Task<Reply> call(Request request, Duration slow, Duration timeout, Urgent urgent = Urgent::kNo);
+  Task<Reply> call(Request request, Duration slow, Urgent urgent = Urgent::kNo,
+                   Duration timeout = kCallTimeout);
   // One try of a call, which may be sent to several control hosts.
   struct Try;
   template <typename Reply, typename Request>

@@ -54,8 +54,7 @@ Task<> Permissions::keep_current() {
       next_renewal = now() + kRenewalInterval;
     }
     for (const std::string& gang : std::exchange(due_, {})) {
-      const auto ask = [&]() -> Task<> { co_await get_new(gang); };
-      const auto error = co_await try_await(ask());
+      const auto error = co_await try_await(get_new(gang));
       if (!error || error->kind() != Error::kUnknown) continue;
       due_.insert(gang);
       co_await sleep(kRetryDelay);

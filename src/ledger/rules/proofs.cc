@@ -1,24 +1,15 @@
 #include "ledger/rules/proofs.h"
 
 #include <openssl/crypto.h>
-#include <openssl/hmac.h>
-
-#include <array>
 
 #include "base/bytes.h"
 #include "base/error.h"
+#include "ledger/rules/vault_keys.h"
 
 namespace gangway::ledger {
 namespace {
 
 constexpr size_t kSignatureBytes = 16;  // orders cross the capped uplink many times
-
-std::string hmac(std::string_view key, std::string_view text) {
-  std::array<uint8_t, 32> mac{};
-  GANGWAY_CHECK(HMAC(EVP_sha256(), key.data(), key.size(), as_bytes(text).data(), text.size(),
-                     mac.data(), nullptr) != nullptr);
-  return std::string(as_text(mac));
-}
 
 bool equal_in_constant_time(std::string_view a, std::string_view b) {
   return a.size() == b.size() && CRYPTO_memcmp(a.data(), b.data(), a.size()) == 0;

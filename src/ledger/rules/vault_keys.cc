@@ -9,19 +9,15 @@
 #include "base/error.h"
 
 namespace gangway::ledger {
-namespace {
 
 using Key = std::array<uint8_t, 32>;
 
-std::string derive(std::string_view parent, std::string_view purpose) {
-  if (parent.empty()) return {};
-  Key key{};
-  GANGWAY_CHECK(HMAC(EVP_sha256(), parent.data(), parent.size(), as_bytes(purpose).data(),
-                     purpose.size(), key.data(), nullptr) != nullptr);
-  return std::string(as_text(key));
+std::string hmac(std::string_view key, std::string_view text) {
+  Key mac{};
+  GANGWAY_CHECK(HMAC(EVP_sha256(), key.data(), key.size(), as_bytes(text).data(), text.size(),
+                     mac.data(), nullptr) != nullptr);
+  return std::string(as_text(mac));
 }
-
-}  // namespace
 
 std::string new_drain_key() {
   Key key{};
@@ -30,11 +26,11 @@ std::string new_drain_key() {
 }
 
 std::string derive_rack_key(std::string_view drain_key, std::string_view rack) {
-  return derive(drain_key, fmt::format("rack {}", rack));
+  return drain_key.empty() ? "" : hmac(drain_key, fmt::format("rack {}", rack));
 }
 
 std::string derive_log_key(std::string_view rack_key, uint64_t log) {
-  return derive(rack_key, fmt::format("log {:016x}", log));
+  return rack_key.empty() ? "" : hmac(rack_key, fmt::format("log {:016x}", log));
 }
 
 }  // namespace gangway::ledger

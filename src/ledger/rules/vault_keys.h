@@ -13,6 +13,8 @@
 
 namespace gangway::ledger {
 
+std::string hmac(std::string_view key, std::string_view text);
+
 std::string new_drain_key();
 // An empty key, as of a drain that has finished, gives an empty key.
 std::string derive_rack_key(std::string_view drain_key, std::string_view rack);

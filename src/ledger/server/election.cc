@@ -3,8 +3,8 @@
 namespace gangway::ledger {
 namespace {
 
-constexpr std::string_view kHeartbeatName =
-    "pulse";  // in Ledger::elections; only its revision matters
+// In Ledger::elections. Only its revision matters.
+constexpr std::string_view kHeartbeatName = "pulse";
 
 }  // namespace
 

@@ -1,8 +1,7 @@
 #include "ledger/server/ledger.h"
 
-#include "ledger/rules/domains.h"
-
 #include "base/lists.h"
+#include "ledger/rules/domains.h"
 
 namespace gangway::ledger {
 

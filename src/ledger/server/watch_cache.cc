@@ -1,7 +1,5 @@
 #include "ledger/server/watch_cache.h"
 
-#include <absl/container/flat_hash_set.h>
-
 namespace gangway::ledger {
 namespace {
 
@@ -27,7 +25,7 @@ struct WatchCache::Barrier {
 };
 
 WatchCache::WatchCache(etcd::Client& etcd, Lineage& lineage) : etcd_(etcd), lineage_(lineage) {
-  lineage.on_replaced = [this] { clear(); };
+  lineage.on_replaced = [this] { keep_only({}, 0); };
 }
 
 void WatchCache::start() {
@@ -61,11 +59,13 @@ Task<> WatchCache::watch() {
   });
 }
 
-void WatchCache::clear() {
+void WatchCache::keep_only(const absl::flat_hash_set<std::string_view>& keys, Revision revision) {
   for (const auto& [prefix, key_prefix] : prefixes_) {
-    for (const std::string& name : key_prefix->names()) key_prefix->unset(name);
+    for (const std::string& name : key_prefix->names()) {
+      if (!keys.contains(key_prefix->key(name))) key_prefix->unset(name);
+    }
   }
-  revision_ = 0;
+  revision_ = revision;
   changed_.notify();
 }
 
@@ -84,13 +84,7 @@ Task<> WatchCache::load() {
     apply(change, /*is_next=*/false);
     present.insert(change.entry.key);
   }
-  for (const auto& [prefix, key_prefix] : prefixes_) {
-    for (const std::string& name : key_prefix->names()) {
-      if (!present.contains(key_prefix->key(name))) key_prefix->unset(name);
-    }
-  }
-  revision_ = revision;
-  changed_.notify();
+  keep_only(present, revision);
 }
 
 void WatchCache::apply(const etcd::Client::Change& change, bool is_next) {

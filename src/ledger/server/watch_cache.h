@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
 #include <spdlog/spdlog.h>
 
 #include <functional>
@@ -62,7 +63,7 @@ class WatchCache {
   Task<> follow();
   Task<> watch();
   Task<> load();
-  void clear();
+  void keep_only(const absl::flat_hash_set<std::string_view>& keys, Revision revision);
   void apply(const etcd::Client::Change& change, bool is_next);
 
   etcd::Client& etcd_;

@@ -1,0 +1,215 @@
+#include "ledger/server/guest_calls.h"
+
+#include "base/names.h"
+#include "ledger/rules/domains.h"
+#include "ledger/rules/proofs.h"
+#include "ledger/rules/uncommitted.h"
+#include "ledger/rules/vault_keys.h"
+#include "ledger/server/optimistic_update.h"
+
+namespace gangway::ledger {
+namespace {
+
+constexpr size_t kMaxRecordBytes = 4 * kKiB;
+constexpr int kMaxHolders = 16;  // of one image; each is a key in the handover's transaction
+
+// A source that finds a page of its paused instance changed, though its pause left that page
+// unread, has shown that the evidence for short pauses cannot be trusted here. The ledger keeps
+// that for good, and tells every move to read all memory.
+bool is_promise_broken(OptimisticUpdate& update, const Ledger& ledger) {
+  return update.read(ledger.broken_promises, Ledger::kByteForByte).revision != 0;
+}
+
+// Records a broken promise if the statistics report one. The first one stays.
+void note_broken_promise(OptimisticUpdate& update, const Ledger& ledger,
+                         const proto::MoveStats& stats, const std::string& guest, uint64_t move,
+                         const std::string& source) {
+  const uint64_t pages = stats.pause().pages_wrongly_unread();
+  if (pages == 0 || is_promise_broken(update, ledger)) return;
+  proto::BrokenPromise record;
+  record.set_guest(guest);
+  record.set_move(move);
+  record.set_source(source);
+  record.set_pages(pages);
+  record.set_unix_ms(unix_ms());
+  ledger.broken_promises.put(update.transaction, Ledger::kByteForByte, 0, record);
+}
+
+// A rack hears of a cordon late, or from a coordinator that has been replaced. Only this check in
+// the ledger ensures that nothing enters a rack or host after a drain has found it empty.
+std::string cordoned_place(OptimisticUpdate& update, const Ledger& ledger,
+                           const proto::Image& image, const net::Identity& caller) {
+  if (image.hosts_size() + image.wanted_size() > kMaxHolders) {
+    throw Error(Error::kInvalid, "an image may be on at most {} hosts", kMaxHolders);
+  }
+  std::set<std::string> places{caller.name, caller.rack};
+  places.insert(image.hosts().begin(), image.hosts().end());
+  places.insert(image.wanted().begin(), image.wanted().end());
+  std::string cordoned;
+  for (const std::string& place : places) {
+    check_name("a host", place);
+    if (update.read(ledger.places, place).record.cordoned()) cordoned = place;
+  }
+  return cordoned;
+}
+
+std::string rack_key(OptimisticUpdate& update, const Ledger& ledger, const std::string& gang,
+                     const net::Identity& caller) {
+  return derive_rack_key(update.read(ledger.drains, gang).record.vault_key(), caller.rack);
+}
+
+// Reads no more than this kind of change depends on, so that nothing else can make it fail.
+RequestContext read_context(OptimisticUpdate& update, const Ledger& ledger,
+                            const proto::ChangeGuest& change, const net::Identity& caller) {
+  RequestContext context{.caller = caller.name, .caller_rack = caller.rack, .unix_ms = unix_ms()};
+  if (change.has_hand_over() || change.has_synced() || change.has_image_lost() ||
+      change.has_replica_status() || change.has_take_up()) {
+    context.caller_boot_id = update.read(ledger.hosts, caller.name).record.boot_id();
+  }
+  if (const uint64_t move = change.has_open() ? change.open().id() : change.abort().id()) {
+    context.move_decided = update.read(ledger.moves, move_name(move)).revision != 0;
+  }
+  if (change.has_hand_over()) {
+    context.cordoned = cordoned_place(update, ledger, change.hand_over().image(), caller);
+    context.rack_key = rack_key(update, ledger, change.hand_over().image().gang(), caller);
+  }
+  if (change.has_take_up()) {
+    context.fresh_id = random_id();
+    context.caller_guests = ledger.guests_of(caller.name).size();
+  }
+  if (change.has_open()) {
+    context.term = update.read(ledger.elections, Ledger::kCoordinator).revision;
+    check_name("a drain", change.open().gang());
+    const auto drain = update.read(ledger.drains, change.open().gang());
+    const auto is_callers = [&](auto& place) {
+      return place == caller.name || place == caller.rack;
+    };
+    const proto::DrainRecord::Trial& trial = drain.record.trial();
+    const bool is_trial = trial.guest() == change.guest() && trial.source() == caller.name;
+    context.drain_running = (is_trial || std::ranges::any_of(drain.record.places(), is_callers)) &&
+                            drain.record.state() == proto::DrainRecord::RUNNING;
+    context.is_ordered = is_ordered(drain.record, change.guest(), caller.name, change.open());
+  }
+  return context;
+}
+
+// The hosts that an image names may read it, and its holders use its key for the whole log. So a
+// handover may bring only an image that the caller wrote, and not even the guest's previous one.
+void require_own_image(const proto::GuestRecord& before, const proto::GuestRecord& after,
+                       const net::Identity& caller) {
+  if (!after.has_uncommitted() || before.has_uncommitted()) return;
+  const proto::Image& image = after.image();
+  if (image.gang() == before.move().gang() && is_log_of(image.log(), image.gang(), caller.name)) {
+    return;
+  }
+  throw Error(Error::kDenied, "that image is not in a log that {} writes for this drain",
+              caller.name);
+}
+
+}  // namespace
+
+void check_size(const google::protobuf::MessageLite& request) {
+  if (request.ByteSizeLong() <= kMaxRecordBytes) return;
+  throw Error(Error::kInvalid, "a record may take at most {} bytes", kMaxRecordBytes);
+}
+
+void show_to(const std::string& host, proto::GuestRecord& record,
+             const proto::ChangeGuest& request) {
+  hide_others_images(record, host);
+  proto::GuestDefinition& definition = *record.mutable_definition();
+  if (definition.has_libvirt()) definition.mutable_libvirt()->clear_needs();
+  if (std::ranges::count(hosts_named_by(record), host) != 0) return;
+  if (record.has_image()) {
+    const std::string rack = record.image().rack();
+    record.mutable_image()->Clear();
+    record.mutable_image()->set_rack(rack);
+  }
+  const std::string& uuid = request.take_up().definition().libvirt().uuid();
+  const bool knows_uuid = !uuid.empty() && uuid == definition.libvirt().uuid();
+  definition.Clear();
+  definition.set_name(request.guest());
+  if (knows_uuid) definition.mutable_libvirt()->set_uuid(uuid);
+}
+
+Task<proto::GuestReply> change_guest(Ledger& ledger, const proto::ChangeGuest& request,
+                                     const net::Identity& caller) {
+  proto::GuestReply reply;
+  co_await OptimisticUpdate::run(ledger.lineage, [&](OptimisticUpdate& update) {
+    reply.Clear();
+    const auto guest = update.read(ledger.guests, request.guest());
+    const RequestContext context = read_context(update, ledger, request, caller);
+    note_broken_promise(update, ledger, request.checked().stats(), request.guest(),
+                        request.checked().id(), caller.name);
+    if (guest.revision == 0 && !request.has_take_up()) {
+      if (const auto deleted = deleted_record(request, context)) *reply.mutable_record() = *deleted;
+      return;
+    }
+    const Effect effect = guest.revision == 0 ? take_up(nullptr, request, context)
+                                              : apply(guest.record, request, context);
+    if (guest.revision == 0 && effect.empty()) return;
+    if (guest.revision == 0) {
+      const Revision mark = update.read(ledger.take_ups, caller.name).revision;
+      ledger.take_ups.put(update.transaction, caller.name, mark, {});
+    }
+    if (effect.guest) require_own_image(guest.record, *effect.guest, caller);
+    ledger.stage(update.transaction, request.guest(), guest.revision, effect);
+    if (!effect.remove) *reply.mutable_record() = effect.guest.value_or(guest.record);
+    if ((request.has_open() || request.has_confirm()) && reply.record().has_move()) {
+      reply.mutable_record()->mutable_move()->set_verify_full(is_promise_broken(update, ledger));
+    }
+    if (request.has_open() && reply.record().has_move() && reply.record().owner() == caller.name) {
+      proto::OpenedMove& move = *reply.mutable_record()->mutable_move();
+      move.set_ticket_key(
+          derive_ticket_key(update.read(ledger.drains, move.gang()).record, move.destination()));
+    }
+  });
+  if (reply.has_record()) show_to(caller.name, *reply.mutable_record(), request);
+  co_return reply;
+}
+
+Task<proto::Done> record_stats(Ledger& ledger, const proto::ReportMoveStats& request,
+                               const net::Identity& caller) {
+  check_size(request);
+  const std::string name = move_name(request.id());
+  co_await OptimisticUpdate::run(ledger.lineage, [&](OptimisticUpdate& update) {
+    auto move = update.read(ledger.moves, name);
+    if (move.revision == 0 || move.record.has_stats()) return;
+    if (move.record.source() != caller.name) {
+      throw Error(Error::kDenied, "{} was not the source of move {}", caller.name, name);
+    }
+    note_broken_promise(update, ledger, request.stats(), move.record.guest(), request.id(),
+                        caller.name);
+    *move.record.mutable_stats() = request.stats();
+    ledger.moves.put(update.transaction, name, move.revision, move.record);
+  });
+  co_return proto::Done();
+}
+
+Task<proto::SavedDomain> saved_domain(Ledger& ledger, const proto::GetSavedDomain& request,
+                                      const net::Identity& caller) {
+  check_name("a guest", request.guest());
+  const std::string key = saved_domain_key(request.guest());
+  const std::string record_key = ledger.guests.key(request.guest());
+  etcd::Outcome outcome = co_await ledger.lineage.transact({.expect = {{key, 0}, {record_key, 0}}});
+  proto::GuestRecord record;
+  if (!record.ParseFromString(outcome.found[record_key].value) || record.owner() != caller.name) {
+    throw Error(Error::kDenied, "{} does not own a guest {}", caller.name, request.guest());
+  }
+  proto::SavedDomain saved;
+  if (!net::parse_from_peer(outcome.found[key].value, saved)) saved.Clear();  // a host wrote it
+  co_return saved;
+}
+
+Task<proto::Leftover> check_leftover(Ledger& ledger, const proto::CheckLeftover& request,
+                                     const net::Identity& caller) {
+  const std::string name = leftover_name(caller.name, request.first_instance());
+  Stored<proto::Leftover> leftover;
+  co_await OptimisticUpdate::run(ledger.lineage, [&](OptimisticUpdate& update) {
+    leftover = update.read(ledger.leftovers, name);
+    if (leftover.revision == 0 || !request.remove()) return;
+    ledger.leftovers.erase(update.transaction, name, leftover.revision);
+  });
+  co_return leftover.record;
+}
+
+}  // namespace gangway::ledger

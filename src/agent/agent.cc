@@ -6,7 +6,6 @@
 #include "agent/cpu_limit.h"
 #include "agent/examination.h"
 #include "agent/survey.h"
-#include "rack/pacer.h"
 #include "replication/service.h"
 
 namespace gangway::agent {
@@ -61,7 +60,7 @@ Agent::Agent(net::Network& network, Settings settings)
     return dedup_.note_mirrored(std::move(log), extent, std::move(label));
   });
   route(network.router());
-  if (domains_) route_domains(network.router());
+  if (domains_) domains_->route(member_);
   ledger_.stored_gangs = [this] {
     std::set<std::string> gangs;
     for (const auto& log : vault_.logs()) gangs.insert(log->gang());
@@ -121,21 +120,6 @@ proto::LastWork Agent::last_work() const {
   proto::LastWork work;
   if (latest != Time() && now() < latest + 1h) work.set_ms_ago((now() - latest) / 1ms);
   return work;
-}
-
-void Agent::route_domains(net::Router& router) {
-  router.on<proto::AskLibvirtOnHost>(Allow::kOwnRack, [this](auto& request, Call& call) {
-    member_.require_leader(call);
-    return domains_->answer(request.question());
-  });
-  router.on<proto::TrialStep>(Allow::kControl, [this](auto& step, Call& call) {
-    rack::Pacer::attach(member_, *call.connection);
-    return domains_->take_trial_step(step);
-  });
-  router.on<proto::LabelDomain>(Allow::kControl, [this](auto& labels, Call&) -> Task<proto::Done> {
-    co_await domains_->label(labels);
-    co_return proto::Done();
-  });
 }
 
 Task<> Agent::follow_cpu_limit() {

@@ -31,7 +31,6 @@ class Agent {
   std::unique_ptr<Domains> open_domains();
   void route(net::Router& router);
   proto::LastWork last_work() const;
-  void route_domains(net::Router& router);
   Task<> follow_cpu_limit();
 
   const Settings settings_;

@@ -18,6 +18,7 @@ constexpr int kMaxStarts = 3;
 constexpr Duration kUnmanagedRetryDelay = 5s;  // only an administrator can end that
 
 std::shared_ptr<GuestReconciler::Slot> GuestReconciler::slot_of(const std::string& guest) {
+  check_on_loop();
   check_name("a guest", guest);
   auto slot = slots_[guest].lock();
   if (!slot) slots_[guest] = slot = std::make_shared<Slot>();

@@ -127,6 +127,7 @@ uint64_t LocalGuests::last_move(const guest::LocalGuest& local_guest) const {
 }
 
 std::vector<std::shared_ptr<guest::LocalGuest>> LocalGuests::all() const {
+  check_on_loop();
   std::vector<std::shared_ptr<guest::LocalGuest>> all;
   all.reserve(guests_.size());
   for (const auto& [instance, local_guest] : guests_) all.push_back(local_guest);

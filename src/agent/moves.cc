@@ -144,7 +144,7 @@ Task<proto::MoveBegun> Moves::receive(proto::BeginMove request, net::ConnectionP
 Task<> Moves::destroy_leftovers(const proto::GuestRecord& record, const std::string& guest) {
   for (const auto& local_guest : guests_.of(guest)) {
     if (ledger::may_run(record, host_.ledger.self(), local_guest->instance()) !=
-            ledger::RunDecision::kEnd ||
+            RunDecision::kEnd ||
         local_guest->has_run_here()) {
       reconciler_.reconcile_soon(guest);
       throw Error(Error::kConflict, "the destination already has an instance of that guest");

@@ -17,6 +17,7 @@ class FullReads {
   static constexpr Duration kLongestTurn = 5s;
 
   Turn try_take_turn() {
+    check_on_loop();
     if (const Turn other = holder_.lock(); other && now() < *other) return nullptr;
     const Turn turn = std::make_shared<Time>(now() + kLongestTurn);
     holder_ = turn;

@@ -298,6 +298,7 @@ Task<> SourceMove::open_successor() {
 }
 
 Error SourceMove::fail(MoveRecord::AbortCause abort_cause, const Error& error) {
+  check_on_loop();
   handover_.give_up(abort_cause, error.what());
   if (!failure_) failure_ = error;
   if (pages_) pages_->fail(error);

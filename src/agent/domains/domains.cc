@@ -3,10 +3,27 @@
 #include "guest/domain_host.h"
 #include "ledger/rules/domains.h"
 #include "net/doctor_findings.h"
+#include "rack/pacer.h"
 
 namespace gangway::agent {
 
 using guest::DomainHost;
+using net::Allow;
+using net::Call;
+
+void Domains::route(rack::Member& member) {
+  net::Router& router = member.network().router();
+  router.on<proto::AskLibvirtOnHost>(Allow::kOwnRack, [this, &member](auto& request, Call& call) {
+    member.require_leader(call);
+    return answer(request.question());
+  });
+  router.on<proto::TrialStep>(Allow::kControl, [this, &member](auto& step, Call& call) {
+    rack::Pacer::attach(member, *call.connection);
+    return take_trial_step(step);
+  });
+  router.on<proto::LabelDomain>(Allow::kControl,
+                                [this](auto& labels, Call&) { return label(labels); });
+}
 
 void Domains::start() {
   spawn("watching libvirt", watcher_.run());
@@ -59,7 +76,7 @@ Task<> Domains::list_domains(proto::LibvirtAnswer& answer) {
   for (const std::string& guest : hooks_.pending()) answer.add_unsettled(guest);
 }
 
-Task<> Domains::label(proto::LabelDomain labels) {
+Task<proto::Done> Domains::label(proto::LabelDomain labels) {
   const auto instances = guests_.of(labels.guest());
   if (instances.size() != 1 || !instances[0]->definition().has_libvirt() ||
       !reconciler_.is_defined(*instances[0])) {
@@ -69,6 +86,7 @@ Task<> Domains::label(proto::LabelDomain labels) {
   co_await libvirt_.run([&](DomainHost& host) { host.label(uuid, labels); });
   // It throws if the domain is to be taken up again, as for a new tenant.
   co_await try_await(watcher_.refresh(instances[0]));
+  co_return proto::Done();
 }
 
 Task<> Domains::examine(proto::ExaminedHost& answer) {

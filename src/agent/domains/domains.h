@@ -2,6 +2,7 @@
 
 #include "agent/domains/move_hooks.h"
 #include "agent/domains/watcher.h"
+#include "rack/member.h"
 
 namespace gangway::agent {
 
@@ -19,6 +20,7 @@ class Domains {
         watcher_(libvirt_, notes_, reconciler_, ledger, guests, std::move(reconcile_soon)),
         hooks_(std::move(hooks), data_dir, ledger) {}
 
+  void route(rack::Member& member);
   void start();  // once the host is registered
   DomainReconciler& reconciler() { return reconciler_; }
 
@@ -28,13 +30,12 @@ class Domains {
                                      proto::MoveOrder order);
   void note_move_ended(uint64_t move) { hooks_.note_ended(move); }
 
-  Task<proto::LibvirtAnswer> answer(proto::AskLibvirt question);
-  Task<> label(proto::LabelDomain labels);
-  // These two are for `gangway doctor`.
-  Task<> examine(proto::ExaminedHost& answer);
-  Task<proto::TrialStepDone> take_trial_step(proto::TrialStep step);
+  Task<> examine(proto::ExaminedHost& answer);  // for `gangway doctor`
 
  private:
+  Task<proto::LibvirtAnswer> answer(proto::AskLibvirt question);
+  Task<proto::Done> label(proto::LabelDomain labels);
+  Task<proto::TrialStepDone> take_trial_step(proto::TrialStep step);
   Task<uint32_t> await_trial_check(std::string guest);
   Task<> list_domains(proto::LibvirtAnswer& answer);
 

@@ -74,7 +74,7 @@ void MoveHooks::note_ended(uint64_t move) {
 Task<> MoveHooks::after_move(proto::HookedMove move) {
   std::optional<proto::GuestRecord> record;
   for (;; co_await sleep(kPollInterval)) {
-    record = co_await ledger_.retry_until_answered(ledger_.confirmation_of(move.guest()));
+    record = co_await ledger_.retry_until_answered(ledger::confirm_request(move.guest()));
     if (!record || record->move().id() != move.id()) break;
   }
   // A domain is never given back after its handover, so the hook need not wait for the commit.

@@ -23,6 +23,7 @@ DomainNotes::DomainNotes(Path notes_dir, Path permits_dir)
 }
 
 const proto::DomainNote* DomainNotes::find(const std::string& uuid) const {
+  check_on_loop();
   const auto found = notes_.find(uuid);
   return found == notes_.end() ? nullptr : &found->second;
 }

@@ -19,9 +19,14 @@ constexpr Duration kReadInterval = 5s;
 }  // namespace
 
 Task<> DomainWatcher::run() {
-  if (const auto error = co_await try_await(install_guard())) {
+  const auto install_guard = [&](DomainHost& host) {
+    host.install_guard(notes_.notes_dir(), notes_.permits_dir());
+  };
+  const auto failure = co_await try_await(libvirt_.run(install_guard));
+  is_guarded_ = !failure;
+  if (failure) {
     spdlog::error("installing libvirt's hook: {}; no domain that has autostart can be moved",
-                  error->what());
+                  failure->what());
   }
   bool failing = false;
   for (Time next_reminder = now();; co_await sleep(kListInterval)) {
@@ -40,12 +45,6 @@ Task<> DomainWatcher::run() {
     if (std::exchange(failing, error.has_value()) == failing) continue;
     error ? spdlog::warn("{}", error->what()) : spdlog::info("libvirtd answers again");
   }
-}
-
-Task<> DomainWatcher::install_guard() {
-  co_await libvirt_.run(
-      [&](DomainHost& host) { host.install_guard(notes_.notes_dir(), notes_.permits_dir()); });
-  is_guarded_ = true;
 }
 
 Task<> DomainWatcher::look() {

@@ -38,7 +38,6 @@ class DomainWatcher {
     std::string last_error;
   };
 
-  Task<> install_guard();
   Task<> look();
   Task<> look_at(std::string uuid);
   Task<> take_up(std::string uuid);

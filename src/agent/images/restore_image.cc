@@ -1,8 +1,5 @@
 #include "agent/images/restore_image.h"
 
-#include <algorithm>
-#include <numeric>
-
 namespace gangway::agent {
 namespace {
 
@@ -19,8 +16,7 @@ Task<> fill(replication::RepairingReader& repairing_reader, std::string root,
   co_await blocking().run(
       [&] { local_guest.vmm().arrival().load_device_state(image.device_state()); });
 
-  std::vector<PageNumber> pages(local_guest.pages());
-  std::iota(pages.begin(), pages.end(), 0);
+  const auto pages = guest::numbers_in({0, static_cast<PageNumber>(local_guest.pages())});
   const auto is_right = [&]() -> Task<bool> {
     co_await local_guest.rehash(pages, compute(), Priority::kNormal);
     const page::Digest found =

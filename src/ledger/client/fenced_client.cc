@@ -47,13 +47,6 @@ Task<std::optional<proto::GuestRecord>> FencedLedgerClient::report(
                             std::move(reason)));
 }
 
-proto::ChangeGuest FencedLedgerClient::confirmation_of(std::string guest) {
-  proto::ChangeGuest change;
-  change.set_guest(std::move(guest));
-  change.mutable_confirm();
-  return change;
-}
-
 Task<std::optional<proto::GuestRecord>> FencedLedgerClient::retry_until_answered(
     proto::ChangeGuest change) {
   for (int failures = 0;; ++failures) {

@@ -21,9 +21,8 @@ class FencedLedgerClient {
   Task<std::optional<proto::GuestRecord>> ask(proto::ChangeGuest change,
                                               Client::Urgent urgent = Client::Urgent::kNo);
   Task<std::optional<proto::GuestRecord>> confirm(std::string guest) {
-    return ask(confirmation_of(std::move(guest)));
+    return ask(confirm_request(std::move(guest)));
   }
-  static proto::ChangeGuest confirmation_of(std::string guest);
   // Reports, as the owner, about the instance that the record names.
   Task<std::optional<proto::GuestRecord>> report(const proto::GuestRecord& record,
                                                  proto::ChangeGuest::Report::What what,

@@ -19,6 +19,7 @@ void Permissions::renew(const std::string& gang) {
 }
 
 Permissions::Access Permissions::last(const std::string& gang) const {
+  check_on_loop();
   const auto found = answers_.find(gang);
   return found == answers_.end() ? nullptr : found->second;
 }

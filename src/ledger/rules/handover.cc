@@ -23,6 +23,13 @@ RunDecision may_run(const proto::GuestRecord& record, const Self& self, Instance
   }
 }
 
+proto::ChangeGuest confirm_request(std::string guest) {
+  proto::ChangeGuest change;
+  change.set_guest(std::move(guest));
+  change.mutable_confirm();
+  return change;
+}
+
 proto::ChangeGuest open_request(const proto::MoveOrder& order, InstanceId instance) {
   proto::ChangeGuest change;
   change.set_guest(order.guest());

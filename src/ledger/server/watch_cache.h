@@ -94,6 +94,7 @@ class Table : public KeyPrefix {
 
   const std::map<std::string, Stored<Record>, std::less<>>& all() const { return records_; }
   const Record* find(std::string_view name) const {
+    check_on_loop();
     const auto found = records_.find(name);
     return found == records_.end() ? nullptr : &found->second.record;
   }

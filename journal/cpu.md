@@ -74,7 +74,17 @@ came 26 s or more into a drain, and those that we looked at waited for the hando
 | | 2313 | 51.90 | 19, 241 | 1010 | 1.3 | 51.6 | 111 |
 
 **`wide` misses all its aims.** It fills two thirds of the machine, so its time follows the cores that it really gets. Even the best run was 2.4% slower than `f0f4536`, as `bc75d3f` already
-was, and took 15% more CPU than `bc75d3f`. The longest pause of each run waited for the handover. We have not found where that CPU goes.
+was, and took 15% more CPU than `bc75d3f`. The longest pause of each run waited for the handover.
+
+We suspected the watch for slow hosts, which wakes each of 1,280 daemons five times a second and probes by spinning. Timed alternately at `6218b5f`, with seeds 3101 to 3103:
+
+| `wide` | drain, s | worst pause, ms | CPU, s | waited, s |
+|---|---|---|---|---|
+| as it is | 52.3, 52.1, 75.4 | 84, 87, 1,919 | 1,000, 973, 1,439 | 3, 14, 342 |
+| without that watch | 51.9, 51.2, 54.3 | 125, 126, 400 | 975, 914, 1,047 | 21, 9, 153 |
+
+So the watch costs 3 to 6% of the CPU and about 1% of the time, while the machine gets its cores. It may make a starved machine worse: the last pair cannot tell. Seven tenths of the daemons'
+samples are in the kernel, where no function has more than a twentieth of all. We have not found the rest.
 
 | now | drain, s | worst pause, ms | forecast half way, s |
 |---|---|---|---|

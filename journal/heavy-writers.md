@@ -90,13 +90,28 @@ No run had an abort or a resend. All audits passed, but for set B's, where the l
 
 `terabyte` was not run, since `true-size` missed its aim.
 
+## Did these changes slow `true-size`?
+
+The one pair above suggested it. So three versions of `1469f85` ran in turn on one more set of machines, in the order A B C, C B A, B A C. The worst host of each run lost 16 to 32% of its time.
+Every audit passed, with no resend. The floor is 67.7 s.
+
+| | drain, s | pause p50, ms | worst pause, ms | slowdown | aborts | forecast half way |
+|---|---|---|---|---|---|---|
+| A: with the changes | 88.7, 78.3, 76.8 | 54, 53, 62 | 156, 109, 82 | 0, 8%, 5% | 0 | -16%, -2%, -1% |
+| B: without them | 86.7, 77.4, 77.7 | 63, 56, 57 | 128, 140, 192 | 7%, 0, 33% | 0 | -11%, 0, 0 |
+| C: A, and a heavy writer has two lanes from the start | 79.6, 75.3, 82.7 | 52, 46, 55 | 134, 100, 144 | 0, 9%, 11% | 1, 0, 0 | -6%, +2%, -8% |
+
+They did not. Early lanes showed no gain, and were not kept. The first two runs were the slowest, as first runs on new machines have been before. In those the writer
+had long gone, and the drain waited 8 to 10 s for one ordinary guest. No move was redirected in any of the nine: these racks have no spare room.
+**Five of the nine missed the aim of 1.15 times the floor,** which is 77.9 s.
+
 ## Still open
 
-- **`true-size` was slower with these changes than without, in the one pair that we have.** In the slower run the heavy writer went to a host whose link lost 200 packets a second, in a
-  rack with no room for a redirect. In the faster run it went elsewhere. So chance may explain it, but we have not shown that.
+- **One stalled lane ends a whole move.** In one run above, a lane was silent for 7.5 s, just after some tens of retransmissions at each end. Its move was aborted after 23 s, with no fault struck.
+  The next attempt found the pages in the rack, and none crossed twice.
 - **A heavy writer that falls behind stays behind.** In all three misses on set D its first pass took over 60 s, against about 30 s in the best runs. Its rounds then ran at 30,000 to 80,000 pages a second.
   At that speed no throttle can meet 20%: the guest's 84,000 hot pages alone take over a second.
 - **Priority may do little when a leader is slow.** In the run of 92.0 s the leader lost 31% of its time, and both writers got little more than an equal share. A lane has one grant at a time,
-  and a connection gets more lanes only once it carries 50 MB/s. Giving a heavy writer its lanes from the start is the next thing to try.
+  and a connection gets more lanes only once it carries 50 MB/s. Lanes from the start did not help `true-size`, and were not tried on `mixed-sizes`.
 - **A late redirect did not pay** in the run of 102.9 s. The move left at 66 s, and sent nothing for about 20 s while its new host fetched from the old.
 - **One pause in 32 may pass 200 ms.** In the worst, 51 pages took 237 ms, while the destination lost 23% of its time. We suspected a lost packet, but the source had retransmitted none.

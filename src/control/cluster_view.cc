@@ -7,6 +7,9 @@ namespace {
 
 constexpr double kTypicalImageShare = 0.3;  // of a guest's memory
 constexpr uint64_t kFullDisk = kMiB;  // with less free than this, a host fails as a mirror at once
+constexpr Duration kDiskReportDelay = 3s;  // a host looks at its disk every two seconds
+// A host makes a new report only when its free space has changed by an eighth.
+constexpr double kTrustedShare = 7.0 / 8;
 
 }  // namespace
 
@@ -33,10 +36,17 @@ ClusterView::Reservation ClusterView::reserve_disks(const std::string& host, uin
   if (!has_disks_for(host, copies, bytes)) return nullptr;
   std::vector<std::string> hosts = mirrors_of(host, copies);
   hosts.push_back(host);
-  for (const std::string& each : hosts)
-    disks_.reserve(each, racks.health(each).disk_free, bytes, now());
+  for (const std::string& each : hosts) {
+    const double left = free_disk(each) - bytes;
+    disks_[each].free_bytes = left;
+    ++disks_[each].reservations;
+  }
   return {this, [this, hosts](void*) {
-            for (const std::string& each : hosts) disks_.release(each, now());
+            for (const std::string& each : hosts) {
+              GANGWAY_CHECK(disks_[each].reservations > 0);
+              --disks_[each].reservations;
+              disks_[each].released = now();
+            }
           }};
 }
 
@@ -45,8 +55,15 @@ bool ClusterView::has_disks_for(const std::string& host, uint32_t copies, double
   return has_room(host) && std::ranges::all_of(mirrors_of(host, copies), has_room);
 }
 
+// A host's report of its free disk is late, and does not show what open moves have yet to write.
+// So from a host's first reservation on, this counts down from the report of that moment. It
+// believes reports again once the host has had no reservation for a while. An estimate that was too
+// high is therefore corrected, and can delay a move but not prevent it.
 double ClusterView::free_disk(const std::string& host) const {
-  return disks_.free_bytes(host, racks.health(host).disk_free, now());
+  const double trusted = kTrustedShare * racks.health(host).disk_free;
+  const Disk& disk = value_at(disks_, host);
+  if (disk.reservations == 0 && now() >= disk.released + kDiskReportDelay) return trusted;
+  return std::clamp(disk.free_bytes, 0.0, trusted);
 }
 
 // A vault's writer takes the next hosts by name, and passes over those that fail or are slow.
@@ -89,6 +106,17 @@ bool ClusterView::has_disk_for(const proto::GuestDefinition& guest, const std::s
 
 bool ClusterView::takes_guests(const std::string& host) const {
   return racks.live(host) && !records.cordoned(host);
+}
+
+std::string ClusterView::why_held_on_host(const std::string& guest, const std::string& host) const {
+  if (racks.unreachable(host)) {
+    return fmt::format(
+        "its host is unreachable; if that has lost power, run `gangway host confirm-off {}`", host);
+  }
+  if (has(value_at(ledger.hosts.all(), host).record.unmanaged_guests(), guest)) {
+    return fmt::format("Gangway cannot control it on {}; see `gangway status`", host);
+  }
+  return "";
 }
 
 Names ClusterView::exclusive_groups(const std::string& host) const {

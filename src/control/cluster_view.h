@@ -1,6 +1,5 @@
 #pragma once
 
-#include "control/disk_reservations.h"
 #include "control/libvirt_hosts.h"
 #include "control/rack_links.h"
 #include "control/settings.h"
@@ -53,6 +52,8 @@ class ClusterView {
   bool has_disk_for(const proto::GuestDefinition& guest,
                     const std::string& host) const;  // an image
   bool takes_guests(const std::string& host) const;  // live, and not cordoned
+  // Why a guest's host cannot start a move of it now, or empty.
+  std::string why_held_on_host(const std::string& guest, const std::string& host) const;
   // The groups that want separate hosts and have a guest on this one, or on its way there.
   Names exclusive_groups(const std::string& host) const;
   bool is_exclusive(const std::string& group) const;
@@ -68,7 +69,12 @@ class ClusterView {
   absl::flat_hash_map<std::string, Records::Load> reserved_;
   absl::flat_hash_map<std::string, uint32_t> ordered_in_group_;
   int starts_reserved_ = 0;
-  DiskReservations disks_;
+  struct Disk {
+    double free_bytes = 0;
+    int reservations = 0;
+    Time released = Time::min();
+  };
+  absl::flat_hash_map<std::string, Disk> disks_;
 };
 
 // Of the hosts that `suits` accepts, the one with the most free memory. Empty if there is none.

@@ -1,9 +1,73 @@
 #include "control/coordinator.h"
 
+#include <ranges>
+
 #include "control/reconciler.h"
-#include "control/standby.h"
 
 namespace gangway::control {
+namespace {
+
+constexpr Duration kLookEvery = 2s;
+
+Task<> ping(net::Network& network, proto::LeaderRecord leader) {
+  const net::ConnectionPtr connection = co_await network.dial(leader.host(), leader.address());
+  const auto call = [&]() -> Task<> { co_await connection->call<proto::Done>(proto::Ping()); };
+  const auto error = co_await try_await(call());
+  connection->close("the ping has been answered");
+  if (error) throw Error(*error);
+}
+
+Task<size_t> count_silent(net::Network& network, const ledger::Ledger& ledger, Names racks) {
+  size_t silent = 0;
+  TaskGroup pings;
+  for (const std::string& rack : racks) {
+    pings.start([&]() -> Task<> {
+      const proto::LeaderRecord* leader = ledger.leaders.find(rack);
+      if (leader == nullptr || co_await try_await(ping(network, *leader))) ++silent;
+    });
+  }
+  co_await pings.join();
+  co_return silent;
+}
+
+Task<> consider_taking_over(net::Network& network, Records& records, ledger::Election& election) {
+  const ledger::Ledger& ledger = records.ledger;
+  const auto [silence, revision] = value_at(records.unreachable_racks.all(), kUnreachableRacks);
+  if (silence.term() != ledger.elections.revision(ledger::Ledger::kCoordinator)) co_return;
+  const Names missed(silence.racks().begin(), silence.racks().end());
+  if (co_await count_silent(network, ledger, missed) == missed.size()) co_return;
+
+  // A rack that has only just come back is about to answer the coordinator too.
+  const auto has_changed = [&] {
+    return records.unreachable_racks.revision(kUnreachableRacks) != revision;
+  };
+  if (co_await records.ledger.cache.changed().until(has_changed, now() + RackLinks::kTimeout)) {
+    co_return;
+  }
+  const auto all = std::views::keys(ledger.leaders.all());
+  const size_t silent = co_await count_silent(network, ledger, {all.begin(), all.end()});
+  if (silent >= missed.size()) co_return;
+  spdlog::warn("the coordinator cannot reach {}, and this host can do better", listed(missed));
+  etcd::Transaction grounds;
+  records.unreachable_racks.expect(grounds, kUnreachableRacks, revision);
+  co_await election.take_over(ledger::Term{silence.term()}, std::move(grounds));
+}
+
+// Replaces a coordinator that can reach the store but not the racks. That coordinator cannot tell
+// its state from racks that are off, so it does not resign. It only writes to the ledger which
+// racks' leaders are silent. This host takes over if more of them answer here. A rack that no host
+// can reach therefore causes no election.
+Task<> stand_by(net::Network& network, Records& records, ledger::Election& election) {
+  for (;;) {
+    co_await sleep(kLookEvery);
+    if (election.term()) continue;
+    if (const auto error = co_await try_await(consider_taking_over(network, records, election))) {
+      spdlog::warn("standing by: {}", error->what());
+    }
+  }
+}
+
+}  // namespace
 
 Coordinator::Coordinator(net::Network& network, ledger::Ledger& ledger, ledger::Election& election,
                          Settings settings)

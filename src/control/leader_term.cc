@@ -28,7 +28,7 @@ Task<bool> LeaderTerm::write(etcd::Transaction transaction, std::optional<Event>
     record.set_subject(event->subject);
     record.set_drain(event->drain);
     record.set_text(event->text);
-    records_.events.put(transaction, event_name(last_event_), 0, record);
+    records_.events.put(transaction, fmt::format("{:012}", last_event_), 0, record);
   }
   bool written = false;
   try {
@@ -99,6 +99,15 @@ Task<bool> LeaderTerm::until(std::function<bool()> condition, Duration timeout) 
   const bool met = co_await stepped.until([&] { return over() || condition(); }, now() + timeout);
   if (over()) throw not_leader();
   co_return met;
+}
+
+std::function<Task<>()> SoleTask::run(Duration rest, std::function<Task<>()> body) {
+  next_ = Time::max();
+  return [this, rest, body = std::move(body)]() -> Task<> {
+    const auto error = co_await try_await(body());
+    next_ = now() + rest;
+    if (error) throw Error(*error);
+  };
 }
 
 }  // namespace gangway::control

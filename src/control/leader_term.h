@@ -10,6 +10,11 @@ struct Event {
   std::string kind, subject, drain, text;  // as in proto::EventRecord
 };
 
+// The kinds of event that a drain's report counts.
+constexpr std::string_view kOffRack = "off_rack";
+constexpr std::string_view kRestored = "restored";
+constexpr std::string_view kRebooted = "rebooted";
+
 // One term as coordinator: the right to write, and the tasks that end with it. Loop only.
 class LeaderTerm {
  public:
@@ -57,6 +62,18 @@ class LeaderTerm {
   TaskGroup tasks_;
   bool woken_ = false;
   CondVar waking_;
+};
+
+// Background work of which one run goes at a time. It must outlive that run. Loop only.
+class SoleTask {
+ public:
+  bool is_running() const { return next_ == Time::max(); }
+  bool is_due() const { return now() >= next_; }
+  // Returns the body to start. However that ends, the next run is due `rest` later.
+  std::function<Task<>()> run(Duration rest, std::function<Task<>()> body);
+
+ private:
+  Time next_;
 };
 
 Error not_leader();

@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "base/names.h"
+#include "ledger/rules/domains.h"
 
 namespace gangway::control {
 namespace {
@@ -36,18 +37,13 @@ Task<std::vector<proto::LibvirtAnswer>> LibvirtHosts::ask(const Names& hosts,
     questions.try_emplace(records_.rack_of(host), question).first->second.add_hosts(host);
   }
   std::vector<proto::LibvirtAnswer> answers;
-  TaskGroup racks;
-  for (const auto& [rack, asked] : questions) {
-    racks.start([&]() -> Task<> {
-      auto reply = co_await racks_.ask<proto::LibvirtAnswers>(rack, asked, timeout + kLeaderDelay);
-      for (proto::LibvirtAnswer& answer : *reply.mutable_answers()) {
-        if (has(asked.hosts(), answer.host())) answers.push_back(std::move(answer));
-      }
-    });
-  }
-  if (const auto error = co_await try_await(racks.join())) {
-    spdlog::warn("asking about libvirt: {}", error->what());
-  }
+  const auto take = [&](const std::string& rack, proto::LibvirtAnswers reply) {
+    for (proto::LibvirtAnswer& answer : *reply.mutable_answers()) {
+      if (has(questions[rack].hosts(), answer.host())) answers.push_back(std::move(answer));
+    }
+  };
+  co_await racks_.ask_each<proto::LibvirtAnswers>("asking the libvirts", questions,
+                                                  timeout + kLeaderDelay, take);
   co_return answers;
 }
 
@@ -137,6 +133,31 @@ LibvirtHosts::Verdict LibvirtHosts::judge(const proto::GuestDefinition& guest,
     if (found != lacking->end()) return {Verdict::kCannot, found->second};
   }
   return {};
+}
+
+LibvirtHosts::Obstacle LibvirtHosts::why_none_can_run(const proto::GuestDefinition& guest,
+                                                      const std::vector<std::string>& hosts) const {
+  constexpr size_t kMaxReasons = 3;
+  if (!guest.has_libvirt()) return {};
+  if (std::string reason = ledger::why_it_must_stay(guest); !reason.empty()) return {reason};
+  std::map<std::string_view, std::vector<std::string_view>> hosts_by_reason;
+  bool may_pass = false;
+  for (const std::string& host : hosts) {
+    const Verdict verdict = judge(guest, host);
+    if (verdict.answer == Verdict::kCan) return {};
+    const bool is_unknown = verdict.answer == Verdict::kUnknown;
+    may_pass |= is_unknown;
+    hosts_by_reason[is_unknown ? "has not said whether it could" : verdict.reason].push_back(host);
+  }
+  std::vector<std::string> reasons;
+  for (const auto& [reason, some] : hosts_by_reason) {
+    if (reasons.size() == kMaxReasons) break;
+    const std::string others =
+        some.size() > 1 ? fmt::format(" (like {} more)", some.size() - 1) : "";
+    reasons.push_back(fmt::format("{}{} {}", some[0], others, reason));
+  }
+  if (reasons.empty()) return {};
+  return {fmt::format("no permitted host can run it: {}", fmt::join(reasons, "; ")), may_pass};
 }
 
 Task<> LibvirtHosts::list_domains(proto::DrainRecord drain, Time since) {

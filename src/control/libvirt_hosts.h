@@ -28,6 +28,16 @@ class LibvirtHosts {
   };
   Verdict judge(const proto::GuestDefinition& guest, const std::string& host) const;
 
+  // Why a domain can go to none of these hosts, whatever their room. The reason is empty if one
+  // could
+  // run it, or if the guest is no domain.
+  struct Obstacle {
+    std::string reason;
+    bool may_pass = false;  // some hosts have not answered yet
+  };
+  Obstacle why_none_can_run(const proto::GuestDefinition& guest,
+                            const std::vector<std::string>& hosts) const;
+
   // ---- What is left on the hosts of a drain
 
   // Lists their domains, no earlier than `since`.

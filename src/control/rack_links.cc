@@ -267,10 +267,6 @@ bool RackLinks::expects(const std::string& rack, const std::string& gang, uint64
   return known.reachable && known.cap <= cap && known.gangs.contains(gang);
 }
 
-bool RackLinks::started(const std::string& rack, uint64_t move) const {
-  return link(rack).started.contains(move);
-}
-
 const proto::MoveProgress* RackLinks::progress(const std::string& rack, uint64_t move) const {
   const auto found = link(rack).started.find(move);
   return found == link(rack).started.end() ? nullptr : &found->second;

@@ -65,12 +65,10 @@ class RackLinks {
   Names silent() const;  // the racks that have a leader, and have been given up on
   // Whether the present leader has acknowledged the gang, and a cap no higher than this one.
   bool expects(const std::string& rack, const std::string& gang, uint64_t cap) const;
-  bool started(const std::string& rack, uint64_t move) const;
   // Null if it has not started.
   const proto::MoveProgress* progress(const std::string& rack, uint64_t move) const;
-  Time last_failure_at(const std::string& rack) const {
-    return link(rack).failed_at;
-  }  // a host or leader lost
+  // When it last lost a host or a leader.
+  Time last_failure_at(const std::string& rack) const { return link(rack).failed_at; }
   api::Uplink uplink(const std::string& rack) const;  // with totals since this term began
 
   // Waits briefly for a report that was asked for after this call.
@@ -87,6 +85,24 @@ class RackLinks {
     announcement.set_bytes(request.ByteSizeLong());
     co_await connection->call<proto::Done>(announcement, timeout);
     co_return co_await connection->call<Reply>(request, timeout);
+  }
+
+  // Asks all these racks at once, and calls `take` with each rack's name and reply as that comes. A
+  // rack that does not answer is left out, and is logged unless `doing` is empty.
+  template <typename Reply, typename Request>
+  Task<> ask_each(std::string doing, std::map<std::string, Request> requests, Duration timeout,
+                  std::function<void(const std::string&, Reply)> take) {
+    TaskGroup racks;
+    for (const auto& [rack, request] : requests) {
+      racks.start([&]() -> Task<> {
+        try {
+          take(rack, co_await ask<Reply>(rack, request, timeout));
+        } catch (const Error& error) {
+          if (!doing.empty()) spdlog::warn("{} of rack {}: {}", doing, rack, error.what());
+        }
+      });
+    }
+    co_await racks.join();
   }
 
  private:

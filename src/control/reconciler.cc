@@ -42,29 +42,25 @@ void Reconciler::step(Changes changes) {
   fencing.step(changes);
   step_drains(changes);
   sync_racks();
-  publish_silent_racks();
+  if (publishing_.is_due()) publish_silent_racks();
 
   const auto affected = affected_guests(changes);
   uncommitted_moves.step(changes);
   recovery.step(changes, affected);
   images.step(changes, affected);
 
-  if (!removing_trials_ && now() >= next_gc_) remove_trials();
-  if (gc_ || now() < next_gc_) return;
-  gc_ = true;
-  cluster.term.start("tidying the store", [this]() -> Task<> {
-    co_await try_await(gc_records(cluster));  // what fails is tried again next time
-    gc_ = false;
-    next_gc_ = now() + kGcInterval;
-  });
+  if (gc_.is_due()) tidy_up();
 }
 
-void Reconciler::remove_trials() {
-  removing_trials_ = true;
-  cluster.term.start("removing test domains", [this]() -> Task<> {
-    co_await try_await(remove_stray_trials(cluster));  // what fails is tried again next time
-    removing_trials_ = false;
-  });
+// What fails is tried again next time.
+void Reconciler::tidy_up() {
+  const auto remove_trials = [this]() -> Task<> {
+    co_await try_await(remove_stray_trials(cluster));
+  };
+  const auto gc = [this]() -> Task<> { co_await try_await(gc_records(cluster)); };
+  if (removing_trials_.is_due())
+    cluster.term.start("removing test domains", removing_trials_.run(0s, remove_trials));
+  cluster.term.start("tidying the store", gc_.run(kGcInterval, gc));
 }
 
 // When a term begins every host has changed. To look at all their guests in one step would stop
@@ -123,26 +119,22 @@ void Reconciler::sync_racks() {
   }
 }
 
-// For the other control hosts: see standby.h.
+// For the other control hosts: see stand_by() in coordinator.cc.
 void Reconciler::publish_silent_racks() {
   const Names racks = cluster.racks.silent();
   const auto& [told, revision] =
       value_at(cluster.records.unreachable_racks.all(), kUnreachableRacks);
   const bool is_ours = told.term() == cluster.term.number();
-  if (publishing_ || (is_ours ? std::ranges::equal(racks, told.racks()) : racks.empty())) return;
+  if (is_ours ? std::ranges::equal(racks, told.racks()) : racks.empty()) return;
   proto::UnreachableRacks silence;
   silence.set_term(cluster.term.number());
   silence.mutable_racks()->Add(racks.begin(), racks.end());
-  publishing_ = true;
-  cluster.term.start("telling of silent racks", [this, revision = revision, silence]() -> Task<> {
-    const auto tell = [&]() -> Task<> {
-      etcd::Transaction transaction;
-      cluster.records.unreachable_racks.put(transaction, kUnreachableRacks, revision, silence);
-      co_await cluster.term.write(std::move(transaction));
-    };
-    co_await try_await(tell());  // the next step sees whether it must be told again
-    publishing_ = false;
-  });
+  etcd::Transaction transaction;
+  cluster.records.unreachable_racks.put(transaction, kUnreachableRacks, revision, silence);
+  const auto write = [this, transaction]() -> Task<> { co_await cluster.term.write(transaction); };
+  // After a failure, the next step sees whether they must be told again.
+  const auto tell = [write]() -> Task<> { co_await try_await(write()); };
+  cluster.term.start("telling of silent racks", publishing_.run(0s, tell));
 }
 
 OtherDrains Reconciler::other_drains(const std::string& drain) const {

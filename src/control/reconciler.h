@@ -36,15 +36,12 @@ class Reconciler {
   void step_drains(const Changes& changes);
   void sync_racks();
   void publish_silent_racks();
-  void remove_trials();
+  void tidy_up();
   std::vector<const std::string*> affected_guests(const Changes& changes);
 
   std::map<std::string, std::shared_ptr<Drain>> drains_;  // the open ones
   std::deque<std::string> unexamined_;                    // hosts that have changed
-  bool publishing_ = false;
-  bool removing_trials_ = false;
-  bool gc_ = false;
-  Time next_gc_;
+  SoleTask publishing_, removing_trials_, gc_;
 };
 
 }  // namespace gangway::control

@@ -202,6 +202,10 @@ const Names& Records::moves_of(std::string_view gang) const {
   return value_at(moves_of_, as_key(gang));
 }
 
-std::string event_name(uint64_t sequence) { return fmt::format("{:012}", sequence); }
+std::string state_name(proto::GuestRecord::State state) {
+  std::string name = proto::GuestRecord::State_Name(state);
+  for (char& letter : name) letter = std::tolower(letter);
+  return name;
+}
 
 }  // namespace gangway::control

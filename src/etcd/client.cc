@@ -78,8 +78,6 @@ Task<> ask_health(Gateway& member, Client::MemberHealth& health) {
     health.id = number_in(part_of(status, "header"), "member_id");
     health.term = number_in(status, "raftTerm");
     health.leader = leader != 0 && leader == health.id;
-    health.revision = revision_of(status);
-    health.database_bytes = number_in(status, "dbSize");
     health.learner = status.value("isLearner", false);
     health.voting = !health.learner && leader != 0;
     if (health.learner) {

@@ -85,8 +85,6 @@ class Client {
     std::string last_error;  // why it is not healthy
     uint64_t id = 0;
     uint64_t term = 0;
-    Revision revision = 0;
-    uint64_t database_bytes = 0;
   };
   // Asks every member. Takes at most a second, and does not throw.
   Task<std::vector<MemberHealth>> health();

@@ -7,13 +7,13 @@
 
 #include "base/lists.h"
 #include "proto/doctor.pb.h"
+#include "proto/domains.pb.h"
 #include "rack/host_marks.h"
-#include "rack/relay.h"
 
 namespace gangway::rack {
 namespace {
 
-using net::Allow;
+using enum net::Allow;
 using net::Call;
 
 constexpr Duration kMaxJoinWait = 1s;
@@ -42,75 +42,68 @@ Leader::Leader(net::Network& network, ledger::Client& ledger, const proto::Leade
 }
 
 void Leader::route(net::Router& router, std::function<Task<std::shared_ptr<Leader>>()> current) {
-  router.on<proto::Join>(Allow::kOwnRack, [=](auto& request, Call& call) -> Task<proto::Done> {
+  router.on<proto::Join>(kOwnRack, [=](auto& request, Call& call) -> Task<proto::Done> {
     (co_await current())->join(request, call.connection);
     co_return proto::Done();
   });
-  router.on<proto::AskGrant>(Allow::kHosts, [=](auto& request, Call& call) -> Task<proto::Grant> {
+  router.on<proto::AskGrant>(kHosts, [=](auto& request, Call& call) -> Task<proto::Grant> {
     const auto leader = co_await current();
     if (request.move() != 0) {
       request.set_priority(leader->admission_.priority(request.move(), call.caller().name));
     }
     co_return co_await leader->uplink_->ask(request, call.connection);
   });
-  router.on<proto::ReleaseGrant>(Allow::kHosts,
-                                 [=](auto& request, Call& call) -> Task<proto::Done> {
-                                   (co_await current())->uplink_->release(request, call.connection);
-                                   co_return proto::Done();
-                                 });
+  router.on<proto::ReleaseGrant>(kHosts, [=](auto& request, Call& call) -> Task<proto::Done> {
+    (co_await current())->uplink_->release(request, call.connection);
+    co_return proto::Done();
+  });
   router.on<proto::AskCallGrant>(
-      Allow::kOwnRack, [=](auto& request, Call& call) -> Task<proto::CallBytes> {
+      kOwnRack, [=](auto& request, Call& call) -> Task<proto::CallBytes> {
         co_return co_await (co_await current())->uplink_->ask(request, call.connection);
       });
-  router.on<proto::ReleaseCall>(Allow::kOwnRack,
-                                [=](auto& request, Call& call) -> Task<proto::Done> {
-                                  (co_await current())->uplink_->release(request, call.connection);
-                                  co_return proto::Done();
-                                });
-  router.on<proto::AnnounceCall>(Allow::kControl, [=](auto& request, Call&) -> Task<proto::Done> {
+  router.on<proto::ReleaseCall>(kOwnRack, [=](auto& request, Call& call) -> Task<proto::Done> {
+    (co_await current())->uplink_->release(request, call.connection);
+    co_return proto::Done();
+  });
+  router.on<proto::AnnounceCall>(kControl, [=](auto& request, Call&) -> Task<proto::Done> {
     co_await (co_await current())->uplink_->spend(Uplink::kIn, wire_size(request.bytes()));
     co_return proto::Done();
   });
-  router.on<proto::MoveProgress>(Allow::kOwnRack, [=](auto& move, Call& call) -> Task<proto::Done> {
+  router.on<proto::MoveProgress>(kOwnRack, [=](auto& move, Call& call) -> Task<proto::Done> {
     const auto leader = co_await current();
     leader->admission_.note_progress(move, call.caller().name);
     if (move.bulk_done()) leader->orders_changed_.notify();
     co_return proto::Done();
   });
-  router.on<proto::SyncRack>(Allow::kControl,
-                             [=](auto& request, Call& call) -> Task<proto::RackReport> {
-                               co_return (co_await current())->sync_rack(request, *call.connection);
-                             });
-  router.on<proto::Ping>(Allow::kControl, [=](auto&, Call&) -> Task<proto::Done> {
+  router.on<proto::SyncRack>(kControl, [=](auto& request, Call& call) -> Task<proto::RackReport> {
+    co_return (co_await current())->sync_rack(request, *call.connection);
+  });
+  router.on<proto::Ping>(kControl, [=](auto&, Call&) -> Task<proto::Done> {
     co_await current();
     co_return proto::Done();
   });
-  router.on<proto::Survey>(Allow::kControl, [=](auto& request, Call&) -> Task<proto::SurveyReply> {
+  router.on<proto::Survey>(kControl, [=](auto& request, Call&) -> Task<proto::SurveyReply> {
     const auto leader = co_await current();
     co_return co_await leader->survey(request);
   });
-  router.on<proto::AskLastWork>(Allow::kControl,
-                                [=](auto& request, Call&) -> Task<proto::LastWork> {
-                                  const auto leader = co_await current();
-                                  co_return co_await leader->last_work(request);
-                                });
-  router.on<proto::AskLibvirt>(
-      Allow::kControl, [=](auto& request, Call&) -> Task<proto::LibvirtAnswers> {
-        const auto leader = co_await current();
-        co_return co_await relay<proto::LibvirtAnswers, proto::AskLibvirtOnHost>(
-            request, leader->connections_to(request.hosts()), leader->uplink_);
-      });
-  router.on<proto::ExamineRack>(
-      Allow::kControl, [=](auto& request, Call&) -> Task<proto::ExaminedRack> {
-        const auto leader = co_await current();
-        co_return co_await relay<proto::ExaminedRack, proto::ExamineHost>(
-            request, leader->connections_to(std::views::keys(leader->hosts_)), leader->uplink_);
-      });
-  router.on<proto::CountResends>(Allow::kControl,
-                                 [=](auto& request, Call&) -> Task<proto::ResendCount> {
-                                   const auto leader = co_await current();
-                                   co_return co_await leader->count_resends(request);
-                                 });
+  router.on<proto::AskLastWork>(kControl, [=](auto& request, Call&) -> Task<proto::LastWork> {
+    const auto leader = co_await current();
+    co_return co_await leader->last_work(request);
+  });
+  router.on<proto::AskLibvirt>(kControl, [=](auto& request, Call&) -> Task<proto::LibvirtAnswers> {
+    const auto leader = co_await current();
+    co_return co_await relay<proto::LibvirtAnswers, proto::AskLibvirtOnHost>(
+        request, leader->connections_to(request.hosts()), leader->uplink_);
+  });
+  router.on<proto::ExamineRack>(kControl, [=](auto& request, Call&) -> Task<proto::ExaminedRack> {
+    const auto leader = co_await current();
+    co_return co_await relay<proto::ExaminedRack, proto::ExamineHost>(
+        request, leader->connections(), leader->uplink_);
+  });
+  router.on<proto::CountResends>(kControl, [=](auto& request, Call&) -> Task<proto::ResendCount> {
+    const auto leader = co_await current();
+    co_return co_await leader->count_resends(request);
+  });
 }
 
 void Leader::start(int hosts_absent) {
@@ -144,10 +137,7 @@ void Leader::join(const proto::Join& request, net::ConnectionPtr connection) {
     throw Error(Error::kInvalid, "that Join is malformed");
   }
   Host& host = hosts_[name];
-  if (host.join.health().slow() != request.health().slow()) {
-    hosts_changed_ = true;
-    changed_.notify();
-  }
+  if (host.join.health().slow() != request.health().slow()) note_hosts_changed();
   host.join = request;
   host.join.mutable_health()->set_name(name);
   host.join.mutable_health()->set_incarnation(request.incarnation());
@@ -156,8 +146,7 @@ void Leader::join(const proto::Join& request, net::ConnectionPtr connection) {
 
   if (host.connection) host.connection->close("it joined again");
   host.connection = connection;
-  hosts_changed_ = true;
-  changed_.notify();
+  note_hosts_changed();
   spawn("watching " + name, [self = shared_from_this(), name, connection]() -> Task<> {
     const std::string reason = co_await connection->watch();
     const auto host = self->hosts_.find(name);
@@ -167,10 +156,14 @@ void Leader::join(const proto::Join& request, net::ConnectionPtr connection) {
     spdlog::warn("lost {}: {}", name, reason);
     self->hosts_.erase(host);
     ++self->health_version_;
-    self->hosts_changed_ = true;
-    self->changed_.notify();
+    self->note_hosts_changed();
     self->uplink_->recheck_leadership();
   });
+}
+
+void Leader::note_hosts_changed() {
+  hosts_changed_ = true;
+  changed_.notify();
 }
 
 Task<> Leader::publish_views(int hosts_absent) {
@@ -232,6 +225,16 @@ void Leader::publish() {
   for (auto& [name, host] : hosts_) host.connection->tell(view_);
 }
 
+Hosts Leader::connections_to(const auto& names) const {
+  Hosts connections;
+  for (const auto& [name, host] : hosts_) {
+    if (has(names, name)) connections.push_back(host.connection);
+  }
+  return connections;
+}
+
+Hosts Leader::connections() const { return connections_to(std::views::keys(hosts_)); }
+
 // ---- The coordinator
 
 proto::RackReport Leader::sync_rack(const proto::SyncRack& request, net::Connection& coordinator) {
@@ -249,10 +252,8 @@ proto::RackReport Leader::sync_rack(const proto::SyncRack& request, net::Connect
     publish();
   }
   if (view_.gangs().empty() &&
-      std::ranges::any_of(view_.hosts(), &proto::RackView::Host::without_shards)) {
-    hosts_changed_ = true;
-    changed_.notify();
-  }
+      std::ranges::any_of(view_.hosts(), &proto::RackView::Host::without_shards))
+    note_hosts_changed();
   admission_.set_orders(request);
   orders_changed_.notify();
   for (const proto::Reconcile& reconcile : request.reconcile()) {
@@ -326,15 +327,12 @@ Task<proto::SurveyReply> Leader::survey(proto::Survey request) {
   *question.mutable_survey() = request;
   proto::SurveyReply all;
   std::set<uint32_t> held;
-  TaskGroup hosts;
-  for (const auto& [name, host] : hosts_) {
-    hosts.start([&, connection = host.connection]() -> Task<> {
-      const auto part = co_await connection->call<proto::SurveyReply>(question, kSurveyTimeout);
-      all.mutable_guests()->MergeFrom(part.guests());
-      held.insert(part.held().begin(), part.held().end());
-    });
-  }
-  co_await try_await(hosts.join());  // a plan can do without some
+  const auto take = [&](const std::string&, const proto::SurveyReply& part) {
+    all.mutable_guests()->MergeFrom(part.guests());
+    held.insert(part.held().begin(), part.held().end());
+  };
+  // A plan can do without some.
+  co_await try_await(ask_each<proto::SurveyReply>(connections(), question, kSurveyTimeout, take));
   all.mutable_held()->Add(held.begin(), held.end());
   co_await uplink_->spend(Uplink::kOut, wire_size(all));
   co_return all;
@@ -344,26 +342,13 @@ Task<proto::LastWork> Leader::last_work(proto::AskLastWork request) {
   uplink_->charge(Uplink::kIn, wire_size(request));
   const proto::AskLastWorkOnHost question;
   proto::LastWork latest;
-  TaskGroup hosts;
-  for (const auto& [name, host] : hosts_) {
-    if (!has(request.hosts(), name)) continue;
-    hosts.start([&, connection = host.connection]() -> Task<> {
-      const auto own = co_await connection->call<proto::LastWork>(question, kSurveyTimeout);
-      if (own.has_ms_ago() && (!latest.has_ms_ago() || own.ms_ago() < latest.ms_ago()))
-        latest = own;
-    });
-  }
-  co_await try_await(hosts.join());
+  const auto take = [&](const std::string&, const proto::LastWork& own) {
+    if (own.has_ms_ago() && (!latest.has_ms_ago() || own.ms_ago() < latest.ms_ago())) latest = own;
+  };
+  const Hosts hosts = connections_to(request.hosts());
+  co_await try_await(ask_each<proto::LastWork>(hosts, question, kSurveyTimeout, take));
   uplink_->charge(Uplink::kOut, wire_size(latest));
   co_return latest;
-}
-
-std::vector<net::ConnectionPtr> Leader::connections_to(const auto& names) const {
-  std::vector<net::ConnectionPtr> connections;
-  for (const auto& [name, host] : hosts_) {
-    if (has(names, name)) connections.push_back(host.connection);
-  }
-  return connections;
 }
 
 Task<proto::ResendCount> Leader::count_resends(proto::CountResends request) {
@@ -380,14 +365,10 @@ Task<proto::ResendCount> Leader::count_resends(proto::CountResends request) {
     question.set_merge_sources(false);
   }
   if (view_.id() != question.view()) throw Error(Error::kConflict, "the rack's hosts have changed");
-  TaskGroup hosts;
-  for (const auto& [name, host] : hosts_) {
-    hosts.start([&, connection = host.connection]() -> Task<> {
-      const auto part = co_await connection->call<proto::ResendCount>(question, kCountTimeout);
-      for (const auto& [cause, pages] : part.resent()) (*all.mutable_resent())[cause] += pages;
-    });
-  }
-  co_await hosts.join();
+  const auto take = [&](const std::string&, const proto::ResendCount& part) {
+    for (const auto& [cause, pages] : part.resent()) (*all.mutable_resent())[cause] += pages;
+  };
+  co_await ask_each<proto::ResendCount>(connections(), question, kCountTimeout, take);
   co_await uplink_->spend(Uplink::kOut, wire_size(all));
   co_return all;
 }

@@ -1,8 +1,7 @@
 #pragma once
 
-#include "proto/domains.pb.h"
 #include "rack/admission.h"
-#include "rack/uplink.h"
+#include "rack/relay.h"
 
 namespace gangway::rack {
 
@@ -33,6 +32,7 @@ class Leader : public std::enable_shared_from_this<Leader> {
   };
 
   void join(const proto::Join& request, net::ConnectionPtr connection);
+  void note_hosts_changed();
   Task<> publish_views(int hosts_absent);
   Task<> resign();
   void publish();
@@ -40,7 +40,8 @@ class Leader : public std::enable_shared_from_this<Leader> {
   Task<> admit_moves();
   Task<> run_move(proto::MoveOrder order);
   Task<proto::SurveyReply> survey(proto::Survey request);
-  std::vector<net::ConnectionPtr> connections_to(const auto& names) const;  // those that are live
+  Hosts connections() const;
+  Hosts connections_to(const auto& names) const;  // those that are live
   Task<proto::LastWork> last_work(proto::AskLastWork request);
   Task<proto::ResendCount> count_resends(proto::CountResends request);
 

@@ -2,12 +2,11 @@
 
 #include <spdlog/spdlog.h>
 
-#include "rack/host_marks.h"
-#include "rack/leader.h"
-
 #include <algorithm>
 
 #include "base/names.h"
+#include "rack/host_marks.h"
+#include "rack/leader.h"
 
 namespace gangway::rack {
 namespace {
@@ -38,24 +37,23 @@ Member::Member(net::Network& network, ledger::Client& ledger,
                std::function<proto::HostHealth()> health)
     : network_(network), ledger_(ledger), health_(std::move(health)) {
   ledger.pacer = &ledger_pacer_;
-  Leader::route(network.router(), [this] { return own_leader(); });
-  network.router().on<proto::RackView>(net::Allow::kOwnRack,
-                                       [this](auto& view, net::Call& call) -> Task<proto::Done> {
-                                         require_leader(call);
-                                         adopt(view);
-                                         co_return proto::Done();
-                                       });
-  network.router().on<proto::SucceedLeader>(
-      net::Allow::kOwnRack, [this](auto&, net::Call& call) -> Task<proto::Done> {
-        require_leader(call);
-        co_await become_leader(followed_term_, Predecessor::kHasResigned);
-        co_return proto::Done();
-      });
-  network.router().on<proto::AwaitSlowness>(
-      net::Allow::kOwnRack, [this](auto&, net::Call&) -> Task<proto::HostHealth> {
-        co_await slowness_changed_.until([&] { return slowness_ != proto::NOT_SLOW; }, now() + 5s);
-        co_return this->health();
-      });
+  net::Router& router = network.router();
+  using enum net::Allow;
+  Leader::route(router, [this] { return own_leader(); });
+  router.on<proto::RackView>(kOwnRack, [this](auto& view, net::Call& call) -> Task<proto::Done> {
+    require_leader(call);
+    adopt(view);
+    co_return proto::Done();
+  });
+  router.on<proto::SucceedLeader>(kOwnRack, [this](auto&, net::Call& call) -> Task<proto::Done> {
+    require_leader(call);
+    co_await become_leader(followed_term_, Predecessor::kHasResigned);
+    co_return proto::Done();
+  });
+  router.on<proto::AwaitSlowness>(kOwnRack, [this](auto&, net::Call&) -> Task<proto::HostHealth> {
+    co_await slowness_changed_.until([&] { return slowness_ != proto::NOT_SLOW; }, now() + 5s);
+    co_return this->health();
+  });
 }
 
 Task<> Member::find_grantor() {

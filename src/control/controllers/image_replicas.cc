@@ -1,7 +1,5 @@
 #include "control/controllers/image_replicas.h"
 
-#include "control/drain/report.h"
-
 namespace gangway::control {
 namespace {
 
@@ -13,6 +11,7 @@ constexpr Duration kStableAfter = 3s;
 constexpr Duration kLookAgain = 500ms;
 constexpr Duration kRemindInterval = 2s;
 constexpr Duration kReclaimEvery = 1s;
+constexpr Duration kDialInterval = 1s;
 
 // Whether no host has a whole replica of an uncommitted image yet. Each that is wanted may have
 // frames that no other has.
@@ -50,6 +49,26 @@ void ImageReplicas::step(const Changes& changes, const std::vector<const std::st
   for (const auto& host : std::exchange(released_, {})) cluster_.racks.request_reconcile(host);
 }
 
+// Checks a leader's report that a host is unreachable, by dialling that host. Otherwise a hostile
+// leader could report an image's holder as unreachable, in order to get the new replica. It goes by
+// the last try and does not wait, but starts another if one is due.
+bool ImageReplicas::is_silent(const std::string& host) const {
+  const proto::HostRecord* record = cluster_.ledger.hosts.find(host);
+  if (record == nullptr) return true;
+  Dialling& known = dialling_[host];
+  if (known.task.is_due() && now() >= known.last_start + kDialInterval) {
+    known.last_start = now();
+    const auto dial = [this, host, address = record->address()]() -> Task<> {
+      (co_await cluster_.network.dial(host, address))->close("it has answered");
+    };
+    const auto attempt = [&known, dial]() -> Task<> {
+      known.silent_at = co_await try_await(dial()) ? std::optional(known.last_start) : std::nullopt;
+    };
+    cluster_.term.start("dialling " + host, known.task.run(0s, attempt));
+  }
+  return known.silent_at && *known.silent_at >= cluster_.racks.health(host).since;
+}
+
 // The image of a guest that is itself about to be moved will be replaced, and need not be copied.
 // An uncommitted image stays with its replicas until its move has committed.
 bool ImageReplicas::is_leaving(const proto::GuestRecord& guest, const std::string& replica) const {
@@ -63,7 +82,7 @@ bool ImageReplicas::is_leaving(const proto::GuestRecord& guest, const std::strin
 
 bool ImageReplicas::can_keep(const proto::GuestRecord& guest, const std::string& host) const {
   const RackLinks::Health& health = cluster_.racks.health(host);
-  const bool lost = health.presence == RackLinks::Health::kUnreachable && absence_.confirms(host) &&
+  const bool lost = health.presence == RackLinks::Health::kUnreachable && is_silent(host) &&
                     now() >= health.since + kGrace;
   return !lost && !is_leaving(guest, host);
 }

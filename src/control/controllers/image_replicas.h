@@ -1,6 +1,5 @@
 #pragma once
 
-#include "control/controllers/absence_check.h"
 #include "control/controllers/work_queue.h"
 #include "proto/api.pb.h"
 
@@ -22,6 +21,13 @@ class ImageReplicas {
   api::ImageHealth health() const;
 
  private:
+  struct Dialling {
+    Time last_start;
+    std::optional<Time> silent_at;  // the start of the last try, if that failed
+    SoleTask task;
+  };
+
+  bool is_silent(const std::string& host) const;
   bool is_leaving(const proto::GuestRecord& guest, const std::string& replica) const;
   bool can_keep(const proto::GuestRecord& guest, const std::string& host) const;
   const std::string& home_of(const proto::GuestRecord& guest) const;
@@ -41,7 +47,7 @@ class ImageReplicas {
                                        const std::vector<std::string>& replicas) const;
 
   ClusterView& cluster_;
-  mutable AbsenceCheck absence_{cluster_};
+  mutable std::map<std::string, Dialling> dialling_;
   WorkQueue queue_;
   Names released_;
   Time next_reclaim_;

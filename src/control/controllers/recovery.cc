@@ -115,7 +115,7 @@ Recovery::Again Recovery::check_move(const std::string& name, const proto::Guest
   }
 
   auto& since = cases_[name].unstarted_since;
-  if (cluster_.racks.started(cluster_.records.rack_of(guest.owner()), move.id())) {
+  if (cluster_.racks.progress(cluster_.records.rack_of(guest.owner()), move.id()) != nullptr) {
     since.reset();
   } else if (!since) {
     since = now();

@@ -1,6 +1,5 @@
 #include "control/controllers/uncommitted_moves.h"
 
-#include "control/drain/report.h"
 #include "ledger/rules/uncommitted.h"
 #include "ledger/server/disputes.h"
 

@@ -8,8 +8,6 @@
 namespace gangway::control {
 namespace {
 
-using Phase = DrainState::Phase;
-
 constexpr Duration kStatsWait = 1s;
 // Pages that were being pulled go on crossing for a while, and the count of resends must follow
 // them.
@@ -21,13 +19,13 @@ constexpr Duration kLibvirtPollInterval = 100ms;
 }  // namespace
 
 void Closer::step() {
-  if (state_.phase == Phase::kClosing || now() < next_attempt_ || state_.count(Stage::kOrdered) > 0)
-    return;
+  if (!state_.closing.is_due() || state_.count(Stage::kOrdered) > 0) return;
   // A refusal stands only if it is the result of a plan that knew of every change.
-  const bool planning_due = state_.record.state() == proto::DrainRecord::RUNNING &&
-                            replanner_.is_stale() && state_.count(Stage::kWaiting) > 0;
-  if (planning_due || !blocked_on(state_, replanner_).empty()) {
-    if (!planning_due && !replanner_.is_planning())
+  const bool is_stale = state_.plan == PlanState::kStale || state_.plan == PlanState::kMakingStale;
+  const bool planning_due = state_.record.state() == proto::DrainRecord::RUNNING && is_stale &&
+                            state_.count(Stage::kWaiting) > 0;
+  if (planning_due || !blocked_on(state_).empty()) {
+    if (!planning_due && !state_.is_planning())
       refusing_since_.reset();  // plans recur while room is lacking
     return;
   }
@@ -38,13 +36,8 @@ void Closer::step() {
     if (now() < *refusing_since_ + kRefusalStands) return;
   }
   if (now() < state_.last_decision + kStatsWaitAfterAbort && !has_all_stats()) return;
-  state_.phase = Phase::kClosing;
-  state_.start_task("closing drain " + state_.id(), [this]() -> Task<> {
-    const auto error = co_await try_await(close());
-    state_.phase = Phase::kActive;
-    next_attempt_ = now() + 50ms;
-    if (error) throw Error(*error);
-  });
+  state_.start_task("closing drain " + state_.id(),
+                    state_.closing.run(50ms, [this] { return close(); }));
 }
 
 bool Closer::has_all_stats() const {
@@ -85,12 +78,12 @@ Task<> Closer::close() {
   const etcd::Revision revision = cluster_.ledger.drains.revision(state_.id());
   const auto* current = cluster_.ledger.drains.find(state_.id());
   if (current == nullptr || current->state() != state_.record.state() ||
-      !blocked_on(state_, replanner_).empty())
+      !blocked_on(state_).empty())
     co_return;
-  GANGWAY_CHECK(state_.count(Stage::kOrdered) == 0 && state_.moving.empty());
+  GANGWAY_CHECK(!state_.has_moves());
   proto::DrainRecord record = *current;
 
-  api::Drain summary = progress_of(state_, replanner_, record);
+  api::Drain summary = progress_of(state_, record);
   summary.MergeFrom(resends);
   const bool empty = is_empty();
   const bool cancelled = record.state() == proto::DrainRecord::CANCELLING;

@@ -1,13 +1,13 @@
 #pragma once
 
-#include "control/drain/replanner.h"
+#include "control/drain/drain_state.h"
 
 namespace gangway::control {
 
 // Ends a drain once nothing is left to wait for, and writes its result and summary. Loop only.
 class Closer {
  public:
-  Closer(DrainState& state, const Replanner& replanner) : state_(state), replanner_(replanner) {}
+  explicit Closer(DrainState& state) : state_(state) {}
   void step();
 
  private:
@@ -18,8 +18,6 @@ class Closer {
 
   DrainState& state_;
   ClusterView& cluster_ = state_.cluster;
-  const Replanner& replanner_;
-  Time next_attempt_;
   std::optional<Time> refusing_since_;  // with nothing else left to wait for
 };
 

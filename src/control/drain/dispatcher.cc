@@ -4,7 +4,6 @@
 #include <numeric>
 #include <ranges>
 
-#include "control/drain/obstacles.h"
 #include "ledger/rules/proofs.h"
 #include "ledger/rules/uncommitted.h"
 
@@ -94,8 +93,7 @@ void Dispatcher::step() {
     }
     give_orders(source, max);
   }
-  if (state_.count(Stage::kOrdered) == 0 && state_.moving.empty() && state_.withdrawing == 0)
-    consider_solo_retry();
+  if (!state_.has_moves() && state_.withdrawing == 0) consider_solo_retry();
 }
 
 void Dispatcher::give_orders(Source& source, size_t max) {
@@ -131,7 +129,7 @@ void Dispatcher::give_orders(Source& source, size_t max) {
   }
   // Orders that are given while a plan is being made take room that the plan counted on. A new plan
   // would have the same problem, so planning waits until there is nothing else to order.
-  if (crowded_out && source.ordered.size() < max) replanner_.invalidate();
+  if (crowded_out && source.ordered.size() < max) state_.invalidate_plan();
 }
 
 void Dispatcher::consider_solo_retry() {
@@ -141,7 +139,7 @@ void Dispatcher::consider_solo_retry() {
       if (state_.is_busy(rack) || state_.is_busy(cluster_.records.rack_of(entry->destination)))
         continue;
       if (!order(*entry)) {
-        replanner_.invalidate();
+        state_.invalidate_plan();
         continue;
       }
       source.ordered.push_back(entry);
@@ -182,9 +180,9 @@ void Dispatcher::prune_queue(const std::string& rack, Source& source) {
 }
 
 bool Dispatcher::is_possible(const LeavingGuest& entry, const std::string& host) const {
-  return state_.record.state() == proto::DrainRecord::RUNNING &&
-         state_.phase == DrainState::Phase::kActive && cluster_.racks.live(entry.source) &&
-         why_held_on_host(cluster_, entry.name, entry.source).empty() &&
+  return state_.record.state() == proto::DrainRecord::RUNNING && !state_.closing.is_running() &&
+         cluster_.racks.live(entry.source) &&
+         cluster_.why_held_on_host(entry.name, entry.source).empty() &&
          (!entry.is_retry() || state_.stall.allows_retries()) && cluster_.takes_guests(host) &&
          cluster_.can_run(entry.name, host) &&
          cluster_.racks.reachable(cluster_.records.rack_of(host));
@@ -198,7 +196,7 @@ bool Dispatcher::is_due(const LeavingGuest& entry) const {
 }
 
 bool Dispatcher::order(LeavingGuest& entry) {
-  GANGWAY_CHECK(entry.stage == Stage::kWaiting && state_.phase == DrainState::Phase::kActive);
+  GANGWAY_CHECK(entry.stage == Stage::kWaiting && !state_.closing.is_running());
   if (!cluster_.fits(entry.definition, entry.destination)) return false;
   entry.disk_reservation = reserve_disks(entry, entry.destination);
   if (!entry.disk_reservation) return false;

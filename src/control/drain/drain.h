@@ -20,7 +20,7 @@ class Drain : public std::enable_shared_from_this<Drain> {
   void reclaim_space() const;  // once it has finished
 
   api::Drain progress(const proto::DrainRecord& current) const {
-    return progress_of(state_, replanner_, current);
+    return progress_of(state_, current);
   }
   bool includes(const std::string& guest) const { return state_.guests.contains(guest); }
 
@@ -31,8 +31,8 @@ class Drain : public std::enable_shared_from_this<Drain> {
   Replanner replanner_;
   Dispatcher dispatcher_{state_, replanner_};
   Rebalancer rebalancer_{state_, dispatcher_};
-  Watchdog watchdog_{state_, replanner_};
-  Closer closer_{state_, replanner_};
+  Watchdog watchdog_{state_};
+  Closer closer_{state_};
 };
 
 }  // namespace gangway::control

@@ -1,7 +1,5 @@
 #include "control/drain/drain_state.h"
 
-#include "control/drain/report.h"
-
 namespace gangway::control {
 
 DrainState::DrainState(ClusterView& cluster, const proto::DrainRecord& drain, StartTask start_task)
@@ -44,7 +42,7 @@ void DrainState::note_guest(const std::string& name) {
     off_rack_pages[name] = guest->image().off_rack().pages();
   }
   const auto known = guests.find(name);
-  followed_.guests_changed |= known != guests.end();
+  guest_changes += known != guests.end();
   if (guest == nullptr || !cluster.records.evicts(record, name, guest->owner())) {
     if (known != guests.end()) set_stage(known->second, Stage::kGone);
     return;

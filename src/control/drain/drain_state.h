@@ -3,11 +3,13 @@
 #include <list>
 #include "control/drain/forecast.h"
 #include "control/drain/leaving_guest.h"
-#include "control/drain/slow_hosts.h"
 #include "control/drain/stall_clock.h"
 #include "control/drain/survey.h"
 
 namespace gangway::control {
+
+// Whether a drain's plan knows of every change. One that is being made can become stale too.
+enum class PlanState { kCurrent, kStale, kMaking, kMakingStale };
 
 // What the parts of one open drain know. follow() keeps it in step with the ledger, from which a
 // new coordinator rebuilds it. Loop only.
@@ -20,13 +22,15 @@ class DrainState {
   struct Followed {
     bool needs_plan = false;
     bool needs_survey = false;
-    bool guests_changed = false;
   };
   Followed follow(const Changes& changes);
 
   const std::string& id() const { return record.gang().id(); }
   size_t count(Stage stage) const { return in_stage_[static_cast<int>(stage)]; }
   void set_stage(LeavingGuest& entry, Stage stage);
+  bool is_planning() const { return plan == PlanState::kMaking || plan == PlanState::kMakingStale; }
+  void invalidate_plan() { plan = is_planning() ? PlanState::kMakingStale : PlanState::kStale; }
+  bool has_moves() const { return count(Stage::kOrdered) > 0 || !moving.empty(); }  // or orders
   void use_rack(const std::string& rack);
   bool is_busy(const std::string& rack) const;  // with the moves of any drain
 
@@ -39,13 +43,17 @@ class DrainState {
     size_t moving = 0;
     double bytes_left = 0;
   };
-  enum class Phase { kActive, kClosing };
+  struct SlowHost {
+    std::string cause;
+    std::optional<Forecast> forecast;  // for the guests that leave it; none once it has recovered
+  };
 
   ClusterView& cluster;
   const StartTask start_task;
   const Time began = now();
   proto::DrainRecord record;
-  Phase phase = Phase::kActive;
+  PlanState plan = PlanState::kStale;
+  SoleTask closing;
   std::map<std::string, LeavingGuest> guests;  // never removed
   std::set<LeavingGuest*> moving;
   std::map<std::string, Source> sources;
@@ -53,13 +61,14 @@ class DrainState {
   std::map<std::string, api::Uplink> uplinks_at_start;  // of every rack that the drain uses
   Names entered;                                        // the racks that a move was opened into
   std::map<std::string, uint64_t> off_rack_pages;       // by guest
+  uint64_t guest_changes = 0;  // grows whenever the record of one of its guests changes
   Time last_decision;
   StallClock stall{began};
   Survey survey{cluster};
   Forecast forecast;
-  SlowHosts slow_hosts;
-  std::string awaited_libvirt;  // while it is closing
-  double planned_seconds = 0;   // by the first plan, if this coordinator began the drain
+  std::map<std::string, SlowHost> slow_hosts;  // all that have been slow in this drain
+  std::string awaited_libvirt;                 // while it is closing
+  double planned_seconds = 0;  // by the first plan, if this coordinator began the drain
 
  private:
   void note_guest(const std::string& name);

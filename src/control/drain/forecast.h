@@ -7,6 +7,8 @@
 
 namespace gangway::control {
 
+class DrainState;
+
 // Forecast says how much longer a drain will take, and remembers what it has said. It is a state
 // machine without I/O. journal/forecasts.md has the measurements.
 //
@@ -44,5 +46,8 @@ class Forecast {
   std::vector<api::Forecast> history_;
   double history_interval_ = 0.1;  // seconds; it doubles whenever the history is full
 };
+
+double planned_seconds_left(const DrainState& state);  // what the busiest uplink needs
+void update_forecast(DrainState& state);               // and its list of slow hosts; call it often
 
 }  // namespace gangway::control

@@ -28,8 +28,7 @@ std::string LeavingGuest::why_no_place() const {
   if (!may_fit_later) return no_place;
   return no_place +
          "; see `gangway status`, and bring a host back, free a disk with `gangway image prune`, "
-         "or "
-         "allow another rack";
+         "or allow another rack";
 }
 
 std::string LeavingGuest::refusal() const {

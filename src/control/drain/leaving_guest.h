@@ -53,7 +53,7 @@ struct LeavingGuest {
   Names left_hosts;  // from which its moves were redirected
 
   RetryPolicy retry;
-  std::string start_error;  // why, if it is
+  std::string start_error;  // why it could not be restarted, if it could not
 
   void note_open(const proto::OpenedMove& opened);
   // `undisturbed` means that no other cause than the guest itself has been seen since its last

@@ -1,10 +1,6 @@
 #include "control/drain/plan.h"
 
-#include <cmath>
-#include <numeric>
-
 #include "base/pool.h"
-#include "control/drain/obstacles.h"
 
 namespace gangway::control {
 namespace {
@@ -12,8 +8,7 @@ namespace {
 using placement::kNowhere;
 using placement::Problem;
 
-constexpr double kDeadlineMargin = 1.05;  // for the error of the estimate
-constexpr double kMinHostSpeed = 10e6;    // bytes a second; a host that says less is not believed
+constexpr double kMinHostSpeed = 10e6;  // bytes a second; a host that says less is not believed
 
 // Gives names consecutive numbers.
 class Numbering {
@@ -162,10 +157,10 @@ class Planner {
   }
 
   void note_full_read(api::PlannedMove& move) const {
-    const Survey::Pause& pause = survey_.pause(move.guest());
-    if (pause.reads_all_because.empty()) return;
-    move.set_reads_all_because(pause.reads_all_because);
-    move.set_pause_seconds(pause.us / 1e6);
+    const proto::GuestSurvey& pause = survey_.pause(move.guest());
+    if (pause.reads_all_because().empty()) return;
+    move.set_reads_all_because(pause.reads_all_because());
+    move.set_pause_seconds(pause.pause_us() / 1e6);
   }
 
   bool refuse_for_pause(const std::string& name) {
@@ -173,25 +168,17 @@ class Planner {
     const std::string reason =
         survey_.why_pause_cannot_fit(name, cluster_.max_pause(guest.definition(), drain_.gang()));
     if (reason.empty()) return false;
-    add_unfit(guest, reason).pause_unfit = true;
+    unfit_.push_back({.move = refused_move(guest, reason), .pause_unfit = true});
     return true;
   }
 
   bool refuse_domain(const std::string& name) {
     const proto::GuestRecord& guest = *cluster_.ledger.guests.find(name);
-    const DomainObstacle obstacle = why_no_host_can_run(cluster_, guest.definition(), permitted_);
+    const auto obstacle = cluster_.libvirt.why_none_can_run(guest.definition(), permitted_);
     if (obstacle.reason.empty()) return false;
-    add_unfit(guest, obstacle.reason).may_fit_later = obstacle.may_pass;
+    unfit_.push_back(
+        {.move = refused_move(guest, obstacle.reason), .may_fit_later = obstacle.may_pass});
     return true;
-  }
-
-  Plan::Step& add_unfit(const proto::GuestRecord& guest, const std::string& reason) {
-    Plan::Step& step = unfit_.emplace_back();
-    step.move.set_guest(guest.definition().name());
-    step.move.set_source(guest.owner());
-    step.move.set_memory_bytes(guest.definition().memory_bytes());
-    step.move.set_refused(reason);
-    return step;
   }
 
   void add_mover(const PlanRequest::Waiting& waiting) {
@@ -259,8 +246,7 @@ class Planner {
       step.may_fit_later = true;
       step.move.set_refused(
           "every host with memory for it is unreachable, is short of disk or of live neighbours to "
-          "keep "
-          "replicas, or has just failed to take it");
+          "keep replicas, or has just failed to take it");
       return step;
     }
     if (candidates_.empty()) {
@@ -313,61 +299,21 @@ class Planner {
   uint32_t unsurveyed_ = 0;
 };
 
-// A drain's time is inversely proportional to its cap, unless racks' own caps stand in the way.
-void judge_deadline(api::Plan& plan, double deadline) {
-  plan.set_deadline_seconds(deadline);
-  plan.set_meets_deadline(plan.seconds() <= deadline);
-  uint64_t tightest = 0;
-  double longest = -1;
-  for (const auto& uplink : plan.uplinks()) {
-    const double time =
-        1.0 * std::max(uplink.bytes_in(), uplink.bytes_out()) / uplink.cap_bits_per_second();
-    if (time <= longest) continue;
-    longest = time;
-    tightest = uplink.cap_bits_per_second();
-  }
-  const double megabits = kDeadlineMargin * tightest * plan.seconds() / deadline / 1e6;
-  plan.set_cap_for_deadline(std::clamp(std::ceil(megabits), kMinCap / 1e6, 1e9) * 1e6);
-}
-
 }  // namespace
+
+api::PlannedMove refused_move(const proto::GuestRecord& guest, const std::string& reason) {
+  api::PlannedMove move;
+  move.set_guest(guest.definition().name());
+  move.set_source(guest.owner());
+  move.set_memory_bytes(guest.definition().memory_bytes());
+  move.set_refused(reason);
+  return move;
+}
 
 Task<Plan> make_plan(const ClusterView& cluster, const Survey& survey, PlanRequest request) {
   Planner planner(cluster, survey, request);
   co_return co_await compute().run(
       [&] { return planner.interpret(placement::place(planner.problem())); });
-}
-
-Task<api::Plan> dry_run(ClusterView& cluster, proto::DrainRecord drain, OtherDrains others,
-                        double deadline_seconds) {
-  Survey survey(cluster);
-  TaskGroup questions;
-  questions.start(survey.take(drain, cluster.records.guests_in(drain)));
-  questions.start(cluster.libvirt.ask_about(cluster.records.guests_in(drain)));
-  questions.start(cluster.libvirt.list_domains(drain));
-  co_await questions.join();
-
-  PlanRequest request{.drain = drain, .others = std::move(others)};
-  std::vector<api::PlannedMove> start_error;
-  for (const auto& name : cluster.records.guests_in(drain)) {
-    const proto::GuestRecord& guest = *cluster.ledger.guests.find(name);
-    if (guest.state() == proto::GuestRecord::FAILED) {
-      auto& move = start_error.emplace_back();
-      move.set_guest(name);
-      move.set_source(guest.owner());
-      move.set_memory_bytes(guest.definition().memory_bytes());
-      move.set_refused("it could not be restarted: " + guest.last_error());
-    } else if (guest.state() != proto::GuestRecord::DELETING) {
-      request.waiting.push_back({name});
-    }
-  }
-  Plan plan = co_await make_plan(cluster, survey, std::move(request));
-  for (auto& step : plan.steps) *plan.totals.add_moves() = std::move(step.move);
-  plan.totals.mutable_moves()->Add(start_error.begin(), start_error.end());
-  for (const auto& obstacle : foresee_obstacles(cluster, drain))
-    plan.totals.add_obstacles(obstacle);
-  if (deadline_seconds > 0) judge_deadline(plan.totals, deadline_seconds);
-  co_return std::move(plan.totals);
 }
 
 }  // namespace gangway::control

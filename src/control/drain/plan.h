@@ -42,8 +42,6 @@ struct Plan {
 // guest in the request must exist.
 Task<Plan> make_plan(const ClusterView& cluster, const Survey& survey, PlanRequest request);
 
-// A survey and a plan, for a drain that has not been started.
-Task<api::Plan> dry_run(ClusterView& cluster, proto::DrainRecord drain, OtherDrains others,
-                        double deadline_seconds);
+api::PlannedMove refused_move(const proto::GuestRecord& guest, const std::string& reason);
 
 }  // namespace gangway::control

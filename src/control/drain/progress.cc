@@ -1,33 +1,15 @@
 #include "control/drain/progress.h"
 
 #include "control/controllers/uncommitted_moves.h"
-#include "control/drain/obstacles.h"
 #include "control/drain/report.h"
 
 namespace gangway::control {
 namespace {
 
 constexpr size_t kMaxStragglers = 8;
-constexpr size_t kMaxRefusals = 2000;  // the summary must fit in one record of the store
-
-// What the slowest open move needs at its own average speed. A move's speed says nothing while it
-// has hardly begun, or while it shares a full uplink, since it will then be faster later.
-double slowest_move_seconds(const DrainState& state) {
-  constexpr double kMaxShareLeft = 0.75;
-  constexpr double kFullUplink = 0.8;
-  const ClusterView& cluster = state.cluster;
-  double slowest = 0;
-  for (const LeavingGuest* entry : state.moving) {
-    const auto* guest = cluster.ledger.guests.find(entry->name);
-    if (guest == nullptr || !guest->has_move() || entry->share_left > kMaxShareLeft ||
-        cluster.racks.uplink(cluster.records.rack_of(entry->source)).share_of_cap() > kFullUplink) {
-      continue;
-    }
-    const double seconds = (unix_ms() - guest->move().opened_unix_ms()) / 1e3;
-    slowest = std::max(slowest, seconds * entry->share_left / (1 - entry->share_left));
-  }
-  return slowest;
-}
+// The summary must fit in one record of the store.
+constexpr size_t kMaxRefusals = 2000;
+constexpr int kMaxSlowHosts = 256;
 
 bool has_stalled(const DrainState& state) {
   return state.record.state() == proto::DrainRecord::CLOSING;
@@ -45,7 +27,7 @@ api::Straggler describe(const DrainState& state, const LeavingGuest& entry) {
     if (guest != nullptr && guest->has_move()) {
       straggler.set_seconds(std::max<int64_t>(0, unix_ms() - guest->move().opened_unix_ms()) / 1e3);
     }
-  } else if (auto held = why_held_on_host(state.cluster, entry.name, entry.source); !held.empty()) {
+  } else if (auto held = state.cluster.why_held_on_host(entry.name, entry.source); !held.empty()) {
     straggler.set_reason(std::move(held));
   } else if (entry.stage == Stage::kDown) {
     straggler.set_reason("it is not running");
@@ -129,29 +111,9 @@ void add_guests(const DrainState& state, api::Drain& progress) {
 
 }  // namespace
 
-// Moves within a rack use no uplink, and count as if they ran one by one.
-double planned_seconds_left(const DrainState& state) {
-  std::map<std::string_view, std::pair<double, double>> bytes;  // out of and into each rack
-  double within_racks = 0;
-  for (const auto& [name, entry] : state.guests) {
-    if (entry.stage == Stage::kGone || entry.stage == Stage::kDown || entry.retry.given_up())
-      continue;
-    if (entry.core_bytes == 0) within_racks += entry.host_seconds * entry.share_left;
-    bytes[state.cluster.records.rack_of(entry.source)].first += entry.bytes_left();
-    bytes[state.cluster.records.rack_of(entry.destination)].second += entry.bytes_left();
-  }
-  double seconds = within_racks;
-  for (const auto& [rack, both] : bytes) {
-    const uint64_t cap = state.cluster.records.cap_within(rack, state.record.cap_bits_per_second());
-    seconds = std::max(seconds, 8 * std::max(both.first, both.second) / cap);
-  }
-  return seconds;
-}
-
-api::Drain progress_of(const DrainState& state, const Replanner& replanner,
-                       const proto::DrainRecord& current) {
+api::Drain progress_of(const DrainState& state, const proto::DrainRecord& current) {
   api::Drain progress = summarise(state.cluster.records, current);
-  if (state.phase == DrainState::Phase::kClosing) progress.set_state(proto::DrainRecord::CLOSING);
+  if (state.closing.is_running()) progress.set_state(proto::DrainRecord::CLOSING);
   add_guests(state, progress);
   for (const auto& [name, pages] : state.off_rack_pages) {
     progress.set_pages_off_rack(progress.pages_off_rack() + pages);
@@ -163,7 +125,13 @@ api::Drain progress_of(const DrainState& state, const Replanner& replanner,
     uplink.set_bytes_in(uplink.bytes_in() - at_first.bytes_in());
     uplink.set_idle_seconds(uplink.idle_seconds() - at_first.idle_seconds());
   }
-  state.slow_hosts.add_to(progress);
+  for (const auto& [name, host] : state.slow_hosts) {
+    if (progress.slow_hosts_size() == kMaxSlowHosts) break;
+    api::SlowHost& entry = *progress.add_slow_hosts();
+    entry.set_name(name);
+    entry.set_slow(host.cause);
+    entry.set_recovered(!host.forecast);
+  }
   progress.set_seconds_left(state.forecast.seconds_left());
   progress.set_planned_seconds(state.planned_seconds);
   if (has_stalled(state)) {
@@ -171,14 +139,14 @@ api::Drain progress_of(const DrainState& state, const Replanner& replanner,
   } else if (!state.awaited_libvirt.empty()) {
     progress.set_waiting_for("libvirt: " + state.awaited_libvirt);
   } else if (state.stall.stalled_for() >= StallClock::kReport) {
-    progress.set_waiting_for(waiting_for(state, replanner));
-  } else if (state.moving.empty() && state.count(Stage::kOrdered) == 0) {
-    progress.set_waiting_for(blocked_on(state, replanner));
+    progress.set_waiting_for(waiting_for(state));
+  } else if (!state.has_moves()) {
+    progress.set_waiting_for(blocked_on(state));
   }
   return progress;
 }
 
-std::string blocked_on(const DrainState& state, const Replanner& replanner) {
+std::string blocked_on(const DrainState& state) {
   if (!state.moving.empty()) {
     const LeavingGuest& entry = *std::ranges::min(state.moving, {}, &LeavingGuest::name);
     return fmt::format("the move of {} from {} to {}", entry.name, entry.source, entry.destination);
@@ -198,7 +166,7 @@ std::string blocked_on(const DrainState& state, const Replanner& replanner) {
     if (entry.refusal().empty()) return awaited_by(state, entry);
     refusing = true;
   }
-  if (refusing) return state.count(Stage::kWaiting) > 0 && replanner.is_planning() ? "a plan" : "";
+  if (refusing) return state.count(Stage::kWaiting) > 0 && state.is_planning() ? "a plan" : "";
   for (const auto& host : state.cluster.records.hosts_in(state.record)) {
     if (const auto& guests = state.cluster.ledger.guests_of(host); !guests.empty()) {
       return fmt::format("the image of {} to be copied away from {}", *guests.begin(), host);
@@ -208,23 +176,10 @@ std::string blocked_on(const DrainState& state, const Replanner& replanner) {
   return "";
 }
 
-std::string waiting_for(const DrainState& state, const Replanner& replanner) {
-  std::string obstacle = blocked_on(state, replanner);
+std::string waiting_for(const DrainState& state) {
+  std::string obstacle = blocked_on(state);
   if (!obstacle.empty()) return obstacle;
-  return state.phase == DrainState::Phase::kClosing ? "the racks to count their resends" : "a plan";
-}
-
-void update_forecast(DrainState& state) {
-  for (const auto& [rack, uplink] : state.uplinks_at_start)
-    state.slow_hosts.follow(state.cluster, rack);
-  if (state.record.state() != proto::DrainRecord::RUNNING) return;
-  const double left = planned_seconds_left(state);
-  if (left == 0 && state.forecast.history().empty()) return;  // the first plan is not ready
-  state.forecast.observe(left, now());
-  state.slow_hosts.observe(state.guests, state.record.cap_bits_per_second() / 8.0, now());
-  state.forecast.set_slowest_move(
-      std::max(slowest_move_seconds(state), state.slow_hosts.seconds_left()));
-  state.forecast.record(std::max<int64_t>(0, unix_ms() - state.record.started_unix_ms()) / 1e3);
+  return state.closing.is_running() ? "the racks to count their resends" : "a plan";
 }
 
 }  // namespace gangway::control

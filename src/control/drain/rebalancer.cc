@@ -1,7 +1,5 @@
 #include "control/drain/rebalancer.h"
 
-#include "control/drain/progress.h"
-
 namespace gangway::control {
 namespace {
 

@@ -13,9 +13,10 @@ constexpr size_t kWorthCorrecting = 30;     // guests for each destination
 }  // namespace
 
 void Replanner::step(DrainState::Followed followed) {
-  stale_ |= followed.needs_plan;
-  guests_changed_ |= followed.guests_changed;
-  if (followed.needs_plan) next_asking_ = now();
+  if (followed.needs_plan) {
+    state_.invalidate_plan();
+    next_asking_ = now();
+  }
   if (followed.needs_survey) next_survey_ = now();
   if (state_.record.state() == proto::DrainRecord::RUNNING && cluster_.racks.all_polled()) {
     consider_surveying();
@@ -24,8 +25,13 @@ void Replanner::step(DrainState::Followed followed) {
   }
 }
 
+void Replanner::note_freed_room() {
+  if (last_.left_out > 0 || state_.is_planning()) state_.invalidate_plan();
+}
+
 void Replanner::consider_asking_libvirt() {
-  stale_ |= std::exchange(libvirt_rounds_, cluster_.libvirt.rounds()) != cluster_.libvirt.rounds();
+  if (std::exchange(libvirt_rounds_, cluster_.libvirt.rounds()) != cluster_.libvirt.rounds())
+    state_.invalidate_plan();
   if (now() < next_asking_) return;
   next_asking_ = now() + kLookForRoomAgain;
   for (const auto& [name, entry] : state_.guests) {
@@ -36,8 +42,7 @@ void Replanner::consider_asking_libvirt() {
 }
 
 void Replanner::consider_surveying() {
-  if (surveying_ || now() < next_survey_) return;
-  surveyed_ = now();
+  if (surveying_since_ || now() < next_survey_) return;
   next_survey_ = now() + kSurveyAgain;
   std::vector<std::string> unknown;
   std::vector<std::string> doubtful;  // their pauses may not fit
@@ -52,7 +57,7 @@ void Replanner::consider_surveying() {
     }
   }
   if (unknown.empty() && doubtful.empty()) return;
-  surveying_ = true;
+  surveying_since_ = now();
   state_.start_task("surveying", [this, unknown, doubtful] { return survey(unknown, doubtful); });
 }
 
@@ -60,39 +65,45 @@ Task<> Replanner::survey(std::vector<std::string> unknown, std::vector<std::stri
   if (!unknown.empty()) {
     co_await try_await(state_.survey.take(state_.record, unknown));
     spdlog::info("surveyed {} guests in {} (drain={})", unknown.size(),
-                 format_duration(now() - surveyed_), state_.id());
-    stale_ = true;
+                 format_duration(now() - *surveying_since_), state_.id());
+    state_.invalidate_plan();
   }
   if (!doubtful.empty()) co_await try_await(state_.survey.take_pauses(state_.record, doubtful));
   for (const std::string& name : doubtful) {
     const LeavingGuest& entry = state_.guests.at(name);
     const Duration limit = cluster_.max_pause(entry.definition, state_.record.gang());
-    stale_ |= state_.survey.why_pause_cannot_fit(name, limit).empty() ==
-              entry.pause_unfit_since.has_value();
+    const bool fits = state_.survey.why_pause_cannot_fit(name, limit).empty();
+    if (fits == entry.pause_unfit_since.has_value()) state_.invalidate_plan();
   }
-  surveying_ = false;
+  surveying_since_.reset();
   cluster_.term.wake();
 }
 
-bool Replanner::awaits_survey() const { return surveying_ && now() < surveyed_ + kSurveyWait; }
+bool Replanner::awaits_survey() const {
+  return surveying_since_ && now() < *surveying_since_ + kSurveyWait;
+}
 
-void Replanner::consider_planning() {
-  const size_t waiting = state_.count(Stage::kWaiting);
+bool Replanner::is_worth_correcting() const {
   // Estimates drift from the truth, so racks that must finish together need correcting. But how far
   // the open moves have come is a guess, which in a small drain errs by more than the drift.
-  stale_ |= waiting >= kWorthCorrecting * destination_caps_.size() &&
-            waiting <= waiting_when_planned_ / 2;
-  stale_ |= unplaced_ && now() >= next_plan_ + kLookForRoomAgain;
+  const size_t waiting = state_.count(Stage::kWaiting);
+  if (waiting >= kWorthCorrecting * last_.destination_caps.size() && waiting <= last_.waiting / 2)
+    return true;
   // A guest that was deleted, or restarted elsewhere, has not taken the place that it was given.
-  stale_ |=
-      unplaced_ && guests_changed_ && state_.count(Stage::kOrdered) == 0 && state_.moving.empty();
-  if (!stale_ || planning_ || waiting == 0 || now() < next_plan_) return;
-  if (waiting_when_planned_ == 0 && (awaits_survey() || cluster_.libvirt.is_asking())) return;
-  planning_ = true;
+  const bool may_have_room = state_.guest_changes != last_.guest_changes && !state_.has_moves();
+  return last_.left_out > 0 && (may_have_room || now() >= next_plan_ + kLookForRoomAgain);
+}
+
+void Replanner::consider_planning() {
+  if (is_worth_correcting()) state_.invalidate_plan();
+  if (state_.plan != PlanState::kStale || state_.count(Stage::kWaiting) == 0) return;
+  if (now() < next_plan_ || (!has_started() && (awaits_survey() || cluster_.libvirt.is_asking())))
+    return;
+  state_.plan = PlanState::kMakingStale;  // until plan() has read the state
   state_.start_task("planning", [this]() -> Task<> {
     const Time start = now();
     const auto error = co_await try_await(plan());
-    planning_ = false;
+    state_.plan = state_.plan == PlanState::kMaking ? PlanState::kCurrent : PlanState::kStale;
     next_plan_ = now() + 2 * (now() - start);
     cluster_.term.wake();
     if (error) throw Error(*error);
@@ -100,10 +111,11 @@ void Replanner::consider_planning() {
 }
 
 Task<> Replanner::plan() {
-  GANGWAY_CHECK(planning_);
+  GANGWAY_CHECK(state_.is_planning());
   const Time start = now();
-  stale_ = guests_changed_ = false;
-  waiting_when_planned_ = state_.count(Stage::kWaiting);
+  state_.plan = PlanState::kMaking;
+  last_.guest_changes = state_.guest_changes;
+  last_.waiting = state_.count(Stage::kWaiting);
   const Plan plan = co_await make_plan(cluster_, state_.survey, plan_request());
   if (state_.forecast.history().empty() &&
       state_.record.coordinator_term() == cluster_.term.number()) {
@@ -136,11 +148,11 @@ void Replanner::adopt(const Plan& plan) {
     source.queue.remove_if(
         [](const LeavingGuest* entry) { return entry->stage != Stage::kOrdered; });
   }
-  destination_caps_.clear();
+  last_.destination_caps.clear();
   for (const auto& uplink : plan.totals.uplinks()) {
-    if (uplink.bytes_in() > 0) destination_caps_.push_back(uplink.cap_bits_per_second());
+    if (uplink.bytes_in() > 0) last_.destination_caps.push_back(uplink.cap_bits_per_second());
   }
-  unplaced_ = false;
+  last_.left_out = 0;
   size_t planned = 0;
   // Second attempts go first: the destination has many of their pages, which are growing stale.
   for (const bool retries : {true, false}) {
@@ -156,7 +168,7 @@ void Replanner::adopt(const Plan& plan) {
       entry.no_place = pause_unfit ? "" : move.refused();
       entry.may_fit_later = may_fit_later;
       if (entry.destination.empty()) {
-        unplaced_ |= !pause_unfit;
+        last_.left_out += !pause_unfit;
       } else {
         state_.use_rack(move.destination_rack());
         state_.sources[cluster_.records.rack_of(entry.source)].queue.push_back(&entry);
@@ -167,7 +179,7 @@ void Replanner::adopt(const Plan& plan) {
   const auto expected = std::ranges::count_if(state_.guests, [](const auto& entry) {
     return entry.second.stage == Stage::kWaiting && !entry.second.retry.given_up();
   });
-  stale_ |= std::cmp_less(planned, expected);
+  if (std::cmp_less(planned, expected)) state_.invalidate_plan();
 }
 
 }  // namespace gangway::control

@@ -13,19 +13,17 @@ class Replanner {
       : state_(state), others_(std::move(others)) {}
 
   void step(DrainState::Followed followed);
-  void invalidate() { stale_ = true; }
-  void note_freed_room() { stale_ |= unplaced_ || planning_; }
+  void note_freed_room();
 
-  bool is_stale() const { return stale_; }
-  bool is_planning() const { return planning_; }
-  bool has_started() const { return waiting_when_planned_ > 0; }
+  bool has_started() const { return last_.waiting > 0; }
   bool awaits_survey() const;
-  const std::vector<uint64_t>& destination_caps() const { return destination_caps_; }
+  const std::vector<uint64_t>& destination_caps() const { return last_.destination_caps; }
 
  private:
   void consider_asking_libvirt();
   void consider_surveying();
   Task<> survey(std::vector<std::string> unknown, std::vector<std::string> doubtful);
+  bool is_worth_correcting() const;
   void consider_planning();
   Task<> plan();
   PlanRequest plan_request() const;
@@ -35,19 +33,19 @@ class Replanner {
   ClusterView& cluster_ = state_.cluster;
   const std::function<OtherDrains()> others_;
 
-  bool surveying_ = false;
-  Time surveyed_;  // when the last survey began
+  std::optional<Time> surveying_since_;
   Time next_survey_;
   Time next_asking_;
   uint64_t libvirt_rounds_ = 0;  // that the last step knew of
 
-  bool planning_ = false;
-  bool stale_ = true;            // a plan can become stale while it is being made
-  bool guests_changed_ = false;  // since the last plan began
-  bool unplaced_ = false;        // the last plan left a guest out
+  struct LastPlan {
+    size_t waiting = 0;  // these two as it began
+    uint64_t guest_changes = 0;
+    size_t left_out = 0;                     // guests for which it found no place
+    std::vector<uint64_t> destination_caps;  // of the racks that it fills
+  };
+  LastPlan last_;
   Time next_plan_;
-  size_t waiting_when_planned_ = 0;
-  std::vector<uint64_t> destination_caps_;  // of the racks that the last plan fills
 };
 
 }  // namespace gangway::control

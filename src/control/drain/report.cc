@@ -123,12 +123,6 @@ api::Drain summarise(const Records& records, const proto::DrainRecord& drain) {
   return progress;
 }
 
-std::string state_name(proto::GuestRecord::State state) {
-  std::string name = proto::GuestRecord::State_Name(state);
-  for (char& letter : name) letter = std::tolower(letter);
-  return name;
-}
-
 api::Drain final_progress(const ClusterView& cluster, const proto::DrainRecord& drain) {
   api::Drain progress;
   if (!progress.ParseFromString(drain.summary())) {

@@ -14,14 +14,7 @@ api::Drain final_progress(const ClusterView& cluster, const proto::DrainRecord& 
 
 api::Report make_report(const Records& records, api::Drain progress);
 
-std::string state_name(proto::GuestRecord::State state);  // as in api.Vm
-
 // Why a drain has given up: see StallClock::kLimit.
 constexpr std::string_view kStalled = "the drain made no progress for 2 min";
-
-// The kinds of event that a restart is logged as.
-constexpr std::string_view kOffRack = "off_rack";
-constexpr std::string_view kRestored = "restored";
-constexpr std::string_view kRebooted = "rebooted";
 
 }  // namespace gangway::control

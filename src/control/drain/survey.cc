@@ -46,10 +46,8 @@ Task<> Survey::take(proto::DrainRecord drain, std::vector<std::string> guests) {
   }
 
   const auto racks = racks_worth_asking(drain);
-  const bool dirty = std::ranges::any_of(guests, [&](const auto& guest) { return knows(guest); });
-  if (drain.gang().dedup() != proto::Gang::RACK || racks.empty() || !dirty) {
-    co_return;
-  }
+  const bool knows_any = std::ranges::any_of(guests, [&](auto& guest) { return knows(guest); });
+  if (drain.gang().dedup() != proto::Gang::RACK || racks.empty() || !knows_any) co_return;
   double bytes = 0;
   for (const auto& [name, content] : contents_) bytes += content->compressed_bytes();
   const double affordable = std::min(drain.cap_bits_per_second() / 8.0 * kAskingSeconds,
@@ -60,9 +58,13 @@ Task<> Survey::take(proto::DrainRecord drain, std::vector<std::string> guests) {
   proto::Survey request;
   request.set_one_in(sampling_.one_in);
   request.mutable_wanted()->Add(wanted.begin(), wanted.end());
-  TaskGroup looking;
-  for (const auto& rack : racks) looking.start(look_for(rack, request));
-  co_await looking.join();
+  std::map<std::string, proto::Survey> requests;
+  for (const auto& rack : racks) requests[rack] = request;
+  const auto note = [&](const std::string& rack, const proto::SurveyReply& reply) {
+    held_[rack].insert(reply.held().begin(), reply.held().end());
+  };
+  co_await cluster_.racks.ask_each<proto::SurveyReply>("looking for samples in the pages", requests,
+                                                       kTimeout, note);
 }
 
 Task<> Survey::take_pauses(proto::DrainRecord drain, std::vector<std::string> guests) {
@@ -79,42 +81,22 @@ Task<std::vector<proto::GuestSurvey>> Survey::describe(const proto::DrainRecord&
       requests[cluster_.records.rack_of(guest->owner())].add_guests(name);
     }
   }
-  std::vector<proto::GuestSurvey> surveyed;
-  TaskGroup describing;
   for (auto& [rack, request] : requests) {
     request.set_one_in(one_in);
     request.set_verify_full(drain.gang().verify_full() ||
                             !cluster_.ledger.broken_promises.all().empty());
-    describing.start(describe(rack, std::move(request), surveyed));
   }
-  co_await describing.join();
-  for (const auto& guest : surveyed) {
-    pauses_[guest.guest()] = {guest.pause_us(), guest.min_pause_us(), guest.suggested_pause_us(),
-                              guest.reads_all_because()};
-  }
-  co_return surveyed;
-}
-
-Task<> Survey::describe(std::string rack, proto::Survey request,
-                        std::vector<proto::GuestSurvey>& surveyed) {
-  try {
-    const auto reply = co_await cluster_.racks.ask<proto::SurveyReply>(rack, request, kTimeout);
-    const Names asked(request.guests().begin(), request.guests().end());
+  std::vector<proto::GuestSurvey> surveyed;
+  const auto note = [&](const std::string& rack, const proto::SurveyReply& reply) {
+    const Names asked(requests[rack].guests().begin(), requests[rack].guests().end());
     for (const auto& guest : reply.guests()) {
       if (asked.contains(guest.guest())) surveyed.push_back(guest);
     }
-  } catch (const Error& error) {
-    spdlog::warn("sampling the guests of rack {}: {}", rack, error.what());
-  }
-}
-
-Task<> Survey::look_for(std::string rack, proto::Survey request) {
-  try {
-    const auto reply = co_await cluster_.racks.ask<proto::SurveyReply>(rack, request, kTimeout);
-    held_[rack].insert(reply.held().begin(), reply.held().end());
-  } catch (const Error& error) {
-    spdlog::warn("asking rack {} what it holds: {}", rack, error.what());
-  }
+  };
+  co_await cluster_.racks.ask_each<proto::SurveyReply>("sampling the guests", requests, kTimeout,
+                                                       note);
+  for (const auto& guest : surveyed) (pauses_[guest.guest()] = guest).clear_samples();
+  co_return surveyed;
 }
 
 // Those that have guests to lend pages, and the most room for more.
@@ -156,13 +138,13 @@ std::vector<Sample> Survey::most_common_samples(size_t max) const {
 }
 
 std::string Survey::why_pause_cannot_fit(const std::string& guest, Duration limit) const {
-  const Pause& pause = value_at(pauses_, guest);
-  if (std::cmp_less_equal(pause.min_limit_us, to_microseconds(limit))) return "";
+  const proto::GuestSurvey& pause = value_at(pauses_, guest);
+  if (std::cmp_less_equal(pause.min_pause_us(), to_microseconds(limit))) return "";
   return fmt::format(
       "its pause of about {} ms needs a limit of at least {} ms, and its limit is {}; "
       "--max-pause {}ms would do, for the drain or for its group",
-      (pause.us + 999) / 1000, (pause.min_limit_us + 999) / 1000, format_duration(limit),
-      pause.suggested_limit_us / 1000);
+      (pause.pause_us() + 999) / 1000, (pause.min_pause_us() + 999) / 1000, format_duration(limit),
+      pause.suggested_pause_us() / 1000);
 }
 
 bool Survey::knows(const std::string& guest) const {

@@ -21,12 +21,10 @@ class Survey {
   // Asks only how long these guests' pauses would be now. One at a time, with take().
   Task<> take_pauses(proto::DrainRecord drain, std::vector<std::string> guests);
 
-  // As the guest's host has last predicted it.
-  struct Pause {
-    uint64_t us = 0, min_limit_us = 0, suggested_limit_us = 0;
-    std::string reads_all_because;
-  };
-  const Pause& pause(const std::string& guest) const { return value_at(pauses_, guest); }
+  // As the guest's host has last predicted it: its survey, without the samples.
+  const proto::GuestSurvey& pause(const std::string& guest) const {
+    return value_at(pauses_, guest);
+  }
   // Empty unless that pause is too long for this limit.
   std::string why_pause_cannot_fit(const std::string& guest, Duration limit) const;
   bool knows(const std::string& guest) const;  // not if it was too young to have been hashed
@@ -41,16 +39,13 @@ class Survey {
   Task<std::vector<proto::GuestSurvey>> describe(const proto::DrainRecord& drain,
                                                  const std::vector<std::string>& guests,
                                                  uint32_t one_in);
-  Task<> describe(std::string rack, proto::Survey request,
-                  std::vector<proto::GuestSurvey>& surveyed);
-  Task<> look_for(std::string rack, proto::Survey request);
   std::vector<std::string> racks_worth_asking(const proto::DrainRecord& drain) const;
   std::vector<Sample> most_common_samples(size_t max) const;
 
   ClusterView& cluster_;
   placement::Sampling sampling_;
   absl::flat_hash_map<std::string, std::shared_ptr<const Content>> contents_;
-  absl::flat_hash_map<std::string, Pause> pauses_;
+  absl::flat_hash_map<std::string, proto::GuestSurvey> pauses_;
   std::map<std::string, absl::flat_hash_set<Sample>> held_;
 };
 

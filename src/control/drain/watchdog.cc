@@ -1,6 +1,5 @@
 #include "control/drain/watchdog.h"
 
-#include "control/drain/obstacles.h"
 #include "control/drain/progress.h"
 #include "control/drain/report.h"
 
@@ -28,16 +27,9 @@ void Watchdog::step() {
   if (state_.record.state() == proto::DrainRecord::PAUSED) state_.stall.restart(now());
   if (state_.record.state() != proto::DrainRecord::RUNNING) return;
   if (now() >= next_look_) observe();
-  if (!state_.stall.has_run_out() || is_giving_up_ || state_.phase != DrainState::Phase::kActive) {
-    return;
-  }
-  is_giving_up_ = true;
-  state_.start_task("giving up drain " + state_.id(), [this]() -> Task<> {
-    const auto error = co_await try_await(give_up(waiting_for(state_, replanner_)));
-    co_await sleep(kLookInterval);
-    is_giving_up_ = false;
-    if (error) throw Error(*error);
-  });
+  if (!state_.stall.has_run_out() || !giving_up_.is_due() || state_.closing.is_running()) return;
+  state_.start_task("giving up drain " + state_.id(),
+                    giving_up_.run(kLookInterval, [this] { return give_up(); }));
 }
 
 void Watchdog::observe() {
@@ -89,7 +81,7 @@ Watchdog::Guests Watchdog::awaited_guests() const {
   std::set<std::string_view> groups;  // of the guests that are ready to move; "" for none
   for (const auto& [rack, source] : state_.sources) {
     for (const LeavingGuest* entry : source.queue) {
-      if (why_held_on_host(cluster_, entry->name, entry->source).empty())
+      if (cluster_.why_held_on_host(entry->name, entry->source).empty())
         groups.insert(entry->definition.group());
     }
   }
@@ -116,30 +108,27 @@ Task<> Watchdog::ask_hosts(Names hosts) {
   for (const std::string& host : hosts) {
     if (cluster_.racks.live(host)) questions[cluster_.records.rack_of(host)].add_hosts(host);
   }
-  TaskGroup racks;
-  for (const auto& question : questions) {
-    racks.start([&]() -> Task<> {
-      const auto reply = co_await cluster_.racks.ask<proto::LastWork>(
-          question.first, question.second, kAskInterval);
-      if (reply.has_ms_ago()) state_.stall.note_work(now() - reply.ms_ago() * 1ms);
-    });
-  }
-  co_await try_await(racks.join());  // silence is no progress
+  const auto take = [&](const std::string&, const proto::LastWork& reply) {
+    if (reply.has_ms_ago()) state_.stall.note_work(now() - reply.ms_ago() * 1ms);
+  };
+  // Silence is no progress.
+  co_await cluster_.racks.ask_each<proto::LastWork>("", questions, kAskInterval, take);
 }
 
 // In this state the ledger opens no move, and the coordinator aborts those that are open.
-Task<> Watchdog::give_up(std::string stalled_on) {
+Task<> Watchdog::give_up() {
   const auto& [stored, revision] = value_at(cluster_.ledger.drains.all(), state_.id());
   if (revision == 0 || stored.state() != proto::DrainRecord::RUNNING) co_return;
   proto::DrainRecord record = stored;
   record.set_state(proto::DrainRecord::CLOSING);
-  record.set_stalled_on(stalled_on);
+  record.set_stalled_on(waiting_for(state_));
   etcd::Transaction transaction;
   cluster_.ledger.drains.put(transaction, state_.id(), revision, record);
-  const Event event{.kind = "stalled",
-                    .subject = listed(record.places()),
-                    .drain = state_.id(),
-                    .text = fmt::format("{}, while it waited for {}", kStalled, stalled_on)};
+  const Event event{
+      .kind = "stalled",
+      .subject = listed(record.places()),
+      .drain = state_.id(),
+      .text = fmt::format("{}, while it waited for {}", kStalled, record.stalled_on())};
   co_await cluster_.term.write(std::move(transaction), event);
 }
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "control/drain/replanner.h"
+#include "control/drain/drain_state.h"
 
 namespace gangway::control {
 
@@ -11,7 +11,7 @@ namespace gangway::control {
 // hosts that should be at work for the drain, since one large image may take hours to send.
 class Watchdog {
  public:
-  Watchdog(DrainState& state, const Replanner& replanner) : state_(state), replanner_(replanner) {}
+  explicit Watchdog(DrainState& state) : state_(state) {}
   void step();
 
  private:
@@ -22,16 +22,15 @@ class Watchdog {
   Guests awaited_guests() const;
   StallClock::Moves moves_among(const Guests& guests) const;
   Task<> ask_hosts(Names hosts);
-  Task<> give_up(std::string stalled_on);
+  Task<> give_up();
 
   DrainState& state_;
   ClusterView& cluster_ = state_.cluster;
-  const Replanner& replanner_;
   Time next_look_;
   Time next_question_;
   size_t things_left_ = 0;
   double shares_sent_ = 0;  // by the open moves
-  bool is_giving_up_ = false;
+  SoleTask giving_up_;
 };
 
 }  // namespace gangway::control

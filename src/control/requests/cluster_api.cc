@@ -1,7 +1,6 @@
 #include "control/requests/cluster_api.h"
 
 #include "base/names.h"
-#include "control/drain/report.h"
 #include "control/reconciler.h"
 #include "control/requests/drain_request.h"
 

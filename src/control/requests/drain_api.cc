@@ -1,5 +1,6 @@
 #include "control/requests/drain_api.h"
 
+#include "control/drain/dry_run.h"
 #include "control/drain/report.h"
 #include "control/drain/safety.h"
 #include "control/reconciler.h"

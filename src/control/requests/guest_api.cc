@@ -6,7 +6,6 @@
 
 #include "base/json.h"
 #include "base/names.h"
-#include "control/drain/report.h"
 #include "control/reconciler.h"
 #include "ledger/rules/domains.h"
 #include "ledger/rules/uncommitted.h"

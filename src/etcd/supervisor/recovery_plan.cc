@@ -50,8 +50,7 @@ std::map<std::string, proto::StartMember::How> plan_recovery(
   if (!lost.empty() && lost.size() + abandoned.size() >= majority) {
     throw Error(Error::kConflict,
                 "a majority of its disks is gone ({} came back empty or damaged), so the logs that "
-                "are left "
-                "may lack decisions; see --abandon in docs/store.md",
+                "are left may lack decisions; see --abandon in docs/store.md",
                 fmt::join(lost, " and "));
   }
 

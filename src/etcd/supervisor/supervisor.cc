@@ -16,8 +16,8 @@ namespace {
 constexpr Duration kBusyTick = 50ms;
 constexpr Duration kQuietTick = 250ms;
 constexpr Duration kComplaintInterval = 10s;
-constexpr Duration kHistoryInterval =
-    2s;  // a backup that is younger than this may pass for the log
+// A backup that is younger than this may pass for the log.
+constexpr Duration kHistoryInterval = 2s;
 
 // A member that dies this often without recovering has a damaged directory.
 constexpr int kMaxRestarts = 3;
@@ -135,7 +135,7 @@ class Supervisor {
     if (state_id != state_id_) co_return;
     const Members cluster = co_await membership_.replace();
     if (state_id != state_id_)
-      co_return;  // the majority has gone, and the recovery leader has taken charge
+      co_return;  // the majority has gone: the recovery leader is in charge
     spdlog::info("this disk may be an old one: rejoining the store as a new member");
     renew_state_id();
     member_.start_empty(cluster);

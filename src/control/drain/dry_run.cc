@@ -1,11 +1,13 @@
-#include "control/drain/obstacles.h"
+#include "control/drain/dry_run.h"
+
+#include <cmath>
 
 #include "control/controllers/uncommitted_moves.h"
-#include "ledger/rules/domains.h"
 
 namespace gangway::control {
 namespace {
 
+constexpr double kDeadlineMargin = 1.05;  // for the error of the estimate
 constexpr size_t kMaxObstacles = 20;
 
 // As in ImageReplicas, once the drain has cordoned its hosts.
@@ -38,46 +40,8 @@ std::string why_replica_stays(const ClusterView& cluster, const proto::DrainReco
          "prune`";
 }
 
-}  // namespace
-
-std::string why_held_on_host(const ClusterView& cluster, const std::string& guest,
-                             const std::string& host) {
-  if (cluster.racks.unreachable(host)) {
-    return fmt::format(
-        "its host is unreachable; if that has lost power, run `gangway host confirm-off {}`", host);
-  }
-  if (has(value_at(cluster.ledger.hosts.all(), host).record.unmanaged_guests(), guest)) {
-    return fmt::format("Gangway cannot control it on {}; see `gangway status`", host);
-  }
-  return "";
-}
-
-DomainObstacle why_no_host_can_run(const ClusterView& cluster, const proto::GuestDefinition& guest,
-                                   const std::vector<std::string>& hosts) {
-  using Verdict = LibvirtHosts::Verdict;
-  constexpr size_t kMaxReasons = 3;
-  if (!guest.has_libvirt()) return {};
-  if (std::string reason = ledger::why_it_must_stay(guest); !reason.empty()) return {reason};
-  std::map<std::string_view, std::vector<std::string_view>> hosts_by_reason;
-  bool may_pass = false;
-  for (const std::string& host : hosts) {
-    const Verdict verdict = cluster.libvirt.judge(guest, host);
-    if (verdict.answer == Verdict::kCan) return {};
-    const bool is_unknown = verdict.answer == Verdict::kUnknown;
-    may_pass |= is_unknown;
-    hosts_by_reason[is_unknown ? "has not said whether it could" : verdict.reason].push_back(host);
-  }
-  std::vector<std::string> reasons;
-  for (const auto& [reason, some] : hosts_by_reason) {
-    if (reasons.size() == kMaxReasons) break;
-    const std::string others =
-        some.size() > 1 ? fmt::format(" (like {} more)", some.size() - 1) : "";
-    reasons.push_back(fmt::format("{}{} {}", some[0], others, reason));
-  }
-  if (reasons.empty()) return {};
-  return {fmt::format("no permitted host can run it: {}", fmt::join(reasons, "; ")), may_pass};
-}
-
+// What would keep a drain from ending as safe if it were started now, apart from the guests that
+// its plan refuses. It names the first few such things.
 Names foresee_obstacles(const ClusterView& cluster, const proto::DrainRecord& drain) {
   const Records& records = cluster.records;
   Names obstacles;
@@ -89,14 +53,14 @@ Names foresee_obstacles(const ClusterView& cluster, const proto::DrainRecord& dr
   Names groups;   // of those that are to leave
   for (const std::string& host : records.hosts_in(drain)) {
     for (const std::string& name : cluster.ledger.hosts.find(host)->unmanaged_guests())
-      note(name, why_held_on_host(cluster, name, host));
+      note(name, cluster.why_held_on_host(name, host));
     note(host, cluster.libvirt.why_ledger_is_incomplete(host));
     for (const std::string& name : cluster.ledger.guests_of(host)) {
       const proto::GuestRecord& guest = *cluster.ledger.guests.find(name);
       needing.insert(name);
       if (guest.owner() == host) {
         groups.insert(guest.definition().group());
-        note(name, why_held_on_host(cluster, name, host));
+        note(name, cluster.why_held_on_host(name, host));
       } else if (!records.covers(drain, guest.owner())) {
         note(name, why_replica_stays(cluster, drain, guest));
       }
@@ -110,6 +74,53 @@ Names foresee_obstacles(const ClusterView& cluster, const proto::DrainRecord& dr
     if (is_awaited && !can_commit(cluster, guest)) note(name, describe_uncommitted(cluster, guest));
   }
   return obstacles;
+}
+
+// A drain's time is inversely proportional to its cap, unless racks' own caps stand in the way.
+void judge_deadline(api::Plan& plan, double deadline) {
+  plan.set_deadline_seconds(deadline);
+  plan.set_meets_deadline(plan.seconds() <= deadline);
+  uint64_t tightest = 0;
+  double longest = -1;
+  for (const auto& uplink : plan.uplinks()) {
+    const double time =
+        1.0 * std::max(uplink.bytes_in(), uplink.bytes_out()) / uplink.cap_bits_per_second();
+    if (time <= longest) continue;
+    longest = time;
+    tightest = uplink.cap_bits_per_second();
+  }
+  const double megabits = kDeadlineMargin * tightest * plan.seconds() / deadline / 1e6;
+  plan.set_cap_for_deadline(std::clamp(std::ceil(megabits), kMinCap / 1e6, 1e9) * 1e6);
+}
+
+}  // namespace
+
+Task<api::Plan> dry_run(ClusterView& cluster, proto::DrainRecord drain, OtherDrains others,
+                        double deadline_seconds) {
+  Survey survey(cluster);
+  TaskGroup questions;
+  questions.start(survey.take(drain, cluster.records.guests_in(drain)));
+  questions.start(cluster.libvirt.ask_about(cluster.records.guests_in(drain)));
+  questions.start(cluster.libvirt.list_domains(drain));
+  co_await questions.join();
+
+  PlanRequest request{.drain = drain, .others = std::move(others)};
+  std::vector<api::PlannedMove> failed;
+  for (const auto& name : cluster.records.guests_in(drain)) {
+    const proto::GuestRecord& guest = *cluster.ledger.guests.find(name);
+    if (guest.state() == proto::GuestRecord::FAILED) {
+      failed.push_back(refused_move(guest, "it could not be restarted: " + guest.last_error()));
+    } else if (guest.state() != proto::GuestRecord::DELETING) {
+      request.waiting.push_back({name});
+    }
+  }
+  Plan plan = co_await make_plan(cluster, survey, std::move(request));
+  for (auto& step : plan.steps) *plan.totals.add_moves() = std::move(step.move);
+  plan.totals.mutable_moves()->Add(failed.begin(), failed.end());
+  for (const auto& obstacle : foresee_obstacles(cluster, drain))
+    plan.totals.add_obstacles(obstacle);
+  if (deadline_seconds > 0) judge_deadline(plan.totals, deadline_seconds);
+  co_return std::move(plan.totals);
 }
 
 }  // namespace gangway::control

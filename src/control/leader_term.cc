@@ -28,7 +28,7 @@ Task<bool> LeaderTerm::write(etcd::Transaction transaction, std::optional<Event>
     record.set_subject(event->subject);
     record.set_drain(event->drain);
     record.set_text(event->text);
-    records_.events.put(transaction, fmt::format("{:012}", last_event_), 0, record);
+    records_.events.put(transaction, event_name(last_event_), 0, record);
   }
   bool written = false;
   try {
@@ -53,14 +53,6 @@ Task<bool> LeaderTerm::write(etcd::Transaction transaction, std::optional<Event>
 Task<> LeaderTerm::repeat_until_answered(etcd::Transaction transaction) {
   const auto repeat = [&]() -> Task<> { co_await records_.ledger.write(term_, transaction); };
   while (!over() && co_await try_await(repeat())) co_await sleep(kRepeatInterval);
-}
-
-Task<bool> LeaderTerm::write(std::string guest, etcd::Revision revision, ledger::Effect effect,
-                             std::optional<Event> event, Held held) {
-  if (effect.empty()) co_return false;
-  etcd::Transaction transaction;
-  records_.stage(transaction, guest, revision, effect);
-  co_return co_await write(std::move(transaction), std::move(event), std::move(held));
 }
 
 Task<> LeaderTerm::change(Decide decide, Held held) {

@@ -2,7 +2,6 @@
 
 #include <ranges>
 
-#include "base/names.h"
 #include "ledger/rules/domains.h"
 
 namespace gangway::control {
@@ -15,10 +14,6 @@ constexpr Duration kLeaderDelay = 1s;
 constexpr Duration kKeepFor = 5min;
 constexpr size_t kMaxNeedBytes = 256 * kKiB;  // in one question
 constexpr size_t kMaxInactive = 500;          // they go into a drain's record
-
-std::string tidy(const std::string& text) {
-  return Error(Error::kFailed, "{}", printable(text.substr(0, 300), Newlines::kReplace)).what();
-}
 
 }  // namespace
 
@@ -79,7 +74,7 @@ Task<> LibvirtHosts::ask_about(std::vector<std::string> guests) {
       for (const auto& [need, reason] : answer.lacks()) {
         if (need >= lacking.size()) continue;
         if (!lacking[need]) lacking[need] = std::make_shared<Lacking>();
-        (*lacking[need])[answer.host()] = tidy(reason);
+        (*lacking[need])[answer.host()] = excerpt(reason);
       }
     }
     absl::erase_if(known_, [](const auto& entry) { return now() > entry.second.asked + kKeepFor; });
@@ -188,7 +183,7 @@ std::string LibvirtHosts::why_ledger_is_incomplete(const std::string& host) cons
   }
   if (missing.empty()) return "";
   return fmt::format("it runs the domain {}, which has not been taken up; its log says why",
-                     tidy(*missing.begin()));
+                     excerpt(*missing.begin()));
 }
 
 std::string LibvirtHosts::why_in_use(const proto::DrainRecord& drain) const {
@@ -196,13 +191,13 @@ std::string LibvirtHosts::why_in_use(const proto::DrainRecord& drain) const {
     const auto& answer = value_at(listed_, host).answer;
     if (!answer) continue;
     if (!answer->error().empty()) {
-      return fmt::format("libvirt on {} does not answer ({})", host, tidy(answer->error()));
+      return fmt::format("libvirt on {} does not answer ({})", host, excerpt(answer->error()));
     }
     if (!answer->active().empty()) {
-      return fmt::format("libvirt on {} runs the domain {}", host, tidy(answer->active(0)));
+      return fmt::format("libvirt on {} runs the domain {}", host, excerpt(answer->active(0)));
     }
     if (!answer->unsettled().empty()) {
-      return fmt::format("{} is still tidying up after {}", host, tidy(answer->unsettled(0)));
+      return fmt::format("{} is still tidying up after {}", host, excerpt(answer->unsettled(0)));
     }
   }
   return "";
@@ -222,7 +217,7 @@ std::vector<std::string> LibvirtHosts::inactive_domains(const proto::DrainRecord
     const auto& answer = value_at(listed_, host).answer;
     if (!answer) continue;
     for (const std::string& name : answer->inactive()) {
-      if (domains.size() < kMaxInactive) domains.push_back(tidy(name) + " on " + host);
+      if (domains.size() < kMaxInactive) domains.push_back(excerpt(name) + " on " + host);
     }
   }
   return domains;

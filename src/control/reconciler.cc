@@ -13,11 +13,6 @@ constexpr Duration kGcInterval = 5s;
 
 }  // namespace
 
-Reconciler::Reconciler(const Settings& settings, Records& records, ledger::Election& election,
-                       ledger::Term term, net::Network& network)
-    : cluster(settings, records, election, term, network),
-      recovery(cluster, fencing, [this](const std::string& guest) { return drain_of(guest); }) {}
-
 Task<> Reconciler::serve() {
   LeaderTerm& term = cluster.term;
   cluster.records.follow([&term] { term.wake(); });

@@ -13,14 +13,15 @@ namespace gangway::control {
 class Reconciler {
  public:
   Reconciler(const Settings& settings, Records& records, ledger::Election& election,
-             ledger::Term term, net::Network& network);
+             ledger::Term term, net::Network& network)
+      : cluster(settings, records, election, term, network) {}
 
   Task<> serve();  // until the term is over; then LeaderTerm::join() before destroying it
 
   ClusterView cluster;
   Fencing fencing{cluster};
   UncommittedMoves uncommitted_moves{cluster, fencing};
-  Recovery recovery;
+  Recovery recovery{cluster, fencing, [this](const std::string& name) { return drain_of(name); }};
   ImageReplicas images{cluster};
   Semaphore one_change;  // administrators' changes are checked against each other's results
 

@@ -1,5 +1,6 @@
 #include "control/records.h"
 
+#include "base/names.h"
 #include "ledger/rules/uncommitted.h"
 
 namespace gangway::control {
@@ -206,6 +207,11 @@ std::string state_name(proto::GuestRecord::State state) {
   std::string name = proto::GuestRecord::State_Name(state);
   for (char& letter : name) letter = std::tolower(letter);
   return name;
+}
+
+std::string excerpt(const std::string& text, size_t bytes) {
+  const std::string start = printable(text.substr(0, bytes), Newlines::kReplace);
+  return Error(Error::kFailed, "{}", start).what();  // which mends a character that was cut
 }
 
 }  // namespace gangway::control

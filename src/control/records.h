@@ -35,8 +35,7 @@ class Records {
   ledger::Table<proto::UnreachableRacks> unreachable_racks{ledger.cache,
                                                            "silences"};  // only kUnreachableRacks
   ledger::Table<proto::GroupRecord> groups{ledger.cache, "groups"};
-  ledger::Table<proto::EventRecord> events{ledger.cache,
-                                           "events"};  // by their number, in 12 digits
+  ledger::Table<proto::EventRecord> events{ledger.cache, "events"};  // by event_name()
 
   // As Ledger::stage(), and safe however late the transaction arrives: it cannot give work to a
   // host that a drain has since found empty. Takes up to three more keys for each such host.
@@ -102,7 +101,11 @@ class Records {
 
 std::string listed(const auto& names) { return fmt::format("{}", fmt::join(names, " ")); }
 
+inline std::string event_name(uint64_t sequence) { return fmt::format("{:012}", sequence); }
 std::string state_name(proto::GuestRecord::State state);  // as in api.Vm
+
+// The start of a text that a host sent, made safe to print.
+std::string excerpt(const std::string& text, size_t bytes = 300);
 
 // Adds to one count in a map, which keeps no zeros.
 void add_count(auto& counts, const std::string& key, int change) {

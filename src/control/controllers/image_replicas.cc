@@ -21,10 +21,6 @@ bool is_unsaved(const proto::GuestRecord& guest) {
 
 }  // namespace
 
-ImageReplicas::ImageReplicas(ClusterView& cluster)
-    : cluster_(cluster),
-      queue_(cluster, [this](const std::string& name) { return reconcile(name); }) {}
-
 void ImageReplicas::step(const Changes& changes, const std::vector<const std::string*>& affected) {
   const auto consider = [&](const std::string& name) {
     const auto* guest = cluster_.ledger.guests.find(name);

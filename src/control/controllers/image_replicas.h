@@ -14,7 +14,7 @@ namespace gangway::control {
 // reported, and the replica returns as soon as the home rack has a host for it.
 class ImageReplicas {
  public:
-  explicit ImageReplicas(ClusterView& cluster);
+  explicit ImageReplicas(ClusterView& cluster) : cluster_(cluster) {}
 
   // `affected` are the guests that changed, and those of the hosts that did.
   void step(const Changes& changes, const std::vector<const std::string*>& affected);
@@ -48,7 +48,7 @@ class ImageReplicas {
 
   ClusterView& cluster_;
   mutable std::map<std::string, Dialling> dialling_;
-  WorkQueue queue_;
+  WorkQueue queue_{cluster_, [this](const std::string& name) { return reconcile(name); }};
   Names released_;
   Time next_reclaim_;
 };

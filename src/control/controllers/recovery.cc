@@ -30,12 +30,6 @@ bool can_restore(const proto::GuestRecord& guest) {
 
 }  // namespace
 
-Recovery::Recovery(ClusterView& cluster, Fencing& fencing, DrainOf drain_of)
-    : cluster_(cluster),
-      fencing_(fencing),
-      drain_of_(std::move(drain_of)),
-      queue_(cluster, [this](const std::string& name) { return reconcile(name); }) {}
-
 void Recovery::step(const Changes& changes, const std::vector<const std::string*>& affected) {
   for (const std::string* name : affected) {
     const auto* guest = cluster_.ledger.guests.find(*name);

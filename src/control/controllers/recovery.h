@@ -12,7 +12,8 @@ class Recovery {
   // Names the open drain that a guest belongs to, or nothing.
   using DrainOf = std::function<std::string(const std::string& guest)>;
 
-  Recovery(ClusterView& cluster, Fencing& fencing, DrainOf drain_of);
+  Recovery(ClusterView& cluster, Fencing& fencing, DrainOf drain_of)
+      : cluster_(cluster), fencing_(fencing), drain_of_(std::move(drain_of)) {}
 
   // `affected` are the guests that changed, and those of the hosts that did.
   void step(const Changes& changes, const std::vector<const std::string*>& affected);
@@ -44,7 +45,7 @@ class Recovery {
   ClusterView& cluster_;
   Fencing& fencing_;
   const DrainOf drain_of_;
-  WorkQueue queue_;
+  WorkQueue queue_{cluster_, [this](const std::string& name) { return reconcile(name); }};
   std::map<std::string, Case> cases_;
 };
 

@@ -19,11 +19,6 @@ Duration age_of(const MoveRecord& move) { return (unix_ms() - move.handed_over_u
 
 }  // namespace
 
-UncommittedMoves::UncommittedMoves(ClusterView& cluster, Fencing& fencing)
-    : cluster_(cluster),
-      fencing_(fencing),
-      queue_(cluster, [this](const std::string& name) { return reconcile(name); }) {}
-
 void UncommittedMoves::step(const Changes& changes) {
   for (const std::string& name : cluster_.records.uncommitted()) {
     if (changes.guests.contains(name) || !changes.hosts.empty()) queue_.add(name);

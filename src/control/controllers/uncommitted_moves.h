@@ -10,7 +10,7 @@ namespace gangway::control {
 // only.
 class UncommittedMoves {
  public:
-  UncommittedMoves(ClusterView& cluster, Fencing& fencing);
+  UncommittedMoves(ClusterView& cluster, Fencing& fencing) : cluster_(cluster), fencing_(fencing) {}
 
   void step(const Changes& changes);
 
@@ -20,7 +20,7 @@ class UncommittedMoves {
 
   ClusterView& cluster_;
   Fencing& fencing_;
-  WorkQueue queue_;
+  WorkQueue queue_{cluster_, [this](const std::string& name) { return reconcile(name); }};
 };
 
 // What the guest's uncommitted move is waiting for, in words for an administrator.

@@ -52,7 +52,10 @@ void WorkQueue::write(const std::string& guest, ledger::Effect effect, std::opti
   cluster_.term.start("changing the record of " + guest, [=, this]() mutable -> Task<> {
     bool written = false;
     try {
-      written = co_await cluster_.term.write(guest, revision, effect, event, held);
+      etcd::Transaction transaction;
+      cluster_.records.stage(transaction, guest, revision, effect);
+      written =
+          !effect.empty() && co_await cluster_.term.write(std::move(transaction), event, held);
     } catch (const Error& error) {
       spdlog::warn("changing the record of {}: {}", guest, error.what());
     }

@@ -1,6 +1,5 @@
 #include "control/doctor/checkup.h"
 
-#include "base/names.h"
 #include "control/reconciler.h"
 #include "control/requests/cluster_api.h"
 #include "control/requests/drain_api.h"
@@ -19,10 +18,7 @@ constexpr int kMaxFindingsOfHost = 4096;
 constexpr size_t kMaxTextBytes = 500;
 constexpr size_t kDryRunsAtOnce = 4;
 
-std::string bounded(const std::string& text) {
-  const std::string start = printable(text.substr(0, kMaxTextBytes), Newlines::kReplace);
-  return Error(Error::kFailed, "{}", start).what();  // which mends a character that was cut
-}
+std::string bounded(const std::string& text) { return excerpt(text, kMaxTextBytes); }
 
 class Checkup {
  public:

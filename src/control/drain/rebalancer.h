@@ -2,7 +2,6 @@
 
 #include "control/drain/dispatcher.h"
 #include "placement/rebalance.h"
-#include "placement/speed_meter.h"
 
 namespace gangway::control {
 

@@ -2,8 +2,6 @@
 
 #include <gmock/gmock.h>
 
-#include "placement/speed_meter.h"
-
 namespace gangway::placement {
 namespace {
 

@@ -11,8 +11,7 @@ constexpr Duration kLookEvery = 2s;
 
 Task<> ping(net::Network& network, proto::LeaderRecord leader) {
   const net::ConnectionPtr connection = co_await network.dial(leader.host(), leader.address());
-  const auto call = [&]() -> Task<> { co_await connection->call<proto::Done>(proto::Ping()); };
-  const auto error = co_await try_await(call());
+  const auto error = co_await try_await(connection->call<proto::Done>(proto::Ping()));
   connection->close("the ping has been answered");
   if (error) throw Error(*error);
 }

@@ -51,8 +51,8 @@ Task<bool> LeaderTerm::write(etcd::Transaction transaction, std::optional<Event>
 // Once the store has answered a transaction either way, no late twin of it can succeed, since the
 // records that both expect have changed.
 Task<> LeaderTerm::repeat_until_answered(etcd::Transaction transaction) {
-  const auto repeat = [&]() -> Task<> { co_await records_.ledger.write(term_, transaction); };
-  while (!over() && co_await try_await(repeat())) co_await sleep(kRepeatInterval);
+  while (!over() && co_await try_await(records_.ledger.write(term_, transaction)))
+    co_await sleep(kRepeatInterval);
 }
 
 Task<> LeaderTerm::change(Decide decide, Held held) {

@@ -126,9 +126,9 @@ void Reconciler::publish_silent_racks() {
   silence.mutable_racks()->Add(racks.begin(), racks.end());
   etcd::Transaction transaction;
   cluster.records.unreachable_racks.put(transaction, kUnreachableRacks, revision, silence);
-  const auto write = [this, transaction]() -> Task<> { co_await cluster.term.write(transaction); };
-  // After a failure, the next step sees whether they must be told again.
-  const auto tell = [write]() -> Task<> { co_await try_await(write()); };
+  const auto tell = [this, transaction]() -> Task<> {
+    co_await try_await(cluster.term.write(transaction));  // a later step may tell them again
+  };
   cluster.term.start("telling of silent racks", publishing_.run(0s, tell));
 }
 

@@ -210,13 +210,12 @@ Task<> Leader::resign() {
   for (const auto& [name, host] : hosts_) {
     if (slowness_in(view_, name) == proto::NOT_SLOW) able.push_back(host.connection);
   }
-  const proto::SucceedLeader request;
-  const auto hand_over = [&]() -> Task<> {
+  if (!able.empty()) {
     const net::ConnectionPtr& successor = able[random_id() % able.size()];
     spdlog::info("handing the rack to {}, since this host is slow", successor->peer().name);
-    co_await successor->call<proto::Done>(request, Uplink::kConfirmationLasts);
-  };
-  if (!able.empty()) co_await try_await(hand_over());  // or else the hosts hold an election
+    const proto::SucceedLeader request;  // if this fails, the hosts hold an election
+    co_await try_await(successor->call<proto::Done>(request, Uplink::kConfirmationLasts));
+  }
   stop();
 }
 
@@ -312,11 +311,8 @@ Task<> Leader::admit_moves() {
 Task<> Leader::run_move(proto::MoveOrder order) {
   if (const auto host = hosts_.find(order.source()); host != hosts_.end()) {
     const net::ConnectionPtr source = host->second.connection;
-    try {
-      co_await source->call<proto::MoveEnded>(order, kMoveTimeout);
-    } catch (const Error& error) {
-      spdlog::warn("ordering a move of {}: {}", order.guest(), error.what());
-    }
+    if (const auto error = co_await try_await(source->call<proto::MoveEnded>(order, kMoveTimeout)))
+      spdlog::warn("ordering a move of {}: {}", order.guest(), error->what());
   }
   admission_.finished(order.id(), now());
   orders_changed_.notify();

@@ -27,10 +27,7 @@ Task<> ask_and_release(net::ConnectionPtr leader, ledger::CallBytes bytes,
   proto::AskCallGrant request;
   *request.mutable_bytes() = to_proto(bytes);
   proto::ReleaseCall report;
-  const auto ask = [&]() -> Task<> {
-    *report.mutable_granted() = co_await leader->call<proto::CallBytes>(request, 24h);
-  };
-  co_await try_await(ask());
+  co_await try_await(leader->call<proto::CallBytes>(request, 24h), *report.mutable_granted());
   progress->answered = true;
   progress->changed.notify();
   if (report.granted().ByteSizeLong() == 0) co_return;

@@ -163,10 +163,9 @@ Task<proto::Leader> Member::become_leader(int64_t term, Predecessor predecessor)
   take.set_term(term);
   take.set_address(network_.address());
   proto::Leader leader;
-  const auto election = [&]() -> Task<> { leader = co_await ledger_.elect_leader(take); };
   const Time asked = now();
   campaigning_ = true;
-  const auto error = co_await try_await(election());
+  const auto error = co_await try_await(ledger_.elect_leader(take), leader);
   campaigning_ = false;
   changed_.notify();
   if (error) throw Error(*error);

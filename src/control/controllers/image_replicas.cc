@@ -54,13 +54,13 @@ bool ImageReplicas::is_silent(const std::string& host) const {
   Dialling& known = dialling_[host];
   if (known.task.is_due() && now() >= known.last_start + kDialInterval) {
     known.last_start = now();
-    const auto dial = [this, host, address = record->address()]() -> Task<> {
-      (co_await cluster_.network.dial(host, address))->close("it has answered");
+    const auto dial = [this, &known, host, address = record->address()]() -> Task<> {
+      net::ConnectionPtr answered;
+      co_await try_await(cluster_.network.dial(host, address), answered);
+      if (answered) answered->close("it has answered");
+      known.silent_at = answered ? std::nullopt : std::optional(known.last_start);
     };
-    const auto attempt = [&known, dial]() -> Task<> {
-      known.silent_at = co_await try_await(dial()) ? std::optional(known.last_start) : std::nullopt;
-    };
-    cluster_.term.start("dialling " + host, known.task.run(0s, attempt));
+    cluster_.term.start("dialling " + host, known.task.run(0s, dial));
   }
   return known.silent_at && *known.silent_at >= cluster_.racks.health(host).since;
 }

@@ -120,11 +120,9 @@ class Checkup {
   Task<> examine_rack(std::string rack) {
     Names silent = records_.hosts_in(rack);
     proto::ExaminedRack reply;
-    const auto ask = [&]() -> Task<> {
-      const proto::ExamineRack question = question_for(rack);
-      reply = co_await cluster_.racks.ask<proto::ExaminedRack>(rack, question, kLeaderTimeout);
-    };
-    co_await try_await(ask());
+    const proto::ExamineRack question = question_for(rack);
+    co_await try_await(cluster_.racks.ask<proto::ExaminedRack>(rack, question, kLeaderTimeout),
+                       reply);
     for (const proto::ExaminedHost& answer : reply.answers()) {
       if (silent.erase(answer.host()) == 0) continue;
       for (int i = 0; i < std::min(answer.findings_size(), kMaxFindingsOfHost); ++i)

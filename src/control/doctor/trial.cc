@@ -26,10 +26,8 @@ Task<proto::TrialStepDone> take_step(ClusterView& cluster, std::string host, Tri
   const std::string address = cluster.ledger.hosts.find(host)->address();
   const auto connection = co_await cluster.network.dial(host, address);
   proto::TrialStepDone done;
-  const auto call = [&]() -> Task<> {
-    done = co_await connection->call<proto::TrialStepDone>(step, kStepTimeout);
-  };
-  const auto error = co_await try_await(call());
+  const auto error =
+      co_await try_await(connection->call<proto::TrialStepDone>(step, kStepTimeout), done);
   connection->close("the step is over");
   if (error) throw Error(*error);
   co_return done;

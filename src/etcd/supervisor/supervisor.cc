@@ -222,11 +222,8 @@ class Supervisor {
   Task<proto::Done> start_member(proto::StartMember order) {
     // An empty etcd asks the others who it is, and gives up if they are not there yet.
     Members cluster;
-    const auto find_cluster = [&]() -> Task<> {
-      cluster = co_await membership_.as_seen_by_others();
-    };
     while (order.how() == proto::StartMember::EMPTY && order.state_id() == state_id_) {
-      const auto failure = co_await try_await(find_cluster());
+      const auto failure = co_await try_await(membership_.as_seen_by_others(), cluster);
       if (!failure) break;
       if (now() > started_ + net::Connection::kDefaultTimeout / 2) throw Error(*failure);
       co_await sleep(kBusyTick);

@@ -59,7 +59,6 @@ class Planner {
     }
     for (const int mover : placement.unplaced) plan.steps.push_back(refuse(mover));
     plan.steps.insert(plan.steps.end(), unfit_.begin(), unfit_.end());
-    for (Plan::Step& step : plan.steps) note_full_read(step.move);
     add_totals(placement, plan.totals);
     return plan;
   }
@@ -154,13 +153,6 @@ class Planner {
     const auto content = survey_.content(guest.definition());
     auto& held = problem_.racks[to].held;
     held.insert(held.end(), content->samples.begin(), content->samples.end());
-  }
-
-  void note_full_read(api::PlannedMove& move) const {
-    const proto::GuestSurvey& pause = survey_.pause(move.guest());
-    if (pause.reads_all_because().empty()) return;
-    move.set_reads_all_because(pause.reads_all_because());
-    move.set_pause_seconds(pause.pause_us() / 1e6);
   }
 
   bool refuse_for_pause(const std::string& name) {
@@ -312,8 +304,15 @@ api::PlannedMove refused_move(const proto::GuestRecord& guest, const std::string
 
 Task<Plan> make_plan(const ClusterView& cluster, const Survey& survey, PlanRequest request) {
   Planner planner(cluster, survey, request);
-  co_return co_await compute().run(
+  Plan plan = co_await compute().run(
       [&] { return planner.interpret(placement::place(planner.problem())); });
+  for (Plan::Step& step : plan.steps) {
+    const proto::GuestSurvey& pause = survey.pause(step.move.guest());
+    if (pause.reads_all_because().empty()) continue;
+    step.move.set_reads_all_because(pause.reads_all_because());
+    step.move.set_pause_seconds(pause.pause_us() / 1e6);
+  }
+  co_return plan;
 }
 
 }  // namespace gangway::control

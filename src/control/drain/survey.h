@@ -23,6 +23,7 @@ class Survey {
 
   // As the guest's host has last predicted it: its survey, without the samples.
   const proto::GuestSurvey& pause(const std::string& guest) const {
+    check_on_loop();
     return value_at(pauses_, guest);
   }
   // Empty unless that pause is too long for this limit.

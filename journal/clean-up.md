@@ -23,3 +23,28 @@ guest's kind, so there was no second path to remove. The simulator shares `track
 
 A search for each declared name, and for each field of `api.proto`, `doctor.proto`, `domains.proto` and `domain_move.proto`, found nothing else
 unused. The five folders shrank from 11,037 lines to 10,782, which is 2.3%. The aim was 5%.
+
+## control/, rack/, placement/ and etcd/
+
+Administrators' requests are in `control/requests/`. Grants are *released*, and no longer "settled". "Ticket" now means only the MAC: a
+place in the budget's queue is an `AskId`, and a supervisor has a `state_id`. A drain's plan is in one of four named states, `PlanState`.
+
+**What went** (last in f446195). No mechanism was deleted, only second ways of doing one thing.
+
+- Six flags that each kept one background task from running twice. They are now `SoleTask`.
+- Four loops that asked several racks at once, and four that asked several hosts. Each kind is now one `ask_each`.
+- `SlowHosts`, `DiskReservations`, `AbsenceCheck` and the files `standby` and `speed_meter`. Each had one user, and has joined it.
+  `obstacles` held three unrelated functions; what is left of it is `drain/dry_run`.
+- Two fields of a store member's health that nobody read. A search for each declared name found nothing else unused.
+
+**A bug that the reading found.** A plan read the survey's predicted pauses from a thread of the pool, while the loop could be adding to that map.
+It now reads them on the loop, and `Survey::pause()` asserts that. No failure has been traced to it.
+
+**What stayed.**
+
+- `stall_clock` and `forecast` are both about time, but one says when to give up and the other when the drain will end. `replanner` chooses racks for
+  guests that have no order yet. `rebalancer` chooses among the hosts of one rack, by measured speeds, and for open moves too.
+- Choosing a host late, beside redirecting. It [halves the redirects](redirects.md#the-choices) for a few lines.
+- `control/` still fills `api::` messages itself. Types of its own would repeat each field.
+
+The four folders shrank by about 2%. The aim was 5%, which would have needed a mechanism to go, and we had no measurement against any.

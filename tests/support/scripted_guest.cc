@@ -119,6 +119,10 @@ class ScriptedProcess : public guest::DirectVmm, public guest::PlainMemory {
     return true;
   }
 
+  void accept(std::string_view) override {
+    if (guest_.cues.before_first_scan) guest_.cues.before_first_scan();
+  }
+
   std::optional<Time> approach_pause(Time) override {
     if (guest_.cues.on_approach && !guest_.cues.on_approach()) return std::nullopt;
     return now();

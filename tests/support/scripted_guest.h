@@ -47,6 +47,7 @@ class ScriptedGuest {
   // The cues are called on the engine's threads, during moves. Each may write, wait or throw. Set
   // them between moves.
   struct Cues {
+    std::function<void()> before_first_scan;   // on a thread that no other move waits for
     std::function<void(int scan)> after_scan;  // of the source; the first of each move is 1
     std::function<void()> on_paused_scan;      // of a source in its pause
     std::function<void()> on_destination_scan;

@@ -58,9 +58,7 @@ TEST(ManyHosts, ClaimTheSamePagesAtTheSameMoment) {
     for (size_t k = 1; k <= kShared; ++k)
       content += page_numbered(i % 2 == 0 ? k : kShared + 1 - k);
     auto& guest = cluster.boot(fmt::format("{}1", "stuvwx"[i]), content);
-    guest.cues.after_scan = [&](int scan) {
-      if (scan == 1) all_about_to_offer.arrive_and_wait();
-    };
+    guest.cues.before_first_scan = [&] { all_about_to_offer.arrive_and_wait(); };
     trips.push_back({guest, fmt::format("b{}", 1 + i)});
   }
 

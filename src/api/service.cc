@@ -119,7 +119,7 @@ void Service::add_drain_routes() {
 
 void Service::add_place_routes() {
   // Cordons or uncordons racks and hosts.
-  routes_.add<Cordon, Empty>("POST /v1/cordons", pass_to(cluster_, &ClusterApi::cordon));
+  routes_.add<Cordon, CordonResult>("POST /v1/cordons", pass_to(cluster_, &ClusterApi::cordon));
   // Gives a rack a cap of its own, or takes it away.
   routes_.add<SetRackCap, Empty>("PUT /v1/racks/{rack}/cap",
                                  pass_to(cluster_, &ClusterApi::set_rack_cap));

@@ -83,6 +83,23 @@ def test_a_maintenance_window(lab):
     ]
 
 
+def test_uncordoning_a_rack_names_its_hosts_that_stay_cordoned(lab):
+    lab.up(scenario(vms(count=1)))
+    hosts = ["r01-h01", "r02-h01", "r02-h03"]
+    assert lab.gangway("cordon", "r02", *hosts).stdout.count("\n") == 1
+    assert lab.gangway("uncordon", "r02").stdout == (
+        "Uncordoned r02.\n"
+        "Still cordoned by name: 2 hosts. To uncordon: `gangway uncordon r02-h01 r02-h03`.\n"
+    )
+    assert [host["name"] for host in ask(lab, "host", "list") if host["cordoned"]] == hosts
+    assert ask(lab, "uncordon", "r02", "r01", "r02", "r02-h01") == {
+        "places": ["r02", "r01", "r02", "r02-h01"],
+        "cordoned": False,
+        "still_cordoned": ["r01-h01", "r02-h03"],
+    }
+    assert lab.gangway("uncordon", "r02", "r02-h03").stdout == "Uncordoned r02, r02-h03.\n"
+
+
 def test_pause_resume_and_a_new_cap(lab):
     drain = start_slow_drain(lab)
     assert ask(lab, "drain", "r01", "--detach")["id"] == drain

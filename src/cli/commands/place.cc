@@ -22,9 +22,16 @@ auto set_cordon(bool cordoned) {
     api::Cordon request;
     request.mutable_places()->Add(options.places.begin(), options.places.end());
     request.set_cordoned(cordoned);
-    invocation.client().call<api::Empty>("POST /v1/cordons", request);
-    invocation.show(to_json(request), fmt::format("{} {}.", cordoned ? "Cordoned" : "Uncordoned",
-                                                  fmt::join(options.places, ", ")));
+    const auto reply = invocation.client().call<api::CordonResult>("POST /v1/cordons", request);
+    Json result = to_json(request);
+    result.update(to_json(reply));
+    std::string words =
+        fmt::format("{} {}.", cordoned ? "Cordoned" : "Uncordoned", joined(options.places));
+    if (const auto& hosts = reply.still_cordoned(); !hosts.empty()) {
+      words += fmt::format("\nStill cordoned by name: {}. To uncordon: `gangway uncordon {}`.",
+                           counted(hosts.size(), "host"), joined(hosts, " "));
+    }
+    invocation.show(result, words);
   };
 }
 

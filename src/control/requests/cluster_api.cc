@@ -71,7 +71,7 @@ void add_rack(const ClusterView& cluster, const std::string& name, api::Status& 
 
 }  // namespace
 
-Task<> ClusterApi::cordon(api::Cordon request, std::string actor) {
+Task<api::CordonResult> ClusterApi::cordon(api::Cordon request, std::string actor) {
   const auto reconciler = co_await coordinator_.confirmed_reconciler();
   const auto permit = co_await reconciler->one_change.acquire();
   if (request.places().empty()) throw Error(Error::kInvalid, "name at least one rack or host");
@@ -97,6 +97,14 @@ Task<> ClusterApi::cordon(api::Cordon request, std::string actor) {
                                 : Event{actor, "uncordon", place, "", "takes guests again"};
     });
   }
+  api::CordonResult result;
+  if (request.cordoned()) co_return result;
+  for (const auto& place : Names(request.places().begin(), request.places().end())) {
+    for (const auto& host : records_.hosts_in(place)) {
+      if (records_.place(host).cordoned()) result.add_still_cordoned(host);
+    }
+  }
+  co_return result;
 }
 
 Task<> ClusterApi::set_rack_cap(api::SetRackCap request, std::string actor) {

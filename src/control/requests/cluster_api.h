@@ -9,7 +9,7 @@ class ClusterApi {
  public:
   explicit ClusterApi(Coordinator& coordinator) : coordinator_(coordinator) {}
 
-  Task<> cordon(api::Cordon request, std::string actor);
+  Task<api::CordonResult> cordon(api::Cordon request, std::string actor);
   Task<> set_rack_cap(api::SetRackCap request, std::string actor);
   Task<> confirm_off(api::ConfirmOff request, std::string actor);
   Task<api::AcceptedStore> accept_store(api::AcceptStore request, std::string actor);

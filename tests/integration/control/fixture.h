@@ -106,7 +106,7 @@ class CoordinatorTest : public testing::Test {
     co_return co_await finish(co_await start(request(place, to)));
   }
 
-  Task<> cordon(const std::string& place, bool cordoned = true) {
+  Task<api::CordonResult> cordon(const std::string& place, bool cordoned = true) {
     api::Cordon request;
     request.add_places(place);
     request.set_cordoned(cordoned);

@@ -99,6 +99,7 @@ wrong guesses. [docs/](../docs/) says how it works now. An entry tells of its ow
 | [building.md](building.md) | Making builds and tests quicker |
 | [first-impression.md](first-impression.md) | The README and the operations guide, followed in a clean Debian 12 |
 | [documents.md](documents.md) | Shortening the guarantees, and what stopped an independent reader of the operations guide |
+| [second-reading.md](second-reading.md) | An independent reading of the source: names that misled, two paths followed, and one small change |
 
 ## Decisions that were overturned
 

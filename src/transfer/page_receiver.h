@@ -6,7 +6,8 @@
 namespace gangway::transfer {
 
 // The destination's side of one transfer. It puts each page that is offered into the sink, and into
-// an image in the vault. Loop only.
+// an image in the vault. It has no route of its own: move::DestinationMove passes it the offers.
+// Loop only.
 class PageReceiver {
  public:
   // The sink must outlive it, and it must outlive every accept().

@@ -6,7 +6,7 @@ namespace gangway::transfer {
 
 // The memory that a PageSender sends, with the hashes of its pages. The memory may be written at
 // any time. Every call takes a batch, so the memory may be another process's. Loop only, except
-// where it says otherwise.
+// where it says otherwise. move/guest_pages.h makes one from a guest.
 class PageSource {
  public:
   virtual ~PageSource() = default;

@@ -126,7 +126,8 @@ Task<net::WithPayload<proto::Fetched>> DedupSession::fetch(const proto::Fetch& r
     co_return reply;
   }
 
-  if (!request.without_waiting()) co_await in_flight_.wait_until_pulled(fingerprints);
+  if (!request.without_waiting())
+    co_await in_flight_.wait_until_past(InFlightPages::Stage::kPulling, fingerprints);
   const Semaphore::Permit pass = co_await (request.urgent() ? serving_urgent_ : serving_).acquire();
   const Priority priority = request.urgent() ? Priority::kUrgent : Priority::kNormal;
   const auto fingerprinter =

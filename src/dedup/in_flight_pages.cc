@@ -2,18 +2,11 @@
 
 namespace gangway::dedup {
 
-Task<> InFlightPages::wait_until_released(page::Fingerprint fingerprint) {
-  for (auto found = pages_.find(fingerprint); found != pages_.end();
-       found = pages_.find(fingerprint)) {
-    const auto holder = found->second.holder->shared_from_this();
-    co_await holder->changed.wait();
-  }
-}
-
-Task<> InFlightPages::wait_until_pulled(std::span<const page::Fingerprint> fingerprints) {
+Task<> InFlightPages::wait_until_past(Stage stage,
+                                      std::span<const page::Fingerprint> fingerprints) {
   while (!fingerprints.empty()) {
     const auto found = pages_.find(fingerprints.front());
-    if (found == pages_.end() || found->second.stage() == Stage::kCopying) {
+    if (found == pages_.end() || found->second.stage() > stage) {
       fingerprints = fingerprints.subspan(1);
     } else {
       const auto holder = found->second.holder->shared_from_this();

@@ -19,12 +19,8 @@ class InFlightPages {
   enum class Stage : uint8_t { kNone, kClaiming, kPulling, kCopying };
   class Reservation;
 
-  bool contains(page::Fingerprint fingerprint) const { return pages_.contains(fingerprint); }
-
-  // For a transfer of this host: returns once the page is not in flight.
-  Task<> wait_until_released(page::Fingerprint fingerprint);
-  // For a neighbour: returns once none of the pages is being claimed or pulled.
-  Task<> wait_until_pulled(std::span<const page::Fingerprint> fingerprints);
+  // Returns once each of the pages has left that stage, or is not in flight.
+  Task<> wait_until_past(Stage stage, std::span<const page::Fingerprint> fingerprints);
 
   std::vector<page::Fingerprint> being_pulled() const;
 

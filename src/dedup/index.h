@@ -34,7 +34,6 @@ class ByFingerprint {
     const auto found = shard.find(fingerprint);
     return found == shard.end() ? nullptr : &found->second;
   }
-  void erase(page::Fingerprint fingerprint) { shards_[shard_of(fingerprint)].erase(fingerprint); }
   void prefetch(page::Fingerprint fingerprint) const {
     shards_[shard_of(fingerprint)].prefetch(fingerprint);
   }

@@ -122,7 +122,7 @@ void Connection::close(std::string reason) {
   const ConnectionPtr self = shared_from_this();
   close_reason_ = std::move(reason);
   stream_->close();
-  // The pacer settles the grants of all lanes at once, so none of them may send after that.
+  // The pacer releases the grants of all lanes at once, so none of them may send after that.
   for (const ConnectionPtr& lane : lanes_) lane->close(*close_reason_);
   if (const ConnectionPtr first = first_.lock()) first->close(*close_reason_);
   writer_.close();
@@ -182,7 +182,9 @@ Task<Buffer> Connection::exchange(const google::protobuf::MessageLite& request, 
                                   google::protobuf::MessageLite& reply, Duration timeout) {
   const ConnectionPtr self = shared_from_this();
   const uint64_t id = ++last_call_;
-  send(message_for(request, std::move(payload), id));
+  Message message = message_for(request, std::move(payload), id);
+  const std::string method = message.envelope.method();
+  send(std::move(message));
 
   OpenCall call;
   open_calls_[id] = &call;
@@ -191,8 +193,7 @@ Task<Buffer> Connection::exchange(const google::protobuf::MessageLite& request, 
   open_calls_.erase(id);
 
   if (!call.reply) {
-    throw Error(Error::kUnknown, "no answer from {} to {}: {}", peer_.name,
-                Router::method_of(request),
+    throw Error(Error::kUnknown, "no answer from {} to {}: {}", peer_.name, method,
                 close_reason_.value_or("waited " + format_duration(timeout)));
   }
   const proto::Envelope& envelope = call.reply->envelope;
@@ -201,8 +202,7 @@ Task<Buffer> Connection::exchange(const google::protobuf::MessageLite& request, 
                 "{}: {:.1000}", peer_.name, envelope.error());
   }
   if (parse_from_peer(envelope.body(), reply)) co_return std::move(call.reply->payload);
-  throw Error(Error::kUnknown, "{} sent a malformed reply to {}", peer_.name,
-              Router::method_of(request));
+  throw Error(Error::kUnknown, "{} sent a malformed reply to {}", peer_.name, method);
 }
 
 void Connection::abandon_calls(const std::string& reason) {

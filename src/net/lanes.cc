@@ -46,7 +46,7 @@ Task<> Lanes::widen(ConnectionPtr connection, std::string address) {
   if (connection->lane_count() >= kMaxLanes) co_return;
   proto::AllowLanes allow;
   allow.set_id(random_id());
-  const auto add_one = [&]() -> Task<> {
+  const auto add_one = [&](size_t) -> Task<> {
     const ConnectionPtr lane = co_await network_.dial(connection->peer().name, address);
     if (!connection->add_lane(lane)) co_return lane->close("its first connection has closed");
     proto::JoinAsLane join;
@@ -54,14 +54,8 @@ Task<> Lanes::widen(ConnectionPtr connection, std::string address) {
     // Calls that follow this one on the lane are handled after it.
     lane->tell(join);
   };
-  const auto add_both = [&]() -> Task<> {
-    co_await connection->call<proto::Done>(allow);
-    TaskGroup both;
-    both.start(add_one());
-    both.start(add_one());
-    co_await both.join();
-  };
-  co_await try_await(add_both());
+  if (co_await try_await(connection->call<proto::Done>(allow))) co_return;
+  co_await try_await(for_each_index(2, 2, add_one));
 }
 
 }  // namespace gangway::net

@@ -58,12 +58,8 @@ Task<OfferResolver::Result> OfferResolver::run() {
     reservation_.release_all();
     // It is safe to wait for other offers only now, when nobody is waiting for this one.
     wanted = those(wanted, State::kWanted);
-    for (const uint32_t i : wanted) {
-      const page::Fingerprint fingerprint = offer_.fingerprints[i];
-      if (session_.in_flight().contains(fingerprint)) {
-        co_await session_.in_flight().wait_until_released(fingerprint);
-      }
-    }
+    co_await session_.in_flight().wait_until_past(Stage::kCopying,
+                                                  select(offer_.fingerprints, wanted));
   }
   result_.changed = those(all, State::kChanged);
   co_return std::move(result_);

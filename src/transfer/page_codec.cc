@@ -81,9 +81,7 @@ EncodedPull encode_pages(const PageSource& source, std::span<const PageNumber> o
   std::string blocks;
   IndexList whole;
   IndexList deltas;
-  std::vector<PageNumber> numbers;
-  for (const uint32_t i : wanted) numbers.push_back(offered[i]);
-  source.read(numbers, pages.span());
+  source.read(select(offered, wanted), pages.span());
   for (size_t k = 0; k < wanted.size(); ++k) {
     const uint32_t i = wanted[k];
     const Bytes content = page::page_at(pages.span(), k);

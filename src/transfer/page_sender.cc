@@ -20,8 +20,10 @@ PageSender::PageSender(std::unique_ptr<PageSource> source, proto::Gang gang, std
       in_offer_(source_->table().size()),
       offered_(source_->table().size()),
       no_delta_(source_->table().size()),
-      context_(SenderContext::lock_or_make(context)),
-      similarity_(*source_, gang_, *connection_, context_) {}
+      context_(context.expired() ? std::make_shared<SenderContext>() : context.lock()),
+      similarity_(*source_, gang_, *connection_, context_) {
+  context = context_;
+}
 
 void PageSender::route(net::Router& router) {
   router.on<proto::Pull>(net::Allow::kHosts,
@@ -305,7 +307,8 @@ size_t PageSender::count_in_flight() const {
 Task<> PageSender::finish() {
   counts_.set_wire_bytes(connection_->wire_bytes());
   connection_->close("the move is over");
-  SenderContext::keep_for_the_next(context_);
+  // A host's next guest may have to wait for many of other hosts' guests.
+  spawn("keeping bases", [held = context_] { return sleep(1min); });
   co_await changed_.until([&] { return running_ == 0; });
   counts_.set_lost_in_flight(count_in_flight());
 }

@@ -9,9 +9,6 @@ namespace gangway::transfer {
 // What the transfers out of one host have learned, for the next ones. The host keeps only a weak
 // pointer, so the memory is freed soon after its last transfer has ended. Loop only.
 struct SenderContext {
-  static std::shared_ptr<SenderContext> lock_or_make(std::weak_ptr<SenderContext>& host);
-  static void keep_for_the_next(std::shared_ptr<SenderContext> context);
-
   EffortPolicy effort;
   page::BaseCache bases;
   FingerprintSender fingerprints;

@@ -35,9 +35,9 @@ std::vector<page::Fingerprint> read_fingerprints(std::string_view bytes, size_t 
                                                  const page::Fingerprinter& fingerprinter);
 
 // The elements at these indexes.
-template <typename T>
-std::vector<T> select(const std::vector<T>& all, const IndexList& which) {
-  std::vector<T> chosen;
+template <typename List>
+auto select(const List& all, const IndexList& which) {
+  std::vector<std::ranges::range_value_t<List>> chosen;
   chosen.reserve(which.size());
   for (const uint32_t i : which) chosen.push_back(all[i]);
   return chosen;

@@ -56,12 +56,6 @@ struct Opened {
   size_t plain_size = 0;
 };
 
-bool is_plausible(const Frame::Label& label, size_t plain_size) {
-  return label.fingerprints.size() <= kMaxPagesInFrame && label.size <= kMaxFrameBytes &&
-         plain_size <= kMaxPlainSize &&
-         (label.kind != Kind::kPages || plain_size == label.fingerprints.size() * kPageSize);
-}
-
 std::optional<std::pair<Frame::Label, Fields>> decrypt_label(const LogKey& key, Bytes frame) {
   if (!key.cipher || !Frame::has_magic(frame)) return std::nullopt;
   const auto header = load<Header>(frame.data());
@@ -80,7 +74,10 @@ std::optional<std::pair<Frame::Label, Fields>> decrypt_label(const LogKey& key, 
     label.fingerprints[i] =
         load<page::Fingerprint>(&plain[sizeof fields + i * sizeof(page::Fingerprint)]);
   }
-  if (!is_plausible(label, fields.plain_size)) return std::nullopt;
+  if (label.size > kMaxFrameBytes || fields.plain_size > kMaxPlainSize ||
+      (label.kind == Kind::kPages && fields.plain_size != header.fingerprints * kPageSize)) {
+    return std::nullopt;
+  }
   return std::pair(std::move(label), fields);
 }
 

@@ -197,7 +197,7 @@ Task<> Log::flushed() {
   write_due_.notify();
   co_await progress_.until(
       [&] { return failure_ || queue_.empty() || queue_.front().number >= frames; });
-  if (failure_) throw Error(*failure_);
+  check_writable();
 }
 
 Task<> Log::sync() {

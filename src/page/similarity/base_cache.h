@@ -4,7 +4,7 @@
 #include <optional>
 
 #include "page/digest.h"
-#include "page/similarity/sketch_index.h"
+#include "page/similarity/sketch.h"
 
 namespace gangway::page {
 

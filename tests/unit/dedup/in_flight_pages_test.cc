@@ -36,8 +36,9 @@ TEST(InFlightPages, KeepANeighbourWaitingOnlyWhileTheyDependOnNoNeighbour) {
   reservation.try_add(0, Stage::kClaiming);
   TaskGroup neighbour;
   TaskGroup local;
-  neighbour.start(pages.wait_until_pulled(fingerprints));
-  local.start(pages.wait_until_released(7));
+  neighbour.start(pages.wait_until_past(Stage::kPulling, fingerprints));
+  const std::array<page::Fingerprint, 1> seven{7};
+  local.start(pages.wait_until_past(Stage::kCopying, seven));
   run_ready_tasks();
   EXPECT_EQ(neighbour.running(), 1);
 

@@ -48,3 +48,32 @@ It now reads them on the loop, and `Survey::pause()` asserts that. No failure ha
 - `control/` still fills `api::` messages itself. Types of its own would repeat each field.
 
 The four folders shrank by about 2%. The aim was 5%, which would have needed a mechanism to go, and we had no measurement against any.
+
+## base/, net/, page/, vault/, replication/, dedup/ and transfer/
+
+**"Loop only" is asserted**, in release builds too, by `check_on_loop()`: one comparison of thread ids. Only the loop can start a coroutine, and
+`spawn`, `TaskGroup`, `CondVar` and the pools check that. So do the plain functions through which a connection sends, a log grows, or a page is recorded.
+Functions that only read are not checked. It found no violation. The simulator has one thread, and cannot find one.
+
+**What went** (last in 840d649): unencrypted frames (`GWF1`), and images whose manifest or maps had no digest. No release wrote either.
+
+**What was cut.**
+
+- `Connection` gave its framing to `MessageReader`, `MessageWriter` and `message_format.h`, and its accounts of grants to `GrantsInFlight`.
+  It has 280 lines, not 441. It still has the calls, the lanes and the watch on its peer, because that watch reads the other two.
+  `state<T>()` replaces its `std::any`.
+- `vault/` is one host's storage, and may use only `page/` and `base/`. All that talks to other hosts is in the new `replication/`.
+- `cpu_budget` and `cpu_throttle` became `base/cpu_limiter.h`, so only a guest is "throttled".
+
+**The fingerprint predictor gains nothing that matters on real guests.** The bytes that it left out of offers were counted in three drains of
+eight libvirt domains of 256 MiB, all from one host: `bench/libvirt/fleet.toml` at a third of its size, at cf00873.
+
+| offers that used it | bytes saved | offers repeated, which costs a little of that | all offers | the drain, with headers |
+|---|---|---|---|---|
+| 40, 23, 20 | 16,315; 5,150; 4,563 | 4, 0, 0 | 1.75, 1.76, 1.79 MB | 138, 154, 152 MB |
+
+That is 0.01% of the drain or less. Over an eighth of these guests' pages are pulled, so it is nearly always off. Even a perfect predictor could save only 1.3%.
+It stays for `clones`, where it saves 8%. Real guests that were cloned from one snapshot were not measured.
+
+A search for each declared name, and for each symbol that no other file uses, found two unused accessors, and the tree repeats no code here.
+These folders have as many lines as before, about 12,960: the two cuts added what was deleted. The aim was 5% fewer.

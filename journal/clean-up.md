@@ -77,3 +77,30 @@ It stays for `clones`, where it saves 8%. Real guests that were cloned from one 
 
 A search for each declared name, and for each symbol that no other file uses, found two unused accessors, and the tree repeats no code here.
 These folders have as many lines as before, about 12,960: the two cuts added what was deleted. The aim was 5% fewer.
+
+## ledger/, move/ and agent/
+
+**What was cut.**
+
+- `ledger/` is three layers: `rules/`, `server/` and `client/`. The server and the client cannot include each other, and `tools/check-layers`
+  lets `rules/` use only the headers of `base/` that do no I/O.
+- A move's steps, from its opening to its commit, are two short functions in `agent/moves.cc`, under a diagram of both ends. Each end
+  asserts their order (`move/phase.h`). `agent/` has folders for `domains/` and `images/`.
+
+**What went** (last in 30727b9): `move/commit.cc`, `GuestReconciler::finish_move`, and two public fields of `LocalGuest`. `leaving` is now
+true for as long as a move holds or awaits the lock. That is the one known change of behaviour: the field had stayed set if a move ended by
+throwing, for example in the source's check, and the instance was then left out of surveys and lent no pages.
+
+**Evidence that the decisions are the same.** The simulator's logs before and after were compared for 180 seeds, 50 of them with domains and 30
+with stalls. 124 were equal byte for byte. A connection fails its open calls in a hash table's order, which differs between builds. With an
+ordered map there, 158 were equal. The other 22 were not traced to a cause. So a seed replays exactly only in the build that ran it.
+
+**What stayed.**
+
+- Domains and emulated guests still have a reconciler each. They look alike, but decide differently on purpose: a domain that has stopped is
+  given up, while an emulated guest is started again, and a domain that the record does not name is usually left alone.
+- Dead processes are polled for twice, every 0.5 s for domains and every 2 s for all running guests. One poll would change one of those times.
+- `LocalGuest::compression` is still a public field. It belongs to the agent's trials, and not to a move.
+
+A search for each declared name found no dead code, and a search for repeated runs of lines no repeated logic. The three folders had 9,265 lines and have 9,259: the
+new files' headers took back what the deletions saved. The aim was 5%.

@@ -42,7 +42,7 @@ void LedgerPacer::use(net::ConnectionPtr leader) {
   leader_ = std::move(leader);
 }
 
-Task<LedgerPacer::Settle> LedgerPacer::acquire(ledger::CallBytes bytes) {
+Task<LedgerPacer::Release> LedgerPacer::acquire(ledger::CallBytes bytes) {
   const auto progress = std::make_shared<Progress>();
   if (leader_ && leader_->is_open()) {
     spawn("asking for a grant", ask_and_release(leader_, bytes, progress));

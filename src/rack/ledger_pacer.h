@@ -12,7 +12,7 @@ class LedgerPacer : public ledger::CallPacer {
   // The last connection is closed, so that its leader releases what is left.
   void use(net::ConnectionPtr leader);
 
-  Task<Settle> acquire(ledger::CallBytes bytes) override;
+  Task<Release> acquire(ledger::CallBytes bytes) override;
   void charge(ledger::CallBytes bytes) override;
 
  private:

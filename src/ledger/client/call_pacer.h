@@ -13,11 +13,11 @@ struct CallBytes {
 // Keeps a host's calls to the ledger under its rack's cap. Loop only.
 class CallPacer {
  public:
-  using Settle = std::function<void()>;
+  using Release = std::function<void()>;
 
   virtual ~CallPacer() = default;
   // Waits until the uplink has room, and never throws. Call the result once the bytes have crossed.
-  virtual Task<Settle> acquire(CallBytes bytes) = 0;
+  virtual Task<Release> acquire(CallBytes bytes) = 0;
   // Reports bytes that cross without a grant.
   virtual void charge(CallBytes bytes) = 0;
 };

@@ -47,8 +47,8 @@ Client::Client(net::Network& network, std::vector<std::string> control_addresses
 struct Client::Try {
   proto::CallTerms terms;
   size_t request_bytes = 0;
-  bool waits = false;             // for a grant, before each copy
-  CallPacer::Settle first_grant;  // taken in advance, so that the wait is not taken for slowness
+  bool waits = false;              // for a grant, before each copy
+  CallPacer::Release first_grant;  // taken in advance, so that the wait is not taken for slowness
   bool over = false;
 };
 
@@ -63,8 +63,9 @@ CallBytes Client::cost_of(const Try& attempt, size_t control_host) const {
 template <typename Reply, typename Request>
 Task<net::WithPayload<Reply>> Client::send(Request request, std::shared_ptr<Try> attempt,
                                            size_t control_host, Time deadline) {
-  CallPacer::Settle settle = std::exchange(attempt->first_grant, nullptr);
-  if (attempt->waits && !settle) settle = co_await pacer->acquire(cost_of(*attempt, control_host));
+  CallPacer::Release release = std::exchange(attempt->first_grant, nullptr);
+  if (attempt->waits && !release)
+    release = co_await pacer->acquire(cost_of(*attempt, control_host));
   if (pacer != nullptr && !attempt->waits) pacer->charge(cost_of(*attempt, control_host));
   net::WithPayload<Reply> answer;
   const auto exchange = [&]() -> Task<> {
@@ -76,7 +77,7 @@ Task<net::WithPayload<Reply>> Client::send(Request request, std::shared_ptr<Try>
     answer = co_await connection->call_with<Reply>(request, terms, deadline - now());
   };
   const auto error = co_await try_await(exchange());
-  if (settle) settle();
+  if (release) release();
   if (error) throw Error(*error);
   if (pacer != nullptr && !attempt->waits) pacer->charge({.in = answer.body.ByteSizeLong()});
   co_return answer;

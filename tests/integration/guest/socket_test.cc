@@ -15,7 +15,10 @@ TEST_F(Sockets, APeerThatNeitherReadsNorAnswersCostsOnlyTheDeadline) {
   std::filesystem::create_directory(path.parent_path());
   const File listener = listen_at(path, SOCK_SEQPACKET);
   EXPECT_THROW(emulated::call(path.parent_path(), "hello", 20ms), Error);
-  EXPECT_THROW(emulated::call(path.parent_path(), std::string(16 * kMiB, 'x'), 20ms), Error);
+  // The later ones find the listener's queue full.
+  for (int calls = 0; calls < 100; ++calls) {
+    EXPECT_THROW(emulated::call(path.parent_path(), "hello", 2ms), Error);
+  }
 }
 
 }  // namespace

@@ -354,7 +354,6 @@ class Campaign:
         layout = lab.layout()
         daemons = {host["name"]: host["pid"] for host in layout["hosts"] + layout["control_hosts"]}
         alive = {name: pid for name, pid in daemons.items() if Path(f"/proc/{pid}").exists()}
-        lab.note(
-            "rests", dict(at=begin, vms=vms, processes=processes, daemons=alive, exports=exports)
-        )
+        state = dict(at=begin, vms=vms, processes=processes, daemons=alive, exports=exports)
+        lab.note("rests", dict(state, definitions=lab.definitions() if real else {}))
         return vms

@@ -106,6 +106,19 @@ class Lab:
         self.call("vm export-image", vm["name"], file, patience=patience, digest=digest)
         file.unlink(missing_ok=True)
 
+    def definitions(self):
+        """{domain: [[host, whether it is persistent, whether it has autostart]]}, from libvirt."""
+        found = {}
+        for host in (host for host in self.layout()["hosts"] if "libvirt_uri" in host):
+            line = ["virsh", "-c", host["libvirt_uri"], "list", "--all", "--name"]
+            names, *subsets = (
+                subprocess.check_output(line + only, text=True, timeout=120).split()
+                for only in ([], ["--persistent"], ["--autostart"])
+            )
+            for name in names:
+                found.setdefault(name, []).append([host["name"], *(name in s for s in subsets)])
+        return found
+
     def guest_processes(self):
         """{guest: [[host, pid]]}, from /proc."""
         found = {}

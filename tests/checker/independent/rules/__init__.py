@@ -16,9 +16,11 @@ class Violation(NamedTuple):
         return f"promise {self.promise}, at {self.at:.3f}: {self.text}"
 
 
-def check(record):
+MODULES = (guests, outcomes, images, pages, cap, commands, answers, pauses, conduct, handovers)
+
+
+def check(record, modules=MODULES):
     story = Story(record)
-    modules = (guests, outcomes, images, pages, cap, commands, answers, pauses, conduct, handovers)
     found = {Violation(*seen) for m in modules for rule in m.RULES for seen in rule(record, story)}
     return sorted(found, key=lambda violation: violation.at)
 

@@ -89,6 +89,7 @@ wrong guesses. [docs/](../docs/) says how it works now. An entry tells of its ow
 | [second-review.md](second-review.md) | A hostile review of the store, the vault and the commit: what broke and what held |
 | [third-review.md](third-review.md) | An independent review of tags, TLS, the check of XML and changed fault tests |
 | [chance-failures.md](chance-failures.md) | Tests that failed by chance, and the defects behind them |
+| [year-of-maintenance.md](year-of-maintenance.md) | 100 drains among ordinary commands in a random order: a drain that crashed QEMU, and what grows |
 
 ## The code and the documents
 

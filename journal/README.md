@@ -96,6 +96,7 @@ wrong guesses. [docs/](../docs/) says how it works now. An entry tells of its ow
 | entry | about |
 |---|---|
 | [structure.md](structure.md) | Splitting the large classes; our thread pool and JSON printer against the libraries' |
+| [clean-up.md](clean-up.md) | Cutting `Connection`, the ledger and a commit; what was deleted, with its last commit, and what stayed |
 | [words.md](words.md) | Giving up a private language; the old words of these entries, and their new names |
 | [building.md](building.md) | Making builds and tests quicker |
 | [first-impression.md](first-impression.md) | The README and the operations guide, followed in a clean Debian 12 |
@@ -125,3 +126,6 @@ wrong guesses. [docs/](../docs/) says how it works now. An entry tells of its ow
 | A drain waits for ever for an unreachable host, and has two timeouts for other causes | [commit-after-resume](commit-after-resume.md) | One rule ends every drain that makes no progress | [stalls](stalls.md) |
 | A log's id is a secret that opens it, and a fingerprint is enough for a fetch | [hostile-hosts](hostile-hosts.md), [vault-access](vault-access.md) | The ledger says who may read, and a fetch needs a ticket | [vault-access](vault-access.md), [fetch-tickets](fetch-tickets.md) |
 | A hostile host is kept from all of its neighbours' pages | [vault-access](vault-access.md), [fetch-tickets](fetch-tickets.md) | That is promised only for isolated tenants | [hostile-hosts](hostile-hosts.md#what-is-promised-now) |
+| Vaults from before encryption are still read | [vault-encryption](vault-encryption.md#old-vaults-and-the-log-of-arrivals) | That format is gone, since no release wrote it | [clean-up](clean-up.md) |
+| Emulated guests may run as a user of their own | [guest-processes](guest-processes.md) | They serve only the lab, and run as the daemon's user | [clean-up](clean-up.md) |
+| `vault/` uses `rack/` | [structure](structure.md#classes) | `vault/` is one host's storage, and `replication/` talks to the others | [clean-up](clean-up.md) |

@@ -44,6 +44,8 @@ The package, systemd, upgrades, the web page and most rows of the table of failu
 **Not mended in the programs**; the documents now say how each behaves:
 
 - The dry run accepts a limit that no short pause could meet. The real drain at 5 ms had 14 aborts in 46 s, and slowed a guest by 38%.
-- `uncordon` of a rack does not mention its hosts that stay cordoned. A repeated `drain` does not say that it ignores its options.
+- A repeated `drain` does not say that it ignores its options.
 - A committed move has `"abort_cause": "FAULT"` in JSON, because that is the field's zero.
 - `gangway status` says `silent` where all else says "unreachable". After `uncordon`, `drains watch` tells the operator to drain again.
+
+`uncordon` also said nothing of a rack's hosts that stay cordoned. [That has been mended](second-reading.md).

@@ -35,5 +35,5 @@ ledger's `hand_over()` is in `rules/guests`.
 **The change.** `gangway uncordon RACK` now names the hosts that stay cordoned. The list comes in the reply, because a second request
 could fail after the change had been made. One search found the code. Only a search showed that `docs/openapi.json` is generated.
 
-[architecture.md](../docs/architecture.md) and two headers now name those missing links. CONTRIBUTING.md still does not say how to run one
-end-to-end test, which needs the lab's programs built too, or that a change for operators belongs in CHANGELOG.md.
+[architecture.md](../docs/architecture.md) and two headers now name those missing links. CONTRIBUTING.md now says how to run one
+end-to-end test, and that a change for operators belongs in CHANGELOG.md.

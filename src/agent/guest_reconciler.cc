@@ -50,8 +50,10 @@ void GuestReconciler::reconcile_soon(const std::string& guest) {
   if (slot->move && (slot->move->source == nullptr || slot->move->source->has_opened())) {
     // A move finds its own outcome, but may not know yet that somebody else has aborted it.
     spawn("checking a move of " + guest, [this, slot, guest, id = slot->move->id]() -> Task<> {
-      const auto record = co_await ledger_.confirm(guest);
-      if (slot->move && slot->move->id == id && (!record || record->move().id() != id)) {
+      const auto is_open = [&] { return slot->move && slot->move->id == id; };
+      std::optional<proto::GuestRecord> record;
+      while (is_open() && co_await try_await(ledger_.confirm(guest), record)) co_await sleep(1s);
+      if (is_open() && (!record || record->move().id() != id)) {
         slot->move->cancel("another host has decided the move");
       }
     });

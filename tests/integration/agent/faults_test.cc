@@ -75,6 +75,25 @@ TEST_F(Faults, NoGuestIsPausedWhileTheLedgerIsAwayAndTheMoveCanBeCancelled) {
   EXPECT_EQ(guest.on("a1").pauses, 0);
 }
 
+TEST_F(Faults, SourceLearnsOfAnAbortThoughItsFirstQuestionFails) {
+  cluster_.cap_bits_per_second = 400'000;  // so the move would not ask by itself for minutes
+  auto& guest = cluster_.boot("a1", pages_from(1, 4000));
+  const proto::MoveOrder order = cluster_.order(guest, "b1");
+  run_until([&] { return cluster_.arrivals('b') > 0; });
+  cluster_.ledger.write(guest.name,
+                        ledger::abort_move(cluster_.ledger.guests[guest.name], order.id(),
+                                           MoveRecord::CANCELLED, "enough", 0));
+  bool has_failed = false;
+  cluster_.ledger.before_change = [&](const ChangeGuest&) {
+    if (!std::exchange(has_failed, true)) throw Error(Error::kInvalid, "not now");
+  };
+  cluster_.poke("a1", guest.name);
+  run_until([&] { return cluster_.log().find("another host has decided") != std::string::npos; });
+  cluster_.cap_bits_per_second *= 1000;
+  EXPECT_EQ(cluster_.outcome(guest, order).abort_cause(), MoveRecord::CANCELLED);
+  EXPECT_TRUE(has_failed);
+}
+
 TEST_F(Faults, SourceStaysPausedUntilItKnowsTheOutcome) {
   auto& guest = cluster_.boot("a1", kContent);
   int refusals = 0;

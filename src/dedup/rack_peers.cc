@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "rack/host_marks.h"
+#include "rack/host_flags.h"
 
 namespace gangway::dedup {
 

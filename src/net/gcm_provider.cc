@@ -11,7 +11,7 @@
 #include <cstring>
 #include <utility>
 
-#include "base/ipsec.h"
+#include "base/crypto_library.h"
 
 namespace gangway::net {
 namespace {

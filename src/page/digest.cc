@@ -6,8 +6,8 @@
 
 #include <algorithm>
 
+#include "base/crypto_library.h"
 #include "base/error.h"
-#include "base/ipsec.h"
 
 namespace gangway::page {
 namespace {

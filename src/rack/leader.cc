@@ -8,7 +8,7 @@
 #include "base/lists.h"
 #include "proto/doctor.pb.h"
 #include "proto/domains.pb.h"
-#include "rack/host_marks.h"
+#include "rack/host_flags.h"
 
 namespace gangway::rack {
 namespace {
@@ -187,7 +187,7 @@ Task<> Leader::publish_views(int hosts_absent) {
       entry.set_incarnation(host.join.incarnation());
       entry.set_slow(host.join.health().slow());
     }
-    mark_hosts(view_, next);
+    flag_hosts(view_, next);
     if (!same(next, view_)) {
       next.set_previous_id(view_.id());
       next.set_id(random_id());

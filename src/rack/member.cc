@@ -5,7 +5,7 @@
 #include <algorithm>
 
 #include "base/names.h"
-#include "rack/host_marks.h"
+#include "rack/host_flags.h"
 #include "rack/leader.h"
 
 namespace gangway::rack {

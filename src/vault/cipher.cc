@@ -3,8 +3,8 @@
 #include <openssl/crypto.h>
 #include <openssl/evp.h>
 
+#include "base/crypto_library.h"
 #include "base/error.h"
-#include "base/ipsec.h"
 
 namespace gangway::vault {
 namespace {

@@ -23,7 +23,7 @@ fuzzer(wire 1500 ca net/connection.cc net/message_reader.cc net/message_writer.c
 fuzzer(ledger 4000 "control;ca" net/parse.cc ledger/server/service.cc ledger/server/guest_calls.cc
        ledger/rules/guests.cc ledger/rules/uncommitted.cc)
 fuzzer(configuration 20000 "daemon;cli" base/config_table.cc base/units.cc daemon/config.cc
-       net/config.cc cli/definitions.cc)
+       net/config.cc cli/vm_file.cc)
 fuzzer(vault 20000 vault vault/frame.cc vault/image.cc vault/page_reader.cc page/delta.cc
        page/compression.cc)
 fuzzer(move 50000 move transfer/wire.cc transfer/page_codec.cc dedup/verified_pages.cc dedup/core_transfer_log.cc

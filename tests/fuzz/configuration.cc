@@ -1,6 +1,6 @@
 // The daemon's configuration, and files of guests' definitions.
 #include "ca/authority.h"
-#include "cli/definitions.h"
+#include "cli/vm_file.h"
 #include "daemon/config.h"
 #include "fuzz/fuzzer.h"
 

@@ -3,8 +3,8 @@
 
 #include "base/names.h"
 #include "cli/command.h"
-#include "cli/definitions.h"
 #include "cli/text.h"
+#include "cli/vm_file.h"
 
 namespace gangway::cli {
 namespace {

@@ -11,7 +11,7 @@
 
 #include "base/error.h"
 #include "guest/process/evidence.h"
-#include "guest/process/injection.h"
+#include "guest/process/remote_userfaultfd.h"
 
 namespace gangway::guest {
 namespace {

@@ -1,4 +1,4 @@
-#include "base/ipsec.h"
+#include "base/crypto_library.h"
 
 #include "base/error.h"
 

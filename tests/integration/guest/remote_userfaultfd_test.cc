@@ -1,4 +1,4 @@
-#include "guest/process/injection.h"
+#include "guest/process/remote_userfaultfd.h"
 
 #include <gmock/gmock.h>
 #include <poll.h>

@@ -1,4 +1,4 @@
-#include "rack/host_marks.h"
+#include "rack/host_flags.h"
 
 #include <algorithm>
 
@@ -31,7 +31,7 @@ void limit_slow_hosts(const proto::RackView& before, proto::RackView& next) {
 
 }  // namespace
 
-void mark_hosts(const proto::RackView& before, proto::RackView& next) {
+void flag_hosts(const proto::RackView& before, proto::RackView& next) {
   limit_slow_hosts(before, next);
   const bool gangs_are_known = next.cap_bits_per_second() != 0;
   const bool may_be_in_drain = !gangs_are_known || !next.gangs().empty();

@@ -1,4 +1,4 @@
-#include "rack/host_marks.h"
+#include "rack/host_flags.h"
 
 #include <gmock/gmock.h>
 
@@ -22,7 +22,7 @@ class HostMarks : public testing::Test {
       host.set_incarnation(letter);
       if (slow.find(letter) != slow.npos) host.set_slow(proto::SLOW_DISK);
     }
-    mark_hosts(view_, next);
+    flag_hosts(view_, next);
     view_ = next;
     std::string names;
     for (const auto& host : view_.hosts()) names += host.without_shards() ? host.name() : "";

@@ -4,7 +4,7 @@
 
 namespace gangway::rack {
 
-// Sets the marks of the hosts in the view that will replace `before`. No I/O.
+// Sets the flags of the hosts in the view that will replace `before`. No I/O.
 //
 // `slow` comes in as each host says of itself. At most half of the hosts keep it, since the others
 // must do their work.
@@ -12,7 +12,7 @@ namespace gangway::rack {
 // `without_shards` is set for a slow host, and for a daemon that has joined while the rack may be
 // in a drain. It stays until the drain is over, because all claims would wait while that one host
 // rebuilt its shards of the index (journal/vault-care.md).
-void mark_hosts(const proto::RackView& before, proto::RackView& next);
+void flag_hosts(const proto::RackView& before, proto::RackView& next);
 
 proto::Slowness slowness_in(const proto::RackView& view, std::string_view host);
 

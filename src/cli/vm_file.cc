@@ -1,4 +1,4 @@
-#include "cli/definitions.h"
+#include "cli/vm_file.h"
 
 #include <set>
 

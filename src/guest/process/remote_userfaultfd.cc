@@ -2,7 +2,7 @@
 // that call into userfaultfd(), and makes it return to kDetour. The detour closes the descriptor,
 // restores the registers, and goes back to the call that was interrupted. We copy the descriptor
 // when the thread enters close(). So from every stop, the thread finds its way back without us.
-#include "guest/process/injection.h"
+#include "guest/process/remote_userfaultfd.h"
 
 #include <fcntl.h>
 #include <linux/audit.h>

@@ -37,3 +37,6 @@ could fail after the change had been made. One search found the code. Only a sea
 
 [architecture.md](../docs/architecture.md) and two headers now name those missing links. CONTRIBUTING.md now says how to run one
 end-to-end test, and that a change for operators belongs in CHANGELOG.md.
+
+Four files were then renamed: `base/ipsec` to `crypto_library`, `cli/definitions` to `vm_file`, `guest/process/injection` to `remote_userfaultfd`, and `rack/host_marks` to `host_flags`.
+`control/standby` has joined `coordinator.cc`. The other names in the table remain, since their classes and the documents use them too.

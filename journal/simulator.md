@@ -167,3 +167,13 @@ The seed tells the same story up to the count, and then passes. At `a666106` non
   daemon and then a partition had each made a pause late. The destination had not answered, which the source took for a slow read of all memory,
   and two such reads are held against a guest for a minute. The destination now says for how long it had read. That seed has another story by now,
   and the direct test shows only that a slow destination is still noticed. A host that is stopped in the middle of its read, in two pauses of one move, still gets its guest refused.
+
+## 100,800 seeds at `f446195`
+
+Four failed: one of 76,800 ordinary seeds, none of 19,200 with domains, and three of 4,800 with lasting faults. None lost, doubled or changed a guest.
+
+- In seed 1046058 the coordinator had aborted a move, and the source's one question about that got no answer. The move then stayed open at its source until the drain gave up.
+  The source now asks until it knows, and a direct test shows that. **Not explained:** that move's destination left an offer unanswered for two minutes after the faults had ended. A move that
+  nobody had aborted might hang in the same way, until its drain gives up.
+- **Not mended:** in seeds 1039211, 1089053 and 1089329, with `--stalls`, a destination's threads hang for good, and the drain had not given up after 123 s. In each, a mirror's call timed out at 60 s.
+  We suspect that what followed was counted as progress.

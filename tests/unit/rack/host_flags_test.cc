@@ -6,9 +6,9 @@ namespace gangway::rack {
 namespace {
 
 // Each letter is a host, and a capital is its daemon after a restart.
-class HostMarks : public testing::Test {
+class HostFlags : public testing::Test {
  protected:
-  HostMarks() {
+  HostFlags() {
     view_.set_cap_bits_per_second(1);
     without_shards("abcde");
   }
@@ -32,7 +32,7 @@ class HostMarks : public testing::Test {
   proto::RackView view_;
 };
 
-TEST_F(HostMarks, HostsThatJoinDuringADrainHaveNoShardsUntilItIsOver) {
+TEST_F(HostFlags, HostsThatJoinDuringADrainHaveNoShardsUntilItIsOver) {
   EXPECT_EQ(without_shards("Abcde"), "");
   view_.add_gangs();
   EXPECT_EQ(without_shards("Abcd"), "");
@@ -42,18 +42,18 @@ TEST_F(HostMarks, HostsThatJoinDuringADrainHaveNoShardsUntilItIsOver) {
   EXPECT_EQ(without_shards("ABcdE"), "");
 }
 
-TEST_F(HostMarks, ALeaderThatHasNotHeardOfDrainsYetAssumesOne) {
+TEST_F(HostFlags, ALeaderThatHasNotHeardOfDrainsYetAssumesOne) {
   view_.clear_cap_bits_per_second();
   EXPECT_EQ(without_shards("Abcde"), "a");
 }
 
-TEST_F(HostMarks, FewerThanHalfOfTheRackGoWithoutShardsForJoiningLate) {
+TEST_F(HostFlags, FewerThanHalfOfTheRackGoWithoutShardsForJoiningLate) {
   view_.add_gangs();
   EXPECT_EQ(without_shards("ABcde"), "ab");
   EXPECT_EQ(without_shards("ABcd"), "");
 }
 
-TEST_F(HostMarks, ASlowHostLosesItsShardsForTheRestOfTheDrain) {
+TEST_F(HostFlags, ASlowHostLosesItsShardsForTheRestOfTheDrain) {
   view_.add_gangs();
   EXPECT_EQ(without_shards("abcde", "c"), "c");
   EXPECT_EQ(slowness_in(view_, "c"), proto::SLOW_DISK);
@@ -61,7 +61,7 @@ TEST_F(HostMarks, ASlowHostLosesItsShardsForTheRestOfTheDrain) {
   EXPECT_EQ(slowness_in(view_, "c"), proto::NOT_SLOW);
 }
 
-TEST_F(HostMarks, AtMostHalfAreSlowAndTheFirstStaySo) {
+TEST_F(HostFlags, AtMostHalfAreSlowAndTheFirstStaySo) {
   view_.add_gangs();
   EXPECT_EQ(without_shards("abcde", "de"), "de");
   EXPECT_EQ(without_shards("abcde", "abcde"), "de");

@@ -26,6 +26,9 @@ active disk has. That was tried with raw, qcow2, a backing file, read-only disks
 
 - **`vm create` accepts a named host that is off.** The guest is at once "rebooted" on another host, and the command succeeds. To see it, cut a host's power and create a guest
   with that `host`. Only emulated guests are created in this way. The model still objects, and did so in one run.
+- **A paused drain's cap also holds back the restoring of guests.** `--seed 1 --drains 10` objected to that in three runs of three. A host of a rack that was being drained at 4 Mbps lost power, and its six
+  guests were restored in other racks. Each new host fetched its own copy of the frames, 51 MB in all for 25 MB of memory, at 2.85 Mbps. So they were down for 145 s, and the model waits 90 s.
+  With `drains set-cap` raised, they ran within 4 s. No promise is broken, but the guide does not warn of it. The model's patience was left as it is.
 - **The control daemons' memory rises by about 0.09 MB a drain,** from 16 or 17 MB to between 24 and 26 MB for all three. That is within the test's limit, but it had not levelled off, and the cause was not found.
 - **Their idle connections to the store only accumulate,** up to the most that were ever used at once: from about 30 to between 60 and 89. Seed 23 objects to that. A bound would cost handshakes
   in a burst, and was not timed.

@@ -10,8 +10,8 @@ END_TO_END := tests/kvm tests/checker tests/e2e tests/lab
 # How many end-to-end tests run at once: one for each 4 cores, if it can have 3 GiB.
 LABS ?= $(shell awk -v cores=$$(nproc) '/^MemAvailable/ { labs = int($$2 / 3 / 2^20); \
           if (labs > cores / 4) labs = int(cores / 4); print labs ? labs : 1 }' /proc/meminfo)
-# Each names its report after the target that runs it.
-CTEST = ctest --test-dir $(BUILD) --output-on-failure --output-junit $@.xml -j $$(nproc)
+# Each names its report after the target that runs it. Most of ctest's time is spent waiting.
+CTEST = ctest --test-dir $(BUILD) --output-on-failure --output-junit $@.xml -j $$(($$(nproc) + 1))
 PYTEST = GANGWAY_BIN=$(abspath $(BUILD))/bin $(PYTHON) -m pytest -q -n $(LABS) \
          --basetemp $(BUILD)/$@ --junitxml $(BUILD)/$@.xml $(END_TO_END)
 MAKEFLAGS += --no-print-directory

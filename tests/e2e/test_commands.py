@@ -115,6 +115,7 @@ def test_pause_resume_and_a_new_cap(lab):
     assert lab.audit()["moves"]["committed"] == 4
 
 
+@pytest.mark.long
 def test_ctrl_c_detaches_and_cancel_leaves_every_guest_running(lab):
     drain = start_slow_drain(lab)
     terminal, screen = pty.openpty()

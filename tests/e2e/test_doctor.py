@@ -94,6 +94,7 @@ def start_trial(lab):
 
 
 @needs_root
+@pytest.mark.long
 def test_a_trial_moves_only_its_own_domain_and_leaves_nothing(lab):
     lab.up(cluster(linux("web")))
     before = domains(lab)

@@ -21,7 +21,7 @@ def case(at, do, target, lasts="3s", long=True):
         case("25%", "kill", "dedup-server"),
         case("25%", "kill", "rack-lead"),
         case("25%", "kill", "coordinator"),
-        case("paused", "kill", "source", long=False),
+        case("paused", "kill", "source"),
         case("paused", "kill", "destination"),
         case("committed", "kill", "source"),
         case("committed", "kill", "destination"),

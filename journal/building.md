@@ -9,7 +9,7 @@ them in clang-tidy, and there was no quick tier.
 | One precompiled header (`src/base/precompiled.h`), and a second with GoogleMock for the tests | programs and tests together: 35.6 to 22.5 CPU minutes. A clean `make build`: 25 to 16 |
 | fmt's formatter is instantiated once, not in every file that logs. `-ftime-trace` showed it | 2 to 3 s less for each such file |
 | The daemon links against shared libraries; `daemon/built_in.cc` is gone | 18 s less to compile. The static linking only served a figure for idle memory |
-| clang-tidy is `make tidy`, outside `make test`. `.ci/run` runs both | nothing is checked less |
+| clang-tidy is `make tidy`, outside `make test`. `.ci/run` runs it too | nothing is checked less |
 | `make check`: the unit tests that start no etcd, QEMU or cluster, and 50 seeds of the simulator | 14 CPU seconds, once built |
 
 These are single measurements on a machine that had other work, so expect 20% either way.
@@ -21,3 +21,34 @@ constants with the same name in several files must first be renamed.
 
 **A trap.** ccache caches nothing that uses a precompiled header unless its `sloppiness` allows it, and clang
 must be told to leave the time out of the header. `CMakeLists.txt` sets both.
+
+## `make test` in 30 minutes on 2 cores
+
+**The problem.** With libvirt and KVM, the end-to-end tests alone came to about 45 minutes, one after another.
+
+**The choice.** `make test` keeps each promise and feature at least once. `make test-long` has the rest: 128 end-to-end tests, 18 slow
+unit and integration tests, the simulator's long runs, the fuzzers and two models. `make test` does not build the fuzzers or the models. `.ci/run` runs both sets.
+The tests that leave are the marked ones, so a new test, or a renamed one, is in `make test` until somebody decides otherwise.
+
+Each figure is from one run on two cores of a machine whose other 30 were busy. The compiler's cache was empty, and Debian's packages were installed.
+
+| | the first split (`5af1108`), from a fresh clone | now |
+|---|---|---|
+| build | 984 s | 1,665 CPU seconds on six other cores, so about 840 s |
+| lint, and fetching the emulated KVM host | 25 s | 27 s |
+| unit and integration tests | 374 s; one hung for 90 s | 223 s |
+| end-to-end tests | 665 s, of which KVM took 270 | 614 s, of which KVM took 217 |
+| in all | **34 min 8 s: a miss** | the tests took 14 min 24 s, and none failed; with the build, about 28 minutes |
+
+The last figure is a sum of two runs, and leaves little to spare. A slower machine will miss the aim. Three changes came between the columns:
+
+- ccache ran the preprocessor before each compilation that it did not have. Twelve files took 34.0 CPU seconds without ccache, 39.8 with it, and 33.9 in its depend mode.
+- ctest runs one more test than there are cores. The agents' tests took 362 s and only 53 s of CPU, since they mostly wait.
+- Three more end-to-end cases left.
+
+**Not done.** Two labs at once would overlap more waiting, but the emulated KVM host has six busy threads, and would starve the other lab.
+`-O1` for the tests' own files saved a tenth of their compilation, which is under a minute.
+
+**A test that could not pass on 2 cores.** `ManyHosts.ClaimTheSamePagesAtTheSameMoment` made six moves wait for each other on threads of the compute pool,
+which has one thread for each core. It hung every time on 2 or 5 cores, and passed on 6. The moves now wait one step earlier, in the pool for blocking calls.
+With `grant-a-claim-twice.patch` the test still fails, 4 times of 4. `make test-long` has not been run on 2 cores.

@@ -224,10 +224,23 @@ Task<IndexList> OfferResolver::pull_once(const IndexList& which, Origin origin, 
   }
 
   // If the sink's memory has been lost, the vault stands in for it. The replies that are on their
-  // way can then still be decoded, and need not cross the core again.
-  std::map<PageNumber, std::array<uint8_t, kPageSize>> stored;
-  if (sink.has_failed()) {
-    validate_reply(memory, offer_, which, reply);
+  // way can then still be decoded, and need not cross the core again. The loss may first show while
+  // a reply is being decoded.
+  const bool within_rack = destination_.source->peer().rack == session_.rack();
+  std::vector<std::pair<PagePlacer::Written, PulledSize>> parts;
+  IndexList lacking_bases;
+  const auto decode_and_write = [&](bool from_vault) {
+    DecodedPull decoded = decode_pages(memory, offer_, which, reply, shared_bases);
+    if (!from_vault && sink.has_failed()) return false;
+    for (PulledPages& part : decoded.parts) {
+      parts.emplace_back(placer_.write(std::move(part.pages), within_rack ? Origin::kRack : origin),
+                         part.size);
+    }
+    lacking_bases = std::move(decoded.lacking_bases);
+    return true;
+  };
+  if (!co_await compute().run([&] { return decode_and_write(false); }, offer_.priority)) {
+    std::map<PageNumber, std::array<uint8_t, kPageSize>> stored;
     for (const PageNumber base : reply.body.similar().own_bases()) stored.try_emplace(base);
     for (const uint32_t i : read_bitmap(reply.body.deltas(), offer_.pages.size()))
       stored.try_emplace(offer_.pages[i]);
@@ -236,19 +249,8 @@ Task<IndexList> OfferResolver::pull_once(const IndexList& which, Origin origin, 
       for (size_t i = 0; i < pages.size(); ++i)
         page::copy_page(stored.at(pages[i]), page::page_at(into, i));
     };
+    co_await compute().run([&] { decode_and_write(true); }, offer_.priority);
   }
-
-  const bool within_rack = destination_.source->peer().rack == session_.rack();
-  std::vector<std::pair<PagePlacer::Written, PulledSize>> parts;
-  const auto decode_and_write = [&] {
-    DecodedPull decoded = decode_pages(memory, offer_, which, reply, shared_bases);
-    for (PulledPages& part : decoded.parts) {
-      parts.emplace_back(placer_.write(std::move(part.pages), within_rack ? Origin::kRack : origin),
-                         part.size);
-    }
-    return std::move(decoded.lacking_bases);
-  };
-  IndexList lacking_bases = co_await compute().run(decode_and_write, offer_.priority);
   for (const auto& [written, size] : parts) {
     placer_.record(written, size);
     finish(written.pages.which, State::kPlaced);

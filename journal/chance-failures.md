@@ -52,3 +52,8 @@ These were made between `c9630dc` and `97d87cf`, at load averages of 30 to 285 o
   So admission seems to start more moves when cores are short. No fault missed in four earlier runs of all cases, two of them after `d115976` had changed admission.
 - The nonsense must end before its slow drain does. It takes about 90 s, and the drain was still open after 280 s.
 - The phases `deciding` and `syncing` still end with a short sleep. That decides where the fault lands, and not what is required.
+
+## After the clean-up
+
+`Etcd.GoesOnWhileAnyOneMemberIsStopped` read an old value once, at `9ef4a86`. It wrote one key again and again without a condition, and a member that wakes carries out the write that it was
+sent while it was stopped. The client says that a write may take effect at any later time. The test now writes a new key in each round, and reads all of them.

@@ -104,3 +104,39 @@ ordered map there, 158 were equal. The other 22 were not traced to a cause. So a
 
 A search for each declared name found no dead code, and a search for repeated runs of lines no repeated logic. The three folders had 9,265 lines and have 9,259: the
 new files' headers took back what the deletions saved. The aim was 5%.
+
+## The result
+
+Lines of `.cc` and `.h` files. *Before* is `6218b5f`, and *after* is `37a9be7`. `src/` shrank by only 1%, in lines and in bytes, and is still 29% larger than at `bc75d3f`.
+
+| folder | `bc75d3f` | before | after |
+|---|---|---|---|
+| agent | 1,524 | 3,348 | 3,429 |
+| api | 1,006 | 989 | 984 |
+| base | 1,544 | 1,806 | 1,839 |
+| ca | 273 | 273 | 273 |
+| cli | 1,817 | 2,082 | 2,072 |
+| control | 6,122 | 8,212 | 8,001 |
+| daemon | 482 | 510 | 509 |
+| dedup | 2,074 | 2,082 | 2,066 |
+| etcd | 1,763 | 1,900 | 1,893 |
+| guest | 2,929 | 6,698 | 6,470 |
+| ledger | 3,010 | 3,568 | 3,560 |
+| move | 1,753 | 2,349 | 2,273 |
+| net | 2,030 | 2,308 | 2,442 |
+| page | 1,477 | 1,454 | 1,436 |
+| placement | 1,166 | 1,403 | 1,388 |
+| rack | 1,575 | 2,355 | 2,339 |
+| transfer | 2,026 | 2,167 | 2,085 |
+| vault and replication | 3,042 | 3,142 | 3,096 |
+| all | 35,613 | 46,646 | 46,155 |
+
+`standard`, timed alternately on an idle machine with seeds 3201 to 3203:
+
+| | drain, s | CPU, s | pause p50, ms | worst pause, ms |
+|---|---|---|---|---|
+| before | 36.9, 36.3, 36.0 | 330, 306, 314 | 10, 10, 11 | 39, 49, 46 |
+| `9ef4a86` | 37.7, 35.8, 36.4 | 343, 317, 315 | 14, 10, 12 | **414**, 59, **431** |
+
+The time is the same. **The two long pauses are not explained.** Earlier commits had such pauses in about one run of three, from the [shared disk](pause-tail.md). Here each run of the new code began straight
+after one of the old, and the old code's runs followed three minutes with little writing, so the order may be the cause. We did not look at those pauses' steps. The CPU was up to 4% higher in each pair.

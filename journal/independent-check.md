@@ -363,3 +363,34 @@ allows nothing for that failure, and such a case may fail its count of bytes. Re
 
 **Campaigns**, on a loaded machine, with no violation but the two of rule 37 above: `slow` 901 and 902 (56 redirects), `commits` 901, `unread` 901
 and 902, `holders` 904, `real` 901, `real-commits` and `starts` 901 and 903.
+
+## The check after the clean-up
+
+A new checker, who did not read `src/`, listed the promises afresh and added rules 50 to 56. Each of the twelve kinds of campaign then ran
+once at each of two commits, at loads of 25 to 120 on 32 cores. No rule was loosened.
+
+| commit | seeds | drains | faults | commits | aborts | restarts | objections |
+|---|---|---|---|---|---|---|---|
+| `f446195` | 11001 to 11012 | 123 | 321 | 1,045 | 441 | 793 | none |
+| `9ef4a86` | 12001 to 12012 | 116 | 295 | 956 | 413 | 634 | five |
+
+No guest was corrupted, lost or doubled, and no second passed the cap. **One objection is Gangway's fault.** In `small` 12008, with no fault
+during the drain, 31 pages crossed twice. The drain was cancelled, and 0.14 s after a move's abort its destination found a base missing and
+pulled them again. The report counted them as `lacked_bases`, which is said to need a failure. Two more cancelled moves did the same, in drains with faults.
+That is 3 of about 170 cancelled moves, against none of 177 at `f446195`. But 58 or 59 quick cancellations at each commit showed nothing, so it may not be new.
+
+The other four are gaps in the checker. Those rules are unchanged, and may object again.
+
+| campaign | rule | what happened |
+|---|---|---|
+| `real` 12001 | 14 | A domain was exported before its drain erased the image. The witness hashes firmware too, and the export has only RAM, so they cannot match. By hand, another domain's export equalled its QEMU's RAM |
+| `holders` 12005 | 11 | A guest was created on a host that had just lost power, and was "rebooted" elsewhere. The rule does not take a first start for a reboot |
+| `large` 12010 | 11 | The destination lost power 0.36 s after the handover, before the guest had logged there. It went on from its paused instance, as reported, but the rule looks for that line |
+| `writers` 12011 | 8 | The campaign itself held the guest for 5.4 s of a pause of 6 s |
+
+**The record cannot judge** a domain's exported image, speed, KVM, hostile hosts, a wrong store, hooks, autostart, or what others do with `virsh`.
+[The list](../tests/checker/PROMISES.md#promised-but-not-checked-here) has the rest.
+
+**Changed tests.** The year's later changes and the earlier latch of `ManyHosts.ClaimTheSamePagesAtTheSameMoment` were accepted. With either latch one host
+won all 1,000 pages in each of 16 runs, so that test was not seen to split claims. The rewritten test of a silent socket had become weaker: its large message was
+refused for its size, and tried no deadline. It now fills the listener's queue.

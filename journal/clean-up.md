@@ -129,7 +129,8 @@ Lines of `.cc` and `.h` files. *Before* is `6218b5f`, and *after* is `37a9be7`. 
 | rack | 1,575 | 2,355 | 2,339 |
 | transfer | 2,026 | 2,167 | 2,085 |
 | vault and replication | 3,042 | 3,142 | 3,096 |
-| all | 35,613 | 46,646 | 46,155 |
+| since deleted | 125 | | |
+| all | 35,738 | 46,646 | 46,155 |
 
 `standard`, timed alternately on an idle machine with seeds 3201 to 3203:
 
@@ -140,3 +141,6 @@ Lines of `.cc` and `.h` files. *Before* is `6218b5f`, and *after* is `37a9be7`. 
 
 The time is the same. **The two long pauses are not explained.** Earlier commits had such pauses in about one run of three, from the [shared disk](pause-tail.md). Here each run of the new code began straight
 after one of the old, and the old code's runs followed three minutes with little writing, so the order may be the cause. We did not look at those pauses' steps. The CPU was up to 4% higher in each pair.
+
+**All 17 planted bugs are still caught,** each by at least one check: 14 by the simulator, and the others by the exploration, the kernel's tests and the lab. Not every check was run for every bug,
+and the two cases under KVM were not repeated. The lab missed `forget-the-unwritten-frames`, which the simulator caught.

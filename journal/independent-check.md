@@ -394,3 +394,6 @@ The other four are gaps in the checker. Those rules are unchanged, and may objec
 **Changed tests.** The year's later changes and the earlier latch of `ManyHosts.ClaimTheSamePagesAtTheSameMoment` were accepted. With either latch one host
 won all 1,000 pages in each of 16 runs, so that test was not seen to split claims. The rewritten test of a silent socket had become weaker: its large message was
 refused for its size, and tried no deadline. It now fills the listener's queue.
+
+One way for those 31 pages to cross twice was then closed: the destination's instance could die between the look at its health and the decoding of a reply. Such a reply is now decoded
+again, from the vault. **We have not shown that this was the cause.** No test forces that order of events, and the campaigns were not repeated.

@@ -6,7 +6,7 @@ SCRIPTS := lab lab/kvm/run tests/kvm/campaign tests tests/checker/check tests/ma
 REPORTS = $(BUILD)/unit.xml $(BUILD)/end-to-end.xml
 LONG_REPORTS = $(REPORTS:.xml=-long.xml)
 # The longest test starts first.
-END_TO_END := tests/kvm tests/checker tests/e2e tests/lab
+END_TO_END := tests/kvm tests/checker tests/defects tests/e2e tests/lab
 # How many end-to-end tests run at once: one for each 4 cores, if it can have 3 GiB.
 LABS ?= $(shell awk -v cores=$$(nproc) '/^MemAvailable/ { labs = int($$2 / 3 / 2^20); \
           if (labs > cores / 4) labs = int(cores / 4); print labs ? labs : 1 }' /proc/meminfo)
@@ -16,7 +16,7 @@ PYTEST = GANGWAY_BIN=$(abspath $(BUILD))/bin $(PYTHON) -m pytest -q -n $(LABS) \
          --basetemp $(BUILD)/$@ --junitxml $(BUILD)/$@.xml $(END_TO_END)
 MAKEFLAGS += --no-print-directory
 
-.PHONY: build demo demo-libvirt linux-guest kvm-host package check test test-long test-programs unit unit-long end-to-end end-to-end-long fuzz sanitize lint tidy format configure clean
+.PHONY: build demo demo-libvirt linux-guest kvm-host package check test test-long known-issues test-programs unit unit-long end-to-end end-to-end-long fuzz sanitize lint tidy format configure clean
 
 build: configure
 	cmake --build $(BUILD)
@@ -77,9 +77,13 @@ end-to-end: kvm-host
 	@tools/install-packages test
 	$(PYTEST) -m 'not long'
 
-end-to-end-long: linux-guest
+end-to-end-long: kvm-host
 	@tools/install-packages test
-	$(PYTEST) -m long
+	$(PYTEST) -m 'long and not known_issue'
+
+# The tests that are expected to fail. Each shows one of the README's known issues. They mostly wait, so more run at once.
+known-issues: test-programs kvm-host
+	$(PYTEST) -m known_issue -n $$((2 * $(LABS))) -rX
 
 # Each fuzzer for five minutes.
 fuzz: configure

@@ -1,0 +1,113 @@
+"""operations.md puts the control hosts in racks. Here rack c1 has the coordinator and two hosts
+for guests, behind one uplink, and `rack set-cap c1 20Mbps`. Nobody grants or charges what a
+control host sends and receives. So while a drain into c1 fills its cap, the calls of another
+drain, between two other racks, come on top. And export-image enters c1 at the holder's cap.
+"""
+
+# Open: expected to fail until this defect is fixed.
+
+import subprocess
+import threading
+import time
+import tomllib
+from pathlib import Path
+
+import numpy
+from common import lab_up
+from gangway_lab import tables
+from gangway_lab.audit import cap as cap_audit
+from harness import BIN, execute, scenario, vms
+from steps import STILL, all_live, coordinator, judge
+
+BITS = 20e6
+
+
+def fullest_second(pid, work):
+    """Bits into that process's network namespace. The device counts no headers of offloaded segments, so this is too low."""
+    rows, done = [], threading.Event()
+
+    def sample():
+        while not done.wait(0.005):
+            before = time.monotonic_ns()
+            (line,) = [
+                each
+                for each in Path(f"/proc/{pid}/net/dev").read_text().splitlines()
+                if "uplink:" in each
+            ]
+            rows.append((before, int(line.split(":")[1].split()[0]), time.monotonic_ns()))
+
+    sampler = threading.Thread(target=sample)
+    sampler.start()
+    try:
+        work()
+    finally:
+        done.set()
+        sampler.join()
+    return 8 * cap_audit.fullest_second(cap_audit.Series(*numpy.array(rows).T))[0]
+
+
+def case():
+    guests = vms("large", count=3, memory="16MiB", **STILL), vms(
+        "small", count=120, rack="r03", memory="16KiB", **STILL
+    )
+    with lab_up(scenario(*guests, hosts=(3, 2, 2), cap="400Mbps")) as lab:
+        daemons, control, folder = [], lab.hosts()[coordinator(lab)], lab.layout.certificates
+        try:
+            for n in (1, 2):
+                name, home = f"c1-h0{n}", lab.folder / f"c{n}"
+                execute("gangway", "certs", "issue", folder, "--role", "host", "--rack", "c1", name)
+                config = tomllib.loads(lab.layout.host("r01-h01").config.read_text())
+                config |= {
+                    "name": name,
+                    "rack": "c1",
+                    "address": f"{control['address']}:755{n}",
+                    "data_dir": home / "data",
+                    "run_dir": home / "run",
+                    "log": {},
+                }
+                config["tls"] |= {
+                    "certificate": folder / f"{name}.pem",
+                    "key": folder / f"{name}.key",
+                }
+                home.mkdir()
+                (home / "host.toml").write_text(tables.dumps(config))
+                command = [
+                    "ip",
+                    "netns",
+                    "exec",
+                    control["netns"],
+                    BIN / "gangwayd",
+                    "--config",
+                    home / "host.toml",
+                ]
+                daemons.append(
+                    subprocess.Popen(
+                        command, stderr=open(home / "log", "w"), stdout=subprocess.DEVNULL
+                    )
+                )
+            all_live(lab, 9)
+            lab.gangway("rack", "set-cap", "c1", "20Mbps")
+            drain = lambda source, to, *more: lab.gangway(
+                "drain", source, "--to", to, "--max-pause", "60s", *more
+            )
+            measure = lambda work: fullest_second(control["pid"], work) / BITS
+            drain("r01-h03", "r02")
+            time.sleep(2)
+            drain("r01-h01", "c1", "--detach"), drain("r01-h02", "c1", "--detach")
+            alone = measure(lambda: time.sleep(5))
+            beside = measure(lambda: drain("r03", "r02"))
+            drain("r01-h01", "c1"), drain("r01-h02", "c1")
+            time.sleep(2)
+            export = measure(
+                lambda: lab.gangway("vm", "export-image", "large-0003", lab.folder / "image")
+            )
+            lab.gangway("vm", "delete", "large-0001", "large-0002")
+            return max(alone, beside, export) > 1, (
+                f"into c1, over its cap: {alone:.3f} alone, {beside:.3f} beside a drain of other racks, {export:.2f} in export-image"
+            )
+        finally:
+            for daemon in daemons:
+                daemon.kill()
+
+
+judge(case)

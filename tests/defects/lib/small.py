@@ -1,0 +1,217 @@
+"""Shared by the scripts: a lab of libvirt hosts, and domains with no operating
+system.
+"""
+
+import contextlib
+import json
+import os
+import shutil
+import struct
+import subprocess
+import sys
+import tempfile
+import time
+import tomllib
+import traceback
+from pathlib import Path
+
+import libvirt
+from common import ask, attempt
+from domains import Fleet
+from gangway_lab import linux, tables
+from gangway_lab.breakpoints import Breakpoints
+from harness import BIN, Lab, wait_for
+from virt import qemu_processes
+
+A, A2, B, B2 = "r01-h01", "r01-h02", "r02-h01", "r02-h02"
+CONTROL = ["control-1", "control-2", "control-3"]
+INACTIVE, CONFIG = libvirt.VIR_DOMAIN_XML_INACTIVE, libvirt.VIR_DOMAIN_AFFECT_CONFIG
+MIGRATE = (
+    libvirt.VIR_MIGRATE_LIVE
+    | libvirt.VIR_MIGRATE_PEER2PEER
+    | libvirt.VIR_MIGRATE_TUNNELLED
+    | libvirt.VIR_MIGRATE_PERSIST_DEST
+    | libvirt.VIR_MIGRATE_UNDEFINE_SOURCE
+)
+
+
+def run(case, hosts=(1, 2)):
+    """`case(lab, fleet)` returns whether the defect showed, and a verdict."""
+    lab = Lab(
+        Path(
+            tempfile.mkdtemp(
+                prefix="gangway-defect-", dir=os.environ.get("GANGWAY_LAB_SCRATCH", "/var/tmp")
+            )
+        )
+    )
+    try:
+        shown, verdict = case(lab, Fleet(lab, hosts=hosts))
+        status, verdict = int(bool(shown)), ("DEFECT: " if shown else "RIGHT: ") + verdict
+    except Exception as error:
+        traceback.print_exc()
+        status, verdict = 2, f"COULD NOT SET UP: {error!r}"[:300]
+    finally:
+        with contextlib.suppress(Exception):
+            lab.down()
+        if not os.environ.get("KEEP"):
+            shutil.rmtree(lab.folder, ignore_errors=True)
+    print(verdict)
+    sys.exit(status)
+
+
+def soon(condition, seconds):
+    """The first true value, or None."""
+    deadline = time.monotonic() + seconds
+    while not (value := condition()):
+        if time.monotonic() > deadline:
+            return None
+        time.sleep(0.1)
+    return value
+
+
+def on(lab, host, *command):
+    """Runs a command with that host's own /etc/libvirt, /run and /var."""
+    return linux.tool(lab.layout.host(host).enter, *map(str, command))
+
+
+def var_lib(lab, host):
+    return lab.layout.host(host).libvirt / "lib"
+
+
+def image(path, content=b"", size=1 << 20):
+    path.parent.mkdir(parents=True, exist_ok=True)
+    path.write_bytes(content.ljust(size, b"\0"))
+    return path
+
+
+def drain(lab, *arguments):
+    """The exit status, and the last lines."""
+    status, said = attempt(lab, "drain", *arguments, "--max-pause", "60s", timeout=170)
+    return status, " | ".join(said.strip().splitlines()[-3:])
+
+
+def start_drain(lab, *arguments):
+    """As lab.start_drain(), but what it prints is kept for end_of()."""
+    command = [
+        BIN / "gangway",
+        "--config",
+        lab.layout.client_config,
+        "drain",
+        *arguments,
+        "--max-pause",
+        "60s",
+    ]
+    process = subprocess.Popen(
+        command, stdout=open(lab.folder / "drain.txt", "w"), stderr=subprocess.STDOUT
+    )
+    lab._drains.append(process)
+    return process
+
+
+def end_of(lab, process, seconds=170):
+    return process.wait(seconds), " | ".join(
+        (lab.folder / "drain.txt").read_text().strip().splitlines()[-3:]
+    )
+
+
+def with_breakpoints(lab, name):
+    """Call before the domain starts. The lab's probe in QEMU then logs its runs, and heeds held_at()."""
+    spec = {
+        "seed": 1,
+        "name": name,
+        "number": 1,
+        "vms": {"name": name, "memory": 32 << 20},
+        "log": str(lab.layout.guest_log(name)),
+    }
+    lab.layout.guest_spec(name).write_text(json.dumps(spec))
+
+
+@contextlib.contextmanager
+def held_at(lab, name, moment):
+    """Yields a function that waits until the domain's QEMU stands at that moment of a move."""
+    breakpoints = Breakpoints(lab.layout)
+    breakpoints.set(name, moment, None)
+    try:
+        yield lambda: wait_for(lambda: breakpoints.caught_on(name, moment))
+    finally:
+        breakpoints.release(name, moment, None)
+
+
+def arriving_qemu(lab, name, source=A):
+    """Its pid and its host."""
+    return next(each for each in qemu_processes(lab, name).items() if each[1] != source)
+
+
+def definitions(fleet, name):
+    return [host for host, copy in fleet.copies(name).items() if copy.persistent]
+
+
+def logged(fleet, host, *words):
+    for line in [
+        line for line in fleet.log(host).splitlines() if any(word in line for word in words)
+    ][-2:]:
+        print(f"  {host} logged: {line[:260]}")
+
+
+def reconfigure(lab, hosts, change):
+    """Restarts those daemons after change(configuration)."""
+    for host in hosts:
+        file = lab.layout.host(host).config
+        config = tomllib.loads(file.read_text())
+        change(config)
+        file.write_text(tables.dumps(config))
+        lab.command("strike", "kill", host)
+    lab.command("undo", "kill")
+    wait_for(
+        lambda: attempt(lab, "host", "list", "--json")[0] == 0
+        and all(h["live"] for h in ask(lab, "host", "list"))
+    )
+
+
+def obedient_disk(path):
+    """A disk whose boot sector polls its second sector, and obeys what tell() writes there."""
+    code = bytes.fromhex(
+        "31c08ed88ec0"  # xor ax, ax; mov ds, ax; mov es, ax
+        "fbf4"  # again: sti; hlt
+        "b80102bb007eb90200ba8000cd13"  # read the second sector to 0x7e00
+        "31f68736007e85f674e6"  # take its first word into si, and leave 0; jz again
+        "b80103cd13"  # write the sector back
+        "89f0ba0406efebd9"  # out 0x604, si, which is ACPI's sleep control; jmp again
+    )
+    return image(path, code.ljust(510, b"\0") + b"\x55\xaa")
+
+
+POWER_OFF, SLEEP = 0x2000, 0x2400
+
+
+def tell(path, order):
+    """Returns once the guest has taken the order."""
+    with open(path, "r+b") as file:
+        file.seek(512)
+        file.write(struct.pack("<H", order))
+    wait_for(lambda: path.read_bytes()[512:514] == b"\0\0", 30)
+
+
+@contextlib.contextmanager
+def in_last_rounds(lab, fleet, name, *arguments):
+    """Starts a drain, and holds the move after its quiet stop: the guest runs, and libvirt has the migration's job.
+    A large guest is in that phase for many seconds. It needs with_breakpoints(), and patient() first.
+    """
+    domain = fleet.domain(A, name)
+    with held_at(lab, name, "stopping") as arrive:
+        process = start_drain(lab, *arguments)
+        arrive()
+        lab.command("strike", "pause", arriving_qemu(lab, name)[1])
+    try:
+        wait_for(
+            lambda: domain.state()[0] == libvirt.VIR_DOMAIN_RUNNING
+            and domain.jobInfo()[0] != libvirt.VIR_DOMAIN_JOB_NONE
+        )
+        time.sleep(0.5)
+        yield process
+    finally:
+        lab.command("undo", "pause")
+
+
+def patient(lab, fleet):
+    reconfigure(lab, [*fleet.uris, *CONTROL], lambda config: config.update(failure_timeout="20s"))

@@ -1,0 +1,109 @@
+"""Steps that several scripts of this folder share."""
+
+import json
+import subprocess
+import sys
+import time
+import tomllib
+import traceback
+
+from common import ask, attempt
+from gangway_lab import tables
+from gangway_lab.audit import cap as cap_audit
+from harness import wait_for
+
+STILL = {
+    "dirty": "0kB/s",
+    "pools": {},
+    "zero": 0,
+    "compress": 1.0,
+}  # random pages that never change
+
+
+def judge(case):
+    """`case` returns whether the defect showed, and a verdict of one line."""
+    try:
+        shown, verdict = case()
+    except Exception:
+        traceback.print_exc()
+        print("COULD NOT SET THE CASE UP")
+        sys.exit(2)
+    print(("DEFECT: " if shown else "OK: ") + verdict)
+    sys.exit(1 if shown else 0)
+
+
+def last_line(lab, *arguments, **options):
+    status, text = attempt(lab, *arguments, **options)
+    return status, (text.strip().splitlines() or [""])[-1]
+
+
+def edit_config(lab, host, change):
+    file = lab.layout.host(host).config
+    config = tomllib.loads(file.read_text())
+    change(config)
+    file.write_text(tables.dumps(config))
+
+
+def coordinator(lab):
+    return ask(lab, "status")["coordinator"]
+
+
+def all_live(lab, count):
+    def live():
+        status, text = attempt(lab, "host", "list", "--json")
+        return status == 0 and sum(host["live"] for host in json.loads(text)) == count
+
+    wait_for(live, 60)
+
+
+def peaks(lab, begin, end=None):
+    """Bits in the fullest second on each uplink, by the lab's samples, between two time.monotonic_ns()."""
+    end = end or time.monotonic_ns()
+    racks = [uplink["rack"] for uplink in json.loads(lab.layout.description.read_text())["uplinks"]]
+    found = {}
+    for key, series in cap_audit.load(lab.layout.uplink_samples, racks).items():
+        within = (series.before >= begin) & (series.after <= end)
+        part = cap_audit.Series(series.before[within], series.value[within], series.after[within])
+        found[key] = 8 * cap_audit.fullest_second(part)[0]
+    return found
+
+
+def show_peaks(found, cap):
+    return ", ".join(f"{rack} {way} {bits / cap:.2f}" for (rack, way), bits in found.items())
+
+
+def cut_off_but_for_its_api(lab, control_host):
+    rules = """table ip apart {
+        chain arriving { type filter hook input priority 0; iifname uplink tcp dport != 7443 drop; }
+        chain leaving { type filter hook output priority 0; oifname uplink tcp sport != 7443 drop; }
+    }"""
+    subprocess.run(
+        ["ip", "netns", "exec", lab.hosts()[control_host]["netns"], "nft", "-f", "-"],
+        input=rules,
+        text=True,
+        check=True,
+    )
+
+
+def damage_record(lab, key):
+    """Makes a record of the store unreadable. The lab must be on loopback."""
+    from base64 import b64encode
+    from https import Api
+
+    port = json.loads(lab.layout.description.read_text())["ports"]["store"]
+    etcd = Api(lab, "control-1", f"{lab.hosts()['control-1']['address']}:{port}")
+    etcd.json(
+        "POST /v3/kv/put",
+        {"key": b64encode(key.encode()).decode(), "value": b64encode(b"\xff\xff").decode()},
+    )
+    wait_for(lambda: key in ask(lab, "status")["unreadable_records"], 20)
+
+
+def dead_control_hosts(lab):
+    from gangway_lab import processes
+
+    return [
+        name
+        for name, host in lab.hosts().items()
+        if name.startswith("control-") and not processes.is_alive(host["pid"])
+    ]

@@ -1,0 +1,36 @@
+"""gangwayd dies in a move's pause, and libvirt lets the domain run on. While the daemon is down,
+an administrator suspends the domain. The next daemon resumes it.
+"""
+
+# Open: expected to fail until this defect is fixed.
+
+import time
+
+import libvirt
+from common import ask, attempt
+from harness import wait_for
+from small import A, A2, held_at, run, soon, start_drain, with_breakpoints
+
+
+def case(lab, fleet):
+    with_breakpoints(lab, "web")
+    domain, control = fleet.start(A, "web"), fleet.start(A2, "control")
+    fleet.wait_until_listed({"web": A, "control": A2})
+    with held_at(lab, "web", "paused") as arrive:
+        start_drain(lab, A, "--to", "r02")
+        arrive()
+        lab.command("strike", "kill", "r01")
+    wait_for(lambda: domain.state()[0] == libvirt.VIR_DOMAIN_RUNNING)
+    attempt(lab, "drains", "cancel", timeout=30)
+    time.sleep(3)
+    domain.suspend(), control.suspend()
+    print("after virsh suspend:", fleet.copies("web"), fleet.copies("control"))
+    lab.command("undo", "kill")
+    wait_for(lambda: all(host["live"] for host in ask(lab, "host", "list")))
+    runs = lambda: any(copy.state == "running" for copy in fleet.copies("web").values())
+    soon(runs, 10)
+    print("after the daemons' restart:", fleet.copies("web"), fleet.copies("control"))
+    return runs(), "the suspended domain " + ("was resumed" if runs() else "is still suspended")
+
+
+run(case, hosts=(2, 2))

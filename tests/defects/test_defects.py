@@ -1,0 +1,49 @@
+"""Runs each script of this folder as a test. See README.md."""
+
+import os
+import re
+import signal
+import subprocess
+from pathlib import Path
+
+import pytest
+from harness import needs_root
+
+HERE = Path(__file__).parent
+SECONDS = 900
+
+
+def as_case(script):
+    text = script.read_text()
+    marks = [pytest.mark.long, needs_root]
+    if re.search("^# Open:", text, re.MULTILINE):
+        marks += [pytest.mark.known_issue, pytest.mark.xfail(reason="a known issue", strict=False)]
+    if "from machines import" in text and not os.environ.get("GANGWAY_STOCK_HOSTS"):
+        marks.append(pytest.mark.skip(reason="set GANGWAY_STOCK_HOSTS=1 to boot whole machines"))
+    return pytest.param(script, marks=marks, id=f"{script.parent.name}/{script.stem}")
+
+
+SCRIPTS = [script for script in sorted(HERE.glob("*/*.py")) if script.parent.name != "lib"]
+
+
+@pytest.mark.parametrize("script", map(as_case, SCRIPTS))
+def test_defect_is_gone(script, tmp_path):
+    log = tmp_path / "log"
+    # A pipe would stay open for as long as any process of the script's lab lives.
+    with log.open("w") as out:
+        child = subprocess.Popen(
+            [HERE / "run", script],
+            cwd=HERE.parents[1],
+            stdin=subprocess.DEVNULL,
+            stdout=out,
+            stderr=out,
+        )
+    try:
+        child.wait(SECONDS)
+    except subprocess.TimeoutExpired:
+        child.send_signal(signal.SIGINT)  # so that it takes its lab down
+        try:
+            child.wait(120)
+        finally:
+            child.kill()
+    assert child.returncode == 0, log.read_text(errors="replace")[-6000:]

@@ -1,0 +1,48 @@
+"""A replica's file is removed while its daemon runs. With the argument `control`, it is cut to
+nothing instead.
+"""
+
+# Open: expected to fail until this defect is fixed.
+
+import os
+import sys
+import time
+from pathlib import Path
+
+from common import ask, lab_up
+from harness import scenario, vms
+from storage_lab import drain, main, within
+
+GUEST = "web-0001"
+
+
+def case():
+    with lab_up(scenario(vms(count=1), hosts=(1, 3))) as lab:
+        drain(lab, "r01")
+        vm = lambda: lab.vms()[GUEST]
+        owner = vm()["host"]
+        other = next(host for host in vm()["image_hosts"] if host != owner)
+        logs = lambda host: list(Path(lab.hosts()[host]["data_dir"], "vault").glob("*.log"))
+        on_disk = lambda: [
+            h for h in vm()["image_hosts"] if any(log.stat().st_size > 1e6 for log in logs(h))
+        ]
+        time.sleep(5)  # the garbage has been collected
+        for log in logs(other):
+            os.truncate(log, 0) if "control" in sys.argv else log.unlink()
+        assert on_disk() == [owner]
+
+        if within(45, lambda: len(on_disk()) == 2):  # a pass of the scrubber begins every 3 s
+            return False, f"the replica was made again: {on_disk()}"
+        print("45 s later Gangway lists", vm()["image_hosts"], ask(lab, "status")["images"])
+        print("but only these have a file:", on_disk())
+        lab.command("strike", "power-loss", "r02")
+        lab.command("strike", "wipe", owner)
+        lab.command("undo")
+        within(45, lambda: vm()["state"] == "failed")
+        print(
+            f"the rack loses power, and {owner} its disk: the guest is {vm()['state']}: {vm().get('last_error')}"
+        )
+        return True, "a replica that is on no disk counts as whole, and is never made again"
+
+
+main(case)

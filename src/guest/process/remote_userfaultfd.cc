@@ -61,17 +61,14 @@ class Tracee {
 
   // Lets the thread run until it enters a system call, and returns its registers.
   user_regs_struct run_to_call() {
-    for (;;) {
-      request(PTRACE_SYSCALL, 0, std::exchange(signal_, 0));
-      wait_for_stop();
-      __ptrace_syscall_info call{};
-      request(PTRACE_GET_SYSCALL_INFO, sizeof call, reinterpret_cast<uintptr_t>(&call));
-      if (call.op == PTRACE_SYSCALL_INFO_ENTRY && call.arch == AUDIT_ARCH_X86_64) break;
-    }
+    run_to(PTRACE_SYSCALL_INFO_ENTRY);
     user_regs_struct registers{};
     request(PTRACE_GETREGS, 0, reinterpret_cast<uintptr_t>(&registers));
     return registers;
   }
+
+  // Lets the thread run until the call that it has entered returns.
+  void finish_call() { run_to(PTRACE_SYSCALL_INFO_EXIT); }
 
   void set(const user_regs_struct& registers) const {
     request(PTRACE_SETREGS, 0, reinterpret_cast<uintptr_t>(&registers));
@@ -85,6 +82,16 @@ class Tracee {
   }
 
  private:
+  void run_to(uint8_t stop) {
+    for (;;) {
+      request(PTRACE_SYSCALL, 0, std::exchange(signal_, 0));
+      wait_for_stop();
+      __ptrace_syscall_info call{};
+      request(PTRACE_GET_SYSCALL_INFO, sizeof call, reinterpret_cast<uintptr_t>(&call));
+      if (call.op == stop && call.arch == AUDIT_ARCH_X86_64) return;
+    }
+  }
+
   void request(int what, uint64_t address, uint64_t data) const {
     if (::syscall(SYS_ptrace, what, pid_, address, data) < 0) {
       throw system_error(fmt::format("tracing process {}", pid_));
@@ -135,7 +142,10 @@ File inject(const Process& process) {
   const long ours = theirs < 0 ? -1 : ::syscall(SYS_pidfd_getfd, process.pidfd(), theirs, 0);
   if (ours < 0)
     throw system_error(fmt::format("making a userfaultfd in process {}", process.pid()));
-  return File(static_cast<int>(ours));
+  File faults(static_cast<int>(ours));
+  // Until close() has returned, an inspection would take the descriptor for another program's.
+  tracee.finish_call();
+  return faults;
 }
 
 }  // namespace

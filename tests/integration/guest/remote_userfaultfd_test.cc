@@ -111,6 +111,26 @@ TEST_F(Injection, GivesADescriptorThatTheProcessDoesNotKeep) {
   expect_unharmed(descriptors);
 }
 
+// The caller next looks for foreign descriptors in the process. The process shares this thread's
+// core at a lower priority, so it gets no turn between the two.
+TEST_F(Injection, TheProcessHasClosedItsDescriptorWhenTheCallReturns) {
+  cpu_set_t all, one;
+  ASSERT_EQ(::sched_getaffinity(0, sizeof all, &all), 0);
+  CPU_ZERO(&one);
+  CPU_SET(::sched_getcpu(), &one);
+  ASSERT_EQ(::sched_setaffinity(0, sizeof one, &one), 0);
+  ASSERT_EQ(::sched_setaffinity(victim_->pid(), sizeof one, &one), 0);
+  const sched_param real_time{1}, ordinary{};
+  ::sched_setscheduler(0, SCHED_FIFO, &real_time);  // without root the order is left to chance
+  const size_t descriptors = count_descriptors();
+  for (int i = 0; i < 50; ++i) {
+    const File faults = make_userfaultfd_in(*victim_);
+    EXPECT_EQ(count_descriptors(), descriptors);
+  }
+  ::sched_setscheduler(0, SCHED_OTHER, &ordinary);
+  ::sched_setaffinity(0, sizeof all, &all);
+}
+
 TEST_F(Injection, LeavesAStoppedProcessStopped) {
   const size_t descriptors = count_descriptors();
   ::kill(victim_->pid(), SIGSTOP);

@@ -63,6 +63,20 @@ def restarts_are_reported(record, story):
             yield 11, restart.line.at, f"{restart.guest} was {kind}, and no event says so"
 
 
+def hidden_restarts(record, story, guest):
+    """Yields (line, kind) for restarts that the guest's log alone does not show as such."""
+    lines = record.guests.get(guest, [])
+    for call in record.said("vm create"):  # its first host lost power before it had run there
+        if lines and any(argument.endswith(f"/{guest}.toml") for argument in call.arguments):
+            if any(record.lost_power(h, call.begin - RETURN, lines[0].at) for h in record.racks):
+                yield lines[0], "rebooted"
+    for move in story.undone():  # so did its destination
+        for before, line in zip(lines, lines[1:]):
+            if before is move.pause and line.copy == before.copy:
+                if record.lost_power(move.destination, move.opened, line.at):
+                    yield line, "restored"
+
+
 def reported_restarts_happen(record, story):
     """An event is written with the decision. Only the chosen host's loss of power may overtake it."""
     events = [event for event in story.events if event["kind"] in ("restored", "rebooted")]
@@ -72,10 +86,10 @@ def reported_restarts_happen(record, story):
         later = (record.time(other["unix_ms"]) for other in events if other["subject"] == guest)
         rests = [rest["at"] for rest in record.rests]
         until = min((then for then in (*later, *rests) if then > at), default=at)
+        shown = [(each.line, each.kind) for each in story.restarts if each.guest == guest]
         if any(
-            (restart.guest, restart.line.host, restart.kind) == (guest, host, event["kind"])
-            and at - record.skew < restart.line.at < until
-            for restart in story.restarts
+            (line.host, kind) == (host, event["kind"]) and at - record.skew < line.at < until
+            for line, kind in (*shown, *hidden_restarts(record, story, guest))
         ):
             continue
         # The coordinator may not know yet that the host has just rebooted.
@@ -88,7 +102,12 @@ def long_pauses_have_a_cause(record, story):
     for guest, lines in record.guests.items():
         limit = STALL + max((story.pause_limit(d, guest) for d in story.drains.values()), default=0)
         for line, following in zip(lines, lines[1:]):
-            seconds = following.at - line.at
+            held = sum(  # by the campaign itself
+                max(0, min(end, following.at) - max(begin, line.at))
+                for name, begin, end in record.holds
+                if name == guest
+            )
+            seconds = following.at - line.at - held
             if line.event == "pause" and seconds > limit:
                 if not record.faults_in(line.at - RECOVERY, following.at):
                     yield 8, line.at, f"{guest} was paused for {seconds:.1f} s with no fault"

@@ -87,7 +87,8 @@ def exports_are_the_image(record, story):
             if move.decided <= call.end and (not surely or move.decided >= surely.decided)
         ]
         if call.ok:
-            if call.reply["sha256"] not in [move.pause.sha256 for move in possible if move.pause]:
+            pauses = [move.pause for move in possible if move.pause]
+            if call.reply["sha256"] not in [p.image_sha256 or p.sha256 for p in pauses]:
                 yield 14, call.end, f"the exported image of {guest} is not its last committed move"
             elif possible == [surely] and pruned(record, guest, ran, call.begin):
                 yield 17, call.end, f"{guest} has an image after it was pruned"

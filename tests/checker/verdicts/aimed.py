@@ -1,0 +1,162 @@
+"""Rounds that repeat the requests and faults behind earlier bugs, which chance seldom draws."""
+
+import contextlib
+import http.client
+import json
+import subprocess
+import time
+
+from virt import Hosts, qemu_processes
+
+from .client import CAP, CONTROL, RACKS, now, thread
+from .owners import Domains
+from .rounds import Rounds
+
+
+class AimedAtGuests(Rounds):
+    def late_request(self):
+        """An uncordon is held up by the network and repeated. The first arrives after "safe"."""
+        rack = self.by_load()[0]
+        self.cordon([rack], True)
+        leader = self.insist("status", "GET /v1/status")["reply"]["coordinator"]
+        host, body = self.hosts[leader], {"places": [rack], "cordoned": False}
+        line = ["ip", "netns", "exec", host["netns"], "nft", "-f", "-"]
+        plain = self.socket_on(CONTROL.index(leader))
+        plain.settimeout(5)
+        plain.connect((host["address"], 7443))
+        first = http.client.HTTPConnection(host["address"], 7443)
+        first.sock = self.tls.wrap_socket(plain, server_hostname=host["address"])
+        first.sock.settimeout(1)
+        with contextlib.suppress(OSError):
+            first.sock.recv(1)  # takes what TLS sends after its handshake
+        drop = f"tcp sport {first.sock.getsockname()[1]} drop"
+        table = f"table ip late {{ chain in {{ type filter hook input priority 0; {drop}; }}; }}"
+        subprocess.run(line, input=table, text=True, check=True)
+        with contextlib.suppress(OSError):
+            first.request(
+                "POST", "/v1/cordons", json.dumps(body), {"Content-Type": "application/json"}
+            )
+            first.getresponse()
+        first.close()
+        self.cordon([rack], False)
+        drain = self.begin_drain([rack])
+        self.await_drain(drain)
+        subprocess.run(line, input="delete table ip late", text=True, check=True)
+        time.sleep(25)  # TCP's next attempt
+
+    def prune_while_a_host_is_off(self):
+        """The image is then all that is left of the guest."""
+        victim = self.random.choice(self.imaged())
+        self.strike("power-loss", victim["host"])
+        names = [victim["name"]]
+        self.insist("prune", "POST /v1/images/prune", {"guests": names}, names=names, age=0)
+        time.sleep(12)
+
+    def full_and_slow_disks(self):
+        source, target, _ = self.by_load()
+        drain = self.begin_drain([source], CAP, [target])
+        for do in ("disk-full", "slow-disk", "disk-full"):
+            time.sleep(self.random.uniform(0.5, 3))
+            self.strike(do, f"{target}-h0{self.random.randint(1, 3)}", 8)
+        self.finish(drain)
+
+    def uncordon_and_drain_again(self):
+        """A drain that is joined must cordon its places again."""
+        rack = self.by_load()[0]
+        drain = self.begin_drain([rack], 10)
+        self.cordon([rack], False)
+        drain = self.begin_drain([rack], 10) or drain
+        time.sleep(3)
+        self.steer(drain, "SET_CAP", CAP)
+        self.await_drain(drain)
+
+
+class AimedAtDomains(Domains):
+    def running_alone(self):
+        """Keeps the owners away. Returns a domain that runs and has no autostart, and its host."""
+        self.quiet.set()
+        time.sleep(4)
+        hosts = Hosts(self.lab)
+        found = {name: hosts.copies(name) for name in self.NAMES}
+        name = self.random.choice([name for name in found if len(found[name]) == 1])
+        ((host, copy),) = found[name].items()
+        if copy.state != "running":
+            verb = "resume" if copy.state == "paused" else "start"
+            self.act(name, host, "state", "running", [verb, name])
+        self.act(name, host, "autostart", False, ["autostart", name, "--disable"])
+        time.sleep(4)
+        return name, host
+
+    def neighbour(self, host):
+        return next(other for other in self.uris if other != host and other[:3] == host[:3])
+
+    def start_behind_a_silent_daemon(self):
+        """A drained host gets a domain while Gangway cannot ask it."""
+        for fault in ("kill", "partition"):
+            name, host = self.running_alone()
+            self.act(name, host, "state", "shut off", ["destroy", name])
+            time.sleep(3)
+            self.await_drain(drain := self.begin_drain([host]))
+            self.strike(fault, host)
+            self.act(name, host, "state", "running", ["start", name])
+            before, since = qemu_processes(self.lab, name), now()
+            for verb in ("watch", "report") * 2:
+                time.sleep(3)
+                self.cli(verb, "drains", verb, drain, drain=drain)
+            until = now()
+            if host in before.values() and before == qemu_processes(self.lab, name):
+                self.r["present"].append(dict(domain=name, host=host, since=since, until=until))
+            self.lab.command("undo")
+            self.cordon([host], False)
+
+    def migrate_and_lose_power(self):
+        name, host = self.running_alone()
+        self.act(name, host, *self.migration(name, self.neighbour(host)))
+        time.sleep(1)
+        self.strike("power-loss", self.neighbour(host))
+        time.sleep(12)
+
+    def label_after_a_migration(self):
+        name, host = self.running_alone()
+        self.act(name, host, *self.migration(name, self.neighbour(host)))
+        self.act(name, host, "tenant", f"t{next(self.numbers)}", None)
+
+    def edit_and_lose_power(self):
+        name, host = self.running_alone()
+        self.strike("kill", host, 1)
+        title = f"t{next(self.numbers)}"
+        self.act(name, host, "title", title, ["desc", name, "--title", "--config", title])
+        time.sleep(6)
+        self.strike("power-loss", host)
+        time.sleep(12)
+
+    def plug_disks_in_a_move(self):
+        name, host = self.running_alone()
+        drain = self.begin_drain([host[:3]], 5)
+        for letter in "bcd":
+            time.sleep(self.random.uniform(0.2, 1))
+            image = self.lab.layout.guests / f"plugged-{next(self.numbers)}.disk"
+            image.write_bytes(bytes(1 << 16))
+            words = ["attach-disk", name, str(image), f"vd{letter}", "--live", "--config"]
+            self.act(name, host, "disk", image.name, words)
+        self.await_drain(drain)
+
+    def restart_libvirt_in_a_move(self):
+        self.to_and_fro(lambda _: self.storm(3, sorted(self.uris), ["kill-libvirtd"], gap=0.8))
+
+    def blackout(self):
+        self.running_alone()
+        for each in [thread(self.strike, "power-loss", place) for place in RACKS[:2] + CONTROL]:
+            each.join()
+        time.sleep(2)
+
+    def migrate_in_a_cut_off_rack(self):
+        """Play it last, since a domain that it doubles would trouble every later round."""
+        name, host = self.running_alone()
+        self.strike("partition", host[:3])
+        self.act(name, host, *self.migration(name, self.neighbour(host)))
+        time.sleep(5)
+        self.strike("power-loss", host)
+        time.sleep(10)
+        self.lab.command("undo", "partition")
+        time.sleep(20)

@@ -1,0 +1,183 @@
+"""Falsifies a real record, one lie at a time. The rules must object to each, by the right promise."""
+
+import json
+
+from . import rules
+from .story import POWER, Story
+
+
+LIES = []
+
+
+def lie(promise):
+    return lambda change: LIES.append((promise, change))
+
+
+def calls(r, op):
+    return [call for call in r["calls"] if call["op"] == op and call["ok"]]
+
+
+def arrivals(r):
+    return [
+        (guest, line) for guest, lines in r["logs"].items() for line in lines if line.get("loaded")
+    ]
+
+
+@lie("F6")
+def a_rule_is_forgotten(r):
+    next(g for g in calls(r, "groups")[-1]["reply"]["groups"] if g["name"] == "g")["max_moving"] = 1
+
+
+@lie("F1")
+def an_old_status_is_given_again(r):
+    confirmed = [call for call in calls(r, "status") if not call["reply"]["unconfirmed"]]
+    assert r["members"]
+    confirmed[-1]["reply"] = confirmed[0]["reply"]
+
+
+@lie("F7")
+def a_cordon_appears(r):
+    next(call for call in calls(r, "status") if not call["reply"]["unconfirmed"])["reply"]["racks"][
+        -1
+    ]["cordoned"] = True
+
+
+@lie("F8")
+def an_event_changes(r):
+    next(call for call in calls(r, "events") if call["reply"]["events"])["reply"]["events"][0][
+        "actor"
+    ] = "nobody"
+
+
+@lie("A1")
+def a_guest_resumes_changed(r):
+    assert r["members"]
+    arrivals(r)[0][1]["sha256"] = "0"
+
+
+@lie("A5")
+def a_guest_resumes_before_it_has_paused(r):
+    arrivals(r)[0][1]["monotonic_ns"] -= 3 * 10**8
+
+
+@lie("A3")
+def a_commit_becomes_an_abort(r):
+    next(
+        m
+        for call in reversed(calls(r, "report"))
+        if call["reply"]["drain"]["id"] == calls(r, "report")[0]["reply"]["drain"]["id"]
+        for m in call["reply"]["moves"]
+        if m["outcome"] == "COMMITTED"
+    )["outcome"] = "ABORTED"
+
+
+@lie("D2")
+def an_export_is_wrong(r):
+    calls(r, "export")[0]["reply"]["sha256"] = "0"
+
+
+@lie("C6")
+def restarts_have_no_events(r):
+    assert r["members"] and Story(r).restarts
+    for call in calls(r, "events"):
+        call["reply"]["events"] = [
+            e for e in call["reply"]["events"] if e["kind"] not in ("restored", "rebooted")
+        ]
+
+
+@lie("B4")
+def no_host_had_lost_power(r):
+    assert r["members"] and Story(r).restarts
+    r["lab"] = [e for e in r["lab"] if e.get("do") not in POWER]
+
+
+@lie("E1")
+def a_running_drain_is_called_safe(r):
+    assert r["members"]
+    next(call for call in calls(r, "drain") if call["reply"]["moves"]["guests"] > 3)["reply"][
+        "safe_to_switch_off"
+    ] = True
+
+
+@lie("E2")
+def safe_while_another_member_is_down(r):
+    said = [call for call in calls(r, "watch") if call["reply"]["places"][0] in r["members"]]
+    assert said
+    for call in said:
+        call["reply"]["safe_to_switch_off"] = True
+
+
+@lie("A8")
+def pages_cross_twice_with_no_fault(r):
+    r["gangs"][0]["twice"] = 1
+
+
+@lie("A10")
+def a_second_is_over_the_cap(r):
+    r["uplinks"]["r01 out"].append([r["end"], r["cap"] / 8 * 1.01])
+
+
+@lie("E7")
+def a_drain_was_not_cancelled(r):
+    drain = next(call for call in calls(r, "drain") if call["reply"]["moves"]["guests"] > 3)
+    r["calls"].append(
+        drain | dict(op="steer", args=dict(drain=drain["reply"]["id"], action="CANCEL", cap=0))
+    )
+
+
+@lie("F4")
+def a_guest_is_said_to_run_too_early(r):
+    call = calls(r, "create")[0]
+    call["end"] = call["begin"]
+
+
+@lie("F12")
+def a_daemon_crashes(r):
+    r["lab"].append(
+        dict(event="crashed", ns=r["end"] * 1e9, program="gangwayd", host="r01-h01", status=-11)
+    )
+
+
+@lie("B4")
+def a_definition_is_lost(r):
+    r["rests"][-1]["libvirt"]["dom-1"]["copies"] = {}
+
+
+@lie("H3")
+def a_title_is_lost(r):
+    next(iter(r["rests"][0]["libvirt"]["dom-2"]["copies"].values()))["title"] = "another"
+
+
+@lie("H1")
+def a_running_domain_is_not_listed(r):
+    assert r["domains"]
+    r["rests"][0]["vms"].pop()
+
+
+@lie("A5")
+def a_domain_runs_on_two_hosts(r):
+    r["doubles"].append([r["end"], "dom-1", ["r01-h01", "r02-h01"]])
+
+
+def main(record):
+    text, before = json.dumps(record), set(rules.check(Story(record)))
+    missed = 0
+    for promise, change in LIES:
+        false = json.loads(text)
+        try:
+            change(false)
+        except (AssertionError, IndexError, KeyError, StopIteration):
+            print(f"does not apply  {change.__name__}")
+            continue
+        new = [
+            each for each in set(rules.check(Story(false))) - before if promise in each[1].split()
+        ]
+        missed += not new
+        print(
+            f"caught as {promise:4}  {change.__name__}: {new[0][3][:110]}"
+            if new
+            else f"MISSED          {change.__name__}",
+            flush=True,
+        )
+    print(f"The rules missed {missed} lies." if missed else "The rules objected to every lie.")
+    return int(bool(missed))

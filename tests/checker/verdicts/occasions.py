@@ -1,0 +1,149 @@
+"""What a record must contain before a promise that it does not break counts as held."""
+
+from collections import Counter
+
+from independent.rules.story import Story as CampaignStory
+
+from .story import POWER
+
+# The promise, and the occasions that it needs. After a semicolon, what the rules leave out.
+# A promise that is not here has no rule in either checker.
+NEEDS = {
+    "A1": "commits",
+    "A2": "campaign-aborts",
+    "A3": "commits aborts",
+    "A4": "commits faults rests",
+    "A5": "commits restarts",
+    "A6": "restarts rests",
+    "A7": "restores",
+    "A8": "calm-drains",
+    "A9": "campaign-resends",
+    "A10": "busy-seconds",
+    "A11": "campaign-throttles; not the order of the remedies",
+    "A12": "campaign-commits campaign-faults",
+    "B1": "faults",
+    "B2": "lost-disks",
+    "B3": "group rack-cap faults",
+    "B4": "restarts",
+    "B5": "faults rests",
+    "C1": "partition restarts",
+    "C2": "kill rests",
+    "C3": "campaign-commits; with 5 s of slack",
+    "C4": "restarts",
+    "C5": "restores",
+    "C6": "restarts",
+    "C7": "failed-guests; not a lack of room",
+    "C8": "campaign-undone",
+    "C9": "slow_drain_and_power_loss restores",
+    "C11": "campaign-full-reads",
+    "D1": "restores lost-disks",
+    "D2": "export",
+    "D3": "lost-disks rests",
+    "D4": "prune",
+    "D5": "campaign-domains; not the space",
+    "D6": "safe",
+    "E1": "safe",
+    "E2": "members_down",
+    "E3": "cordon commits",
+    "E4": "report",
+    "E5": "hung-disk; with a minute of slack, and not the 10 s",
+    "E6": "campaign-commits",
+    "E7": "steer",
+    "E8": "steered",
+    "E9": "steer busy-seconds",
+    "E10": "campaign-dry-runs; only that it changes nothing",
+    "E11": "report",
+    "E12": "group commits",
+    "E13": "status; only the memory",
+    "E15": "hung-disk; not the naming",
+    "E16": "campaign-commits",
+    "F1": "group rack-cap cordon faults",
+    "F2": "vms commits",
+    "F3": "refused repeats",
+    "F4": "create",
+    "F5": "delete; not of domains",
+    "F6": "group",
+    "F7": "cordon; not the reply's list",
+    "F8": "events",
+    "F9": "refused; not every field",
+    "F10": "ready no-majority",
+    "F11": "status faults",
+    "F12": "faults",
+    "G1": "store_disks",
+    "G3": "no-majority",
+    "H1": "virsh-destroy virsh-migrate",
+    "H2": "virsh-suspend domain-commits",
+    "H3": "virsh-desc domain-commits",
+    "H4": "domain-restarts",
+    "H6": "domains-on-drained-hosts; not the list of inactive ones",
+    "H8": "virsh-label",
+    "H10": "campaign-faults; only that no guest is left held",
+    "J1": "commits; only by A1",
+    "J2": "commits",
+    "J3": "campaign-commits",
+    "J4": "campaign-cancelled-pauses",
+    "J5": "campaign-throttles",
+    "J6": "campaign-off-rack",
+    "J7": "campaign-failed-starts",
+    "J8": "campaign-undone",
+    "J9": "campaign-slow-disks",
+    "J10": "campaign-commits",
+    "J11": "campaign-commits",
+    "J12": "campaign-commits",
+}
+
+
+def in_record(s):
+    found = Counter({op: len(s.ok(op)) for op in list(s.calls)})
+    found.update(fault.do for fault in s.faults)
+    found.update(each["theme"] for each in s.r["rounds"])
+    found.update(f"virsh-{act['verb']}" for act in s.r.get("acts", ()) if act["ok"])
+    kind = "" if s.r["members"] else "domain-"
+    found[f"{kind}commits"] = sum(map(len, s.commits.values()))
+    found[f"{kind}restarts"] = len(s.restarts)
+    lasts = [sightings[-1][1] for sightings in s.sightings.values()]
+    spans = [(s.at(d["started_unix_ms"]), d) for d in lasts if d["moves"]["committed"]]
+    found.update(
+        {
+            "requests": len(s.r["calls"]),
+            "all-drains": len(lasts),
+            "faults": len(s.faults),
+            "rests": len(s.r["rests"]),
+            "aborts": sum(move.outcome == "ABORTED" for move in s.moves.values()),
+            "restores": sum(event.kind == "restored" for event in s.restarts),
+            "lost-disks": sum(fault.do in POWER[1:] for fault in s.faults),
+            "calm-drains": sum(not s.struck(at - 5, at + d["elapsed_seconds"]) for at, d in spans),
+            "busy-seconds": sum(map(len, s.r["uplinks"].values())) // 4,
+            "safe": sum(d["safe_to_switch_off"] for each in s.sightings.values() for _, d in each),
+            "refused": len(s.calls["refused"]),
+            "repeats": sum(bool(call.get("doubts")) for call in s.r["calls"]),
+            "failed-guests": len(s.calls["reboot"]),
+            "no-majority": sum(c.reply["unconfirmed"] for c in s.ok("status")),
+            "domains-on-drained-hosts": len(s.r.get("present", ())),
+        }
+    )
+    return found
+
+
+def in_campaign(record):
+    story = CampaignStory(record)
+    drains = [drain.last for drain in story.drains.values()]
+    outcomes = Counter(move.outcome for move in story.moves.values())
+    found = {
+        "requests": len(record.calls),
+        "drains": len(drains),
+        "faults": len(record.faults),
+        "commits": outcomes["COMMITTED"],
+        "aborts": outcomes["ABORTED"],
+        "undone": len(story.undone()),
+        "resends": sum(drain["resent"] for drain in drains),
+        "throttles": sum(bool(share) for *_, share in record.slowings),
+        "full-reads": sum(drain["moves"].get("read_in_full", 0) for drain in drains),
+        "cancelled-pauses": sum(drain["moves"].get("pauses_cancelled", 0) for drain in drains),
+        "domains": sum(guest.startswith("linux") for guest in story.commits),
+        "dry-runs": len(record.dry_runs),
+        "off-rack": sum(event["kind"] == "off_rack" for event in story.events),
+        "failed-starts": len(record.dead_copies),
+        "slow-disks": sum(fault.do == "slow-disk" for fault in record.faults),
+    }
+    return Counter({f"campaign-{what}": count for what, count in found.items()})

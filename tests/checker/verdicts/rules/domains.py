@@ -1,0 +1,89 @@
+"""Domains are as their owners left them, in exactly one place."""
+
+import itertools
+from types import SimpleNamespace as Bag
+
+from ..story import POWER
+
+
+def domains_do_as_their_owners_say(s):
+    for at, name, hosts in s.r.get("doubles", ()):
+        yield "A5 H4", at, f"libvirt had {name} running on {hosts}"
+    for name, first in s.r.get("domains", {}).items():
+        acts = [Bag(**act) for act in s.r["acts"] if act["domain"] == name]
+        moves = [m for m in s.moves.values() if m.guest == name and m.opened]
+        known, since = dict(first), 0
+        for rest in s.r["rests"]:
+            at, found = rest["at"], rest["libvirt"][name]
+            lately, dark = [a for a in acts if since < a.begin < at], s.struck(
+                since, at, s.racks, POWER
+            )
+            if len(found["copies"]) != 1 or not all(
+                copy["persistent"] for copy in found["copies"].values()
+            ):
+                yield "B4 H3", at, f"{name} is not defined in exactly one place: { {h: (c['state'], c['persistent']) for h, c in found['copies'].items()} }"
+            active = [host for host, copy in found["copies"].items() if copy["state"] != "shut off"]
+            listed = [vm["host"] for vm in rest["vms"] if vm["name"] == name]
+            if rest["settled"] and not active == listed == found["qemus"]:
+                yield "H1", at, f"{name} is active on {active}, listed on {listed}, and has QEMUs on {found['qemus']}"
+            copy = (
+                found["copies"].get(active[0])
+                if active
+                else next(iter(found["copies"].values()), None)
+            )
+            for what in known if copy else ():
+                allowed, last = {known[what]}, None
+                for act in lately:
+                    if act.what == what:
+                        allowed, last = (
+                            ({act.value}, act) if act.ok else (allowed | {act.value}, last)
+                        )
+                    elif (
+                        act.what == "place" and what == "autostart"
+                    ):  # virsh migrate does not carry it
+                        allowed = allowed | {False}
+                if (
+                    dark and what == "state"
+                ):  # a paused domain is booted again, and so is one with autostart or one that had only just stopped
+                    allowed |= {"running"}
+                if copy[what] not in allowed:
+                    near = last and [
+                        f"{m.outcome} move from {m.opened - last.end:+.2f} to {m.decided - last.end:+.2f} s"
+                        for m in moves
+                        if m.opened - 1 < last.end < m.decided + 1
+                    ]
+                    promise = {"state": "H1 H2", "tenant": "H8"}.get(what, "H3 B4")
+                    yield promise, last.end if last else at, f"{what} of {name} is {copy[what]!r}, not {allowed}" + (
+                        f" as `{last.verb}` on {last.host} left it; {near}" if last else ""
+                    )
+                known[what] = copy[what]
+            since = at
+
+
+def plugged_disks_stay(s):
+    for act in s.r.get("acts", ()):
+        rest = next((rest for rest in s.r["rests"] if rest["at"] > act["end"]), None)
+        if rest and act["what"] == "disk" and act["ok"]:
+            for host, copy in rest["libvirt"][act["domain"]]["copies"].items():
+                if act["value"] not in copy["disks"]:
+                    yield "H3 B4", act["end"], f"{act['domain']} lacks {act['value']} on {host}"
+
+
+def no_domain_runs_where_it_is_safe(s):
+    for there in s.r.get("present", ()):
+        for call, said in itertools.chain(*s.sightings.values()):
+            during = there["since"] < call.begin and call.end < there["until"]
+            if (
+                during
+                and said["safe_to_switch_off"]
+                and there["host"] in s.hosts_of(said["places"])
+            ):
+                promises = "E1 H6 E4" if call.via == "cli" else "E1 H6"
+                yield promises, call.end, f"{there['host']} is called safe, and runs {there['domain']}"
+
+
+RULES = (
+    plugged_disks_stay,
+    no_domain_runs_where_it_is_safe,
+    domains_do_as_their_owners_say,
+)

@@ -1,0 +1,59 @@
+"""The runs of a whole check. Each has a lab of its own, and leaves its record in a file."""
+
+import gzip
+import json
+import os
+import shutil
+import tempfile
+from pathlib import Path
+
+from harness import Lab, execute
+
+from .aimed import AimedAtDomains, AimedAtGuests
+
+# Each takes about five minutes.
+RUNS = {
+    "hosts": (
+        AimedAtGuests,
+        "steered storm_of_hosts create_on_a_dead_host slow_drain_and_power_loss guests_die blackout",
+    ),
+    "control": (AimedAtGuests, "storm_of_control members_down store_disks severed_links"),
+    "disks": (AimedAtGuests, "old_disks every_replica_lost full_and_slow_disks hung_destination"),
+    "requests": (
+        AimedAtGuests,
+        "late_request overlapping uncordon_and_drain_again prune_while_a_host_is_off long_history",
+    ),
+    "domains": (
+        AimedAtDomains,
+        "owners_alone drain_calmly drain_and_steer drain_with_dead_daemons drain_with_power_loss"
+        " drain_with_everything drain_with_everything",
+    ),
+    "aimed-domains": (
+        AimedAtDomains,
+        "start_behind_a_silent_daemon label_after_a_migration migrate_and_lose_power"
+        " edit_and_lose_power plug_disks_in_a_move restart_libvirt_in_a_move blackout"
+        " migrate_in_a_cut_off_rack",
+    ),
+}
+
+
+def record(name, seed, file, themes=None):
+    """Keeps the daemons' logs beside the record, for whoever looks into an objection."""
+    kind, usual = RUNS[name]
+    scratch = os.environ.get("GANGWAY_LAB_SCRATCH", "/var/tmp")
+    lab, player = Lab(Path(tempfile.mkdtemp(prefix="promises-", dir=scratch))), None
+    try:
+        scenario = lab.write(kind.document(lab.folder, seed))
+        execute("gangway-lab", "up", scenario, "--dir", lab.layout.root, "--witness")
+        player = kind(lab, seed)
+        player.play(themes or usual.split())
+    finally:
+        lab.down()
+        if player and "end" in player.r:
+            with gzip.open(file, "wt", compresslevel=1) as out:
+                json.dump(player.r, out)
+            (logs := file.with_suffix(".logs")).mkdir(exist_ok=True)
+            for host in player.hosts:
+                if (log := lab.layout.host(host).log).exists():
+                    shutil.copy(log, logs / host)
+        shutil.rmtree(lab.folder, ignore_errors=True)

@@ -1,0 +1,192 @@
+"""A record, put in order: its calls, faults, moves, events and instances of guests."""
+
+import collections
+import math
+from types import SimpleNamespace as Bag
+
+
+POWER = ("power-loss", "wipe", "stale-disk")
+LOSS = (*POWER, "guest-dies")
+SILENT = (*POWER, "kill", "pause", "partition", "one-way")
+CONTROL = ["control-1", "control-2", "control-3"]
+
+
+class Story:
+    def __init__(self, r):
+        self.r, self.racks = r, r["racks"]
+        self.calls = collections.defaultdict(list)
+        for call in sorted(r["calls"], key=lambda call: call["end"]):
+            self.calls[call["op"]].append(Bag(**call))
+        self.faults = [
+            Bag(
+                **f
+                | {"since": f["begin"], "end": f["end"] or math.inf, "until": f["end"] or math.inf}
+            )
+            for f in r["own_faults"]
+        ]
+        for e in r[
+            "lab"
+        ]:  # certainly in force from `since` to `until`, and possibly from `begin` to `end`
+            if e["event"] == "struck":
+                at = e["ns"] / 1e9
+                self.faults.append(
+                    Bag(
+                        do=e["do"],
+                        target=e["target"],
+                        hosts=e["hosts"],
+                        begin=at,
+                        since=at + 1,
+                        end=math.inf,
+                        until=math.inf,
+                    )
+                )
+            elif e["event"] == "undone":
+                fault = next(
+                    f
+                    for f in self.faults
+                    if f.end == math.inf and (f.do, f.hosts) == (e["do"], e["hosts"])
+                )
+                fault.end, fault.until = e["ns"] / 1e9, e["ns"] / 1e9 - 1
+        for fault in self.faults:  # a kill or a loss of power ends a pause, and the latter a kill
+            for other in self.faults:
+                if (
+                    fault.do in ("pause", "kill")
+                    and other is not fault
+                    and other.do in (*POWER, "kill")
+                    and set(other.hosts) & set(fault.hosts)
+                    and other.begin < fault.end
+                    and other.end > fault.begin
+                ):
+                    fault.until = min(fault.until, other.until)
+        self.sightings = collections.defaultdict(list)
+        self.moves, self.events = {}, {}
+        for call in sorted(
+            self.ok("drain", "watch", "steer", "report", "drains"), key=lambda call: call.end
+        ):
+            for drain in (
+                call.reply["drains"]
+                if call.op == "drains"
+                else [call.reply.get("drain", call.reply)]
+            ):
+                if "state" in drain:
+                    self.sightings[drain["id"]].append((call, drain))
+            for move in call.reply["moves"] if call.op == "report" else ():
+                times = {
+                    key: self.at(move[f"{key}_unix_ms"])
+                    for key in ("opened", "decided", "handed_over")
+                }
+                self.moves[move["id"]] = Bag(**move, **times)
+        for call in self.ok("events"):
+            self.events |= {
+                e["sequence"]: Bag(**e, at=self.at(e["unix_ms"])) for e in call.reply["events"]
+            }
+        self.restarts = [
+            e for _, e in sorted(self.events.items()) if e.kind in ("restored", "rebooted")
+        ]
+        self.instances = {guest: self._instances(lines) for guest, lines in r["logs"].items()}
+        self.lists = [
+            (call, {vm["name"]: vm for vm in call.reply["vms"]}) for call in self.ok("vms")
+        ]
+        self.statuses = [call for call in self.ok("status") if not call.reply["unconfirmed"]]
+        self.commits = collections.defaultdict(list)
+        for move in sorted(self.moves.values(), key=lambda move: move.decided or 0):
+            if move.outcome == "COMMITTED":
+                pauses = [
+                    l
+                    for l in r["logs"].get(move.guest, ())
+                    if l["event"] == "pause"
+                    and l["host"] == move.source
+                    and move.opened - 0.1 <= l["monotonic_ns"] / 1e9 <= move.handed_over + 0.1
+                ]
+                move.sha = pauses[-1].get("sha256") if pauses else None
+                move.paused = pauses[-1]["monotonic_ns"] / 1e9 if pauses else move.handed_over
+                self.commits[move.guest].append(move)
+
+    def _instances(self, lines):
+        found, every = {}, []
+        for line in lines:
+            at = line["monotonic_ns"] / 1e9
+            if line["event"] == "start" or line.get("loaded") or line["pid"] not in found:
+                alive, dead = self.r["lives"].get(str(line["monotonic_ns"])) or self.r["lives"].get(
+                    str(line["pid"]), (at, at)
+                )
+                found[line["pid"]] = Bag(
+                    host=line["host"],
+                    pid=line["pid"],
+                    born=at,
+                    first=line,
+                    alive=alive,
+                    dead=dead or math.inf,
+                    runs=[],
+                    paused=True,
+                )
+                every.append(found[line["pid"]])
+            it = found[line["pid"]]
+            if line["event"] == "pause":
+                if it.runs and not it.paused:
+                    it.runs[-1][1] = at
+            else:
+                it.runs.append([at, max(at, it.alive)])
+            it.paused = line["event"] == "pause"
+        return every
+
+    def at(self, unix_ms):
+        return unix_ms / 1000 - self.r["unix"] if unix_ms else None
+
+    def ok(self, *ops):
+        return [call for op in ops for call in self.calls[op] if call.ok]
+
+    def struck(self, begin, end, hosts=None, kinds=None):
+        return [
+            f
+            for f in self.faults
+            if f.begin <= end
+            and f.end >= begin
+            and (hosts is None or set(hosts) & set(f.hosts))
+            and (kinds is None or f.do in kinds)
+        ]
+
+    def surely(self, host, begin, end, kinds=SILENT):
+        return any(
+            f.since <= begin and end <= f.until and host in f.hosts and f.do in kinds
+            for f in self.faults
+        )
+
+    def hosts_of(self, places):
+        return {host for host, rack in self.racks.items() if host in places or rack in places}
+
+    def cordons(self):
+        """The writes to each place's cordon."""
+        writes = collections.defaultdict(list)
+        for call in self.calls["cordon"] + self.calls["drain"]:
+            if call.ok or not refusal(call):
+                for place in call.args["places"]:
+                    writes[place].append(
+                        (call.begin, call.end if call.ok else math.inf, call.args.get("on", True))
+                    )
+        return writes
+
+    def cordoned(self):
+        """(hosts, from, until): surely cordoned."""
+        for place, writes in self.cordons().items():
+            for _, end, on in writes:
+                if on and not any(not w[2] and w[0] < end < w[1] for w in writes):
+                    yield self.hosts_of([place]), end, min(
+                        (w[0] for w in writes if not w[2] and w[0] > end), default=math.inf
+                    )
+
+
+def refusal(call):
+    """It surely had no effect."""
+    if call.via == "cli":
+        return (
+            call.status in (1, 2)
+            and "safe to repeat" not in call.said
+            and "waiting for" not in call.said
+            and call.end - call.begin < 1
+        )
+    return call.status in (400, 403, 404, 409, 507) and not call.doubts
+
+
+def deleted(s, guest, by):
+    return any(call.args["name"] == guest and call.begin <= by for call in s.calls["delete"])

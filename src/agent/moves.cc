@@ -116,6 +116,10 @@ Task<proto::MoveBegun> Moves::receive(proto::BeginMove request, net::ConnectionP
   auto lock = std::make_shared<Semaphore::Permit>(co_await slot->lock.acquire());
   GANGWAY_CHECK(!slot->move);
   co_await destroy_leftovers(*record, request.guest());
+  if (record->definition().has_libvirt()) {
+    const std::string taken = co_await domains_->reconciler().why_uuid_is_taken(*record);
+    if (!taken.empty()) throw Error(Error::kConflict, "{}", taken);
+  }
   const auto session = co_await dedup_.session(record->move().gang());
   co_await replication::unlock(vault_, host_.ledger.unfenced(), record->move().gang());
   session->writer();

@@ -68,27 +68,33 @@ Task<> SourceMove::transfer() {
   phase_ = Phase::kDeciding;
 }
 
-// A guest whose root has not been sent runs again at once. Any other waits for the ledger's answer.
+// The pre-copy's tasks use this object, so they must end before anything is thrown.
 Task<> SourceMove::learn_outcome() {
+  const auto error = co_await try_await(await_decision());
+  if (precopy_) {
+    co_await pages_->finish();
+    co_await precopy_->preparer().finish();
+    // Its last pass may have made the hypervisor ready once more.
+    if (decision_ == RunDecision::kRun) co_await opened_->departing.resume();
+  }
+  if (error) throw Error(*error);
+  close_stats();
+  const bool has_gone = decision_ != RunDecision::kRun && handover_.has_sent_root();
+  advance(phase_, Phase::kDeciding, has_gone ? Phase::kHandedOver : Phase::kAborted);
+}
+
+// A guest whose root has not been sent runs again at once. Any other waits for the ledger's answer.
+Task<> SourceMove::await_decision() {
   DepartingGuest& departing = opened_->departing;
   if (precopy_) precopy_->end_read_turn();
   if (precopy_ && co_await precopy_->preparer().wait_for_quiet_stop())
     departing.note_may_be_paused();
   if (handover_.local_decision() == RunDecision::kRun) co_await departing.resume();
-  if (redirect_) co_await open_successor();
+  if (redirect_) co_await try_await(open_successor());  // the ledger may refuse a leader's order
   if (pages_ && !handover_.has_sent_root() && !redirect_) co_await pages_->wind_down();
   // The connection stays open meanwhile, or the destination might abort first, for a wrong reason.
   decision_ = co_await ledger_.await_outcome(handover_);
   if (decision_ == RunDecision::kRun) co_await departing.resume();
-  if (precopy_) {
-    co_await pages_->finish();
-    co_await precopy_->preparer().finish();
-    // Its last pass may have made the hypervisor ready once more.
-    if (decision_ == RunDecision::kRun) co_await departing.resume();
-  }
-  close_stats();
-  const bool has_gone = decision_ != RunDecision::kRun && handover_.has_sent_root();
-  advance(phase_, Phase::kDeciding, has_gone ? Phase::kHandedOver : Phase::kAborted);
 }
 
 Task<RunDecision> SourceMove::report_abort() {

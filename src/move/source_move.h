@@ -62,6 +62,7 @@ class SourceMove {
     DepartingGuest departing;
   };
 
+  Task<> await_decision();
   Task<> report_stats();
   Task<> send_pages_and_root();
   Task<> refuse_if_unmovable();

@@ -1,11 +1,13 @@
 #include "net/https.h"
 
-#include "net/network.h"
+#include "net/resolve.h"
 
 #include <boost/asio/write.hpp>
 
 namespace gangway::net {
 namespace {
+
+constexpr Duration kResolveTimeout = 10s;
 
 constexpr std::pair<Error::Kind, http::status> kStatuses[] = {
     {Error::kInvalid, http::status::bad_request},
@@ -25,7 +27,8 @@ HttpsStream::HttpsStream(asio::ip::tcp::socket socket, Credentials& credentials)
 
 Task<Identity> HttpsStream::connect(std::string address) {
   buffer.reserve(64 * kKiB);  // Beast reads no more at a time than there is room for
-  co_await tls.next_layer().async_connect(parse_address(address), asio::use_awaitable);
+  const auto endpoint = co_await resolve(address, address, kResolveTimeout);
+  co_await tls.next_layer().async_connect(endpoint, asio::use_awaitable);
   tls.next_layer().socket().set_option(asio::ip::tcp::no_delay(true));
   co_await tls.async_handshake(asio::ssl::stream_base::client, asio::use_awaitable);
   co_return peer_identity(tls.native_handle());

@@ -18,6 +18,7 @@ struct Destination {
   const std::string label;  // for logs
   bool stopped = false;
 
+  bool is_within_rack() const { return source->peer().rack == session->rack(); }
   bool is_abandoned() const { return stopped || session->stopped(); }
   void check_not_abandoned() const;  // throws Error::kFailed
 

@@ -22,6 +22,9 @@ class DomainReconciler {
 
   // Whether libvirt has the instance's definition. An arriving one gets it after the handover.
   bool is_defined(const guest::LocalGuest& instance) const;
+  // Why this host must not take that domain from another, or an empty text. Another host wrote the
+  // record, so its UUID does not show that a definition which is here already is that guest's.
+  Task<std::string> why_uuid_is_taken(proto::GuestRecord record);
 
  private:
   Task<> end_unless_wanted(std::shared_ptr<guest::LocalGuest> instance, const Record& record);

@@ -67,8 +67,9 @@ pid_t spawn_child(std::vector<std::string> command, const File& shared) {
 }  // namespace
 
 std::string address_of(const std::string& client_address, Port port) {
-  return fmt::format("{}:{}", client_address.substr(0, client_address.rfind(':')),
-                     net::parse_address(client_address).port() + static_cast<int>(port));
+  const size_t colon = client_address.rfind(':');
+  return fmt::format("{}:{}", client_address.substr(0, colon),
+                     std::stoi(client_address.substr(colon + 1)) + static_cast<int>(port));
 }
 
 std::string peer_url(const std::string& client_address) {

@@ -207,7 +207,7 @@ class Host final : public DomainHost {
     });
   }
 
-  Path guards_dir() const override { return "/etc/libvirt/gangway"; }
+  Path guards_dir() const override { return kGuardsDir; }
 
   void install_guard(const Path& guarded, const Path& permitted) override {
     if ((guarded.string() + permitted.string()).find_first_of("'\"$`\\") != std::string::npos) {

@@ -42,7 +42,12 @@ TEST(Access, AllowsWhatOrdinaryDomainsHave) {
       </os>
       <devices><emulator>/usr/libexec/qemu-kvm</emulator>
         <disk type='file' device='cdrom'><target dev='sda'/><readonly/></disk>
-        <interface type='network'><source network='default'/><target dev='vnet7'/></interface>
+        <disk type='file' snapshot='no'><driver discard='unmap' discard_no_unref='on'/>
+          <source index='1'><seclabel model='dac' relabel='no'/></source></disk>
+        <interface type='network'><source network='default' portid='1'/><target dev='vnet7'/>
+          <driver txmode='timer'><host csum='off' tso4='off'/></driver></interface>
+        <serial type='spiceport'><source channel='a'/><address type='isa' iobase='0x3f8'/></serial>
+        <graphics type='vnc' keymap='de'/>
         <console type='pty' tty='/dev/pts/3'><source path='/dev/pts/3'/></console>
         <channel type='spicevmc'><target type='virtio' name='com.redhat.spice.0'/></channel>
         <redirdev bus='usb' type='spicevmc'/><audio id='1' type='spice'/>
@@ -75,6 +80,14 @@ TEST(Access, RefusesWhatReachesTheHost) {
       {devices("<serial type='tcp'/>"), "use devices/serial[tcp]"},
       {devices("<serial type='pty'><log file='/etc/passwd'/></serial>"), "write /etc/passwd"},
       {devices("<graphics type='vnc' socket='/run/x'/>"), "write /run/x"},
+      {devices("<graphics type='spice'><gl enable='no' rendernode='etc'/></graphics>"),
+       "use gl/@rendernode"},
+      {devices("<video><model><acceleration rendernode='etc'/></model></video>"), "@rendernode"},
+      {devices("<graphics type='vnc' keymap='etc/shadow'/>"), "use graphics/@keymap"},
+      {devices("<video future='x'/>"), "use video/@future"},
+      {"<os><nvram template='/dev/urandom'/></os>", "use nvram/@template"},
+      {devices("<disk type='file'><source><seclabel relabel='yes'/></source></disk>"),
+       "use source/seclabel"},
       {devices("<filesystem/>"), "use devices/filesystem"},
       {devices("<disk type='block'><source dev='sda'/></disk>"), "write sda"},
       {devices("<interface type='bridge'><target dev='tap0'/></interface>"), "interface/target"},

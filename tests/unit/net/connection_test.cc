@@ -206,6 +206,16 @@ TEST_F(Connections, HangingUpReleasesThoseWhoWaitForASilentPeer) {
   EXPECT_THAT(failures, testing::Each(HasSubstr("the leader no longer lists this host as live")));
 }
 
+TEST_F(Connections, SilentOnesKeepNobodyOut) {
+  std::vector<asio::ip::tcp::socket> silent;
+  for (int i = 0; i < 600; ++i) {
+    silent.emplace_back(loop()).connect(parse_address(server_.address()));
+    loop().restart();
+    loop().poll();
+  }
+  EXPECT_TRUE(dial(client_)->is_open());
+}
+
 TEST_F(Connections, CarryErrorsAcrossAndStayOpen) {
   const ConnectionPtr connection = dial(client_);
   EXPECT_THAT([&] { result_of(connection->call<Done>(proto::Pausing())); },

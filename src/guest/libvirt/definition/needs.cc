@@ -106,6 +106,7 @@ std::string Needs::why_unmet(const std::string& need) {
   std::istringstream words(need);
   const std::string kind = word(words);
   if (kind == "machine") return why_no_machine(words);
+  if (kind == "vacant") return why_not_vacant(word(words));
   if (kind == "cpu") return why_no_cpu(words);
   if (Set{"run", "read", "write", "use"}.contains(kind)) return why_forbidden(need, allowed_);
   if (kind == "storage" || kind == "name") {
@@ -174,7 +175,21 @@ std::string Needs::why_name_is_taken(const std::string& uuid, const std::string&
   const DomainHandle same = find_domain(connection_, uuid);
   const DomainHandle namesake(virDomainLookupByName(connection_, name.c_str()));
   if (same && virDomainGetName(same.get()) != name) return "has it under another name";
-  return namesake && !same ? "has another domain of the same name" : "";
+  if (!same) return namesake ? "has another domain of the same name" : "";
+  // This foretells the agent's answer. An active one is the domain itself, and so is a noted one.
+  std::error_code ignored;
+  const bool is_known = virDomainIsActive(same.get()) == 1 ||
+                        std::filesystem::exists(Path(kGuardsDir) / uuid, ignored);
+  return is_known ? "" : why_not_vacant(uuid);
+}
+
+// Any host can claim any UUID, and would get that domain's definition, firmware variables and TPM.
+std::string Needs::why_not_vacant(const std::string& uuid) {
+  constexpr char kSetting[] = "replace-definitions";
+  if (std::ranges::count(allowed_, kSetting) != 0 || !find_domain(connection_, uuid)) return "";
+  return fmt::format(
+      "has a definition of its own with that UUID (undefine it, or add \"{}\" to its guests.allow)",
+      kSetting);
 }
 
 }  // namespace gangway::guest::libvirt

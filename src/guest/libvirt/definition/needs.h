@@ -4,6 +4,7 @@
 //   bridge NAME     interface NAME       network NAME     secret UUID     filter NAME
 //   file PATH                            storage IDENTITY PATH
 //   name UUID NAME     no other domain has that name, and this one has no other
+//   vacant UUID        no domain has that UUID, or the administrator lets it be replaced
 //
 // So is each access of access.h.
 // Storage is named by its directory, so a fleet's domains have few distinct needs. The calls
@@ -15,6 +16,8 @@
 #include "guest/libvirt/definition/access.h"
 
 namespace gangway::guest::libvirt {
+
+constexpr char kGuardsDir[] = "/etc/libvirt/gangway";  // the notes of agent/domains/notes.h
 
 // Remembers libvirt's answers about the host, so it should not live long.
 class Needs {
@@ -31,6 +34,7 @@ class Needs {
   std::string why_no_machine(std::istream& words);
   std::string why_no_cpu(std::istream& words);
   std::string why_name_is_taken(const std::string& uuid, const std::string& name);
+  std::string why_not_vacant(const std::string& uuid);
   bool has_named(const std::string& kind, const std::string& name);
 
   virConnectPtr connection_;

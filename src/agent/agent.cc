@@ -69,6 +69,7 @@ Agent::Agent(net::Network& network, Settings settings)
   ledger_.on_store_changed = [this] {
     member_.leave();
     registration_.on_store_changed();
+    if (domains_) domains_->on_store_changed();
   };
 }
 

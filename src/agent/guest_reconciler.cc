@@ -122,6 +122,17 @@ Task<std::set<std::string>> GuestReconciler::find_unmanaged() {
 // Throws Error::kCorrupt if the ledger and this host contradict each other.
 Task<> GuestReconciler::reconcile(std::string guest) {
   auto record = co_await ledger_.confirm(guest);
+  // This instance is the guest, and no copy of it. To end it would end the guest.
+  for (const auto& local_guest : guests_.of(guest)) {
+    if (!record || record->instance() != local_guest->instance() || record->owner() == self_.host ||
+        !local_guest->vmm().is_alive()) {
+      continue;
+    }
+    throw Error(Error::kCorrupt,
+                "it runs here, but the ledger has this very instance on {0}. If this host was "
+                "called {0}, give it that name back, and drain it before you rename it",
+                record->owner());
+  }
   if (record && record->has_move()) {
     const auto local_guests = guests_.of(guest);
     const uint64_t move = record->move().id();

@@ -89,6 +89,7 @@ Task<proto::MoveEnded> Moves::send(proto::MoveOrder order) {
   slot->move = {order.id(), std::bind_front(&move::SourceMove::cancel, &sender), &sender};
   if (local_guests[0]->definition().has_libvirt()) {
     sender.ask_for_veto = [&] { return domains_->why_it_must_stay(local_guests[0], order); };
+    sender.before_root = [&] { return domains_->check_unchanged(local_guests[0]); };
   }
   const auto error = co_await try_await(leave(sender, local_guests[0]));
   if (domains_ != nullptr) domains_->note_move_ended(order.id());
@@ -124,6 +125,12 @@ Task<proto::MoveBegun> Moves::receive(proto::BeginMove request, net::ConnectionP
   co_await replication::unlock(vault_, host_.ledger.unfenced(), record->move().gang());
   session->writer();
   const InstanceId instance = instance_made_by(MoveId{request.id()});
+  if (record->definition().has_libvirt()) {
+    // That one's note of arrival must not be replaced.
+    if (guests_.domain(record->definition().libvirt().uuid()))
+      throw Error(Error::kConflict, "the destination has the same domain as another guest");
+    domains_->note_arrival(record->definition().libvirt(), instance);
+  }
   const auto local_guest = co_await guests_.create(record->definition(), instance,
                                                    guest::Start::kEmpty, {}, request.offer());
   std::shared_ptr<move::DestinationMove> receiver;
@@ -149,7 +156,9 @@ Task<> Moves::destroy_leftovers(const proto::GuestRecord& record, const std::str
   for (const auto& local_guest : guests_.of(guest)) {
     if (ledger::may_run(record, host_.ledger.self(), local_guest->instance()) !=
             RunDecision::kEnd ||
-        local_guest->has_run_here()) {
+        local_guest->has_run_here() || record.instance() == local_guest->instance() ||
+        (local_guest->definition().has_libvirt() &&
+         (domains_ == nullptr || !domains_->has_arrived(*local_guest)))) {
       reconciler_.reconcile_soon(guest);
       throw Error(Error::kConflict, "the destination already has an instance of that guest");
     }

@@ -70,10 +70,70 @@ Task<> stand_by(net::Network& network, Records& records, ledger::Election& elect
 
 Coordinator::Coordinator(net::Network& network, ledger::Ledger& ledger, ledger::Election& election,
                          Settings settings)
-    : network_(network), election_(election), settings_(std::move(settings)), records_(ledger) {}
+    : network_(network), election_(election), own_settings_(std::move(settings)), records_(ledger) {
+  records_.settings.observe([this](auto&&...) {
+    settings_.copies = 0;
+    settings_.restart_domains = true;
+    for (const auto& [name, each] : all_settings()) {
+      settings_.copies = std::max(settings_.copies, each.copies());
+      settings_.restart_domains &= each.restart_domains();
+    }
+  });
+}
+
+std::map<std::string, proto::ControlSettings> Coordinator::all_settings() const {
+  const std::string& self = network_.identity().name;
+  const etcd::Members& members = own_settings_.store_members;
+  std::map<std::string, proto::ControlSettings> all;
+  for (const auto& [name, stored] : records_.settings.all()) {
+    // A host that has left the store's members is no control host any more.
+    if (members.contains(name) || !members.contains(self)) all[name] = stored.record;
+  }
+  all[self].set_copies(own_settings_.copies);
+  all[self].set_restart_domains(own_settings_.restart_domains);
+  return all;
+}
+
+std::vector<std::string> Coordinator::differing_settings() const {
+  std::vector<std::string> copies, restarts, differing;
+  bool copies_differ = false;
+  bool restarts_differ = false;
+  for (const auto& [name, each] : all_settings()) {
+    copies.push_back(fmt::format("{} on {}", each.copies(), name));
+    restarts.push_back(fmt::format("{} on {}", each.restart_domains(), name));
+    copies_differ |= each.copies() != settings_.copies;
+    restarts_differ |= each.restart_domains() != settings_.restart_domains;
+  }
+  if (copies_differ) {
+    differing.push_back(
+        fmt::format("control.copies is {}; the highest counts", fmt::join(copies, ", ")));
+  }
+  if (restarts_differ) {
+    differing.push_back(
+        fmt::format("control.restart_domains is {}; false counts", fmt::join(restarts, ", ")));
+  }
+  return differing;
+}
+
+// Again and again, since the store may be replaced.
+Task<> Coordinator::publish_settings() {
+  const std::string& self = network_.identity().name;
+  for (;; co_await sleep(kLookEvery)) {
+    co_await records_.ledger.cache.changed().until(
+        [&] { return records_.ledger.cache.revision() != 0; });
+    const proto::ControlSettings own = all_settings().at(self);
+    const auto [stored, revision] = value_at(records_.settings.all(), self);
+    if (stored.SerializeAsString() == own.SerializeAsString()) continue;
+    etcd::Transaction transaction;
+    records_.settings.overwrite(transaction, self, own);
+    transaction.expect[records_.settings.key(self)] = revision;
+    co_await try_await(records_.ledger.lineage.transact(std::move(transaction)));
+  }
+}
 
 Task<> Coordinator::run() {
   spawn("standing by", stand_by(network_, records_, election_));
+  spawn("publishing this host's settings", publish_settings());
   for (;;) {
     const ledger::Term term = co_await election_.win();
     const auto reconciler =

@@ -37,11 +37,18 @@ class Coordinator {
   std::shared_ptr<Reconciler> reconciler() const;            // throws unless leading
   Task<std::shared_ptr<Reconciler>> confirmed_reconciler();  // the same, after catch_up()
   Records& records() { return records_; }
+  // Says which of the control hosts' settings differ. The safest is in force meanwhile.
+  std::vector<std::string> differing_settings() const;
 
  private:
+  Task<> publish_settings();
+  std::map<std::string, proto::ControlSettings> all_settings() const;  // by control host
+
   net::Network& network_;
   ledger::Election& election_;
-  const Settings settings_;
+  const Settings own_settings_;
+  Settings settings_ =
+      own_settings_;  // with the safest `copies` and `restart_domains` of all hosts
   Records records_;
   std::shared_ptr<Reconciler> reconciler_;
 };

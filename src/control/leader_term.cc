@@ -28,6 +28,7 @@ Task<bool> LeaderTerm::write(etcd::Transaction transaction, std::optional<Event>
     record.set_subject(event->subject);
     record.set_drain(event->drain);
     record.set_text(event->text);
+    record.set_by_host(event->by_host);
     records_.events.put(transaction, event_name(last_event_), 0, record);
   }
   bool written = false;

@@ -8,6 +8,7 @@ namespace gangway::control {
 struct Event {
   std::string actor = "coordinator";
   std::string kind, subject, drain, text;  // as in proto::EventRecord
+  bool by_host = false;
 };
 
 // The kinds of event that a drain's report counts.

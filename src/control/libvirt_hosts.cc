@@ -55,6 +55,8 @@ Task<> LibvirtHosts::ask_about(std::vector<std::string> guests) {
       needs.push_back(fmt::format("name {} {}", domain.uuid(), domain.name()));
       auto& [name, known, own] =
           asked.emplace_back(guests.back(), Known{domain.digest(), now()}, std::vector<uint32_t>());
+      known.move_needs = needs.size();
+      needs.insert(needs.end(), domain.boot_needs().begin(), domain.boot_needs().end());
       for (const std::string& need : needs) {
         const auto [entry, is_new] = numbers.try_emplace(need, numbers.size());
         own.push_back(entry->second);
@@ -80,8 +82,9 @@ Task<> LibvirtHosts::ask_about(std::vector<std::string> guests) {
     absl::erase_if(known_, [](const auto& entry) { return now() > entry.second.asked + kKeepFor; });
     for (auto& [name, known, own] : asked) {
       known.answered = answered;
-      for (const uint32_t need : own) {
-        if (lacking[need]) known.lacking.push_back(lacking[need]);
+      for (size_t i = 0; i < own.size(); ++i) {
+        if (!lacking[own[i]]) continue;
+        (i < known.move_needs ? known.lacking : known.lacking_to_boot).push_back(lacking[own[i]]);
       }
       known_[name] = std::move(known);
     }
@@ -128,6 +131,15 @@ LibvirtHosts::Verdict LibvirtHosts::judge(const proto::GuestDefinition& guest,
     if (found != lacking->end()) return {Verdict::kCannot, found->second};
   }
   return {};
+}
+
+std::string LibvirtHosts::why_not_boot(const proto::GuestDefinition& guest,
+                                       const std::string& host) const {
+  if (!guest.has_libvirt()) return "";
+  for (const auto& lacking : value_at(known_, guest.name()).lacking_to_boot) {
+    if (const auto found = lacking->find(host); found != lacking->end()) return found->second;
+  }
+  return "";
 }
 
 LibvirtHosts::Obstacle LibvirtHosts::why_none_can_run(const proto::GuestDefinition& guest,

@@ -1,5 +1,6 @@
 #include "control/reconciler.h"
 
+#include "control/controllers/notices.h"
 #include "control/controllers/record_gc.h"
 #include "control/doctor/trial.h"
 #include "control/drain/report.h"
@@ -10,6 +11,7 @@ namespace {
 constexpr Duration kTick = 50ms;
 constexpr size_t kGuestsPerStep = 1000;
 constexpr Duration kGcInterval = 5s;
+constexpr Duration kNoticeInterval = 250ms;
 
 }  // namespace
 
@@ -45,6 +47,26 @@ void Reconciler::step(Changes changes) {
   images.step(changes, affected);
 
   if (gc_.is_due()) tidy_up();
+  if (storing_clock_.is_due()) store_clock();
+  if (logging_notices_.is_due()) {
+    const auto log = [this]() -> Task<> { co_await try_await(log_notices(cluster)); };
+    cluster.term.start("logging the hosts' notices", logging_notices_.run(kNoticeInterval, log));
+  }
+}
+
+void Reconciler::store_clock() {
+  const auto store = [this]() -> Task<> {
+    proto::SteadyClock clock;
+    clock.set_ms(cluster.ledger.clock_ms());
+    clock.set_unix_ms(unix_ms());
+    etcd::Transaction transaction;
+    const auto& clocks = cluster.ledger.clocks;
+    clocks.put(transaction, ledger::Ledger::kSteady, clocks.revision(ledger::Ledger::kSteady),
+               clock);
+    co_await try_await(cluster.term.write(std::move(transaction)));
+  };
+  cluster.term.start("storing the clock",
+                     storing_clock_.run(ledger::Ledger::kClockInterval, store));
 }
 
 // What fails is tried again next time.

@@ -38,11 +38,13 @@ class Reconciler {
   void sync_racks();
   void publish_silent_racks();
   void tidy_up();
+  void store_clock();
   std::vector<const std::string*> affected_guests(const Changes& changes);
 
   std::map<std::string, std::shared_ptr<Drain>> drains_;  // the open ones
   std::deque<std::string> unexamined_;                    // hosts that have changed
   SoleTask publishing_, removing_trials_, gc_;
+  SoleTask logging_notices_, storing_clock_;
 };
 
 }  // namespace gangway::control

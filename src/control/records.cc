@@ -80,6 +80,11 @@ void Records::observe_others() {
   ledger.leaders.observe(sets(&Changes::leaders));
   ledger.places.observe(sets(&Changes::places));
   groups.observe(sets(&Changes::places));
+  settings.observe([this](const std::string&, const auto* before, const auto*) {
+    if (before == nullptr) return;
+    for (const auto& [name, host] : ledger.hosts.all())  // their images may have too many replicas
+      note([&](Changes& changes) { changes.hosts.insert(name); });
+  });
 }
 
 void Records::count(const std::string& name, const proto::GuestRecord& guest, int sign) {

@@ -34,6 +34,7 @@ class Records {
   ledger::Ledger& ledger;
   ledger::Table<proto::UnreachableRacks> unreachable_racks{ledger.cache,
                                                            "silences"};  // only kUnreachableRacks
+  ledger::Table<proto::ControlSettings> settings{ledger.cache, "settings"};  // by control host
   ledger::Table<proto::GroupRecord> groups{ledger.cache, "groups"};
   ledger::Table<proto::EventRecord> events{ledger.cache, "events"};  // by event_name()
 

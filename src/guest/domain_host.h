@@ -27,19 +27,35 @@ class DomainHost {
 
   virtual std::vector<Listed> list() = 0;
   virtual std::optional<Description> describe(const std::string& uuid) = 0;  // if it is active
-  // A number that changes whenever the domain is defined again, even unchanged. 0 if it is not
-  // defined.
+  // A number that changes whenever the domain is defined again, even unchanged, and with its
+  // autostart and its checkpoints. It outlasts a reboot. 0 if libvirt keeps none of these.
   virtual uint64_t stamp_of(const std::string& uuid) = 0;
+  // The next two ask no libvirtd, and take microseconds.
+  struct Stamps {
+    uint64_t definition = 0;  // as stamp_of()
+    uint64_t transient = 0;   // if it has no definition: this changes with its live XML
+    bool operator==(const Stamps&) const = default;
+  };
+  virtual Stamps stamps_of_active(const proto::LibvirtDomain& domain) = 0;
+  // A number that nearly always changes when any domain is started, stopped or changed.
+  virtual uint64_t activity() = 0;
   // For each need, why this host does not meet it, or an empty text if it does.
   virtual std::vector<std::string> check_needs(const std::vector<std::string>& needs) = 0;
 
-  // Makes the definition persistent, and sets its autostart, as far as `saved` asks for them.
-  virtual void define(const std::string& uuid, const proto::SavedDomain& saved) = 0;
-  // Starts the domain paused, unless it is active: from this host's definition, or else `saved`.
-  virtual void boot(const std::string& uuid, const proto::SavedDomain& saved) = 0;
+  // These two are the only calls that replace or remove a definition, and they survive a loss of
+  // power. They first keep a copy of it, of its checkpoints and of its managed save, and return
+  // where that is. They return an empty text if there was nothing to keep. define() makes the
+  // domain as `saved` says, so it undefines one that is to be transient.
+  virtual std::string define(const std::string& uuid, const proto::SavedDomain& saved) = 0;
+  virtual std::string undefine(const std::string& uuid) = 0;
+
+  // Starts the domain paused, unless it is active. It changes no definition and no managed save.
+  // kOwn is this host's definition if it has one, and else `saved`.
+  enum class From { kOwn, kSaved };
+  virtual void boot(const std::string& uuid, const proto::SavedDomain& saved, From from) = 0;
+  virtual bool has_managed_save(const std::string& uuid) = 0;
   virtual void label(const std::string& uuid, const proto::LabelDomain& labels) = 0;
-  // These three do nothing if there is no such domain. The first two survive a loss of power.
-  virtual void undefine(const std::string& uuid) = 0;
+  // These two do nothing if there is no such domain. The first survives a loss of power.
   virtual void clear_autostart(const std::string& uuid) = 0;
   virtual void start_if_autostart(const std::string& uuid) = 0;
 

@@ -251,6 +251,7 @@ Task<> SourceMove::cancel_switchover(Switchover& switchover) {
 // Sends the root, after which only the ledger may let the guest run here again.
 Task<> SourceMove::finalize(Switchover& switchover) {
   const auto final_message = co_await switchover.make_finalize();
+  if (before_root) co_await before_root();
   proto::PauseStats& times = *stats_.mutable_pause() = switchover.stats();
   times.set_quiet_stop_us(to_microseconds(opened_->budget.quiet_stops()));
   if (!handover_.mark_root_sent()) throw Error(*failure_);

@@ -38,6 +38,9 @@ class SourceMove {
 
   // Optional. It is asked once the move is open, and returns why the guest must stay, if it must.
   std::function<Task<std::string>()> ask_for_veto;
+  // Optional. It runs in the pause, just before the root is sent. If it throws, the move is
+  // aborted.
+  std::function<Task<>()> before_root;
 
  private:
   enum class Phase {

@@ -67,6 +67,7 @@ def test_a_maintenance_window(lab):
     output = lab.gangway("drain", "r01", "--report", file, *PATIENT).stdout
     assert "0/4 moved" in output and "\x1b" not in output
     assert output.endswith("Safe to switch off: r01.\n")
+    lab.gangway("drain", "mistyped", "--report", file, status=2)  # it must leave the file alone
     report = json.loads(file.read_text())
     assert report == ask(lab, "drains", "report")
     assert [move["outcome"] for move in report["moves"]] == ["COMMITTED"] * 4

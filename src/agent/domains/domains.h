@@ -16,7 +16,8 @@ class Domains {
       : guests_(guests),
         notes_(host->guards_dir(), guest::permits_dir(run_dir)),
         libvirt_(std::move(host)),
-        reconciler_(libvirt_, notes_, ledger, guests),
+        notices_(ledger.unfenced()),
+        reconciler_(libvirt_, notes_, notices_, ledger, guests),
         watcher_(libvirt_, notes_, reconciler_, ledger, guests, std::move(reconcile_soon)),
         hooks_(std::move(hooks), data_dir, ledger) {}
 
@@ -28,7 +29,20 @@ class Domains {
   // throws if another attempt may succeed. Call note_move_ended() afterwards, in any case.
   Task<std::string> why_it_must_stay(std::shared_ptr<guest::LocalGuest> instance,
                                      proto::MoveOrder order);
+  // For the pause, just before the root is sent. Throws if the destination would get an outdated
+  // definition.
+  Task<> check_unchanged(std::shared_ptr<guest::LocalGuest> instance);
   void note_move_ended(uint64_t move) { hooks_.note_ended(move); }
+
+  // For the destination of a move, before it starts the instance: see DomainNotes::arrival().
+  void note_arrival(const proto::LibvirtDomain& domain, InstanceId instance) {
+    notes_.set_arrival(domain.uuid(), instance);
+  }
+  bool has_arrived(const guest::LocalGuest& instance) const {
+    return notes_.arrival(instance.definition().libvirt().uuid()) == instance.instance();
+  }
+
+  void on_store_changed() { watcher_.on_store_changed(); }
 
   Task<> examine(proto::ExaminedHost& answer);  // for `gangway doctor`
 
@@ -42,6 +56,7 @@ class Domains {
   LocalGuests& guests_;
   DomainNotes notes_;
   Libvirt libvirt_;
+  DomainNotices notices_;
   DomainReconciler reconciler_;
   DomainWatcher watcher_;
   MoveHooks hooks_;

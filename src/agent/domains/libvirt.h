@@ -17,6 +17,13 @@ class Libvirt {
     co_return co_await blocking().run([&] { return work(*host_); });
   }
 
+  // For the calls that ask no libvirtd, and so must not wait for those that do.
+  template <typename Work>
+  Task<std::invoke_result_t<Work, guest::DomainHost&>> peek(Work work,
+                                                            Priority priority = Priority::kNormal) {
+    co_return co_await blocking().run([&] { return work(*host_); }, priority);
+  }
+
  private:
   const std::unique_ptr<guest::DomainHost> host_;
   Semaphore calls_{4};

@@ -14,7 +14,7 @@ DomainNotes::DomainNotes(Path notes_dir, Path permits_dir)
   fs::create_directories(permits_dir_);
   if (fs::create_directories(notes_dir_)) sync_directory(notes_dir_.parent_path());
   for (const auto& entry : fs::directory_iterator(notes_dir_)) {
-    if (entry.path().has_extension()) continue;  // it was being written
+    if (entry.path().has_extension()) continue;  // it is beside a note, or was being written
     proto::DomainNote& note = notes_[entry.path().filename()];
     if (note.ParseFromString(read_file(entry)) && is_name(note.guest())) continue;
     note.Clear();
@@ -40,21 +40,48 @@ Task<> DomainNotes::erase(std::string uuid) {
   co_await blocking().run([&] {
     if (fs::remove(notes_dir_ / uuid)) sync_directory(notes_dir_);
     fs::remove(permits_dir_ / uuid);
-    fs::remove(permits_dir_ / (uuid + ".stamp"));
+    fs::remove(notes_dir_ / (uuid + ".stamp"));
+    fs::remove(notes_dir_ / (uuid + ".stopped"));
   });
   notes_.erase(uuid);
 }
 
 DomainNotes::Stamp DomainNotes::stamp(const std::string& uuid) const {
   Stamp found;
-  std::ifstream(permits_dir_ / (uuid + ".stamp")) >> found.instance >> found.stamp;
+  std::ifstream(notes_dir_ / (uuid + ".stamp")) >> found.first_instance >> found.instance >>
+      found.stamp;
   return found;
 }
 
 void DomainNotes::set_stamp(const std::string& uuid, Stamp stamp) const {
   if (this->stamp(uuid) == stamp) return;
-  replace_unsynced_file(permits_dir_ / (uuid + ".stamp"),
-                        fmt::format("{} {}", stamp.instance, stamp.stamp));
+  const std::lock_guard lock(beside_);
+  replace_file(notes_dir_ / (uuid + ".stamp"),
+               fmt::format("{} {} {}", stamp.first_instance, stamp.instance, stamp.stamp));
+}
+
+bool DomainNotes::was_stopped(const std::string& uuid) const {
+  return fs::exists(notes_dir_ / (uuid + ".stopped"));
+}
+
+void DomainNotes::set_stopped(const std::string& uuid, bool stopped) const {
+  if (was_stopped(uuid) == stopped) return;
+  const std::lock_guard lock(beside_);
+  if (stopped) return replace_file(notes_dir_ / (uuid + ".stopped"), "");
+  fs::remove(notes_dir_ / (uuid + ".stopped"));
+  sync_directory(notes_dir_);
+}
+
+uint64_t DomainNotes::arrival(const std::string& uuid) const {
+  uint64_t instance = 0;
+  std::ifstream(permits_dir_ / (uuid + ".arrival")) >> instance;
+  return instance;
+}
+
+void DomainNotes::set_arrival(const std::string& uuid, uint64_t instance) const {
+  const Path file = permits_dir_ / (uuid + ".arrival");
+  if (instance != 0) return replace_unsynced_file(file, std::to_string(instance));
+  fs::remove(file);
 }
 
 }  // namespace gangway::agent

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <mutex>
 
 #include "base/async.h"
 #include "base/file.h"
@@ -29,9 +30,12 @@ class DomainNotes {
   Task<> write(std::string uuid, proto::DomainNote note, Permit permit);
   Task<> erase(std::string uuid);
 
-  // The last definition that the ledger is known to have, by DomainHost::stamp_of(). These end with
-  // the boot too. Any thread may call.
+  // The calls below are for files beside a note. They block, and any thread may call.
+
+  // The last definition that the ledger is known to have, by DomainHost::stamp_of(). No other is
+  // ever undefined. It survives a loss of power.
   struct Stamp {
+    uint64_t first_instance = 0;  // as in the guest's record
     uint64_t instance = 0;
     uint64_t stamp = 0;
     bool operator==(const Stamp&) const = default;
@@ -39,10 +43,21 @@ class DomainNotes {
   Stamp stamp(const std::string& uuid) const;
   void set_stamp(const std::string& uuid, Stamp stamp) const;
 
+  // Whether libvirt had stopped running the domain while this host still had power. It survives a
+  // loss of power, and needs no store.
+  bool was_stopped(const std::string& uuid) const;
+  void set_stopped(const std::string& uuid, bool stopped) const;
+
+  // The last instance that a move has brought in this boot, or 0. There need be no note. Only this
+  // shows that an instance without a note is Gangway's to define or to destroy.
+  uint64_t arrival(const std::string& uuid) const;
+  void set_arrival(const std::string& uuid, uint64_t instance) const;
+
  private:
   const Path notes_dir_;
   const Path permits_dir_;
   std::map<std::string, proto::DomainNote> notes_;
+  mutable std::mutex beside_;  // for writing the files beside the notes
 };
 
 }  // namespace gangway::agent

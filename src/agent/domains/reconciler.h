@@ -2,6 +2,7 @@
 
 #include "agent/domains/libvirt.h"
 #include "agent/domains/notes.h"
+#include "agent/domains/notices.h"
 #include "agent/local_guests.h"
 #include "ledger/client/fenced_client.h"
 
@@ -13,9 +14,9 @@ class DomainReconciler {
  public:
   using Record = std::optional<proto::GuestRecord>;
 
-  DomainReconciler(Libvirt& libvirt, DomainNotes& notes, ledger::FencedLedgerClient& ledger,
-                   LocalGuests& guests)
-      : libvirt_(libvirt), notes_(notes), ledger_(ledger), guests_(guests) {}
+  DomainReconciler(Libvirt& libvirt, DomainNotes& notes, DomainNotices& notices,
+                   ledger::FencedLedgerClient& ledger, LocalGuests& guests)
+      : libvirt_(libvirt), notes_(notes), notices_(notices), ledger_(ledger), guests_(guests) {}
 
   // `record` is the answer to a writing transaction. Returns the record as it stands afterwards.
   Task<Record> reconcile(std::string guest, Record record);
@@ -32,12 +33,16 @@ class DomainReconciler {
   Task<Record> attach(proto::GuestRecord record);
   Task<Record> boot(proto::GuestRecord record);
   Task<> define(const proto::GuestRecord& record);
+  Task<> replace_definition(const proto::GuestRecord& record, const proto::SavedDomain& saved);
+  Task<> undefine(std::string guest, std::string uuid);
+  Task<bool> was_stopped(std::string guest, std::string uuid);
   Task<Record> give_up(proto::GuestRecord record);
   Task<> settle_definition(std::string uuid, const Record& record);
   Task<> note(const proto::GuestRecord& record, uint64_t instance);
 
   Libvirt& libvirt_;
   DomainNotes& notes_;
+  DomainNotices& notices_;
   ledger::FencedLedgerClient& ledger_;
   const ledger::Self& self_ = ledger_.self();
   LocalGuests& guests_;

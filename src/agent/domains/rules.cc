@@ -24,7 +24,11 @@ InstanceFate fate_of_instance(const DomainInstance& instance, const GuestRecord*
   }
   if (instance.managed) return InstanceFate::kForget;
   const bool was_the_guest = note != nullptr && note->instance() == instance.id;
-  if (!was_the_guest) return InstanceFate::kDestroy;  // a move that was aborted has brought it
+  if (!was_the_guest) {
+    if (instance.arrived) return InstanceFate::kDestroy;  // the spare copy of an aborted move
+    // The notes have been lost, or the record is of another domain with the same name.
+    return instance.held && instance.alive ? InstanceFate::kUnmanaged : InstanceFate::kForget;
+  }
   const bool same_life = record->first_instance() == note->first_instance();
   const bool is_own = same_life && record->owner() == self.host;
   if (instance.held) {
@@ -50,13 +54,22 @@ DefinitionFate fate_of_definition(const IdleDefinition& definition, const proto:
   const auto removal =
       definition.is_redefined ? DefinitionFate::kDisarm : DefinitionFate::kUndefine;
   if (same_life) {
-    if (record->state() == GuestRecord::RUNNING) return removal;
+    // With the same instance it has gone nowhere: this host has another name than it had.
+    if (record->state() == GuestRecord::RUNNING)
+      return record->instance() == note.instance() ? DefinitionFate::kWait : removal;
     return record->state() == GuestRecord::FAILED ? DefinitionFate::kDisarm : DefinitionFate::kWait;
   }
-  if (definition.is_leftover) return removal;
-  if (!note.given_up()) return DefinitionFate::kDisarm;
+  if (!note.given_up()) return definition.is_leftover ? removal : DefinitionFate::kDisarm;
+  // It was stopped here, so this may be its only definition.
   if (note.boot_id() == self.boot_id) return DefinitionFate::kRelease;
-  return record == nullptr ? DefinitionFate::kAutostart : DefinitionFate::kDisarm;
+  return record == nullptr && !definition.is_leftover ? DefinitionFate::kAutostart
+                                                      : DefinitionFate::kDisarm;
+}
+
+bool has_newest_definition(const proto::DomainNote* note, const GuestRecord& record) {
+  if (note == nullptr || note->first_instance() != record.first_instance()) return false;
+  return note->instance() != 0 &&
+         (record.last_run() == note->instance() || record.last_run() == note->last_run());
 }
 
 std::string unique_name(const proto::LibvirtDomain& domain) {

@@ -14,6 +14,7 @@ struct DomainInstance {
   bool alive = true;
   bool held = false;  // as in Vmm::is_held()
   bool managed = false;
+  bool arrived = false;  // a move has brought it, by this host's own note
 };
 
 enum class InstanceFate {
@@ -22,6 +23,7 @@ enum class InstanceFate {
   kForget,      // it is no longer Gangway's guest; libvirt keeps it as it is
   kRelease,     // the same, once Gangway's pause of it has ended
   kDestroy,     // its definition is then judged like any other
+  kUnmanaged,   // it is paused for a move that the record knows nothing of
 };
 
 // In both functions, a null `record` or `note` means that there is none.
@@ -40,11 +42,15 @@ enum class DefinitionFate {
 struct IdleDefinition {
   bool active = false;        // by libvirt's word
   bool is_leftover = false;   // by the ledger's: see proto::Leftover
-  bool is_redefined = false;  // by somebody else, and the ledger has not heard of that
+  bool is_redefined = false;  // the ledger is not known to have had this very definition
 };
 
 DefinitionFate fate_of_definition(const IdleDefinition& definition, const proto::DomainNote& note,
                                   const proto::GuestRecord* record, const ledger::Self& self);
+
+// Whether this host's definition is at least as new as the saved one: the guest has run nowhere
+// else since the note was written.
+bool has_newest_definition(const proto::DomainNote* note, const proto::GuestRecord& record);
 
 // The guest's name if the domain's own name is taken or is not plain.
 std::string unique_name(const proto::LibvirtDomain& domain);

@@ -4,6 +4,7 @@
 
 #include "agent/domains/rules.h"
 #include "base/names.h"
+#include "ledger/rules/domains.h"
 
 namespace gangway::agent {
 namespace {
@@ -11,10 +12,13 @@ namespace {
 using guest::DomainHost;
 using proto::GuestRecord;
 
+// A change is lost with its host if the ledger has not heard of it.
+constexpr Duration kChangeInterval = 100ms;
 constexpr Duration kListInterval = 500ms;
 // For a domain's XML, which costs libvirtd far more than a list does. A moving domain is read at
 // each list.
 constexpr Duration kReadInterval = 5s;
+constexpr Duration kLateCalls = 1min;
 
 }  // namespace
 
@@ -28,6 +32,7 @@ Task<> DomainWatcher::run() {
     spdlog::error("installing libvirt's hook: {}; no domain that has autostart can be moved",
                   failure->what());
   }
+  spawn("watching libvirt's files", notice_changes());
   bool failing = false;
   for (Time next_reminder = now();; co_await sleep(kListInterval)) {
     for (const auto& instance : guests_.all()) {
@@ -47,7 +52,52 @@ Task<> DomainWatcher::run() {
   }
 }
 
+// It goes on while libvirtd does not answer, since a change may then have to be marked.
+Task<> DomainWatcher::notice_changes() {
+  uint64_t activity = 0;
+  for (Time next;; co_await sleep(kChangeInterval)) {
+    const auto instances = guests_.all();
+    if (instances.empty()) continue;
+    const auto stamps = co_await libvirt_.peek([&](DomainHost& host) {
+      std::map<std::string, DomainHost::Stamps> found;
+      const uint64_t before = std::exchange(activity, host.activity());
+      if (activity == before && now() < next) return found;
+      next = now() + kListInterval;
+      for (const auto& instance : instances) {
+        const proto::LibvirtDomain& domain = instance->definition().libvirt();
+        if (!domain.uuid().empty()) found[domain.uuid()] = host.stamps_of_active(domain);
+      }
+      return found;
+    });
+    for (const auto& [uuid, current] : stamps) {
+      const auto instance = guests_.domain(uuid);
+      if (!instance || !is_settled(*instance) || !instance->vmm().is_alive()) continue;
+      Seen& seen = seen_[uuid];
+      if (seen.stamps == current && seen.instance == instance->instance()) continue;
+      if (seen.stamps != current && seen.looking) next = {};  // that look may have missed it
+      if (seen.stamps != current || seen.last_error.empty()) start_look(uuid);
+    }
+  }
+}
+
+bool DomainWatcher::is_settled(guest::LocalGuest& instance) const {
+  return reconciler_.is_defined(instance) && !instance.vmm().is_held();
+}
+
+void DomainWatcher::on_store_changed() {
+  for (auto& [uuid, seen] : seen_) {
+    seen.digest = 0;
+    seen.doubt_until = now() + kLateCalls;
+    seen.next_look = {};
+  }
+}
+
 Task<> DomainWatcher::look() {
+  std::set<std::string> running_before;
+  for (const auto& instance : guests_.all()) {
+    if (instance->definition().has_libvirt() && is_settled(*instance))
+      running_before.insert(instance->definition().libvirt().uuid());
+  }
   std::set<std::string> active;
   for (const auto& domain : co_await libvirt_.run([](DomainHost& host) { return host.list(); })) {
     if (domain.active) active.insert(domain.uuid);
@@ -59,25 +109,86 @@ Task<> DomainWatcher::look() {
     Seen& seen = seen_[uuid];
     const auto instance = guests_.domain(uuid);
     const bool is_due = now() >= seen.next_look || (instance && instance->is_leaving());
-    if (seen.looking || !is_due) continue;
-    seen.looking = true;
-    spawn("looking at a domain", [this, uuid, &seen]() -> Task<> {
-      const auto error = co_await try_await(look_at(uuid));
-      const std::string text = error ? error->what() : "";
-      if (std::exchange(seen.last_error, text) != text && error) {
-        spdlog::warn("the domain {}: {}", uuid, text);
-      }
-      seen.looking = false;
-    });
+    if (is_due) start_look(uuid);
   }
+  co_await note_stops(active, running_before);
+}
+
+// A site that is shut down in order may lose its store first. Its stopped domains must stay so.
+Task<> DomainWatcher::note_stops(const std::set<std::string>& active,
+                                 const std::set<std::string>& running_before) {
+  std::map<std::string, bool> stopped;
+  for (const std::string& uuid : running_before) {
+    const auto instance = guests_.domain(uuid);
+    if (!instance || !notes_.find(uuid) || !is_settled(*instance) || instance->vmm().is_alive())
+      continue;
+    stopped[uuid] = !active.contains(uuid);  // somebody may have started it again
+  }
+  if (stopped.empty()) co_return;
+  co_await blocking().run([&] {
+    for (const auto& [uuid, is_stopped] : stopped) notes_.set_stopped(uuid, is_stopped);
+  });
+}
+
+void DomainWatcher::start_look(const std::string& uuid) {
+  Seen& seen = seen_[uuid];
+  if (std::exchange(seen.looking, true)) return;
+  spawn("looking at a domain", [this, uuid, &seen]() -> Task<> {
+    const auto error = co_await try_await(look_at(uuid));
+    const std::string text = error ? error->what() : "";
+    if (std::exchange(seen.last_error, text) != text && error) {
+      spdlog::warn("the domain {}: {}", uuid, text);
+    }
+    seen.looking = false;
+  });
 }
 
 Task<> DomainWatcher::look_at(std::string uuid) {
   const auto instance = guests_.domain(uuid);
   if (!instance) co_return co_await take_up(uuid);
-  if (!reconciler_.is_defined(*instance) || instance->vmm().is_held()) co_return;
-  seen_[uuid].next_look = now() + kReadInterval;
-  co_await refresh(instance);
+  if (!is_settled(*instance)) co_return;
+  Seen& seen = seen_[uuid];
+  seen.next_look = now() + kReadInterval;
+  seen.stamps = co_await libvirt_.peek(
+      [&](DomainHost& host) { return host.stamps_of_active(instance->definition().libvirt()); });
+  const auto error = co_await try_await(refresh(instance));
+  if (!error) {
+    seen.published_stamps = seen.stamps;
+    co_return;
+  }
+  const bool has_changed =
+      seen.stamps.transient != seen.published_stamps.transient || !co_await is_published(instance);
+  if (has_changed && instance->vmm().is_alive()) {
+    seen.next_look = now() + kListInterval;
+    co_await try_await(mark_outdated(instance, error->what()));
+  }
+  throw Error(*error);
+}
+
+Task<bool> DomainWatcher::is_published(std::shared_ptr<guest::LocalGuest> instance) {
+  const proto::LibvirtDomain& domain = instance->definition().libvirt();
+  const auto compare = [&](DomainHost& host) {
+    return host.stamps_of_active(domain).definition == notes_.stamp(domain.uuid()).stamp;
+  };
+  co_return !domain.manager().empty() || co_await libvirt_.peek(compare, Priority::kUrgent);
+}
+
+Task<> DomainWatcher::mark_outdated(std::shared_ptr<guest::LocalGuest> instance,
+                                    std::string reason) {
+  const auto record = co_await ledger_.confirm(instance->name());
+  if (!record || record->instance() != instance->instance() ||
+      record->definition().libvirt().obstacle().starts_with(ledger::kOutdated)) {
+    co_return;
+  }
+  Seen& seen = seen_[instance->definition().libvirt().uuid()];
+  seen.digest = 0;
+  seen.doubt_until = now() + kLateCalls;
+  proto::ChangeGuest change;
+  change.set_guest(instance->name());
+  change.mutable_outdated()->set_instance(record->instance());
+  change.mutable_outdated()->set_digest(record->definition().libvirt().digest());
+  change.mutable_outdated()->set_reason(fmt::format("{:.300}", reason));
+  co_await ledger_.ask(std::move(change));
 }
 
 Task<> DomainWatcher::take_up(std::string uuid) {
@@ -105,12 +216,18 @@ Task<bool> DomainWatcher::take_up_as(std::string name, DomainHost::Description f
   const bool is_owner = record && record->owner() == self.host;
   const bool has_failed = record && record->state() == GuestRecord::FAILED;
   if (!is_owner || has_failed || record->boot_id() != self.boot_id) {
+    const uint64_t stamp = found.stamp;
     proto::ChangeGuest change = describe(name, std::move(found));
+    const uint64_t digest = change.take_up().definition().libvirt().digest();
     if (is_owner || has_failed) {
       change.mutable_take_up()->set_previous_instance(record->instance());
       change.mutable_take_up()->set_previous_digest(record->definition().libvirt().digest());
     }
     record = co_await ledger_.ask(std::move(change));
+    if (record && record->owner() == self.host &&
+        record->definition().libvirt().digest() == digest) {
+      co_await note_published(*record, stamp);
+    }
   }
   if (!record) throw Error(Error::kConflict, "its record has changed meanwhile");
   if (record->definition().libvirt().uuid() != uuid) co_return false;
@@ -122,7 +239,8 @@ Task<bool> DomainWatcher::take_up_as(std::string name, DomainHost::Description f
   co_return true;
 }
 
-Task<proto::GuestDefinition> DomainWatcher::refresh(std::shared_ptr<guest::LocalGuest> instance) {
+Task<proto::GuestDefinition> DomainWatcher::refresh(std::shared_ptr<guest::LocalGuest> instance,
+                                                    bool ask_ledger) {
   const std::string uuid = instance->definition().libvirt().uuid();
   if (!reconciler_.is_defined(*instance)) throw Error(Error::kConflict, "it has only just arrived");
   const auto found = co_await libvirt_.run([&](DomainHost& host) { return host.describe(uuid); });
@@ -130,29 +248,47 @@ Task<proto::GuestDefinition> DomainWatcher::refresh(std::shared_ptr<guest::Local
   proto::ChangeGuest change = describe(instance->name(), *found);
   const proto::GuestDefinition definition = change.take_up().definition();
   const uint64_t digest = definition.libvirt().digest();
-  if (seen_[uuid].instance != instance->instance() || seen_[uuid].digest != digest) {
-    co_await publish(instance, std::move(change));
+  if (const Seen& seen = seen_[uuid]; ask_ledger || now() < seen.doubt_until ||
+                                      seen.instance != instance->instance() ||
+                                      seen.digest != digest) {
+    co_await publish(instance, std::move(change), found->stamp);
     seen_[uuid].instance = instance->instance();
     seen_[uuid].digest = digest;
+  } else if (const proto::DomainNote* note = notes_.find(uuid)) {
+    const DomainNotes::Stamp stamp{note->first_instance(), instance->instance(), found->stamp};
+    co_await blocking().run([&] { notes_.set_stamp(uuid, stamp); });
   }
-  if (notes_.find(uuid)) notes_.set_stamp(uuid, {instance->instance(), found->stamp});
   co_return definition;
 }
 
 Task<> DomainWatcher::publish(std::shared_ptr<guest::LocalGuest> instance,
-                              proto::ChangeGuest change) {
+                              proto::ChangeGuest change, uint64_t stamp) {
   const uint64_t digest = change.take_up().definition().libvirt().digest();
   auto record = co_await ledger_.confirm(instance->name());
-  const auto names_it = [&] { return record && record->instance() == instance->instance(); };
+  const auto names_it = [&] {
+    return record && record->instance() == instance->instance() &&
+           record->owner() == ledger_.self().host;
+  };
   if (names_it() && record->definition().libvirt().digest() != digest) {
     change.mutable_take_up()->set_previous_instance(record->instance());
     change.mutable_take_up()->set_previous_digest(record->definition().libvirt().digest());
     record = co_await ledger_.ask(std::move(change));
   }
-  if (!names_it() || record->definition().libvirt().digest() != digest) {
+  const bool has_it = record && record->owner() == ledger_.self().host &&
+                      record->definition().libvirt().digest() == digest;
+  if (has_it) co_await note_published(*record, stamp);
+  if (!names_it() || !has_it) {
     reconcile_soon_(instance->name());
     throw Error(Error::kConflict, "it has been changed, and is being taken up again");
   }
+}
+
+Task<> DomainWatcher::note_published(const GuestRecord& record, uint64_t stamp) {
+  const proto::LibvirtDomain& domain = record.definition().libvirt();
+  if (!domain.manager().empty()) co_return;
+  co_await blocking().run([&] {
+    notes_.set_stamp(domain.uuid(), {record.first_instance(), record.instance(), stamp});
+  });
 }
 
 proto::ChangeGuest DomainWatcher::describe(const std::string& name,

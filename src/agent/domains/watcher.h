@@ -6,7 +6,8 @@ namespace gangway::agent {
 
 // Makes the ledger agree with libvirt: it notices the domains that others start, stop, change or
 // bring here. It changes only records, and leaves the rest to `reconcile_soon`. It asks libvirt
-// again and again, since events are lost whenever either daemon restarts. Loop only.
+// again and again, since events are lost whenever either daemon restarts, and a snapshot has none.
+// It asks at once when libvirt's files change. Loop only.
 class DomainWatcher {
  public:
   using ReconcileSoon = std::function<void(const std::string& guest)>;
@@ -26,8 +27,13 @@ class DomainWatcher {
   bool is_guarded() const { return is_guarded_; }  // see DomainHost::install_guard()
 
   // Brings the instance's record up to date, and returns the domain as libvirt has it now. Throws
-  // if the instance does not go on as the guest.
-  Task<proto::GuestDefinition> refresh(std::shared_ptr<guest::LocalGuest> instance);
+  // if the instance does not go on as the guest. With `ask_ledger` it does not trust its memory of
+  // what the record has.
+  Task<proto::GuestDefinition> refresh(std::shared_ptr<guest::LocalGuest> instance,
+                                       bool ask_ledger = false);
+  // Whether the ledger is known to have the definition that libvirt has now. It asks neither.
+  Task<bool> is_published(std::shared_ptr<guest::LocalGuest> instance);
+  void on_store_changed();  // another store may have older definitions
 
  private:
   struct Seen {
@@ -35,15 +41,26 @@ class DomainWatcher {
     bool looking = false;
     uint64_t instance = 0;  // these two are what the ledger was last known to have
     uint64_t digest = 0;
+    guest::DomainHost::Stamps stamps;            // from just before the last look
+    guest::DomainHost::Stamps published_stamps;  // from just before the last that succeeded
+    Time doubt_until;  // the record may differ from `digest`, by a call that arrives late
     std::string last_error;
   };
 
+  Task<> notice_changes();
+  Task<> note_stops(const std::set<std::string>& active,
+                    const std::set<std::string>& running_before);
+  Task<> mark_outdated(std::shared_ptr<guest::LocalGuest> instance, std::string reason);
+  bool is_settled(guest::LocalGuest& instance) const;  // it is defined, and not held
+  void start_look(const std::string& uuid);
   Task<> look();
   Task<> look_at(std::string uuid);
   Task<> take_up(std::string uuid);
   Task<bool> take_up_as(std::string name, guest::DomainHost::Description found,
                         DomainReconciler::Record record);
-  Task<> publish(std::shared_ptr<guest::LocalGuest> instance, proto::ChangeGuest change);
+  Task<> publish(std::shared_ptr<guest::LocalGuest> instance, proto::ChangeGuest change,
+                 uint64_t stamp);
+  Task<> note_published(const proto::GuestRecord& record, uint64_t stamp);
   proto::ChangeGuest describe(const std::string& name, guest::DomainHost::Description found) const;
 
   Libvirt& libvirt_;

@@ -53,14 +53,27 @@ api::DrainRequest request_for(const Options& options) {
   return request;
 }
 
-// Opened before anything is started, so that a bad path is found while it costs nothing.
-File open_report(const Options& options) {
+// Opened before anything is started, so that a bad path is found while it costs nothing. An earlier
+// report stays until there is a new one.
+struct ReportFile {
+  Path path;
+  File file;
+  explicit operator bool() const { return !path.empty(); }
+};
+ReportFile open_report(const Options& options) {
   if (options.report.empty()) return {};
-  return File::open(options.report, O_WRONLY | O_CREAT | O_TRUNC, 0644);
+  return {options.report, File::open(options.report, O_WRONLY | O_CREAT, 0644)};
 }
 
-void write_report(const File& file, const google::protobuf::Message& report) {
-  if (file) file.write(as_bytes(print_json(to_json(report), 2) + "\n"));
+void write_report(const ReportFile& to, const google::protobuf::Message& report) {
+  if (!to) return;
+  const std::string text = print_json(to_json(report), 2) + "\n";
+  const auto status = std::filesystem::symlink_status(to.path);
+  const Path folder = std::filesystem::absolute(to.path).parent_path();
+  if (is_regular_file(status) && ::access(folder.c_str(), R_OK | W_OK) == 0)
+    return replace_file(to.path, text, static_cast<int>(status.permissions()));
+  std::ignore = ::ftruncate(to.file.descriptor(), 0);  // which fails for a pipe
+  to.file.write(as_bytes(text));
 }
 
 api::Report fetch_report(Client& client, const std::string& id) {
@@ -73,7 +86,7 @@ void set_status(Invocation& invocation, const api::Drain& drain) {
   if (!drain.safe_to_switch_off()) invocation.status = kGuestsLeftBehind;
 }
 
-void see_through(Invocation& invocation, api::Drain drain, const File& report) {
+void see_through(Invocation& invocation, api::Drain drain, const ReportFile& report) {
   const Progress progress = invocation.json              ? Progress::kNone
                             : isatty(STDOUT_FILENO) != 0 ? Progress::kScreen
                                                          : Progress::kLines;
@@ -87,7 +100,7 @@ void see_through(Invocation& invocation, api::Drain drain, const File& report) {
   set_status(invocation, drain);
 }
 
-void dry_run(Invocation& invocation, const api::DrainRequest& request, const File& report) {
+void dry_run(Invocation& invocation, const api::DrainRequest& request, const ReportFile& report) {
   const auto plan = invocation.client().call<api::Plan>("POST /v1/plans", request, kPlanning);
   write_report(report, plan);
   invocation.show(to_json(plan), describe_plan(plan));
@@ -100,7 +113,7 @@ void dry_run(Invocation& invocation, const api::DrainRequest& request, const Fil
 
 void start(Invocation& invocation, const Options& options) {
   const api::DrainRequest request = request_for(options);
-  const File report = open_report(options);
+  const ReportFile report = open_report(options);
   if (options.dry_run) return dry_run(invocation, request, report);
   const auto drain = invocation.client().call<api::Drain>(
       "POST /v1/drains", request, options.deadline ? kPlanning : Client::Waits());
@@ -170,7 +183,7 @@ void list(Invocation& invocation, const Options&) {
 }
 
 void attach(Invocation& invocation, const Options& options) {
-  const File report = open_report(options);
+  const ReportFile report = open_report(options);
   see_through(invocation, choose(invocation.client(), options), report);
 }
 

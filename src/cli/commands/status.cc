@@ -88,6 +88,7 @@ void status(Invocation& invocation, const Options&) {
   for (const std::string& key : status.unreadable_records()) {
     columns.add({"UNREADABLE", key + " in the store; see docs/store.md"});
   }
+  for (const std::string& text : status.differing_settings()) columns.add({"SETTINGS", text});
   columns.add({"Coordinator", status.coordinator()});
   if (status.unconfirmed()) {
     columns.add({"", "the store has not confirmed that, so what follows may be out of date"});

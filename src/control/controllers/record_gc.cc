@@ -28,13 +28,16 @@ Task<> remove_moves(ClusterView& cluster, const std::string& gang) {
 }
 
 // A drain's totals and its report are made from its events, so those last as long as the drain.
+// The hosts' events are counted apart, so that no host can push the others out.
 std::vector<std::string> old_events(const Records& records) {
-  const auto& events = records.events.all();
-  const size_t excess = events.size() - std::min(events.size(), kEventsKept);
   std::vector<std::string> names;
-  for (const auto& [name, event] : events | std::views::take(excess)) {
+  size_t by_hosts = 0;
+  size_t by_others = 0;
+  for (const auto& [name, event] : records.events.all() | std::views::reverse) {
+    if (++(event.record.by_host() ? by_hosts : by_others) <= kEventsKept) continue;
     if (records.ledger.drains.find(event.record.drain()) == nullptr) names.push_back(name);
   }
+  std::ranges::reverse(names);
   return names;
 }
 

@@ -250,6 +250,8 @@ std::string Recovery::choose_host(const proto::GuestRecord& guest, ledger::Start
         !cluster_.has_disk_for(guest.definition(), host)) {
       return false;
     }
+    if (host != guest.owner() && !cluster_.libvirt.why_not_boot(guest.definition(), host).empty())
+      return false;
     // Its room on its owner is still counted as taken.
     return host == guest.owner() ? !owner_is_off : cluster_.fits(guest.definition(), host);
   };

@@ -78,6 +78,9 @@ class Checkup {
     }
     for (const std::string& key : status.unreadable_records())
       add(problem("store", fmt::format("the record {} is unreadable", key), "See store.md."), "");
+    for (const std::string& text : status.differing_settings())
+      add(warning("settings", text, "Give all control hosts the same value, and restart them."),
+          "");
     if (status.has_broken_promise()) {
       add(warning("pause", "every pause will read all memory, since one once missed a change",
                   "See BROKEN PROMISE in operations.md."),

@@ -239,6 +239,8 @@ Task<api::Status> ClusterApi::status() {
     dispute.set_store_id(store_name(stored.record.mark().store()));
   }
   for (const std::string& key : ledger_.cache.unreadable_keys()) status.add_unreadable_records(key);
+  for (const std::string& text : coordinator_.differing_settings())
+    status.add_differing_settings(text);
   for (const auto& [rack, hosts] : records_.racks()) add_rack(reconciler->cluster, rack, status);
   for (const auto& [state, guests] : records_.states()) {
     if (guests > 0) (*status.mutable_guests())[state_name(state)] = guests;

@@ -348,6 +348,8 @@ Task<api::Pruned> GuestApi::prune_images(api::PruneImages request, std::string a
       if (guest.record.has_image()) names.insert(name);
     }
   }
+  ClusterView& cluster = reconciler->cluster;
+  co_await cluster.term.until([&] { return cluster.racks.all_polled(); }, RackLinks::kTimeout);
   Names pruned;
   Names of_unknown_age;
   const auto prune = [&](const std::string& name,
@@ -356,20 +358,25 @@ Task<api::Pruned> GuestApi::prune_images(api::PruneImages request, std::string a
     if (request.older_than_seconds() > 0) {
       const int64_t made = guest->image().made_unix_ms();
       if (made == 0) of_unknown_age.insert(name);
-      if (made == 0 || (unix_ms() - made) / 1e3 < request.older_than_seconds()) return {};
+      // The wall clock may have been corrected since, and the steady one may have lost time.
+      const int64_t age =
+          std::min(unix_ms() - made, ledger_.clock_ms() - guest->image().made_clock_ms());
+      if (made == 0 || age / 1e3 < request.older_than_seconds()) return {};
     }
-    // The image of a guest that may be down is about to be needed, so it goes only if it is named.
-    if (all && (guest->state() != State::RUNNING || guest->has_uncommitted() ||
-                reconciler->cluster.racks.unreachable(guest->owner()))) {
-      return {};
-    }
-    if (guest->state() == State::RESTORING) {
-      throw Error(Error::kConflict, "{} is being restored from its image", name);
+    // A guest that may be down needs its image, or the paused instance that its move has kept.
+    const bool runs = guest->state() == State::RUNNING && cluster.racks.live(guest->owner()) &&
+                      reconciler->fencing.evidence(*guest).empty();
+    if (all && (!runs || guest->has_uncommitted())) return {};
+    if (!runs) {
+      throw Error(Error::kConflict,
+                  "{} is not known to run on {}, so it may need its image. To give up its memory, "
+                  "use `gangway vm reboot` or `gangway vm delete`",
+                  name, guest->owner());
     }
     pruned.insert(name);
     return ledger::prune_image(*guest, unix_ms());
   };
-  co_await change_each(reconciler->cluster, names, {.actor = actor, .kind = "prune"}, prune);
+  co_await change_each(cluster, names, {.actor = actor, .kind = "prune"}, prune);
   api::Pruned reply;
   reply.set_images(pruned.size());
   if (!of_unknown_age.empty()) reply.set_of_unknown_age(of_unknown_age.size());

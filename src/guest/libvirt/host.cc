@@ -1,9 +1,9 @@
 // The DomainHost of a real libvirtd.
-#include <sys/stat.h>
 #include <sys/utsname.h>
 
 #include "guest/domain_host.h"
 #include "guest/libvirt/definition/description.h"
+#include "guest/libvirt/definition/kept.h"
 #include "guest/libvirt/definition/needs.h"
 #include "guest/libvirt/trial.h"
 
@@ -13,7 +13,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr char kDefinitions[] = "/etc/libvirt/qemu";
 constexpr char kGuardFile[] = "/etc/libvirt/hooks/qemu.d/gangway";
 constexpr char kGuardScript[] = R"(#!/bin/sh
 # Written by gangwayd. It keeps libvirt from starting a domain that may be running on another host.
@@ -24,25 +23,8 @@ echo "Gangway may have moved $1, or started it on another host. Wait for gangway
 exit 1
 )";
 
-// libvirt syncs what it writes, but not what it removes.
-void sync_definitions() {
-  for (const Path& directory : {Path(kDefinitions), Path(kDefinitions) / "autostart"}) {
-    if (fs::exists(directory)) sync_directory(directory);
-  }
-}
-
-// libvirt writes a new file each time.
 uint64_t stamp_of(const DomainHandle& domain) {
-  struct stat status{};
-  const std::string file = fmt::format("{}/{}.xml", kDefinitions, virDomainGetName(domain.get()));
-  if (::stat(file.c_str(), &status) != 0) return 0;
-  return status.st_mtim.tv_sec * uint64_t{1'000'000'000} + status.st_mtim.tv_nsec + status.st_ino;
-}
-
-bool has_autostart(const DomainHandle& domain) {
-  int autostart = 0;
-  check(virDomainGetAutostart(domain.get(), &autostart));
-  return autostart != 0;
+  return stamps_of(virDomainGetName(domain.get())).definition;
 }
 
 bool is_in_transit(const DomainState& found) {
@@ -60,21 +42,33 @@ std::optional<DomainHost::Description> describe(virConnectPtr connection, const 
   const pugi::xml_document live = parse_xml(xml_of(domain));
   found.definition = read_definition(live.first_child());
   proto::LibvirtDomain& libvirt = *found.definition.mutable_libvirt();
-  const std::set<std::string> needs = Needs(connection).of(live.first_child());
-  libvirt.mutable_needs()->Add(needs.begin(), needs.end());
+  found.saved.set_persistent(check(virDomainIsPersistent(domain.get())) != 0);
+  found.saved.set_autostart(has_autostart(domain));
+  // A domain that was undefined as it ran keeps its old definition as its inactive XML.
+  const std::string next = xml_of(domain, (found.saved.persistent() ? VIR_DOMAIN_XML_INACTIVE : 0) |
+                                              VIR_DOMAIN_XML_SECURE | VIR_DOMAIN_XML_MIGRATABLE);
+  pack_xml(next, found.saved);
+  if (!pack_checkpoints(domain, found.saved)) {
+    libvirt.set_obstacle("it has too many checkpoints to take along; delete the oldest");
+  }
   if (check(virDomainSnapshotNum(domain.get(), 0)) > 0) {
     libvirt.set_obstacle("it has snapshots, which libvirt does not migrate");
   }
-  // A destination checks the XML of both for itself. These needs foretell its answer.
-  const std::string next =
-      xml_of(domain, VIR_DOMAIN_XML_INACTIVE | VIR_DOMAIN_XML_SECURE | VIR_DOMAIN_XML_MIGRATABLE);
   const std::string offered = xml_of(domain, VIR_DOMAIN_XML_MIGRATABLE);
-  std::set<std::string> accesses = accesses_of(connection, parse_xml(next).first_child());
-  accesses.merge(accesses_of(connection, parse_xml(offered).first_child()));
-  libvirt.mutable_needs()->Add(accesses.begin(), accesses.end());
-  pack_xml(next, found.saved);
-  found.saved.set_persistent(check(virDomainIsPersistent(domain.get())) != 0);
-  found.saved.set_autostart(has_autostart(domain));
+  try {
+    const std::set<std::string> needs = Needs(connection).of(live.first_child());
+    libvirt.mutable_needs()->Add(needs.begin(), needs.end());
+    // A destination checks the XML of both for itself. These needs foretell its answer.
+    std::set<std::string> accesses = accesses_of(connection, parse_xml(next).first_child());
+    accesses.merge(accesses_of(connection, parse_xml(offered).first_child()));
+    libvirt.mutable_needs()->Add(accesses.begin(), accesses.end());
+    const std::set<std::string> boot_needs = Needs::to_boot(live.first_child());
+    libvirt.mutable_boot_needs()->Add(boot_needs.begin(), boot_needs.end());
+  } catch (const Error& error) {
+    // A pool that has been stopped, say, must not keep the definition from being published.
+    if (virConnectIsAlive(connection) != 1) throw;
+    libvirt.set_obstacle(fmt::format("its host cannot tell what it needs: {:.300}", error.what()));
+  }
   return found;
 }
 
@@ -146,28 +140,43 @@ class Host final : public DomainHost {
                             });
   }
 
-  void define(const std::string& uuid, const proto::SavedDomain& saved) override {
-    connection_.call("defining a domain", uuid, [=, allowed = allowed_](virConnectPtr to) {
-      if (!saved.persistent()) return;
-      const std::string xml = checked_xml(to, unpack_xml(saved), uuid, allowed);
-      const DomainHandle domain(check(virDomainDefineXML(to, xml.c_str())));
-      check(virDomainSetAutostart(domain.get(), saved.autostart() ? 1 : 0));
-      sync_definitions();
+  Stamps stamps_of_active(const proto::LibvirtDomain& domain) override {
+    return stamps_of(domain.name());
+  }
+  uint64_t activity() override { return libvirt::activity(); }
+
+  std::string define(const std::string& uuid, const proto::SavedDomain& saved) override {
+    return connection_.call("defining a domain", uuid, [=, allowed = allowed_](virConnectPtr to) {
+      const std::string xml =
+          saved.persistent() ? checked_xml(to, unpack_xml(saved), uuid, allowed) : "";
+      return replace_definition(to, uuid, xml, saved);
     });
   }
 
-  void boot(const std::string& uuid, const proto::SavedDomain& saved) override {
+  std::string undefine(const std::string& uuid) override {
+    return connection_.call("undefining a domain", uuid,
+                            [=](virConnectPtr to) { return replace_definition(to, uuid, "", {}); });
+  }
+
+  void boot(const std::string& uuid, const proto::SavedDomain& saved, From from) override {
     connection_.call(
         "starting a domain", uuid, kStartTimeout, [=, allowed = allowed_](virConnectPtr to) {
-          if (const DomainHandle known = find_domain(to, uuid)) {
-            if (check(virDomainIsActive(known.get())) != 0) return;
-            check(virDomainCreateWithFlags(known.get(),
-                                           VIR_DOMAIN_START_PAUSED | VIR_DOMAIN_START_FORCE_BOOT));
+          const DomainHandle known = find_domain(to, uuid);
+          if (known && check(virDomainIsActive(known.get())) != 0) return;
+          if (known && from == From::kOwn) {
+            check(virDomainCreateWithFlags(known.get(), VIR_DOMAIN_START_PAUSED));
             return;
           }
           const std::string xml = checked_xml(to, unpack_xml(saved), uuid, allowed);
           virDomainFree(check(virDomainCreateXML(to, xml.c_str(), VIR_DOMAIN_START_PAUSED)));
         });
+  }
+
+  bool has_managed_save(const std::string& uuid) override {
+    return connection_.call("looking for a managed save", uuid, [=](virConnectPtr to) {
+      const DomainHandle domain = find_domain(to, uuid);
+      return domain && check(virDomainHasManagedSaveImage(domain.get(), 0)) != 0;
+    });
   }
 
   void label(const std::string& uuid, const proto::LabelDomain& labels) override {
@@ -179,18 +188,6 @@ class Host final : public DomainHost {
           "gangway", kMetadataUri,
           VIR_DOMAIN_AFFECT_LIVE | (persistent ? VIR_DOMAIN_AFFECT_CONFIG : 0)));
     });
-  }
-
-  void undefine(const std::string& uuid) override {
-    change("undefining a domain", uuid, [](const DomainHandle& domain) {
-      if (check(virDomainIsPersistent(domain.get())) == 0) return;
-      // The firmware's variables and the TPM's state may be on storage that the new host shares.
-      check(virDomainUndefineFlags(domain.get(), VIR_DOMAIN_UNDEFINE_KEEP_NVRAM |
-                                                     VIR_DOMAIN_UNDEFINE_KEEP_TPM |
-                                                     VIR_DOMAIN_UNDEFINE_MANAGED_SAVE |
-                                                     VIR_DOMAIN_UNDEFINE_CHECKPOINTS_METADATA));
-    });
-    sync_definitions();
   }
 
   void clear_autostart(const std::string& uuid) override {

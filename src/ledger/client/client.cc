@@ -195,6 +195,10 @@ Task<bool> Client::has_leftover(uint64_t first_instance) {
   co_return (co_await call<proto::Leftover>(request, kSlowOtherwise)).exists();
 }
 
+Task<bool> Client::store_notices(proto::Notices notices) {
+  co_return (co_await call<proto::Notices>(notices, kSlowOtherwise)).id() == notices.id();
+}
+
 Task<> Client::remove_leftover(uint64_t first_instance) {
   proto::CheckLeftover request;
   request.set_first_instance(first_instance);

@@ -46,6 +46,7 @@ class Client {
   Task<proto::SavedDomain> saved_domain(std::string guest);
   Task<bool> has_leftover(uint64_t first_instance);
   Task<> remove_leftover(uint64_t first_instance);
+  Task<bool> store_notices(proto::Notices notices);  // false if they must wait
   Task<proto::Leader> elect_leader(proto::ElectLeader election, Duration timeout = kCallTimeout);
 
   bool has_mark() const { return mark_.get().store() != 0; }

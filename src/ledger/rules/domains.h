@@ -8,6 +8,13 @@
 
 namespace gangway::ledger {
 
+// The obstacle of a domain whose record is marked as outdated begins with this.
+inline constexpr std::string_view kOutdated = "its host could not publish a change to it: ";
+Effect mark_outdated(const proto::GuestRecord& guest, const proto::ChangeGuest::Outdated& request,
+                     const RequestContext& in);
+
+void note_run(proto::GuestRecord& guest);  // its instance may run from now on
+
 // The key of a guest's proto::SavedDomain, which no watch covers.
 std::string saved_domain_key(std::string_view guest);
 // A proto::Leftover's name in Ledger::leftovers.

@@ -44,6 +44,7 @@ struct RequestContext {
   bool is_ordered = true;    // an OpenMove has the coordinator's signature
   uint64_t fresh_id = 0;     // for a TakeUp: random
   size_t caller_guests = 0;  // for a TakeUp: about how many records name the caller
+  int64_t clock_ms = 0;      // by the proto::SteadyClock
 };
 
 // Throws Error::kDenied if the change would have an effect but is not the caller's to make, and

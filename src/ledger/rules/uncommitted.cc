@@ -2,6 +2,7 @@
 
 #include "base/error.h"
 #include "base/lists.h"
+#include "ledger/rules/domains.h"
 #include "ledger/rules/proofs.h"
 
 namespace gangway::ledger {
@@ -164,6 +165,9 @@ Effect return_to_source(const GuestRecord& guest, const std::string& reason, int
   effect.guest->set_boot_id(guest.uncommitted().source_boot_id());
   effect.guest->set_instance(guest.uncommitted().source_instance());
   effect.guest->set_epoch(guest.epoch() + 1);
+  // This also takes back the handover's word that the source's definition is a leftover.
+  if (guest.definition().has_libvirt()) effect.former_owner = guest.owner();
+  note_run(*effect.guest);
   return effect;
 }
 

@@ -22,5 +22,7 @@ void check_size(const google::protobuf::MessageLite& request);  // of one that i
 // about.
 void show_to(const std::string& host, proto::GuestRecord& record,
              const proto::ChangeGuest& request = {});
+Task<proto::Notices> store_notices(Ledger& ledger, const proto::Notices& request,
+                                   const net::Identity& caller);
 
 }  // namespace gangway::ledger

@@ -19,7 +19,16 @@ Ledger::Ledger(etcd::Client& etcd) : etcd(etcd) {
       guests_by_host_[host].insert(name);
     }
   });
+  clocks.observe([this](const std::string&, const auto* before, const proto::SteadyClock* after) {
+    if (after == nullptr) return;
+    // Only the wall clock can say how old the record is that a new daemon finds.
+    const int64_t age = before != nullptr ? 0 : unix_ms() - after->unix_ms();
+    clock_began_ =
+        now() - (after->ms() + std::clamp<int64_t>(age, 0, 2 * kClockInterval / 1ms)) * 1ms;
+  });
 }
+
+int64_t Ledger::clock_ms() const { return (now() - clock_began_) / 1ms; }
 
 const std::set<std::string>& Ledger::guests_of(std::string_view host) const {
   static const std::set<std::string> kNone;

@@ -43,6 +43,8 @@ class Ledger {
   Table<proto::BrokenPromise> broken_promises{cache, "broken-promises"};  // only kByteForByte
   Table<proto::Leftover> leftovers{cache, "leftovers"};                   // by leftover_name()
   Table<proto::TakeUpMark> take_ups{cache, "take-ups"};                   // by host
+  Table<proto::Notices> notices{cache, "notices"};                        // likewise
+  Table<proto::SteadyClock> clocks{cache, "clocks"};                      // only kSteady
   Table<proto::PlaceRecord> places{cache, "places"};
   Table<proto::CoordinatorRecord> elections{cache, "offices"};  // see Election
 
@@ -51,6 +53,9 @@ class Ledger {
 
   // The key of an unreadable record that may say that this host is needed, or "" if there is none.
   std::string unreadable_record_about(const std::string& host) const;
+
+  // The proto::SteadyClock as last stored, plus the time since this host saw that.
+  int64_t clock_ms() const;
 
   // Adds an effect to a transaction, if the guest's record is still at `revision` (0: absent).
   // It takes one expected key, and at most four written ones.
@@ -69,9 +74,12 @@ class Ledger {
 
   static constexpr std::string_view kCoordinator = "coordinator";  // in `elections`
   static constexpr std::string_view kByteForByte = "byte-for-byte";
+  static constexpr std::string_view kSteady = "steady";
+  static constexpr Duration kClockInterval = 30s;  // at which the coordinator stores it
 
  private:
   absl::node_hash_map<std::string, std::set<std::string>> guests_by_host_;
+  Time clock_began_ = now();
 };
 
 }  // namespace gangway::ledger

@@ -14,9 +14,13 @@ class RecordGcTest : public CoordinatorTest {
     request.set_older_than_seconds(seconds);
     return guest_api().prune_images(request, "ada");
   }
-  Task<> set_made(std::string name, int64_t unix_ms) {
+  Task<> set_made(std::string name, int64_t unix_ms, bool is_true = true) {
     proto::GuestRecord record = guest(name);
     record.mutable_image()->set_made_unix_ms(unix_ms);
+    if (is_true) {
+      record.mutable_image()->set_made_clock_ms(control_->ledger.clock_ms() -
+                                                (gangway::unix_ms() - unix_ms));
+    }
     co_await store_.put(control_->ledger.guests.key(name), record.SerializeAsString());
   }
   Task<> collect() {
@@ -38,6 +42,14 @@ TEST_F(RecordGcTest, AnImageKeepsItsAgeWhenItsMoveIsForgotten) {
     EXPECT_EQ(pruned.images(), 1);
     EXPECT_EQ(pruned.of_unknown_age(), 1);
     EXPECT_FALSE(guest("r1-h01-g01").has_image());
+  });
+}
+
+TEST_F(RecordGcTest, AClockThatWasBehindMakesNoImageOld) {
+  test([&]() -> Task<> {
+    co_await drain("r1-h01", "r2");
+    co_await set_made("r1-h01-g01", unix_ms() - 3h / 1ms, /*is_true=*/false);
+    EXPECT_EQ((co_await prune_older_than(3600)).images(), 0);
   });
 }
 

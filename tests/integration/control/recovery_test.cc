@@ -240,7 +240,7 @@ TEST_F(RecoveryTest, ACoordinatorsOwnLateWriteCannotPutACopyOnASafeHost) {
   });
 }
 
-TEST_F(RecoveryTest, PruningSparesAGuestThatMayBeDownUnlessItIsNamed) {
+TEST_F(RecoveryTest, PruningSparesAGuestThatMayBeDownEvenIfItIsNamed) {
   test([&]() -> Task<> {
     co_await drain("r1");
     const std::string host = guest("r1-h01-g01").owner();
@@ -248,7 +248,8 @@ TEST_F(RecoveryTest, PruningSparesAGuestThatMayBeDownUnlessItIsNamed) {
     EXPECT_EQ((co_await prune_all()).images(), 12 - guests_in(host));
     api::PruneImages prune;
     prune.add_guests("r1-h01-g01");
-    EXPECT_EQ((co_await guest_api().prune_images(prune, "ada")).images(), 1);
+    EXPECT_EQ(co_await failure_of(guest_api().prune_images(prune, "ada")), Error::kConflict);
+    EXPECT_TRUE(guest("r1-h01-g01").has_image());
   });
 }
 

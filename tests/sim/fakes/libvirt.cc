@@ -114,6 +114,15 @@ class Host : public guest::DomainHost {
   uint64_t stamp_of(const std::string& uuid) override {
     return definitions().contains(uuid) ? libvirtd(machine_).stamps[uuid] : 0;
   }
+  Stamps stamps_of_active(const proto::LibvirtDomain& domain) override {
+    Libvirtd& own = libvirtd(machine_);
+    return {.definition = own.definitions.contains(domain.uuid()) ? own.stamps[domain.uuid()] : 0};
+  }
+  uint64_t activity() override {
+    uint64_t sum = 0;
+    for (const auto& [uuid, stamp] : libvirtd(machine_).stamps) sum += stamp;
+    return sum;
+  }
 
   // The only need is for the domain's name: "name UUID NAME".
   std::vector<std::string> check_needs(const std::vector<std::string>& needs) override {
@@ -127,11 +136,17 @@ class Host : public guest::DomainHost {
     return unmet;
   }
 
-  void define(const std::string& uuid, const proto::SavedDomain& saved) override {
+  std::string define(const std::string& uuid, const proto::SavedDomain& saved) override {
+    const std::string kept = undefine(uuid);
     if (saved.persistent())
       answering(machine_).define(uuid, {std::stoi(saved.xml()), saved.autostart()});
+    return kept;
   }
-  void boot(const std::string& uuid, const proto::SavedDomain&) override {
+  std::string undefine(const std::string& uuid) override {
+    return definitions().erase(uuid) != 0 ? "a folder" : "";
+  }
+  bool has_managed_save(const std::string&) override { return false; }
+  void boot(const std::string& uuid, const proto::SavedDomain&, From) override {
     require(answering(machine_).may_start(uuid), "the guard refuses Gangway's own start");
     if (active_on(machine_, uuid) != nullptr) return;
     const Domain& domain = domains().at(uuid);
@@ -141,7 +156,6 @@ class Host : public guest::DomainHost {
     boot_domain(machine_, uuid);
   }
   void label(const std::string&, const proto::LabelDomain&) override {}
-  void undefine(const std::string& uuid) override { definitions().erase(uuid); }
   void clear_autostart(const std::string& uuid) override {
     if (!definitions().contains(uuid)) return;
     definitions()[uuid].autostart = false;

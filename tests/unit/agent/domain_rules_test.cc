@@ -47,8 +47,14 @@ TEST(DomainInstances, FollowTheirMoves) {
 }
 
 TEST(DomainInstances, AnAbortedArrivalIsDestroyed) {
-  EXPECT_EQ(fate({.held = true}, kMovedAway, nullptr), InstanceFate::kDestroy);
-  EXPECT_EQ(fate({}, kMovedAway, "instance: 7"), InstanceFate::kDestroy);
+  EXPECT_EQ(fate({.held = true, .arrived = true}, kMovedAway, nullptr), InstanceFate::kDestroy);
+  EXPECT_EQ(fate({.arrived = true}, kMovedAway, "instance: 7"), InstanceFate::kDestroy);
+}
+
+TEST(DomainInstances, OneThatHasLostItsNoteIsNotDestroyed) {
+  EXPECT_EQ(fate({}, kAnotherLife, nullptr), InstanceFate::kForget);
+  EXPECT_EQ(fate({}, kMovedAway, "instance: 0"), InstanceFate::kForget);
+  EXPECT_EQ(fate({.held = true}, kAnotherLife, nullptr), InstanceFate::kUnmanaged);
 }
 
 TEST(DomainInstances, AreEndedOnlyIfGangwayHasPutTheGuestElsewhere) {
@@ -99,6 +105,28 @@ TEST(DomainDefinitions, ThatOthersStoppedAreLeftAsTheyAre) {
   EXPECT_EQ(idle_fate(nullptr, "given_up: true"), DefinitionFate::kRelease);
   EXPECT_EQ(idle_fate(kAnotherLife, "given_up: true"), DefinitionFate::kRelease);
   EXPECT_EQ(idle_fate(nullptr, "given_up: true boot_id: 'earlier'"), DefinitionFate::kAutostart);
+}
+
+TEST(DomainDefinitions, OfAStoppedDomainAreNoLeftovers) {
+  EXPECT_EQ(idle_fate(nullptr, "given_up: true", {.is_leftover = true}), DefinitionFate::kRelease);
+  EXPECT_EQ(idle_fate(nullptr, "given_up: true boot_id: 'earlier'", {.is_leftover = true}),
+            DefinitionFate::kDisarm);
+}
+
+TEST(DomainDefinitions, AreKeptByAHostThatWasRenamed) {
+  EXPECT_EQ(idle_fate("owner: 'its-old-name'"), DefinitionFate::kWait);
+}
+
+TEST(DomainDefinitions, AreTheNewestOnlyIfTheGuestHasRunNowhereElseSince) {
+  const auto is_newest = [](const char* in_note, const char* in_record) {
+    return has_newest_definition(note(in_note).get(), *record(in_record));
+  };
+  EXPECT_TRUE(is_newest("", "instance: 5 last_run: 1"));
+  EXPECT_TRUE(is_newest("", "instance: 5"));                         // an older release's record
+  EXPECT_TRUE(is_newest("instance: 4 last_run: 1", "last_run: 1"));  // after a start that failed
+  EXPECT_FALSE(is_newest("", "instance: 5 last_run: 2"));
+  EXPECT_FALSE(is_newest("instance: 0", ""));
+  EXPECT_FALSE(is_newest(nullptr, ""));
 }
 
 TEST(DomainNames, AnyNameGivesAPlainOneThatDependsOnTheUuid) {

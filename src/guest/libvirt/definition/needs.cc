@@ -84,6 +84,26 @@ Set Needs::of(pugi::xml_node domain) {
   return needs;
 }
 
+Set Needs::to_boot(pugi::xml_node domain) {
+  Set needs;
+  const auto add = [&](const Path& storage) {
+    needs.insert(
+        fmt::format("state {} {}", storage_identity(storage).value_or("gone"), storage.string()));
+  };
+  const pugi::xpath_node_set paths = domain.select_nodes(
+      "os/nvram/text()|os/nvram/source/@file|os/nvram/source/@dev|"
+      "os/loader[@type='pflash'][not(@readonly='yes')]/text()|"
+      "devices/tpm/backend[@type='emulator']/source/@path");
+  for (const pugi::xpath_node& found : paths) {
+    const Path path = found.node() ? found.node().value() : found.attribute().value();
+    std::error_code ignored;
+    if (path.is_absolute()) add(is_block_file(path, ignored) ? path : path.parent_path());
+  }
+  if (domain.select_node("devices/tpm/backend[@type='emulator'][not(source)]"))
+    add("/var/lib/libvirt/swtpm");
+  return needs;
+}
+
 std::string Needs::cpu_of(pugi::xml_node domain, const std::string& type, const std::string& arch) {
   pugi::xml_node cpu = domain.child("cpu");
   pugi::xml_document host;
@@ -109,6 +129,12 @@ std::string Needs::why_unmet(const std::string& need) {
   if (kind == "vacant") return why_not_vacant(word(words));
   if (kind == "cpu") return why_no_cpu(words);
   if (Set{"run", "read", "write", "use"}.contains(kind)) return why_forbidden(need, allowed_);
+  if (kind == "state") {
+    const std::string identity = word(words);
+    const std::string path = rest(words);
+    if (storage_identity(path) == identity) return "";
+    return fmt::format("does not share {}, where its firmware variables or its TPM are", path);
+  }
   if (kind == "storage" || kind == "name") {
     const std::string identity = word(words);
     return kind == "name" ? why_name_is_taken(identity, rest(words))

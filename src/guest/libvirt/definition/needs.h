@@ -5,6 +5,7 @@
 //   file PATH                            storage IDENTITY PATH
 //   name UUID NAME     no other domain has that name, and this one has no other
 //   vacant UUID        no domain has that UUID, or the administrator lets it be replaced
+//   state IDENTITY PATH     as storage, for firmware variables and the state of a TPM
 //
 // So is each access of access.h.
 // Storage is named by its directory, so a fleet's domains have few distinct needs. The calls
@@ -26,6 +27,8 @@ class Needs {
       : connection_(connection), allowed_(std::move(allowed)) {}
 
   std::set<std::string> of(pugi::xml_node domain);  // an active domain of this host
+  // What only a boot needs, since a move carries it in the device state.
+  static std::set<std::string> to_boot(pugi::xml_node domain);
   // Completes "the host ...", or is empty if it meets the need.
   std::string why_unmet(const std::string& need);
 

@@ -1,0 +1,184 @@
+#include "guest/libvirt/definition/kept.h"
+
+#include <fmt/chrono.h>
+#include <sys/stat.h>
+
+#include "guest/libvirt/definition/description.h"
+
+namespace gangway::guest::libvirt {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr char kDefinitions[] = "/etc/libvirt/qemu";
+constexpr char kAutostarts[] = "/etc/libvirt/qemu/autostart";
+constexpr char kStates[] = "/run/libvirt/qemu";
+constexpr char kCheckpoints[] = "/var/lib/libvirt/qemu/checkpoint";
+constexpr char kManagedSaves[] = "/var/lib/libvirt/qemu/save";
+constexpr char kCopies[] = "/var/lib/libvirt/gangway";
+// The store takes 32 KiB of a domain. A checkpoint needs about 20 bytes of that.
+constexpr size_t kMaxPackedCheckpoints = 20 * kKiB;
+constexpr size_t kMaxCheckpointsXml = kMiB;
+
+// libvirt writes a new file each time, which also changes the file's directory.
+uint64_t stamp_of_file(const Path& file) {
+  struct stat status{};
+  if (::lstat(file.c_str(), &status) != 0) return 0;
+  return status.st_mtim.tv_sec * uint64_t{1'000'000'000} + status.st_mtim.tv_nsec + status.st_ino;
+}
+
+using Checkpoint = std::unique_ptr<virDomainCheckpoint, int (*)(virDomainCheckpointPtr)>;
+
+std::vector<Checkpoint> checkpoints_of(const DomainHandle& domain) {  // parents first
+  virDomainCheckpointPtr* found = nullptr;
+  const int count = check(
+      virDomainListAllCheckpoints(domain.get(), &found, VIR_DOMAIN_CHECKPOINT_LIST_TOPOLOGICAL));
+  const auto array = own(found, free);
+  std::vector<Checkpoint> checkpoints;
+  checkpoints.reserve(count);
+  for (int i = 0; i < count; ++i) checkpoints.emplace_back(found[i], virDomainCheckpointFree);
+  return checkpoints;
+}
+
+// A backup does not need the copy of the domain's XML that a checkpoint has.
+std::string xml_of_checkpoints(const DomainHandle& domain) {
+  std::string xml;
+  for (const Checkpoint& checkpoint : checkpoints_of(domain))
+    xml +=
+        take(virDomainCheckpointGetXMLDesc(checkpoint.get(), VIR_DOMAIN_CHECKPOINT_XML_NO_DOMAIN));
+  return xml;
+}
+
+std::string unpack_checkpoints(const proto::SavedDomain& saved) {
+  if (saved.checkpoints().empty()) return "";
+  proto::SavedDomain packed;
+  packed.set_xml(saved.checkpoints());
+  packed.set_xml_bytes(saved.checkpoints_bytes());
+  return unpack_xml(packed);
+}
+
+// Another host has written them, and libvirt makes a file of each name.
+std::vector<std::string> checked_checkpoints(const std::string& xml) {
+  std::vector<std::string> checked;
+  const pugi::xml_document document = parse_xml("<all>" + xml + "</all>");
+  for (const pugi::xml_node checkpoint : document.first_child().children()) {
+    if (checkpoint.select_node("*[local-name()='name'][contains(., '/')]|*[local-name()='domain']"))
+      throw Error(Error::kCorrupt, "one of its checkpoints is not as libvirt writes them");
+    checked.push_back(print_xml(checkpoint));
+  }
+  return checked;
+}
+
+// Each copy is a new folder, so none is ever overwritten.
+Path new_folder(const std::string& uuid) {
+  const Path parent = Path(kCopies) / uuid;
+  fs::create_directories(parent);
+  fs::permissions(kCopies, fs::perms::owner_all);  // a definition may have a display's password
+  const std::string time = fmt::format("{:%Y%m%dT%H%M%SZ}", fmt::gmtime(std::time(nullptr)));
+  Path folder = parent / time;
+  for (int n = 2; !fs::create_directory(folder); ++n)
+    folder = parent / fmt::format("{}-{}", time, n);
+  for (const Path& each : {parent, Path(kCopies), Path(kCopies).parent_path()})
+    sync_directory(each);
+  return folder;
+}
+
+// The image stays in libvirt's directory, which may be a file system of its own.
+Path set_managed_save_aside(const DomainHandle& domain, const Path& folder) {
+  const Path image = Path(kManagedSaves) / fmt::format("{}.save", virDomainGetName(domain.get()));
+  const Path kept = fmt::format("{}.{}", image.string(), folder.filename().string());
+  fs::create_hard_link(image, kept);
+  sync_directory(kManagedSaves);
+  fs::create_symlink(kept, folder / "managed-save");
+  check(virDomainManagedSaveRemove(domain.get(), 0));
+  sync_directory(kManagedSaves);
+  return kept;
+}
+
+// Afterwards libvirt has neither checkpoints nor a managed save of the domain.
+std::string set_aside(const DomainHandle& domain, const std::string& uuid) {
+  const bool is_defined = check(virDomainIsPersistent(domain.get())) != 0;
+  const bool is_saved = check(virDomainHasManagedSaveImage(domain.get(), 0)) != 0;
+  const std::vector<Checkpoint> checkpoints = checkpoints_of(domain);
+  if (!is_defined && !is_saved && checkpoints.empty()) return "";
+  const Path folder = new_folder(uuid);
+  replace_file(folder / "domain.xml",
+               xml_of(domain, VIR_DOMAIN_XML_INACTIVE | VIR_DOMAIN_XML_SECURE));
+  if (has_autostart(domain)) replace_file(folder / "autostart", "");
+  for (size_t i = 0; i < checkpoints.size(); ++i) {
+    replace_file(folder / fmt::format("checkpoint-{:04}.xml", i + 1),
+                 take(virDomainCheckpointGetXMLDesc(checkpoints[i].get(),
+                                                    VIR_DOMAIN_CHECKPOINT_XML_SECURE)));
+  }
+  std::string where = folder;
+  if (is_saved)
+    where += ", and its managed save is " + set_managed_save_aside(domain, folder).string();
+  for (size_t i = checkpoints.size(); i-- > 0;) {
+    check(virDomainCheckpointDelete(checkpoints[i].get(),
+                                    VIR_DOMAIN_CHECKPOINT_DELETE_METADATA_ONLY));
+  }
+  return where;
+}
+
+}  // namespace
+
+DomainHost::Stamps stamps_of(const std::string& name) {
+  const std::string file = name + ".xml";
+  const uint64_t definition = stamp_of_file(Path(kDefinitions) / file);
+  const bool autostart = stamp_of_file(Path(kAutostarts) / file) != 0;
+  return {.definition =
+              2 * (definition + stamp_of_file(Path(kCheckpoints) / name)) + (autostart ? 1 : 0),
+          .transient = definition == 0 ? stamp_of_file(Path(kStates) / file) : 0};
+}
+
+uint64_t activity() {
+  return stamp_of_file(kDefinitions) + stamp_of_file(kAutostarts) + stamp_of_file(kStates);
+}
+
+bool has_autostart(const DomainHandle& domain) {
+  int autostart = 0;
+  check(virDomainGetAutostart(domain.get(), &autostart));
+  return autostart != 0;
+}
+
+void sync_definitions() {
+  for (const Path directory : {kDefinitions, kAutostarts}) {
+    if (fs::exists(directory)) sync_directory(directory);
+  }
+}
+
+bool pack_checkpoints(const DomainHandle& domain, proto::SavedDomain& saved) {
+  const std::string xml = xml_of_checkpoints(domain);
+  if (xml.empty()) return true;
+  proto::SavedDomain packed;
+  pack_xml(xml, packed);
+  if (xml.size() > kMaxCheckpointsXml || packed.xml().size() > kMaxPackedCheckpoints) return false;
+  saved.set_checkpoints(packed.xml());
+  saved.set_checkpoints_bytes(packed.xml_bytes());
+  return true;
+}
+
+std::string replace_definition(virConnectPtr connection, const std::string& uuid,
+                               const std::string& xml, const proto::SavedDomain& saved) {
+  const std::vector<std::string> checkpoints = checked_checkpoints(unpack_checkpoints(saved));
+  DomainHandle domain = find_domain(connection, uuid);
+  const std::string kept = domain ? set_aside(domain, uuid) : "";
+  if (!xml.empty()) {
+    domain.reset(check(virDomainDefineXML(connection, xml.c_str())));
+    check(virDomainSetAutostart(domain.get(), saved.autostart() ? 1 : 0));
+  } else if (domain && check(virDomainIsPersistent(domain.get())) != 0) {
+    // The firmware's variables and the TPM's state may be on storage that the new host shares.
+    check(virDomainUndefineFlags(domain.get(),
+                                 VIR_DOMAIN_UNDEFINE_KEEP_NVRAM | VIR_DOMAIN_UNDEFINE_KEEP_TPM));
+  }
+  sync_definitions();
+  if (xml.empty()) domain = find_domain(connection, uuid);  // a transient one may have stopped
+  if (!domain) return kept;
+  for (const std::string& checkpoint : checkpoints) {
+    virDomainCheckpointFree(check(virDomainCheckpointCreateXML(
+        domain.get(), checkpoint.c_str(), VIR_DOMAIN_CHECKPOINT_CREATE_REDEFINE)));
+  }
+  return kept;
+}
+
+}  // namespace gangway::guest::libvirt

@@ -1,0 +1,26 @@
+// What libvirt keeps of a domain on its host's disk: its definition, its autostart, its checkpoints
+// and its managed save. The calls block. Those with a handle are for the work of a Connection's
+// call.
+#pragma once
+
+#include "guest/domain_host.h"
+#include "guest/libvirt/connection.h"
+
+namespace gangway::guest::libvirt {
+
+// As the calls of DomainHost.
+DomainHost::Stamps stamps_of(const std::string& name);
+uint64_t activity();
+
+bool has_autostart(const DomainHandle& domain);
+void sync_definitions();  // libvirt syncs what it writes, but not what it removes
+
+// Returns false, and adds nothing, if they are too many for the store.
+bool pack_checkpoints(const DomainHandle& domain, proto::SavedDomain& saved);
+
+// The one place where Gangway replaces or removes a definition: see DomainHost::define(). `xml` has
+// been checked, and is empty if the domain is to have no definition.
+std::string replace_definition(virConnectPtr connection, const std::string& uuid,
+                               const std::string& xml, const proto::SavedDomain& saved);
+
+}  // namespace gangway::guest::libvirt

@@ -15,6 +15,7 @@ class LibvirtSettings:
     vhost: bool = False
     macvtap: bool = False
     user: str = "root"
+    ownership: bool = False  # libvirt sets the owners of disks, and takes guests/nfs/ for NFS
     tls: bool = False  # the hosts accept `virsh migrate --p2p --tls`
     allow: tuple = ()  # more entries for each host's guests.allow
     overlay: str | None = None  # laid over /usr, for other versions of libvirt and QEMU
@@ -48,6 +49,7 @@ def read_settings(table):
         "type": one_of(("qemu", "kvm")),
         "vhost": boolean,
         "macvtap": boolean,
+        "ownership": boolean,
         "tls": boolean,
         "allow": list_of(text),
         "user": one_of(("root", "libvirt-qemu")),

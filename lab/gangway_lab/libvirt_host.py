@@ -40,8 +40,8 @@ _QEMU_CONF = """\
 user = "{user}"
 group = "{user}"
 security_driver = "none"
-dynamic_ownership = 0
-remember_owner = 0
+dynamic_ownership = {ownership:d}
+remember_owner = {ownership:d}
 cgroup_controllers = []
 namespaces = []
 stdio_handler = "file"
@@ -110,7 +110,8 @@ class LibvirtHost:
         tls = self._settings.tls
         libvirtd_conf = _LIBVIRTD_CONF.format(uuid=host_uuid) + _LIBVIRTD_TLS * tls
         (root / "etc/libvirtd.conf").write_text(libvirtd_conf)
-        (root / "etc/qemu.conf").write_text(_QEMU_CONF.format(user=user) + _QEMU_TLS * tls)
+        qemu_conf = _QEMU_CONF.format(user=user, ownership=self._settings.ownership)
+        (root / "etc/qemu.conf").write_text(qemu_conf + _QEMU_TLS * tls)
         (root / "etc/lab-host").write_text(self.name)
         (root / "etc/lab-guests").unlink(missing_ok=True)
         (root / "etc/lab-guests").symlink_to(layout.guests)  # for lab/linux/qemu_probe.cc
@@ -173,7 +174,8 @@ class LibvirtHost:
             )
         # libvirtd passes LD_PRELOAD on, so the domains' definitions name the stock QEMU.
         probe = guest_parts() / "libqemu_probe.so"
-        preload = [f"LD_PRELOAD={probe}"] if probe.exists() else []
+        like_nfs = f":{guest_parts() / 'liblike_nfs.so'}" * self._settings.ownership
+        preload = [f"LD_PRELOAD={probe}{like_nfs}"] if probe.exists() else []
         command = [self.files.enter, "env", *preload, "/usr/sbin/libvirtd"]
         if self._settings.tls:
             self._install_certificates()

@@ -1,4 +1,4 @@
-# The lab's real guest. Both programs run inside others, so they are never built with a sanitizer,
+# The lab's real guest. These programs run inside others, so they are never built with a sanitizer,
 # and cannot share gangway_lab_guest's objects.
 set(folder ${CMAKE_BINARY_DIR}/lib/gangway-lab)
 set_directory_properties(PROPERTIES LINK_OPTIONS "-fuse-ld=mold;LINKER:--as-needed")
@@ -9,6 +9,10 @@ include_directories(..)
 add_library(qemu_probe MODULE qemu_probe.cc ../guest/event_log.cc ../guest/spec.cc ../guest/system.cc)
 target_link_libraries(qemu_probe crypto)
 set_target_properties(qemu_probe PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${folder})
+
+add_library(like_nfs MODULE like_nfs.cc)
+set_target_properties(like_nfs PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${folder})
+add_dependencies(qemu_probe like_nfs)
 
 add_executable(workload EXCLUDE_FROM_ALL workload.cc kvm_jobs.cc ../guest/content.cc ../guest/direct_reader.cc ../guest/layout.cc
                ../guest/machine.cc ../guest/script.cc ../guest/spec.cc ../guest/system.cc)

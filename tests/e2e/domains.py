@@ -24,8 +24,9 @@ def disk(path):
 class Fleet(Hosts):
     """A lab whose hosts all have libvirt, and no guest yet."""
 
-    def __init__(self, lab, hosts=(1, 2)):
+    def __init__(self, lab, hosts=(1, 2), **libvirt):
         document = cluster(hosts=hosts, user="root")
+        document["libvirt"] |= libvirt
         del document["vms"]
         lab.up(document)
         super().__init__(lab)

@@ -2,6 +2,7 @@
 
 #include "guest/libvirt/migration/incoming.h"
 #include "guest/libvirt/migration/outgoing.h"
+#include "guest/libvirt/owners.h"
 #include "guest/process/process_memory.h"
 #include "guest/vmm.h"
 
@@ -44,10 +45,15 @@ class Domain final : public Vmm {
   // Does nothing if the process has gone, since the UUID may then name another.
   void change(std::string_view doing, const std::function<void(const DomainHandle&)>& work);
 
+  void end_copy_that_owns_disks();
+
   Connection& connection_;
+  const proto::LibvirtDomain domain_;
   const std::string uuid_;
   const Path directory_;
   const Hold hold_;
+  Owners owners_at_source_;
+  Owners owners_at_destination_;
   ProcessMemory memory_;
   Outgoing outgoing_;
   std::unique_ptr<Incoming> incoming_;  // if this daemon made the instance for a move

@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "guest/libvirt/definition/access.h"
+#include "guest/libvirt/owners.h"
 #include "guest/libvirt/ram_blocks.h"
 #include "proto/domain_move.pb.h"
 
@@ -37,6 +38,7 @@ std::string Outgoing::begin() {
   check_blocks();
   offered_xml_ = hardware_of(job);
   proto::DomainOffer offer;
+  offer.set_live_xml(Owners::note_at_source(uri_, uuid_, directory_));
   offer.set_xml(job.xml());
   offer.set_cookie(job.cookie());
   return offer.SerializeAsString();

@@ -1,0 +1,66 @@
+// Keeps the spare copy of a move from taking the disks away from the real one.
+//
+// libvirt gives a domain's files to QEMU's user. If it sees that QEMU end in any other way than
+// through its migration calls, it gives them back to root. In a move two hosts have the same files,
+// and NFS checks the owner at each write, so the other copy's writes would then fail.
+//
+// The arriving copy gets labels with which libvirt leaves those files alone. The source's copy runs
+// already, and cannot get them. So its libvirt is locked out while that copy is spare.
+#pragma once
+
+#include <mutex>
+#include <pugixml.hpp>
+
+#include "base/file.h"
+#include "guest/libvirt/connection.h"
+
+namespace gangway::guest::libvirt {
+
+// ---- For the work of a Connection's call
+
+// An offered XML leaves out the backing files that libvirt has found by itself. This copies them
+// from the source's live XML, for each disk of which one will need a label here.
+std::string with_chains_to_label(virConnectPtr connection, const std::string& xml,
+                                 std::string_view live_xml);
+
+// Adds the labels to the XML of an arriving domain.
+void leave_owners_alone(virConnectPtr connection, pugi::xml_node domain);
+
+// Removes the labels that leave_owners_alone() has put on backing files. They ask for no more than
+// this libvirt does to a backing file that has no label.
+void remove_own_backing_labels(virConnectPtr connection, pugi::xml_node domain);
+
+// ---- For any thread
+
+// The files that the source's libvirt would give to root, with their owners. They are listed in a
+// file, so that a later daemon knows them.
+class Owners {
+ public:
+  explicit Owners(Path list) : list_(std::move(list)) {}
+  ~Owners() { unlock(); }
+
+  // These list the files of the source's XML. The first is for the work of a Connection's call.
+  // The second returns the domain's live XML.
+  static void note(virConnectPtr connection, pugi::xml_node domain, const Path& list);
+  static std::string note_at_source(const std::string& uri, const std::string& uuid,
+                                    const Path& directory);
+  bool has_files() const;
+
+  // Keeps the libvirt of every host from changing those owners, for that long or until unlock().
+  // It puts back any that has changed. It waits only briefly for storage that does not answer.
+  void lock(Duration how_long);
+  void unlock();
+
+ private:
+  struct Holder;
+
+  const Path list_;
+  std::mutex mutex_;  // for the next
+  std::shared_ptr<Holder> holder_;
+};
+
+// The lists in an instance's directory.
+inline constexpr char kOwnersAtSource[] = "owners-at-source";
+inline constexpr char kOwnersAtDestination[] = "owners-at-destination";
+
+}  // namespace gangway::guest::libvirt

@@ -1,0 +1,131 @@
+"""However the spare copy of a move ends, the real guest keeps its disks.
+
+Here libvirt sets the owners of disks, as it does by default, and QEMU is not root. NFS checks the
+owner at each write, so a disk must never be given to root while the guest has it.
+"""
+
+import contextlib
+import json
+import os
+import signal
+import subprocess
+
+import libvirt
+import pytest
+from domains import Fleet
+from gangway_lab import processes
+from gangway_lab.breakpoints import Breakpoints
+from gangway_lab.libvirt_host import QEMU_USER_ID
+from harness import needs_root, wait_for
+from virt import libvirtd_of, qemu_processes
+
+pytestmark = [needs_root, pytest.mark.long]
+
+SOURCE = "r01-h01"
+
+
+class Guest:
+    """A domain whose disk is on NFS. Its base image is each host's own, and only root may read it."""
+
+    def __init__(self, lab, fleet, name):
+        self.lab, self.fleet, self.name = lab, fleet, name
+        self.disk = lab.layout.guests / f"nfs/{name}.qcow2"
+        self.disk.parent.mkdir(parents=True, exist_ok=True)
+        base = f"/var/lib/libvirt/boot/{name}.raw"
+        for host in fleet.uris:
+            own = lab.layout.host(host).libvirt / base.removeprefix("/var/")
+            own.parent.mkdir(parents=True, exist_ok=True)
+            own.write_bytes(bytes(1 << 20))
+            own.chmod(0o600)
+        create = ["qemu-img", "create", "-quf", "qcow2", "-F", "raw", "-b", base, self.disk, "1M"]
+        subprocess.run(create, check=True)
+        self.disk.chmod(0o600)
+        # With a spec, the lab's probe in QEMU heeds breakpoints.
+        log = lab.layout.guest_log(name)
+        log.touch()
+        log.chmod(0o666)
+        vms = {"name": name, "memory": 32 << 20}
+        spec = {"seed": 1, "name": name, "number": 1, "vms": vms, "log": str(log)}
+        lab.layout.guest_spec(name).write_text(json.dumps(spec))
+        devices = f"""<disk type='file'><driver name='qemu' type='qcow2'/>
+            <source file='{self.disk}'/><target dev='vda' bus='virtio'/></disk>"""
+        fleet.start(SOURCE, name, devices=devices)
+        wait_for(lambda: fleet.running().get(name) == SOURCE)
+        self._since = self.disk.stat().st_ctime_ns
+
+    def assert_kept_its_disk(self):
+        """The guest writes nothing, so only a change of owner would change that time."""
+        status = self.disk.stat()
+        assert (status.st_uid, status.st_ctime_ns) == (QEMU_USER_ID, self._since)
+
+    def qemu(self, at_source):
+        found = qemu_processes(self.lab, self.name).items()
+        return next((each for each in found if (each[1] == SOURCE) == at_source), None)
+
+    @contextlib.contextmanager
+    def held(self, moment):
+        breakpoints = Breakpoints(self.lab.layout)
+        breakpoints.set(self.name, moment, None)
+        try:
+            drain = self.lab.start_drain("r01")
+            wait_for(lambda: breakpoints.caught_on(self.name, moment))
+            yield drain
+        finally:
+            breakpoints.release(self.name, moment, None)
+
+
+def fleet_with_owners(lab):
+    fleet = Fleet(lab, hosts=(2, 2), user="libvirt-qemu", ownership=True)
+    if 'user = "root"' in (lab.layout.host(SOURCE).libvirt / "etc/qemu.conf").read_text():
+        pytest.skip("QEMU's user cannot reach the lab's folders")
+    return fleet
+
+
+def restart_libvirtd(lab, fleet, host):
+    lab.command("strike", "kill-libvirtd", host)
+    lab.command("undo", "kill-libvirtd")
+    fleet._connections.pop(host, None)
+
+
+def test_the_destinations_copy_dies_and_then_the_sources(lab):
+    fleet = fleet_with_owners(lab)
+    guest = Guest(lab, fleet, "web")
+    resumed = Breakpoints(lab.layout)
+    resumed.set("web", "resumed", None)
+    with guest.held("stopping") as drain:
+        qemu, host = guest.qemu(at_source=False)
+        lab.command("strike", "kill-libvirtd", host)
+        processes.kill([qemu])
+        lab.command("undo", "kill-libvirtd")
+        wait_for(lambda: host not in fleet.copies("web"))
+        guest.assert_kept_its_disk()
+
+    wait_for(lambda: resumed.caught_on("web", "resumed"))
+    processes.kill([guest.qemu(at_source=True)[0]])
+    resumed.release("web", "resumed", None)
+    assert drain.wait(300) == 0
+    wait_for(lambda: SOURCE not in fleet.copies("web"), 300)
+    guest.assert_kept_its_disk()
+
+    # The labels that it has got do not stop the next drain, and are not in its definition.
+    lab.gangway("uncordon", "r01")
+    fleet.drain("r02")
+    guest.assert_kept_its_disk()
+    back = fleet.domain(fleet.running()["web"], "web")
+    assert "<seclabel model='dac' relabel='no'/>" in back.XMLDesc()
+    assert "seclabel model" not in back.XMLDesc(libvirt.VIR_DOMAIN_XML_INACTIVE)
+
+
+def test_the_sources_libvirtd_hangs_after_the_handover_and_is_restarted(lab):
+    fleet = fleet_with_owners(lab)
+    guest = Guest(lab, fleet, "db")
+    with guest.held("resumed"):
+        spare = guest.qemu(at_source=True)
+        os.kill(libvirtd_of(lab, SOURCE), signal.SIGSTOP)
+    # The source asks in vain for the end of its copy, and tries again.
+    tries = ("will try again: beginning its migration", "ending its process instead")
+    wait_for(lambda: any(each in fleet.log(SOURCE) for each in tries), 300)
+    assert guest.qemu(at_source=True) == spare
+    restart_libvirtd(lab, fleet, SOURCE)
+    wait_for(lambda: SOURCE not in fleet.copies("db"), 300)
+    guest.assert_kept_its_disk()

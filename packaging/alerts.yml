@@ -47,6 +47,17 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $value }} guests are {{ $labels.state }}. See gangway vm list."
+      - alert: GangwayGuestsSlowToStart
+        expr: gangway_guests{state=~"booting|restoring|found"} > 0
+        for: 15m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} guests are still {{ $labels.state }}. See their hosts' logs."
+      - alert: GangwayGuestRunsTwice
+        expr: gangway_doubled_guests > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} domains run on two hosts. See gangway vm list."
       - alert: GangwayImagesUnderReplicated
         expr: gangway_images_under_replicated > 0
         for: 15m

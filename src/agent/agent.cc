@@ -30,8 +30,21 @@ proto::HostRecord record_of(net::Network& network, const Settings& settings) {
   host.set_address(network.address());
   host.set_memory_bytes(settings.memory_bytes);
   host.set_boot_id(settings.boot_id);
+  host.set_machine(settings.machine);
   host.set_has_libvirt(!settings.guests.libvirt_uri.empty());
   return host;
+}
+
+// The ledger takes a new boot id for proof that the guests of the old one have stopped.
+void check_boot_id(const Settings& settings, bool has_guests) {
+  const Path file = settings.run_dir / "boot-id";
+  if (has_guests && exists(file) && read_file(file) != settings.boot_id) {
+    throw Error(Error::kInvalid,
+                "the boot id has changed from {}, but guests of that boot still run here; put "
+                "boot_id_file back, or reboot this host",
+                read_file(file));
+  }
+  if (!has_guests) replace_unsynced_file(file, settings.boot_id);
 }
 
 }  // namespace
@@ -101,6 +114,11 @@ void Agent::route(net::Router& router) {
                                 }
                                 co_return proto::Done();
                               });
+  router.on<proto::CheckIn>(Allow::kHosts, [this](auto&, Call&) -> Task<proto::Registration> {
+    proto::Registration own;
+    own.mutable_host()->set_boot_id(settings_.boot_id);
+    co_return own;
+  });
   router.on<proto::AskLastWorkOnHost>(
       Allow::kOwnRack, [this](auto&, Call&) -> Task<proto::LastWork> { co_return last_work(); });
   router.on<proto::ExamineHost>(Allow::kOwnRack, [this](auto& request, Call& call) {
@@ -132,6 +150,7 @@ Task<> Agent::follow_cpu_limit() {
 
 Task<> Agent::run() {
   co_await guests_.adopt_all();
+  check_boot_id(settings_, !guests_.all().empty());
   if (!guests_.all().empty()) co_await try_await(member_.find_grantor());
   co_await registration_.make();
   moves_.is_ready = true;

@@ -13,7 +13,8 @@ struct Settings {
   Path data_dir;
   Path run_dir;
   std::string boot_id;
-  Path arrivals_log;  // optional
+  uint64_t machine = 0;  // as in proto::HostRecord
+  Path arrivals_log;     // optional
   guest::Settings guests;
   HookSettings hooks;
   CpuLimiter* cpu_limiter = nullptr;  // to keep at what the drains allow; optional

@@ -213,8 +213,9 @@ Task<> GuestReconciler::apply_record(GuestRecord record) {
     for (int tries = 1; error && error->kind() == Error::kFailed && tries < kMaxStarts; ++tries) {
       error = co_await try_await(start(record));
     }
-    if (error && (error->kind() == Error::kUnknown || error->kind() == Error::kNoRoom))
-      throw Error(*error);
+    // After a loss the coordinator chooses another host, if this one turns out to have no room.
+    const bool waits_for_room = error && error->kind() == Error::kNoRoom && !record.has_restart();
+    if (waits_for_room || (error && error->kind() == Error::kUnknown)) throw Error(*error);
     if (error)
       spdlog::error("cannot start: {}: guest={}", error->what(), record.definition().name());
     const auto after = co_await ledger_.report(record, error ? Report::FAILED : Report::STARTED,

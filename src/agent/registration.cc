@@ -3,12 +3,12 @@
 #include <spdlog/spdlog.h>
 
 #include "base/bytes.h"
+#include "ledger/rules/guests.h"
 
 namespace gangway::agent {
 namespace {
 
 constexpr Duration kRetryInterval = 250ms;
-constexpr int kMaxUnmanagedNames = 16;  // the ledger limits a record's size
 
 }  // namespace
 
@@ -67,7 +67,7 @@ void Registration::set_unmanaged(const std::string& guest, bool unmanaged) {
 proto::HostRecord Registration::record() const {
   proto::HostRecord host = host_;
   for (const std::string& guest : unmanaged_) {
-    if (host.unmanaged_guests_size() < kMaxUnmanagedNames) host.add_unmanaged_guests(guest);
+    if (host.unmanaged_guests_size() < ledger::kMaxUnmanagedNames) host.add_unmanaged_guests(guest);
   }
   return host;
 }

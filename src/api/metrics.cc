@@ -100,6 +100,8 @@ void add_cluster(Metrics& metrics, const Status& status) {
   for (const auto& [state, count] : status.guests()) {
     metrics.add("gangway_guests", "Guests, by state.", count, {{"state", state}});
   }
+  metrics.add("gangway_doubled_guests", "Domains that two hosts run.",
+              status.doubled_guests_size());
   metrics.add("gangway_images", "Committed images.", status.images().images());
   metrics.add("gangway_images_under_replicated", "Images with too few replicas on live hosts.",
               status.images().under_replicated());

@@ -126,6 +126,9 @@ void Service::add_place_routes() {
   // Confirms that a host has no power, so that its guests are started elsewhere.
   routes_.add<ConfirmOff, Empty>("POST /v1/hosts/{host}/off",
                                  pass_to(cluster_, &ClusterApi::confirm_off));
+  // Forgets a host that has left for good, and its domains. One that is unknown is no error.
+  routes_.add<ForgetHost, Empty>("POST /v1/hosts/{host}/forget",
+                                 pass_to(cluster_, &ClusterApi::forget_host));
   // Lists the groups' rules.
   routes_.add<Empty, GroupList>("GET /v1/groups",
                                 [this](auto, auto&) { return at_once(cluster_.list_groups()); });
@@ -150,7 +153,8 @@ void Service::add_guest_routes() {
   // Deletes guests, and waits up to a minute for them to be gone. One that is gone already is no
   // error.
   routes_.add<VmNames, VmList>("POST /v1/vms/delete", pass_to(guests_, &GuestApi::delete_vms));
-  // Starts failed guests afresh from their definitions.
+  // Starts failed guests afresh from their definitions, and stopped ones without waiting for silent
+  // hosts.
   routes_.add<VmNames, VmList>("POST /v1/vms/reboot", pass_to(guests_, &GuestApi::reboot_vms));
   // Sets a libvirt domain's tenant, isolation or group, in the domain's own metadata.
   routes_.add<LabelVm, VmList>("POST /v1/vms/label", pass_to(guests_, &GuestApi::label_vm));

@@ -28,7 +28,9 @@ class ClusterView {
   RackLinks racks;
   StoreQuorum quorum{settings.store_members, records};
   LibvirtHosts libvirt{records, term, racks};
-  std::function<bool(const std::string& host)> is_known_off;  // Fencing sets it
+  // Fencing sets these two, and says what they mean.
+  std::function<bool(const std::string& host)> is_known_off;
+  std::function<Task<bool>(std::string host)> is_off_now;
 
   Semaphore one_trial;  // hosts have one firmware file for all test domains
 

@@ -15,6 +15,7 @@ struct Event {
 constexpr std::string_view kOffRack = "off_rack";
 constexpr std::string_view kRestored = "restored";
 constexpr std::string_view kRebooted = "rebooted";
+constexpr std::string_view kNotStarted = "not_started";  // takes the guest's last of those two back
 
 // One term as coordinator: the right to write, and the tasks that end with it. Loop only.
 class LeaderTerm {

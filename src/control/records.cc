@@ -69,6 +69,9 @@ void Records::observe_others() {
     }
     note([&](Changes& changes) { changes.hosts.insert(name); });
   });
+  ledger.power.observe([this](const std::string& name, const auto*, const auto*) {
+    note([&](Changes& changes) { changes.hosts.insert(name); });
+  });
   ledger.drains.observe([this](const std::string& name, const auto*, const auto* after) {
     open_drains_.erase(name);
     if (after && after->state() != proto::DrainRecord::FINISHED) open_drains_.insert(name);
@@ -98,6 +101,7 @@ void Records::count(const std::string& name, const proto::GuestRecord& guest, in
   loads_[guest.owner()].guests += sign;
   states_[guest.state()] += sign;
   if (ledger::committed_image(guest) != nullptr) images_ += sign;
+  if (guest.is_doubled()) sign > 0 ? void(doubled_.insert(name)) : void(doubled_.erase(name));
   if (!guest.has_move() && !guest.has_uncommitted()) return;
   occupy(guest.has_move() ? guest.move().destination() : guest.uncommitted().move().source());
   add_count(moving_in_, group, sign);

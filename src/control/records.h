@@ -70,6 +70,7 @@ class Records {
 
   const Names& moving() const { return moving_; }            // guests with an open move
   const Names& uncommitted() const { return uncommitted_; }  // guests with an uncommitted move
+  const Names& doubled() const { return doubled_; }          // domains that two hosts run
   uint32_t moving_in(std::string_view group) const;
   const Names& moves_of(std::string_view gang) const;  // tombstones are under ""
 
@@ -92,6 +93,7 @@ class Records {
   Names open_drains_;
   Names moving_;
   Names uncommitted_;
+  Names doubled_;
   absl::flat_hash_map<std::string, uint32_t> moving_in_;
   absl::node_hash_map<std::string, Names> moves_of_;
   std::map<proto::GuestRecord::State, uint32_t> states_;

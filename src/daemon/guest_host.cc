@@ -1,12 +1,29 @@
 #include <spdlog/spdlog.h>
 
+#include <fstream>
+
 #include "agent/agent.h"
+#include "agent/domains/leaving.h"
 #include "api/metrics.h"
 #include "base/pool.h"
 #include "daemon/roles.h"
 #include "guest/memory.h"
 
 namespace gangway::daemon {
+namespace {
+
+// Either id alone may be shared: the first by copies of a disk, the second by cheap boards.
+uint64_t read_machine_id() {
+  std::string ids;
+  for (const char* file : {"/etc/machine-id", "/sys/class/dmi/id/product_uuid"}) {
+    std::string id;
+    std::ifstream(file) >> id;
+    ids += id;
+  }
+  return ids.empty() ? 0 : page::hash_text(ids);
+}
+
+}  // namespace
 
 Task<> run_guest_host(const Config& config, const GuestHostConfig& host) {
   favour_the_loop();
@@ -22,6 +39,7 @@ Task<> run_guest_host(const Config& config, const GuestHostConfig& host) {
                                .data_dir = config.data_dir,
                                .run_dir = host.run_dir,
                                .boot_id = config.boot_id,
+                               .machine = read_machine_id(),
                                .arrivals_log = host.arrivals_log,
                                .guests = host.guests,
                                .hooks = host.hooks,
@@ -33,6 +51,23 @@ Task<> run_guest_host(const Config& config, const GuestHostConfig& host) {
     spdlog::warn("every pause here will read all of its guest's memory: {}", *doubt);
   }
   co_await agent.run();
+}
+
+Task<> leave_cluster(const Config& config, const GuestHostConfig& host) {
+  if (host.guests.libvirt_uri.empty()) co_return;
+  net::Credentials credentials(config.tls);
+  net::Network network(credentials, config.address, config.failure_timeout);
+  network.listen();  // this fails while the daemon runs, which would take the domains up again
+  ledger::Client ledger(network, host.control_hosts, config.data_dir / "store-mark");
+  agent::DomainNotes notes(guest::open_domain_host(host.guests)->guards_dir(),
+                           guest::permits_dir(host.run_dir));
+  const auto error = co_await try_await(agent::leave(ledger, {config.name, config.boot_id}, notes));
+  fmt::print(error ? stderr : stdout, "{}\n",
+             error ? error->what()
+                   : fmt::format("{0} has given up its domains. Now run `gangway host forget {0}`.",
+                                 config.name));
+  std::fflush(nullptr);
+  std::_Exit(error ? 1 : 0);  // the network's tasks are still at work
 }
 
 }  // namespace gangway::daemon

@@ -27,6 +27,7 @@ struct Options {
   std::string config;
   bool check = false;
   bool store = false;
+  bool leave = false;
   std::vector<std::string> abandon;
 };
 
@@ -48,13 +49,15 @@ Task<> exit_when_asked() {
 
 Task<> play_role(const Config& config, const Options& options) {
   if (const auto* host = std::get_if<ControlHostConfig>(&config.role)) {
+    if (options.leave) throw Error(Error::kInvalid, "a control host has no domains to give up");
     return options.store ? run_store(config, *host, options.abandon)
                          : run_control_host(config, *host);
   }
   if (options.store) {
     throw Error(Error::kInvalid, "{} has no [store]: only control hosts run it", options.config);
   }
-  return run_guest_host(config, std::get<GuestHostConfig>(config.role));
+  const auto& host = std::get<GuestHostConfig>(config.role);
+  return options.leave ? leave_cluster(config, host) : run_guest_host(config, host);
 }
 
 void serve(const Options& options) {
@@ -87,6 +90,8 @@ int main(int argc, char** argv) {
       ->add_option("--abandon", options.abandon,
                    "Continue without this lost member, and without any decision that only it has")
       ->type_name("MEMBER");
+  app.add_subcommand("leave", "Give up this host's domains, before Gangway is removed from it")
+      ->callback([&] { options.leave = true; });
   app.footer("Stopping or restarting the daemon leaves its guests running.");
 
   try {

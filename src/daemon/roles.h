@@ -8,6 +8,8 @@
 namespace gangway::daemon {
 
 Task<> run_guest_host(const Config& config, const GuestHostConfig& host);
+// Ends the process: see agent::leave().
+Task<> leave_cluster(const Config& config, const GuestHostConfig& host);
 Task<> run_control_host(const Config& config, const ControlHostConfig& host);
 Task<> run_store(const Config& config, const ControlHostConfig& host,
                  std::vector<std::string> abandon);

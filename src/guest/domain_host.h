@@ -62,12 +62,12 @@ class DomainHost {
   // For the files that guard domains. It is on the disk that has libvirt's definitions, so that
   // libvirt never starts with a definition but without its guard. It does not block.
   virtual Path guards_dir() const = 0;
-  // Makes libvirt refuse, from its next start on, to start any domain whose UUID names a file in
-  // `guarded` but none in `permitted`.
+  // Makes libvirt refuse to start any domain whose UUID names a file in `guarded` but none in
+  // `permitted`. While one that has both is stopped or migrated away, there is also UUID.stopped in
+  // `guarded`. This costs little if the guard is in place already.
   virtual void install_guard(const Path& guarded, const Path& permitted) = 0;
 
   // These are for `gangway doctor`. The last takes any step but CHECK.
-  virtual bool has_started_since_guard() { return true; }  // was installed
   virtual proto::ExaminedHost examine() { return {}; }
   virtual void take_trial_step(const proto::TrialStep&) {}
 };

@@ -163,10 +163,11 @@ def test_a_host_forges_definitions_and_feigns_a_loss_of_power(lab, fleet):
 
     lab.gangway("cordon", HOSTILE)
     fleet.cut_power(HOSTILE)
+    is_refused = lambda name: "could not start it" in lab.vms()[name]["last_error"]
     for name, (_, refused) in forged.items():
-        wait_for(lambda: lab.vms()[name]["state"] == "failed" or fleet.copy(VICTIM, name))
+        wait_for(lambda: is_refused(name) or fleet.copy(VICTIM, name))
         assert refused in lab.vms()[name]["last_error"]
-    wait_for(lambda: lab.vms()["twin"]["state"] == "failed")
+    wait_for(lambda: "since it runs there" in lab.vms()["twin"]["last_error"])
     lab.gangway("vm", "delete", "twin")
     wait_for(lambda: "twin" not in lab.vms())
     assert [each.name() for each in fleet.connection(VICTIM).listAllDomains()] == ["neighbour"]

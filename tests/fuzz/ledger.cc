@@ -12,6 +12,7 @@
 #include "etcd/gateway.h"
 #include "fuzz/fuzzer.h"
 #include "ledger/rules/proofs.h"
+#include "ledger/rules/restarts.h"
 #include "ledger/rules/uncommitted.h"
 #include "ledger/server/service.h"
 #include "net/tls_stream.h"

@@ -75,8 +75,7 @@ void lose_power(Machine& machine) {
   }
 }
 
-void strike(Machine& machine) {
-  const uint64_t kind = world().below(machine.rack.empty() ? 1 : 5);
+void inflict(Machine& machine, uint64_t kind) {
   if (!machine.powered) return;
   constexpr std::array kNames{"kill", "kill", "power loss", "partition", "no libvirtd"};
   spdlog::info("FAULT: {} on {}", kNames[kind], machine.name);
@@ -98,6 +97,8 @@ void strike(Machine& machine) {
   });
 }
 
+void strike(Machine& machine) { inflict(machine, world().below(machine.rack.empty() ? 1 : 5)); }
+
 void strike_now_and_then() {
   if (!busy) return;
   strike(world().machines[world().below(world().machines.size())]);
@@ -111,11 +112,29 @@ void migrate(Domain& domain, Qemu& from, Machine& to) {
   arrived.machine = &to;
   from.alive = from.running = false;
   domain.qemu = &arrived;
+  libvirtd(*from.machine).note_stopped(from.uuid, true);
+  libvirtd(to).note_stopped(from.uuid, false);
   domain.may_lose_autostart = libvirtd(to).definitions.contains(from.uuid);
   libvirtd(to).define(from.uuid, domain.definition);
   libvirtd(*from.machine).definitions.erase(from.uuid);
   unreported[{&to, from.uuid}] = last_start = now();
   note("others migrated a domain");
+}
+
+// A rack is cut off, a domain is migrated within it, and its old host is switched off. That excuses
+// nothing, since the new host has it all the time.
+void evacuate(Domain& domain, Qemu& from) {
+  Machine& old = *from.machine;
+  Machine& to = any_host();
+  if (to.rack != old.rack || !from.running || from.migrating || domain.managed) return;
+  for (Machine& machine : world().machines) {
+    if (machine.rack == old.rack) inflict(machine, 3);
+  }
+  migrate(domain, from, to);
+  if (from.alive) return;
+  domain.is_evacuated = true;
+  note("others migrated a domain in a rack that was cut off");
+  world().after(world().between(0s, 1s), nullptr, [&old] { inflict(old, 2); });
 }
 
 // The administrator acts only on the copy that is the guest, and only where libvirt would allow it.
@@ -126,6 +145,10 @@ void use_virsh(const std::string& uuid, Domain& domain) {
   if (domain.excused || !machine.powered || libvirt.outages > 0 || qemu.hold) return;
   if (!libvirt.definitions.contains(uuid) || (!qemu.alive && domain.wish != Wish::kStopped)) return;
   if (!qemu.alive && !libvirt.may_start(uuid)) return;
+  const auto follows = [&](const GuestRecord& record) { return record.owner() == machine.name; };
+  domain.is_evacuated &= std::ranges::none_of(records_of(uuid), follows);
+  if (domain.is_evacuated) return;
+  if (qemu.alive && world().one_in(4)) return evacuate(domain, qemu);
   const uint64_t action = qemu.alive ? world().below(4) : 4;
   constexpr std::array kNames{"destroy", "suspend or resume", "edit", "migrate", "start"};
   spdlog::info("VIRSH: {} {} on {}", kNames[action], uuid, machine.name);
@@ -134,6 +157,7 @@ void use_virsh(const std::string& uuid, Domain& domain) {
   if (action == 0) {
     qemu.alive = qemu.running = false;
     domain.wish = Wish::kStopped;
+    libvirt.note_stopped(uuid, true);
     if (is_moving) note("others stopped a moving domain");
   } else if (action == 1) {
     domain.wish = qemu.running ? Wish::kSuspended : Wish::kRunning;
@@ -250,6 +274,7 @@ void run_domain_workload(uint64_t seed) {
   await_calm();
 
   busy = true;
+  starts_may_fail = world().one_in(2);
   world().hiccup_odds = std::array{0, 300, 3000}[world().below(3)];
   world().on_handover = [](const std::string& uuid) {
     for (const GuestRecord& record : records_of(uuid)) {
@@ -265,12 +290,12 @@ void run_domain_workload(uint64_t seed) {
     const auto done = drain(rack);
     world().run_until([&] { return *done; }, 15s);
     if (*done && world().one_in(2)) continue;
-    busy = false;
+    busy = starts_may_fail = false;
     world().hiccup_odds = 0;
     require(world().run_until([&] { return *done; }, 2 * kMaxRecovery), "no progress: the drain");
   }
-  busy = false;
-  world().run_for(100ms);
+  busy = starts_may_fail = false;
+  world().run_for(1100ms);
   world().run_until([] { return faults_in_force == 0; }, 1h);
   await_calm();
   for (const auto& [uuid, domain] : domains()) {

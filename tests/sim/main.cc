@@ -72,11 +72,16 @@ constexpr std::array kStallPaths = {"a drain stalled, and gave up",
                                     "a slow drain outlasted the limit"};
 
 // The same for three hundred seeds of --domains.
-constexpr std::array kDomainPaths = {
-    "a domain was restarted elsewhere", "a domain was restarted on its own host",
-    "a held domain was adopted",        "a rack was called safe",
-    "a suspended domain moved",         "others migrated a domain",
-    "others stopped a moving domain",   "the guard refused an autostart"};
+constexpr std::array kDomainPaths = {"a domain was restarted elsewhere",
+                                     "a domain was restarted on its own host",
+                                     "a held domain was adopted",
+                                     "a rack was called safe",
+                                     "a suspended domain moved",
+                                     "others migrated a domain",
+                                     "others stopped a moving domain",
+                                     "the guard refused an autostart",
+                                     "a start failed",
+                                     "others migrated a domain in a rack that was cut off"};
 
 struct Workload {
   void (*run)(uint64_t seed);

@@ -59,6 +59,11 @@ DefinitionFate fate_of_definition(const IdleDefinition& definition, const proto:
       return record->instance() == note.instance() ? DefinitionFate::kWait : removal;
     return record->state() == GuestRecord::FAILED ? DefinitionFate::kDisarm : DefinitionFate::kWait;
   }
+  // It has come back and stopped, since no record has it elsewhere. So it keeps its autostart.
+  if (record == nullptr && definition.is_leftover && definition.is_redefined &&
+      note.boot_id() == self.boot_id) {
+    return DefinitionFate::kRelease;
+  }
   if (!note.given_up()) return definition.is_leftover ? removal : DefinitionFate::kDisarm;
   // It was stopped here, so this may be its only definition.
   if (note.boot_id() == self.boot_id) return DefinitionFate::kRelease;

@@ -23,15 +23,6 @@ constexpr Duration kLateCalls = 1min;
 }  // namespace
 
 Task<> DomainWatcher::run() {
-  const auto install_guard = [&](DomainHost& host) {
-    host.install_guard(notes_.notes_dir(), notes_.permits_dir());
-  };
-  const auto failure = co_await try_await(libvirt_.run(install_guard));
-  is_guarded_ = !failure;
-  if (failure) {
-    spdlog::error("installing libvirt's hook: {}; no domain that has autostart can be moved",
-                  failure->what());
-  }
   spawn("watching libvirt's files", notice_changes());
   bool failing = false;
   for (Time next_reminder = now();; co_await sleep(kListInterval)) {
@@ -42,6 +33,7 @@ Task<> DomainWatcher::run() {
     }
     if (now() >= next_reminder) {
       next_reminder = now() + kReadInterval;
+      co_await keep_guard();
       for (const auto& [uuid, note] : std::map(notes_.all())) {
         if (!guests_.domain(uuid)) reconcile_soon_(note.guest());
       }
@@ -89,6 +81,23 @@ void DomainWatcher::on_store_changed() {
     seen.digest = 0;
     seen.doubt_until = now() + kLateCalls;
     seen.next_look = {};
+  }
+}
+
+// A tool that manages /etc/libvirt may remove the hook, or the notes, at any time.
+Task<> DomainWatcher::keep_guard() {
+  std::set<std::string> unguarded;
+  for (const auto& [uuid, note] : notes_.all()) unguarded.insert(uuid);
+  const auto install = [&](DomainHost& host) {
+    host.install_guard(notes_.notes_dir(), notes_.permits_dir());
+    std::erase_if(unguarded, [&](auto& uuid) { return exists(notes_.notes_dir() / uuid); });
+  };
+  const auto failure = co_await try_await(libvirt_.run(install));
+  std::erase_if(unguarded, [&](auto& uuid) { return notes_.find(uuid) == nullptr; });
+  unguarded_ = std::move(unguarded);
+  if (std::exchange(is_guarded_, !failure) && failure) {
+    spdlog::error("installing libvirt's hook: {}; no domain that has autostart can be moved",
+                  failure->what());
   }
 }
 
@@ -214,12 +223,12 @@ Task<bool> DomainWatcher::take_up_as(std::string name, DomainHost::Description f
   const std::string uuid = found.definition.libvirt().uuid();
   const ledger::Self& self = ledger_.self();
   const bool is_owner = record && record->owner() == self.host;
-  const bool has_failed = record && record->state() == GuestRecord::FAILED;
-  if (!is_owner || has_failed || record->boot_id() != self.boot_id) {
+  const bool is_down = record && ledger::is_down(*record);
+  if (!is_owner || is_down || record->boot_id() != self.boot_id) {
     const uint64_t stamp = found.stamp;
     proto::ChangeGuest change = describe(name, std::move(found));
     const uint64_t digest = change.take_up().definition().libvirt().digest();
-    if (is_owner || has_failed) {
+    if (is_owner || is_down) {
       change.mutable_take_up()->set_previous_instance(record->instance());
       change.mutable_take_up()->set_previous_digest(record->definition().libvirt().digest());
     }
@@ -300,7 +309,9 @@ proto::ChangeGuest DomainWatcher::describe(const std::string& name,
   request.set_saved(found.saved.SerializeAsString());
   proto::GuestDefinition& definition = *request.mutable_definition() = std::move(found.definition);
   definition.set_name(name);
-  definition.mutable_libvirt()->set_starts_unasked(found.saved.autostart() && !is_guarded_);
+  definition.mutable_libvirt()->set_autostart(found.saved.autostart());
+  const bool is_guarded = is_guarded_ && !unguarded_.contains(definition.libvirt().uuid());
+  definition.mutable_libvirt()->set_starts_unasked(found.saved.autostart() && !is_guarded);
   definition.mutable_libvirt()->set_digest(
       page::hash_text(definition.SerializeAsString() + request.saved()));
   return change;

@@ -53,6 +53,7 @@ class DomainWatcher {
   Task<> mark_outdated(std::shared_ptr<guest::LocalGuest> instance, std::string reason);
   bool is_settled(guest::LocalGuest& instance) const;  // it is defined, and not held
   void start_look(const std::string& uuid);
+  Task<> keep_guard();
   Task<> look();
   Task<> look_at(std::string uuid);
   Task<> take_up(std::string uuid);
@@ -69,8 +70,9 @@ class DomainWatcher {
   ledger::FencedLedgerClient& ledger_;
   LocalGuests& guests_;
   const ReconcileSoon reconcile_soon_;
-  Semaphore taking_up_;  // in the store, one host's take-ups would only conflict
-  bool is_guarded_ = false;
+  Semaphore taking_up_;               // in the store, one host's take-ups would only conflict
+  bool is_guarded_ = true;            // run() finds out before it describes any domain
+  std::set<std::string> unguarded_;   // the UUIDs whose notes others have removed
   std::map<std::string, Seen> seen_;  // the active domains, by UUID
 };
 

@@ -53,6 +53,17 @@ void confirm_off(Invocation& invocation, const Options& options) {
       options.name + " counts as off. `gangway events` says what became of its guests.");
 }
 
+void forget_host(Invocation& invocation, const Options& options) {
+  check_name("a host", options.name);
+  // The API lets an unknown name pass, so that the request can be repeated. Here it is a typo.
+  const auto status = invocation.client().call<api::Status>("GET /v1/status");
+  if (std::ranges::count(status.hosts(), options.name, &api::HostStatus::name) == 0)
+    throw Error(Error::kNotFound, "there is no host {}", options.name);
+  invocation.client().call<api::Empty>("POST /v1/hosts/" + options.name + "/forget", api::Empty(),
+                                       {.reply = 75s});
+  invocation.show({{"host", options.name}}, options.name + " and its domains are forgotten.");
+}
+
 void list_racks(Invocation& invocation, const Options&) {
   const auto status = invocation.client().call<api::Status>("GET /v1/status");
   Columns columns({"RACK", "STATE", "LEADER", "HOSTS", "GUESTS", "OWN CAP", "OUT", "IN"});
@@ -155,13 +166,18 @@ void add_place_commands(CLI::App& app, Invocation& invocation) {
   command->add_option("RATE", options->cap, "Such as 10Gbps, or none")->required();
   command->footer("The cap in effect is the least of the rack's own and those of its drains.");
 
-  CLI::App& host = add_family(app, "host", "List hosts, or confirm that one is off");
+  CLI::App& host = add_family(app, "host", "List hosts, confirm that one is off, or forget one");
   add(host, "list", "List the hosts", list_hosts);
   command = add(host, "confirm-off", "Confirm that an unreachable host has no power", confirm_off);
   command->add_option("HOST", options->name, "The host")->required();
   command->footer(
       "Its guests are then started elsewhere. If the host is only cut off, they will run in two\n"
       "places: look at its power, not at its network.");
+  command = add(host, "forget", "Forget a host that has left, and its domains", forget_host);
+  command->add_option("HOST", options->name, "The host")->required();
+  command->footer(
+      "Its domains are left as they are, and are never restarted. Its daemon must be stopped,\n"
+      "or its certificate revoked: otherwise it registers again.");
 
   CLI::App& group = add_family(app, "group", "Set rules for groups of guests");
   add(group, "list", "List the groups' rules", list_groups);

@@ -85,6 +85,8 @@ void status(Invocation& invocation, const Options&) {
                      local_time(broken.unix_ms()), counted(broken.pages(), "page"))});
     columns.add({"", "every pause now reads all memory; see docs/operations.md"});
   }
+  for (const std::string& guest : status.doubled_guests())
+    columns.add({"RUNS TWICE", guest + "; `gangway vm list` says where"});
   for (const std::string& key : status.unreadable_records()) {
     columns.add({"UNREADABLE", key + " in the store; see docs/store.md"});
   }

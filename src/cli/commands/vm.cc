@@ -186,9 +186,11 @@ void add_vm_commands(CLI::App& app, Invocation& invocation) {
   add(vm, "delete", "Stop guests, and delete them and their images", remove_guests)
       ->add_option("NAME", options->names, "The guests")
       ->required();
-  add(vm, "reboot", "Boot failed guests again from their definitions", reboot)
-      ->add_option("NAME", options->names, "The guests")
-      ->required();
+  command = add(vm, "reboot", "Start failed or stopped guests again", reboot);
+  command->add_option("NAME", options->names, "The guests")->required();
+  command->footer(
+      "A failed guest is booted from its definition. A stopped one no longer waits for silent\n"
+      "hosts, or for its own: first make sure that none of them runs it, or will start it.");
   command = add(vm, "label", "Set libvirt domains' tenant, isolation or group", label);
   command->add_option("NAME", options->names, "The guests")->required();
   add_value(command, "--tenant", "NAME", options->tenant, "Their tenant");

@@ -4,49 +4,59 @@
 
 namespace gangway::control {
 
-// Collects proof that a host's guests cannot be running. That a host is unreachable is no proof.
+// What the power probe says of a host, unchecked. There must be a probe.
+enum class Power { kOn, kOff, kUnknown };
+Task<Power> ask_power_probe(const Settings& settings, std::string host);
+
+// Collects proof that a host's guests cannot be running, and keeps it in the store. That a host is
+// unreachable is no proof.
 //
 // A proof is always about one boot of a host. The boot id is read before the proof is sought. A
 // boot that has ended never resumes, so the proof stays true. It says nothing about a guest that
-// the host took in a later boot. Loop only.
+// the host took in a later boot, or about whether the host is still off. Loop only.
 class Fencing {
  public:
   explicit Fencing(ClusterView& cluster) : cluster_(cluster) {
     cluster.is_known_off = std::bind_front(&Fencing::is_known_off, this);
+    cluster.is_off_now = std::bind_front(&Fencing::is_off_now, this);
   }
 
   // Returns the proof that the boot in which the owner took the guest has ended. It is empty if
-  // there is none.
+  // there is none. A new boot id is the host's own word.
   std::string evidence(const proto::GuestRecord& guest) const {
     return evidence(guest.owner(), guest.boot_id());
   }
   std::string evidence(const std::string& host, const std::string& boot_id) const;
+  // What others than the host know of that boot; empty if nothing.
+  const proto::PowerRecord& power_of(const std::string& host, const std::string& boot_id) const;
 
   // Asks the power probe about a host that is unreachable, unless that has just been done.
   void probe(const std::string& host);
-  bool is_known_off(const std::string& host);  // in its present boot; it probes too
-  void confirm_off(const std::string& host, const std::string& boot_id, const std::string& actor);
+  // Whether the host is off at present. If there is a probe, it must have been asked in the last
+  // few seconds, so this asks it too. An administrator's word counts until the probe says "on".
+  bool is_known_off(const std::string& host);
+  Task<bool> is_off_now(std::string host);  // the same, by a probe that begins after this call
+  Task<> confirm_off(std::string host, std::string boot_id, std::string actor);
 
-  // Adds to `changes` the hosts that have been found to be off.
-  void step(Changes& changes);
+  void step(const Changes& changes);
 
  private:
-  struct Ended {
-    std::string boot_id;
-    std::string evidence;
-  };
   struct Probing {
     Time next;
     Duration pause{};
+    Time answered;
+    std::optional<Power> power;
   };
 
-  void note_ended(const std::string& host, Ended ended);
+  Task<Power> find_power(std::string host);
+  Task<bool> can_say_on(std::string host);
+  Task<> note_power(std::string host, std::string boot_id, etcd::Revision before, Power power);
+  bool is_off_given(const std::string& host, std::optional<Power> probed) const;
+  Task<> withdraw_false_proof(std::string host);
 
   ClusterView& cluster_;
-  std::map<std::string, Ended> ended_;
   std::map<std::string, Probing> probing_;
   Semaphore probes_{16};
-  Names found_off_;
 };
 
 }  // namespace gangway::control

@@ -1,7 +1,6 @@
 #include "control/controllers/recovery.h"
 
-#include <ranges>
-
+#include "control/controllers/restart_host.h"
 #include "control/drain/report.h"
 #include "ledger/rules/domains.h"
 #include "ledger/server/disputes.h"
@@ -13,6 +12,7 @@ using State = proto::GuestRecord;
 
 constexpr Duration kLookAgain = 250ms;
 constexpr Duration kRemindInterval = 2s;
+constexpr Duration kDoubledAfter = 5s;
 constexpr Duration kUnstarted = 3s;
 constexpr Duration kLibvirtAnswerLife = 10s;
 // After a power cut hosts come back one by one, and a better one may be about to.
@@ -22,7 +22,8 @@ constexpr Duration kWaitForBetterHost = 10s;
 constexpr Duration kFirstBackoff = 250ms;
 constexpr uint32_t kMaxDoublings = 7;
 constexpr Duration kStayedUp = 60s;
-constexpr uint32_t kMaxRestoreAttempts = 4;
+// An administrator has looked at the hosts as they are now.
+constexpr Duration kInsistenceLife = 60s;
 
 bool can_restore(const proto::GuestRecord& guest) {
   return guest.has_image() && guest.image().restorable();
@@ -51,8 +52,9 @@ void Recovery::step(const Changes& changes, const std::vector<const std::string*
 }
 
 bool Recovery::is_healthy(const proto::GuestRecord& guest) const {
-  return guest.state() == State::RUNNING && !guest.has_move() &&
-         !cluster_.racks.unreachable(guest.owner()) && fencing_.evidence(guest).empty();
+  return guest.state() == State::RUNNING && !guest.has_move() && !guest.has_restart() &&
+         guest.also_runs_on().empty() && !cluster_.racks.unreachable(guest.owner()) &&
+         fencing_.evidence(guest).empty();
 }
 
 Recovery::Again Recovery::reconcile(const std::string& name) {
@@ -62,24 +64,80 @@ Recovery::Again Recovery::reconcile(const std::string& name) {
     cases_.erase(name);
     return {};
   }
-  const std::string evidence = fencing_.evidence(*guest);
+  if (log_outcome(name, *guest)) return {};
   if (guest->state() == State::FAILED) {
-    // A restore can fail for a passing reason, such as the death of the host that it read from.
-    const bool retry = can_restore(*guest) && !guest->image().hosts().empty() &&
-                       cases_[name].restarts < kMaxRestoreAttempts;
-    return retry ? restart(name, *guest, "an earlier try failed: " + guest->last_error()) : Again();
+    // An earlier release gave up after four tries.
+    if (can_restore(*guest) && !guest->image().hosts().empty())
+      queue_.write(name, ledger::try_again(*guest));
+    return {};
   }
-  if (guest->state() == State::STOPPED) {
-    return restart(name, *guest, evidence.empty() ? "its process died" : evidence);
-  }
-  if (!evidence.empty()) {
-    if (guest->state() != State::DELETING) return restart(name, *guest, evidence);
+  const std::string evidence = fencing_.evidence(*guest);
+  if (guest->state() == State::DELETING && !evidence.empty()) {
     queue_.write(name, ledger::finish_delete(*guest));
     return {};
   }
+  if (guest->state() == State::STOPPED || !evidence.empty()) {
+    // The right store may say that it runs on another host.
+    if (ledger::is_disputed(cluster_.ledger)) return wait_for_trusted_store(name);
+    if (guest->state() == State::STOPPED) return restart(name, *guest);
+    if (!leave_to_others(name, *guest, evidence))
+      queue_.write(name, ledger::mark_stopped(*guest, evidence, unix_ms()));
+    return {};
+  }
+  cases_[name].stopped_since.reset();
   if (cluster_.racks.unreachable(guest->owner())) fencing_.probe(guest->owner());
   if (guest->has_move()) return check_move(name, *guest);
-  return guest->state() == State::RUNNING ? kLookAgain : remind_owner(name, *guest);
+  if (guest->state() != State::RUNNING) return remind_owner(name, *guest);
+  return guest->also_runs_on().empty() ? kLookAgain : check_second_copy(name, *guest);
+}
+
+// Writes the events of a restart whose first try has failed: one for that, and one when it runs.
+// The tries in between have none, since they may go on for days.
+bool Recovery::log_outcome(const std::string& name, const proto::GuestRecord& guest) {
+  const proto::Restart& restart = guest.restart();
+  if (!guest.has_restart()) return false;
+  Event event{.subject = name, .drain = drain_of_(name)};
+  ledger::Effect logged{.guest = guest};
+  if (!restart.failure().empty() && !restart.failure_is_logged()) {
+    event.kind = kNotStarted;
+    event.text = ledger::trouble_of(guest);
+    logged.guest->mutable_restart()->set_failure_is_logged(true);
+  } else if (restart.started_from() != State::RUNNING) {
+    event.kind = restart.started_from() == State::RESTORING ? kRestored : kRebooted;
+    event.text = fmt::format("on {}, because {}", guest.owner(), ledger::cause_of_loss(guest));
+    logged.guest->clear_restart();
+  } else {
+    return false;
+  }
+  queue_.write(name, std::move(logged), std::move(event));
+  return true;
+}
+
+// A claim is usually a migration by others, which the owner is about to report.
+Recovery::Again Recovery::check_second_copy(const std::string& name,
+                                            const proto::GuestRecord& guest) {
+  Case& known = cases_[name];
+  const DomainSearch::Result* found = search_.find(guest, known.claimed_since.value_or(Time()));
+  if (found == nullptr) return kLookAgain;
+  const std::string& other = guest.also_runs_on();
+  const bool is_forgotten = cluster_.records.rack_of(other).empty();
+  ledger::Effect effect{.guest = guest};
+  if (!found->running.contains(guest.owner())) {
+    known.claimed_since.reset();
+  } else if (found->running.contains(other)) {
+    if (!known.claimed_since) known.claimed_since = now();
+    if (guest.is_doubled() || now() < *known.claimed_since + kDoubledAfter) return kRemindInterval;
+    effect.guest->set_is_doubled(true);
+    const std::string text = ledger::trouble_of(*effect.guest);
+    queue_.write(name, effect, Event{.kind = "doubled", .subject = name, .text = text});
+  } else if (found->answered->contains(other) || is_forgotten) {
+    known.claimed_since.reset();
+    effect.guest->clear_also_runs_on();
+    effect.guest->clear_also_runs_in_boot();
+    effect.guest->clear_is_doubled();
+    queue_.write(name, effect);
+  }
+  return kRemindInterval;
 }
 
 Recovery::Again Recovery::check_move(const std::string& name, const proto::GuestRecord& guest) {
@@ -131,30 +189,48 @@ Recovery::Again Recovery::remind_owner(const std::string& name, const proto::Gue
   return kLookAgain;
 }
 
-Recovery::Again Recovery::restart(const std::string& name, const proto::GuestRecord& guest,
-                                  const std::string& cause) {
-  // The right store may say that it runs on another host.
-  if (ledger::is_disputed(cluster_.ledger)) return wait_for(name, "a store that the hosts trust");
+Task<> Recovery::insist(std::string name, std::string actor) {
+  Case& known = cases_[name];
+  known = {.insisted_by = actor, .insisted_until = now() + kInsistenceLife};
+  co_await cluster_.term.change([&](etcd::Transaction& transaction) -> std::optional<Event> {
+    const auto* guest = cluster_.ledger.guests.find(name);
+    if (guest == nullptr || !ledger::is_down(*guest)) return {};
+    cluster_.records.stage(transaction, name, cluster_.ledger.guests.revision(name),
+                           ledger::try_again(*guest));
+    return Event{actor, "reboot", name, "", "is to be started without waiting for silent hosts"};
+  });
+  queue_.add(name);
+  cluster_.term.wake();
+}
+
+Recovery::Again Recovery::restart(const std::string& name, const proto::GuestRecord& guest) {
   if (guest.has_uncommitted()) {
     // UncommittedMoves ends that move, at once unless the source is unreachable.
     const std::string& source = guest.uncommitted().move().source();
     if (!cluster_.racks.unreachable(source)) return kLookAgain;
     return wait_for(
-        name,
+        name, guest,
         fmt::format("{}, which has its paused instance, to answer or be known to be off", source));
   }
-  if (guest.definition().has_libvirt() && leave_to_others(name, guest, cause)) return {};
+  const std::string cause = ledger::cause_of_loss(guest);
+  if (leave_to_others(name, guest, cause)) return {};
   Case& known = cases_[name];
   if (known.restarts > 0) {
     const Duration backoff = kFirstBackoff * (1 << std::min(known.restarts - 1, kMaxDoublings));
     if (now() < known.restarted + backoff) return known.restarted + backoff - now();
   }
+  if (!known.stopped_since) known.stopped_since = now();
+  const bool is_insisted = now() < known.insisted_until;
+  const RestartGate::Verdict verdict = gate_.judge(guest, *known.stopped_since, is_insisted);
+  if (verdict.is_asking) return kLookAgain;
+  if (!verdict.awaited.empty()) return wait_for(name, guest, verdict.awaited);
+
   const bool restore = can_restore(guest);
   const auto& holders = guest.image().hosts();
   const bool has_waited = known.stuck_since && now() > *known.stuck_since + kWaitForBetterHost;
   if (restore && holders.empty()) {
     // Two damaged replicas may yet be repaired from each other.
-    if (!has_waited) return wait_for(name, "a whole replica of its image");
+    if (!has_waited) return wait_for(name, guest, "a whole replica of its image");
     const std::string last_error = cause + ", and every replica of its image is lost";
     queue_.write(
         name, ledger::mark_failed(guest, last_error, unix_ms()),
@@ -167,36 +243,54 @@ Recovery::Again Recovery::restart(const std::string& name, const proto::GuestRec
     return cluster_.racks.live(host) && cluster_.racks.reachable(cluster_.records.rack_of(host));
   };
   if (restore && std::ranges::none_of(holders, can_serve)) {
-    return wait_for(name, fmt::format("a host that has its image ({})", fmt::join(holders, ", ")));
+    return wait_for(name, guest,
+                    fmt::format("a host that has its image ({})", fmt::join(holders, ", ")));
   }
   const auto start = restore ? ledger::Start::kRestore : ledger::Start::kReboot;
 
-  cluster_.libvirt.want(name, now() - kLibvirtAnswerLife);
-  const std::string host = choose_host(guest, start, has_waited);
-  if (host.empty() && guest.definition().has_libvirt()) {
-    if (!cluster_.libvirt.knows(guest.definition())) return kLookAgain;
-    return wait_for(name, "an uncordoned host that has room for it and could run it");
+  const bool must_stay = !verdict.awaited_to_leave.empty();
+  if (!must_stay) cluster_.libvirt.want(name, now() - kLibvirtAnswerLife);
+  const std::string host = choose_host(
+      cluster_, fencing_, guest, start,
+      {.own = verdict.may_stay, .others = !must_stay, .has_waited = has_waited || must_stay});
+  if (host.empty() && must_stay) return wait_for(name, guest, verdict.awaited_to_leave);
+  // Its own host is no better than those that are being asked, if it has failed there.
+  const bool has_failed_there = has(guest.restart().failed_on(), host);
+  if ((host.empty() || has_failed_there) && !must_stay &&
+      !cluster_.libvirt.knows(guest.definition())) {
+    return kLookAgain;
   }
-  if (host.empty()) return wait_for(name, "an uncordoned host with room for it");
+  if (host.empty() && guest.definition().has_libvirt())
+    return wait_for(name, guest, awaited_host(cluster_, guest));
+  if (host.empty()) return wait_for(name, guest, "an uncordoned host with room for it");
   if (cluster_.ledger.hosts.find(host)->unmarked() && ledger::is_on_probation(cluster_.ledger)) {
     return kLookAgain;
   }
 
-  known = {.restarts = known.restarts + 1, .restarted = now()};
+  std::optional<Event> event;
+  if (guest.restart().failure().empty()) {
+    event = {.kind = std::string(restore ? kRestored : kRebooted),
+             .subject = name,
+             .drain = drain_of_(name),
+             .text = fmt::format("on {}, because {}", host, cause)};
+    if (is_insisted) event->actor = known.insisted_by;
+  }
+  known = {.restarts = known.restarts + 1,
+           .restarted = now(),
+           .insisted_by = known.insisted_by,
+           .insisted_until = known.insisted_until};
   queue_.write(
       name,
       ledger::recover(guest, *cluster_.ledger.hosts.find(host), random_id(), start, unix_ms()),
-      Event{.kind = std::string(restore ? kRestored : kRebooted),
-            .subject = name,
-            .drain = drain_of_(name),
-            .text = fmt::format("on {}, because {}", host, cause)},
-      cluster_.reserve(host, guest.definition(), ClusterView::Purpose::kStart));
+      event, cluster_.reserve(host, guest.definition(), ClusterView::Purpose::kStart));
   return {};
 }
 
 // Returns whether the domain is not Gangway's to start again, and then says so in its record.
 bool Recovery::leave_to_others(const std::string& name, const proto::GuestRecord& guest,
                                const std::string& cause) {
+  // What becomes of a guest whose move is not committed is decided first.
+  if (!guest.definition().has_libvirt() || guest.has_uncommitted()) return false;
   const proto::LibvirtDomain& domain = guest.definition().libvirt();
   const auto write = [&](const ledger::Effect& effect, const std::string& text) {
     queue_.write(name, effect,
@@ -209,9 +303,10 @@ bool Recovery::leave_to_others(const std::string& name, const proto::GuestRecord
   };
   if (!domain.manager().empty()) return forget(domain.manager() + " manages it");
   if (ledger::is_trial(guest.definition())) return forget("it was only for a trial");
-  if (!guest.also_runs_on().empty()) return forget(guest.also_runs_on() + " has it too");
-  if (guest.state() == State::FOUND) return forget("it had not been taken up yet");
   if (cluster_.settings.restart_domains && !domain.starts_unasked()) return false;
+  // An administrator has asked for this restart, and a start that fails is tried again.
+  if (now() < value_at(cases_, name).insisted_until || !guest.restart().home().empty())
+    return false;
   const std::string text =
       fmt::format("{}; it is not restarted, since {}", cause,
                   domain.starts_unasked() ? "its host would start it too when it returns"
@@ -219,58 +314,31 @@ bool Recovery::leave_to_others(const std::string& name, const proto::GuestRecord
   return write(ledger::mark_failed(guest, text, unix_ms()), text);
 }
 
-Recovery::Again Recovery::wait_for(const std::string& name, const std::string& what) {
-  auto& since = cases_[name].stuck_since;
-  if (!since) {
-    since = now();
-    cluster_.term.announce({.kind = "down",
-                            .subject = name,
-                            .drain = drain_of_(name),
-                            .text = "it cannot be started until there is " + what});
+Recovery::Again Recovery::wait_for_trusted_store(const std::string& name) {
+  if (!std::exchange(cases_[name].awaits_store, true)) {
+    cluster_.term.announce(
+        {.kind = "down",
+         .subject = name,
+         .drain = drain_of_(name),
+         .text = "it cannot be started until there is a store that the hosts trust"});
   }
-  return now() < *since + kWaitForBetterHost ? kLookAgain : 2s;
+  return kLookAgain;
 }
 
-std::string Recovery::choose_host(const proto::GuestRecord& guest, ledger::Start start,
-                                  bool even_cordoned) const {
-  const Records& records = cluster_.records;
-  const auto* drain = records.drain_of(guest.owner());
-  // The owner's leader may not have noticed yet that it is off.
-  const bool owner_is_off = !fencing_.evidence(guest).empty() &&
-                            cluster_.ledger.hosts.find(guest.owner())->boot_id() == guest.boot_id();
-  const auto suits = [&](const std::string& host) {
-    const std::string& rack = records.rack_of(host);
-    if (!cluster_.racks.live(host) || !cluster_.racks.reachable(rack)) return false;
-    if (records.may_be_switched_off(host)) return false;
-    if (!even_cordoned) {
-      if (records.cordoned(host)) return false;
-      if (drain != nullptr && !drain->to().empty() && !has(drain->to(), rack)) return false;
-    }
-    if (start == ledger::Start::kRestore && !has(guest.image().hosts(), host) &&
-        !cluster_.has_disk_for(guest.definition(), host)) {
-      return false;
-    }
-    if (host != guest.owner() && !cluster_.libvirt.why_not_boot(guest.definition(), host).empty())
-      return false;
-    // Its room on its owner is still counted as taken.
-    return host == guest.owner() ? !owner_is_off : cluster_.fits(guest.definition(), host);
-  };
-
-  // Nearest first: no copying at all, then none across the core.
-  std::vector<Names> circles;
-  if (start == ledger::Start::kRestore) {
-    const Names holders(guest.image().hosts().begin(), guest.image().hosts().end());
-    if (holders.contains(guest.owner())) circles.push_back({guest.owner()});
-    circles.push_back(holders);
-    for (const auto& holder : holders) circles.push_back(records.hosts_in(records.rack_of(holder)));
-  } else {
-    circles.push_back({guest.owner()});
-    circles.push_back(records.hosts_in(records.rack_of(guest.owner())));
+// Says in the record what the guest waits for. The first wait after a loss also gets an event.
+Recovery::Again Recovery::wait_for(const std::string& name, const proto::GuestRecord& guest,
+                                   const std::string& what) {
+  const std::string text = "it waits for " + what;
+  auto& since = cases_[name].stuck_since;
+  if (!since && guest.restart().failure().empty())
+    cluster_.term.announce(
+        {.kind = "down", .subject = name, .drain = drain_of_(name), .text = text});
+  if (!since) since = now();
+  if (const ledger::Effect effect = ledger::explain(guest, text); !effect.empty()) {
+    queue_.write(name, effect);
+    return {};
   }
-  for (const Names& circle : circles) {
-    if (auto host = roomiest(cluster_, circle, suits); !host.empty()) return host;
-  }
-  return roomiest(cluster_, std::views::keys(cluster_.ledger.hosts.all()), suits);
+  return now() < *since + kWaitForBetterHost ? kLookAgain : 2s;
 }
 
 }  // namespace gangway::control

@@ -1,7 +1,8 @@
 #pragma once
 
-#include "control/controllers/fencing.h"
+#include "control/controllers/restart_gate.h"
 #include "control/controllers/work_queue.h"
+#include "ledger/rules/restarts.h"
 
 namespace gangway::control {
 
@@ -18,9 +19,9 @@ class Recovery {
   // `affected` are the guests that changed, and those of the hosts that did.
   void step(const Changes& changes, const std::vector<const std::string*>& affected);
 
-  // Where to start a guest whose old instance cannot run; empty if there is no room.
-  std::string choose_host(const proto::GuestRecord& guest, ledger::Start start,
-                          bool even_cordoned) const;
+  // An administrator's word that a guest that is down runs on no silent host, and may leave its
+  // own.
+  Task<> insist(std::string name, std::string actor);
 
  private:
   using Again = std::optional<Duration>;
@@ -31,20 +32,30 @@ class Recovery {
     std::optional<Time> unstarted_since;  // its open move is not among its leader's
     etcd::Revision reminded_revision = 0;
     Time reminded_at;
+    std::optional<Time> stopped_since;  // hosts' answers from before that do not count
+    std::optional<Time> claimed_since;  // two hosts say that they run it
+    bool awaits_store = false;
+    std::string insisted_by;
+    Time insisted_until = Time::min();
   };
 
   bool is_healthy(const proto::GuestRecord& guest) const;
   Again reconcile(const std::string& name);
   Again check_move(const std::string& name, const proto::GuestRecord& guest);
   Again remind_owner(const std::string& name, const proto::GuestRecord& guest);
-  Again restart(const std::string& name, const proto::GuestRecord& guest, const std::string& cause);
+  Again check_second_copy(const std::string& name, const proto::GuestRecord& guest);
+  Again restart(const std::string& name, const proto::GuestRecord& guest);
+  bool log_outcome(const std::string& name, const proto::GuestRecord& guest);
   bool leave_to_others(const std::string& name, const proto::GuestRecord& guest,
                        const std::string& cause);
-  Again wait_for(const std::string& name, const std::string& what);
+  Again wait_for(const std::string& name, const proto::GuestRecord& guest, const std::string& what);
+  Again wait_for_trusted_store(const std::string& name);
 
   ClusterView& cluster_;
   Fencing& fencing_;
   const DrainOf drain_of_;
+  DomainSearch search_{cluster_};
+  RestartGate gate_{cluster_, fencing_, search_};
   WorkQueue queue_{cluster_, [this](const std::string& name) { return reconcile(name); }};
   std::map<std::string, Case> cases_;
 };

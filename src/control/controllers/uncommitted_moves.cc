@@ -1,5 +1,6 @@
 #include "control/controllers/uncommitted_moves.h"
 
+#include "ledger/rules/restarts.h"
 #include "ledger/rules/uncommitted.h"
 #include "ledger/server/disputes.h"
 
@@ -39,7 +40,7 @@ std::optional<Duration> UncommittedMoves::reconcile(const std::string& name) {
   const std::string source_loss =
       fencing_.evidence(move.source(), guest->uncommitted().source_boot_id());
   const std::string loss = guest->state() == proto::GuestRecord::STOPPED
-                               ? "its process died"
+                               ? ledger::cause_of_loss(*guest)
                                : fencing_.evidence(*guest);
   if (source_loss.empty() && cluster_.racks.unreachable(move.source()))
     fencing_.probe(move.source());

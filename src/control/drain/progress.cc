@@ -169,6 +169,9 @@ std::string blocked_on(const DrainState& state) {
   if (refusing) return state.count(Stage::kWaiting) > 0 && state.is_planning() ? "a plan" : "";
   for (const auto& host : state.cluster.records.hosts_in(state.record)) {
     if (const auto& guests = state.cluster.ledger.guests_of(host); !guests.empty()) {
+      const proto::GuestRecord& guest = *state.cluster.ledger.guests.find(*guests.begin());
+      if (guest.state() == proto::GuestRecord::BOOTING && guest.restart().home() == host)
+        return fmt::format("{} to start on {}", *guests.begin(), guest.owner());
       return fmt::format("the image of {} to be copied away from {}", *guests.begin(), host);
     }
     if (state.cluster.may_receive_guest(host)) return "guests that were bound for " + host;

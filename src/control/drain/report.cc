@@ -90,6 +90,10 @@ std::vector<const proto::EventRecord*> restarts_in(const Records& records, const
     const proto::EventRecord& event = stored.record;
     if (event.drain() == id && (event.kind() == kRestored || event.kind() == kRebooted)) {
       restarts.push_back(&event);
+    } else if (event.drain() == id && event.kind() == kNotStarted) {
+      const auto in_vain = std::ranges::find(restarts.rbegin(), restarts.rend(), event.subject(),
+                                             &proto::EventRecord::subject);
+      if (in_vain != restarts.rend()) restarts.erase(std::next(in_vain).base());
     }
   }
   return restarts;

@@ -3,6 +3,7 @@
 #include "base/names.h"
 #include "control/reconciler.h"
 #include "control/requests/drain_request.h"
+#include "control/requests/forget_host.h"
 
 namespace gangway::control {
 namespace {
@@ -136,10 +137,14 @@ Task<> ClusterApi::confirm_off(api::ConfirmOff request, std::string actor) {
           RackLinks::kTimeout + reconciler->cluster.network.failure_timeout())) {
     throw Error(Error::kConflict, "{} is not off: its rack's leader still hears from it", host);
   }
-  co_await cluster.term.write(etcd::Transaction(),
-                              Event{actor, "confirm-off", host, "", "has no power"});
-  reconciler->fencing.confirm_off(host, boot_id, actor);
+  co_await reconciler->fencing.confirm_off(host, boot_id, actor);
   co_await cluster.term.until([&] { return records_.load(host).guests == 0; }, kRecoveryWait);
+}
+
+Task<> ClusterApi::forget_host(api::ForgetHost request, std::string actor) {
+  const auto reconciler = co_await coordinator_.confirmed_reconciler();
+  const auto permit = co_await reconciler->one_change.acquire();
+  co_await control::forget_host(reconciler->cluster, request.host(), actor);
 }
 
 Task<api::AcceptedStore> ClusterApi::accept_store(api::AcceptStore request, std::string actor) {
@@ -245,6 +250,7 @@ Task<api::Status> ClusterApi::status() {
   for (const auto& [state, guests] : records_.states()) {
     if (guests > 0) (*status.mutable_guests())[state_name(state)] = guests;
   }
+  status.mutable_doubled_guests()->Add(records_.doubled().begin(), records_.doubled().end());
   *status.mutable_images() = reconciler->images.health();
   status.mutable_open_drains()->Add(records_.open_drains().begin(), records_.open_drains().end());
   co_return status;

@@ -12,6 +12,7 @@ class ClusterApi {
   Task<api::CordonResult> cordon(api::Cordon request, std::string actor);
   Task<> set_rack_cap(api::SetRackCap request, std::string actor);
   Task<> confirm_off(api::ConfirmOff request, std::string actor);
+  Task<> forget_host(api::ForgetHost request, std::string actor);
   Task<api::AcceptedStore> accept_store(api::AcceptStore request, std::string actor);
   Task<> set_group(proto::GroupRecord group, std::string actor);  // all of its rules
   Task<proto::GroupRecord> update_group(api::UpdateGroup request, std::string actor);

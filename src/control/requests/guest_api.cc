@@ -6,8 +6,10 @@
 
 #include "base/json.h"
 #include "base/names.h"
+#include "control/controllers/restart_host.h"
 #include "control/reconciler.h"
 #include "ledger/rules/domains.h"
+#include "ledger/rules/restarts.h"
 #include "ledger/rules/uncommitted.h"
 
 namespace gangway::control {
@@ -133,8 +135,8 @@ proto::LabelDomain check_labels(const proto::GuestRecord& guest, const api::Labe
 }
 
 ledger::Effect deletion_of(const proto::GuestRecord& guest) {
-  if (guest.definition().has_libvirt() && guest.state() != State::FAILED &&
-      guest.state() != State::DELETING) {
+  if (guest.definition().has_libvirt() && !ledger::is_down(guest) &&
+      guest.state() != State::DELETING && guest.restart().failure().empty()) {
     throw Error(Error::kConflict,
                 "{} is libvirt's. Stop it with virsh on {}, and it will leave the list",
                 guest.definition().name(), guest.owner());
@@ -163,7 +165,7 @@ void describe_guest(const Records& records, const proto::GuestRecord& guest, api
   if (const auto* image = ledger::committed_image(guest))
     *vm.mutable_image_hosts() = image->hosts();
   vm.set_uncommitted_source(guest.uncommitted().move().source());
-  vm.set_last_error(guest.last_error());
+  vm.set_last_error(ledger::trouble_of(guest));
   vm.set_isolated(definition.isolated());
   vm.set_uuid(definition.libvirt().uuid());
   vm.set_unmovable(ledger::why_it_must_stay(definition));
@@ -232,20 +234,24 @@ Task<api::VmList> GuestApi::reboot_vms(api::VmNames request, std::string actor) 
   const Names names(request.names().begin(), request.names().end());
   for (const auto& name : names) {
     const auto state = existing(ledger_, name).state();
-    if (state == State::FAILED || state == State::BOOTING) continue;
-    throw Error(Error::kConflict, "{} is {}; only a failed guest can be rebooted", name,
-                state_name(state));
+    if (state == State::FAILED || state == State::STOPPED || state == State::BOOTING) continue;
+    throw Error(Error::kConflict, "{} is {}; only a failed guest can be rebooted, or a stopped one",
+                name, state_name(state));
   }
-  co_await reconciler->cluster.libvirt.ask_about({names.begin(), names.end()});
   for (const auto& name : names) {
+    const proto::GuestRecord& known = existing(ledger_, name);
+    if (known.state() != State::FAILED || known.definition().has_libvirt()) {
+      co_await reconciler->recovery.insist(name, actor);
+      continue;
+    }
     const auto room = std::make_shared<ClusterView::Reservation>();
     co_await reconciler->cluster.term.change(
         [&](etcd::Transaction& transaction) -> std::optional<Event> {
           const proto::GuestRecord& guest = existing(ledger_, name);
           if (guest.state() != State::FAILED) return {};
           room->reset();
-          const std::string host =
-              reconciler->recovery.choose_host(guest, ledger::Start::kReboot, false);
+          const std::string host = choose_host(reconciler->cluster, reconciler->fencing, guest,
+                                               ledger::Start::kReboot, {});
           if (host.empty())
             throw Error(Error::kNoRoom, "no live, uncordoned host has room for {}", name);
           *room =
@@ -282,7 +288,8 @@ Task<api::VmList> GuestApi::wait_for_guests(Reconciler& reconciler, Names guests
   const auto at_rest = [&] {
     next = std::find_if(next, guests.end(), [&](const std::string& name) {
       const auto* guest = ledger_.guests.find(name);
-      return guest && seen_state(*guest) != State::RUNNING && guest->state() != State::FAILED;
+      return guest && seen_state(*guest) != State::RUNNING && guest->state() != State::FAILED &&
+             guest->restart().failure().empty();
     });
     return next == guests.end();
   };

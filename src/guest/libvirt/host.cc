@@ -5,40 +5,40 @@
 #include "guest/libvirt/definition/description.h"
 #include "guest/libvirt/definition/kept.h"
 #include "guest/libvirt/definition/needs.h"
+#include "guest/libvirt/guard.h"
 #include "guest/libvirt/trial.h"
 
 namespace gangway::guest {
 namespace libvirt {
 namespace {
 
-namespace fs = std::filesystem;
-
-constexpr char kGuardFile[] = "/etc/libvirt/hooks/qemu.d/gangway";
-constexpr char kGuardScript[] = R"(#!/bin/sh
-# Written by gangwayd. It keeps libvirt from starting a domain that may be running on another host.
-[ "$2 $3" = "prepare begin" ] || exit 0
-uuid=$(sed -n 's|^  <uuid>\(.*\)</uuid>$|\1|p' | head -n 1)
-[ -n "$uuid" ] && [ -e '{0}'/"$uuid" ] && [ ! -e '{1}'/"$uuid" ] || exit 0
-echo "Gangway may have moved $1, or started it on another host. Wait for gangwayd to find out, or remove {0}/$uuid" >&2
-exit 1
-)";
-
 uint64_t stamp_of(const DomainHandle& domain) {
   return stamps_of(virDomainGetName(domain.get())).definition;
 }
 
-bool is_in_transit(const DomainState& found) {
-  return found.state == VIR_DOMAIN_PAUSED && (found.reason == VIR_DOMAIN_PAUSED_MIGRATION ||
-                                              found.reason == VIR_DOMAIN_PAUSED_STARTING_UP ||
-                                              found.reason == VIR_DOMAIN_PAUSED_POSTCOPY ||
-                                              found.reason == VIR_DOMAIN_PAUSED_POSTCOPY_FAILED);
+// libvirt's own calls about a job may wait for QEMU, which does not answer while it is being saved.
+bool has_migration_job(const DomainHandle& domain) {
+  pugi::xml_document status;
+  const std::string file = fmt::format("/run/libvirt/qemu/{}.xml", virDomainGetName(domain.get()));
+  if (!status.load_file(file.c_str())) return true;
+  return std::string_view(status.first_child().child("job").attribute("async").as_string("none")) !=
+         "none";
+}
+
+bool is_in_transit(const DomainHandle& domain) {
+  const DomainState found = state_of(domain.get());
+  if (found.state != VIR_DOMAIN_PAUSED) return false;
+  // libvirt also gives this reason for a domain that it has restored from a file, paused.
+  if (found.reason == VIR_DOMAIN_PAUSED_MIGRATION) return has_migration_job(domain);
+  return found.reason == VIR_DOMAIN_PAUSED_STARTING_UP ||
+         found.reason == VIR_DOMAIN_PAUSED_POSTCOPY ||
+         found.reason == VIR_DOMAIN_PAUSED_POSTCOPY_FAILED;
 }
 
 std::optional<DomainHost::Description> describe(virConnectPtr connection, const std::string& uuid) {
   const DomainHandle domain = find_domain(connection, uuid);
   if (!domain || check(virDomainIsActive(domain.get())) == 0) return std::nullopt;
-  DomainHost::Description found{.stamp = stamp_of(domain),
-                                .in_transit = is_in_transit(state_of(domain.get()))};
+  DomainHost::Description found{.stamp = stamp_of(domain), .in_transit = is_in_transit(domain)};
   const pugi::xml_document live = parse_xml(xml_of(domain));
   found.definition = read_definition(live.first_child());
   proto::LibvirtDomain& libvirt = *found.definition.mutable_libvirt();
@@ -207,22 +207,7 @@ class Host final : public DomainHost {
   Path guards_dir() const override { return kGuardsDir; }
 
   void install_guard(const Path& guarded, const Path& permitted) override {
-    if ((guarded.string() + permitted.string()).find_first_of("'\"$`\\") != std::string::npos) {
-      throw Error(Error::kInvalid, "a shell script cannot quote data_dir or run_dir");
-    }
-    const std::string script = fmt::format(kGuardScript, guarded.string(), permitted.string());
-    if (fs::exists(kGuardFile) && read_file(kGuardFile) == script) return;
-    const Path directory = Path(kGuardFile).parent_path();
-    fs::create_directories(directory);
-    replace_file(kGuardFile, script, 0755);
-    sync_directory(directory.parent_path());
-    sync_directory(directory.parent_path().parent_path());
-  }
-
-  bool has_started_since_guard() override {
-    std::error_code missing;
-    return fs::last_write_time("/run/libvirt/qemu/driver.pid", missing) >=
-           fs::last_write_time(kGuardFile, missing);
+    libvirt::install_guard(guarded, permitted);
   }
 
   proto::ExaminedHost examine() override {

@@ -155,8 +155,25 @@ Task<> Client::register_host(proto::HostRecord host) {
   for (;;) {
     const auto reply = co_await call<proto::Registration>(request, kSlowOtherwise);
     if (reply.host().SerializeAsString() == host.SerializeAsString()) co_return;
+    if (reply.revision() != 0) co_await check_has_gone(reply.host(), host);
     request.set_revision(reply.revision());
   }
+}
+
+// Machines that were made from one image may have the same id, so the ledger cannot tell them
+// apart.
+Task<> Client::check_has_gone(proto::HostRecord before, proto::HostRecord own) {
+  if (before.boot_id() == own.boot_id() || before.address() == own.address()) co_return;
+  const auto ask = [&]() -> Task<proto::Registration> {
+    const net::ConnectionPtr other = co_await network_.shared(before.name(), before.address());
+    co_return co_await other->call<proto::Registration>(proto::CheckIn(), kCallTimeout);
+  };
+  proto::Registration answer;
+  co_await try_await(ask(), answer);
+  if (answer.host().boot_id() != before.boot_id()) co_return;
+  throw Error(Error::kConflict,
+              "another daemon runs as {} at {}; give each host a name and a certificate of its own",
+              before.name(), before.address());
 }
 
 // It is urgent, since a wrong store is believed unless hosts dispute it in time.

@@ -59,6 +59,7 @@ class Client {
   std::function<std::set<std::string>()> stored_gangs = [] { return std::set<std::string>(); };
 
  private:
+  Task<> check_has_gone(proto::HostRecord before, proto::HostRecord own);
   void note(const proto::StoreStamp& stamp, const proto::StoreMark& sent);
 
   template <typename Reply, typename Request>

@@ -27,6 +27,17 @@ Effect take_up(const proto::GuestRecord* guest, const proto::ChangeGuest& change
 // Removes a domain's record, and aborts its move. It does nothing to any other kind of guest.
 Effect give_up_domain(const proto::GuestRecord& guest, const std::string& reason, int64_t unix_ms);
 
+// The owner no longer runs the domain. If another host has said that it does, that one is to take
+// it up. Otherwise as give_up_domain().
+Effect leave_owner(const proto::GuestRecord& guest, const RequestContext& in);
+
+// Whether no host runs the guest by the ledger's word, or is about to. Whoever runs such a domain
+// takes it up.
+inline bool is_down(const proto::GuestRecord& guest) {
+  return guest.state() == proto::GuestRecord::FAILED ||
+         (guest.state() == proto::GuestRecord::STOPPED && !guest.has_uncommitted());
+}
+
 // Why no drain may move this guest, whatever the destination. Empty if one may.
 std::string why_it_must_stay(const proto::GuestDefinition& guest);
 

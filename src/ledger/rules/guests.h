@@ -6,7 +6,8 @@
 //   1. A record lets one instance run, and never again names one that it has stopped naming.
 //   2. A move is opened at most once, and the transaction that ends it writes its outcome.
 //
-// ledger/rules/uncommitted.h has the rules for the time between a move's handover and its commit.
+// ledger/rules/uncommitted.h has the rules for the time between a move's handover and its commit,
+// and ledger/rules/restarts.h those for a guest that has been lost.
 #pragma once
 
 #include <optional>
@@ -16,6 +17,8 @@
 #include "proto/ledger.pb.h"
 
 namespace gangway::ledger {
+
+constexpr int kMaxUnmanagedNames = 16;  // in a HostRecord, whose size the ledger limits
 
 // With no field set, the change does nothing.
 struct Effect {
@@ -42,7 +45,7 @@ struct RequestContext {
   int64_t unix_ms = 0;
   std::string rack_key;      // of the caller's rack, in the drain of the image that it commits
   bool is_ordered = true;    // an OpenMove has the coordinator's signature
-  uint64_t fresh_id = 0;     // for a TakeUp: random
+  uint64_t fresh_id = 0;     // for a TakeUp or a Report: random
   size_t caller_guests = 0;  // for a TakeUp: about how many records name the caller
   int64_t clock_ms = 0;      // by the proto::SteadyClock
 };
@@ -71,26 +74,13 @@ Effect create(const proto::GuestDefinition& definition, const proto::HostRecord&
 // Makes it DELETING, and aborts any open move. The owner ends it and removes the record.
 Effect begin_delete(const proto::GuestRecord& guest, int64_t unix_ms);
 
-// Removes a DELETING record whose owner is known to be off. The rule of recover() applies.
+// Removes a DELETING record whose owner is known to be off. The rule of mark_stopped() applies.
 Effect finish_delete(const proto::GuestRecord& guest);
 
 // Nothing, unless `move` is the open one.
 Effect abort_move(const proto::GuestRecord& guest, uint64_t move,
                   proto::MoveRecord::AbortCause abort_cause, const std::string& reason,
                   int64_t unix_ms);
-
-// Gives the guest a new instance on `owner`, RESTORING from its image or BOOTING from its
-// definition, and aborts any open move. Nothing, if it is DELETING.
-//
-// The old instance must be unable to run: the record is STOPPED or FAILED, or its host is known
-// to be off or to have rebooted. Expect the revision that was read BEFORE that evidence was
-// sought, since the guest may have changed hands meanwhile.
-enum class Start { kRestore, kReboot };
-Effect recover(const proto::GuestRecord& guest, const proto::HostRecord& owner, uint64_t instance,
-               Start start, int64_t unix_ms);
-
-// Makes it FAILED, and aborts any open move. The rule of recover() applies.
-Effect mark_failed(const proto::GuestRecord& guest, const std::string& last_error, int64_t unix_ms);
 
 // Sets the hosts that are to have the image. Those that hold it stay in `hosts`, the others become
 // `wanted`, and hosts that are not listed are dropped. It does nothing if that would drop the last
@@ -100,10 +90,20 @@ Effect place_image(const proto::GuestRecord& guest, const std::vector<std::strin
 // Forgets the image, and aborts any uncommitted move. Nothing, while the guest is being restored.
 Effect prune_image(const proto::GuestRecord& guest, int64_t unix_ms);
 
+// ---- Parts of changes, for the other files of rules.
+
+std::string shortened(std::string reason);  // so that a record stays small
+// Changes the state, and ends the move that the new state does not allow.
+Effect enter(const proto::GuestRecord& guest, proto::GuestRecord::State state,
+             proto::MoveRecord::AbortCause abort_cause, const std::string& reason, int64_t unix_ms);
+// Makes the effect's record name this instance, in a new epoch.
+void assign(Effect& effect, const std::string& owner, const std::string& boot_id,
+            uint64_t instance);
+
 // ---- Reading a record.
 
-// Every host that the record names, once each: the owner, the other end of a move, and the
-// holders of images.
+// Every host that the record names, once each: the owner, the other end of a move, the
+// holders of images, and the host to which a domain returns if its start fails.
 std::vector<std::string> hosts_named_by(const proto::GuestRecord& guest);
 
 // Lets `host` fetch pages of the guest's tenant, if the gang is moving or has moved the guest to

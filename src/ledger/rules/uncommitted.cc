@@ -161,6 +161,8 @@ Effect abort_uncommitted(const GuestRecord& guest, MoveRecord::AbortCause abort_
 Effect return_to_source(const GuestRecord& guest, const std::string& reason, int64_t unix_ms) {
   Effect effect = abort_uncommitted(guest, MoveRecord::FAULT, reason, unix_ms);
   effect.guest->set_state(GuestRecord::RUNNING);
+  effect.guest->clear_restart();
+  effect.guest->clear_last_error();
   effect.guest->set_owner(guest.uncommitted().move().source());
   effect.guest->set_boot_id(guest.uncommitted().source_boot_id());
   effect.guest->set_instance(guest.uncommitted().source_instance());

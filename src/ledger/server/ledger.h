@@ -35,6 +35,7 @@ class Ledger {
   Table<proto::GuestRecord> guests{cache, "guests"};
   Table<proto::MoveRecord> moves{cache, "moves"};  // by move_name()
   Table<proto::HostRecord> hosts{cache, "hosts"};
+  Table<proto::PowerRecord> power{cache, "power"};                           // by host
   Table<proto::LeaderRecord> leaders{cache, "leads"};                        // by rack
   Table<proto::TakeoverNoticeRecord> takeover_notices{cache, "challenges"};  // likewise
   Table<proto::DrainRecord> drains{cache, "drains"};

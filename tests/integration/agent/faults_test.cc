@@ -3,6 +3,7 @@
 
 #include <thread>
 
+#include "ledger/rules/restarts.h"
 #include "support/small_cluster.h"
 #include "vault/vault.h"
 

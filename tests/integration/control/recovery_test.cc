@@ -1,3 +1,4 @@
+#include "control/controllers/restart_host.h"
 #include "control/reconciler.h"
 #include "fixture.h"
 
@@ -37,6 +38,46 @@ TEST_F(RecoveryTest, AHostThatIsOnlyAwayKeepsItsGuests) {
     co_await confirm_off("r1-h02");
     co_await eventually([&] { return guests_in("r1-h01") + guests_in("r1-h03") == 12; });
     EXPECT_EQ(events("rebooted"), 4);
+  });
+}
+
+TEST_F(RecoveryTest, AProbeThatCannotSayOnProvesNothing) {
+  settings_.power_probe = {"sh", "-c", "exit 2"};
+  test([&]() -> Task<> {
+    co_await go_away("r1-h02");
+    EXPECT_FALSE(co_await coordinator().reconciler()->cluster.is_off_now("r1-h02"));
+    EXPECT_EQ(control_->ledger.power.find("r1-h02"), nullptr);
+    EXPECT_EQ(guest("r1-h02-g01").epoch(), 1);
+  });
+}
+
+TEST_F(RecoveryTest, AConfirmationLapsesWhenTheProbeSaysOn) {
+  settings_.power_probe = {"true"};
+  test([&]() -> Task<> {
+    co_await go_away("r2-h02");
+    co_await confirm_off("r2-h02");
+    EXPECT_FALSE(co_await coordinator().reconciler()->cluster.is_off_now("r2-h02"));
+    EXPECT_TRUE(control_->ledger.power.find("r2-h02")->lapsed());
+  });
+}
+
+TEST_F(RecoveryTest, ALostGuestIsStoppedAtOnceAndOutlastsTheCoordinatorAndACordon) {
+  test([&]() -> Task<> {
+    for (const auto* rack : {"r1", "r2", "r3"}) co_await cordon(rack);
+    co_await go_away("r1-h02");
+    co_await confirm_off("r1-h02");
+    co_await eventually([&] { return !guest("r1-h02-g01").last_error().empty(); });
+    co_await eventually([&] { return guests_in("r1-h02") == 0; });
+    EXPECT_EQ((co_await cluster_api().status()).guests().at("stopped"), 4);
+    const Reconciler& reconciler = *coordinator().reconciler();
+    EXPECT_EQ(choose_host(reconciler.cluster, reconciler.fencing, guest("r1-h02-g01"),
+                          ledger::Start::kReboot, {.has_waited = true}),
+              "");
+
+    co_await depose();
+    co_await eventually([&] { return coordinator().reconciler()->cluster.is_known_off("r1-h02"); });
+    co_await cordon("r2", false);
+    co_await eventually([&] { return guests_in("r2") == 4; });
   });
 }
 
@@ -89,7 +130,7 @@ TEST_F(RecoveryTest, ANewBootIdIsEvidence) {
 }
 
 TEST_F(RecoveryTest, RestoresFromImagesOnTheProbesWordAndCopiesThemAgain) {
-  settings_.power_probe = {"sh", "-c", "test $0 = r2-h02 && exit 2"};
+  settings_.power_probe = {"sh", "-c", "test $0 != r2-h02 || exit 2"};
   test([&]() -> Task<> {
     co_await drain("r1", "r2");
     const size_t lost = guests_in("r2-h02");

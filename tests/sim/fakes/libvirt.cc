@@ -3,6 +3,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <fstream>
+
 #include "guest/domain_host.h"
 #include "support/plain_memory.h"
 
@@ -151,6 +153,10 @@ class Host : public guest::DomainHost {
     if (active_on(machine_, uuid) != nullptr) return;
     const Domain& domain = domains().at(uuid);
     require(!domain.managed, "{} is restarted behind its manager's back", domain.name);
+    if (starts_may_fail && world().one_in(3)) {
+      note("a start failed");
+      throw Error(Error::kFailed, "its disk is locked");
+    }
     note(domain.qemu->machine == &machine_ ? "a domain was restarted on its own host"
                                            : "a domain was restarted elsewhere");
     boot_domain(machine_, uuid);
@@ -202,6 +208,13 @@ bool Libvirtd::may_start(const std::string& uuid) const {
   return guarded.empty() || !exists(guarded / uuid) || exists(permitted / uuid);
 }
 
+void Libvirtd::note_stopped(const std::string& uuid, bool stopped) const {
+  if (guarded.empty()) return;
+  const Path file = guarded / (uuid + ".stopped");
+  if (!stopped) remove(file);
+  if (stopped && exists(guarded / uuid) && exists(permitted / uuid)) std::ofstream{file};
+}
+
 Qemu* active_on(const Machine& machine, const std::string& uuid) {
   for (Qemu& qemu : qemus()) {
     if (qemu.alive && qemu.machine == &machine && qemu.uuid == uuid) return &qemu;
@@ -212,6 +225,7 @@ Qemu* active_on(const Machine& machine, const std::string& uuid) {
 Qemu& boot_domain(Machine& machine, const std::string& uuid) {
   Qemu& qemu = qemus().emplace_back(uuid, &machine, std::string(kMemoryBytes, '\0'));
   for (size_t at = 0; at < kMemoryBytes; at += 512) qemu.memory[at] = world().random();
+  libvirtd(machine).note_stopped(uuid, false);
   return *(domains().at(uuid).qemu = &qemu);
 }
 

@@ -27,6 +27,7 @@ struct Domain {
   bool excused = false;
   // Others moved it back to a host that had not yet removed its old definition.
   bool may_lose_autostart = false;
+  bool is_evacuated = false;  // out of the ledger's sight, which has yet to follow it
 };
 
 struct Qemu {
@@ -52,10 +53,12 @@ struct Libvirtd {
     ++stamps[uuid];
   }
   bool may_start(const std::string& uuid) const;
+  void note_stopped(const std::string& uuid, bool stopped) const;  // as the guard's hook does
 };
 
 std::map<std::string, Domain>& domains();  // by UUID
 std::deque<Qemu>& qemus();
+inline bool starts_may_fail = false;
 Libvirtd& libvirtd(const Machine& machine);
 Qemu* active_on(const Machine& machine, const std::string& uuid);
 

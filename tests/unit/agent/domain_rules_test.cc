@@ -101,6 +101,11 @@ TEST(DomainDefinitions, LoseTheirAutostartIfTheGuestMayRunElsewhere) {
   EXPECT_EQ(idle_fate(kAnotherLife, "given_up: true boot_id: 'earlier'"), DefinitionFate::kDisarm);
 }
 
+TEST(DomainDefinitions, KeepTheirAutostartIfOthersBroughtThemBackAndNoRecordHasThem) {
+  EXPECT_EQ(idle_fate(nullptr, "", {.is_leftover = true, .is_redefined = true}),
+            DefinitionFate::kRelease);
+}
+
 TEST(DomainDefinitions, ThatOthersStoppedAreLeftAsTheyAre) {
   EXPECT_EQ(idle_fate(nullptr, "given_up: true"), DefinitionFate::kRelease);
   EXPECT_EQ(idle_fate(kAnotherLife, "given_up: true"), DefinitionFate::kRelease);

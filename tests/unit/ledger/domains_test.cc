@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <google/protobuf/text_format.h>
 
+#include "ledger/rules/restarts.h"
 #include "support/scratch.h"
 
 namespace gangway::ledger {
@@ -77,7 +78,8 @@ TEST(Domains, NoHostCanClaimAnothersGuest) {
 TEST(Domains, AHostThatRunsItTooIsOnlyNoted) {
   const GuestRecord guest = on_a();
   const Effect effect = by("b", &guest, request());
-  EXPECT_EQ(effect.guest->SerializeAsString(), on_a("also_runs_on: 'b'").SerializeAsString());
+  EXPECT_EQ(effect.guest->SerializeAsString(),
+            on_a("also_runs_on: 'b' also_runs_in_boot: 'boot'").SerializeAsString());
   EXPECT_FALSE(effect.saved_domain);
   const GuestRecord moving = on_a("move { id: 2 destination: 'b' }");
   EXPECT_TRUE(by("b", &moving, request()).empty());
@@ -114,6 +116,37 @@ TEST(Domains, OneThatIsGoneLosesItsRecordAndItsMove) {
     EXPECT_TRUE(effect.remove && !effect.guest);
     EXPECT_EQ(effect.move->id(), 5);
     EXPECT_EQ(effect.move->outcome(), proto::MoveRecord::ABORTED);
+  }
+}
+
+TEST(Domains, OneThatOthersHaveMigratedIsNeverWithoutARecord) {
+  const auto gone = with(ChangeGuest(), "report { what: GONE instance: 1 }");
+  const GuestRecord guest = on_a();
+  const GuestRecord claimed = *by("b", &guest, request()).guest;
+  const Effect effect = by("a", &claimed, gone);
+  ASSERT_TRUE(effect.guest && !effect.remove);
+  EXPECT_EQ(effect.guest->owner(), "b");
+  EXPECT_EQ(effect.guest->state(), GuestRecord::FOUND);
+  // No host can choose the tenant of another's domain.
+  const GuestRecord other = *by("b", &guest, request("definition { tenant: 't' }")).guest;
+  EXPECT_TRUE(by("a", &other, gone).remove);
+}
+
+TEST(Domains, OneThatCannotStartElsewhereReturnsToItsOwnHost) {
+  const GuestRecord stopped = *mark_stopped(on_a(), "a is off", 0).guest;
+  const auto host = with(proto::HostRecord(), "name: 'b' boot_id: 'other'");
+  const GuestRecord booting = *recover(stopped, host, 5, Start::kReboot, 0).guest;
+  EXPECT_THAT(hosts_named_by(booting), testing::ElementsAre("a", "b"));
+  const GuestRecord claimed = *by("c", &booting, request()).guest;
+  const auto report = [](const std::string& what) {
+    return with(ChangeGuest(), "report { instance: 5 boot_id: 'other' what: " + what + " }");
+  };
+  for (const Effect& effect :
+       {by("b", &booting, report("FAILED")), by("b", &claimed, report("STARTED")),
+        mark_stopped(booting, "b is off", 0)}) {
+    EXPECT_EQ(effect.guest->state(), GuestRecord::STOPPED);
+    EXPECT_EQ(effect.guest->owner(), "a");
+    EXPECT_EQ(effect.guest->boot_id(), "boot");
   }
 }
 

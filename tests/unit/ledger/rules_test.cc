@@ -1,5 +1,6 @@
 // Single changes. tests/sim explores their interleavings.
 #include "ledger/rules/guests.h"
+#include "ledger/rules/restarts.h"
 
 #include <gmock/gmock.h>
 #include <google/protobuf/text_format.h>

@@ -1,5 +1,6 @@
 // Single changes between a handover and its commit. tests/unit/move explores their interleavings.
 #include "ledger/rules/uncommitted.h"
+#include "ledger/rules/restarts.h"
 
 #include <gmock/gmock.h>
 #include <google/protobuf/text_format.h>

@@ -16,6 +16,7 @@
 
 #include "base/error.h"
 #include "ledger/rules/handover.h"
+#include "ledger/rules/restarts.h"
 #include "ledger/rules/uncommitted.h"
 
 namespace gangway::ledger {

@@ -1,0 +1,8 @@
+# A second machine with a live host's name makes its guests run twice
+Cause: doubled. State: fixed.
+
+**How it showed.** A daemon was started with a copy of a live host's configuration. That host's guest was started again and again.
+**What caused it.** Any new boot id was taken for proof that the old boot had ended.
+**The fix.** The ledger refuses another machine id until the host is proven off. A daemon with a new address first asks the old one, and does not register while that answers. Nor does one that finds guests of another boot id running.
+A host with guests that gets a new board or `/etc/machine-id` needs the probe or `confirm-off`.
+**The test.** `tests/defects/doubled/second_daemon_of_one_name_doubles_guests.py`

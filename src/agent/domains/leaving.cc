@@ -1,0 +1,26 @@
+#include "agent/domains/leaving.h"
+
+#include "ledger/rules/call_times.h"
+
+namespace gangway::agent {
+
+Task<> leave(ledger::Client& ledger, ledger::Self self, DomainNotes& notes) {
+  const proto::HostAssignments assignments = co_await ledger.assignments();
+  for (const proto::GuestRecord& guest : assignments.guests()) {
+    if (guest.owner() != self.host || !guest.definition().has_libvirt()) continue;
+    if (guest.has_move() || guest.has_uncommitted()) continue;  // another host has a copy
+    const std::string& name = guest.definition().name();
+    const auto after =
+        co_await ledger.change(ledger::report_request(self, name, InstanceId{guest.instance()},
+                                                      proto::ChangeGuest::Report::GONE),
+                               ledger::kCallTimeout);
+    if (!after) co_await notes.erase(guest.definition().libvirt().uuid());
+  }
+  if (notes.all().empty()) co_return;
+  throw Error(
+      Error::kConflict,
+      "{} is moving, or may run on another host; start gangwayd, let it settle, and try again",
+      notes.all().begin()->second.guest());
+}
+
+}  // namespace gangway::agent

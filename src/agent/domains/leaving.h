@@ -1,0 +1,14 @@
+#pragma once
+
+#include "agent/domains/notes.h"
+#include "ledger/client/client.h"
+#include "ledger/rules/handover.h"
+
+namespace gangway::agent {
+
+// Gives up this host's domains in the ledger, and only then removes their guards. They go on
+// running, and Gangway never starts them elsewhere. The host's daemon must not be running. Throws
+// if any domain still needs its guard. Loop only.
+Task<> leave(ledger::Client& ledger, ledger::Self self, DomainNotes& notes);
+
+}  // namespace gangway::agent

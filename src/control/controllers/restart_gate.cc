@@ -1,0 +1,105 @@
+#include "control/controllers/restart_gate.h"
+
+#include "ledger/rules/guests.h"
+
+namespace gangway::control {
+namespace {
+
+std::string or_insist(const std::string& awaited, const proto::GuestRecord& guest) {
+  return fmt::format("{}; if you are sure that no host runs it or will, run `gangway vm reboot {}`",
+                     awaited, guest.definition().name());
+}
+
+}  // namespace
+
+RestartGate::Verdict RestartGate::judge(const proto::GuestRecord& guest, Time stopped_since,
+                                        bool is_insisted) {
+  if (std::string awaited = awaited_after_new_store(guest, is_insisted); !awaited.empty())
+    return {.awaited = std::move(awaited)};
+  if (!guest.definition().has_libvirt()) return {};
+
+  const DomainSearch::Result* found = search_.find(guest, stopped_since);
+  if (found == nullptr) return {.is_asking = true};
+  if (!found->running.empty())
+    return {.awaited =
+                fmt::format("{} to take it up, since it runs there", *found->running.begin())};
+  const std::string& home = guest.owner();
+  const bool has_answered = found->answered->contains(home);
+  if (is_insisted) return {.may_stay = has_answered};
+
+  const std::string of_silent = awaited_of_silent(guest, *found->answered);
+  // A site that returns from a blackout with one host dead must start the other hosts' domains. If
+  // a domain had been stopped or migrated, the guard on its own host would have noted that.
+  const std::string& other = guest.also_runs_on();
+  const bool is_vouched_for =
+      found->guarded.contains(home) &&
+      (other.empty() || found->answered->contains(other) || fencing_.is_known_off(other));
+  if (!of_silent.empty() && !is_vouched_for) return {.awaited = of_silent};
+  const std::string only_at_home = why_only_at_home(guest);
+  return {.awaited_to_leave = only_at_home.empty() ? of_silent : only_at_home,
+          .may_stay = has_answered};
+}
+
+// After `store accept`, the hosts say which of their guests the store has no true record of.
+std::string RestartGate::awaited_after_new_store(const proto::GuestRecord& guest,
+                                                 bool is_insisted) {
+  const std::string& name = guest.definition().name();
+  for (const auto& [host, stored] : cluster_.ledger.hosts.all()) {
+    const auto& unmanaged = stored.record.unmanaged_guests();
+    const bool is_named = has(unmanaged, name);
+    // The search finds a domain, whether or not the list had room for it.
+    const bool may_be_left_out = unmanaged.size() >= ledger::kMaxUnmanagedNames && !is_insisted &&
+                                 !guest.definition().has_libvirt();
+    if (!(is_named || may_be_left_out) || fencing_.is_known_off(host)) continue;
+    const std::string awaited = fmt::format("{} to end {}; see `gangway status`", host,
+                                            is_named ? "its own copy" : "its unmanaged guests");
+    return is_named ? awaited : or_insist(awaited, guest);
+  }
+  for (const auto& [host, dispute] : cluster_.ledger.disputes.all()) {
+    if (is_insisted || !dispute.record.accepted() || fencing_.is_known_off(host)) continue;
+    return or_insist(host + " to tell the accepted store what it runs", guest);
+  }
+  return "";
+}
+
+// Any host with libvirt could run the domain, for all that is known of it while it is silent.
+std::string RestartGate::awaited_of_silent(const proto::GuestRecord& guest, const Names& answered) {
+  std::vector<std::string> silent;
+  for (const auto& [host, stored] : cluster_.ledger.hosts.all()) {
+    if (!stored.record.has_libvirt() && host != guest.owner()) continue;
+    if (!answered.contains(host) && !fencing_.is_known_off(host)) silent.push_back(host);
+  }
+  for (const auto& [host, entry] : cluster_.ledger.hosts.unreadable()) silent.push_back(host);
+  if (silent.empty()) return "";
+  const std::string others =
+      silent.size() > 1 ? fmt::format(" (and {} more)", silent.size() - 1) : "";
+  const std::string remedy =
+      cluster_.racks.live(silent[0])
+          ? "see `gangway doctor`"
+          : fmt::format("if it has no power, run `gangway host confirm-off {}`", silent[0]);
+  return or_insist(
+      fmt::format("libvirt on {}{} to say that it does not run it; {}", silent[0], others, remedy),
+      guest);
+}
+
+// Returns what the domain waits for if its own host cannot start it, or "" if it may leave.
+std::string RestartGate::why_only_at_home(const proto::GuestRecord& guest) {
+  const std::string& home = guest.owner();
+  const proto::PowerRecord& power = fencing_.power_of(home, guest.boot_id());
+  // A host that has been taken over can feign a reboot, to have any XML started elsewhere.
+  if (power.evidence().empty() && !fencing_.is_known_off(home)) {
+    return or_insist(fmt::format("{0} to start it, since only {0} says that it was lost", home),
+                     guest);
+  }
+  if (!guest.definition().libvirt().autostart()) return "";
+  const auto* latest = cluster_.ledger.power.find(home);
+  const bool is_unattended =
+      cluster_.racks.unreachable(home) && latest != nullptr && latest->unattended();
+  if (is_unattended || guest.restart().is_unguarded()) {
+    return or_insist(home + " to start it, since its guard against autostart was not confirmed",
+                     guest);
+  }
+  return "";
+}
+
+}  // namespace gangway::control

@@ -1,0 +1,73 @@
+#include "control/controllers/restart_host.h"
+
+#include <ranges>
+
+#include "ledger/rules/domains.h"
+
+namespace gangway::control {
+
+std::string choose_host(const ClusterView& cluster, const Fencing& fencing,
+                        const proto::GuestRecord& guest, ledger::Start start, HostChoice choice) {
+  const Records& records = cluster.records;
+  const auto* drain = records.drain_of(guest.owner());
+  // The owner's leader may not have noticed yet that it is off.
+  const bool owner_is_off = !fencing.evidence(guest).empty() &&
+                            cluster.ledger.hosts.find(guest.owner())->boot_id() == guest.boot_id();
+  const auto suits = [&](const std::string& host) {
+    const std::string& rack = records.rack_of(host);
+    if (rack.empty() || !cluster.racks.live(host) || !cluster.racks.reachable(rack)) return false;
+    if (records.may_be_switched_off(host)) return false;
+    const bool is_own = host == guest.owner();
+    if (!(is_own ? choice.own : choice.others)) return false;
+    // A cordon keeps new guests out. A host's own may stay, if they have nowhere else to go.
+    if (records.cordoned(host) && !(is_own && choice.has_waited)) return false;
+    if (!choice.has_waited && drain != nullptr && !drain->to().empty() && !has(drain->to(), rack))
+      return false;
+    if (start == ledger::Start::kRestore && !has(guest.image().hosts(), host) &&
+        !cluster.has_disk_for(guest.definition(), host)) {
+      return false;
+    }
+    if (host != guest.owner() && !cluster.libvirt.why_not_boot(guest.definition(), host).empty())
+      return false;
+    // Its room on its owner is still counted as taken.
+    return is_own ? !owner_is_off : cluster.fits(guest.definition(), host);
+  };
+
+  // Nearest first: no copying at all, then none across the core.
+  std::vector<Names> circles;
+  if (start == ledger::Start::kRestore) {
+    const Names holders(guest.image().hosts().begin(), guest.image().hosts().end());
+    if (holders.contains(guest.owner())) circles.push_back({guest.owner()});
+    circles.push_back(holders);
+    for (const auto& holder : holders) circles.push_back(records.hosts_in(records.rack_of(holder)));
+  } else {
+    circles.push_back({guest.owner()});
+    circles.push_back(records.hosts_in(records.rack_of(guest.owner())));
+  }
+  const auto& failed = guest.restart().failed_on();
+  const auto is_untried = [&](const std::string& host) {
+    return !has(failed, host) && suits(host);
+  };
+  for (const Names& circle : circles) {
+    if (auto host = roomiest(cluster, circle, is_untried); !host.empty()) return host;
+  }
+  std::string host = roomiest(cluster, std::views::keys(cluster.ledger.hosts.all()), is_untried);
+  // If all have failed, they take turns.
+  const auto earliest = std::ranges::find_if(failed, suits);
+  return host.empty() && earliest != failed.end() ? *earliest : host;
+}
+
+std::string awaited_host(const ClusterView& cluster, const proto::GuestRecord& domain) {
+  std::string reason = ledger::why_it_must_stay(domain.definition());
+  if (!reason.empty()) return fmt::format("{}, since {}", domain.owner(), reason);
+  std::string awaited = "an uncordoned host that has room for it and could run it";
+  for (const auto& [host, stored] : cluster.ledger.hosts.all()) {
+    if (host == domain.owner()) continue;
+    reason = cluster.libvirt.judge(domain.definition(), host).reason;
+    if (reason.empty()) reason = cluster.libvirt.why_not_boot(domain.definition(), host);
+    if (!reason.empty()) return fmt::format("{}; {} {}", awaited, host, reason);
+  }
+  return awaited;
+}
+
+}  // namespace gangway::control

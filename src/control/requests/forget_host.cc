@@ -1,0 +1,79 @@
+#include "control/requests/forget_host.h"
+
+#include "base/names.h"
+#include "ledger/rules/domains.h"
+
+namespace gangway::control {
+namespace {
+
+constexpr size_t kGuestsPerTransaction = 30;  // each may take four keys
+
+void check_may_forget(const ClusterView& cluster, const std::string& host) {
+  if (!cluster.racks.unreachable(host)) {
+    throw Error(Error::kConflict,
+                "{} is still heard from; stop its daemon, or revoke its certificate", host);
+  }
+  if (!cluster.records.open_drains().empty()) {
+    throw Error(Error::kConflict, "drain {} is open; wait for it, or cancel it",
+                *cluster.records.open_drains().begin());
+  }
+  if (const std::string key = cluster.ledger.unreadable_record_about(host); !key.empty())
+    throw Error(Error::kConflict, "the store's record {} is unreadable, and may need {}", key,
+                host);
+  for (const std::string& name : cluster.ledger.guests_of(host)) {
+    const proto::GuestRecord& guest = *cluster.ledger.guests.find(name);
+    const bool is_leaving =
+        guest.definition().has_libvirt() || guest.state() == proto::GuestRecord::DELETING;
+    if (guest.owner() == host && is_leaving && !guest.has_uncommitted()) continue;
+    throw Error(Error::kConflict,
+                "{0} needs {1}; run `gangway host confirm-off {1}` if that is off, and let the "
+                "guest and its image be moved, or delete it",
+                name, host);
+  }
+}
+
+// Its rack's other hosts elect another leader by themselves.
+void stage_removal(const ClusterView& cluster, const std::string& host, etcd::Transaction& to) {
+  const ledger::Ledger& ledger = cluster.ledger;
+  const auto erase = [&](const auto& table, const std::string& name) {
+    table.erase(to, name, table.revision(name));
+  };
+  erase(ledger.hosts, host);
+  erase(ledger.power, host);
+  erase(ledger.disputes, host);
+  erase(ledger.places, host);
+  const std::string& rack = cluster.records.rack_of(host);
+  if (cluster.records.hosts_in(rack).size() == 1) erase(ledger.leaders, rack);
+}
+
+}  // namespace
+
+Task<> forget_host(ClusterView& cluster, std::string host, std::string actor) {
+  check_name("a host", host);
+  const auto is_known = [&] { return cluster.ledger.hosts.find(host) != nullptr; };
+  // The host's leader may be about to notice that it is gone.
+  co_await cluster.term.until([&] { return !is_known() || cluster.racks.unreachable(host); },
+                              RackLinks::kTimeout + cluster.network.failure_timeout());
+  while (is_known()) {
+    co_await cluster.term.change([&](etcd::Transaction& transaction) -> std::optional<Event> {
+      if (!is_known()) return {};
+      check_may_forget(cluster, host);
+      std::vector<std::string> names;
+      for (const std::string& name : cluster.ledger.guests_of(host)) {
+        if (names.size() == kGuestsPerTransaction) break;
+        const proto::GuestRecord& guest = *cluster.ledger.guests.find(name);
+        cluster.records.stage(
+            transaction, name, cluster.ledger.guests.revision(name),
+            guest.definition().has_libvirt()
+                ? ledger::give_up_domain(guest, host + " was forgotten", unix_ms())
+                : ledger::finish_delete(guest));
+        names.push_back(name);
+      }
+      if (!names.empty()) return Event{actor, "forget", host, "", "its guests " + listed(names)};
+      stage_removal(cluster, host, transaction);
+      return Event{actor, "forget", host, "", "is no longer part of the cluster"};
+    });
+  }
+}
+
+}  // namespace gangway::control

@@ -1,0 +1,71 @@
+#include "guest/libvirt/guard.h"
+
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+#include <unistd.h>
+
+#include <csignal>
+
+#include "base/error.h"
+
+namespace gangway::guest::libvirt {
+namespace {
+
+constexpr char kGuardFile[] = "/etc/libvirt/hooks/qemu.d/gangway";
+constexpr char kDriverLock[] = "/run/libvirt/qemu/driver.pid";
+
+// libvirt also says "stopped" after a start that has failed, and of the spare copy of a move, which
+// has no permit. Neither is a stop of the guest.
+constexpr char kGuardScript[] = R"(#!/bin/sh
+# Written by gangwayd. It keeps libvirt from starting a domain that may be running on another host.
+# It also notes that a domain has stopped or left, so that Gangway does not start it after a reboot.
+case "$2 $3" in "prepare begin" | "started begin" | "stopped end") ;; *) exit 0 ;; esac
+uuid=$(sed -n 's|^  <uuid>\(.*\)</uuid>$|\1|p' | head -n 1)
+note='{0}'/"$uuid" permit='{1}'/"$uuid"
+[ -n "$uuid" ] || exit 0
+case "$2" in
+prepare)
+    [ -e "$note" ] || exit 0
+    [ -e "$permit" ] && {{ touch "$permit.starting"; exit 0; }}
+    echo "Gangway may have moved $1, or started it on another host. Wait for gangwayd to find out, or remove $note" >&2
+    exit 1 ;;
+started)
+    rm -f "$permit.starting"
+    [ -e "$note.stopped" ] && rm -f "$note.stopped" && sync '{0}' ;;
+stopped)
+    [ -e "$note" ] && [ -e "$permit" ] && [ ! -e "$permit.starting" ] &&
+        touch "$note.stopped" && sync "$note.stopped" '{0}'
+    rm -f "$permit.starting" ;;
+esac
+exit 0
+)";
+
+// libvirtd looks for hooks only as it starts, and when it is told to reload. It holds a lock on
+// this file, whose content may be left from one that has died.
+void reload_libvirtd() {
+  const int file = ::open(kDriverLock, O_RDONLY | O_CLOEXEC);
+  if (file < 0) return;
+  struct flock lock{.l_type = F_WRLCK, .l_whence = SEEK_SET};
+  const bool is_held = ::fcntl(file, F_GETLK, &lock) == 0 && lock.l_type != F_UNLCK;
+  ::close(file);
+  if (is_held && lock.l_pid > 0) ::kill(lock.l_pid, SIGHUP);
+}
+
+}  // namespace
+
+void install_guard(const Path& guarded, const Path& permitted) {
+  if ((guarded.string() + permitted.string()).find_first_of("'\"$`\\") != std::string::npos) {
+    throw Error(Error::kInvalid, "a shell script cannot quote data_dir or run_dir");
+  }
+  const std::string script = fmt::format(kGuardScript, guarded.string(), permitted.string());
+  if (::access(kGuardFile, X_OK) == 0 && read_file(kGuardFile) == script) return;
+  spdlog::info("writing libvirt's hook {}", kGuardFile);
+  const Path directory = Path(kGuardFile).parent_path();
+  std::filesystem::create_directories(directory);
+  replace_file(kGuardFile, script, 0755);
+  reload_libvirtd();
+  sync_directory(directory.parent_path());
+  sync_directory(directory.parent_path().parent_path());
+}
+
+}  // namespace gangway::guest::libvirt

@@ -260,7 +260,11 @@ Task<> GuestReconciler::check_after_restart(std::string guest, proto::Uncommitte
   proto::ChangeGuest change =
       ledger::checked_request(guest, MoveId{move.move().id()},
                               can_check ? proto::MoveRecord::CHECKED : proto::MoveRecord::SKIPPED);
-  if (can_check && !co_await move::matches_root(*instances[0], move)) {
+  const bool differs = can_check && !co_await move::matches_root(*instances[0], move);
+  if (differs && instances[0]->vmm().departure().writes_after_saving()) {
+    // The tracking that could tell those harmless writes from others has ended with the daemon.
+    change.mutable_checked()->set_check(proto::MoveRecord::SKIPPED);
+  } else if (differs) {
     spdlog::error("a broken promise: the paused instance differs from what was sent: guest={}",
                   guest);
     // A root does not tell how many pages differ.

@@ -247,6 +247,10 @@ std::string describe_outcome(const api::Drain& drain) {
     text +=
         fmt::format("Cancelled and tried again: {}.\n", counted(moves.pauses_cancelled(), "pause"));
   }
+  if (moves.devices_wrote() > 0) {
+    text += fmt::format("Aborted because loading a device changes memory: {}.\n",
+                        counted(moves.devices_wrote(), "attempt"));
+  }
   if (!drain.slow_hosts().empty()) {
     text += fmt::format("Slow hosts: {}.\n", slow_hosts(drain, /*with_recovered=*/true));
   }

@@ -28,8 +28,8 @@ using Doubt = std::optional<std::string>;
 
 enum class Residence : uint8_t {
   kResident,
-  kHole,       // the kernel has allocated nothing for it, so it is zero
-  kElsewhere,  // to read it would bring it in from swap
+  kHole,       // an untouched page of private anonymous memory, and so zero
+  kElsewhere,  // in swap, or in a file. Only reading it, which may allocate it, shows its content
 };
 
 // What one scan has found. The ranges are in order.
@@ -67,6 +67,9 @@ class Memory {
   virtual std::vector<Residence> residence(std::span<const PageNumber> pages) const {
     return std::vector(pages.size(), Residence::kResident);
   }
+  // Finds out afresh which memory is private and anonymous, since a DIMM can be exchanged for one
+  // of another kind. Whoever relies on holes calls this first.
+  virtual void look_at_mappings() const {}
   bool is_hole(PageRange range) const {
     const std::vector<Residence> all = residence(numbers_in(range));
     return std::ranges::count(all, Residence::kHole) == std::ssize(all);

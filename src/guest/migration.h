@@ -39,10 +39,18 @@ class Departure {
   // the time from which the pause counts. Returns nothing at the deadline if the hypervisor needs
   // longer, and is then called again.
   virtual std::optional<Time> approach_pause(Time /*deadline*/) { return now(); }
-  // When it returns, nothing writes to the memory until the guest is resumed. It is safe to repeat.
+  // When it returns, neither the memory nor the devices change until save_device_state() or
+  // cancel() is called. The hypervisor may answer nobody meanwhile. It is safe to repeat.
   virtual void pause() = 0;
-  // Once for each pause. From its return on, the guest stays paused even if this daemon dies.
+  // At most once for each pause, when all memory has been sent. From its return on, the guest stays
+  // paused even if this daemon dies.
   virtual std::string save_device_state() = 0;
+  // Whether its devices may go on from then, and write to the memory of the paused guest. QEMU's
+  // serve their channels. It does not block.
+  virtual bool writes_after_saving() const { return false; }
+  // Whether that state has data that waits in a channel, and that loading would write away. It does
+  // not block.
+  virtual bool has_full_channel() const { return false; }
   // Undoes get_ready() and all that followed, and makes those calls throw if they are under way.
   // The guest may run again at once, and does after Vmm::resume(). The move may then try again.
   virtual void cancel() {}

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "move/loading.h"
 #include "move/phase.h"
 #include "page/compression.h"
 #include "transfer/wire.h"
@@ -252,7 +253,7 @@ Task<proto::Image> DestinationMove::finish_image(std::string device_state) {
 
 Task<> DestinationMove::verify(const proto::Finalize& final_message,
                                const std::string& device_state) {
-  std::vector<PageNumber> wrong;
+  std::string refusal;
   TaskGroup both;
   both.start([&]() -> Task<> {
     const page::Digest root =
@@ -262,30 +263,15 @@ Task<> DestinationMove::verify(const proto::Finalize& final_message,
     }
   });
   both.start([&]() -> Task<> {
-    // Loading the device state may write to memory.
-    co_await blocking().run([&] { guest_->vmm().arrival().load_device_state(device_state); },
-                            Priority::kUrgent);
-    wrong = co_await verifier_.check_after_loading();
+    refusal = co_await load_onto_checked_memory(*guest_, verifier_, image_, device_state);
   });
   co_await both.join();
-  if (!wrong.empty()) {
-    spdlog::warn("{} pages of {} changed after they had arrived; repairing them", wrong.size(),
-                 guest_->name());
-  }
-  co_await for_each_index(wrong.size(), vault::kFramesAtOnce,
-                          [&](size_t i) { return repair(wrong[i]); });
-}
-
-Task<> DestinationMove::repair(PageNumber page) {
-  std::array<uint8_t, kPageSize> content{};
-  co_await image_.read(page, content);
-  const auto write_and_check = [&] {
-    guest_->memory().write({&page, 1}, content);
-    return guest::find_differing(guest_->memory(), guest_->table(), {&page, 1}).empty();
-  };
-  if (!co_await compute().run(write_and_check, Priority::kUrgent)) {
-    throw Error(Error::kCorrupt, "page {} is wrong in memory and in the vault", page);
-  }
+  if (refusal.empty()) co_return;
+  // The source would ask for an abort too, with another cause.
+  handover_.give_up(proto::MoveRecord::DEVICE_WROTE, refusal);
+  changed_.notify();
+  co_await changed_.until([&] { return step_ >= Step::kDecided; });
+  throw Error(Error::kFailed, "{}", refusal);
 }
 
 }  // namespace gangway::move

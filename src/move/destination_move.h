@@ -49,7 +49,6 @@ class DestinationMove : public std::enable_shared_from_this<DestinationMove> {
   Task<proto::Finalized> finalize(const proto::Finalize& final_message, Buffer packed_state);
   Task<proto::Image> finish_image(std::string device_state);
   Task<> verify(const proto::Finalize& final_message, const std::string& device_state);
-  Task<> repair(PageNumber page);
 
   Host& host_;
   ledger::FencedLedgerClient& ledger_ = host_.ledger;

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "move/guest_pages.h"
+#include "move/loading.h"
 #include "move/phase.h"
 
 namespace gangway::move {
@@ -108,12 +109,12 @@ Task<RunDecision> SourceMove::report_abort() {
 
 // If any page differs from what was sent, the pause's evidence was wrong.
 Task<> SourceMove::check_instance() {
-  size_t differing = 0;
-  // With a doubt, the pause has read them all.
-  if (!opened_->verifier.doubt()) differing = (co_await opened_->verifier.check_all()).size();
+  const auto found = co_await opened_->verifier.check_all();
+  if (found) check_ = MoveRecord::CHECKED;
+  const size_t differing = found ? found->size() : 0;
   if (differing > 0) {
-    spdlog::error("a broken promise: {} pages that its pause did not read had changed: guest={}",
-                  differing, guest_->name());
+    spdlog::error("a broken promise: {} pages had changed unseen by its pause: guest={}", differing,
+                  guest_->name());
   }
   stats_.mutable_pause()->set_pages_wrongly_unread(differing);
   advance(phase_, Phase::kHandedOver, Phase::kChecked);
@@ -121,8 +122,7 @@ Task<> SourceMove::check_instance() {
 
 Task<RunDecision> SourceMove::report_check() {
   advance(phase_, Phase::kChecked, Phase::kReported);
-  proto::ChangeGuest change =
-      ledger::checked_request(guest_->name(), handover_.move(), MoveRecord::CHECKED);
+  proto::ChangeGuest change = ledger::checked_request(guest_->name(), handover_.move(), check_);
   *change.mutable_checked()->mutable_stats() = stats_;
   const auto record = co_await ledger_.retry_until_answered(change);
   if (record && record->uncommitted().move().has_stats()) co_return decision_;
@@ -214,6 +214,11 @@ Task<bool> SourceMove::switch_over(bool keep_move_if_late) {
   const Time paused_at = opened_->departing.paused_at();
   Switchover switchover(*guest_, opened_->verifier, *pages_, *connection_);
   if (co_await switchover.stop_and_copy(paused_at, opened_->budget.cancel_at(paused_at))) {
+    if (guest_->vmm().departure().has_full_channel()) {
+      const Error error(Error::kFailed, "loading its devices would change its memory. {}",
+                        kFullChannelAdvice);
+      throw fail(MoveRecord::DEVICE_WROTE, error);
+    }
     co_await finalize(switchover);
     co_return true;
   }

@@ -92,6 +92,7 @@ class SourceMove {
   ledger::RunDecision decision_ = ledger::RunDecision::kWait;
   std::optional<Error> failure_;
   proto::MoveStats stats_;
+  proto::MoveRecord::SourceCheck check_ = proto::MoveRecord::SKIPPED;
   int slow_reads_ = 0;  // late pauses that were spent on reading all memory
   std::shared_ptr<Redirect> redirect_;
   bool was_redirected_ = false;

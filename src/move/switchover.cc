@@ -17,9 +17,11 @@ Task<bool> Switchover::stop_and_copy(Time paused_at, Time deadline) {
     if (phase_ == Phase::kCopying) phase_ = Phase::kCopied;
     changed_.notify();
   });
-  const auto unsaved = co_await try_await(save_device_state());
-  if (unsaved) pages_.fail(*unsaved);
   co_await changed_.until([&] { return phase_ == Phase::kCopied; }, deadline);
+  // The devices may go on once they are saved, so no page may be read after that.
+  if (phase_ == Phase::kCopied && !failure_ && now() < deadline) {
+    failure_ = co_await try_await(save_device_state());
+  }
 
   if (phase_ != Phase::kCopied || now() >= deadline) {
     if (stats_.source_read_us() == 0 && verifier_.doubt()) slow_read_ = now() - reading_began;
@@ -28,7 +30,7 @@ Task<bool> Switchover::stop_and_copy(Time paused_at, Time deadline) {
     work_.start(cancel_at_destination(deadline - paused_at));
     co_return false;
   }
-  if (const auto& error = unsaved ? unsaved : failure_) throw Error(*error);
+  if (failure_) throw Error(*failure_);
   co_return true;
 }
 

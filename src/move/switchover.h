@@ -14,9 +14,9 @@ class Switchover {
              net::Connection& destination)
       : guest_(guest), verifier_(verifier), pages_(pages), destination_(destination) {}
 
-  // Pauses the guest, saves its device state, sends its final pages, and has both ends check their
-  // memory. If that is not over by the deadline it returns false, and the caller must wait for
-  // wind_down().
+  // Pauses the guest, sends its final pages, has both ends check their memory, and then saves its
+  // device state. If that is not over by the deadline it returns false, and the caller must wait
+  // for wind_down().
   Task<bool> stop_and_copy(Time paused_at, Time deadline);
   Task<> wind_down();
   bool pages_were_late() const { return pages_were_late_; }

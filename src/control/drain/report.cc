@@ -70,6 +70,8 @@ void add_moves(const Records& records, api::Drain& progress) {
     }
     if (move.outcome() != proto::MoveRecord::COMMITTED) {
       totals.set_aborted(totals.aborted() + 1);
+      totals.set_devices_wrote(totals.devices_wrote() +
+                               (move.abort_cause() == proto::MoveRecord::DEVICE_WROTE));
       continue;
     }
     add(committed, stats.pages());

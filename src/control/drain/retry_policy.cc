@@ -4,6 +4,7 @@ namespace gangway::control {
 namespace {
 
 constexpr uint32_t kMaxOverruns = 5;
+constexpr uint32_t kMaxDeviceWrites = 6;  // each has cost the guest a pause
 constexpr uint32_t kMaxAttempts = 50;
 constexpr Duration kFirstBackoff = 50ms;
 constexpr Duration kMaxBackoff = 4s;
@@ -16,13 +17,15 @@ bool RetryPolicy::note_abort(const proto::MoveRecord& move, bool solo, bool undi
   const bool same_host = std::exchange(last_destination, move.destination()) == move.destination();
   if (move.abort_cause() == proto::MoveRecord::CANCELLED) return false;
   last_failure = move.reason();
-  is_unmovable_ = move.abort_cause() == proto::MoveRecord::UNMOVABLE;
+  const bool device_wrote = move.abort_cause() == proto::MoveRecord::DEVICE_WROTE;
+  is_unmovable_ = move.abort_cause() == proto::MoveRecord::UNMOVABLE ||
+                  (device_wrote && ++device_writes_ >= kMaxDeviceWrites);
   not_before = now() + std::min(kMaxBackoff, kFirstBackoff * (1 << std::min(attempts, 10U)));
   ++attempts;
   bool avoid = false;
   if (move.abort_cause() == proto::MoveRecord::PAUSE) {
     ++overruns;
-  } else if (move.abort_cause() == proto::MoveRecord::NO_ROOM || same_host) {
+  } else if (move.abort_cause() == proto::MoveRecord::NO_ROOM || (same_host && !device_wrote)) {
     avoid_until_[move.destination()] = now() + kAvoidance;
     avoid = true;
   }

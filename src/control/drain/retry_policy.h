@@ -10,7 +10,8 @@ namespace gangway::control {
 // or a passing overload. So a guest that keeps failing waits for the others, and is then retried
 // alone, after ever longer delays. The drain gives up after three such failures in a row, if there
 // was no sign of trouble during them or between them. It gives up at once if the source says that
-// no move could succeed.
+// no move could succeed, and after a few attempts if the guest's devices keep writing as they are
+// loaded.
 class RetryPolicy {
  public:
   // Returns whether that destination is to be avoided for a while.
@@ -32,6 +33,7 @@ class RetryPolicy {
   std::map<std::string, Time> avoid_until_;
   uint32_t solo_retries_ = 0;
   uint32_t solo_failures_ = 0;  // in a row, and with no excuse
+  uint32_t device_writes_ = 0;
   bool is_unmovable_ = false;
 };
 

@@ -40,15 +40,35 @@ std::vector<Block> find_heaps(const Process& qemu, const std::vector<Block>& ram
   return heaps;
 }
 
+// A heap may have shrunk or gone since it was listed. What it has lost reads as zeros.
+Buffer copy_of_heap(const Process& qemu, const Block& heap) {
+  const ProcessMemory memory(qemu, {heap});
+  Buffer copy(heap.bytes);
+  const auto try_to_read = [&](PageRange range) {
+    const MutableBytes into =
+        copy.span().subspan(range.begin * kPageSize, (range.end - range.begin) * kPageSize);
+    try {
+      memory.read(numbers_in(range), into);
+      return true;
+    } catch (const Error&) {
+      if (!qemu.is_alive()) throw;
+      std::ranges::fill(into, 0);
+      return false;
+    }
+  };
+  const auto pages = static_cast<PageNumber>(memory.pages());
+  if (try_to_read({0, pages})) return copy;
+  for (PageNumber page = 0; page < pages; ++page) try_to_read({page, page + 1});
+  return copy;
+}
+
 // Returns the names of these blocks, by address. The monitor would tell neither: libvirt keeps it
 // to itself, and it does not answer while a domain is arriving. So this looks for QEMU's records,
 // which it knows by their address and by two sizes.
 std::map<uint64_t, std::string> find_names(const Process& qemu, const std::vector<Block>& blocks) {
   std::map<uint64_t, std::set<std::string>> found;
   for (const Block& heap : find_heaps(qemu, blocks)) {
-    const ProcessMemory memory(qemu, {heap});
-    const Buffer copy(heap.bytes);
-    memory.read(numbers_in({0, static_cast<PageNumber>(memory.pages())}), copy.span());
+    const Buffer copy = copy_of_heap(qemu, heap);
     for (size_t at = 0; at + sizeof(QemuRamBlock) <= copy.size(); at += alignof(QemuRamBlock)) {
       const Block seen{load<uint64_t>(copy.data() + at),
                        load<uint64_t>(copy.data() + at + offsetof(QemuRamBlock, max_bytes))};

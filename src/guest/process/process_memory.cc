@@ -27,6 +27,16 @@ File try_open(const Process& process, std::string_view name) {
       ::open(fmt::format("/proc/{}/{}", process.pid(), name).c_str(), O_RDONLY | O_CLOEXEC));
 }
 
+std::vector<procfs::Region> mappings_of(const Process& process) {
+  const auto maps = procfs::read(process.pid(), "maps");
+  if (!maps) throw system_error(fmt::format("reading the mappings of process {}", process.pid()));
+  return procfs::parse_maps(*maps);
+}
+
+bool overlap(const procfs::Region& region, const Block& block) {
+  return region.begin < block.address + block.bytes && block.address < region.end;
+}
+
 }  // namespace
 
 std::vector<Block> find_ram_blocks(const Process& process) {
@@ -53,7 +63,7 @@ ProcessMemory::ProcessMemory(Process process, std::vector<Block> blocks, bool ma
       pagemap_(process_.pid()),
       mem_(try_open(process_, "mem")),
       merged_pages_(try_open(process_, "ksm_merging_pages")),
-      backing_(blocks_.size()) {
+      is_anonymous_(blocks_.size()) {
   for (const Block& block : blocks_) {
     if ((block.address | block.bytes) % kPageSize != 0) {
       throw Error(Error::kInvalid, "a guest's memory must be a whole number of 4 KiB pages");
@@ -63,26 +73,32 @@ ProcessMemory::ProcessMemory(Process process, std::vector<Block> blocks, bool ma
   if (pages_ == 0 || pages_ > UINT32_MAX) {
     throw Error(Error::kInvalid, "a guest cannot have {} pages of memory", pages_);
   }
-  find_backing();
+  look_at_mappings();
+  is_hugetlb_ = has_hugetlb();
   throw_if_gone();
 }
 
-void ProcessMemory::find_backing() {
-  const auto maps = procfs::read(process_.pid(), "maps");
-  if (!maps) throw system_error(fmt::format("reading the mappings of process {}", process_.pid()));
-  for (const procfs::Region& region : procfs::parse_maps(*maps)) {
-    for (size_t i = 0; i < blocks_.size() && region.file.inode != 0; ++i) {
-      const uint64_t begin = blocks_[i].address, end = begin + blocks_[i].bytes;
-      if (region.end <= begin || end <= region.begin) continue;
-      backing_[i].is_anonymous = false;
-      File file = try_open(process_, fmt::format("map_files/{:x}-{:x}", region.begin, region.end));
-      struct statfs system{};
-      is_hugetlb_ |= ::fstatfs(file.descriptor(), &system) == 0 && system.f_type == HUGETLBFS_MAGIC;
-      if (region.begin > begin || region.end < end) continue;
-      backing_[i].file = std::move(file);
-      backing_[i].offset = region.offset + (begin - region.begin);
+void ProcessMemory::look_at_mappings() const {
+  const std::vector<procfs::Region> regions = mappings_of(process_);
+  for (size_t i = 0; i < blocks_.size(); ++i) {
+    uint64_t covered = blocks_[i].address;
+    for (const procfs::Region& region : regions) {
+      const bool is_anonymous = !region.shared && region.file.inode == 0;
+      if (is_anonymous && region.begin <= covered) covered = std::max(covered, region.end);
     }
+    is_anonymous_[i] = covered >= blocks_[i].address + blocks_[i].bytes;
   }
+}
+
+bool ProcessMemory::has_hugetlb() const {
+  return std::ranges::any_of(mappings_of(process_), [&](const procfs::Region& region) {
+    const auto is_in = [&](const Block& block) { return overlap(region, block); };
+    if (region.file.inode == 0 || std::ranges::none_of(blocks_, is_in)) return false;
+    const File file =
+        try_open(process_, fmt::format("map_files/{:x}-{:x}", region.begin, region.end));
+    struct statfs system{};
+    return ::fstatfs(file.descriptor(), &system) == 0 && system.f_type == HUGETLBFS_MAGIC;
+  });
 }
 
 void ProcessMemory::throw_if_gone() const {
@@ -147,6 +163,8 @@ void ProcessMemory::copy(bool writes, std::span<const PageNumber> pages, Bytes h
   if (!writes) throw_if_gone();
 }
 
+// A hole in a file says nothing of a page. A private mapping keeps its written pages elsewhere, and
+// the file may no longer be the one that is mapped.
 std::vector<Residence> ProcessMemory::residence(std::span<const PageNumber> pages) const {
   std::vector<Residence> found(pages.size(), Residence::kElsewhere);
   for (const Run& run : runs_of(pages)) {
@@ -154,25 +172,10 @@ std::vector<Residence> ProcessMemory::residence(std::span<const PageNumber> page
     const auto part = std::span(found).subspan(run.index, states.size());
     for (size_t i = 0; i < states.size(); ++i) {
       if (states[i] == Pagemap::kPresent) part[i] = Residence::kResident;
-      if (states[i] == 0 && backing_[run.block].is_anonymous) part[i] = Residence::kHole;
+      if (states[i] == 0 && is_anonymous_[run.block]) part[i] = Residence::kHole;
     }
-    if (backing_[run.block].file) find_holes_in_file(run, part);
   }
   return found;
-}
-
-// A page of a file may have content although this process has not mapped it.
-void ProcessMemory::find_holes_in_file(const Run& run, std::span<Residence> found) const {
-  const Backing& backing = backing_[run.block];
-  auto at = static_cast<off_t>(backing.offset + run.part.address - blocks_[run.block].address);
-  for (off_t data = 0; Residence & page : found) {
-    if (page == Residence::kElsewhere && data <= at) {
-      data = ::lseek(backing.file.descriptor(), at, SEEK_DATA);
-      if (data < 0 && errno == ENXIO) data = INT64_MAX;
-    }
-    at += kPageSize;
-    if (page == Residence::kElsewhere && data >= at) page = Residence::kHole;
-  }
 }
 
 // process_vm_writev allocates the pages before it copies, and here has nothing to copy from. Unlike
@@ -199,6 +202,8 @@ Doubt ProcessMemory::why_untrackable() const {
 
 Doubt ProcessMemory::start_tracking() {
   stop_tracking();
+  look_at_mappings();
+  is_hugetlb_ = has_hugetlb();
   if (Doubt doubt = why_untrackable()) return doubt;
   try {
     auto log = std::make_unique<DirtyLog>(make_userfaultfd_in(process_), pagemap_, blocks_);
@@ -225,8 +230,7 @@ std::optional<Changes> ProcessMemory::take_changes(PageRange within, Protect pro
     const PageNumber end = std::min<PageNumber>(within.end, first + blocks_[i].bytes / kPageSize);
     const Block part{blocks_[i].address + uint64_t{begin - first} * kPageSize,
                      uint64_t{end - begin} * kPageSize};
-    tracked =
-        begin >= end || dirty_log_->take(part, begin, !backing_[i].is_anonymous, protect, changes);
+    tracked = begin >= end || dirty_log_->take(part, begin, !is_anonymous_[i], protect, changes);
     first += blocks_[i].bytes / kPageSize;
   }
   throw_if_gone();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <memory>
 
 #include "guest/process/dirty_log.h"
@@ -25,6 +26,7 @@ class ProcessMemory final : public Memory {
   void read(std::span<const PageNumber> pages, MutableBytes into) const override;
   void write(std::span<const PageNumber> pages, Bytes from) override;
   std::vector<Residence> residence(std::span<const PageNumber> pages) const override;
+  void look_at_mappings() const override;
   bool populate(PageRange range) override;
 
   Doubt start_tracking() override;
@@ -35,12 +37,6 @@ class ProcessMemory final : public Memory {
   bool may_bypass_tracking() const override;
 
  private:
-  // What is behind a block.
-  struct Backing {
-    bool is_anonymous = true;
-    File file;            // if it is not, and we may open the file
-    uint64_t offset = 0;  // of the block in it
-  };
   // Consecutive pages within one block.
   struct Run {
     Block part;
@@ -48,9 +44,8 @@ class ProcessMemory final : public Memory {
     size_t index;  // of the first, among the pages that were asked for
   };
 
-  void find_backing();
+  bool has_hugetlb() const;
   std::vector<Run> runs_of(std::span<const PageNumber> pages) const;
-  void find_holes_in_file(const Run& run, std::span<Residence> found) const;
   bool has_merged_pages() const;
   void copy(bool writes, std::span<const PageNumber> pages, Bytes here) const;
   Doubt why_untrackable() const;
@@ -62,9 +57,9 @@ class ProcessMemory final : public Memory {
   size_t pages_ = 0;
   const Pagemap pagemap_;
   const File mem_;
-  const File merged_pages_;  // none on a kernel without KSM
-  std::vector<Backing> backing_;
-  bool is_hugetlb_ = false;
+  const File merged_pages_;                              // none on a kernel without KSM
+  mutable std::vector<std::atomic<bool>> is_anonymous_;  // and private; for each block
+  std::atomic<bool> is_hugetlb_ = false;
 
   std::unique_ptr<DirtyLog> dirty_log_;
   std::mutex restoring_;           // for the next, and for setting the last

@@ -91,21 +91,27 @@ Task<> MemoryVerifier::renew_evidence(Priority priority) {
   has_quiesced_ = true;
 }
 
+// Even without evidence: the first read of a page of a file may be slow, since it allocates it.
 Task<> MemoryVerifier::check_arrived_pages() {
   co_await renew_evidence(Priority::kNormal);
-  if (!doubt_) co_await check_ahead();
+  co_await check_ahead();
 }
 
-// Without evidence, all memory is read: now if tracking would see what loading writes, and
-// otherwise afterwards.
+// Without evidence, all memory is read now, since nothing can be repaired after loading. It is read
+// again afterwards if tracking might miss what loading writes.
 Task<> MemoryVerifier::check_before_loading() {
   pages_read_in_pause_ = 0;
-  read_all_before_loading_ = false;
+  sees_loading_ = false;
   co_await renew_evidence(Priority::kUrgent);
   if (!doubt_) co_await read_unchecked_in_pause();
-  if (!doubt_ || co_await may_bypass_tracking()) co_return;
+  if (!doubt_) co_return;
+  sees_loading_ = !co_await may_bypass_tracking();
   co_await read_all_in_pause();
-  read_all_before_loading_ = true;
+}
+
+Task<Pages> MemoryVerifier::still_differing() {
+  pages_read_in_pause_ += unchecked_.count();
+  co_return co_await read(unchecked_, Priority::kUrgent);
 }
 
 Task<Pages> MemoryVerifier::check_after_loading() {
@@ -114,11 +120,10 @@ Task<Pages> MemoryVerifier::check_after_loading() {
   both.start(guest_.tracker().scan_in_pause());
   both.start([&]() -> Task<> {
     co_await inspect(Priority::kUrgent);
-    if (read_all_before_loading_) may_bypass = co_await may_bypass_tracking();
+    if (sees_loading_) may_bypass = co_await may_bypass_tracking();
   });
   co_await both.join();
-  const bool can_skip =
-      guest_.tracker().uses_kernel() && (read_all_before_loading_ ? !may_bypass : !doubt_);
+  const bool can_skip = guest_.tracker().uses_kernel() && (sees_loading_ ? !may_bypass : !doubt_);
   note_doubt(guest_.tracker().failure());
   co_return co_await (can_skip ? read_unchecked_in_pause() : read_all_in_pause());
 }
@@ -129,7 +134,17 @@ Task<bool> MemoryVerifier::may_bypass_tracking() {
                                     Priority::kUrgent);
 }
 
-Task<Pages> MemoryVerifier::check_all() { return read_all(Priority::kNormal); }
+Task<std::optional<Pages>> MemoryVerifier::check_all() {
+  Pages differing = co_await read_all(Priority::kNormal);
+  if (differing.empty() || !guest_.vmm().departure().writes_after_saving()) co_return differing;
+  // No page has been protected since before the pause, which has read all that a scan now reports.
+  PageTracker& tracker = guest_.tracker();
+  tracker.take_reported();
+  co_await tracker.scan_in_pause();
+  if (!tracker.uses_kernel()) co_return std::nullopt;
+  std::erase_if(differing, [&](PageNumber page) { return tracker.reported()[page]; });
+  co_return differing;
+}
 
 // It ends by asking whether the evidence has held until now.
 Task<Pages> MemoryVerifier::read_unchecked_in_pause() {

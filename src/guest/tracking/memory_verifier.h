@@ -45,9 +45,11 @@ class MemoryVerifier {
   // and stands for check_ahead(). The second runs while the final pages are still arriving.
   Task<> check_arrived_pages();
   Task<> check_before_loading();
+  Task<Pages> still_differing();  // of those that it found, once all pages have arrived
   Task<Pages> check_after_loading();
-  // Reads all of a paused guest, at an ordinary priority.
-  Task<Pages> check_all();
+  // At a source, after the pause: reads all memory at an ordinary priority. It leaves out what the
+  // hypervisor has written since it saved its devices, and returns nothing if it cannot tell.
+  Task<std::optional<Pages>> check_all();
   // While this is set, the calls above throw soon.
   void set_cancelled(bool cancelled) { cancelled_ = cancelled; }
 
@@ -65,8 +67,8 @@ class MemoryVerifier {
   LocalGuest& guest_;
   Doubt doubt_;
   bool has_quiesced_ = false;
-  bool read_all_before_loading_ = false;
-  page::PageSet unchecked_;  // not read since the quiet stop, set again since, or found to differ
+  bool sees_loading_ = false;  // there is no evidence, but tracking will see what loading writes
+  page::PageSet unchecked_;    // not read since the quiet stop, set again since, or found to differ
   std::atomic<bool> cancelled_ = false;
   size_t pages_read_ahead_ = 0;
   size_t pages_read_in_pause_ = 0;

@@ -60,7 +60,8 @@ Task<Pages> sweep(const Memory& memory, const page::DigestTable& table, Priority
     if (table.is_zero(begin, end) && memory.is_hole({begin, end})) return Pages();
     return find_differing(memory, table, numbers_in({begin, end}));
   };
-  return in_chunks(table.size(), check, priority, std::move(checkpoint));
+  co_await sweeping().run([&] { memory.look_at_mappings(); }, priority);
+  co_return co_await in_chunks(table.size(), check, priority, std::move(checkpoint));
 }
 
 Task<Pages> compare(const Memory& memory, const page::DigestTable& table, Pages pages,

@@ -1,10 +1,9 @@
 """A guest sends lines through a virtio channel, faster than the program on its host reads them.
 Its QEMU at the destination completes the waiting buffers as soon as it has loaded. Gangway
-takes those writes for damage, and puts the old pages back. The device has then gone on, and the
-guest's memory has not. The channel never works again. `virsh migrate` is the control.
+once took those writes for damage, and put the old pages back. The device had then gone on, and the
+guest's memory had not. Wherever the guest is after the drain, its channel must work. If it was
+refused, the drain must say why, and must move it once the channel is quiet.
 """
-
-# Open: expected to fail until this defect is fixed.
 
 import contextlib
 import os
@@ -13,8 +12,8 @@ import threading
 import tty
 
 from harness import wait_for
-from small import A, B, MIGRATE, drain, logged, patient, run, soon
-from tiny import buffers_never_returned, console, domain_xml
+from small import A, drain, patient, run, soon
+from tiny import buffers_never_returned, console, domain_xml, moves
 from virt import qemu_processes
 
 SCRIPT = "echo READY; i=0; while :; do i=$((i+1)); echo line $i, and some text to fill the buffers of the host sooner; done >/dev/vport0p1"
@@ -39,44 +38,39 @@ def read_channel(lab, fleet, name, host, over, pause):
                 got.append(os.read(terminal, 256))
         os.close(terminal)
 
-    threading.Thread(target=read, daemon=True).start()
+    threading.Thread(target=read, name="reader", daemon=True).start()
     return got
 
 
 def case(lab, fleet):
     patient(lab, fleet)
-    flows = {}
-    for name in ("by-virsh", "by-gangway"):
-        fleet.connection(A).defineXML(domain_xml(lab, name, SCRIPT, devices=CHANNEL)).create()
-    for name in ("by-virsh", "by-gangway"):
-        wait_for(lambda: "READY" in console(lab, name) and fleet.running().get(name) == A, 150)
-        over = threading.Event()
-        before = read_channel(lab, fleet, name, A, over, pause=0.2)
-        wait_for(lambda: b"".join(before).count(b"\n") > 40)
-        if name == "by-virsh":
-            fleet.domain(A, name).migrateToURI3(fleet.uris[B], {}, MIGRATE)
-            wait_for(lambda: fleet.running().get(name) == B)
-        else:
-            print("the drain:", drain(lab, "r01", "--verify", "full"))
-        over.set()
-        (host,) = [host for host, copy in fleet.copies(name).items() if copy.state == "running"]
-        assert host != A, "it was not moved"
-        over = threading.Event()
-        after = read_channel(lab, fleet, name, host, over, pause=0.001)
-        soon(lambda: b"".join(after).count(b"\n") > 1000, 20)
-        over.set()
-        flows[name] = b"".join(after).count(b"\n")
-        print(
-            f"{name}: {flows[name]} lines have come through the channel since the move;",
-            buffers_never_returned(fleet.domain(host, name)),
-            "of the guest's 128 buffers are taken and not returned",
-        )
-        logged(fleet, host, f"of {name} changed")
-    assert flows["by-virsh"] > 1000, "the control has failed"
-    return (
-        flows["by-gangway"] <= 1000,
-        f"after the drain, {flows['by-gangway']} lines came through the guest's channel",
-    )
+    name = "logger"
+    fleet.connection(A).defineXML(domain_xml(lab, name, SCRIPT, devices=CHANNEL)).create()
+    wait_for(lambda: "READY" in console(lab, name) and fleet.running().get(name) == A, 300)
+    over = threading.Event()
+    before = read_channel(lab, fleet, name, A, over, pause=0.2)
+    wait_for(lambda: b"".join(before).count(b"\n") > 40)
+    status, said = drain(lab, "r01", "--verify", "full")
+    over.set()
+    causes = [move["abort_cause"] for move in moves(lab) if move["outcome"] == "ABORTED"]
+    print("the drain:", status, said, causes)
+    host = fleet.running()[name]
+    if host == A and (
+        causes.count("DEVICE_WROTE") != 6 or "channel" not in moves(lab)[-1]["reason"]
+    ):
+        return True, "it was refused without the reason"
+
+    over = threading.Event()
+    after = read_channel(lab, fleet, name, host, over, pause=0.001)
+    flows = soon(lambda: b"".join(after).count(b"\n") > 1000, 120)
+    over.set()
+    if not flows:
+        lost = buffers_never_returned(fleet.domain(host, name))
+        return True, f"its channel is dead, with {lost} of 128 buffers taken and not returned"
+    if host == A:
+        wait_for(lambda: not any(each.name == "reader" for each in threading.enumerate()))
+        print("with no reader:", drain(lab, "r01"))
+    return fleet.running()[name] == A, f"its channel works, and it is on {fleet.running()[name]}"
 
 
 run(case)

@@ -176,8 +176,8 @@ TEST_F(ChangingPages, FlippedBitAtTheDestinationIsRepaired) {
   guest.cues.before_pause = [&] {
     guest.on("b1").write_untracked(7, with_bit_flipped(kOld));
     guest.on("b1").write_untracked(kPages, with_bit_flipped(zero_pages(1)));
+    guest.on("b1").write(9, kNew);
   };
-  guest.cues.on_load = [&] { guest.on("b1").write(9, kNew); };
   EXPECT_EQ(committed(cluster_.move(guest, "b1")).crossed(), kPages);
   EXPECT_THAT(cluster_.log(), HasSubstr("3 pages of guest-0 changed after they had arrived"));
 }

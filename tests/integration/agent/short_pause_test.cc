@@ -89,14 +89,22 @@ TEST_F(ShortPause, EachEndThatLosesItsEvidenceAtTheLastMomentReadsAll) {
     guest_.on("b1").opened = true;
     guest_.on("b1").write_untracked(8, page_numbered(1001));
   };
+  EXPECT_EQ(cluster_.move(guest_, "b1").abort_cause(), MoveRecord::DEVICE_WROTE);
+
+  guest_.on("a1").opened = false;
+  guest_.cues.before_pause = [&] {
+    guest_.on("a1").opened = true;
+    guest_.on("a1").write_untracked(7, page_numbered(1002));
+  };
+  guest_.cues.on_load = [&] { guest_.on("b1").opened = true; };
   const proto::PauseStats pause = move().pause();
   EXPECT_THAT(pause.source().reason(), HasSubstr("opened"));
   EXPECT_THAT(pause.destination().reason(), HasSubstr("opened"));
 }
 
-TEST_F(ShortPause, DestinationRepairsWhatWentBadBeforeItsCheckAndWhatLoadingWrote) {
+TEST_F(ShortPause, DestinationRepairsWhatWentBadBeforeItsCheckAndWhatWasWrittenBeforeLoading) {
   guest_.cues.on_quiesce = [&] { guest_.on("b1").write_untracked(kPages - 1, "rot"); };
-  guest_.cues.on_load = [&] { guest_.on("b1").write(9, page_numbered(1000)); };
+  guest_.cues.before_pause = [&] { guest_.on("b1").write(9, page_numbered(1000)); };
   EXPECT_FALSE(move().pause().destination().read_all());
 }
 

@@ -191,7 +191,8 @@ TEST_F(Evidence, SharedMemoryIsADoubtBeforeAnyMove) {
 struct Arriving {
   const char* kind;
   std::string trick;
-  int full_reads;
+  bool has_file;
+  bool has_second_way;  // once the trick has been tried
 };
 void PrintTo(const Arriving& each, std::ostream* to) { *to << each.kind << "," << each.trick; }
 
@@ -209,25 +210,26 @@ TEST_P(AnArrival, FindsWhatChangedAfterItsCheck) {
   const auto found = result_of(verifier_->check_after_loading());
   EXPECT_FALSE(found.empty());
   EXPECT_EQ(found, result_of(guest_->compare(numbers_in(all_of(memory())), Priority::kNormal)));
-  // A way in that appears after the first full read makes a second one necessary.
-  const bool doubted_at_first = verify_full || std::string_view(arriving.kind) != "small";
-  const int expected = std::max<int>(
-      verify_full, std::min(arriving.full_reads, while_loading && doubted_at_first ? 2 : 1));
+  // With a doubt all is read before loading, and with a second way in all is read after it.
+  const bool was_opened_before = arriving.trick == "unknown-descriptor" && !while_loading;
+  const bool doubted_before = verify_full || arriving.has_file || was_opened_before;
+  const bool was_closed_before = arriving.trick == "second-and-unmap" && !while_loading;
+  const int expected = int{doubted_before} + int{arriving.has_second_way && !was_closed_before};
   EXPECT_EQ(verifier_->pages_read_in_pause() / guest_->pages(), expected);
 }
-INSTANTIATE_TEST_SUITE_P(
-    , AnArrival,
-    testing::Combine(testing::ValuesIn<std::vector<Arriving>>({{"huge", "store", 0},
-                                                               {"huge", "discard-huge", 0},
-                                                               {"small", "unknown-descriptor", 2},
-                                                               {"shared", "store", 1},
-                                                               {"shared", "remove", 1},
-                                                               {"shared", "map-again", 2},
-                                                               {"map-twice", "second", 1},
-                                                               {"map-twice", "second-and-drop", 1},
-                                                               {"map-twice", "second-and-unmap", 1},
-                                                               {"memfd", "pwrite", 1}}),
-                     testing::Bool(), testing::Bool()));
+INSTANTIATE_TEST_SUITE_P(, AnArrival,
+                         testing::Combine(testing::ValuesIn<std::vector<Arriving>>(
+                                              {{"huge", "store", false, false},
+                                               {"huge", "discard-huge", false, false},
+                                               {"small", "unknown-descriptor", false, true},
+                                               {"shared", "store", true, false},
+                                               {"shared", "remove", true, false},
+                                               {"shared", "map-again", true, true},
+                                               {"map-twice", "second", true, true},
+                                               {"map-twice", "second-and-drop", true, true},
+                                               {"map-twice", "second-and-unmap", true, true},
+                                               {"memfd", "pwrite", true, true}}),
+                                          testing::Bool(), testing::Bool()));
 
 TEST_F(Evidence, AnArrivalFindsWhatLoadingWritesThroughAPin) {
   boot();
@@ -238,7 +240,7 @@ TEST_F(Evidence, AnArrivalFindsWhatLoadingWritesThroughAPin) {
   result_of(verifier_->check_before_loading());
   ASSERT_TRUE(tries("write-through-pin"));
   EXPECT_THAT(result_of(verifier_->check_after_loading()), testing::ElementsAre(1));
-  EXPECT_EQ(verifier_->pages_read_in_pause(), guest_->pages());
+  EXPECT_EQ(verifier_->pages_read_in_pause(), 2 * guest_->pages());
 }
 
 TEST_F(Evidence, AnAdoptedGuestHasIt) {

@@ -53,8 +53,8 @@ TEST_P(HashingAhead, ProtectsSplitsAndAllocatesNothing) {
            status.substr(status.find("VmPTE"), 20);
   };
   const std::string before = footprint();
-  // Only root may ask where a shared file has holes.
-  hash_ahead(::geteuid() == 0 ? 0 : guest_->pages() / 2);
+  // The untouched half of shared memory could only be hashed by allocating it.
+  hash_ahead(GetParam() == std::string_view("shared") ? guest_->pages() / 2 : 0);
   EXPECT_EQ(footprint(), before);
   EXPECT_THAT(result_of(guest_->sweep(Priority::kNormal)), testing::IsEmpty());
 }

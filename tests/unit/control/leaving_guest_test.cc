@@ -17,5 +17,19 @@ TEST(LeavingGuest, IsRefusedAtOnceIfWaitingCannotHelp) {
   EXPECT_EQ(guest.refusal(), "no host has the memory");
 }
 
+TEST(RetryPolicy, GivesUpOnAGuestWhoseDevicesKeepWriting) {
+  proto::MoveRecord move;
+  move.set_abort_cause(proto::MoveRecord::DEVICE_WROTE);
+  move.set_destination("b1");
+  move.set_reason("a channel has data");
+  RetryPolicy retry;
+  for (int attempt = 0; attempt < 6; ++attempt) {
+    EXPECT_FALSE(retry.given_up());
+    EXPECT_FALSE(retry.note_abort(move, false, true)) << "another host would do no better";
+  }
+  EXPECT_TRUE(retry.given_up());
+  EXPECT_EQ(retry.why_given_up(), move.reason());
+}
+
 }  // namespace
 }  // namespace gangway::control

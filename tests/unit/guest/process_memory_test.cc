@@ -6,7 +6,9 @@
 #include <unistd.h>
 
 #include "base/error.h"
+#include "guest/tracking/sweep.h"
 #include "support/pages.h"
+#include "support/waiting.h"
 
 namespace gangway::guest {
 namespace {
@@ -51,6 +53,38 @@ TEST(ProcessMemory, NumbersPagesAcrossBlocksInTheOrderGiven) {
   memory.read(scattered, copies.span());
   EXPECT_TRUE(as_text(copies.span()) == expected);
   ::munmap(pointer_to(first), first.bytes);  // or later tests would find it among their blocks
+}
+
+// Puts a file in the place of the block, as when a DIMM is exchanged. None of its pages is mapped.
+void map_file_over(const Block& block, int sharing, std::string_view content) {
+  const File file(::memfd_create("dimm", MFD_CLOEXEC));
+  ASSERT_EQ(::ftruncate(file.descriptor(), block.bytes), 0);
+  ASSERT_EQ(::pwrite(file.descriptor(), content.data(), content.size(), 0), content.size());
+  ASSERT_NE(::mmap(pointer_to(block), block.bytes, PROT_READ | PROT_WRITE, sharing | MAP_FIXED,
+                   file.descriptor(), 0),
+            MAP_FAILED);
+}
+
+// A written page of a private mapping may be in swap, while its file has a hole there.
+TEST(ProcessMemory, HasNoHolesInAFile) {
+  for (const int sharing : {MAP_PRIVATE, MAP_SHARED}) {
+    const Block block = map_ram(8);
+    EXPECT_TRUE(ProcessMemory(self(), {block}).is_hole({0, 8}));
+    map_file_over(block, sharing, "");
+    EXPECT_THAT(ProcessMemory(self(), {block}).residence(numbers_in({0, 8})),
+                testing::Each(Residence::kElsewhere));
+  }
+}
+
+TEST(ProcessMemory, IsSweptRightlyAfterABlockHasBeenExchanged) {
+  for (const bool was_a_file : {false, true}) {
+    const Block block = map_ram(8);
+    if (was_a_file) map_file_over(block, MAP_SHARED, "");
+    const ProcessMemory memory(self(), {block});
+    const page::DigestTable zeros(memory.pages());
+    map_file_over(block, MAP_SHARED, pages_from(1, 2));
+    EXPECT_THAT(result_of(sweep(memory, zeros, Priority::kNormal)), testing::ElementsAre(0, 1));
+  }
 }
 
 TEST(ProcessMemory, ThrowsOnceItsProcessHasGone) {

@@ -60,5 +60,14 @@ TEST(RamBlocks, NeedNamesOnlyIfTheirSizesAreEqual) {
   EXPECT_THAT(find_own, testing::ThrowsMessage<Error>(testing::HasSubstr("names were not found")));
 }
 
+TEST(RamBlocks, PassOverAHeapThatCannotBeRead) {
+  // It stands for one that has gone since it was listed.
+  void* heap = ::mmap(nullptr, 4 * kPageSize, PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  const auto named = add(6 * kMiB, "ram-node0");
+  const auto nameless = add(6 * kMiB, "");  // so every heap is searched
+  EXPECT_THAT(find_own, testing::ThrowsMessage<Error>(testing::HasSubstr("names were not found")));
+  ::munmap(heap, 4 * kPageSize);
+}
+
 }  // namespace
 }  // namespace gangway::guest::libvirt

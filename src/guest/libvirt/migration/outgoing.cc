@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "guest/libvirt/definition/access.h"
+#include "guest/libvirt/migration/channels.h"
 #include "guest/libvirt/owners.h"
 #include "guest/libvirt/ram_blocks.h"
 #include "proto/domain_move.pb.h"
@@ -20,6 +21,11 @@ std::string without_line(std::string xml, std::string_view element) {
 
 // The balloon's size may change at any time, and travels in the device state.
 std::string hardware_of(const SourceJob& job) { return without_line(job.xml(), "<currentMemory"); }
+
+// These machines have few devices. Their state is 18 KB or more, and any other's 76 KB or more.
+bool has_small_state(const std::string& xml) {
+  return absl::StrContains(xml, "machine='microvm") || absl::StrContains(xml, "machine='isapc");
+}
 
 }  // namespace
 
@@ -85,6 +91,7 @@ void Outgoing::get_ready() {
   check_blocks();
   try {
     saver->read_ahead();
+    saver->narrow(memory_.process(), has_small_state(offered_xml_));
   } catch (const Error& error) {
     if (!absl::StrContains(error.what(), "paused due to previous migration")) throw;
     throw note_obstacle(
@@ -130,6 +137,7 @@ void Outgoing::pause() {
 
 std::string Outgoing::save_device_state() {
   auto [stream, cookie] = attempt().saver->finish();
+  has_full_channel_ = would_empty_a_channel(offered_xml_, stream);
   proto::DomainState state;
   state.set_stream(std::move(stream));
   state.set_cookie(std::move(cookie));

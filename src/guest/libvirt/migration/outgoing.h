@@ -25,6 +25,8 @@ class Outgoing final : public Departure {
   std::optional<Time> approach_pause(Time deadline) override;
   void pause() override;
   std::string save_device_state() override;
+  bool writes_after_saving() const override { return true; }
+  bool has_full_channel() const override { return has_full_channel_; }
   void cancel() override;
   void set_throttle(double share) override { throttle_.set(share); }
 
@@ -53,6 +55,7 @@ class Outgoing final : public Departure {
   Throttle throttle_;
   std::string offered_xml_;
   std::string prepared_cookie_;
+  bool has_full_channel_ = false;
   std::optional<bool> was_running_;  // when this attempt first approached its pause
   std::mutex mutex_;                 // for the rest
   std::optional<Attempt> attempt_;

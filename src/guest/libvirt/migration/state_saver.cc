@@ -9,6 +9,10 @@ using namespace std::string_view_literals;
 
 constexpr Duration kDowntimeLimit = 1ms;  // the least that libvirt takes
 constexpr uint64_t kBytesOfZeroPage = 9;  // in the stream
+// QEMU can be 2.5 times this far ahead of what has been read. That must be less than its devices
+// and their description: 76 KB for the barest q35 machine, and 18 KB for a microvm.
+constexpr size_t kNarrowSocketBytes = 24 * kKiB;
+constexpr size_t kNarrowestSocketBytes = 6 * kKiB;
 // On the return path: the destination has loaded everything. Only then does Perform return.
 constexpr std::string_view kLoaded = "\0\1\0\4\0\0\0\0"sv;
 
@@ -60,6 +64,14 @@ void StateSaver::read_ahead() {
   }
 }
 
+void StateSaver::narrow(const Process& qemu, bool state_is_small) {
+  try {
+    socket_->narrow(qemu, state_is_small ? kNarrowestSocketBytes : kNarrowSocketBytes);
+  } catch (const Error& error) {
+    throw explain(error);
+  }
+}
+
 std::optional<Time> StateSaver::catch_up(Time deadline) {
   if (!reading_.valid()) {
     progress_ = {};
@@ -75,28 +87,41 @@ std::optional<Time> StateSaver::catch_up(Time deadline) {
   if (seen.has_stopped || seen.has_ended) return seen.last_running;
   // QEMU judges its speed by the last 100 ms, so after a wait it would go round for that long. With
   // a guest that writes faster than QEMU sends, it would never stop.
-  job_->suspend();
+  // If QEMU stops by itself just now, the call may not return while QEMU is held.
+  suspending_ = std::async(std::launch::async, [this] {
+    try {
+      job_->suspend();
+    } catch (const Error&) {
+      interrupt();
+      throw;
+    }
+  });
   return seen.last_running;
 }
 
-// The return of suspend() does not show it. If QEMU has just stopped the guest by itself, libvirt
-// answers at once, while QEMU still waits for the guest's I/O. But QEMU takes no command until that
-// is over, so the answer to any command shows it, and comes well before the end of RAM.
 void StateSaver::wait_until_stopped() {
   std::unique_lock lock(mutex_);
-  const Progress seen = progress_;
+  changed_.wait(lock, [&] { return progress_.has_stopped || progress_.has_ended; });
+  const bool has_ended = progress_.has_ended;
   lock.unlock();
-  if (seen.has_stopped) return;
-  if (seen.has_ended) finish();  // which throws
-  job_->set_downtime_limit(kDowntimeLimit);
+  if (has_ended) finish();  // which throws
 }
 
 void StateSaver::read_to_end() {
   try {
+    std::optional<uint64_t> written_when_released;
     for (std::string_view bytes; !(bytes = socket_->read()).empty();) {
       filter_.feed(bytes);
       publish_progress(/*has_ended=*/false);
-      if (filter_.stage() == Stage::kComplete) socket_->send(kLoaded);
+      if (filter_.stage() >= Stage::kStopped && !written_when_released) {
+        hold_qemu();
+        written_when_released = socket_->bytes_written();
+      }
+      if (filter_.stage() != Stage::kComplete) continue;
+      if (written_when_released == socket_->bytes_written()) {
+        throw Error(Error::kFailed, "QEMU had gone on from its save before the memory was sent");
+      }
+      socket_->send(kLoaded);
     }
   } catch (const Error&) {
     interrupt();
@@ -104,6 +129,22 @@ void StateSaver::read_to_end() {
     throw;
   }
   publish_progress(/*has_ended=*/true);
+}
+
+void StateSaver::hold_qemu() {
+  std::unique_lock lock(mutex_);
+  changed_.wait(lock, [&] { return is_released_; });
+}
+
+void StateSaver::release_qemu() {
+  const std::lock_guard lock(mutex_);
+  is_released_ = true;
+  changed_.notify_all();
+}
+
+void StateSaver::interrupt() {
+  socket_->shut_down();
+  release_qemu();
 }
 
 void StateSaver::publish_progress(bool has_ended) {
@@ -116,7 +157,9 @@ void StateSaver::publish_progress(bool has_ended) {
 }
 
 StateSaver::State StateSaver::finish() {
+  release_qemu();
   std::string stream;
+  if (suspending_.valid()) suspending_.get();
   try {
     reading_.get();
     stream = filter_.result();
@@ -140,6 +183,7 @@ Error StateSaver::explain(const Error& error) {
 }
 
 bool StateSaver::has_performed() const {
+  if (suspending_.valid()) suspending_.wait();  // or it could pause a guest that has been resumed
   if (performed_.wait_for(Connection::kTimeout) != std::future_status::ready) {
     throw Error(Error::kUnknown, "libvirtd did not end the domain's migration in {}",
                 format_duration(Connection::kTimeout));

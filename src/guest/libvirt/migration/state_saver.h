@@ -14,6 +14,11 @@ namespace gangway::guest::libvirt {
 // QEMU cannot be told to skip the guest's RAM, and stops the guest once it has sent nearly all of
 // it. But it waits while nobody reads. So this chooses the time of the pause by when it reads.
 //
+// A paused QEMU still serves its channels, and so changes both memory and devices, before it saves
+// them and after. But it has its main lock from the stream's last section of RAM until it has
+// written the last byte. So this stops reading in between, for as long as the memory is being sent.
+// The memory and the device state are then of one moment.
+//
 // Its calls are made in the order below, one at a time; the last two may overlap the others. They
 // block for a bounded time, and throw Error.
 class StateSaver {
@@ -25,19 +30,21 @@ class StateSaver {
 
   // Reads most of QEMU's first round. The guest runs on for as long as nothing more is read.
   void read_ahead();
+  // Leaves the socket less room than the device state needs, so that QEMU must wait inside that.
+  void narrow(const Process& qemu, bool state_is_small);
   // Reads on, in the background. Once QEMU has caught up with the guest's writes, this has the
   // guest stopped, and returns when. At the deadline it returns nothing, and is called again.
   std::optional<Time> catch_up(Time deadline);
-  void wait_until_stopped();  // once that has returned a time: until the guest's I/O has ended
+  void wait_until_stopped();  // once that has returned a time: until QEMU is held with its lock
 
   struct State {
     std::string stream;  // as StreamFilter::result()
     std::string cookie;
   };
-  State finish();  // waits until Perform has returned
+  State finish();  // lets QEMU go on, and waits until Perform has returned
 
   // Makes Perform fail, unless it has all but returned, and makes the calls above throw.
-  void interrupt() { socket_->shut_down(); }
+  void interrupt();
   // Waits for Perform. If it has succeeded, the job is still there.
   bool has_performed() const;
 
@@ -51,6 +58,8 @@ class StateSaver {
   };
 
   void read_to_end();
+  void hold_qemu();
+  void release_qemu();
   void publish_progress(bool has_ended);
   Error explain(const Error& error);
 
@@ -59,10 +68,13 @@ class StateSaver {
   const std::shared_future<std::string> performed_;
   StreamFilter filter_;  // only the thread that reads uses it
 
-  std::mutex mutex_;  // for progress_
+  std::mutex mutex_;  // for the next two
   std::condition_variable changed_;
   Progress progress_;
-  std::shared_future<void> reading_;  // last, since its destructor waits for the thread
+  bool is_released_ = false;
+  // These are last, since their destructors wait for their threads.
+  std::shared_future<void> suspending_;
+  std::shared_future<void> reading_;
 };
 
 }  // namespace gangway::guest::libvirt

@@ -1,11 +1,15 @@
 #include "guest/libvirt/migration/stream_socket.h"
 
 #include <fcntl.h>
+#include <sys/ioctl.h>
 #include <sys/socket.h>
+#include <sys/syscall.h>
+#include <sys/un.h>
+#include <sys/xattr.h>
 #include <unistd.h>
 
 #include "base/error.h"
-#include "guest/process/process.h"
+#include "guest/process/procfs.h"
 #include "guest/process/socket.h"
 
 namespace gangway::guest::libvirt {
@@ -30,6 +34,19 @@ void wait_for(const File& socket) {
               format_duration(kSilenceTimeout));
 }
 
+std::string address_of(const File& socket, decltype(::getsockname) ask) {
+  sockaddr_un address{};
+  socklen_t size = sizeof address - 1;
+  if (ask(socket.descriptor(), reinterpret_cast<sockaddr*>(&address), &size) != 0) return "";
+  return address.sun_path;
+}
+
+bool is_unix_socket(const std::string& path) {
+  std::array<char, 32> protocol{};
+  ::getxattr(path.c_str(), "system.sockprotoname", protocol.data(), protocol.size() - 1);
+  return std::string_view(protocol.data()).starts_with("UNIX");
+}
+
 }  // namespace
 
 StreamSocket::StreamSocket(const Path& directory)
@@ -51,6 +68,7 @@ void StreamSocket::accept() {
 std::string_view StreamSocket::read() {
   for (;;) {
     const ssize_t count = ::recv(connection_.descriptor(), buffer_.data(), buffer_.size(), 0);
+    if (count > 0) bytes_read_ += count;
     if (count >= 0) return {buffer_.data(), static_cast<size_t>(count)};
     if (errno != EAGAIN && errno != EINTR) throw system_error("reading QEMU's migration stream");
     wait_for(connection_);
@@ -69,6 +87,31 @@ size_t StreamSocket::max_bytes_ahead() const {
   socklen_t size = sizeof capacity;
   ::getsockopt(listener_.descriptor(), SOL_SOCKET, SO_SNDBUF, &capacity, &size);
   return capacity + 2 * kBufferBytes;
+}
+
+// A Unix socket's capacity is set at the end that writes.
+void StreamSocket::narrow(const Process& qemu, size_t bytes) {
+  const std::string address = address_of(listener_, ::getsockname);
+  const int half = static_cast<int>(bytes / 2);  // the kernel doubles it
+  bool is_narrowed = false;
+  procfs::visit_descriptors(qemu.pid(), [&](const std::string& path, const struct statx& status) {
+    if (!S_ISSOCK(status.stx_mode) || !is_unix_socket(path)) return;
+    const int number = std::stoi(Path(path).filename());
+    const File socket(static_cast<int>(::syscall(SYS_pidfd_getfd, qemu.pidfd(), number, 0)));
+    if (!socket || address_of(socket, ::getpeername) != address) return;
+    is_narrowed |=
+        ::setsockopt(socket.descriptor(), SOL_SOCKET, SO_SNDBUF, &half, sizeof half) == 0;
+  });
+  if (!is_narrowed) throw Error(Error::kFailed, "QEMU's end of its migration stream was not found");
+  buffer_.resize(bytes);
+}
+
+uint64_t StreamSocket::bytes_written() const {
+  int waiting = 0;
+  if (::ioctl(connection_.descriptor(), FIONREAD, &waiting) != 0) {
+    throw system_error("asking about QEMU's migration stream");
+  }
+  return bytes_read_ + waiting;
 }
 
 void StreamSocket::shut_down() {

@@ -3,6 +3,7 @@
 #include <mutex>
 
 #include "base/file.h"
+#include "guest/process/process.h"
 
 namespace gangway::guest::libvirt {
 
@@ -20,6 +21,9 @@ class StreamSocket {
   void send(std::string_view bytes) const;
   // The most that QEMU can have written beyond what had been read before the last read().
   size_t max_bytes_ahead() const;
+  // Makes that about 2.5 times `bytes` from now on, at some cost in speed.
+  void narrow(const Process& qemu, size_t bytes);
+  uint64_t bytes_written() const;  // by QEMU so far, whether or not they have been read
 
   // Makes QEMU's migration fail, unless it has ended, and ends the calls above.
   void shut_down();
@@ -28,6 +32,7 @@ class StreamSocket {
   const File directory_;
   const File listener_;
   std::string buffer_;
+  uint64_t bytes_read_ = 0;
   std::mutex mutex_;  // for setting the next
   File connection_;
 };

@@ -1,0 +1,80 @@
+"""A domain's memory and its device state are of one moment."""
+
+import json
+import threading
+import tomllib
+
+import libvirt
+import libvirt_qemu
+import pytest
+from domains import Fleet, xml
+from gangway_lab import tables
+from gangway_lab.breakpoints import Breakpoints
+from harness import needs_root, wait_for
+from virt import qemu_processes
+
+pytestmark = needs_root
+
+SOURCE = "r01-h01"
+
+
+def monitor_is_silent(domain):
+    """QEMU runs a command only with its main lock, which it also needs to serve a channel."""
+
+    def ask():
+        try:
+            libvirt_qemu.qemuMonitorCommand(domain, '{"execute":"query-status"}', 0)
+        except libvirt.libvirtError:
+            pass
+
+    asking = threading.Thread(target=ask, daemon=True)
+    asking.start()
+    asking.join(2)
+    return asking.is_alive()
+
+
+def be_patient(lab, fleet):
+    """Makes all hosts wait for one whose daemon is stopped."""
+    for host in [*fleet.uris, "control-1", "control-2", "control-3"]:
+        file = lab.layout.host(host).config
+        file.write_text(tables.dumps(tomllib.loads(file.read_text()) | {"failure_timeout": "30s"}))
+        lab.command("strike", "kill", host)
+    lab.command("undo", "kill")
+
+
+def drain_until_held(lab, fleet, name, limit):
+    """Stops the destination's daemon as the pause begins, so that the pause cannot go on."""
+    breakpoints = Breakpoints(lab.layout)
+    breakpoints.set(name, "stopping", None)
+    drain = lab.start_drain("r01", "--verify", "full", max_pause=limit)  # it makes no quiet stop
+    wait_for(lambda: breakpoints.caught_on(name, "stopping"))
+    (destination,) = set(qemu_processes(lab, name).values()) - {SOURCE}
+    lab.command("strike", "pause", destination)
+    breakpoints.release(name, "stopping", None)
+    return drain, destination
+
+
+@pytest.mark.long
+def test_qemu_is_held_until_the_memory_has_been_sent(lab):
+    fleet = Fleet(lab)
+    be_patient(lab, fleet)
+    spec = {"seed": 1, "name": "web", "number": 1, "vms": {"name": "web", "memory": 32 << 20}}
+    spec["log"] = str(lab.layout.guest_log("web"))
+    lab.layout.guest_spec("web").write_text(json.dumps(spec))
+    # The barest q35 machine has less device state than any other that is usual.
+    domain = fleet.connection(SOURCE).defineXML(xml("web").replace("'pc'", "'q35'"))
+    domain.create()
+    fleet.wait_until_listed({"web": SOURCE})
+
+    drain, destination = drain_until_held(lab, fleet, "web", "60s")
+    other = libvirt.open(fleet.uris[SOURCE]).lookupByName("web")
+    wait_for(lambda: monitor_is_silent(other), 30)
+    # The source gives the destination up, in the middle of QEMU's save.
+    lab.command("strike", "kill", destination)
+    wait_for(lambda: "aborted" in fleet.log(SOURCE))
+    lab.command("undo", "pause")
+    lab.command("undo", "kill")
+    assert drain.wait(300) == 0
+    host = fleet.running()["web"]
+    assert fleet.domain(host, "web").state()[0] == libvirt.VIR_DOMAIN_RUNNING
+    assert "had gone on from its save" not in fleet.log(SOURCE)

@@ -72,12 +72,14 @@ class AimedAtGuests(Rounds):
 
 
 class AimedAtDomains(Domains):
-    def running_alone(self):
+    WITH_DISK, DISKLESS = Domains.NAMES[:3], Domains.NAMES[3:]  # virsh migrates only the latter
+
+    def running_alone(self, names=DISKLESS):
         """Keeps the owners away. Returns a domain that runs and has no autostart, and its host."""
         self.quiet.set()
         time.sleep(4)
         hosts = Hosts(self.lab)
-        found = {name: hosts.copies(name) for name in self.NAMES}
+        found = {name: hosts.copies(name) for name in names}
         name = self.random.choice([name for name in found if len(found[name]) == 1])
         ((host, copy),) = found[name].items()
         if copy.state != "running":
@@ -89,6 +91,11 @@ class AimedAtDomains(Domains):
 
     def neighbour(self, host):
         return next(other for other in self.uris if other != host and other[:3] == host[:3])
+
+    def migrate_next_door(self, name, host):
+        if not self.act(name, host, *self.migration(name, self.neighbour(host))):
+            self.r["mishaps"].append(f"virsh did not migrate: {self.r['acts'][-1]['said']}")
+        return self.neighbour(host)
 
     def start_behind_a_silent_daemon(self):
         """A drained host gets a domain while Gangway cannot ask it."""
@@ -110,15 +117,24 @@ class AimedAtDomains(Domains):
             self.cordon([host], False)
 
     def migrate_and_lose_power(self):
+        """If the domain is ever in no record, the power fails then."""
         name, host = self.running_alone()
-        self.act(name, host, *self.migration(name, self.neighbour(host)))
-        time.sleep(1)
-        self.strike("power-loss", self.neighbour(host))
+        for _ in range(6):
+            old, host, deadline = host, self.migrate_next_door(name, host), now() + 10
+            while (listed := self.listed_on(name)) == old and now() < deadline:
+                time.sleep(0.05)
+            if listed != host:
+                break
+        self.strike("power-loss", host)
         time.sleep(12)
+
+    def listed_on(self, name):
+        return next((vm["host"] for vm in self.vms() if vm["name"] == name), None)
 
     def label_after_a_migration(self):
         name, host = self.running_alone()
-        self.act(name, host, *self.migration(name, self.neighbour(host)))
+        self.strike("partition", host, 3)
+        self.migrate_next_door(name, host)
         self.act(name, host, "tenant", f"t{next(self.numbers)}", None)
 
     def edit_and_lose_power(self):
@@ -130,16 +146,29 @@ class AimedAtDomains(Domains):
         self.strike("power-loss", host)
         time.sleep(12)
 
+    def plug_disk(self, name, letter):
+        image = self.lab.layout.guests / f"plugged-{next(self.numbers)}.disk"
+        image.write_bytes(bytes(1 << 16))
+        words = ["attach-disk", name, str(image), f"vd{letter}", "--live", "--config"]
+        self.act(name, self.listed_on(name), "disk", image.name, words)
+
     def plug_disks_in_a_move(self):
-        name, host = self.running_alone()
+        name, host = self.running_alone(self.WITH_DISK)
         drain = self.begin_drain([host[:3]], 5)
         for letter in "bcd":
             time.sleep(self.random.uniform(0.2, 1))
-            image = self.lab.layout.guests / f"plugged-{next(self.numbers)}.disk"
-            image.write_bytes(bytes(1 << 16))
-            words = ["attach-disk", name, str(image), f"vd{letter}", "--live", "--config"]
-            self.act(name, host, "disk", image.name, words)
+            if self.listed_on(name):
+                self.plug_disk(name, letter)
         self.await_drain(drain)
+
+    def plug_a_disk_between_moves(self):
+        """Of a suspended domain, whose other disks QEMU has left inactive since it arrived."""
+        name, host = self.running_alone(self.WITH_DISK)
+        self.act(name, host, "state", "paused", ["suspend", name])
+        self.await_drain(self.begin_drain([host]))
+        self.cordon([host], False)
+        self.plug_disk(name, "e")
+        self.await_drain(self.begin_drain([self.listed_on(name)]), 60)
 
     def restart_libvirt_in_a_move(self):
         self.to_and_fro(lambda _: self.storm(3, sorted(self.uris), ["kill-libvirtd"], gap=0.8))
@@ -154,7 +183,7 @@ class AimedAtDomains(Domains):
         """Play it last, since a domain that it doubles would trouble every later round."""
         name, host = self.running_alone()
         self.strike("partition", host[:3])
-        self.act(name, host, *self.migration(name, self.neighbour(host)))
+        self.migrate_next_door(name, host)
         time.sleep(5)
         self.strike("power-loss", host)
         time.sleep(10)

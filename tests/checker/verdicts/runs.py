@@ -26,12 +26,12 @@ RUNS = {
     "domains": (
         AimedAtDomains,
         "owners_alone drain_calmly drain_and_steer drain_with_dead_daemons drain_with_power_loss"
-        " drain_with_everything drain_with_everything",
+        " restart_libvirt_in_a_move drain_with_everything drain_with_everything",
     ),
     "aimed-domains": (
         AimedAtDomains,
         "start_behind_a_silent_daemon label_after_a_migration migrate_and_lose_power"
-        " edit_and_lose_power plug_disks_in_a_move restart_libvirt_in_a_move blackout"
+        " edit_and_lose_power plug_disks_in_a_move plug_a_disk_between_moves blackout"
         " migrate_in_a_cut_off_rack",
     ),
 }

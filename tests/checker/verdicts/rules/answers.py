@@ -127,18 +127,10 @@ def events_stand(s):
         for e in call.reply["events"]:
             if any(getattr(s.events[e["sequence"]], key) != value for key, value in e.items()):
                 yield "F8", call.end, f"event {e['sequence']} changed"
-    last = s.ok("events")[-1]
-    if (
-        lost := [
-            n
-            for n in s.events
-            if n < last.reply["events"][-1]["sequence"]
-            and len(last.reply["events"]) < 10000
-            and n not in {e["sequence"] for e in last.reply["events"]}
-        ][:3]
-        if len(s.events) != len(last.reply["events"])
-        else []
-    ):
+    last = [call for call in s.ok("events") if hasattr(call, "doubts")][-1]  # the last whole list
+    kept = {e["sequence"] for e in last.reply["events"]}
+    known = {e["sequence"] for c in s.ok("events") if c.end < last.begin for e in c.reply["events"]}
+    if len(kept) < 10000 and (lost := sorted(known - kept)[:3]):
         yield "F8", last.end, f"events {lost} vanished"
     times = collections.defaultdict(list)
     for e in s.events.values():

@@ -102,14 +102,15 @@ def a_running_drain_is_called_safe(r):
 @lie("E2")
 def safe_while_another_member_is_down(r):
     said = [call for call in calls(r, "watch") if call["reply"]["places"][0] in r["members"]]
-    assert said
+    assert said and any(each["theme"] == "members_down" for each in r["rounds"])
     for call in said:
         call["reply"]["safe_to_switch_off"] = True
 
 
 @lie("A8")
 def pages_cross_twice_with_no_fault(r):
-    r["gangs"][0]["twice"] = 1
+    story = Story(r)
+    next(g for g in r["gangs"] if not story.struck(g["begin"] - 5, g["end"]))["twice"] = 1
 
 
 @lie("A10")

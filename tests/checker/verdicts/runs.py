@@ -11,7 +11,7 @@ from harness import Lab, execute
 
 from .aimed import AimedAtDomains, AimedAtGuests
 
-# Each takes about five minutes.
+# Each takes three to seven minutes.
 RUNS = {
     "hosts": (
         AimedAtGuests,

@@ -1,0 +1,134 @@
+# The check of the 96 promises
+
+An independent checker, who had not written the code, held records of the programs of commit `3253054` against [the list](../tests/checker/PROMISE-LIST.md).
+Every node was its own process, at loads of 10 to 110 on 32 cores. [The checker's README](../tests/checker/README.md) says how to repeat it, and what each verdict means.
+
+## What was run
+
+- Emulated guests: `hosts`, `control`, `disks` and `requests` with seed 3341, and ten of their rounds as `mixed` 3301.
+- Domains: `domains` 3311, and `aimed-domains` 3341 and 3342. In the first of those two, `virsh` refused two of the aimed migrations, so those rounds were mended.
+- Campaigns of `check`: `small` and `commits` 3321; `starts`, `unread` and `writers` 3341. None objected.
+- Runs 3301, 3311 and 3321 used the recorders as they were before this check. The others had the lab's new witness for domains. By hand, one domain's export matched that hash; no campaign happened to export a domain.
+
+In all: 63717 requests, 108 drains, 266 faults, 711 commits. A whole check is about 50 minutes of one lab on a busy machine.
+
+## What the records showed
+
+| round | what happened | promises |
+|---|---|---|
+| `drain_with_power_loss` | **New:** a domain that had just been started was not restarted ([the bug](bugs/relabelled-domain-is-not-restarted.md)). The rule files it under H1 and H2; the promises that it breaks are C4 and H4 | C4, H4 |
+| `migrate_in_a_cut_off_rack` | A domain was booted a second time, and both copies ran on | A5, H4, H1, H3, B4 |
+| `prune_while_a_host_is_off`, and once by chance | A prune dropped the image of a guest whose host had just lost power, so it was rebooted | B4 |
+| `plug_a_disk_between_moves` | A suspended domain was shut off after its second drain | H1, H2 |
+| `start_behind_a_silent_daemon` | A host that ran a domain was called safe, with status 0 | E1, E4, H6 |
+| `late_request` | An uncordon that had been given up undid a drain's cordon, and a guest was created there. The rule files it under F1, F7 and E3; it breaks F3 too | E3, F1, F7 |
+| `label_after_a_migration` | `vm label` succeeded, and labelled nothing | H8 |
+| `migrate_and_lose_power` | A domain that `virsh` had just migrated stayed shut off | H1, H2 |
+| `every_replica_lost` | The last event of a failed guest says "restored" | C6, C7 |
+| `slow_drain_and_power_loss` | Guests were down for over 100 s under a drain's low cap | C4, C9 |
+
+All but the first were known. No record showed a wrong byte, a changed outcome or a passed cap; scripts show the first and the last of these.
+
+## Verdicts
+
+18 were broken in these records, and 29 held. 7 were not exercised.
+**The 42 that say `broken (script)` rest on a script of `tests/defects`, which this check did not run.** Its promises were assigned by its cause and its name.
+
+| | verdict | evidence |
+|---|---|---|
+| A1 | broken (script) | open: `memory/exchanged_dimm_arrives_as_zeros` and 3 more; in these records held |
+| A2 | broken (script) | open: `arrival/aborted_destination_writes_to_the_live_disk` and 4 more; in these records held |
+| A3 | held | 335 commits, 316 aborts |
+| A4 | broken (script) | open: `down/blackout_leaves_a_drain_that_cannot_end` and 4 more; in these records held |
+| A5 | broken | in aimed-domains-3342; open: `arrival/paused_copy_can_be_resumed` and 9 more |
+| A6 | broken (script) | open: `arrival/domain_lost_before_the_commit_is_not_rebooted` and 10 more; in these records held |
+| A7 | broken (script) | open: `vault/late_commit_names_an_empty_disk` and 1 more; in these records held |
+| A8 | broken (script) | open: `resends/abort_drops_replies_after_3_seconds` and 4 more; in these records held |
+| A9 | broken (script) | open: `resends/abort_drops_replies_after_3_seconds` and 3 more; in these records held |
+| A10 | broken (script) | open: `cap/control_host_in_a_rack_passes_the_cap` and 5 more; in these records held |
+| A11 | held | 139 campaign-throttles; not the order of the remedies |
+| A12 | held | 276 campaign-commits, 89 campaign-faults |
+| A13 | not exercised | no rule |
+| B1 | broken | in aimed-domains-3341, aimed-domains-3342, disks-3341, domains-3311, hosts-3341, requests-3341; open: `doubled/broken_power_probe_doubles_a_guest` and 5 more |
+| B2 | broken (script) | open: `store/old_files_vote_within_one_boot` and 1 more; in these records held |
+| B3 | broken (script) | open: `answers/label_acknowledged_but_not_applied` and 2 more; in these records held |
+| B4 | broken | in aimed-domains-3342, hosts-3341, requests-3341; open: `arrival/aborted_destination_writes_to_the_live_disk` and 28 more |
+| B5 | broken (script) | open: `stalls/aborted_moves_spin_until_the_drain_gives_up` and 4 more; in these records held |
+| C1 | held | 14 partition, 233 restarts |
+| C2 | broken (script) | open: `paused/stopped_daemon_freezes_a_throttled_domain` and 1 more; in these records held |
+| C3 | broken (script) | open: `answers/pause_alert_ignores_the_groups_limit` and 3 more; in these records held |
+| C4 | broken | in hosts-3341, mixed-3301; open: `down/confirm_off_is_forgotten` and 10 more |
+| C5 | held | 158 restores |
+| C6 | broken | in disks-3341; open: `down/events_say_restored_of_a_failed_guest` and 2 more |
+| C7 | broken | in disks-3341; open: `down/events_say_restored_of_a_failed_guest` |
+| C8 | broken (script) | open: `arrival/domain_lost_before_the_commit_is_not_rebooted` and 1 more; in these records held |
+| C9 | broken | in hosts-3341, mixed-3301 |
+| C10 | broken (script) | open: `memory/harmless_write_is_a_broken_promise_for_ever`; in these records not exercised |
+| C11 | broken (script) | open: `memory/swapped_pages_arrive_as_zeros`; in these records held |
+| D1 | broken (script) | open: `vault/late_commit_names_an_empty_disk`; in these records held |
+| D2 | held | 124 export |
+| D3 | broken (script) | open: `deleting/other_control_hosts_settings_delete_replicas` and 3 more; in these records held |
+| D4 | broken (script) | open: `deleting/clock_jump_prunes_new_images`; in these records held |
+| D5 | held | 3 campaign-domains; not the space |
+| D6 | held | 799 safe |
+| E1 | broken | in aimed-domains-3341, aimed-domains-3342; open: `safe/joined_drain_loses_its_cordon` and 4 more |
+| E2 | broken (script) | open: `safe/five_members_cut_to_three_are_still_five` and 2 more; in these records held |
+| E3 | broken | in requests-3341; open: `down/restart_goes_to_a_cordoned_host` and 2 more |
+| E4 | broken | in aimed-domains-3341, aimed-domains-3342; open: `safe/clock_set_back_shows_another_drain_as_safe` and 4 more |
+| E5 | broken (script) | open: `down/blackout_leaves_a_drain_that_cannot_end` and 1 more; in these records held |
+| E6 | held | 276 campaign-commits |
+| E7 | held | 53 steer |
+| E8 | held | 2 steered |
+| E9 | broken (script) | open: `answers/repeated_drain_drops_its_cap_and_verify_full`; in these records held |
+| E10 | broken (script) | open: `answers/deadline_names_a_cap_that_cannot_meet_it` and 2 more; in these records held |
+| E11 | broken (script) | open: `arrival/long_pause_is_reported_as_short` and 1 more; in these records held |
+| E12 | broken (script) | open: `answers/group_rule_set_in_a_drain_is_ignored`; in these records held |
+| E13 | held | 3409 status; only the memory |
+| E14 | not exercised | no rule |
+| E15 | broken (script) | open: `vault/one_hung_disk_stops_the_drain`; in these records held |
+| E16 | held | 276 campaign-commits |
+| F1 | broken | in requests-3341; open: `safe/double_slash_gives_a_stale_safe` and 1 more |
+| F2 | broken (script) | open: `down/guest_of_a_dead_host_is_listed_as_running` and 1 more; in these records held |
+| F3 | broken (script) | open: `answers/repeated_reboot_reports_failure` and 1 more; in these records held |
+| F4 | broken (script) | open: `answers/vm_create_accepts_a_host_that_is_off`; in these records held |
+| F5 | held | 229 delete; not of domains |
+| F6 | held | 5036 group |
+| F7 | broken | in requests-3341 |
+| F8 | held | 1688 events |
+| F9 | held | 558 refused; not every field |
+| F10 | held | 5070 ready, 8 no-majority |
+| F11 | broken (script) | open: `safe/no_majority_but_no_alert`; in these records held |
+| F12 | broken (script) | open: `answers/idle_store_connections_keep_their_memory` and 5 more; in these records held |
+| G1 | broken (script) | open: `safe/member_with_a_new_address_blocks_the_store` and 7 more; in these records held |
+| G2 | broken (script) | open: `store/restored_snapshot_is_erased`; in these records not exercised |
+| G3 | held | 8 no-majority |
+| G4 | broken (script) | open: `doubled/one_flipped_bit_in_the_store_doubles_a_guest` and 3 more; in these records not exercised |
+| G5 | not exercised | no rule |
+| H1 | broken | in aimed-domains-3342, domains-3311; open: `down/domain_restored_paused_is_never_taken_up` and 1 more |
+| H2 | broken | in aimed-domains-3342, domains-3311; open: `meanwhile/abort_resumes_suspended_domain` and 1 more |
+| H3 | broken | in aimed-domains-3342; open: `arrival/definition_refused_after_handover_is_lost` and 13 more |
+| H4 | broken | in aimed-domains-3342; open: `boot/accepted_backup_keeps_an_old_definition` and 17 more |
+| H5 | broken (script) | open: `arrival/next_boot_is_not_checked` and 6 more; in these records not exercised |
+| H6 | broken | in aimed-domains-3341, aimed-domains-3342; open: `safe/safe_although_a_domain_runs_there` and 3 more |
+| H7 | not exercised | no rule |
+| H8 | broken | in aimed-domains-3342; open: `answers/label_acknowledged_but_not_applied` |
+| H9 | broken (script) | open: `answers/doctor_and_dry_run_miss_refusals`; in these records not exercised |
+| H10 | broken (script) | open: `paused/stopped_daemon_freezes_a_throttled_domain` and 1 more; in these records held |
+| I1 | not exercised | no rule |
+| I2 | broken (script) | open: `hostile/a_host_labels_itself_into_an_isolated_tenant` and 16 more; in these records not exercised |
+| I3 | broken (script) | open: `disks/qcow2_header_opens_a_file_of_the_destination` and 4 more; in these records not exercised |
+| I4 | not exercised | no rule |
+| I5 | not exercised | no rule |
+| I6 | broken (script) | open: `paused/one_qemu_keeps_its_daemon_from_starting`; in these records not exercised |
+| J1 | held | 335 commits; only by A1 |
+| J2 | held | 335 commits |
+| J3 | held | 276 campaign-commits |
+| J4 | held | 65 campaign-cancelled-pauses |
+| J5 | broken (script) | open: `paused/throttle_stays_while_nothing_is_sent`; in these records held |
+| J6 | held | 18 campaign-off-rack |
+| J7 | held | 40 campaign-failed-starts |
+| J8 | held | 1 campaign-undone |
+| J9 | held | 3 campaign-slow-disks |
+| J10 | broken (script) | open: `answers/clock_ahead_skips_the_source_check`; in these records held |
+| J11 | held | 276 campaign-commits |
+| J12 | held | 276 campaign-commits |

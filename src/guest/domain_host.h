@@ -28,7 +28,7 @@ class DomainHost {
   virtual std::vector<Listed> list() = 0;
   virtual std::optional<Description> describe(const std::string& uuid) = 0;  // if it is active
   // A number that changes whenever the domain is defined again, even unchanged, and with its
-  // autostart and its checkpoints. It outlasts a reboot. 0 if libvirt keeps none of these.
+  // autostart, checkpoints and snapshots. It outlasts a reboot. 0 if libvirt keeps none of these.
   virtual uint64_t stamp_of(const std::string& uuid) = 0;
   // The next two ask no libvirtd, and take microseconds.
   struct Stamps {

@@ -338,8 +338,10 @@ Task<proto::LastWork> Leader::last_work(proto::AskLastWork request) {
   uplink_->charge(Uplink::kIn, wire_size(request));
   const proto::AskLastWorkOnHost question;
   proto::LastWork latest;
-  const auto take = [&](const std::string&, const proto::LastWork& own) {
-    if (own.has_ms_ago() && (!latest.has_ms_ago() || own.ms_ago() < latest.ms_ago())) latest = own;
+  const auto take = [&](const std::string& host, const proto::LastWork& own) {
+    if (request.name_hosts()) latest.add_answered(host);
+    if (own.has_ms_ago() && (!latest.has_ms_ago() || own.ms_ago() < latest.ms_ago()))
+      latest.set_ms_ago(own.ms_ago());
   };
   const Hosts hosts = connections_to(request.hosts());
   co_await try_await(ask_each<proto::LastWork>(hosts, question, kSurveyTimeout, take));

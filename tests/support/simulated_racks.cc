@@ -77,6 +77,14 @@ Task<> SimulatedRacks::add_rack(std::string name, int hosts, uint64_t host_memor
       net::Allow::kControl, [this, &rack](auto& request, net::Call&) -> Task<proto::SurveyReply> {
         co_return survey(rack, request);
       });
+  network.router().on<proto::AskLastWork>(
+      net::Allow::kControl, [this](auto& request, net::Call&) -> Task<proto::LastWork> {
+        proto::LastWork reply;
+        for (const std::string& host : request.hosts()) {
+          if (!hosts_.at(host).away) reply.add_answered(host);
+        }
+        co_return reply;
+      });
   network.router().on<proto::CountResends>(
       net::Allow::kControl, [this](auto& request, net::Call&) -> Task<proto::ResendCount> {
         sources_in_tally_ = request.sources_size();

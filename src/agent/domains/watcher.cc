@@ -182,6 +182,11 @@ Task<bool> DomainWatcher::is_published(std::shared_ptr<guest::LocalGuest> instan
   co_return !domain.manager().empty() || co_await libvirt_.peek(compare, Priority::kUrgent);
 }
 
+std::string DomainWatcher::last_obstacle(const std::string& uuid) const {
+  const auto seen = seen_.find(uuid);
+  return seen != seen_.end() ? seen->second.obstacle : "";
+}
+
 Task<> DomainWatcher::mark_outdated(std::shared_ptr<guest::LocalGuest> instance,
                                     std::string reason) {
   const auto record = co_await ledger_.confirm(instance->name());
@@ -257,6 +262,7 @@ Task<proto::GuestDefinition> DomainWatcher::refresh(std::shared_ptr<guest::Local
   proto::ChangeGuest change = describe(instance->name(), *found);
   const proto::GuestDefinition definition = change.take_up().definition();
   const uint64_t digest = definition.libvirt().digest();
+  seen_[uuid].obstacle = definition.libvirt().obstacle();
   if (const Seen& seen = seen_[uuid]; ask_ledger || now() < seen.doubt_until ||
                                       seen.instance != instance->instance() ||
                                       seen.digest != digest) {

@@ -33,6 +33,7 @@ class DomainWatcher {
                                        bool ask_ledger = false);
   // Whether the ledger is known to have the definition that libvirt has now. It asks neither.
   Task<bool> is_published(std::shared_ptr<guest::LocalGuest> instance);
+  std::string last_obstacle(const std::string& uuid) const;
   void on_store_changed();  // another store may have older definitions
 
  private:
@@ -43,7 +44,8 @@ class DomainWatcher {
     uint64_t digest = 0;
     guest::DomainHost::Stamps stamps;            // from just before the last look
     guest::DomainHost::Stamps published_stamps;  // from just before the last that succeeded
-    Time doubt_until;  // the record may differ from `digest`, by a call that arrives late
+    Time doubt_until;      // the record may differ from `digest`, by a call that arrives late
+    std::string obstacle;  // in the last reading
     std::string last_error;
   };
 

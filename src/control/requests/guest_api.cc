@@ -8,6 +8,7 @@
 #include "base/names.h"
 #include "control/controllers/restart_host.h"
 #include "control/reconciler.h"
+#include "control/roll_call.h"
 #include "ledger/rules/domains.h"
 #include "ledger/rules/restarts.h"
 #include "ledger/rules/uncommitted.h"
@@ -356,7 +357,9 @@ Task<api::Pruned> GuestApi::prune_images(api::PruneImages request, std::string a
     }
   }
   ClusterView& cluster = reconciler->cluster;
-  co_await cluster.term.until([&] { return cluster.racks.all_polled(); }, RackLinks::kTimeout);
+  Names owners;
+  for (const auto& name : names) owners.insert(ledger_.guests.find(name)->owner());
+  const Names answering = co_await hosts_that_answer(cluster, std::move(owners));
   Names pruned;
   Names of_unknown_age;
   const auto prune = [&](const std::string& name,
@@ -371,7 +374,7 @@ Task<api::Pruned> GuestApi::prune_images(api::PruneImages request, std::string a
       if (made == 0 || age / 1e3 < request.older_than_seconds()) return {};
     }
     // A guest that may be down needs its image, or the paused instance that its move has kept.
-    const bool runs = guest->state() == State::RUNNING && cluster.racks.live(guest->owner()) &&
+    const bool runs = guest->state() == State::RUNNING && answering.contains(guest->owner()) &&
                       reconciler->fencing.evidence(*guest).empty();
     if (all && (!runs || guest->has_uncommitted())) return {};
     if (!runs) {

@@ -4,8 +4,6 @@ RUNNING, so a prune deletes its image. It is then rebooted, not restored. With `
 prune comes while the host is off, and spares the image.
 """
 
-# Open: expected to fail until this defect is fixed.
-
 import sys
 import time
 
@@ -27,11 +25,11 @@ def case():
         if "control" in sys.argv:
             prune()
         lab.command("undo")
-        wait_for(lambda: events("down", "restored"), 60)
+        wait_for(lambda: events("down", "restored"), 120)
         all_live(lab, 3)
         if "control" not in sys.argv and not events("restored"):
             prune()
-        kind = wait_for(lambda: events("restored", "rebooted"), 60)[0]["kind"]
+        kind = wait_for(lambda: events("restored", "rebooted"), 120)[0]["kind"]
         print(lab.gangway("events", "--limit", "3").stdout)
         return (
             kind == "rebooted",

@@ -85,6 +85,17 @@ TEST_F(UncommittedMovesTest, AGuestReturnsToItsSourceUnlessItHasWrittenToADisk) 
   });
 }
 
+TEST_F(UncommittedMovesTest, APruneKeepsTheSourcesInstanceIfTheDestinationHasJustGone) {
+  test([&]() -> Task<> {
+    co_await hand_all_over();
+    racks_->set_away(guest(kName).owner(), true);
+    api::PruneImages prune;
+    prune.add_guests(kName);
+    EXPECT_EQ(co_await failure_of(guest_api().prune_images(prune, "ada")), Error::kConflict);
+    EXPECT_TRUE(guest(kName).has_uncommitted());
+  });
+}
+
 TEST_F(UncommittedMovesTest, OnlyANamedPruneGivesUpTheImage) {
   test([&]() -> Task<> {
     const api::Drain started = co_await hand_all_over();

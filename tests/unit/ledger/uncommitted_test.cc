@@ -77,6 +77,13 @@ TEST_F(Uncommitted, NeitherEndSpeaksForTheOtherOrForAnEarlierBoot) {
   EXPECT_FALSE(is_saved(guest_));
 }
 
+TEST_F(Uncommitted, ADomainThatReturnsIsNoLeftoverAtItsSource) {
+  guest_.mutable_definition()->mutable_libvirt();
+  const Effect effect = return_to_source(guest_, "", 0);
+  EXPECT_EQ(effect.former_owner, "b");
+  EXPECT_EQ(effect.guest->last_run(), 1);
+}
+
 TEST_F(Uncommitted, NoOtherMoveOpens) {
   by("b", "open { id: 3 instance: 2 destination: 'c' }");
   EXPECT_FALSE(guest_.has_move());

@@ -1,9 +1,11 @@
 #include "guest/libvirt/definition/kept.h"
 
-#include <fmt/chrono.h>
 #include <sys/stat.h>
 
+#include <map>
+
 #include "guest/libvirt/definition/description.h"
+#include "page/digest.h"
 
 namespace gangway::guest::libvirt {
 namespace {
@@ -14,6 +16,7 @@ constexpr char kDefinitions[] = "/etc/libvirt/qemu";
 constexpr char kAutostarts[] = "/etc/libvirt/qemu/autostart";
 constexpr char kStates[] = "/run/libvirt/qemu";
 constexpr char kCheckpoints[] = "/var/lib/libvirt/qemu/checkpoint";
+constexpr char kSnapshots[] = "/var/lib/libvirt/qemu/snapshot";
 constexpr char kManagedSaves[] = "/var/lib/libvirt/qemu/save";
 constexpr char kCopies[] = "/var/lib/libvirt/gangway";
 // The store takes 32 KiB of a domain. A checkpoint needs about 20 bytes of that.
@@ -69,27 +72,26 @@ std::vector<std::string> checked_checkpoints(const std::string& xml) {
   return checked;
 }
 
-// Each copy is a new folder, so none is ever overwritten.
-Path new_folder(const std::string& uuid) {
-  const Path parent = Path(kCopies) / uuid;
-  fs::create_directories(parent);
+// A copy is a folder that is named for its content. So none is overwritten by another, and a
+// definition that is refused again and again does not fill the disk.
+Path keep(const std::string& uuid, const std::map<std::string, std::string>& files) {
+  std::string all;
+  for (const auto& [name, content] : files) all += name + content;
+  const Path folder = Path(kCopies) / uuid / fmt::format("{:016x}", page::hash_text(all));
+  fs::create_directories(folder);
   fs::permissions(kCopies, fs::perms::owner_all);  // a definition may have a display's password
-  const std::string time = fmt::format("{:%Y%m%dT%H%M%SZ}", fmt::gmtime(std::time(nullptr)));
-  Path folder = parent / time;
-  for (int n = 2; !fs::create_directory(folder); ++n)
-    folder = parent / fmt::format("{}-{}", time, n);
-  for (const Path& each : {parent, Path(kCopies), Path(kCopies).parent_path()})
+  for (const auto& [name, content] : files) replace_file(folder / name, content);
+  for (const Path& each : {folder.parent_path(), Path(kCopies), Path(kCopies).parent_path()})
     sync_directory(each);
   return folder;
 }
 
 // The image stays in libvirt's directory, which may be a file system of its own.
-Path set_managed_save_aside(const DomainHandle& domain, const Path& folder) {
+Path set_managed_save_aside(const DomainHandle& domain) {
   const Path image = Path(kManagedSaves) / fmt::format("{}.save", virDomainGetName(domain.get()));
-  const Path kept = fmt::format("{}.{}", image.string(), folder.filename().string());
-  fs::create_hard_link(image, kept);
+  const Path kept = fmt::format("{}.kept-{:x}", image.string(), stamp_of_file(image));
+  if (!fs::exists(kept)) fs::create_hard_link(image, kept);
   sync_directory(kManagedSaves);
-  fs::create_symlink(kept, folder / "managed-save");
   check(virDomainManagedSaveRemove(domain.get(), 0));
   sync_directory(kManagedSaves);
   return kept;
@@ -101,18 +103,15 @@ std::string set_aside(const DomainHandle& domain, const std::string& uuid) {
   const bool is_saved = check(virDomainHasManagedSaveImage(domain.get(), 0)) != 0;
   const std::vector<Checkpoint> checkpoints = checkpoints_of(domain);
   if (!is_defined && !is_saved && checkpoints.empty()) return "";
-  const Path folder = new_folder(uuid);
-  replace_file(folder / "domain.xml",
-               xml_of(domain, VIR_DOMAIN_XML_INACTIVE | VIR_DOMAIN_XML_SECURE));
-  if (has_autostart(domain)) replace_file(folder / "autostart", "");
+  std::map<std::string, std::string> files{
+      {"domain.xml", xml_of(domain, VIR_DOMAIN_XML_INACTIVE | VIR_DOMAIN_XML_SECURE)}};
+  if (has_autostart(domain)) files["autostart"] = "";
   for (size_t i = 0; i < checkpoints.size(); ++i) {
-    replace_file(folder / fmt::format("checkpoint-{:04}.xml", i + 1),
-                 take(virDomainCheckpointGetXMLDesc(checkpoints[i].get(),
-                                                    VIR_DOMAIN_CHECKPOINT_XML_SECURE)));
+    files[fmt::format("checkpoint-{:04}.xml", i + 1)] =
+        take(virDomainCheckpointGetXMLDesc(checkpoints[i].get(), VIR_DOMAIN_CHECKPOINT_XML_SECURE));
   }
-  std::string where = folder;
-  if (is_saved)
-    where += ", and its managed save is " + set_managed_save_aside(domain, folder).string();
+  std::string where = keep(uuid, files);
+  if (is_saved) where += ", and its managed save is " + set_managed_save_aside(domain).string();
   for (size_t i = checkpoints.size(); i-- > 0;) {
     check(virDomainCheckpointDelete(checkpoints[i].get(),
                                     VIR_DOMAIN_CHECKPOINT_DELETE_METADATA_ONLY));
@@ -125,9 +124,10 @@ std::string set_aside(const DomainHandle& domain, const std::string& uuid) {
 DomainHost::Stamps stamps_of(const std::string& name) {
   const std::string file = name + ".xml";
   const uint64_t definition = stamp_of_file(Path(kDefinitions) / file);
+  const uint64_t others =
+      stamp_of_file(Path(kCheckpoints) / name) + stamp_of_file(Path(kSnapshots) / name);
   const bool autostart = stamp_of_file(Path(kAutostarts) / file) != 0;
-  return {.definition =
-              2 * (definition + stamp_of_file(Path(kCheckpoints) / name)) + (autostart ? 1 : 0),
+  return {.definition = 2 * (definition + others) + (autostart ? 1 : 0),
           .transient = definition == 0 ? stamp_of_file(Path(kStates) / file) : 0};
 }
 

@@ -33,6 +33,7 @@ class Incoming final : public Arrival {
  private:
   std::unique_ptr<DestinationJob> take_job();
 
+  const Path directory_;
   const Hold hold_;
   std::mutex mutex_;  // for the next
   std::unique_ptr<DestinationJob> job_;

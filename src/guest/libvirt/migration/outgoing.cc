@@ -5,6 +5,7 @@
 
 #include "guest/libvirt/definition/access.h"
 #include "guest/libvirt/migration/channels.h"
+#include "guest/libvirt/migration/variables.h"
 #include "guest/libvirt/owners.h"
 #include "guest/libvirt/ram_blocks.h"
 #include "proto/domain_move.pb.h"
@@ -142,6 +143,7 @@ std::string Outgoing::save_device_state() {
   state.set_stream(std::move(stream));
   state.set_cookie(std::move(cookie));
   state.set_was_running(was_running_.value_or(true));
+  if (!state.was_running()) state.set_variables(variables::read(offered_xml_));
   return state.SerializeAsString();
 }
 

@@ -1,0 +1,7 @@
+# A refused `drain --report` empties the last report
+Cause: deleting. State: fixed.
+
+**How it showed.** A mistyped drain left a file of 0 bytes.
+**What caused it.** The file was truncated when it was opened.
+**The fix.** It is replaced only once there is a new report.
+**The test.** `tests/e2e/test_commands.py::test_a_maintenance_window`

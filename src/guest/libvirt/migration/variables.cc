@@ -1,0 +1,58 @@
+#include "guest/libvirt/migration/variables.h"
+
+#include <fcntl.h>
+
+#include "base/error.h"
+#include "guest/libvirt/definition/description.h"
+
+namespace gangway::guest::libvirt::variables {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr char kPath[] = "variables-path";
+constexpr char kContent[] = "variables";
+
+// QEMU keeps an image of any other format than raw open, with its tables.
+Path path_in(std::string_view xml) {
+  const pugi::xml_document document = parse_xml(xml);
+  const pugi::xml_node nvram = document.child("domain").child("os").child("nvram");
+  if (nvram.attribute("format").as_string("raw") != std::string_view("raw")) return {};
+  const pugi::xml_attribute file = nvram.child("source").attribute("file");
+  const Path path = file ? file.value() : pugi::xpath_query(".").evaluate_string(nvram);
+  return path.is_absolute() ? path : Path();
+}
+
+}  // namespace
+
+std::string read(std::string_view xml) {
+  const Path path = path_in(xml);
+  return fs::is_regular_file(path) ? read_file(path) : "";
+}
+
+void expect(const Path& directory, std::string_view xml) {
+  const Path path = path_in(xml);
+  if (!path.empty()) replace_unsynced_file(directory / kPath, path.native());
+}
+
+void receive(const Path& directory, std::string_view content) {
+  if (content.empty() || !fs::exists(directory / kPath)) return;
+  if (fs::file_size(read_file(directory / kPath)) != content.size())
+    throw Error(Error::kCorrupt, "its firmware variables have another size here");
+  replace_unsynced_file(directory / kContent, content);
+}
+
+void install(const Path& directory) {
+  if (!fs::exists(directory / kContent)) return;
+  const Path path = read_file(directory / kPath);
+  const std::string content = read_file(directory / kContent);
+  if (read_file(path) != content) {
+    const File file = File::open(path, O_WRONLY);  // in place, since QEMU has it open
+    file.write(as_bytes(content));
+    file.sync();
+    sync_directory(path.parent_path());
+  }
+  fs::remove(directory / kContent);
+}
+
+}  // namespace gangway::guest::libvirt::variables

@@ -1,0 +1,25 @@
+"""An overlay is put on a domain's disk while its host's daemon is down, and the host then loses
+power. No other host can know of the overlay, so the domain is booted elsewhere on its base image.
+"""
+
+# Open: no other host can tell this from a loss of power with no change before it.
+
+from domains import disk
+from small import A, image, run, soon
+from test_domain_definitions import disk_of, put_overlay
+
+
+def case(lab, fleet):
+    domain = fleet.start(A, "db", devices=disk(image(lab.layout.guests / "base.img")))
+    fleet.wait_until_listed({"db": A})
+    lab.command("strike", "kill", A)
+    overlay = put_overlay(lab, domain)
+    fleet.cut_power(A)
+    host = soon(lambda: (host := fleet.running().get("db")) != A and host, 60)
+    if not host:
+        return False, "it waits for its own host"
+    top = disk_of(fleet.domain(host, "db"))
+    return top != overlay, f"after the restart the guest writes to {top}"
+
+
+run(case, hosts=(2, 2))

@@ -26,7 +26,7 @@ layer(net gangway_base)
 # The kernel's <linux/tcp.h> cannot be included beside the C library's, which Asio brings in.
 set_source_files_properties(net/tcp_info.cc PROPERTIES SKIP_PRECOMPILE_HEADERS ON)
 layer(ca gangway_net)
-layer(guest gangway_page virt pugixml)
+layer(guest gangway_page virt virt-qemu pugixml)
 layer(etcd gangway_net absl::strings)
 layer(ledger/rules gangway_base)
 layer(ledger/client gangway_ledger_rules gangway_etcd)

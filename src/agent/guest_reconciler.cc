@@ -83,7 +83,7 @@ void GuestReconciler::reconcile_soon(const std::string& guest) {
 }
 
 Task<> GuestReconciler::reconcile_all() {
-  std::set<std::string> unsettled;
+  std::set<std::string> unsettled = guests_.unadopted();
   for (const auto& local_guest : guests_.all()) unsettled.insert(local_guest->name());
   const proto::HostAssignments assignments = co_await ledger_.unfenced().assignments();
   for (const GuestRecord& record : assignments.guests()) {
@@ -104,7 +104,7 @@ Task<> GuestReconciler::reconcile_all() {
 }
 
 Task<std::set<std::string>> GuestReconciler::find_unmanaged() {
-  std::set<std::string> unmanaged;
+  std::set<std::string> unmanaged = guests_.unadopted();
   const auto check = [&](std::string guest) -> Task<> {
     try {
       if (co_await ledger_.confirm(guest)) co_return;
@@ -121,6 +121,7 @@ Task<std::set<std::string>> GuestReconciler::find_unmanaged() {
 
 // Throws Error::kCorrupt if the ledger and this host contradict each other.
 Task<> GuestReconciler::reconcile(std::string guest) {
+  co_await guests_.adopt_rest(guest);
   auto record = co_await ledger_.confirm(guest);
   // This instance is the guest, and no copy of it. To end it would end the guest.
   for (const auto& local_guest : guests_.of(guest)) {

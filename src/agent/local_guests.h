@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "guest/local_guest.h"
 
@@ -12,7 +13,11 @@ class LocalGuests {
  public:
   LocalGuests(Path run_dir, guest::Settings settings, uint64_t memory_bytes);
 
+  // An instance that cannot be adopted may still be running. So nothing may be done about its guest
+  // before adopt_rest() has returned, which throws Error::kCorrupt for as long as it fails.
   Task<> adopt_all();
+  Task<> adopt_rest(std::string guest);
+  std::set<std::string> unadopted() const;
 
   // Starts an instance, paused. Throws Error::kNoRoom. If `fill` is given, a later daemon adopts
   // the instance only if `fill` has returned. `offer` is guest::start()'s.
@@ -35,6 +40,7 @@ class LocalGuests {
   Path directory_of(InstanceId instance) const;
 
  private:
+  Task<std::optional<Error>> try_to_adopt(Path directory);
   std::shared_ptr<guest::LocalGuest> adopt(const Path& directory) const;
 
   const Path run_dir_;
@@ -42,6 +48,7 @@ class LocalGuests {
   const uint64_t memory_bytes_;
   uint64_t used_bytes_ = 0;
   std::map<InstanceId, std::shared_ptr<guest::LocalGuest>> guests_;
+  std::map<Path, proto::GuestDefinition> unadopted_;  // by directory
 };
 
 }  // namespace gangway::agent

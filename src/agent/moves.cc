@@ -80,7 +80,7 @@ Task<proto::MoveEnded> Moves::send(proto::MoveOrder order) {
   GANGWAY_CHECK(!slot->move);
   const auto local_guests = guests_.of(order.guest());
   if (local_guests.size() != 1 || !local_guests[0]->has_run_here() ||
-      reconciler_.is_awaiting_commit(order.guest())) {
+      local_guests[0]->vmm().is_held() || reconciler_.is_awaiting_commit(order.guest())) {
     reconciler_.reconcile_soon(order.guest());
     throw Error(Error::kNotFound, "the guest is not running on this host");
   }
@@ -116,6 +116,7 @@ Task<proto::MoveBegun> Moves::receive(proto::BeginMove request, net::ConnectionP
   if (slot->move) slot->move->cancel("a later move has been opened");
   auto lock = std::make_shared<Semaphore::Permit>(co_await slot->lock.acquire());
   GANGWAY_CHECK(!slot->move);
+  co_await guests_.adopt_rest(request.guest());
   co_await destroy_leftovers(*record, request.guest());
   if (record->definition().has_libvirt()) {
     const std::string taken = co_await domains_->reconciler().why_uuid_is_taken(*record);

@@ -71,7 +71,7 @@ class Pool {
 
 // The kernel serves the loop first, then a paused guest's last pages, then its sweeps, then running
 // guests, and then the rest. Without the right to go below 0, the first four have equal shares.
-// For the loop's thread, once.
+// For the loop's thread, once, and for a thread that is as pressed for time.
 void favour_the_loop();
 
 Pool& compute();     // hashing and compression

@@ -24,7 +24,8 @@ bool LibvirtHosts::has_libvirt(const std::string& host) const {
 
 Task<std::vector<proto::LibvirtAnswer>> LibvirtHosts::ask(const Names& hosts,
                                                           proto::AskLibvirt question) {
-  const Duration timeout = question.needs().empty() ? kListTimeout : kNeedsTimeout;
+  const Duration timeout =
+      question.needs().empty() && !question.list_unmovable() ? kListTimeout : kNeedsTimeout;
   question.set_timeout_ms(timeout / 1ms);
   std::map<std::string, proto::AskLibvirt> questions;  // by rack
   for (const std::string& host : hosts) {
@@ -165,6 +166,26 @@ LibvirtHosts::Obstacle LibvirtHosts::why_none_can_run(const proto::GuestDefiniti
   }
   if (reasons.empty()) return {};
   return {fmt::format("no permitted host can run it: {}", fmt::join(reasons, "; ")), may_pass};
+}
+
+Task<std::map<std::string, std::string>> LibvirtHosts::find_unmovable(proto::DrainRecord drain) {
+  proto::AskLibvirt question;
+  question.set_list_unmovable(true);
+  std::map<std::string, proto::LibvirtAnswer> answers;
+  for (auto& answer : co_await ask(records_.hosts_in(drain), question))
+    answers[answer.host()] = answer;
+  std::map<std::string, std::string> reasons;
+  for (const std::string& name : records_.guests_in(drain)) {
+    const proto::GuestRecord& guest = *records_.ledger.guests.find(name);
+    if (!guest.definition().has_libvirt() || !racks_.live(guest.owner())) continue;
+    const auto answer = answers.find(guest.owner());
+    if (answer == answers.end() || !answer->second.error().empty()) {
+      reasons[name] = "its host has not said whether it can be moved";
+    } else if (answer->second.unmovable().contains(name)) {
+      reasons[name] = excerpt(answer->second.unmovable().at(name));
+    }
+  }
+  co_return reasons;
 }
 
 Task<> LibvirtHosts::list_domains(proto::DrainRecord drain, Time since) {

@@ -41,6 +41,9 @@ class LibvirtHosts {
   Obstacle why_none_can_run(const proto::GuestDefinition& guest,
                             const std::vector<std::string>& hosts) const;
 
+  // By guest: why its host would refuse to move it now. The guests of a silent host are included.
+  Task<std::map<std::string, std::string>> find_unmovable(proto::DrainRecord drain);
+
   // ---- What is left on the hosts of a drain
 
   // Lists their domains, no earlier than `since`.

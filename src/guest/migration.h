@@ -39,6 +39,8 @@ class Departure {
   // the time from which the pause counts. Returns nothing at the deadline if the hypervisor needs
   // longer, and is then called again.
   virtual std::optional<Time> approach_pause(Time /*deadline*/) { return now(); }
+  // Between those calls: the same time, if the hypervisor has stopped the guest meanwhile.
+  virtual std::optional<Time> stopped_since() { return std::nullopt; }
   // When it returns, neither the memory nor the devices change until save_device_state() or
   // cancel() is called. The hypervisor may answer nobody meanwhile. It is safe to repeat.
   virtual void pause() = 0;

@@ -23,6 +23,15 @@ Task<bool> DepartingGuest::approach_pause(Time deadline) {
   co_return is_paused();
 }
 
+Task<bool> DepartingGuest::resume_if_overdue() {
+  const std::optional<Time> since = co_await blocking().run(
+      [&] { return guest_.vmm().departure().stopped_since(); }, Priority::kUrgent);
+  if (!since || now() < budget_.cancel_at(*since)) co_return false;
+  paused_at_ = since;
+  co_await resume();
+  co_return true;
+}
+
 void DepartingGuest::note_throttle_ended() {
   slowdown_.note_throttle(now(), 0);
   stats_.set_slowdown(slowdown_.worst());
@@ -31,7 +40,8 @@ void DepartingGuest::note_throttle_ended() {
 void DepartingGuest::note_may_be_paused() { paused_at_ = paused_at(); }
 
 void DepartingGuest::record_pause() {
-  stats_.set_pause_us(to_microseconds(now() - paused_at() + budget_.quiet_stops()));
+  const uint64_t pause = to_microseconds(now() - paused_at() + budget_.quiet_stops());
+  stats_.set_pause_us(std::max(stats_.pause_us(), pause));
 }
 
 Task<> DepartingGuest::resume() {

@@ -19,6 +19,9 @@ class DepartingGuest {
 
   // As guest::Departure::approach_pause(). Returns whether the pause has begun.
   Task<bool> approach_pause(Time deadline);
+  // Between those calls: resumes a guest that has stood still for as long as a pause may.
+  // Returns whether it had.
+  Task<bool> resume_if_overdue();
   void note_may_be_paused();  // by something that failed
   bool is_paused() const { return paused_at_.has_value(); }
   Time paused_at() const { return paused_at_.value_or(now()); }

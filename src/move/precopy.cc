@@ -18,6 +18,10 @@ constexpr int kPollIntervalPerScanCost = 100;
 constexpr size_t kMaxPagesInUrgentRound = 1024;
 // Between the rounds that are sent while a hypervisor is on its way to the pause.
 constexpr Duration kApproachInterval = 30ms;
+// How often a guest is looked at during such a round, since it may have stopped.
+constexpr Duration kOverdueInterval = 5ms;
+// A guest is throttled so that its move can catch up, which a move that sends nothing cannot.
+constexpr Duration kMaxThrottleInVain = 3s;
 // After this long, a move no longer waits for other pauses to finish reading.
 constexpr Duration kMaxWaitForTurns = 2 * FullReads::kLongestTurn;
 
@@ -112,6 +116,7 @@ Task<PrecopyPolicy::Round> Precopy::send_round() {
   const size_t sent =
       co_await pages_.send([&](PageNumber page) { return !skip_hot || !tracker.is_hot(page); });
   co_await pages_.all_accepted();
+  round_ended_at_ = now();
   const Duration took = now() - began;
   co_await guest_.scan(Priority::kUrgent);
   parts_.stats.set_rounds(parts_.stats.rounds() + 1);
@@ -159,9 +164,27 @@ Task<> Precopy::prepay_for_pause(size_t pages_left) {
 Task<> Precopy::approach_pause() {
   GANGWAY_CHECK(!preparer_.is_running());  // a quiet stop would resume the guest
   while (!co_await departing_.approach_pause(now() + kApproachInterval)) {
-    co_await departing_.set_throttle(departing_.throttle());
-    co_await send_round();
+    co_await renew_throttle();
+    const auto round = [&]() -> Task<> { co_await send_round(); };
+    co_await with_periodic(round(), [&] { return end_pause_if_overdue(); });
   }
+}
+
+// The hypervisor may stop the guest by itself during a round, which other hosts can hold up.
+Task<Duration> Precopy::end_pause_if_overdue() {
+  if (!co_await departing_.resume_if_overdue()) co_return kOverdueInterval;
+  const Error late(Error::kFailed, "its pause began while its move could send nothing");
+  pages_.fail(late);
+  throw Error(late);
+}
+
+Task<> Precopy::renew_throttle() {
+  const Time progressed_at =
+      std::max({round_ended_at_, pages_.progressed_at(), parts_.pacer.granted_at()});
+  const bool is_in_vain = now() > progressed_at + kMaxThrottleInVain;
+  const bool was_lifted = std::exchange(has_lifted_throttle_, is_in_vain);
+  const double share = was_lifted ? policy_.throttle() : departing_.throttle();
+  co_await departing_.set_throttle(is_in_vain ? 0 : share);
 }
 
 void Precopy::after_cancellation() {
@@ -172,7 +195,7 @@ void Precopy::after_cancellation() {
 }
 
 Task<Duration> Precopy::poll_guest() {
-  co_await departing_.set_throttle(departing_.throttle());
+  co_await renew_throttle();
   const size_t left = pages_.count_due();
   tell_progress(left, /*bulk_done=*/false);
   if (policy_.should_check_ahead(guest_.pages() - left, left, now() - began_)) {

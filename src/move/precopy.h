@@ -45,6 +45,8 @@ class Precopy {
   Task<PrecopyPolicy::Round> send_round();
   Task<bool> take_read_turns();
   Task<> prepay_for_pause(size_t pages_left);
+  Task<Duration> end_pause_if_overdue();
+  Task<> renew_throttle();
   Task<Duration> poll_guest();
   void tell_progress(size_t pages_left, bool bulk_done) const;
 
@@ -58,6 +60,8 @@ class Precopy {
   const Time began_ = now();
   PrecopyPolicy policy_;
   Preparer preparer_;
+  Time round_ended_at_ = now();
+  bool has_lifted_throttle_ = false;
   FullReads::Turn turn_;
   std::optional<Time> waits_for_turns_since_;
 };

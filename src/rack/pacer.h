@@ -20,6 +20,7 @@ class Pacer : public net::Pacer, public std::enable_shared_from_this<Pacer> {
   Task<> prepay(size_t bytes, Time deadline);
 
   Duration waited() const { return waited_; }  // for grants, in all
+  Time granted_at() const { return waited_until_; }
 
   Task<size_t> acquire(size_t wanted) override;
   void delivered(size_t bytes, size_t extra, size_t returned) override;

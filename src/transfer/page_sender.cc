@@ -260,6 +260,7 @@ void PageSender::note(const proto::PullAck& ack) {
     throw Error(Error::kInvalid, "the destination acknowledged other pages than it pulled");
   }
   open->pages_acked += which.size();
+  progressed_at_ = now();
   open->pull_time = now() - *open->first_pull;
   if (refuses_pulls_) changed_.notify();
   similarity_.on_ack(ack);

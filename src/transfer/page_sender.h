@@ -44,6 +44,7 @@ class PageSender : public std::enable_shared_from_this<PageSender> {
   Task<> finish();  // closes the connection; once
 
   proto::PageCounts& counts() { return counts_; }
+  Time progressed_at() const { return progressed_at_; }  // when pages last arrived
   bool saw_failure() const { return saw_failure_; }
 
  private:
@@ -100,6 +101,7 @@ class PageSender : public std::enable_shared_from_this<PageSender> {
   Semaphore packing_{32};
 
   proto::PageCounts counts_;
+  Time progressed_at_ = now();
   bool saw_failure_ = false;
 };
 

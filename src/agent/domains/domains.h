@@ -52,6 +52,7 @@ class Domains {
   Task<proto::TrialStepDone> take_trial_step(proto::TrialStep step);
   Task<uint32_t> await_trial_check(std::string guest);
   Task<> look_for(const proto::AskLibvirt& question, proto::LibvirtAnswer& answer);
+  Task<> list_unmovable(proto::LibvirtAnswer& answer);
   Task<> list_domains(proto::LibvirtAnswer& answer);
 
   LocalGuests& guests_;

@@ -102,6 +102,8 @@ Task<api::Plan> dry_run(ClusterView& cluster, proto::DrainRecord drain, OtherDra
   questions.start(survey.take(drain, cluster.records.guests_in(drain)));
   questions.start(cluster.libvirt.ask_about(cluster.records.guests_in(drain)));
   questions.start(cluster.libvirt.list_domains(drain));
+  std::map<std::string, std::string> unmovable;
+  questions.start([&]() -> Task<> { unmovable = co_await cluster.libvirt.find_unmovable(drain); });
   co_await questions.join();
 
   PlanRequest request{.drain = drain, .others = std::move(others)};
@@ -110,6 +112,8 @@ Task<api::Plan> dry_run(ClusterView& cluster, proto::DrainRecord drain, OtherDra
     const proto::GuestRecord& guest = *cluster.ledger.guests.find(name);
     if (guest.state() == proto::GuestRecord::FAILED) {
       failed.push_back(refused_move(guest, "it could not be restarted: " + guest.last_error()));
+    } else if (unmovable.contains(name)) {
+      failed.push_back(refused_move(guest, unmovable[name]));
     } else if (guest.state() != proto::GuestRecord::DELETING) {
       request.waiting.push_back({name});
     }

@@ -2,6 +2,7 @@
 
 #include <libvirt/virterror.h>
 
+#include <atomic>
 #include <condition_variable>
 #include <map>
 #include <mutex>
@@ -23,7 +24,8 @@ struct Connection::State {
 
   Handle open() {
     const std::lock_guard lock(opening);
-    if (handle && virConnectIsAlive(handle.get()) == 1) return handle;
+    if (!is_clogged.exchange(false) && handle && virConnectIsAlive(handle.get()) == 1)
+      return handle;
     handle.reset();
     virConnectPtr opened = virConnectOpen(uri.c_str());
     if (opened == nullptr) throw Error(Error::kUnknown, "{}", last_error().what());
@@ -33,6 +35,8 @@ struct Connection::State {
   const std::string uri;
   std::mutex opening;
   Handle handle;  // under `opening`
+  // libvirtd serves only five calls of a connection at once, so one that hangs is left behind.
+  std::atomic<bool> is_clogged = false;
   std::mutex mutex;
   std::condition_variable returned;
   std::multiset<std::string> overdue;  // under `mutex`: the UUIDs of calls that were given up
@@ -61,7 +65,7 @@ void Connection::run(std::string_view doing, const std::string& uuid, Duration t
     std::optional<Error> error;
   };
   std::unique_lock lock(state_->mutex);
-  if (state_->overdue.contains("") || state_->overdue.contains(uuid)) {
+  if (state_->overdue.contains(uuid)) {
     throw Error(Error::kUnknown, "{}: libvirtd has not answered an earlier call", doing);
   }
   const auto call = std::make_shared<Call>();
@@ -85,6 +89,7 @@ void Connection::run(std::string_view doing, const std::string& uuid, Duration t
   if (!state_->returned.wait_for(lock, timeout, [&] { return call->returned; })) {
     call->given_up = true;
     state_->overdue.insert(uuid);
+    state_->is_clogged = true;
     throw Error(Error::kUnknown, "{}: libvirtd did not answer in {}", doing,
                 format_duration(timeout));
   }

@@ -17,7 +17,8 @@ namespace gangway::guest::libvirt {
 //
 // libvirt has no timeouts, so each call runs on a thread of its own. One that is given up may take
 // effect at any later time. Until it has returned, calls about the same domain fail at once, so
-// that none overtakes it. A call about the host that is given up does that to all calls.
+// that none overtakes it. Calls about the host count as those about one more domain. Others go on,
+// since one domain that is stuck also holds up each list of domains.
 class Connection {
  public:
   static constexpr Duration kTimeout = 20s;

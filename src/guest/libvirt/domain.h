@@ -56,6 +56,8 @@ class Domain final : public Vmm {
   Owners owners_at_destination_;
   ProcessMemory memory_;
   Outgoing outgoing_;
+  // If an earlier daemon left it held, as a move's source.
+  std::optional<std::filesystem::file_time_type> left_held_at_;
   std::unique_ptr<Incoming> incoming_;  // if this daemon made the instance for a move
 };
 

@@ -27,6 +27,7 @@ class Hold {
   }
 
   bool exists() const { return std::filesystem::exists(file_); }
+  auto began_at() const { return std::filesystem::last_write_time(file_); }
   bool was_running() const { return read_file(file_) == kWasRunning; }
 
  private:

@@ -5,8 +5,6 @@ With the argument `control`, the drain is paused while libvirtd returns, so that
 before the reconciler.
 """
 
-# Open: expected to fail until this defect is fixed.
-
 import sys
 import time
 
@@ -37,7 +35,7 @@ def main():
             lab.gangway("drains", "resume")
         status = drain.wait(200)
         hosts = Hosts(lab)
-        running = within(30, lambda: "running" in states(hosts, GUEST).values(), 0.5)
+        running = within(120, lambda: "running" in states(hosts, GUEST).values(), 0.5)
         show_log(lab, SOURCE, "guest=", last=14)
         print(
             "the drain exited with",

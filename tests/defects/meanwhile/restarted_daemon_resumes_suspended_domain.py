@@ -2,8 +2,6 @@
 an administrator suspends the domain. The next daemon resumes it.
 """
 
-# Open: expected to fail until this defect is fixed.
-
 import time
 
 import libvirt

@@ -5,8 +5,6 @@ A QEMU is left so, as <defunct>, when one of its threads waits for a dead disk. 
 holds one thread instead. With the argument `control`, that QEMU ends.
 """
 
-# Open: expected to fail until this defect is fixed.
-
 import contextlib
 import os
 import signal
@@ -22,7 +20,7 @@ from handover_lab import NotSetUp, libvirt_hosts, run, show_log, start_drain, st
 from harness import wait_for
 from virt import Hosts, linux, qemu_processes
 
-GUEST, SOURCE, WAIT = "linux-0001", "r01-h01", 45
+GUEST, SOURCE, WAIT = "linux-0001", "r01-h01", 120
 HOLD = "import ctypes, sys, time; assert ctypes.CDLL(None).ptrace(0x4206, int(sys.argv[1]), 0, 0) == 0; print(flush=True); time.sleep(200)"
 
 

@@ -36,6 +36,19 @@ TEST(StreamFilter, KeepsTheDevicesAndTheLastVersionOfEachSmallPage) {
   }
 }
 
+TEST(StreamFilter, FindsTheStateInWhichQemuFoundTheGuest) {
+  for (const std::string state : {"", "running", "guest-panicked"}) {
+    QemuStream stream = running().end().close();
+    if (!state.empty()) {
+      stream.number(4, 1).number(9, 4).name("globalstate").number(0, 4).number(1, 4);
+      stream.number(state.size() + 1, 4).text(state).text(std::string(100 - state.size(), 0));
+    }
+    StreamFilter filter(QemuStream::kMemoryBytes);
+    filter.feed(stream.devices().bytes);
+    EXPECT_EQ(filter.run_state(), state);
+  }
+}
+
 TEST(StreamFilter, RefusesAStreamThatIsCutAnywhere) {
   const std::string stream = QemuStream::typical();
   for (size_t size = 0; size < stream.size(); ++size) {

@@ -72,6 +72,20 @@ TEST_F(Throttling, EndsWithTheDaemon) {
   EXPECT_TRUE(eventually([&] { return stays_free(); }));
 }
 
+TEST_F(Throttling, EndsThoughWhoeverHoldsTheGuestIsStopped) {
+  const pid_t daemon = start_child([&] {
+    ::setpgid(0, 0);
+    for (Throttle throttle(guest_);; std::this_thread::sleep_for(100ms)) throttle.set(0.99);
+  });
+  EXPECT_TRUE(eventually([&] { return is_held(); }));
+  ::kill(-daemon, SIGSTOP);
+  EXPECT_TRUE(eventually([&] { return stays_free(); }));
+  ::kill(-daemon, SIGCONT);
+  EXPECT_TRUE(eventually([&] { return is_held(); }));
+  ::kill(daemon, SIGKILL);
+  ::waitpid(daemon, nullptr, 0);
+}
+
 TEST(Throttle, SaysSoIfItFindsNoProcessor) {
   Throttle throttle(Process::open(::getpid()).value());
   EXPECT_THAT([&] { throttle.set(0.5); },

@@ -6,12 +6,20 @@
 #include "guest/libvirt/definition/access.h"
 #include "guest/libvirt/migration/channels.h"
 #include "guest/libvirt/migration/variables.h"
+#include "guest/libvirt/obstacles.h"
 #include "guest/libvirt/owners.h"
-#include "guest/libvirt/ram_blocks.h"
 #include "proto/domain_move.pb.h"
 
 namespace gangway::guest::libvirt {
 namespace {
+
+constexpr char kHasBegun[] = "has-begun-to-leave";
+constexpr char kSavedOnce[] =
+    "it is suspended, and QEMU does not save a suspended domain twice; `virsh resume` it, if only "
+    "for a moment";
+// QEMU has this long to catch up with the guest, and the time for a slow pass over its memory.
+constexpr Duration kMinApproachLimit = 1min;
+constexpr uint64_t kSlowestPass = 32 * kMiB;  // in a second
 
 // libvirt writes each element of its XML on a line of its own.
 std::string without_line(std::string xml, std::string_view element) {
@@ -40,9 +48,16 @@ Outgoing::Outgoing(std::string uri, std::string uuid, const ProcessMemory& memor
 
 std::string Outgoing::begin() {
   cancel();
+  // Its pause would be taken for a user's, and the guest would never run again.
+  if (hold_.exists()) throw Error(Error::kConflict, "it is still paused after an earlier move");
   SourceJob job(uri_, uuid_);
   job.cancel();
+  if (const std::string reason = why_move_must_wait(job.xml()); !reason.empty())
+    throw Error(Error::kConflict, "{}", reason);
   check_blocks();
+  replace_unsynced_file(directory_ / kHasBegun, "");
+  // QEMU skips the unplugged part of such memory.
+  if (absl::StrContains(job.xml(), "<memory model='virtio-mem'")) starts_late_ = true;
   offered_xml_ = hardware_of(job);
   proto::DomainOffer offer;
   offer.set_live_xml(Owners::note_at_source(uri_, uuid_, directory_));
@@ -76,73 +91,118 @@ std::optional<Duration> Outgoing::quiet_stop() {
   return stop;
 }
 
+bool Outgoing::has_begun() const { return std::filesystem::exists(directory_ / kHasBegun); }
+
 void Outgoing::get_ready() {
-  std::unique_lock lock(mutex_);
-  if (attempt_) return;
-  const auto job = std::make_shared<SourceJob>(uri_, uuid_);
-  if (hardware_of(*job) != offered_xml_) {
-    job->cancel();
-    throw Error(Error::kConflict, "the domain was changed during its move");
+  if (starts_late_) return;
+  const auto begun = begin_attempt();
+  if (!begun) {
+    attempt()->check();
+    return;
   }
-  const auto saver =
-      std::make_shared<StateSaver>(job, directory_, memory_.pages() * kPageSize, prepared_cookie_);
-  attempt_ = {job, saver};
-  was_running_.reset();
+  try {
+    if (begun->saver().read_ahead())
+      return begun->saver().narrow(memory_.process(), has_small_state(offered_xml_));
+  } catch (const Error& error) {
+    throw explain(*begun, error);
+  }
+  begun->note_stopped_early();
+  throw Error(Error::kFailed, "QEMU stopped the guest before it was asked to");
+}
+
+std::shared_ptr<Attempt> Outgoing::begin_attempt() {
+  std::unique_lock lock(mutex_);
+  if (attempt_) return nullptr;
+  const auto begun = std::make_shared<Attempt>(uri_, uuid_);
+  const std::string reason = hardware_of(begun->job()) != offered_xml_
+                                 ? "the domain was changed during its move"
+                                 : why_move_must_wait(begun->job().xml());
+  if (!reason.empty()) {
+    begun->job().cancel();
+    throw Error(Error::kConflict, "{}", reason);
+  }
+  begun->start(directory_, memory_.pages() * kPageSize, prepared_cookie_);
+  attempt_ = begun;
+  is_approaching_ = false;
   lock.unlock();
   check_blocks();
-  try {
-    saver->read_ahead();
-    saver->narrow(memory_.process(), has_small_state(offered_xml_));
-  } catch (const Error& error) {
-    if (!absl::StrContains(error.what(), "paused due to previous migration")) throw;
-    throw note_obstacle(
-        "it is suspended, and QEMU does not save a suspended domain twice; `virsh resume` it, if "
-        "only for a moment");
+  return begun;
+}
+
+// The stream also ends when the watch has cancelled the job, which then knows the better reason.
+Error Outgoing::explain(Attempt& failed, const Error& error) {
+  if (absl::StrContains(error.what(), "paused due to previous migration")) {
+    const std::lock_guard lock(mutex_);
+    saved_at_turn_ = count_processor_turns(memory_.process());
+    return {Error::kConflict, "{}", kSavedOnce};
   }
+  try {
+    failed.check();
+  } catch (const Error& change) {
+    if (change.kind() == Error::kConflict) return change;
+  }
+  return error;
 }
 
-// A DIMM can be exchanged for another of the same size, which leaves the XML as it was.
 void Outgoing::check_blocks() {
-  if (find_large_blocks(memory_.process()) == memory_.blocks()) return;
-  throw note_obstacle(
-      "its RAM blocks have changed since it was taken up; restart its host's gangwayd");
+  if (std::string reason = why_blocks_are_unmovable(memory_); !reason.empty())
+    throw Error(Error::kConflict, "{}", reason);
 }
 
-Error Outgoing::note_obstacle(std::string obstacle) {
+// libvirt shows no difference after `virsh resume` and `virsh suspend`, but the kernel does.
+std::string Outgoing::obstacle() {
   const std::lock_guard lock(mutex_);
-  obstacle_ = std::move(obstacle);
-  return {Error::kConflict, "{}", obstacle_};
+  return saved_at_turn_ == count_processor_turns(memory_.process()) ? kSavedOnce : "";
 }
 
-std::string Outgoing::take_obstacle() {
-  const std::lock_guard lock(mutex_);
-  return std::exchange(obstacle_, "");
-}
-
-Outgoing::Attempt Outgoing::attempt() {
+std::shared_ptr<Attempt> Outgoing::attempt() {
   const std::lock_guard lock(mutex_);
   if (!attempt_) throw Error(Error::kFailed, "the domain's migration has been cancelled");
-  return *attempt_;
+  return attempt_;
 }
 
 std::optional<Time> Outgoing::approach_pause(Time deadline) {
-  const auto [job, saver] = attempt();
-  if (!was_running_) hold_.begin(was_running_.emplace(job->is_running()));
-  return saver->catch_up(deadline);
+  const bool is_late = starts_late_ && begin_attempt();
+  const auto current = attempt();
+  if (!std::exchange(is_approaching_, true)) {
+    if (is_late) current->allow_stop();
+    hold_.begin(current->check());
+    current->allow_stop();
+    approach_ends_ = now() + kMinApproachLimit + 1s * (memory_.pages() * kPageSize / kSlowestPass);
+  }
+  if (now() > approach_ends_) throw Error(Error::kFailed, "QEMU did not come to its pause");
+  try {
+    if (is_late)
+      current->saver().skip_reading_ahead(memory_.process(), has_small_state(offered_xml_));
+    return current->saver().catch_up(deadline);
+  } catch (const Error& error) {
+    throw explain(*current, error);
+  }
 }
+
+std::optional<Time> Outgoing::stopped_since() { return attempt()->saver().stopped_since(); }
 
 void Outgoing::pause() {
   throttle_.set(0);  // QEMU waits for each processor to stop
-  attempt().saver->wait_until_stopped();
+  const auto current = attempt();
+  try {
+    current->saver().wait_until_stopped();
+  } catch (const Error& error) {
+    throw explain(*current, error);
+  }
 }
 
 std::string Outgoing::save_device_state() {
-  auto [stream, cookie] = attempt().saver->finish();
-  has_full_channel_ = would_empty_a_channel(offered_xml_, stream);
+  const auto current = attempt();
+  StateSaver::State saved = current->finish();
+  const bool was_running = current->check();
+  current->end_watch();
+  if (was_running != hold_.was_running()) hold_.begin(was_running);
+  has_full_channel_ = would_empty_a_channel(offered_xml_, saved.stream);
   proto::DomainState state;
-  state.set_stream(std::move(stream));
-  state.set_cookie(std::move(cookie));
-  state.set_was_running(was_running_.value_or(true));
+  state.set_stream(std::move(saved.stream));
+  state.set_cookie(std::move(saved.cookie));
+  state.set_was_running(was_running);
   if (!state.was_running()) state.set_variables(variables::read(offered_xml_));
   return state.SerializeAsString();
 }
@@ -150,24 +210,19 @@ std::string Outgoing::save_device_state() {
 void Outgoing::cancel() {
   const std::lock_guard lock(mutex_);
   if (!attempt_) return;
-  const auto [job, saver] = *attempt_;
-  saver->interrupt();
-  const bool has_job = saver->has_performed();
+  const bool stays_paused = attempt_->cancel();
+  if (attempt_->has_stopped_early()) starts_late_ = true;
   attempt_.reset();
-  try {
-    if (has_job) job->cancel();
-  } catch (const Error& error) {
-    // The job ends with its connection, and the domain can then be resumed as any other.
-    spdlog::warn("{}: uuid={}", error.what(), uuid_);
-  }
+  if (stays_paused && hold_.exists()) hold_.begin(/*was_running=*/false);
 }
 
 void Outgoing::confirm() {
   const std::lock_guard lock(mutex_);
-  const std::optional<Attempt> last = std::exchange(attempt_, std::nullopt);
-  if (last) last->saver->interrupt();
+  const std::shared_ptr<Attempt> last = std::exchange(attempt_, nullptr);
+  if (last) last->end_watch();
+  if (last) last->saver().interrupt();
   try {
-    if (last && last->saver->has_performed()) return last->job->stop_domain();
+    if (last && last->saver().has_performed()) return last->job().stop_domain();
   } catch (const Error& error) {
     // libvirtd has restarted.
     spdlog::warn("{}; beginning another job: uuid={}", error.what(), uuid_);

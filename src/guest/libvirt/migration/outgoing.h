@@ -1,7 +1,7 @@
 #pragma once
 
 #include "guest/libvirt/hold.h"
-#include "guest/libvirt/migration/state_saver.h"
+#include "guest/libvirt/migration/attempt.h"
 #include "guest/libvirt/migration/throttle.h"
 #include "guest/migration.h"
 #include "guest/process/process_memory.h"
@@ -23,6 +23,7 @@ class Outgoing final : public Departure {
   std::optional<Duration> quiet_stop() override;
   void get_ready() override;
   std::optional<Time> approach_pause(Time deadline) override;
+  std::optional<Time> stopped_since() override;
   void pause() override;
   std::string save_device_state() override;
   bool writes_after_saving() const override { return true; }
@@ -30,22 +31,20 @@ class Outgoing final : public Departure {
   void cancel() override;
   void set_throttle(double share) override { throttle_.set(share); }
 
-  // Why the last move failed, if the next would fail in the same way. It says so only once, since
-  // an administrator may remove the cause.
-  std::string take_obstacle();
+  // Why no move can succeed, as earlier ones have shown. Empty once the guest has run since.
+  std::string obstacle();
+
+  // Whether this instance has ever begun to leave, under any daemon. Any later hold is a source's.
+  bool has_begun() const;
 
   // Stops the domain, whose guest lives on elsewhere, as SourceJob::stop_domain() does.
   void confirm();
 
  private:
-  struct Attempt {
-    std::shared_ptr<SourceJob> job;
-    std::shared_ptr<StateSaver> saver;
-  };
-
-  Attempt attempt();
+  std::shared_ptr<Attempt> attempt();
+  std::shared_ptr<Attempt> begin_attempt();  // null if there is one already
+  Error explain(Attempt& failed, const Error& error);
   void check_blocks();
-  Error note_obstacle(std::string obstacle);
 
   const std::string uri_;
   const std::string uuid_;
@@ -56,10 +55,15 @@ class Outgoing final : public Departure {
   std::string offered_xml_;
   std::string prepared_cookie_;
   bool has_full_channel_ = false;
-  std::optional<bool> was_running_;  // when this attempt first approached its pause
-  std::mutex mutex_;                 // for the rest
-  std::optional<Attempt> attempt_;
-  std::string obstacle_;
+  bool is_approaching_ = false;  // the pause, in this attempt
+  Time approach_ends_;
+  // Whether QEMU cannot be kept waiting, since it sends so little that the socket takes it all. Its
+  // work then begins only with approach_pause().
+  std::atomic<bool> starts_late_ = false;
+  std::mutex mutex_;  // for the rest
+  std::shared_ptr<Attempt> attempt_;
+  // If QEMU has saved the domain while it was suspended: as count_processor_turns() was then.
+  std::optional<uint64_t> saved_at_turn_;
 };
 
 }  // namespace gangway::guest::libvirt

@@ -128,7 +128,16 @@ void SourceJob::set_downtime_limit(Duration limit) {
   });
 }
 
+void SourceJob::resume() {
+  call("resuming it", [](virDomainPtr domain) { check(virDomainResume(domain)); });
+}
+
+void SourceJob::abort() {
+  call("aborting its migration", [](virDomainPtr domain) { check(virDomainAbortJob(domain)); });
+}
+
 void SourceJob::suspend() {
+  if (is_running()) has_suspended_ = true;
   call("pausing it", [](virDomainPtr domain) { check(virDomainSuspend(domain)); });
 }
 

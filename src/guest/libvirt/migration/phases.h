@@ -6,6 +6,8 @@
 // Any thread may call. Every call blocks for a bounded time, and throws Error.
 #pragma once
 
+#include <atomic>
+
 #include "guest/libvirt/connection.h"
 
 namespace gangway::guest::libvirt {
@@ -23,10 +25,13 @@ class SourceJob {
   // It waits for as long as the stream does. If it fails, the job has ended and libvirt has resumed
   // the domain. If it returns, the domain stays paused whatever dies.
   std::string perform(const std::string& socket_path, std::string prepared_cookie);
-  // These three may overlap perform(), and the first may follow the end of the job.
+  // These may overlap perform(). The first and the third may follow the end of the job.
   bool is_running();
   void set_downtime_limit(Duration limit);
   void suspend();
+  void resume();                                         // only after the end of the job
+  void abort();                                          // makes perform() fail
+  bool has_suspended() const { return has_suspended_; }  // a guest that was running
 
   // Each ends the job, by Confirm. The first resumes the domain if it was running. The second stops
   // it as one that has migrated, so libvirt leaves the owners and labels of its shared disks alone.
@@ -46,6 +51,7 @@ class SourceJob {
   Connection connection_;
   const std::string uuid_;
   const Begun begun_;
+  std::atomic<bool> has_suspended_ = false;
 };
 
 // The job of a domain that is arriving. Until finish() has returned, libvirt destroys the domain if

@@ -1,5 +1,7 @@
 #include "guest/libvirt/migration/state_saver.h"
 
+#include <spdlog/spdlog.h>
+
 #include <thread>
 
 namespace gangway::guest::libvirt {
@@ -43,7 +45,7 @@ StateSaver::StateSaver(std::shared_ptr<SourceJob> job, const Path& directory, ui
       performed_(perform(job_, socket_, prepared_cookie)),
       filter_(memory_bytes) {}
 
-void StateSaver::read_ahead() {
+bool StateSaver::read_ahead() {
   try {
     socket_->accept();
     // By default QEMU would stop the guest with 300 ms of its own work left. libvirt restores the
@@ -56,9 +58,7 @@ void StateSaver::read_ahead() {
       if (bytes.empty()) filter_.check_complete();
       filter_.feed(bytes);
     }
-    if (filter_.stage() != Stage::kRunning) {
-      throw Error(Error::kFailed, "QEMU stopped the guest before it was asked to");
-    }
+    return filter_.stage() == Stage::kRunning;
   } catch (const Error& error) {
     throw explain(error);
   }
@@ -72,6 +72,36 @@ void StateSaver::narrow(const Process& qemu, bool state_is_small) {
   }
 }
 
+// QEMU may stop the guest before it has heard of the limit, and answers only when it has been read.
+void StateSaver::skip_reading_ahead(const Process& qemu, bool state_is_small) {
+  try {
+    socket_->accept();
+  } catch (const Error& error) {
+    throw explain(error);
+  }
+  // The socket must be narrowed as soon as libvirtd has given it to QEMU.
+  for (const Time deadline = now() + Connection::kTimeout;;) {
+    try {
+      socket_->narrow(qemu, state_is_small ? kNarrowestSocketBytes : kNarrowSocketBytes);
+      break;
+    } catch (const Error& error) {
+      if (now() > deadline || !is_performing_after(100us)) throw explain(error);
+    }
+  }
+  std::thread([job = job_] {
+    try {
+      job->set_downtime_limit(kDowntimeLimit);
+    } catch (const Error& error) {
+      spdlog::debug("{}", error.what());
+    }
+  }).detach();
+}
+
+std::optional<Time> StateSaver::stopped_since() {
+  const std::lock_guard lock(mutex_);
+  return progress_.has_stopped ? std::optional(progress_.last_running) : std::nullopt;
+}
+
 std::optional<Time> StateSaver::catch_up(Time deadline) {
   if (!reading_.valid()) {
     progress_ = {};
@@ -83,8 +113,7 @@ std::optional<Time> StateSaver::catch_up(Time deadline) {
   };
   if (!changed_.wait_until(lock, deadline, may_stop)) return std::nullopt;
   const Progress seen = progress_;
-  lock.unlock();
-  if (seen.has_stopped || seen.has_ended) return seen.last_running;
+  if (seen.has_stopped || seen.has_ended || is_released_) return seen.last_running;
   // QEMU judges its speed by the last 100 ms, so after a wait it would go round for that long. With
   // a guest that writes faster than QEMU sends, it would never stop.
   // If QEMU stops by itself just now, the call may not return while QEMU is held.
@@ -167,7 +196,7 @@ StateSaver::State StateSaver::finish() {
     throw explain(error);
   }
   has_performed();
-  return {std::move(stream), performed_.get()};
+  return {std::move(stream), performed_.get(), filter_.run_state()};
 }
 
 // If Perform had failed first, that is why the stream has ended.
@@ -183,7 +212,10 @@ Error StateSaver::explain(const Error& error) {
 }
 
 bool StateSaver::has_performed() const {
-  if (suspending_.valid()) suspending_.wait();  // or it could pause a guest that has been resumed
+  std::unique_lock lock(mutex_);
+  const std::shared_future<void> suspending = suspending_;
+  lock.unlock();
+  if (suspending.valid()) suspending.wait();  // or it could pause a guest that has been resumed
   if (performed_.wait_for(Connection::kTimeout) != std::future_status::ready) {
     throw Error(Error::kUnknown, "libvirtd did not end the domain's migration in {}",
                 format_duration(Connection::kTimeout));

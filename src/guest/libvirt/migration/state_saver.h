@@ -19,7 +19,7 @@ namespace gangway::guest::libvirt {
 // written the last byte. So this stops reading in between, for as long as the memory is being sent.
 // The memory and the device state are then of one moment.
 //
-// Its calls are made in the order below, one at a time; the last two may overlap the others. They
+// Its calls are made in the order below, one at a time; the last four may overlap the others. They
 // block for a bounded time, and throw Error.
 class StateSaver {
  public:
@@ -29,9 +29,12 @@ class StateSaver {
   ~StateSaver() { interrupt(); }
 
   // Reads most of QEMU's first round. The guest runs on for as long as nothing more is read.
-  void read_ahead();
+  // Returns false if QEMU has stopped the guest all the same.
+  bool read_ahead();
   // Leaves the socket less room than the device state needs, so that QEMU must wait inside that.
   void narrow(const Process& qemu, bool state_is_small);
+  // In place of both, if the guest may stop at any moment from now on.
+  void skip_reading_ahead(const Process& qemu, bool state_is_small);
   // Reads on, in the background. Once QEMU has caught up with the guest's writes, this has the
   // guest stopped, and returns when. At the deadline it returns nothing, and is called again.
   std::optional<Time> catch_up(Time deadline);
@@ -40,6 +43,7 @@ class StateSaver {
   struct State {
     std::string stream;  // as StreamFilter::result()
     std::string cookie;
+    std::string run_state;  // as StreamFilter's
   };
   State finish();  // lets QEMU go on, and waits until Perform has returned
 
@@ -47,6 +51,11 @@ class StateSaver {
   void interrupt();
   // Waits for Perform. If it has succeeded, the job is still there.
   bool has_performed() const;
+  bool is_performing_after(Duration wait) const {
+    return performed_.wait_for(wait) != std::future_status::ready;
+  }
+  // From when the guest has stood still, if the stream has shown that. It does not block.
+  std::optional<Time> stopped_since();
 
  private:
   using Stage = StreamFilter::Stage;
@@ -68,7 +77,7 @@ class StateSaver {
   const std::shared_future<std::string> performed_;
   StreamFilter filter_;  // only the thread that reads uses it
 
-  std::mutex mutex_;  // for the next two
+  mutable std::mutex mutex_;  // for the next two, and for setting suspending_
   std::condition_variable changed_;
   Progress progress_;
   bool is_released_ = false;

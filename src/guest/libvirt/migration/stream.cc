@@ -296,6 +296,16 @@ void StreamFilter::check_complete() const {
   }
 }
 
+std::string StreamFilter::run_state() const {
+  // The section's name, instance and version. The length of the word follows, and then the word.
+  constexpr std::string_view kSection("\013globalstate\0\0\0\0\0\0\0\1", 20);
+  constexpr size_t kMaxWordBytes = 32;
+  const size_t at = devices_.rfind(kSection);
+  if (at == std::string::npos || devices_.size() < at + kSection.size() + 4) return "";
+  const std::string word = devices_.substr(at + kSection.size() + 4, kMaxWordBytes);
+  return plain_ascii(word.substr(0, word.find('\0')));
+}
+
 std::string StreamFilter::result() const {
   check_complete();
   std::string out = header_;

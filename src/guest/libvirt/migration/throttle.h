@@ -1,6 +1,6 @@
 #pragma once
 
-#include <condition_variable>
+#include <memory>
 #include <mutex>
 #include <thread>
 
@@ -8,31 +8,31 @@
 
 namespace gangway::guest::libvirt {
 
+// How often the threads of QEMU's virtual processors have woken, in all.
+uint64_t count_processor_turns(const Process& qemu);
+
 // Slows a QEMU guest, by holding the threads of its virtual processors for a share of every 10 ms.
 //
-// It holds them as a debugger does, so the kernel lets them go if this daemon dies. A quota in the
-// domain's cgroup would outlast the daemon, and libvirt changes none during a migration. QEMU's
-// other threads run on, so its monitor and its devices still answer. Any thread may call.
+// A small child process holds them as a debugger does, so the kernel lets them go when that ends.
+// The kernel kills it if this daemon dies, and by a timer if the throttle is not renewed. So the
+// throttle ends even if both processes are stopped. A quota in the domain's cgroup would outlast
+// the daemon, and libvirt changes none during a migration. QEMU's other threads run on, so its
+// monitor and its devices still answer. Any thread may call.
 class Throttle {
  public:
-  explicit Throttle(Process qemu) : qemu_(std::move(qemu)) {}
+  explicit Throttle(Process qemu);
   ~Throttle();
 
   // As Departure::set_throttle(). Throws Error if the threads cannot be found or held.
   void set(double share);
 
  private:
-  void run(const std::vector<pid_t>& threads);
+  struct Tracer;
 
   const Process qemu_;
-  std::mutex setting_;  // for thread_
-  std::thread thread_;
-
   std::mutex mutex_;  // for the rest
-  std::condition_variable changed_;
-  double share_ = 0;
-  Time expires_;
-  bool is_running_ = false;
+  std::unique_ptr<Tracer> tracer_;
+  std::thread parent_;  // of the child, for which it waits
 };
 
 }  // namespace gangway::guest::libvirt

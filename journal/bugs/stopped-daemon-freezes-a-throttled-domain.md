@@ -1,0 +1,7 @@
+# A stopped daemon freezes a throttled domain
+Cause: paused. State: fixed.
+
+**How it showed.** After SIGSTOP to the daemon, the domain's processors stood still for as long as it did.
+**What caused it.** The thread that held them was also the one to let the throttle expire.
+**The fix.** A child process holds them, and a timer of the kernel kills it 2 s after the last renewal. It has the loop's priority, since a throttle of 99% had held a domain for only 60 to 85% on a busy host.
+**The test.** `tests/unit/guest/throttle_test.cc::Throttling.EndsThoughWhoeverHoldsTheGuestIsStopped`

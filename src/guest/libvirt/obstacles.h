@@ -1,0 +1,19 @@
+// What keeps a domain from moving just now, apart from its definition. Any thread may call. Each
+// function returns an empty text if nothing does, and throws Error.
+#pragma once
+
+#include "guest/libvirt/connection.h"
+#include "guest/process/process_memory.h"
+
+namespace gangway::guest::libvirt {
+
+inline constexpr char kStateDirectory[] = "/run/libvirt/qemu";
+
+// What lasts until an administrator acts, so that a drain need not try again.
+std::string why_state_is_unmovable(int state, const Process& qemu);
+std::string why_blocks_are_unmovable(const ProcessMemory& memory);
+
+// What passes by itself. `xml` is the domain's. The answer holds for as long as a job does.
+std::string why_move_must_wait(const std::string& xml);
+
+}  // namespace gangway::guest::libvirt

@@ -1,0 +1,95 @@
+"""Holds a domain's move in its last rounds, and gives its guest orders."""
+
+import contextlib
+import json
+import struct
+import tomllib
+
+import libvirt
+from domains import Fleet, disk
+from gangway_lab import tables
+from gangway_lab.breakpoints import Breakpoints
+from harness import wait_for
+from virt import qemu_processes
+
+SOURCE = "r01-h01"
+# The instructions that write an order to a port, and the order.
+POWER_OFF, SLEEP = ("ba0406ef", 0x2000), ("ba0406ef", 0x2400)
+PANIC, ARM_WATCHDOG, EJECT_DIMM = ("ba0505ee", 1), ("ba4304ee", 15), ("ba140aee", 8)
+
+
+class Guest:
+    """A domain whose boot sector polls its second sector, and carries out one order from there."""
+
+    def __init__(self, fleet, name, order=POWER_OFF, more="", devices=""):
+        lab = fleet.lab
+        self.name, self._fleet, self._order = name, fleet, order[1]
+        code = (
+            "31c08ed88ec0"  # xor ax, ax; mov ds, ax; mov es, ax
+            "fbf4"  # again: sti; hlt
+            "b80102bb007eb90200ba8000cd13"  # read the second sector to 0x7e00
+            "31f68736007e85f674e6"  # take its first word into si, and leave 0; jz again
+            "b80103cd13"  # write the sector back
+            f"89f0{order[0]}ebd9"  # out port, si; jmp again
+        )
+        self._disk = lab.layout.guests / f"{name}.img"
+        sector = bytes.fromhex(code).ljust(510, b"\0") + b"\x55\xaa"
+        self._disk.write_bytes(sector.ljust(1 << 20, b"\0"))
+        # With a spec, the lab's probe in QEMU logs its runs and heeds breakpoints.
+        spec = {"seed": 1, "name": name, "number": 1, "vms": {"name": name, "memory": 32 << 20}}
+        spec["log"] = str(lab.layout.guest_log(name))
+        lab.layout.guest_spec(name).write_text(json.dumps(spec))
+        self.domain = fleet.start(SOURCE, name, more, disk(self._disk) + devices)
+        wait_for(lambda: fleet.running().get(name) == SOURCE)
+
+    def obey(self):
+        with open(self._disk, "r+b") as file:
+            file.seek(512)
+            file.write(struct.pack("<H", self._order))
+        wait_for(lambda: self._disk.read_bytes()[512:514] == b"\0\0", 120)
+
+    def has_job(self):
+        return self.domain.jobInfo()[0] != libvirt.VIR_DOMAIN_JOB_NONE
+
+    def states(self):
+        """By rack."""
+        return {host[:3]: copy.state for host, copy in self._fleet.copies(self.name).items()}
+
+    def aborts(self):
+        lines = self._fleet.log(SOURCE).splitlines()
+        return "\n".join(x for x in lines if "aborted" in x and f"guest={self.name} " in x)
+
+
+def patient_fleet(lab, hosts=(1, 2)):
+    """Its moves go on while their destination's daemon is stopped for a while."""
+    fleet = Fleet(lab, hosts)
+    for host in lab.hosts():
+        file = lab.layout.host(host).config
+        file.write_text(tables.dumps(tomllib.loads(file.read_text()) | {"failure_timeout": "30s"}))
+        lab.command("strike", "kill", host)
+    lab.command("undo", "kill")
+    return fleet
+
+
+@contextlib.contextmanager
+def after_quiet_stop(lab, name, max_pause="60s"):
+    """Starts a drain, and stops the destination's daemon. Yields the drain and that host."""
+    breakpoints = Breakpoints(lab.layout)
+    breakpoints.set(name, "stopping", None)
+    drain = lab.start_drain("r01", max_pause=max_pause)
+    wait_for(lambda: breakpoints.caught_on(name, "stopping"), 120)
+    (destination,) = set(qemu_processes(lab, name).values()) - {SOURCE}
+    lab.command("strike", "pause", destination)
+    breakpoints.release(name, "stopping", None)
+    try:
+        yield drain, destination
+    finally:
+        lab.command("undo", "pause")
+
+
+@contextlib.contextmanager
+def in_last_rounds(lab, guest, max_pause="60s"):
+    """The same, once the guest runs again and QEMU has begun its stream."""
+    with after_quiet_stop(lab, guest.name, max_pause) as held:
+        wait_for(lambda: guest.domain.jobStats().get("memory_processed"), 120)
+        yield held

@@ -1,0 +1,172 @@
+"""What a guest, QEMU and an administrator do to a domain while it is being moved."""
+
+import os
+import signal
+import threading
+import time
+
+import libvirt
+import pytest
+from domains import Fleet, disk
+from gangway_lab import processes
+from harness import needs_root, wait_for
+from last_rounds import (
+    ARM_WATCHDOG,
+    EJECT_DIMM,
+    PANIC,
+    POWER_OFF,
+    SLEEP,
+    SOURCE,
+    Guest,
+    after_quiet_stop,
+    in_last_rounds,
+    patient_fleet,
+)
+from virt import incoming_qemus_held, qemu_processes
+
+pytestmark = [needs_root, pytest.mark.long]
+
+NUMA = """<maxMemory slots='2' unit='GiB'>2</maxMemory>
+    <cpu><numa><cell cpus='0' memory='32' unit='MiB'/></numa></cpu>"""
+DIMM = """<memory model='dimm'><target><size unit='MiB'>16</size><node>0</node></target>
+    <alias name='ua-dimm'/></memory>"""
+
+
+def test_a_domain_is_not_moved_while_it_shuts_down_for_a_reboot(lab):
+    guest = Guest(Fleet(lab), "web")
+    guest.domain.reboot()
+    drain = lab.start_drain("r01")
+    wait_for(lambda: "virsh reboot" in guest.aborts() or drain.poll() is not None, 120)
+    assert guest.states()["r01"] == "running"
+    guest.obey()
+    assert drain.wait(300) == 0
+    assert guest.states() == {"r02": "running"}
+
+
+def test_libvirt_can_act_on_what_a_guest_does_in_its_last_rounds(lab):
+    fleet = patient_fleet(lab)
+    cases = {
+        "panic": (PANIC, "<on_crash>restart</on_crash>", "<panic model='isa'/>"),
+        "watchdog": (ARM_WATCHDOG, "", "<watchdog model='ib700' action='dump'/>"),
+        "poweroff": (POWER_OFF, "<on_poweroff>restart</on_poweroff>", ""),
+        "dimm": (EJECT_DIMM, NUMA, DIMM),
+    }
+    for name, case in cases.items():
+        guest = Guest(fleet, name, *case)
+        if name == "dimm":
+            guest.domain.detachDeviceAlias("ua-dimm", libvirt.VIR_DOMAIN_AFFECT_LIVE)
+        with in_last_rounds(lab, guest) as (drain, _):
+            guest.obey()
+            wait_for(lambda: not guest.has_job(), 120)
+        assert drain.wait(300) == 0
+        assert guest.states() == {"r02": "running"}
+        (host,) = fleet.copies(name)
+        assert "ua-dimm" not in fleet.domain(host, name).XMLDesc()
+        lab.gangway("uncordon", "r01")
+
+
+def test_a_domain_is_paused_afterwards_only_if_its_user_suspended_it(lab):
+    fleet = patient_fleet(lab)
+    guest = Guest(fleet, "suspended")
+    with in_last_rounds(lab, guest) as (drain, _):
+        guest.domain.suspend()
+        # The command waits for the stopped host, and the source does not.
+        cancelling = threading.Thread(target=lab.gangway, args=("drains", "cancel"))
+        cancelling.start()
+        wait_for(lambda: not guest.has_job())
+    cancelling.join()
+    drain.wait(300)
+    wait_for(lambda: not guest.has_job() and guest.states() == {"r01": "paused"}, 120)
+    lab.gangway("uncordon", "r01")
+
+    guest.domain.resume()
+    with in_last_rounds(lab, guest) as (drain, _):
+        guest.domain.suspend()
+    assert drain.wait(300) == 0
+    assert guest.states() == {"r02": "paused"}
+    lab.gangway("uncordon", "r01")
+
+    # All of this machine's stream fits in the socket, so QEMU stops the guest by itself.
+    name = "tiny"
+    fleet.connection(SOURCE).defineXML(
+        f"""<domain type='qemu'><name>{name}</name><memory unit='MiB'>16</memory>
+        <os><type arch='x86_64' machine='microvm'>hvm</type></os>
+        <devices><memballoon model='none'/><controller type='usb' model='none'/></devices></domain>"""
+    ).create()
+    wait_for(lambda: fleet.running().get(name) == SOURCE)
+    fleet.drain("r01")
+    assert [copy.state for copy in fleet.copies(name).values()] == ["running"]
+
+
+def test_a_guest_whose_memory_qemu_skips_runs_through_its_last_rounds(lab):
+    fleet = patient_fleet(lab)
+    pluggable = """<memory model='virtio-mem'><target><size unit='MiB'>224</size><node>0</node>
+        <block unit='MiB'>2</block><requested unit='MiB'>0</requested></target></memory>"""
+    guest = Guest(fleet, "web", more=NUMA.replace("'32'", "'256'"), devices=pluggable)
+    with after_quiet_stop(lab, "web") as (drain, _):
+        time.sleep(2)  # QEMU would have stopped it by now
+    assert drain.wait(300) == 0
+    assert guest.states() == {"r02": "running"}
+
+
+def test_the_dry_run_and_the_doctor_name_the_domains_that_a_drain_refuses(lab):
+    fleet = Fleet(lab, hosts=(2, 2))
+    guest = Guest(fleet, "asleep", SLEEP)
+    with incoming_qemus_held(lab) as is_held:
+        drain = lab.start_drain("r01")
+        wait_for(is_held, 120)
+        guest.obey()
+        wait_for(lambda: guest.states()["r01"] == "suspended", 120)
+    assert drain.wait(300) == 3
+    assert "went to sleep" in guest.aborts()
+    assert "suspended itself" in fleet.drain("r01", "--dry-run", status=3)
+    assert "suspended itself" in lab.gangway("doctor", "r01", status=3).stdout
+    guest.domain.pMWakeup()
+    wait_for(lambda: guest.states()["r01"] == "running", 120)
+    fleet.drain("r01", "--dry-run")
+    guest.domain.destroy()
+    lab.gangway("uncordon", "r01")
+
+    # QEMU 7.2 crashes if it must save a domain whose first disks are inactive.
+    images = [lab.layout.guests / name for name in ("first", "second")]
+    for image in images:
+        image.write_bytes(bytes(1 << 16))
+    fleet.start(SOURCE, "web", devices=disk(images[0])).suspend()
+    fleet.wait_until_listed({"web": SOURCE})
+    fleet.drain("r01")
+    lab.gangway("uncordon", "r01")
+    host = fleet.running()["web"]
+    fleet.domain(host, "web").attachDevice(disk(images[1]).replace("vda", "vdb"))
+    foretold = lab.start_drain("r02", "--dry-run").wait(300)
+    assert lab.start_drain("r02").wait(300) == foretold
+    assert [copy.state for copy in fleet.copies("web").values()] == ["paused"]
+
+
+def test_a_pause_that_qemu_begins_while_a_round_is_stuck_is_ended(lab):
+    fleet = patient_fleet(lab)
+    guest = Guest(fleet, "web")
+    (qemu,) = qemu_processes(lab, "web")
+    with in_last_rounds(lab, guest, max_pause="5s") as (drain, destination):
+        time.sleep(1)  # or QEMU may be stopped before its stream has been read ahead
+        os.kill(qemu, signal.SIGSTOP)
+    # The source asks for the pause, and sends more rounds while it waits for QEMU.
+    holds = lab.layout.host(SOURCE).run_dir.glob
+    wait_for(lambda: list(holds("*/hold")) or guest.aborts(), 120)
+    lab.command("strike", "pause", destination)
+    with open(f"/proc/{qemu}/mem", "r+b", buffering=0) as memory:
+        memory.seek(max(processes.ram_blocks(qemu), key=len)[16 << 20])
+        memory.write(b"written")
+    time.sleep(1)  # for the next round to find that page
+    os.kill(qemu, signal.SIGCONT)
+    wait_for(lambda: lab.log("web")[-1]["event"] == "pause" or guest.aborts(), 120)
+    wait_for(lambda: lab.log("web")[-1]["event"] != "pause", 120)
+    lab.command("undo", "pause")
+    assert drain.wait(300) == 0
+    assert guest.states() == {"r02": "running"}
+    lines = lab.log("web")
+    pauses = [
+        b["monotonic_ns"] - a["monotonic_ns"]
+        for a, b in zip(lines, lines[1:])
+        if a["event"] == "pause"
+    ]
+    assert max(pauses) < 20e9  # the destination counts as failed only after 30 s

@@ -10,7 +10,8 @@ Every node was its own process, at loads of 10 to 110 on 32 cores. [The checker'
 - Campaigns of `check`: `small` and `commits` 3321; `starts`, `unread` and `writers` 3341. None objected.
 - Runs 3301, 3311 and 3321 used the recorders as they were before this check. The others had the lab's new witness for domains. By hand, one domain's export matched that hash; no campaign happened to export a domain.
 
-In all: 63717 requests, 108 drains, 266 faults, 711 commits. A whole check is about 50 minutes of one lab on a busy machine.
+In all: 63717 requests, 108 drains, 266 faults, 711 commits. `domains` 3341 ended later, and is in none of these counts: 7426 requests, 21 drains, 47 faults, and no objection.
+A whole check is about 50 minutes of one lab on a busy machine.
 
 ## What the records showed
 

@@ -104,10 +104,31 @@ void LibvirtHosts::want(const std::string& guest, Time since) {
   }
 }
 
+// Takes the next guests to ask about. A host chooses its domains' needs, so each owner gets only a
+// part of a turn, and cannot keep the others' domains waiting.
+Names LibvirtHosts::take_turn() {
+  constexpr size_t kBytesEach = 16 * kKiB;
+  constexpr size_t kCostOfCpu = kKiB;   // libvirt takes milliseconds for one
+  std::map<std::string, size_t> spent;  // by owner
+  std::set<std::string_view> needs;
+  Names turn;
+  std::erase_if(wanted_, [&](const std::string& name) {
+    const proto::GuestRecord* guest = records_.ledger.guests.find(name);
+    if (guest == nullptr) return true;
+    size_t& bytes = spent[guest->owner()];
+    if (bytes >= kBytesEach) return false;
+    for (const std::string& need : guest->definition().libvirt().needs()) {
+      if (needs.insert(need).second) bytes += need.size() + (ledger::is_cpu(need) ? kCostOfCpu : 0);
+    }
+    return turn.insert(name).second;
+  });
+  return turn;
+}
+
 Task<> LibvirtHosts::ask_for_wanted() {
   co_await sleep(1ms);  // the rest of this step's wishes go with the first
   while (!wanted_.empty() && !term_.over()) {
-    asking_ = std::exchange(wanted_, {});
+    asking_ = take_turn();
     co_await try_await(ask_about({asking_.begin(), asking_.end()}));
     asking_.clear();
   }

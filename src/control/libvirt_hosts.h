@@ -70,6 +70,7 @@ class LibvirtHosts {
   };
 
   Task<std::vector<proto::LibvirtAnswer>> ask(const Names& hosts, proto::AskLibvirt question);
+  Names take_turn();
   Task<> ask_for_wanted();
   bool has_libvirt(const std::string& host) const;
 

@@ -22,7 +22,7 @@ bool same(const RackSpec& a, const RackSpec& b) {
   const auto same_gang = [](const proto::Gang& x, const proto::Gang& y) {
     return x.id() == y.id() && x.cpu_cores() == y.cpu_cores();
   };
-  return a.cap == b.cap && a.cordoned == b.cordoned &&
+  return a.cap == b.cap && a.cordoned == b.cordoned && a.senders == b.senders &&
          std::ranges::equal(a.gangs, b.gangs, same_gang) &&
          std::ranges::equal(a.orders, b.orders, same_id);
 }
@@ -147,6 +147,7 @@ proto::SyncRack RackLinks::compose(Link& link) const {
   sync_request.mutable_gangs()->Add(link.spec.gangs.begin(), link.spec.gangs.end());
   sync_request.mutable_orders()->Add(link.spec.orders.begin(), link.spec.orders.end());
   sync_request.mutable_cordoned()->Add(link.spec.cordoned.begin(), link.spec.cordoned.end());
+  sync_request.mutable_senders()->Add(link.spec.senders.begin(), link.spec.senders.end());
   sync_request.set_unordered_bytes(link.spec.unordered_bytes);
   for (size_t n = 0; n < kReconcileRequestsPerSync && !link.to_reconcile.empty(); ++n) {
     const auto [host, guest] = link.to_reconcile.extract(link.to_reconcile.begin()).value();

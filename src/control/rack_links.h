@@ -15,7 +15,8 @@ struct RackSpec {
   uint64_t cap = 0;
   std::vector<proto::Gang> gangs;
   std::vector<proto::MoveOrder> orders;
-  Names cordoned;  // these two as in proto::SyncRack
+  Names senders;  // these three as in proto::SyncRack
+  Names cordoned;
   double unordered_bytes = 0;
 };
 

@@ -51,6 +51,10 @@ ResidentId LocalPageStore::add_resident(std::shared_ptr<ResidentMemory> memory) 
   return residents_.size();
 }
 
+TenantId LocalPageStore::id_of_tenant(std::string_view tenant) {
+  return tenants_.try_emplace(std::string(tenant), tenants_.size()).first->second;
+}
+
 void LocalPageStore::add(LogIndex& index, vault::Extent extent, const vault::Frame::Label& label) {
   check_on_loop();
   const SharedFingerprints fingerprints = share_fingerprints(label.fingerprints);
@@ -61,8 +65,15 @@ void LocalPageStore::add(LogIndex& index, vault::Extent extent, const vault::Fra
 
 void LocalPageStore::add_own(const std::shared_ptr<vault::Log>& log, vault::Extent extent,
                              const vault::Frame::Label& label, std::span<const page::Hashes> hashes,
-                             ResidentId resident, std::span<const PageNumber> pages) {
+                             ResidentId resident, std::span<const PageNumber> pages,
+                             TenantId tenant) {
   if (!own_log_) own_log_.emplace(log);
+  for (size_t slot = 0; tenants_.size() > 1 && slot < label.fingerprints.size(); ++slot) {
+    const auto old = own_entry(label.fingerprints[slot]);
+    if (old && tenant_of_frame_[old->frame] != tenant)
+      displaced_[{label.fingerprints[slot], tenant_of_frame_[old->frame]}] = *old;
+  }
+  tenant_of_frame_.push_back(tenant);
   add(*own_log_, extent, label);
   std::vector<Own>& own = own_.emplace_back(hashes.size());
   for (size_t slot = 0; slot < own.size(); ++slot)
@@ -90,11 +101,20 @@ void LocalPageStore::prefetch(page::Fingerprint fingerprint) const {
 }
 
 LocalPageStore::Found LocalPageStore::find(page::Fingerprint fingerprint) {
-  if (const auto entry = own_entry(fingerprint)) {
-    return {true, own_log_->is_whole(*entry) ? own_log_->location(*entry) : vault::Location()};
-  }
+  if (own_entry(fingerprint)) return {true};
   const ResidentPageRef* ref = has_resident_pages_ ? resident_pages_.find(fingerprint) : nullptr;
   return {.is_fast = ref != nullptr && ref->resident != 0};
+}
+
+LocalPageStore::Stored LocalPageStore::find_stored(page::Fingerprint fingerprint,
+                                                   TenantId tenant) const {
+  std::optional<LogIndex::Entry> entry = own_entry(fingerprint);
+  if (entry && tenant_of_frame_[entry->frame] != tenant) {
+    const auto older = displaced_.find(std::pair(fingerprint, tenant));
+    entry = older != displaced_.end() ? std::optional(older->second) : std::nullopt;
+  }
+  if (!entry || !own_log_->is_whole(*entry)) return {};
+  return {own_log_->location(*entry), own_[entry->frame][entry->slot].tag};
 }
 
 void LocalPageStore::prefetch_other_logs(page::Fingerprint fingerprint) const {
@@ -106,8 +126,10 @@ bool LocalPageStore::has_in_other_log(page::Fingerprint fingerprint) const {
       other_logs_, [&](const LogIndex& log) { return log.find(fingerprint).has_value(); });
 }
 
-void LocalPageStore::evict(page::Fingerprint fingerprint) {
-  if (own_log_) own_log_->erase(fingerprint);
+void LocalPageStore::evict(page::Fingerprint fingerprint, TenantId tenant) {
+  displaced_.erase(std::pair(fingerprint, tenant));
+  const auto entry = own_entry(fingerprint);
+  if (entry && tenant_of_frame_[entry->frame] == tenant) own_log_->erase(fingerprint);
 }
 
 std::optional<LogIndex::Entry> LocalPageStore::own_entry(page::Fingerprint fingerprint) const {
@@ -125,7 +147,7 @@ LocalPageStore::ResidentPageRef* LocalPageStore::find_resident(page::Fingerprint
   return ref != nullptr && ref->resident != 0 ? ref : nullptr;
 }
 
-std::pair<LogIndex*, vault::Location> LocalPageStore::find_stored(page::Fingerprint fingerprint) {
+std::pair<LogIndex*, vault::Location> LocalPageStore::find_in_logs(page::Fingerprint fingerprint) {
   if (const auto entry = own_entry(fingerprint)) {
     return {&*own_log_, own_log_->location(*entry)};
   }
@@ -147,7 +169,7 @@ Task<std::vector<VerifiedPages>> LocalPageStore::read(
     for (const uint32_t i : std::exchange(reading.unresolved, {})) {
       if (find_resident(fingerprints[i]) != nullptr) {
         in_memory.push_back(i);
-      } else if (const auto [log, location] = find_stored(fingerprints[i]); log != nullptr) {
+      } else if (const auto [log, location] = find_in_logs(fingerprints[i]); log != nullptr) {
         in_logs[log].first.push_back(i);
         in_logs[log].second.push_back(location);
       }

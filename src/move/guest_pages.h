@@ -29,6 +29,7 @@ class GuestSink : public transfer::PageSink {
       : guest_(std::move(local_guest)) {}
 
   std::string_view isolated_tenant() const override { return guest_->isolated_tenant(); }
+  std::string_view tenant() const override { return guest_->definition().tenant(); }
   const page::DigestTable& table() const override { return guest_->table(); }
   void write(std::span<const PageNumber> pages, Bytes bytes,
              std::span<const page::Hashes> hashes) override;

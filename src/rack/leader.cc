@@ -242,6 +242,7 @@ proto::RackReport Leader::sync_rack(const proto::SyncRack& request, net::Connect
   }
   coordinator_term_ = request.term();
   uplink_->set_cap(request.cap_bits_per_second(), !request.gangs().empty());
+  uplink_->set_senders({request.senders().begin(), request.senders().end()});
   proto::RackView next = view_;
   next.set_cap_bits_per_second(request.cap_bits_per_second());
   *next.mutable_gangs() = request.gangs();

@@ -120,6 +120,8 @@ Task<proto::Grant> Uplink::ask(proto::AskGrant request, net::ConnectionPtr asker
   const auto self = shared_from_this();
   if (!request.to_rack().empty()) check_name("a rack", request.to_rack());
   const Direction direction = direction_of(*asker);
+  Semaphore::Permit turn;
+  if (direction == kIn) turn = co_await await_turn(*asker);
   uint64_t bytes = std::min(request.bytes(), budgets_[direction].largest_grant());
   const std::shared_ptr<const int> asks = count_ask(request.move());
   request.clear_move();
@@ -133,13 +135,17 @@ Task<proto::Grant> Uplink::ask(proto::AskGrant request, net::ConnectionPtr asker
     waited_ +=
         std::chrono::microseconds(std::min<uint64_t>(inbound.waited_us(), 1'000'000)) / *asks;
   }
-  for (const Direction either : {kOut, kIn}) charge(either, kGrantFee);
+  for (const Direction either : {kOut, kIn}) charge_for(*asker, either, kGrantFee);
 
   proto::Grant grant = co_await take(direction, bytes, request.urgency(), request.priority());
   grant.set_idle_percent(std::min(grant.idle_percent(), idle_inbound));
   if (direction == kOut) waited_ += std::chrono::microseconds(grant.waited_us()) / *asks;
   Outstanding& total = account_of(asker).by_rack[request.to_rack()];
   total.bytes += grant.bytes();
+  if (direction == kIn) {
+    strangers_.note_grant(asker->peer().rack, grant.bytes(), budgets_[kIn].bytes_per_second(),
+                          now());
+  }
   total.other_leader = outstanding.other_leader;
   if (const auto other = outstanding.other_leader.lock(); other && grant.bytes() < bytes) {
     proto::ReleaseGrant unused;  // the cap has just been lowered
@@ -148,6 +154,23 @@ Task<proto::Grant> Uplink::ask(proto::AskGrant request, net::ConnectionPtr asker
     other->tell(unused);
   }
   co_return grant;
+}
+
+// For another rack's ask. The permit is null unless that rack is a stranger.
+Task<Semaphore::Permit> Uplink::await_turn(const net::Connection& asker) {
+  constexpr Duration kLookAgain = 100ms;
+  const std::string rack = asker.peer().rack;
+  strangers_.note_ask(rack, now());
+  if (!strangers_.contains(rack)) co_return nullptr;
+  Semaphore::Permit permit = co_await strangers_asking_[rack].acquire();
+  while (!stopped_ && strangers_.contains(rack)) {
+    if (!asker.is_open()) throw Error(Error::kUnknown, "the connection was closed");
+    const Time turn = strangers_.next_turn(rack, budgets_[kIn].bytes_per_second(), now());
+    if (turn <= now()) break;
+    co_await changed_.wait(std::min(turn, now() + kLookAgain));
+  }
+  if (!strangers_.contains(rack)) permit.reset();
+  co_return permit;
 }
 
 // Returns the number of the move's open asks. This one is among them until the result is dropped.
@@ -195,17 +218,24 @@ Task<net::ConnectionPtr> Uplink::reach_leader_of(const std::string& rack) {
 void Uplink::release(const proto::ReleaseGrant& report, const net::ConnectionPtr& asker) {
   OutstandingByRack& account = account_of(asker).by_rack;
   const auto outstanding = account.find(report.to_rack());
-  if (outstanding != account.end())
-    release_outstanding(direction_of(*asker), outstanding->second, report);
+  if (outstanding != account.end()) release_outstanding(*asker, outstanding->second, report);
 }
 
-void Uplink::release_outstanding(Direction direction, Outstanding& outstanding,
+void Uplink::charge_for(const net::Connection& asker, Direction direction, uint64_t bytes) {
+  if (direction_of(asker) == kIn)
+    bytes = strangers_.believe(asker.peer().rack, bytes, budgets_[kIn].bytes_per_second(), now());
+  charge(direction, bytes);
+}
+
+void Uplink::release_outstanding(const net::Connection& asker, Outstanding& outstanding,
                                  proto::ReleaseGrant report) {
+  const Direction direction = direction_of(asker);
   report.set_delivered(std::min(report.delivered(), outstanding.bytes));
   outstanding.bytes -= report.delivered();
   budgets_[direction].release(report.delivered(), now());
-  charge(direction, report.extra());
-  charge(direction == kOut ? kIn : kOut, report.returned());
+  if (direction == kIn) strangers_.note_release(asker.peer().rack, report.delivered());
+  charge_for(asker, direction, report.extra());
+  charge_for(asker, direction == kOut ? kIn : kOut, report.returned());
   if (const auto other = outstanding.other_leader.lock()) other->tell(report);
   changed_.notify();
 }
@@ -273,7 +303,7 @@ Uplink::Account& Uplink::account_of(const net::ConnectionPtr& asker) {
         proto::ReleaseGrant all;
         all.set_to_rack(rack);
         all.set_delivered(outstanding.bytes);
-        self->release_outstanding(self->direction_of(*asker), outstanding, all);
+        self->release_outstanding(*asker, outstanding, all);
       }
       self->accounts_.erase(asker);
     });

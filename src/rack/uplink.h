@@ -4,6 +4,7 @@
 
 #include "ledger/client/client.h"
 #include "rack/budget.h"
+#include "rack/strangers.h"
 
 namespace gangway::rack {
 
@@ -24,6 +25,7 @@ class Uplink : public std::enable_shared_from_this<Uplink> {
   void stop_granting() { begins_ = Time::max(); }  // for good; those who ask wait until stop()
 
   void set_cap(uint64_t bits_per_second, bool busy);
+  void set_senders(std::set<std::string> racks) { strangers_.set_senders(std::move(racks)); }
   void recheck_leadership();  // something suggests that there is a new leader: find out now
 
   // From a host of this rack, for sending; or from another rack's leader, for receiving.
@@ -70,12 +72,14 @@ class Uplink : public std::enable_shared_from_this<Uplink> {
                           double priority = 0);
   Task<uint64_t> take_for_call(Direction direction, uint64_t bytes, net::ConnectionPtr asker);
   void release_of_call(Direction direction, uint64_t bytes, Account& account);
+  Task<Semaphore::Permit> await_turn(const net::Connection& asker);
   Task<proto::Grant> take_inbound(const proto::AskGrant& request, Outstanding& outstanding);
   Task<net::ConnectionPtr> reach_leader_of(const std::string& rack);
   std::shared_ptr<const int> count_ask(uint64_t move);
   Direction direction_of(const net::Connection& asker) const;
   Account& account_of(const net::ConnectionPtr& asker);
-  void release_outstanding(Direction direction, Outstanding& outstanding,
+  void charge_for(const net::Connection& asker, Direction direction, uint64_t bytes);
+  void release_outstanding(const net::Connection& asker, Outstanding& outstanding,
                            proto::ReleaseGrant report);
 
   net::Network& network_;
@@ -95,6 +99,8 @@ class Uplink : public std::enable_shared_from_this<Uplink> {
   CondVar changed_;
   std::map<net::ConnectionPtr, Account> accounts_;
   Semaphore gathering_;  // a call needs all of its grants at once, so only one gathers them
+  Strangers strangers_;
+  std::map<std::string, Semaphore> strangers_asking_;  // by rack: each has one ask in the queue
   std::map<std::string, OtherLeader> other_leaders_;
   Duration waited_{};
   std::map<uint64_t, int> asking_;  // by move: it asks once for each of its connections

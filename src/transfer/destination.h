@@ -13,6 +13,7 @@ struct Destination {
   const std::shared_ptr<dedup::DedupSession> session;
   PageSink& sink;
   const dedup::ResidentId resident;  // of the sink
+  const dedup::TenantId tenant;
   replication::ImageBuilder image;
   const net::ConnectionPtr source;
   const std::string label;  // for logs

@@ -58,7 +58,7 @@ void PagePlacer::record(const Written& written, PulledSize size) {
   const std::vector<PageNumber> numbers = select(offer_.pages, pages.which);
   if (session.is_sharing()) {
     session.store().add_own(writer.log(), extent, written.label, pages.hashes,
-                            destination_.resident, numbers);
+                            destination_.resident, numbers, destination_.tenant);
   }
   for (size_t k = 0; k < pages.size(); ++k) {
     destination_.image.set(numbers[k], vault::Location::in(extent, k),

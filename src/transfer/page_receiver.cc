@@ -11,6 +11,7 @@ PageReceiver::PageReceiver(std::shared_ptr<dedup::DedupSession> session, PageSin
     : destination_{.session = session,
                    .sink = sink,
                    .resident = session->store().add_resident(sink.as_resident()),
+                   .tenant = session->store().id_of_tenant(sink.tenant()),
                    .image = {session->writer(), sink.table().size()},
                    .source = std::move(source),
                    .label = std::move(label)},

@@ -12,6 +12,8 @@ class PageSink {
 
   // Empty if its pages may be shared with other tenants.
   virtual std::string_view isolated_tenant() const = 0;
+  // Its image uses only frames that were written for this tenant.
+  virtual std::string_view tenant() const { return isolated_tenant(); }
   // The hashes of what has been written. Any thread may read those of pages that it alone writes.
   virtual const page::DigestTable& table() const = 0;
 

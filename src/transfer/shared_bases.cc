@@ -9,8 +9,6 @@ using dedup::VerifiedPages;
 Task<std::optional<SharedBases>> fetch_shared_bases(Destination& destination,
                                                     const proto::Pulled& pulled,
                                                     Priority priority) {
-  // A source in this rack could name a neighbour's page as a base, and have it copied.
-  if (destination.is_within_rack()) throw Error(Error::kInvalid, "it used another guest's page");
   const proto::SimilarPages& layout = pulled.similar();
   dedup::DedupSession& session = *destination.session;
   const page::Fingerprinter fingerprinter =

@@ -105,7 +105,9 @@ def test_a_trial_moves_only_its_own_domain_and_leaves_nothing(lab):
         wait_for(lambda: not status(lab)["open_drains"])
         assert not any(host["cordoned"] for host in status(lab)["hosts"])
 
-    assert all(host["platform"]["qemu"] for host in doctor(lab)["hosts"])
+    checkup = doctor(lab)
+    assert all(host["platform"]["qemu"] for host in checkup["hosts"])
+    assert found(checkup, "WARNING", "confinement")  # the lab has no security driver
     hasty = lab.gangway("doctor", "--max-pause", "1ms", status=3).stdout
     assert "would leave the guest behind" in hasty and "linux-0001" in hasty
     trial = doctor(lab, "--trial", "r01-h01", "r02-h02")

@@ -206,3 +206,27 @@ def test_what_virt_install_makes_moves_and_the_rest_needs_leave(lab, fleet):
     fleet.configure([VICTIM], "guests", allow=[str(image), "devices/interface[user]"])
     fleet.drain("r01")
     assert fleet.copies("ordinary") == fleet.copies("slirp") == {VICTIM: RUNNING}
+
+
+@pytest.mark.long
+def test_a_domain_takes_neither_the_definition_nor_the_disk_of_another(lab, fleet):
+    image = lab.layout.guests / "stopped.img"
+    image.write_text("precious" * 64)
+    stopped = fleet.connection(VICTIM).defineXML(xml("stopped", ROOM, disk(image)))
+    serial = f"<serial type='file'><source path='{image}' append='on'/></serial>"
+    fleet.start(HOSTILE, "writer", devices=serial)
+    fleet.start(HOSTILE, "stopped", f"<uuid>{stopped.UUIDString()}</uuid>")
+    fleet.wait_until_listed({"writer": HOSTILE, "stopped": HOSTILE})
+
+    plan = json.loads(fleet.drain("r01", "--dry-run", "--json", status=3))
+    assert '"replace-definitions"' in {m["guest"]: m["refused"] for m in plan["moves"]}["stopped"]
+    lab.gangway("drain", "r01", "--max-pause", "60s", "--detach")
+    wait_for(lambda: "is a disk of this host's domain stopped" in fleet.log(HOSTILE))
+    fleet.domain(HOSTILE, "writer").destroy()
+    lab.gangway("drains", "watch", status=3)
+    assert ROOM in stopped.XMLDesc(2) and not stopped.isActive()
+
+    # A site that defines its domains on several hosts says so.
+    fleet.configure([VICTIM], "guests", allow=["replace-definitions"])
+    fleet.drain("r01")
+    assert fleet.copies("stopped") == {VICTIM: RUNNING}

@@ -286,6 +286,9 @@ void Dispatcher::add_specs(std::map<std::string, RackSpec>& specs) const {
     const uint64_t cap = state_.record.cap_bits_per_second();
     spec.cap = spec.cap == 0 ? cap : std::min(spec.cap, cap);
     spec.gangs.push_back(state_.record.gang());
+    for (const auto& [sender, source] : state_.sources) {
+      if (sender != rack) spec.senders.insert(sender);
+    }
   }
   // Drains that leave the same rack take turns in its list.
   for (const auto& [rack, source] : state_.sources) {

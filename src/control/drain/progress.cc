@@ -9,6 +9,7 @@ namespace {
 constexpr size_t kMaxStragglers = 8;
 // The summary must fit in one record of the store.
 constexpr size_t kMaxRefusals = 2000;
+constexpr size_t kWholeRefusalBytes = 128 * kKiB;  // later ones are cut short
 constexpr int kMaxSlowHosts = 256;
 
 bool has_stalled(const DrainState& state) {
@@ -71,6 +72,7 @@ std::vector<const proto::GuestRecord*> uncommitted(const DrainState& state) {
 void add_guests(const DrainState& state, api::Drain& progress) {
   auto& totals = *progress.mutable_moves();
   std::vector<api::Straggler> stragglers;
+  size_t refusal_bytes = 0;
   for (const auto& [name, entry] : state.guests) {
     if (entry.stage == Stage::kGone || state.cluster.records.uncommitted().contains(name)) continue;
     api::Straggler straggler = describe(state, entry);
@@ -81,7 +83,9 @@ void add_guests(const DrainState& state, api::Drain& progress) {
     }
     if (!refusal.empty()) {
       totals.set_refused(totals.refused() + 1);
-      straggler.set_reason(refusal);
+      // Hosts write these texts, and they go into the drain's record.
+      const bool is_over = (refusal_bytes += refusal.size()) > kWholeRefusalBytes;
+      straggler.set_reason(is_over ? excerpt(refusal) : refusal);
       if (totals.refused() <= kMaxRefusals) *progress.add_refusals() = std::move(straggler);
     } else if (entry.stage == Stage::kMoving || !straggler.reason().empty()) {
       stragglers.push_back(std::move(straggler));

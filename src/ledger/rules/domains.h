@@ -48,4 +48,7 @@ inline bool is_trial(const proto::GuestDefinition& guest) {
          guest.tenant() == guest.name();
 }
 
+// Whether a need is for a CPU. Those are costly to answer, so a domain may have only one.
+bool is_cpu(const std::string& need);
+
 }  // namespace gangway::ledger

@@ -38,6 +38,7 @@ Task<bool> check_mark(Ledger& ledger, const net::Identity& caller, const proto::
       dispute.set_rack(caller.rack);
       *dispute.mutable_mark() = mark;
       ledger.disputes.put(update.transaction, caller.name, revision, dispute);
+      ledger.shares.charge(caller.name, update.transaction);
     }
   });
   co_return included || accepted;

@@ -6,6 +6,7 @@
 
 #include "ledger/rules/guests.h"
 #include "ledger/server/watch_cache.h"
+#include "ledger/server/write_shares.h"
 #include "proto/domains.pb.h"
 
 namespace gangway::ledger {
@@ -32,6 +33,7 @@ class Ledger {
   etcd::Client& etcd;  // transactions go through `lineage`
   Lineage lineage{etcd};
   WatchCache cache{etcd, lineage};
+  WriteShares shares;
   Table<proto::GuestRecord> guests{cache, "guests"};
   Table<proto::MoveRecord> moves{cache, "moves"};  // by move_name()
   Table<proto::HostRecord> hosts{cache, "hosts"};

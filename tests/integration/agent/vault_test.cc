@@ -45,6 +45,24 @@ class Vaults : public testing::Test {
   SmallCluster cluster_{{"a1", "b1", "b2"}};
 };
 
+// Whoever is given an image gets all of each frame that it uses.
+TEST_F(Vaults, ShareFramesOnlyWithinATenant) {
+  constexpr size_t kPages = 64;
+  auto stores = [&, size = uint64_t{0}](const std::string& tenant) mutable {
+    auto& guest = cluster_.boot("a1", pages_from(1, kPages));
+    cluster_.ledger.guests[guest.name].mutable_definition()->set_tenant(tenant);
+    EXPECT_EQ(cluster_.move(guest, "b1").outcome(), MoveRecord::COMMITTED);
+    const uint64_t before =
+        std::exchange(size, cluster_.ledger.guests[guest.name].image().manifest());
+    return vault::Extent{size}.offset() - vault::Extent{before}.offset() >= kPages * kPageSize;
+  };
+  EXPECT_TRUE(stores("bank"));
+  EXPECT_TRUE(stores("shop"));
+  EXPECT_FALSE(stores("bank"));
+  EXPECT_FALSE(stores("shop"));
+  EXPECT_EQ(cluster_.arrivals('b'), kPages);
+}
+
 TEST_F(Vaults, RevealNoPageNoNameAndNoKey) {
   constexpr size_t kPages = 20;
   auto& guest = cluster_.boot("a1", pages_from(1, kPages));

@@ -358,6 +358,31 @@ TEST_F(ServiceTest, ATakeoverNoticeStandsOnlyUntilTheLeaderIsConfirmed) {
   });
 }
 
+TEST_F(ServiceTest, AHostsWritesUseUpItsOwnShareAndNoOther) {
+  run([&]() -> Task<> {
+    co_await prepare();
+    Client* flooder = co_await host("flooder", {0});
+    ChangeGuest change;
+    change.set_guest("flood");
+    ChangeGuest::TakeUp& request = *change.mutable_take_up();
+    request.set_boot_id("boot");
+    request.set_saved(std::string(32 * kKiB, 'x'));
+    request.mutable_definition()->set_name("flood");
+    request.mutable_definition()->set_memory_bytes(kPageSize);
+    request.mutable_definition()->mutable_libvirt()->set_name("flood");
+    request.mutable_definition()->mutable_libvirt()->set_uuid(
+        "00000000-0000-0000-0000-000000000001");
+    for (int i = 0; i < 200; ++i) {
+      const auto record = co_await settle([&] { return flooder->change(change); });
+      request.set_previous_instance(record->instance());
+    }
+    etcd::Transaction whole_share;
+    whole_share.writes["k"] = std::string(24 * kMiB - 100 * kKiB, 'x');
+    EXPECT_THROW(ledger().shares.charge("flooder", whole_share), Error);
+    EXPECT_NO_THROW(ledger().shares.charge("source", whole_share));
+  });
+}
+
 TEST_F(ServiceTest, ADeposedCoordinatorCannotWrite) {
   run([&]() -> Task<> {
     co_await prepare();

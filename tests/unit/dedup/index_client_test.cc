@@ -40,5 +40,16 @@ TEST(IndexClient, SendsAnUrgentClaimPastRoundsThatAreWaiting) {
   result_of(bulk.join());
 }
 
+TEST(RackPeers, NameNoServerOnceALeaderHasEmptiedTheViewUnderItsOldId) {
+  Loopback loopback;
+  proto::RackView view;
+  view.add_hosts()->set_name("h1");
+  CondVar changed;
+  RackPeers peers(loopback.join({"h1", net::Identity::Role::kHost, "r1"}), view, changed);
+  EXPECT_EQ(peers.server_of(0), 0);
+  view.clear_hosts();
+  EXPECT_THROW(peers.server_of(0), Error);
+}
+
 }  // namespace
 }  // namespace gangway::dedup

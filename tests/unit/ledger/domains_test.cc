@@ -52,6 +52,21 @@ TEST(Domains, AreFoundFirstAndRunOnlyOnceTheirHostHasConfirmedIt) {
   EXPECT_EQ(running.starting(), GuestRecord::RUNNING);
 }
 
+TEST(Domains, HaveOnlyNamesAndUuidsThatEveryReaderTakesAlike) {
+  for (const ChangeGuest& change :
+       {request("", "000000-0000000-0000-0000-00000000001"),
+        request(R"(definition { libvirt { name: 'neighbour.pid\0' } })"),
+        request("definition { libvirt { needs: ['cpu a', ' cpu b'] } }")}) {
+    EXPECT_THROW(by("a", nullptr, change), Error);
+  }
+}
+
+TEST(Domains, AreNotStartedElsewhereBecauseTheirHostSaysThatTheyDied) {
+  const GuestRecord guest = on_a();
+  const auto died = with(ChangeGuest(), "report { what: DIED instance: 1 boot_id: 'boot' }");
+  EXPECT_TRUE(by("a", &guest, died).empty());
+}
+
 TEST(Domains, LateMessagesChangeNothing) {
   const GuestRecord guest = on_a();
   EXPECT_TRUE(by("a", nullptr, request("boot_id: 'earlier'")).empty());

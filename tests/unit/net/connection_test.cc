@@ -2,6 +2,7 @@
 
 #include <openssl/ssl.h>
 
+#include "net/resolve.h"
 #include "net/tls_stream.h"
 #include "proto/move.pb.h"
 #include "support/loopback.h"
@@ -134,6 +135,28 @@ TEST_F(Connections, WithLanesCountAsOne) {
   EXPECT_FALSE((*seen.begin())->is_open());
   result_of(connection->watch());
   for (const Connection* lane : used) EXPECT_FALSE(lane->is_open());
+}
+
+TEST_F(Connections, CanBePacedAfterOneOfTheirLanes) {
+  struct Unlimited : Pacer {
+    Task<size_t> acquire(size_t wanted) override { co_return wanted; }
+    void delivered(size_t, size_t, size_t) override {}
+    void close() override {}
+  };
+  const ConnectionPtr connection = dial(client_);
+  result_of(client_.lanes().widen(connection, server_.address()));
+  connection->bulk_lane().pace_with(std::make_shared<Unlimited>());
+  connection->pace_with(std::make_shared<Unlimited>());
+  EXPECT_NO_THROW(result_of(connection->call<BeginMove>(numbered(1))));
+}
+
+TEST_F(Connections, AreMadeToNamesToo) {
+  const std::string& address = server_.address();
+  const auto found =
+      result_of(resolve("localhost" + address.substr(address.rfind(':')), "a", 120s));
+  EXPECT_EQ(found.port(), parse_address(address).port());
+  EXPECT_THAT([&] { result_of(resolve("localhost:x", "a", 120s)); },
+              Fails(Error::kInvalid, "is not a known host"));
 }
 
 TEST_F(Connections, WaitLongerForASilentLaneWhileThePeerIsHeardOnAnother) {

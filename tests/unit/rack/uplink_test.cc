@@ -88,6 +88,23 @@ TEST_F(UplinkTest, CallToTheLedgerWaitsForRoomUnlessTheLeaderCannotGrant) {
   EXPECT_EQ(granted->out(), kGrant);
 }
 
+TEST_F(UplinkTest, RackWithNoPartInADrainCannotHoldOrBlockTheUplink) {
+  start();
+  uplink_->set_cap(100 * kOneGrantASecond, true);
+  uplink_->set_senders({"b"});
+  const net::ConnectionPtr stranger = connect("c1");
+  EXPECT_EQ(await(ask(stranger)), kGrant);
+  const uint64_t before = uplink_->budget(Uplink::kOut).total();
+  proto::ReleaseGrant lie;
+  lie.set_extra(kGiB);
+  lie.set_returned(kGiB);
+  uplink_->release(lie, stranger);
+  EXPECT_LT(uplink_->budget(Uplink::kOut).total() - before, 50 * kGrant);
+  for (int i = 0; i < 500; ++i) ask(stranger);
+  const net::ConnectionPtr sender = connect("b1");
+  for (int i = 0; i < 20; ++i) EXPECT_EQ(await(ask(sender)), kGrant);
+}
+
 TEST_F(UplinkTest, ReplacedLeaderGrantsNothingOnceItsSuccessorMay) {
   start();
   uplink_->set_cap(1'000'000'000, true);

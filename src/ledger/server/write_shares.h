@@ -1,0 +1,21 @@
+#pragma once
+
+#include <map>
+
+#include "etcd/client.h"
+
+namespace gangway::ledger {
+
+// Bounds the rate at which each host can make this control host write to the store. The store
+// keeps every version until its next compaction, so a limit on records alone would not keep a
+// host from filling it. Loop only.
+class WriteShares {
+ public:
+  // Throws Error::kUnknown, and charges nothing, if that host has lately written too much.
+  void charge(const std::string& host, const etcd::Transaction& transaction);
+
+ private:
+  std::map<std::string, Time> paid_until_;  // by host
+};
+
+}  // namespace gangway::ledger

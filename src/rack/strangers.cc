@@ -1,0 +1,42 @@
+#include "rack/strangers.h"
+
+#include <algorithm>
+
+namespace gangway::rack {
+namespace {
+
+// Shares of the uplink. Together they leave at least a quarter to the others.
+constexpr double kHeldShare = 0.25;     // of one second
+constexpr double kGrantedShare = 0.35;  // while another rack wants the uplink too
+constexpr double kChargedShare = 0.15;
+constexpr Duration kChargedAhead = 1s;
+
+Duration time_for(uint64_t bytes, double rate) { return from_seconds(bytes / std::max(rate, 1.0)); }
+
+}  // namespace
+
+void Strangers::note_grant(const std::string& rack, uint64_t bytes, double rate, Time now) {
+  racks_[rack].held += bytes;
+  racks_[rack].granted_until = now + time_for(bytes, kGrantedShare * rate);
+}
+
+uint64_t Strangers::believe(const std::string& rack, uint64_t bytes, double rate, Time now) {
+  if (!contains(rack)) return bytes;
+  Time& until = racks_[rack].charged_until;
+  until = std::max(until, now);
+  const double room = to_seconds(now + 2 * kChargedAhead - until) * kChargedShare * rate;
+  bytes = std::min<double>(bytes, std::max(room, 0.0));
+  until += time_for(bytes, kChargedShare * rate);
+  return bytes;
+}
+
+Time Strangers::next_turn(const std::string& rack, double rate, Time now) {
+  const Rack& own = racks_[rack];
+  if (own.held > 0 && own.held >= kHeldShare * rate) return Time::max();
+  const bool is_wanted = std::ranges::any_of(racks_, [&](const auto& other) {
+    return other.first != rack && now < other.second.asked_until;
+  });
+  return std::max(is_wanted ? own.granted_until : now, own.charged_until - kChargedAhead);
+}
+
+}  // namespace gangway::rack

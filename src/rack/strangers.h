@@ -1,0 +1,42 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+
+#include "base/units.h"
+
+namespace gangway::rack {
+
+// Bounds what a *stranger* can take of a rack's uplink. That is another rack which no drain is
+// emptying into this one. It may have an image to send, so it cannot be refused. But any of its
+// hosts can make itself its leader, and ask for all and release nothing. A state machine without
+// I/O. Each `rate` is the uplink's, in bytes a second.
+class Strangers {
+ public:
+  void set_senders(std::set<std::string> racks) { senders_ = std::move(racks); }
+  bool contains(const std::string& rack) const { return !senders_.contains(rack); }
+
+  // These are for every other rack, since it may become a stranger with grants in its hands.
+  void note_grant(const std::string& rack, uint64_t bytes, double rate, Time now);
+  void note_release(const std::string& rack, uint64_t bytes) { racks_[rack].held -= bytes; }
+  void note_ask(const std::string& rack, Time now) { racks_[rack].asked_until = now + 1s; }
+  // Of the bytes that a rack says have crossed without a grant, returns those that are believed.
+  uint64_t believe(const std::string& rack, uint64_t bytes, double rate, Time now);
+
+  // When a stranger may next ask. Time::max() means: after it has released some.
+  Time next_turn(const std::string& rack, double rate, Time now);
+
+ private:
+  struct Rack {
+    uint64_t held = 0;     // granted and not released
+    Time granted_until{};  // its grants have used up its share until then
+    Time charged_until{};  // and so have its bytes without a grant
+    Time asked_until{};    // it counts as wanting the uplink until then
+  };
+
+  std::set<std::string> senders_;
+  std::map<std::string, Rack> racks_;
+};
+
+}  // namespace gangway::rack

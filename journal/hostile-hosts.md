@@ -75,6 +75,9 @@ coordinator took that for no news.
 
 ## What is promised now
 
+*This section is history. The narrower promise was no fix, and both ways have since been closed, at a cost: see [the source's](bugs/source-reads-its-neighbours-pages.md)
+and [the destination's](bugs/destination-is-given-other-tenants-pages.md).*
+
 Three reviews each found another way for one host to read its neighbours' pages. A rack that shares pages cannot hide them all from
 one of its hosts, so [the promise](../docs/security.md) is now only what follows from the structure: an isolated tenant's pages have
 fingerprints of another key, and frames of their own. The third review found two ways.

@@ -117,8 +117,12 @@ Names LibvirtHosts::take_turn() {
     if (guest == nullptr) return true;
     size_t& bytes = spent[guest->owner()];
     if (bytes >= kBytesEach) return false;
-    for (const std::string& need : guest->definition().libvirt().needs()) {
-      if (needs.insert(need).second) bytes += need.size() + (ledger::is_cpu(need) ? kCostOfCpu : 0);
+    const proto::LibvirtDomain& domain = guest->definition().libvirt();
+    for (const auto* list : {&domain.needs(), &domain.boot_needs()}) {
+      for (const std::string& need : *list) {
+        if (needs.insert(need).second)
+          bytes += need.size() + (ledger::is_cpu(need) ? kCostOfCpu : 0);
+      }
     }
     return turn.insert(name).second;
   });

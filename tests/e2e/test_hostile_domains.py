@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import re
 import socket
 import struct
 import threading
@@ -214,15 +215,19 @@ def test_a_domain_takes_neither_the_definition_nor_the_disk_of_another(lab, flee
     image.write_text("precious" * 64)
     stopped = fleet.connection(VICTIM).defineXML(xml("stopped", ROOM, disk(image)))
     serial = f"<serial type='file'><source path='{image}' append='on'/></serial>"
+    rng = f"<rng model='virtio'><backend model='random'>{image}</backend></rng>"
     fleet.start(HOSTILE, "writer", devices=serial)
+    fleet.start(HOSTILE, "reader", devices=rng)
     fleet.start(HOSTILE, "stopped", f"<uuid>{stopped.UUIDString()}</uuid>")
-    fleet.wait_until_listed({"writer": HOSTILE, "stopped": HOSTILE})
+    fleet.wait_until_listed(dict.fromkeys(["writer", "reader", "stopped"], HOSTILE))
 
     plan = json.loads(fleet.drain("r01", "--dry-run", "--json", status=3))
     assert '"replace-definitions"' in {m["guest"]: m["refused"] for m in plan["moves"]}["stopped"]
     lab.gangway("drain", "r01", "--max-pause", "60s", "--detach")
-    wait_for(lambda: "is a disk of this host's domain stopped" in fleet.log(HOSTILE))
-    fleet.domain(HOSTILE, "writer").destroy()
+    for name in "writer", "reader":
+        refusal = f"is a disk of this host's domain stopped.*guest={name} "
+        wait_for(lambda: re.search(refusal, fleet.log(HOSTILE)))
+        fleet.domain(HOSTILE, name).destroy()
     lab.gangway("drains", "watch", status=3)
     assert ROOM in stopped.XMLDesc(2) and not stopped.isActive()
 
@@ -230,3 +235,34 @@ def test_a_domain_takes_neither_the_definition_nor_the_disk_of_another(lab, flee
     fleet.configure([VICTIM], "guests", allow=["replace-definitions"])
     fleet.drain("r01")
     assert fleet.copies("stopped") == {VICTIM: RUNNING}
+
+
+@pytest.mark.long
+def test_a_restart_follows_an_image_only_to_files_that_are_allowed(lab, fleet):
+    shared, enter = lab.layout.guests, lab.layout.host(HOSTILE).enter
+
+    def create(path, *options):
+        gangway_lab.linux.tool(enter, "qemu-img", "create", "-f", "qcow2", *options, path, "512")
+
+    create(shared / "base")
+    create(shared / "honest", "-b", shared / "base", "-F", "qcow2")
+    gangway_lab.linux.tool(enter, "mkdir", "-p", Path(PRECIOUS).parent)
+    create(shared / "data", "-o", f"data_file={PRECIOUS},data_file_raw=on")
+    gangway_lab.linux.tool(enter, "cp", PRECIOUS, PRECIOUS + "2")
+    precious = lab.layout.host(VICTIM).libvirt / PRECIOUS.removeprefix("/var/")
+    precious.with_suffix(".img2").write_bytes(bytes(512))
+    create(shared / "backing", "-b", PRECIOUS + "2", "-F", "raw")
+    names = ["honest", "data", "backing"]
+    for name in names:
+        fleet.start(HOSTILE, name, devices=disk(shared / name).replace("'raw'", "'qcow2'"))
+    fleet.wait_until_listed(dict.fromkeys(names, HOSTILE))
+    for name in names[1:]:  # so that the records name no such file
+        forge_saved_definition(lab, name, fleet.domain(HOSTILE, name).XMLDesc(2))
+
+    fleet.cut_power(HOSTILE)
+    for name, refused in ("data", f"write {PRECIOUS} "), ("backing", f"read {PRECIOUS}2 "):
+        wait_for(
+            lambda: refused in lab.vms()[name]["last_error"] or fleet.running().get(name) == VICTIM
+        )
+        assert refused in lab.vms()[name]["last_error"]
+    wait_for(lambda: fleet.running() == {"honest": VICTIM})

@@ -3,6 +3,7 @@
 
 #include "guest/domain_host.h"
 #include "guest/libvirt/definition/description.h"
+#include "guest/libvirt/definition/followed.h"
 #include "guest/libvirt/definition/kept.h"
 #include "guest/libvirt/definition/needs.h"
 #include "guest/libvirt/guard.h"
@@ -170,17 +171,24 @@ class Host final : public DomainHost {
   }
 
   void boot(const std::string& uuid, const proto::SavedDomain& saved, From from) override {
-    connection_.call(
-        "starting a domain", uuid, kStartTimeout, [=, allowed = allowed_](virConnectPtr to) {
-          const DomainHandle known = find_domain(to, uuid);
-          if (known && check(virDomainIsActive(known.get())) != 0) return;
-          if (known && from == From::kOwn) {
-            check(virDomainCreateWithFlags(known.get(), VIR_DOMAIN_START_PAUSED));
-            return;
-          }
-          const std::string xml = checked_xml(to, unpack_xml(saved), uuid, allowed);
-          virDomainFree(check(virDomainCreateXML(to, xml.c_str(), VIR_DOMAIN_START_PAUSED)));
-        });
+    connection_.call("starting a domain", uuid, kStartTimeout,
+                     [=, allowed = allowed_](virConnectPtr to) {
+                       const DomainHandle known = find_domain(to, uuid);
+                       if (known && check(virDomainIsActive(known.get())) != 0) return;
+                       if (known && from == From::kOwn) {
+                         check(virDomainCreateWithFlags(known.get(), VIR_DOMAIN_START_PAUSED));
+                         return;
+                       }
+                       const std::string xml = checked_xml(to, unpack_xml(saved), uuid, allowed);
+                       const DomainHandle made(
+                           check(virDomainCreateXML(to, xml.c_str(), VIR_DOMAIN_START_PAUSED)));
+                       try {
+                         check_followed_files(to, made, allowed);
+                       } catch (const std::exception&) {
+                         virDomainDestroy(made.get());
+                         throw;
+                       }
+                     });
   }
 
   bool has_managed_save(const std::string& uuid) override {

@@ -11,8 +11,9 @@ constexpr size_t kBytesPerKey = 100;  // what the store adds to each version
 
 }  // namespace
 
-void WriteShares::charge(const std::string& host, const etcd::Transaction& transaction) {
-  size_t bytes = 0;
+void WriteShares::charge(const std::string& host, const etcd::Transaction& transaction,
+                         size_t later_bytes) {
+  size_t bytes = later_bytes;
   for (const auto& [key, value] : transaction.writes)
     bytes += kBytesPerKey + key.size() + (value ? value->size() : 0);
   if (bytes == 0) return;

@@ -12,7 +12,9 @@ namespace gangway::ledger {
 class WriteShares {
  public:
   // Throws Error::kUnknown, and charges nothing, if that host has lately written too much.
-  void charge(const std::string& host, const etcd::Transaction& transaction);
+  // `later_bytes` are what the coordinator will write because of it.
+  void charge(const std::string& host, const etcd::Transaction& transaction,
+              size_t later_bytes = 0);
 
  private:
   std::map<std::string, Time> paid_until_;  // by host

@@ -7,8 +7,6 @@ The script runs in a network of its own, whose only DNS server is silent. The re
 default timeouts. With --control the host gives a numeric address at which nobody listens.
 """
 
-# Open: expected to fail until this defect is fixed.
-
 import contextlib
 import os
 import socket

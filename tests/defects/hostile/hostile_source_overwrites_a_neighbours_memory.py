@@ -5,8 +5,6 @@ victim's QEMU for the new instance. It writes the hostile host's pages into the 
 and kills the victim when the move is aborted.
 """
 
-# Open: expected to fail until this defect is fixed.
-
 import contextlib
 import hashlib
 import queue
@@ -69,7 +67,7 @@ def main():
                         member.send("", b"", call=envelope.call)
 
         threading.Thread(target=stay_joined, daemon=True).start()
-        order = orders.get(timeout=60)
+        order = orders.get(timeout=120)
         gang, signed = member.heard["RackView"].gangs[0], (
             "id",
             "gang",

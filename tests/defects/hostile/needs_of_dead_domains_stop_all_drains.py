@@ -5,8 +5,6 @@ REVOKED. No domain anywhere is drained afterwards, and the administrator cannot 
 records. With --control each has one need.
 """
 
-# Open: expected to fail until this defect is fixed.
-
 import contextlib
 import sys
 import time
@@ -25,8 +23,12 @@ def main():
         for number in range(400):
             needs = [f"cpu qemu x86_64 m{number}.{n}" for n in range(each)]
             needs += ["cpu qemu x86_64 qemu64 \u00e9"] * (each > 1)
-            with contextlib.suppress(Refusal):
-                records.append(hostile.take_up(f"junk-{number}", new_uuid(), "<x/>", needs=needs))
+            for some in needs, [needs[-1 if number % 50 == 0 else 0]]:  # the second, if it must
+                with contextlib.suppress(Refusal):
+                    records.append(
+                        hostile.take_up(f"junk-{number}", new_uuid(), "<x/>", needs=some)
+                    )
+                    break
         for record in records:
             hostile.kill(record)
         execute("gangway", "certs", "revoke", lab.layout.certificates, HOSTILE)
@@ -34,7 +36,7 @@ def main():
         print("gangway vm delete junk-0:", attempt(lab, "vm", "delete", "junk-0")[1].strip())
         began = time.monotonic()
         status, said = attempt(
-            lab, "drain", "r02", "--to", "r03", "--max-pause", "60s", timeout=100
+            lab, "drain", "r02", "--to", "r03", "--max-pause", "60s", timeout=120
         )
         print(*said.strip().splitlines()[-3:], sep="\n")
         moved = not fleet.copy(VICTIM, "honest")

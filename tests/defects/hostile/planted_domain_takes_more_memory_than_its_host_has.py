@@ -2,8 +2,6 @@
 is 1 GiB. Its guest could then make the kernel kill the neighbours. This one touches no memory.
 """
 
-# Open: expected to fail until this defect is fixed.
-
 import time
 
 from hostile import HostileHost, VICTIM, domain_xml, judge, libvirt_lab, local_file, new_uuid

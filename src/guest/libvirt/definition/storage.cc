@@ -71,6 +71,12 @@ std::optional<std::string> storage_identity(const Path& path) {
                               is_device ? status.st_rdev : status.st_dev, inode));
 }
 
+std::optional<FileId> file_id(const Path& path) {
+  struct stat status{};
+  if (::stat(path.c_str(), &status) != 0) return std::nullopt;
+  return S_ISBLK(status.st_mode) ? FileId(status.st_rdev, 0) : FileId(status.st_dev, status.st_ino);
+}
+
 Path path_of_volume(virConnectPtr connection, pugi::xml_node source) {
   const auto pool =
       own(check(virStoragePoolLookupByName(connection, source.attribute("pool").value())),

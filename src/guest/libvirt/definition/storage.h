@@ -15,6 +15,10 @@ std::optional<std::string> storage_identity(const Path& path);
 // Whether no other machine can have that identity.
 bool is_local_storage(std::string_view identity);
 
+// A file or a block device of this host, by whatever path it is reached. Nothing if there is none.
+using FileId = std::pair<dev_t, ino_t>;
+std::optional<FileId> file_id(const Path& path);
+
 // `source` is a disk's, and names a pool and a volume of this host.
 Path path_of_volume(virConnectPtr connection, pugi::xml_node source);
 

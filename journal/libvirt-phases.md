@@ -126,7 +126,5 @@ Not built: sending pages before Prepare returns. QEMU has its RAM after about 0.
 - QEMU saves a suspended domain only once. After an abort it is refused until it has run for a moment, which Gangway must not cause.
 - The destination's QEMU announces the guest's MAC addresses as it loads. After a later abort, switches send to
   the wrong host until the guest next transmits.
-- With libvirt 11.3 a loaded destination holds the disks' locks. If it is cut off from the store just then, an
-  aborted source stays paused until the cut ends.
 - If an administrator suspends a domain while Perform runs, and the move then aborts, libvirt resumes it.
 - A device that saves state while the guest runs, such as VFIO or virtio-mem under QEMU 8, is an unknown stream.

@@ -12,6 +12,7 @@ string(JOIN : long_tests
        DrainTest.AGuestWhosePauseCannotFit*
        DrainTest.OverrunsWhileHostsComeAndGo*
        DrainTest.RetriesElsewhere*
+       Handover.EveryInterleavingOfADomainsTwoMovesAndACrash
        Handover.EveryInterleavingOfTwoMovesAndTwoCrashes
        Supervisor.*
        Supervisor/LostWrite.*)

@@ -6,7 +6,7 @@
 //     quiet_stop(), get_ready()                        the pages are arriving meanwhile
 //     approach_pause(), pause()
 //     save_device_state() ------ state -----------> load_device_state()
-//     cancel() and Vmm::resume(), or Vmm::destroy()     Vmm::destroy(), or Vmm::resume()
+//     cancel() and Vmm::resume(), or Vmm::destroy()     Vmm::destroy(), or Vmm::finish_arrival()
 //
 // Every call may block, for a bounded time, and throws Error. Any thread may call, one at a time;
 // only set_throttle() and cancel() may overlap other calls.
@@ -69,7 +69,8 @@ class Arrival {
   virtual ~Arrival() = default;
 
   virtual std::string answer() { return ""; }  // for Departure::accept(); does not block
-  // Once, when the memory has been filled. The instance stays paused.
+  // Once, when the memory has been filled. The instance stays paused, and does not open its disks
+  // for writing: the source may yet run on.
   virtual void load_device_state(std::string_view state) = 0;
 };
 

@@ -31,9 +31,21 @@ class Vmm {
 
   virtual void resume() = 0;  // it is safe to repeat
 
-  // These two matter only for an instance that others can pause and resume as well.
+  // An instance that a move has brought starts in two steps, after the handover. Each returns why
+  // not if the instance cannot run and certainly never has, and the caller then destroys it.
+  // Until the first, nobody can resume it, and it may end with this daemon.
+  virtual std::string finish_arrival() { return ""; }
+  virtual bool is_arriving() { return false; }  // whether that step has yet to be taken
+  // The second is its first resume(). If that throws, the instance may have run.
+  virtual std::string resume_arrival() {
+    resume();
+    return "";
+  }
+
+  // These three matter only for an instance that others can pause and resume as well.
   virtual bool is_held() { return false; }  // whether Gangway has paused it, or is about to
-  virtual void keep_paused() {}             // pauses it again if somebody has resumed it
+  virtual void keep_paused() {}             // pauses it again if need be, and keeps others out
+  virtual void leave_to_administrator() {}  // lets others resume it, though it is still held
 
   // Why no move could succeed while the guest stays as it is. Empty if one could.
   virtual std::string why_unmovable() { return ""; }

@@ -81,24 +81,47 @@ Task<> DestinationMove::await_root() {
 
 Task<ledger::RunDecision> DestinationMove::take_over() {
   ledger::RunDecision decision = co_await ledger_.await_outcome(handover_);
-  if (decision == ledger::RunDecision::kRun && !guest_->vmm().is_alive() &&
-      guest::writes_to_disk(guest_->definition())) {
-    // The coordinator gives a lost guest back to its source only if its image is restorable. That
-    // this one has not written to its disks is known only here.
-    co_await ledger_.retry_until_answered(ledger::report_request(
-        ledger_.self(), guest_->name(), guest_->instance(), proto::ChangeGuest::Report::NEVER_RAN));
-    decision = ledger::RunDecision::kEnd;
-  }
   std::optional<Error> error;
-  if (decision == ledger::RunDecision::kRun) {
-    error = co_await try_await(blocking().run([&] { guest_->vmm().resume(); }, Priority::kUrgent));
-  }
+  if (decision == ledger::RunDecision::kRun) error = co_await try_await(start_guest(), decision);
+  if (decision == ledger::RunDecision::kEnd) note_.remove();
   if (!handover_.has_sent_root()) source_->tell(proto::MoveAborted());
   advance(step_, Step::kDeciding, Step::kDecided);
   turn_.reset();
   changed_.notify();
   if (error) throw Error(*error);
   co_return decision;
+}
+
+// The coordinator gives a lost guest back to its source only if its image is restorable. That a
+// guest has not written to its disks is known only here.
+Task<ledger::RunDecision> DestinationMove::start_guest() {
+  guest::Vmm& vmm = guest_->vmm();
+  const auto finish = [&]() -> std::string {
+    const bool has_died = !vmm.is_alive() && guest::writes_to_disk(guest_->definition());
+    return has_died ? "its instance died before it ran" : vmm.finish_arrival();
+  };
+  const auto resume = [&] {
+    note(ArrivalNote::Stage::kMayHaveRun);
+    std::string refusal = vmm.resume_arrival();
+    note(refusal.empty() ? ArrivalNote::Stage::kStarted : ArrivalNote::Stage::kNeverRan);
+    return refusal;
+  };
+  std::string why_not = co_await blocking().run(finish, Priority::kUrgent);
+  if (why_not.empty()) why_not = co_await blocking().run(resume, Priority::kUrgent);
+  started_ = now();
+  if (why_not.empty()) co_return ledger::RunDecision::kRun;
+
+  spdlog::warn("it goes back to its source: {}: guest={}", why_not, guest_->name());
+  co_await blocking().run([&] { vmm.destroy(); }, Priority::kUrgent);
+  co_await ledger_.retry_until_answered(
+      ledger::arrival_request(ledger_.self(), guest_->name(), guest_->instance(),
+                              proto::ChangeGuest::Report::NEVER_RAN, note_.held(), why_not));
+  co_return ledger::RunDecision::kEnd;
+}
+
+// Any other guest can go back to its source whether or not it has run.
+void DestinationMove::note(ArrivalNote::Stage stage) {
+  if (guest_->definition().has_libvirt()) note_.write(stage);
 }
 
 Task<> DestinationMove::sync_image() {
@@ -114,8 +137,10 @@ Task<> DestinationMove::sync_image() {
 
 Task<bool> DestinationMove::report_synced() {
   advance(step_, Step::kSynced, Step::kReported);
-  const auto error = co_await try_await(ledger_.retry_until_answered(
-      ledger::synced_request(ledger_.self(), guest_->name(), handover_.move(), synced_hosts_)));
+  proto::ChangeGuest change =
+      ledger::synced_request(ledger_.self(), guest_->name(), handover_.move(), synced_hosts_);
+  change.mutable_synced()->set_held_us(to_microseconds(started_ - root_arrived_));
+  const auto error = co_await try_await(ledger_.retry_until_answered(change));
   co_return !error && !synced_hosts_.empty();
 }
 
@@ -220,8 +245,10 @@ Task<proto::Finalized> DestinationMove::finalize(const proto::Finalize& final_me
     throw Error(Error::kInvalid, "a Finalize arrived in the wrong phase of the move");
   }
   if (sink_.has_failed()) throw Error(Error::kFailed, "the guest's new instance has died");
+  if (handover_.has_given_up()) throw Error(Error::kConflict, "the move is over");
   phase_ = Phase::kFinalizing;
-  const Time began = now();
+  const Time began = root_arrived_ = now();
+  note(ArrivalNote::Stage::kNeverRan);
   const std::string device_state(
       as_text(page::decompress(packed_state, final_message.device_state_bytes()).span()));
   proto::Image image;

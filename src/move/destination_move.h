@@ -1,5 +1,6 @@
 #pragma once
 
+#include "move/arrival_note.h"
 #include "move/guest_pages.h"
 #include "move/host.h"
 #include "move/verification.h"
@@ -40,6 +41,9 @@ class DestinationMove : public std::enable_shared_from_this<DestinationMove> {
     kFinalizing,  // the root has arrived
   };
 
+  Task<ledger::RunDecision> start_guest();
+  void note(ArrivalNote::Stage stage);
+
   Task<proto::Accepted> accept(const proto::Offer& offer);
   Task<proto::Prepared> prepare(const proto::Prepare& request);
   Task<> check_ahead();
@@ -60,6 +64,7 @@ class DestinationMove : public std::enable_shared_from_this<DestinationMove> {
   transfer::PageReceiver pages_;
   replication::ImageBuilder& image_ = pages_.image();
   ledger::Handover handover_;
+  ArrivalNote note_{directory_, guest_->name(), guest_->instance()};
   CondVar changed_;
 
   TaskGroup populating_;  // the guest's memory
@@ -67,6 +72,7 @@ class DestinationMove : public std::enable_shared_from_this<DestinationMove> {
   Phase phase_ = Phase::kPrecopy;
   FullReads::Turn turn_;
   Time check_began_, check_ended_;  // in the latest pause
+  Time root_arrived_, started_;
   bool preparing_ = false;
   std::vector<std::string> synced_hosts_;
 };

@@ -9,13 +9,12 @@ import os
 import signal
 import time
 
-import libvirt
 import pytest
 from gangway_lab import processes
 from gangway_lab.breakpoints import Breakpoints
 from gangway_lab.layout import read_lines
 from harness import needs_root, wait_for
-from virt import Observer, cluster, incoming_qemus_held, linux, qemu_processes
+from virt import Observer, cluster, has_loaded, incoming_qemus_held, linux, qemu_processes
 
 pytestmark = needs_root
 
@@ -35,11 +34,6 @@ SAMPLE = [
     pytest.param("resumed", "power-loss", "source", "no-disk", marks=pytest.mark.long),
 ]
 ALL = list(itertools.product(PHASES, FAULTS, ENDS, DISKS))
-
-
-def has_no_job(domain):
-    with contextlib.suppress(libvirt.libvirtError):  # an incoming migration has no statistics
-        return domain.jobInfo()[0] == libvirt.VIR_DOMAIN_JOB_NONE
 
 
 class Move:
@@ -115,8 +109,8 @@ class Move:
         with self.loading():
             self._lab.command("strike", "pause", "store-quorum")
         try:
-            destination = self._observer.hosts.domain(self.qemu("destination")[1], GUEST)
-            wait_for(lambda: has_no_job(destination))
+            pid, _ = self.qemu("destination")
+            wait_for(lambda: has_loaded(pid))
             time.sleep(0.5)
             yield
         finally:

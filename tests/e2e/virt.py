@@ -2,9 +2,12 @@
 
 import contextlib
 import math
+import os
+import stat
 import threading
 import time
 from dataclasses import dataclass
+from pathlib import Path
 
 import libvirt
 from gangway_lab import libvirt_host, processes, qemu_guests
@@ -91,6 +94,15 @@ def qemu_processes(lab, name):
         for pid in processes.descendants(int(lab.layout.reaper_pid.read_text()))
         if f"guest={name},debug-threads=on" in processes.arguments(pid)
     }
+
+
+def has_loaded(qemu):
+    """Whether an arriving QEMU has closed the pipe from which it read its device state."""
+    for link in Path(f"/proc/{qemu}/fd").glob("*"):
+        with contextlib.suppress(OSError):
+            if os.readlink(link).startswith("pipe:") and not link.lstat().st_mode & stat.S_IWUSR:
+                return False
+    return True
 
 
 def files_of(lab, host, name):

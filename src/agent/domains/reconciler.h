@@ -5,6 +5,7 @@
 #include "agent/domains/notices.h"
 #include "agent/local_guests.h"
 #include "ledger/client/fenced_client.h"
+#include "move/arrival_note.h"
 
 namespace gangway::agent {
 
@@ -30,6 +31,8 @@ class DomainReconciler {
  private:
   Task<> end_unless_wanted(std::shared_ptr<guest::LocalGuest> instance, const Record& record);
   Task<Record> act_as_owner(proto::GuestRecord record);
+  Task<Record> report_arrival(const proto::GuestRecord& record, move::ArrivalNote& arrival,
+                              proto::ChangeGuest::Report::What what);
   Task<Record> attach(proto::GuestRecord record);
   Task<Record> boot(proto::GuestRecord record);
   Task<> define(const proto::GuestRecord& record);

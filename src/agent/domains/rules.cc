@@ -50,6 +50,7 @@ DefinitionFate fate_of_definition(const IdleDefinition& definition, const proto:
     const bool has_left = same_life || definition.is_leftover;
     return has_left && !runs_here ? DefinitionFate::kWait : DefinitionFate::kRelease;
   }
+  if (same_life && record->uncommitted().awaits_arrival()) return DefinitionFate::kWait;
   // What others have written is never deleted. They may have moved the domain back, and stopped it.
   const auto removal =
       definition.is_redefined ? DefinitionFate::kDisarm : DefinitionFate::kUndefine;

@@ -46,9 +46,11 @@ std::optional<Duration> UncommittedMoves::reconcile(const std::string& name) {
     fencing_.probe(move.source());
 
   // An image that has all its replicas is as good as the paused instance, so that move still
-  // commits.
-  const bool failed = !loss.empty() && !ledger::is_saved(*guest);
-  const std::string reason = loss + " before its image was saved";
+  // commits. A domain that was never reported to run has not moved.
+  const bool awaited = ledger::awaits_arrival(*guest);
+  const bool failed = !loss.empty() && (awaited || !ledger::is_saved(*guest));
+  const std::string reason =
+      loss + (awaited ? " before it was known to run there" : " before its image was saved");
   if (failed && (!guest->image().restorable() || !source_loss.empty())) {
     queue_.write(name, ledger::abort_uncommitted(*guest, MoveRecord::FAULT, reason, unix_ms()));
   } else if (failed && cluster_.racks.live(move.source())) {
@@ -72,6 +74,12 @@ std::optional<Duration> UncommittedMoves::reconcile(const std::string& name) {
 
 std::string awaited_by_commit(const ClusterView& cluster, const proto::GuestRecord& guest) {
   const std::string& source = guest.uncommitted().move().source();
+  if (ledger::awaits_arrival(guest)) {
+    return fmt::format(
+        "{0} to report that it runs and is defined there. See that daemon's log; if {0} has lost "
+        "power, run `gangway host confirm-off {0}`",
+        guest.owner());
+  }
   if (ledger::is_saved(guest)) return source + " to check its paused instance";
   for (const std::string& host : {guest.owner(), source}) {
     if (!cluster.racks.unreachable(host)) continue;

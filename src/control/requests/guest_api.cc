@@ -145,6 +145,8 @@ ledger::Effect deletion_of(const proto::GuestRecord& guest) {
   return ledger::begin_delete(guest, unix_ms());
 }
 
+constexpr Duration kUsualArrival = 3s;  // from a domain's handover until it is reported to run
+
 // An administrator is told that a guest runs only when it really does, and not when it is merely
 // allowed to.
 State::State seen_state(const proto::GuestRecord& guest) {
@@ -167,6 +169,11 @@ void describe_guest(const Records& records, const proto::GuestRecord& guest, api
     *vm.mutable_image_hosts() = image->hosts();
   vm.set_uncommitted_source(guest.uncommitted().move().source());
   vm.set_last_error(ledger::trouble_of(guest));
+  const Duration awaited = (unix_ms() - guest.uncommitted().move().handed_over_unix_ms()) * 1ms;
+  if (guest.state() == State::RUNNING && ledger::awaits_arrival(guest) && awaited > kUsualArrival) {
+    vm.set_state("arriving");
+    vm.set_last_error(guest.owner() + " has not reported that it runs and is defined there");
+  }
   vm.set_isolated(definition.isolated());
   vm.set_uuid(definition.libvirt().uuid());
   vm.set_unmovable(ledger::why_it_must_stay(definition));
@@ -375,7 +382,8 @@ Task<api::Pruned> GuestApi::prune_images(api::PruneImages request, std::string a
     }
     // A guest that may be down needs its image, or the paused instance that its move has kept.
     const bool runs = guest->state() == State::RUNNING && answering.contains(guest->owner()) &&
-                      reconciler->fencing.evidence(*guest).empty();
+                      reconciler->fencing.evidence(*guest).empty() &&
+                      !ledger::awaits_arrival(*guest);
     if (all && (!runs || guest->has_uncommitted())) return {};
     if (!runs) {
       throw Error(Error::kConflict,

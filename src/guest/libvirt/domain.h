@@ -1,6 +1,7 @@
 #pragma once
 
 #include "guest/libvirt/migration/incoming.h"
+#include "guest/libvirt/migration/keeper.h"
 #include "guest/libvirt/migration/outgoing.h"
 #include "guest/libvirt/owners.h"
 #include "guest/process/process_memory.h"
@@ -35,7 +36,11 @@ class Domain final : public Vmm {
   void hold(bool was_running) { hold_.begin(was_running); }
   bool is_held() override { return hold_.exists(); }
   void resume() override;
+  std::string finish_arrival() override;
+  bool is_arriving() override;
+  std::string resume_arrival() override;
   void keep_paused() override;
+  void leave_to_administrator() override;
 
   std::string why_unmovable() override;
   bool is_alive() override { return memory_.process().is_alive(); }
@@ -46,6 +51,8 @@ class Domain final : public Vmm {
   void change(std::string_view doing, const std::function<void(const DomainHandle&)>& work);
 
   void end_copy_that_owns_disks();
+  void confirm();
+  void protect_files();
 
   Connection& connection_;
   const proto::LibvirtDomain domain_;
@@ -59,6 +66,7 @@ class Domain final : public Vmm {
   // If an earlier daemon left it held, as a move's source.
   std::optional<std::filesystem::file_time_type> left_held_at_;
   std::unique_ptr<Incoming> incoming_;  // if this daemon made the instance for a move
+  Keeper keeper_;
 };
 
 }  // namespace gangway::guest::libvirt

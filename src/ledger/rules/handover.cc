@@ -74,6 +74,15 @@ proto::ChangeGuest synced_request(const Self& self, std::string guest, MoveId mo
   return change;
 }
 
+proto::ChangeGuest arrival_request(const Self& self, std::string guest, InstanceId instance,
+                                   proto::ChangeGuest::Report::What what, Duration held,
+                                   std::string reason) {
+  proto::ChangeGuest change =
+      report_request(self, std::move(guest), instance, what, std::move(reason));
+  change.mutable_report()->set_held_us(to_microseconds(held));
+  return change;
+}
+
 proto::ChangeGuest image_lost_request(const Self& self, std::string guest, MoveId move) {
   proto::ChangeGuest change;
   change.set_guest(std::move(guest));

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "base/units.h"
 #include "proto/rack.pb.h"
 
 namespace gangway::ledger {
@@ -38,6 +39,9 @@ proto::ChangeGuest report_request(const Self& self, std::string guest, InstanceI
 // What the destination and the source tell the ledger after the handover.
 proto::ChangeGuest synced_request(const Self& self, std::string guest, MoveId move,
                                   const std::vector<std::string>& hosts);
+proto::ChangeGuest arrival_request(const Self& self, std::string guest, InstanceId instance,
+                                   proto::ChangeGuest::Report::What what, Duration held,
+                                   std::string reason = "");
 proto::ChangeGuest image_lost_request(const Self& self, std::string guest, MoveId move);
 proto::ChangeGuest checked_request(std::string guest, MoveId move,
                                    proto::MoveRecord::SourceCheck check);

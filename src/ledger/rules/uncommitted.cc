@@ -18,6 +18,7 @@ Effect end_move(const GuestRecord& guest, MoveRecord::Outcome outcome, int64_t u
   effect.guest->clear_uncommitted();
   effect.move->set_outcome(outcome);
   effect.move->set_decided_unix_ms(unix_ms);
+  include_hold_in_pause(*effect.move);
   return effect;
 }
 
@@ -29,9 +30,10 @@ bool is_from_destination(const GuestRecord& guest, const auto& request, const Re
   return request.boot_id() == guest.boot_id() && request.boot_id() == in.caller_boot_id;
 }
 
-Effect synced(const GuestRecord& guest, const ChangeGuest::ImageSynced& synced,
-              const RequestContext& in) {
+Effect synced(GuestRecord guest, const ChangeGuest::ImageSynced& synced, const RequestContext& in) {
   if (!is_from_destination(guest, synced, in)) return {};
+  if (synced.held_us() != 0)
+    guest.mutable_uncommitted()->mutable_move()->set_held_us(synced.held_us());
   return end_first_sync(guest, {synced.hosts().begin(), synced.hosts().end()}, in.unix_ms);
 }
 
@@ -39,6 +41,7 @@ Effect image_lost(const GuestRecord& guest, const ChangeGuest::ImageLost& lost,
                   const RequestContext& in) {
   if (!is_from_destination(guest, lost, in)) return {};
   if (guest.state() != GuestRecord::RUNNING || !guest.image().hosts().empty()) return {};
+  if (awaits_arrival(guest)) return {};
   return abort_uncommitted(
       guest, MoveRecord::FAULT,
       "its image was damaged before it was saved; the guest runs on " + guest.owner(), in.unix_ms);
@@ -65,6 +68,8 @@ bool keeps(const proto::Image& image, const std::string& host) {
 bool is_uncommitted(const GuestRecord& guest, uint64_t move) {
   return guest.has_uncommitted() && guest.uncommitted().move().id() == move;
 }
+
+bool awaits_arrival(const GuestRecord& guest) { return guest.uncommitted().awaits_arrival(); }
 
 bool is_saved(const GuestRecord& guest) {
   return std::cmp_greater_equal(guest.image().hosts_size(), guest.uncommitted().copies());
@@ -123,7 +128,30 @@ Effect apply_to_uncommitted(const GuestRecord& guest, const ChangeGuest& change,
   return checked(guest, change.checked(), in);
 }
 
+Effect end_arrival(GuestRecord guest, const ChangeGuest::Report& report, int64_t unix_ms) {
+  const bool never_ran = report.what() == ChangeGuest::Report::NEVER_RAN;
+  if (never_ran && !guest.definition().has_libvirt()) return undo_handover(guest, "", unix_ms);
+  // A domain whose arrival has been reported has run.
+  if (!awaits_arrival(guest) || guest.state() != GuestRecord::RUNNING) return {};
+  guest.mutable_uncommitted()->mutable_move()->set_held_us(report.held_us());
+  if (never_ran) return undo_handover(guest, report.reason(), unix_ms);
+  if (report.what() == ChangeGuest::Report::DIED_ON_ARRIVAL) {
+    guest.set_state(GuestRecord::STOPPED);
+    return {.guest = std::move(guest)};
+  }
+  guest.mutable_uncommitted()->clear_awaits_arrival();
+  return commit_if_ready(std::move(guest), unix_ms);
+}
+
+void include_hold_in_pause(MoveRecord& move) {
+  if (!move.has_stats() || move.held_us() == 0) return;
+  const proto::PauseStats& pause = move.stats().pause();
+  move.mutable_stats()->set_pause_us(std::max(
+      move.stats().pause_us(), pause.quiet_stop_us() + pause.root_sent_us() + move.held_us()));
+}
+
 Effect commit_if_ready(GuestRecord guest, int64_t unix_ms) {
+  if (awaits_arrival(guest)) return {.guest = std::move(guest)};
   const bool checked = guest.uncommitted().move().source_check() != MoveRecord::NO_CHECK;
   if (is_saved(guest) && checked) return end_move(guest, MoveRecord::COMMITTED, unix_ms);
   return {.guest = std::move(guest)};
@@ -173,9 +201,12 @@ Effect return_to_source(const GuestRecord& guest, const std::string& reason, int
   return effect;
 }
 
-Effect undo_handover(const GuestRecord& guest, int64_t unix_ms) {
+Effect undo_handover(const GuestRecord& guest, const std::string& why, int64_t unix_ms) {
   if (!guest.has_uncommitted() || guest.state() != GuestRecord::RUNNING) return {};
-  Effect effect = return_to_source(guest, "the destination's instance died before it ran", unix_ms);
+  const std::string reason = why.empty()
+                                 ? "the destination's instance died before it ran"
+                                 : fmt::format("{} could not run it: {:.300}", guest.owner(), why);
+  Effect effect = return_to_source(guest, reason, unix_ms);
   effect.move->clear_handed_over_unix_ms();
   return effect;
 }

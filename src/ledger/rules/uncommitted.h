@@ -4,7 +4,8 @@
 // `uncommitted`, and its `image` is the new one, which no host has synced yet. The move ends when
 // `uncommitted` is cleared, and the same transaction writes its outcome:
 //
-//   COMMITTED  `copies` hosts have synced the image, and the source's check is over.
+//   COMMITTED  `copies` hosts have synced the image, and the source's check is over. A domain's
+//              destination has also reported that it runs and is defined there.
 //   ABORTED    the destination's instance was lost first, the guest was deleted, or the image
 //              can no longer be saved. The guest has its previous image again.
 //
@@ -18,6 +19,8 @@ namespace gangway::ledger {
 // ---- Reading a record.
 
 bool is_uncommitted(const proto::GuestRecord& guest, uint64_t move);
+// Whether the source's copy of a domain may still be needed; see proto::UncommittedMove.
+bool awaits_arrival(const proto::GuestRecord& guest);
 // Whether the image of the uncommitted move has all its replicas.
 bool is_saved(const proto::GuestRecord& guest);
 // The image of the guest's last commit, or null.
@@ -41,6 +44,14 @@ void hide_others_images(proto::GuestRecord& guest, const std::string& host);
 // The part of apply() for ImageSynced, ImageLost and SourceChecked.
 Effect apply_to_uncommitted(const proto::GuestRecord& guest, const proto::ChangeGuest& change,
                             const RequestContext& in);
+
+// The part of apply() for what the owner reports in the boot in which it took the guest:
+// RESUMED, NEVER_RAN or DIED_ON_ARRIVAL.
+Effect end_arrival(proto::GuestRecord guest, const proto::ChangeGuest::Report& report,
+                   int64_t unix_ms);
+
+// Lengthens the pause in the source's statistics to what the destination has reported.
+void include_hold_in_pause(proto::MoveRecord& move);
 
 // For all that follow, the guest must have an uncommitted move.
 
@@ -66,8 +77,8 @@ Effect abort_uncommitted(const proto::GuestRecord& guest, proto::MoveRecord::Abo
 Effect return_to_source(const proto::GuestRecord& guest, const std::string& reason,
                         int64_t unix_ms);
 
-// The same for a guest whose new instance has died and never ran. Nothing is lost, so the move is
+// The same for a guest whose new instance has ended and never ran. Nothing is lost, so the move is
 // recorded as one that was aborted before its handover.
-Effect undo_handover(const proto::GuestRecord& guest, int64_t unix_ms);
+Effect undo_handover(const proto::GuestRecord& guest, const std::string& why, int64_t unix_ms);
 
 }  // namespace gangway::ledger

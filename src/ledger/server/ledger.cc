@@ -65,6 +65,8 @@ void Ledger::stage(etcd::Transaction& to, std::string_view guest, Revision revis
     to.writes[key_for(effect.former_owner)] = leftover.SerializeAsString();
     to.writes[key_for(effect.guest->owner())] = std::nullopt;
   }
+  if (!effect.withdrawn_leftover.empty())
+    to.writes[leftovers.key(effect.withdrawn_leftover)] = std::nullopt;
   // While the guest's record shows a move as open, nobody has written its outcome.
   if (effect.move) moves.overwrite(to, move_name(effect.move->id()), *effect.move);
 }

@@ -4,8 +4,6 @@ destination's libvirt gives the disks on NFS back to root, so the source cannot 
 guest, or its writes fail. A short cut from the store widens that moment.
 """
 
-# Open: expected to fail until this defect is fixed.
-
 import time
 
 from machines import A, ADDRESS, B, CONTROL, need, run, say
@@ -23,7 +21,8 @@ def case(fleet, name="crm", source=A, destination=B):
         python3 -c 'import glob, time, ctypes; nft = ctypes.CDLL("libnftables.so.1"); nft.nft_ctx_new.restype = ctypes.c_void_p; context = ctypes.c_void_p(nft.nft_ctx_new(0))
 while not glob.glob("/run/gangway/*/hold"): time.sleep(0.005)
 nft.nft_run_cmd_from_buffer(context, b"add rule ip cut out ip daddr {ADDRESS[CONTROL]} tcp dport 7420 drop")'
-        until virsh domjobinfo {name} | grep -q None; do sleep 0.1; done; virsh domstate --reason {name} >/root/state
+        while ls -l /proc/$(cat /run/libvirt/qemu/{name}.pid)/fd | grep -q '^lr.*pipe:'; do sleep 0.1; done  # QEMU still loads
+        virsh domstate --reason {name} >/root/state
         kill -KILL $(cat /run/libvirt/qemu/{name}.pid); sleep 1; nft delete table ip cut\nEND
         rm -f /root/state; systemd-run -q --collect bash /root/strike""",
     )

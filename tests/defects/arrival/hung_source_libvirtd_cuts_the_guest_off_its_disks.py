@@ -4,8 +4,6 @@ NFS back to root. The guest, which runs at its destination, can no longer write.
 "Safe to switch off".
 """
 
-# Open: expected to fail until this defect is fixed.
-
 import time
 
 from machines import A, B, CONTROL, need, run, say

@@ -5,8 +5,6 @@ then fails until the next attempt. The drain reports only aborts. The hang is a 
 libvirtd, so this strikes up to four moves.
 """
 
-# Open: expected to fail until this defect is fixed.
-
 import time
 
 from machines import A, B, CONTROL, need, run, say

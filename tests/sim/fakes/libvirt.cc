@@ -50,12 +50,36 @@ class Instance : public guest::DirectVmm, public guest::PlainMemory {
   void set_throttle(double) override {}
   void load_device_state(std::string_view state) override {
     live().hold = state == "running";
+    world().on_handover(qemu_.uuid);
+  }
+  std::string finish_arrival() override {
+    if (libvirtd(*qemu_.machine).outages > 0 || !qemu_.alive) return "Finish has failed";
     qemu_.arriving = false;
     world().on_handover(qemu_.uuid);
+    return "";
+  }
+  bool is_arriving() override { return live().arriving; }
+  std::string resume_arrival() override {
+    if (world().hiccup_odds != 0 && world().one_in(6)) {
+      note("a destination could not resume a domain");
+      return "its disk is locked";
+    }
+    if (world().hiccup_odds != 0 && qemu_.hold == true && world().one_in(12)) {
+      note("a domain died as it was resumed");
+      run_unless_forbidden(qemu_);
+      domain().qemu = &qemu_;
+      qemu_.alive = qemu_.running = false;
+      throw Error(Error::kFailed, "QEMU has closed its monitor");
+    }
+    resume();
+    return "";
   }
   void resume() override {
     qemu_.migrating = false;
     if (!qemu_.hold || !qemu_.alive) return;
+    require(!qemu_.arriving, "{} is resumed before its migration has ended", domain().name);
+    require(!qemu_.is_outdated, "{} goes back to a copy that is older than its disk",
+            domain().name);
     require(domain().excused || domain().qemu == &qemu_ || domain().qemu->memory == qemu_.memory,
             "promise 1: {} arrives with other memory", domain().name);
     if (*live().hold) run_unless_forbidden(qemu_);
@@ -236,6 +260,9 @@ void run_domain(Qemu& qemu) {
             "promise 2: {} runs on {} and starts on {}", domain.name, other.machine->name,
             qemu.machine->name);
   }
+  for (Qemu& other : qemus())
+    other.is_outdated |= other.uuid == qemu.uuid && other.hold && !domain.excused;
+  qemu.is_outdated = false;
   qemu.running = true;
 }
 

@@ -36,6 +36,7 @@ struct Qemu {
   std::string memory;
   bool alive = true;
   bool running = false;
+  bool is_outdated = false;  // another copy has run while this one was held
   bool arriving = false;     // libvirt ends it if the daemon dies
   bool migrating = false;    // a job of Gangway's keeps others from migrating it
   std::optional<bool> hold;  // whether it was running

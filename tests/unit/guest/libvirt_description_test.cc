@@ -70,6 +70,19 @@ TEST(Description, NamesWhatNoMoveCanCarry) {
   EXPECT_EQ(obstacle("<devices><interface type='bridge'/><memory model='dimm'/></devices>"), "");
 }
 
+TEST(Description, NamesADiskWhoseWritesAnotherHostWouldMiss) {
+  const auto obstacle = [](const std::string& cache, const std::string& more = "") {
+    return read("<devices><disk><driver cache='" + cache + "'/>" + more + "</disk></devices>")
+        .libvirt()
+        .obstacle();
+  };
+  EXPECT_THAT(obstacle("unsafe"), HasSubstr("cache='unsafe'"));
+  EXPECT_EQ(obstacle("unsafe", "<readonly/>"), "");
+  EXPECT_EQ(obstacle("writeback"), "");
+  EXPECT_THAT(obstacle("writeback", "<shareable/>"), HasSubstr("shareable"));
+  EXPECT_EQ(obstacle("none", "<shareable/>"), "");
+}
+
 TEST(Description, SavedXmlIsCheckedWhenItIsUnpacked) {
   const std::string xml(5000, 'x');
   proto::SavedDomain saved;

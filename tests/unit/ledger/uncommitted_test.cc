@@ -6,6 +6,7 @@
 #include <google/protobuf/text_format.h>
 
 #include "base/error.h"
+#include "ledger/rules/handover.h"
 
 namespace gangway::ledger {
 namespace {
@@ -58,6 +59,50 @@ TEST_F(Uncommitted, CommitsOnlyWithBothTheSyncAndTheCheck) {
   EXPECT_EQ(by("a", kChecked), MoveRecord::COMMITTED);
   EXPECT_EQ(committed_image(guest_)->log(), kNewLog);
   EXPECT_THAT(hosts_named_by(guest_), ElementsAre("b", "m"));
+}
+
+// The same for a libvirt domain.
+class ArrivingDomain : public Uncommitted {
+ protected:
+  ArrivingDomain() {
+    EXPECT_TRUE(google::protobuf::TextFormat::ParseFromString(
+        "definition { libvirt {} } owner: 'a' boot_id: 'boot' instance: 1 first_instance: 1 "
+        "move { id: 2 gang: 'd' destination: 'b' }",
+        &guest_));
+    by("b", "hand_over { id: 2 boot_id: 'boot' image { log: 7 wanted: ['b', 'm'] } }");
+  }
+
+  Effect report(proto::ChangeGuest::Report::What what, const std::string& boot_id = "boot") {
+    return apply(guest_, arrival_request({"b", boot_id}, "", InstanceId{2}, what, 30s),
+                 {.caller = "b"});
+  }
+};
+
+using Report = proto::ChangeGuest::Report;
+
+TEST_F(ArrivingDomain, TheCommitAndThePauseWaitForTheDestinationsReport) {
+  by("a", "checked { id: 2 check: CHECKED stats { pause_us: 400 pause { root_sent_us: 100 } } }");
+  EXPECT_EQ(by("b", kSynced), MoveRecord::UNKNOWN);
+  EXPECT_TRUE(report(Report::RESUMED, "another boot").empty());
+  const Effect effect = report(Report::RESUMED);
+  EXPECT_EQ(effect.move->outcome(), MoveRecord::COMMITTED);
+  EXPECT_EQ(effect.move->stats().pause_us(), 30'000'100);
+}
+
+TEST_F(ArrivingDomain, ItGoesBackOnlyInTheSameBootAndBeforeItHasRun) {
+  EXPECT_EQ(report(Report::NEVER_RAN).guest->owner(), "a");
+  EXPECT_TRUE(report(Report::NEVER_RAN, "another boot").empty());
+  write(report(Report::RESUMED));
+  EXPECT_TRUE(report(Report::NEVER_RAN).empty());
+  EXPECT_TRUE(report(Report::DIED_ON_ARRIVAL).empty());
+}
+
+TEST_F(ArrivingDomain, TheSourceKeepsItsCopyAndItsDefinitionUntilThen) {
+  EXPECT_TRUE(prune_image(guest_, 0).empty());
+  EXPECT_EQ(by("b", "image_lost { id: 2 boot_id: 'boot' }"), MoveRecord::UNKNOWN);
+  EXPECT_THAT(report(Report::GONE).withdrawn_leftover, testing::StartsWith("a/"));
+  write(report(Report::RESUMED));
+  EXPECT_EQ(report(Report::GONE).withdrawn_leftover, "");
 }
 
 TEST_F(Uncommitted, ACopyThatWasNotSyncedIsMadeByRepair) {

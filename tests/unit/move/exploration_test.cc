@@ -9,6 +9,9 @@
 //
 // With three hosts a source may also redirect its move at any moment. It does so here even after it
 // has sent its root, which the real one does not.
+//
+// A domain can never go back to an older copy. Its destination may fail to resume it, and libvirt
+// ends an arriving copy whose daemon dies.
 #include <absl/container/flat_hash_map.h>
 #include <gtest/gtest.h>
 
@@ -53,6 +56,7 @@ struct Host {
   int registered_boot = 0;
   uint64_t copy = 0;  // its instance
   bool running = false;
+  uint64_t never_ran = 0;  // the instance of which its ArrivalNote says so
   Job job = Job::kIdle;
   uint64_t move = 0;
   int successor = kNone;  // the request that opens it
@@ -84,8 +88,8 @@ struct State {
     for (const Host& host : hosts) {
       for (const int part : std::initializer_list<int>{
                host.boot, host.registered_boot, int(host.copy), host.running, int(host.job),
-               int(host.move), host.asking, host.successor, host.answer >> 8, host.answer,
-               host.handover && host.handover->has_sent_root(),
+               int(host.never_ran), int(host.move), host.asking, host.successor, host.answer >> 8,
+               host.answer, host.handover && host.handover->has_sent_root(),
                host.handover && host.handover->has_given_up()}) {
         key += static_cast<char>(part);
       }
@@ -96,8 +100,13 @@ struct State {
 
 class Explorer {
  public:
-  Explorer(int hosts, uint64_t max_moves, int max_faults)
-      : hosts_(hosts), max_moves_(max_moves), max_faults_(max_faults) {}
+  enum class Kind { kEmulated, kDomain };
+
+  Explorer(int hosts, uint64_t max_moves, int max_faults, Kind kind = Kind::kEmulated)
+      : hosts_(hosts),
+        max_moves_(max_moves),
+        max_faults_(max_faults),
+        is_domain_(kind == Kind::kDomain) {}
 
   // Returns the number of states.
   size_t explore() {
@@ -106,6 +115,7 @@ class Explorer {
     first.hosts[0].running = true;
     GuestRecord record = *create({}, host_record(first, 0), kFirstInstance).guest;
     record.set_state(GuestRecord::RUNNING);
+    if (is_domain_) record.mutable_definition()->mutable_libvirt();
     first.record = records_.number(record);
     reach(first);
     for (current_ = 0; !queue_.empty() && !testing::Test::HasFailure(); ++current_) {
@@ -115,6 +125,7 @@ class Explorer {
     }
     if (!testing::Test::HasFailure()) check_progress();
     EXPECT_EQ(has_redirected_, hosts_ > 2);
+    EXPECT_EQ(has_gone_back_, is_domain_);
     return seen_.size();
   }
 
@@ -181,7 +192,8 @@ class Explorer {
     });
     const bool owner_is_gone = guest.boot_id() != self(state, number_of(guest.owner())).boot_id;
     if (guest.has_uncommitted()) {
-      if (owner_is_gone && !is_saved(guest)) step([&](State& next) { fall_back(next, guest); });
+      if (owner_is_gone && (awaits_arrival(guest) || !is_saved(guest)))
+        step([&](State& next) { fall_back(next, guest); });
       for (uint64_t move = 1; move <= state.moves; ++move) {
         for (int choice = 0; choice < kChoices; ++choice)
           step([&](State& next) { report(next, guest, MoveId{move}, choice); });
@@ -201,6 +213,7 @@ class Explorer {
       }
       for (int choice = 0; choice < kChoices; ++choice)
         step([&](State& next) { act(next, i, choice); });
+      if (is_domain_) step([&](State& next) { fail_to_resume(next, i); });
       if (hosts_ > 2) step([&](State& next) { redirect(next, i); });
     }
   }
@@ -208,7 +221,7 @@ class Explorer {
   // As control/controllers/uncommitted_moves.cc.
   void fall_back(State& state, const GuestRecord& guest) {
     const int source = number_of(guest.uncommitted().move().source());
-    write(state, guest.uncommitted().source_boot_id() != self(state, source).boot_id
+    write(state, is_domain_ || guest.uncommitted().source_boot_id() != self(state, source).boot_id
                      ? abort_uncommitted(guest, MoveRecord::FAULT, "", 0)
                      : return_to_source(guest, "", 0));
   }
@@ -255,12 +268,15 @@ class Explorer {
 
   void write(State& state, const Effect& effect) {
     const uint64_t source_instance = record(state.record).uncommitted().source_instance();
+    const bool was_awaited = awaits_arrival(record(state.record));
     if (effect.guest) state.record = records_.number(*effect.guest);
     if (!effect.move) return;
     if (effect.move->outcome() == MoveRecord::COMMITTED) {
       EXPECT_TRUE(state.synced) << "a move is committed before its sync";
+      EXPECT_TRUE(!is_domain_ || state.superseded[source_instance]) << "it has not run yet";
       state.superseded[source_instance] = true;
     }
+    has_gone_back_ |= was_awaited && record(state.record).instance() == source_instance;
     if (effect.move->outcome() == MoveRecord::REDIRECTED) {
       EXPECT_EQ(record(state.record).move().id(), effect.move->successor()) << "a move is lost";
       has_redirected_ = true;
@@ -275,14 +291,16 @@ class Explorer {
     Host& host = state.hosts[i];
     // The source's paused instance is now the latest that there is.
     const GuestRecord& guest = record(state.record);
-    if (power_too && guest.has_uncommitted() && guest.instance() == host.copy) {
+    if (!is_domain_ && power_too && guest.has_uncommitted() && guest.instance() == host.copy) {
       state.last_run = guest.uncommitted().source_instance();
       state.superseded[state.last_run] = false;
     }
+    const bool is_arriving = is_domain_ && host.job == Job::kMoving && host.copy == host.move;
     host = {.boot = host.boot + power_too,
             .registered_boot = host.registered_boot,
-            .copy = power_too ? 0 : host.copy,
-            .running = host.running && !power_too};
+            .copy = power_too || is_arriving ? 0 : host.copy,
+            .running = host.running && !power_too,
+            .never_ran = power_too ? 0 : host.never_ran};
   }
 
   void ask(State& state, int i, const ChangeGuest& change) {
@@ -305,11 +323,21 @@ class Explorer {
       if (state.last_run != host.copy)
         state.superseded[std::exchange(state.last_run, host.copy)] = true;
       host.running = true;
+      host.never_ran = 0;
     }
   }
 
+  // As DestinationMove::start_guest(). The report is the reconciler's here.
+  void fail_to_resume(State& state, int i) {
+    Host& host = state.hosts[i];
+    if (host.job != Job::kMoving || host.copy != host.move || host.answer == kNone) return;
+    if (host.handover->on_answer(record(host.answer)) != RunDecision::kRun) return;
+    host.copy = 0;
+    finish(host);
+  }
+
   static void finish(Host& host) {
-    host = {host.boot, host.registered_boot, host.copy, host.running};
+    host = {host.boot, host.registered_boot, host.copy, host.running, host.never_ran};
   }
 
   static constexpr int kChoices = 3;
@@ -394,8 +422,8 @@ class Explorer {
       proto::Image image;
       image.add_wanted(name(i));
       image.add_wanted(kMirror);
-      image.set_restorable(true);
-      std::ignore = handover.verified(image);
+      image.set_restorable(!is_domain_);
+      if (handover.verified(image) && is_domain_) host.never_ran = host.move;
     } else if (choice == 2 && host.answer != kNone) {
       const RunDecision verdict = handover.on_answer(record(host.answer));
       follow(state, i, verdict);
@@ -418,6 +446,11 @@ class Explorer {
       return ask(state, i, change);
     }
     if (host.copy != 0) follow(state, i, may_run(guest, self(state, i), InstanceId{host.copy}));
+    if (is_owner && awaits_arrival(guest) && guest.boot_id() == self(state, i).boot_id) {
+      const auto what = host.never_ran == guest.instance() ? ChangeGuest::Report::NEVER_RAN
+                                                           : ChangeGuest::Report::RESUMED;
+      return ask(state, i, report_request(self(state, i), "", InstanceId{guest.instance()}, what));
+    }
     if (!is_owner ||
         may_run(guest, self(state, i), InstanceId{guest.instance()}) != RunDecision::kWait)
       return finish(host);
@@ -430,7 +463,9 @@ class Explorer {
   const int hosts_;
   const uint64_t max_moves_;
   const int max_faults_;
+  const bool is_domain_;
   bool has_redirected_ = false;
+  bool has_gone_back_ = false;
   Numbered<GuestRecord> records_;
   Numbered<ChangeGuest> requests_;  // with the caller
   // The rules are pure, so each is worked out once: by record, request, boot and move_decided.
@@ -445,6 +480,10 @@ class Explorer {
 
 TEST(Handover, EveryInterleavingOfTwoMovesAndTwoCrashes) {
   fmt::print("{} states\n", Explorer(2, 2, 2).explore());
+}
+
+TEST(Handover, EveryInterleavingOfADomainsTwoMovesAndACrash) {
+  fmt::print("{} states\n", Explorer(2, 2, 1, Explorer::Kind::kDomain).explore());
 }
 
 TEST(Handover, EveryInterleavingOfThreeMoves) {

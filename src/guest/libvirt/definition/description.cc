@@ -35,6 +35,12 @@ constexpr Sign kObstacles[] = {
     {"devices/tpm/backend[@type='passthrough']", "its host's TPM is passed through to it"},
     {"devices/input[@type='passthrough' or @type='evdev']",
      "an input device of its host is passed through to it"},
+    {"devices/disk[not(readonly)]/driver[@cache='unsafe']",
+     "a disk has cache='unsafe', so another host would not see its latest writes"},
+    {"devices/disk[shareable][not(readonly)][not(@type='network')]"
+     "/driver[@cache='writeback' or @cache='writethrough']",
+     "a shareable disk uses its host's cache, which domains on other hosts do not see; give it "
+     "cache='none'"},
     {"devices/filesystem", "a directory of its host is passed through to it"},
     {"devices/shmem", "it shares memory with other processes"},
     {"devices/memory[starts-with(@model, 'nvdimm') or @model='virtio-pmem' or @model='sgx-epc']",

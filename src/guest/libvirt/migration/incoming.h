@@ -8,7 +8,8 @@
 namespace gangway::guest::libvirt {
 
 // The destination's side of a domain's move. libvirt destroys the new domain if this daemon or
-// libvirtd ends before its state has been loaded. From then on it waits, paused, for the ledger.
+// libvirtd ends before finish(), which follows the handover. Until then nobody can resume it, and
+// it writes to no disk.
 class Incoming final : public Arrival {
  public:
   // Has libvirt start the domain's QEMU, with empty memory. `offer` is Outgoing::begin()'s.
@@ -18,7 +19,10 @@ class Incoming final : public Arrival {
   std::string answer() override { return answer_; }
   void load_device_state(std::string_view state) override;
 
-  // Destroys the domain, unless loading has begun. Returns whether it did.
+  void set_process(const Process& qemu) { qemu_ = qemu; }  // before load_device_state()
+  void finish();                                           // makes it an ordinary paused domain
+
+  // Destroys the domain, unless finish() has been called. Returns whether it did.
   bool cancel();
 
   // Destroys the domain if an earlier daemon died inside Prepare, after which libvirt keeps it.
@@ -31,13 +35,15 @@ class Incoming final : public Arrival {
   static void remove_files(const Path& directory);
 
  private:
-  std::unique_ptr<DestinationJob> take_job();
+  std::shared_ptr<DestinationJob> take_job();
 
   const Path directory_;
   const Hold hold_;
   std::mutex mutex_;  // for the next
-  std::unique_ptr<DestinationJob> job_;
+  std::shared_ptr<DestinationJob> job_;
   const std::string answer_;
+  std::optional<Process> qemu_;
+  std::optional<std::string> performed_cookie_;  // once loading has begun
 };
 
 }  // namespace gangway::guest::libvirt

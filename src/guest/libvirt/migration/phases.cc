@@ -2,6 +2,9 @@
 
 #include <dlfcn.h>
 
+#include <algorithm>
+#include <map>
+#include <set>
 #include <thread>
 
 namespace gangway::guest::libvirt {
@@ -82,6 +85,40 @@ bool send_all(virStreamPtr stream, std::string_view bytes) {
     bytes.remove_prefix(sent);
   }
   return virStreamFinish(stream) == 0;
+}
+
+// Only Finish would tell through libvirt that QEMU has loaded its stream. But QEMU reads that from
+// a pipe of libvirtd's, and closes the pipe as the last step of loading.
+using Pipes = std::map<Path, Path>;  // the target of each link in /proc/PID/fd
+
+Pipes pipes_from_others(const Process& qemu) {
+  namespace fs = std::filesystem;
+  Pipes pipes;
+  std::set<Path> written;
+  std::error_code gone;
+  for (const auto& link : fs::directory_iterator(fmt::format("/proc/{}/fd", qemu.pid()), gone)) {
+    const Path target = fs::read_symlink(link, gone);
+    if (!target.native().starts_with("pipe:")) continue;
+    const fs::perms mode = link.symlink_status(gone).permissions();
+    if ((mode & fs::perms::owner_write) != fs::perms::none) written.insert(target);
+    pipes[link] = target;
+  }
+  std::erase_if(pipes, [&](const auto& pipe) { return written.contains(pipe.second); });
+  return pipes;
+}
+
+// Returns false if QEMU has ended instead, or takes too long.
+bool await_close(const Pipes& pipes, const Process& qemu) {
+  const auto is_open = [](const auto& pipe) {
+    std::error_code closed;
+    return std::filesystem::read_symlink(pipe.first, closed) == pipe.second;
+  };
+  const Time deadline = now() + Connection::kTimeout;
+  while (std::ranges::all_of(pipes, is_open)) {
+    if (now() > deadline) return false;
+    std::this_thread::sleep_for(200us);
+  }
+  return qemu.is_alive();
 }
 
 }  // namespace
@@ -171,15 +208,27 @@ DestinationJob::DestinationJob(const std::string& uri, std::string uuid, std::st
             return prepared;
           })) {}
 
-void DestinationJob::finish(std::string stream, std::string performed_cookie) {
-  connection_.call("loading its state", uuid_,
-                   [prepared = prepared_, name = name_, stream = std::move(stream),
-                    cookie = std::move(performed_cookie)](virConnectPtr) {
-                     // If QEMU has refused the stream, Finish reports what it said.
-                     const bool sent = send_all(prepared.stream.get(), stream);
-                     const DomainHandle domain(
-                         check(call_finish(prepared.connection.get(), name, cookie, !sent)));
-                   });
+void DestinationJob::load(std::string stream, const Process& qemu) {
+  connection_.call(
+      "loading its state", uuid_,
+      [prepared = prepared_, name = name_, stream = std::move(stream), qemu](virConnectPtr) {
+        const Pipes pipes = pipes_from_others(qemu);
+        const bool sent = !pipes.empty() && send_all(prepared.stream.get(), stream);
+        if (sent && await_close(pipes, qemu)) return;
+        // If QEMU has refused the stream, Finish reports what it said.
+        const DomainHandle domain(
+            check(call_finish(prepared.connection.get(), name, "", /*cancelled=*/true)));
+        throw Error(Error::kFailed, "QEMU has not taken it");
+      });
+}
+
+void DestinationJob::finish(std::string performed_cookie) {
+  connection_.call(
+      "ending its migration", uuid_,
+      [prepared = prepared_, name = name_, cookie = std::move(performed_cookie)](virConnectPtr) {
+        const DomainHandle domain(
+            check(call_finish(prepared.connection.get(), name, cookie, /*cancelled=*/false)));
+      });
 }
 
 void DestinationJob::cancel() {

@@ -9,6 +9,7 @@
 #include <atomic>
 
 #include "guest/libvirt/connection.h"
+#include "guest/process/process.h"
 
 namespace gangway::guest::libvirt {
 
@@ -64,8 +65,11 @@ class DestinationJob {
 
   const std::string& cookie() const { return prepared_.cookie; }
 
-  // Sends the stream, and waits until QEMU has loaded it. The domain stays paused.
-  void finish(std::string stream, std::string performed_cookie);
+  // Sends the stream, and waits until `qemu` has loaded it. The domain's disks stay inactive.
+  void load(std::string stream, const Process& qemu);
+  // Ends the job. The domain stays paused, but newer releases of libvirt open its disks for
+  // writing.
+  void finish(std::string performed_cookie);
   void cancel();  // in place of finish(): destroys the domain
 
  private:

@@ -1,0 +1,64 @@
+#include "guest/libvirt/migration/keeper.h"
+
+#include <spdlog/spdlog.h>
+
+#include <utility>
+
+namespace gangway::guest::libvirt {
+
+void Keeper::take() {
+  const std::lock_guard lock(mutex_);
+  take_locked();
+}
+
+void Keeper::take_soon() {
+  is_wanted_ = true;
+  taking_ = std::jthread([this] {
+    const std::lock_guard lock(mutex_);
+    if (is_wanted_) take_locked();
+  });
+}
+
+void Keeper::take_locked() {
+  const auto is_unkept = [uuid = uuid_](virConnectPtr to) {
+    const DomainHandle domain = find_domain(to, uuid);
+    virDomainJobInfo job{};
+    // A domain that is arriving has a job, and libvirt refuses to describe it.
+    return domain && state_of(domain.get()).state == VIR_DOMAIN_PAUSED &&
+           virDomainGetJobInfo(domain.get(), &job) == 0 && job.type == VIR_DOMAIN_JOB_NONE;
+  };
+  try {
+    if (Connection::shared(uri_).call("asking for a domain's job", uuid_, is_unkept))
+      job_ = std::make_unique<SourceJob>(uri_, uuid_);
+  } catch (const Error& error) {
+    spdlog::warn("{}; others could resume its paused copy: uuid={}", error.what(), uuid_);
+  }
+}
+
+void Keeper::release() {
+  try {
+    if (const auto job = give_up_job()) job->cancel();
+  } catch (const Error& error) {
+    // The job ends with its connection.
+    spdlog::warn("{}: uuid={}", error.what(), uuid_);
+  }
+}
+
+bool Keeper::stop_domain() {
+  try {
+    const auto job = give_up_job();
+    if (job) job->stop_domain();
+    return job != nullptr;
+  } catch (const Error& error) {
+    spdlog::warn("{}; beginning another job: uuid={}", error.what(), uuid_);
+    return false;
+  }
+}
+
+std::unique_ptr<SourceJob> Keeper::give_up_job() {
+  const std::lock_guard lock(mutex_);
+  is_wanted_ = false;
+  return std::exchange(job_, nullptr);
+}
+
+}  // namespace gangway::guest::libvirt

@@ -1,0 +1,156 @@
+"""From a domain's handover until it runs, and is defined, at its destination."""
+
+import contextlib
+import fcntl
+import json
+import os
+import signal
+import struct
+import time
+
+import libvirt
+import pytest
+from domains import Fleet, disk
+from gangway_lab import processes
+from gangway_lab.breakpoints import Breakpoints
+from harness import needs_root, wait_for
+from virt import Copy, has_loaded, incoming_qemus_held, libvirtd_of, qemu_processes
+
+pytestmark = [needs_root, pytest.mark.long]
+
+SOURCE = "r01-h01"
+
+
+def start(lab, fleet, name, **options):
+    """With a spec, the lab's probe in QEMU logs the domain's runs, and heeds breakpoints."""
+    lab.layout.guests.mkdir(exist_ok=True)
+    vms, log = {"name": name, "memory": 32 << 20}, str(lab.layout.guest_log(name))
+    spec = {"seed": 1, "name": name, "number": 1, "vms": vms, "log": log}
+    lab.layout.guest_spec(name).write_text(json.dumps(spec))
+    domain = fleet.start(SOURCE, name, **options)
+    wait_for(lambda: fleet.running().get(name) == SOURCE)
+    return domain
+
+
+@contextlib.contextmanager
+def drain_held(lab, name, moment):
+    """Yields the drain, and the destination's QEMU and name."""
+    breakpoints = Breakpoints(lab.layout)
+    breakpoints.set(name, moment, None)
+    try:
+        drain = lab.start_drain("r01")
+        wait_for(lambda: breakpoints.caught_on(name, moment))
+        yield drain, *next(each for each in qemu_processes(lab, name).items() if each[1] != SOURCE)
+    finally:
+        breakpoints.release(name, moment, None)
+
+
+def boots(lab, name):
+    return sum(line["event"] == "start" for line in lab.log(name))
+
+
+def moves(lab):
+    """Of the newest drain, which has ended."""
+    return json.loads((lab.layout.drain_reports / f"{len(lab._drains) - 1}.json").read_text())[
+        "moves"
+    ]
+
+
+def keep_writers_out(file):
+    """As QEMU does for a disk that it writes to: byte 201 says that it shares no writing."""
+    fcntl.fcntl(file, fcntl.F_OFD_SETLK, struct.pack("hhqqi", fcntl.F_RDLCK, 0, 201, 1, 0))
+
+
+def test_a_domain_that_its_destination_cannot_resume_runs_on_at_its_source(lab):
+    fleet = Fleet(lab)
+    lab.layout.guests.mkdir(exist_ok=True)
+    volume = lab.layout.guests / "volume"
+    volume.write_bytes(bytes(1 << 20))
+    start(lab, fleet, "db", devices=disk(volume))
+    with open(volume) as holder:
+        with drain_held(lab, "db", "paused") as (drain, _, destination):
+            keep_writers_out(holder)
+        wait_for(lambda: "it goes back to its source" in fleet.log(destination))
+    assert drain.wait(300) == 0
+    assert boots(lab, "db") == 1
+    assert [move for move in moves(lab) if "could not run it" in move["reason"]]
+    assert list(fleet.copies("db").values()) == [Copy("running", True, False)]
+
+
+def test_a_domain_that_never_ran_goes_back_though_its_destinations_daemon_died(lab):
+    fleet = Fleet(lab)
+    start(lab, fleet, "web")
+    with drain_held(lab, "web", "paused") as (drain, qemu, destination):
+        processes.send([qemu], signal.SIGSTOP)
+    wait_for(lambda: list(lab.layout.host(destination).run_dir.glob("*/hold")))
+    lab.command("strike", "pause", "store-quorum")
+    processes.send([qemu], signal.SIGCONT)
+    wait_for(lambda: has_loaded(qemu))
+    # Until the ledger has decided, libvirt must not end its job, and so open the disks.
+    time.sleep(0.5)
+    with pytest.raises(libvirt.libvirtError):
+        fleet.domain(destination, "web").jobInfo()
+    os.kill(libvirtd_of(lab, destination), signal.SIGSTOP)
+    lab.command("undo", "pause")
+
+    # On a very slow machine the move may be aborted first. The guest must run on all the same.
+    wait_for(lambda: lab.vms()["web"]["host"] != SOURCE or lab.log("web")[-1]["event"] == "resume")
+    lab.command("strike", "kill", destination)
+    processes.kill([qemu])
+    os.kill(libvirtd_of(lab, destination), signal.SIGCONT)
+    is_arriving = lambda: lab.vms()["web"]["state"] == "arriving"
+    wait_for(lambda: is_arriving() or lab.log("web")[-1]["event"] == "resume")
+    was_arriving = is_arriving()
+    lab.command("undo", "kill")
+
+    assert drain.wait(300) == 0
+    assert boots(lab, "web") == 1
+    assert list(fleet.copies("web").values()) == [Copy("running", True, False)]
+    longest = max(int(move.get("stats", {}).get("pause_us", 0)) for move in moves(lab))
+    assert longest > 3e6 or not was_arriving
+
+
+def test_a_domain_that_dies_as_it_resumes_is_rebooted(lab):
+    fleet = Fleet(lab)
+    start(lab, fleet, "web")
+    with drain_held(lab, "web", "resumed") as (drain, qemu, destination):
+        processes.kill([qemu])
+    drain.wait(300)
+    wait_for(lambda: list(fleet.copies("web").values()) == [Copy("running", True, False)])
+    assert boots(lab, "web") == 2
+    events = json.loads(lab.gangway("events", "--json").stdout)
+    assert "rebooted" in [event["kind"] for event in events if event["subject"] == "web"]
+
+
+def test_nobody_can_resume_the_sources_copy_after_a_restart(lab):
+    fleet = Fleet(lab)
+    start(lab, fleet, "web")
+    with drain_held(lab, "web", "resumed") as (drain, qemu, destination):
+        (mirror,) = {"r02-h01", "r02-h02"} - {destination}
+        lab.command("strike", "kill", mirror)  # so the move cannot commit
+
+    def job():
+        with contextlib.suppress(libvirt.libvirtError):
+            return libvirt.open(fleet.uris[SOURCE]).lookupByName("web").jobInfo()[0]
+
+    for fault in ("kill", "kill-libvirtd"):
+        lab.command("strike", fault, SOURCE)
+        wait_for(lambda: not job())
+        lab.command("undo", fault, SOURCE)
+        wait_for(job)  # while it lasts, libvirt refuses `virsh resume`
+    lab.command("undo", "kill")
+    assert drain.wait(300) == 0
+    wait_for(lambda: list(qemu_processes(lab, "web")) == [qemu])
+
+
+def test_a_disk_that_is_added_for_the_next_boot_keeps_the_domain_at_its_source(lab):
+    fleet = Fleet(lab)
+    domain = start(lab, fleet, "web", autostart=True)
+    local = lab.layout.host(SOURCE).libvirt / "lib/extra.img"
+    local.write_bytes(bytes(1 << 20))
+    with incoming_qemus_held(lab) as is_held:
+        drain = lab.start_drain("r01")
+        wait_for(is_held)
+        domain.attachDeviceFlags(disk("/var/lib/extra.img"), libvirt.VIR_DOMAIN_AFFECT_CONFIG)
+    assert drain.wait(300) == 3
+    wait_for(lambda: fleet.copies("web") == {SOURCE: Copy("running", True, True)})

@@ -201,16 +201,21 @@ def test_a_domain_waits_for_its_host_unless_the_store_has_all_of_its_state(lab):
 def test_a_returning_host_keeps_a_definition_that_the_store_never_had(lab):
     fleet = Fleet(lab, hosts=(2, 2))
     domain = fleet.start(A, "db", devices=qcow2(lab, "base"), autostart=True)
-    fleet.wait_until_listed({"db": A})
+    saved = fleet.start(A, "saved")
+    fleet.wait_until_listed({"db": A, "saved": A})
     lab.command("strike", "kill", A)
+    saved.managedSave()
     overlay = put_overlay(lab, domain)
     fleet.cut_power(A)
-    wait_for(lambda: fleet.running().get("db") not in (A, None))
+    wait_for(lambda: sum(host != A for host in fleet.running().values()) == 2)
 
     lab.command("undo")
     assert "may be newer" in wait_for(lambda: events(lab, "kept", "db"))[0]["text"]
     assert fleet.copy(A, "db") == Copy("shut off", True, False)
     assert disk_of(fleet.domain(A, "db"), INACTIVE) == overlay
+    text = wait_for(lambda: events(lab, "undefined", "saved"))[0]["text"]
+    (image,) = (state_dir(lab, A) / "qemu/save").iterdir()
+    assert image.name in text
 
 
 def test_what_was_stopped_or_saved_after_the_store_went_down_stays_so(lab):

@@ -7,6 +7,7 @@
 #include "guest/libvirt/definition/kept.h"
 #include "guest/libvirt/definition/needs.h"
 #include "guest/libvirt/guard.h"
+#include "guest/libvirt/migration/variables.h"
 #include "guest/libvirt/trial.h"
 
 namespace gangway::guest {
@@ -56,6 +57,10 @@ std::optional<DomainHost::Description> describe(virConnectPtr connection, const 
     libvirt.set_obstacle("it has snapshots, which libvirt does not migrate");
   }
   const std::string offered = xml_of(domain, VIR_DOMAIN_XML_MIGRATABLE);
+  if (libvirt.obstacle().empty() && !found.in_transit &&
+      state_of(domain.get()).state == VIR_DOMAIN_PAUSED) {
+    libvirt.set_obstacle(variables::obstacle(offered));
+  }
   try {
     const std::set<std::string> needs = Needs(connection).of(live.first_child());
     libvirt.mutable_needs()->Add(needs.begin(), needs.end());

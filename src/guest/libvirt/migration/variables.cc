@@ -4,6 +4,7 @@
 
 #include "base/error.h"
 #include "guest/libvirt/definition/description.h"
+#include "guest/libvirt/definition/storage.h"
 
 namespace gangway::guest::libvirt::variables {
 namespace {
@@ -13,11 +14,14 @@ namespace fs = std::filesystem;
 constexpr char kPath[] = "variables-path";
 constexpr char kContent[] = "variables";
 
-// QEMU keeps an image of any other format than raw open, with its tables.
+// QEMU has the tables of an image in its memory, so only a raw file can be written behind its back.
+bool is_raw(std::string_view xml) {
+  return !parse_xml(xml).select_node("domain/os/nvram[@format!='raw']");
+}
+
 Path path_in(std::string_view xml) {
   const pugi::xml_document document = parse_xml(xml);
   const pugi::xml_node nvram = document.child("domain").child("os").child("nvram");
-  if (nvram.attribute("format").as_string("raw") != std::string_view("raw")) return {};
   const pugi::xml_attribute file = nvram.child("source").attribute("file");
   const Path path = file ? file.value() : pugi::xpath_query(".").evaluate_string(nvram);
   return path.is_absolute() ? path : Path();
@@ -25,14 +29,23 @@ Path path_in(std::string_view xml) {
 
 }  // namespace
 
+std::string obstacle(std::string_view xml) {
+  const auto storage = is_raw(xml) ? std::nullopt : storage_identity(path_in(xml));
+  if (!storage || !is_local_storage(*storage)) return "";
+  return "it is suspended, and its firmware variables are in a qcow2 file that would stay behind; "
+         "`virsh resume` it";
+}
+
 std::string read(std::string_view xml) {
+  if (const std::string reason = obstacle(xml); !reason.empty())
+    throw Error(Error::kConflict, "{}", reason);
   const Path path = path_in(xml);
-  return fs::is_regular_file(path) ? read_file(path) : "";
+  return is_raw(xml) && fs::is_regular_file(path) ? read_file(path) : "";
 }
 
 void expect(const Path& directory, std::string_view xml) {
   const Path path = path_in(xml);
-  if (!path.empty()) replace_unsynced_file(directory / kPath, path.native());
+  if (!path.empty() && is_raw(xml)) replace_unsynced_file(directory / kPath, path.native());
 }
 
 void receive(const Path& directory, std::string_view content) {

@@ -8,6 +8,8 @@
 
 namespace gangway::guest::libvirt::variables {
 
+// Why the domain cannot take the file along while it is suspended, or empty.
+std::string obstacle(std::string_view xml);
 std::string read(std::string_view xml);  // at the source; empty if it has none
 
 // At the destination, in this order. The file may be the source's too, so it is written only by the

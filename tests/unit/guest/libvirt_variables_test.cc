@@ -1,0 +1,39 @@
+#include <gmock/gmock.h>
+
+#include "base/error.h"
+#include "guest/libvirt/migration/variables.h"
+#include "support/scratch.h"
+
+namespace gangway::guest::libvirt {
+namespace {
+
+class Variables : public testing::Test {
+ protected:
+  Variables() { replace_unsynced_file(file_, "old"); }
+  std::string xml(std::string_view format) const {
+    return fmt::format("<domain><os><nvram format='{}'>{}</nvram></os></domain>", format,
+                       file_.string());
+  }
+
+  Scratch scratch_;
+  const Path directory_ = scratch_ / "";
+  const Path file_ = directory_ / "VARS";
+};
+
+TEST_F(Variables, AreWrittenOnlyOnceTheLedgerHasDecided) {
+  variables::expect(directory_, xml("raw"));
+  EXPECT_THROW(variables::receive(directory_, "too long"), Error);
+  variables::receive(directory_, "new");
+  EXPECT_EQ(variables::read(xml("raw")), "old");
+  variables::install(directory_);
+  EXPECT_EQ(variables::read(xml("raw")), "new");
+}
+
+TEST_F(Variables, InALocalImageAreAnObstacle) {
+  EXPECT_EQ(variables::obstacle(xml("raw")), "");
+  EXPECT_THAT(variables::obstacle(xml("qcow2")), testing::HasSubstr("virsh resume"));
+  EXPECT_THROW(variables::read(xml("qcow2")), Error);
+}
+
+}  // namespace
+}  // namespace gangway::guest::libvirt

@@ -58,6 +58,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $value }} domains run on two hosts. See gangway vm list."
+      - alert: GangwayDiskFailed
+        expr: gangway_host_disk_failed > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The vault's disk on {{ $labels.host }} returns errors or hangs. See its log."
       - alert: GangwayImagesUnderReplicated
         expr: gangway_images_under_replicated > 0
         for: 15m

@@ -149,6 +149,10 @@ Task<> Agent::follow_cpu_limit() {
 }
 
 Task<> Agent::run() {
+  spawn("watching the vault", vault_.watch([this] {
+    registration_.set_disk_failed(!vault_.disk().fault().empty());
+    vault_reconciler_.wake(/*verify_all=*/true);
+  }));
   co_await guests_.adopt_all();
   check_boot_id(settings_, !guests_.all().empty());
   if (!guests_.all().empty()) co_await try_await(member_.find_grantor());

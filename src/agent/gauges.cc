@@ -82,14 +82,14 @@ class DiskGauge : public Gauge {
   DiskGauge(const rack::Member& member, const vault::Vault& vault)
       : member_(member), vault_(vault) {}
 
-  double work_done() const override { return vault_.activity().bytes_written + probed_bytes_; }
+  double work_done() const override { return vault_.disk().bytes_written + probed_bytes_; }
   double ample_speed() const override { return cap_in_bytes(member_); }
-  Task<Duration> delay(Hosts) override { co_return vault_.activity().delay(); }
+  Task<Duration> delay(Hosts) override { co_return vault_.disk().delay(); }
 
   double probe_size() const override { return 16 * kMiB; }
   // Each load writes the same blocks of a nameless file again and again, so it takes little room.
   Task<Step> prepare_load(Host) override {
-    const auto file = std::make_shared<File>(co_await blocking().run(
+    const auto file = std::make_shared<File>(co_await vault::disk_threads().run(
         [&] { return File::open(vault_.directory(), O_TMPFILE | O_WRONLY); }));
     fcntl(file->descriptor(), F_SETFL, O_DIRECT);  // as for a log
     co_return [this, file] { return write(*file); };
@@ -98,7 +98,7 @@ class DiskGauge : public Gauge {
  private:
   Task<> write(const File& file) {
     const Buffer bytes = noise();
-    co_await blocking().run([&] {
+    co_await vault::disk_threads().run([&] {
       file.write_at(0, bytes.span());
       file.sync();
     });

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/names.h"
+#include "ledger/rules/uncommitted.h"
 #include "vault/unwritten.h"
 
 namespace gangway::agent {
@@ -160,7 +161,9 @@ Task<> GuestReconciler::reconcile(std::string guest) {
     if (guests_.of(guest).empty()) co_return;
     throw Error(Error::kCorrupt, "the ledger does not know a guest that is here");
   }
-  if (std::ranges::count(record->image().wanted(), self_.host) != 0) vault_reconciler_.wake();
+  for (const proto::Image* image : ledger::images_of(*record)) {
+    if (std::ranges::count(image->wanted(), self_.host) != 0) vault_reconciler_.wake();
+  }
   co_await apply_record(*record);
   co_await follow_commit(*record);
 }

@@ -109,6 +109,8 @@ Task<proto::MoveBegun> Moves::receive(proto::BeginMove request, net::ConnectionP
   }
   if (record->definition().has_libvirt() && domains_ == nullptr)
     throw Error(Error::kNoRoom, "the destination has no libvirt");
+  if (const std::string fault = vault_.disk().fault(); !fault.empty())
+    throw Error(Error::kNoRoom, "the destination's vault disk has failed: {}", fault);
   if (vault_.free_bytes() < kMinFreeDisk)
     throw Error(Error::kNoRoom, "the destination's vault disk is full");
 

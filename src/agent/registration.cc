@@ -64,6 +64,12 @@ void Registration::set_unmanaged(const std::string& guest, bool unmanaged) {
   if (unmanaged ? unmanaged_.insert(guest).second : unmanaged_.erase(guest) != 0) renew_soon();
 }
 
+void Registration::set_disk_failed(bool failed) {
+  if (host_.disk_failed() == failed) return;
+  host_.set_disk_failed(failed);
+  renew_soon();
+}
+
 proto::HostRecord Registration::record() const {
   proto::HostRecord host = host_;
   for (const std::string& guest : unmanaged_) {

@@ -23,6 +23,8 @@ class Registration {
   Task<> keep(std::function<Task<>()> catch_up);
   void on_store_changed();
 
+  void set_disk_failed(bool failed);
+
   // See HostRecord.unmanaged_guests.
   void set_unmanaged(const std::string& guest, bool unmanaged);
   const std::set<std::string>& unmanaged() const { return unmanaged_; }

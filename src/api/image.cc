@@ -18,11 +18,13 @@ class ImageReader {
 
   // Fetches the next piece, unless it is already here.
   Task<> read_ahead() {
-    while (piece_.empty()) {
+    // Replicas may be damaged in different places, so each piece is asked of every holder.
+    for (int failures = 0; piece_.empty();) {
       const std::optional<Error> failure = co_await try_await(ask_holder());
       if (!failure) break;
       if (connection_) std::exchange(connection_, nullptr)->close(failure->what());
-      if (++holder_ < source_.holders_size()) continue;
+      holder_ = (holder_ + 1) % source_.holders_size();
+      if (++failures < source_.holders_size()) continue;
       // The holder's error kind is not passed on. That this holder lacks the log does not mean that
       // there is no image: it may have moved to another holder meanwhile.
       throw Error(Error::kConflict, "no holder of the image could send it ({}); try again",

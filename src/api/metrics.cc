@@ -74,6 +74,8 @@ void add_host(Metrics& metrics, const HostStatus& host) {
               host.used_bytes(), labels);
   metrics.add("gangway_host_unmanaged_guests", "Guests there that Gangway does not control.",
               host.unmanaged_guests_size(), labels);
+  metrics.add("gangway_host_disk_failed", "Whether the disk of its vault returns errors or hangs.",
+              host.disk_failed(), labels);
   if (!host.slow().empty()) {
     metrics.add("gangway_host_slow", "The host is far slower than its neighbours in a drain.", 1,
                 {{"rack", host.rack()}, {"host", host.name()}, {"cause", host.slow()}});

@@ -101,7 +101,14 @@ bool ClusterView::can_run(const std::string& guest, const std::string& host) con
 }
 
 bool ClusterView::has_disk_for(const proto::GuestDefinition& guest, const std::string& host) const {
-  return racks.health(host).disk_free >= kTypicalImageShare * guest.memory_bytes();
+  return !has_failed_disk(host) &&
+         racks.health(host).disk_free >= kTypicalImageShare * guest.memory_bytes();
+}
+
+// The host's own word, from the ledger. Through its leader, that could be a lie to get a replica.
+bool ClusterView::has_failed_disk(const std::string& host) const {
+  const proto::HostRecord* record = ledger.hosts.find(host);
+  return record != nullptr && record->disk_failed();
 }
 
 bool ClusterView::takes_guests(const std::string& host) const {

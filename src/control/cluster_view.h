@@ -53,6 +53,7 @@ class ClusterView {
   bool can_run(const std::string& guest, const std::string& host) const;
   bool has_disk_for(const proto::GuestDefinition& guest,
                     const std::string& host) const;  // an image
+  bool has_failed_disk(const std::string& host) const;
   bool takes_guests(const std::string& host) const;  // live, and not cordoned
   // Why a guest's host cannot start a move of it now, or empty.
   std::string why_held_on_host(const std::string& guest, const std::string& host) const;

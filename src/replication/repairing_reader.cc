@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/lists.h"
+#include "ledger/rules/proofs.h"
 #include "ledger/rules/uncommitted.h"
 
 namespace gangway::replication {
@@ -39,7 +40,7 @@ bool is_final(const Error& error) {
 
 RepairingReader::RepairingReader(Vault& vault, rack::Member& member, proto::Image image,
                                  std::vector<proto::HostRecord> holders)
-    : member_(member), image_(std::move(image)), log_(vault.log(image_)) {
+    : member_(member), disk_(vault.disk()), image_(std::move(image)), log_(vault.log(image_)) {
   for (const bool near : {true, false}) {
     for (const proto::HostRecord& host : holders) {
       if (host.name() != member.name() && near == (member.find_host(host.name()) != nullptr)) {
@@ -62,11 +63,12 @@ Task<Frame> RepairingReader::read_here(Extent extent) {
 }
 
 Task<Frame> RepairingReader::read(Extent extent) {
+  std::optional<Error> unasked;
   try {
     co_return co_await read_here(extent);
-  } catch (const Error&) {  // NOLINT(bugprone-empty-catch): others may have it
+  } catch (const Error& error) {
+    if (!is_final(error)) unasked = error;  // this disk may be able to read it later
   }
-  std::optional<Error> unasked;
   for (Holder& holder : holders_) {
     try {
       const Frame frame = co_await fetch(holder, extent);
@@ -135,10 +137,22 @@ Task<> RepairingReader::repair() {
 }
 
 Task<> RepairingReader::copy_and_check() {
+  const uint64_t losses = disk_.losses;
+  const auto check_stored = [&] {
+    if (unstored_) throw Error(Error::kNoRoom, "the disk did not take all of an image");
+  };
   const Image image = co_await open();
-  co_await for_each_frame_of(image, [&](Extent frame) -> Task<> { co_await read(frame); });
-  co_await log_->sync(image.frames());
-  if (unstored_) throw Error(Error::kNoRoom, "the disk did not take all of an image");
+  co_await for_each_frame_of(image, [&](Extent frame) -> Task<> {
+    co_await read(frame);
+    // Only the log's writer must find out whether the image is lost. For any other host, the rest
+    // would be fetched for nothing at each try.
+    if (!ledger::is_log_of(image_.log(), image_.gang(), member_.name())) check_stored();
+  });
+  const auto unsynced = co_await try_await(log_->sync(image.frames()));
+  if (disk_.losses != losses) throw Error(Error::kUnknown, "the disk lost frames meanwhile");
+  is_all_here_ = fetched_ == 0;
+  if (unsynced) throw Error(*unsynced);
+  check_stored();
   // Any holder can give a wrong frame the right checksums. An earlier try may have stored one.
   if (fetched_ > 0 || !has(image_.hosts(), member_.name())) {
     co_await check_root(image_, [this](Extent extent) { return read_here(extent); });

@@ -14,7 +14,7 @@ class RepairingReader {
   ~RepairingReader();
 
   // Throws Error::kCorrupt if every holder says that it lacks the frame, and Error::kUnknown if one
-  // could not be asked.
+  // could not be asked, or cannot read it now.
   Task<Frame> read(Extent extent);
   Task<Image> open();  // its reads go through this object
   // Returns once this host has the whole image, synced. If any of it came from another host, it has
@@ -27,6 +27,7 @@ class RepairingReader {
   std::function<void()> on_read = [] {};  // is called for each frame that it has read
 
   bool is_lost() const { return is_lost_; }  // every holder has said that it lacks some frame
+  bool is_all_here() const { return is_all_here_; }  // repair() has read each frame on this host
   size_t frames_fetched() const { return fetched_; }
   size_t pages_from_other_rack() const { return from_other_rack_; }  // in those from another rack
 
@@ -46,6 +47,7 @@ class RepairingReader {
   Task<std::map<Extent, page::Digest>> compare_with(Holder& holder);
 
   rack::Member& member_;
+  const vault::Disk& disk_;
   const proto::Image image_;
   const std::shared_ptr<Log> log_;
   std::vector<Holder> holders_;
@@ -54,6 +56,7 @@ class RepairingReader {
   size_t from_other_rack_ = 0;
   bool unstored_ = false;
   bool is_lost_ = false;
+  bool is_all_here_ = false;
 };
 
 }  // namespace gangway::replication

@@ -52,6 +52,7 @@ Task<> Scrubber::scrub() {
   for (const proto::Image& image : images_) vault_.find(image);  // throws if its log is missing
   std::vector<std::pair<LogPtr, Extent>> left;
   for (const LogPtr& log : vault_.logs()) {
+    co_await log->check_file();
     const Image::FrameSource paced = [&](Extent extent) { return read_paced(log, extent); };
     for (const Extent extent : co_await needed_frames(log, paced)) left.emplace_back(log, extent);
   }

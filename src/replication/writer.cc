@@ -259,6 +259,11 @@ Task<> Writer::stream(Mirror& mirror) {
                                                : co_await log_->read(extents_[index]);
       calls.start(send(mirror, connection, index, std::move(frame)));
     } catch (const Error& error) {
+      // A disk that hangs may yet give the frame, and the mirror must not count as having it.
+      if (error.kind() == Error::kUnknown) {
+        connection->close(error.what());
+        break;
+      }
       spdlog::warn("reading the vault for its new mirror: {}", error.what());
       lost_.insert(extents_[index]);
       note_received(mirror, index);

@@ -1,8 +1,6 @@
 #include "vault/log.h"
 
-#include <fcntl.h>
-#include <sys/uio.h>
-#include <unistd.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 
@@ -20,34 +18,7 @@ constexpr size_t kMaxFramesInWrite = 256;
 // therefore cut into segments, and several are searched at once (journal/vault-care.md).
 constexpr uint64_t kListingSegment = 64 * kMiB;
 constexpr size_t kSegmentsAtOnce = 16;
-
-// Direct I/O keeps the log out of the memory that guests need, and leaves a sync little to do.
-File open_log(const Path& path, bool create) {
-  File file = File::open(path, O_RDWR | (create ? O_CREAT : 0));
-  fcntl(file.descriptor(), F_SETFL, O_DIRECT);  // not every file system has it
-  return file;
-}
-
-// The frames that begin in [begin, end). No other block can pass for a frame's first, since a
-// label is authenticated.
-std::vector<std::pair<Extent, Frame::Label>> find_frames(const File& file, const LogKey& key,
-                                                         off_t begin, off_t end) {
-  std::vector<std::pair<Extent, Frame::Label>> found;
-  const Buffer block(kBlockSize);
-  for (off_t offset = begin; offset < end;) {
-    const size_t size = file.read_at(offset, block.span());
-    if (auto label = Frame::read_label(key, block.span().first(size))) {
-      const Extent extent = Extent::at(offset, label->size);
-      found.emplace_back(extent, std::move(*label));
-      offset = extent.end();
-    } else {
-      offset = lseek(file.descriptor(), offset + kBlockSize, SEEK_DATA);
-      if (offset < 0) break;
-      offset -= offset % kBlockSize;
-    }
-  }
-  return found;
-}
+constexpr Duration kRetryDelay = 500ms;
 
 }  // namespace
 
@@ -57,15 +28,55 @@ void Log::set_key(const std::string& secret) {
   secret_ = secret;
 }
 
-Task<> Log::open(bool create) {
-  if (file_) co_return;
+Task<std::shared_ptr<LogFile>> Log::open(Mode mode) {
+  const auto suits = [&] { return file_ && (mode == Mode::kExisting || file_->is_writable()); };
+  if (suits()) co_return file_;
   const Semaphore::Permit permit = co_await opening_.acquire();
-  if (!file_) file_ = co_await blocking().run([&] { return open_log(path_, create); });
+  if (suits()) co_return file_;
+  if (removed_) throw Error(*failure_);
+  std::shared_ptr<LogFile> file;
+  bool is_same = true;
+  co_await disk_->run(mode == Mode::kExisting ? Disk::kRead : Disk::kWrite, [&, old = file_] {
+    if (old) is_same = old->is_in_place();
+    file = std::make_shared<LogFile>(path_, mode);
+  });
+  if (!is_same) forget_file();
+  co_return file_ = file;
+}
+
+Task<std::shared_ptr<LogFile>> Log::open_to_read() {
+  const auto open_alone = [self = shared_from_this()]() -> Task<> {
+    co_await self->open(Mode::kExisting);
+  };
+  while (!file_) {
+    const auto error = co_await try_await(disk_->unless_hung(Disk::kRead, open_alone));
+    if (!error) continue;
+    throw Error(error->kind() == Error::kNotFound ? Error::kCorrupt : error->kind(), "{}",
+                error->what());
+  }
+  co_return file_;
+}
+
+Task<> Log::check_file() {
+  const auto file = file_;
+  const auto is_in_place = [file] { return file->is_in_place(); };
+  if (!file || co_await disk_->get(Disk::kRead, is_in_place)) co_return;
+  if (file_ == file && !removed_) forget_file();
+}
+
+void Log::forget_file() {
+  spdlog::error("{} has been removed or replaced; its frames are fetched again", path_.string());
+  file_ = nullptr;
+  is_listed_ = false;
+  for (const auto* frames : {&put_, &unsynced_, &doubted_}) {
+    lost_.insert(frames->begin(), frames->end());
+  }
+  ++disk_->losses;
 }
 
 void Log::put(Extent extent, Frame frame) {
   check_on_loop();
-  if (broken_) return;
+  if (removed_) return;
   put_.insert(extent);
   occupied_.insert(extent);
   queued_bytes_ += frame.bytes().size();
@@ -94,7 +105,8 @@ Task<> Log::list_occupied() {
   try {
     co_await list([&](Extent extent, const Frame::Label&) { occupied_.insert(extent); });
   } catch (const Error& error) {
-    if (error.kind() != Error::kNotFound) throw;  // as for a new log
+    disk_->note_error(error);
+    if (error.kind() != Error::kCorrupt) throw;  // a new log has no file
   }
   is_listed_ = true;
 }
@@ -110,13 +122,13 @@ bool Log::is_write_due() const {
 }
 
 Task<> Log::write_queue() {
-  while (!queue_.empty() && !broken_) {
+  while (!queue_.empty() && !removed_) {
     co_await write_due_.until([&] { return is_write_due(); }, now() + kMaxWriteDelay);
     const std::optional<Error> failure = co_await write_some();
-    if (broken_) break;
+    if (removed_) break;
     failure_ = failure;
     progress_.notify();
-    if (failure) co_await sleep(500ms);
+    if (failure) co_await sleep(kRetryDelay);
   }
   queue_.clear();
   writing_ = false;
@@ -125,69 +137,44 @@ Task<> Log::write_queue() {
 // Writes the frames at the front of the queue. A mirror gets them a little out of order.
 Task<std::optional<Error>> Log::write_some() {
   const Semaphore::Permit permit = co_await changing_.acquire();
-  if (queue_.empty() || broken_) co_return std::nullopt;
-  std::vector<Write> writes;
+  if (queue_.empty() || removed_) co_return std::nullopt;
+  std::vector<LogFile::Piece> pieces;
   size_t bytes = 0;
   for (const Write& next : queue_) {
-    if (bytes >= kMaxWriteBytes || writes.size() == kMaxFramesInWrite) break;
-    writes.push_back(next);
+    if (bytes >= kMaxWriteBytes || pieces.size() == kMaxFramesInWrite) break;
+    // Of two for one place, the later must be written last.
+    const auto place = std::ranges::upper_bound(pieces, next.extent, {}, &LogFile::Piece::extent);
+    pieces.insert(place, {next.extent, next.frame.bytes()});
     bytes += next.extent.size();
   }
-  std::ranges::sort(writes, {},
-                    [](const Write& each) { return std::pair(each.extent, each.number); });
-  const auto write_runs = [&] {
-    for (auto first = writes.begin(), last = first; first != writes.end(); first = last) {
-      last = first + 1;
-      while (last != writes.end() && last->extent.offset() == last[-1].extent.end()) ++last;
-      write({first, last});
-    }
-  };
-  auto failure = co_await try_await(open(true));
-  if (!failure) failure = co_await use_disk(write_runs);
-  if (failure) co_return failure;
-  queue_.erase(queue_.begin(), queue_.begin() + writes.size());
+  if (auto failure = co_await try_await(write(pieces))) co_return failure;
+  queue_.erase(queue_.begin(), queue_.begin() + pieces.size());
   queued_bytes_ -= bytes;
   written_at_ = now();
-  activity_->bytes_written += bytes;
+  disk_->bytes_written += bytes;
   co_return std::nullopt;
 }
 
-Task<std::optional<Error>> Log::use_disk(std::function<void()> work) {
-  const auto entry = activity_->under_way.insert(now());
-  auto failure = co_await try_await(blocking().run(std::move(work)));
-  activity_->under_way.erase(entry);
-  co_return failure;
-}
-
-void Log::write(std::span<const Write> writes) {
-  const uint64_t begin = writes.front().extent.offset();
-  const uint64_t end = writes.back().extent.end();
-  if (end > allocated_ && begin <= allocated_) {
-    // Appending to space that is already the file's spares each sync a change of its size.
-    allocated_ = end + std::clamp(end / 4, kMiB, 64 * kMiB) / kBlockSize * kBlockSize;
-    fallocate(file_.descriptor(), 0, begin, allocated_ - begin);
+Task<> Log::write(std::span<const LogFile::Piece> pieces) {
+  const auto file = co_await open(Mode::kToWrite);
+  co_await disk_->run(Disk::kWrite, [&] { file->write(pieces); });
+  if (file != file_) throw Error(Error::kConflict, "{} was replaced meanwhile", path_.string());
+  for (const LogFile::Piece& piece : pieces) {
+    unsynced_.insert(piece.extent);
+    lost_.erase(piece.extent);
   }
-  std::vector<iovec> parts;
-  parts.reserve(writes.size());
-  for (const Write& each : writes) parts.push_back({each.frame.bytes().data(), each.extent.size()});
-  if (pwritev(file_.descriptor(), parts.data(), parts.size(), begin) ==
-      static_cast<ssize_t>(end - begin)) {
-    return;
-  }
-  for (const Write& each : writes) file_.write_at(each.extent.offset(), each.frame.bytes().span());
 }
 
 Task<> Log::wait_for_capacity(uint64_t extra_bytes) {
-  co_await progress_.until([&] { return failure_ || queued_bytes_ <= kMaxQueued + extra_bytes; });
+  co_await disk_->await(Disk::kWrite, progress_,
+                        [&] { return is_refusing() || queued_bytes_ <= kMaxQueued + extra_bytes; });
   check_writable();
 }
 
 void Log::check_writable() const {
   if (failure_) throw Error(*failure_);
-}
-
-bool Log::is_disk_full() const {
-  return !broken_ && failure_ && failure_->kind() == Error::kNoRoom;
+  if (sync_failure_) throw Error(*sync_failure_);
+  disk_->check_not_hung(Disk::kWrite);
 }
 
 bool Log::has_capacity() const { return queued_bytes_ <= kMaxQueued; }
@@ -195,35 +182,91 @@ bool Log::has_capacity() const { return queued_bytes_ <= kMaxQueued; }
 Task<> Log::flushed() {
   const uint64_t frames = frames_awaited_ = frames_put_;
   write_due_.notify();
-  co_await progress_.until(
-      [&] { return failure_ || queue_.empty() || queue_.front().number >= frames; });
+  co_await disk_->await(Disk::kWrite, progress_, [&] {
+    return is_refusing() || queue_.empty() || queue_.front().number >= frames;
+  });
   check_writable();
 }
 
 Task<> Log::sync() {
   co_await flushed();
   co_await sync_written();
+  if (!lost_.empty()) throw Error(Error::kFailed, "the disk lost frames of log {:016x}", id());
 }
 
 Task<> Log::sync(const std::set<Extent>& frames) {
   const auto is_meant = [&](const Write& write) { return frames.contains(write.extent); };
-  return broken_ || std::ranges::any_of(queue_, is_meant) ? sync() : sync_written();
+  if (std::ranges::any_of(queue_, is_meant)) co_await flushed();
+  co_await sync_written();
+  if (std::ranges::any_of(lost_, [&](Extent frame) { return frames.contains(frame); })) {
+    throw Error(Error::kFailed, "the disk lost frames of log {:016x}", id());
+  }
 }
 
 Task<> Log::sync_written() {
-  co_await open(true);
-  // After a failed sync the kernel may have dropped what it held, and a second would succeed.
-  const auto sync_now = [this, is_first = !has_synced_] {
-    if (is_first) sync_directory(path_.parent_path());
-    file_.sync();
+  return disk_->unless_hung(Disk::kWrite, [self = shared_from_this()] { return self->sync_now(); });
+}
+
+// One at a time, since the kernel reports a failed write to only one of the syncs that overlap.
+Task<> Log::sync_now() {
+  const uint64_t asked_at = syncs_begun_;
+  const Semaphore::Permit permit = co_await syncing_.acquire();
+  if (removed_) throw Error(*failure_);
+  // One that began after this call has done for both.
+  if (last_good_sync_ > asked_at && doubted_.empty()) co_return;
+  const uint64_t number = ++syncs_begun_;
+  std::set<Extent> covered;
+  const auto sync_file = [&]() -> Task<> {
+    if (!doubted_.empty()) co_await write_doubted_again();
+    if (!file_) co_await try_await(open(Mode::kExisting));  // the disk may be read-only
+    const auto file = co_await open(file_ ? Mode::kExisting : Mode::kToWrite);
+    covered = std::exchange(unsynced_, {});
+    bool is_in_place = false;
+    co_await disk_->run(Disk::kWrite, [&] {
+      file->sync();
+      is_in_place = file->is_in_place();
+    });
+    if (!is_in_place && file_ == file && !removed_) forget_file();
+    if (file_ != file) throw Error(Error::kFailed, "{} was replaced meanwhile", path_.string());
   };
-  if (auto failure = co_await use_disk(sync_now)) {
-    failure_ = std::move(failure);
-    broken_ = true;
-    progress_.notify();
+  const std::optional<Error> failure = co_await try_await(sync_file());
+  if (removed_) throw Error(*failure_);
+  const bool had_failed = std::exchange(sync_failure_, failure).has_value();
+  progress_.notify();
+  if (!failure) {
+    last_good_sync_ = number;
+    co_return;
   }
-  if (broken_) throw Error(*failure_);
-  has_synced_ = true;
+  // The kernel may have dropped what it held, and a second sync would succeed without it.
+  doubted_.merge(covered);
+  doubted_.merge(unsynced_);
+  if (!had_failed) {
+    spawn("syncing the vault", [self = shared_from_this()]() -> Task<> {
+      do co_await sleep(kRetryDelay);
+      while (self->sync_failure_ && !self->removed_ && co_await try_await(self->sync_now()));
+    });
+  }
+  throw Error(*failure);
+}
+
+// A frame that can still be read may be only in the kernel's cache. The others are lost.
+Task<> Log::write_doubted_again() {
+  while (!doubted_.empty() && !removed_) {
+    const Semaphore::Permit permit = co_await changing_.acquire();
+    if (doubted_.empty()) break;
+    const Extent extent = *doubted_.begin();
+    std::optional<Frame> frame;
+    co_await try_await(read(extent), frame);
+    if (frame) {
+      const LogFile::Piece piece{extent, frame->bytes()};
+      co_await write({&piece, 1});
+    } else {
+      disk_->check_not_hung(Disk::kRead);
+      lost_.insert(extent);
+      ++disk_->losses;
+    }
+    doubted_.erase(extent);
+  }
 }
 
 const Frame* Log::find_queued(Extent extent) const {
@@ -231,26 +274,14 @@ const Frame* Log::find_queued(Extent extent) const {
   return queued == queue_.end() ? nullptr : &queued->frame;
 }
 
-Task<> Log::open_to_read() {
-  if (const auto error = co_await try_await(open(false))) {
-    throw Error(Error::kCorrupt, "{}", error->what());
-  }
-}
-
-Buffer Log::read_now(Extent extent) const {
-  try {
-    const Buffer bytes(std::min(extent.size(), kMaxFrameBytes));
-    return bytes.slice(0, file_.read_at(extent.offset(), bytes.span()));
-  } catch (const Error& error) {
-    throw Error(Error::kCorrupt, "{}", error.what());
-  }
-}
-
 Task<Frame> Log::read(Extent extent) {
   if (const Frame* queued = find_queued(extent)) co_return *queued;
-  if (!file_) co_await open_to_read();
-  const LogKey key = key_;
-  co_return co_await blocking().run([&] { return Frame::check(key, read_now(extent)); });
+  const auto file = co_await open_to_read();
+  const auto work = [file, extent, key = key_] { return Frame::check(key, file->read(extent)); };
+  const Frame frame = co_await disk_->get(Disk::kRead, work);
+  // It is there after all, but no sync has vouched for it yet.
+  if (file == file_ && lost_.erase(extent) != 0) doubted_.insert(extent);
+  co_return frame;
 }
 
 Task<Frame::Contents> Log::unpack(Extent extent, Priority priority) {
@@ -258,27 +289,28 @@ Task<Frame::Contents> Log::unpack(Extent extent, Priority priority) {
     const Frame frame = *queued;
     co_return co_await compute().run([&] { return frame.unpack(); }, priority);
   }
-  if (!file_) co_await open_to_read();
-  const LogKey key = key_;
-  co_return co_await blocking().run([&] { return Frame::unpack(key, read_now(extent)); }, priority);
+  const auto file = co_await open_to_read();
+  const auto work = [file, extent, key = key_] { return Frame::unpack(key, file->read(extent)); };
+  co_return co_await disk_->get(Disk::kRead, work, priority);
 }
 
 Task<Buffer> Log::read_unchecked(Extent extent) {
   if (const Frame* queued = find_queued(extent)) co_return queued->bytes();
-  if (!file_) co_await open_to_read();
-  Buffer bytes = co_await blocking().run([&] { return read_now(extent); });
+  const auto file = co_await open_to_read();
+  const auto work = [file, extent] { return file->read(extent); };
+  Buffer bytes = co_await disk_->get(Disk::kRead, work);
   if (Frame::has_magic(bytes.span())) co_return bytes;
   throw Error(Error::kCorrupt, "a frame of log {:016x} is missing or damaged", id());
 }
 
 Task<> Log::list(std::function<void(Extent, const Frame::Label&)> visit) {
-  co_await open(false);
+  const auto file = co_await open_to_read();
   const LogKey key = key_;
-  const size_t segments = (file_.size() + kListingSegment - 1) / kListingSegment;
+  const size_t segments = (file->size() + kListingSegment - 1) / kListingSegment;
   Semaphore visiting;
   co_await for_each_index(segments, kSegmentsAtOnce, [&](size_t i) -> Task<> {
-    const auto found = co_await blocking().run(
-        [&] { return find_frames(file_, key, i * kListingSegment, (i + 1) * kListingSegment); });
+    const auto found = co_await disk_threads().run(
+        [&] { return file->find_frames(key, i * kListingSegment, (i + 1) * kListingSegment); });
     // One segment for each turn of the loop, which has moves to serve too.
     const Semaphore::Permit turn = co_await visiting.acquire();
     for (const auto& [extent, label] : found) visit(extent, label);
@@ -286,85 +318,31 @@ Task<> Log::list(std::function<void(Extent, const Frame::Label&)> visit) {
   });
 }
 
-void Log::add_peer(const std::shared_ptr<Peer>& peer) {
-  std::erase_if(peers_, [&](const auto& known) { return known.expired() || known.lock() == peer; });
-  peers_.push_back(peer);
-}
-
-bool Log::is_peer(const std::string& host) const {
-  return std::ranges::any_of(open_peers(), [&](auto& peer) { return peer->host() == host; });
-}
-
-std::vector<std::shared_ptr<Log::Peer>> Log::open_peers() const {
-  std::vector<std::shared_ptr<Peer>> open;
-  for (const auto& known : peers_) {
-    if (auto peer = known.lock(); peer && peer->is_connected()) open.push_back(std::move(peer));
-  }
-  return open;
-}
-
-std::vector<Extent> Log::shared_with_peers() const {
-  if (open_peers().empty()) return {};
-  return {put_.begin(), put_.end()};
-}
-
-Task<> Log::repair_from_peers(Extent extent) {
-  for (const std::shared_ptr<Peer>& peer : open_peers()) {
-    const auto fetch = [&]() -> Task<> {
-      const Buffer bytes = co_await peer->fetch(*this, extent);
-      if (bytes.size() != extent.size()) throw Error(Error::kCorrupt, "another frame");
-      co_await wait_for_capacity();
-      co_await put_if_vacant(extent, Frame::check(key_, bytes));
-    };
-    if (!co_await try_await(fetch())) co_return;
-  }
-  put_.erase(extent);
-  throw Error(Error::kCorrupt, "no other host could repair a frame of log {:016x}", id());
-}
-
 Task<> Log::keep_only(std::set<Extent> needed) {
   put_.clear();
   const Semaphore::Permit permit = co_await changing_.acquire();
+  for (auto* frames : {&unsynced_, &doubted_, &lost_}) {
+    std::erase_if(*frames, [&](Extent frame) { return !needed.contains(frame); });
+  }
   std::erase_if(queue_, [&](const Write& write) {
     if (needed.contains(write.extent)) return false;
     queued_bytes_ -= write.extent.size();
     return true;
   });
-  if (queue_.empty() && !broken_) failure_.reset();
+  if (queue_.empty() && !removed_) failure_.reset();
   progress_.notify();
-  co_await open(false);
-  co_await blocking().run([&] { punch_all_but(needed); });
-}
-
-void Log::punch_all_but(const std::set<Extent>& needed) const {
-  std::vector<std::pair<uint64_t, uint64_t>> gaps;
-  uint64_t kept_to = 0;
-  for (const Extent extent : needed) {
-    if (extent.offset() > kept_to) gaps.emplace_back(kept_to, extent.offset() - kept_to);
-    kept_to = std::max(kept_to, extent.end());
-  }
-  // The end goes first, since a file system may need a free block to record a hole.
-  if (kept_to < file_.size() && ftruncate(file_.descriptor(), kept_to) != 0) {
-    throw system_error("shortening " + path_.string());
-  }
-  std::optional<Error> failure;
-  for (const auto& [offset, size] : gaps) {
-    constexpr int kPunch = FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE;
-    if (fallocate(file_.descriptor(), kPunch, offset, size) != 0 && errno != EOPNOTSUPP) {
-      failure = system_error("punching a hole in " + path_.string());
-    }
-  }
-  if (failure) throw Error(*failure);
+  const auto file = co_await open(Mode::kExisting);
+  co_await disk_threads().run([&] { file->punch_all_but(needed); });
 }
 
 Task<> Log::remove() {
   failure_ = Error(Error::kNotFound, "log {:016x} has been reclaimed", id());
-  broken_ = true;
+  removed_ = true;
   put_.clear();
   progress_.notify();
   const Semaphore::Permit changing = co_await changing_.acquire();
   const Semaphore::Permit opening = co_await opening_.acquire();
-  co_await blocking().run([&] {
+  co_await disk_threads().run([&] {
     std::error_code failure;
     // A removed file keeps its space for as long as some reader has this object.
     if (file_) std::filesystem::resize_file(path_, 0, failure);

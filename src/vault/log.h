@@ -3,20 +3,10 @@
 #include <deque>
 #include <set>
 
-#include "base/async.h"
-#include "base/file.h"
-#include "base/pool.h"
-#include "vault/frame.h"
+#include "vault/disk.h"
+#include "vault/log_file.h"
 
 namespace gangway::vault {
-
-// What the logs of one vault have asked of its disk. Loop only.
-struct DiskActivity {
-  uint64_t bytes_written = 0;
-  std::multiset<Time> under_way;  // when each unfinished write or sync began
-
-  Duration delay() const { return under_way.empty() ? Duration() : now() - *under_way.begin(); }
-};
 
 // One file of frames. A log and its mirrors hold the same frames at the same offsets, though each
 // may lack some. Loop only.
@@ -36,8 +26,8 @@ class Log : public std::enable_shared_from_this<Log> {
     virtual Task<Buffer> fetch(const Log& log, Extent extent) = 0;
   };
 
-  Log(Path path, std::string gang, LogId id, std::shared_ptr<DiskActivity> activity)
-      : path_(std::move(path)), gang_(std::move(gang)), activity_(std::move(activity)), key_{id} {}
+  Log(Path path, std::string gang, LogId id, std::shared_ptr<Disk> disk)
+      : path_(std::move(path)), gang_(std::move(gang)), disk_(std::move(disk)), key_{id} {}
 
   const std::string& gang() const { return gang_; }
   LogId id() const { return key_.log; }
@@ -45,33 +35,40 @@ class Log : public std::enable_shared_from_this<Log> {
   void set_key(const std::string& secret);  // it is never written to the disk
 
   // Queues a frame for the disk. If the disk refuses it, it stays in memory and is tried again;
-  // meanwhile wait_for_capacity() and sync() throw the reason.
+  // meanwhile wait_for_capacity() and sync() throw the reason. They also throw if the disk hangs,
+  // and from a failed sync until what that covered has been written and synced again.
   void put(Extent extent, Frame frame);
   // Waits while much is queued, and that much more.
   Task<> wait_for_capacity(uint64_t extra_bytes = 0);
   Task<> flushed();  // waits until all that has been put is written, but not for a sync
   const std::deque<Write>& queue() const { return queue_; }
   void check_writable() const;  // throws as wait_for_capacity() does
-  bool is_disk_full() const;    // the disk has no space for frames that are still queued
-  Task<> sync();                // all that has been put
+  bool is_refusing() const { return failure_ || sync_failure_; }  // for one of those reasons
+  bool is_removed() const { return removed_; }
+  Task<> sync();  // all that has been put
   // Syncs only these frames. It succeeds even while the disk refuses others.
   Task<> sync(const std::set<Extent>& frames);
   bool has_capacity() const;
-  bool was_put(Extent extent) const { return put_.contains(extent); }  // by this process
-  uint64_t frames_put() const { return frames_put_; }                  // likewise
-  Time written_at() const { return written_at_; }  // when the disk last took some
+  // By this process, and nothing has been lost since.
+  bool was_put(Extent extent) const { return put_.contains(extent) && lost_.empty(); }
+  uint64_t frames_put() const { return frames_put_; }  // by this process
+  Time written_at() const { return written_at_; }      // when the disk last took some
 
   // As put(), for a frame from another host, which must not be able to overwrite good data. If an
   // undamaged frame is already at this extent, that frame is kept. Returns false if another frame
   // overlaps the extent.
   Task<bool> put_if_vacant(Extent extent, Frame frame);
 
-  // All three throw Error::kCorrupt. The last needs no key, and leaves the check to the caller.
+  // All three throw Error::kCorrupt if the frame is missing or damaged, and another kind if the
+  // disk cannot read it now. The last needs no key, and leaves the check to the caller.
   Task<Frame> read(Extent extent);
   Task<Frame::Contents> unpack(Extent extent, Priority priority);
   Task<Buffer> read_unchecked(Extent extent);
   // Searches the whole file, and shows each frame to `visit`, in no certain order.
   Task<> list(std::function<void(Extent, const Frame::Label&)> visit);
+
+  // Notices if the file has been removed or replaced, as each sync does. Disk::losses then grows.
+  Task<> check_file();
 
   // While a log grows, a new image may use any of its frames. So until the log is closed, its peers
   // repair every frame that is damaged here, even one that no image uses yet.
@@ -86,30 +83,31 @@ class Log : public std::enable_shared_from_this<Log> {
   Task<> remove();
 
  private:
-  Task<> open(bool create);
-  Task<std::optional<Error>> use_disk(std::function<void()> work);
+  using Mode = LogFile::Mode;
+
+  Task<std::shared_ptr<LogFile>> open(Mode mode);
+  Task<std::shared_ptr<LogFile>> open_to_read();
+  void forget_file();
   Task<> sync_written();
+  Task<> sync_now();
+  Task<> write_doubted_again();
   bool is_write_due() const;
   Task<> write_queue();
   Task<std::optional<Error>> write_some();
   const Frame* find_queued(Extent extent) const;
-  Task<> open_to_read();
-  Buffer read_now(Extent extent) const;
-  void write(std::span<const Write> writes);  // which lie end to end
-  void punch_all_but(const std::set<Extent>& needed) const;
+  Task<> write(std::span<const LogFile::Piece> pieces);
   std::vector<std::shared_ptr<Peer>> open_peers() const;
   Task<> list_occupied();
   std::optional<Extent> occupant_of(Extent extent) const;
 
   const Path path_;
   const std::string gang_;
-  const std::shared_ptr<DiskActivity> activity_;
+  const std::shared_ptr<Disk> disk_;
   LogKey key_;
   std::string secret_;
   Semaphore opening_;
   Semaphore changing_;  // held while the file is written, trimmed or removed
-  File file_;
-  uint64_t allocated_ = 0;  // the writing thread's
+  std::shared_ptr<LogFile> file_;
 
   std::deque<Write> queue_;
   size_t queued_bytes_ = 0;
@@ -119,9 +117,16 @@ class Log : public std::enable_shared_from_this<Log> {
   CondVar write_due_;
   bool writing_ = false;  // write_queue() is running
   std::optional<Error> failure_;
-  bool has_synced_ = false;  // so its directory has it for good
-  bool broken_ = false;      // for good: removed, or a sync has failed
+  bool removed_ = false;
   CondVar progress_;
+
+  Semaphore syncing_;
+  uint64_t syncs_begun_ = 0;
+  uint64_t last_good_sync_ = 0;
+  std::optional<Error> sync_failure_;
+  std::set<Extent> unsynced_;  // written since the last sync began
+  std::set<Extent> doubted_;   // written before a sync that failed
+  std::set<Extent> lost_;      // written, and then found to be gone
 
   std::vector<std::weak_ptr<Peer>> peers_;
   std::set<Extent> put_;  // by this process, and not reclaimed

@@ -13,6 +13,10 @@ class Vault {
  public:
   explicit Vault(Path directory);  // blocks
 
+  // Probes the disk for ever. It calls `on_change` when the disk fails, when it works again, and
+  // when frames have been lost.
+  Task<> watch(std::function<void()> on_change);
+
   using Secrets = std::function<std::string(LogId)>;  // of one gang's logs in this rack
   // Calls `get`, unless that has succeeded for this gang before.
   Task<> unlock(std::string gang, std::function<Task<Secrets>()> get);
@@ -27,16 +31,19 @@ class Vault {
   size_t size() const { return logs_.size(); }
   Task<> remove(std::shared_ptr<Log> log);
 
-  // Zero while the disk refuses a write for lack of space, whatever the file system reports.
+  // Zero while the disk refuses a write or has a fault, whatever the file system reports.
   uint64_t free_bytes() const;
   const Path& directory() const { return directory_; }
-  const DiskActivity& activity() const { return *activity_; }
+  const Disk& disk() const { return *disk_; }
 
  private:
+  void add_logs(const std::vector<Path>& files);
+  Task<> probe();
   void derive_key(Log& log) const;
 
   const Path directory_;
-  const std::shared_ptr<DiskActivity> activity_ = std::make_shared<DiskActivity>();
+  const std::shared_ptr<Disk> disk_ = std::make_shared<Disk>();
+  bool unlisted_ = false;  // the directory may have logs that are not in `logs_`
   Semaphore unlocking_;
   std::map<std::string, Secrets> secrets_;  // by gang
   std::map<std::pair<std::string, LogId>, std::shared_ptr<Log>> logs_;

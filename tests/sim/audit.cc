@@ -48,6 +48,7 @@ bool has_garbage(const Machine& machine, const Path& log) {
 std::string garbage_in_vaults() {
   for (const Machine& machine : world().machines) {
     if (!machine.powered || !exists(machine.data_dir() / "vault")) continue;
+    if (machine.disk_fault != Machine::kSound) continue;  // nothing can be removed from it
     for (const auto& log : std::filesystem::directory_iterator(machine.data_dir() / "vault")) {
       if (has_garbage(machine, log)) return log.path().string() + " has not been reclaimed";
     }
@@ -307,6 +308,7 @@ std::string unfinished_business() {
     if (record.image().hosts_size() != 2) return name + " has not two replicas of its image";
     for (const std::string& host : record.image().hosts()) {
       const Machine& machine = machine_named(host);
+      if (machine.disk_fault != Machine::kSound) return name + " has a replica on a failed disk";
       if (machine.powered && saved_image(machine, record.image()) == tenant.image) continue;
       return fmt::format("the image of {} on {} is not whole", name, host);
     }

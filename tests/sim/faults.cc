@@ -20,6 +20,7 @@ enum Kind {
   kSmallDisk,
   kCorrupt,
   kNoStore,
+  kDiskFails,
   kGuestCrash,
   kBitFlip,
   kPauseDrain,
@@ -125,7 +126,7 @@ void Faults::strike_before_commit(const proto::GuestRecord& guest) {
     const int kind = style == 0   ? kKill
                      : style == 1 ? static_cast<int>(world().below(kCorrupt + 1))
                                   : kPowerLoss;
-    strike(machine_named(host), kind);
+    strike(machine_named(host), world().one_in(8) ? kDiskFails : kind);
   }
   if (world().one_in(3)) strike(any_machine(), kNoStore);
 }
@@ -188,6 +189,8 @@ void Faults::strike(Machine& target, int kind) {
       if (target.rack.empty() || std::exchange(disk_damaged_, true)) return;
       say("corruption");
       return flip_stored_bits(target, 5);
+    case kDiskFails:
+      return fail_disk(target, length);
     case kNoStore:
       say("store without a majority");
       the_store().has_majority = false;
@@ -224,6 +227,25 @@ void Faults::lose_power(Machine& target, Duration length) {
     restore_power(target);
     start_daemon(target, default_cap_);
   });
+}
+
+// The daemon lives on. It counts as the one damaged disk.
+void Faults::fail_disk(Machine& target, Duration length) {
+  if (target.rack.empty() || std::exchange(disk_damaged_, true)) return;
+  target.disk_fault = static_cast<Machine::DiskFault>(1 + world().below(Machine::kHangs));
+  target.disk_damaged = true;
+  const char* how =
+      std::array{"fails its syncs", "is read-only", "is dead", "hangs"}[target.disk_fault - 1];
+  note(fmt::format("fault: disk that {}", how));
+  if (has_spare_host(target) && world().one_in(2)) {
+    spdlog::info("FAULT: the disk of {} {}, for good", target.name, how);
+    target.out_until = Time::max() - 1s;
+    return;
+  }
+  length *= 4;  // longer than a daemon's patience
+  spdlog::info("FAULT: the disk of {} {}, for {}", target.name, how, format_duration(length));
+  target.out_until = std::max(target.out_until, now() + length + 10s);
+  undo_after(length, [&] { target.disk_fault = Machine::kSound; });
 }
 
 void Faults::cut_off(Machine& target, Duration length) {

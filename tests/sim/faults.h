@@ -36,6 +36,7 @@ class Faults {
   void strike(Machine& target);  // with one of this seed's kinds
   void strike(Machine& target, int kind);
   void lose_power(Machine& target, Duration length);
+  void fail_disk(Machine& target, Duration length);
   void cut_off(Machine& target, Duration length);
   void undo_after(Duration length, std::function<void()> undo);
 

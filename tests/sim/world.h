@@ -23,6 +23,8 @@ struct Machine {
   int boots = 0;
   bool disk_full = false;
   bool disk_stays_full = false;
+  // How the disk fails under a live daemon. A sync that fails may lose what it was to save.
+  enum DiskFault { kSound, kFailsSyncs, kReadOnly, kDead, kHangs } disk_fault = kSound;
   std::optional<uint64_t> vault_capacity;  // in bytes
   bool disk_damaged = false;               // at some time it has lost or spoiled what it had synced
   Time out_until;                          // it was last off, or out of reach, until then

@@ -95,11 +95,12 @@ Task<> VaultReconciler::follow_assignments() {
 }
 
 // Nobody tells a host that an image has been committed in one of its logs, or that a gang is over.
-// It is told when an image is dropped, but that message may be lost.
+// It is told when an image is dropped, but that message may be lost. An empty vault asks
+// too, since a late commit may name a host whose disk has been replaced meanwhile.
 Task<> VaultReconciler::poll() {
   for (Time polled = now();;) {
     co_await sleep(kOpenGangPollInterval);
-    if (gc_.has_uncollected_logs() || (vault_.size() > 0 && now() >= polled + kIdlePollInterval)) {
+    if (gc_.has_uncollected_logs() || now() >= polled + kIdlePollInterval) {
       polled = now();
       wake();
     }

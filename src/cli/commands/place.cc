@@ -90,7 +90,10 @@ void list_hosts(Invocation& invocation, const Options&) {
                      host.slow().empty() ? "" : ",slow-" + host.slow()),
          std::to_string(host.guests()), format_bytes(host.memory_bytes()),
          percent(host.used_bytes(), host.memory_bytes()),
-         host.live() ? format_bytes(host.disk_free_bytes()) : "-", host.address()});
+         host.disk_failed() ? "FAILED"
+         : host.live()      ? format_bytes(host.disk_free_bytes())
+                            : "-",
+         host.address()});
   }
   invocation.show(to_json(status)["hosts"], columns.text());
 }

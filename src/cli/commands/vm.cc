@@ -142,7 +142,9 @@ void export_image(Invocation& invocation, const Options& options) {
     const File file = File::open(draft, O_WRONLY | O_CREAT | O_TRUNC);
     const uint64_t bytes =
         invocation.client().download("GET /v1/vms/" + options.name + "/image", file);
+    file.sync();
     fs::rename(draft, options.file);
+    sync_directory(fs::absolute(options.file).parent_path());
     invocation.show({{"file", options.file}, {"bytes", bytes}},
                     fmt::format("Wrote {} to {}.", format_bytes(bytes), options.file));
   } catch (const Error&) {

@@ -1,5 +1,7 @@
 #include "control/controllers/image_replicas.h"
 
+#include "ledger/rules/uncommitted.h"
+
 namespace gangway::control {
 namespace {
 
@@ -19,12 +21,26 @@ bool is_unsaved(const proto::GuestRecord& guest) {
   return guest.has_uncommitted() && guest.image().hosts().empty();
 }
 
+// The guest as it was before its uncommitted move, if it could still be restored from the image
+// that it had then. Such a move can last for any time, and that image needs its replicas until it
+// ends.
+std::optional<proto::GuestRecord> before_move(const proto::GuestRecord& guest) {
+  if (!guest.uncommitted().previous_image().restorable()) return {};
+  proto::GuestRecord before = guest;
+  before.set_owner(guest.uncommitted().move().source());
+  *before.mutable_image() = guest.uncommitted().previous_image();
+  before.clear_uncommitted();
+  return before;
+}
+
 }  // namespace
 
 void ImageReplicas::step(const Changes& changes, const std::vector<const std::string*>& affected) {
   const auto consider = [&](const std::string& name) {
     const auto* guest = cluster_.ledger.guests.find(name);
-    if (guest != nullptr && !is_healthy(*guest)) queue_.add(name);
+    if (guest == nullptr) return;
+    const auto before = before_move(*guest);
+    if (!is_healthy(*guest) || (before && !is_healthy(*before))) queue_.add(name);
   };
   for (const std::string* name : affected) consider(*name);
   if (changes.drains) {
@@ -80,7 +96,11 @@ bool ImageReplicas::can_keep(const proto::GuestRecord& guest, const std::string&
   const RackLinks::Health& health = cluster_.racks.health(host);
   const bool lost = health.presence == RackLinks::Health::kUnreachable && is_silent(host) &&
                     now() >= health.since + kGrace;
-  return !lost && !is_leaving(guest, host);
+  return !lost && !is_leaving(guest, host) && !cluster_.has_failed_disk(host);
+}
+
+bool ImageReplicas::is_sound(const std::string& host) const {
+  return cluster_.racks.live(host) && !cluster_.has_failed_disk(host);
 }
 
 // Once a guest has been restored in another rack and all its replicas have followed it, they stay.
@@ -118,40 +138,55 @@ bool ImageReplicas::is_healthy(const proto::GuestRecord& guest) const {
   return image.wanted().empty() && std::cmp_equal(image.hosts_size(), cluster_.settings.copies) &&
          !has_off_rack_replica(guest) &&
          std::ranges::none_of(image.hosts(), [&](const std::string& host) {
-           return cluster_.racks.unreachable(host) || is_leaving(guest, host);
+           return cluster_.racks.unreachable(host) || cluster_.has_failed_disk(host) ||
+                  is_leaving(guest, host);
          });
 }
 
 std::optional<Duration> ImageReplicas::reconcile(const std::string& name) {
   const auto* guest = cluster_.ledger.guests.find(name);
-  if (guest == nullptr || is_healthy(*guest)) return {};
-  if (is_useless(*guest)) {
-    ledger::Effect effect = ledger::prune_image(*guest, unix_ms());
-    if (effect.empty()) return kLookAgain;
-    queue_.write(name, std::move(effect));
-    return {};
+  if (guest == nullptr) return {};
+  Next next = next_for(*guest);
+  if (const auto before = before_move(*guest); before && next.effect.empty()) {
+    Next earlier = next_for(*before);
+    if (earlier.effect.guest) {
+      const proto::Image placed = earlier.effect.guest->image();
+      earlier.effect.guest = *guest;
+      *earlier.effect.guest->mutable_uncommitted()->mutable_previous_image() = placed;
+    }
+    if (earlier.effect.guest || !next.again) next = std::move(earlier);
   }
-  const proto::Image& image = guest->image();
-  if (!is_unsaved(*guest) &&
+  if (next.effect.empty()) return next.again;
+  queue_.write(name, std::move(next.effect), next.event);
+  return {};
+}
+
+ImageReplicas::Next ImageReplicas::next_for(const proto::GuestRecord& guest) {
+  if (is_healthy(guest)) return {};
+  if (is_useless(guest)) return {ledger::prune_image(guest, unix_ms()), {}, kLookAgain};
+  const proto::Image& image = guest.image();
+  if (!is_unsaved(guest) &&
       std::ranges::none_of(image.hosts(), [&](auto& host) { return cluster_.racks.live(host); })) {
-    return kRemindInterval;  // there is nothing to copy from
+    return {.again = kRemindInterval};  // there is nothing to copy from
   }
-  const auto replicas = choose_replicas(*guest);
+  const auto replicas = choose_replicas(guest);
   Names before(image.hosts().begin(), image.hosts().end());
   before.insert(image.wanted().begin(), image.wanted().end());
   if (before != Names(replicas.begin(), replicas.end())) {
-    ledger::Effect effect = ledger::place_image(*guest, replicas);
-    const std::optional<Event> straying = report_off_rack(*guest, replicas);
+    ledger::Effect effect = ledger::place_image(guest, replicas);
+    const std::optional<Event> straying = report_off_rack(guest, replicas);
     if (effect.guest && straying && straying->drain != image.off_rack().drain()) {
       proto::Image::OffRack& off_rack = *effect.guest->mutable_image()->mutable_off_rack();
       off_rack.set_drain(straying->drain);
       off_rack.set_pages(0);
     }
-    queue_.write(name, std::move(effect), straying);
-    return {};
+    return {std::move(effect), straying, kLookAgain};
   }
-  for (const auto& host : image.wanted()) cluster_.racks.request_reconcile(host, name);
-  return image.wanted().empty() && !has_off_rack_replica(*guest) ? kLookAgain : kRemindInterval;
+  for (const auto& host : image.wanted()) {
+    cluster_.racks.request_reconcile(host, guest.definition().name());
+  }
+  const bool is_copying = !image.wanted().empty() || has_off_rack_replica(guest);
+  return {.again = is_copying ? kRemindInterval : kLookAgain};
 }
 
 // No replica is forgotten until enough others are whole and within reach.
@@ -160,7 +195,7 @@ std::vector<std::string> ImageReplicas::choose_replicas(const proto::GuestRecord
   const size_t copies = cluster_.settings.copies;
   std::vector<std::string> replicas;
   for (const auto& host : image.hosts()) {
-    if (cluster_.racks.live(host) && !is_leaving(guest, host)) replicas.push_back(host);
+    if (is_sound(host) && !is_leaving(guest, host)) replicas.push_back(host);
   }
   if (replicas.size() >= copies) {
     std::ranges::stable_sort(replicas, {}, [&](auto& host) {
@@ -175,7 +210,8 @@ std::vector<std::string> ImageReplicas::choose_replicas(const proto::GuestRecord
   size_t good = std::ranges::count_if(replicas, [&](auto& host) { return can_keep(guest, host); });
   for (const auto& host : image.wanted()) {
     const bool is_good = can_keep(guest, host) && cluster_.has_disk_for(guest.definition(), host);
-    if (is_good || is_unsaved(guest)) replicas.push_back(host);
+    // Even one that is of no use now may have been a holder, and may be able to read again later.
+    if (!is_leaving(guest, host) || is_unsaved(guest)) replicas.push_back(host);
     good += is_good;
   }
   // Only the destination of an uncommitted move is sure to have had every frame.
@@ -270,10 +306,15 @@ api::ImageHealth ImageReplicas::health() const {
   health.set_images(cluster_.records.images());
   for (const std::string& name : queue_.pending()) {
     const auto* guest = cluster_.ledger.guests.find(name);
+    const auto before = guest != nullptr ? before_move(*guest) : std::nullopt;
+    if (before) guest = &*before;
     if (guest == nullptr || !guest->has_image() || guest->has_uncommitted()) continue;
-    const size_t live = std::ranges::count_if(
-        guest->image().hosts(), [&](const std::string& host) { return cluster_.racks.live(host); });
-    if (live < cluster_.settings.copies) health.set_under_replicated(health.under_replicated() + 1);
+    const auto& hosts = guest->image().hosts();
+    const size_t live =
+        std::ranges::count_if(hosts, [&](auto& host) { return cluster_.racks.live(host); });
+    const size_t sound = std::ranges::count_if(hosts, [&](auto& host) { return is_sound(host); });
+    if (sound < cluster_.settings.copies)
+      health.set_under_replicated(health.under_replicated() + 1);
     if (has_off_rack_replica(*guest)) health.set_off_rack(health.off_rack() + 1);
     if (live == 0) health.set_unreachable(health.unreachable() + 1);
   }

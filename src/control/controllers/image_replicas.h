@@ -5,9 +5,9 @@
 
 namespace gangway::control {
 
-// Keeps `copies` replicas of every committed image on live hosts that are not being drained
-// (promise 4). It tells hosts to free the replicas that are no longer needed. An image that can
-// never be restored is erased when its drain ends. Loop only.
+// Keeps `copies` replicas of every committed image on live hosts that are not being drained, and
+// whose disks work (promise 4). It tells hosts to free the replicas that are no longer needed. An
+// image that can never be restored is erased when its drain ends. Loop only.
 //
 // An image's replicas belong in one rack, its home. A replica goes to another rack only if its host
 // is being drained and the home rack has no other host for it. It is then *off-rack*. That is
@@ -27,6 +27,14 @@ class ImageReplicas {
     SoleTask task;
   };
 
+  // What one image needs: a change to its guest's record, or else another look.
+  struct Next {
+    ledger::Effect effect;
+    std::optional<Event> event;
+    std::optional<Duration> again;
+  };
+
+  bool is_sound(const std::string& host) const;
   bool is_silent(const std::string& host) const;
   bool is_leaving(const proto::GuestRecord& guest, const std::string& replica) const;
   bool can_keep(const proto::GuestRecord& guest, const std::string& host) const;
@@ -37,6 +45,7 @@ class ImageReplicas {
   bool is_useless(const proto::GuestRecord& guest) const;
   bool is_healthy(const proto::GuestRecord& guest) const;
   std::optional<Duration> reconcile(const std::string& name);
+  Next next_for(const proto::GuestRecord& guest);
   std::vector<std::string> choose_replicas(const proto::GuestRecord& guest) const;
   void bring_home(const proto::GuestRecord& guest, std::vector<std::string>& replicas) const;
   std::string choose_another(const proto::GuestRecord& guest,

@@ -230,7 +230,10 @@ Recovery::Again Recovery::restart(const std::string& name, const proto::GuestRec
   const bool has_waited = known.stuck_since && now() > *known.stuck_since + kWaitForBetterHost;
   if (restore && holders.empty()) {
     // Two damaged replicas may yet be repaired from each other.
-    if (!has_waited) return wait_for(name, guest, "a whole replica of its image");
+    const bool may_turn_up = std::ranges::any_of(guest.image().wanted(), [&](const auto& host) {
+      return cluster_.has_failed_disk(host) || !cluster_.racks.live(host);
+    });
+    if (!has_waited || may_turn_up) return wait_for(name, guest, "a whole replica of its image");
     const std::string last_error = cause + ", and every replica of its image is lost";
     queue_.write(
         name, ledger::mark_failed(guest, last_error, unix_ms()),

@@ -63,6 +63,7 @@ void add_rack(const ClusterView& cluster, const std::string& name, api::Status& 
     host.set_memory_bytes(record.memory_bytes());
     host.set_used_bytes(records.load(host_name).memory);
     host.set_disk_free_bytes(cluster.racks.health(host_name).disk_free);
+    host.set_disk_failed(record.disk_failed());
     *host.mutable_unmanaged_guests() = record.unmanaged_guests();
     rack.set_hosts(rack.hosts() + 1);
     rack.set_live_hosts(rack.live_hosts() + host.live());

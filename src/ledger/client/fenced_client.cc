@@ -19,8 +19,13 @@ FencedLedgerClient::FencedLedgerClient(Client& ledger, Self self, Path epochs_fi
     : ledger_(ledger), self_(std::move(self)), epochs_file_(std::move(epochs_file)) {
   std::ifstream file(epochs_file_);
   std::string guest;
-  for (uint64_t first = 0, epoch = 0; file >> guest >> first >> epoch;)
-    epochs_[guest] = {first, epoch};
+  // Each line is there twice. A damaged one could claim an epoch that the store will never reach.
+  for (uint64_t first = 0, epoch = 0; file >> guest >> first >> epoch;) {
+    if (epochs_.try_emplace(guest, first, epoch).first->second == std::pair(first, epoch)) continue;
+    spdlog::error("{} is damaged, so this host has forgotten an epoch: guest={}",
+                  epochs_file_.string(), guest);
+    epochs_.erase(guest);
+  }
 }
 
 Task<std::optional<proto::GuestRecord>> FencedLedgerClient::ask(proto::ChangeGuest change,
@@ -101,8 +106,10 @@ Task<> FencedLedgerClient::save_epochs() {
   co_await sleep(1s);  // a pause must not wait for it, and one write does for many moves
   const auto saved = epochs_;
   std::string text;
-  for (const auto& [guest, seen] : saved)
-    text += fmt::format("{} {} {}\n", guest, seen.first, seen.second);
+  for (const auto& [guest, seen] : saved) {
+    const std::string line = fmt::format("{} {} {}\n", guest, seen.first, seen.second);
+    text += line + line;
+  }
   const auto error = co_await try_await(blocking().run([&] { replace_file(epochs_file_, text); }));
   saving_ = error || saved != epochs_;
   if (saving_) spawn("saving guests' epochs", save_epochs());

@@ -12,10 +12,17 @@ constexpr Duration kMinSaveInterval = 1s;
 
 }  // namespace
 
-// The file holds the mark twice. A damaged one counts as none, like that of an empty disk.
+// The file holds the mark twice. A damaged or unreadable one counts as none, like that of an empty
+// disk.
 MarkFile::MarkFile(Path path) : path_(std::move(path)) {
-  if (path_.empty() || !std::filesystem::exists(path_)) return;
-  const std::string both = read_file(path_);
+  if (path_.empty()) return;
+  std::string both;
+  try {
+    both = read_file(path_);
+  } catch (const Error& error) {
+    if (error.kind() == Error::kNotFound) return;
+    spdlog::error("{}", error.what());  // a host with a dead disk must still be drained
+  }
   const std::string first = both.substr(0, both.size() / 2);
   if (!both.empty() && both == first + first && mark_.ParseFromString(first)) return;
   mark_.Clear();

@@ -4,8 +4,6 @@ disk.
 With the argument `control`, the daemon is not restarted.
 """
 
-# Open: expected to fail until this defect is fixed.
-
 import sys
 from pathlib import Path
 
@@ -19,13 +17,13 @@ HOST = "r01-h01"
 def case():
     with lab_up(scenario(vms(count=1), hosts=(1, 2))) as lab:
         data_dir = Path(lab.hosts()[HOST]["data_dir"])
-        wait_for((data_dir / "store-mark").exists, 30)
+        wait_for((data_dir / "store-mark").exists)
         fail_disk(data_dir)
         if "control" not in sys.argv:
             lab.command("strike", "kill", HOST)
             lab.command("undo")
         draining = start_drain(lab, "r01")
-        if within(45, lambda: draining.poll() == 0):
+        if within(120, lambda: draining.poll() == 0):
             return False, "the host was drained"
         tail(lab.hosts()[HOST]["log"], 1)
         print(

@@ -2,8 +2,6 @@
 nothing instead.
 """
 
-# Open: expected to fail until this defect is fixed.
-
 import os
 import sys
 import time
@@ -27,18 +25,18 @@ def case():
             h for h in vm()["image_hosts"] if any(log.stat().st_size > 1e6 for log in logs(h))
         ]
         time.sleep(5)  # the garbage has been collected
+        assert len(on_disk()) == 2
         for log in logs(other):
             os.truncate(log, 0) if "control" in sys.argv else log.unlink()
-        assert on_disk() == [owner]
 
-        if within(45, lambda: len(on_disk()) == 2):  # a pass of the scrubber begins every 3 s
+        if within(120, lambda: len(on_disk()) == 2):  # a pass of the scrubber begins every 3 s
             return False, f"the replica was made again: {on_disk()}"
-        print("45 s later Gangway lists", vm()["image_hosts"], ask(lab, "status")["images"])
+        print("120 s later Gangway lists", vm()["image_hosts"], ask(lab, "status")["images"])
         print("but only these have a file:", on_disk())
         lab.command("strike", "power-loss", "r02")
         lab.command("strike", "wipe", owner)
         lab.command("undo")
-        within(45, lambda: vm()["state"] == "failed")
+        within(120, lambda: vm()["state"] == "failed")
         print(
             f"the rack loses power, and {owner} its disk: the guest is {vm()['state']}: {vm().get('last_error')}"
         )

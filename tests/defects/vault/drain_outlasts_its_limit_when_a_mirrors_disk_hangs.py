@@ -5,8 +5,6 @@ then on. After 60 s the destination gives up that sync and reads its own replica
 progress, and the 2 minutes begin again.
 """
 
-# Open: expected to fail until this defect is fixed.
-
 import sys
 import time
 
@@ -21,11 +19,11 @@ def main():
         breakpoints = Breakpoints(lab.layout)
         breakpoints.set("web-0001", "paused", None)
         ask(lab, "drain", "r01", "--max-pause", "60s", "--detach")
-        wait_for(lambda: breakpoints.caught_on("web-0001", "paused"), 60)
+        wait_for(lambda: breakpoints.caught_on("web-0001", "paused"))
         [mirror] = {"r02-h01", "r02-h02"} - {lab.vms()["web-0001"]["destination"]}
         lab.layout.host(mirror).slow_disk.write_text("600000")  # each sync takes 10 minutes
         breakpoints.release("web-0001", "paused", None)
-        wait_for(lambda: lab.vms()["web-0001"]["uncommitted_source"], 30)
+        wait_for(lambda: lab.vms()["web-0001"]["uncommitted_source"])
         began = time.monotonic()
         drain = lambda: ask(lab, "drains", "list")[-1]
         while not drain()["stalled_on"] and time.monotonic() < began + 240:

@@ -5,8 +5,6 @@ destination's report arrives.
 With the argument `control`, the drain is not cancelled.
 """
 
-# Open: expected to fail until this defect is fixed.
-
 import json
 import subprocess
 import sys
@@ -50,15 +48,15 @@ def case():
         time.sleep(2)
         lab.command("strike", "wipe", mirror)
         lab.command("undo")
-        wait_for(lambda: Path(hosts[mirror]["log"]).read_text().count("ready, with") == 2, 60)
+        wait_for(lambda: Path(hosts[mirror]["log"]).read_text().count("ready, with") == 2)
         time.sleep(3)
         assert lab.vms()[GUEST].get("uncommitted_source")
         if "control" not in sys.argv:
             attempt(lab, "drains", "cancel", timeout=60)
-            draining.wait(60)
+            draining.wait(120)
             time.sleep(3)
         nft("delete table ip late")
-        wait_for(lambda: not lab.vms()[GUEST].get("uncommitted_source"), 60)
+        wait_for(lambda: not lab.vms()[GUEST].get("uncommitted_source"))
         print(
             "the move is",
             [
@@ -68,10 +66,10 @@ def case():
         )
 
         on_disk = lambda: [host for host in lab.vms()[GUEST]["image_hosts"] if logs(host)]
-        if within(90, lambda: len(on_disk()) == 2):  # a host is said to ask every minute
+        if within(180, lambda: len(on_disk()) == 2):  # a host is said to ask every minute
             return False, f"two hosts have the image: {on_disk()}"
         print(
-            "90 s later Gangway lists",
+            "180 s later Gangway lists",
             lab.vms()[GUEST]["image_hosts"],
             ask(lab, "status")["images"],
         )

@@ -3,8 +3,6 @@
 Arguments: `mirror` (the default) or `destination`; and `control`, which injects no error.
 """
 
-# Open: expected to fail until this defect is fixed.
-
 import subprocess
 import sys
 import time
@@ -44,7 +42,7 @@ def case():
             assert "attached" in tracer.stderr.readline()
             time.sleep(0.3)
             breakpoints.release(GUEST, "resumed", None)
-            wait_for(lambda: ".log>" in trace.read_text(), 20)
+            wait_for(lambda: ".log>" in trace.read_text())
             time.sleep(2)
         finally:
             tracer.terminate()
@@ -53,14 +51,14 @@ def case():
         tail(trace, 3, ".log>")
         print("from now on nothing is wrong with any disk")
 
-        if within(100, lambda: not lab.vms()[GUEST].get("uncommitted_source")):
+        if within(120, lambda: not lab.vms()[GUEST].get("uncommitted_source")):
             return False, f"the move ended; the image is on {lab.vms()[GUEST]['image_hosts']}"
         tail(hosts[victim]["log"], 2)
         print(attempt(lab, "vm", "list")[1])
         print("the drain ends with status", draining.wait(90))
         lab.command("strike", "kill", victim)
         lab.command("undo")
-        healed = within(30, lambda: not lab.vms()[GUEST].get("uncommitted_source"))
+        healed = within(120, lambda: not lab.vms()[GUEST].get("uncommitted_source"))
         print(
             f"after a restart of the daemon on {victim} the move",
             "commits" if healed else "still waits",

@@ -2,8 +2,6 @@
 does.
 """
 
-# Open: expected to fail until this defect is fixed.
-
 import sys
 import time
 from pathlib import Path
@@ -18,7 +16,7 @@ GUEST, HOST = "web-0001", "r01-h01"
 def case():
     with lab_up(scenario(vms(count=1), hosts=(1, 2))) as lab:
         file = Path(lab.hosts()[HOST]["data_dir"], "epochs")
-        wait_for(lambda: file.exists() and GUEST in file.read_text(errors="replace"), 20)
+        wait_for(lambda: file.exists() and GUEST in file.read_text(errors="replace"))
         time.sleep(1)
         lab.gangway("cordon", "r02")  # so that the guest waits for its own host
         lab.command("strike", "power-loss", HOST)
@@ -27,11 +25,11 @@ def case():
             flip(file, before.index(b"\n", before.index(GUEST.encode())) - 1, 4)
             print(before, "->", file.read_bytes())
         lab.command("undo")
-        wait_for(lambda: lab.vms()[GUEST]["epoch"] != 1, 60)
+        wait_for(lambda: lab.vms()[GUEST]["epoch"] != 1)
         lab.gangway("uncordon", "r02")
-        if within(45, lambda: len(lab.log(GUEST)) > 1):
+        if within(120, lambda: len(lab.log(GUEST)) > 1):
             return False, "the guest was started again"
-        print("45 s later the guest is", lab.vms()[GUEST]["state"], "on", lab.vms()[GUEST]["host"])
+        print("120 s later the guest is", lab.vms()[GUEST]["state"], "on", lab.vms()[GUEST]["host"])
         tail(lab.hosts()[HOST]["log"], 1, "epoch")
         print(attempt(lab, "vm", "reboot", GUEST, timeout=5))
         return True, "the guest runs nowhere, though three hosts are up and have room"

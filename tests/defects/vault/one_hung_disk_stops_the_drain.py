@@ -6,8 +6,6 @@ drain gives up. So does a repeated drain. With `--control` that host's daemon is
 and the drain ends as safe.
 """
 
-# Open: expected to fail until this defect is fixed.
-
 import fcntl
 import json
 import os

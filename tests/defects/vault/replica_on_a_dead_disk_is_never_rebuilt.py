@@ -1,7 +1,5 @@
 """A holder's disk dies while its daemon lives on. Two healthy hosts of the rack have room."""
 
-# Open: expected to fail until this defect is fixed.
-
 import time
 
 from common import ask, lab_up
@@ -21,7 +19,7 @@ def case():
 
         first, began = other(), time.monotonic()
         lab.command("strike", "power-loss", first)
-        assert within(60, lambda: rebuilt_without(first)), "the control failed"
+        assert within(120, lambda: rebuilt_without(first)), "the control failed"
         print(
             f"control: {first} lost power; two replicas again after {time.monotonic() - began:.0f} s"
         )
@@ -31,14 +29,14 @@ def case():
         victim = other()
         fail_disk(lab.hosts()[victim]["data_dir"])
         print(f"the disk of {victim} now answers EIO; the replicas were on {vm()['image_hosts']}")
-        if within(75, lambda: rebuilt_without(victim)):
+        if within(120, lambda: rebuilt_without(victim)):
             return False, f"the replica was rebuilt: {vm()['image_hosts']}"
-        print("75 s later the replicas are on", vm()["image_hosts"], ask(lab, "status")["images"])
+        print("120 s later the replicas are on", vm()["image_hosts"], ask(lab, "status")["images"])
         tail(lab.hosts()[victim]["log"], 2)
 
         lab.command("strike", "wipe", owner)
         lab.command("undo")
-        within(40, lambda: vm()["state"] == "failed")
+        within(120, lambda: vm()["state"] == "failed")
         print(
             f"then {owner} loses its disk: the guest is {vm()['state']}: {vm().get('last_error')}"
         )

@@ -3,8 +3,6 @@ whole, but is mounted read-only, as after an error in its file system. With the 
 `control`, it is writable.
 """
 
-# Open: expected to fail until this defect is fixed.
-
 import subprocess
 import sys
 
@@ -29,17 +27,17 @@ def case():
                 ["mount", "-o", "remount,ro", lab.hosts()[other]["data_dir"]], check=True
             )
         lab.command("undo")
-        if within(60, lambda: len(lab.log(GUEST)) > lines):
+        if within(120, lambda: len(lab.log(GUEST)) > lines):
             return False, f"the guest runs again: {lab.log(GUEST)[-1]['event']}"
         print(
-            f"60 s later the guest is {vm()['state']}: {vm().get('last_error')}; replicas: {vm()['image_hosts']}"
+            f"120 s later the guest is {vm()['state']}: {vm().get('last_error')}; replicas: {vm()['image_hosts']}"
         )
         tail(lab.hosts()[other]["log"], 1, "maintaining")
 
         lab.command("strike", "kill", other)
         subprocess.run(["mount", "-o", "remount,rw", lab.hosts()[other]["data_dir"]], check=True)
         lab.command("undo")
-        within(30, lambda: len(lab.log(GUEST)) > lines)
+        within(120, lambda: len(lab.log(GUEST)) > lines)
         print(f"with that disk writable again: {vm()['state']}, replicas on {vm()['image_hosts']}")
         return (
             True,

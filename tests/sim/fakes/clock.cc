@@ -5,6 +5,7 @@
 
 #include "base/pool.h"
 #include "sim/world.h"
+#include "vault/disk.h"
 
 using gangway::sim::world;
 
@@ -50,9 +51,11 @@ Task<> sleep(Duration duration) {
 
 // The work happens at one instant, some time after it was asked for and before that is known.
 Task<> Pool::execute(std::function<void()> work, Priority) {
-  const proto::Slowness resource = this == &blocking() ? proto::SLOW_DISK : proto::SLOW_CORES;
+  const bool is_vault = this == &vault::disk_threads();
+  const auto resource = is_vault || this == &blocking() ? proto::SLOW_DISK : proto::SLOW_CORES;
   co_await sleep(world().delay(world().current->machine.slowness == resource ? 3ms : 100us, 100ms));
-  while (world().current->machine.hung) co_await sleep(1s);
+  const sim::Machine& machine = world().current->machine;
+  while (machine.hung || (is_vault && machine.disk_fault == machine.kHangs)) co_await sleep(1s);
   work();
   co_await sleep(world().delay(100us, 100ms));
 }

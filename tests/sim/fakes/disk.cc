@@ -35,8 +35,40 @@ void overwrite(const Path& file, const std::string& content) {
   synced[inode_of(file)] = content;
 }
 
+// Whether the calling daemon's disk has one of these faults, and the file is on it.
+bool fails(int descriptor, std::initializer_list<Machine::DiskFault> faults) {
+  if (world().current == nullptr) return false;
+  const Machine& machine = world().current->machine;
+  if (std::ranges::count(faults, machine.disk_fault) == 0) return false;
+  const Path file = std::filesystem::read_symlink(fmt::format("/proc/self/fd/{}", descriptor));
+  if (file.string().find(machine.data_dir().string()) == std::string::npos) return false;
+  errno = EIO;
+  return true;
+}
+
+bool fails_to_write(int descriptor) {
+  return fails(descriptor, {Machine::kReadOnly, Machine::kDead});
+}
+
+void drop_unsynced_blocks(int descriptor, std::string_view synced) {
+  constexpr size_t kBlock = 4096;
+  const std::string latest = read_file(fmt::format("/proc/self/fd/{}", descriptor));
+  for (size_t at = 0; at < latest.size(); at += kBlock) {
+    if (at < synced.size() && synced.substr(at, kBlock) == latest.substr(at, kBlock)) continue;
+    fallocate(descriptor, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, at, kBlock);
+  }
+}
+
 int note_sync(int descriptor) {
   struct stat status{};
+  if (fails(descriptor, {Machine::kFailsSyncs, Machine::kReadOnly, Machine::kDead})) {
+    if (fstat(descriptor, &status) == 0 && S_ISREG(status.st_mode) && world().one_in(2)) {
+      note("a failed sync dropped writes");
+      drop_unsynced_blocks(descriptor, synced[status.st_ino]);
+    }
+    errno = EIO;
+    return -1;
+  }
   if (fstat(descriptor, &status) == 0 && S_ISREG(status.st_mode)) {
     synced[status.st_ino] = read_file(fmt::format("/proc/self/fd/{}", descriptor));
   }
@@ -121,19 +153,26 @@ void put_back_old_disk(Machine& machine) {
 
 }  // namespace gangway::sim
 
+using gangway::sim::fails_to_write;
 using gangway::sim::has_room_for;
 
 int fsync(int descriptor) { return gangway::sim::note_sync(descriptor); }
 int fdatasync(int descriptor) { return gangway::sim::note_sync(descriptor); }
 
+ssize_t pread(int descriptor, void* bytes, size_t count, off_t offset) {
+  if (gangway::sim::fails(descriptor, {gangway::sim::Machine::kDead})) return -1;
+  return syscall(SYS_pread64, descriptor, bytes, count, offset);
+}
+
 ssize_t pwrite(int descriptor, const void* bytes, size_t count, off_t offset) {
+  if (fails_to_write(descriptor)) return -1;
   return has_room_for(count) ? syscall(SYS_pwrite64, descriptor, bytes, count, offset) : -1;
 }
 
 ssize_t pwritev(int descriptor, const iovec* parts, int count, off_t offset) {
   size_t bytes = 0;
   for (const iovec& part : std::span(parts, count)) bytes += part.iov_len;
-  if (!has_room_for(bytes)) return -1;
+  if (fails_to_write(descriptor) || !has_room_for(bytes)) return -1;
   gangway::sim::world().vault_written_at = gangway::now();  // nothing else writes this way
   return syscall(SYS_pwritev, descriptor, parts, count, offset, 0);
 }

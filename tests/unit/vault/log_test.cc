@@ -182,6 +182,28 @@ TEST_F(Logs, AreNeverTrustedAgainAfterAFailedSync) {
   EXPECT_THAT([&] { result_of(log_->wait_for_capacity()); }, Fails(Error::kFailed, "syncing"));
 }
 
+TEST_F(Logs, SayThatTheirFileWasRemovedAndTakeTheFramesAgain) {
+  put(0);
+  result_of(log_->sync());
+  std::filesystem::remove(path_);
+  put(1);
+  EXPECT_TRUE(result_of(try_await(log_->sync())));
+  EXPECT_THAT([&] { expect_frame(0); }, Fails(Error::kCorrupt, ""));
+  EXPECT_TRUE(result_of(try_await(log_->sync({extent(0)}))));
+  put(0);
+  put(1);
+  while (result_of(try_await(log_->wait_for_capacity()))) result_of(sleep(10ms));
+  restart();
+  EXPECT_THAT(listed(), ElementsAre(0, 1));
+}
+
+TEST_F(Logs, DoNotCallAFrameDamagedThatCannotBeReadNow) {
+  create_directory(path_);  // it can be opened, and each read fails
+  EXPECT_THAT([&] { expect_frame(0); }, Fails(Error::kFailed, "reading"));
+  EXPECT_NE(vault_.disk().fault(), "");
+  EXPECT_EQ(vault_.free_bytes(), 0);
+}
+
 TEST_F(Logs, DoNotComeBackOnceRemoved) {
   put(0);
   result_of(vault_.remove(log_));

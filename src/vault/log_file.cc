@@ -1,0 +1,126 @@
+#include "vault/log_file.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <sys/uio.h>
+#include <unistd.h>
+
+#include <algorithm>
+
+#include "base/error.h"
+
+namespace gangway::vault {
+namespace {
+
+// A search passes over a few bad sectors, as over other damage. More mean that the disk is dead.
+constexpr int kMaxUnreadableBlocks = 16;
+
+}  // namespace
+
+LogFile::LogFile(Path path, Mode mode) : path_(std::move(path)) {
+  try {
+    file_ = File::open(path_, O_RDWR | (mode == Mode::kToWrite ? O_CREAT : 0));
+  } catch (const Error&) {
+    if (mode == Mode::kToWrite) throw;
+    // After an error a file system usually turns read-only. Its replicas may well be whole.
+    file_ = File::open(path_, O_RDONLY);
+    writable_ = false;
+  }
+  // Direct I/O keeps the log out of the memory that guests need, and leaves a sync little to do.
+  fcntl(file_.descriptor(), F_SETFL, O_DIRECT);  // not every file system has it
+}
+
+bool LogFile::is_in_place() const {
+  struct stat opened{};
+  struct stat named{};
+  if (fstat(file_.descriptor(), &opened) == 0 && stat(path_.c_str(), &named) == 0) {
+    return opened.st_dev == named.st_dev && opened.st_ino == named.st_ino;
+  }
+  if (errno == ENOENT) return false;
+  throw system_error("looking for " + path_.string());
+}
+
+Buffer LogFile::read(Extent extent) const {
+  const Buffer bytes(std::min(extent.size(), kMaxFrameBytes));
+  return bytes.slice(0, file_.read_at(extent.offset(), bytes.span()));
+}
+
+// No other block can pass for a frame's first, since a label is authenticated.
+LogFile::Frames LogFile::find_frames(const LogKey& key, off_t begin, off_t end) const {
+  Frames found;
+  const Buffer block(kBlockSize);
+  int unreadable = 0;
+  for (off_t offset = begin; offset < end;) {
+    size_t size = 0;
+    try {
+      size = file_.read_at(offset, block.span());
+    } catch (const Error&) {
+      if (++unreadable > kMaxUnreadableBlocks) throw;
+    }
+    if (auto label = Frame::read_label(key, block.span().first(size))) {
+      const Extent extent = Extent::at(offset, label->size);
+      found.emplace_back(extent, std::move(*label));
+      offset = extent.end();
+    } else {
+      offset = lseek(file_.descriptor(), offset + kBlockSize, SEEK_DATA);
+      if (offset < 0) break;
+      offset -= offset % kBlockSize;
+    }
+  }
+  return found;
+}
+
+void LogFile::write(std::span<const Piece> pieces) {
+  for (auto first = pieces.begin(), last = first; first != pieces.end(); first = last) {
+    last = first + 1;
+    while (last != pieces.end() && last->extent.offset() == last[-1].extent.end()) ++last;
+    write_run({first, last});
+  }
+}
+
+void LogFile::write_run(std::span<const Piece> pieces) {
+  const uint64_t begin = pieces.front().extent.offset();
+  const uint64_t end = pieces.back().extent.end();
+  if (end > allocated_ && begin <= allocated_) {
+    // Appending to space that is already the file's spares each sync a change of its size.
+    allocated_ = end + std::clamp(end / 4, kMiB, 64 * kMiB) / kBlockSize * kBlockSize;
+    fallocate(file_.descriptor(), 0, begin, allocated_ - begin);
+  }
+  std::vector<iovec> parts;
+  parts.reserve(pieces.size());
+  for (const Piece& each : pieces) parts.push_back({each.bytes.data(), each.extent.size()});
+  if (pwritev(file_.descriptor(), parts.data(), parts.size(), begin) ==
+      static_cast<ssize_t>(end - begin)) {
+    return;
+  }
+  for (const Piece& each : pieces) file_.write_at(each.extent.offset(), each.bytes.span());
+}
+
+void LogFile::sync() {
+  if (!has_synced_) sync_directory(path_.parent_path());
+  file_.sync();
+  has_synced_ = true;
+}
+
+void LogFile::punch_all_but(const std::set<Extent>& needed) const {
+  std::vector<std::pair<uint64_t, uint64_t>> gaps;
+  uint64_t kept_to = 0;
+  for (const Extent extent : needed) {
+    if (extent.offset() > kept_to) gaps.emplace_back(kept_to, extent.offset() - kept_to);
+    kept_to = std::max(kept_to, extent.end());
+  }
+  // The end goes first, since a file system may need a free block to record a hole.
+  if (kept_to < file_.size() && ftruncate(file_.descriptor(), kept_to) != 0) {
+    throw system_error("shortening " + path_.string());
+  }
+  std::optional<Error> failure;
+  for (const auto& [offset, size] : gaps) {
+    constexpr int kPunch = FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE;
+    if (fallocate(file_.descriptor(), kPunch, offset, size) != 0 && errno != EOPNOTSUPP) {
+      failure = system_error("punching a hole in " + path_.string());
+    }
+  }
+  if (failure) throw Error(*failure);
+}
+
+}  // namespace gangway::vault

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <set>
+
+#include "base/file.h"
+#include "vault/frame.h"
+
+namespace gangway::vault {
+
+// The open file of a Log. Every call blocks, and throws the system's error: that a frame cannot be
+// read now does not mean that it is damaged. Any thread may call, but only one at a time may write.
+class LogFile {
+ public:
+  enum class Mode {
+    kExisting,  // for writing too, if the disk allows that
+    kToWrite,   // it is made if it is missing
+  };
+  struct Piece {
+    Extent extent;
+    Buffer bytes;
+  };
+  using Frames = std::vector<std::pair<Extent, Frame::Label>>;
+
+  LogFile(Path path, Mode mode);
+
+  bool is_writable() const { return writable_; }
+  // False if somebody has removed or replaced the file. It can then still be read and synced, but
+  // will not outlive this process.
+  bool is_in_place() const;
+  uint64_t size() const { return file_.size(); }
+
+  Buffer read(Extent extent) const;
+  Frames find_frames(const LogKey& key, off_t begin, off_t end) const;  // that begin in that range
+
+  void write(std::span<const Piece> pieces);  // in the order of their extents
+  void sync();
+  void punch_all_but(const std::set<Extent>& needed) const;
+
+ private:
+  void write_run(std::span<const Piece> pieces);  // which lie end to end
+
+  const Path path_;
+  File file_;
+  bool writable_ = true;
+  uint64_t allocated_ = 0;
+  bool has_synced_ = false;  // so its directory has it for good
+};
+
+}  // namespace gangway::vault

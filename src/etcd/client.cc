@@ -1,7 +1,11 @@
 #include "etcd/client.h"
 
 #include <absl/strings/escaping.h>
+#include <spdlog/spdlog.h>
 
+#include <boost/crc.hpp>
+
+#include "etcd/checksum.h"
 #include "etcd/gateway.h"
 
 namespace gangway::etcd {
@@ -12,6 +16,8 @@ constexpr Duration kSlow = 250ms;
 constexpr Duration kMinSearchInterval = 1s;  // for the leader
 
 constexpr int kEntriesInPage = 4000;
+constexpr int kLargeEntriesInPage = 200;
+constexpr const char* kTransactionPath = "/v3/kv/txn";
 constexpr const char* kRangePath = "/v3/kv/range";
 constexpr Duration kSlowForPage = 2s;
 constexpr Duration kPageTimeout = 20s;
@@ -42,8 +48,10 @@ const Json& part_of(const Json& object, const char* field) {
 }
 
 Entry entry_from(const Json& pair) {
-  return {bytes_in(pair, "key"), bytes_in(pair, "value"),
-          static_cast<Revision>(number_in(pair, "mod_revision"))};
+  Entry entry{bytes_in(pair, "key"), bytes_in(pair, "value"),
+              static_cast<Revision>(number_in(pair, "mod_revision"))};
+  entry.damaged = !remove_checksum(entry.key, entry.value);
+  return entry;
 }
 
 Revision revision_of(const Json& reply) { return number_in(part_of(reply, "header"), "revision"); }
@@ -59,11 +67,83 @@ std::string request_for(const Transaction& transaction) {
   }
   for (const auto& [key, value] : transaction.writes) {
     request["success"].push_back(
-        value ? Json{{"request_put", {{"key", encode(key)}, {"value", encode(*value)}}}}
+        value ? Json{{"request_put",
+                      {{"key", encode(key)}, {"value", encode(with_checksum(key, *value))}}}}
               : removal(key));
   }
   if (transaction.writes.empty()) request["success"].push_back(removal(kNoKey));
   return request.dump();
+}
+
+Outcome outcome_of(const Transaction& transaction, const Json& reply) {
+  Outcome outcome{.succeeded = reply.value("succeeded", false), .revision = revision_of(reply)};
+  if (outcome.succeeded) return outcome;
+  for (const auto& [key, revision] : transaction.expect) outcome.found[key].key = key;
+  for (const Json& response : part_of(reply, "responses")) {
+    for (const Json& pair : part_of(part_of(response, "response_range"), "kvs")) {
+      const Entry entry = entry_from(pair);
+      outcome.found[entry.key] = entry;
+    }
+  }
+  return outcome;
+}
+
+using AskForPage = std::function<Task<Json>(std::string request)>;
+
+AskForPage pages_from(Gateway& member) {
+  return [&member](std::string request) {
+    return member.call(kRangePath, std::move(request), now() + kPageTimeout);
+  };
+}
+
+Task<> read_range(AskForPage ask, Json request, std::function<void(Entry)> visit) {
+  for (bool more = true; more;) {
+    const Json reply = co_await ask(request.dump());
+    const Json& pairs = part_of(reply, "kvs");
+    for (const Json& pair : pairs) visit(entry_from(pair));
+    more = reply.value("more", false) && !pairs.empty();
+    if (more) request["key"] = encode(bytes_in(pairs.back(), "key") + '\0');
+  }
+}
+
+Json range_of(std::string_view first, std::string_view end, int limit, Revision revision) {
+  return {
+      {"key", first}, {"range_end", end}, {"limit", limit}, {"revision", std::to_string(revision)}};
+}
+
+Task<std::vector<Entry>> read_small_entries(AskForPage ask, Revision revision) {
+  std::vector<Entry> entries;
+  const auto keep = [&](Entry entry) { entries.push_back(std::move(entry)); };
+  co_await read_range(ask, range_of(kFirstKey, kTilde, kEntriesInPage, revision), keep);
+  co_return entries;
+}
+
+size_t damage_in(const std::vector<Entry>& entries) {
+  return std::ranges::count(entries, true, &Entry::damaged);
+}
+
+size_t damage_in(const Outcome& outcome) {
+  return std::ranges::count_if(outcome.found, [](auto& found) { return found.second.damaged; });
+}
+
+// Asks each member in turn, after one has given a damaged record. The whole answer is replaced,
+// since a member with a damaged key serves an older version under the right one. A record counts as
+// damaged only if a majority has answered, and none of them with a better answer.
+template <typename Answer>
+Task<Answer> least_damaged(const std::vector<std::unique_ptr<Gateway>>& members,
+                           std::function<Task<Answer>(Gateway&)> ask) {
+  std::optional<Answer> best;
+  size_t answers = 0;
+  for (const auto& member : members) {
+    Answer answer;
+    if (co_await try_await(ask(*member), answer)) continue;
+    if (damage_in(answer) == 0) co_return answer;
+    spdlog::error("the store's member {} has a record that fails its checksum", member->name());
+    ++answers;
+    if (!best || damage_in(answer) < damage_in(*best)) best = std::move(answer);
+  }
+  if (best && answers > members.size() / 2) co_return std::move(*best);
+  throw Error(Error::kUnknown, "a record of the store is damaged, and no other member answers");
 }
 
 size_t position_of(const std::string& name, const Members& members) {
@@ -132,35 +212,44 @@ Task<> Client::find_leader() {
 }
 
 Task<Outcome> Client::transact(Transaction transaction, Duration timeout) {
-  const Json reply = co_await call("/v3/kv/txn", request_for(transaction), timeout);
+  const std::string request = request_for(transaction);
+  const Json reply = co_await call(kTransactionPath, request, timeout);
   note_answer(part_of(reply, "header"));
-  Outcome outcome{.succeeded = reply.value("succeeded", false), .revision = revision_of(reply)};
-  if (outcome.succeeded) co_return outcome;
-  for (const auto& [key, revision] : transaction.expect) outcome.found[key].key = key;
-  for (const Json& response : part_of(reply, "responses")) {
-    for (const Json& pair : part_of(part_of(response, "response_range"), "kvs")) {
-      const Entry entry = entry_from(pair);
-      outcome.found[entry.key] = entry;
-    }
-  }
-  co_return outcome;
+  Outcome outcome = outcome_of(transaction, reply);
+  if (damage_in(outcome) == 0) co_return outcome;
+  co_return co_await least_damaged<Outcome>(members_, [&](Gateway& member) -> Task<Outcome> {
+    co_return outcome_of(transaction, co_await member.call(kTransactionPath, request, now() + 1s));
+  });
 }
 
 Task<Revision> Client::read_all(std::function<void(std::vector<Entry>)> page) {
   const Revision revision = (co_await transact({})).revision;
-  Json request = {{"key", kFirstKey},
-                  {"range_end", kTilde},
-                  {"limit", kEntriesInPage},
-                  {"revision", std::to_string(revision)}};
-  for (bool more = true; more;) {
-    const Json reply = co_await call(kRangePath, request.dump(), kPageTimeout);
-    std::vector<Entry> entries;
-    for (const Json& pair : part_of(reply, "kvs")) entries.push_back(entry_from(pair));
-    more = reply.value("more", false) && !entries.empty();
-    if (more) request["key"] = encode(entries.back().key + '\0');
-    page(std::move(entries));
+  const auto any = [this](std::string request) { return call(kRangePath, request, kPageTimeout); };
+  std::vector<Entry> entries = co_await read_small_entries(any, revision);
+  if (damage_in(entries) > 0) {
+    entries = co_await least_damaged<std::vector<Entry>>(members_, [&](Gateway& member) {
+      return read_small_entries(pages_from(member), revision);
+    });
   }
+  page(std::move(entries));
   co_return revision;
+}
+
+Task<Client::Summary> Client::summarise(std::string name, Revision revision) {
+  const auto found = std::ranges::find(members_, name, &Gateway::name);
+  GANGWAY_CHECK(found != members_.end());
+  Summary summary;
+  boost::crc_32_type crc;
+  const auto add = [&](const Entry& entry) {
+    const std::string all = fmt::format("{} {} {}", entry.key, entry.revision, entry.value);
+    crc.process_bytes(all.data(), all.size());
+    summary.damaged += entry.damaged;
+  };
+  const AskForPage ask = pages_from(**found);
+  co_await read_range(ask, range_of(kFirstKey, kTilde, kEntriesInPage, revision), add);
+  co_await read_range(ask, range_of(kTilde, kFirstKey, kLargeEntriesInPage, revision), add);
+  summary.checksum = crc.checksum();
+  co_return summary;
 }
 
 Task<> Client::watch(Revision after, Duration silence,
@@ -181,6 +270,9 @@ Task<> Client::watch(Revision after, Duration silence,
     std::vector<Change> batch;
     for (const Json& event : part_of(result, "events")) {
       batch.push_back({entry_from(part_of(event, "kv")), event.value("type", "") == "DELETE"});
+      if (batch.back().entry.damaged) {
+        throw Error(Error::kNotFound, "{} has a damaged change after {}", member.name(), after);
+      }
     }
     if (!batch.empty()) changes(std::move(batch));
   });

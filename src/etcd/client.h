@@ -25,6 +25,7 @@ struct Entry {
   std::string key;
   std::string value;
   Revision revision = 0;
+  bool damaged = false;  // it fails its checksum, and `value` cannot be parsed (etcd/checksum.h)
 };
 
 // If every key in `expect` is at its revision, makes the writes. Otherwise reads those keys.
@@ -45,7 +46,8 @@ struct Outcome {
 // first, and turns to the next member when one fails or is slow. It lives as long as the loop runs.
 // Loop only.
 //
-// etcd 3.4 can serve stale reads after a pause, so only transact() may decide anything.
+// etcd 3.4 can serve stale reads after a pause, so only transact() may decide anything. A record
+// that is damaged on one member is read from another.
 class Client {
  public:
   static constexpr Duration kTimeout = 3s;
@@ -66,13 +68,21 @@ class Client {
   // Hands over the whole store as of one revision, a page at a time, and returns that revision.
   Task<Revision> read_all(std::function<void(std::vector<Entry>)> page);
 
+  // All that one member has at a revision, large values included. Sound members agree on it.
+  struct Summary {
+    uint32_t checksum = 0;
+    size_t damaged = 0;  // records
+    bool operator==(const Summary&) const = default;
+  };
+  Task<Summary> summarise(std::string name, Revision revision);
+
   struct Change {
     Entry entry;  // its revision is that of the change
     bool removed = false;
   };
   // Hands over every change after a revision, in order and in whole transactions. Ends only by
-  // throwing: Error::kNotFound if those changes have been compacted away, or Error::kUnknown if
-  // the member failed or had nothing to say for `silence`.
+  // throwing: Error::kNotFound if those changes have been compacted away or are damaged, or
+  // Error::kUnknown if the member failed or had nothing to say for `silence`.
   Task<> watch(Revision after, Duration silence, std::function<void(std::vector<Change>)> changes);
 
   struct MemberHealth {

@@ -15,6 +15,9 @@
 namespace gangway::etcd {
 namespace {
 
+constexpr int kMaxDeaths = 3;
+constexpr Duration kDeathsForgotten = 1min;
+
 constexpr std::array kTuning = {
     // A leader is replaced within a second, and a member that returns does not unseat one.
     "--heartbeat-interval=50",
@@ -77,15 +80,15 @@ std::string peer_url(const std::string& client_address) {
 }
 
 Member::Member(const SupervisorSettings& settings)
-    : settings_(settings), directory_(settings.data_dir / "store") {
+    : settings_(settings), files_(settings.data_dir / "store", settings.boot_id) {
   check_installed_etcd();
-  std::filesystem::create_directories(directory_);
+  std::filesystem::create_directories(files_.path());
   sync_directory(settings.data_dir);
-  lock_ = File::open(directory_ / "lock", O_RDWR | O_CREAT);
+  lock_ = File::open(files_.path() / "lock", O_RDWR | O_CREAT);
   // The etcd of a supervisor that has just been killed takes a moment to die.
   for (const Time deadline = now() + 5s; flock(lock_.descriptor(), LOCK_EX | LOCK_NB) != 0;) {
     if (now() > deadline) {
-      throw Error(Error::kConflict, "another supervisor is using {}", directory_.string());
+      throw Error(Error::kConflict, "another supervisor is using {}", files_.path().string());
     }
     std::this_thread::sleep_for(20ms);
   }
@@ -104,13 +107,16 @@ Path Member::trusted_authority() const {
                 "--role control",
                 settings_.tls.certificate.string());
   }
-  replace_file(directory_ / "authority.pem", chain.substr(issuer));
-  return directory_ / "authority.pem";
+  // Not written again without need, since the supervisor must answer on a full disk too.
+  Path path = files_.path() / "authority.pem";
+  if (!std::filesystem::exists(path) || read_file(path) != chain.substr(issuer)) {
+    replace_file(path, chain.substr(issuer));
+  }
+  return path;
 }
 
-void Member::start(const Members& cluster, const char* state) {
+void Member::start(const Members& cluster, const char* how) {
   GANGWAY_CHECK(child_ == 0);
-  check_installed_etcd();  // it may have been upgraded, and must write no log that cannot be read
   const std::string& address = settings_.members.at(settings_.name);
   const auto listen_url = [&](Port port) {  // etcd listens only on numeric addresses
     const auto endpoint = net::parse_address(address_of(address, port));
@@ -122,13 +128,13 @@ void Member::start(const Members& cluster, const char* state) {
   std::vector<std::string> command = {
       "etcd",
       "--name=" + settings_.name,
-      "--data-dir=" + (directory_ / "etcd").string(),
+      "--data-dir=" + files_.etcd().string(),
       "--listen-client-urls=" + listen_url(Port::kClients),
       "--advertise-client-urls=https://" + address,
       "--listen-peer-urls=" + listen_url(Port::kPeers),
       "--initial-advertise-peer-urls=" + peer_url(address),
       fmt::format("--initial-cluster={}", fmt::join(peers, ",")),
-      fmt::format("--initial-cluster-state={}", state),
+      how,
   };
   const Path authority = trusted_authority();
   for (const std::string side : {"--", "--peer-"}) {
@@ -144,45 +150,47 @@ void Member::start(const Members& cluster, const char* state) {
   child_ = spawn_child(std::move(command), lock_);
 }
 
-void Member::start_from_log() {
+void Member::start_from_log(bool alone) {
   // Without a log, etcd would make a new one and use its old identity.
-  if (!std::filesystem::exists(directory_ / "etcd" / "member" / "wal")) {
-    set_current(false);
-    throw Error(Error::kNotFound, "the log in {} has gone", directory_.string());
+  if (!std::filesystem::exists(files_.etcd() / "member" / "wal")) {
+    files_.forget_current();
+    throw Error(Error::kNotFound, "the log in {} has gone", files_.path().string());
   }
-  start(settings_.members, "existing");
+  check_installed_etcd();  // it may have been upgraded, and must write no log that cannot be read
+  if (alone) commit_whole_log(files_.etcd());
+  start(settings_.members, alone ? "--force-new-cluster" : "--initial-cluster-state=existing");
 }
 
 void Member::start_bootstrap() {
-  discard_log();
-  start(settings_.members, "new");
+  replace_log();
+  start(settings_.members, "--initial-cluster-state=new");
 }
 
-void Member::start_empty(const Members& cluster) {
-  discard_log();
-  start(cluster, "existing");
+void Member::start_empty(const Members& cluster, bool as_learner) {
+  replace_log();
+  files_.set_has_no_vote(as_learner);
+  start(cluster, "--initial-cluster-state=existing");
 }
 
-// By way of a rename, so that a crash cannot leave half a log.
-void Member::discard_log() {
+void Member::check_can_start_empty() const {
+  check_installed_etcd();
+  files_.check_room(StoreDirectory::Room::kToRejoin);
+}
+
+void Member::replace_log() {
   GANGWAY_CHECK(child_ == 0);
-  set_current(false);
-  const Path log = directory_ / "etcd";
-  const Path discarded = directory_ / "discarded";
-  std::filesystem::remove_all(discarded);
-  if (std::filesystem::exists(log)) std::filesystem::rename(log, discarded);
-  std::filesystem::create_directory(log);
-  std::filesystem::permissions(log, std::filesystem::perms::owner_all);
-  // etcd syncs the folder that holds its log, but not those above it.
-  std::filesystem::create_directory(log / "member");
-  std::filesystem::permissions(log / "member", std::filesystem::perms::owner_all);
-  sync_directory(log);
-  sync_directory(directory_);
-  std::filesystem::remove_all(discarded);
+  check_can_start_empty();
+  files_.set_log_aside();
+  deaths_ = 0;
+}
+
+void Member::note_caught_up() {
+  deaths_ = 0;
+  files_.note_caught_up();
 }
 
 void Member::stop() {
-  if (child_ == 0) return;
+  if (!running()) return;
   kill(child_, SIGKILL);  // all that it has acknowledged is on disk
   while (waitpid(child_, nullptr, 0) < 0 && errno == EINTR) continue;
   child_ = 0;
@@ -192,6 +200,12 @@ bool Member::running() {
   int status = 0;
   if (child_ == 0 || waitpid(child_, &status, WNOHANG) == 0) return child_ != 0;
   child_ = 0;
+  // These two causes say nothing against its files.
+  const bool was_killed = WIFSIGNALED(status) && WTERMSIG(status) == SIGKILL;
+  if (!was_killed && files_.has_room(StoreDirectory::Room::kToRun)) {
+    ++deaths_;
+    died_at_ = now();
+  }
   if (WIFSIGNALED(status)) {
     spdlog::warn("etcd died of signal {}", WTERMSIG(status));
   } else if (WEXITSTATUS(status) == 127) {
@@ -202,45 +216,13 @@ bool Member::running() {
   return false;
 }
 
-LogEnd Member::log_end() const {
+// A member whose etcd keeps dying must not keep the others from starting. It counts as a lost disk,
+// and is tried again after a while, since the cause may have passed.
+LogEnd Member::log_end() {
   GANGWAY_CHECK(child_ == 0);
-  return read_log_end(directory_ / "etcd");
-}
-
-// The file holds the record twice, so that damage shows.
-proto::SeenHistory Member::seen_history() const {
-  const Path path = directory_ / "etcd" / "history";
-  const std::string both = std::filesystem::exists(path) ? read_file(path) : "";
-  const std::string first = both.substr(0, both.size() / 2);
-  proto::SeenHistory seen;
-  if (both != first + first || !seen.ParseFromString(first)) seen.Clear();
-  return seen;
-}
-
-void Member::save_seen_history(const proto::SeenHistory& seen) const {
-  const std::string once = seen.SerializeAsString();
-  replace_file(directory_ / "etcd" / "history", once + once);
-}
-
-// A copy of the directory that is put back has another inode or another time of birth.
-std::string Member::stamp() const {
-  struct statx log{};
-  const Path path = directory_ / "etcd" / "member" / "wal";
-  if (settings_.boot_id.empty() || statx(AT_FDCWD, path.c_str(), 0, STATX_BTIME, &log) != 0) {
-    return "";
-  }
-  return fmt::format("{} {} {}.{}\n", settings_.boot_id, log.stx_ino, log.stx_btime.tv_sec,
-                     log.stx_btime.tv_nsec);
-}
-
-bool Member::is_current() const {
-  const Path path = directory_ / "current";
-  return std::filesystem::exists(path) && !stamp().empty() && read_file(path) == stamp();
-}
-
-void Member::set_current(bool current) {
-  if (current) return replace_file(directory_ / "current", stamp());
-  std::filesystem::remove(directory_ / "current");
+  if (now() > died_at_ + kDeathsForgotten) deaths_ = 0;
+  if (deaths_ < kMaxDeaths) return files_.log_end();
+  return {.damaged = true, .has_no_vote = files_.has_no_vote()};
 }
 
 }  // namespace gangway::etcd

@@ -51,15 +51,31 @@ Members Membership::configured(const Json& entries) const {
   return members;
 }
 
-Task<Json> Membership::entry_of(std::string name) {
+Task<Json> Membership::entries() {
   const Json list = co_await all_.call("/v3/cluster/member/list", "{}");
-  for (const Json& entry : list.value("members", Json::array())) {
+  co_return list.value("members", Json::array());
+}
+
+Task<Json> Membership::entry_of(std::string name) {
+  for (const Json& entry : co_await entries()) {
     if (is_at(entry, settings_.members.at(name))) co_return entry;
   }
   co_return Json();
 }
 
 Task<Members> Membership::replace() {
+  // A member of this name at another address is the machine that this one replaces.
+  const auto is_own = [&](const Json& entry) {
+    return is_at(entry, settings_.members.at(settings_.name)) ||
+           entry.value("name", "") == settings_.name;
+  };
+  // Checked before the turn is taken, since a member that cannot join would keep it.
+  Json others = Json::array();
+  for (const Json& entry : co_await entries()) {
+    if (!is_own(entry)) others.push_back(entry);
+  }
+  configured(others);
+
   // This write also puts all that the old member ever acknowledged on a majority without it.
   Transaction take_turn = look_at_turn();
   take_turn.writes[kTurnKey] = settings_.name;
@@ -68,7 +84,8 @@ Task<Members> Membership::replace() {
     throw Error(Error::kConflict, "waiting for {} to rejoin first", turn.found[kTurnKey].value);
   }
 
-  if (const Json old = co_await entry_of(settings_.name); !old.is_null()) {
+  for (const Json& old : co_await entries()) {
+    if (!is_own(old)) continue;
     co_await all_.call("/v3/cluster/member/remove", Json{{"ID", old.at("ID")}}.dump());
   }
   const Json learner = {{"peerURLs", {peer_url(settings_.members.at(settings_.name))}},
@@ -103,12 +120,30 @@ Task<proto::SeenHistory> Membership::history_of_majority() { return read_history
 
 Task<proto::SeenHistory> Membership::history_of_own_member() { return read_history(own_); }
 
-Task<Members> Membership::as_seen_by_others() {
+Task<bool> Membership::has_wrong_database() {
+  const Revision revision = (co_await own_.transact({})).revision;
+  const Client::Summary own = co_await all_.summarise(settings_.name, revision);
+  std::vector<Client::Summary> others;
+  for (const auto& [name, address] : settings_.members) {
+    if (name != settings_.name) others.push_back(co_await all_.summarise(name, revision));
+  }
+  const auto is_sound = [](const Client::Summary& other) { return other.damaged == 0; };
+  if (others.size() < 2 || std::ranges::none_of(others, is_sound)) co_return false;
+  const auto agrees = [&](const Client::Summary& other) { return other == others.front(); };
+  co_return own.damaged > 0 || (std::ranges::all_of(others, agrees) && !agrees(own));
+}
+
+Task<Membership::Listing> Membership::as_seen_by(std::string name) {
+  Gateway peer(credentials_, name, address_of(settings_.members.at(name), Port::kPeers));
+  const Json entries = co_await peer.call("/members", "", now() + 1s);
+  co_return Listing{configured(entries), entries.dump()};
+}
+
+Task<Membership::Listing> Membership::as_seen_by_others() {
   for (const auto& [name, address] : settings_.members) {
     if (name == settings_.name) continue;
-    Gateway peer(credentials_, name, address_of(address, Port::kPeers));
     try {
-      co_return configured(co_await peer.call("/members", "", now() + 1s));
+      co_return co_await as_seen_by(name);
     } catch (const Error& error) {
       if (error.kind() != Error::kUnknown) throw;
     }

@@ -28,10 +28,21 @@ class Membership {
   // Both are never stale.
   Task<proto::SeenHistory> history_of_majority();
   Task<proto::SeenHistory> history_of_own_member();
-  // The members as another sees them, even one that has no majority.
-  Task<Members> as_seen_by_others();
+  // Whether this member has a damaged record that another has whole, or differs from all the others
+  // while they agree. Every member must answer.
+  Task<bool> has_wrong_database();
+
+  struct Listing {
+    Members members;
+    std::string text;  // which has their ids too
+    bool operator==(const Listing&) const = default;
+  };
+  // The members as one sees them, even one that has no majority.
+  Task<Listing> as_seen_by(std::string name);
+  Task<Listing> as_seen_by_others();
 
  private:
+  Task<nlohmann::json> entries();
   Task<nlohmann::json> entry_of(std::string name);
   Members configured(const nlohmann::json& entries) const;
 

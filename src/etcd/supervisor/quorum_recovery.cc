@@ -10,7 +10,10 @@ namespace {
 
 // For a majority that is running to elect a leader. It grows, as a large store is slow to load.
 constexpr Duration kElectionTimeout = 5s;
+// To halt them all is the last resort, since none can then start again without every other.
+constexpr Duration kElectionTimeoutOfAll = 30s;
 constexpr Duration kRetryDelay = 500ms;
+constexpr size_t kRoundsBeforeAdvice = 5;
 
 Task<net::ConnectionPtr> dial(net::Network& network, const Members& members,
                               const std::string& name) {
@@ -36,7 +39,8 @@ Task<PeerStates> poll_peers(net::Network& network, const Members& members) {
 QuorumRecovery::QuorumRecovery(const SupervisorSettings& settings, net::Network& network)
     : settings_(settings),
       network_(network),
-      abandoned_(settings.abandon.begin(), settings.abandon.end()) {
+      abandoned_(settings.abandon.begin(), settings.abandon.end()),
+      needed_(majority_of(settings.members.size())) {
   for (const std::string& name : abandoned_) {
     if (settings.members.contains(name)) continue;
     throw Error(Error::kInvalid, "cannot abandon {}: store.members does not name it", name);
@@ -56,6 +60,7 @@ const std::string& QuorumRecovery::leader() const {
 void QuorumRecovery::store_serves() {
   abandoned_.clear();
   rounds_ = 0;
+  needed_ = majority_of(settings_.members.size());
   waiting_since_.reset();
 }
 
@@ -76,9 +81,14 @@ Task<> QuorumRecovery::consider(const PeerStates& peers) {
   const size_t running = std::ranges::count_if(
       peers, [](const auto& supervisor) { return supervisor.second.running(); });
   const Duration waited = now() - *waiting_since_;
-  if (running >= majority_of(settings_.members.size()) &&
-      (running == peers.size() || waited < kElectionTimeout * static_cast<int>(rounds_ + 1))) {
-    co_return;
+  const Duration timeout = running == peers.size() ? kElectionTimeoutOfAll : kElectionTimeout;
+  if (running >= needed_ && waited < timeout * static_cast<int>(rounds_ + 1)) co_return;
+  if (rounds_ >= kRoundsBeforeAdvice && rounds_ % kRoundsBeforeAdvice == 0 &&
+      waited >= kRetryDelay) {
+    spdlog::error(
+        "the store has not come up in {} tries; if the lines above show that one member "
+        "is the cause, see --abandon in docs/store.md",
+        rounds_);
   }
   if (rounds_ > 0 && waited < kRetryDelay) co_return;
   const auto failure = co_await try_await(recover(peers));
@@ -96,7 +106,8 @@ Task<> QuorumRecovery::recover(const PeerStates& peers) {
     const auto halted =
         co_await (co_await supervisor(name))->call<proto::HaltedMember>(proto::HaltMember());
     state_ids[name] = halted.state_id();
-    logs[name] = {halted.last_term(), halted.last_index(), halted.damaged()};
+    logs[name] = {halted.last_term(), halted.last_index(), halted.damaged(), halted.has_no_vote(),
+                  halted.has_records()};
     if (!abandoned_.contains(name)) histories[name] = halted.seen();
   }
   // The logs may be compared only if there was one moment at which all were halted.
@@ -109,6 +120,7 @@ Task<> QuorumRecovery::recover(const PeerStates& peers) {
   check_one_store(histories);
   const auto plan = plan_recovery(settings_.members.size(), logs, abandoned_, rounds_);
   ++rounds_;
+  needed_ = std::min(plan.size(), majority_of(settings_.members.size()));
   for (const auto& [name, log] : logs) {
     spdlog::info("{} has a log up to term {}, index {}, and {}", name, log.term, log.index,
                  plan.contains(name) ? "starts" : "is to rejoin as a new member");
@@ -121,12 +133,15 @@ Task<> QuorumRecovery::recover(const PeerStates& peers) {
   };
   TaskGroup starting;
   for (const auto& [name, how] : plan) {
-    starting.start(start(name));
+    if (how != proto::StartMember::EMPTY) starting.start(start(name));
     // While it bootstraps, etcd waits a second for each peer that is listening but not yet
     // answering.
     if (how == proto::StartMember::BOOTSTRAP) co_await sleep(100ms);
   }
   co_await starting.join();
+  for (const auto& [name, how] : plan) {
+    if (how == proto::StartMember::EMPTY) co_await start(name);  // one at a time
+  }
 }
 
 }  // namespace gangway::etcd

@@ -34,6 +34,7 @@ class QuorumRecovery {
   const SupervisorSettings& settings_;
   net::Network& network_;
   std::set<std::string> abandoned_;  // for one outage only
+  size_t needed_;                    // running members, for an election
   size_t rounds_ = 0;                // in this outage
   std::optional<Time> waiting_since_;
 };

@@ -7,6 +7,45 @@
 #include "etcd/supervisor/history.h"
 
 namespace gangway::etcd {
+namespace {
+
+constexpr size_t kRoundsOfPatience = 8;
+
+// Not from a restored database, to which the entries of the others' logs would be applied again.
+bool can_start(const LogEnd& log) { return log.term > 0 && !log.is_restored(); }
+
+// For members of which none has a log with a history.
+Plan plan_founding(const Logs& logs) {
+  std::vector<std::string> with_data;
+  std::vector<std::string> not_restored;
+  for (const auto& [name, log] : logs) {
+    if (log.damaged || log.has_records) with_data.push_back(name);
+    if (!log.is_restored()) not_restored.push_back(name);
+  }
+  if (!with_data.empty() && !not_restored.empty()) {
+    throw Error(Error::kConflict,
+                "no member has a readable log, and no new store is made over the data on {}. To "
+                "restore a backup, do so on {} too; see docs/store.md",
+                fmt::join(with_data, " and "), fmt::join(not_restored, " and "));
+  }
+  Plan plan;
+  for (const auto& [name, log] : logs) {
+    plan[name] = with_data.empty() ? proto::StartMember::BOOTSTRAP : proto::StartMember::FROM_LOG;
+  }
+  return plan;
+}
+
+// Leaves out the member that is rejoining. It is no lost disk, since all that it acknowledged was
+// put on a majority without it, and however long its log is, it can elect nobody. Only one member
+// rejoins at a time. If more say so, one has an old disk, and none is believed.
+Logs of_voters(Logs logs) {
+  const auto has_no_vote = [](const auto& log) { return log.second.has_no_vote; };
+  if (std::ranges::count_if(logs, has_no_vote) == 1) std::erase_if(logs, has_no_vote);
+  for (auto& [name, log] : logs) log.has_no_vote = false;
+  return logs;
+}
+
+}  // namespace
 
 void check_one_store(const std::map<std::string, proto::SeenHistory>& histories) {
   for (const auto& [name, seen] : histories) {
@@ -20,49 +59,61 @@ void check_one_store(const std::map<std::string, proto::SeenHistory>& histories)
   }
 }
 
-std::map<std::string, proto::StartMember::How> plan_recovery(
-    size_t members, const std::map<std::string, LogEnd>& logs,
-    const std::set<std::string>& abandoned, size_t round) {
+Plan plan_recovery(size_t members, const Logs& halted, const std::set<std::string>& abandoned,
+                   size_t round) {
   const size_t majority = majority_of(members);
-  if (logs.size() < majority) {
+  if (halted.size() < majority) {
     throw Error(Error::kConflict,
                 "only {} of its {} members are here; start the others, on empty disks if need be",
-                logs.size(), members);
+                halted.size(), members);
   }
+  const auto has_history = [](const auto& log) { return log.second.has_history(); };
+  if (halted.size() == members && std::ranges::none_of(halted, has_history)) {
+    return plan_founding(halted);
+  }
+
+  const Logs logs = of_voters(halted);
   LogEnd best;
   std::vector<std::string> lost;
   for (const auto& [name, log] : logs) {
-    if (!abandoned.contains(name)) best = std::max(best, log);
+    if (abandoned.contains(name)) continue;
+    best = std::max(best, log);
     if (!log.has_history()) lost.push_back(name);
-  }
-
-  std::map<std::string, proto::StartMember::How> plan;
-  const bool any_damaged = std::ranges::any_of(logs, [](auto& log) { return log.second.damaged; });
-  if (lost.size() == members && !any_damaged) {
-    for (const auto& [name, log] : logs) plan[name] = proto::StartMember::BOOTSTRAP;
-    return plan;
   }
   if (!best.has_history()) {
     throw Error(Error::kConflict,
                 "no member has a readable log, except perhaps those that are to be abandoned");
   }
-  std::erase_if(lost, [&](const std::string& name) { return abandoned.contains(name); });
   if (!lost.empty() && lost.size() + abandoned.size() >= majority) {
     throw Error(Error::kConflict,
                 "a majority of its disks is gone ({} came back empty or damaged), so the logs that "
                 "are left may lack decisions; see --abandon in docs/store.md",
                 fmt::join(lost, " and "));
   }
+  if (logs.size() < majority) {
+    // Of three, one was rejoining and one is abandoned. Only the third is left to vote.
+    if (members == 3) return {{logs.begin()->first, proto::StartMember::ALONE}};
+    throw Error(Error::kConflict,
+                "one of the members that are here was rejoining, and has no vote; start one more, "
+                "on an empty disk if need be");
+  }
 
+  // A member without a log is started only if the others are too few, or have failed to elect a
+  // leader. It is safer for it to rejoin later, above all if it has a damaged log to give up.
+  const size_t with_logs =
+      std::ranges::count_if(logs, [](auto& log) { return can_start(log.second); });
+  Plan plan;
   std::vector<std::string> laggards;
   for (const auto& [name, log] : logs) {
+    const bool is_needed = with_logs < majority || round >= (log.damaged ? kRoundsOfPatience : 1);
     if (log == best) plan[name] = proto::StartMember::FROM_LOG;
-    if (log < best) laggards.push_back(name);
+    if (log < best && (can_start(log) || is_needed)) laggards.push_back(name);
   }
   std::ranges::sort(laggards, std::greater(), [&](auto& name) { return logs.at(name); });
   for (size_t i = 0; i < std::min(laggards.size(), majority - 1); ++i) {
     const std::string& name = laggards[(round + i) % laggards.size()];
-    plan[name] = logs.at(name).term > 0 ? proto::StartMember::FROM_LOG : proto::StartMember::EMPTY;
+    plan[name] =
+        can_start(logs.at(name)) ? proto::StartMember::FROM_LOG : proto::StartMember::EMPTY;
   }
   return plan;
 }

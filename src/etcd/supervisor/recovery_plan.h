@@ -16,17 +16,19 @@
 
 namespace gangway::etcd {
 
+using Logs = std::map<std::string, LogEnd>;
+using Plan = std::map<std::string, proto::StartMember::How>;
+
 inline size_t majority_of(size_t members) { return members / 2 + 1; }
 
 // Terms and indexes compare only the logs of one store. Throws Error::kConflict if two of these
 // members are of different stores, or if one is of a backup that has gone its own way.
 void check_one_store(const std::map<std::string, proto::SeenHistory>& histories);
 
-// `logs` are those of the members that are halted: every member but perhaps the `abandoned`,
+// `halted` has the logs of every member but perhaps the `abandoned`,
 // whose logs an administrator has given up. Each `round` tries other laggards, since one may turn
 // out to have no vote. Throws Error::kConflict, saying why, if it cannot be done safely.
-std::map<std::string, proto::StartMember::How> plan_recovery(
-    size_t members, const std::map<std::string, LogEnd>& logs,
-    const std::set<std::string>& abandoned, size_t round);
+Plan plan_recovery(size_t members, const Logs& halted, const std::set<std::string>& abandoned,
+                   size_t round);
 
 }  // namespace gangway::etcd

@@ -18,6 +18,10 @@ constexpr Duration kQuietTick = 250ms;
 constexpr Duration kComplaintInterval = 10s;
 // A backup that is younger than this may pass for the log.
 constexpr Duration kHistoryInterval = 2s;
+constexpr Duration kComparisonInterval = 10min;
+// For which the members that another etcd lists must stay the same, before they are believed.
+constexpr Duration kMembersSettled = 1s;
+constexpr Duration kMaxWaitForMember = 20s;  // twice this is less than the timeout of an order
 
 // A member that dies this often without recovering has a damaged directory.
 constexpr int kMaxRestarts = 3;
@@ -49,6 +53,7 @@ class Supervisor {
         kControl, [this](const auto& order, net::Call&) { return start_member(order); });
     network_.listen();
     spawn("saving the store's history", save_history());
+    spawn("comparing the store's databases", compare_databases());
     spawn("timing the store's disk", disk_.run());
     for (;; co_await sleep(serving_ && rejoined_ ? kQuietTick : kBusyTick)) {
       const auto last_error = co_await try_await(reconcile());
@@ -62,7 +67,7 @@ class Supervisor {
  private:
   Task<> reconcile() {
     std::optional<Error> held_back;
-    if (!member_.running() && member_.is_current()) held_back = co_await try_await(restart());
+    if (!member_.running() && files_.is_current()) held_back = co_await try_await(restart());
     const uint64_t state_id = state_id_;
     Client::MemberHealth health;
     if (member_.running()) health = co_await membership_.health();
@@ -83,10 +88,11 @@ class Supervisor {
     if (state_id != state_id_) co_return;
     if (!member_.running()) {
       if (held_back) throw Error(*held_back);
-      if (!member_.is_current()) co_await rejoin();
-    } else if (!member_.is_current() && !rejoined_ && now() > started_ + kMaxCatchUp) {
+      if (!files_.is_current()) co_await rejoin();
+    } else if (!files_.is_current() && !rejoined_ && now() > started_ + kMaxCatchUp) {
       member_.stop();
     } else if (health.learner) {
+      files_.set_has_no_vote(false);  // first, since the answer may be lost
       co_await membership_.promote();
     }
   }
@@ -106,7 +112,8 @@ class Supervisor {
     const uint64_t state_id = state_id_;
     co_await check_no_other_store_runs();
     if (state_id != state_id_) co_return;
-    if (++restarts_ > kMaxRestarts) co_return member_.set_current(false);
+    files_.check_room(StoreDirectory::Room::kToRun);  // a full disk is no reason to give a log up
+    if (++restarts_ > kMaxRestarts) co_return files_.forget_current();
     spdlog::info("starting etcd again: its disk is as it left it");
     renew_state_id();
     member_.start_from_log();
@@ -115,7 +122,7 @@ class Supervisor {
   // This disk may have been unreachable while a store was founded or restored. The members of both
   // stores have the same ids, so Raft would mix their logs.
   Task<> check_no_other_store_runs() {
-    const proto::SeenHistory own = member_.seen_history();
+    const proto::SeenHistory own = files_.seen_history();
     if (!own.has_history()) co_return;
     for (const auto& [name, peer] : co_await poll_peers(network_, settings_.members)) {
       const bool is_same_store = peer.seen().has_history() ? descends_from(peer.seen(), own) ||
@@ -131,6 +138,7 @@ class Supervisor {
 
   Task<> rejoin() {
     const uint64_t state_id = renew_state_id();
+    member_.check_can_start_empty();
     co_await check_log_may_go();
     if (state_id != state_id_) co_return;
     const Members cluster = co_await membership_.replace();
@@ -138,12 +146,12 @@ class Supervisor {
       co_return;  // the majority has gone: the recovery leader is in charge
     spdlog::info("this disk may be an old one: rejoining the store as a new member");
     renew_state_id();
-    member_.start_empty(cluster);
+    member_.start_empty(cluster, /*as_learner=*/true);
   }
 
   // The majority may serve an empty store or a backup, and this log may be the real one.
   Task<> check_log_may_go() {
-    const proto::SeenHistory own = member_.seen_history();
+    const proto::SeenHistory own = files_.seen_history();
     if (!own.has_history() || descends_from(co_await membership_.history_of_majority(), own)) {
       co_return;
     }
@@ -164,12 +172,37 @@ class Supervisor {
           (state_id == saved_state_id && seen.revision() == saved_revision)) {
         co_return;
       }
-      co_await blocking().run([&] { member_.save_seen_history(seen); });
+      co_await blocking().run([&] { files_.save_seen_history(seen); });
       saved_state_id = state_id;
       saved_revision = seen.revision();
     };
     for (;; co_await sleep(kHistoryInterval)) {
       if (serving_ && rejoined_) co_await try_await(save());
+      // A late copy of its request may have taken the turn again, which would block all others.
+      if (serving_ && rejoined_) co_await try_await(membership_.finish_rejoin());
+    }
+  }
+
+  // etcd never compares its members' databases, and keeps serving from one that is damaged.
+  Task<> compare_databases() {
+    uint64_t compared_state_id = 0;
+    for (Time due;; co_await sleep(kHistoryInterval)) {
+      const uint64_t state_id = state_id_;
+      if (!serving_ || !rejoined_ || (state_id == compared_state_id && now() < due)) continue;
+      // The store must be able to do without this member.
+      const PeerStates peers = co_await poll_peers(network_, settings_.members);
+      const size_t serving =
+          std::ranges::count_if(peers, [](auto& each) { return each.second.serving(); });
+      bool is_wrong = false;
+      if (serving < settings_.members.size()) continue;
+      const auto error = co_await try_await(membership_.has_wrong_database(), is_wrong);
+      compared_state_id = state_id;
+      due = now() + (error ? kComplaintInterval : kComparisonInterval);
+      if (!is_wrong || state_id != state_id_) continue;
+      spdlog::error("this member's database is damaged, so it is replaced from the others");
+      files_.forget_current();
+      member_.stop();
+      renew_state_id();
     }
   }
 
@@ -177,7 +210,7 @@ class Supervisor {
     const uint64_t state_id = state_id_;
     co_await membership_.finish_rejoin();
     if (state_id != state_id_) co_return;
-    member_.set_current(true);
+    member_.note_caught_up();
     rejoined_ = true;
     restarts_ = 0;
     spdlog::info("this member of the store is up to date, and votes");
@@ -196,7 +229,7 @@ class Supervisor {
     state.set_serving(state.running() && serving_);
     state.set_state_id(state_id_);
     state.set_sync_us(to_microseconds(disk_.sync_time()));
-    *state.mutable_seen() = member_.seen_history();
+    *state.mutable_seen() = files_.seen_history();
     co_return state;
   }
 
@@ -207,37 +240,57 @@ class Supervisor {
                   settings_.name, recovery_.leader(), caller);
     }
     member_.stop();
-    member_.set_current(false);  // or it would start by itself, and might vote with a laggard
+    files_.forget_current();  // or it would start by itself, and might vote with a laggard
     proto::HaltedMember halted;
     halted.set_state_id(renew_state_id());
     const LogEnd log = member_.log_end();
     halted.set_last_term(log.term);
     halted.set_last_index(log.index);
     halted.set_damaged(log.damaged);
-    *halted.mutable_seen() = member_.seen_history();
-    if (log.damaged) spdlog::error("this member's log is damaged, so its disk counts as lost");
+    halted.set_has_no_vote(log.has_no_vote);
+    halted.set_has_records(log.has_records);
+    *halted.mutable_seen() = files_.seen_history();
+    if (log.damaged)
+      spdlog::error("this member's log or database is damaged, so its disk counts as lost");
     co_return halted;
   }
 
   Task<proto::Done> start_member(proto::StartMember order) {
-    // An empty etcd asks the others who it is, and gives up if they are not there yet.
     Members cluster;
-    while (order.how() == proto::StartMember::EMPTY && order.state_id() == state_id_) {
-      const auto failure = co_await try_await(membership_.as_seen_by_others(), cluster);
-      if (!failure) break;
-      if (now() > started_ + net::Connection::kDefaultTimeout / 2) throw Error(*failure);
-      co_await sleep(kBusyTick);
-    }
+    if (order.how() == proto::StartMember::EMPTY)
+      cluster = co_await await_members(order.state_id());
     if (order.state_id() != state_id_) throw Error(Error::kConflict, "that order is out of date");
-    renew_state_id();
+    const uint64_t state_id = renew_state_id();
     if (order.how() == proto::StartMember::BOOTSTRAP) {
       member_.start_bootstrap();
     } else if (order.how() == proto::StartMember::EMPTY) {
-      member_.start_empty(cluster);
+      member_.start_empty(cluster, /*as_learner=*/false);
+      // Two empty members that start together each wait for the other's answer, for ever.
+      while (state_id == state_id_ && member_.running() && now() < started_ + kMaxWaitForMember &&
+             co_await try_await(membership_.as_seen_by(settings_.name))) {
+        co_await sleep(kBusyTick);
+      }
     } else {
-      member_.start_from_log();
+      member_.start_from_log(/*alone=*/order.how() == proto::StartMember::ALONE);
     }
     co_return proto::Done();
+  }
+
+  // An empty etcd asks the others who it is. It gives up if they are not there yet, and while one
+  // replays its log, it names the members of the past.
+  Task<Members> await_members(uint64_t state_id) {
+    Membership::Listing last;
+    const Time deadline = now() + kMaxWaitForMember;
+    for (Time same_since = now(); state_id == state_id_; co_await sleep(kBusyTick)) {
+      Membership::Listing listing;
+      const auto failure = co_await try_await(membership_.as_seen_by_others(), listing);
+      if (failure || listing != last) same_since = now();
+      if (now() >= same_since + kMembersSettled) break;
+      if (now() > deadline)
+        throw failure.value_or(Error(Error::kUnknown, "the members keep changing"));
+      last = listing;
+    }
+    co_return last.members;
   }
 
   const SupervisorSettings settings_;
@@ -245,6 +298,7 @@ class Supervisor {
   net::Network network_;
   QuorumRecovery recovery_;
   Member member_;
+  StoreDirectory& files_ = member_.files();
   Membership membership_;
   DiskProbe disk_;
 

@@ -1,6 +1,7 @@
 #include "etcd/supervisor/wal.h"
 
 #include <fcntl.h>
+#include <unistd.h>
 
 #include <boost/crc.hpp>
 #include <set>
@@ -49,6 +50,7 @@ class LogReader {
     std::string bytes;
     for (uint64_t offset = 0; offset + 8 <= size;) {
       std::array<uint8_t, 8> head{};
+      end_offset_ = offset;
       file.read_at(offset, head);
       offset += head.size();
       const uint64_t length = load<uint64_t>(head.data()) & 0x00ff'ffff'ffff'ffff;
@@ -68,13 +70,34 @@ class LogReader {
       }
       if (!take(record)) return Ending::kDamaged;
       offset += length + padding;
+      end_offset_ = offset;
+      sound_crc_ = crc_;
     }
     return Ending::kClean;
   }
 
   LogEnd end() const {
     // etcd ignores a snapshot until a later record says that it was committed.
-    return snapshot_.index <= commit_ ? std::max(last_entry_, snapshot_) : last_entry_;
+    return snapshot_.index <= state_.commit() ? std::max(last_entry_, snapshot_) : last_entry_;
+  }
+
+  // `file` is the segment that was read last. A torn write at its end is cut off.
+  void append_commit(const File& file) const {
+    proto::WalState state = state_;
+    if (state.commit() >= end().index) return;
+    state.set_commit(end().index);
+    state.set_term(std::max(state.term(), end().term));
+    proto::WalRecord record;
+    record.set_type(kState);
+    record.set_data(state.SerializeAsString());
+    record.set_crc(extend_crc(sound_crc_, record.data()));
+    const std::string bytes = record.SerializeAsString();
+    const uint64_t padding = (8 - bytes.size() % 8) % 8;
+    uint64_t head = bytes.size() | (padding == 0 ? 0 : (0x80 | padding) << 56);
+    if (ftruncate(file.descriptor(), end_offset_) != 0) throw system_error("shortening etcd's log");
+    file.write_at(end_offset_, as_bytes(std::string(as_text(bytes_of(head))) + bytes +
+                                        std::string(padding, '\0')));
+    file.sync();
   }
 
  private:
@@ -91,7 +114,7 @@ class LogReader {
       return true;
     }
     if (proto::WalState state; record.type() == kState && state.ParseFromString(record.data())) {
-      commit_ = state.commit();
+      state_ = state;
       return true;
     }
     if (proto::WalSnapshot at; record.type() == kSnapshot && at.ParseFromString(record.data())) {
@@ -104,8 +127,37 @@ class LogReader {
   uint32_t crc_ = 0;
   LogEnd last_entry_;
   LogEnd snapshot_;
-  uint64_t commit_ = 0;
+  proto::WalState state_;
+  uint64_t end_offset_ = 0;  // of the last sound record, in its segment
+  uint32_t sound_crc_ = 0;   // up to there
 };
+
+std::set<Path> last_segments(const Path& etcd_data) {
+  const Path folder = etcd_data / "member" / "wal";
+  if (!std::filesystem::exists(folder)) return {};
+  std::set<Path> segments;  // their names begin with their number
+  for (const auto& entry : std::filesystem::directory_iterator(folder)) {
+    if (entry.path().extension() == ".wal") segments.insert(entry.path());
+  }
+  // The last may be too new to hold an entry, but the one before it is full.
+  while (segments.size() > 2) segments.erase(segments.begin());
+  return segments;
+}
+
+// Returns false if they are damaged.
+bool read_segments(const std::set<Path>& segments, LogReader& reader) {
+  for (const Path& segment : segments) {
+    const File file = File::open(segment, O_RDONLY);
+    file.sync();
+    const LogReader::Ending ending = reader.read(file);
+    // A segment is synced before the next is begun, so only the last can be torn.
+    const bool is_last = segment == *segments.rbegin();
+    if (ending == LogReader::Ending::kDamaged || (ending == LogReader::Ending::kTorn && !is_last)) {
+      return false;
+    }
+  }
+  return true;
+}
 
 }  // namespace
 
@@ -118,26 +170,17 @@ void check_etcd_version(std::string_view printed) {
 }
 
 LogEnd read_log_end(const Path& etcd_data) {
-  const Path folder = etcd_data / "member" / "wal";
-  if (!std::filesystem::exists(folder)) return {};
-  std::set<Path> segments;  // their names begin with their number
-  for (const auto& entry : std::filesystem::directory_iterator(folder)) {
-    if (entry.path().extension() == ".wal") segments.insert(entry.path());
-  }
-  // The last may be too new to hold an entry, but the one before it is full.
-  while (segments.size() > 2) segments.erase(segments.begin());
   LogReader reader;
-  for (const Path& segment : segments) {
-    const File file = File::open(segment, O_RDONLY);
-    file.sync();
-    const LogReader::Ending ending = reader.read(file);
-    // A segment is synced before the next is begun, so only the last can be torn.
-    const bool is_last = segment == *segments.rbegin();
-    if (ending == LogReader::Ending::kDamaged || (ending == LogReader::Ending::kTorn && !is_last)) {
-      return {.damaged = true};
-    }
+  return read_segments(last_segments(etcd_data), reader) ? reader.end() : LogEnd{.damaged = true};
+}
+
+void commit_whole_log(const Path& etcd_data) {
+  const std::set<Path> segments = last_segments(etcd_data);
+  LogReader reader;
+  if (segments.empty() || !read_segments(segments, reader)) {
+    throw Error(Error::kCorrupt, "the log in {} is missing or damaged", etcd_data.string());
   }
-  return reader.end();
+  reader.append_commit(File::open(*segments.rbegin(), O_WRONLY));
 }
 
 }  // namespace gangway::etcd

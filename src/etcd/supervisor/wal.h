@@ -12,10 +12,15 @@ struct LogEnd {
   uint64_t term = 0;
   uint64_t index = 0;
   bool damaged = false;  // there is a log, but its end cannot be known; the others are 0
+  // See proto::HaltedMember. Only Member::log_end() sets these.
+  bool has_no_vote = false;
+  bool has_records = false;
 
   auto operator<=>(const LogEnd&) const = default;
   // Founding a store writes entries of term 1, and the first leader has term 2.
   bool has_history() const { return term > 1; }
+  // `etcdctl snapshot restore` founds a store around an old database.
+  bool is_restored() const { return term == 1 && has_records; }
 };
 
 // Throws Error::kInvalid unless read_log_end() has been tested with this etcd, whose log format is
@@ -27,5 +32,9 @@ void check_etcd_version(std::string_view printed);
 // makes the log `damaged`. The log is synced first, so that the answer survives a loss of power.
 // Blocks.
 LogEnd read_log_end(const Path& etcd_data);
+
+// Marks every entry in the log of a stopped etcd as committed. `etcd --force-new-cluster` drops the
+// others, though the last of them may have been acknowledged. Blocks.
+void commit_whole_log(const Path& etcd_data);
 
 }  // namespace gangway::etcd

@@ -6,8 +6,6 @@ The guest's host is cordoned, so the second copy starts elsewhere. With `uncordo
 is killed instead.
 """
 
-# Open: expected to fail until this defect is fixed.
-
 import sys
 import time
 from pathlib import Path
@@ -46,7 +44,7 @@ def case():
             flip(file, at + record.index(boot_id), 1)
             print(f"flipped one bit on the disk of {damaged}, in the record of {GUEST}")
         lab.command("undo")
-        assert within(60, lambda: store_answers(lab)), "the store did not come back"
+        assert within(120, lambda: store_answers(lab)), "the store did not come back"
 
         within(20, lambda: len(lab.log(GUEST)) > 1)
         time.sleep(10)

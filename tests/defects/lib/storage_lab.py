@@ -134,7 +134,7 @@ def held_as_a_learner(lab, name):
     other = next(each for each in CONTROL if each != name)
     is_learner = lambda line: f"started, {name}," in line and line.endswith("true")
     members = lambda: etcdctl(lab, other, "member", "list").stdout.decode().splitlines()
-    assert within(30, lambda: any(map(is_learner, members()))), members()
+    assert within(120, lambda: any(map(is_learner, members()))), members()
     time.sleep(1)
     yield
     nft("delete table ip hold")

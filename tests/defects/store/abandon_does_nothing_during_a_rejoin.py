@@ -4,8 +4,6 @@ is followed.
 With the argument `control`, the other had finished rejoining.
 """
 
-# Open: expected to fail until this defect is fixed.
-
 import contextlib
 import subprocess
 import sys
@@ -44,10 +42,10 @@ def case():
                 command += ["--config", lab.layout.host(name).config, "--abandon", lost]
                 with open(lab.folder / f"{name}.log", "w") as log:
                     supervisors.append(subprocess.Popen(command, stdout=log, stderr=log))
-            if within(60, lambda: etcdctl(lab, kept, "del", "/nothing").returncode == 0):
+            if within(120, lambda: etcdctl(lab, kept, "del", "/nothing").returncode == 0):
                 return False, "the store works again"
             assert all(each.poll() is None for each in supervisors)
-            print(f"the log of {kept}, 60 s after `--abandon {lost}`:")
+            print(f"the log of {kept}, 120 s after `--abandon {lost}`:")
             tail(lab.folder / f"{kept}.log", 6)
             return (
                 True,

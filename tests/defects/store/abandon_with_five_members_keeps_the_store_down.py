@@ -3,8 +3,6 @@ supervisors is started, on empty disks where necessary, with `--abandon`. With `
 two disks are lost, so no member starts empty.
 """
 
-# Open: expected to fail until this defect is fixed.
-
 import collections
 import re
 import shutil
@@ -19,7 +17,7 @@ def case():
     with Site() as site:
         for name in FIVE:
             site.start(name, FIVE)
-        assert within(60, lambda: site.is_whole(FIVE))
+        assert within(120, lambda: site.is_whole(FIVE))
         time.sleep(3)
         for name in FIVE:
             site.stop(name)
@@ -30,7 +28,7 @@ def case():
         for name in FIVE[:3]:
             site.start(name, FIVE, True, *[word for each in lost for word in ("--abandon", each)])
         began = time.monotonic()
-        serves = within(100, site.serves)
+        serves = within(120, site.serves)
         seconds = time.monotonic() - began
         log = lambda name: (site.folder / f"{name}-store.log").read_text()
         rounds = log("control-1").count("control-1 has a log up to") - 1

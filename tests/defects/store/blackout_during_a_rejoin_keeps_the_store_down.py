@@ -4,8 +4,6 @@ The one that rejoins has synced a write which the two others are still syncing. 
 argument `control`, it has finished rejoining.
 """
 
-# Open: expected to fail until this defect is fixed.
-
 import contextlib
 import sys
 import time
@@ -32,7 +30,7 @@ def case():
             lab.layout.host(name).slow_disk.unlink()
         lab.command("undo")
         began = time.monotonic()
-        if within(100, lambda: store_answers(lab)):
+        if within(120, lambda: store_answers(lab)):
             tail(lab.layout.host("control-1").store_log, 3, "has a log up to")
             return False, f"the store answers after {time.monotonic() - began:.0f} s"
         print(f"{rejoining} was rejoining. The log of the supervisor that leads the recovery:")

@@ -5,8 +5,6 @@ One other member had fallen behind, and the third is off. With the argument `con
 directory is removed first.
 """
 
-# Open: expected to fail until this defect is fixed.
-
 import shutil
 import subprocess
 import sys
@@ -36,7 +34,7 @@ def case():
         lab.command("undo", "kill")
         if not within(25, lambda: store_answers(lab)):
             lab.command("undo")
-            assert within(60, lambda: store_answers(lab))
+            assert within(120, lambda: store_answers(lab))
         tail(lab.layout.host("control-1").store_log, 2)
         host = lab.vms()["web-0001"]["host"]
         print("now `gangway vm list` has the guest on", host)

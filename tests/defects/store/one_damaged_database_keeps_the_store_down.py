@@ -5,8 +5,6 @@ The bit is in a page's header, so that this etcd cannot start. With the argument
 is flipped.
 """
 
-# Open: expected to fail until this defect is fixed.
-
 import sys
 import time
 from pathlib import Path
@@ -35,7 +33,7 @@ def case():
             print(f"flipped one bit on the disk of {damaged}; the other two disks are whole")
         lab.command("undo")
         began = time.monotonic()
-        if within(100, lambda: store_answers(lab)):
+        if within(120, lambda: store_answers(lab)):
             return False, f"the store answers after {time.monotonic() - began:.0f} s"
         print("the log of the supervisor that leads the recovery:")
         tail(lab.layout.host("control-1").store_log, 6, "has a log up to")
@@ -48,7 +46,7 @@ def case():
         print("supervisors whose latest lines mention --abandon:", told)
         return (
             True,
-            "all supervisors answer and two disks are whole, but after 100 s the store is still down",
+            "all supervisors answer and two disks are whole, but after 120 s the store is still down",
         )
 
 

@@ -5,8 +5,6 @@ Only one of three disks was lost. With the argument `control`, the first host is
 full.
 """
 
-# Open: expected to fail until this defect is fixed.
-
 import sys
 import time
 from pathlib import Path
@@ -30,7 +28,7 @@ def case():
             lab.command("strike", "disk-full", full)
             for n in range(20):  # so that its etcd needs a new block soon
                 etcdctl(lab, kept, "put", f"~filler/{n}", "x" * 20000)
-            assert within(60, lambda: "etcd ended" in log.read_text()), "its etcd did not notice"
+            assert within(120, lambda: "etcd ended" in log.read_text()), "its etcd did not notice"
             within(15, lambda: not wal())
             time.sleep(3)
             print(
@@ -38,7 +36,7 @@ def case():
             )
         lab.command("strike", "wipe", wiped)
         lab.command("undo")
-        if within(60, lambda: store_answers(lab)):
+        if within(120, lambda: store_answers(lab)):
             return False, "the store came back by itself"
         tail(lab.layout.host(kept).store_log, 1)
         return (

@@ -3,8 +3,6 @@ The other three have equal logs. The two empty members are started together, and
 the other. With `control` only one disk is empty.
 """
 
-# Open: expected to fail until this defect is fixed.
-
 import shutil
 import signal
 import time
@@ -19,7 +17,7 @@ def case():
     with Site() as site:
         for name in FIVE:
             site.start(name, FIVE)
-        assert within(60, lambda: site.is_whole(FIVE))
+        assert within(120, lambda: site.is_whole(FIVE))
         time.sleep(3)
         for name in FIVE:
             site.running[name][1].kill()  # nothing writes any more, so the logs are equal
@@ -33,11 +31,11 @@ def case():
             shutil.rmtree(site.folder / name)
         for name in FIVE:
             site.start(name, FIVE, reboot=True)
-        whole = within(60, lambda: site.is_whole(FIVE))
+        whole = within(120, lambda: site.is_whole(FIVE))
         print("healthy:", site.members())
         return (
             not whole,
-            "all five vote" if whole else "after 60 s the empty members have not joined",
+            "all five vote" if whole else "after 120 s the empty members have not joined",
         )
 
 

@@ -1,3 +1,5 @@
+#include <fcntl.h>
+
 #include <random>
 
 #include "etcd/gateway.h"
@@ -46,6 +48,51 @@ TEST(Supervisor, KeepsItsIdentityOnlyWhileItsDiskIsKnownToBeCurrent) {
     co_await cluster.healthy(3);
     EXPECT_NE(co_await identity_of(cluster, member), second);
     EXPECT_EQ(co_await cluster.get("key"), "new");
+  });
+}
+
+// As `rsync --inplace` does: only the file that differs is written, and gets its old time back.
+TEST(Supervisor, DoesNotVoteWithFilesThatWerePutBackInPlace) {
+  StoreCluster cluster(3);
+  run([&]() -> Task<> {
+    co_await cluster.healthy(3);
+    const std::string first = co_await identity_of(cluster, 0);
+    cluster.kill(0);
+    const Path segment =
+        cluster.disk(0) / "store/etcd/member/wal/0000000000000000-0000000000000000.wal";
+    last_write_time(segment, last_write_time(segment) - 1min);
+    cluster.start(0);
+    co_await cluster.healthy(3);
+    EXPECT_NE(co_await identity_of(cluster, 0), first);
+  });
+}
+
+TEST(Supervisor, ReplacesADamagedDatabase) {
+  StoreCluster cluster(3);
+  run([&]() -> Task<> {
+    co_await cluster.healthy(3);
+    const std::string first = co_await identity_of(cluster, 0);
+    const std::string value = "a value that is nowhere else";
+    co_await cluster.put("key", value);
+    const Path database = cluster.disk(0) / "store/etcd/member/snap/db";
+    // etcd writes its database a while later, and may move a record whenever it does.
+    while (read_file(database).find(value) == std::string::npos) co_await sleep(20ms);
+    co_await cluster.put("later", "so that the first has been committed");
+    while (read_file(database).find("has been committed") == std::string::npos)
+      co_await sleep(20ms);
+    cluster.kill(0);
+    const std::string content = read_file(database);
+    for (size_t at = 0; (at = content.find(value, at)) != std::string::npos; ++at) {
+      File::open(database, O_WRONLY).write_at(at, as_bytes(std::string_view("A")));
+    }
+    cluster.start(0);
+    const Time deadline = now() + 120s;
+    for (std::string identity = first; identity == first && now() < deadline;) {
+      co_await sleep(100ms);
+      co_await try_await(identity_of(cluster, 0), identity);
+    }
+    co_await cluster.healthy(3);
+    EXPECT_NE(co_await identity_of(cluster, 0), first);
   });
 }
 

@@ -47,6 +47,32 @@ TEST(Revival, ADamagedLogCountsAsALostDiskButNeverAsANewOne) {
   EXPECT_THROW(plan_recovery(3, {{"a", damaged}, {"b", {}}, {"c", {}}}, {}, 0), Error);
 }
 
+TEST(Revival, NeverFoundsAStoreOverData) {
+  const LogEnd restored{.term = 1, .index = 3, .has_records = true};
+  const LogEnd without_log{.has_records = true};
+  EXPECT_THROW(plan_recovery(3, {{"a", without_log}, {"b", {}}, {"c", {}}}, {}, 0), Error);
+  EXPECT_THROW(plan_recovery(3, {{"a", restored}, {"b", restored}, {"c", {}}}, {}, 0), Error);
+  const Plan plan = plan_recovery(3, {{"a", restored}, {"b", restored}, {"c", restored}}, {}, 0);
+  for (const char* name : {"a", "b", "c"}) EXPECT_EQ(plan.at(name), proto::StartMember::FROM_LOG);
+}
+
+TEST(Revival, AMemberThatIsRejoiningIsNeitherTheBestLogNorALostDisk) {
+  const LogEnd learner{.term = 2, .index = 99, .has_no_vote = true};
+  const auto from_log = proto::StartMember::FROM_LOG;
+  EXPECT_EQ(plan_recovery(3, {{"a", {2, 9}}, {"b", {2, 8}}, {"c", learner}}, {}, 0),
+            (Plan{{"a", from_log}, {"b", from_log}}));
+  EXPECT_EQ(plan_recovery(3, {{"a", {2, 9}}, {"b", {}}, {"c", {.has_no_vote = true}}}, {}, 0),
+            (Plan{{"a", from_log}, {"b", proto::StartMember::EMPTY}}));
+  EXPECT_EQ(plan_recovery(3, {{"a", {2, 9}}, {"c", learner}}, {"b"}, 0),
+            (Plan{{"a", proto::StartMember::ALONE}}));
+}
+
+TEST(Revival, StartsNoEmptyMemberAtFirstIfTheLogsAreAMajority) {
+  const LogEnd log{2, 9};
+  const Logs logs{{"a", log}, {"b", log}, {"c", log}, {"d", {}}, {"e", {}}};
+  EXPECT_EQ(plan_recovery(5, logs, {}, 0).size(), 3);
+}
+
 TEST(Revival, StartsAMajorityInWhichLaggardsAreAMinority) {
   const std::vector<LogEnd> choices{{}, {2, 5}, {2, 9}, {3, 7}};
   for (const size_t size : {3, 5}) {

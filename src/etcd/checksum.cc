@@ -1,0 +1,41 @@
+#include "etcd/checksum.h"
+
+#include <boost/crc.hpp>
+
+namespace gangway::etcd {
+namespace {
+
+constexpr std::string_view kTag = "\xfd\x7f";  // field 2047, of four bytes
+constexpr size_t kSize = kTag.size() + 4;
+constexpr char kNoTag = 7;  // field 0, of a type that does not exist
+
+std::string checksum_of(std::string_view key, std::string_view value) {
+  boost::crc_32_type crc;
+  crc.process_bytes(key.data(), key.size());
+  crc.process_byte(0);
+  crc.process_bytes(value.data(), value.size());
+  std::string bytes;
+  for (const int shift : {0, 8, 16, 24}) bytes += static_cast<char>(crc.checksum() >> shift);
+  return bytes;
+}
+
+}  // namespace
+
+std::string with_checksum(std::string_view key, const std::string& value) {
+  if (key.starts_with("/gangway/store/")) return value;
+  return std::string(kTag) + checksum_of(key, value) + value;
+}
+
+bool remove_checksum(std::string_view key, std::string& value) {
+  // Damage in one byte of the tag must not make the value pass for one without a checksum.
+  if (value.size() >= kSize && (value[0] == kTag[0] || value[1] == kTag[1]) &&
+      value.substr(kTag.size(), 4) == checksum_of(key, std::string_view(value).substr(kSize))) {
+    value.erase(0, kSize);
+    return true;
+  }
+  if (!value.starts_with(kTag)) return true;
+  value[0] = kNoTag;
+  return false;
+}
+
+}  // namespace gangway::etcd

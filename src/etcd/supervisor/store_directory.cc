@@ -1,0 +1,158 @@
+#include "etcd/supervisor/store_directory.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+
+#include "base/error.h"
+#include "base/units.h"
+
+namespace gangway::etcd {
+namespace {
+
+namespace fs = std::filesystem;
+
+// etcd reserves a segment of its log, and the next.
+constexpr uint64_t kRoomForLog = 128'000'000;
+// etcd renames a new segment just after it has written to it.
+constexpr Duration kMaxRenameDelay = 250ms;
+
+bool has_records(const Path& etcd) {
+  const Path database = etcd / "member" / "snap" / "db";
+  if (fs::exists(etcd / "history") && fs::file_size(etcd / "history") > 0) return true;
+  if (!fs::exists(database)) return false;
+  // Every store that a ledger has used has this key.
+  constexpr std::string_view kKey = "/gangway/history";
+  const File file = File::open(database, O_RDONLY);
+  std::vector<uint8_t> part(kMiB + kKey.size());
+  for (uint64_t offset = 0; const size_t size = file.read_at(offset, part); offset += kMiB) {
+    if (as_text({part.data(), size}).find(kKey) != std::string_view::npos) return true;
+  }
+  return false;
+}
+
+Duration since_epoch(const statx_timestamp& time) { return time.tv_sec * 1s + time.tv_nsec * 1ns; }
+
+// A tool that restores a file sets its time of modification back, but cannot set its time of
+// change.
+bool was_put_back(const fs::directory_entry& file) {
+  struct statx status{};
+  return file.path().extension() == ".wal" &&
+         statx(AT_FDCWD, file.path().c_str(), 0, STATX_MTIME | STATX_CTIME, &status) == 0 &&
+         since_epoch(status.stx_ctime) > since_epoch(status.stx_mtime) + kMaxRenameDelay;
+}
+
+void make_private_directory(const Path& path) {
+  fs::create_directory(path);
+  fs::permissions(path, fs::perms::owner_all);
+}
+
+}  // namespace
+
+LogEnd StoreDirectory::log_end() const {
+  LogEnd end = read_log_end(etcd());
+  end.has_no_vote = has_no_vote();
+  end.has_records = !end.has_history() && has_records(etcd());
+  // What was set aside may be all that is left of a store, so no new one may be founded over it.
+  const Path previous = path_ / "previous";
+  if (!end.has_history() && !end.has_records && fs::exists(previous) && has_records(previous)) {
+    return {.has_no_vote = end.has_no_vote, .has_records = true};
+  }
+  return end;
+}
+
+// By way of renames, so that a crash cannot leave half a log. If an earlier replacement never
+// caught up, the log that got further is kept.
+void StoreDirectory::set_log_aside() {
+  forget_current();
+  const Path previous = path_ / "previous";
+  const Path discarded = path_ / "discarded";
+  fs::remove_all(discarded);
+  if (fs::exists(etcd())) {
+    const bool keeps_previous =
+        fs::exists(previous) && (read_log_end(etcd()) <= read_log_end(previous) ||
+                                 (has_no_vote() && has_records(previous)));
+    if (!keeps_previous && fs::exists(previous)) fs::rename(previous, discarded);
+    fs::rename(etcd(), keeps_previous ? discarded : previous);
+  }
+  make_private_directory(etcd());
+  // etcd syncs the folder that holds its log, but not those above it.
+  make_private_directory(etcd() / "member");
+  sync_directory(etcd());
+  sync_directory(path_);
+  fs::remove_all(discarded);
+}
+
+// A member that runs from its log already has a database and a segment. One that rejoins needs new
+// ones beside those.
+bool StoreDirectory::has_room(Room room) const {
+  std::error_code absent;
+  const uint64_t database = fs::file_size(etcd() / "member" / "snap" / "db", absent);
+  const uint64_t needed =
+      room == Room::kToRun ? kRoomForLog / 2 : kRoomForLog + (absent ? 0 : database);
+  return fs::space(path_, absent).available >= needed;
+}
+
+void StoreDirectory::check_room(Room room) const {
+  if (has_room(room)) return;
+  throw Error(Error::kNoRoom, "the disk of {} is too full for etcd; free some space",
+              path_.string());
+}
+
+void StoreDirectory::note_caught_up() {
+  set_has_no_vote(false);
+  replace_unsynced_file(etcd() / "witness", "");
+  replace_file(path_ / "current", stamp());
+  if (!fs::exists(path_ / "previous")) return;
+  fs::remove_all(path_ / "discarded");
+  fs::rename(path_ / "previous", path_ / "discarded");
+  fs::remove_all(path_ / "discarded");
+}
+
+bool StoreDirectory::has_no_vote() const { return fs::exists(etcd() / "learner"); }
+
+void StoreDirectory::set_has_no_vote(bool has_no_vote) {
+  if (has_no_vote) return replace_file(etcd() / "learner", "");
+  if (fs::remove(etcd() / "learner")) sync_directory(etcd());
+}
+
+// The file holds the record twice, so that damage shows.
+proto::SeenHistory StoreDirectory::seen_history() const {
+  const Path path = etcd() / "history";
+  const std::string both = fs::exists(path) ? read_file(path) : "";
+  const std::string first = both.substr(0, both.size() / 2);
+  proto::SeenHistory seen;
+  if (both != first + first || !seen.ParseFromString(first)) seen.Clear();
+  return seen;
+}
+
+void StoreDirectory::save_seen_history(const proto::SeenHistory& seen) const {
+  const std::string once = seen.SerializeAsString();
+  replace_file(etcd() / "history", once + once);
+}
+
+// A copy of the directory that is put back has another inode or another time of birth. A copy that
+// is written over the present files gives the witness another time of change. A tool that writes
+// only the files that differ leaves the witness alone, but is seen by was_put_back().
+std::string StoreDirectory::stamp() const {
+  struct statx log{};
+  struct statx witness{};
+  if (boot_id_.empty() ||
+      statx(AT_FDCWD, (etcd() / "member" / "wal").c_str(), 0, STATX_BTIME, &log) != 0 ||
+      statx(AT_FDCWD, (etcd() / "witness").c_str(), 0, STATX_CTIME, &witness) != 0) {
+    return "";
+  }
+  return fmt::format("{} {} {} {}\n", boot_id_, log.stx_ino, since_epoch(log.stx_btime).count(),
+                     since_epoch(witness.stx_ctime).count());
+}
+
+bool StoreDirectory::is_current() const {
+  const Path path = path_ / "current";
+  return fs::exists(path) && !stamp().empty() && read_file(path) == stamp() &&
+         std::ranges::none_of(fs::directory_iterator(etcd() / "member" / "wal"), was_put_back);
+}
+
+void StoreDirectory::forget_current() { fs::remove(path_ / "current"); }
+
+}  // namespace gangway::etcd

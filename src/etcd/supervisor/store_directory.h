@@ -1,0 +1,57 @@
+#pragma once
+
+#include "etcd/supervisor/wal.h"
+#include "proto/store.pb.h"
+
+namespace gangway::etcd {
+
+// The files of this host's member of the store, in DATA_DIR/store.
+//
+//   etcd/           etcd's own, but for these:
+//     history       see seen_history()
+//     learner       see has_no_vote()
+//     witness       see is_current()
+//   previous/       an earlier etcd/, until its replacement has caught up
+//   current         see is_current()
+//
+// Every call blocks, briefly, and throws Error.
+class StoreDirectory {
+ public:
+  StoreDirectory(Path path, std::string boot_id)
+      : path_(std::move(path)), boot_id_(std::move(boot_id)) {}
+
+  const Path& path() const { return path_; }
+  Path etcd() const { return path_ / "etcd"; }
+
+  // These three only while etcd is stopped.
+  LogEnd log_end() const;
+  void set_log_aside();
+  enum class Room { kToRun, kToRejoin };
+  bool has_room(Room room) const;
+  void check_room(Room room) const;  // throws Error::kNoRoom
+
+  // To be called once the member is up to date. It removes the log that was set aside.
+  void note_caught_up();
+
+  // Whether the store is known to have this member only as a learner.
+  bool has_no_vote() const;
+  void set_has_no_vote(bool has_no_vote);
+
+  // Which store the log belongs to, and how far that store had come. It is set aside with the log.
+  // Empty if it was never saved, or is damaged. Any thread may save it.
+  proto::SeenHistory seen_history() const;
+  void save_seen_history(const proto::SeenHistory& seen) const;
+
+  // Whether the disk is known to be as etcd left it: the member was up to date earlier in this
+  // boot, with these very files. It may then start again as it is, like any Raft member.
+  bool is_current() const;
+  void forget_current();
+
+ private:
+  std::string stamp() const;
+
+  const Path path_;
+  const std::string boot_id_;
+};
+
+}  // namespace gangway::etcd

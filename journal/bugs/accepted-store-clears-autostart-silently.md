@@ -4,4 +4,4 @@ Cause: down. State: fixed.
 **How it showed.** A site lost its power and its store. After the acceptance no domain started, and only the hosts' logs said why.
 **What caused it.** The host cannot know that such a domain runs nowhere else, and had no way to report what it did.
 **The fix.** Each gets the event `kept`, which says what to do, and docs/store.md says so. They still have to be started by hand.
-**The test.** `tests/defects/down/accepted_store_clears_every_autostart.py`
+**The test.** `tests/e2e/test_lost_guests.py::test_domains_that_an_accepted_store_does_not_know_are_named_in_the_events`

@@ -5,4 +5,4 @@ Cause: doubled. State: fixed.
 **What caused it.** Any new boot id was taken for proof that the old boot had ended.
 **The fix.** The ledger refuses another machine id until the host is proven off. A daemon with a new address first asks the old one, and does not register while that answers. Nor does one that finds guests of another boot id running.
 A host with guests that gets a new board or `/etc/machine-id` needs the probe or `confirm-off`.
-**The test.** `tests/defects/doubled/second_daemon_of_one_name_doubles_guests.py`
+**The test.** `tests/e2e/test_lost_guests.py::test_a_second_daemon_with_a_live_hosts_name_does_not_register`, `tests/integration/ledger/service_test.cc::AnotherMachineGetsTheNameOfAHostWithGuestsOnlyOnceThatIsProvenOff`

@@ -18,9 +18,7 @@ std::unique_ptr<Vmm> start(const Settings& settings, const proto::GuestDefinitio
   if (definition.has_libvirt()) {
     if (how == Start::kEmpty)
       return libvirt::Domain::receive(settings, definition, directory, offer);
-    auto domain = libvirt::Domain::attach(settings, definition, directory);
-    if (how == Start::kBoot) domain->hold(/*was_running=*/true);
-    return domain;
+    return libvirt::Domain::attach(settings, definition, directory, how == Start::kBoot);
   }
   if (definition.has_emulated()) return emulated::start(settings, definition, directory, how);
   throw unknown_kind(definition);

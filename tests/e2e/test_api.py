@@ -67,6 +67,7 @@ def test_every_route_answers_as_the_openapi_file_says(lab):
     store = {"store_id": call("GET /v1/status")["store_id"]}
     assert call("POST /v1/store/accept", store) == {"hosts": []}
     call("POST /v1/hosts/{host}/off", host="r09-h01", status=404)
+    call("POST /v1/hosts/{host}/forget", host="r09-h01")
     call("POST /v1/vms", {"vms": [{"definition": {"name": "no/good"}}]}, status=400)
     call("POST /v1/vms/reboot", {"names": ["web-0001"]}, status=409)
     call("POST /v1/vms/label", {"name": "web-0001", "tenant": "t"}, status=400)

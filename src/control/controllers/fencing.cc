@@ -44,6 +44,7 @@ std::string Fencing::evidence(const std::string& host, const std::string& boot_i
 void Fencing::probe(const std::string& host) {
   if (cluster_.settings.power_probe.empty() || now() < probing_[host].next) return;
   probing_[host].next = Time::max();
+  probing_[host].asked = now();
   cluster_.term.start("probing " + host, [this, host]() -> Task<> {
     const auto error = co_await try_await(find_power(host));
     Probing& probing = probing_[host];
@@ -130,7 +131,10 @@ bool Fencing::is_known_off(const std::string& host) {
   if (cluster_.settings.power_probe.empty()) return is_off_given(host, Power::kUnknown);
   probe(host);
   const Probing& probing = probing_[host];
-  return now() < probing.answered + kAnswerLife && is_off_given(host, probing.power);
+  // An answer lasts until the next, if that was asked for in time. Otherwise many hosts with slow
+  // probes would never all be known to be off at once.
+  const Time needed_until = probing.next == Time::max() ? probing.asked : now();
+  return needed_until < probing.answered + kAnswerLife && is_off_given(host, probing.power);
 }
 
 Task<bool> Fencing::is_off_now(std::string host) {

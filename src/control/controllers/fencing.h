@@ -44,6 +44,7 @@ class Fencing {
   struct Probing {
     Time next;
     Duration pause{};
+    Time asked;
     Time answered;
     std::optional<Power> power;
   };

@@ -60,6 +60,26 @@ Task<> write_tombstone(ClusterView& cluster, proto::MoveOrder order) {
   });
 }
 
+constexpr Duration kWindDown = 6s;  // pages of an aborted move go on crossing for a while
+
+// Whether a guest's restore may be using that rack's uplink.
+bool is_restoring_across(const Records& records, const std::string& rack) {
+  if (value_at(records.states(), proto::GuestRecord::RESTORING) == 0) return false;
+  for (const std::string& host : records.hosts_in(rack)) {
+    for (const std::string& name : records.ledger.guests_of(host)) {
+      const proto::GuestRecord& guest = *records.ledger.guests.find(name);
+      const auto is_remote = [&](const std::string& holder) {
+        return records.rack_of(holder) != records.rack_of(guest.owner());
+      };
+      if (guest.state() == proto::GuestRecord::RESTORING &&
+          std::ranges::any_of(guest.image().hosts(), is_remote)) {
+        return true;
+      }
+    }
+  }
+  return false;
+}
+
 }  // namespace
 
 // Where sources can send more than destinations can take, their leaders cannot tell how many moves
@@ -281,9 +301,14 @@ void Dispatcher::withdraw(LeavingGuest& entry) {
 }
 
 void Dispatcher::add_specs(std::map<std::string, RackSpec>& specs) const {
+  // A drain that moves nothing must not keep lost guests down with its cap.
+  const bool is_idle = state_.record.state() == proto::DrainRecord::PAUSED && !state_.has_moves() &&
+                       state_.withdrawing == 0 && now() > state_.last_decision + kWindDown;
   for (const auto& [rack, counters] : state_.uplinks_at_start) {
     RackSpec& spec = specs[rack];
-    const uint64_t cap = state_.record.cap_bits_per_second();
+    uint64_t cap = state_.record.cap_bits_per_second();
+    if (is_idle && is_restoring_across(cluster_.records, rack))
+      cap = std::max(cap, cluster_.settings.default_cap);
     spec.cap = spec.cap == 0 ? cap : std::min(spec.cap, cap);
     spec.gangs.push_back(state_.record.gang());
     for (const auto& [sender, source] : state_.sources) {

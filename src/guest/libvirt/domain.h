@@ -17,7 +17,7 @@ class Domain final : public Vmm {
   // does not ask libvirtd, so it also works in the middle of a migration.
   static std::unique_ptr<Domain> attach(const Settings& settings,
                                         const proto::GuestDefinition& definition,
-                                        const Path& directory);
+                                        const Path& directory, bool is_booted = false);
   // Starts an empty instance for a move, as guest::start().
   static std::unique_ptr<Domain> receive(const Settings& settings,
                                          const proto::GuestDefinition& definition,

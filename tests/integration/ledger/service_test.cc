@@ -158,6 +158,28 @@ class ServiceTest : public testing::Test {
   Client* destination_ = nullptr;
 };
 
+TEST_F(ServiceTest, AnotherMachineGetsTheNameOfAHostWithGuestsOnlyOnceThatIsProvenOff) {
+  run([&]() -> Task<> {
+    co_await prepare();
+    const auto register_as = [&](const std::string& boot, uint64_t machine) {
+      proto::HostRecord record = record_of("source", boot);
+      record.set_machine(machine);
+      return try_await(settle([this, record] { return source_->register_host(record); }));
+    };
+    for (int i = 0; i < 2; ++i) co_await control_[i]->ledger.cache.catch_up();
+    EXPECT_FALSE(co_await register_as("boot", 1));
+    EXPECT_FALSE(co_await register_as("rebooted", 1));
+    const auto refusal = co_await register_as("twin", 2);
+    EXPECT_TRUE(refusal && refusal->kind() == Error::kDenied);
+    proto::PowerRecord off;
+    off.set_boot_id("rebooted");
+    off.set_evidence("it is off");
+    co_await cluster_.put(ledger().power.key("source"), off.SerializeAsString());
+    for (int i = 0; i < 2; ++i) co_await control_[i]->ledger.cache.catch_up();
+    EXPECT_FALSE(co_await register_as("twin", 2));
+  });
+}
+
 TEST_F(ServiceTest, BothEndsOfARaceBetweenHandoverAndAbortLearnTheSameOutcome) {
   run([&]() -> Task<> {
     co_await prepare();

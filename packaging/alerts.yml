@@ -97,10 +97,10 @@ groups:
         annotations:
           summary: "Drain {{ $labels.drain }} leaves {{ $value }} guests behind."
       - alert: GangwayPauseTooLong
-        expr: gangway_drain_pause_max_seconds > gangway_drain_pause_limit_seconds
+        expr: gangway_drain_pauses_over_limit_total > 0
         labels: {severity: warning}
         annotations:
-          summary: "Drain {{ $labels.drain }} paused a guest for {{ $value | humanizeDuration }}."
+          summary: "Drain {{ $labels.drain }} has had {{ $value }} pauses that were too long."
       - alert: GangwayCertificateExpiring
         expr: gangway_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: {severity: warning}

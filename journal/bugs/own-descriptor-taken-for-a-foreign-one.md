@@ -7,4 +7,4 @@ Cause: chance. State: fixed.
 
 **The fix.** The daemon holds the thread until `close()` has returned. That is one more stop of some microseconds.
 
-**The test.** `tests/integration/guest/remote_userfaultfd_test.cc`, `Injection.TheProcessHasClosedItsDescriptorWhenTheCallReturns`
+**The test.** `tests/integration/guest/remote_userfaultfd_test.cc`, `HeldInjection.ReturnsOnlyWhenTheProcessHasClosedItsDescriptor`

@@ -56,7 +56,7 @@ def for_host(layout, scenario, name, addresses, ports):
             "control_hosts": [endpoint(host, "host") for host in CONTROL_HOSTS],
             "memory": f"{scenario.racks[rack].host_memory // 1024}KiB",
             "run_dir": files.run_dir,
-            "guests": {"emulated_program": program("gangway-guest")},
+            "guests": {"emulated_program": program("gangway-guest"), "libvirt_uri": "none"},
             "log": {"arrivals": files.arrivals},
         }
         if scenario.racks[rack].libvirt:
@@ -65,6 +65,7 @@ def for_host(layout, scenario, name, addresses, ports):
             folders = layout.guests, layout.memory, guest_parts()
             config["guests"]["allow"] = [*map(str, folders), *patterns, *scenario.libvirt.allow]
     else:
+        config["rack"] = "outside"
         config["control"] = {
             "api": endpoint(name, "api"),
             "default_cap": bit_rate(scenario.cap),

@@ -6,6 +6,7 @@
 #include "agent/cpu_limit.h"
 #include "agent/examination.h"
 #include "agent/survey.h"
+#include "agent/unmanaged_libvirt.h"
 #include "replication/service.h"
 
 namespace gangway::agent {
@@ -32,6 +33,7 @@ proto::HostRecord record_of(net::Network& network, const Settings& settings) {
   host.set_boot_id(settings.boot_id);
   host.set_machine(settings.machine);
   host.set_has_libvirt(!settings.guests.libvirt_uri.empty());
+  host.set_has_unmanaged_libvirt(has_libvirt_in(settings.unmanaged_libvirt));
   return host;
 }
 
@@ -52,8 +54,9 @@ void check_boot_id(const Settings& settings, bool has_guests) {
 Agent::Agent(net::Network& network, Settings settings)
     : settings_(std::move(settings)),
       ledger_(network, settings_.control_hosts, settings_.data_dir / "store-mark"),
-      registration_(ledger_, record_of(network, settings_),
-                    [this] { return reconciler_.find_unmanaged(); }),
+      registration_(
+          ledger_, [this, &network] { return record_of(network, settings_); },
+          [this] { return reconciler_.find_unmanaged(); }),
       vault_(settings_.data_dir / "vault"),
       fenced_ledger_(ledger_, {network.identity().name, settings_.boot_id},
                      settings_.data_dir / "epochs"),
@@ -119,6 +122,13 @@ void Agent::route(net::Router& router) {
     own.mutable_host()->set_boot_id(settings_.boot_id);
     co_return own;
   });
+  if (!domains_) {
+    router.on<proto::AskLibvirtOnHost>(
+        Allow::kOwnRack, [this](auto&, Call& call) -> Task<proto::LibvirtAnswer> {
+          member_.require_leader(call);
+          co_return list_unmanaged_domains(settings_.unmanaged_libvirt);
+        });
+  }
   router.on<proto::AskLastWorkOnHost>(
       Allow::kOwnRack, [this](auto&, Call&) -> Task<proto::LastWork> { co_return last_work(); });
   router.on<proto::ExamineHost>(Allow::kOwnRack, [this](auto& request, Call& call) {

@@ -16,6 +16,7 @@ struct Settings {
   uint64_t machine = 0;  // as in proto::HostRecord
   Path arrivals_log;     // optional
   guest::Settings guests;
+  Path unmanaged_libvirt;  // libvirt's folder in /run, if the configuration is silent about libvirt
   HookSettings hooks;
   CpuLimiter* cpu_limiter = nullptr;  // to keep at what the drains allow; optional
 };

@@ -12,6 +12,7 @@
 #include <fstream>
 
 #include "agent/agent.h"
+#include "agent/unmanaged_libvirt.h"
 #include "guest/memory.h"
 #include "guest/tracking/sweep.h"
 #include "net/doctor_findings.h"
@@ -63,12 +64,6 @@ bool is_ptrace_disabled() {
   int scope = 0;
   std::ifstream("/proc/sys/kernel/yama/ptrace_scope") >> scope;
   return scope == kNoAttach;
-}
-
-bool sees_running_domains() {
-  std::error_code none;
-  return std::ranges::any_of(fs::directory_iterator("/run/libvirt/qemu", none),
-                             [](const Path& file) { return file.extension() == ".xml"; });
 }
 
 bool can_run(const std::string& program) {
@@ -154,8 +149,8 @@ class Examination {
 
   Task<> check_libvirt() {
     if (parts_.domains != nullptr) co_return co_await parts_.domains->examine(answer_);
-    if (!sees_running_domains()) co_return;
-    add(problem("libvirt", "libvirt runs domains here, and a drain would not see them",
+    if (list_unmanaged_domains(parts_.settings.unmanaged_libvirt).active().empty()) co_return;
+    add(problem("libvirt", "libvirt runs domains here, and a drain could not move them",
                 "Set guests.libvirt_uri = \"qemu:///system\", and restart gangwayd."));
   }
 

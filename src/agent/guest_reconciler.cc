@@ -161,11 +161,25 @@ Task<> GuestReconciler::reconcile(std::string guest) {
     if (guests_.of(guest).empty()) co_return;
     throw Error(Error::kCorrupt, "the ledger does not know a guest that is here");
   }
+  if (domains_ == nullptr && record->definition().has_libvirt() && record->owner() == self_.host &&
+      record->boot_id() == self_.boot_id && record->state() == GuestRecord::RUNNING) {
+    co_return co_await leave_domain(*record);
+  }
   for (const proto::Image* image : ledger::images_of(*record)) {
     if (std::ranges::count(image->wanted(), self_.host) != 0) vault_reconciler_.wake();
   }
   co_await apply_record(*record);
   co_await follow_commit(*record);
+}
+
+// The domain was taken up while this daemon had a libvirt_uri. It is unmanaged until it stops.
+Task<> GuestReconciler::leave_domain(const GuestRecord& record) {
+  const auto instances = guests_.of(record.definition().name());
+  if (std::ranges::any_of(instances, [](auto& each) { return each->vmm().is_alive(); })) {
+    throw Error(Error::kCorrupt, "it is a domain, and guests.libvirt_uri is not set");
+  }
+  co_await check_is_gone(record);
+  co_await ledger_.report(record, Report::GONE);
 }
 
 // A guest's process may still exist although this daemon does not know of it.

@@ -52,6 +52,7 @@ class GuestReconciler {
 
  private:
   Task<> reconcile(std::string guest);
+  Task<> leave_domain(const proto::GuestRecord& record);
   Task<> apply_record(proto::GuestRecord record);
   Task<> check_is_gone(const proto::GuestRecord& record);
   Task<> follow_commit(const proto::GuestRecord& record);

@@ -65,13 +65,15 @@ void Registration::set_unmanaged(const std::string& guest, bool unmanaged) {
 }
 
 void Registration::set_disk_failed(bool failed) {
-  if (host_.disk_failed() == failed) return;
-  host_.set_disk_failed(failed);
+  if (disk_failed_ == failed) return;
+  disk_failed_ = failed;
   renew_soon();
 }
 
 proto::HostRecord Registration::record() const {
-  proto::HostRecord host = host_;
+  proto::HostRecord host = describe_();
+  host.set_unmarked(is_unmarked_);
+  host.set_disk_failed(disk_failed_);
   for (const std::string& guest : unmanaged_) {
     if (host.unmanaged_guests_size() < ledger::kMaxUnmanagedNames) host.add_unmanaged_guests(guest);
   }

@@ -13,10 +13,11 @@ class Registration {
   // `find_unmanaged` asks the store which guests of this host it does not manage. A store gets no
   // record from this daemon before that, since a record that named none might be called safe.
   using FindUnmanaged = std::function<Task<std::set<std::string>>()>;
-  Registration(ledger::Client& ledger, proto::HostRecord host, FindUnmanaged find_unmanaged)
-      : ledger_(ledger), host_(std::move(host)), find_unmanaged_(std::move(find_unmanaged)) {
-    host_.set_unmarked(!ledger.has_mark());
-  }
+  using Describe = std::function<proto::HostRecord()>;  // it is asked again at each check-in
+  Registration(ledger::Client& ledger, Describe describe, FindUnmanaged find_unmanaged)
+      : ledger_(ledger),
+        describe_(std::move(describe)),
+        find_unmanaged_(std::move(find_unmanaged)) {}
 
   Task<> make();  // returns once the ledger has the record
   // Never returns. Whenever it has had to register again, it calls `catch_up` until that succeeds.
@@ -36,11 +37,13 @@ class Registration {
   proto::HostRecord record() const;
 
   ledger::Client& ledger_;
-  proto::HostRecord host_;
+  const bool is_unmarked_ = !ledger_.has_mark();
+  const Describe describe_;
   const FindUnmanaged find_unmanaged_;
   std::set<std::string> unmanaged_;
   int store_changes_ = 0;
   std::optional<int> searched_at_;  // `store_changes_` when the last complete search began
+  bool disk_failed_ = false;
   bool due_ = false;
   CondVar changed_;
 };

@@ -135,7 +135,10 @@ void add_drain(Metrics& metrics, const Drain& drain) {
   add("pause_p99_seconds", "The 99th percentile of the drain's pauses.",
       drain.pause().p99_ms() / 1e3);
   add("pause_max_seconds", "The drain's longest pause.", drain.pause().max_ms() / 1e3);
-  add("pause_limit_seconds", "The longest pause allowed.", drain.max_pause_us() / 1e6);
+  add("pause_limit_seconds", "The longest pause allowed, unless a group has its own limit.",
+      drain.max_pause_us() / 1e6);
+  add("pauses_over_limit_total", "Pauses that were longer than their own limit.",
+      moves.pauses_over_limit());
   add("slowdown_ratio", "The largest share of five seconds for which a guest was throttled.",
       drain.worst_slowdown());
   for (const SlowHost& host : drain.slow_hosts()) {
@@ -154,10 +157,15 @@ void add_drain(Metrics& metrics, const Drain& drain) {
   }
 }
 
-// The open drains, and the latest, so that its last values are scraped too.
+// The open drains, the latest, and those that ended after it began, so that their last values are
+// scraped too.
 void add_drains(Metrics& metrics, const DrainList& list) {
   for (const Drain& drain : list.drains()) {
-    if (drain.state() != proto::DrainRecord::FINISHED || &drain == &*list.drains().rbegin()) {
+    const Drain& latest = *list.drains().rbegin();
+    const bool overlaps =
+        drain.started_unix_ms() <= latest.started_unix_ms() &&
+        drain.started_unix_ms() + 1e3 * drain.elapsed_seconds() > latest.started_unix_ms();
+    if (drain.state() != proto::DrainRecord::FINISHED || &drain == &latest || overlaps) {
       add_drain(metrics, drain);
     }
   }
@@ -167,10 +175,13 @@ Task<Response> scrape(net::Credentials& credentials, control::Coordinator* coord
   Metrics metrics;
   add_process(metrics, credentials);
   if (coordinator != nullptr) {
-    metrics.add("gangway_coordinator", "Whether this host is the coordinator.",
-                coordinator->leading());
-    if (coordinator->leading()) {
-      add_cluster(metrics, co_await control::ClusterApi(*coordinator).status());
+    // A coordinator that the store does not confirm can do nothing, and may have been replaced.
+    control::ClusterApi cluster(*coordinator);
+    Status status;
+    const bool leads = !co_await try_await(cluster.confirmed_status(), status);
+    metrics.add("gangway_coordinator", "Whether this host is the coordinator.", leads);
+    if (leads) {
+      add_cluster(metrics, status);
       add_drains(metrics, control::DrainApi(*coordinator).list_drains());
     }
   }

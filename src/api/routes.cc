@@ -12,6 +12,9 @@ std::vector<std::string> split(std::string_view text, char separator) {
 // The placeholders' values, or nothing if the request does not match. Nothing is unescaped: every
 // name and number that a URL may carry here is plain.
 std::optional<Json> match(std::string_view pattern, const Request& request) {
+  // Others go by the path's text, so a path has only one spelling.
+  const std::string_view path = request.path();
+  if (!path.starts_with('/') || path.find("//") != std::string_view::npos) return std::nullopt;
   const auto wanted = split(pattern, '/');
   const auto found = split(fmt::format("{} {}", request.method, request.path()), '/');
   if (wanted.size() != found.size()) return std::nullopt;

@@ -97,6 +97,7 @@ void Server::listen(const std::string& address) {
 }
 
 Task<> Server::serve_connection(std::shared_ptr<net::HttpsStream> stream) {
+  const Time accepted = now();
   if (const auto failure = co_await try_await(handshake(*stream))) {
     std::erase(handshakes_, stream.get());
     spdlog::debug("refused an HTTPS connection: {}", failure->what());
@@ -104,8 +105,10 @@ Task<> Server::serve_connection(std::shared_ptr<net::HttpsStream> stream) {
   }
   std::erase(handshakes_, stream.get());
   const net::Identity caller = net::peer_identity(stream->tls.native_handle());
-  if (++connections_[caller.name] <= kMaxConnectionsEach) {
-    const auto ending = co_await try_await(answer_all(*stream, caller));
+  const size_t brief = caller.role == Role::kAdmin ? kMaxBriefConnectionsEach : 0;
+  if (const size_t open = ++connections_[caller.name]; open <= kMaxConnectionsEach + brief) {
+    const auto ending =
+        co_await try_await(answer_all(*stream, caller, accepted, open > kMaxConnectionsEach));
     if (ending) spdlog::debug("{}'s HTTPS connection ended: {}", caller.name, ending->what());
   }
   if (--connections_[caller.name] == 0) connections_.erase(caller.name);
@@ -121,7 +124,9 @@ Task<> Server::handshake(net::HttpsStream& stream) {
   co_await stream.tls.async_handshake(asio::ssl::stream_base::server, use_awaitable);
 }
 
-Task<> Server::answer_all(net::HttpsStream& stream, const net::Identity& caller) {
+Task<> Server::answer_all(net::HttpsStream& stream, const net::Identity& caller, Time accepted,
+                          bool is_brief) {
+  Time sent_after = accepted;
   for (bool keep_alive = true; keep_alive;) {
     http::request_parser<http::string_body> parser;
     parser.body_limit(caller.role == Role::kAdmin ? kMaxBodyBytes : 64 * kKiB);
@@ -146,7 +151,7 @@ Task<> Server::answer_all(net::HttpsStream& stream, const net::Identity& caller)
       check_role(message, caller);
       check_origin(message);
       const Request request{caller, message.method_string(), message.target(),
-                            std::move(message.body())};
+                            std::move(message.body()), sent_after};
       response = co_await handler_(request);
     };
     http::status status = http::status::ok;
@@ -156,7 +161,8 @@ Task<> Server::answer_all(net::HttpsStream& stream, const net::Identity& caller)
     } else if (!response.redirect.empty()) {
       status = http::status::temporary_redirect;
     }
-    keep_alive = message.keep_alive() && status != http::status::forbidden;
+    sent_after = now();
+    keep_alive = !is_brief && message.keep_alive() && status != http::status::forbidden;
     co_await send(stream, status, std::move(response), keep_alive);
   }
 }

@@ -18,6 +18,7 @@ struct Request {
   std::string method;
   std::string target;  // the path and the query, as sent
   std::string body;
+  Time sent_after = now();  // its connection was accepted, or the reply before it was ready
 
   std::string_view path() const { return std::string_view(target).substr(0, target.find('?')); }
 };
@@ -41,6 +42,9 @@ class Server {
   static constexpr size_t kMaxBodyBytes = 4 * kMiB;
   static constexpr size_t kMaxHandshakes = 64;  // a newcomer displaces the oldest
   static constexpr size_t kMaxConnectionsEach = 32;
+  // An administrator gets so many more for one request each, so that those who watch do not lock it
+  // out.
+  static constexpr size_t kMaxBriefConnectionsEach = 32;
 
   Server(net::Credentials& credentials, Handler handler)
       : credentials_(credentials), handler_(std::move(handler)) {}
@@ -50,7 +54,8 @@ class Server {
  private:
   Task<> serve_connection(std::shared_ptr<net::HttpsStream> stream);
   Task<> handshake(net::HttpsStream& stream);
-  Task<> answer_all(net::HttpsStream& stream, const net::Identity& caller);
+  Task<> answer_all(net::HttpsStream& stream, const net::Identity& caller, Time accepted,
+                    bool is_brief);
 
   net::Credentials& credentials_;
   const Handler handler_;

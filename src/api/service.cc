@@ -8,11 +8,14 @@
 #include "api/web.h"
 #include "control/doctor/checkup.h"
 #include "control/doctor/trial.h"
+#include "control/reconciler.h"
 
 namespace gangway::api {
 namespace {
 
 using control::ClusterApi, control::DrainApi, control::GuestApi;
+
+constexpr Duration kPromptRequest = 1s;  // no client gives a request up so soon
 
 template <typename T>
 Task<T> at_once(T value) {
@@ -79,19 +82,20 @@ Task<Response> Service::answer(const Request& request) {
                        print_json({{"error", "the coordinator is at " + address}}) + "\n",
                        "https://" + address + request.target};
   }
+  if (needs_coordinator && request.method != "GET") co_return co_await answer_change(request);
   co_return co_await routes_.answer(request);
 }
 
-Task<DrainList> Service::list_drains() {
-  co_await drains_.refresh_quorum();
-  DrainList list = drains_.list_drains();
-  for (const Drain& drain : list.drains()) drains_.check_may_say(drain);
-  co_return list;
-}
-
-Task<Report> Service::report(std::string drain) {
-  co_await drains_.refresh_quorum(drain);
-  co_return drains_.report(drain);
+// A client that gets no answer repeats its request, and goes on to others. If the first arrives
+// after all, it must not undo those. So a change that may have been sent before another is refused,
+// with the status that makes a client which is still waiting send it again.
+Task<Response> Service::answer_change(const Request& request) {
+  const Time latest = std::max(last_change_, coordinator_.reconciler()->began);
+  if (request.sent_after < latest && request.sent_after + kPromptRequest < now()) {
+    throw Error(Error::kUnknown, "this request may be older than another change; send it again");
+  }
+  last_change_ = now();
+  co_return co_await routes_.answer(request);
 }
 
 void Service::add_drain_routes() {
@@ -101,7 +105,8 @@ void Service::add_drain_routes() {
   // Starts a drain, or finds the one that is emptying the same places.
   routes_.add<DrainRequest, Drain>("POST /v1/drains", pass_to(drains_, &DrainApi::start_drain));
   // Lists the drains.
-  routes_.add<Empty, DrainList>("GET /v1/drains", [this](auto, auto&) { return list_drains(); });
+  routes_.add<Empty, DrainList>("GET /v1/drains",
+                                [this](auto, auto&) { return drains_.confirmed_list(); });
   // Gives a drain's progress, as soon as it has finished or after wait_ms.
   routes_.add<WatchDrain, Drain>("GET /v1/drains/{id}",
                                  [this](auto in, auto&) { return drains_.watch_drain(in); });
@@ -109,8 +114,9 @@ void Service::add_drain_routes() {
   routes_.add<UpdateDrain, Drain>("PATCH /v1/drains/{id}",
                                   pass_to(drains_, &DrainApi::update_drain));
   // Gives a drain's report, with every attempt at a move so far.
-  routes_.add<DrainId, Report>("GET /v1/drains/{id}/report",
-                               [this](auto in, auto&) { return report(in.id()); });
+  routes_.add<DrainId, Report>("GET /v1/drains/{id}/report", [this](auto in, auto&) {
+    return drains_.confirmed_report(in.id());
+  });
   // Gives the use of a drain's uplinks over time.
   routes_.add<DrainId, UplinkHistory>("GET /v1/drains/{id}/history", [this](auto in, auto&) {
     return at_once(history_.of(in.id()));
@@ -180,7 +186,9 @@ void Service::add_health_routes() {
     co_return Response{"text/plain", "ok\n"};
   });
   // Gives the health of the store, the racks, the hosts and the images.
-  routes_.add<Empty, Status>("GET /v1/status", [this](auto, auto&) { return cluster_.status(); });
+  routes_.add<StatusRequest, Status>("GET /v1/status", [this](auto in, auto&) {
+    return in.confirmed() ? cluster_.confirmed_status() : cluster_.status();
+  });
   // Examines every host for what a drain needs, and changes nothing. It may take minutes.
   routes_.add<CheckupRequest, Checkup>(
       "POST /v1/checkups", [this](auto in, auto&) { return control::check_up(coordinator_, in); });

@@ -21,8 +21,7 @@ class Service {
   Task<Response> answer(const Request& request);
 
  private:
-  Task<DrainList> list_drains();
-  Task<Report> report(std::string drain);
+  Task<Response> answer_change(const Request& request);
   void add_drain_routes();
   void add_place_routes();
   void add_guest_routes();
@@ -38,6 +37,7 @@ class Service {
   net::Network& network_;
   Routes routes_;
   History history_;
+  Time last_change_;
 };
 
 }  // namespace gangway::api

@@ -15,6 +15,7 @@ namespace http = net::http;
 using asio::use_awaitable;
 
 constexpr Duration kQuietDelay = 3s;  // an election takes less, and is not worth a message
+constexpr Duration kLongReply = 1min;
 
 // Why one control host gave no answer.
 struct Miss {
@@ -73,21 +74,29 @@ Task<> Client::persist(Exchange& exchange) {
   const Time start = now();
   std::vector<Miss> misses(addresses_.size());
   bool told = false;
+  bool timed_out = false;
   for (size_t tries = 1;; ++tries) {
     Miss& miss = misses[current_];
+    bool is_connected = false;
     try {
       if (!stream_) co_await connect(tries <= addresses_.size() ? 1s : 4s);
+      is_connected = true;
       co_await ask(exchange);
       if (exchange.status == http::status::ok) co_return;
       if (exchange.error().kind() != Error::kUnknown) throw exchange.error();
       miss = {exchange.error().what()};
     } catch (const boost::system::system_error& error) {
       miss = miss_for(error.code());
+      timed_out |= error.code() == boost::beast::error::timeout && is_connected;
     }
     stream_.reset();
     current_ = (current_ + 1) % addresses_.size();
     if (tries % addresses_.size() != 0) continue;
 
+    // The coordinator may be well, and waiting for silent hosts or for a slow power probe.
+    if (std::exchange(timed_out, false) && exchange.waits.reply < kLongReply) {
+      exchange.waits.reply *= 2;
+    }
     std::vector<std::string> reasons(misses.size());
     for (size_t i = 0; i < misses.size(); ++i) reasons[i] = addresses_[i] + ": " + misses[i].reason;
     const std::string summary = joined(reasons, "; ");
@@ -141,6 +150,7 @@ Task<> Client::ask(Exchange& exchange) {
     }
     exchange.length += bytes.size();
   }
+  if (!parser.keep_alive()) stream_.reset();
 }
 
 }  // namespace gangway::cli

@@ -164,7 +164,10 @@ std::string describe_plan(const api::Plan& plan) {
   if (plan.unsurveyed() > 0) {
     text += counted(plan.unsurveyed(), "guest") + " gave no samples, and may cost less.\n";
   }
-  if (plan.deadline_seconds() > 0) {
+  if (!plan.deadline_obstacle().empty()) {
+    text += fmt::format("That misses the deadline of {} at any cap, because {}.\n",
+                        seconds(plan.deadline_seconds()), plan.deadline_obstacle());
+  } else if (plan.deadline_seconds() > 0) {
     text += fmt::format("{} {} the deadline of {}, which takes a cap of {}.\n",
                         refused > 0 ? "Moving the others" : "That",
                         plan.meets_deadline() ? "meets" : "misses",

@@ -138,10 +138,11 @@ Names ClusterView::exclusive_groups(const std::string& host) const {
 
 bool ClusterView::is_exclusive(const std::string& group) const {
   const auto* record = records.groups.find(group);
-  return record != nullptr && record->separate_hosts();
+  return record != nullptr ? record->separate_hosts() : records.groups.unreadable().contains(group);
 }
 
 bool ClusterView::may_move_more(const std::string& group) const {
+  if (records.groups.unreadable().contains(group)) return false;
   const auto* record = records.groups.find(group);
   return record == nullptr || record->max_moving() == 0 ||
          records.moving_in(group) + value_at(ordered_in_group_, group) < record->max_moving();

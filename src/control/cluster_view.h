@@ -26,7 +26,7 @@ class ClusterView {
   net::Network& network;
   LeaderTerm term;
   RackLinks racks;
-  StoreQuorum quorum{settings.store_members, records};
+  StoreQuorum quorum{settings.store_members, records, network};
   LibvirtHosts libvirt{records, term, racks};
   // Fencing sets these two, and says what they mean.
   std::function<bool(const std::string& host)> is_known_off;

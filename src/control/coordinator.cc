@@ -71,6 +71,11 @@ Task<> stand_by(net::Network& network, Records& records, ledger::Election& elect
 Coordinator::Coordinator(net::Network& network, ledger::Ledger& ledger, ledger::Election& election,
                          Settings settings)
     : network_(network), election_(election), own_settings_(std::move(settings)), records_(ledger) {
+  network.router().on<proto::Ping>(net::Allow::kControl,
+                                   [this](auto&, net::Call&) -> Task<proto::Done> {
+                                     co_await catch_up();
+                                     co_return proto::Done();
+                                   });
   records_.settings.observe([this](auto&&...) {
     settings_.copies = 0;
     settings_.restart_domains = true;
@@ -89,6 +94,8 @@ std::map<std::string, proto::ControlSettings> Coordinator::all_settings() const 
     // A host that has left the store's members is no control host any more.
     if (members.contains(name) || !members.contains(self)) all[name] = stored.record;
   }
+  all[self].set_address(network_.address());
+  all[self].set_rack(own_settings_.rack);
   all[self].set_copies(own_settings_.copies);
   all[self].set_restart_domains(own_settings_.restart_domains);
   return all;

@@ -22,6 +22,11 @@ bool LibvirtHosts::has_libvirt(const std::string& host) const {
   return record != nullptr && record->has_libvirt();
 }
 
+bool LibvirtHosts::may_run_domains(const std::string& host) const {
+  const proto::HostRecord* record = records_.ledger.hosts.find(host);
+  return record == nullptr || record->has_libvirt() || record->has_unmanaged_libvirt();
+}
+
 Task<std::vector<proto::LibvirtAnswer>> LibvirtHosts::ask(const Names& hosts,
                                                           proto::AskLibvirt question) {
   const Duration timeout =
@@ -29,7 +34,8 @@ Task<std::vector<proto::LibvirtAnswer>> LibvirtHosts::ask(const Names& hosts,
   question.set_timeout_ms(timeout / 1ms);
   std::map<std::string, proto::AskLibvirt> questions;  // by rack
   for (const std::string& host : hosts) {
-    if (!has_libvirt(host) || !racks_.live(host)) continue;
+    const bool can_answer = question.list_domains() ? may_run_domains(host) : has_libvirt(host);
+    if (!can_answer || !racks_.live(host)) continue;
     questions.try_emplace(records_.rack_of(host), question).first->second.add_hosts(host);
   }
   std::vector<proto::LibvirtAnswer> answers;
@@ -213,10 +219,9 @@ Task<std::map<std::string, std::string>> LibvirtHosts::find_unmovable(proto::Dra
   co_return reasons;
 }
 
-Task<> LibvirtHosts::list_domains(proto::DrainRecord drain, Time since) {
-  Names hosts = records_.hosts_in(drain);
+Task<> LibvirtHosts::list_domains(Names hosts, Time since) {
   std::erase_if(hosts, [&](const std::string& host) {
-    return !has_libvirt(host) || value_at(listed_, host).asked >= since;
+    return !may_run_domains(host) || value_at(listed_, host).asked >= since;
   });
   if (hosts.empty()) co_return;
   const Time asked = now();
@@ -232,7 +237,7 @@ Task<> LibvirtHosts::list_domains(proto::DrainRecord drain, Time since) {
 }
 
 std::string LibvirtHosts::why_ledger_is_incomplete(const std::string& host) const {
-  if (!has_libvirt(host) || !racks_.live(host)) return "";
+  if (!may_run_domains(host) || !racks_.live(host)) return "";
   const auto& answer = value_at(listed_, host).answer;
   if (!answer || !answer->error().empty()) return "its libvirt does not answer";
   Names missing(answer->active().begin(), answer->active().end());
@@ -261,10 +266,10 @@ std::string LibvirtHosts::why_in_use(const proto::DrainRecord& drain) const {
   return "";
 }
 
-Names LibvirtHosts::silent(const proto::DrainRecord& drain) const {
-  Names hosts = records_.hosts_in(drain);
+Names LibvirtHosts::silent(Names hosts, Time since) const {
   std::erase_if(hosts, [&](const std::string& host) {
-    return !has_libvirt(host) || value_at(listed_, host).answer;
+    const Listed& listed = value_at(listed_, host);
+    return !may_run_domains(host) || (listed.answer && listed.asked >= since);
   });
   return hosts;
 }

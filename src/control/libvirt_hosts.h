@@ -47,11 +47,11 @@ class LibvirtHosts {
   // ---- What is left on the hosts of a drain
 
   // Lists their domains, no earlier than `since`.
-  Task<> list_domains(proto::DrainRecord drain, Time since = now());
+  Task<> list_domains(Names hosts, Time since = now());
   // The next four go by the last lists.
   std::string why_ledger_is_incomplete(const std::string& host) const;  // or may be
   std::string why_in_use(const proto::DrainRecord& drain) const;  // by what a libvirt has said
-  Names silent(const proto::DrainRecord& drain) const;            // hosts that gave no list
+  Names silent(Names hosts, Time since) const;  // those that have given no list since then
   std::vector<std::string> inactive_domains(const proto::DrainRecord& drain) const;
 
  private:
@@ -73,6 +73,7 @@ class LibvirtHosts {
   Names take_turn();
   Task<> ask_for_wanted();
   bool has_libvirt(const std::string& host) const;
+  bool may_run_domains(const std::string& host) const;  // with or without Gangway
 
   Records& records_;
   LeaderTerm& term_;

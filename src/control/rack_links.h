@@ -52,7 +52,9 @@ class RackLinks {
     proto::Slowness slow = proto::NOT_SLOW;
   };
   const Health& health(const std::string& host) const { return value_at(hosts_, host); }
-  bool live(const std::string& host) const { return health(host).presence == Health::kLive; }
+  bool live(const std::string& host) const {  // and so it has a readable record
+    return health(host).presence == Health::kLive && records_.ledger.hosts.find(host) != nullptr;
+  }
   bool unreachable(const std::string& host) const {
     return health(host).presence == Health::kUnreachable;
   }

@@ -12,6 +12,7 @@ constexpr Duration kTick = 50ms;
 constexpr size_t kGuestsPerStep = 1000;
 constexpr Duration kGcInterval = 5s;
 constexpr Duration kNoticeInterval = 250ms;
+constexpr Duration kWithdrawalWait = 5s;
 
 }  // namespace
 
@@ -169,6 +170,15 @@ std::string Reconciler::drain_of(const std::string& guest) const {
   return "";
 }
 
+Task<> Reconciler::await_new_rules() {
+  const auto are_in_force = [&] {
+    return std::ranges::none_of(drains_,
+                                [](auto& each) { return each.second->may_act_on_old_rules(); });
+  };
+  if (co_await cluster.term.until(are_in_force, kWithdrawalWait)) co_return;
+  throw Error(Error::kUnknown, "the rules are stored, but older orders are still being withdrawn");
+}
+
 bool Reconciler::has_taken_up(const std::string& drain) const {
   return drains_.contains(drain) || !cluster.records.open_drains().contains(drain);
 }
@@ -178,9 +188,10 @@ const proto::DrainRecord& Reconciler::record_of(const std::string& drain) const 
   throw Error(Error::kNotFound, "there is no drain {}; see `gangway drains list`", drain);
 }
 
-api::Drain Reconciler::progress(const std::string& drain) const {
+api::Drain Reconciler::progress(const std::string& drain, const SafetyEvidence& evidence) const {
   const proto::DrainRecord& record = record_of(drain);
-  if (record.state() == proto::DrainRecord::FINISHED) return final_progress(cluster, record);
+  if (record.state() == proto::DrainRecord::FINISHED)
+    return final_progress(cluster, record, evidence);
   const auto& known = value_at(drains_, drain);
   return known ? known->progress(record) : summarise(cluster.records, record);
 }

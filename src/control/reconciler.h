@@ -4,6 +4,7 @@
 #include "control/controllers/recovery.h"
 #include "control/controllers/uncommitted_moves.h"
 #include "control/drain/drain.h"
+#include "control/drain/safety.h"
 
 namespace gangway::control {
 
@@ -18,6 +19,7 @@ class Reconciler {
 
   Task<> serve();  // until the term is over; then LeaderTerm::join() before destroying it
 
+  const Time began = now();
   ClusterView cluster;
   Fencing fencing{cluster};
   UncommittedMoves uncommitted_moves{cluster, fencing};
@@ -27,10 +29,11 @@ class Reconciler {
 
   OtherDrains other_drains(const std::string& drain) const;
   std::string drain_of(const std::string& guest) const;  // the open one, or nothing
+  Task<> await_new_rules();  // of groups; throws Error::kUnknown if old orders stay for long
   bool has_taken_up(const std::string& drain) const;
   // These two throw Error::kNotFound.
   const proto::DrainRecord& record_of(const std::string& drain) const;
-  api::Drain progress(const std::string& drain) const;
+  api::Drain progress(const std::string& drain, const SafetyEvidence& evidence = {}) const;
 
  private:
   void step(Changes changes);

@@ -1,6 +1,7 @@
 #include "control/records.h"
 
 #include "base/names.h"
+#include "control/settings.h"
 #include "ledger/rules/uncommitted.h"
 
 namespace gangway::control {
@@ -29,6 +30,11 @@ void Records::observe_guests() {
   ledger.guests.observe([this](const std::string& name, const auto* before, const auto* after) {
     if (before) count(name, *before, -1);
     if (after) count(name, *after, +1);
+    if (!after || !after->has_uncommitted()) {
+      handed_over_.erase(name);
+    } else if (!before || before->uncommitted().move().id() != after->uncommitted().move().id()) {
+      handed_over_[name] = now();
+    }
     note([&](Changes& changes) {
       changes.guests.insert(name);
       if (!before) return;
@@ -188,6 +194,13 @@ const proto::DrainRecord* Records::drain_of(std::string_view host) const {
 }
 
 const proto::PlaceRecord& Records::place(std::string_view name) const {
+  static const proto::PlaceRecord kStrictest = [] {
+    proto::PlaceRecord place;
+    place.set_cordoned(true);
+    place.set_cap_bits_per_second(kMinCap);
+    return place;
+  }();
+  if (ledger.places.unreadable().contains(name)) return kStrictest;
   return value_at(ledger.places.all(), name).record;
 }
 
@@ -202,6 +215,11 @@ bool Records::may_be_switched_off(std::string_view host) const {
 uint64_t Records::cap_within(std::string_view rack, uint64_t cap) const {
   const uint64_t own = place(rack).cap_bits_per_second();
   return own == 0 ? cap : std::min(cap, own);
+}
+
+Duration Records::uncommitted_for(const std::string& guest) const {
+  const auto found = handed_over_.find(guest);
+  return found == handed_over_.end() ? Duration() : now() - found->second;
 }
 
 uint32_t Records::moving_in(std::string_view group) const {

@@ -62,8 +62,9 @@ class Records {
 
   const Names& open_drains() const { return open_drains_; }
   const proto::DrainRecord* drain_of(std::string_view host) const;  // the open one that empties it
-  const proto::PlaceRecord& place(std::string_view name) const;     // empty if absent
-  bool cordoned(std::string_view host) const;                       // or being drained
+  const proto::PlaceRecord& place(
+      std::string_view name) const;            // empty if absent, strict if unreadable
+  bool cordoned(std::string_view host) const;  // or being drained
   // Cordoned and not needed for anything, as a drain leaves it. Nothing may be put there.
   bool may_be_switched_off(std::string_view host) const;
   uint64_t cap_within(std::string_view rack, uint64_t cap) const;  // lowered to the rack's own
@@ -71,6 +72,8 @@ class Records {
   const Names& moving() const { return moving_; }            // guests with an open move
   const Names& uncommitted() const { return uncommitted_; }  // guests with an uncommitted move
   const Names& doubled() const { return doubled_; }          // domains that two hosts run
+  // Since this host saw the handover. The time in the record is from another host's clock.
+  Duration uncommitted_for(const std::string& guest) const;
   uint32_t moving_in(std::string_view group) const;
   const Names& moves_of(std::string_view gang) const;  // tombstones are under ""
 
@@ -94,6 +97,7 @@ class Records {
   Names moving_;
   Names uncommitted_;
   Names doubled_;
+  absl::flat_hash_map<std::string, Time> handed_over_;
   absl::flat_hash_map<std::string, uint32_t> moving_in_;
   absl::node_hash_map<std::string, Names> moves_of_;
   std::map<proto::GuestRecord::State, uint32_t> states_;

@@ -14,6 +14,7 @@ struct Settings {
   uint32_t copies = 2;
   std::vector<std::string> power_probe;  // a command, or empty
   etcd::Members store_members;           // so that no drain takes a majority of them away
+  std::string rack;                      // in which this control host stands, or empty
   bool restart_domains = true;  // whether the domains of a host that is off are started elsewhere
 };
 

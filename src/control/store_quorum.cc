@@ -1,58 +1,172 @@
 #include "control/store_quorum.h"
 
+#include "proto/rack.pb.h"
+
 namespace gangway::control {
 namespace {
 
+constexpr Duration kPingTimeout = 3s;
+
 // A loopback address is no sign of which machine it is.
 bool is_same_machine(std::string_view a, std::string_view b) {
-  return !a.starts_with("127.") && a.substr(0, a.rfind(':')) == b.substr(0, b.rfind(':'));
+  return !a.empty() && !a.starts_with("127.") &&
+         a.substr(0, a.rfind(':')) == b.substr(0, b.rfind(':'));
+}
+
+struct Pings {
+  Names answered;
+  size_t open = 0;
+  CondVar ended;
+};
+
+Task<> ping(net::Network& network, std::string name, std::string address,
+            std::shared_ptr<Pings> pings) {
+  net::ConnectionPtr connection;
+  if (!co_await try_await(network.dial(name, address), connection)) {
+    if (!co_await try_await(connection->call<proto::Done>(proto::Ping()))) {
+      pings->answered.insert(name);
+    }
+    connection->close("the ping has ended");
+  }
+  --pings->open;
+  pings->ended.notify();
 }
 
 }  // namespace
 
-Names StoreQuorum::members_on(const Names& hosts) const {
-  Names found;
-  for (const std::string& host : hosts) {
-    const std::string& host_address = records_.ledger.hosts.find(host)->address();
-    for (const auto& [member, address] : members_) {
-      if (host == member || is_same_machine(address, host_address)) found.insert(member);
+StoreQuorum::Places StoreQuorum::places_of(const proto::DrainRecord& drain) const {
+  Places places{.hosts = records_.hosts_in(drain)};
+  for (const std::string& place : drain.places()) {
+    if (!records_.hosts_in(place).empty()) places.racks.insert(place);
+  }
+  return places;
+}
+
+StoreQuorum::Places StoreQuorum::leaving() const {
+  const auto is_leaving = [&](const std::string& host) {
+    return records_.drain_of(host) != nullptr || records_.may_be_switched_off(host);
+  };
+  Places places;
+  for (const auto& [rack, hosts] : records_.racks()) {
+    std::ranges::copy_if(hosts, std::inserter(places.hosts, places.hosts.end()), is_leaving);
+    if (records_.place(rack).cordoned() && std::ranges::all_of(hosts, is_leaving)) {
+      places.racks.insert(rack);
     }
+  }
+  return places;
+}
+
+bool StoreQuorum::is_in(const Places& places, const std::string& name,
+                        const std::string& address) const {
+  // A member may be given by a DNS name, and its control host by an IP address.
+  const proto::ControlSettings& control = value_at(records_.settings.all(), name).record;
+  return places.racks.contains(control.rack()) ||
+         std::ranges::any_of(places.hosts, [&](const std::string& host) {
+           const std::string& own = records_.ledger.hosts.find(host)->address();
+           return host == name || is_same_machine(address, own) ||
+                  is_same_machine(control.address(), own);
+         });
+}
+
+Names StoreQuorum::members_in(const Places& places) const {
+  Names found;
+  for (const auto& [member, address] : members_) {
+    if (is_in(places, member, address)) found.insert(member);
   }
   return found;
 }
 
-Task<> StoreQuorum::refresh_for(proto::DrainRecord drain, Time since) {
-  if (asked_ >= since || members_on(records_.hosts_in(drain)).empty()) co_return;
-  const Time asked = now();
-  const auto health = co_await records_.ledger.etcd.health();
-  if (asked_ > asked) co_return;
-  asked_ = asked;
-  down_.clear();
-  for (const auto& member : health) {
-    if (!member.voting) down_.insert(member.name);
+Names StoreQuorum::daemons_in(const Places& places) const {
+  Names found;
+  for (const auto& [name, control] : records_.settings.all()) {
+    if (is_in(places, name, control.record.address())) found.insert(name);
   }
+  return found;
 }
 
-std::string StoreQuorum::why_needed(const proto::DrainRecord& drain) const {
-  const Names own = members_on(records_.hosts_in(drain));
-  if (own.empty()) return "";
-  if (!asked_) return "the store's members have not been asked yet whether they vote";
-  Names leaving;
-  for (const auto& [host, stored] : records_.ledger.hosts.all()) {
-    if (records_.drain_of(host) || records_.may_be_switched_off(host)) leaving.insert(host);
+// The members on control hosts that name no rack, and are no hosts for guests.
+Names StoreQuorum::unplaced_members() const {
+  Names unplaced;
+  for (const auto& [member, address] : members_) {
+    const proto::ControlSettings* control = records_.settings.find(member);
+    if (control != nullptr ? control->rack().empty()
+                           : records_.settings.unreadable().contains(member)) {
+      unplaced.insert(member);
+    }
   }
-  const Names drained = members_on(leaving);
+  if (unplaced.empty() || members_.size() == 1) return {};
+  Places all;
+  for (const auto& [host, stored] : records_.ledger.hosts.all()) all.hosts.insert(host);
+  for (const std::string& member : members_in(all)) unplaced.erase(member);
+  return unplaced;
+}
+
+bool StoreQuorum::may_take_any(const Places& places) const {
+  return !members_in(places).empty() || !daemons_in(places).empty() ||
+         (!places.racks.empty() && !unplaced_members().empty());
+}
+
+Task<> StoreQuorum::refresh_for(proto::DrainRecord drain, Time since) {
+  if (asked_ >= since || !may_take_any(places_of(drain))) co_return;
+  const Time asked = now();
+  const auto pings = std::make_shared<Pings>();
+  for (const auto& [name, control] : records_.settings.all()) {
+    ++pings->open;
+    spawn("pinging " + name, ping(network_, name, control.record.address(), pings));
+  }
+  auto roll = co_await records_.ledger.etcd.roll_call();
+  co_await pings->ended.until([&] { return pings->open == 0; }, asked + kPingTimeout);
+  if (asked_ > asked) co_return;
+  asked_ = asked;
+  roll_ = std::move(roll);
+  serving_ = pings->answered;
+}
+
+std::string StoreQuorum::why_needed(const proto::DrainRecord& drain, Time since) const {
+  const Places own = places_of(drain);
+  if (!may_take_any(own)) return "";
+  if (asked_ < since) return "the control hosts have not been asked whether they can be spared";
+  const Places drained = leaving();
+  const std::string reason = why_members_are_needed(own, drained);
+  return reason.empty() ? why_daemons_are_needed(own, drained) : reason;
+}
+
+std::string StoreQuorum::why_members_are_needed(const Places& own, const Places& drained) const {
+  const Names own_members = members_in(own);
+  const Names drained_members = members_in(drained);
+  Names unplaced = unplaced_members();
+  if (own_members.empty() && (own.racks.empty() || unplaced.empty())) return "";
 
   std::string others;
-  size_t lost = own.size();
-  for (const auto& [member, address] : members_) {
-    if (own.contains(member) || !(down_.contains(member) || drained.contains(member))) continue;
+  size_t lost = own_members.size();
+  for (const auto& member : roll_) {
+    if (own_members.contains(member.name)) continue;
+    if (member.voting && !drained_members.contains(member.name)) continue;
     ++lost;
-    others += fmt::format("{} {} is {}", others.empty() ? " while" : " and", member,
-                          down_.contains(member) ? "down" : "drained and not yet uncordoned");
+    unplaced.erase(member.name);
+    others += fmt::format("{} {} is {}", others.empty() ? " while" : " and", member.name,
+                          member.voting ? "drained and not yet uncordoned" : "down");
   }
-  if (2 * lost < members_.size()) return "";
-  return fmt::format("the store has no majority without {}{}", listed(own), others);
+  if (2 * lost >= roll_.size() && !own_members.empty()) {
+    return fmt::format("the store has no majority without {}{}", listed(own_members), others);
+  }
+  // Control hosts stand in different racks, so each rack may hold one whose rack is not known.
+  Names racks = drained.racks;
+  racks.insert(own.racks.begin(), own.racks.end());
+  if (2 * (lost + std::min(racks.size(), unplaced.size())) < roll_.size()) return "";
+  return fmt::format(
+      "the store may have no majority without {}{}; set `rack` in the configuration of {}",
+      listed(racks), others, listed(unplaced_members()));
+}
+
+std::string StoreQuorum::why_daemons_are_needed(const Places& own, const Places& drained) const {
+  const Names own_daemons = daemons_in(own);
+  const Names drained_daemons = daemons_in(drained);
+  const auto stays = [&](const std::string& name) {
+    return !own_daemons.contains(name) && !drained_daemons.contains(name);
+  };
+  if (own_daemons.empty() || std::ranges::any_of(serving_, stays)) return "";
+  return fmt::format("no control daemon answers outside it, so {} is needed", listed(own_daemons));
 }
 
 }  // namespace gangway::control

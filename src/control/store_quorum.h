@@ -1,31 +1,46 @@
 #pragma once
 
 #include "control/records.h"
+#include "net/network.h"
 
 namespace gangway::control {
 
-// Knows whether the store can spare the members that run in a drain's racks and hosts. A member
-// runs on a host for guests if the two have the same name or the same IP address. Loop only.
+// Knows whether the cluster can spare the members of the store, and the control daemons, that are
+// in a drain's racks and hosts. One is there if its control host names one of those racks, or if it
+// has the name or the IP address of one of those hosts. Loop only.
 class StoreQuorum {
  public:
-  StoreQuorum(const etcd::Members& members, const Records& records)
-      : members_(members), records_(records) {}
+  StoreQuorum(const etcd::Members& members, const Records& records, net::Network& network)
+      : members_(members), records_(records), network_(network) {}
 
-  // Learns which members vote, no earlier than `since`. It takes up to a second, but returns at
-  // once if the drain has no member.
+  // Learns which members vote and which control daemons answer, no earlier than `since`. It takes
+  // up to three seconds, but returns at once if the drain has none of them.
   Task<> refresh_for(proto::DrainRecord drain, Time since = now());
 
-  // Why the store needs a member of this drain, or empty. It counts on no member that is down, or
-  // whose host is being drained or may be switched off already.
-  std::string why_needed(const proto::DrainRecord& drain) const;
+  // Why one in this drain is needed, or empty. It counts on none that has not answered since then,
+  // or whose rack or host is being drained or may be switched off already.
+  std::string why_needed(const proto::DrainRecord& drain, Time since) const;
 
  private:
-  Names members_on(const Names& hosts) const;
+  struct Places {
+    Names racks, hosts;
+  };
+  Places places_of(const proto::DrainRecord& drain) const;
+  Places leaving() const;
+  bool is_in(const Places& places, const std::string& name, const std::string& address) const;
+  Names members_in(const Places& places) const;
+  Names daemons_in(const Places& places) const;
+  Names unplaced_members() const;
+  bool may_take_any(const Places& places) const;
+  std::string why_members_are_needed(const Places& own, const Places& drained) const;
+  std::string why_daemons_are_needed(const Places& own, const Places& drained) const;
 
   const etcd::Members& members_;
   const Records& records_;
+  net::Network& network_;
   std::optional<Time> asked_;
-  Names down_;
+  std::vector<etcd::Client::MemberHealth> roll_;
+  Names serving_;  // control daemons
 };
 
 }  // namespace gangway::control

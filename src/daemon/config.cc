@@ -12,6 +12,7 @@ namespace {
 using Role = net::Identity::Role;
 
 constexpr char kKernelBootId[] = "/proc/sys/kernel/random/boot_id";
+constexpr char kLibvirtRunDir[] = "/run/libvirt";
 
 LogSettings read_log(const ConfigTable& table) {
   LogSettings log;
@@ -58,6 +59,8 @@ GuestHostConfig read_guest_host(const ConfigTable& root) {
                        .run_dir = root.path("run_dir")};
   if (root.has("metrics")) host.metrics_address = net::read_address(root, "metrics");
   if (root.has("guests")) host.guests = read_guests(root.table("guests"));
+  if (host.guests.libvirt_uri.empty()) host.unmanaged_libvirt = kLibvirtRunDir;
+  if (host.guests.libvirt_uri == "none") host.guests.libvirt_uri.clear();
   if (root.has("hooks")) {
     host.hooks = read_hooks(root.table("hooks"));
     if (host.guests.libvirt_uri.empty()) root.reject("hooks", "need guests.libvirt_uri");
@@ -87,7 +90,7 @@ etcd::Members read_members(const ConfigTable& store) {
 }
 
 ControlHostConfig read_control_host(const ConfigTable& root) {
-  root.allow_only({"name", "address", "data_dir", "boot_id_file", "failure_timeout",
+  root.allow_only({"name", "rack", "address", "data_dir", "boot_id_file", "failure_timeout",
                    "daemon_memory", "tls", "log", "control", "store"});
   if (root.has("log")) root.table("log").allow_only({"level", "format"});
   const ConfigTable control = root.table("control");
@@ -102,6 +105,7 @@ ControlHostConfig read_control_host(const ConfigTable& root) {
   }
   host.coordinator.default_cap = control.bit_rate("default_cap", control::kMinCap);
   host.coordinator.store_members = host.members;
+  if (root.has("rack")) host.coordinator.rack = root.name("rack");
   if (control.has("copies")) host.coordinator.copies = control.integer("copies", 1, 8);
   if (control.has("power_probe")) host.coordinator.power_probe = control.texts("power_probe");
   if (control.has("restart_domains")) {

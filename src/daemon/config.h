@@ -20,6 +20,7 @@ struct GuestHostConfig {
   Path arrivals_log;
   std::string metrics_address;  // empty if they are not served
   guest::Settings guests;
+  Path unmanaged_libvirt;  // as in agent::Settings
   agent::HookSettings hooks;
 };
 

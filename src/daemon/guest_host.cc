@@ -42,6 +42,7 @@ Task<> run_guest_host(const Config& config, const GuestHostConfig& host) {
                                .machine = read_machine_id(),
                                .arrivals_log = host.arrivals_log,
                                .guests = host.guests,
+                               .unmanaged_libvirt = host.unmanaged_libvirt,
                                .hooks = host.hooks,
                                .cpu_limiter = &cpu_limiter()});
   network.listen();

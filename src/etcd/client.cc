@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include <boost/crc.hpp>
+#include <ranges>
 
 #include "etcd/checksum.h"
 #include "etcd/gateway.h"
@@ -14,6 +15,7 @@ namespace {
 // A transaction takes 5 to 10 ms. One that was forwarded to a dead leader is never answered.
 constexpr Duration kSlow = 250ms;
 constexpr Duration kMinSearchInterval = 1s;  // for the leader
+constexpr Duration kProofTimeout = 2s;
 
 constexpr int kEntriesInPage = 4000;
 constexpr int kLargeEntriesInPage = 200;
@@ -173,6 +175,24 @@ Task<> ask_health(Gateway& member, Client::MemberHealth& health) {
   }
 }
 
+// Adds to `voters` the name of each that this member knows of, by its id.
+Task<> prove_vote(Gateway& member, Client::MemberHealth& health,
+                  std::map<uint64_t, std::string>& voters) {
+  co_await ask_health(member, health);
+  if (!health.voting) co_return;
+  const Time deadline = now() + kProofTimeout;
+  try {
+    co_await member.call(kRangePath, Json{{"key", encode(kNoKey)}}.dump(), deadline);
+    const Json list = co_await member.call("/v3/cluster/member/list", "{}", deadline);
+    for (const Json& each : part_of(list, "members")) {
+      if (!each.value("isLearner", false)) voters[number_in(each, "ID")] = each.value("name", "");
+    }
+  } catch (const std::exception& failure) {
+    health.voting = health.healthy = health.leader = false;
+    health.last_error = fmt::format("it answers, but does not keep up: {}", failure.what());
+  }
+}
+
 }  // namespace
 
 Client::Client(net::Credentials& credentials, const Members& members)
@@ -186,6 +206,7 @@ Client::Client(net::Credentials& credentials, const Members& members)
 Client::~Client() = default;
 
 Task<Json> Client::call(std::string path, std::string request, Duration timeout) {
+  for (const auto& member : members_) member->close_idle();
   const Duration slow = path == kRangePath ? kSlowForPage : kSlow;
   return hedge_.ask<Json>(slow, timeout, [this, path, request](size_t member, Time deadline) {
     return members_[member]->call(path, request, deadline);
@@ -283,6 +304,34 @@ Task<std::vector<Client::MemberHealth>> Client::health() {
   TaskGroup asking;
   for (size_t i = 0; i < members_.size(); ++i) asking.start(ask_health(*members_[i], health[i]));
   co_await asking.join();
+  co_return health;
+}
+
+Task<std::vector<Client::MemberHealth>> Client::roll_call() {
+  std::vector<MemberHealth> health(members_.size());
+  std::map<uint64_t, std::string> voters;
+  TaskGroup asking;
+  for (size_t i = 0; i < members_.size(); ++i) {
+    asking.start(prove_vote(*members_[i], health[i], voters));
+  }
+  co_await asking.join();
+
+  // A member that is down has told no id. It may have another name in an etcd of the user's own.
+  size_t nameless = 0;
+  for (MemberHealth& member : health) {
+    const auto has_its_name = [&](const auto& voter) { return voter.second == member.name; };
+    if (member.id == 0) {
+      nameless += std::erase_if(voters, has_its_name) == 0;
+    } else if (voters.erase(member.id) == 0 && member.voting) {
+      member.voting = member.healthy = false;
+      member.last_error = "another entry of store.members leads to the same member";
+    }
+  }
+  for (const auto& [id, name] : voters | std::views::drop(nameless)) {
+    health.push_back({.name = name.empty() ? fmt::format("{:x}", id) : name,
+                      .last_error = "etcd counts it as a voter, but store.members lacks it",
+                      .id = id});
+  }
   co_return health;
 }
 

@@ -98,6 +98,10 @@ class Client {
   };
   // Asks every member. Takes at most a second, and does not throw.
   Task<std::vector<MemberHealth>> health();
+  // The same, but on proof. A member whose disk hangs goes on answering health() from memory, so
+  // here it counts as voting only if it serves a linearizable read. Voters that etcd has and the
+  // configuration lacks are listed too, as down. Takes at most three seconds, and does not throw.
+  Task<std::vector<MemberHealth>> roll_call();
 
   // Any other request of etcd's API, to whichever member answers. It may be sent more than once.
   Task<nlohmann::json> call(std::string path, std::string request, Duration timeout = kTimeout);

@@ -14,6 +14,8 @@ namespace beast = boost::beast;
 namespace http = beast::http;
 
 constexpr uint64_t kMaxReply = 256 * kMiB;
+constexpr Duration kMaxIdleTime = 1min;
+constexpr size_t kSpareLinks = 2;  // however long they are idle
 
 Error::Kind kind_of(int grpc_code) {
   constexpr int kInvalidArgument = 3;
@@ -57,18 +59,18 @@ Task<Json> Gateway::call(std::string path, std::string request, Time deadline) {
   http::response_parser<http::string_body> parser;
   parser.body_limit(kMaxReply);
   try {
-    while (!idle_.empty() && has_hung_up(*idle_.back())) idle_.pop_back();
+    while (!idle_.empty() && has_hung_up(*idle_.back().link)) idle_.pop_back();
     std::unique_ptr<Link> link;
     if (idle_.empty()) {
       link = co_await connect(deadline);
     } else {
-      link = std::move(idle_.back());
+      link = std::move(idle_.back().link);
       idle_.pop_back();
     }
     link->allow(deadline - now());
     co_await link->send((request.empty() ? "GET " : "POST ") + path, address_, request);
     co_await http::async_read(link->tls, link->buffer, parser, asio::use_awaitable);
-    if (parser.keep_alive()) idle_.push_back(std::move(link));
+    if (parser.keep_alive()) idle_.push_back({std::move(link), now()});
   } catch (const std::exception& cause) {
     idle_.clear();  // they have most likely gone the same way
     throw failure(cause);
@@ -80,6 +82,12 @@ Task<Json> Gateway::call(std::string path, std::string request, Time deadline) {
   if (!reply.is_object()) reply = Json::object();
   throw Error(kind_of(reply.value("code", 0)), "the store's member {} says: {:.300}", name_,
               reply.value("message", body));
+}
+
+void Gateway::close_idle() {
+  while (idle_.size() > kSpareLinks && now() > idle_.front().since + kMaxIdleTime) {
+    idle_.erase(idle_.begin());
+  }
 }
 
 Task<> Gateway::stream(std::string path, std::string request, Duration silence,

@@ -29,6 +29,9 @@ class Gateway {
   Task<> stream(std::string path, std::string request, Duration silence,
                 std::function<void(const Json&)> line);
 
+  // Closes the connections that a burst of calls has left behind. Each holds over 100 kB.
+  void close_idle();
+
   const std::string& name() const { return name_; }
   const std::string& address() const { return address_; }
 
@@ -43,7 +46,11 @@ class Gateway {
   const std::string name_;
   const std::string address_;
   Semaphore links_{kMaxLinks};
-  std::vector<std::unique_ptr<Link>> idle_;
+  struct Idle {
+    std::unique_ptr<Link> link;
+    Time since;
+  };
+  std::vector<Idle> idle_;  // the latest last
 };
 
 // The gateway writes 64-bit integers as text, and leaves out those that are zero.

@@ -53,6 +53,7 @@ Task<> SourceMove::open() {
   }
   const std::chrono::microseconds max_pause(order_.max_pause_us() > 0 ? order_.max_pause_us()
                                                                       : gang.max_pause_us());
+  stats_.set_max_pause_us(max_pause.count());
   opened_ = std::make_unique<Opened>(*guest_, gang, record->move(), max_pause, stats_);
   opened_->budget.charge_quiet_stop(earlier_stops_);
   core_transfers_ = host_.sent_log.open_move(order_);

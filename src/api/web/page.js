@@ -116,9 +116,15 @@ function drawMoves() {
       `${count(rows.length - MOST_ROWS)} more. Filter to find them.` : '';
 }
 
+// As the commands choose: an open drain before one that has ended, and a trial last of all.
+function latestOf(drains) {
+  const real = drains.filter(drain => !drain.trial);
+  return real.findLast(drain => drain.state !== 'FINISHED') ?? real.at(-1) ?? drains.at(-1);
+}
+
 async function refresh() {
   const [status, {drains}] = await Promise.all([get('/v1/status'), get('/v1/drains')]);
-  const chosen = drains.find(drain => `#${drain.id}` === location.hash) ?? drains.at(-1);
+  const chosen = drains.find(drain => `#${drain.id}` === location.hash) ?? latestOf(drains);
   document.body.className = chosen ? '' : 'no-drain';
   drawHealth(status);
   drawChoice(drains, chosen);

@@ -65,7 +65,7 @@ void forget_host(Invocation& invocation, const Options& options) {
 }
 
 void list_racks(Invocation& invocation, const Options&) {
-  const auto status = invocation.client().call<api::Status>("GET /v1/status");
+  const auto status = invocation.client().call<api::Status>("GET /v1/status?confirmed=true");
   Columns columns({"RACK", "STATE", "LEADER", "HOSTS", "GUESTS", "OWN CAP", "OUT", "IN"});
   for (const api::RackStatus& rack : status.racks()) {
     const uint64_t cap = rack.own_cap_bits_per_second();
@@ -81,7 +81,7 @@ void list_racks(Invocation& invocation, const Options&) {
 }
 
 void list_hosts(Invocation& invocation, const Options&) {
-  const auto status = invocation.client().call<api::Status>("GET /v1/status");
+  const auto status = invocation.client().call<api::Status>("GET /v1/status?confirmed=true");
   Columns columns({"HOST", "RACK", "STATE", "GUESTS", "MEMORY", "USED", "DISK FREE", "ADDRESS"});
   for (const api::HostStatus& host : status.hosts()) {
     columns.add(

@@ -16,8 +16,6 @@ constexpr Duration kOutageTimeout = 10s;
 // How long a commit waits for the check of a live source.
 constexpr Duration kLongTimeout = 2min;
 
-Duration age_of(const MoveRecord& move) { return (unix_ms() - move.handed_over_unix_ms()) * 1ms; }
-
 }  // namespace
 
 void UncommittedMoves::step(const Changes& changes) {
@@ -62,7 +60,7 @@ std::optional<Duration> UncommittedMoves::reconcile(const std::string& name) {
                                            move.source(), reason)});
   } else if (move.source_check() == MoveRecord::NO_CHECK &&
              (!source_loss.empty() || is_long_unreachable(move.source()) ||
-              age_of(move) >= kLongTimeout)) {
+              cluster_.records.uncommitted_for(name) >= kLongTimeout)) {
     queue_.write(name, ledger::end_source_check(*guest, MoveRecord::SKIPPED, unix_ms()));
   } else if (!guest->uncommitted().replicas().empty() &&
              (failed || cluster_.racks.unreachable(guest->owner()))) {
@@ -104,10 +102,11 @@ bool can_commit(const ClusterView& cluster, const proto::GuestRecord& guest) {
   });
 }
 
-bool is_commit_overdue(const proto::GuestRecord& guest, const proto::DrainRecord& drain) {
+bool is_commit_overdue(const ClusterView& cluster, const proto::GuestRecord& guest,
+                       const proto::DrainRecord& drain) {
   return drain.state() == proto::DrainRecord::CLOSING ||
          (drain.state() == proto::DrainRecord::CANCELLING &&
-          age_of(guest.uncommitted().move()) >= kOutageTimeout);
+          cluster.records.uncommitted_for(guest.definition().name()) >= kOutageTimeout);
 }
 
 }  // namespace gangway::control

@@ -32,6 +32,7 @@ bool can_commit(const ClusterView& cluster, const proto::GuestRecord& guest);
 
 // Whether a drain that is cancelled or has stalled ends without waiting for the guest's uncommitted
 // move, as not safe to switch off. The move goes on waiting.
-bool is_commit_overdue(const proto::GuestRecord& guest, const proto::DrainRecord& drain);
+bool is_commit_overdue(const ClusterView& cluster, const proto::GuestRecord& guest,
+                       const proto::DrainRecord& drain);
 
 }  // namespace gangway::control

@@ -23,7 +23,8 @@ constexpr char kOvertaken[] = "a drain has begun, which comes first";
 
 // Not on a shared connection, which would fail its first call after the host had lost power.
 Task<proto::TrialStepDone> take_step(ClusterView& cluster, std::string host, TrialStep step) {
-  const std::string address = cluster.ledger.hosts.find(host)->address();
+  cluster.ledger.hosts.require_readable(host);
+  const std::string address = value_at(cluster.ledger.hosts.all(), host).record.address();
   const auto connection = co_await cluster.network.dial(host, address);
   proto::TrialStepDone done;
   const auto error =

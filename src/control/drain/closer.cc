@@ -3,7 +3,6 @@
 #include "control/drain/progress.h"
 #include "control/drain/report.h"
 #include "control/drain/resend_counter.h"
-#include "control/drain/safety.h"
 
 namespace gangway::control {
 namespace {
@@ -59,21 +58,22 @@ bool Closer::is_empty() const {
 
 // The sources end their paused instances only after the commits. And a domain that has only just
 // been started is about to be taken up, and then moved.
-Task<std::string> Closer::wait_for_libvirt() {
+Task<SafetyEvidence> Closer::wait_for_libvirt() {
   for (const Time deadline = now() + kLibvirtWait;; co_await sleep(kLibvirtPollInterval)) {
-    co_await cluster_.libvirt.list_domains(state_.record);
-    state_.awaited_libvirt = why_libvirt_is_not_empty(cluster_, state_.record);
+    const SafetyEvidence evidence = co_await gather_evidence(cluster_, {state_.record});
+    state_.awaited_libvirt = why_libvirt_is_not_empty(cluster_, state_.record, evidence);
     if (state_.awaited_libvirt.empty() || now() >= deadline || !is_empty() ||
         state_.record.state() != proto::DrainRecord::RUNNING || cluster_.term.over()) {
-      co_return std::exchange(state_.awaited_libvirt, "");
+      state_.awaited_libvirt.clear();
+      co_return evidence;
     }
   }
 }
 
 Task<> Closer::close() {
   const api::Drain resends = co_await count_resends(state_);
-  const std::string in_libvirt = co_await wait_for_libvirt();
-  co_await cluster_.quorum.refresh_for(state_.record);
+  const SafetyEvidence evidence = co_await wait_for_libvirt();
+  const std::string in_libvirt = why_libvirt_is_not_empty(cluster_, state_.record, evidence);
   // Judged on the ledger as it is now, and written only if the record is still the same.
   const etcd::Revision revision = cluster_.ledger.drains.revision(state_.id());
   const auto* current = cluster_.ledger.drains.find(state_.id());
@@ -96,7 +96,7 @@ Task<> Closer::close() {
   record.clear_vault_key();  // from now on a log's key lasts only as long as an image in it
   summary.set_state(record.state());
   summary.set_result(record.result());
-  const bool safe = why_not_safe(cluster_, record).empty() && in_libvirt.empty();
+  const bool safe = why_not_safe(cluster_, record, evidence).empty();
   // What is stored leaves the store's members out, since one that is down may come back.
   summary.set_safe_to_switch_off(why_not_emptied(cluster_.records, record).empty() &&
                                  in_libvirt.empty());

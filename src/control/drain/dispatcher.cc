@@ -176,7 +176,9 @@ void Dispatcher::prune_queue(const std::string& rack, Source& source) {
   source.moving = 0;
   for (auto next = source.queue.begin(); next != source.queue.end();) {
     LeavingGuest& entry = **next;
-    if (entry.stage == Stage::kOrdered && !is_possible(entry, entry.destination)) withdraw(entry);
+    if (entry.stage == Stage::kOrdered &&
+        (!is_possible(entry, entry.destination) || has_old_rules(entry)))
+      withdraw(entry);
     if (entry.stage == Stage::kOrdered) {
       source.ordered.push_back(&entry);
     } else if (entry.stage != Stage::kWaiting || entry.destination.empty()) {
@@ -208,6 +210,17 @@ bool Dispatcher::is_possible(const LeavingGuest& entry, const std::string& host)
          cluster_.racks.reachable(cluster_.records.rack_of(host));
 }
 
+bool Dispatcher::has_old_rules(const LeavingGuest& entry) const {
+  return entry.stage == Stage::kOrdered &&
+         entry.group_rules != cluster_.records.groups.revision(entry.definition.group());
+}
+
+bool Dispatcher::may_act_on_old_rules() const {
+  return state_.withdrawing > 0 || std::ranges::any_of(state_.guests, [&](const auto& entry) {
+           return has_old_rules(entry.second);
+         });
+}
+
 bool Dispatcher::is_due(const LeavingGuest& entry) const {
   return entry.stage == Stage::kWaiting && !entry.retry.given_up() &&
          now() >= entry.retry.not_before && is_possible(entry, entry.destination) &&
@@ -221,6 +234,7 @@ bool Dispatcher::order(LeavingGuest& entry) {
   entry.disk_reservation = reserve_disks(entry, entry.destination);
   if (!entry.disk_reservation) return false;
   entry.order = make_order(entry, entry.destination);
+  entry.group_rules = cluster_.records.groups.revision(entry.definition.group());
   entry.is_solo_retry = entry.retry.needs_solo_retry();
   state_.set_stage(entry, Stage::kOrdered);
   entry.reservation =

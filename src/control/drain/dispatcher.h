@@ -15,8 +15,11 @@ class Dispatcher {
   // open move is redirected. Returns false if that cannot be done now.
   bool send_to(LeavingGuest& entry, const std::string& host);
   void add_specs(std::map<std::string, RackSpec>& specs) const;
+  // Whether an order may still be carried out that was given before its group's rules changed.
+  bool may_act_on_old_rules() const;
 
  private:
+  bool has_old_rules(const LeavingGuest& entry) const;
   using Source = DrainState::Source;
 
   void prune_queue(const std::string& rack, Source& source);

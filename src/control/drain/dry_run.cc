@@ -76,20 +76,41 @@ Names foresee_obstacles(const ClusterView& cluster, const proto::DrainRecord& dr
   return obstacles;
 }
 
-// A drain's time is inversely proportional to its cap, unless racks' own caps stand in the way.
-void judge_deadline(api::Plan& plan, double deadline) {
+// Which cap, other than the drain's own, keeps this rack's uplink below `needed`. Empty if none
+// does.
+std::string cap_in_the_way(const Records& records, const OtherDrains& others,
+                           const std::string& rack, double needed) {
+  if (const uint64_t own = records.place(rack).cap_bits_per_second(); own > 0 && own < needed) {
+    return fmt::format("{} has its own cap of {}", rack, format_bit_rate(own));
+  }
+  for (const uint64_t cap : value_at(others.caps, rack)) {
+    if (cap < needed) return fmt::format("another drain caps {} at {}", rack, format_bit_rate(cap));
+  }
+  return "";
+}
+
+// A drain's time is inversely proportional to its cap, unless other caps stand in the way.
+void judge_deadline(const Records& records, const OtherDrains& others, api::Plan& plan,
+                    double deadline) {
   plan.set_deadline_seconds(deadline);
   plan.set_meets_deadline(plan.seconds() <= deadline);
-  uint64_t tightest = 0;
-  double longest = -1;
+  const auto bytes_on = [](const api::PlannedUplink& uplink) -> double {
+    return std::max(uplink.bytes_in(), uplink.bytes_out());
+  };
+  double longest = 0;
   for (const auto& uplink : plan.uplinks()) {
-    const double time =
-        1.0 * std::max(uplink.bytes_in(), uplink.bytes_out()) / uplink.cap_bits_per_second();
-    if (time <= longest) continue;
-    longest = time;
-    tightest = uplink.cap_bits_per_second();
+    longest = std::max(longest, bytes_on(uplink) / uplink.cap_bits_per_second());
   }
-  const double megabits = kDeadlineMargin * tightest * plan.seconds() / deadline / 1e6;
+  double most = 0;
+  for (const auto& uplink : plan.uplinks()) {
+    if (bytes_on(uplink) == 0) continue;
+    const double needed = bytes_on(uplink) / longest * plan.seconds() / deadline;
+    most = std::max(most, needed);
+    if (plan.meets_deadline()) continue;
+    plan.set_deadline_obstacle(cap_in_the_way(records, others, uplink.rack(), needed));
+    if (!plan.deadline_obstacle().empty()) return;
+  }
+  const double megabits = kDeadlineMargin * most / 1e6;
   plan.set_cap_for_deadline(std::clamp(std::ceil(megabits), kMinCap / 1e6, 1e9) * 1e6);
 }
 
@@ -101,12 +122,12 @@ Task<api::Plan> dry_run(ClusterView& cluster, proto::DrainRecord drain, OtherDra
   TaskGroup questions;
   questions.start(survey.take(drain, cluster.records.guests_in(drain)));
   questions.start(cluster.libvirt.ask_about(cluster.records.guests_in(drain)));
-  questions.start(cluster.libvirt.list_domains(drain));
+  questions.start(cluster.libvirt.list_domains(cluster.records.hosts_in(drain)));
   std::map<std::string, std::string> unmovable;
   questions.start([&]() -> Task<> { unmovable = co_await cluster.libvirt.find_unmovable(drain); });
   co_await questions.join();
 
-  PlanRequest request{.drain = drain, .others = std::move(others)};
+  PlanRequest request{.drain = drain, .others = others};
   std::vector<api::PlannedMove> failed;
   for (const auto& name : cluster.records.guests_in(drain)) {
     const proto::GuestRecord& guest = *cluster.ledger.guests.find(name);
@@ -123,7 +144,7 @@ Task<api::Plan> dry_run(ClusterView& cluster, proto::DrainRecord drain, OtherDra
   plan.totals.mutable_moves()->Add(failed.begin(), failed.end());
   for (const auto& obstacle : foresee_obstacles(cluster, drain))
     plan.totals.add_obstacles(obstacle);
-  if (deadline_seconds > 0) judge_deadline(plan.totals, deadline_seconds);
+  if (deadline_seconds > 0) judge_deadline(cluster.records, others, plan.totals, deadline_seconds);
   co_return std::move(plan.totals);
 }
 

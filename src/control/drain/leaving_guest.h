@@ -40,6 +40,7 @@ struct LeavingGuest {
   ClusterView::Reservation reservation;
   ClusterView::Reservation disk_reservation;  // and while it is moving
   bool is_solo_retry = false;
+  etcd::Revision group_rules = 0;  // under which the order was given
 
   // While it is moving.
   uint64_t move = 0;

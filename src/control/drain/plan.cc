@@ -38,7 +38,9 @@ class Planner {
     for (const auto& [rack, hosts] : cluster.records.racks()) add_rack(rack, hosts);
     for (const auto& move : request.underway) add_underway(move);
     for (const auto& waiting : request.waiting) {
-      if (!refuse_domain(waiting.guest) && !refuse_for_pause(waiting.guest)) add_mover(waiting);
+      if (!refuse_unreadable(waiting.guest) && !refuse_domain(waiting.guest) &&
+          !refuse_for_pause(waiting.guest))
+        add_mover(waiting);
     }
   }
 
@@ -153,6 +155,19 @@ class Planner {
     const auto content = survey_.content(guest.definition());
     auto& held = problem_.racks[to].held;
     held.insert(held.end(), content->samples.begin(), content->samples.end());
+  }
+
+  bool refuse_unreadable(const std::string& name) {
+    const proto::GuestRecord& guest = *cluster_.ledger.guests.find(name);
+    const std::string& group = guest.definition().group();
+    const bool lacks_host = cluster_.records.rack_of(guest.owner()).empty();
+    if (!lacks_host && !cluster_.records.groups.unreadable().contains(group)) return false;
+    const std::string key =
+        lacks_host ? cluster_.ledger.hosts.key(guest.owner()) : cluster_.records.groups.key(group);
+    unfit_.push_back(
+        {.move = refused_move(
+             guest, fmt::format("the store's record {} is unreadable; see docs/store.md", key))});
+    return true;
   }
 
   bool refuse_for_pause(const std::string& name) {

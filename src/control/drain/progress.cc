@@ -10,6 +10,7 @@ constexpr size_t kMaxStragglers = 8;
 // The summary must fit in one record of the store.
 constexpr size_t kMaxRefusals = 2000;
 constexpr size_t kWholeRefusalBytes = 128 * kKiB;  // later ones are cut short
+constexpr size_t kMaxRefusalBytes = 768 * kKiB;
 constexpr int kMaxSlowHosts = 256;
 
 bool has_stalled(const DrainState& state) {
@@ -69,10 +70,32 @@ std::vector<const proto::GuestRecord*> uncommitted(const DrainState& state) {
   return guests;
 }
 
+// A domain that `virsh migrate` brings back has to leave again, and counts once more.
+size_t count_returns(const DrainState& state) {
+  Names moved;
+  size_t returns = 0;
+  for (const std::string& name : state.cluster.records.moves_of(state.id())) {
+    const proto::MoveRecord& move = *state.cluster.ledger.moves.find(name);
+    if (move.outcome() != proto::MoveRecord::COMMITTED) continue;
+    const bool is_first = moved.insert(move.guest()).second;
+    const proto::GuestRecord* guest = state.cluster.ledger.guests.find(move.guest());
+    returns += !is_first || (guest != nullptr && state.cluster.records.evicts(
+                                                     state.record, move.guest(), guest->owner()));
+  }
+  return returns;
+}
+
 void add_guests(const DrainState& state, api::Drain& progress) {
   auto& totals = *progress.mutable_moves();
   std::vector<api::Straggler> stragglers;
   size_t refusal_bytes = 0;
+  const auto refuse = [&](api::Straggler refusal) {
+    totals.set_refused(totals.refused() + 1);
+    refusal_bytes += refusal.ByteSizeLong();
+    if (totals.refused() <= kMaxRefusals && refusal_bytes <= kMaxRefusalBytes) {
+      *progress.add_refusals() = std::move(refusal);
+    }
+  };
   for (const auto& [name, entry] : state.guests) {
     if (entry.stage == Stage::kGone || state.cluster.records.uncommitted().contains(name)) continue;
     api::Straggler straggler = describe(state, entry);
@@ -82,29 +105,28 @@ void add_guests(const DrainState& state, api::Drain& progress) {
                             straggler.reason());
     }
     if (!refusal.empty()) {
-      totals.set_refused(totals.refused() + 1);
       // Hosts write these texts, and they go into the drain's record.
-      const bool is_over = (refusal_bytes += refusal.size()) > kWholeRefusalBytes;
+      const bool is_over = refusal_bytes + refusal.size() > kWholeRefusalBytes;
       straggler.set_reason(is_over ? excerpt(refusal) : refusal);
-      if (totals.refused() <= kMaxRefusals) *progress.add_refusals() = std::move(straggler);
+      refuse(std::move(straggler));
     } else if (entry.stage == Stage::kMoving || !straggler.reason().empty()) {
       stragglers.push_back(std::move(straggler));
     }
   }
-  totals.set_guests(state.guests.size());
+  totals.set_guests(state.guests.size() + count_returns(state));
   totals.set_moving(state.moving.size());
   totals.set_waiting(state.guests.size() - state.count(Stage::kGone) - state.moving.size() -
                      totals.refused());
   for (const proto::GuestRecord* guest : uncommitted(state)) {
-    if (!is_commit_overdue(*guest, state.record)) {
+    if (!is_commit_overdue(state.cluster, *guest, state.record)) {
       totals.set_moving(totals.moving() + (guest->uncommitted().move().gang() == state.id()));
       continue;
     }
-    totals.set_refused(totals.refused() + 1);
-    api::Straggler& refusal = *progress.add_refusals();
+    api::Straggler refusal;
     refusal.set_guest(guest->definition().name());
     refusal.set_source(guest->uncommitted().move().source());
     refusal.set_reason(describe_uncommitted(state.cluster, *guest));
+    refuse(std::move(refusal));
   }
   std::ranges::stable_sort(stragglers, std::greater(), [](const api::Straggler& straggler) {
     return std::pair(!straggler.reason().empty(), straggler.seconds());
@@ -158,7 +180,7 @@ std::string blocked_on(const DrainState& state) {
   if (state.withdrawing > 0) return "the store, to withdraw an order";
   bool refusing = false;
   for (const proto::GuestRecord* guest : uncommitted(state)) {
-    refusing = is_commit_overdue(*guest, state.record);
+    refusing = is_commit_overdue(state.cluster, *guest, state.record);
     if (refusing) continue;
     return fmt::format("{}: {}", guest->definition().name(),
                        awaited_by_commit(state.cluster, *guest));

@@ -2,8 +2,6 @@
 
 #include <cmath>
 
-#include "control/drain/safety.h"
-
 namespace gangway::control {
 namespace {
 
@@ -57,9 +55,15 @@ void add_moves(const Records& records, api::Drain& progress) {
     const proto::MoveRecord& move = *records.ledger.moves.find(name);
     const proto::MoveStats& stats = move.stats();
     add(*progress.mutable_pages(), stats.pages());
+    const size_t earlier = pauses.size();
     if (stats.pause_us() > 0) pauses.push_back(stats.pause_us());
     pauses.insert(pauses.end(), stats.cancelled_pause_us().begin(),
                   stats.cancelled_pause_us().end());
+    const uint64_t limit =
+        stats.max_pause_us() > 0 ? stats.max_pause_us() : progress.max_pause_us();
+    totals.set_pauses_over_limit(totals.pauses_over_limit() +
+                                 std::count_if(pauses.begin() + earlier, pauses.end(),
+                                               [&](uint64_t us) { return us > limit; }));
     totals.set_pauses_cancelled(totals.pauses_cancelled() + stats.cancelled_pause_us_size());
     progress.set_worst_slowdown(std::max(progress.worst_slowdown(), stats.slowdown()));
     const proto::PauseStats& pause = stats.pause();
@@ -129,12 +133,13 @@ api::Drain summarise(const Records& records, const proto::DrainRecord& drain) {
   return progress;
 }
 
-api::Drain final_progress(const ClusterView& cluster, const proto::DrainRecord& drain) {
+api::Drain final_progress(const ClusterView& cluster, const proto::DrainRecord& drain,
+                          const SafetyEvidence& evidence) {
   api::Drain progress;
   if (!progress.ParseFromString(drain.summary())) {
     throw Error(Error::kCorrupt, "the summary of drain {} is unreadable", drain.gang().id());
   }
-  std::string reason = why_not_safe(cluster, drain);
+  std::string reason = why_not_safe(cluster, drain, evidence);
   // Only the transaction that closes a drain shuts out the writes that are still on their way.
   if (reason.empty() && !progress.safe_to_switch_off()) {
     reason = progress.not_safe_because().empty() ? "this drain did not empty it"

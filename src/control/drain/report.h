@@ -1,6 +1,6 @@
 #pragma once
 
-#include "control/cluster_view.h"
+#include "control/drain/safety.h"
 #include "proto/api.pb.h"
 
 namespace gangway::control {
@@ -10,7 +10,8 @@ namespace gangway::control {
 api::Drain summarise(const Records& records, const proto::DrainRecord& drain);
 
 // The progress that was stored when it finished, and whether its places are still safe.
-api::Drain final_progress(const ClusterView& cluster, const proto::DrainRecord& drain);
+api::Drain final_progress(const ClusterView& cluster, const proto::DrainRecord& drain,
+                          const SafetyEvidence& evidence);
 
 api::Report make_report(const Records& records, api::Drain progress);
 

@@ -4,15 +4,35 @@
 
 namespace gangway::control {
 
-std::string why_not_safe(const ClusterView& cluster, const proto::DrainRecord& drain) {
-  std::string reason = why_not_emptied(cluster.records, drain);
-  if (reason.empty()) reason = cluster.libvirt.why_in_use(drain);
-  return reason.empty() ? cluster.quorum.why_needed(drain) : reason;
+Task<SafetyEvidence> gather_evidence(ClusterView& cluster, std::vector<proto::DrainRecord> drains) {
+  SafetyEvidence evidence{.asked = now()};
+  Names hosts;
+  for (const auto& drain : drains) hosts.merge(cluster.records.hosts_in(drain));
+  co_await cluster.libvirt.list_domains(hosts, evidence.asked);
+  const auto probe = [&](std::string host) -> Task<> {
+    if (co_await cluster.is_off_now(host)) evidence.off.insert(host);
+  };
+  TaskGroup probes;
+  for (const std::string& host : cluster.libvirt.silent(hosts, evidence.asked)) {
+    probes.start(probe(host));
+  }
+  co_await probes.join();
+  for (const auto& drain : drains) co_await cluster.quorum.refresh_for(drain, evidence.asked);
+  co_return evidence;
 }
 
-std::string why_libvirt_is_not_empty(const ClusterView& cluster, const proto::DrainRecord& drain) {
-  for (const std::string& host : cluster.libvirt.silent(drain)) {
-    if (cluster.is_known_off(host)) continue;
+std::string why_not_safe(const ClusterView& cluster, const proto::DrainRecord& drain,
+                         const SafetyEvidence& evidence) {
+  std::string reason = why_not_emptied(cluster.records, drain);
+  if (reason.empty()) reason = why_libvirt_is_not_empty(cluster, drain, evidence);
+  return reason.empty() ? cluster.quorum.why_needed(drain, evidence.asked) : reason;
+}
+
+std::string why_libvirt_is_not_empty(const ClusterView& cluster, const proto::DrainRecord& drain,
+                                     const SafetyEvidence& evidence) {
+  const Names hosts = cluster.records.hosts_in(drain);
+  for (const std::string& host : cluster.libvirt.silent(hosts, evidence.asked)) {
+    if (evidence.off.contains(host)) continue;
     return fmt::format(
         "libvirt on {0} could not be asked what it runs; if that host has lost power, run `gangway "
         "host confirm-off {0}`",

@@ -4,14 +4,24 @@
 
 namespace gangway::control {
 
-// Returns why a drain's racks and hosts may not be switched off now, or an empty text if they may.
-// Every "safe to switch off" comes from here, so the caller must have confirmed the records with
-// the store, and refreshed `cluster.quorum` and the lists of `cluster.libvirt`.
-std::string why_not_safe(const ClusterView& cluster, const proto::DrainRecord& drain);
+// What was asked for one answer. The hosts' lists of domains and the store's roll call are kept by
+// `cluster`, and count only if they are no older than `asked`. So with no evidence, a place that
+// has a libvirt or a control host is not safe.
+struct SafetyEvidence {
+  Time asked = Time::max();
+  Names off;  // hosts that gave no list, and have been found to be off
+};
+Task<SafetyEvidence> gather_evidence(ClusterView& cluster, std::vector<proto::DrainRecord> drains);
 
-// Every libvirt must say that it is empty as the drain closes. Later, silence is no reason, since
-// the hosts may have been switched off.
-std::string why_libvirt_is_not_empty(const ClusterView& cluster, const proto::DrainRecord& drain);
+// Returns why a drain's racks and hosts may not be switched off now, or an empty text if they may.
+// Every "safe to switch off" comes from here. The caller must have confirmed the records with the
+// store after it gathered the evidence.
+std::string why_not_safe(const ClusterView& cluster, const proto::DrainRecord& drain,
+                         const SafetyEvidence& evidence);
+
+// The part of that which is about libvirt. Silence is not "no domain".
+std::string why_libvirt_is_not_empty(const ClusterView& cluster, const proto::DrainRecord& drain,
+                                     const SafetyEvidence& evidence);
 
 // The part of that which is about guests and their images.
 std::string why_not_emptied(const Records& records, const proto::DrainRecord& drain);

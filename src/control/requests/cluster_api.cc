@@ -81,6 +81,7 @@ Task<api::CordonResult> ClusterApi::cordon(api::Cordon request, std::string acto
     throw Error(Error::kInvalid, "say whether `cordoned` is true or false");
   for (const auto& place : request.places()) {
     check_place(records_, place);
+    ledger_.places.require_readable(place);
     if (request.cordoned()) continue;
     check_not_draining(records_, place);
     const std::string& rack = records_.rack_of(place);
@@ -191,6 +192,7 @@ Task<proto::GroupRecord> ClusterApi::update_group(api::UpdateGroup request, std:
     records_.groups.put(transaction, name, records_.groups.revision(name), group);
     return Event{actor, "group", name, "", describe(group)};
   });
+  co_await reconciler->await_new_rules();
   co_return group;
 }
 
@@ -211,6 +213,15 @@ api::GroupList ClusterApi::list_groups() {
   return list;
 }
 
+Task<api::Status> ClusterApi::confirmed_status() {
+  api::Status confirmed = co_await status();
+  if (!confirmed.unconfirmed()) co_return confirmed;
+  co_await coordinator_.confirmed_reconciler();
+  confirmed = co_await status();
+  confirmed.set_unconfirmed(false);  // its records are no older than this call
+  co_return confirmed;
+}
+
 Task<api::Status> ClusterApi::status() {
   const auto reconciler = coordinator_.reconciler();
   LeaderTerm& term = reconciler->cluster.term;
@@ -221,7 +232,7 @@ Task<api::Status> ClusterApi::status() {
     term.wake();
   });
   api::Status status;
-  for (const auto& health : co_await ledger_.etcd.health()) {
+  for (const auto& health : co_await ledger_.etcd.roll_call()) {
     api::StoreMember& member = *status.add_store();
     member.set_name(health.name);
     member.set_address(health.address);

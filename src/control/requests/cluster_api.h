@@ -19,7 +19,8 @@ class ClusterApi {
   Task<> delete_group(std::string name, std::string actor);
   api::GroupList list_groups();
 
-  Task<api::Status> status();  // answers without the store too, and then says so
+  Task<api::Status> confirmed_status();  // throws where the next would be `unconfirmed`
+  Task<api::Status> status();            // answers without the store too, and then says so
   api::EventList list_events(const api::ListEvents& request);
 
  private:

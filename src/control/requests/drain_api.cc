@@ -1,8 +1,9 @@
 #include "control/requests/drain_api.h"
 
+#include <ranges>
+
 #include "control/drain/dry_run.h"
 #include "control/drain/report.h"
-#include "control/drain/safety.h"
 #include "control/reconciler.h"
 #include "control/requests/drain_request.h"
 #include "ledger/server/disputes.h"
@@ -19,11 +20,11 @@ bool may_say(const ledger::Ledger& ledger, const api::Drain& progress) {
   return !progress.safe_to_switch_off() || !ledger::is_on_probation(ledger);
 }
 
-void check_store_survives(const ClusterView& cluster, const proto::DrainRecord& drain) {
-  const std::string reason = cluster.quorum.why_needed(drain);
+void check_store_survives(const ClusterView& cluster, const proto::DrainRecord& drain, Time asked) {
+  const std::string reason = cluster.quorum.why_needed(drain, asked);
   if (reason.empty()) return;
   throw Error(Error::kConflict,
-              "{} could not be switched off: {}; drain fewer members of the store at a time",
+              "{} could not be switched off: {}; drain fewer control hosts at a time",
               listed(drain.places()), reason);
 }
 
@@ -64,29 +65,48 @@ std::string apply_update(proto::DrainRecord& drain, const api::UpdateDrain& requ
 
 }  // namespace
 
-Task<> DrainApi::refresh_quorum(std::string drain) {
+Task<SafetyEvidence> DrainApi::ask_about(std::string drain) {
   const auto reconciler = coordinator_.reconciler();
-  const Time asked = now();
-  std::vector<proto::DrainRecord> finished;
-  for (const auto& [id, stored] : ledger_.drains.all()) {
-    if ((drain.empty() || id == drain) && stored.record.state() == State::FINISHED)
-      finished.emplace_back().mutable_places()->CopyFrom(stored.record.places());
-  }
-  for (const auto& each : finished) {
-    co_await reconciler->cluster.quorum.refresh_for(each, asked);
-    if (why_not_emptied(records_, each).empty()) {
-      co_await reconciler->cluster.libvirt.list_domains(each, asked);
+  const auto emptied = [&] {
+    std::map<std::string, proto::DrainRecord> found;
+    for (const auto& [id, stored] : ledger_.drains.all()) {
+      if ((drain.empty() || id == drain) && stored.record.state() == State::FINISHED &&
+          why_not_emptied(records_, stored.record).empty()) {
+        found[id].mutable_places()->CopyFrom(stored.record.places());
+      }
     }
+    return found;
+  };
+  // A drain that ends meanwhile would be left without evidence.
+  for (;;) {
+    const auto asked = emptied();
+    const auto places = std::views::values(asked);
+    const SafetyEvidence evidence =
+        co_await gather_evidence(reconciler->cluster, {places.begin(), places.end()});
+    co_await coordinator_.catch_up();
+    if (reconciler != coordinator_.reconciler()) throw not_leader();
+    const auto judged = emptied();
+    if (std::ranges::includes(std::views::keys(asked), std::views::keys(judged)))
+      co_return evidence;
   }
 }
 
 Task<api::Drain> DrainApi::confirmed_progress(std::string drain) {
   for (;; co_await sleep(kProbationPollInterval)) {
-    co_await refresh_quorum(drain);
-    co_await coordinator_.catch_up();
-    const api::Drain progress = coordinator_.reconciler()->progress(drain);
+    const SafetyEvidence evidence = co_await ask_about(drain);
+    const api::Drain progress = coordinator_.reconciler()->progress(drain, evidence);
     if (may_say(ledger_, progress)) co_return progress;
   }
+}
+
+Task<api::DrainList> DrainApi::confirmed_list() {
+  const api::DrainList list = list_drains(co_await ask_about(""));
+  for (const api::Drain& drain : list.drains()) check_may_say(drain);
+  co_return list;
+}
+
+Task<api::Report> DrainApi::confirmed_report(std::string drain) {
+  co_return report(drain, co_await ask_about(drain));
 }
 
 void DrainApi::check_may_say(const api::Drain& progress) const {
@@ -98,9 +118,16 @@ Task<api::Drain> DrainApi::start_drain(api::DrainRequest request, std::string ac
   const auto reconciler = co_await coordinator_.confirmed_reconciler();
   LeaderTerm& term = reconciler->cluster.term;
   proto::DrainRecord drain = draft_drain(records_, reconciler->cluster.settings, request);
-  co_await reconciler->cluster.quorum.refresh_for(drain);
+  const Time asked = now();
+  co_await reconciler->cluster.quorum.refresh_for(drain, asked);
   if (request.deadline_seconds() > 0 && same_drain(records_, drain) == nullptr) {
     const api::Plan plan = co_await plan_drain(request);
+    if (!plan.deadline_obstacle().empty()) {
+      throw Error(Error::kConflict,
+                  "the drain would take about {}, and no cap of its own makes that {}: {}",
+                  format_duration(from_seconds(plan.seconds())),
+                  format_duration(from_seconds(plan.deadline_seconds())), plan.deadline_obstacle());
+    }
     if (!plan.meets_deadline()) {
       throw Error(Error::kConflict, "at {} the drain would take about {}; {} needs a cap of {}",
                   format_bit_rate(plan.cap_bits_per_second()),
@@ -111,24 +138,29 @@ Task<api::Drain> DrainApi::start_drain(api::DrainRequest request, std::string ac
   }
   drain.set_started_by(actor);
   drain.set_started_unix_ms(unix_ms());
-  drain.set_started_after(ledger_.cache.revision());
   drain.set_coordinator_term(term.number());
 
   const auto permit = co_await reconciler->one_change.acquire();
+  drain.set_started_after(ledger_.cache.revision());
   std::string id = drain.gang().id();
   co_await term.change([&](etcd::Transaction& transaction) -> std::optional<Event> {
-    if (ledger_.drains.find(id) != nullptr) return {};
-    if (const auto* same = same_drain(records_, drain)) {
-      id = same->gang().id();
-      return {};
-    }
-    check_store_survives(reconciler->cluster, drain);
-    ledger_.drains.put(transaction, id, 0, drain);
+    if (ledger_.drains.find(drain.gang().id()) != nullptr) return {};
+    const auto* same = same_drain(records_, drain);
+    if (same != nullptr) check_may_join(*same, request);
+    if (same == nullptr) check_store_survives(reconciler->cluster, drain, asked);
+    // The names of a request that joins are cordoned too, since each cordon is lifted by its name.
     for (const auto& place : drain.places()) {
       proto::PlaceRecord record = records_.place(place);
+      if (same != nullptr && record.cordoned()) continue;
       record.set_cordoned(true);
       ledger_.places.put(transaction, place, ledger_.places.revision(place), record);
     }
+    if (same != nullptr) {
+      id = same->gang().id();
+      return Event{actor, "cordon", listed(drain.places()), id, "takes no more guests"};
+    }
+    id = drain.gang().id();
+    ledger_.drains.put(transaction, id, 0, drain);
     return Event{actor, "drain", listed(drain.places()), id,
                  "started, with a cap of " + format_bit_rate(drain.cap_bits_per_second())};
   });
@@ -141,8 +173,9 @@ Task<api::Plan> DrainApi::plan_drain(api::DrainRequest request) {
   ClusterView& cluster = reconciler->cluster;
   const proto::DrainRecord drain = draft_drain(records_, reconciler->cluster.settings, request);
   co_await cluster.term.until([&] { return cluster.racks.all_polled(); }, RackLinks::kTimeout);
-  co_await cluster.quorum.refresh_for(drain);
-  check_store_survives(cluster, drain);
+  const Time asked = now();
+  co_await cluster.quorum.refresh_for(drain, asked);
+  check_store_survives(cluster, drain, asked);
   const auto* same = same_drain(records_, drain);
   OtherDrains others = reconciler->other_drains(same != nullptr ? same->gang().id() : "");
   co_return co_await dry_run(cluster, drain, std::move(others), request.deadline_seconds());
@@ -173,19 +206,20 @@ Task<api::Drain> DrainApi::update_drain(api::UpdateDrain request, std::string ac
   co_return co_await confirmed_progress(request.id());
 }
 
-api::DrainList DrainApi::list_drains() {
+api::DrainList DrainApi::list_drains(const SafetyEvidence& evidence) {
   const auto reconciler = coordinator_.reconciler();
+  // The store's revisions give the order. Clocks may have been set back.
+  std::set<std::pair<int64_t, std::string>> drains;
+  for (const auto& [id, drain] : ledger_.drains.all()) {
+    drains.emplace(drain.record.started_after(), id);
+  }
   api::DrainList list;
-  for (const auto& [id, drain] : ledger_.drains.all())
-    *list.add_drains() = reconciler->progress(id);
-  std::sort(
-      list.mutable_drains()->pointer_begin(), list.mutable_drains()->pointer_end(),
-      [](const auto* a, const auto* b) { return a->started_unix_ms() < b->started_unix_ms(); });
+  for (const auto& [revision, id] : drains) *list.add_drains() = reconciler->progress(id, evidence);
   return list;
 }
 
-api::Report DrainApi::report(const std::string& drain) {
-  const api::Drain progress = coordinator_.reconciler()->progress(drain);
+api::Report DrainApi::report(const std::string& drain, const SafetyEvidence& evidence) {
+  const api::Drain progress = coordinator_.reconciler()->progress(drain, evidence);
   check_may_say(progress);
   return make_report(records_, progress);
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "control/coordinator.h"
+#include "control/drain/safety.h"
 
 namespace gangway::control {
 
@@ -15,18 +16,19 @@ class DrainApi {
   Task<api::Plan> plan_drain(api::DrainRequest request);
   Task<api::Drain> watch_drain(api::WatchDrain request);
   Task<api::Drain> update_drain(api::UpdateDrain request, std::string actor);
-  // Asks the store's members whether they vote, if that decides whether this drain (or any, if none
-  // is named) is safe. Call it before the next two. A Task does so itself.
-  Task<> refresh_quorum(std::string drain = "");
-  api::DrainList list_drains();  // pass each to check_may_say() before a client sees it
-  api::Report report(const std::string& drain);
-  // A backup of the store calls a place safe that has guests again, until hosts dispute it. Throws
-  // Error::kUnknown if the drain is called safe before they have had the time. A Task waits
-  // instead.
-  void check_may_say(const api::Drain& progress) const;
+  // These two call a place safe only on evidence that they have gathered themselves.
+  Task<api::DrainList> confirmed_list();
+  Task<api::Report> confirmed_report(std::string drain);
+  // These two ask nobody, and are for metrics. Without evidence, they may call a safe place unsafe.
+  api::DrainList list_drains(const SafetyEvidence& evidence = {});
+  api::Report report(const std::string& drain, const SafetyEvidence& evidence = {});
 
  private:
+  Task<SafetyEvidence> ask_about(std::string drain);  // or about all, if that is empty
   Task<api::Drain> confirmed_progress(std::string drain);
+  // A backup of the store calls a place safe that has guests again, until hosts dispute it. Throws
+  // Error::kUnknown if the drain is called safe before they have had the time.
+  void check_may_say(const api::Drain& progress) const;
 
   Coordinator& coordinator_;
   Records& records_ = coordinator_.records();

@@ -126,6 +126,33 @@ proto::DrainRecord draft_trial(const Records& records, const Settings& settings,
   return drain;
 }
 
+void check_may_join(const proto::DrainRecord& open, const api::DrainRequest& request) {
+  const proto::Gang& gang = open.gang();
+  const auto refuse = [&](const std::string& what, std::string_view remedy) {
+    throw Error(Error::kConflict,
+                "drain {0} is emptying that already, {1}; run `gangway drains {2} {0}`, or leave "
+                "that option out",
+                gang.id(), what, remedy);
+  };
+  if (request.has_cap_bits_per_second() &&
+      request.cap_bits_per_second() < open.cap_bits_per_second()) {
+    refuse("at a cap of " + format_bit_rate(open.cap_bits_per_second()), "set-cap");
+  }
+  if (request.has_cpu_cores() &&
+      (gang.cpu_cores() == 0 || request.cpu_cores() < gang.cpu_cores())) {
+    refuse("with another limit on the CPU", "set-cpu");
+  }
+  if (request.has_max_pause_us() && request.max_pause_us() < gang.max_pause_us()) {
+    refuse("with pauses of up to " + format_duration(gang.max_pause_us() * 1us), "cancel");
+  }
+  if (request.verify_full() && !gang.verify_full()) refuse("without --verify full", "cancel");
+  if (request.dedup() > gang.dedup()) refuse("with more deduplication", "cancel");
+  const auto is_allowed = [&](const std::string& rack) { return has(request.to(), rack); };
+  if (!request.to().empty() && (open.to().empty() || !std::ranges::all_of(open.to(), is_allowed))) {
+    refuse("into other racks too", "cancel");
+  }
+}
+
 const proto::DrainRecord* same_drain(const Records& records, const proto::DrainRecord& draft) {
   const Names hosts = records.hosts_in(draft);
   for (const auto& id : records.open_drains()) {

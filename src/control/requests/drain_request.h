@@ -24,5 +24,7 @@ void check_place(const Records& records, const std::string& place);
 // The same as draft_drain(), for one move of a trial.
 proto::DrainRecord draft_trial(const Records& records, const Settings& settings,
                                const proto::DrainRecord::Trial& trial, Duration max_pause);
+// Throws Error::kConflict if the request sets a limit that the open drain does not keep.
+void check_may_join(const proto::DrainRecord& open, const api::DrainRequest& request);
 
 }  // namespace gangway::control

@@ -19,6 +19,8 @@ namespace {
 using State = proto::GuestRecord;
 
 constexpr Duration kGuestTimeout = 60s;
+constexpr Duration kJoinWait = 10s;
+constexpr Duration kLabelWait = 30s;
 constexpr size_t kGuestsPerTransaction = 30;  // each may take four keys
 constexpr size_t kMaxDefinitionBytes = 16 * kKiB;
 constexpr uint64_t kMaxPages = std::numeric_limits<PageNumber>::max();
@@ -62,6 +64,10 @@ std::string host_for(const ClusterView& cluster, const api::NewVm& vm) {
     }
     if (records.cordoned(vm.host())) {
       throw Error(Error::kConflict, "{} is cordoned, so {} cannot go there", vm.host(),
+                  guest.name());
+    }
+    if (!cluster.racks.live(vm.host())) {
+      throw Error(Error::kConflict, "{} does not answer, so {} cannot go there", vm.host(),
                   guest.name());
     }
     if (cluster.fits(guest, vm.host())) return vm.host();
@@ -135,6 +141,23 @@ proto::LabelDomain check_labels(const proto::GuestRecord& guest, const api::Labe
   return labels;
 }
 
+bool has_labels(const proto::GuestRecord* guest, const proto::LabelDomain& labels) {
+  if (guest == nullptr) return false;
+  const proto::GuestDefinition& has = guest->definition();
+  return (!labels.has_tenant() || has.tenant() == labels.tenant()) &&
+         (!labels.has_isolated() || has.isolated() == labels.isolated()) &&
+         (!labels.has_group() || has.group() == labels.group());
+}
+
+// Whether a request to reboot a running guest may be the repetition of one that has taken effect.
+bool was_just_rebooted(const Records& records, const std::string& guest) {
+  if (records.ledger.guests.find(guest)->starting() == State::BOOTING) return true;
+  for (const auto& [name, event] : records.events.all() | std::views::reverse) {
+    if (event.record.subject() == guest) return event.record.kind() == kRebooted;
+  }
+  return false;
+}
+
 ledger::Effect deletion_of(const proto::GuestRecord& guest) {
   if (guest.definition().has_libvirt() && !ledger::is_down(guest) &&
       guest.state() != State::DELETING && guest.restart().failure().empty()) {
@@ -185,6 +208,13 @@ Task<api::VmList> GuestApi::create_vms(api::CreateVms request, std::string actor
   const auto reconciler = co_await coordinator_.confirmed_reconciler();
   ClusterView& cluster = reconciler->cluster;
   co_await cluster.term.until([&] { return cluster.racks.all_polled(); }, RackLinks::kTimeout);
+  // A host that has only just registered is about to join its rack.
+  const auto is_settled = [&](const api::NewVm& vm) {
+    return records_.rack_of(vm.host()).empty() || cluster.racks.live(vm.host()) ||
+           ledger_.guests.find(vm.definition().name()) != nullptr;
+  };
+  co_await cluster.term.until([&] { return std::ranges::all_of(request.vms(), is_settled); },
+                              kJoinWait);
   auto pass = co_await reconciler->one_change.acquire();
 
   // Room is found for all before any is created; first for those that have no choice of host.
@@ -230,6 +260,10 @@ Task<api::VmList> GuestApi::create_vms(api::CreateVms request, std::string actor
 Task<api::VmList> GuestApi::delete_vms(api::VmNames request, std::string actor) {
   const auto reconciler = co_await coordinator_.confirmed_reconciler();
   const Names names(request.names().begin(), request.names().end());
+  for (const auto& name : names) {  // so that a refusal leaves the earlier batches alone too
+    ledger_.guests.require_readable(name);
+    if (const auto* guest = ledger_.guests.find(name)) deletion_of(*guest);
+  }
   co_await change_each(reconciler->cluster, names, {.actor = actor, .kind = "delete"},
                        [](const std::string&, const proto::GuestRecord* guest) {
                          return guest ? deletion_of(*guest) : ledger::Effect();
@@ -243,11 +277,13 @@ Task<api::VmList> GuestApi::reboot_vms(api::VmNames request, std::string actor) 
   for (const auto& name : names) {
     const auto state = existing(ledger_, name).state();
     if (state == State::FAILED || state == State::STOPPED || state == State::BOOTING) continue;
+    if (state == State::RUNNING && was_just_rebooted(records_, name)) continue;
     throw Error(Error::kConflict, "{} is {}; only a failed guest can be rebooted, or a stopped one",
                 name, state_name(state));
   }
   for (const auto& name : names) {
     const proto::GuestRecord& known = existing(ledger_, name);
+    if (known.state() == State::RUNNING) continue;
     if (known.state() != State::FAILED || known.definition().has_libvirt()) {
       co_await reconciler->recovery.insist(name, actor);
       continue;
@@ -280,9 +316,17 @@ Task<api::VmList> GuestApi::label_vm(api::LabelVm request, std::string actor) {
   const auto reconciler = co_await coordinator_.confirmed_reconciler();
   const proto::GuestRecord& guest = existing(ledger_, request.name());
   const proto::LabelDomain labels = check_labels(guest, request);
-  const proto::HostRecord host = *ledger_.hosts.find(guest.owner());
+  ledger_.hosts.require_readable(guest.owner());
+  const proto::HostRecord host = value_at(ledger_.hosts.all(), guest.owner()).record;
   const auto connection = co_await reconciler->cluster.network.shared(host.name(), host.address());
   co_await connection->call<proto::Done>(labels, kGuestTimeout);
+  // Drains go by the record, and the domain may have left that host unnoticed.
+  const auto is_applied = [&] { return has_labels(ledger_.guests.find(request.name()), labels); };
+  if (!co_await reconciler->cluster.term.until(is_applied, kLabelWait)) {
+    throw Error(Error::kConflict,
+                "{} has not reported the labels of {}; see `gangway vm list`, and try again",
+                host.name(), request.name());
+  }
   reconciler->cluster.term.announce({.actor = actor,
                                      .kind = "label",
                                      .subject = request.name(),

@@ -3,8 +3,6 @@ each opens a connection. None is ever closed, and each keeps about 140 kB. Here 
 once, for half a second, and the daemon then rests.
 """
 
-# Open: expected to fail until this defect is fixed.
-
 import os
 import subprocess
 import time

@@ -4,8 +4,6 @@ The domain has just left its host by `virsh migrate`, and that host has not been
 the ledger yet.
 """
 
-# Open: expected to fail until this defect is fixed.
-
 import subprocess
 import sys
 import time

@@ -2,8 +2,6 @@
 repeated `vm reboot` fails with 409.
 """
 
-# Open: expected to fail until this defect is fixed.
-
 from common import lab_up
 from harness import scenario, vms
 from steps import judge, last_line

@@ -4,8 +4,6 @@ behind. `drains watch` and the web page, which go by the latest drain, say "Safe
 With `control` the clocks are right throughout.
 """
 
-# Open: expected to fail until this defect is fixed.
-
 import time
 
 from common import lab_up

@@ -4,8 +4,6 @@ shows three healthy members, and calls one of their machines safe to switch off.
 the cluster has had three from the start.
 """
 
-# Open: expected to fail until this defect is fixed.
-
 import time
 
 from ops import CONTROL, Site, WITH_TRIGGER, judge, within

@@ -3,8 +3,6 @@ With `leader` the disk is that of etcd's leader. With `control` that member is s
 instead, and the drain is rightly refused.
 """
 
-# Open: expected to fail until this defect is fixed.
-
 import contextlib
 import sys
 import time

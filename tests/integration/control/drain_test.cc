@@ -83,15 +83,6 @@ TEST_F(DrainTest, RefusesBadInput) {
   });
 }
 
-TEST_F(DrainTest, RefusesToTakeAwayTheStoresMajority) {
-  settings_.store_members = {
-      {"r1-h01", "10.0.0.1:1"}, {"r1-h02", "10.0.0.2:1"}, {"c", "10.0.0.3:1"}};
-  test([&]() -> Task<> {
-    EXPECT_EQ(co_await failure_of(start(request("r1"))), Error::kConflict);
-    EXPECT_EQ((co_await drain("r1-h01")).result(), DrainRecord::DRAINED);
-  });
-}
-
 TEST_F(DrainTest, ADeadlineIsJudgedBeforeAnythingMoves) {
   test([&]() -> Task<> {
     api::DrainRequest slow = request("r1");

@@ -100,7 +100,7 @@ class CoordinatorTest : public testing::Test {
     co_await eventually([&] {
       return control_->ledger.drains.find(drain.id())->state() == proto::DrainRecord::FINISHED;
     });
-    co_return drain_api().report(drain.id()).drain();
+    co_return (co_await drain_api().confirmed_report(drain.id())).drain();
   }
   Task<api::Drain> drain(const std::string& place, const std::string& to = "") {
     co_return co_await finish(co_await start(request(place, to)));
@@ -137,7 +137,7 @@ class CoordinatorTest : public testing::Test {
     return std::ranges::count(list.events(), kind, &proto::EventRecord::kind);
   }
 
-  Settings settings_{.default_cap = kDefaultCap};
+  Settings settings_{.default_cap = kDefaultCap, .rack = "outside"};
   StoreCluster store_;
   SimulatedRacks* racks_ = nullptr;
   ControlHost* control_ = nullptr;

@@ -13,13 +13,19 @@ class StoreQuorumTest : public CoordinatorTest {
  protected:
   StoreQuorumTest() : CoordinatorTest(3) { settings_.store_members = store_.members(); }
 
-  Task<> add_hosts() {
+  Task<> add_hosts(std::string rack = "") {
     for (const std::string name : {"c1", "c2"}) {
       proto::HostRecord host;
       host.set_name(name);
-      host.set_rack("rack-" + name);
+      host.set_rack(rack.empty() ? "rack-" + name : rack);
       co_await store_.put(control_->ledger.hosts.key(name), host.SerializeAsString());
     }
+  }
+  Task<> put_control_host(std::string name, std::string rack) {
+    proto::ControlSettings control;
+    control.set_address(store_.address(21001));  // where nothing listens
+    control.set_rack(rack);
+    co_await store_.put(coordinator().records().settings.key(name), control.SerializeAsString());
   }
   Task<> expect_refusal(std::string rack) {
     EXPECT_EQ(co_await failure_of(drain_api().plan_drain(request(rack))), Error::kConflict);
@@ -47,6 +53,14 @@ TEST_F(StoreQuorumTest, AMemberThatWasCalledSafeIsNotCountedOnUntilItIsUncordone
   });
 }
 
+TEST_F(StoreQuorumTest, RefusesToTakeAwayTheStoresMajority) {
+  test([&]() -> Task<> {
+    co_await add_hosts("both");
+    co_await expect_refusal("both");
+    EXPECT_EQ((co_await drain("c1")).result(), proto::DrainRecord::DRAINED);
+  });
+}
+
 TEST_F(StoreQuorumTest, AMemberThatIsDownIsNotCountedOn) {
   test([&]() -> Task<> {
     co_await add_hosts();
@@ -69,6 +83,36 @@ TEST_F(StoreQuorumTest, SafeIsTakenBackWhileAnotherMemberIsDown) {
     store_.start(2);
     co_await store_.healthy(3);
     EXPECT_TRUE((co_await ask_again(done)).safe_to_switch_off());
+  });
+}
+
+TEST_F(StoreQuorumTest, AMemberIsInTheRackThatItsControlHostNames) {
+  test([&]() -> Task<> {
+    co_await put_control_host("c1", "r2");
+    co_await put_control_host("c2", "r3");
+    co_await eventually([&] { return coordinator().records().settings.all().size() == 3; });
+    EXPECT_TRUE((co_await drain("r2")).safe_to_switch_off());
+    co_await expect_refusal("r3");
+    EXPECT_TRUE((co_await drain("r3-h01")).safe_to_switch_off());
+  });
+}
+
+TEST_F(StoreQuorumTest, AMemberThatNamesNoRackMayBeInAny) {
+  test([&]() -> Task<> {
+    co_await put_control_host("c1", "");
+    co_await put_control_host("c2", "");
+    EXPECT_TRUE((co_await drain("r2")).safe_to_switch_off());
+    co_await expect_refusal("r3");
+  });
+}
+
+TEST_F(StoreQuorumTest, TheRackOfTheLastControlDaemonThatAnswersIsNeeded) {
+  settings_.rack = "r3";
+  test([&]() -> Task<> {
+    co_await put_control_host("c1", "elsewhere");
+    co_await put_control_host("c2", "elsewhere");
+    co_await eventually([&] { return coordinator().records().settings.all().size() == 3; });
+    co_await expect_refusal("r3");
   });
 }
 

@@ -1,14 +1,19 @@
 #include "guest/process/remote_userfaultfd.h"
 
 #include <gmock/gmock.h>
+#include <linux/filter.h>
+#include <linux/seccomp.h>
 #include <poll.h>
+#include <sys/ioctl.h>
 #include <sys/mman.h>
+#include <sys/prctl.h>
 #include <sys/syscall.h>
 #include <sys/time.h>
 #include <sys/wait.h>
 
 #include <atomic>
 #include <csignal>
+#include <future>
 
 #include "guest/process/procfs.h"
 #include "integration/guest/fixture.h"
@@ -111,24 +116,40 @@ TEST_F(Injection, GivesADescriptorThatTheProcessDoesNotKeep) {
   expect_unharmed(descriptors);
 }
 
-// The caller next looks for foreign descriptors in the process. The process shares this thread's
-// core at a lower priority, so it gets no turn between the two.
-TEST_F(Injection, TheProcessHasClosedItsDescriptorWhenTheCallReturns) {
-  cpu_set_t all, one;
-  ASSERT_EQ(::sched_getaffinity(0, sizeof all, &all), 0);
-  CPU_ZERO(&one);
-  CPU_SET(::sched_getcpu(), &one);
-  ASSERT_EQ(::sched_setaffinity(0, sizeof one, &one), 0);
-  ASSERT_EQ(::sched_setaffinity(victim_->pid(), sizeof one, &one), 0);
-  const sched_param real_time{1}, ordinary{};
-  ::sched_setscheduler(0, SCHED_FIFO, &real_time);  // without root the order is left to chance
-  const size_t descriptors = count_descriptors();
-  for (int i = 0; i < 50; ++i) {
-    const File faults = make_userfaultfd_in(*victim_);
-    EXPECT_EQ(count_descriptors(), descriptors);
-  }
-  ::sched_setscheduler(0, SCHED_OTHER, &ordinary);
-  ::sched_setaffinity(0, sizeof all, &all);
+// The caller next looks for foreign descriptors in the process. A seccomp filter holds the process
+// in its close() here, as a busy machine might.
+TEST(HeldInjection, ReturnsOnlyWhenTheProcessHasClosedItsDescriptor) {
+  long listener = -1;
+  pid_t pid = -1;
+  std::thread([&] {  // the filter ends with this thread, except in its child
+    std::array<sock_filter, 4> rules = {
+        {BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
+         BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_close, 0, 1),
+         BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_USER_NOTIF),
+         BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW)}};
+    const sock_fprog filter{rules.size(), rules.data()};
+    ::prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0);
+    listener =
+        ::syscall(SYS_seccomp, SECCOMP_SET_MODE_FILTER, SECCOMP_FILTER_FLAG_NEW_LISTENER, &filter);
+    if (listener >= 0) pid = ::fork();
+    while (pid == 0) ::usleep(1000);
+  })
+      .join();
+  if (listener < 0) GTEST_SKIP() << "seccomp is refused here";
+  const File calls(static_cast<int>(listener));
+  std::optional<Process> victim = Process::open(pid);
+
+  auto faults = std::async(std::launch::async, [&] { return make_userfaultfd_in(*victim); });
+  pollfd closing{.fd = calls.descriptor(), .events = POLLIN};
+  seccomp_notif call{};
+  EXPECT_TRUE(::poll(&closing, 1, 60'000) == 1 &&
+              ::ioctl(calls.descriptor(), SECCOMP_IOCTL_NOTIF_RECV, &call) == 0);
+  EXPECT_EQ(faults.wait_for(50ms), std::future_status::timeout);
+  seccomp_notif_resp go_on{.id = call.id, .flags = SECCOMP_USER_NOTIF_FLAG_CONTINUE};
+  ::ioctl(calls.descriptor(), SECCOMP_IOCTL_NOTIF_SEND, &go_on);
+  EXPECT_NO_THROW(faults.get());
+  victim->kill();
+  ::waitpid(pid, nullptr, 0);
 }
 
 TEST_F(Injection, LeavesAStoppedProcessStopped) {

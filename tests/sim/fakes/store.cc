@@ -131,5 +131,6 @@ Task<> Client::watch(Revision after, Duration silence,
 }
 
 Task<std::vector<Client::MemberHealth>> Client::health() { co_return std::vector<MemberHealth>(); }
+Task<std::vector<Client::MemberHealth>> Client::roll_call() { return health(); }
 
 }  // namespace gangway::etcd

@@ -1,0 +1,10 @@
+# A drain that joins another has no cordon of its own
+Cause: safe. State: fixed.
+
+**How it showed.** One administrator drained a host while another's drain of its rack was open. When the rack was uncordoned, the host was given guests.
+
+**What caused it.** The request returned the open drain before it wrote any cordon.
+
+**The fix.** A request always cordons its own names.
+
+**The test.** `tests/integration/control/answers_test.cc`, `ADrainThatJoinsAnotherHasItsOwnCordon`

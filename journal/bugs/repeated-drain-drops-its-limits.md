@@ -1,0 +1,10 @@
+# A repeated `drain` drops `--cap` and `--verify full`
+Cause: answers. State: fixed.
+
+**How it showed.** The second command asked for a lower cap and for `--verify full`, got neither, and exited with 0.
+
+**What caused it.** A request joined the open drain whatever its options were.
+
+**The fix.** It is refused if it sets a limit that the open drain does not keep, and the error names the command that changes it.
+
+**The test.** `tests/integration/control/answers_test.cc`, `ARequestDoesNotJoinADrainThatWouldIgnoreItsLimits`

@@ -1,0 +1,178 @@
+// Requests that once succeeded without doing what they said, or that went by a damaged record.
+#include <gmock/gmock.h>
+
+#include "fixture.h"
+
+namespace gangway::control {
+namespace {
+
+using proto::MoveRecord;
+using testing::HasSubstr;
+
+class AnswersTest : public CoordinatorTest {
+ protected:
+  Task<api::Drain> start_held(api::DrainRequest request) {
+    racks_->hold_moves = true;
+    const api::Drain started = co_await start(std::move(request));
+    co_await eventually([&] { return racks_->moving() > 0; });
+    co_return started;
+  }
+  Task<> damage(std::string key) {
+    co_await store_.put(key, "\xff\xff");
+    co_await coordinator().catch_up();
+  }
+  // Rewrites a record as a host with another clock would have written it.
+  template <typename Record>
+  Task<> rewrite(const ledger::Table<Record>& table, std::string name, auto change) {
+    co_await coordinator().catch_up();
+    Record record = *table.find(name);
+    change(record);
+    etcd::Transaction transaction;
+    table.overwrite(transaction, name, record);
+    co_await control_->ledger.lineage.transact(transaction);
+    co_await coordinator().catch_up();
+  }
+};
+
+TEST_F(AnswersTest, ADrainThatJoinsAnotherHasItsOwnCordon) {
+  test([&]() -> Task<> {
+    const api::Drain rack = co_await start_held(request("r1"));
+    EXPECT_EQ((co_await start(request("r1-h01"))).id(), rack.id());
+    racks_->hold_moves = false;
+    co_await finish(rack);
+    EXPECT_THAT((co_await cordon("r1", false)).still_cordoned(), testing::ElementsAre("r1-h01"));
+  });
+}
+
+TEST_F(AnswersTest, ARequestDoesNotJoinADrainThatWouldIgnoreItsLimits) {
+  test([&]() -> Task<> {
+    const api::Drain open = co_await start_held(request("r1"));
+    std::vector<api::DrainRequest> stricter(5, request("r1"));
+    stricter[0].set_cap_bits_per_second(kDefaultCap / 2);
+    stricter[1].set_verify_full(true);
+    stricter[2].set_max_pause_us(open.max_pause_us() / 2);
+    stricter[3].add_to("r2");
+    stricter[4].set_cpu_cores(1);
+    for (const auto& each : stricter) EXPECT_EQ(co_await failure_of(start(each)), Error::kConflict);
+    api::DrainRequest same = request("r1");
+    same.set_cap_bits_per_second(kDefaultCap);
+    EXPECT_EQ((co_await start(same)).id(), open.id());
+    racks_->hold_moves = false;
+    co_await finish(open);
+  });
+}
+
+TEST_F(AnswersTest, TheLatestDrainIsNotFoundByTheClock) {
+  test([&]() -> Task<> {
+    const api::Drain first = co_await drain("r3");
+    co_await rewrite(control_->ledger.drains, first.id(),
+                     [](auto& drain) { drain.set_started_unix_ms(unix_ms() + 2h / 1ms); });
+    const api::Drain second = co_await drain("r2");
+    EXPECT_EQ((co_await drain_api().confirmed_list()).drains(1).id(), second.id());
+  });
+}
+
+TEST_F(AnswersTest, AHandoversAgeIsNotFoundByTheClock) {
+  test([&]() -> Task<> {
+    racks_->hold_syncs = true;
+    const Time began = now();
+    const api::Drain started = co_await start(request("r1-h01"));
+    co_await eventually([&] { return coordinator().records().uncommitted().size() == 4; });
+    co_await rewrite(control_->ledger.guests, "r1-h01-g01", [](auto& guest) {
+      guest.mutable_uncommitted()->mutable_move()->set_handed_over_unix_ms(unix_ms() - 1h / 1ms);
+      guest.mutable_uncommitted()->mutable_move()->set_source_check(MoveRecord::NO_CHECK);
+    });
+    co_await sleep(1s);  // four looks of the coordinator
+    if (now() < began + 1min) {
+      EXPECT_EQ(guest("r1-h01-g01").uncommitted().move().source_check(), MoveRecord::NO_CHECK);
+    }
+  });
+}
+
+TEST_F(AnswersTest, OrdersAreWithdrawnBeforeAGroupsNewRuleIsConfirmed) {
+  test(
+      [&]() -> Task<> {
+        racks_->hold_orders = true;
+        co_await start(request("r1"));
+        co_await eventually([&] { return racks_->held_orders.size() >= 2; });
+        const auto given = racks_->held_orders;
+        api::UpdateGroup rule;
+        rule.set_name("db");
+        rule.set_max_moving(1);
+        while (co_await try_await(cluster_api().update_group(rule, "ada"))) co_await sleep(10ms);
+        for (const proto::MoveOrder& order : given) {
+          const MoveRecord* move = control_->ledger.moves.find(ledger::move_name(order.id()));
+          EXPECT_TRUE(move != nullptr && move->outcome() == MoveRecord::NEVER_OPENED);
+        }
+      },
+      "db");
+}
+
+TEST_F(AnswersTest, ADeadlineThatARacksOwnCapPreventsNamesThatRack) {
+  test([&]() -> Task<> {
+    api::SetRackCap own;
+    own.set_rack("r1");
+    own.set_cap_bits_per_second(4'000'000);
+    co_await cluster_api().set_rack_cap(own, "ada");
+    api::DrainRequest hurried = request("r1");
+    hurried.set_deadline_seconds(1);
+    const api::Plan plan = co_await drain_api().plan_drain(hurried);
+    EXPECT_EQ(plan.cap_for_deadline(), 0);
+    EXPECT_THAT(plan.deadline_obstacle(), HasSubstr("r1 has its own cap"));
+  });
+}
+
+TEST_F(AnswersTest, AGuestThatComesBackCountsOnceMore) {
+  test([&]() -> Task<> {
+    const api::Drain started = co_await start_held(request("r1"));
+    MoveRecord earlier;  // as if this guest had left once already
+    earlier.set_id(77);
+    earlier.set_gang(started.id());
+    earlier.set_guest("r1-h01-g01");
+    earlier.set_source("r1-h01");
+    earlier.set_destination("r2-h01");
+    earlier.set_outcome(MoveRecord::COMMITTED);
+    etcd::Transaction transaction;
+    control_->ledger.moves.put(transaction, ledger::move_name(77), 0, earlier);
+    co_await control_->ledger.lineage.transact(transaction);
+    racks_->hold_moves = false;
+    const api::Drain done = co_await finish(started);
+    EXPECT_EQ(done.moves().committed(), 13);
+    EXPECT_EQ(done.moves().guests(), 13);
+  });
+}
+
+TEST_F(AnswersTest, AnUnreadableCordonIsACordon) {
+  test([&]() -> Task<> {
+    co_await damage(control_->ledger.places.key("r2"));
+    const api::Plan plan = co_await drain_api().plan_drain(request("r1", "r2"));
+    EXPECT_EQ(plan.moves_size(), 12);
+    for (const auto& move : plan.moves()) EXPECT_NE(move.refused(), "");
+    EXPECT_EQ(co_await failure_of(cordon("r2", false)), Error::kCorrupt);
+  });
+}
+
+TEST_F(AnswersTest, TheGuestsOfAGroupWithUnreadableRulesStay) {
+  test(
+      [&]() -> Task<> {
+        co_await damage(coordinator().records().groups.key("db"));
+        const api::Drain done = co_await drain("r1");
+        EXPECT_EQ(done.moves().refused(), 12);
+        for (const auto& each : done.refusals())
+          EXPECT_THAT(each.reason(), HasSubstr("unreadable"));
+      },
+      "db");
+}
+
+TEST_F(AnswersTest, AHostWithAnUnreadableRecordIsNotAskedForAnImage) {
+  test([&]() -> Task<> {
+    co_await drain("r1", "r2");
+    const std::string holder = guest("r1-h01-g01").image().hosts(0);
+    co_await damage(control_->ledger.hosts.key(holder));
+    const api::ImageSource source = guest_api().locate_image("r1-h01-g01");
+    for (const auto& each : source.holders()) EXPECT_NE(each.name(), holder);
+  });
+}
+
+}  // namespace
+}  // namespace gangway::control

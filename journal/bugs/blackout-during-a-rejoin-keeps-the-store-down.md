@@ -6,4 +6,5 @@ Cause: store. State: fixed.
 **The fix.** A learner notes that on its disk until it asks for its vote, and is left out of the plan. A last voter of three starts as the only
 member, after its whole log has been marked as committed. A loss of power between that request and the promotion can still need `--abandon`, which the
 log then names.
-**The test.** `tests/defects/store/blackout_during_a_rejoin_keeps_the_store_down.py`, `tests/defects/store/abandon_does_nothing_during_a_rejoin.py`
+**The test.** `tests/defects/store/blackout_during_a_rejoin_keeps_the_store_down.py`, `tests/defects/store/abandon_does_nothing_during_a_rejoin.py`,
+`tests/integration/etcd/supervisor_test.cc::ALastVoterThatStartsAloneKeepsItsLastWrite`

@@ -239,7 +239,8 @@ Task<Outcome> Client::transact(Transaction transaction, Duration timeout) {
   Outcome outcome = outcome_of(transaction, reply);
   if (damage_in(outcome) == 0) co_return outcome;
   co_return co_await least_damaged<Outcome>(members_, [&](Gateway& member) -> Task<Outcome> {
-    co_return outcome_of(transaction, co_await member.call(kTransactionPath, request, now() + 1s));
+    const Time deadline = now() + timeout / static_cast<int>(members_.size());
+    co_return outcome_of(transaction, co_await member.call(kTransactionPath, request, deadline));
   });
 }
 

@@ -118,7 +118,10 @@ void serve(Vault& vault, rack::Member& member, FrameListener listener) {
             std::min<size_t>({request.pages(), kMaxPagesInRead, image->pages() - first});
         call.reply_payload = Buffer(pages * kPageSize);
         std::ranges::fill(call.reply_payload.span(), 0);
-        co_await image->read(first, call.reply_payload.span());
+        if (const auto error = co_await try_await(image->read(first, call.reply_payload.span()))) {
+          if (error->kind() == Error::kCorrupt) vault.note_damage();  // so that it is repaired
+          throw Error(*error);
+        }
         proto::ImagePages reply;
         reply.set_total_pages(image->pages());
         if (first + pages == image->pages()) reply.set_device_state(image->device_state());

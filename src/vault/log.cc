@@ -191,14 +191,17 @@ Task<> Log::flushed() {
 Task<> Log::sync() {
   co_await flushed();
   co_await sync_written();
-  if (!lost_.empty()) throw Error(Error::kFailed, "the disk lost frames of log {:016x}", id());
+  if (!lost_.empty() || !doubted_.empty()) {
+    throw Error(Error::kFailed, "the disk lost frames of log {:016x}", id());
+  }
 }
 
 Task<> Log::sync(const std::set<Extent>& frames) {
   const auto is_meant = [&](const Write& write) { return frames.contains(write.extent); };
   if (std::ranges::any_of(queue_, is_meant)) co_await flushed();
   co_await sync_written();
-  if (std::ranges::any_of(lost_, [&](Extent frame) { return frames.contains(frame); })) {
+  const auto is_needed = [&](Extent frame) { return frames.contains(frame); };
+  if (std::ranges::any_of(lost_, is_needed) || std::ranges::any_of(doubted_, is_needed)) {
     throw Error(Error::kFailed, "the disk lost frames of log {:016x}", id());
   }
 }

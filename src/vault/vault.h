@@ -17,6 +17,8 @@ class Vault {
   // when frames have been lost.
   Task<> watch(std::function<void()> on_change);
 
+  void note_damage() { ++disk_->losses; }  // in a frame that should be here
+
   using Secrets = std::function<std::string(LogId)>;  // of one gang's logs in this rack
   // Calls `get`, unless that has succeeded for this gang before.
   Task<> unlock(std::string gang, std::function<Task<Secrets>()> get);

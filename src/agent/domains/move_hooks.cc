@@ -30,12 +30,17 @@ MoveHooks::MoveHooks(HookSettings settings, const Path& data_dir,
                      ledger::FencedLedgerClient& ledger)
     : settings_(std::move(settings)), directory_(data_dir / "hooks"), ledger_(ledger) {
   if (settings_.after_move.empty()) return;
-  if (fs::create_directories(directory_)) sync_directory(data_dir);
-  for (const auto& entry : fs::directory_iterator(directory_)) {
-    proto::HookedMove move;
-    if (move.ParseFromString(read_file(entry)) && entry.path() == file_of(move.id())) {
-      pending_[move.id()] = move;
+  try {
+    if (fs::create_directories(directory_)) sync_directory(data_dir);
+    for (const auto& entry : fs::directory_iterator(directory_)) {
+      proto::HookedMove move;
+      if (move.ParseFromString(read_file(entry)) && entry.path() == file_of(move.id())) {
+        pending_[move.id()] = move;
+      }
     }
+  } catch (const std::runtime_error& error) {
+    // A domain may be paused here, and waiting for this daemon.
+    spdlog::error("the hooks of earlier moves must wait for another start: {}", error.what());
   }
 }
 

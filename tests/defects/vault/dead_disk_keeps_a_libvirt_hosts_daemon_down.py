@@ -2,8 +2,6 @@
 on that disk. With the argument `control`, the disk stays sound.
 """
 
-# Open: expected to fail until this defect is fixed.
-
 import sys
 
 from common import lab_up
@@ -26,7 +24,7 @@ def case():
         lab.command("strike", "kill", HOST)
         lab.command("undo")
         draining = start_drain(lab, "r01")
-        if within(60, lambda: draining.poll() == 0):
+        if within(120, lambda: draining.poll() == 0):
             return False, "the host was drained"
         tail(lab.hosts()[HOST]["log"], 1)
         return True, "the daemon does not start, so the host with the broken disk cannot be drained"

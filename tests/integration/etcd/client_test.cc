@@ -2,6 +2,7 @@
 
 #include "etcd/gateway.h"
 #include "etcd/supervisor/wal.h"
+#include "proto/ledger.pb.h"
 #include "support/store_cluster.h"
 
 namespace gangway::etcd {
@@ -41,6 +42,23 @@ TEST(Etcd, AnEmptyTransactionGoesThroughTheLogButMakesNoRevision) {
     const LogEnd after = read_log_end(data);
     EXPECT_GT(after, before);
     EXPECT_EQ(after, (LogEnd{number_in(status, "raftTerm"), number_in(status, "raftIndex")}));
+  });
+}
+
+TEST(Etcd, ARecordThatNoMemberHasWholeCannotBeParsed) {
+  StoreCluster cluster(1);
+  run([&]() -> Task<> {
+    co_await cluster.healthy(1);
+    Client& etcd = cluster.etcd();
+    // The key "a", with a checksum of zeros and then a sound field.
+    co_await etcd.call("/v3/kv/put", R"({"key": "YQ==", "value": "/X8AAAAACAE="})", 60s);
+    const Entry entry = (co_await etcd.transact({.expect = {{"a", 0}}}, 60s)).found["a"];
+    EXPECT_TRUE(entry.damaged);
+    EXPECT_FALSE(proto::StoreMark().ParseFromString(entry.value));
+    co_await etcd.read_all([](std::vector<Entry> page) { EXPECT_TRUE(page.at(0).damaged); });
+    const auto error =
+        co_await try_await(etcd.watch(entry.revision - 1, 60s, [](auto) { FAIL(); }));
+    EXPECT_EQ(error.value().kind(), Error::kNotFound);
   });
 }
 

@@ -183,6 +183,36 @@ TEST(Supervisor, WaitsForAnAdministratorWhenAMajorityOfDisksIsGone) {
   });
 }
 
+// etcd would drop the last entry, since the survivor has not noted yet that it was committed.
+TEST(Supervisor, ALastVoterThatStartsAloneKeepsItsLastWrite) {
+  StoreCluster cluster(3);
+  run([&]() -> Task<> {
+    co_await cluster.healthy(3);
+    cluster.cut_power(1);
+    co_await cluster.put("key", "kept");
+    cluster.cut_power(0);
+    cluster.wipe(2);
+    replace_file(cluster.disk(1) / "store/etcd/learner", "");
+    for (const int member : {0, 1}) cluster.start(member, "c2");
+    EXPECT_EQ(co_await cluster.get("key", 120s), "kept");
+    cluster.start(2);
+    co_await cluster.healthy(3);
+  });
+}
+
+TEST(Supervisor, FreesATurnThatALateRequestTookInItsName) {
+  StoreCluster cluster(3);
+  run([&]() -> Task<> {
+    co_await cluster.healthy(3);
+    const std::string turn = "/gangway/store/rejoining";
+    co_await cluster.put(turn, "c0");
+    cluster.cut_power(1);
+    std::filesystem::remove(cluster.disk(1) / "store/current");
+    cluster.start(1);
+    co_await cluster.healthy(3);
+  });
+}
+
 // As a ledger does when it first uses a store. Returns once every member has saved that.
 Task<> name_store(StoreCluster& cluster, uint64_t id) {
   proto::HistoryRecord history;

@@ -16,8 +16,8 @@ import sys
 import time
 from pathlib import Path
 
-from common import ask, lab_up, scenario, vms
-from harness import wait_for
+from common import ask, lab_up
+from harness import scenario, vms, wait_for
 from peer import Listener, Peer, Refusal, message_types, random_message
 
 TYPES = message_types()
@@ -59,7 +59,7 @@ class HostileLeader:
             self.view.hosts.add(
                 name=host, address=self.listener.address if host == name else honest
             )
-        self.words = {"guest": list(lab.vms()), "guests": list(lab.vms()), "view": [5], "id": [5]}
+        self.words = {"guest": list(lab.vms()), "guests": list(lab.vms()), "view": [5]}
         self.words |= dict.fromkeys(["name", "host", "holders", "destination"], list(hosts))
         self.words["address"] = [each.address for each in self.view.hosts]
 

@@ -2,12 +2,14 @@
 #include <sys/utsname.h>
 
 #include "guest/domain_host.h"
+#include "guest/libvirt/definition/check_needs.h"
 #include "guest/libvirt/definition/description.h"
 #include "guest/libvirt/definition/followed.h"
 #include "guest/libvirt/definition/kept.h"
 #include "guest/libvirt/definition/needs.h"
 #include "guest/libvirt/guard.h"
 #include "guest/libvirt/migration/variables.h"
+#include "guest/libvirt/open_disks.h"
 #include "guest/libvirt/trial.h"
 
 namespace gangway::guest {
@@ -56,13 +58,16 @@ std::optional<DomainHost::Description> describe(virConnectPtr connection, const 
   if (check(virDomainSnapshotNum(domain.get(), 0)) > 0) {
     libvirt.set_obstacle("it has snapshots, which libvirt does not migrate");
   }
-  const std::string offered = xml_of(domain, VIR_DOMAIN_XML_MIGRATABLE);
+  const std::string offered =
+      with_chains(xml_of(domain, VIR_DOMAIN_XML_MIGRATABLE), print_xml(live.first_child()));
   if (libvirt.obstacle().empty() && !found.in_transit &&
       state_of(domain.get()).state == VIR_DOMAIN_PAUSED) {
     libvirt.set_obstacle(variables::obstacle(offered));
   }
   try {
-    const std::set<std::string> needs = Needs(connection).of(live.first_child());
+    Needs host(connection);
+    std::set<std::string> needs = host.of(live.first_child());
+    if (found.saved.persistent()) host.add_for_next_boot(parse_xml(next).first_child(), needs);
     libvirt.mutable_needs()->Add(needs.begin(), needs.end());
     // A destination checks the XML of both for itself. These needs foretell its answer.
     std::set<std::string> accesses = accesses_of(connection, parse_xml(next).first_child());
@@ -145,16 +150,7 @@ class Host final : public DomainHost {
   }
 
   std::vector<std::string> check_needs(const std::vector<std::string>& needs) override {
-    // A directory whose server has gone may hold this call up, but then no other.
-    return connection_.call("checking what domains need", "needs",
-                            [needs, allowed = allowed_](virConnectPtr to) {
-                              Needs host(to, allowed);
-                              std::vector<std::string> unmet;
-                              unmet.reserve(needs.size());
-                              for (const auto& need : needs) unmet.push_back(host.why_unmet(need));
-                              if (virConnectIsAlive(to) != 1) throw last_error();
-                              return unmet;
-                            });
+    return libvirt::check_needs(connection_, needs, allowed_);
   }
 
   Stamps stamps_of_active(const proto::LibvirtDomain& domain) override {

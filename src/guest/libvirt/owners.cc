@@ -143,25 +143,6 @@ void leave_owners_alone(virConnectPtr connection, pugi::xml_node domain) {
   }
 }
 
-std::string with_chains_to_label(virConnectPtr connection, const std::string& xml,
-                                 std::string_view live_xml) {
-  if (live_xml.empty()) return xml;
-  const pugi::xml_document offered = parse_xml(xml);
-  const pugi::xml_document live = parse_xml(live_xml);
-  for (const pugi::xpath_node& found : live.select_nodes("domain/devices/disk[backingStore/*]")) {
-    if (unreadable_backing_files(connection, found.node()).empty()) continue;
-    const std::string_view target = found.node().child("target").attribute("dev").value();
-    for (pugi::xml_node disk : offered.child("domain").child("devices").children("disk")) {
-      if (disk.child("target").attribute("dev").value() != target) continue;
-      disk.remove_child("backingStore");
-      disk.append_copy(found.node().child("backingStore"));
-      for (const pugi::xpath_node& numbered : disk.select_nodes(".//*[@index]"))
-        numbered.node().remove_attribute("index");
-    }
-  }
-  return print_xml(offered.child("domain"));
-}
-
 void remove_own_backing_labels(virConnectPtr connection, pugi::xml_node domain) {
   for (const pugi::xpath_node& found : domain.select_nodes(
            "devices/disk//backingStore/source/seclabel[@model='dac'][@relabel='yes']"

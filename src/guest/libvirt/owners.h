@@ -18,11 +18,6 @@ namespace gangway::guest::libvirt {
 
 // ---- For the work of a Connection's call
 
-// An offered XML leaves out the backing files that libvirt has found by itself. This copies them
-// from the source's live XML, for each disk of which one will need a label here.
-std::string with_chains_to_label(virConnectPtr connection, const std::string& xml,
-                                 std::string_view live_xml);
-
 // Adds the labels to the XML of an arriving domain.
 void leave_owners_alone(virConnectPtr connection, pugi::xml_node domain);
 

@@ -60,6 +60,12 @@ std::string first_sign(pugi::xml_node domain, std::span<const Sign> signs) {
   return "";
 }
 
+bool has_disk_of_own_server(pugi::xml_node domain) {
+  const std::string path = fmt::format(
+      "devices/disk[@type='vhostuser' or @type='vhostvdpa' or .//source/host[{}]]", kIsOwnHost);
+  return !!domain.select_node(path.c_str());
+}
+
 pugi::xml_node own_metadata(pugi::xml_node domain) {
   return domain.select_node(fmt::format("metadata/*[namespace-uri()='{}']", kMetadataUri).c_str())
       .node();
@@ -102,6 +108,10 @@ proto::GuestDefinition read_definition(pugi::xml_node domain) {
   libvirt.set_uuid(domain.child_value("uuid"));
   libvirt.set_name(domain.child_value("name"));
   libvirt.set_obstacle(first_sign(domain, kObstacles));
+  if (has_disk_of_own_server(domain)) {
+    libvirt.set_obstacle(
+        "a disk of it is served by its own host, and another host's server may have other data");
+  }
   const pugi::xml_node labels = own_metadata(domain);
   libvirt.set_manager(first_sign(domain, kManagers));
   if (libvirt.manager().empty()) {

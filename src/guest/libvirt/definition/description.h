@@ -8,6 +8,11 @@
 
 namespace gangway::guest::libvirt {
 
+// An XPath condition on the <host> of a disk or a pool: that server is another on each host.
+inline constexpr char kIsOwnHost[] =
+    "@socket or starts-with(@name, '127.') or @name='::1' or @name='0.0.0.0' or @name='::' or "
+    "starts-with(@name, 'localhost') or @name='ip6-localhost'";
+
 // The namespace of Gangway's element in a domain's metadata:
 //   <gangway:guest xmlns:gangway="urn:gangway:guest" tenant="t" isolated="true" group="g"/>
 inline constexpr char kMetadataUri[] = "urn:gangway:guest";

@@ -2,6 +2,7 @@
 
 #include <libvirt/virterror.h>
 #include <net/if.h>
+#include <sys/stat.h>
 
 #include <sstream>
 
@@ -34,17 +35,49 @@ std::string rest(std::istream& words) {
   return {std::istreambuf_iterator<char>(words), {}};
 }
 
-// A copy will do for what the guest only reads, such as a base image.
+// A copy will do for what the guest only reads, such as a base image. These needs foretell what a
+// move finds when it compares the open files (migration/same_disks.h).
 void add_disk(const Path& path, bool written, Set& needs) {
   if (!path.is_absolute()) return;  // it is on the network, or the drive is empty
-  std::error_code ignored;
-  const Path real = std::filesystem::weakly_canonical(path, ignored);
-  const bool is_device = std::filesystem::is_block_file(path, ignored);
-  if (!written || (real != path && !is_device)) needs.insert("file " + path.string());
-  if (!written) return;
-  const Path storage = is_device ? path : real.parent_path();
+  std::error_code error;
+  if (!written) {
+    const uint64_t bytes = std::filesystem::file_size(path, error);
+    needs.insert(error ? "file " + path.string() : fmt::format("copy {} {}", bytes, path.string()));
+    return;
+  }
+  // The path is not resolved here, since a link may lead elsewhere on another host.
+  const bool is_own_storage =
+      std::filesystem::is_block_file(path, error) || std::filesystem::is_symlink(path, error);
+  const Path storage = is_own_storage ? path : path.parent_path();
   needs.insert(
       fmt::format("storage {} {}", storage_identity(storage).value_or("gone"), storage.string()));
+}
+
+std::string why_no_copy(const std::string& bytes, const Path& path) {
+  std::error_code error;
+  const uint64_t own = std::filesystem::file_size(path, error);
+  if (error) return fmt::format("has no file {}", path.string());
+  if (std::to_string(own) == bytes) return "";
+  return fmt::format("has another file than the one that it reads at {}", path.string());
+}
+
+// At a restart the other host may be off, so no content can be compared. The file itself will do,
+// and so will a copy that has kept its time of change.
+std::string origin_of(const Path& path) {
+  struct stat status{};
+  const bool is_file = ::stat(path.c_str(), &status) == 0 && S_ISREG(status.st_mode);
+  return fmt::format("{}/{}", storage_identity(path).value_or("gone"),
+                     is_file ? std::to_string(status.st_mtim.tv_sec) : "");
+}
+
+std::string why_no_base(const std::string& origin, const Path& path) {
+  const Path theirs = origin, own = origin_of(path);
+  if (own.parent_path() == theirs.parent_path()) return "";
+  if (own.has_filename() && own.filename() == theirs.filename()) return "";
+  return fmt::format(
+      "may have another base image at {} (if it is a true copy, give it the original's time of "
+      "change)",
+      path.string());
 }
 
 std::string why_no_storage(const std::string& identity, const Path& path) {
@@ -72,16 +105,45 @@ Set Needs::of(pugi::xml_node domain) {
   for (const pugi::xpath_node& found : domain.select_nodes("devices/disk//source")) {
     const pugi::xml_node source = found.node();
     const pugi::xml_node disk = source.parent();
-    const Path path = source.attribute("volume")
-                          ? path_of_volume(connection_, source)
-                          : source.attribute("file").as_string(source.attribute("dev").value());
-    add_disk(path, disk.name() != std::string_view("backingStore") && !disk.child("readonly"),
-             needs);
+    const bool written = !disk.select_node("ancestor-or-self::*[self::backingStore or readonly]");
+    if (!source.attribute("volume")) {
+      add_disk(source.attribute("file").as_string(source.attribute("dev").value()), written, needs);
+      continue;
+    }
+    // Another host's pool of that name may be other storage.
+    needs.insert(fmt::format("volume {} {}/{}",
+                             written ? volume_identity(connection_, source) : "any",
+                             source.attribute("pool").value(), source.attribute("volume").value()));
   }
   // libvirt's comparison is stricter than QEMU. If it fails even here, it says nothing of others.
   const std::string cpu = cpu_of(domain, type, arch);
   if (!cpu.empty() && why_unmet(cpu).empty()) needs.insert(cpu);
   return needs;
+}
+
+// A domain has one need of a CPU, which is the running one's. A need that even this host does not
+// meet, such as an installation image that has been deleted, would only keep the running domain
+// here.
+void Needs::add_for_next_boot(pugi::xml_node definition, Set& needs) {
+  pugi::xml_document document;
+  pugi::xml_node domain = document.append_copy(definition);
+  domain.remove_child("cpu");
+  for (const std::string& need : of(domain)) {
+    if (!needs.contains(need) && why_unmet(need).empty()) needs.insert(need);
+  }
+}
+
+std::string Needs::place_of(const std::string& need) {
+  std::istringstream words(need);
+  const std::string kind = word(words);
+  if (Set{"storage", "state", "copy", "base", "volume"}.contains(kind)) {
+    word(words);
+  } else if (!Set{"file", "read", "write"}.contains(kind)) {
+    return "";
+  }
+  const Path path = rest(words);
+  if (kind == "volume") return "the pool " + path.parent_path().string();
+  return kind == "storage" || kind == "state" ? path : path.parent_path();
 }
 
 Set Needs::to_boot(pugi::xml_node domain) {
@@ -101,6 +163,11 @@ Set Needs::to_boot(pugi::xml_node domain) {
   }
   if (domain.select_node("devices/tpm/backend[@type='emulator'][not(source)]"))
     add("/var/lib/libvirt/swtpm");
+  for (const auto& found :
+       domain.select_nodes("devices/disk//backingStore/source/@*[name()='file' or name()='dev']")) {
+    const char* path = found.attribute().value();
+    needs.insert(fmt::format("base {} {}", origin_of(path), path));
+  }
   return needs;
 }
 
@@ -129,6 +196,14 @@ std::string Needs::why_unmet(const std::string& need) {
   if (kind == "vacant") return why_not_vacant(word(words));
   if (kind == "cpu") return why_no_cpu(words);
   if (Set{"run", "read", "write", "use"}.contains(kind)) return why_forbidden(need, allowed_);
+  if (kind == "copy" || kind == "volume") {
+    const std::string first = word(words);
+    return kind == "copy" ? why_no_copy(first, rest(words)) : why_no_volume(first, rest(words));
+  }
+  if (kind == "base") {
+    const std::string origin = word(words);
+    return why_no_base(origin, rest(words));
+  }
   if (kind == "state") {
     const std::string identity = word(words);
     const std::string path = rest(words);
@@ -156,6 +231,22 @@ bool Needs::has_named(const std::string& kind, const std::string& name) {
     return !!own(virSecretLookupByUUIDString(connection_, name.c_str()), virSecretFree);
   return kind == "filter" &&
          own(virNWFilterLookupByName(connection_, name.c_str()), virNWFilterFree);
+}
+
+std::string Needs::why_no_volume(const std::string& identity, const std::string& name) {
+  const size_t slash = name.find('/');
+  pugi::xml_document document;
+  pugi::xml_node source = document.append_child("source");
+  source.append_attribute("pool") = name.substr(0, slash).c_str();
+  source.append_attribute("volume") = name.substr(slash + 1).c_str();
+  try {
+    if (volume_identity(connection_, source) == identity || identity == "any") return "";
+    source.append_attribute("mode") = "direct";
+    if (volume_identity(connection_, source) == identity) return "";
+  } catch (const Error&) {
+    return fmt::format("has no volume {}", name);
+  }
+  return fmt::format("has other storage than its disk's as the volume {}", name);
 }
 
 std::string Needs::why_no_machine(std::istream& words) {

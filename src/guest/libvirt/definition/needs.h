@@ -3,9 +3,12 @@
 //   machine TYPE ARCH MACHINE            cpu TYPE ARCH MODEL +FEATURE... -FEATURE...
 //   bridge NAME     interface NAME       network NAME     secret UUID     filter NAME
 //   file PATH                            storage IDENTITY PATH
+//   copy BYTES PATH    a file of that size, whose content a move compares
+//   volume IDENTITY POOL/VOLUME
 //   name UUID NAME     no other domain has that name, and this one has no other
 //   vacant UUID        no domain has that UUID, or the administrator lets it be replaced
 //   state IDENTITY PATH     as storage, for firmware variables and the state of a TPM
+//   base ORIGIN PATH        that backing file, or one with its time of change
 //
 // So is each access of access.h.
 // Storage is named by its directory, so a fleet's domains have few distinct needs. The calls
@@ -27,13 +30,18 @@ class Needs {
       : connection_(connection), allowed_(std::move(allowed)) {}
 
   std::set<std::string> of(pugi::xml_node domain);  // an active domain of this host
-  // What only a boot needs, since a move carries it in the device state.
+  // Adds what its persistent definition needs, as far as this host has that itself.
+  void add_for_next_boot(pugi::xml_node definition, std::set<std::string>& needs);
+  // What only a boot needs, since a move carries it in the device state, or compares it.
   static std::set<std::string> to_boot(pugi::xml_node domain);
   // Completes "the host ...", or is empty if it meets the need.
   std::string why_unmet(const std::string& need);
+  // The directory or the pool that why_unmet() would look into, if any. It does not block.
+  static std::string place_of(const std::string& need);
 
  private:
   std::string cpu_of(pugi::xml_node domain, const std::string& type, const std::string& arch);
+  std::string why_no_volume(const std::string& identity, const std::string& name);
   std::string why_no_machine(std::istream& words);
   std::string why_no_cpu(std::istream& words);
   std::string why_name_is_taken(const std::string& uuid, const std::string& name);

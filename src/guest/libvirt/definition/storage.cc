@@ -9,6 +9,7 @@
 #include <sstream>
 
 #include "base/error.h"
+#include "guest/libvirt/definition/description.h"
 #include "guest/process/procfs.h"
 #include "page/digest.h"
 
@@ -85,6 +86,28 @@ Path path_of_volume(virConnectPtr connection, pugi::xml_node source) {
       own(check(virStorageVolLookupByName(pool.get(), source.attribute("volume").value())),
           virStorageVolFree);
   return take(virStorageVolGetPath(volume.get()));
+}
+
+bool is_on_network(pugi::xml_node source, const Path& path) {
+  return !path.is_absolute() || source.attribute("mode").value() == std::string_view("direct");
+}
+
+std::string volume_identity(virConnectPtr connection, pugi::xml_node source) {
+  const Path path = path_of_volume(connection, source);
+  if (!is_on_network(source, path)) return storage_identity(path).value_or("gone");
+  const auto pool =
+      own(check(virStoragePoolLookupByName(connection, source.attribute("pool").value())),
+          virStoragePoolFree);
+  const pugi::xml_document xml = parse_xml(take(virStoragePoolGetXMLDesc(pool.get(), 0)));
+  std::set<std::string> parts{path.string()};
+  for (const auto& part : xml.select_nodes("pool/source/*[self::host or self::name or self::dir]"))
+    parts.insert(print_xml(part.node()));
+  // A server on the host itself is another on each host.
+  if (xml.select_node(fmt::format("pool/source/host[{}]", kIsOwnHost).c_str()))
+    parts.insert(first_line("/proc/sys/kernel/random/boot_id"));
+  std::string text;
+  for (const std::string& part : parts) text += part + '\n';
+  return word_for(text);
 }
 
 bool is_local_storage(std::string_view identity) { return identity.starts_with(kLocal); }

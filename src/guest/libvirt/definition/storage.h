@@ -9,7 +9,7 @@
 
 namespace gangway::guest::libvirt {
 
-// Returns a word that two hosts have in common only if they reach the same directory or block
+// Returns a word that two hosts have in common only if they reach the same directory, file or block
 // device by these paths. Nothing if there is no such path.
 std::optional<std::string> storage_identity(const Path& path);
 // Whether no other machine can have that identity.
@@ -21,5 +21,9 @@ std::optional<FileId> file_id(const Path& path);
 
 // `source` is a disk's, and names a pool and a volume of this host.
 Path path_of_volume(virConnectPtr connection, pugi::xml_node source);
+// Whether QEMU reaches that volume by itself. `path` is path_of_volume()'s.
+bool is_on_network(pugi::xml_node source, const Path& path);
+// As storage_identity(). A volume on the network goes by its pool's servers, and by its name.
+std::string volume_identity(virConnectPtr connection, pugi::xml_node source);
 
 }  // namespace gangway::guest::libvirt

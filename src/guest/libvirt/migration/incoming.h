@@ -2,6 +2,7 @@
 
 #include "guest/libvirt/hold.h"
 #include "guest/libvirt/migration/phases.h"
+#include "guest/libvirt/migration/same_disks.h"
 #include "guest/migration.h"
 #include "guest/vmm.h"
 
@@ -15,6 +16,10 @@ class Incoming final : public Arrival {
   // Has libvirt start the domain's QEMU, with empty memory. `offer` is Outgoing::begin()'s.
   Incoming(const Settings& settings, const proto::LibvirtDomain& domain, const Path& directory,
            std::string_view offer);
+
+  // If that QEMU has other disks open than the source's, this ends it, and throws.
+  void check_disks(const Settings& settings, const std::string& uuid, const Process& qemu,
+                   std::string_view offer);
 
   std::string answer() override { return answer_; }
   void load_device_state(std::string_view state) override;
@@ -41,7 +46,8 @@ class Incoming final : public Arrival {
   const Hold hold_;
   std::mutex mutex_;  // for the next
   std::shared_ptr<DestinationJob> job_;
-  const std::string answer_;
+  std::string answer_;
+  std::optional<DestinationDisks> disks_;
   std::optional<Process> qemu_;
   std::optional<std::string> performed_cookie_;  // once loading has begun
 };

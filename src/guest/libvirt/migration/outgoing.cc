@@ -61,6 +61,7 @@ std::string Outgoing::begin() {
   offered_xml_ = hardware_of(job);
   proto::DomainOffer offer;
   offer.set_live_xml(Owners::note_at_source(uri_, uuid_, directory_));
+  disks_.add_to(offer);
   offer.set_xml(job.xml());
   offer.set_cookie(job.cookie());
   return offer.SerializeAsString();
@@ -68,8 +69,12 @@ std::string Outgoing::begin() {
 
 // QEMU 8.1 and later would wait for the destination's leave to stop the guest, if both could.
 void Outgoing::accept(std::string_view answer) {
-  prepared_cookie_ =
-      checked_cookie(without_line(std::string(answer), "<cap name='switchover-ack'"));
+  proto::DomainAnswer parsed;
+  if (!parsed.ParseFromArray(answer.data(), answer.size())) {
+    throw Error(Error::kCorrupt, "the destination's answer is garbled");
+  }
+  disks_.check_copies(parsed);
+  prepared_cookie_ = checked_cookie(without_line(parsed.cookie(), "<cap name='switchover-ack'"));
 }
 
 // Inside a job, libvirt records the stop as a migration's, and nobody can resume the domain in it.
@@ -126,6 +131,7 @@ std::shared_ptr<Attempt> Outgoing::begin_attempt() {
   is_approaching_ = false;
   lock.unlock();
   check_blocks();
+  disks_.check_unchanged();
   return begun;
 }
 

@@ -2,6 +2,7 @@
 
 #include "guest/libvirt/hold.h"
 #include "guest/libvirt/migration/attempt.h"
+#include "guest/libvirt/migration/same_disks.h"
 #include "guest/libvirt/migration/throttle.h"
 #include "guest/migration.h"
 #include "guest/process/process_memory.h"
@@ -33,6 +34,7 @@ class Outgoing final : public Departure {
 
   // Why no move can succeed, as earlier ones have shown. Empty once the guest has run since.
   std::string obstacle();
+  std::string obstacle_of_disks() const { return disks_.obstacle(); }
 
   // Whether this instance has ever begun to leave, under any daemon. Any later hold is a source's.
   bool has_begun() const;
@@ -52,6 +54,7 @@ class Outgoing final : public Departure {
   const Path directory_;
   const Hold hold_;
   Throttle throttle_;
+  SourceDisks disks_{uri_, uuid_, memory_.process()};
   std::string offered_xml_;
   std::string prepared_cookie_;
   bool has_full_channel_ = false;

@@ -1,0 +1,68 @@
+#include "guest/libvirt/definition/check_needs.h"
+
+#include <fstream>
+#include <map>
+#include <sstream>
+
+#include "base/file.h"
+#include "guest/libvirt/definition/needs.h"
+
+namespace gangway::guest::libvirt {
+namespace {
+
+// It touches none of them.
+std::set<Path> mount_points() {
+  std::set<Path> points;
+  std::ifstream mounts("/proc/self/mountinfo");
+  for (std::string line; std::getline(mounts, line);) {
+    std::string skipped, point;
+    std::istringstream(line) >> skipped >> skipped >> skipped >> skipped >> point;
+    points.insert(point);
+  }
+  return points;
+}
+
+// A directory of the root file system stands for itself, since it may be a link to a mount.
+std::string storage_of(const Path& place, const std::set<Path>& mounts) {
+  for (Path above = place; above.has_relative_path(); above = above.parent_path()) {
+    if (mounts.contains(above)) return above;
+  }
+  return place;
+}
+
+}  // namespace
+
+std::vector<std::string> check_needs(Connection& connection, const std::vector<std::string>& needs,
+                                     const Allowed& allowed) {
+  const std::set<Path> mounts = mount_points();
+  std::map<std::string, std::map<size_t, std::string>> by_storage{
+      {"", {}}};  // libvirtd comes first
+  for (size_t i = 0; i < needs.size(); ++i) {
+    by_storage[storage_of(Needs::place_of(needs[i]), mounts)][i] = needs[i];
+  }
+  std::vector<std::string> unmet(needs.size());
+  for (const auto& [storage, some] : by_storage) {
+    const auto check_some = [answers = some, allowed](virConnectPtr to) {
+      Needs host(to, allowed);
+      auto found = answers;
+      for (auto& [index, text] : found) text = host.why_unmet(text);
+      if (virConnectIsAlive(to) != 1) throw last_error();
+      return found;
+    };
+    try {
+      const auto found =
+          connection.call("checking what domains need", "needs" + storage, check_some);
+      for (const auto& [index, reason] : found) unmet[index] = reason;
+    } catch (const Error& error) {
+      if (storage.empty() || error.kind() != Error::kUnknown) throw;
+      connection.call("checking what domains need", "needs", [](virConnectPtr to) {
+        take(virConnectGetHostname(to));  // or else libvirtd is at fault
+      });
+      for (const auto& [index, need] : some)
+        unmet[index] = fmt::format("gets no answer from its storage at {}", storage);
+    }
+  }
+  return unmet;
+}
+
+}  // namespace gangway::guest::libvirt

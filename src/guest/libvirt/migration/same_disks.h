@@ -1,0 +1,55 @@
+// Makes sure that a domain has the same disks after a move as before it, by what the two QEMUs have
+// open. A file that the guest writes must be the same file. One that it only reads may also be a
+// copy with the same content. Calls block for a bounded time, and throw Error. One at a time.
+#pragma once
+
+#include "guest/libvirt/definition/access.h"
+#include "guest/libvirt/open_disks.h"
+
+namespace gangway::guest::libvirt {
+
+class SourceDisks {
+ public:
+  SourceDisks(std::string uri, std::string uuid, Process qemu)
+      : uri_(std::move(uri)), uuid_(std::move(uuid)), qemu_(std::move(qemu)) {}
+
+  // Why no destination could open the same files, if that is certain. It may overlap the others.
+  std::string obstacle() const;
+  void add_to(proto::DomainOffer& offer);
+  // Throws Error::kNoRoom if a copy at the destination has other content.
+  void check_copies(const proto::DomainAnswer& answer) const;
+  void check_unchanged() const;  // since the offer; call it once libvirt lets nobody change them
+
+ private:
+  std::vector<OpenDisk> find() const;
+
+  const std::string uri_;
+  const std::string uuid_;
+  const Process qemu_;
+  std::vector<OpenDisk> offered_;
+};
+
+class DestinationDisks {
+ public:
+  // `qemu` has just been started from the offer's XML. Throws Error::kNoRoom if it has other disks
+  // open than the offer lists, since another host may do better.
+  DestinationDisks(std::string uri, std::string uuid, Process qemu, const proto::DomainOffer& offer,
+                   const Allowed& allowed);
+
+  void add_to(proto::DomainAnswer& answer) const;
+  // QEMU opens its files again by their paths when it begins to write, so those must still be
+  // right.
+  void check_unchanged() const;
+
+ private:
+  std::vector<OpenDisk> find() const;
+
+  const std::string uri_;
+  const std::string uuid_;
+  const Process qemu_;
+  const std::string xml_;
+  const std::vector<OpenDisk> open_;
+  std::vector<OpenDisk> copies_;
+};
+
+}  // namespace gangway::guest::libvirt

@@ -1,0 +1,33 @@
+// Finds out which disks a QEMU really has open. A path does not say: it may lead elsewhere on
+// another host, or its file may have been replaced. The calls block, throw Error, and are for the
+// work of a Connection's call.
+#pragma once
+
+#include <pugixml.hpp>
+
+#include "guest/libvirt/connection.h"
+#include "guest/process/process.h"
+#include "proto/domain_move.pb.h"
+
+namespace gangway::guest::libvirt {
+
+struct OpenDisk {
+  proto::OpenDisk facts;
+  Path path;        // on this host; empty for a volume on the network
+  Path descriptor;  // QEMU's, under /proc
+  bool is_data_file = false;
+};
+
+// Returns the files of the disks in `domain`, which is the XML that QEMU was started from, with its
+// backing chains. It leaves out a disk that the XML itself names by its server. Throws
+// Error::kConflict if a path does not lead to a file that QEMU has open.
+std::vector<OpenDisk> find_open_disks(virConnectPtr connection, pugi::xml_node domain,
+                                      const Process& qemu);
+
+// An offered XML leaves out the backing files that libvirt has found by itself. This copies them
+// from the live XML, so that the destination checks them, and follows no image's header.
+std::string with_chains(std::string_view offered_xml, std::string_view live_xml);
+// Throws Error::kCorrupt if libvirt would follow the header of one of these disks.
+void check_chains_end(pugi::xml_node domain);
+
+}  // namespace gangway::guest::libvirt

@@ -165,8 +165,10 @@ def test_a_domain_waits_for_its_host_unless_the_store_has_all_of_its_state(lab):
     pooled = fleet.start(A, "pooled", devices=qcow2(lab, "pooled") + cd)
     long = fleet.start(A, "long", devices=qcow2(lab, "long"))
     start_with_uefi(lab, fleet, "uefi")
+    shared = UEFI.replace("/></os>", f">{lab.layout.guests}/shared_VARS.fd</nvram></os>")
+    fleet.connection(A).defineXML(xml("shared").replace("</os>", shared)).create()
     waiting = ["pooled", "long", "uefi"]
-    fleet.wait_until_listed(dict.fromkeys(["plain", *waiting], A))
+    fleet.wait_until_listed(dict.fromkeys(["plain", "shared", *waiting], A))
 
     publish(lab, A, plain, lambda: put_overlay(lab, plain))
     pools[A].destroy()
@@ -188,8 +190,12 @@ def test_a_domain_waits_for_its_host_unless_the_store_has_all_of_its_state(lab):
         lambda: fleet.running().get("plain") not in (A, None) and fleet.running()["plain"]
     )
     assert disk_of(fleet.domain(host, "plain")) == "plain-overlay.qcow2"
-    for name in waiting:
-        wait_for(lambda: events(lab, "down", name))
+    wait_for(lambda: fleet.running().get("shared") not in (A, None))
+    for name, why in zip(waiting, ("cannot tell", "could not publish", "firmware variables")):
+        wait_for(
+            lambda: (vm := lab.vms()[name])["state"] == "stopped"
+            and why in vm.get("last_error", "")
+        )
     lab.command("undo", "power-loss")
     wait_for(
         lambda: all(fleet.copies(name) == {A: Copy("running", True, False)} for name in waiting)

@@ -48,6 +48,9 @@ class DomainHost {
   // domain as `saved` says, so it undefines one that is to be transient.
   virtual std::string define(const std::string& uuid, const proto::SavedDomain& saved) = 0;
   virtual std::string undefine(const std::string& uuid) = 0;
+  // Only keeps that copy, for Vmm::set_undefines(), and needs no job of the domain's. It returns an
+  // empty text if the definition must be left to undefine().
+  virtual std::string prepare_to_undefine(const std::string& /*uuid*/) { return ""; }
 
   // Starts the domain paused, unless it is active. It changes no definition and no managed save.
   // kOwn is this host's definition if it has one, and else `saved`.

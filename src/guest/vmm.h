@@ -53,6 +53,9 @@ class Vmm {
   virtual bool is_alive() = 0;  // does not block
   // Ends the process, and waits until it can no longer run.
   virtual void destroy() = 0;
+  // Lets destroy() remove a held domain's definition in the same step, if it can. It does not
+  // block.
+  virtual void set_undefines(bool) {}
 };
 
 // A monitor that takes a move's orders directly, with nothing between it and this daemon.

@@ -2,6 +2,7 @@
 
 import os
 import signal
+import subprocess
 import threading
 import time
 
@@ -9,6 +10,7 @@ import libvirt
 import pytest
 from domains import Fleet, disk
 from gangway_lab import processes
+from gangway_lab.breakpoints import Breakpoints
 from harness import needs_root, wait_for
 from last_rounds import (
     ARM_WATCHDOG,
@@ -30,6 +32,14 @@ NUMA = """<maxMemory slots='2' unit='GiB'>2</maxMemory>
     <cpu><numa><cell cpus='0' memory='32' unit='MiB'/></numa></cpu>"""
 DIMM = """<memory model='dimm'><target><size unit='MiB'>16</size><node>0</node></target>
     <alias name='ua-dimm'/></memory>"""
+VIRSH_MIGRATE = (
+    libvirt.VIR_MIGRATE_LIVE
+    | libvirt.VIR_MIGRATE_PEER2PEER
+    | libvirt.VIR_MIGRATE_TUNNELLED
+    | libvirt.VIR_MIGRATE_PERSIST_DEST
+    | libvirt.VIR_MIGRATE_UNDEFINE_SOURCE
+    | libvirt.VIR_MIGRATE_UNSAFE
+)
 
 
 def test_a_domain_is_not_moved_while_it_shuts_down_for_a_reboot(lab):
@@ -131,15 +141,58 @@ def test_the_dry_run_and_the_doctor_name_the_domains_that_a_drain_refuses(lab):
     images = [lab.layout.guests / name for name in ("first", "second")]
     for image in images:
         image.write_bytes(bytes(1 << 16))
-    fleet.start(SOURCE, "web", devices=disk(images[0])).suspend()
+    domain, host = fleet.start(SOURCE, "web", devices=disk(images[0])), "r02-h01"
     fleet.wait_until_listed({"web": SOURCE})
-    fleet.drain("r01")
-    lab.gangway("uncordon", "r01")
-    host = fleet.running()["web"]
+    domain.suspend()
+    domain.migrateToURI3(fleet.uris[host], {}, VIRSH_MIGRATE)
+    fleet.wait_until_listed({"web": host})
     fleet.domain(host, "web").attachDevice(disk(images[1]).replace("vda", "vdb"))
     foretold = lab.start_drain("r02", "--dry-run").wait(300)
     assert lab.start_drain("r02").wait(300) == foretold
     assert [copy.state for copy in fleet.copies("web").values()] == ["paused"]
+
+
+def test_a_suspended_domain_can_be_resized_after_an_abort_and_after_a_move(lab):
+    fleet = Fleet(lab, hosts=(2, 2))
+    domain = Guest(fleet, "web").domain
+    wait_for(lambda: lab.log("web"))
+    domain.suspend()
+    breakpoints = Breakpoints(lab.layout)
+    breakpoints.set("web", "paused", None)
+    drain = lab.start_drain("r01")
+    wait_for(lambda: breakpoints.caught_on("web", "paused"))
+    # The source's QEMU saves its state, and the destination's never loads it.
+    ((arriving, there),) = (x for x in qemu_processes(lab, "web").items() if x[1] != SOURCE)
+    os.kill(arriving, signal.SIGSTOP)
+    breakpoints.release("web", "paused", None)
+    wait_for(lambda: list(lab.layout.host(there).run_dir.glob("*/hold")))
+    processes.kill([arriving])
+    assert drain.wait(300) == 3
+    assert "twice" in fleet.drain("r01", "--dry-run", status=3)
+    domain.blockResize("vda", 2 << 10)
+
+    domain.resume()
+    domain.suspend()
+    fleet.drain("r01")
+    lab.gangway("uncordon", "r01")
+    fleet.domain(fleet.running()["web"], "web").blockResize("vda", 3 << 10)
+    fleet.drain("r02")
+    assert [copy.state for copy in fleet.copies("web").values()] == ["paused"]
+
+
+def test_a_command_that_waits_for_the_move_does_not_succeed_on_the_stopped_source(lab):
+    fleet = patient_fleet(lab)
+    guest = Guest(fleet, "web")
+    overlay = lab.layout.guests / "overlay.qcow2"
+    command = ["virsh", "-c", fleet.uris[SOURCE], "snapshot-create-as", "web", "--disk-only"]
+    with in_last_rounds(lab, guest) as (drain, _):
+        virsh = subprocess.Popen([*command, "--diskspec", f"vda,file={overlay}"])
+        time.sleep(2)  # if it has not begun to wait by then, it fails all the same
+    assert virsh.wait(120) != 0
+    assert drain.wait(300) == 0
+    assert guest.states() == {"r02": "running"} and not overlay.exists()
+    copies = lab.layout.host(SOURCE).libvirt / "lib/libvirt/gangway"
+    assert list(copies.rglob("domain.xml"))
 
 
 def test_a_pause_that_qemu_begins_while_a_round_is_stuck_is_ended(lab):

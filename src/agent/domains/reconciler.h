@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "agent/domains/libvirt.h"
 #include "agent/domains/notes.h"
 #include "agent/domains/notices.h"
@@ -27,6 +29,8 @@ class DomainReconciler {
   // Why this host must not take that domain from another, or an empty text. Another host wrote the
   // record, so its UUID does not show that a definition which is here already is that guest's.
   Task<std::string> why_uuid_is_taken(proto::GuestRecord record);
+  // The guests whose definitions may have gone, and have no notice of that yet.
+  const std::multiset<std::string>& undefining() const { return undefining_; }
 
  private:
   Task<> end_unless_wanted(std::shared_ptr<guest::LocalGuest> instance, const Record& record);
@@ -37,6 +41,9 @@ class DomainReconciler {
   Task<Record> boot(proto::GuestRecord record);
   Task<> define(const proto::GuestRecord& record);
   Task<> replace_definition(const proto::GuestRecord& record, const proto::SavedDomain& saved);
+  Task<> destroy(std::shared_ptr<guest::LocalGuest> instance, const Record& record);
+  bool is_redefined(guest::DomainHost& host, const std::string& uuid,
+                    const proto::DomainNote& note) const;  // it blocks
   Task<> undefine(std::string guest, std::string uuid);
   Task<bool> was_stopped(std::string guest, std::string uuid);
   Task<Record> give_up(proto::GuestRecord record);
@@ -49,6 +56,7 @@ class DomainReconciler {
   ledger::FencedLedgerClient& ledger_;
   const ledger::Self& self_ = ledger_.self();
   LocalGuests& guests_;
+  std::multiset<std::string> undefining_;
 };
 
 }  // namespace gangway::agent

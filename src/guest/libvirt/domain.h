@@ -44,9 +44,12 @@ class Domain final : public Vmm {
 
   std::string why_unmovable() override;
   bool is_alive() override { return memory_.process().is_alive(); }
-  void destroy() override;  // it leaves the definition
+  void destroy() override;  // it leaves the definition, unless it has been told this:
+  void set_undefines(bool undefines) override { undefines_ = undefines; }
 
  private:
+  bool has_other_size();
+  void try_to_activate_disks();
   // Does nothing if the process has gone, since the UUID may then name another.
   void change(std::string_view doing, const std::function<void(const DomainHandle&)>& work);
 
@@ -57,12 +60,14 @@ class Domain final : public Vmm {
   Connection& connection_;
   const proto::LibvirtDomain domain_;
   const std::string uuid_;
+  const uint64_t memory_bytes_;  // as its XML had it
   const Path directory_;
   const Hold hold_;
   Owners owners_at_source_;
   Owners owners_at_destination_;
   ProcessMemory memory_;
   Outgoing outgoing_;
+  std::atomic<bool> undefines_ = false;
   // If an earlier daemon left it held, as a move's source.
   std::optional<std::filesystem::file_time_type> left_held_at_;
   std::unique_ptr<Incoming> incoming_;  // if this daemon made the instance for a move

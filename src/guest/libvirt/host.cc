@@ -171,6 +171,13 @@ class Host final : public DomainHost {
                             [=](virConnectPtr to) { return replace_definition(to, uuid, "", {}); });
   }
 
+  std::string prepare_to_undefine(const std::string& uuid) override {
+    return connection_.call("keeping a domain's definition", uuid, [=](virConnectPtr to) {
+      const DomainHandle domain = find_domain(to, uuid);
+      return domain ? libvirt::prepare_to_undefine(domain, uuid) : "";
+    });
+  }
+
   void boot(const std::string& uuid, const proto::SavedDomain& saved, From from) override {
     connection_.call("starting a domain", uuid, kStartTimeout,
                      [=, allowed = allowed_](virConnectPtr to) {

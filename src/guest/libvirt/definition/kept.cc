@@ -1,10 +1,13 @@
 #include "guest/libvirt/definition/kept.h"
 
+#include <linux/magic.h>
 #include <sys/stat.h>
+#include <sys/vfs.h>
 
 #include <map>
 
 #include "guest/libvirt/definition/description.h"
+#include "guest/libvirt/definition/storage.h"
 #include "page/digest.h"
 
 namespace gangway::guest::libvirt {
@@ -18,6 +21,7 @@ constexpr char kStates[] = "/run/libvirt/qemu";
 constexpr char kCheckpoints[] = "/var/lib/libvirt/qemu/checkpoint";
 constexpr char kSnapshots[] = "/var/lib/libvirt/qemu/snapshot";
 constexpr char kManagedSaves[] = "/var/lib/libvirt/qemu/save";
+constexpr char kTpms[] = "/var/lib/libvirt/swtpm";
 constexpr char kCopies[] = "/var/lib/libvirt/gangway";
 // The store takes 32 KiB of a domain. A checkpoint needs about 20 bytes of that.
 constexpr size_t kMaxPackedCheckpoints = 20 * kKiB;
@@ -97,12 +101,8 @@ Path set_managed_save_aside(const DomainHandle& domain) {
   return kept;
 }
 
-// Afterwards libvirt has neither checkpoints nor a managed save of the domain.
-std::string set_aside(const DomainHandle& domain, const std::string& uuid) {
-  const bool is_defined = check(virDomainIsPersistent(domain.get())) != 0;
-  const bool is_saved = check(virDomainHasManagedSaveImage(domain.get(), 0)) != 0;
-  const std::vector<Checkpoint> checkpoints = checkpoints_of(domain);
-  if (!is_defined && !is_saved && checkpoints.empty()) return "";
+std::string keep_copy(const DomainHandle& domain, const std::string& uuid,
+                      const std::vector<Checkpoint>& checkpoints) {
   std::map<std::string, std::string> files{
       {"domain.xml", xml_of(domain, VIR_DOMAIN_XML_INACTIVE | VIR_DOMAIN_XML_SECURE)}};
   if (has_autostart(domain)) files["autostart"] = "";
@@ -110,7 +110,28 @@ std::string set_aside(const DomainHandle& domain, const std::string& uuid) {
     files[fmt::format("checkpoint-{:04}.xml", i + 1)] =
         take(virDomainCheckpointGetXMLDesc(checkpoints[i].get(), VIR_DOMAIN_CHECKPOINT_XML_SECURE));
   }
-  std::string where = keep(uuid, files);
+  return keep(uuid, files);
+}
+
+// libvirt deletes the TPM's state of a domain that it undefines after a migration, unless it knows
+// the file system for a shared one. The guest may be using that very state.
+bool could_lose_tpm(const DomainHandle& domain) {
+  const pugi::xml_document xml = parse_xml(xml_of(domain));
+  const pugi::xml_node tpm = xml.select_node("domain/devices/tpm/backend[@type='emulator']").node();
+  if (!tpm) return false;
+  struct statfs system{};
+  const std::optional<std::string> storage = storage_identity(kTpms);
+  if (tpm.child("source") || !storage || ::statfs(kTpms, &system) != 0) return true;
+  return !is_local_storage(*storage) && system.f_type != NFS_SUPER_MAGIC;
+}
+
+// Afterwards libvirt has neither checkpoints nor a managed save of the domain.
+std::string set_aside(const DomainHandle& domain, const std::string& uuid) {
+  const bool is_defined = check(virDomainIsPersistent(domain.get())) != 0;
+  const bool is_saved = check(virDomainHasManagedSaveImage(domain.get(), 0)) != 0;
+  const std::vector<Checkpoint> checkpoints = checkpoints_of(domain);
+  if (!is_defined && !is_saved && checkpoints.empty()) return "";
+  std::string where = keep_copy(domain, uuid, checkpoints);
   if (is_saved) where += ", and its managed save is " + set_managed_save_aside(domain).string();
   for (size_t i = checkpoints.size(); i-- > 0;) {
     check(virDomainCheckpointDelete(checkpoints[i].get(),
@@ -156,6 +177,14 @@ bool pack_checkpoints(const DomainHandle& domain, proto::SavedDomain& saved) {
   saved.set_checkpoints(packed.xml());
   saved.set_checkpoints_bytes(packed.xml_bytes());
   return true;
+}
+
+std::string prepare_to_undefine(const DomainHandle& domain, const std::string& uuid) {
+  if (check(virDomainIsPersistent(domain.get())) == 0 ||
+      check(virDomainHasManagedSaveImage(domain.get(), 0)) != 0 || could_lose_tpm(domain)) {
+    return "";
+  }
+  return keep_copy(domain, uuid, checkpoints_of(domain));
 }
 
 std::string replace_definition(virConnectPtr connection, const std::string& uuid,

@@ -18,6 +18,9 @@ void sync_definitions();  // libvirt syncs what it writes, but not what it remov
 // Returns false, and adds nothing, if they are too many for the store.
 bool pack_checkpoints(const DomainHandle& domain, proto::SavedDomain& saved);
 
+std::string prepare_to_undefine(const DomainHandle& domain,
+                                const std::string& uuid);  // as DomainHost's
+
 // The one place where Gangway replaces or removes a definition: see DomainHost::define(). `xml` has
 // been checked, and is empty if the domain is to have no definition.
 std::string replace_definition(virConnectPtr connection, const std::string& uuid,

@@ -44,10 +44,10 @@ void Keeper::release() {
   }
 }
 
-bool Keeper::stop_domain() {
+bool Keeper::stop_domain(bool undefine) {
   try {
     const auto job = give_up_job();
-    if (job) job->stop_domain();
+    if (job) job->stop_domain(undefine);
     return job != nullptr;
   } catch (const Error& error) {
     spdlog::warn("{}; beginning another job: uuid={}", error.what(), uuid_);

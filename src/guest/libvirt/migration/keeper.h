@@ -22,7 +22,7 @@ class Keeper {
   // These end the job, if there is one. The first leaves the domain paused. The second is as
   // SourceJob::stop_domain(), and returns whether it has done that.
   void release();
-  bool stop_domain();
+  bool stop_domain(bool undefine);
 
  private:
   void take_locked();

@@ -222,18 +222,18 @@ void Outgoing::cancel() {
   if (stays_paused && hold_.exists()) hold_.begin(/*was_running=*/false);
 }
 
-void Outgoing::confirm() {
+void Outgoing::confirm(bool undefine) {
   const std::lock_guard lock(mutex_);
   const std::shared_ptr<Attempt> last = std::exchange(attempt_, nullptr);
   if (last) last->end_watch();
   if (last) last->saver().interrupt();
   try {
-    if (last && last->saver().has_performed()) return last->job().stop_domain();
+    if (last && last->saver().has_performed()) return last->job().stop_domain(undefine);
   } catch (const Error& error) {
     // libvirtd has restarted.
     spdlog::warn("{}; beginning another job: uuid={}", error.what(), uuid_);
   }
-  SourceJob(uri_, uuid_).stop_domain();
+  SourceJob(uri_, uuid_).stop_domain(undefine);
 }
 
 }  // namespace gangway::guest::libvirt

@@ -40,7 +40,7 @@ class Outgoing final : public Departure {
   bool has_begun() const;
 
   // Stops the domain, whose guest lives on elsewhere, as SourceJob::stop_domain() does.
-  void confirm();
+  void confirm(bool undefine);
 
  private:
   std::shared_ptr<Attempt> attempt();

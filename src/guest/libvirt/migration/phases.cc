@@ -179,12 +179,14 @@ void SourceJob::suspend() {
 }
 
 void SourceJob::cancel() { confirm("cancelling its migration", true); }
-void SourceJob::stop_domain() { confirm("stopping its copy here", false); }
+void SourceJob::stop_domain(bool undefine) {
+  confirm("stopping its copy here", false, undefine ? VIR_MIGRATE_UNDEFINE_SOURCE : 0);
+}
 
-void SourceJob::confirm(std::string_view doing, bool cancelled) {
-  call(doing, [cancelled](virDomainPtr domain) {
+void SourceJob::confirm(std::string_view doing, bool cancelled, unsigned more_flags) {
+  call(doing, [cancelled, more_flags](virDomainPtr domain) {
     check(phase<Confirm>("virDomainMigrateConfirm3Params")(domain, nullptr, 0, nullptr, 0,
-                                                           kSourceFlags, cancelled));
+                                                           kSourceFlags | more_flags, cancelled));
   });
 }
 

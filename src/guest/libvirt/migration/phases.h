@@ -37,7 +37,7 @@ class SourceJob {
   // Each ends the job, by Confirm. The first resumes the domain if it was running. The second stops
   // it as one that has migrated, so libvirt leaves the owners and labels of its shared disks alone.
   void cancel();
-  void stop_domain();
+  void stop_domain(bool undefine);
 
  private:
   struct Begun {
@@ -47,7 +47,7 @@ class SourceJob {
   };
 
   auto call(std::string_view doing, auto work);  // work(the domain)
-  void confirm(std::string_view doing, bool cancelled);
+  void confirm(std::string_view doing, bool cancelled, unsigned more_flags = 0);
 
   Connection connection_;
   const std::string uuid_;

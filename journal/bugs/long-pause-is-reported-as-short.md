@@ -5,4 +5,4 @@ Cause: arrival. State: partly fixed.
 **What caused it.** The source measured the pause until it learnt the outcome, and the destination never reported its resume.
 **The fix.** The destination reports how long it held the guest, and the ledger lengthens the pause by that. A domain's move does not commit before that report, which costs one transaction; `vm list` says `arriving` if it is late.
 An emulated guest's move still commits without it, so its pause is too short in the report if its destination's daemon dies in it.
-**The test.** `tests/unit/ledger/uncommitted_test.cc::TheCommitAndThePauseWaitForTheDestinationsReport`
+**The test.** `tests/unit/ledger/uncommitted_test.cc::TheCommitAndThePauseWaitForTheDestinationsReport`. For what is left: `tests/defects/arrival/emulated_guests_long_pause_is_reported_as_short.py`.

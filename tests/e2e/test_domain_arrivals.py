@@ -133,11 +133,13 @@ def test_nobody_can_resume_the_sources_copy_after_a_restart(lab):
         with contextlib.suppress(libvirt.libvirtError):
             return libvirt.open(fleet.uris[SOURCE]).lookupByName("web").jobInfo()[0]
 
-    for fault in ("kill", "kill-libvirtd"):
+    lab.command("strike", "pause", "store-quorum")
+    for fault in ("kill-libvirtd", "kill"):
         lab.command("strike", fault, SOURCE)
         wait_for(lambda: not job())
         lab.command("undo", fault, SOURCE)
         wait_for(job)  # while it lasts, libvirt refuses `virsh resume`
+    lab.command("undo", "pause")
     lab.command("undo", "kill")
     assert drain.wait(300) == 0
     wait_for(lambda: list(qemu_processes(lab, "web")) == [qemu])

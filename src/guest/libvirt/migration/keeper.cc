@@ -6,20 +6,29 @@
 
 namespace gangway::guest::libvirt {
 
-void Keeper::take() {
+constexpr Duration kLookInterval = 1s;
+
+void Keeper::keep(Time from) {
   const std::lock_guard lock(mutex_);
-  take_locked();
+  if (next_look_) return;
+  next_look_ = from;
+  changed_.notify_all();
+  if (!thread_.joinable())
+    thread_ = std::jthread([this](const std::stop_token& stop) { run(stop); });
 }
 
-void Keeper::take_soon() {
-  is_wanted_ = true;
-  taking_ = std::jthread([this] {
-    const std::lock_guard lock(mutex_);
-    if (is_wanted_) take_locked();
-  });
+void Keeper::run(const std::stop_token& stop) {
+  std::unique_lock lock(mutex_);
+  while (changed_.wait(lock, stop, [&] { return next_look_.has_value(); })) {
+    const Time due = *next_look_;
+    if (changed_.wait_until(lock, stop, due, [&] { return next_look_ != due; })) continue;
+    if (stop.stop_requested()) return;
+    take_job();
+    next_look_ = now() + kLookInterval;
+  }
 }
 
-void Keeper::take_locked() {
+void Keeper::take_job() {
   const auto is_unkept = [uuid = uuid_](virConnectPtr to) {
     const DomainHandle domain = find_domain(to, uuid);
     virDomainJobInfo job{};
@@ -31,6 +40,7 @@ void Keeper::take_locked() {
     if (Connection::shared(uri_).call("asking for a domain's job", uuid_, is_unkept))
       job_ = std::make_unique<SourceJob>(uri_, uuid_);
   } catch (const Error& error) {
+    if (std::exchange(has_warned_, true)) return;
     spdlog::warn("{}; others could resume its paused copy: uuid={}", error.what(), uuid_);
   }
 }
@@ -57,7 +67,8 @@ bool Keeper::stop_domain(bool undefine) {
 
 std::unique_ptr<SourceJob> Keeper::give_up_job() {
   const std::lock_guard lock(mutex_);
-  is_wanted_ = false;
+  next_look_.reset();
+  has_warned_ = false;
   return std::exchange(job_, nullptr);
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <condition_variable>
 #include <mutex>
 #include <thread>
 
@@ -14,26 +15,28 @@ class Keeper {
  public:
   Keeper(std::string uri, std::string uuid) : uri_(std::move(uri)), uuid_(std::move(uuid)) {}
 
-  // These begin a job if the domain is paused and has none. A failure is only logged. The second
-  // returns at once, and may be called once, before any other call.
-  void take();
-  void take_soon();
+  // From that time on, it begins a job whenever the domain is paused and has none. It looks once a
+  // second, on a thread of its own, since the store may not answer for a long time.
+  void keep(Time from);
 
-  // These end the job, if there is one. The first leaves the domain paused. The second is as
-  // SourceJob::stop_domain(), and returns whether it has done that.
+  // These end that, and the job if there is one. The first leaves the domain paused. The second is
+  // as SourceJob::stop_domain(), and returns whether it has done that.
   void release();
   bool stop_domain(bool undefine);
 
  private:
-  void take_locked();
+  void run(const std::stop_token& stop);
+  void take_job();
   std::unique_ptr<SourceJob> give_up_job();
 
   const std::string uri_;
   const std::string uuid_;
-  std::mutex mutex_;  // for the next two
+  std::mutex mutex_;  // for the rest
+  std::condition_variable_any changed_;
   std::unique_ptr<SourceJob> job_;
-  bool is_wanted_ = false;  // by take_soon(), whose thread a later call may overtake
-  std::jthread taking_;
+  std::optional<Time> next_look_;
+  bool has_warned_ = false;
+  std::jthread thread_;
 };
 
 }  // namespace gangway::guest::libvirt

@@ -210,6 +210,7 @@ std::string Outgoing::save_device_state() {
   state.set_cookie(std::move(saved.cookie));
   state.set_was_running(was_running);
   if (!state.was_running()) state.set_variables(variables::read(offered_xml_));
+  on_saved();
   return state.SerializeAsString();
 }
 

@@ -32,6 +32,8 @@ class Outgoing final : public Departure {
   void cancel() override;
   void set_throttle(double share) override { throttle_.set(share); }
 
+  std::function<void()> on_saved = [] {};  // from then on, only the ledger may let it run here
+
   // Why no move can succeed, as earlier ones have shown. Empty once the guest has run since.
   std::string obstacle();
   std::string obstacle_of_disks() const { return disks_.obstacle(); }

@@ -9,6 +9,7 @@ add_dependencies(tests test-programs)
 string(JOIN : long_tests
        CancelSwitchover.MoveIsAbortedAtItsFourthLatePause
        CancelSwitchover.PagesThatWereLeftGoInAnOrdinaryRound
+       CancelledMove.RepliesAreWaitedForHoweverLowTheCap
        DrainTest.AGuestWhosePauseCannotFit*
        DrainTest.OverrunsWhileHostsComeAndGo*
        DrainTest.RetriesElsewhere*

@@ -129,8 +129,12 @@ void Agent::route(net::Router& router) {
           co_return list_unmanaged_domains(settings_.unmanaged_libvirt);
         });
   }
-  router.on<proto::AskLastWorkOnHost>(
-      Allow::kOwnRack, [this](auto&, Call&) -> Task<proto::LastWork> { co_return last_work(); });
+  router.on<proto::AskLastWorkOnHost>(Allow::kOwnRack,
+                                      [this](auto& request, Call&) -> Task<proto::LastWork> {
+                                        proto::LastWork work = last_work();
+                                        if (request.list_logs()) dedup_.list_logs(work);
+                                        co_return work;
+                                      });
   router.on<proto::ExamineHost>(Allow::kOwnRack, [this](auto& request, Call& call) {
     member_.require_leader(call);
     return examine({settings_, member_, vault_, guests_, domains_.get()}, request.question());

@@ -15,6 +15,8 @@ using proto::GuestRecord;
 using Report = proto::ChangeGuest::Report;
 
 constexpr Duration kPollInterval = 2s;
+// The coordinator tells both ends of an abort, but only once, and only if it can reach them.
+constexpr Duration kConfirmInterval = 5s;
 constexpr int kMaxStarts = 3;
 constexpr Duration kUnmanagedRetryDelay = 5s;  // only an administrator can end that
 
@@ -34,6 +36,11 @@ Task<> GuestReconciler::poll() {
     }
     for (const std::string& guest : std::set(awaiting_commit_)) reconcile_soon(guest);
     std::erase_if(slots_, [](const auto& slot) { return slot.second.expired(); });
+    for (const auto& [guest, weak] : std::map(slots_)) {
+      const auto slot = weak.lock();
+      if (slot && slot->move && now() - kConfirmInterval >= slot->move->confirmed_at)
+        confirm_move(guest, slot);
+    }
   }
 }
 
@@ -46,19 +53,26 @@ Task<> GuestReconciler::reconcile_domain(std::string guest) {
   if (co_await try_await(attempt())) reconcile_soon(guest);
 }
 
+// A move finds its own outcome, but may not know yet that somebody else has aborted it.
+void GuestReconciler::confirm_move(const std::string& guest, const std::shared_ptr<Slot>& slot) {
+  if (!slot->move || (slot->move->source != nullptr && !slot->move->source->has_opened())) return;
+  slot->move->confirmed_at = Time::max();
+  spawn("checking a move of " + guest, [this, slot, guest, id = slot->move->id]() -> Task<> {
+    const auto is_open = [&] { return slot->move && slot->move->id == id; };
+    std::optional<proto::GuestRecord> record;
+    while (is_open() && co_await try_await(ledger_.confirm(guest), record)) co_await sleep(1s);
+    if (!is_open()) co_return;
+    if (record && record->move().id() == id) {
+      slot->move->confirmed_at = now();
+    } else {
+      slot->move->cancel("another host has decided the move");
+    }
+  });
+}
+
 void GuestReconciler::reconcile_soon(const std::string& guest) {
   const auto slot = slot_of(guest);
-  if (slot->move && (slot->move->source == nullptr || slot->move->source->has_opened())) {
-    // A move finds its own outcome, but may not know yet that somebody else has aborted it.
-    spawn("checking a move of " + guest, [this, slot, guest, id = slot->move->id]() -> Task<> {
-      const auto is_open = [&] { return slot->move && slot->move->id == id; };
-      std::optional<proto::GuestRecord> record;
-      while (is_open() && co_await try_await(ledger_.confirm(guest), record)) co_await sleep(1s);
-      if (is_open() && (!record || record->move().id() != id)) {
-        slot->move->cancel("another host has decided the move");
-      }
-    });
-  }
+  confirm_move(guest, slot);
   if (std::exchange(slot->reconcile_wanted, true)) return;
   spawn("reconciling " + guest, [this, slot, guest]() -> Task<> {
     std::optional<Error> error;

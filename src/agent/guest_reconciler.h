@@ -29,6 +29,7 @@ class GuestReconciler {
     uint64_t id;
     std::function<void(std::string)> cancel;
     move::SourceMove* source = nullptr;  // null at the destination
+    Time confirmed_at = now();           // in the ledger; Time::max() while that is being asked
   };
   struct Slot {
     Semaphore lock;
@@ -41,7 +42,7 @@ class GuestReconciler {
   void reconcile_soon(const std::string& guest);
   Task<> reconcile_all();
   Task<std::set<std::string>> find_unmanaged();  // only asks the ledger, and changes no guest
-  Task<> poll();  // notices processes that die and moves that commit; never returns
+  Task<> poll();  // notices processes that die and moves that end; never returns
 
   // For the end of a move, whose caller holds the lock.
   Task<> reconcile_domain(std::string guest);  // at once, or else soon
@@ -51,6 +52,7 @@ class GuestReconciler {
   }
 
  private:
+  void confirm_move(const std::string& guest, const std::shared_ptr<Slot>& slot);
   Task<> reconcile(std::string guest);
   Task<> leave_domain(const proto::GuestRecord& record);
   Task<> apply_record(proto::GuestRecord record);

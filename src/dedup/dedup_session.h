@@ -34,6 +34,7 @@ class DedupSession : public std::enable_shared_from_this<DedupSession> {
   IndexClient& client() { return client_; }
   IndexServer& server();
   const std::shared_ptr<replication::Writer>& writer();
+  const replication::Writer* started_writer() const { return writer_.get(); }  // or null
   InFlightPages& in_flight() { return in_flight_; }
 
   // Neighbours' calls.

@@ -134,6 +134,26 @@ Task<> Service::note_mirrored(std::shared_ptr<vault::Log> log, vault::Extent ext
   if (held->gang().dedup() == proto::Gang::RACK) held->store().add_other(log, extent, label);
 }
 
+void Service::list_logs(proto::LastWork& into) const {
+  const proto::RackView& view = member_.view();
+  for (const auto& log : vault_.logs()) {
+    const bool is_open = std::ranges::count(view.gangs(), log->gang(), &proto::Gang::id) != 0;
+    if (!is_open && view.cap_bits_per_second() != 0) continue;
+    const auto entry = entries_.find(log->gang());
+    const replication::Writer* writer =
+        entry != entries_.end() ? entry->second->session->started_writer() : nullptr;
+    const bool is_growing = writer != nullptr && writer->log() == log;
+    if (is_growing && log->frames_put() == 0) continue;
+    proto::LastWork::Log& listed = *into.add_logs();
+    listed.set_gang(log->gang());
+    listed.set_id(log->id());
+    if (ledger::is_log_of(log->id(), log->gang(), member_.name()))
+      listed.add_whole_on(member_.name());
+    if (!is_growing) continue;
+    for (const std::string& mirror : writer->whole_mirrors()) listed.add_whole_on(mirror);
+  }
+}
+
 Task<> Service::close_finished_gangs() {
   for (;;) {
     co_await member_.changed().wait();

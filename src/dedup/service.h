@@ -18,6 +18,8 @@ class Service {
   // For replication::serve.
   Task<> note_mirrored(std::shared_ptr<vault::Log> log, vault::Extent extent,
                        vault::Frame::Label label);
+  // Those that may be of open gangs.
+  void list_logs(proto::LastWork& into) const;
 
  private:
   struct Entry {

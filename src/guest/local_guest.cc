@@ -118,8 +118,17 @@ Task<std::vector<PageNumber>> LocalGuest::rehash(std::span<const PageNumber> pag
 
 void LocalGuest::place(std::span<const PageNumber> pages, Bytes content,
                        std::span<const page::Hashes> hashes) {
-  memory_.write(pages, content);
-  for (size_t i = 0; i < pages.size(); ++i) table_.set(pages[i], hashes[i]);
+  const auto set_hashes = [&] {
+    for (size_t i = 0; i < pages.size(); ++i) table_.set(pages[i], hashes[i]);
+  };
+  try {
+    memory_.write(pages, content);
+  } catch (const Error&) {
+    // The vault still gets these pages, and later ones may be compressed against them.
+    set_hashes();
+    throw;
+  }
+  set_hashes();
 }
 
 std::vector<uint32_t> LocalGuest::zero_chunks() const {

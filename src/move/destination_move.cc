@@ -58,6 +58,7 @@ void DestinationMove::route(net::Router& router) {
 
 proto::MoveBegun DestinationMove::begin(std::string zero_chunks) {
   source_->state<std::weak_ptr<DestinationMove>>() = weak_from_this();
+  source_->expect_congestion();
   populating_.start([local_guest = guest_, zero_chunks = std::move(zero_chunks)]() -> Task<> {
     co_await local_guest->prefault(transfer::read_bitmap(zero_chunks, local_guest->chunks()),
                                    first_chunk(local_guest->instance(), *local_guest));

@@ -18,6 +18,10 @@ using proto::MoveRecord;
 constexpr Duration kWorthKeeping = 3s;
 constexpr int kMaxCancellations = 3;
 constexpr int kMaxSlowReads = 1;  // a second shows that it was no accident
+// For how long the pages of a move that is ending may stand still. The first outlasts a change of
+// leader and the timeout of a silent lane. A move is redirected because its destination is slow.
+constexpr Duration kAbortPatience = 20s;
+constexpr Duration kRedirectPatience = 1min;
 
 }  // namespace
 
@@ -93,7 +97,7 @@ Task<> SourceMove::await_decision() {
     departing.note_may_be_paused();
   if (handover_.local_decision() == RunDecision::kRun) co_await departing.resume();
   if (redirect_) co_await try_await(open_successor());  // the ledger may refuse a leader's order
-  if (pages_ && !handover_.has_sent_root() && !redirect_) co_await pages_->wind_down();
+  if (!handover_.has_sent_root() && !redirect_) co_await let_pages_arrive(kAbortPatience);
   // The connection stays open meanwhile, or the destination might abort first, for a wrong reason.
   decision_ = co_await ledger_.await_outcome(handover_);
   if (decision_ == RunDecision::kRun) co_await departing.resume();
@@ -299,12 +303,19 @@ bool SourceMove::redirect(std::shared_ptr<Redirect> redirect) {
   return true;
 }
 
-// A page that is on its way must arrive first, or it would have to cross the core again. If the
-// successor is not opened, this move is aborted as any other.
+// However a move ends, a page that is on its way must arrive first, or it would have to cross the
+// core again. Returns whether all have.
+Task<bool> SourceMove::let_pages_arrive(Duration patience) {
+  if (!pages_) co_return true;
+  pacer_->set_urgency(AskGrant::CATCHING_UP);  // other moves may be waiting for those pages
+  co_return co_await pages_->stop_sending(patience, [this] { return pacer_->granted_at(); });
+}
+
+// If the successor is not opened, this move is aborted as any other.
 Task<> SourceMove::open_successor() {
   redirect_->quiet_stops = opened_->budget.quiet_stops();
   if (opened_->departing.is_paused()) co_return;
-  if (pages_ && !co_await pages_->stop_sending()) co_return;
+  if (!co_await let_pages_arrive(kRedirectPatience)) co_return;
   const auto record = co_await ledger_.retry_until_answered(
       ledger::open_request(redirect_->order, guest_->instance()));
   was_redirected_ = record && record->move().id() == redirect_->order.id();

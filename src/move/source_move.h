@@ -74,6 +74,7 @@ class SourceMove {
   Task<bool> switch_over(bool keep_move_if_late);
   Task<> cancel_switchover(Switchover& switchover);
   Task<> finalize(Switchover& switchover);
+  Task<bool> let_pages_arrive(Duration patience);
   Task<> open_successor();
   void log_pause() const;
   Error overrun() const;

@@ -64,6 +64,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
   // Fails the open calls, those of its lanes too, with Error::kUnknown. Their replies are ignored.
   void abandon_calls(const std::string& reason);
   void send_heartbeat() { writer_.signal(kPong); }  // answers a ping that it may not have read yet
+  // For a peer whose bulk data may have to wait for TCP's timer on a crowded link. While its kernel
+  // acknowledges our pings, it may be silent for as long as a lane may.
+  void expect_congestion() { expects_congestion_ = true; }
   bool is_open() const { return !close_reason_; }
   // Waits for the close and returns its reason. Meanwhile the peer must answer pings.
   Task<std::string> watch();
@@ -118,6 +121,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   const Identity peer_;
   std::optional<std::string> close_reason_;
   CondVar closed_;
+  bool expects_congestion_ = false;
 
   std::vector<std::shared_ptr<Connection>> lanes_;
   std::weak_ptr<Connection> first_;  // if this is a lane

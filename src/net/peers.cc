@@ -53,13 +53,16 @@ std::vector<ConnectionPtr> Peers::open_connections() const {
   return open;
 }
 
+bool Peers::is_over_memory_limit() {
+  if (private_memory_bytes() <= memory_limit_) return false;
+  if (now() < next_trim_) return true;
+  next_trim_ = now() + 100ms;
+  release_freed_memory();
+  return private_memory_bytes() > memory_limit_;
+}
+
 void Peers::check_memory(Connection& latest) {
-  if (private_memory_bytes() <= memory_limit_) return;
-  if (now() >= next_trim_) {
-    next_trim_ = now() + 100ms;
-    release_freed_memory();
-    if (private_memory_bytes() <= memory_limit_) return;
-  }
+  if (!is_over_memory_limit()) return;
 
   // Disconnects the host whose messages fill a large part of the memory, or else the host that is
   // adding to it. Messages that came over connections that are now closed count too.

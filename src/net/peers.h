@@ -19,6 +19,7 @@ class Peers {
   // daemon is over the limit, it disconnects the hosts that add to it. It never disconnects control
   // hosts, so that moves can always be decided.
   void limit_memory(uint64_t bytes) { memory_limit_ = bytes; }
+  bool is_over_memory_limit();
 
   // Closes the connections of revoked certificates as they come to be so. Never returns.
   Task<> expel_revoked(Credentials& credentials);

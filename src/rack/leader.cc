@@ -23,6 +23,7 @@ constexpr Duration kSurveyTimeout = 1500ms;
 constexpr Duration kCountTimeout = 10min;
 constexpr Duration kMoveTimeout = 24h;
 constexpr size_t kMaxJoinBytes = kKiB;
+constexpr size_t kMaxLastWorkBytes = 16 * kKiB;
 
 bool same(const google::protobuf::MessageLite& a, const google::protobuf::MessageLite& b) {
   return a.SerializeAsString() == b.SerializeAsString();
@@ -337,10 +338,15 @@ Task<proto::SurveyReply> Leader::survey(proto::Survey request) {
 
 Task<proto::LastWork> Leader::last_work(proto::AskLastWork request) {
   uplink_->charge(Uplink::kIn, wire_size(request));
-  const proto::AskLastWorkOnHost question;
+  proto::AskLastWorkOnHost question;
+  question.set_list_logs(request.list_logs());
   proto::LastWork latest;
   const auto take = [&](const std::string& host, const proto::LastWork& own) {
+    if (own.ByteSizeLong() > kMaxLastWorkBytes) return;
     if (request.name_hosts()) latest.add_answered(host);
+    for (const proto::LastWork::Log& log : own.logs()) {
+      if (request.list_logs()) (*latest.add_logs() = log).set_host(host);
+    }
     if (own.has_ms_ago() && (!latest.has_ms_ago() || own.ms_ago() < latest.ms_ago()))
       latest.set_ms_ago(own.ms_ago());
   };

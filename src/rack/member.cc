@@ -12,6 +12,10 @@ namespace gangway::rack {
 namespace {
 
 constexpr Duration kHealthCheck = 2s;
+constexpr Duration kFitnessCheck = 1s;
+// A daemon that a hostile host has filled is below its limit again by then.
+constexpr int kUnfitChecksToLeave = 3;
+constexpr Duration kMaxStandAside = 30s;
 
 bool differs_much(const proto::HostHealth& a, const proto::HostHealth& b) {
   const auto [less, more] = std::minmax({a.disk_free_bytes(), b.disk_free_bytes()});
@@ -62,8 +66,30 @@ Task<> Member::find_grantor() {
       co_await network_.dial(leader.host(), leader.address(), network_.failure_timeout() / 4));
 }
 
+// Such a host keeps its old connections, but can make no use of a new one. As a leader it would
+// close its rack, and as a dedup server it would hold up its neighbours' moves.
+std::string Member::why_unfit() {
+  if (network_.credentials().expiry_unix_seconds() < unix_ms() / 1000)
+    return "its certificate has expired; see `gangway certs`";
+  if (network_.peers().is_over_memory_limit()) return "this daemon is over its daemon_memory";
+  return "";
+}
+
+Task<> Member::leave_while_unfit() {
+  for (int checks = 0;; co_await sleep(kFitnessCheck)) {
+    const std::string reason = why_unfit();
+    checks = reason.empty() ? 0 : checks + 1;
+    if (checks % 60 == kUnfitChecksToLeave) spdlog::error("staying out of the rack: {}", reason);
+    if (checks < kUnfitChecksToLeave) continue;
+    if (own_leader_) own_leader_->stop();
+    if (connection_) connection_->close(reason);
+  }
+}
+
 Task<> Member::run() {
+  spawn("checking this host's fitness", leave_while_unfit());
   for (int64_t lost_term = 0;;) {
+    for (; !why_unfit().empty(); lost_term = 0) co_await sleep(200ms);
     try {
       lost_term = co_await serve_one_leader(lost_term);
       continue;
@@ -85,12 +111,20 @@ void Member::leave() {
 Task<int64_t> Member::serve_one_leader(int64_t lost_term) {
   proto::Leader leader = co_await ledger_.elect_leader(proto::ElectLeader());
   if (leader.term() == 0) leader = co_await become_leader(0);
+  Duration stand_aside = 200ms;
   for (const Time began = now();;) {
     if (own_leader_ && own_leader_->term() < leader.term()) own_leader_->stop();
     const auto unreachable = co_await try_await(follow(leader, leader.term() == lost_term));
     if (!unreachable) co_return leader.term();
     spdlog::warn("joining the rack's leader: {}", unreachable->what());
+    if (own_leader_ && own_leader_->term() == leader.term() && !own_leader_->stopped()) {
+      // The fault is this host's, so the others get more and more time between its elections.
+      own_leader_->stop();
+      co_await sleep(std::exchange(stand_aside, std::min(2 * stand_aside, kMaxStandAside)));
+    }
     co_await sleep(20ms);
+    if (const std::string reason = why_unfit(); !reason.empty())
+      throw Error(Error::kFailed, "{}", reason);
     // A slow host may itself be why it cannot join. If the leader is gone, others will replace it.
     const bool holds_back =
         slowness_ != proto::NOT_SLOW && now() < began + 4 * network_.failure_timeout();

@@ -44,6 +44,8 @@ class Member {
   void tell_progress(const proto::MoveProgress& progress) const;
 
  private:
+  std::string why_unfit();
+  Task<> leave_while_unfit();
   Task<int64_t> serve_one_leader(int64_t lost_term);
   Task<> follow(const proto::Leader& leader, bool in_haste);
   Task<> give_takeover_notice(int64_t term);

@@ -87,6 +87,15 @@ Task<std::vector<std::string>> Writer::replicas() {
   co_return hosts;
 }
 
+std::vector<std::string> Writer::whole_mirrors() const {
+  std::vector<std::string> hosts;
+  for (const Mirror& mirror : mirrors_) {
+    if (mirror.is_caught_up() && mirror.tail.received == extents_.size())
+      hosts.push_back(mirror.host);
+  }
+  return hosts;
+}
+
 bool Writer::has_capacity() const {
   return log_->has_capacity() && std::ranges::all_of(mirrors_, [&](const Mirror& mirror) {
            return offset_of(extents_.size()) - offset_of(mirror.tail.received) <= kMaxUnmirrored;

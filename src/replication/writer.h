@@ -34,6 +34,7 @@ class Writer : public std::enable_shared_from_this<Writer> {
   bool has_capacity() const;  // for pages that are not urgent
   // This host and the mirrors, once there are enough. Throws if the disk refuses frames.
   Task<std::vector<std::string>> replicas();
+  std::vector<std::string> whole_mirrors() const;  // those that have every frame just now
   // Syncs all that has been appended, here and on the mirrors, and returns those hosts.
   Task<std::vector<std::string>> sync();
 

@@ -192,13 +192,25 @@ std::shared_ptr<PageSender::Open> PageSender::find_open(uint64_t offer) const {
 Task<proto::Pulled> PageSender::answer(const proto::Pull& pull, net::Call& call) {
   const std::shared_ptr<Open> open = find_open(pull.offer());
   if (!open->first_pull) open->first_pull = now();
+  if (pull.lacked_bases()) take_back(*open, read_bitmap(pull.wanted(), open->pages.size()));
+  const Semaphore::Permit permit = co_await packing_.acquire();
+  if (refuses_pulls_) throw Error(Error::kConflict, "the move is over");
+  ++answering_;
+  proto::Pulled reply;
+  const auto error = co_await try_await(make_reply(open, pull, call), reply);
+  --answering_;
+  if (refuses_pulls_) changed_.notify();
+  if (error) throw Error(*error);
+  co_return reply;
+}
+
+Task<proto::Pulled> PageSender::make_reply(std::shared_ptr<Open> open, const proto::Pull& pull,
+                                           net::Call& call) {
   IndexList no_delta;
   for (size_t i = 0; i < open->pages.size(); ++i) {
     if (no_delta_[open->pages[i]]) no_delta.push_back(i);
   }
   const IndexList wanted = read_bitmap(pull.wanted(), open->pages.size());
-  if (pull.lacked_bases()) take_back(*open, wanted);
-  const Semaphore::Permit permit = co_await packing_.acquire();
   const Compression compression = co_await similarity_.choose(wanted.size(), priority_);
   open->uses_bases |= compression.encoder != nullptr;
   auto [reply, candidates, own_in_cache] = co_await compute().run(
@@ -207,7 +219,6 @@ Task<proto::Pulled> PageSender::answer(const proto::Pull& pull, net::Call& call)
                             compression);
       },
       priority_);
-  if (refuses_pulls_) throw Error(Error::kConflict, "the move goes on to another host");
   if (const auto& bases = reply.body.similar().shared_bases(); !bases.empty()) {
     const page::Fingerprinter fingerprinter(gang_.secret(), gang_.fingerprint_bytes(),
                                             source_->isolated_tenant());
@@ -287,16 +298,17 @@ void PageSender::fail(Error error) {
   changed_.notify();
 }
 
-Task<> PageSender::wind_down() {
-  co_await changed_.until([&] { return running_ == 0; }, now() + 3s);
-}
-
 // Open offers are not waited for, since they may be waiting for whatever makes the destination
 // slow. Whoever needs a page that was claimed for them finds that out, and claims it again.
-Task<bool> PageSender::stop_sending() {
+// However slowly they advance, each ends by the timeout of its call.
+Task<bool> PageSender::stop_sending(Duration patience, std::function<Time()> sent_at) {
   refuses_pulls_ = true;
-  co_await changed_.until([&] { return count_in_flight() == 0 || running_ == 0; }, now() + 1min);
-  co_return count_in_flight() == 0;
+  const auto have_arrived = [&] { return count_in_flight() == 0 && answering_ == 0; };
+  for (Time deadline = now() + patience; now() < deadline;) {
+    if (co_await changed_.until([&] { return have_arrived() || running_ == 0; }, deadline)) break;
+    deadline = std::max(progressed_at_, sent_at()) + patience;
+  }
+  co_return have_arrived();
 }
 
 size_t PageSender::count_in_flight() const {

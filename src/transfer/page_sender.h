@@ -37,10 +37,10 @@ class PageSender : public std::enable_shared_from_this<PageSender> {
 
   // From now on send() and all_accepted() throw this. What has been offered can still be pulled.
   void fail(Error error);
-  Task<> wind_down();  // lets the open offers end, for a while
-  // Refuses further pulls, and waits for the pages that have been sent. Returns whether they have
+  // Refuses further pulls, and waits for the pages that are on their way. It gives up once nothing
+  // has been sent, by `sent_at`, and nothing has arrived for `patience`. Returns whether they have
   // all arrived.
-  Task<bool> stop_sending();
+  Task<bool> stop_sending(Duration patience, std::function<Time()> sent_at);
   Task<> finish();  // closes the connection; once
 
   proto::PageCounts& counts() { return counts_; }
@@ -65,6 +65,8 @@ class PageSender : public std::enable_shared_from_this<PageSender> {
 
   // The destination's calls. They throw Error::kInvalid if it departs from what is on offer.
   Task<proto::Pulled> answer(const proto::Pull& pull, net::Call& call);
+  Task<proto::Pulled> make_reply(std::shared_ptr<Open> open, const proto::Pull& pull,
+                                 net::Call& call);
   void note(const proto::PullAck& ack);
 
   void take_back(Open& open, const IndexList& lacking_bases);
@@ -97,6 +99,7 @@ class PageSender : public std::enable_shared_from_this<PageSender> {
   SimilaritySender similarity_;
   std::optional<Error> failure_;
   bool refuses_pulls_ = false;
+  size_t answering_ = 0;  // pulls whose replies are being made
   CondVar changed_;
   Semaphore packing_{32};
 

@@ -66,6 +66,7 @@ class Progress {
       left += machine_named(guest.owner()).rack == "r1";
       for (const auto& host : ledger::hosts_named_by(guest))
         left += machine_named(host).rack == "r1";
+      observe_check(guest);
       if (!guest.has_move()) continue;
       is_moving |= failures[name] < 2;
       if (failures[name] >= 2) retries_.insert(guest.move().id());
@@ -81,6 +82,16 @@ class Progress {
     observed_at_ = now();
   }
 
+  // A check that hangs must be given up well before its drain is.
+  void observe_check(const GuestRecord& guest) {
+    const proto::MoveRecord& move = guest.uncommitted().move();
+    if (!guest.has_uncommitted() || move.source_check() != proto::MoveRecord::NO_CHECK) return;
+    const Time since = checks_.try_emplace(move.id(), now()).first->second;
+    require(!machine_named(move.source()).hung || now() < since + kLimit - 10s,
+            "a drain is about to give up for the check of {}", move.guest());
+  }
+
+  std::map<uint64_t, Time> checks_;  // when each was first seen to be awaited
   std::string records_;
   size_t left_ = 0;  // of what needs the drained rack
   Time observed_at_ = now();
@@ -218,7 +229,12 @@ void drain_slowly() {
     require(drain.safe_to_switch_off(), "a slow drain was ended: {}", drain.ShortDebugString());
     require(drain.elapsed_seconds() > to_seconds(kLimit + kSlack), "a slow drain was too fast");
   };
+  // The source's check takes minutes too, and must not be skipped.
+  Machine& source = machine_named(the_store().all<GuestRecord>("guests").at("giant").owner());
+  world().on_resume_before_commit = [&](const std::string&) { source.computing_takes = 10s; };
   empty_slowly("r1", "r2");
+  world().on_resume_before_commit = [](const std::string&) {};
+  source.computing_takes = {};
 
   // With the rest of its rack cordoned, the mirror's replica has to cross the core.
   const GuestRecord guest = the_store().all<GuestRecord>("guests").at("giant");

@@ -118,6 +118,26 @@ void look_on(const std::shared_ptr<const api::Drain>& drain,
   });
 }
 
+// A pause is no failure, so it excuses no page that is lost or crosses again.
+void pause_now_and_then(const api::Drain& drain, const bool& done) {
+  const auto update = [&](api::UpdateDrain::Action action) {
+    api::UpdateDrain request;
+    request.set_id(drain.id());
+    request.set_action(action);
+    await(give_order([request](control::Coordinator& coordinator) -> Task<> {
+            co_await try_await(control::DrainApi(coordinator).update_drain(request, "sim"));
+          }),
+          "steering a drain");
+  };
+  for (uint64_t pauses = 1 + world().below(8); pauses > 0; --pauses) {
+    if (world().run_until([&] { return done; }, world().between(50ms, 1s))) return;
+    update(api::UpdateDrain::PAUSE);
+    world().run_for(world().between(0s, 1s));
+    update(api::UpdateDrain::RESUME);
+    note("a drain with no fault was paused");
+  }
+}
+
 void drain(const std::string& rack, const std::string& to, uint64_t cap, Faults* faults) {
   api::DrainRequest request;
   request.add_places(rack);
@@ -139,6 +159,8 @@ void drain(const std::string& rack, const std::string& to, uint64_t cap, Faults*
     // An order to pause may have been slower than the order to go on.
     world().run_until([&] { return *done; }, 10s);
     faults->resume_drains();
+  } else if (world().one_in(2)) {
+    pause_now_and_then(*drain, *done);
   }
   world().run_until([&] { return *done; }, kMaxRecovery);
   slow_hosts.reset();
@@ -172,6 +194,8 @@ void run_workload(uint64_t seed) {
           "a move failed for nothing");
   require(!calm || !world().seen.contains("a base was missing or wrong"),
           "promise 5: pages were pulled again, with no fault");
+  require(!calm || !world().seen.contains("pages were lost in flight"),
+          "promise 5: pages were lost in flight, with no fault");
   if (faults.wrong_store.has_backup()) {
     faults.serve_wrong_store();
     await_calm();

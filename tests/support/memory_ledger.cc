@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "ledger/rules/fetches.h"
 #include "ledger/rules/proofs.h"
 #include "ledger/rules/vault_keys.h"
 
@@ -111,6 +112,10 @@ proto::GangAccess MemoryLedger::gang_access(const proto::CheckGang& request,
     host.set_address(record.address());
     for (const auto& [guest_name, guest] : guests)
       ledger::permit_fetches(guest, request.gang(), host);
+    for (const auto& [id, move] : moves) {
+      if (guests.contains(move.guest()))
+        ledger::permit_fetches(guests.at(move.guest()), move, request.gang(), host);
+    }
     if (name != caller.name) host.set_ticket_key(ticket_key(request.gang(), name));
   }
   return reply;

@@ -123,19 +123,26 @@ bool ImageReplicas::is_stable(const std::string& host) const {
   return now() >= cluster_.racks.health(host).since + kStableAfter;
 }
 
-// Its guest has run with a writable disk, so it holds the tenant's secrets for no purpose.
+// A commit needs as many as its drain began with, whatever the setting is now.
+size_t ImageReplicas::copies_for(const proto::GuestRecord& guest) const {
+  return std::max<size_t>(cluster_.settings.copies, guest.uncommitted().copies());
+}
+
+// Its guest is being deleted, or has run with a writable disk. So it holds the tenant's secrets for
+// no purpose. A deletion waits for the guest's host, which may be away for long.
 bool ImageReplicas::is_useless(const proto::GuestRecord& guest) const {
+  if (guest.has_image() && guest.state() == proto::GuestRecord::DELETING) return true;
   if (!guest.has_image() || guest.image().restorable() || guest.has_uncommitted()) return false;
   const proto::DrainRecord* drain = cluster_.ledger.drains.find(guest.image().gang());
   return drain == nullptr || drain->state() == proto::DrainRecord::FINISHED;
 }
 
 bool ImageReplicas::is_healthy(const proto::GuestRecord& guest) const {
-  if (!guest.has_image() || guest.state() == proto::GuestRecord::DELETING) return true;
+  if (!guest.has_image()) return true;
   if (!guest.uncommitted().replicas().empty()) return true;  // its destination is syncing it
   if (is_useless(guest)) return false;
   const proto::Image& image = guest.image();
-  return image.wanted().empty() && std::cmp_equal(image.hosts_size(), cluster_.settings.copies) &&
+  return image.wanted().empty() && std::cmp_equal(image.hosts_size(), copies_for(guest)) &&
          !has_off_rack_replica(guest) &&
          std::ranges::none_of(image.hosts(), [&](const std::string& host) {
            return cluster_.racks.unreachable(host) || cluster_.has_failed_disk(host) ||
@@ -192,7 +199,7 @@ ImageReplicas::Next ImageReplicas::next_for(const proto::GuestRecord& guest) {
 // No replica is forgotten until enough others are whole and within reach.
 std::vector<std::string> ImageReplicas::choose_replicas(const proto::GuestRecord& guest) const {
   const proto::Image& image = guest.image();
-  const size_t copies = cluster_.settings.copies;
+  const size_t copies = copies_for(guest);
   std::vector<std::string> replicas;
   for (const auto& host : image.hosts()) {
     if (is_sound(host) && !is_leaving(guest, host)) replicas.push_back(host);

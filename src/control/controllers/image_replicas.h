@@ -42,6 +42,7 @@ class ImageReplicas {
   bool is_off_rack(const proto::GuestRecord& guest, const std::string& host) const;
   bool has_off_rack_replica(const proto::GuestRecord& guest) const;
   bool is_stable(const std::string& host) const;
+  size_t copies_for(const proto::GuestRecord& guest) const;
   bool is_useless(const proto::GuestRecord& guest) const;
   bool is_healthy(const proto::GuestRecord& guest) const;
   std::optional<Duration> reconcile(const std::string& name);

@@ -1,5 +1,6 @@
 #include "control/controllers/uncommitted_moves.h"
 
+#include "control/drain/stall_clock.h"
 #include "ledger/rules/restarts.h"
 #include "ledger/rules/uncommitted.h"
 #include "ledger/server/disputes.h"
@@ -13,8 +14,11 @@ constexpr Duration kPollInterval = 250ms;
 // How long a commit waits for the check of a source that is unreachable, and a cancelled drain for
 // a commit. A daemon's restart or a change of leader is over by then.
 constexpr Duration kOutageTimeout = 10s;
-// How long a commit waits for the check of a live source.
-constexpr Duration kLongTimeout = 2min;
+// How long a commit waits for the check of a live source that does no work. Its drain must still be
+// waiting then.
+constexpr Duration kIdleTimeout = 90s;
+constexpr Duration kAskInterval = 5s;
+static_assert(kIdleTimeout + 2 * kAskInterval < StallClock::kLimit);
 
 }  // namespace
 
@@ -28,6 +32,31 @@ void UncommittedMoves::step(const Changes& changes) {
 bool UncommittedMoves::is_long_unreachable(const std::string& host) const {
   return cluster_.racks.unreachable(host) &&
          now() >= cluster_.racks.health(host).since + kOutageTimeout;
+}
+
+// A check that advances is never skipped, however long it takes. This goes by the last answer and
+// does not wait, but asks again if that is due.
+bool UncommittedMoves::has_check_stalled(const std::string& guest, const std::string& source) {
+  const Duration waited = cluster_.records.uncommitted_for(guest);
+  if (waited < kAskInterval) return false;
+  Source& known = sources_[source];
+  if (now() >= known.next_question) {
+    known.next_question = now() + kAskInterval;
+    cluster_.term.start(
+        "asking " + source + " for its progress", [this, &known, source]() -> Task<> {
+          std::map<std::string, proto::AskLastWork> questions;
+          questions[cluster_.records.rack_of(source)].add_hosts(source);
+          const auto take = [&](const std::string&, const proto::LastWork& reply) {
+            if (reply.has_ms_ago())
+              known.worked_at = std::max(known.worked_at, now() - reply.ms_ago() * 1ms);
+          };
+          co_await cluster_.racks.ask_each<proto::LastWork>("", questions, kAskInterval, take);
+        });
+  }
+  known.first_asked = std::min(known.first_asked, now());
+  // A new coordinator must first hear the answers to a few questions.
+  return waited >= kIdleTimeout && now() >= known.worked_at + kIdleTimeout &&
+         now() >= known.first_asked + 2 * kAskInterval;
 }
 
 std::optional<Duration> UncommittedMoves::reconcile(const std::string& name) {
@@ -60,7 +89,7 @@ std::optional<Duration> UncommittedMoves::reconcile(const std::string& name) {
                                            move.source(), reason)});
   } else if (move.source_check() == MoveRecord::NO_CHECK &&
              (!source_loss.empty() || is_long_unreachable(move.source()) ||
-              cluster_.records.uncommitted_for(name) >= kLongTimeout)) {
+              has_check_stalled(name, move.source()))) {
     queue_.write(name, ledger::end_source_check(*guest, MoveRecord::SKIPPED, unix_ms()));
   } else if (!guest->uncommitted().replicas().empty() &&
              (failed || cluster_.racks.unreachable(guest->owner()))) {

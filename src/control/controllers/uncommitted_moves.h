@@ -17,9 +17,17 @@ class UncommittedMoves {
  private:
   std::optional<Duration> reconcile(const std::string& name);
   bool is_long_unreachable(const std::string& host) const;
+  bool has_check_stalled(const std::string& guest, const std::string& source);
+
+  struct Source {
+    Time worked_at;  // by its own word
+    Time first_asked = Time::max();
+    Time next_question;
+  };
 
   ClusterView& cluster_;
   Fencing& fencing_;
+  std::map<std::string, Source> sources_;  // of the checks that have taken long
   WorkQueue queue_{cluster_, [this](const std::string& name) { return reconcile(name); }};
 };
 

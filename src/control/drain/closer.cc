@@ -12,8 +12,8 @@ constexpr Duration kStatsWait = 1s;
 // them.
 constexpr Duration kStatsWaitAfterAbort = 6s;
 constexpr Duration kRefusalStands = 1s;
-constexpr Duration kLibvirtWait = 60s;
-constexpr Duration kLibvirtPollInterval = 100ms;
+constexpr Duration kHostsWait = 60s;
+constexpr Duration kHostsPollInterval = 100ms;
 
 }  // namespace
 
@@ -57,14 +57,18 @@ bool Closer::is_empty() const {
 }
 
 // The sources end their paused instances only after the commits. And a domain that has only just
-// been started is about to be taken up, and then moved.
-Task<SafetyEvidence> Closer::wait_for_libvirt() {
-  for (const Time deadline = now() + kLibvirtWait;; co_await sleep(kLibvirtPollInterval)) {
+// been started is about to be taken up, and then moved. Another drain's log is
+// on its way to a new mirror.
+Task<SafetyEvidence> Closer::wait_for_hosts() {
+  for (const Time deadline = now() + kHostsWait;; co_await sleep(kHostsPollInterval)) {
     const SafetyEvidence evidence = co_await gather_evidence(cluster_, {state_.record});
-    state_.awaited_libvirt = why_libvirt_is_not_empty(cluster_, state_.record, evidence);
-    if (state_.awaited_libvirt.empty() || now() >= deadline || !is_empty() ||
+    const std::string in_libvirt = why_libvirt_is_not_empty(cluster_, state_.record, evidence);
+    state_.awaited_on_hosts = in_libvirt.empty()
+                                  ? why_logs_are_needed(cluster_, state_.record, evidence.logs)
+                                  : "libvirt: " + in_libvirt;
+    if (state_.awaited_on_hosts.empty() || now() >= deadline || !is_empty() ||
         state_.record.state() != proto::DrainRecord::RUNNING || cluster_.term.over()) {
-      state_.awaited_libvirt.clear();
+      state_.awaited_on_hosts.clear();
       co_return evidence;
     }
   }
@@ -72,7 +76,7 @@ Task<SafetyEvidence> Closer::wait_for_libvirt() {
 
 Task<> Closer::close() {
   const api::Drain resends = co_await count_resends(state_);
-  const SafetyEvidence evidence = co_await wait_for_libvirt();
+  const SafetyEvidence evidence = co_await wait_for_hosts();
   const std::string in_libvirt = why_libvirt_is_not_empty(cluster_, state_.record, evidence);
   // Judged on the ledger as it is now, and written only if the record is still the same.
   const etcd::Revision revision = cluster_.ledger.drains.revision(state_.id());

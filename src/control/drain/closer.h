@@ -12,9 +12,9 @@ class Closer {
   void step();
 
  private:
-  bool has_all_stats() const;               // that may still be expected
-  bool is_empty() const;                    // by the ledger
-  Task<SafetyEvidence> wait_for_libvirt();  // returns why it is not empty
+  bool has_all_stats() const;             // that may still be expected
+  bool is_empty() const;                  // by the ledger
+  Task<SafetyEvidence> wait_for_hosts();  // returns why it is not empty
   Task<> close();
 
   DrainState& state_;

@@ -67,7 +67,7 @@ class DrainState {
   Survey survey{cluster};
   Forecast forecast;
   std::map<std::string, SlowHost> slow_hosts;  // all that have been slow in this drain
-  std::string awaited_libvirt;                 // while it is closing
+  std::string awaited_on_hosts;                // while it is closing
   double planned_seconds = 0;  // by the first plan, if this coordinator began the drain
 
  private:

@@ -31,6 +31,9 @@ api::Straggler describe(const DrainState& state, const LeavingGuest& entry) {
     }
   } else if (auto held = state.cluster.why_held_on_host(entry.name, entry.source); !held.empty()) {
     straggler.set_reason(std::move(held));
+  } else if (entry.stage == Stage::kOrdered && !straggler.reason().empty()) {
+    straggler.set_reason(fmt::format("{} has not started its move; its last attempt failed: {}",
+                                     entry.source, entry.retry.last_failure));
   } else if (entry.stage == Stage::kDown) {
     straggler.set_reason("it is not running");
   } else if (!entry.pause_unfit.empty()) {
@@ -162,8 +165,8 @@ api::Drain progress_of(const DrainState& state, const proto::DrainRecord& curren
   progress.set_planned_seconds(state.planned_seconds);
   if (has_stalled(state)) {
     progress.set_waiting_for(state.record.stalled_on());
-  } else if (!state.awaited_libvirt.empty()) {
-    progress.set_waiting_for("libvirt: " + state.awaited_libvirt);
+  } else if (!state.awaited_on_hosts.empty()) {
+    progress.set_waiting_for(state.awaited_on_hosts);
   } else if (state.stall.stalled_for() >= StallClock::kReport) {
     progress.set_waiting_for(waiting_for(state));
   } else if (!state.has_moves()) {

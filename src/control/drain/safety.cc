@@ -17,6 +17,7 @@ Task<SafetyEvidence> gather_evidence(ClusterView& cluster, std::vector<proto::Dr
     probes.start(probe(host));
   }
   co_await probes.join();
+  evidence.logs = co_await list_open_logs(cluster, drains);
   for (const auto& drain : drains) co_await cluster.quorum.refresh_for(drain, evidence.asked);
   co_return evidence;
 }
@@ -25,6 +26,7 @@ std::string why_not_safe(const ClusterView& cluster, const proto::DrainRecord& d
                          const SafetyEvidence& evidence) {
   std::string reason = why_not_emptied(cluster.records, drain);
   if (reason.empty()) reason = why_libvirt_is_not_empty(cluster, drain, evidence);
+  if (reason.empty()) reason = why_logs_are_needed(cluster, drain, evidence.logs);
   return reason.empty() ? cluster.quorum.why_needed(drain, evidence.asked) : reason;
 }
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "control/cluster_view.h"
+#include "control/drain/open_logs.h"
 
 namespace gangway::control {
 
@@ -10,6 +10,7 @@ namespace gangway::control {
 struct SafetyEvidence {
   Time asked = Time::max();
   Names off;  // hosts that gave no list, and have been found to be off
+  OpenLogs logs;
 };
 Task<SafetyEvidence> gather_evidence(ClusterView& cluster, std::vector<proto::DrainRecord> drains);
 

@@ -107,9 +107,4 @@ void assign(Effect& effect, const std::string& owner, const std::string& boot_id
 // holders of images, and the host to which a domain returns if its start fails.
 std::vector<std::string> hosts_named_by(const proto::GuestRecord& guest);
 
-// Lets `host` fetch pages of the guest's tenant, if the gang is moving or has moved the guest to
-// it.
-void permit_fetches(const proto::GuestRecord& guest, const std::string& gang,
-                    proto::GangAccess::Host& host);
-
 }  // namespace gangway::ledger

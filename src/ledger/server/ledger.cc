@@ -2,6 +2,7 @@
 
 #include "base/lists.h"
 #include "ledger/rules/domains.h"
+#include "ledger/rules/fetches.h"
 
 namespace gangway::ledger {
 
@@ -18,6 +19,10 @@ Ledger::Ledger(etcd::Client& etcd) : etcd(etcd) {
     for (const std::string& host : after ? hosts_named_by(*after) : std::vector<std::string>()) {
       guests_by_host_[host].insert(name);
     }
+  });
+  moves.observe([this](const std::string& name, const auto*, const proto::MoveRecord* after) {
+    winding_down_.erase(name);
+    if (after != nullptr && is_winding_down(*after)) winding_down_.insert(name);
   });
   clocks.observe([this](const std::string&, const auto* before, const proto::SteadyClock* after) {
     if (after == nullptr) return;

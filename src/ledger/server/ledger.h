@@ -54,6 +54,9 @@ class Ledger {
   // The guests whose records name a host in any way (see hosts_named_by()).
   const std::set<std::string>& guests_of(std::string_view host) const;
 
+  // The keys in `moves` of those that are winding down (see is_winding_down()).
+  const std::set<std::string>& winding_down() const { return winding_down_; }
+
   // The key of an unreadable record that may say that this host is needed, or "" if there is none.
   std::string unreadable_record_about(const std::string& host) const;
 
@@ -82,6 +85,7 @@ class Ledger {
 
  private:
   absl::node_hash_map<std::string, std::set<std::string>> guests_by_host_;
+  std::set<std::string> winding_down_;
   Time clock_began_ = now();
 };
 

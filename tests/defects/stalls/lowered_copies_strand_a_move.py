@@ -3,8 +3,6 @@ host that has 1. A mirror then loses power just as a guest is handed over. The m
 two replicas, but the coordinator orders only one. With `control` the setting stays 2.
 """
 
-# Open: expected to fail until this defect is fixed.
-
 from common import lab_up
 from gangway_lab.breakpoints import Breakpoints
 from harness import scenario, vms, wait_for

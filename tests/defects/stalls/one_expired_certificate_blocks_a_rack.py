@@ -4,8 +4,6 @@ hosts have room. With `control` that host's daemon is killed at the expiry, and 
 succeeds.
 """
 
-# Open: expected to fail until this defect is fixed.
-
 import os
 import time
 

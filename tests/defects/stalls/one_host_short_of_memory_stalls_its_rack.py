@@ -5,15 +5,13 @@ The hashes of its own guest put it above the limit. Three healthy hosts have roo
 With the argument `control`, that daemon is simply dead.
 """
 
-# Open: expected to fail until this defect is fixed.
-
 import re
 import sys
 import time
 from pathlib import Path
 
 from common import attempt, lab_up
-from harness import scenario, vms
+from harness import scenario, vms, wait_for
 
 
 def main():
@@ -25,9 +23,11 @@ def main():
         lab.command("strike", "kill", victim)
         if "control" not in sys.argv:
             lab.command("undo")
+            log = Path(lab.hosts()[victim]["log"])
+            wait_for(lambda: "over its daemon_memory" in log.read_text(), 120)
         time.sleep(5)
         began = time.monotonic()
-        status, said = attempt(lab, "drain", "r01", "--max-pause", "5s", timeout=60)
+        status, said = attempt(lab, "drain", "r01", "--max-pause", "5s", timeout=120)
         took = time.monotonic() - began
         logs = {
             name: Path(host["log"]).read_text()

@@ -48,6 +48,20 @@ TEST_F(StallsTest, ADryRunNamesAReplicaThatNoHostCanTake) {
   });
 }
 
+TEST_F(StallsTest, TheReplicaOfAGuestThatIsBeingDeletedHoldsUpNoDrain) {
+  test([&]() -> Task<> {
+    co_await drain("r1-h01", "r2");
+    proto::GuestRecord deleted = guest("r1-h01-g01");
+    const auto& holders = deleted.image().hosts();
+    const std::string mirror = holders[holders[0] == deleted.owner() ? 1 : 0];
+    racks_->set_away(deleted.owner(), true);
+    deleted.set_state(proto::GuestRecord::DELETING);
+    co_await store_.put(control_->ledger.guests.key("r1-h01-g01"), deleted.SerializeAsString());
+    co_await eventually([&] { return !control_->ledger.guests_of(mirror).contains("r1-h01-g01"); });
+    EXPECT_EQ(guest("r1-h01-g01").state(), proto::GuestRecord::DELETING);
+  });
+}
+
 TEST_F(StallsTest, AnUnmanagedGuestIsForetoldAndHoldsUpNoOther) {
   test([&]() -> Task<> {
     proto::HostRecord host = *control_->ledger.hosts.find("r1-h01");

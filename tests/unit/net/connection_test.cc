@@ -318,6 +318,41 @@ TEST_F(Connections, GiveUpOnASilentPeerButNotOnASlowOne) {
               Fails(Error::kUnknown, "it was silent for 500 ms"));
 }
 
+TEST_F(Connections, WaitLongerForACongestedPeerWhoseKernelAnswers) {
+  const ConnectionPtr congested =
+      dial_mute_peer(loopback_.join({"impatient", Role::kHost, "r1"}, 800ms));
+  congested->expect_congestion();
+  EXPECT_EQ(result_of(congested->watch()), "it was silent for " + format_duration(4s));
+}
+
+// The sender's pings would wait behind that message, so it would hear nothing.
+TEST_F(Connections, GiveSignsOfLifeWhileALongMessageArrives) {
+  const ConnectionPtr connection =
+      dial_mute_peer(loopback_.join({"impatient", Role::kHost, "r1"}, 800ms));
+  bool heard = false;
+  TaskGroup all;
+  const auto listen = [&]() -> Task<> {
+    for (uint32_t word = 0; word != kPong;) co_await mute_->read(bytes_of(word));
+    heard = true;
+  };
+  const auto trickle = [&]() -> Task<> {
+    constexpr uint32_t kBytes = 2000;
+    mute_->write(as_bytes(words({8 + kBytes, 0, kBytes})));
+    for (uint32_t sent = 1; sent < kBytes && !heard; ++sent, co_await sleep(10ms)) {
+      mute_->write(as_bytes("x"));
+      co_await mute_->drain();
+    }
+    connection->close("the test is over");
+  };
+  run([&]() -> Task<> {
+    all.start(listen());
+    all.start(trickle());
+    co_await connection->watch();
+    co_await try_await(all.join());
+  });
+  EXPECT_TRUE(heard);
+}
+
 TEST_F(Connections, TellOfALullOnceBeforeTheyGiveUp) {
   const ConnectionPtr silent =
       dial_mute_peer(loopback_.join({"impatient", Role::kHost, "r1"}, 200ms));

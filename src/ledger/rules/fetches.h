@@ -1,0 +1,20 @@
+#pragma once
+
+#include "proto/ledger.pb.h"
+
+// Whose pages a host may fetch from its neighbours. Each fetch also needs a source's ticket.
+namespace gangway::ledger {
+
+// Lets `host` fetch pages of the guest's tenant, if the gang is moving or has moved the guest to
+// it.
+void permit_fetches(const proto::GuestRecord& guest, const std::string& gang,
+                    proto::GangAccess::Host& host);
+
+// Whether a move has been aborted, and its source has not reported its end yet. Replies may then
+// be on their way, and their bases may be on a neighbour of the destination.
+bool is_winding_down(const proto::MoveRecord& move);
+// Lets the destination of such a move go on fetching.
+void permit_fetches(const proto::GuestRecord& guest, const proto::MoveRecord& move,
+                    const std::string& gang, proto::GangAccess::Host& host);
+
+}  // namespace gangway::ledger

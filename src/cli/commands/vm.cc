@@ -192,7 +192,8 @@ void add_vm_commands(CLI::App& app, Invocation& invocation) {
   command->add_option("NAME", options->names, "The guests")->required();
   command->footer(
       "A failed guest is booted from its definition. A stopped one no longer waits for silent\n"
-      "hosts, or for its own: first make sure that none of them runs it, or will start it.");
+      "hosts, or for its own: first make sure that none of them runs it, or will start it.\n"
+      "An image that only silent hosts have is given up, and the guest is booted.");
   command = add(vm, "label", "Set libvirt domains' tenant, isolation or group", label);
   command->add_option("NAME", options->names, "The guests")->required();
   add_value(command, "--tenant", "NAME", options->tenant, "Their tenant");

@@ -195,9 +195,15 @@ Task<> Recovery::insist(std::string name, std::string actor) {
   co_await cluster_.term.change([&](etcd::Transaction& transaction) -> std::optional<Event> {
     const auto* guest = cluster_.ledger.guests.find(name);
     if (guest == nullptr || !ledger::is_down(*guest)) return {};
-    cluster_.records.stage(transaction, name, cluster_.ledger.guests.revision(name),
-                           ledger::try_again(*guest));
-    return Event{actor, "reboot", name, "", "is to be started without waiting for silent hosts"};
+    ledger::Effect effect = ledger::try_again(*guest);
+    const auto is_away = [&](const std::string& host) { return cluster_.racks.unreachable(host); };
+    const bool is_out_of_reach =
+        can_restore(*guest) && std::ranges::all_of(guest->image().hosts(), is_away);
+    if (is_out_of_reach) effect.guest->clear_image();
+    cluster_.records.stage(transaction, name, cluster_.ledger.guests.revision(name), effect);
+    return Event{actor, "reboot", name, "",
+                 is_out_of_reach ? "is to be booted without its image, which no live host has"
+                                 : "is to be started without waiting for silent hosts"};
   });
   queue_.add(name);
   cluster_.term.wake();

@@ -21,6 +21,7 @@ class Recovery {
 
   // An administrator's word that a guest that is down runs on no silent host, and may leave its
   // own.
+  // An image that only silent hosts have is given up.
   Task<> insist(std::string name, std::string actor);
 
  private:

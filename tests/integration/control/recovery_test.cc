@@ -158,6 +158,21 @@ TEST_F(RecoveryTest, WaitsForAnImageRatherThanReboot) {
   });
 }
 
+TEST_F(RecoveryTest, AnAdministratorCanGiveUpAnImageThatOnlySilentHostsHave) {
+  test([&]() -> Task<> {
+    co_await drain("r1", "r2");
+    const std::string name = "r1-h01-g01";
+    for (const auto* host : {"r2-h01", "r2-h02", "r2-h03"}) racks_->set_away(host, true);
+    for (const auto* host : {"r2-h01", "r2-h02", "r2-h03"}) co_await confirm_off(host);
+    co_await eventually([&] { return guest(name).state() == proto::GuestRecord::STOPPED; });
+    api::VmNames names;
+    names.add_names(name);
+    co_await guest_api().reboot_vms(names, "ada");
+    co_await eventually([&] { return guests_in("r3") == 1; });
+    EXPECT_EQ(events("rebooted"), 1);
+  });
+}
+
 TEST_F(RecoveryTest, AGuestLostDuringADrainIsRestartedOutsideIt) {
   test([&]() -> Task<> {
     co_await go_away("r1-h03");

@@ -158,6 +158,21 @@ class ServiceTest : public testing::Test {
   Client* destination_ = nullptr;
 };
 
+TEST_F(ServiceTest, ABootThatIsKnownToHaveEndedTakesUpNoDomain) {
+  run([&]() -> Task<> {
+    co_await prepare();
+    proto::PowerRecord off;
+    off.set_boot_id("boot");
+    off.set_evidence("it is off");
+    co_await cluster_.put(ledger().power.key("source"), off.SerializeAsString());
+    for (int i = 0; i < 2; ++i) co_await control_[i]->ledger.cache.catch_up();
+    ChangeGuest request;
+    request.mutable_take_up()->set_boot_id("boot");
+    const auto refusal = co_await try_await(change(source_, request));
+    EXPECT_TRUE(refusal && refusal->kind() == Error::kDenied);
+  });
+}
+
 TEST_F(ServiceTest, AnotherMachineGetsTheNameOfAHostWithGuestsOnlyOnceThatIsProvenOff) {
   run([&]() -> Task<> {
     co_await prepare();

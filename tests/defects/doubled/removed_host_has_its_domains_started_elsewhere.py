@@ -4,8 +4,6 @@ is off. A's libvirt then autostarts it too, with no guard. QEMU's lock stops tha
 libvirt gives the disks back to root.
 """
 
-# Open: expected to fail until this defect is fixed.
-
 import time
 
 from machines import A, B, CONTROL, need, run, say, soon

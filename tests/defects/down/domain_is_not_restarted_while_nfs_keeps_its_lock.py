@@ -4,8 +4,6 @@ expired. When its own host returns, the domain does not start there either, and 
 autostart.
 """
 
-# Open: expected to fail until this defect is fixed.
-
 import time
 
 from machines import A, B, CONTROL, need, run, say, soon

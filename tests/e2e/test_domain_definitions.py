@@ -1,5 +1,6 @@
 """A domain boots only from its newest definition, and Gangway keeps whatever it replaces."""
 
+import contextlib
 import json
 import random
 import shutil
@@ -12,8 +13,9 @@ import pytest
 from domains import Fleet, disk, xml
 from gangway_lab import linux, tables
 from harness import execute, needs_root, paused_in_a_drain, wait_for
+from test_domain_arrivals import drain_held, keep_writers_out, start
 from test_wrong_store import CONTROL, await_marks, disputing, exchange_store, status
-from virt import Copy, qemu_processes
+from virt import Copy, incoming_qemus_held, qemu_processes
 
 pytestmark = [needs_root, pytest.mark.long]
 
@@ -260,6 +262,28 @@ def test_an_edit_in_the_pause_follows_the_domain(lab):
         fleet.connection(A).defineXML(edited)
     (host,) = fleet.copies("web")
     assert "<title>new" in fleet.domain(host, "web").XMLDesc(INACTIVE)
+
+
+def test_a_domain_that_came_back_from_a_handover_stays_defined_when_it_stops(lab):
+    fleet = Fleet(lab)
+    lab.layout.guests.mkdir(exist_ok=True)
+    volume = lab.layout.guests / "volume"
+    volume.write_bytes(bytes(1 << 20))
+    domain = start(lab, fleet, "db", devices=disk(volume), autostart=True)
+    with contextlib.ExitStack() as later_attempts:
+        with open(volume) as holder:
+            with drain_held(lab, "db", "paused") as (drain, _, destination):
+                keep_writers_out(holder)
+                later_attempts.enter_context(incoming_qemus_held(lab))
+            wait_for(lambda: "it goes back to its source" in fleet.log(destination))
+        wait_for(lambda: fleet.copy(A, "db").state == "running")
+        lab.gangway("drains", "cancel")
+    drain.wait(300)
+    wait_for(lambda: fleet.copies("db") == {A: Copy("running", True, True)})
+
+    domain.destroy()
+    wait_for(lambda: not beside_note(lab, A, domain, "stamp").exists())
+    assert fleet.copies("db") == {A: Copy("shut off", True, True)}
 
 
 def test_an_accepted_backup_learns_from_libvirt_and_overwrites_nothing(lab):

@@ -108,6 +108,7 @@ def test_a_domain_is_paused_afterwards_only_if_its_user_suspended_it(lab):
     assert [copy.state for copy in fleet.copies(name).values()] == ["running"]
 
 
+@pytest.mark.skipif("GANGWAY_LAB_OVERLAY" in os.environ, reason="from QEMU 8 on it cannot be moved")
 def test_a_guest_whose_memory_qemu_skips_runs_through_its_last_rounds(lab):
     fleet = patient_fleet(lab)
     pluggable = """<memory model='virtio-mem'><target><size unit='MiB'>224</size><node>0</node>

@@ -71,7 +71,8 @@ def test_power_is_lost_on_any_set_of_hosts_before_the_commit(lab, store):
             source, destination = (line["host"] for line in lab.log(GUEST)[-2:])
             ends = source, destination, mirror_of(destination)
             hosts = [*store, *itertools.compress(ends, chosen)]
-            for host in hosts:
+            # The destination is the last, or its guest could be restored on a host about to fail.
+            for host in sorted(hosts, key=lambda each: each == destination):
                 lab.command("strike", "power-loss", host)
         for host in hosts:
             lab.command("undo", "power-loss", host)

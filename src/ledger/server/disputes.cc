@@ -64,12 +64,9 @@ proto::StoreStamp stamp_for(const Ledger& ledger, const std::string& caller,
 }
 
 bool is_on_probation(const Ledger& ledger) {
-  const auto was_found = [&](const auto& guest) {
-    return guest.second.revision < ledger.lineage.opened_revision();
-  };
   const bool is_loading = ledger.cache.revision() < ledger.lineage.opened_revision();
   return now() < ledger.lineage.opened_at() + kProbation &&
-         (is_loading || std::ranges::any_of(ledger.guests.all(), was_found));
+         (is_loading || ledger.was_found_with_guests());
 }
 
 bool is_disputed(const Ledger& ledger) {

@@ -11,6 +11,7 @@ std::string move_name(uint64_t id) { return fmt::format("{:016x}", id); }
 Ledger::Ledger(etcd::Client& etcd) : etcd(etcd) {
   guests.observe([this](const std::string& name, const proto::GuestRecord* before,
                         const proto::GuestRecord* after) {
+    if (after && cache.revision() == 0) found_guests_at_ = lineage.opened_revision();
     for (const std::string& host : before ? hosts_named_by(*before) : std::vector<std::string>()) {
       const auto entry = guests_by_host_.find(host);
       entry->second.erase(name);

@@ -83,7 +83,11 @@ class Ledger {
   static constexpr std::string_view kSteady = "steady";
   static constexpr Duration kClockInterval = 30s;  // at which the coordinator stores it
 
+  // Whether the present store had guests when this control host loaded it, whatever became of them.
+  bool was_found_with_guests() const { return found_guests_at_ == lineage.opened_revision(); }
+
  private:
+  std::optional<Revision> found_guests_at_;
   absl::node_hash_map<std::string, std::set<std::string>> guests_by_host_;
   std::set<std::string> winding_down_;
   Time clock_began_ = now();

@@ -2,6 +2,7 @@
 
 #include "ledger/client/client.h"
 #include "ledger/rules/proofs.h"
+#include "ledger/server/disputes.h"
 #include "ledger/server/election.h"
 #include "support/store_cluster.h"
 
@@ -170,6 +171,20 @@ TEST_F(ServiceTest, ABootThatIsKnownToHaveEndedTakesUpNoDomain) {
     request.mutable_take_up()->set_boot_id("boot");
     const auto refusal = co_await try_await(change(source_, request));
     EXPECT_TRUE(refusal && refusal->kind() == Error::kDenied);
+  });
+}
+
+TEST_F(ServiceTest, ProbationOutlastsTheRewritingOfEveryGuest) {
+  run([&]() -> Task<> {
+    co_await prepare();
+    Ledger& late = control_[2]->ledger;
+    late.cache.start();
+    co_await late.cache.changed().until([&] { return late.cache.revision() > 0; });
+    etcd::Transaction transaction;
+    late.guests.overwrite(transaction, "g", *late.guests.find("g"));
+    const Revision written = (co_await cluster_.etcd().transact(transaction, 60s)).revision;
+    co_await late.cache.changed().until([&] { return late.cache.revision() >= written; });
+    EXPECT_TRUE(is_on_probation(late) || now() >= late.lineage.opened_at() + kCheckInInterval);
   });
 }
 

@@ -15,6 +15,7 @@ string(JOIN : long_tests
        DrainTest.RetriesElsewhere*
        Handover.EveryInterleavingOfADomainsTwoMovesAndACrash
        Handover.EveryInterleavingOfTwoMovesAndTwoCrashes
+       RecoveryTest.ACopyThatNeverEnds*
        Supervisor.*
        Supervisor/LostWrite.*)
 

@@ -354,6 +354,7 @@ Task<> SimulatedRacks::reconcile(std::string host, std::string guest) {
   memory_[guest] = record->definition().memory_bytes();
   ChangeGuest request;
   if (has(record->image().wanted(), host)) {
+    if (never_copy.contains(host)) co_return;
     request.mutable_replica_status()->set_log(record->image().log());
     request.mutable_replica_status()->set_held(true);
     if (record->image().rack() != hosts_.at(host).rack) {

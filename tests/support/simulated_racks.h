@@ -38,9 +38,10 @@ class SimulatedRacks {
   std::function<std::optional<proto::MoveRecord::AbortCause>(const proto::MoveOrder&)> objection;
   std::map<std::string, Duration> min_pauses;  // by guest: what its host predicts
   bool hold_moves = false;                     // open ones make no progress
-  bool hold_orders = false;  // those that a leader has started do not reach their sources
-  bool hold_stats = false;   // sources do not account for their decided moves
-  bool hold_syncs = false;   // moves are handed over, but not committed
+  bool hold_orders = false;          // those that a leader has started do not reach their sources
+  bool hold_stats = false;           // sources do not account for their decided moves
+  std::set<std::string> never_copy;  // hosts that are live and have room, but make no replica
+  bool hold_syncs = false;           // moves are handed over, but not committed
   std::vector<proto::MoveOrder> held_orders;
   std::set<std::string> with_writable_disk;  // guests
 

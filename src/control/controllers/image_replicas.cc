@@ -14,6 +14,11 @@ constexpr Duration kLookAgain = 500ms;
 constexpr Duration kRemindInterval = 2s;
 constexpr Duration kReclaimEvery = 1s;
 constexpr Duration kDialInterval = 1s;
+// A copy inside a rack is overdue after this long, and the time for the guest's memory at a rate
+// far below that of any disk or link.
+constexpr Duration kCopyOverdue = 10s;
+constexpr double kSlowestCopyBytesPerSecond = 20e6;
+constexpr int kMaxStandIns = 2;  // for one image, since the trouble may be its holder's
 
 // Whether no host has a whole replica of an uncommitted image yet. Each that is wanted may have
 // frames that no other has.
@@ -152,7 +157,10 @@ bool ImageReplicas::is_healthy(const proto::GuestRecord& guest) const {
 
 std::optional<Duration> ImageReplicas::reconcile(const std::string& name) {
   const auto* guest = cluster_.ledger.guests.find(name);
-  if (guest == nullptr) return {};
+  if (guest == nullptr) {
+    copying_.erase(name);
+    return {};
+  }
   Next next = next_for(*guest);
   if (const auto before = before_move(*guest); before && next.effect.empty()) {
     Next earlier = next_for(*before);
@@ -163,6 +171,7 @@ std::optional<Duration> ImageReplicas::reconcile(const std::string& name) {
     }
     if (earlier.effect.guest || !next.again) next = std::move(earlier);
   }
+  if (next.effect.empty() && !next.again) copying_.erase(name);
   if (next.effect.empty()) return next.again;
   queue_.write(name, std::move(next.effect), next.event);
   return {};
@@ -176,7 +185,8 @@ ImageReplicas::Next ImageReplicas::next_for(const proto::GuestRecord& guest) {
       std::ranges::none_of(image.hosts(), [&](auto& host) { return cluster_.racks.live(host); })) {
     return {.again = kRemindInterval};  // there is nothing to copy from
   }
-  const auto replicas = choose_replicas(guest);
+  auto replicas = choose_replicas(guest);
+  add_stand_in(guest, replicas);
   Names before(image.hosts().begin(), image.hosts().end());
   before.insert(image.wanted().begin(), image.wanted().end());
   if (before != Names(replicas.begin(), replicas.end())) {
@@ -229,6 +239,32 @@ std::vector<std::string> ImageReplicas::choose_replicas(const proto::GuestRecord
     replicas.push_back(std::move(another));
   }
   return replicas;
+}
+
+// Asks one more host if a copy is overdue. Its host may be live and have a sound disk, and yet be
+// starved or unable to reach the holder. Whichever finishes first keeps the replica. A copy across
+// the core is never doubled, since the cap may be what slows it.
+void ImageReplicas::add_stand_in(const proto::GuestRecord& guest,
+                                 std::vector<std::string>& replicas) {
+  const proto::Image& image = guest.image();
+  Copying& copying = copying_[guest.definition().name()][image.log()];
+  const Names wanted(image.wanted().begin(), image.wanted().end());
+  if (wanted.empty()) copying.stand_ins = 0;
+  if (std::exchange(copying.hosts, wanted) != wanted) copying.since = now();
+  const Duration limit =
+      kCopyOverdue + from_seconds(guest.definition().memory_bytes() / kSlowestCopyBytesPerSecond);
+  const auto is_awaited = [&](const auto& host) { return has(replicas, host); };
+  const auto is_near = [&](const auto& host) {
+    return is_sound(host) && !is_off_rack(guest, host);
+  };
+  if (now() < copying.since + limit || copying.stand_ins == kMaxStandIns ||
+      std::ranges::none_of(wanted, is_awaited) || std::ranges::none_of(image.hosts(), is_near)) {
+    return;
+  }
+  std::string host = choose_in(home_of(guest), guest, replicas);
+  if (host.empty()) return;
+  replicas.push_back(std::move(host));
+  ++copying.stand_ins;
 }
 
 // Adds a host in the home rack for one off-rack replica. That replica is dropped when the new host

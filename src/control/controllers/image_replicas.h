@@ -27,6 +27,11 @@ class ImageReplicas {
     SoleTask task;
   };
 
+  struct Copying {
+    Names hosts;
+    Time since;  // they have been the wanted ones
+    int stand_ins = 0;
+  };
   // What one image needs: a change to its guest's record, or else another look.
   struct Next {
     ledger::Effect effect;
@@ -48,6 +53,7 @@ class ImageReplicas {
   std::optional<Duration> reconcile(const std::string& name);
   Next next_for(const proto::GuestRecord& guest);
   std::vector<std::string> choose_replicas(const proto::GuestRecord& guest) const;
+  void add_stand_in(const proto::GuestRecord& guest, std::vector<std::string>& replicas);
   void bring_home(const proto::GuestRecord& guest, std::vector<std::string>& replicas) const;
   std::string choose_another(const proto::GuestRecord& guest,
                              const std::vector<std::string>& replicas) const;
@@ -59,6 +65,7 @@ class ImageReplicas {
   ClusterView& cluster_;
   mutable std::map<std::string, Dialling> dialling_;
   WorkQueue queue_{cluster_, [this](const std::string& name) { return reconcile(name); }};
+  std::map<std::string, std::map<uint64_t, Copying>> copying_;  // by guest, and the image's log
   Names released_;
   Time next_reclaim_;
 };

@@ -142,6 +142,25 @@ TEST_F(RecoveryTest, RestoresFromImagesOnTheProbesWordAndCopiesThemAgain) {
   });
 }
 
+TEST_F(RecoveryTest, ACopyThatNeverEndsIsAskedOfAnotherHost) {
+  test([&]() -> Task<> {
+    co_await racks_->add_rack("r4", 1, kHost);
+    co_await racks_->add_rack("r5", 4, kHost);
+    co_await racks_->add_guests("r4", 1, 8 * kMiB);
+    const auto guest = [&] { return control_->ledger.guests.find("r4-h01-g01"); };
+    co_await eventually([&] { return guest() != nullptr; });
+    co_await drain("r4", "r5");
+    const auto& holders = guest()->image().hosts();
+    const std::string mirror = holders[holders[0] == guest()->owner() ? 1 : 0];
+    racks_->never_copy = {"r5-h01", "r5-h02", "r5-h03", "r5-h04"};
+    co_await go_away(mirror);
+    co_await eventually([&] { return !guest()->image().wanted().empty(); });
+    racks_->never_copy = {guest()->image().wanted(0)};
+    co_await eventually([&] { return !has(guest()->image().hosts(), mirror); });
+    EXPECT_EQ(guest()->image().hosts_size(), 2);
+  });
+}
+
 TEST_F(RecoveryTest, WaitsForAnImageRatherThanReboot) {
   test([&]() -> Task<> {
     co_await drain("r1", "r2");

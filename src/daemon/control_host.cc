@@ -37,9 +37,11 @@ Task<> run_store(const Config& config, const ControlHostConfig& host,
   if (host.external_store) {
     throw Error(Error::kInvalid, "store.external is set, so this host runs no member of the store");
   }
+  const char* run_dir = std::getenv("RUNTIME_DIRECTORY");  // from systemd
   return etcd::supervise({.name = config.name,
                           .members = host.members,
                           .data_dir = config.data_dir,
+                          .run_dir = run_dir != nullptr ? run_dir : "",
                           .tls = config.tls,
                           .boot_id = config.boot_id,
                           .failure_timeout = config.failure_timeout,

@@ -19,6 +19,7 @@ int main(int argc, char** argv) {
                                             certs / (name + ".key"), certs / "revoked.pem"},
                                     .boot_id = argv[3],
                                     .abandon = absl::StrSplit(argv[4], ',', absl::SkipEmpty())};
+  if (const Path run_dir = directory / (name + ".run"); exists(run_dir)) settings.run_dir = run_dir;
   for (int i = 5; i < argc; ++i) {
     const std::pair<std::string, std::string> member = absl::StrSplit(argv[i], '=');
     settings.members.insert(member);

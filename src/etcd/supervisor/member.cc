@@ -80,7 +80,7 @@ std::string peer_url(const std::string& client_address) {
 }
 
 Member::Member(const SupervisorSettings& settings)
-    : settings_(settings), files_(settings.data_dir / "store", settings.boot_id) {
+    : settings_(settings), files_(settings.data_dir / "store", settings.run_dir, settings.boot_id) {
   check_installed_etcd();
   std::filesystem::create_directories(files_.path());
   sync_directory(settings.data_dir);

@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <fstream>
 
 #include "base/error.h"
 #include "base/units.h"
@@ -82,6 +83,7 @@ void StoreDirectory::set_log_aside() {
   sync_directory(etcd());
   sync_directory(path_);
   fs::remove_all(discarded);
+  if (!revision_file_.empty()) fs::remove(revision_file_);
 }
 
 // A member that runs from its log already has a database and a segment. One that rejoins needs new
@@ -130,6 +132,15 @@ proto::SeenHistory StoreDirectory::seen_history() const {
 void StoreDirectory::save_seen_history(const proto::SeenHistory& seen) const {
   const std::string once = seen.SerializeAsString();
   replace_file(etcd() / "history", once + once);
+  if (!revision_file_.empty())
+    replace_unsynced_file(revision_file_, std::to_string(seen.revision()));
+}
+
+// A snapshot of the whole disk brings back even the times of its files.
+bool StoreDirectory::was_rolled_back() const {
+  int64_t revision = 0;
+  std::ifstream(revision_file_) >> revision;
+  return seen_history().revision() < revision;
 }
 
 // A copy of the directory that is put back has another inode or another time of birth. A copy that
@@ -149,7 +160,7 @@ std::string StoreDirectory::stamp() const {
 
 bool StoreDirectory::is_current() const {
   const Path path = path_ / "current";
-  return fs::exists(path) && !stamp().empty() && read_file(path) == stamp() &&
+  return fs::exists(path) && !stamp().empty() && read_file(path) == stamp() && !was_rolled_back() &&
          std::ranges::none_of(fs::directory_iterator(etcd() / "member" / "wal"), was_put_back);
 }
 

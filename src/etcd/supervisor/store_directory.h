@@ -17,8 +17,10 @@ namespace gangway::etcd {
 // Every call blocks, briefly, and throws Error.
 class StoreDirectory {
  public:
-  StoreDirectory(Path path, std::string boot_id)
-      : path_(std::move(path)), boot_id_(std::move(boot_id)) {}
+  StoreDirectory(Path path, const Path& run_dir, std::string boot_id)
+      : path_(std::move(path)),
+        revision_file_(run_dir.empty() ? Path() : run_dir / "revision"),
+        boot_id_(std::move(boot_id)) {}
 
   const Path& path() const { return path_; }
   Path etcd() const { return path_ / "etcd"; }
@@ -49,8 +51,10 @@ class StoreDirectory {
 
  private:
   std::string stamp() const;
+  bool was_rolled_back() const;
 
   const Path path_;
+  const Path revision_file_;  // that of seen_history(), where no rollback of the disk reaches it
   const std::string boot_id_;
 };
 

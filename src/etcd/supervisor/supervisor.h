@@ -8,6 +8,7 @@ struct SupervisorSettings {
   std::string name;  // this host's; one of `members`
   Members members;
   Path data_dir;  // the supervisor uses store/ in it
+  Path run_dir;   // in memory, and kept until the machine reboots; empty if there is none
   net::TlsFiles tls;
   std::string boot_id;  // must change whenever the machine loses power; empty if that is unknown
   Duration failure_timeout = 2s;  // with a silent peer

@@ -225,6 +225,33 @@ Task<> name_store(StoreCluster& cluster, uint64_t id) {
   }
 }
 
+// Of a snapshot of the whole disk, only the older history would show.
+TEST(Supervisor, DoesNotVoteWithADiskThatWasRolledBackWithinOneBoot) {
+  StoreCluster cluster(3);
+  const Path run_dir = cluster.disk(0).string() + ".run";
+  const Path history = cluster.disk(0) / "store/etcd/history";
+  create_directory(run_dir);
+  run([&]() -> Task<> {
+    co_await name_store(cluster, 1);
+    const std::string first = co_await identity_of(cluster, 0);
+    const std::string older = read_file(history);
+    cluster.kill(0);
+    cluster.start(0);
+    co_await cluster.healthy(3);
+    EXPECT_EQ(co_await identity_of(cluster, 0), first);
+
+    const Transaction write{.writes = {{"key", "new"}}};
+    const Revision revision = (co_await cluster.etcd().transact(write, 60s)).revision;
+    const Path noted = run_dir / "revision";
+    while (!exists(noted) || std::stol(read_file(noted)) < revision) co_await sleep(20ms);
+    cluster.kill(0);
+    replace_file(history, older);
+    cluster.start(0);
+    co_await cluster.healthy(3);
+    EXPECT_NE(co_await identity_of(cluster, 0), first);
+  });
+}
+
 TEST(Supervisor, KeepsTheRealDisksThatReturnOneByOneToAStoreFoundedByAccident) {
   StoreCluster cluster(3);
   run([&]() -> Task<> {

@@ -63,12 +63,13 @@ Task<Frame> RepairingReader::read_here(Extent extent) {
 }
 
 Task<Frame> RepairingReader::read(Extent extent) {
-  std::optional<Error> unasked;
+  std::optional<Error> unreadable;
   try {
     co_return co_await read_here(extent);
   } catch (const Error& error) {
-    if (!is_final(error)) unasked = error;  // this disk may be able to read it later
+    if (!is_final(error)) unreadable = error;  // this disk may be able to read it later
   }
+  std::optional<Error> unasked;
   for (Holder& holder : holders_) {
     try {
       const Frame frame = co_await fetch(holder, extent);
@@ -85,6 +86,10 @@ Task<Frame> RepairingReader::read(Extent extent) {
     }
   }
   if (unasked) throw Error(Error::kUnknown, "reading an image: {}", unasked->what());
+  if (unreadable) {
+    needs_this_disk_ = true;
+    throw Error(Error::kUnknown, "reading an image: {}", unreadable->what());
+  }
   is_lost_ = true;
   throw Error(Error::kCorrupt,
               "a part of the image is missing or damaged on every host that held it");

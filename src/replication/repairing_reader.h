@@ -28,6 +28,8 @@ class RepairingReader {
 
   bool is_lost() const { return is_lost_; }  // every holder has said that it lacks some frame
   bool is_all_here() const { return is_all_here_; }  // repair() has read each frame on this host
+  // Every other holder lacks some frame that this host's disk cannot read now.
+  bool needs_this_disk() const { return needs_this_disk_; }
   size_t frames_fetched() const { return fetched_; }
   size_t pages_from_other_rack() const { return from_other_rack_; }  // in those from another rack
 
@@ -56,6 +58,7 @@ class RepairingReader {
   size_t from_other_rack_ = 0;
   bool unstored_ = false;
   bool is_lost_ = false;
+  bool needs_this_disk_ = false;
   bool is_all_here_ = false;
 };
 

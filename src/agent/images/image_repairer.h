@@ -46,6 +46,7 @@ class ImageRepairer {
   std::set<ImageId> unverified_;
   std::map<ImageId, uint32_t> off_rack_pages_;  // fetched for those, and not yet reported
   std::map<ImageId, size_t> most_reads_;        // of any try at one of those
+  std::map<ImageId, Time> unreadable_since_;
   Time worked_at_;
 };
 

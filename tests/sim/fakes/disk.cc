@@ -62,7 +62,8 @@ void drop_unsynced_blocks(int descriptor, std::string_view synced) {
 int note_sync(int descriptor) {
   struct stat status{};
   if (fails(descriptor, {Machine::kFailsSyncs, Machine::kReadOnly, Machine::kDead})) {
-    if (fstat(descriptor, &status) == 0 && S_ISREG(status.st_mode) && world().one_in(2)) {
+    if (!fails(descriptor, {Machine::kDead}) && fstat(descriptor, &status) == 0 &&
+        S_ISREG(status.st_mode) && world().one_in(2)) {
       note("a failed sync dropped writes");
       drop_unsynced_blocks(descriptor, synced[status.st_ino]);
     }

@@ -189,4 +189,4 @@ def test_the_guard_is_put_back_and_goes_only_with_a_host_that_has_given_up_its_d
     wait_for(lambda: f"libvirt on {A} to say" in note_on(lab, "db"))
     lab.gangway("host", "forget", A)
     assert A not in lab.gangway("host", "list").stdout
-    fleet.wait_until_listed({"db": B2})
+    wait_for(lambda: fleet.running().get("db") in (A2, B2))

@@ -40,8 +40,9 @@ esac
 exit 0
 )";
 
-// libvirtd looks for hooks only as it starts, and when it is told to reload. It holds a lock on
-// this file, whose content may be left from one that has died.
+}  // namespace
+
+// libvirtd holds a lock on this file, whose content may be left from one that has died.
 void reload_libvirtd() {
   const int file = ::open(kDriverLock, O_RDONLY | O_CLOEXEC);
   if (file < 0) return;
@@ -51,21 +52,19 @@ void reload_libvirtd() {
   if (is_held && lock.l_pid > 0) ::kill(lock.l_pid, SIGHUP);
 }
 
-}  // namespace
-
-void install_guard(const Path& guarded, const Path& permitted) {
+bool write_guard(const Path& guarded, const Path& permitted) {
   if ((guarded.string() + permitted.string()).find_first_of("'\"$`\\") != std::string::npos) {
     throw Error(Error::kInvalid, "a shell script cannot quote data_dir or run_dir");
   }
   const std::string script = fmt::format(kGuardScript, guarded.string(), permitted.string());
-  if (::access(kGuardFile, X_OK) == 0 && read_file(kGuardFile) == script) return;
+  if (::access(kGuardFile, X_OK) == 0 && read_file(kGuardFile) == script) return false;
   spdlog::info("writing libvirt's hook {}", kGuardFile);
   const Path directory = Path(kGuardFile).parent_path();
   std::filesystem::create_directories(directory);
   replace_file(kGuardFile, script, 0755);
-  reload_libvirtd();
   sync_directory(directory.parent_path());
   sync_directory(directory.parent_path().parent_path());
+  return true;
 }
 
 }  // namespace gangway::guest::libvirt

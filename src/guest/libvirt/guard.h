@@ -4,7 +4,11 @@
 
 namespace gangway::guest::libvirt {
 
-// As DomainHost::install_guard(). It writes one of libvirt's hooks, and has libvirtd look for it.
-void install_guard(const Path& guarded, const Path& permitted);
+// Writes the hook that DomainHost::install_guard() describes. Returns false if it was in place.
+bool write_guard(const Path& guarded, const Path& permitted);
+
+// libvirtd looks for hooks only as it starts, and when it is told to reload. It ignores that order
+// until it has begun to answer calls.
+void reload_libvirtd();
 
 }  // namespace gangway::guest::libvirt

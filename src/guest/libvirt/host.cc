@@ -234,7 +234,15 @@ class Host final : public DomainHost {
   Path guards_dir() const override { return kGuardsDir; }
 
   void install_guard(const Path& guarded, const Path& permitted) override {
-    libvirt::install_guard(guarded, permitted);
+    if (write_guard(guarded, permitted)) is_guard_new_ = true;
+    if (!is_guard_new_) return;
+    try {
+      list();
+    } catch (const Error&) {
+      return;  // the next call tries again
+    }
+    reload_libvirtd();
+    is_guard_new_ = false;
   }
 
   proto::ExaminedHost examine() override {
@@ -275,6 +283,7 @@ class Host final : public DomainHost {
 
   Connection& connection_;
   const Allowed allowed_;
+  std::atomic<bool> is_guard_new_ = false;  // so libvirtd may not know of it
 };
 
 }  // namespace

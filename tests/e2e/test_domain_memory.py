@@ -33,6 +33,11 @@ def monitor_is_silent(domain):
     return asking.is_alive()
 
 
+def migration_of(domain):
+    said = libvirt_qemu.qemuMonitorCommand(domain, '{"execute":"query-migrate"}', 0)
+    return json.loads(said)["return"]
+
+
 def be_patient(lab, fleet):
     """Makes all hosts wait for one whose daemon is stopped."""
     for host in [*fleet.uris, "control-1", "control-2", "control-3"]:
@@ -40,6 +45,12 @@ def be_patient(lab, fleet):
         file.write_text(tables.dumps(tomllib.loads(file.read_text()) | {"failure_timeout": "30s"}))
         lab.command("strike", "kill", host)
     lab.command("undo", "kill")
+
+
+def give_breakpoints(lab, name):
+    spec = {"seed": 1, "name": name, "number": 1, "vms": {"name": name, "memory": 32 << 20}}
+    spec["log"] = str(lab.layout.guest_log(name))
+    lab.layout.guest_spec(name).write_text(json.dumps(spec))
 
 
 def drain_until_held(lab, fleet, name, limit):
@@ -58,9 +69,7 @@ def drain_until_held(lab, fleet, name, limit):
 def test_qemu_is_held_until_the_memory_has_been_sent(lab):
     fleet = Fleet(lab)
     be_patient(lab, fleet)
-    spec = {"seed": 1, "name": "web", "number": 1, "vms": {"name": "web", "memory": 32 << 20}}
-    spec["log"] = str(lab.layout.guest_log("web"))
-    lab.layout.guest_spec("web").write_text(json.dumps(spec))
+    give_breakpoints(lab, "web")
     # The barest q35 machine has less device state than any other that is usual.
     domain = fleet.connection(SOURCE).defineXML(xml("web").replace("'pc'", "'q35'"))
     domain.create()
@@ -78,3 +87,28 @@ def test_qemu_is_held_until_the_memory_has_been_sent(lab):
     host = fleet.running()["web"]
     assert fleet.domain(host, "web").state()[0] == libvirt.VIR_DOMAIN_RUNNING
     assert "had gone on from its save" not in fleet.log(SOURCE)
+
+
+@pytest.mark.long
+def test_a_suspended_domain_whose_whole_stream_fits_in_the_socket_is_moved(lab):
+    fleet = Fleet(lab)
+    be_patient(lab, fleet)
+    give_breakpoints(lab, "empty")
+    firmware = lab.layout.guests / "empty.rom"
+    firmware.write_bytes(bytes((64 << 10) - 16) + b"\xfa\xf4".ljust(16, b"\0"))  # cli; hlt
+    empty = xml("empty").replace("</os>", f"<loader type='rom'>{firmware}</loader></os>")
+    domain = fleet.connection(SOURCE).createXML(empty.replace(">32<", ">4<"))
+    domain.suspend()
+    fleet.wait_until_listed({"empty": SOURCE})
+
+    # The daemon is stopped from the start of QEMU's stream until its end.
+    breakpoints = Breakpoints(lab.layout)
+    breakpoints.set("empty", "paused", None)
+    drain = lab.start_drain("r01")
+    wait_for(lambda: breakpoints.caught_on("empty", "paused"))
+    lab.command("strike", "pause", SOURCE)
+    breakpoints.release("empty", "paused", None)
+    wait_for(lambda: migration_of(domain)["status"] not in ("setup", "active", "pre-switchover"))
+    lab.command("undo", "pause")
+    assert drain.wait(300) == 0
+    assert fleet.domain(fleet.running()["empty"], "empty").state()[0] == libvirt.VIR_DOMAIN_PAUSED

@@ -24,6 +24,7 @@ class Attempt : public std::enable_shared_from_this<Attempt> {
   // Cancels the job and throws, if anything has happened to the domain. Returns whether the guest
   // is meant to run, as far as that is known by now.
   bool check();
+  bool was_running_at_begin() const { return at_begin_.state == VIR_DOMAIN_RUNNING; }
   void allow_stop() { may_stop_ = true; }  // by QEMU itself
   void note_stopped_early() { stopped_early_ = true; }
   bool has_stopped_early() const { return stopped_early_; }

@@ -4,6 +4,9 @@
 
 namespace gangway::guest::libvirt {
 
+// Whether the domain has a device that a program of its host can drive while the guest is paused.
+bool has_channels(std::string_view xml);
+
 // Whether a virtio channel holds a buffer that its reader has not taken, in a domain with a channel
 // that a new QEMU would empty. `stream` is StreamFilter::result().
 //

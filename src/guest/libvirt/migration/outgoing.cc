@@ -106,7 +106,7 @@ void Outgoing::get_ready() {
     return;
   }
   try {
-    if (begun->saver().read_ahead())
+    if (begun->saver().read_ahead(/*is_suspended=*/!begun->was_running_at_begin()))
       return begun->saver().narrow(memory_.process(), has_small_state(offered_xml_));
   } catch (const Error& error) {
     throw explain(*begun, error);
@@ -204,6 +204,10 @@ std::string Outgoing::save_device_state() {
   const bool was_running = current->check();
   current->end_watch();
   if (was_running != hold_.was_running()) hold_.begin(was_running);
+  // The stream of a nearly empty guest can be over before its socket has been narrowed.
+  if (!saved.was_held && has_channels(offered_xml_)) {
+    throw Error(Error::kFailed, "QEMU had gone on from its save before the memory was sent");
+  }
   has_full_channel_ = would_empty_a_channel(offered_xml_, saved.stream);
   proto::DomainState state;
   state.set_stream(std::move(saved.stream));

@@ -45,7 +45,7 @@ StateSaver::StateSaver(std::shared_ptr<SourceJob> job, const Path& directory, ui
       performed_(perform(job_, socket_, prepared_cookie)),
       filter_(memory_bytes) {}
 
-bool StateSaver::read_ahead() {
+bool StateSaver::read_ahead(bool is_suspended) {
   try {
     socket_->accept();
     // By default QEMU would stop the guest with 300 ms of its own work left. libvirt restores the
@@ -54,7 +54,9 @@ bool StateSaver::read_ahead() {
     const uint64_t reserve = socket_->max_bytes_ahead() / kBytesOfZeroPage;
     while (filter_.stage() == Stage::kHeader ||
            (filter_.stage() == Stage::kRunning && filter_.pages_left_in_first_round() > reserve)) {
-      const std::string_view bytes = socket_->read();
+      // QEMU may have written all of a nearly empty guest. That harms none that is suspended.
+      const bool is_careful = is_suspended && filter_.stage() == Stage::kHeader;
+      const std::string_view bytes = socket_->read(is_careful ? kKiB : SIZE_MAX);
       if (bytes.empty()) filter_.check_complete();
       filter_.feed(bytes);
     }
@@ -147,9 +149,7 @@ void StateSaver::read_to_end() {
         written_when_released = socket_->bytes_written();
       }
       if (filter_.stage() != Stage::kComplete) continue;
-      if (written_when_released == socket_->bytes_written()) {
-        throw Error(Error::kFailed, "QEMU had gone on from its save before the memory was sent");
-      }
+      was_held_ = written_when_released < socket_->bytes_written();
       socket_->send(kLoaded);
     }
   } catch (const Error&) {
@@ -196,7 +196,7 @@ StateSaver::State StateSaver::finish() {
     throw explain(error);
   }
   has_performed();
-  return {std::move(stream), performed_.get(), filter_.run_state()};
+  return {std::move(stream), performed_.get(), filter_.run_state(), was_held_};
 }
 
 // If Perform had failed first, that is why the stream has ended.

@@ -30,7 +30,7 @@ class StateSaver {
 
   // Reads most of QEMU's first round. The guest runs on for as long as nothing more is read.
   // Returns false if QEMU has stopped the guest all the same.
-  bool read_ahead();
+  bool read_ahead(bool is_suspended);
   // Leaves the socket less room than the device state needs, so that QEMU must wait inside that.
   void narrow(const Process& qemu, bool state_is_small);
   // In place of both, if the guest may stop at any moment from now on.
@@ -44,6 +44,7 @@ class StateSaver {
     std::string stream;  // as StreamFilter::result()
     std::string cookie;
     std::string run_state;  // as StreamFilter's
+    bool was_held = false;  // or else QEMU had written all of its stream before finish()
   };
   State finish();  // lets QEMU go on, and waits until Perform has returned
 
@@ -75,7 +76,8 @@ class StateSaver {
   const std::shared_ptr<SourceJob> job_;
   const std::shared_ptr<StreamSocket> socket_;
   const std::shared_future<std::string> performed_;
-  StreamFilter filter_;  // only the thread that reads uses it
+  StreamFilter filter_;  // only the thread that reads uses it, and the next
+  bool was_held_ = false;
 
   mutable std::mutex mutex_;  // for the next two, and for setting suspending_
   std::condition_variable changed_;

@@ -65,9 +65,10 @@ void StreamSocket::accept() {
   if (!connection_) throw Error(Error::kFailed, "QEMU's migration stream did not begin");
 }
 
-std::string_view StreamSocket::read() {
+std::string_view StreamSocket::read(size_t max_bytes) {
+  const size_t wanted = std::min(max_bytes, buffer_.size());
   for (;;) {
-    const ssize_t count = ::recv(connection_.descriptor(), buffer_.data(), buffer_.size(), 0);
+    const ssize_t count = ::recv(connection_.descriptor(), buffer_.data(), wanted, 0);
     if (count > 0) bytes_read_ += count;
     if (count >= 0) return {buffer_.data(), static_cast<size_t>(count)};
     if (errno != EAGAIN && errno != EINTR) throw system_error("reading QEMU's migration stream");

@@ -17,7 +17,7 @@ class StreamSocket {
   std::string path() const;  // short enough for a socket's address, whatever the directory
   void accept();
   // Returns the next bytes, which are valid until the next call. None are left at the end.
-  std::string_view read();
+  std::string_view read(size_t max_bytes = SIZE_MAX);
   void send(std::string_view bytes) const;
   // The most that QEMU can have written beyond what had been read before the last read().
   size_t max_bytes_ahead() const;

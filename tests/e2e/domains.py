@@ -7,6 +7,7 @@ from harness import wait_for
 from virt import Hosts, cluster
 
 NOVA = "<metadata><n:instance xmlns:n='http://openstack.org/xmlns/libvirt/nova/1.1'/></metadata>"
+TPM = "<tpm model='tpm-crb'><backend type='emulator' version='2.0'/></tpm>"
 
 
 def xml(name, more="", devices=""):
@@ -54,6 +55,13 @@ class Fleet(Hosts):
             file.write_text(tables.dumps(config))
             self.lab.command("strike", "kill", host)
         self.lab.command("undo", "kill")
+
+    def tpm_certificate(self, host, name):
+        """A part of the certificate in that domain's TPM, with the key that no other TPM has."""
+        tpms = self.lab.layout.host(host).libvirt / "lib/libvirt/swtpm"
+        uuid = self.domain(host, name).UUIDString()
+        state = (tpms / uuid / "tpm2/tpm2-00.permall").read_bytes()
+        return state[state.index(b"swtpm-localca") :][:300]
 
     def cut_power(self, host, fault="power-loss"):
         self.lab.command("strike", fault, host)

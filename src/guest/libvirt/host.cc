@@ -7,6 +7,7 @@
 #include "guest/libvirt/definition/followed.h"
 #include "guest/libvirt/definition/kept.h"
 #include "guest/libvirt/definition/needs.h"
+#include "guest/libvirt/definition/tpm.h"
 #include "guest/libvirt/guard.h"
 #include "guest/libvirt/migration/variables.h"
 #include "guest/libvirt/open_disks.h"
@@ -187,7 +188,8 @@ class Host final : public DomainHost {
                          check(virDomainCreateWithFlags(known.get(), VIR_DOMAIN_START_PAUSED));
                          return;
                        }
-                       const std::string xml = checked_xml(to, unpack_xml(saved), uuid, allowed);
+                       const std::string xml =
+                           with_lasting_tpm(checked_xml(to, unpack_xml(saved), uuid, allowed));
                        const DomainHandle made(
                            check(virDomainCreateXML(to, xml.c_str(), VIR_DOMAIN_START_PAUSED)));
                        try {

@@ -8,6 +8,7 @@
 
 #include "guest/libvirt/definition/description.h"
 #include "guest/libvirt/definition/storage.h"
+#include "guest/libvirt/definition/tpm.h"
 #include "page/digest.h"
 
 namespace gangway::guest::libvirt {
@@ -21,7 +22,6 @@ constexpr char kStates[] = "/run/libvirt/qemu";
 constexpr char kCheckpoints[] = "/var/lib/libvirt/qemu/checkpoint";
 constexpr char kSnapshots[] = "/var/lib/libvirt/qemu/snapshot";
 constexpr char kManagedSaves[] = "/var/lib/libvirt/qemu/save";
-constexpr char kTpms[] = "/var/lib/libvirt/swtpm";
 constexpr char kCopies[] = "/var/lib/libvirt/gangway";
 // The store takes 32 KiB of a domain. A checkpoint needs about 20 bytes of that.
 constexpr size_t kMaxPackedCheckpoints = 20 * kKiB;

@@ -9,6 +9,7 @@
 
 #include "guest/libvirt/definition/description.h"
 #include "guest/libvirt/definition/storage.h"
+#include "guest/libvirt/definition/tpm.h"
 #include "page/digest.h"
 
 namespace gangway::guest::libvirt {
@@ -20,6 +21,13 @@ constexpr Duration kMaxWaitForDigests = 20s;
 // Storage that hangs holds up these calls, but none that resumes or ends the domain.
 auto call(const std::string& uri, const std::string& uuid, auto work) {
   return Connection::shared(uri).call("looking at its disks", "disks of " + uuid, std::move(work));
+}
+
+std::string ask_about_tpm(const std::string& uri, const std::string& uuid,
+                          std::string (*ask)(pugi::xml_node)) {
+  return call(uri, uuid, [uuid, ask](virConnectPtr to) {
+    return ask(parse_xml(xml_of(get_domain(to, uuid))).child("domain"));
+  });
 }
 
 void check_equal(const std::vector<OpenDisk>& before, const std::vector<OpenDisk>& after) {
@@ -111,7 +119,7 @@ std::string SourceDisks::obstacle() const {
   for (int look = 1;; ++look, std::this_thread::sleep_for(200ms)) {
     try {
       find();
-      return "";
+      return ask_about_tpm(uri_, uuid_, why_tpm_is_unmovable);
     } catch (const Error& error) {
       if (error.kind() != Error::kConflict) return "";  // a move would fail, and be tried again
       if (look == kLooks) return error.what();
@@ -122,6 +130,7 @@ std::string SourceDisks::obstacle() const {
 void SourceDisks::add_to(proto::DomainOffer& offer) {
   offered_ = find();
   for (const OpenDisk& disk : offered_) *offer.add_disks() = disk.facts;
+  offer.set_tpm(ask_about_tpm(uri_, uuid_, identity_of_tpm));
 }
 
 void SourceDisks::check_copies(const proto::DomainAnswer& answer) const {

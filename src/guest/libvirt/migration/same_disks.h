@@ -13,7 +13,8 @@ class SourceDisks {
   SourceDisks(std::string uri, std::string uuid, Process qemu)
       : uri_(std::move(uri)), uuid_(std::move(uuid)), qemu_(std::move(qemu)) {}
 
-  // Why no destination could open the same files, if that is certain. It may overlap the others.
+  // Why no destination could open the same files, or would harm the state of its TPM, if that is
+  // certain. It may overlap the others.
   std::string obstacle() const;
   void add_to(proto::DomainOffer& offer);
   // Throws Error::kNoRoom if a copy at the destination has other content.

@@ -1,0 +1,32 @@
+#include "guest/libvirt/definition/tpm.h"
+
+#include "guest/libvirt/definition/description.h"
+#include "guest/libvirt/definition/storage.h"
+
+namespace gangway::guest::libvirt {
+
+constexpr char kBackend[] = "devices/tpm/backend[@type='emulator']";
+
+std::string with_lasting_tpm(const std::string& xml) {
+  const pugi::xml_document copy = parse_xml(xml);
+  pugi::xml_node backend = copy.child("domain").select_node(kBackend).node();
+  if (!backend) return xml;
+  backend.remove_attribute("persistent_state");
+  backend.append_attribute("persistent_state") = "yes";
+  return print_xml(copy.child("domain"));
+}
+
+std::string identity_of_tpm(pugi::xml_node domain) {
+  const pugi::xml_node backend = domain.select_node(kBackend).node();
+  if (!backend) return "";
+  const pugi::xml_attribute chosen = backend.child("source").attribute("path");
+  return storage_identity(chosen ? chosen.value() : Path(kTpms) / domain.child_value("uuid"))
+      .value_or("");
+}
+
+std::string why_tpm_is_unmovable(pugi::xml_node domain) {
+  const std::string identity = identity_of_tpm(domain);
+  return identity.empty() || is_local_storage(identity) ? "" : kSharedTpm;
+}
+
+}  // namespace gangway::guest::libvirt

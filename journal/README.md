@@ -5,6 +5,8 @@ wrong guesses. [docs/](../docs/) says how it works now. An entry tells of its ow
 [what was overturned](#decisions-that-were-overturned) before you rely on one. Older entries use older words:
 [words.md](words.md#reading-older-entries) translates them.
 
+[bugs/](bugs/README.md) has one file for each bug that reviews have found since.
+
 ## Pages
 
 | entry | about |

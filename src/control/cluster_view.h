@@ -32,6 +32,9 @@ class ClusterView {
   std::function<bool(const std::string& host)> is_known_off;
   std::function<Task<bool>(std::string host)> is_off_now;
 
+  // By drain: the racks between which it has replicas copied. Its cap holds there too.
+  std::map<std::string, Names> replica_racks;
+
   Semaphore one_trial;  // hosts have one firmware file for all test domains
 
   // Holds room on a host for as long as it lives, which must not be longer than the ClusterView.

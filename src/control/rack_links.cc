@@ -82,6 +82,13 @@ void RackLinks::follow_leaders() {
   }
 }
 
+// The last leader of a rack that was renamed stays in the store. That host may lead another rack
+// now, and would take the old one's cap and orders for its own.
+bool RackLinks::has_left(const std::string& rack) const {
+  const std::string& actual = records_.rack_of(link(rack).leader_host);
+  return !actual.empty() && actual != rack;
+}
+
 void RackLinks::disconnect(Link& link) {
   if (link.connection) std::exchange(link.connection, nullptr)->close("it is no longer needed");
   link.reachable = false;
@@ -92,7 +99,8 @@ Task<> RackLinks::follow(std::string rack, etcd::Revision leader, proto::LeaderR
   Link& link = links_[rack];
   const auto replaced = [&] { return link.leader != leader || term_.over(); };
   for (Duration pause = 20ms; !replaced(); pause = std::min<Duration>(2 * pause, kIdleInterval)) {
-    const auto error = co_await try_await(keep_in_sync(rack, leader, record));
+    std::optional<Error> error;
+    if (!has_left(rack)) error = co_await try_await(keep_in_sync(rack, leader, record));
     if (replaced()) break;
     if (link.reachable) {
       spdlog::warn("lost {}, the leader of rack {}: {}", record.host(), rack,
@@ -117,7 +125,7 @@ Task<> RackLinks::keep_in_sync(std::string rack, etcd::Revision leader,
   }
   link.connection = connection;
   const auto dropped = [&] { return link.connection != connection; };
-  for (Time due; !dropped();) {
+  for (Time due; !dropped() && !has_left(rack);) {
     const proto::SyncRack sync_request = compose(link);
     const Time sent = now();
     due = std::max(due, sent - kBurst) + gap_after(sync_request);
@@ -258,7 +266,7 @@ Task<> RackLinks::refresh(std::string rack) {
 Names RackLinks::silent() const {
   Names racks;
   for (const auto& [rack, link] : links_) {
-    if (link.given_up && link.leader != 0) racks.insert(rack);
+    if (link.given_up && link.leader != 0 && !has_left(rack)) racks.insert(rack);
   }
   return racks;
 }

@@ -143,6 +143,7 @@ class RackLinks {
               const proto::RackReport& report);
   void update_health(const std::string& rack);
   void mark(const std::string& host, Health::Presence presence);
+  bool has_left(const std::string& rack) const;  // its leader, for another rack
   static void disconnect(Link& link);
 
   Records& records_;

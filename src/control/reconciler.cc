@@ -107,6 +107,7 @@ void Reconciler::step_drains(const Changes& changes) {
   std::erase_if(drains_, [&](const auto& entry) {
     if (open.contains(entry.first)) return false;
     entry.second->reclaim_space();
+    cluster.replica_racks.erase(entry.first);
     return true;
   });
   for (const auto& id : open) {

@@ -13,6 +13,7 @@ constexpr Duration kStableAfter = 3s;
 constexpr Duration kLookAgain = 500ms;
 constexpr Duration kRemindInterval = 2s;
 constexpr Duration kReclaimEvery = 1s;
+constexpr Duration kCapPollInterval = 100ms;
 constexpr Duration kDialInterval = 1s;
 // A copy inside a rack is overdue after this long, and the time for the guest's memory at a rate
 // far below that of any disk or link.
@@ -187,6 +188,7 @@ ImageReplicas::Next ImageReplicas::next_for(const proto::GuestRecord& guest) {
   }
   auto replicas = choose_replicas(guest);
   add_stand_in(guest, replicas);
+  if (!is_under_cap(guest, replicas)) return {.again = kCapPollInterval};
   Names before(image.hosts().begin(), image.hosts().end());
   before.insert(image.wanted().begin(), image.wanted().end());
   if (before != Names(replicas.begin(), replicas.end())) {
@@ -204,6 +206,28 @@ ImageReplicas::Next ImageReplicas::next_for(const proto::GuestRecord& guest) {
   }
   const bool is_copying = !image.wanted().empty() || has_off_rack_replica(guest);
   return {.again = is_copying ? kRemindInterval : kLookAgain};
+}
+
+// A copy that a drain needs may cross uplinks that none of its moves uses. This asks for the
+// drain's cap on them, and says whether their leaders have it.
+bool ImageReplicas::is_under_cap(const proto::GuestRecord& guest,
+                                 const std::vector<std::string>& replicas) {
+  Names racks;
+  for (const std::string& host : replicas) {
+    if (cluster_.racks.live(host)) racks.insert(cluster_.records.rack_of(host));
+  }
+  const auto is_whole = [&](const auto& host) { return has(guest.image().hosts(), host); };
+  if (racks.size() < 2 || std::ranges::all_of(replicas, is_whole)) return true;
+  bool is_capped = true;
+  for (const std::string& holder : guest.image().hosts()) {
+    if (!is_leaving(guest, holder)) continue;
+    const proto::DrainRecord& drain = *cluster_.records.drain_of(holder);
+    cluster_.replica_racks[drain.gang().id()].insert(racks.begin(), racks.end());
+    for (const std::string& rack : racks) {
+      is_capped &= cluster_.racks.expects(rack, drain.gang().id(), drain.cap_bits_per_second());
+    }
+  }
+  return is_capped;
 }
 
 // No replica is forgotten until enough others are whole and within reach.

@@ -53,6 +53,7 @@ class ImageReplicas {
   std::optional<Duration> reconcile(const std::string& name);
   Next next_for(const proto::GuestRecord& guest);
   std::vector<std::string> choose_replicas(const proto::GuestRecord& guest) const;
+  bool is_under_cap(const proto::GuestRecord& guest, const std::vector<std::string>& replicas);
   void add_stand_in(const proto::GuestRecord& guest, std::vector<std::string>& replicas);
   void bring_home(const proto::GuestRecord& guest, std::vector<std::string>& replicas) const;
   std::string choose_another(const proto::GuestRecord& guest,

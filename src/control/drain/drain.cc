@@ -8,6 +8,8 @@ Drain::Drain(ClusterView& cluster, const proto::DrainRecord& record,
       replanner_(state_, std::move(others)) {}
 
 void Drain::step(const Changes& changes) {
+  for (const auto& rack : value_at(state_.cluster.replica_racks, state_.id()))
+    state_.use_rack(rack);
   replanner_.step(state_.follow(changes));
   rebalancer_.step();
   dispatcher_.step();

@@ -3,8 +3,6 @@ enters or leaves those racks, so they are never told of the drain's cap, and the
 default_cap. With `control`, r01 has the drain's cap as its own.
 """
 
-# Open: expected to fail until this defect is fixed.
-
 import sys
 import time
 

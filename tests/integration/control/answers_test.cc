@@ -142,6 +142,23 @@ TEST_F(AnswersTest, AGuestThatComesBackCountsOnceMore) {
   });
 }
 
+TEST_F(AnswersTest, ALeaderIsNotSentTheCapOfItsRacksFormerName) {
+  test([&]() -> Task<> {
+    api::SetRackCap own;
+    own.set_rack("r2");
+    own.set_cap_bits_per_second(kDefaultCap / 4);
+    co_await cluster_api().set_rack_cap(own, "ada");
+    co_await eventually([&] { return racks_->cap("r2") == kDefaultCap / 4; });
+    const auto& leaders = control_->ledger.leaders;
+    etcd::Transaction transaction;
+    leaders.overwrite(transaction, "former", *leaders.find("r2"));
+    co_await control_->ledger.lineage.transact(transaction);
+    for (const Time end = now() + 2s; now() < end; co_await sleep(1ms)) {
+      if (racks_->cap("r2") != kDefaultCap / 4) throw Error(Error::kFailed, "it got another cap");
+    }
+  });
+}
+
 TEST_F(AnswersTest, AnUnreadableCordonIsACordon) {
   test([&]() -> Task<> {
     co_await damage(control_->ledger.places.key("r2"));

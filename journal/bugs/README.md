@@ -1,0 +1,212 @@
+# Bugs
+
+One file for each bug: how it showed, what caused it, the fix and its test.
+A bug is fixed unless it is marked. `tools/bug-index` writes this page.
+
+## A guest resumes with wrong memory (`memory`)
+
+- [A domain resumes with zeros in place of its swapped-out memory](swapped-out-pages-arrive-as-zeros.md)
+- [A guest resumes with memory that is older or newer than its device state](memory-does-not-fit-device-state.md)
+- [A guest's channel is dead after a move](repair-hangs-a-channel.md)
+- [A harmless write is called a broken promise, and no pause is ever short again](harmless-write-is-a-broken-promise.md)
+- [Finding the names of RAM blocks fails with "Bad address"](ram-block-names-fail-on-a-shrunk-heap.md)
+- [The pages of an exchanged DIMM arrive as zeros](exchanged-dimm-arrives-as-zeros.md)
+
+## The spare copy of a move harms the real one (`arrival`)
+
+- **Partly fixed:** [A pause that goes on at the destination is reported as a short one](long-pause-is-reported-as-short.md)
+- [A definition that the destination refuses after the handover is lost](definition-refused-after-the-handover-is-lost.md)
+- [A disk with `cache=unsafe` loses its latest writes in a move](cache-unsafe-loses-writes-in-a-move.md)
+- [A domain that cannot resume at its destination stays paused on both hosts](domain-that-cannot-resume-stays-paused.md)
+- [A domain whose QEMU dies as it resumes stays off, with no event](domain-that-dies-as-it-resumes-stays-off.md)
+- [After a drain, a domain cannot be started again](next-boot-is-not-checked.md)
+- [After its daemon restarts, a source's paused copy can be resumed](sources-paused-copy-can-be-resumed.md)
+- [An aborted destination writes into the disk of the running guest](aborted-destination-writes-to-the-live-disk.md)
+- [An aborted move deletes the TPM of the running guest](aborted-move-deletes-a-shared-tpm.md)
+- [The source's whole copy is destroyed for a domain that never ran elsewhere](intact-copy-is-destroyed-for-one-that-never-ran.md)
+- [The spare copy of a move takes the disks away from the running guest](spare-copy-takes-the-guests-disks.md)
+
+## A guest gets another disk (`disks`)
+
+- **Open:** [A guest's disks change places if their images have exchanged their names](two-images-exchange-their-names.md)
+- [A disk that is plugged in as a move begins is swapped for another](disk-plugged-in-late-is-swapped.md)
+- [A disk that its own host serves is taken for shared](disk-of-a-local-server-is-swapped.md)
+- [A drain gives a running guest the file that has replaced its image](replaced-image-is-swapped-in.md)
+- [A link gives a running guest an old copy of its disk](link-leads-to-another-disk.md)
+- [A pool of the same name gives a running guest another volume](volume-of-another-pool-is-swapped-in.md)
+- [Another file of the base image's name changes the disk under a running guest](other-base-image-corrupts-the-disk.md)
+- [In a move, a qcow2 header leads the destination to another file](image-header-names-another-file-in-a-move.md)
+
+## A restart starts a guest that runs already (`doubled`)
+
+- [A broken power probe starts a running guest a second time](broken-power-probe-doubles-a-guest.md)
+- [A domain that `virsh migrate` moved in a cut-off rack is started a second time](migrated-domain-is-started-twice.md)
+- [A host from which Gangway was removed has its domains started elsewhere](removed-host-has-its-domains-started-elsewhere.md)
+- [A second machine with a live host's name makes its guests run twice](second-machine-of-one-name-doubles-guests.md)
+- [An older store restarts a running guest on a host with an empty disk](old-store-leaves-probation-early.md)
+- [Domains that were started by hand after a reboot are started again elsewhere](hand-started-domain-is-started-twice.md)
+- [One flipped bit on one of the store's disks makes a guest run twice](flipped-bit-in-the-store-doubles-a-guest.md)
+- [The guard is removed, and a domain with autostart runs twice](removed-guard-is-not-noticed.md)
+- [`store accept` boots a running guest a second time](accepted-backup-starts-a-running-guest-again.md)
+
+## A domain is booted from the wrong state (`boot`)
+
+- **Partly fixed:** [A restart boots a domain on its base image](restart-boots-the-base-image.md)
+- [A domain boots with a new TPM after a failed restart, or after it died on arrival](domain-boots-with-a-new-tpm-after-a-failed-start.md)
+- [A former host boots a domain from its own stale definition](former-host-boots-its-stale-definition.md)
+- [A restart elsewhere gives a guest blank UEFI variables and a new TPM](restart-loses-firmware-variables-and-tpm.md)
+- [A returning host deletes a newer definition, or the only one](returning-host-deletes-a-newer-definition.md)
+- [A stopped storage pool freezes a domain's saved definition](stopped-pool-freezes-the-saved-definition.md)
+- [A suspended UEFI domain leaves its variables in the drained rack](suspended-domain-leaves-its-firmware-variables.md)
+- [A transient domain is restarted from a host's old definition](transient-domain-boots-an-old-definition.md)
+- [After `store accept`, the store keeps a domain's old definition](accepted-backup-keeps-an-old-definition.md)
+- [After a drain, a start restores old memory onto a newer disk](old-managed-save-is-restored-after-a-drain.md)
+- [An orderly shutdown of the site discards saved memory, and starts stopped domains](site-shutdown-discards-a-managed-save.md)
+
+## Gangway removes what is not its leftover (`deleting`)
+
+- [A corrected clock makes new images old](clock-jump-prunes-new-images.md)
+- [A drain deletes a domain's checkpoints](drain-deletes-checkpoints.md)
+- [A new coordinator's own settings delete replicas](other-control-hosts-settings-delete-replicas.md)
+- [A refused `drain --report` empties the last report](refused-command-erases-the-report.md)
+- [A renamed host destroys and undefines its running domains](renamed-host-destroys-its-domains.md)
+- [A shutdown deletes the only definition, after an undone handover](shutdown-deletes-the-only-definition.md)
+- [After a reinstall, the daemon destroys a running domain](reinstall-destroys-a-running-domain.md)
+- [An edit at the end of a move is left behind, or deleted](edit-in-the-pause-is-left-behind.md)
+- [`image prune` deletes the image or the only live copy of a lost guest](prune-deletes-what-a-lost-guest-needs.md)
+- [`store accept` writes the backup's definitions over libvirt's](accepted-backup-overwrites-a-definition.md)
+
+## A move misses what happens to its domain (`meanwhile`)
+
+- **Partly fixed:** [A command that waited for a move succeeds on the stopped source](waiting-command-acts-on-the-stopped-source.md)
+- [A DIMM that is unplugged in the last rounds hangs the move](unplugged-dimm-hangs-a-move.md)
+- [A drain crashes QEMU after a disk or a CD is put into a suspended domain](drain-crashes-qemu-after-a-disk-is-plugged.md)
+- [A guest that goes to sleep during its move is frozen](guest-that-sleeps-in-a-move-is-frozen.md)
+- [A guest that panics in its last rounds stays paused](panic-in-a-move-is-never-restarted.md)
+- [A running guest arrives paused](running-guest-arrives-paused.md)
+- [A suspended domain is resumed](suspended-domain-is-resumed.md)
+- [After a restart of libvirtd, a retry moves the domain as suspended](domain-stays-paused-after-a-retry.md)
+- [`virsh blockresize` crashes a suspended domain after a drain](blockresize-crashes-a-suspended-domain.md)
+- [`virsh reboot` during a drain leaves the guest off](reboot-in-a-drain-leaves-the-guest-off.md)
+
+## A disk fails, and its daemon lives on (`vault`)
+
+- **Partly fixed:** [A rebuild that gets nowhere is never given to another host](a-rebuild-that-crawls-is-never-given-to-another-host.md)
+- [A committed image is not rebuilt while a later move is uncommitted](committed-image-is-not-rebuilt-during-a-later-move.md)
+- [A drain gives up after 3 minutes, not 2, if a mirror's disk hangs](drain-outlasts-its-limit-on-a-hung-mirror.md)
+- [A late commit names a mirror with an empty disk, which never checks](late-commit-names-an-empty-disk.md)
+- [A replica on a dead disk is never rebuilt](replica-on-a-dead-disk-is-never-rebuilt.md)
+- [A replica whose file was removed counts as whole](deleted-replica-counts-as-whole.md)
+- [A whole replica on a read-only disk is called lost](replica-on-a-read-only-disk-is-called-lost.md)
+- [After one failed sync, a move never commits](one-failed-sync-and-the-move-never-commits.md)
+- [An export fails on two replicas that are damaged in different places](export-fails-on-replicas-damaged-in-different-places.md)
+- [One destination's hung disk stops a whole drain](one-hung-disk-stops-a-drain.md)
+- [One flipped bit in `epochs` keeps a guest down](flipped-bit-in-epochs-keeps-a-guest-down.md)
+- [The daemon cannot start on a dead `data_dir`](dead-disk-keeps-the-daemon-down.md)
+
+## The store is erased or stays down (`store`)
+
+- [A full disk makes the supervisor throw a sound log away](full-disk-throws-a-sound-log-away.md)
+- [A late copy of a request takes the turn to rejoin for good](late-request-keeps-the-turn-to-rejoin.md)
+- [A loss of power during a rejoin keeps the store down](blackout-during-a-rejoin-keeps-the-store-down.md)
+- [A member votes with old files, and the store loses a committed move](old-files-vote-within-one-boot.md)
+- [One damaged database keeps the store down](one-damaged-database-keeps-the-store-down.md)
+- [The supervisors erase a store that was restored from a backup](restored-store-is-erased.md)
+- [With five control hosts, `--abandon` leaves the store down](abandon-with-five-members-keeps-the-store-down.md)
+
+## A host that has been taken over harms others (`hostile`)
+
+- **Partly fixed:** [A planted domain truncates a neighbour's disk, or takes all of its host's memory](planted-domain-truncates-a-neighbours-disk.md)
+- **Partly fixed:** [Any host stalls the drains into any rack](any-host-stalls-every-racks-drains.md)
+- [512 silent connections shut a host off](silent-connections-shut-a-host-off.md)
+- [A destination is given other tenants' pages](destination-is-given-other-tenants-pages.md)
+- [A host takes a neighbour's QEMU for a hostile domain's](neighbours-qemu-taken-for-a-hostile-domains.md)
+- [A hostile host's messages crash other daemons](a-message-crashes-a-daemon.md)
+- [A restarted domain's image opens any file of its new host](restart-follows-an-image-to-any-file.md)
+- [A source inside its own rack reads its neighbours' pages](source-reads-its-neighbours-pages.md)
+- [Any host replaces or removes any domain's definition](any-host-replaces-a-definition.md)
+- [Dead domains' needs stop every drain of domains](dead-domains-needs-stop-all-drains.md)
+- [One address freezes every control host](one-address-freezes-the-control-hosts.md)
+- [One attribute gives any file of the destination to QEMU's user](attribute-gives-a-file-to-qemus-user.md)
+- [One host fills the store](one-host-fills-the-store.md)
+
+## A false "safe to switch off" (`safe`)
+
+- [A control host that is replaced at another address never joins the store](member-with-a-new-address-never-joins.md)
+- [A corrected clock makes an older drain the latest](older-drain-is-taken-for-the-latest.md)
+- [A drain that joins another has no cordon of its own](joined-drain-has-no-cordon.md)
+- [A host that cannot be asked is called safe to switch off](silent-host-is-called-safe.md)
+- [A host without `libvirt_uri` is called safe while it runs a domain](host-without-libvirt-uri-is-called-safe.md)
+- [A member of the store that cannot vote is counted on](hung-member-counts-as-a-vote.md)
+- [A replaced coordinator gives old answers](replaced-coordinator-gives-old-answers.md)
+- [A request that arrives late undoes a drain](late-request-undoes-a-drain.md)
+- [Hosts that hold an open drain's only pages are called safe to switch off](hosts-with-a-drains-only-pages-are-called-safe.md)
+- [The machine of the last control daemon, or the racks of the store's majority, are called safe](needed-control-hosts-are-called-safe.md)
+
+## A lost guest stays down, or is called running (`down`)
+
+- [A domain is given back to a host that cannot reach libvirt](domain-waits-for-a-host-without-libvirt.md)
+- [A domain that is migrated back and stopped loses its autostart](autostart-is-lost-after-migrating-back.md)
+- [A domain that was just started or relabelled is not restarted after a loss of power](relabelled-domain-is-not-restarted.md)
+- [A domain that was restored paused is never taken up](domain-restored-paused-is-never-taken-up.md)
+- [A lost guest is listed as running, and `confirm-off` is forgotten](lost-guest-is-listed-as-running.md)
+- [A paused drain's cap keeps lost guests down](paused-drain-keeps-lost-guests-down.md)
+- [A restart puts a guest on a cordoned host](restart-goes-to-a-cordoned-host.md)
+- [A restore that failed is reported as `restored`](failed-restore-is-reported-as-restored.md)
+- [A second copy that has long gone prevents a restart](past-second-copy-prevents-a-restart.md)
+- [After `store accept`, domains lose their autostart and nobody is told](accepted-store-clears-autostart-silently.md)
+- [After `virsh migrate` a running domain is in no record for seconds](migrated-domain-is-forgotten.md)
+- [After one failed start a guest stays down, and a domain loses its autostart](failed-start-is-never-tried-again.md)
+- [An overcommitted host reboots, and some domains stay paused](overcommitted-host-leaves-domains-paused.md)
+
+## A guest stays paused or throttled (`paused`)
+
+- [A domain's pause can begin with no deadline](pause-begins-with-no-deadline.md)
+- [A guest stays throttled while its move sends nothing](throttle-stays-while-nothing-is-sent.md)
+- [A stopped daemon freezes a throttled domain](stopped-daemon-freezes-a-throttled-domain.md)
+- [One QEMU keeps its host's daemon from starting](one-qemu-keeps-its-daemon-from-starting.md)
+- [One busy domain makes the daemon refuse to resume another](busy-domain-blocks-a-neighbours-resume.md)
+
+## A drain hangs, or a daemon crashes (`stalls`)
+
+- [A drain gives up in the moment in which its commit is let through](drain-gives-up-as-its-commit-is-let-through.md)
+- [A drain gives up over the replica of a guest that is being deleted](deleted-guests-replica-stalls-a-drain.md)
+- [A move never commits if `copies` is lowered during its drain](lowered-copies-strand-a-move.md)
+- [Aborted moves run on, and their drain gives up with no fault left](aborted-moves-run-on.md)
+- [An unreadable record of a host, a group or a cordon is taken for no record](unreadable-record-is-taken-for-none.md)
+- [One daemon that is over its `daemon_memory` leaves its rack without a leader](host-short-of-memory-closes-its-rack.md)
+- [One expired certificate closes a whole rack](expired-certificate-closes-a-rack.md)
+- [One hung mount stops the moves of all domains](one-hung-mount-stops-every-drain.md)
+- [Watching commands lock their administrator out](watchers-lock-their-administrator-out.md)
+
+## A command or a report says what is not so (`answers`)
+
+- [A coordinator whose clock is ahead skips the source's check](clock-ahead-skips-the-source-check.md)
+- [A drain reports "9 of 8 guests moved"](nine-of-eight-guests-moved.md)
+- [A group's new rule is ignored by the orders already given](group-rule-is-ignored-in-a-drain.md)
+- [A missed deadline names a cap that cannot meet it](deadline-names-a-useless-cap.md)
+- [A repeated `drain` drops `--cap` and `--verify full`](repeated-drain-drops-its-limits.md)
+- [A repeated `vm reboot` fails after it took effect](repeated-reboot-reports-failure.md)
+- [Idle connections to the store are never closed](idle-store-connections-keep-their-memory.md)
+- [The dry run and the doctor pass a domain that the drain refuses](dry-run-passes-a-domain-that-is-refused.md)
+- [`GangwayPauseTooLong` ignores a group's limit](pause-alert-ignores-the-groups-limit.md)
+- [`vm create` accepts a host that is off](vm-create-accepts-a-host-that-is-off.md)
+- [`vm label --isolated` succeeds and labels nothing](label-succeeds-and-labels-nothing.md)
+
+## The cap is passed (`cap`)
+
+- **Open:** [Calls to the ledger go without grants](calls-to-the-ledger-pass-the-cap.md)
+- **Open:** [Nothing counts a control host's traffic on its own rack's uplink](control-host-in-a-rack-passes-the-cap.md)
+- [A renamed rack breaks its drains and passes its cap](renamed-rack-passes-its-cap.md)
+- [An off-rack replica is copied at ten times the drain's cap](off-rack-replica-passes-the-cap.md)
+
+## Pages cross twice (`resends`)
+
+- [A slow link is taken for a failure, and pages are sent again](slow-link-is-taken-for-a-failure.md)
+- [An aborted move drops its replies after 3 s](abort-drops-replies-after-3-seconds.md)
+- [Pages are pulled again after a cancel, for want of bases that had arrived](bases-are-lacked-after-a-cancel.md)
+- [Pausing a drain throws away pages that have crossed](pause-throws-away-pages-that-have-crossed.md)
+
+## A test fails by chance (`chance`)
+
+- [Gangway's own descriptor is taken for another program's](own-descriptor-taken-for-a-foreign-one.md)

@@ -124,9 +124,9 @@ void Agent::route(net::Router& router) {
   });
   if (!domains_) {
     router.on<proto::AskLibvirtOnHost>(
-        Allow::kOwnRack, [this](auto&, Call& call) -> Task<proto::LibvirtAnswer> {
+        Allow::kOwnRack, [this](auto& request, Call& call) -> Task<proto::LibvirtAnswer> {
           member_.require_leader(call);
-          co_return list_unmanaged_domains(settings_.unmanaged_libvirt);
+          co_return list_unmanaged_domains(settings_.unmanaged_libvirt, request.question());
         });
   }
   router.on<proto::AskLastWorkOnHost>(Allow::kOwnRack,

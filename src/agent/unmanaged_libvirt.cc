@@ -1,8 +1,25 @@
 #include "agent/unmanaged_libvirt.h"
 
+#include <fstream>
+
 #include "base/error.h"
 
 namespace gangway::agent {
+namespace {
+
+// The UUID in a domain's status file, which is the first. Empty if the file cannot be read.
+std::string uuid_in(const Path& file) {
+  constexpr std::string_view kTag = "<uuid>";
+  constexpr size_t kUuidLength = 36;
+  std::ifstream status(file);
+  for (std::string line; std::getline(status, line);) {
+    const size_t tag = line.find(kTag);
+    if (tag != std::string::npos) return line.substr(tag + kTag.size(), kUuidLength);
+  }
+  return "";
+}
+
+}  // namespace
 
 bool has_libvirt_in(const Path& folder) {
   std::error_code failure;
@@ -11,7 +28,7 @@ bool has_libvirt_in(const Path& folder) {
 
 // libvirt keeps a status file for each domain for as long as that runs, even while libvirtd is
 // down.
-proto::LibvirtAnswer list_unmanaged_domains(const Path& folder) {
+proto::LibvirtAnswer list_unmanaged_domains(const Path& folder, const proto::AskLibvirt& question) {
   proto::LibvirtAnswer answer;
   if (folder.empty()) return answer;
   std::error_code failure;
@@ -20,6 +37,11 @@ proto::LibvirtAnswer list_unmanaged_domains(const Path& folder) {
     if (file->path().extension() != ".xml") continue;
     // An Error's text is valid UTF-8, as the answer must be.
     answer.add_active(Error(Error::kFailed, "{}", file->path().stem().string()).what());
+    if (question.uuids().empty()) continue;
+    const std::string uuid = uuid_in(file->path());
+    for (int i = 0; i < question.uuids_size(); ++i) {
+      if (uuid.empty() || uuid == question.uuids(i)) answer.add_running(i);  // it may be any
+    }
   }
   if (failure && failure != std::errc::no_such_file_or_directory) {
     answer.Clear();

@@ -9,7 +9,9 @@
 namespace gangway::agent {
 
 bool has_libvirt_in(const Path& folder);
-// Names the active domains, or gives the error that kept it from reading them.
-proto::LibvirtAnswer list_unmanaged_domains(const Path& folder);
+// Names the active domains, and says which of the question's UUIDs they have. Or it gives the error
+// that kept it from reading them.
+proto::LibvirtAnswer list_unmanaged_domains(const Path& folder,
+                                            const proto::AskLibvirt& question = {});
 
 }  // namespace gangway::agent

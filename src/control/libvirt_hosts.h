@@ -54,6 +54,9 @@ class LibvirtHosts {
   Names silent(Names hosts, Time since) const;  // those that have given no list since then
   std::vector<std::string> inactive_domains(const proto::DrainRecord& drain) const;
 
+  bool has_libvirt(const std::string& host) const;
+  bool may_run_domains(const std::string& host) const;  // with or without Gangway
+
  private:
   using Lacking = absl::flat_hash_map<std::string, std::string>;  // by host: why it fails one need
   struct Known {
@@ -72,8 +75,6 @@ class LibvirtHosts {
   Task<std::vector<proto::LibvirtAnswer>> ask(const Names& hosts, proto::AskLibvirt question);
   Names take_turn();
   Task<> ask_for_wanted();
-  bool has_libvirt(const std::string& host) const;
-  bool may_run_domains(const std::string& host) const;  // with or without Gangway
 
   Records& records_;
   LeaderTerm& term_;

@@ -38,7 +38,7 @@ Task<> DomainSearch::search(std::vector<std::string> uuids) {
   question.mutable_uuids()->Add(uuids.begin(), uuids.end());
   std::map<std::string, proto::AskLibvirt> questions;  // by rack
   for (const auto& [host, stored] : cluster_.ledger.hosts.all()) {
-    if (!stored.record.has_libvirt() || !cluster_.racks.live(host)) continue;
+    if (!cluster_.libvirt.may_run_domains(host) || !cluster_.racks.live(host)) continue;
     questions.try_emplace(stored.record.rack(), question).first->second.add_hosts(host);
   }
   const auto answered = std::make_shared<Names>();

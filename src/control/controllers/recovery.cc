@@ -34,6 +34,10 @@ bool can_restore(const proto::GuestRecord& guest) {
 void Recovery::step(const Changes& changes, const std::vector<const std::string*>& affected) {
   for (const std::string* name : affected) {
     const auto* guest = cluster_.ledger.guests.find(*name);
+    // An administrator's word is about one loss. Others may move the guest once it runs.
+    const auto known = cases_.find(*name);
+    if (known != cases_.end() && guest != nullptr && guest->state() == State::RUNNING)
+      known->second.insisted_until = Time::min();
     if (guest != nullptr && !is_healthy(*guest)) queue_.add(*name);
   }
   if (changes.drains || changes.places) {
@@ -130,7 +134,7 @@ Recovery::Again Recovery::check_second_copy(const std::string& name,
     effect.guest->set_is_doubled(true);
     const std::string text = ledger::trouble_of(*effect.guest);
     queue_.write(name, effect, Event{.kind = "doubled", .subject = name, .text = text});
-  } else if (found->answered->contains(other) || is_forgotten) {
+  } else if (found->answered->contains(other) || is_forgotten || fencing_.is_known_off(other)) {
     known.claimed_since.reset();
     effect.guest->clear_also_runs_on();
     effect.guest->clear_also_runs_in_boot();

@@ -20,11 +20,14 @@ RestartGate::Verdict RestartGate::judge(const proto::GuestRecord& guest, Time st
 
   const DomainSearch::Result* found = search_.find(guest, stopped_since);
   if (found == nullptr) return {.is_asking = true};
-  if (!found->running.empty())
-    return {.awaited =
-                fmt::format("{} to take it up, since it runs there", *found->running.begin())};
+  if (!found->running.empty()) {
+    const std::string& host = *found->running.begin();
+    return {.awaited = fmt::format(
+                "{} to take it up, since it runs there{}", host,
+                cluster_.libvirt.has_libvirt(host) ? "" : "; that takes guests.libvirt_uri")};
+  }
   const std::string& home = guest.owner();
-  const bool has_answered = found->answered->contains(home);
+  const bool has_answered = found->answered->contains(home) && cluster_.libvirt.has_libvirt(home);
   if (is_insisted) return {.may_stay = has_answered};
 
   const std::string of_silent = awaited_of_silent(guest, *found->answered);
@@ -66,8 +69,11 @@ std::string RestartGate::awaited_after_new_store(const proto::GuestRecord& guest
 std::string RestartGate::awaited_of_silent(const proto::GuestRecord& guest, const Names& answered) {
   std::vector<std::string> silent;
   for (const auto& [host, stored] : cluster_.ledger.hosts.all()) {
-    if (!stored.record.has_libvirt() && host != guest.owner()) continue;
-    if (!answered.contains(host) && !fencing_.is_known_off(host)) silent.push_back(host);
+    const bool is_own = host == guest.owner();
+    if (!is_own && !cluster_.libvirt.may_run_domains(host)) continue;
+    // Its own host must also be able to look after its definition.
+    const bool has_answered = answered.contains(host) && (!is_own || stored.record.has_libvirt());
+    if (!has_answered && !fencing_.is_known_off(host)) silent.push_back(host);
   }
   for (const auto& [host, entry] : cluster_.ledger.hosts.unreadable()) silent.push_back(host);
   if (silent.empty()) return "";

@@ -8,6 +8,15 @@ namespace {
 
 constexpr size_t kGuestsPerTransaction = 30;  // each may take four keys
 
+// The store may have the only definition of a domain whose host is dead.
+bool awaits_restart(const ClusterView& cluster, const proto::GuestRecord& guest) {
+  if (!guest.definition().has_libvirt() || guest.state() == proto::GuestRecord::DELETING)
+    return false;
+  const proto::PowerRecord& power = value_at(cluster.ledger.power.all(), guest.owner()).record;
+  const bool is_lost = power.boot_id() == guest.boot_id() && !power.evidence().empty();
+  return is_lost || ledger::is_down(guest);
+}
+
 void check_may_forget(const ClusterView& cluster, const std::string& host) {
   if (!cluster.racks.unreachable(host)) {
     throw Error(Error::kConflict,
@@ -22,9 +31,18 @@ void check_may_forget(const ClusterView& cluster, const std::string& host) {
                 host);
   for (const std::string& name : cluster.ledger.guests_of(host)) {
     const proto::GuestRecord& guest = *cluster.ledger.guests.find(name);
+    if (awaits_restart(cluster, guest)) {
+      throw Error(Error::kConflict,
+                  "{0} has not been started again, and its definition would be forgotten too; see "
+                  "`gangway vm list`, or run `gangway vm delete {0}`",
+                  name);
+    }
     const bool is_leaving =
         guest.definition().has_libvirt() || guest.state() == proto::GuestRecord::DELETING;
-    if (guest.owner() == host && is_leaving && !guest.has_uncommitted()) continue;
+    // One that is only being started here is another host's.
+    const bool is_own = guest.owner() == host && (guest.state() != proto::GuestRecord::BOOTING ||
+                                                  guest.restart().home() == host);
+    if (is_own && is_leaving && !guest.has_uncommitted()) continue;
     throw Error(Error::kConflict,
                 "{0} needs {1}; run `gangway host confirm-off {1}` if that is off, and let the "
                 "guest and its image be moved, or delete it",

@@ -149,11 +149,15 @@ bool has_labels(const proto::GuestRecord* guest, const proto::LabelDomain& label
          (!labels.has_group() || has.group() == labels.group());
 }
 
+constexpr Duration kRepeatedWithin = 10min;  // no client repeats a request for longer
+
 // Whether a request to reboot a running guest may be the repetition of one that has taken effect.
 bool was_just_rebooted(const Records& records, const std::string& guest) {
   if (records.ledger.guests.find(guest)->starting() == State::BOOTING) return true;
   for (const auto& [name, event] : records.events.all() | std::views::reverse) {
-    if (event.record.subject() == guest) return event.record.kind() == kRebooted;
+    if (event.record.subject() != guest) continue;
+    const Duration age = (unix_ms() - event.record.unix_ms()) * 1ms;
+    return event.record.kind() == kRebooted && age < kRepeatedWithin;
   }
   return false;
 }

@@ -72,6 +72,29 @@ TEST_F(AnswersTest, TheLatestDrainIsNotFoundByTheClock) {
   });
 }
 
+TEST_F(AnswersTest, ARebootOfLongAgoIsNotTakenForTheOneThatIsAskedFor) {
+  test([&]() -> Task<> {
+    racks_->set_away("r1-h02", true);
+    api::ConfirmOff off;
+    off.set_host("r1-h02");
+    while (co_await try_await(cluster_api().confirm_off(off, "ada"))) co_await sleep(10ms);
+    const std::string name = "r1-h02-g01";
+    co_await eventually([&] {
+      const proto::GuestRecord record = guest(name);
+      return record.epoch() > 1 && record.state() == proto::GuestRecord::RUNNING &&
+             record.starting() == proto::GuestRecord::RUNNING;
+    });
+    const auto& log = coordinator().records().events;
+    std::vector<std::string> keys;
+    for (const auto& [key, event] : log.all()) keys.push_back(key);
+    for (const std::string& key : keys)
+      co_await rewrite(log, key, [](auto& event) { event.set_unix_ms(unix_ms() - 24h / 1ms); });
+    api::VmNames names;
+    names.add_names(name);
+    EXPECT_EQ(co_await failure_of(guest_api().reboot_vms(names, "ada")), Error::kConflict);
+  });
+}
+
 TEST_F(AnswersTest, AHandoversAgeIsNotFoundByTheClock) {
   test([&]() -> Task<> {
     racks_->hold_syncs = true;

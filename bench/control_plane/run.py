@@ -56,7 +56,8 @@ class Cluster:
         members = ", ".join(f'{name} = "{ip}:{7300 + 10 * i}"' for name, i in CONTROL.items())
         for name, i in CONTROL.items():
             (self.root / f"{name}.toml").write_text(
-                f'name = "{name}"\naddress = "{ip}:{7420 + i}"\ndata_dir = "{name}"\n{tls(name)}'
+                f'name = "{name}"\naddress = "{ip}:{7420 + i}"\ndata_dir = "{name}"\n'
+                f'rack = "outside"\n{tls(name)}'
                 f'[control]\napi = "{ip}:{7440 + i}"\ndefault_cap = "25Gbps"\n'
                 f"[store]\nmembers = {{ {members} }}\n"
             )

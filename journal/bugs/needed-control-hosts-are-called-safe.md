@@ -5,6 +5,6 @@ Cause: safe. State: fixed.
 
 **What caused it.** Only members of the store were counted, and nobody knew a control host's rack.
 
-**The fix.** Each control host writes its address and its new setting `rack` to the store. A control daemon outside the drain must answer. Members whose rack is not set may be in any drained rack, which limits how many racks can be drained together.
+**The fix.** Each control host writes its address and its new setting `rack` to the store. A control daemon outside the drain must answer. Members whose rack is not set may be in any drained rack.
 
 **The test.** `tests/integration/control/store_quorum_test.cc`, `TheRackOfTheLastControlDaemonThatAnswersIsNeeded`, `AMemberIsInTheRackThatItsControlHostNames` and `AMemberThatNamesNoRackMayBeInAny`

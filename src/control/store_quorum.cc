@@ -84,26 +84,26 @@ Names StoreQuorum::daemons_in(const Places& places) const {
   return found;
 }
 
-// The members on control hosts that name no rack, and are no hosts for guests.
-Names StoreQuorum::unplaced_members() const {
+// The control hosts that name no rack, and are no hosts for guests. All may be in any one rack.
+Names StoreQuorum::unplaced_hosts() const {
   Names unplaced;
-  for (const auto& [member, address] : members_) {
-    const proto::ControlSettings* control = records_.settings.find(member);
-    if (control != nullptr ? control->rack().empty()
-                           : records_.settings.unreadable().contains(member)) {
-      unplaced.insert(member);
-    }
+  for (const auto& [name, control] : records_.settings.all()) {
+    if (control.record.rack().empty()) unplaced.insert(name);
   }
-  if (unplaced.empty() || members_.size() == 1) return {};
+  for (const auto& [member, address] : members_) {
+    if (records_.settings.unreadable().contains(member)) unplaced.insert(member);
+  }
+  if (unplaced.empty()) return {};
   Places all;
   for (const auto& [host, stored] : records_.ledger.hosts.all()) all.hosts.insert(host);
-  for (const std::string& member : members_in(all)) unplaced.erase(member);
+  for (const std::string& name : members_in(all)) unplaced.erase(name);
+  for (const std::string& name : daemons_in(all)) unplaced.erase(name);
   return unplaced;
 }
 
 bool StoreQuorum::may_take_any(const Places& places) const {
   return !members_in(places).empty() || !daemons_in(places).empty() ||
-         (!places.racks.empty() && !unplaced_members().empty());
+         (!places.racks.empty() && !unplaced_hosts().empty());
 }
 
 Task<> StoreQuorum::refresh_for(proto::DrainRecord drain, Time since) {
@@ -134,7 +134,8 @@ std::string StoreQuorum::why_needed(const proto::DrainRecord& drain, Time since)
 std::string StoreQuorum::why_members_are_needed(const Places& own, const Places& drained) const {
   const Names own_members = members_in(own);
   const Names drained_members = members_in(drained);
-  Names unplaced = unplaced_members();
+  Names unplaced = unplaced_hosts();
+  std::erase_if(unplaced, [&](const std::string& name) { return !members_.contains(name); });
   if (own_members.empty() && (own.racks.empty() || unplaced.empty())) return "";
 
   std::string others;
@@ -150,22 +151,29 @@ std::string StoreQuorum::why_members_are_needed(const Places& own, const Places&
   if (2 * lost >= roll_.size() && !own_members.empty()) {
     return fmt::format("the store has no majority without {}{}", listed(own_members), others);
   }
-  // Control hosts stand in different racks, so each rack may hold one whose rack is not known.
   Names racks = drained.racks;
   racks.insert(own.racks.begin(), own.racks.end());
-  if (2 * (lost + std::min(racks.size(), unplaced.size())) < roll_.size()) return "";
+  if (2 * (lost + (racks.empty() ? 0 : unplaced.size())) < roll_.size()) return "";
   return fmt::format(
       "the store may have no majority without {}{}; set `rack` in the configuration of {}",
-      listed(racks), others, listed(unplaced_members()));
+      listed(racks), others, listed(unplaced_hosts()));
 }
 
 std::string StoreQuorum::why_daemons_are_needed(const Places& own, const Places& drained) const {
   const Names own_daemons = daemons_in(own);
   const Names drained_daemons = daemons_in(drained);
+  const Names unplaced = own.racks.empty() && drained.racks.empty() ? Names() : unplaced_hosts();
   const auto stays = [&](const std::string& name) {
-    return !own_daemons.contains(name) && !drained_daemons.contains(name);
+    return !own_daemons.contains(name) && !drained_daemons.contains(name) &&
+           !unplaced.contains(name);
   };
-  if (own_daemons.empty() || std::ranges::any_of(serving_, stays)) return "";
+  if (own_daemons.empty() && (own.racks.empty() || unplaced.empty())) return "";
+  if (std::ranges::any_of(serving_, stays)) return "";
+  if (!unplaced.empty()) {
+    return fmt::format(
+        "no control daemon is known to answer outside it; set `rack` in the configuration of {}",
+        listed(unplaced));
+  }
   return fmt::format("no control daemon answers outside it, so {} is needed", listed(own_daemons));
 }
 

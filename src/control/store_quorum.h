@@ -30,7 +30,7 @@ class StoreQuorum {
   bool is_in(const Places& places, const std::string& name, const std::string& address) const;
   Names members_in(const Places& places) const;
   Names daemons_in(const Places& places) const;
-  Names unplaced_members() const;
+  Names unplaced_hosts() const;
   bool may_take_any(const Places& places) const;
   std::string why_members_are_needed(const Places& own, const Places& drained) const;
   std::string why_daemons_are_needed(const Places& own, const Places& drained) const;

@@ -57,7 +57,7 @@ class Site:
             keys["guests"] = {"emulated_program": BIN / "gangway-guest"}
             start(name, port, keys)
         control = {"api": f"{self.ip}:7443", "default_cap": "1Gbps"}
-        return start("c1", 7420, {"control": control, "store": store})
+        return start("c1", 7420, {"rack": "outside", "control": control, "store": store})
 
     def gangway(self, *arguments):
         config = self.configure("ada", {"api": [f"{self.ip}:7443"]})

@@ -13,6 +13,12 @@ from test_restart_gate import A2, B2, A, B, hosts_running, kinds_of_event, note_
 pytestmark = [needs_root, pytest.mark.long]
 
 
+def confirm_off(lab, host):
+    hosts = lambda: json.loads(lab.gangway("host", "list", "--json").stdout)
+    wait_for(lambda: not any(each["live"] for each in hosts() if each["name"] == host))
+    lab.gangway("host", "confirm-off", host)
+
+
 def test_a_dead_host_is_not_forgotten_with_a_domain_that_waits_for_its_restart(lab):
     fleet = Fleet(lab, hosts=(1, 2))
     for name in ("web", "unwanted"):
@@ -73,16 +79,16 @@ def test_an_administrators_word_counts_for_one_restart(lab):
     fleet.wait_until_listed({"web": A})
     lab.command("strike", "kill", B2)
     fleet.cut_power(A)
-    lab.gangway("host", "confirm-off", A)
+    confirm_off(lab, A)
     wait_for(lambda: f"libvirt on {B2} to say" in note_on(lab, "web"))
     lab.gangway("vm", "reboot", "web")
     host = fleet.running()["web"]
 
     fleet.cut_power(host)
-    lab.gangway("host", "confirm-off", host)
+    confirm_off(lab, host)
     waits = lambda: f"libvirt on {B2} to say" in note_on(lab, "web")
-    wait_for(lambda: waits() or fleet.running().get("web", host) != host)
-    assert waits()
+    wait_for(lambda: waits() or lab.vms()["web"]["host"] != host)
+    assert lab.vms()["web"]["host"] == host
 
 
 def test_a_site_returns_from_two_blackouts_with_a_racks_leader_dead(lab):
@@ -111,7 +117,7 @@ def test_a_site_returns_from_two_blackouts_with_a_racks_leader_dead(lab):
         wait_for(lambda: all(lab.vms()[name]["epoch"] > epochs[name] for name in survivors))
         wait_for(lambda: survivors.items() <= fleet.running().items())
 
-    lab.gangway("host", "confirm-off", dead)
+    confirm_off(lab, dead)
     wait_for(lambda: fleet.running().get("lost") in (alive, B, B2))
     lab.command("undo", "power-loss")
     wait_for(lambda: dead not in fleet.copies("lost"))

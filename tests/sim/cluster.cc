@@ -29,9 +29,10 @@ Task<> run_control_host(Machine& machine, uint64_t default_cap) {
   proto::CoordinatorRecord self;
   self.set_name(machine.name);
   ledger::Election election(ledger, self);
-  control::Coordinator coordinator(
-      network, ledger, election,
-      {.default_cap = default_cap, .power_probe = {"/bin/sh", "-c", "[ ! -e $0.off ] || exit 2"}});
+  control::Coordinator coordinator(network, ledger, election,
+                                   {.default_cap = default_cap,
+                                    .power_probe = {"/bin/sh", "-c", "[ ! -e $0.off ] || exit 2"},
+                                    .rack = "outside"});
   coordinators[machine.daemon] = &coordinator;
   network.listen();
   ledger.cache.start();

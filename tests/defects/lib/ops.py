@@ -218,6 +218,7 @@ class Site:
             "boot_id_file": boot,
             "tls": self.tls(name),
         }
+        config["rack"] = "outside"
         config["control"] = {"api": f"{self.ip[name]}:7443", "default_cap": "1Gbps"}
         config["store"] = {"members": {each: f"{self.ip[each]}:7379" for each in members}}
         file.write_text(tables.dumps(config))

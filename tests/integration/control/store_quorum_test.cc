@@ -101,8 +101,20 @@ TEST_F(StoreQuorumTest, AMemberThatNamesNoRackMayBeInAny) {
   test([&]() -> Task<> {
     co_await put_control_host("c1", "");
     co_await put_control_host("c2", "");
+    co_await expect_refusal("r2");  // it may have both
+    EXPECT_TRUE((co_await drain("r2-h01")).safe_to_switch_off());
+    co_await put_control_host("c2", "r3");
     EXPECT_TRUE((co_await drain("r2")).safe_to_switch_off());
     co_await expect_refusal("r3");
+  });
+}
+
+TEST_F(StoreQuorumTest, TheLastControlDaemonMayBeInAnyRackIfItNamesNone) {
+  settings_.rack = "";
+  test([&]() -> Task<> {
+    co_await eventually([&] { return coordinator().records().settings.all().size() == 1; });
+    co_await expect_refusal("r3");
+    EXPECT_TRUE((co_await drain("r3-h01")).safe_to_switch_off());
   });
 }
 

@@ -10,6 +10,7 @@
 #include <csignal>
 #include <thread>
 
+#include "etcd/supervisor/database.h"
 #include "net/network.h"
 
 namespace gangway::etcd {
@@ -216,12 +217,15 @@ bool Member::running() {
   return false;
 }
 
-// A member whose etcd keeps dying must not keep the others from starting. It counts as a lost disk,
-// and is tried again after a while, since the cause may have passed.
+// A member whose etcd keeps dying must not keep the others from starting without need. It is tried
+// again after a while, since the cause may have passed.
 LogEnd Member::log_end() {
   GANGWAY_CHECK(child_ == 0);
   if (now() > died_at_ + kDeathsForgotten) deaths_ = 0;
-  if (deaths_ < kMaxDeaths) return files_.log_end();
+  LogEnd end = files_.log_end();
+  if (deaths_ < kMaxDeaths) return end;
+  end.keeps_dying = true;
+  if (end.has_history() && has_whole_database(files_.etcd())) return end;
   return {.damaged = true, .has_no_vote = files_.has_no_vote()};
 }
 

@@ -29,7 +29,15 @@ Plan plan_founding(const Logs& logs) {
                 fmt::join(with_data, " and "), fmt::join(not_restored, " and "));
   }
   Plan plan;
+  const auto& [first, first_log] = *logs.begin();
   for (const auto& [name, log] : logs) {
+    // Raft compares only logs, so each member would go on with its own records.
+    if (log.latest_record != first_log.latest_record) {
+      throw Error(Error::kConflict,
+                  "{} and {} were restored from different backups; restore the same file on every "
+                  "member",
+                  first, name);
+    }
     plan[name] = with_data.empty() ? proto::StartMember::BOOTSTRAP : proto::StartMember::FROM_LOG;
   }
   return plan;
@@ -42,6 +50,28 @@ Logs of_voters(Logs logs) {
   const auto has_no_vote = [](const auto& log) { return log.second.has_no_vote; };
   if (std::ranges::count_if(logs, has_no_vote) == 1) std::erase_if(logs, has_no_vote);
   for (auto& [name, log] : logs) log.has_no_vote = false;
+  return logs;
+}
+
+// A member whose etcd keeps dying is passed over like a lost disk. But its disk may be sound, and
+// then another may be the one that was rolled back. So some other log must reach as far as its own.
+Logs without_the_dying(Logs logs, const std::set<std::string>& abandoned) {
+  std::map<std::string, std::pair<uint64_t, uint64_t>> dying;
+  std::pair<uint64_t, uint64_t> best;
+  for (auto& [name, log] : logs) {
+    const std::pair end(log.term, log.index);
+    const bool counts = !abandoned.contains(name);
+    if (counts && log.keeps_dying) dying[name] = end;
+    if (counts && !log.keeps_dying) best = std::max(best, end);
+    if (log.keeps_dying) log = {.damaged = true};
+  }
+  for (const auto& [name, end] : dying) {
+    if (end <= best) continue;
+    throw Error(Error::kConflict,
+                "etcd keeps dying on {}, which may hold decisions that no other member has; its "
+                "log says why. If that cannot be mended, see --abandon in docs/store.md",
+                name);
+  }
   return logs;
 }
 
@@ -72,7 +102,7 @@ Plan plan_recovery(size_t members, const Logs& halted, const std::set<std::strin
     return plan_founding(halted);
   }
 
-  const Logs logs = of_voters(halted);
+  const Logs logs = without_the_dying(of_voters(halted), abandoned);
   LogEnd best;
   std::vector<std::string> lost;
   for (const auto& [name, log] : logs) {

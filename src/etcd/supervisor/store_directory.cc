@@ -8,6 +8,7 @@
 
 #include "base/error.h"
 #include "base/units.h"
+#include "etcd/supervisor/database.h"
 
 namespace gangway::etcd {
 namespace {
@@ -55,6 +56,7 @@ LogEnd StoreDirectory::log_end() const {
   LogEnd end = read_log_end(etcd());
   end.has_no_vote = has_no_vote();
   end.has_records = !end.has_history() && has_records(etcd());
+  if (end.is_restored()) end.latest_record = latest_record_of(etcd());
   // What was set aside may be all that is left of a store, so no new one may be founded over it.
   const Path previous = path_ / "previous";
   if (!end.has_history() && !end.has_records && fs::exists(previous) && has_records(previous)) {

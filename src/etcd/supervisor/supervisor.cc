@@ -249,6 +249,8 @@ class Supervisor {
     halted.set_damaged(log.damaged);
     halted.set_has_no_vote(log.has_no_vote);
     halted.set_has_records(log.has_records);
+    halted.set_keeps_dying(log.keeps_dying);
+    halted.set_latest_record(log.latest_record);
     *halted.mutable_seen() = files_.seen_history();
     if (log.damaged)
       spdlog::error("this member's log or database is damaged, so its disk counts as lost");

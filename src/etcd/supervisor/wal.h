@@ -15,6 +15,8 @@ struct LogEnd {
   // See proto::HaltedMember. Only Member::log_end() sets these.
   bool has_no_vote = false;
   bool has_records = false;
+  bool keeps_dying = false;
+  uint32_t latest_record = 0;
 
   auto operator<=>(const LogEnd&) const = default;
   // Founding a store writes entries of term 1, and the first leader has term 2.

@@ -47,6 +47,16 @@ TEST(Revival, ADamagedLogCountsAsALostDiskButNeverAsANewOne) {
   EXPECT_THROW(plan_recovery(3, {{"a", damaged}, {"b", {}}, {"c", {}}}, {}, 0), Error);
 }
 
+TEST(Revival, AMemberThatKeepsDyingIsPassedOverOnlyIfAnotherLogReachesAsFar) {
+  const LogEnd dying{.term = 2, .index = 9, .keeps_dying = true};
+  const auto from_log = proto::StartMember::FROM_LOG;
+  const Plan others{{"b", from_log}, {"c", from_log}};
+  EXPECT_EQ(plan_recovery(3, {{"a", dying}, {"b", {2, 9}}, {"c", {2, 8}}}, {}, 0), others);
+  const Logs behind{{"a", dying}, {"b", {2, 8}}, {"c", {2, 8}}};
+  EXPECT_THROW(plan_recovery(3, behind, {}, 0), Error);
+  EXPECT_EQ(plan_recovery(3, behind, {"a"}, 0), others);
+}
+
 TEST(Revival, NeverFoundsAStoreOverData) {
   const LogEnd restored{.term = 1, .index = 3, .has_records = true};
   const LogEnd without_log{.has_records = true};

@@ -5,6 +5,7 @@ Cause: hostile. State: partly fixed.
 **What caused it.** The check of XML allowed every file in an allowed directory, and the agent believed the record's size.
 **The fix.** No domain may write to a disk that another domain of that host has, or read one that it writes, unless that disk is `shareable`. A QEMU that is larger than the host's room is ended before it runs.
 It costs a look at each local domain's XML for each arrival, and the dry run does not foresee this refusal.
-**What is left.** Such a domain can still read a stopped domain's disk as a backing file, as a linked clone does, and use the disks of *other* hosts' domains, in storage that its new host has and its old host has not. One host cannot tell whose a file is.
+A backing file on the host's own storage may be another domain's disk only if `guests.allow` has that very path, so a local template needs an entry.
+**What is left.** Such a domain can still read a stopped domain's disk on a network file system as a backing file, as a linked clone does, and use the disks of *other* hosts' domains, in storage that its new host has and its old host has not. One host cannot tell whose a file is.
 **The test.** `tests/e2e/test_hostile_domains.py::test_a_domain_takes_neither_the_definition_nor_the_disk_of_another`, and `tests/defects/hostile/planted_domain_takes_more_memory_than_its_host_has.py`.
-`tests/defects/hostile/domain_reads_a_neighbours_disk.py` shows what is left.
+For backing files, `test_a_domain_takes_neither_a_stopped_neighbours_local_disk_nor_its_variables` in the first file.

@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import os
 import re
 import socket
 import struct
@@ -266,3 +267,50 @@ def test_a_restart_follows_an_image_only_to_files_that_are_allowed(lab, fleet):
         )
         assert refused in lab.vms()[name]["last_error"]
     wait_for(lambda: fleet.running() == {"honest": VICTIM})
+
+
+@pytest.mark.long
+def test_a_domain_takes_neither_a_stopped_neighbours_local_disk_nor_its_variables(lab):
+    fleet = Fleet(lab, user="libvirt-qemu", ownership=True)
+    fleet.configure(["r02-h02"], "guests", libvirt_uri="")
+    fleet.configure([VICTIM], "guests", allow=[str(lab.layout.guests), str(Path(PRECIOUS).parent)])
+    files = []
+    for host, content in (VICTIM, b"precious" * 64), (HOSTILE, bytes(512)):
+        file = lab.layout.host(host).libvirt / PRECIOUS.removeprefix("/var/")
+        file.parent.mkdir(exist_ok=True)
+        file.write_bytes(content)
+        files.append(file)
+    overlay = lab.layout.guests / "overlay"
+    gangway_lab.linux.tool(
+        "qemu-img", "create", "-f", "qcow2", "-u", "-b", PRECIOUS, "-F", "raw", overlay, "512"
+    )
+    uefi = """<loader readonly='yes' type='pflash'>/usr/share/OVMF/OVMF_CODE_4M.fd</loader>
+        <nvram template='/usr/share/OVMF/OVMF_VARS_4M.fd'/></os>"""
+    neighbour = fleet.connection(VICTIM).defineXML(
+        xml("heir", devices=disk(PRECIOUS)).replace("</os>", uefi)
+    )
+    neighbour.create()
+    neighbour.destroy()
+    fleet.wait_until_listed({})
+    for file in files:  # so that a restart takes one for a copy of the other
+        os.utime(file, (1, 1))
+    neighbour.rename("renamed")  # it keeps its file of variables
+    fleet.connection(HOSTILE).defineXML(xml("heir").replace("</os>", uefi)).create()
+    fleet.start(HOSTILE, "reader", devices=disk(overlay).replace("'raw'", "'qcow2'"))
+    fleet.wait_until_listed({"heir": HOSTILE, "reader": HOSTILE})
+
+    lab.gangway("drain", "r01", "--max-pause", "60s", "--detach")
+    # An honest source finds that the content differs, but only after the victim has opened it.
+    outcome = lambda name: re.search(
+        f"(this host's domain renamed|has other content).*guest={name} ", fleet.log(HOSTILE)
+    )
+    for name in "heir", "reader":
+        wait_for(lambda: outcome(name) or fleet.running().get(name) == VICTIM)
+        assert outcome(name) and "renamed" in outcome(name)[1]
+
+    fleet.cut_power(HOSTILE)
+    is_refused = lambda: "could not start it" in lab.vms()["reader"]["last_error"]
+    wait_for(lambda: is_refused() or fleet.running().get("reader") == VICTIM)
+    assert "this host's domain renamed" in lab.vms()["reader"]["last_error"]
+    fleet.configure([VICTIM], "guests", allow=[str(lab.layout.guests), PRECIOUS])  # a template
+    wait_for(lambda: fleet.running().get("reader") == VICTIM)

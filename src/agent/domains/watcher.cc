@@ -5,6 +5,7 @@
 #include "agent/domains/rules.h"
 #include "base/names.h"
 #include "ledger/rules/domains.h"
+#include "ledger/rules/uncommitted.h"
 
 namespace gangway::agent {
 namespace {
@@ -284,6 +285,12 @@ Task<> DomainWatcher::publish(std::shared_ptr<guest::LocalGuest> instance,
     return record && record->instance() == instance->instance() &&
            record->owner() == ledger_.self().host;
   };
+  // The ledger takes no definition before the report of the arrival, which is on its way.
+  for (const Time until = now() + kReadInterval;
+       names_it() && ledger::awaits_arrival(*record) && now() < until;) {
+    co_await sleep(kChangeInterval);
+    record = co_await ledger_.confirm(instance->name());
+  }
   if (names_it() && record->definition().libvirt().digest() != digest) {
     change.mutable_take_up()->set_previous_instance(record->instance());
     change.mutable_take_up()->set_previous_digest(record->definition().libvirt().digest());

@@ -147,9 +147,9 @@ std::vector<OpenDisk> find_open_disks(virConnectPtr connection, pugi::xml_node d
 }
 
 std::string with_chains(std::string_view offered_xml, std::string_view live_xml) {
-  const pugi::xml_document offered = parse_xml(offered_xml);
+  const pugi::xml_document offered = parse_foreign_xml(offered_xml);
   if (live_xml.empty()) return std::string(offered_xml);
-  const pugi::xml_document live = parse_xml(live_xml);
+  const pugi::xml_document live = parse_foreign_xml(live_xml);
   for (const pugi::xpath_node& found : live.select_nodes("domain/devices/disk[backingStore]")) {
     const std::string_view target = found.node().child("target").attribute("dev").value();
     for (pugi::xml_node disk : offered.child("domain").child("devices").children("disk")) {
@@ -158,6 +158,7 @@ std::string with_chains(std::string_view offered_xml, std::string_view live_xml)
       disk.append_copy(found.node().child("backingStore"));
       for (const pugi::xpath_node& numbered : disk.select_nodes(".//*[@index]"))
         numbered.node().remove_attribute("index");
+      break;  // or else a hostile source could have one chain copied thousands of times
     }
   }
   return print_xml(offered.child("domain"));

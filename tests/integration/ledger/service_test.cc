@@ -1,4 +1,5 @@
 #include "ledger/server/service.h"
+#include "ledger/server/guest_calls.h"
 
 #include "ledger/client/client.h"
 #include "ledger/rules/proofs.h"
@@ -432,6 +433,41 @@ TEST_F(ServiceTest, AHostsWritesUseUpItsOwnShareAndNoOther) {
     whole_share.writes["k"] = std::string(24 * kMiB - 100 * kKiB, 'x');
     EXPECT_THROW(ledger().shares.charge("flooder", whole_share), Error);
     EXPECT_NO_THROW(ledger().shares.charge("source", whole_share));
+  });
+}
+
+TEST_F(ServiceTest, AHostWhoseShareIsUsedUpCanOnlyTakeTheStepsOfAMove) {
+  run([&]() -> Task<> {
+    co_await prepare();
+    const net::Identity source{"source", net::Identity::Role::kHost, "r1"};
+    const auto try_change = [&](ChangeGuest request) -> Task<std::string> {
+      request.set_guest("g");
+      const auto error = co_await try_await(change_guest(ledger(), request, source));
+      co_return error ? error->what() : "";
+    };
+    // The share grows again meanwhile, but by far less than these calls would write.
+    const auto is_held_back = [&](std::function<ChangeGuest(int)> request) -> Task<bool> {
+      for (int i = 0; i < 100; ++i) {
+        try {
+          for (;;) ledger().shares.charge("source", {}, 100);
+        } catch (const Error&) {
+        }
+        if ((co_await try_change(request(i))).find("too much") != std::string::npos) co_return true;
+      }
+      co_return false;
+    };
+    EXPECT_TRUE(co_await is_held_back([](int i) {
+      ChangeGuest abort;
+      abort.mutable_abort()->set_id(1000 + i);  // no such move was ever ordered
+      return abort;
+    }));
+
+    co_await change(source_, open(7));
+    co_await change(destination_, hand_over(7));
+    ChangeGuest checked;
+    checked.mutable_checked()->set_id(7);
+    co_await change(source_, checked);
+    EXPECT_TRUE(co_await is_held_back([&](int) { return checked; }));
   });
 }
 

@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "guest/libvirt/definition/access.h"
+#include "guest/libvirt/open_disks.h"
 #include "support/scratch.h"
 
 namespace gangway::guest::libvirt {
@@ -97,6 +98,38 @@ TEST(Access, RefusesWhatReachesTheHost) {
        "read /etc/shadow"},
   };
   for (const auto& [elements, named] : attacks) EXPECT_THAT(refusal(elements), HasSubstr(named));
+}
+
+// libvirt gives these files to QEMU's user, and never takes a read-only disk back.
+TEST(Access, TheHostsFirmwareIsNeitherADiskNorAKernel) {
+  const std::string file = "/usr/share/OVMF/OVMF_CODE.fd";
+  for (const std::string& elements :
+       {disk(file, "<readonly/>"), "<os><kernel>" + file + "</kernel></os>",
+        disk("", "<backingStore><source file='" + file + "'/></backingStore>"),
+        devices("<disk type='block'><source dev='/dev/urandom'/><readonly/></disk>")}) {
+    EXPECT_THAT(refusal(elements), HasSubstr("guests.allow")) << elements;
+    EXPECT_EQ(refusal(elements, {"/usr/share", "/dev/urandom"}), "");
+  }
+  EXPECT_EQ(refusal("<os><kernel>/var/lib/libvirt/boot/linux</kernel></os>" +
+                    devices("<rng><backend model='random'>/dev/urandom</backend></rng>")),
+            "");
+}
+
+TEST(Access, XmlCannotTakeMuchMemoryOrTime) {
+  const auto repeated = [](const std::string& text, int times) {
+    std::string all;
+    while (times-- > 0) all += text;
+    return all;
+  };
+  EXPECT_THAT(refusal(repeated("<title/>", 50'000)), HasSubstr("too large"));
+  EXPECT_THAT(refusal("<cpu>" + repeated("<a>", 300) + repeated("</a>", 300) + "</cpu>"),
+              HasSubstr("too large"));
+  EXPECT_THROW(checked_cookie("<a>" + std::string(2 * kMiB, 'x') + "</a>"), Error);
+
+  const std::string chain = "<backingStore>" + std::string(10'000, 'x') + "</backingStore>";
+  const std::string offered = "<domain>" + devices(repeated("<disk/>", 1000)) + "</domain>";
+  const std::string live = "<domain>" + devices("<disk>" + chain + "</disk>") + "</domain>";
+  EXPECT_LT(with_chains(offered, live).size(), 2 * (offered.size() + live.size()));
 }
 
 TEST(Access, AnAllowedDirectoryAllowsNothingOutsideIt) {

@@ -16,7 +16,7 @@ class Variables : public testing::Test {
   }
 
   Scratch scratch_;
-  const Path directory_ = scratch_ / "";
+  const Path directory_ = std::filesystem::canonical(scratch_ / "");
   const Path file_ = directory_ / "VARS";
 };
 
@@ -27,6 +27,18 @@ TEST_F(Variables, AreWrittenOnlyOnceTheLedgerHasDecided) {
   EXPECT_EQ(variables::read(xml("raw")), "old");
   variables::install(directory_);
   EXPECT_EQ(variables::read(xml("raw")), "new");
+}
+
+TEST_F(Variables, AreNotWrittenThroughALinkThatWasMadeAfterTheCheck) {
+  replace_unsynced_file(directory_ / "precious", "own");
+  variables::expect(directory_, xml("raw"));
+  variables::receive(directory_, "new");
+  std::filesystem::remove(file_);
+  std::filesystem::create_symlink(directory_ / "precious", file_);
+  EXPECT_THROW(variables::install(directory_), Error);
+  EXPECT_EQ(read_file(directory_ / "precious"), "own");
+  EXPECT_THROW(variables::expect(directory_, xml("raw")), Error);
+  EXPECT_NO_THROW(variables::expect(directory_, xml("raw"), {directory_}));
 }
 
 TEST_F(Variables, InALocalImageAreAnObstacle) {

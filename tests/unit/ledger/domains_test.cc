@@ -165,6 +165,28 @@ TEST(Domains, OneThatCannotStartElsewhereReturnsToItsOwnHost) {
   }
 }
 
+// The record may yet return to its former owner, who would not know that it was rewritten.
+TEST(Domains, AHostThatHasNotRunOneCannotRewriteIt) {
+  const auto outdated = with(ChangeGuest(), "outdated { instance: 1 digest: 7 }");
+  for (const char* passing : {"state: BOOTING", "uncommitted { awaits_arrival: true }"}) {
+    const GuestRecord guest = on_a(passing);
+    EXPECT_TRUE(by("a", &guest, request(kCurrent)).empty()) << passing;
+    EXPECT_TRUE(by("a", &guest, outdated).empty()) << passing;
+  }
+  const GuestRecord arrived = on_a("uncommitted {}");
+  EXPECT_EQ(by("a", &arrived, request(kCurrent)).saved_domain, "xml");
+  EXPECT_FALSE(by("a", &arrived, outdated).empty());
+}
+
+TEST(Domains, NoDestinationCanCallTheImageOfOneRestorable) {
+  const GuestRecord moving = on_a("move { id: 5 destination: 'b' }");
+  const auto hand_over = with(
+      ChangeGuest(), "hand_over { id: 5 boot_id: 'boot' image { wanted: 'b' restorable: true } }");
+  const GuestRecord after = *by("b", &moving, hand_over).guest;
+  EXPECT_EQ(after.owner(), "b");
+  EXPECT_FALSE(after.image().restorable());
+}
+
 TEST(Domains, WhatAHostMayStoreIsCheckedAndBounded) {
   for (const std::string& wrong : std::vector<std::string>{
            "saved: ''", "definition { name: 'other' }", "definition { memory_bytes: 1 }",

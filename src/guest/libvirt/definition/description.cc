@@ -11,6 +11,8 @@ namespace gangway::guest::libvirt {
 namespace {
 
 constexpr size_t kMaxXmlBytes = kMiB;
+constexpr int kMaxNodes = 20'000;
+constexpr int kMaxDepth = 256;  // as in libvirt's parser
 
 // The first column of each table is an XPath from <domain>.
 struct Sign {
@@ -93,6 +95,18 @@ pugi::xml_document parse_xml(std::string_view text) {
   const pugi::xml_parse_result result = document.load_buffer(text.data(), text.size());
   if (!result) throw Error(Error::kCorrupt, "reading libvirt's XML: {}", result.description());
   return document;
+}
+
+pugi::xml_document parse_foreign_xml(std::string_view text) {
+  struct Limits : pugi::xml_tree_walker {
+    bool for_each(pugi::xml_node&) override { return ++nodes <= kMaxNodes && depth() < kMaxDepth; }
+    int nodes = 0;
+  } limits;
+  if (text.size() <= kMaxXmlBytes) {
+    pugi::xml_document document = parse_xml(text);
+    if (document.traverse(limits)) return document;
+  }
+  throw Error(Error::kCorrupt, "its XML is too large");
 }
 
 std::string print_xml(pugi::xml_node element) {

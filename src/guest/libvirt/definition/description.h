@@ -18,6 +18,8 @@ inline constexpr char kIsOwnHost[] =
 inline constexpr char kMetadataUri[] = "urn:gangway:guest";
 
 pugi::xml_document parse_xml(std::string_view text);  // throws Error::kCorrupt
+// The same for what another host has written, whose size and depth are limited.
+pugi::xml_document parse_foreign_xml(std::string_view text);
 std::string print_xml(pugi::xml_node element);
 
 // All that the XML of an active domain says of it as a guest, but for its name and its needs.

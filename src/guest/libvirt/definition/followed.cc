@@ -5,6 +5,7 @@
 #include <fstream>
 
 #include "guest/libvirt/definition/description.h"
+#include "guest/libvirt/definition/neighbours.h"
 #include "guest/libvirt/definition/storage.h"
 
 namespace gangway::guest::libvirt {
@@ -46,6 +47,8 @@ void check_followed_files(virConnectPtr connection, const DomainHandle& domain,
     if (is_followed) require("read " + path.string(), allowed);
     listed.insert(file_id(path));
   }
+  const pugi::xml_node root = live.child("domain");
+  refuse_others_bases(connection, root.child_value("uuid"), root, allowed);
   const Path pid_file = fmt::format("/run/libvirt/qemu/{}.pid", virDomainGetName(domain.get()));
   const Path process = fmt::format("/proc/{}", std::atoi(read_file(pid_file).c_str()));
   std::error_code gone;

@@ -43,9 +43,18 @@ std::string read(std::string_view xml) {
   return is_raw(xml) && fs::is_regular_file(path) ? read_file(path) : "";
 }
 
-void expect(const Path& directory, std::string_view xml) {
+void expect(const Path& directory, std::string_view xml, const Allowed& allowed) {
   const Path path = path_in(xml);
-  if (!path.empty() && is_raw(xml)) replace_unsynced_file(directory / kPath, path.native());
+  if (path.empty() || !is_raw(xml)) return;
+  std::error_code hidden;  // a server may squash root
+  Path real = fs::weakly_canonical(path, hidden);
+  if (hidden) real = path;
+  // A link may be newer than the check of the XML. No other host can make one in libvirt's own.
+  if (real != path && path.parent_path() != "/var/lib/libvirt/qemu/nvram") {
+    const std::string reason = why_forbidden("write " + real.string(), allowed);
+    if (!reason.empty()) throw Error(Error::kCorrupt, "this host {}", reason);
+  }
+  replace_unsynced_file(directory / kPath, real.native());
 }
 
 void receive(const Path& directory, std::string_view content) {
@@ -59,8 +68,16 @@ void install(const Path& directory) {
   if (!fs::exists(directory / kContent)) return;
   const Path path = read_file(directory / kPath);
   const std::string content = read_file(directory / kContent);
-  if (read_file(path) != content) {
-    const File file = File::open(path, O_WRONLY);  // in place, since QEMU has it open
+  // This runs as root, and the source may have put a link in the file's place since its check.
+  const File found = File::open(path, O_PATH);
+  const Path pinned = fmt::format("/proc/self/fd/{}", found.descriptor());
+  if (fs::read_symlink(pinned) != path || !fs::is_regular_file(pinned) ||
+      fs::file_size(pinned) != content.size()) {
+    fs::remove(directory / kContent);  // QEMU still has the right file, and writes it when it runs
+    throw Error(Error::kCorrupt, "{:.200} was replaced during the move", path.string());
+  }
+  if (read_file(pinned) != content) {
+    const File file = File::open(pinned, O_WRONLY);  // in place, since QEMU has it open
     file.write(as_bytes(content));
     file.sync();
     sync_directory(path.parent_path());

@@ -5,6 +5,7 @@
 #pragma once
 
 #include "base/file.h"
+#include "guest/libvirt/definition/access.h"
 
 namespace gangway::guest::libvirt::variables {
 
@@ -14,7 +15,7 @@ std::string read(std::string_view xml);  // at the source; empty if it has none
 
 // At the destination, in this order. The file may be the source's too, so it is written only by the
 // last, once the ledger has decided. That does nothing if nothing was received.
-void expect(const Path& directory, std::string_view xml);
+void expect(const Path& directory, std::string_view xml, const Allowed& allowed = {});
 void receive(const Path& directory, std::string_view content);
 void install(const Path& directory);
 

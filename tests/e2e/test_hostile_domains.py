@@ -290,6 +290,7 @@ def test_a_domain_takes_neither_a_stopped_neighbours_local_disk_nor_its_variable
         xml("heir", devices=disk(PRECIOUS)).replace("</os>", uefi)
     )
     neighbour.create()
+    fleet.wait_until_listed({"heir": VICTIM})
     neighbour.destroy()
     fleet.wait_until_listed({})
     for file in files:  # so that a restart takes one for a copy of the other
@@ -314,3 +315,24 @@ def test_a_domain_takes_neither_a_stopped_neighbours_local_disk_nor_its_variable
     assert "this host's domain renamed" in lab.vms()["reader"]["last_error"]
     fleet.configure([VICTIM], "guests", allow=[str(lab.layout.guests), PRECIOUS])  # a template
     wait_for(lambda: fleet.running().get("reader") == VICTIM)
+
+
+@pytest.mark.long
+def test_only_a_domain_that_is_larger_than_its_record_is_refused_and_it_is_not_left_defined(lab):
+    fleet = Fleet(lab, user="libvirt-qemu", ownership=True)
+    fleet.configure(["r02-h02"], "guests", libvirt_uri="")
+    larger = lambda text: text.replace(">32<", ">2048<")  # than a host's room. It touches none
+    uuid = fleet.start(HOSTILE, "liar").UUIDString()
+    fleet.connection(HOSTILE).defineXML(larger(xml("honest"))).create()
+    fleet.wait_until_listed({"liar": HOSTILE, "honest": HOSTILE})
+    forge_saved_definition(lab, "liar", larger(xml("liar", f"<uuid>{uuid}</uuid>")))
+
+    fleet.cut_power(HOSTILE)
+    wait_for(lambda: "more than its record says" in lab.vms()["liar"]["last_error"])
+    lab.gangway("cordon", VICTIM)  # so that it is not tried there again
+    wait_for(lambda: not fleet.connection(VICTIM).listAllDomains())
+
+    lab.command("undo", "power-loss")
+    is_refused = lambda: "could not start it" in lab.vms()["honest"]["last_error"]
+    wait_for(lambda: is_refused() or fleet.running().get("honest") == HOSTILE)
+    assert fleet.running().get("honest") == HOSTILE

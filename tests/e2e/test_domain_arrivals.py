@@ -156,3 +156,20 @@ def test_a_disk_that_is_added_for_the_next_boot_keeps_the_domain_at_its_source(l
         domain.attachDeviceFlags(disk("/var/lib/extra.img"), libvirt.VIR_DOMAIN_AFFECT_CONFIG)
     assert drain.wait(300) == 3
     wait_for(lambda: fleet.copies("web") == {SOURCE: Copy("running", True, True)})
+
+
+def test_a_domain_that_others_ran_while_its_daemon_was_down_does_not_go_back(lab):
+    fleet = Fleet(lab)
+    start(lab, fleet, "web")
+    with drain_held(lab, "web", "committed") as (drain, _, destination):
+        lab.command("strike", "kill", destination)
+        # As if the daemon had died just after Finish, and this resume were an administrator's.
+        note = lab.layout.host(destination).run_dir / "web.arrival"
+        instance, _, *times = note.read_text().split()
+        note.write_text(" ".join([instance, "0", *times]))
+    wait_for(lambda: fleet.copy(destination, "web").state == "running")
+    fleet.domain(destination, "web").destroy()
+    lab.command("undo", "kill")
+    drain.wait(300)
+    wait_for(lambda: list(fleet.copies("web").values()) == [Copy("running", True, False)])
+    assert boots(lab, "web") == 2  # the source's copy knows nothing of what it wrote

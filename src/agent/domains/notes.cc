@@ -82,6 +82,12 @@ void DomainNotes::set_arrival(const std::string& uuid, uint64_t instance) const 
   const Path file = permits_dir_ / (uuid + ".arrival");
   if (instance != 0) return replace_unsynced_file(file, std::to_string(instance));
   fs::remove(file);
+  fs::remove(permits_dir_ / (uuid + ".resumable"));
+}
+
+bool DomainNotes::was_resumable(const std::string& uuid, uint64_t instance) const {
+  uint64_t noted = 0;
+  return std::ifstream(permits_dir_ / (uuid + ".resumable")) >> noted && noted == instance;
 }
 
 }  // namespace gangway::agent

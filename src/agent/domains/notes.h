@@ -52,6 +52,9 @@ class DomainNotes {
   // shows that an instance without a note is Gangway's to define or to destroy.
   uint64_t arrival(const std::string& uuid) const;
   void set_arrival(const std::string& uuid, uint64_t instance) const;
+  // Whether libvirt's hook saw that arrival end after its migration job had. Anybody could have
+  // resumed it in between, if the daemon was down.
+  bool was_resumable(const std::string& uuid, uint64_t instance) const;
 
  private:
   const Path notes_dir_;

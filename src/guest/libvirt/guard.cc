@@ -15,7 +15,8 @@ constexpr char kGuardFile[] = "/etc/libvirt/hooks/qemu.d/gangway";
 constexpr char kDriverLock[] = "/run/libvirt/qemu/driver.pid";
 
 // libvirt also says "stopped" after a start that has failed, and of the spare copy of a move, which
-// has no permit. Neither is a stop of the guest.
+// has no permit. Neither is a stop of the guest. For the end of an arriving copy, see
+// DomainNotes::was_resumable().
 constexpr char kGuardScript[] = R"(#!/bin/sh
 # Written by gangwayd. It keeps libvirt from starting a domain that may be running on another host.
 # It also notes that a domain has stopped or left, so that Gangway does not start it after a reboot.
@@ -33,6 +34,8 @@ started)
     rm -f "$permit.starting"
     [ -e "$note.stopped" ] && rm -f "$note.stopped" && sync '{0}' ;;
 stopped)
+    [ -e "$permit.arrival" ] && grep -s '^<domstatus ' "/run/libvirt/qemu/$1.xml" | grep -qv "reason='migration'" &&
+        cp "$permit.arrival" "$permit.resumable"
     [ -e "$note" ] && [ -e "$permit" ] && [ ! -e "$permit.starting" ] &&
         touch "$note.stopped" && sync "$note.stopped" '{0}'
     rm -f "$permit.starting" ;;

@@ -12,7 +12,7 @@ import subprocess
 
 import libvirt
 import pytest
-from domains import Fleet
+from domains import Fleet, disk
 from gangway_lab import processes
 from gangway_lab.breakpoints import Breakpoints
 from gangway_lab.libvirt_host import QEMU_USER_ID
@@ -130,3 +130,19 @@ def test_the_sources_libvirtd_hangs_after_the_handover_and_is_restarted(lab):
     restart_libvirtd(lab, fleet, SOURCE)
     wait_for(lambda: SOURCE not in fleet.copies("db"), 300)
     guest.assert_kept_its_disk()
+
+
+def test_a_move_with_no_fault_does_not_make_libvirt_wait_for_the_locks(lab):
+    """It would wait 10 s for each disk, and hold up every other domain's move."""
+    fleet = fleet_with_owners(lab)
+    volumes = [lab.layout.guests / "nfs" / name for name in ("vda", "vdb")]
+    for volume in volumes:
+        volume.parent.mkdir(parents=True, exist_ok=True)
+        volume.write_bytes(bytes(1 << 16))
+    devices = "".join(disk(volume).replace("'vda'", f"'{volume.name}'") for volume in volumes)
+    fleet.start(SOURCE, "web", devices=devices)
+    fleet.wait_until_listed({"web": SOURCE})
+    changed = [volume.stat().st_ctime_ns for volume in volumes]
+    fleet.drain("r01")
+    assert "unable to lock" not in lab.layout.host(SOURCE).libvirtd_log.read_text().lower()
+    assert [volume.stat().st_ctime_ns for volume in volumes] == changed

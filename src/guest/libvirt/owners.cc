@@ -20,6 +20,9 @@ namespace {
 // libvirt takes a lock on this byte of each file before it changes any owner of a domain's files.
 // If it cannot get one within 10 s, it changes none.
 constexpr off_t kLockedByte = 1;
+// A source that locks this one asks its destination to let go. Neither libvirt nor QEMU uses it.
+constexpr off_t kAskingByte = 2;
+constexpr Duration kAskedInterval = 50ms;
 constexpr Duration kStorageTimeout = 2s;
 
 constexpr char kOwnLabel[] = "seclabel[@model='dac']";
@@ -98,7 +101,7 @@ std::vector<pugi::xml_node> unreadable_backing_files(virConnectPtr connection,
 }
 
 // Returns the open files, whose locks last until they are closed.
-std::vector<File> lock_and_put_back(const std::string& list) {
+std::vector<File> lock_and_put_back(const std::string& list, off_t byte) {
   std::vector<File> files;
   std::istringstream lines(list);
   struct stat noted{};
@@ -112,7 +115,7 @@ std::vector<File> lock_and_put_back(const std::string& list) {
     };
     struct stat found{};
     if (!is_noted_file(found)) continue;
-    flock range{.l_type = F_RDLCK, .l_whence = SEEK_SET, .l_start = kLockedByte, .l_len = 1};
+    flock range{.l_type = F_RDLCK, .l_whence = SEEK_SET, .l_start = byte, .l_len = 1};
     const Time deadline = now() + kStorageTimeout;
     while (::fcntl(file.descriptor(), F_OFD_SETLK, &range) != 0 && errno == EAGAIN &&
            now() < deadline) {
@@ -127,6 +130,11 @@ std::vector<File> lock_and_put_back(const std::string& list) {
     files.push_back(std::move(file));
   }
   return files;
+}
+
+bool is_asked_for(const File& file) {
+  flock range{.l_type = F_WRLCK, .l_whence = SEEK_SET, .l_start = kAskingByte, .l_len = 1};
+  return ::fcntl(file.descriptor(), F_OFD_GETLK, &range) == 0 && range.l_type != F_UNLCK;
 }
 
 }  // namespace
@@ -181,7 +189,11 @@ std::string Owners::note_at_source(const std::string& uri, const std::string& uu
 
 bool Owners::has_files() const { return std::ifstream(list_).peek() != EOF; }
 
-void Owners::lock(Duration how_long) {
+void Owners::lock(Duration how_long) { hold(kLockedByte, how_long, /*gives_way=*/false); }
+void Owners::lock_until_asked(Duration at_most) { hold(kLockedByte, at_most, /*gives_way=*/true); }
+void Owners::let_libvirt_in() { hold(kAskingByte, 1min, /*gives_way=*/false); }
+
+void Owners::hold(off_t byte, Duration how_long, bool gives_way) {
   if (!has_files()) return;
   const std::lock_guard guard(mutex_);
   const std::shared_ptr<Holder> old = holder_;
@@ -190,8 +202,8 @@ void Owners::lock(Duration how_long) {
     if (!old->has_locked) return;  // it still waits for the storage
   }
   holder_ = std::make_shared<Holder>();
-  std::thread([holder = holder_, old, list = read_file(list_), how_long] {
-    const std::vector<File> files = lock_and_put_back(list);
+  std::thread([holder = holder_, old, list = read_file(list_), byte, how_long, gives_way] {
+    const std::vector<File> files = lock_and_put_back(list, byte);
     if (old) {
       const std::lock_guard lock(old->mutex);
       old->is_wanted = false;
@@ -200,7 +212,13 @@ void Owners::lock(Duration how_long) {
     std::unique_lock lock(holder->mutex);
     holder->has_locked = true;
     holder->changed.notify_all();
-    holder->changed.wait_for(lock, how_long, [&] { return !holder->is_wanted; });
+    const Time end = now() + how_long;
+    const auto is_unwanted = [&] { return !holder->is_wanted; };
+    while (!holder->changed.wait_for(lock, gives_way ? kAskedInterval : how_long, is_unwanted)) {
+      lock.unlock();
+      if (!gives_way || now() >= end || std::ranges::any_of(files, is_asked_for)) return;
+      lock.lock();
+    }
   }).detach();
   std::unique_lock lock(holder_->mutex);
   holder_->changed.wait_for(lock, kStorageTimeout, [&] { return holder_->has_locked; });

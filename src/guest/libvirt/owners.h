@@ -44,10 +44,16 @@ class Owners {
   // Keeps the libvirt of every host from changing those owners, for that long or until unlock().
   // It puts back any that has changed. It waits only briefly for storage that does not answer.
   void lock(Duration how_long);
+  void lock_until_asked(Duration at_most);  // by another host's let_libvirt_in()
+  // Ends this lock, and the other host's, until the next call. Whenever a domain ends, libvirt also
+  // waits 10 s for the lock of each disk in turn, and most calls about other domains wait with it.
+  void let_libvirt_in();
   void unlock();
 
  private:
   struct Holder;
+
+  void hold(off_t byte, Duration how_long, bool gives_way);
 
   const Path list_;
   std::mutex mutex_;  // for the next

@@ -157,7 +157,9 @@ Task<> PageSender::offer_hashed(std::vector<PageNumber> named, std::vector<PageN
     const IndexList changed = read_bitmap(accepted.changed(), named.size());
     for (const uint32_t i : changed) {
       unsent_.set(named[i]);
-      if (std::ranges::count(open->deltas, i) != 0) no_delta_.set(named[i]);
+      if (std::ranges::count(open->deltas, i) == 0) continue;
+      no_delta_.set(named[i]);
+      counts_.set_lacked_bases(counts_.lacked_bases() + 1);  // its earlier version was the base
     }
     source_->mark_stale(select(named, changed));
     named = all_but(named, changed);

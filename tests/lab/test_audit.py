@@ -185,6 +185,7 @@ def test_planted_in_the_arrivals(tmp_path):
     too_late = [event("returned", 5, status=0), struck("kill", SOURCE, 6)]
     assert "no source was struck" in check_pages([unkept, again], fault, *too_late)
     assert "never kept" in check_pages([unkept], struck("kill", SECOND, 2))
+    assert "lost_in_flight, and nothing failed" in check_pages([first], lost=1)
     assert "zero pages" in check_pages([batch(tmp_path, FIRST, [bytes(4096)])])
     assert "before the command" in check_pages([batch(tmp_path, FIRST, [b"a"], seconds=0)])
 

@@ -134,7 +134,21 @@ def check(record, batches, counted):
     if command := record.last("command"):
         if early := sum(b.pages for b in batches if b.ns + record.skew_ns < command["ns"]):
             yield f"{early} pages crossed before the command was given"
+    yield from _check_nothing_was_dropped(record)
     yield from _check_kept(record, batches)
+
+
+def _check_nothing_was_dropped(record):
+    """A pause, a cancellation and a slow link are no failures. Any other abort may be the work of a
+    fault that a test has made without the lab."""
+    moves = [move for drain in record.drains for move in drain.get("moves", [])]
+    causes = {move.get("abort_cause") for move in moves if move["outcome"] == "ABORTED"}
+    has_slow_link = any(strike["do"] == "slow-link" for strike in record.strikes())
+    if record.faults() or not (has_slow_link or causes <= {"CANCELLED"}):
+        return
+    for field in ("lost_in_flight", "lacked_bases"):
+        if pages := record.claimed("pages", field):
+            yield f"{pages} pages are reported as {field}, and nothing failed"
 
 
 def _check_sources_account(record, counted):

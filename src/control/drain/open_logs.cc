@@ -5,6 +5,8 @@ namespace {
 
 constexpr Duration kTimeout = 3s;
 constexpr int kMaxTries = 3;  // a host that is only busy answers one of them
+// The rack does without the pages of a host that it has lost. A daemon's restart is over by then.
+constexpr Duration kLostAfter = 10s;
 
 // The other open drains that may still send guests into this host's rack.
 Names drains_into_rack_of(const ClusterView& cluster, const proto::DrainRecord& drain,
@@ -73,8 +75,9 @@ std::string why_logs_are_needed(const ClusterView& cluster, const proto::DrainRe
                                 const OpenLogs& open) {
   for (const std::string& host : cluster.records.hosts_in(drain)) {
     const Names others = drains_into_rack_of(cluster, drain, host);
-    // The rack already does without the pages of a host that it has lost.
-    if (others.empty() || cluster.racks.unreachable(host)) continue;
+    const bool is_lost =
+        cluster.racks.unreachable(host) && now() >= cluster.racks.health(host).since + kLostAfter;
+    if (others.empty() || is_lost) continue;
     if (!open.answered.contains(host))
       return fmt::format("{} has not said whether drain {} needs it", host, *others.begin());
     for (const proto::LastWork::Log& log : open.logs) {

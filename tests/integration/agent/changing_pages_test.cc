@@ -288,6 +288,7 @@ TEST_F(ChangingPages, DeltaWhoseChecksumCollidesIsSentAgainWhole) {
   const auto pages = committed(cluster_.move(guest, "b1"));
   EXPECT_EQ(pages.crossed_as_delta(), 1);
   EXPECT_EQ(pages.offered_again(), 2);
+  EXPECT_EQ(pages.lacked_bases(), 1);
   EXPECT_EQ(cluster_.arrivals('b', with_bit_flipped(after)), 1);
 }
 

@@ -35,6 +35,9 @@ class DedupSession : public std::enable_shared_from_this<DedupSession> {
   IndexServer& server();
   const std::shared_ptr<replication::Writer>& writer();
   const replication::Writer* started_writer() const { return writer_.get(); }  // or null
+  // Each transfer to this host holds one, since it may append to the log until it has gone.
+  std::shared_ptr<const void> receiving() const { return receiving_; }
+  bool is_receiving() const { return receiving_.use_count() > 1; }
   InFlightPages& in_flight() { return in_flight_; }
 
   // Neighbours' calls.
@@ -58,6 +61,7 @@ class DedupSession : public std::enable_shared_from_this<DedupSession> {
   std::shared_ptr<IndexServer> server_;
   std::shared_ptr<replication::Writer> writer_;
   InFlightPages in_flight_;
+  const std::shared_ptr<const void> receiving_ = std::make_shared<bool>();
   // Fetches that hold pages in memory. A paused guest's do not wait behind the others.
   Semaphore serving_{32};
   Semaphore serving_urgent_{32};

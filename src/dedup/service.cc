@@ -142,14 +142,16 @@ void Service::list_logs(proto::LastWork& into) const {
     const auto entry = entries_.find(log->gang());
     const replication::Writer* writer =
         entry != entries_.end() ? entry->second->session->started_writer() : nullptr;
-    const bool is_growing = writer != nullptr && writer->log() == log;
-    if (is_growing && log->frames_put() == 0) continue;
+    // A move that is ending may still add to it, and its mirrors would then be behind again.
+    const bool is_settled =
+        writer != nullptr && writer->log() == log && !entry->second->session->is_receiving();
+    if (is_settled && log->frames_put() == 0) continue;
     proto::LastWork::Log& listed = *into.add_logs();
     listed.set_gang(log->gang());
     listed.set_id(log->id());
     if (ledger::is_log_of(log->id(), log->gang(), member_.name()))
       listed.add_whole_on(member_.name());
-    if (!is_growing) continue;
+    if (!is_settled) continue;
     for (const std::string& mirror : writer->whole_mirrors()) listed.add_whole_on(mirror);
   }
 }

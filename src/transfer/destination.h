@@ -17,6 +17,7 @@ struct Destination {
   replication::ImageBuilder image;
   const net::ConnectionPtr source;
   const std::string label;  // for logs
+  const std::shared_ptr<const void> receiving = session->receiving();
   bool stopped = false;
 
   bool is_within_rack() const { return source->peer().rack == session->rack(); }

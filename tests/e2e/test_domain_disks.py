@@ -5,6 +5,7 @@ import json
 import os
 import subprocess
 import sys
+from pathlib import Path
 
 import libvirt
 import pytest
@@ -12,6 +13,8 @@ import slow_disk
 from domains import Fleet, disk
 from gangway_lab import linux, processes
 from harness import needs_root, wait_for
+from last_rounds import Guest, in_last_rounds, patient_fleet
+from virt import qemu_processes
 
 pytestmark = [needs_root, pytest.mark.long]
 
@@ -36,6 +39,11 @@ def qcow2(lab, name, *options):
     command = ["qemu-img", "create", "-f", "qcow2", *options, str(path), "1M"]
     linux.tool(lab.layout.host(SOURCE).enter, *command)
     return disk(path).replace("raw", "qcow2")
+
+
+def two_disks(folder, name):
+    first, second = (disk(image(folder / f"{name}.{i}", "")) for i in (1, 2))
+    return first + second.replace("vda", "vdb")
 
 
 def fleet_with_local_images(lab, hosts=(1, 2)):
@@ -74,6 +82,8 @@ def test_a_path_that_leads_to_another_disk_is_refused(lab):
                 "other-base": qcow2(lab, "other-base", "-b", f"{IMAGES}/base.img", "-F", "raw"),
                 "other-pool": VOLUME.format("own"),
                 "replaced": disk(image(shared / "replaced.img", "live")),
+                "exchanged": two_disks(shared, "exchanged"),
+                "two-disks": two_disks(shared, "two-disks"),
                 "served": """<disk type='network'><driver name='qemu' type='raw'/><target dev='vda'/>
                     <source protocol='nbd'><host transport='unix' socket='/var/lib/nbd'/></source></disk>""",
                 "next-boot": "",
@@ -83,6 +93,8 @@ def test_a_path_that_leads_to_another_disk_is_refused(lab):
             }
             start_all(fleet, disks)
             image(shared / "new.img", "restored").rename(shared / "replaced.img")
+            for old, new in (1, 0), (2, 1), (0, 2):
+                (shared / f"exchanged.{old}").rename(shared / f"exchanged.{new}")
             image(local(lab, SOURCE) / "later.img", "")
             later = disk(f"{IMAGES}/later.img")
             config = libvirt.VIR_DOMAIN_AFFECT_CONFIG
@@ -96,6 +108,7 @@ def test_a_path_that_leads_to_another_disk_is_refused(lab):
         "other-base": "has another file",
         "other-pool": "has other storage",
         "replaced": "replaced or deleted",
+        "exchanged": "another of its disks",
         "served": "served by its own host",
         "next-boot": "is not shared",
     }
@@ -139,6 +152,39 @@ def test_what_only_the_open_files_show_aborts_the_move(lab):
         )
 
     wait_for(is_decided)
+
+
+def test_an_image_that_is_replaced_in_the_last_rounds_stays_the_guests(lab):
+    fleet = patient_fleet(lab)
+    guest, path = Guest(fleet, "db"), lab.layout.guests / "db.img"
+    own = path.stat()
+    with in_last_rounds(lab, guest) as (drain, _):
+        image(lab.layout.guests / "new.img", "restored").rename(path)
+    assert drain.wait(300) == 3
+    assert "replaced or deleted" in guest.aborts()
+    (pid,) = (pid for pid, host in qemu_processes(lab, "db").items() if host == SOURCE)
+    files = [each.stat() for each in Path(f"/proc/{pid}/fd").iterdir() if each.is_file()]
+    assert any(os.path.samestat(own, each) for each in files)
+    assert guest.domain.state()[0] == libvirt.VIR_DOMAIN_RUNNING
+
+
+def test_a_copy_that_is_overwritten_and_keeps_its_time_is_read_again(lab):
+    fleet = fleet_with_local_images(lab)
+
+    def write_base(hosts, content):
+        for host in hosts:
+            os.utime(image(local(lab, host) / "base.img", content), (1e9, 1e9))
+
+    write_base(fleet.uris, "May")
+    base = ("-b", f"{IMAGES}/base.img", "-F", "raw")
+    start_all(fleet, {"first": qcow2(lab, "first", *base)})
+    fleet.drain("r01")
+    write_base([SOURCE], "June")
+    fleet.start(SOURCE, "second", devices=qcow2(lab, "second", *base))
+    wait_for(lambda: "second" in fleet.running())
+    drain = lab.start_drain("r01")
+    wait_for(lambda: "has other content" in fleet.log(SOURCE) or drain.poll() is not None, 120)
+    assert fleet.running()["second"] == SOURCE
 
 
 def test_a_lost_domain_is_restarted_only_on_a_copy_of_its_base(lab):

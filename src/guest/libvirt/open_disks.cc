@@ -7,6 +7,7 @@
 #include "base/bytes.h"
 #include "guest/libvirt/definition/description.h"
 #include "guest/libvirt/definition/storage.h"
+#include "guest/libvirt/opened_as.h"
 #include "guest/process/procfs.h"
 
 namespace gangway::guest::libvirt {
@@ -144,6 +145,23 @@ std::vector<OpenDisk> find_open_disks(virConnectPtr connection, pugi::xml_node d
     if (!data.empty()) add("the data file of " + name, data, written).is_data_file = true;
   });
   return disks;
+}
+
+void check_not_exchanged(const std::vector<OpenDisk>& disks, const Process& qemu) {
+  if (disks.size() < 2) return;
+  std::set<Path> paths;
+  for (const OpenDisk& disk : disks) {
+    if (!disk.path.empty()) paths.insert(disk.path);
+  }
+  for (const auto& [path, descriptor] : find_opened_as(qemu, paths)) {
+    const OpenDisk& disk = *std::ranges::find(disks, path, &OpenDisk::path);
+    const auto opened = file_id(descriptor);
+    if (!opened || opened == file_id(disk.descriptor)) continue;
+    throw Error(Error::kConflict,
+                "the file at {:.200} is now that of another of its disks than {}; give the images "
+                "their old names back",
+                path.string(), disk.facts.name());
+  }
 }
 
 std::string with_chains(std::string_view offered_xml, std::string_view live_xml) {

@@ -23,6 +23,9 @@ struct OpenDisk {
 // Error::kConflict if a path does not lead to a file that QEMU has open.
 std::vector<OpenDisk> find_open_disks(virConnectPtr connection, pugi::xml_node domain,
                                       const Process& qemu);
+// Throws Error::kConflict if a path has come to lead to the file of another of these disks, as when
+// two images have exchanged their names. It reads QEMU's heap, which is too slow for a pause.
+void check_not_exchanged(const std::vector<OpenDisk>& disks, const Process& qemu);
 
 // An offered XML leaves out the backing files that libvirt has found by itself. This copies them
 // from the live XML, so that the destination checks them, and follows no image's header.

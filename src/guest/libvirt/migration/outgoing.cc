@@ -20,6 +20,7 @@ constexpr char kSavedOnce[] =
 // QEMU has this long to catch up with the guest, and the time for a slow pass over its memory.
 constexpr Duration kMinApproachLimit = 1min;
 constexpr uint64_t kSlowestPass = 32 * kMiB;  // in a second
+constexpr Duration kBetweenLooksAtDisks = 1s;
 
 // libvirt writes each element of its XML on a line of its own.
 std::string without_line(std::string xml, std::string_view element) {
@@ -170,6 +171,12 @@ std::shared_ptr<Attempt> Outgoing::attempt() {
 std::optional<Time> Outgoing::approach_pause(Time deadline) {
   const bool is_late = starts_late_ && begin_attempt();
   const auto current = attempt();
+  // QEMU opens its images again by their paths as it ends its stream. After that not even an abort
+  // would give the guest back a file that has been replaced.
+  if (!is_late && (!is_approaching_ || now() > next_look_at_disks_)) {
+    disks_.check_unchanged();
+    next_look_at_disks_ = now() + kBetweenLooksAtDisks;
+  }
   if (!std::exchange(is_approaching_, true)) {
     if (is_late) current->allow_stop();
     hold_.begin(current->check());

@@ -62,6 +62,7 @@ class Outgoing final : public Departure {
   bool has_full_channel_ = false;
   bool is_approaching_ = false;  // the pause, in this attempt
   Time approach_ends_;
+  Time next_look_at_disks_;
   // Whether QEMU cannot be kept waiting, since it sends so little that the socket takes it all. Its
   // work then begins only with approach_pause().
   std::atomic<bool> starts_late_ = false;

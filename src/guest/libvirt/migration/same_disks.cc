@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 
+#include <atomic>
 #include <future>
 #include <map>
 #include <thread>
@@ -46,12 +47,22 @@ std::string digest_of_content(const File& file) {
   return std::string(as_text(chain[0].bytes));
 }
 
+struct Reading {
+  std::shared_future<std::string> digest;
+  std::pair<int64_t, int64_t> ctime;  // the file's, when the reading began
+  std::shared_ptr<std::atomic<bool>> was_used = std::make_shared<std::atomic<bool>>();
+};
+
 // Many domains have one base image, so each version of a file is read once. A block device shows no
 // version, and its digest is kept for a few minutes. For the work of a Connection's call.
-std::shared_future<std::string> begin_digest(const OpenDisk& disk) {
+//
+// Only its ctime tells of a file that was overwritten and given its old time of change. But libvirt
+// may label the file anew for each attempt, so a reading serves at least one, or no long reading
+// would ever be of use.
+Reading begin_digest(const OpenDisk& disk) {
   constexpr size_t kMaxKept = 4096;
   static std::mutex mutex;
-  static auto& known = *new std::map<std::string, std::shared_future<std::string>>;
+  static auto& known = *new std::map<std::string, Reading>;
 
   File file(::open(disk.descriptor.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK), disk.path);
   struct stat status{};
@@ -68,7 +79,9 @@ std::shared_future<std::string> begin_digest(const OpenDisk& disk) {
                   status.st_mtim.tv_nsec, S_ISREG(status.st_mode) ? 0 : unix_ms() / 600'000);
   const std::lock_guard lock(mutex);
   if (known.size() >= kMaxKept) known.clear();
-  if (!known.contains(version)) {
+  const std::pair<int64_t, int64_t> ctime(status.st_ctim.tv_sec, status.st_ctim.tv_nsec);
+  const auto old = known.find(version);
+  if (old == known.end() || (old->second.ctime != ctime && *old->second.was_used)) {
     std::packaged_task read([file = std::move(file), version]() mutable {
       try {
         return digest_of_content(File(std::move(file)));
@@ -78,7 +91,7 @@ std::shared_future<std::string> begin_digest(const OpenDisk& disk) {
         throw;
       }
     });
-    known[version] = read.get_future();
+    known[version] = {read.get_future(), ctime};
     std::thread(std::move(read)).detach();
   }
   return known[version];
@@ -89,19 +102,20 @@ std::vector<std::string> digests_of(const std::string& uri, const std::string& u
   if (disks.empty()) return {};
   const Time deadline = now() + kMaxWaitForDigests;
   const auto readings = call(uri, uuid, [disks](virConnectPtr) {
-    std::vector<std::shared_future<std::string>> begun(disks.size());
+    std::vector<Reading> begun(disks.size());
     std::ranges::transform(disks, begun.begin(), begin_digest);
     return begun;
   });
   std::vector<std::string> digests;
   for (size_t i = 0; i < disks.size(); ++i) {
-    if (readings[i].wait_for(deadline - now()) != std::future_status::ready) {
+    if (readings[i].digest.wait_for(deadline - now()) != std::future_status::ready) {
       throw Error(Error::kFailed,
                   "{:.200} is still being read, to compare it with the other host's",
                   disks[i].path.string());
     }
-    digests.push_back(readings[i].get());
+    digests.push_back(readings[i].digest.get());
   }
+  for (const Reading& reading : readings) *reading.was_used = true;
   return digests;
 }
 
@@ -113,12 +127,20 @@ std::vector<OpenDisk> SourceDisks::find() const {
   });
 }
 
+// A later exchange changes what find() returns.
+std::vector<OpenDisk> SourceDisks::find_and_check() const {
+  return call(uri_, uuid_, [disks = find(), qemu = qemu_](virConnectPtr) {
+    check_not_exchanged(disks, qemu);
+    return disks;
+  });
+}
+
 // libvirt's XML lags behind a disk that is being plugged or unplugged, so this looks a few times.
 std::string SourceDisks::obstacle() const {
   constexpr int kLooks = 5;
   for (int look = 1;; ++look, std::this_thread::sleep_for(200ms)) {
     try {
-      find();
+      find_and_check();
       return ask_about_tpm(uri_, uuid_, why_tpm_is_unmovable);
     } catch (const Error& error) {
       if (error.kind() != Error::kConflict) return "";  // a move would fail, and be tried again
@@ -128,7 +150,7 @@ std::string SourceDisks::obstacle() const {
 }
 
 void SourceDisks::add_to(proto::DomainOffer& offer) {
-  offered_ = find();
+  offered_ = find_and_check();
   for (const OpenDisk& disk : offered_) *offer.add_disks() = disk.facts;
   offer.set_tpm(ask_about_tpm(uri_, uuid_, identity_of_tpm));
 }

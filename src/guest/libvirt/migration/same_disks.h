@@ -23,6 +23,7 @@ class SourceDisks {
 
  private:
   std::vector<OpenDisk> find() const;
+  std::vector<OpenDisk> find_and_check() const;
 
   const std::string uri_;
   const std::string uuid_;

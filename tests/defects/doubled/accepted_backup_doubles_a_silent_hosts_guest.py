@@ -1,0 +1,51 @@
+"""A backup from before a drain is accepted while the guest's real host is cut off. The drained host
+is off, so the emulated guest is started on its neighbour. With `control`, no host is cut off.
+"""
+
+# Open: expected to fail until this defect is fixed.
+# Breaks: A5
+
+import shutil
+from pathlib import Path
+
+from common import ask, lab_up
+from gangway_lab import processes
+from harness import scenario, vms, wait_for
+from ops import CONTROL, WITH_TRIGGER, judge, within
+from test_wrong_store import disputing, exchange_store
+
+GUEST = "web-0001"
+
+
+def case():
+    with lab_up(scenario(vms(count=1, memory="2MiB"), hosts=(2, 2)), "--witness") as lab:
+        exchange_store(lab, save_as="backup", put_back="backup")
+        source = lab.vms()[GUEST]["host"]
+        (neighbour,) = {"r01-h01", "r01-h02"} - {source}
+        lab.drain("r01")
+        for host in (neighbour, "r02-h01", "r02-h02"):
+            mark = Path(lab.hosts()[host]["data_dir"], "store-mark")
+            mark.unlink(missing_ok=True)
+            wait_for(mark.exists)  # so each has seen more than the backup has
+        if WITH_TRIGGER:
+            lab.command("strike", "partition", "r02")
+        for target in [source, *CONTROL]:
+            lab.command("strike", "power-loss", target)
+        for name in CONTROL:
+            store = Path(lab.hosts()[name]["data_dir"], "store")
+            shutil.rmtree(store)
+            shutil.copytree(lab.folder / "backup" / name, store)
+        for name in CONTROL:
+            lab.command("undo", "power-loss", name)
+        wait_for(lambda: len(disputing(lab)) == (1 if WITH_TRIGGER else 3))
+        lab.gangway("store", "accept", ask(lab, "status")["store_id"])
+
+        def hosts():
+            return sorted({e["host"] for e in lab.log(GUEST) if processes.is_alive(e["pid"])})
+
+        within(30, lambda: len(hosts()) > 1)
+        print("vm list:", {key: lab.vms()[GUEST][key] for key in ("host", "state", "last_error")})
+        return len(hosts()) > 1, f"the guest runs on {hosts()}"
+
+
+judge(case)

@@ -1,0 +1,38 @@
+"""There is no power probe. Gangway's hook is removed while a host's daemon is down, and the host
+then loses power. After a true `confirm-off`, its domain is started elsewhere. When the host returns,
+libvirt autostarts it there too. With `control`, the hook stays.
+"""
+
+# Open: expected to fail until this defect is fixed.
+# Breaks: A5 H4
+
+import subprocess
+import sys
+
+from common import attempt
+from harness import wait_for
+from small import A, run, soon
+from test_domain_restarts import starts_on
+from test_restart_gate import hosts_running, without_probe
+
+
+def case(lab, fleet):
+    without_probe(lab)
+    fleet.start(A, "web", autostart=True)
+    fleet.wait_until_listed({"web": A})
+    hook = lab.layout.host(A).libvirt / "etc/hooks/qemu.d/gangway"
+    lab.command("strike", "kill", A)
+    if "control" not in sys.argv:
+        hook.unlink()
+    subprocess.run(["sync", hook.parent], check=True)
+    fleet.cut_power(A)
+    wait_for(lambda: attempt(lab, "host", "confirm-off", A)[0] == 0)
+    if not soon(lambda: fleet.running().get("web", A) != A, 30):
+        return False, "the domain waits for its own host"
+    lab.command("undo", "power-loss")
+    both = soon(lambda: len(hosts := hosts_running(fleet, "web")) > 1 and hosts, 15)
+    again = starts_on(lab, A, "web") > 1
+    return again, f"{A} started it again: {again}; seen running at once on: {both}"
+
+
+run(case)

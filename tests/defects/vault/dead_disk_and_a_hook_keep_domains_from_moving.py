@@ -3,7 +3,7 @@ it is due, so none of its domains can be moved away. With `control`, the disk di
 """
 
 # Open: expected to fail until this defect is fixed.
-# Breaks: none of the list
+# Breaks: none
 
 import sys
 

@@ -57,6 +57,30 @@ def under_the_cap(s):
                 yield "A10", at, f"{uplink} carried {8 * sent / cap:.3f} times its cap of {cap / 1e6:g} Mbps"
 
 
+def had_no_other_host(s, last, begin, end, hung):
+    """Whether each guest that was left could only have gone to `hung`: every other host allowed
+    was cordoned throughout, or ran a guest from which it must be kept apart."""
+    statuses = [c.reply for c in s.ok("status") if begin < c.begin and c.end < end]
+    lists = [vms for c, vms in s.lists if begin < c.begin and c.end < end]
+    left = [refusal["guest"] for refusal in last["refusals"]]
+    if not (statuses and lists and left and last["to"]):
+        return False
+    if last["moves"]["committed"] + len(left) < last["moves"]["guests"]:
+        return False
+    others = {
+        host["name"]
+        for status in statuses
+        for host in status["hosts"]
+        if {host["name"], host["rack"]} & set(last["to"]) and not host["cordoned"]
+    } - {hung}
+    for name in left:
+        group = lists[-1].get(name, {}).get("group")
+        is_apart = s.r.get("group_rules", {}).get(group, {}).get("separate")
+        if others - {vm["host"] for vm in lists[-1].values() if is_apart and vm["group"] == group}:
+            return False
+    return True
+
+
 def drains_end(s):
     for drain, sightings in s.sightings.items():
         begin, end, last = span(s, drain)
@@ -87,7 +111,8 @@ def drains_end(s):
                 0
             ].end, f"{drain} gave up, and in its last 100 s did not always say what it waited for"
         if last["stalled_on"] and len(hung := s.struck(begin, end, kinds=["hung-disk"])) == 1:
-            yield "A4 E15", end, f"{drain} gave up because the disk of {hung[0].hosts[0]} alone hung"
+            if not had_no_other_host(s, last, begin, end, hung[0].hosts[0]):
+                yield "A4 E15", end, f"{drain} gave up because the disk of {hung[0].hosts[0]} alone hung"
         if last["state"] != "FINISHED":
             yield "A4", end, f"{drain} never ended"
     for rest in s.r["rests"]:

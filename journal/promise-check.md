@@ -133,3 +133,28 @@ All but the first were known. No record showed a wrong byte, a changed outcome o
 | J10 | broken (script) | open: `answers/clock_ahead_skips_the_source_check`; in these records held |
 | J11 | held | 276 campaign-commits |
 | J12 | held | 276 campaign-commits |
+
+## The second check, of commit `67f69a1`
+
+Another independent checker ran `tests/checker/promises run 5107 --jobs 3` on the fixed source. It took 15 minutes, and all ten runs ended.
+In all: 40449 requests, 95 drains, 213 faults, 645 commits. No record showed a wrong byte, a doubled guest, a changed outcome, a false "safe" or a passed cap.
+The rules still object to every lie that applies to `hosts` and `domains`.
+
+| round | what happened | promises |
+|---|---|---|
+| `create_on_a_dead_host` | **New, from a fix:** `vm create` refuses a host that is off, where the list says that the guest starts on another ([the bug](bugs/vm-create-refuses-a-host-that-is-off.md)) | F4, B1 |
+| `migrate_and_lose_power` | Still: a domain that `virsh` had just migrated stayed shut off, since its new host had not yet seen it ([the bug](bugs/domain-is-forgotten-before-its-new-host-has-seen-it.md)) | H1, H2, B1 |
+| `slow_drain_and_power_loss` | Still: nine guests were down for about 110 s under a running drain's low cap ([the bug](bugs/running-drains-cap-keeps-lost-guests-down.md)). The rule files it under C9 too, which describes just that | C4, C9 |
+| `hung_destination` | **The rule was wrong.** A drain gave up on one guest while one disk hung. Of the other three hosts, one was cordoned throughout, and two ran guests from which it must be kept apart | A4, E15 |
+
+That rule now excuses only a guest that had no other host. It objects to the same record again if the group's rule or the cordon is taken out of it.
+The other seven findings of the first check did not show again. C9 also says that a paused drain's cap limits restores. That was given up on purpose, and this run did not pause there.
+
+With the mended rule, and with the scripts that were open at that commit or were written for this check:
+
+| verdict | count | promises |
+|---|---|---|
+| broken | 6 | B1 C4 C9 F4 H1 H2 |
+| broken (script) | 8 | A5 A10 B4 E11 H3 H4 H5 I2 |
+| not exercised | 13 | A13 C10 E14 G2 G4 G5 H7 H9 I1 I3 I4 I5 I6 |
+| held | 69 | A1 A2 A3 A4 A6 A7 A8 A9 A11 A12 B2 B3 B5 C1 C2 C3 C5 C6 C7 C8 C11 D1 D2 D3 D4 D5 D6 E1 E2 E3 E4 E5 E6 E7 E8 E9 E10 E12 E13 E15 E16 F1 F2 F3 F5 F6 F7 F8 F9 F10 F11 F12 G1 G3 H6 H8 H10 J1 J2 J3 J4 J5 J6 J7 J8 J9 J10 J11 J12 |

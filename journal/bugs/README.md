@@ -14,6 +14,8 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 
 ## The spare copy of a move harms the real one (`arrival`)
 
+- **Open:** [A domain is moved to a host that lacks the CPU of its next boot](next-boots-cpu-is-not-checked.md)
+- **Open:** [The source's paused copy can be resumed while its daemon is down](held-copy-is-resumed-while-its-daemon-is-down.md)
 - **Partly fixed:** [A pause that goes on at the destination is reported as a short one](long-pause-is-reported-as-short.md)
 - [A definition that the destination refuses after the handover is lost](definition-refused-after-the-handover-is-lost.md)
 - [A disk with `cache=unsafe` loses its latest writes in a move](cache-unsafe-loses-writes-in-a-move.md)
@@ -23,8 +25,10 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [After its daemon restarts, a source's paused copy can be resumed](sources-paused-copy-can-be-resumed.md)
 - [An aborted destination writes into the disk of the running guest](aborted-destination-writes-to-the-live-disk.md)
 - [An aborted move deletes the TPM of the running guest](aborted-move-deletes-a-shared-tpm.md)
+- [The source's copy is resumed after an administrator has run the arrived one](stale-copy-resumes-after-others-ran-the-arrival.md)
 - [The source's whole copy is destroyed for a domain that never ran elsewhere](intact-copy-is-destroyed-for-one-that-never-ran.md)
 - [The spare copy of a move takes the disks away from the running guest](spare-copy-takes-the-guests-disks.md)
+- [With default ownership, a drain with no fault hangs the source's libvirtd](owners-lock-hangs-the-sources-libvirt.md)
 
 ## A guest gets another disk (`disks`)
 
@@ -39,8 +43,12 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 
 ## A restart starts a guest that runs already (`doubled`)
 
+- **Open:** [A domain runs twice if the guard is removed while its daemon is down](guard-removed-while-the-daemon-is-down.md)
+- **Open:** [A power probe that is wrong for one host doubles its guests](probe-that-is-wrong-for-one-host.md)
+- **Open:** [`store accept` doubles an emulated guest whose host is silent](accepted-backup-doubles-a-silent-hosts-guest.md)
 - [A broken power probe starts a running guest a second time](broken-power-probe-doubles-a-guest.md)
 - [A domain that `virsh migrate` moved in a cut-off rack is started a second time](migrated-domain-is-started-twice.md)
+- [A domain that runs on a host with no `libvirt_uri` is started a second time](domain-on-an-unmanaged-libvirt-is-started-twice.md)
 - [A host from which Gangway was removed has its domains started elsewhere](removed-host-has-its-domains-started-elsewhere.md)
 - [A second machine with a live host's name makes its guests run twice](second-machine-of-one-name-doubles-guests.md)
 - [An older store restarts a running guest on a host with an empty disk](old-store-leaves-probation-early.md)
@@ -48,6 +56,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [One flipped bit on one of the store's disks makes a guest run twice](flipped-bit-in-the-store-doubles-a-guest.md)
 - [The guard is removed, and a domain with autostart runs twice](removed-guard-is-not-noticed.md)
 - [`store accept` boots a running guest a second time](accepted-backup-starts-a-running-guest-again.md)
+- [`vm reboot` also lets the next restart pass a silent host](vm-reboot-opens-the-gate-for-the-next-loss.md)
 
 ## A domain is booted from the wrong state (`boot`)
 
@@ -78,6 +87,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 
 ## A move misses what happens to its domain (`meanwhile`)
 
+- **Open:** [`virsh suspend` in the pause succeeds, and the guest runs](suspend-in-the-pause-is-lost.md)
 - **Partly fixed:** [A command that waited for a move succeeds on the stopped source](waiting-command-acts-on-the-stopped-source.md)
 - [A DIMM that is unplugged in the last rounds hangs the move](unplugged-dimm-hangs-a-move.md)
 - [A drain crashes QEMU after a disk or a CD is put into a suspended domain](drain-crashes-qemu-after-a-disk-is-plugged.md)
@@ -91,6 +101,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 
 ## A disk fails, and its daemon lives on (`vault`)
 
+- **Open:** [A host with a dead `data_dir` and an `after_move` hook cannot be drained](dead-disk-and-a-hook-keep-domains-from-moving.md)
 - **Partly fixed:** [A rebuild that gets nowhere is never given to another host](a-rebuild-that-crawls-is-never-given-to-another-host.md)
 - [A committed image is not rebuilt while a later move is uncommitted](committed-image-is-not-rebuilt-during-a-later-move.md)
 - [A drain gives up after 3 minutes, not 2, if a mirror's disk hangs](drain-outlasts-its-limit-on-a-hung-mirror.md)
@@ -110,6 +121,8 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A late copy of a request takes the turn to rejoin for good](late-request-keeps-the-turn-to-rejoin.md)
 - [A loss of power during a rejoin keeps the store down](blackout-during-a-rejoin-keeps-the-store-down.md)
 - [A member votes with old files, and the store loses a committed move](old-files-vote-within-one-boot.md)
+- [An etcd that keeps dying lets an old disk undo a write](dying-etcd-lets-an-old-disk-undo-a-write.md)
+- [Different backups make one store with two answers](different-backups-make-one-store-with-two-answers.md)
 - [One damaged database keeps the store down](one-damaged-database-keeps-the-store-down.md)
 - [The supervisors erase a store that was restored from a backup](restored-store-is-erased.md)
 - [With five control hosts, `--abandon` leaves the store down](abandon-with-five-members-keeps-the-store-down.md)
@@ -120,15 +133,22 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - **Partly fixed:** [Any host stalls the drains into any rack](any-host-stalls-every-racks-drains.md)
 - [512 silent connections shut a host off](silent-connections-shut-a-host-off.md)
 - [A destination is given other tenants' pages](destination-is-given-other-tenants-pages.md)
+- [A domain may have its new host's firmware as a disk](domain-has-its-hosts-firmware-as-a-disk.md)
+- [A domain that was refused for its size stays defined](refused-domain-stays-defined.md)
+- [A host rewrites the definition of a domain that it then gives back](host-rewrites-a-domain-that-it-gives-back.md)
 - [A host takes a neighbour's QEMU for a hostile domain's](neighbours-qemu-taken-for-a-hostile-domains.md)
 - [A hostile host's messages crash other daemons](a-message-crashes-a-daemon.md)
 - [A restarted domain's image opens any file of its new host](restart-follows-an-image-to-any-file.md)
+- [A small offer takes all of its destination's memory](offer-takes-all-of-the-destinations-memory.md)
 - [A source inside its own rack reads its neighbours' pages](source-reads-its-neighbours-pages.md)
+- [Aborts of invented moves fill the store](aborts-of-invented-moves-fill-the-store.md)
+- [An arriving domain takes a renamed neighbour's firmware variables](domain-takes-a-renamed-neighbours-variables.md)
 - [Any host replaces or removes any domain's definition](any-host-replaces-a-definition.md)
 - [Dead domains' needs stop every drain of domains](dead-domains-needs-stop-all-drains.md)
 - [One address freezes every control host](one-address-freezes-the-control-hosts.md)
 - [One attribute gives any file of the destination to QEMU's user](attribute-gives-a-file-to-qemus-user.md)
 - [One host fills the store](one-host-fills-the-store.md)
+- [Root writes a source's firmware variables through a link](firmware-variables-are-written-through-a-link.md)
 
 ## A false "safe to switch off" (`safe`)
 
@@ -138,6 +158,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A host that cannot be asked is called safe to switch off](silent-host-is-called-safe.md)
 - [A host without `libvirt_uri` is called safe while it runs a domain](host-without-libvirt-uri-is-called-safe.md)
 - [A member of the store that cannot vote is counted on](hung-member-counts-as-a-vote.md)
+- [A rack is called safe although control hosts that name no rack may all be in it](control-hosts-without-a-rack-are-called-safe.md)
 - [A replaced coordinator gives old answers](replaced-coordinator-gives-old-answers.md)
 - [A request that arrives late undoes a drain](late-request-undoes-a-drain.md)
 - [Hosts that hold an open drain's only pages are called safe to switch off](hosts-with-a-drains-only-pages-are-called-safe.md)
@@ -145,6 +166,9 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 
 ## A lost guest stays down, or is called running (`down`)
 
+- **Open:** [A domain is forgotten if its new host fails just after `virsh migrate`](domain-is-forgotten-before-its-new-host-has-seen-it.md)
+- **Open:** [A running drain's low cap keeps lost guests down](running-drains-cap-keeps-lost-guests-down.md)
+- **Open:** [After `store accept`, the domains of rebooted hosts stay down](domains-stay-down-after-store-accept.md)
 - [A domain is given back to a host that cannot reach libvirt](domain-waits-for-a-host-without-libvirt.md)
 - [A domain that is migrated back and stopped loses its autostart](autostart-is-lost-after-migrating-back.md)
 - [A domain that was just started or relabelled is not restarted after a loss of power](relabelled-domain-is-not-restarted.md)
@@ -157,7 +181,9 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [After `store accept`, domains lose their autostart and nobody is told](accepted-store-clears-autostart-silently.md)
 - [After `virsh migrate` a running domain is in no record for seconds](migrated-domain-is-forgotten.md)
 - [After one failed start a guest stays down, and a domain loses its autostart](failed-start-is-never-tried-again.md)
+- [An overcommitted host does not restart a large domain of its own](large-domain-is-not-restarted-on-its-overcommitted-host.md)
 - [An overcommitted host reboots, and some domains stay paused](overcommitted-host-leaves-domains-paused.md)
+- [Forgetting a dead host erases the domains that wait for their restart](forgotten-host-takes-its-waiting-domains-along.md)
 
 ## A guest stays paused or throttled (`paused`)
 
@@ -181,7 +207,9 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 
 ## A command or a report says what is not so (`answers`)
 
+- **Open:** [`vm create` no longer starts a guest elsewhere if its host is off](vm-create-refuses-a-host-that-is-off.md)
 - [A coordinator whose clock is ahead skips the source's check](clock-ahead-skips-the-source-check.md)
+- [A domain is said to run twice after one of the two hosts has lost power](second-copy-outlives-its-hosts-power.md)
 - [A drain reports "9 of 8 guests moved"](nine-of-eight-guests-moved.md)
 - [A group's new rule is ignored by the orders already given](group-rule-is-ignored-in-a-drain.md)
 - [A missed deadline names a cap that cannot meet it](deadline-names-a-useless-cap.md)
@@ -192,6 +220,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [`GangwayPauseTooLong` ignores a group's limit](pause-alert-ignores-the-groups-limit.md)
 - [`vm create` accepts a host that is off](vm-create-accepts-a-host-that-is-off.md)
 - [`vm label --isolated` succeeds and labels nothing](label-succeeds-and-labels-nothing.md)
+- [`vm reboot` of a running guest succeeds, and does nothing](vm-reboot-succeeds-and-reboots-nothing.md)
 
 ## The cap is passed (`cap`)
 
@@ -202,6 +231,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 
 ## Pages cross twice (`resends`)
 
+- **Partly fixed:** [A delta that cannot be decoded crosses again, and is in no count](failed-delta-is-in-no-count.md)
 - [A slow link is taken for a failure, and pages are sent again](slow-link-is-taken-for-a-failure.md)
 - [An aborted move drops its replies after 3 s](abort-drops-replies-after-3-seconds.md)
 - [Pages are pulled again after a cancel, for want of bases that had arrived](bases-are-lacked-after-a-cancel.md)

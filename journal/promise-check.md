@@ -148,7 +148,7 @@ The rules still object to every lie that applies to `hosts` and `domains`.
 | `hung_destination` | **The rule was wrong.** A drain gave up on one guest while one disk hung. Of the other three hosts, one was cordoned throughout, and two ran guests from which it must be kept apart | A4, E15 |
 
 That rule now excuses only a guest that had no other host. It objects to the same record again if the group's rule or the cordon is taken out of it.
-The other seven findings of the first check did not show again. C9 also says that a paused drain's cap limits restores. That was given up on purpose, and this run did not pause there.
+The other eight findings of the first check did not show again. C9 also says that a paused drain's cap limits restores. That was given up on purpose, and this run did not pause there.
 
 With the mended rule, and with the scripts that were open at that commit or were written for this check:
 

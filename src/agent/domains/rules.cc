@@ -74,6 +74,9 @@ DefinitionFate fate_of_definition(const IdleDefinition& definition, const proto:
 
 bool has_newest_definition(const proto::DomainNote* note, const GuestRecord& record) {
   if (note == nullptr || note->first_instance() != record.first_instance()) return false;
+  // An earlier release did not record where it last ran. That is the host that has lost it.
+  const std::string& home = record.restart().home();
+  if (record.last_run() == 0 && !home.empty() && home != record.owner()) return false;
   return note->instance() != 0 &&
          (record.last_run() == note->instance() || record.last_run() == note->last_run());
 }

@@ -323,6 +323,7 @@ proto::ChangeGuest DomainWatcher::describe(const std::string& name,
   proto::GuestDefinition& definition = *request.mutable_definition() = std::move(found.definition);
   definition.set_name(name);
   definition.mutable_libvirt()->set_autostart(found.saved.autostart());
+  definition.mutable_libvirt()->set_lists_boot_needs(true);
   const bool is_guarded = is_guarded_ && !unguarded_.contains(definition.libvirt().uuid());
   definition.mutable_libvirt()->set_starts_unasked(found.saved.autostart() && !is_guarded);
   definition.mutable_libvirt()->set_digest(

@@ -97,6 +97,12 @@ std::string RestartGate::why_only_at_home(const proto::GuestRecord& guest) {
     return or_insist(fmt::format("{0} to start it, since only {0} says that it was lost", home),
                      guest);
   }
+  if (!guest.definition().libvirt().lists_boot_needs()) {
+    return fmt::format(
+        "{} to start it, since an earlier release did not note whether it has firmware variables "
+        "or a TPM there; to start it without them, run `gangway vm reboot {}`",
+        home, guest.definition().name());
+  }
   if (!guest.definition().libvirt().autostart()) return "";
   const auto* latest = cluster_.ledger.power.find(home);
   const bool is_unattended =

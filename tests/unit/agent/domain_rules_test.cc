@@ -130,6 +130,8 @@ TEST(DomainDefinitions, AreTheNewestOnlyIfTheGuestHasRunNowhereElseSince) {
   EXPECT_TRUE(is_newest("", "instance: 5"));                         // an older release's record
   EXPECT_TRUE(is_newest("instance: 4 last_run: 1", "last_run: 1"));  // after a start that failed
   EXPECT_FALSE(is_newest("", "instance: 5 last_run: 2"));
+  EXPECT_TRUE(is_newest("", "instance: 5 owner: 'a' restart { home: 'a' }"));
+  EXPECT_FALSE(is_newest("", "instance: 5 owner: 'a' restart { home: 'b' }"));
   EXPECT_FALSE(is_newest("instance: 0", ""));
   EXPECT_FALSE(is_newest(nullptr, ""));
 }

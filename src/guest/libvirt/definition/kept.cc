@@ -102,9 +102,9 @@ Path set_managed_save_aside(const DomainHandle& domain) {
 }
 
 std::string keep_copy(const DomainHandle& domain, const std::string& uuid,
-                      const std::vector<Checkpoint>& checkpoints) {
-  std::map<std::string, std::string> files{
-      {"domain.xml", xml_of(domain, VIR_DOMAIN_XML_INACTIVE | VIR_DOMAIN_XML_SECURE)}};
+                      const std::vector<Checkpoint>& checkpoints,
+                      std::map<std::string, std::string> files = {}) {
+  files["domain.xml"] = xml_of(domain, VIR_DOMAIN_XML_INACTIVE | VIR_DOMAIN_XML_SECURE);
   if (has_autostart(domain)) files["autostart"] = "";
   for (size_t i = 0; i < checkpoints.size(); ++i) {
     files[fmt::format("checkpoint-{:04}.xml", i + 1)] =
@@ -123,6 +123,16 @@ bool could_lose_tpm(const DomainHandle& domain) {
   const std::optional<std::string> storage = storage_identity(kTpms);
   if (tpm.child("source") || !storage || ::statfs(kTpms, &system) != 0) return true;
   return !is_local_storage(*storage) && system.f_type != NFS_SUPER_MAGIC;
+}
+
+std::map<std::string, std::string> files_of_tpm(const std::string& uuid) {
+  std::map<std::string, std::string> files;
+  if (!fs::exists(Path(kTpms) / uuid)) return files;
+  for (const auto& entry : fs::recursive_directory_iterator(Path(kTpms) / uuid)) {
+    const std::string name = entry.path().filename();
+    if (entry.is_regular_file() && name.starts_with("tpm")) files[name] = read_file(entry);
+  }
+  return files;
 }
 
 // Afterwards libvirt has neither checkpoints nor a managed save of the domain.
@@ -184,7 +194,8 @@ std::string prepare_to_undefine(const DomainHandle& domain, const std::string& u
       check(virDomainHasManagedSaveImage(domain.get(), 0)) != 0 || could_lose_tpm(domain)) {
     return "";
   }
-  return keep_copy(domain, uuid, checkpoints_of(domain));
+  // libvirt deletes this host's state of the TPM, and the destination may not have synced its own.
+  return keep_copy(domain, uuid, checkpoints_of(domain), files_of_tpm(uuid));
 }
 
 std::string replace_definition(virConnectPtr connection, const std::string& uuid,

@@ -80,6 +80,7 @@ uint64_t DomainNotes::arrival(const std::string& uuid) const {
 
 void DomainNotes::set_arrival(const std::string& uuid, uint64_t instance) const {
   const Path file = permits_dir_ / (uuid + ".arrival");
+  fs::remove(permits_dir_ / (uuid + ".finishing"));  // which an arrival writes before Finish
   if (instance != 0) return replace_unsynced_file(file, std::to_string(instance));
   fs::remove(file);
   fs::remove(permits_dir_ / (uuid + ".resumable"));

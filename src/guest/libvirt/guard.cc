@@ -34,7 +34,7 @@ started)
     rm -f "$permit.starting"
     [ -e "$note.stopped" ] && rm -f "$note.stopped" && sync '{0}' ;;
 stopped)
-    [ -e "$permit.arrival" ] && grep -s '^<domstatus ' "/run/libvirt/qemu/$1.xml" | grep -qv "reason='migration'" &&
+    [ -e "$permit.finishing" ] && grep -s '^<domstatus ' "/run/libvirt/qemu/$1.xml" | grep -qv "reason='migration'" &&
         cp "$permit.arrival" "$permit.resumable"
     [ -e "$note" ] && [ -e "$permit" ] && [ ! -e "$permit.starting" ] &&
         touch "$note.stopped" && sync "$note.stopped" '{0}'

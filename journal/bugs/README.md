@@ -32,10 +32,12 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 
 ## A guest gets another disk (`disks`)
 
-- **Open:** [A guest's disks change places if their images have exchanged their names](two-images-exchange-their-names.md)
+- **Partly fixed:** [An image that is replaced late in a move becomes the guest's disk](image-replaced-during-a-move-is-swapped-in.md)
+- [A base image that was overwritten passes for a copy of the other host's](overwritten-base-image-keeps-its-old-digest.md)
 - [A disk that is plugged in as a move begins is swapped for another](disk-plugged-in-late-is-swapped.md)
 - [A disk that its own host serves is taken for shared](disk-of-a-local-server-is-swapped.md)
 - [A drain gives a running guest the file that has replaced its image](replaced-image-is-swapped-in.md)
+- [A guest's disks change places if their images have exchanged their names](two-images-exchange-their-names.md)
 - [A link gives a running guest an old copy of its disk](link-leads-to-another-disk.md)
 - [A pool of the same name gives a running guest another volume](volume-of-another-pool-is-swapped-in.md)
 - [Another file of the base image's name changes the disk under a running guest](other-base-image-corrupts-the-disk.md)
@@ -44,8 +46,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 ## A restart starts a guest that runs already (`doubled`)
 
 - **Open:** [A domain runs twice if the guard is removed while its daemon is down](guard-removed-while-the-daemon-is-down.md)
-- **Open:** [A power probe that is wrong for one host doubles its guests](probe-that-is-wrong-for-one-host.md)
-- **Open:** [`store accept` doubles an emulated guest whose host is silent](accepted-backup-doubles-a-silent-hosts-guest.md)
+- **Partly fixed:** [A power probe that is wrong for one host doubles its guests](probe-that-is-wrong-for-one-host.md)
 - [A broken power probe starts a running guest a second time](broken-power-probe-doubles-a-guest.md)
 - [A domain that `virsh migrate` moved in a cut-off rack is started a second time](migrated-domain-is-started-twice.md)
 - [A domain that runs on a host with no `libvirt_uri` is started a second time](domain-on-an-unmanaged-libvirt-is-started-twice.md)
@@ -56,6 +57,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [One flipped bit on one of the store's disks makes a guest run twice](flipped-bit-in-the-store-doubles-a-guest.md)
 - [The guard is removed, and a domain with autostart runs twice](removed-guard-is-not-noticed.md)
 - [`store accept` boots a running guest a second time](accepted-backup-starts-a-running-guest-again.md)
+- [`store accept` doubles an emulated guest whose host is silent](accepted-backup-doubles-a-silent-hosts-guest.md)
 - [`vm reboot` also lets the next restart pass a silent host](vm-reboot-opens-the-gate-for-the-next-loss.md)
 
 ## A domain is booted from the wrong state (`boot`)
@@ -64,12 +66,14 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A domain boots with a new TPM after a failed restart, or after it died on arrival](domain-boots-with-a-new-tpm-after-a-failed-start.md)
 - [A former host boots a domain from its own stale definition](former-host-boots-its-stale-definition.md)
 - [A restart elsewhere gives a guest blank UEFI variables and a new TPM](restart-loses-firmware-variables-and-tpm.md)
+- [A restart that is tried again boots the older definition, though the newer one's host is back](retried-restart-boots-the-older-definition.md)
 - [A returning host deletes a newer definition, or the only one](returning-host-deletes-a-newer-definition.md)
 - [A stopped storage pool freezes a domain's saved definition](stopped-pool-freezes-the-saved-definition.md)
 - [A suspended UEFI domain leaves its variables in the drained rack](suspended-domain-leaves-its-firmware-variables.md)
 - [A transient domain is restarted from a host's old definition](transient-domain-boots-an-old-definition.md)
 - [After `store accept`, the store keeps a domain's old definition](accepted-backup-keeps-an-old-definition.md)
 - [After a drain, a start restores old memory onto a newer disk](old-managed-save-is-restored-after-a-drain.md)
+- [After an upgrade, a domain is booted elsewhere from an old record](upgrade-boots-without-firmware-variables.md)
 - [An orderly shutdown of the site discards saved memory, and starts stopped domains](site-shutdown-discards-a-managed-save.md)
 
 ## Gangway removes what is not its leftover (`deleting`)
@@ -81,7 +85,9 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A renamed host destroys and undefines its running domains](renamed-host-destroys-its-domains.md)
 - [A shutdown deletes the only definition, after an undone handover](shutdown-deletes-the-only-definition.md)
 - [After a reinstall, the daemon destroys a running domain](reinstall-destroys-a-running-domain.md)
+- [After a reinstall, the daemon destroys an emulated guest whose name has been given to another](reinstall-destroys-an-emulated-namesake.md)
 - [An edit at the end of a move is left behind, or deleted](edit-in-the-pause-is-left-behind.md)
+- [The source of a move deletes its TPM's state, and keeps no copy](source-keeps-no-copy-of-the-tpm.md)
 - [`image prune` deletes the image or the only live copy of a lost guest](prune-deletes-what-a-lost-guest-needs.md)
 - [`store accept` writes the backup's definitions over libvirt's](accepted-backup-overwrites-a-definition.md)
 
@@ -101,10 +107,10 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 
 ## A disk fails, and its daemon lives on (`vault`)
 
-- **Open:** [A host with a dead `data_dir` and an `after_move` hook cannot be drained](dead-disk-and-a-hook-keep-domains-from-moving.md)
 - **Partly fixed:** [A rebuild that gets nowhere is never given to another host](a-rebuild-that-crawls-is-never-given-to-another-host.md)
 - [A committed image is not rebuilt while a later move is uncommitted](committed-image-is-not-rebuilt-during-a-later-move.md)
 - [A drain gives up after 3 minutes, not 2, if a mirror's disk hangs](drain-outlasts-its-limit-on-a-hung-mirror.md)
+- [A host with a dead `data_dir` and an `after_move` hook cannot be drained](dead-disk-and-a-hook-keep-domains-from-moving.md)
 - [A late commit names a mirror with an empty disk, which never checks](late-commit-names-an-empty-disk.md)
 - [A replica on a dead disk is never rebuilt](replica-on-a-dead-disk-is-never-rebuilt.md)
 - [A replica whose file was removed counts as whole](deleted-replica-counts-as-whole.md)

@@ -3,5 +3,5 @@ Cause: doubled. State: fixed.
 
 **How it showed.** The probe was a Python script whose file was missing. A host was cut off, and its guest was started elsewhere.
 **What caused it.** Python then exits with 2, which means "off". Nothing ever tried the probe on a live host.
-**The fix.** "Off" counts only if the probe then says "on" for another host. That doubles its runs. A probe that is wrong for one host alone is caught only by `gangway doctor`, which now tries every live host.
+**The fix.** "Off" counts only if the probe then says "on" for another host. That doubles its runs. A probe that is wrong for one host alone is [another bug](probe-that-is-wrong-for-one-host.md).
 **The test.** `tests/integration/control/recovery_test.cc::AProbeThatCannotSayOnProvesNothing`

@@ -1,7 +1,8 @@
 # A power probe that is wrong for one host doubles its guests
-Cause: doubled. State: open.
+Cause: doubled. State: partly fixed.
 
 **How it showed.** The probe said "off" for one live host, and "on" for the others. That host's rack was cut off, and its domain was started in another rack while it ran on.
 **What caused it.** Unless `gangway doctor` is run, the probe is asked about a host only once that is silent, or as another's witness.
-**What was tried.** ["Off" counts only with an "on" for another host](broken-power-probe-doubles-a-guest.md), which this probe gives. The coordinator could ask about each host while it is live, and disbelieve a probe that has never said "on" for it.
-**The test.** `tests/defects/doubled/probe_that_is_wrong_for_one_host_doubles_a_domain.py`
+**The fix.** Each coordinator tries the probe on every live host, at once and then every 5 minutes. If it says "off" and the host then answers, the store notes that, and "off" counts for
+that host only after an "on". It costs one run of the probe for each host in 5 minutes. A probe that goes wrong after its last trial is still believed: nothing tells that from a loss of power.
+**The test.** `tests/e2e/test_restart_gate.py::test_a_probe_that_has_called_a_live_host_off_is_not_believed_about_it`; for what is open, `tests/defects/doubled/probe_that_is_wrong_for_one_host_doubles_a_domain.py`

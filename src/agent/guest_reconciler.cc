@@ -122,7 +122,8 @@ Task<std::set<std::string>> GuestReconciler::find_unmanaged() {
   std::set<std::string> unmanaged = guests_.unadopted();
   const auto check = [&](std::string guest) -> Task<> {
     try {
-      if (co_await ledger_.confirm(guest)) co_return;
+      const auto record = co_await ledger_.confirm(guest);
+      if (record && !guests_.runs_namesake_of(*record)) co_return;
     } catch (const Error& error) {
       if (error.kind() != Error::kCorrupt) throw;
     }
@@ -182,6 +183,8 @@ Task<> GuestReconciler::reconcile(std::string guest) {
   for (const proto::Image* image : ledger::images_of(*record)) {
     if (std::ranges::count(image->wanted(), self_.host) != 0) vault_reconciler_.wake();
   }
+  if (guests_.runs_namesake_of(*record))
+    throw Error(Error::kCorrupt, "it runs here, but the ledger has another guest of this name");
   co_await apply_record(*record);
   co_await follow_commit(*record);
 }
@@ -257,6 +260,8 @@ Task<> GuestReconciler::apply_record(GuestRecord record) {
   } else if (own) {
     co_await blocking().run([&] { own->vmm().resume(); }, Priority::kUrgent);
     own->note_running();
+    guests_.note_life(*own, record);
+    guests_.note_running(*own);
     if (record.starting() != GuestRecord::RUNNING) co_await ledger_.report(record, Report::RESUMED);
   } else {
     spdlog::error("its process has died: guest={}", record.definition().name());

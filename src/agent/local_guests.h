@@ -32,6 +32,12 @@ class LocalGuests {
   // last_move() returns the instance's id.
   void note_move(const guest::LocalGuest& local_guest, MoveId move) const;
   uint64_t last_move(const guest::LocalGuest& local_guest) const;
+  // These two record, of an emulated guest's instance, which guest of that name it belongs to, and
+  // that it is no spare copy. The second holds until note_move().
+  void note_life(const guest::LocalGuest& local_guest, const proto::GuestRecord& record) const;
+  void note_running(const guest::LocalGuest& local_guest) const;
+  // Whether another guest of that name runs here, as after a reinstall. The record is not about it.
+  bool runs_namesake_of(const proto::GuestRecord& record) const;
 
   std::vector<std::shared_ptr<guest::LocalGuest>> all() const;
   std::vector<std::shared_ptr<guest::LocalGuest>> of(const std::string& guest) const;

@@ -21,6 +21,7 @@ Task<> Moves::leave(move::SourceMove& move, Instance instance) {
   const RunDecision decision = co_await await_decision(instance->name(), steps());
   if (decision == RunDecision::kRun) {
     instance->note_running();
+    guests_.note_running(*instance);
   } else if (decision == RunDecision::kKeep) {
     reconciler_.watch_for_commit(instance->name());
   } else if (instance->definition().has_libvirt()) {
@@ -39,6 +40,7 @@ Task<> Moves::arrive(move::DestinationMove& move, Instance instance) {
   if (decision == RunDecision::kEnd) co_return co_await guests_.destroy(instance);
   GANGWAY_CHECK(decision == RunDecision::kRun);  // only a source keeps an instance paused
   instance->note_running();
+  guests_.note_running(*instance);
   // A domain's definition must follow it, before the commit.
   if (instance->definition().has_libvirt()) co_await reconciler_.reconcile_domain(instance->name());
   if (instance->retired()) co_return;
@@ -119,6 +121,8 @@ Task<proto::MoveBegun> Moves::receive(proto::BeginMove request, net::ConnectionP
   auto lock = std::make_shared<Semaphore::Permit>(co_await slot->lock.acquire());
   GANGWAY_CHECK(!slot->move);
   co_await guests_.adopt_rest(request.guest());
+  if (guests_.runs_namesake_of(*record))
+    throw Error(Error::kConflict, "the destination runs another guest of the same name");
   co_await destroy_leftovers(*record, request.guest());
   if (record->definition().has_libvirt()) {
     const std::string taken = co_await domains_->reconciler().why_uuid_is_taken(*record);
@@ -136,6 +140,7 @@ Task<proto::MoveBegun> Moves::receive(proto::BeginMove request, net::ConnectionP
   }
   const auto local_guest = co_await guests_.create(record->definition(), instance,
                                                    guest::Start::kEmpty, {}, request.offer());
+  guests_.note_life(*local_guest, *record);
   std::shared_ptr<move::DestinationMove> receiver;
   try {
     receiver = std::make_shared<move::DestinationMove>(

@@ -37,6 +37,14 @@ def hosts_running(fleet, name):
     return [host for host, copy in fleet.copies(name).items() if copy.state == "running"]
 
 
+def answered(question):
+    """None while there is no coordinator."""
+    try:
+        return question()
+    except (AssertionError, ValueError, subprocess.CalledProcessError):
+        return None
+
+
 def without_probe(lab):
     lab.layout.power_probe.write_text("#!/bin/sh\nexit 1\n")
 
@@ -57,6 +65,39 @@ def test_a_domain_that_was_migrated_in_a_rack_that_is_cut_off_is_not_started_aga
     wait_for(lambda: set(fleet.running()) == {"web", "left"})
     assert fleet.running()["web"] == A2 and hosts_running(fleet, "web") == [A2]
     assert kinds_of_event(lab, "web") == []
+
+
+def test_a_probe_that_has_called_a_live_host_off_is_not_believed_about_it(lab):
+    def restart_control_hosts():
+        for name in ("control-1", "control-2", "control-3"):
+            lab.command("strike", "kill", name)
+        lab.command("undo", "kill")
+
+    def trials():
+        return kinds_of_event(lab, A).count("probe")
+
+    fleet = Fleet(lab, hosts=(1, 2))
+    fleet.start(A, "web")
+    fleet.wait_until_listed({"web": A})
+    right = lab.layout.power_probe.read_text()
+    asked = lab.folder / "asked"
+    lab.layout.power_probe.write_text(
+        f'#!/bin/sh\n[ "$1" = {A} ] || exit 0\necho >>{asked}\nexit 2\n'
+    )
+    restart_control_hosts()  # a new coordinator tries the probe at once
+    wait_for(lambda: answered(trials) == 1)
+
+    lab.command("strike", "partition", "r01")
+    restart_control_hosts()  # and the next one must remember the result
+    asked.write_text("")
+    wait_for(lambda: len(asked.read_text()) >= 6)
+    assert lab.vms()["web"]["state"] == "running" and hosts_running(fleet, "web") == [A]
+
+    lab.layout.power_probe.write_text(right)
+    lab.command("undo", "partition")
+    wait_for(lambda: answered(trials) == 2)
+    fleet.cut_power(A)
+    wait_for(lambda: fleet.running().get("web") in (B, B2))
 
 
 def test_a_rebooted_host_starts_all_that_it_still_had_although_another_is_silent(lab):

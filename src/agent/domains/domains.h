@@ -19,7 +19,7 @@ class Domains {
         notices_(ledger.unfenced()),
         reconciler_(libvirt_, notes_, notices_, ledger, guests),
         watcher_(libvirt_, notes_, reconciler_, ledger, guests, std::move(reconcile_soon)),
-        hooks_(std::move(hooks), data_dir, ledger) {}
+        hooks_(std::move(hooks), data_dir, run_dir, ledger) {}
 
   void route(rack::Member& member);
   void start();  // once the host is registered

@@ -24,23 +24,33 @@ std::vector<std::string> environment_of(const proto::HookedMove& move, const std
           fmt::format("GANGWAY_MOVE={:016x}", move.id())};
 }
 
+Path file_of(const Path& directory, uint64_t move) {
+  return directory / fmt::format("{:016x}", move);
+}
+
 }  // namespace
 
-MoveHooks::MoveHooks(HookSettings settings, const Path& data_dir,
+MoveHooks::MoveHooks(HookSettings settings, const Path& data_dir, const Path& run_dir,
                      ledger::FencedLedgerClient& ledger)
-    : settings_(std::move(settings)), directory_(data_dir / "hooks"), ledger_(ledger) {
+    : settings_(std::move(settings)),
+      directory_(data_dir / "hooks"),
+      spare_directory_(run_dir / "hooks"),
+      ledger_(ledger) {
   if (settings_.after_move.empty()) return;
-  try {
-    if (fs::create_directories(directory_)) sync_directory(data_dir);
-    for (const auto& entry : fs::directory_iterator(directory_)) {
-      proto::HookedMove move;
-      if (move.ParseFromString(read_file(entry)) && entry.path() == file_of(move.id())) {
-        pending_[move.id()] = move;
+  for (const Path& directory : {directory_, spare_directory_}) {
+    try {
+      if (fs::create_directories(directory)) sync_directory(directory.parent_path());
+      for (const auto& entry : fs::directory_iterator(directory)) {
+        proto::HookedMove move;
+        if (move.ParseFromString(read_file(entry)) &&
+            entry.path() == file_of(directory, move.id())) {
+          pending_[move.id()] = move;
+        }
       }
+    } catch (const std::runtime_error& error) {
+      // A domain may be paused here, and waiting for this daemon.
+      spdlog::error("the hooks of earlier moves must wait for another start: {}", error.what());
     }
-  } catch (const std::runtime_error& error) {
-    // A domain may be paused here, and waiting for this daemon.
-    spdlog::error("the hooks of earlier moves must wait for another start: {}", error.what());
   }
 }
 
@@ -58,7 +68,7 @@ Task<std::string> MoveHooks::before_move(proto::MoveOrder order, proto::LibvirtD
   move.set_uuid(domain.uuid());
   co_await ended_.until([&] { return !has(pending(), move.guest()); });
   if (!settings_.after_move.empty()) {
-    co_await blocking().run([&] { replace_file(file_of(move.id()), move.SerializeAsString()); });
+    co_await blocking().run([&] { write_note(move); });
     pending_[move.id()] = move;
   }
   if (settings_.before_move.empty()) co_return "";
@@ -94,7 +104,8 @@ Task<> MoveHooks::after_move(proto::HookedMove move) {
   const CommandResult result = co_await blocking().run([&] {
     CommandResult ran = run_command(settings_.after_move, environment, settings_.timeout);
     std::error_code ignored;
-    fs::remove(file_of(move.id()), ignored);
+    fs::remove(file_of(directory_, move.id()), ignored);
+    fs::remove(file_of(spare_directory_, move.id()), ignored);
     return ran;
   });
   pending_.erase(move.id());
@@ -111,6 +122,15 @@ std::vector<std::string> MoveHooks::pending() const {
   return guests;
 }
 
-Path MoveHooks::file_of(uint64_t move) const { return directory_ / fmt::format("{:016x}", move); }
+// A host whose disk has died is one that must be drained.
+void MoveHooks::write_note(const proto::HookedMove& move) const {
+  try {
+    replace_file(file_of(directory_, move.id()), move.SerializeAsString());
+  } catch (const std::runtime_error& error) {
+    spdlog::warn("the after_move hook will not run if this host restarts first: {}: guest={}",
+                 error.what(), move.guest());
+    replace_unsynced_file(file_of(spare_directory_, move.id()), move.SerializeAsString());
+  }
+}
 
 }  // namespace gangway::agent

@@ -18,10 +18,12 @@ struct HookSettings {
 // runs meanwhile, so no hook can harm it. It lives as long as the loop runs. Loop only.
 //
 // Each attempt has a file in data_dir until its second hook has run. So that hook runs at least
-// once for every run of the first, even if the daemon or the host restarts in between.
+// once for every run of the first, even if the daemon or the host restarts in between. If
+// data_dir takes no file, it goes to run_dir, where it outlasts only the daemon.
 class MoveHooks {
  public:
-  MoveHooks(HookSettings settings, const Path& data_dir, ledger::FencedLedgerClient& ledger);
+  MoveHooks(HookSettings settings, const Path& data_dir, const Path& run_dir,
+            ledger::FencedLedgerClient& ledger);
 
   void start();  // takes over the attempts of earlier daemons
   // For a move that the ledger has as open. Returns why it is vetoed, or an empty text.
@@ -32,10 +34,11 @@ class MoveHooks {
 
  private:
   Task<> after_move(proto::HookedMove move);
-  Path file_of(uint64_t move) const;
+  void write_note(const proto::HookedMove& move) const;
 
   const HookSettings settings_;
   const Path directory_;
+  const Path spare_directory_;
   ledger::FencedLedgerClient& ledger_;
   std::map<uint64_t, proto::HookedMove> pending_;
   CondVar ended_;         // one guest's hooks run in order

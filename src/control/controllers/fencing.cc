@@ -12,6 +12,8 @@ constexpr Duration kPauseStep = 250ms;
 constexpr Duration kMaxPause = 5s;
 constexpr Duration kAnswerLife = 2 * kMaxPause;
 constexpr size_t kMaxWitnesses = 3;
+constexpr Duration kTrialInterval = 5min;
+constexpr Duration kAnswerTimeout = 4s;
 // A restart or an upgrade of a daemon is over by then.
 constexpr Duration kUnattendedAfter = 5min;
 
@@ -62,6 +64,7 @@ Task<Power> Fencing::find_power(std::string host) {
   const std::string boot_id = record->boot_id();
   const etcd::Revision before = cluster_.ledger.power.revision(host);
   Power power = co_await ask_power_probe(cluster_.settings, host);
+  if (power == Power::kOff && is_probe_wrong(host)) power = Power::kUnknown;
   if (power == Power::kOff && !co_await can_say_on(host)) power = Power::kUnknown;
   probing_[host].answered = now();
   probing_[host].power = power;
@@ -113,6 +116,7 @@ Task<> Fencing::note_power(std::string host, std::string boot_id, etcd::Revision
       return {};
     }
     known.set_boot_id(boot_id);
+    known.set_probe_is_wrong(is_probe_wrong(host));
     cluster_.ledger.power.put(transaction, host, before, known);
     return {};
   });
@@ -154,6 +158,7 @@ Task<> Fencing::confirm_off(std::string host, std::string boot_id, std::string a
     known.set_boot_id(boot_id);
     known.set_evidence(fmt::format("{} confirmed that {} is off", actor, host));
     known.set_by_administrator(true);
+    known.set_probe_is_wrong(is_probe_wrong(host));
     known.clear_lapsed();
     cluster_.ledger.power.put(transaction, host, cluster_.ledger.power.revision(host), known);
     return Event{actor, "confirm-off", host, "", "has no power"};
@@ -166,8 +171,15 @@ Task<> Fencing::withdraw_false_proof(std::string host) {
     co_await cluster_.ledger.cache.catch_up();  // it registers a new boot before it is heard from
     co_await cluster_.term.change([&](etcd::Transaction& transaction) -> std::optional<Event> {
       const auto* record = cluster_.ledger.hosts.find(host);
-      if (record != nullptr && !power_of(host, record->boot_id()).boot_id().empty())
-        cluster_.ledger.power.erase(transaction, host, cluster_.ledger.power.revision(host));
+      if (record == nullptr || power_of(host, record->boot_id()).boot_id().empty()) return {};
+      const etcd::Revision revision = cluster_.ledger.power.revision(host);
+      if (is_probe_wrong(host)) {
+        proto::PowerRecord kept;
+        kept.set_probe_is_wrong(true);
+        cluster_.ledger.power.put(transaction, host, revision, kept);
+      } else {
+        cluster_.ledger.power.erase(transaction, host, revision);
+      }
       return {};
     });
   };
@@ -175,7 +187,65 @@ Task<> Fencing::withdraw_false_proof(std::string host) {
     co_await sleep(kPauseStep);
 }
 
+bool Fencing::is_probe_wrong(const std::string& host) const {
+  return value_at(cluster_.ledger.power.all(), host).record.probe_is_wrong();
+}
+
+// A host counts as live for some seconds after it has lost power, so this asks the host itself.
+Task<bool> Fencing::answers(std::string host) {
+  proto::AskLibvirt question;
+  question.set_timeout_ms(kAnswerTimeout / 1ms);
+  question.add_hosts(host);
+  proto::LibvirtAnswers reply;
+  const std::string rack = cluster_.records.rack_of(host);
+  co_await try_await(cluster_.racks.ask<proto::LibvirtAnswers>(rack, question, kAnswerTimeout + 1s),
+                     reply);
+  co_return std::ranges::any_of(reply.answers(), [&](const proto::LibvirtAnswer& answer) {
+    return answer.host() == host && answer.error().empty();
+  });
+}
+
+// Asks the probe about a live host. It may be wrong for that one alone, as after a mistake in a
+// list of outlets, and that cannot be told any more once the host is silent.
+Task<> Fencing::try_probe(std::string host) {
+  const auto permit = co_await trials_.acquire();
+  if (cluster_.term.over() || !cluster_.racks.live(host)) co_return;
+  const auto boot_id = [&] { return value_at(cluster_.ledger.hosts.all(), host).record.boot_id(); };
+  const std::string boot = boot_id();
+  const Power power = co_await ask_power_probe(cluster_.settings, host);
+  const bool is_wrong = power == Power::kOff;
+  if (power == Power::kUnknown || is_wrong == is_probe_wrong(host)) co_return;
+  if (is_wrong) {
+    if (!co_await answers(host)) co_return;
+    co_await cluster_.ledger.cache.catch_up();  // it registers a new boot before it is heard from
+  }
+  co_await cluster_.term.change([&](etcd::Transaction& transaction) -> std::optional<Event> {
+    if (boot_id() != boot) return {};
+    auto [known, revision] = value_at(cluster_.ledger.power.all(), host);
+    known.set_probe_is_wrong(is_wrong);
+    cluster_.ledger.power.put(transaction, host, revision, known);
+    return Event{.kind = "probe",
+                 .subject = host,
+                 .text = is_wrong ? "answers, but the power probe says that it is off; that is not "
+                                    "believed until it has said on"
+                                  : "is on, as the power probe now says too"};
+  });
+}
+
 void Fencing::step(const Changes& changes) {
+  if (!cluster_.settings.power_probe.empty() && now() >= next_look_) {
+    next_look_ = now() + 1s;
+    for (const auto& [host, stored] : cluster_.ledger.hosts.all()) {
+      Time& next = next_trial_.try_emplace(host, Time::min()).first->second;
+      if (now() < next || !cluster_.racks.live(host)) continue;
+      next = Time::max();
+      cluster_.term.start("trying the power probe on " + host, [this, host]() -> Task<> {
+        const auto error = co_await try_await(try_probe(host));
+        const bool is_settled = !error && cluster_.racks.live(host) && !is_probe_wrong(host);
+        next_trial_[host] = now() + (is_settled ? kTrialInterval : kMaxPause);
+      });
+    }
+  }
   for (const auto& host : changes.hosts) {
     if (!cluster_.racks.live(host)) continue;
     if (value_at(probing_, host).next != Time::max()) probing_.erase(host);

@@ -54,10 +54,16 @@ class Fencing {
   Task<> note_power(std::string host, std::string boot_id, etcd::Revision before, Power power);
   bool is_off_given(const std::string& host, std::optional<Power> probed) const;
   Task<> withdraw_false_proof(std::string host);
+  bool is_probe_wrong(const std::string& host) const;
+  Task<> try_probe(std::string host);
+  Task<bool> answers(std::string host);
 
   ClusterView& cluster_;
   std::map<std::string, Probing> probing_;
   Semaphore probes_{16};
+  std::map<std::string, Time> next_trial_;  // of the probe, on a live host
+  Time next_look_ = Time::min();            // at `next_trial_`
+  Semaphore trials_{4};
 };
 
 }  // namespace gangway::control

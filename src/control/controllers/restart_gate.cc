@@ -59,7 +59,10 @@ std::string RestartGate::awaited_after_new_store(const proto::GuestRecord& guest
     return is_named ? awaited : or_insist(awaited, guest);
   }
   for (const auto& [host, dispute] : cluster_.ledger.disputes.all()) {
-    if (is_insisted || !dispute.record.accepted() || fencing_.is_known_off(host)) continue;
+    // The search for a domain deals with silent hosts.
+    const bool is_unheard = dispute.record.was_silent() && !guest.definition().has_libvirt();
+    if (is_insisted || !(dispute.record.accepted() || is_unheard) || fencing_.is_known_off(host))
+      continue;
     return or_insist(host + " to tell the accepted store what it runs", guest);
   }
   return "";

@@ -46,6 +46,7 @@ std::string why_libvirt_is_not_empty(const ClusterView& cluster, const proto::Dr
 std::string why_not_emptied(const Records& records, const proto::DrainRecord& drain) {
   const ledger::Ledger& ledger = records.ledger;
   for (const auto& [host, dispute] : ledger.disputes.all()) {
+    if (!dispute.record.has_mark()) continue;  // it is only silent
     if (ledger::is_disputed(ledger) || has(drain.places(), host) ||
         has(drain.places(), dispute.record.rack())) {
       return fmt::format("{} does not trust the store; see `gangway status`", host);

@@ -157,7 +157,25 @@ Task<api::AcceptedStore> ClusterApi::accept_store(api::AcceptStore request, std:
                 request.store_id());
   }
   api::AcceptedStore reply;
-  for (const auto& [host, dispute] : ledger_.disputes.all()) reply.add_hosts(host);
+  for (const auto& [host, dispute] : ledger_.disputes.all()) {
+    if (dispute.record.has_mark()) reply.add_hosts(host);
+  }
+  // These may have disputed it too, and may run guests that it has elsewhere.
+  std::vector<std::string> silent;
+  for (const auto& [host, stored] : ledger_.hosts.all()) {
+    if (!reply.hosts().empty() && !reconciler->cluster.racks.live(host)) silent.push_back(host);
+  }
+  for (const std::string& host : silent) {
+    co_await reconciler->cluster.term.change(
+        [&](etcd::Transaction& transaction) -> std::optional<Event> {
+          if (ledger_.disputes.revision(host) != 0) return {};
+          proto::DisputeRecord awaited;
+          awaited.set_rack(records_.rack_of(host));
+          awaited.set_was_silent(true);
+          ledger_.disputes.put(transaction, host, 0, awaited);
+          return {};
+        });
+  }
   for (const std::string& host : reply.hosts()) {
     co_await reconciler->cluster.term.change([&](etcd::Transaction& transaction) {
       auto [dispute, revision] = value_at(ledger_.disputes.all(), host);
@@ -250,6 +268,7 @@ Task<api::Status> ClusterApi::status() {
     *status.mutable_broken_promise() = *broken;
   }
   for (const auto& [host, stored] : ledger_.disputes.all()) {
+    if (!stored.record.has_mark()) continue;
     if (stored.record.accepted()) continue;
     api::StoreDispute& dispute = *status.add_disputes();
     dispute.set_host(host);

@@ -36,6 +36,7 @@ Task<bool> check_mark(Ledger& ledger, const net::Identity& caller, const proto::
     } else if (!included && !is_known) {
       proto::DisputeRecord dispute;
       dispute.set_rack(caller.rack);
+      dispute.set_was_silent(revision != 0 && known.was_silent());
       *dispute.mutable_mark() = mark;
       ledger.disputes.put(update.transaction, caller.name, revision, dispute);
       ledger.shares.charge(caller.name, update.transaction);
@@ -57,9 +58,8 @@ proto::StoreStamp stamp_for(const Ledger& ledger, const std::string& caller,
   const bool too_early =
       mark.store() == 0 && (ledger.guests.all().empty() || is_on_probation(ledger));
   stamp.set_keep(!too_early && !is_disputed(ledger));
-  if (const proto::DisputeRecord* dispute = ledger.disputes.find(caller)) {
-    stamp.set_keep(dispute->accepted());
-  }
+  const proto::DisputeRecord* dispute = ledger.disputes.find(caller);
+  if (dispute != nullptr && dispute->has_mark()) stamp.set_keep(dispute->accepted());
   return stamp;
 }
 
@@ -70,7 +70,9 @@ bool is_on_probation(const Ledger& ledger) {
 }
 
 bool is_disputed(const Ledger& ledger) {
-  const auto stands = [](const auto& entry) { return !entry.second.record.accepted(); };
+  const auto stands = [](const auto& entry) {
+    return entry.second.record.has_mark() && !entry.second.record.accepted();
+  };
   return std::ranges::count_if(ledger.disputes.all(), stands) >= kMinDisputes;
 }
 

@@ -2,8 +2,6 @@
 another rack before the first one's daemon is back, and that daemon then ends its own guest.
 """
 
-# Open: an emulated guest's directory does not say which life of that name it belongs to.
-
 import shutil
 from pathlib import Path
 

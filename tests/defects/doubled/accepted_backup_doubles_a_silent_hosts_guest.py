@@ -2,7 +2,6 @@
 is off, so the emulated guest is started on its neighbour. With `control`, no host is cut off.
 """
 
-# Open: expected to fail until this defect is fixed.
 # Breaks: A5
 
 import shutil

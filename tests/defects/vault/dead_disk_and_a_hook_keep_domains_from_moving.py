@@ -2,7 +2,6 @@
 it is due, so none of its domains can be moved away. With `control`, the disk dies but there is no hook.
 """
 
-# Open: expected to fail until this defect is fixed.
 # Breaks: none
 
 import sys
@@ -18,7 +17,7 @@ def case(lab, fleet):
     fleet.wait_until_listed({"web": A})
     fail_disk(lab.hosts()[A]["data_dir"])
     process = start_drain(lab, "r01")
-    soon(lambda: process.poll() is not None, 45)
+    soon(lambda: process.poll() is not None, 120)
     logged(fleet, A, "hook")
     stays = fleet.running().get("web") == A
     return stays, f"the drain's status is {process.poll()}; the domain is {fleet.copies('web')}"

@@ -87,6 +87,9 @@ constexpr std::array kDomainPaths = {"a domain was restarted elsewhere",
                                      "a start failed",
                                      "others migrated a domain in a rack that was cut off"};
 
+// The same for twenty seeds of --dead-disk.
+constexpr std::array kDeadDiskPaths = {"an image was given up"};
+
 struct Workload {
   void (*run)(uint64_t seed);
   std::span<const char* const> rare_paths;
@@ -191,6 +194,8 @@ int main(int argc, char** argv) {
   app.add_flag("--stalls", stalls, "Faults that last until the drain ends, and very slow drains");
   bool domains = false;
   app.add_flag("--domains", domains, "libvirt's domains, and an administrator who uses virsh");
+  bool dead_disk = false;
+  app.add_flag("--dead-disk", dead_disk, "A destination's disk fails for good, and its mirror too");
   CLI11_PARSE(app, argc, argv);
 
   rlimit descriptors{};
@@ -198,6 +203,9 @@ int main(int argc, char** argv) {
   descriptors.rlim_cur = descriptors.rlim_max;
   setrlimit(RLIMIT_NOFILE, &descriptors);
   namespace sim = gangway::sim;
+  if (dead_disk)
+    return sim::run_seeds({sim::run_dead_disk_workload, sim::kDeadDiskPaths, 20}, first, count,
+                          jobs);
   const auto workload = stalls    ? sim::Workload{sim::run_stall_workload, sim::kStallPaths, 100}
                         : domains ? sim::Workload{sim::run_domain_workload, sim::kDomainPaths, 300}
                                   : sim::Workload{sim::run_workload, sim::kRarePaths, 1000};

@@ -17,10 +17,10 @@ namespace {
 
 constexpr Duration kMaxRecovery = 180s;
 
-void build_cluster(uint64_t cap) {
+void build_cluster(uint64_t cap, uint64_t most_hosts = 4) {
   for (const char* name : {"c1", "c2", "c3"}) add_machine(name, "");
   for (const std::string rack : {"r1", "r2", "r3"}) {
-    for (uint64_t host = 0, hosts = 2 + world().below(3); host < hosts; ++host) {
+    for (uint64_t host = 0, hosts = 2 + world().below(most_hosts - 1); host < hosts; ++host) {
       add_machine(fmt::format("{}{}", rack, static_cast<char>('a' + host)), rack);
     }
   }
@@ -219,6 +219,55 @@ void run_stall_workload(uint64_t seed) {
   drain_under_lasting_faults(cap);
   await_calm();
   drain("r1", "", cap, nullptr);
+}
+
+void run_dead_disk_workload(uint64_t seed) {
+  world().random.seed(seed);
+  const uint64_t cap = (2 + world().below(20)) * 1'000'000;
+  audit_the_ledger();
+  enforce_cap(cap);
+  add_machine("r2d", "r2");  // so that two sound disks are left
+  build_cluster(cap, /*most_hosts=*/3);
+  create_guests(/*large=*/false);
+  bool has_struck = false;
+  world().on_load_in_pause = [&](Machine& destination) {
+    if (std::exchange(has_struck, true)) return;
+    spdlog::info("FAULT: the disk of {} fails for good", destination.name);
+    destination.disk_fault = world().one_in(2) ? Machine::kHangs : Machine::kDead;
+    destination.disk_damaged = true;
+  };
+  bool has_lost_power = false;
+  world().on_resume_before_commit = [&](const std::string& name) {
+    const auto guest = the_store().all<proto::GuestRecord>("guests").at(name);
+    if (machine_named(guest.owner()).disk_fault == Machine::kSound) return;
+    if (std::exchange(has_lost_power, true)) return;
+    for (const std::string& mirror : guest.uncommitted().replicas()) {
+      if (mirror == guest.owner()) continue;
+      world().after(0s, nullptr, [cap, &machine = machine_named(mirror)] {
+        spdlog::info("FAULT: power loss: {}", machine.name);
+        cut_power(machine);
+        world().after(100ms, nullptr, [cap, &machine] {
+          restore_power(machine);
+          start_daemon(machine, cap);
+        });
+      });
+    }
+  };
+  api::DrainRequest request;
+  request.add_places("r1");
+  request.add_to("r2");
+  request.set_cap_bits_per_second(cap);
+  const auto drain = std::make_shared<api::Drain>();
+  await(give_order([=](control::Coordinator& coordinator) {
+          return drain_rack(coordinator, request, *drain);
+        }),
+        "a drain past a dead disk");
+  require(drain->result() == proto::DrainRecord::DRAINED, "no progress: {}",
+          drain->ShortDebugString());
+  await_calm();
+  for (const auto& [name, move] : the_store().all<proto::MoveRecord>("moves")) {
+    if (move.reason().find("image") != std::string::npos) note("an image was given up");
+  }
 }
 
 }  // namespace gangway::sim

@@ -11,4 +11,8 @@ void run_workload(uint64_t seed);
 // The same for drains that stall, or are very slow: see stalls.h.
 void run_stall_workload(uint64_t seed);
 
+// The same for one pair of faults, which chance alone seldom draws: in a pause, the destination's
+// disk hangs or dies for good, and its mirror loses power before it has synced.
+void run_dead_disk_workload(uint64_t seed);
+
 }  // namespace gangway::sim

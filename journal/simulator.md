@@ -175,5 +175,5 @@ Four failed: one of 76,800 ordinary seeds, none of 19,200 with domains, and thre
 - In seed 1046058 the coordinator had aborted a move, and the source's one question about that got no answer. The move then stayed open at its source until the drain gave up.
   The source now asks until it knows, and a direct test shows that. **Not explained:** that move's destination left an offer unanswered for two minutes after the faults had ended. A move that
   nobody had aborted might hang in the same way, until its drain gives up.
-- **Not mended:** in seeds 1039211, 1089053 and 1089329, with `--stalls`, a destination's threads hang for good, and the drain had not given up after 123 s. In each, a mirror's call timed out at 60 s.
-  We suspect that what followed was counted as progress.
+- **Mended later:** in seeds 1039211, 1089053 and 1089329, with `--stalls`, a destination's threads hang for good, and the drain had not given up after 123 s. In each, a mirror's call timed out at 60 s.
+  What followed was [counted as progress](bugs/drain-outlasts-its-limit-on-a-hung-mirror.md). Since the fix, about 1,200 runs that all had this fault have passed.

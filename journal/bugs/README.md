@@ -78,6 +78,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 
 ## Gangway removes what is not its leftover (`deleting`)
 
+- **Open:** [After a reinstall, the daemon destroys an emulated guest whose name has been given to another](reinstall-destroys-an-emulated-namesake.md)
 - [A corrected clock makes new images old](clock-jump-prunes-new-images.md)
 - [A drain deletes a domain's checkpoints](drain-deletes-checkpoints.md)
 - [A new coordinator's own settings delete replicas](other-control-hosts-settings-delete-replicas.md)
@@ -112,6 +113,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A drain gives up after 3 minutes, not 2, if a mirror's disk hangs](drain-outlasts-its-limit-on-a-hung-mirror.md)
 - [A host with a dead `data_dir` and an `after_move` hook cannot be drained](dead-disk-and-a-hook-keep-domains-from-moving.md)
 - [A late commit names a mirror with an empty disk, which never checks](late-commit-names-an-empty-disk.md)
+- [A move never commits if its only image is on a disk that stays dead](move-behind-a-dead-disk-never-commits.md)
 - [A replica on a dead disk is never rebuilt](replica-on-a-dead-disk-is-never-rebuilt.md)
 - [A replica whose file was removed counts as whole](deleted-replica-counts-as-whole.md)
 - [A whole replica on a read-only disk is called lost](replica-on-a-read-only-disk-is-called-lost.md)

@@ -142,7 +142,7 @@ The rules still object to every lie that applies to `hosts` and `domains`.
 
 | round | what happened | promises |
 |---|---|---|
-| `create_on_a_dead_host` | **New, from a fix:** `vm create` refuses a host that is off, where the list says that the guest starts on another ([the bug](bugs/vm-create-refuses-a-host-that-is-off.md)) | F4, B1 |
+| `create_on_a_dead_host` | **New, from a fix:** `vm create` refuses a host that is off, where the list says that the guest starts on another ([the bug](bugs/vm-create-accepts-a-host-that-is-off.md)) | F4, B1 |
 | `migrate_and_lose_power` | Still: a domain that `virsh` had just migrated stayed shut off, since its new host had not yet seen it ([the bug](bugs/domain-is-forgotten-before-its-new-host-has-seen-it.md)) | H1, H2, B1 |
 | `slow_drain_and_power_loss` | Still: nine guests were down for about 110 s under a running drain's low cap ([the bug](bugs/running-drains-cap-keeps-lost-guests-down.md)). The rule files it under C9 too, which describes just that | C4, C9 |
 | `hung_destination` | **The rule was wrong.** A drain gave up on one guest while one disk hung. Of the other three hosts, one was cordoned throughout, and two ran guests from which it must be kept apart | A4, E15 |

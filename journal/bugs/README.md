@@ -78,7 +78,6 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 
 ## Gangway removes what is not its leftover (`deleting`)
 
-- **Open:** [After a reinstall, the daemon destroys an emulated guest whose name has been given to another](reinstall-destroys-an-emulated-namesake.md)
 - [A corrected clock makes new images old](clock-jump-prunes-new-images.md)
 - [A drain deletes a domain's checkpoints](drain-deletes-checkpoints.md)
 - [A new coordinator's own settings delete replicas](other-control-hosts-settings-delete-replicas.md)
@@ -145,6 +144,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - [A domain that was refused for its size stays defined](refused-domain-stays-defined.md)
 - [A host rewrites the definition of a domain that it then gives back](host-rewrites-a-domain-that-it-gives-back.md)
 - [A host takes a neighbour's QEMU for a hostile domain's](neighbours-qemu-taken-for-a-hostile-domains.md)
+- [A hostile host's flood pushes a neighbour out of its rack](flood-pushes-a-host-out-of-its-rack.md)
 - [A hostile host's messages crash other daemons](a-message-crashes-a-daemon.md)
 - [A restarted domain's image opens any file of its new host](restart-follows-an-image-to-any-file.md)
 - [A small offer takes all of its destination's memory](offer-takes-all-of-the-destinations-memory.md)
@@ -215,7 +215,6 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 
 ## A command or a report says what is not so (`answers`)
 
-- **Open:** [`vm create` no longer starts a guest elsewhere if its host is off](vm-create-refuses-a-host-that-is-off.md)
 - [A coordinator whose clock is ahead skips the source's check](clock-ahead-skips-the-source-check.md)
 - [A domain is said to run twice after one of the two hosts has lost power](second-copy-outlives-its-hosts-power.md)
 - [A drain reports "9 of 8 guests moved"](nine-of-eight-guests-moved.md)

@@ -5,6 +5,6 @@ Cause: answers. State: fixed.
 
 **What caused it.** A named host was asked only for room.
 
-**The fix.** It waits up to 10 s for that host to be live, and is then refused.
+**The fix.** It waits up to 10 s for that host to be live, and is then refused. This departs from promise F4 of the list, by which the guest starts on another host. The review asked for the refusal, and both cannot hold. The check of the promises will go on naming F4.
 
 **The test.** `tests/e2e/test_safe.py::test_no_guest_is_created_on_a_host_that_is_off`

@@ -106,9 +106,6 @@ class LibvirtHost:
         for folder in ("etc", "mount-points/libvirt", "lib", "log", _CAPABILITIES):
             (root / folder).mkdir(parents=True, exist_ok=True)
         self.files.libvirt_run.mkdir(exist_ok=True)
-        if Path("/var/lib/swtpm-localca").exists():  # for the certificates of emulated TPMs
-            (root / "lib/swtpm-localca").mkdir(exist_ok=True)
-            os.chown(root / "lib/swtpm-localca", os.stat("/var/lib/swtpm-localca").st_uid, 0)
         host_uuid = uuid.uuid5(uuid.NAMESPACE_DNS, self.name)
         tls = self._settings.tls
         libvirtd_conf = _LIBVIRTD_CONF.format(uuid=host_uuid) + _LIBVIRTD_TLS * tls

@@ -11,6 +11,7 @@ extern "C" [[gnu::weak]] int mallctl(const char*, void*, size_t*, void*, size_t)
 namespace gangway::net {
 namespace {
 
+constexpr Duration kFloodLingers = 30s;  // its calls go on waiting after their connections closed
 constexpr Duration kRevocationCheck = 2s;
 
 // Gives freed memory back to the kernel, so that it is not taken for memory in use.
@@ -61,6 +62,15 @@ bool Peers::is_over_memory_limit() {
   return private_memory_bytes() > memory_limit_;
 }
 
+bool Peers::is_short_of_memory() {
+  if (now() < flooded_until_ || !is_over_memory_limit()) return false;
+  size_t held = 0;
+  for (const auto& [name, weak] : connections_) {
+    if (const ConnectionPtr connection = weak.lock()) held += connection->held_bytes();
+  }
+  return private_memory_bytes() > memory_limit_ + held;
+}
+
 void Peers::check_memory(Connection& latest) {
   if (!is_over_memory_limit()) return;
 
@@ -75,6 +85,7 @@ void Peers::check_memory(Connection& latest) {
     const size_t sum = held[name] += connection->held_bytes();
     if (sum > max) std::tie(max, culprit) = std::pair(sum, name);
   }
+  if (held[culprit] > memory_limit_ / 8) flooded_until_ = now() + kFloodLingers;
   std::vector<ConnectionPtr> open = open_connections();
   std::erase_if(open, [&](const ConnectionPtr& each) { return each->peer().name != culprit; });
   if (open.empty()) return;

@@ -19,7 +19,9 @@ class Peers {
   // daemon is over the limit, it disconnects the hosts that add to it. It never disconnects control
   // hosts, so that moves can always be decided.
   void limit_memory(uint64_t bytes) { memory_limit_ = bytes; }
-  bool is_over_memory_limit();
+  // Whether the daemon is over that limit by its own needs. What a flooding host has put there does
+  // not count, or that host could have this one taken for unfit.
+  bool is_short_of_memory();
 
   // Closes the connections of revoked certificates as they come to be so. Never returns.
   Task<> expel_revoked(Credentials& credentials);
@@ -29,11 +31,13 @@ class Peers {
 
  private:
   std::vector<ConnectionPtr> open_connections() const;
+  bool is_over_memory_limit();
   void check_memory(Connection& latest);
 
   std::multimap<std::string, std::weak_ptr<Connection>> connections_;  // by the peer's name
   uint64_t memory_limit_ = UINT64_MAX;
   Time next_trim_;
+  Time flooded_until_;
 };
 
 // What this process holds by itself, without files and guests' memory that it maps.

@@ -13,7 +13,6 @@ namespace {
 
 constexpr Duration kHealthCheck = 2s;
 constexpr Duration kFitnessCheck = 1s;
-// A daemon that a hostile host has filled is below its limit again by then.
 constexpr int kUnfitChecksToLeave = 3;
 constexpr Duration kMaxStandAside = 30s;
 
@@ -71,7 +70,7 @@ Task<> Member::find_grantor() {
 std::string Member::why_unfit() {
   if (network_.credentials().expiry_unix_seconds() < unix_ms() / 1000)
     return "its certificate has expired; see `gangway certs`";
-  if (network_.peers().is_over_memory_limit()) return "this daemon is over its daemon_memory";
+  if (network_.peers().is_short_of_memory()) return "this daemon is over its daemon_memory";
   return "";
 }
 

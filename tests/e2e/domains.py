@@ -1,5 +1,6 @@
 """Small domains with no operating system, which a test defines as an administrator would."""
 
+import os
 import tomllib
 
 from gangway_lab import tables
@@ -25,13 +26,17 @@ def disk(path):
 class Fleet(Hosts):
     """A lab whose hosts all have libvirt, and no guest yet."""
 
-    def __init__(self, lab, hosts=(1, 2), **libvirt):
+    def __init__(self, lab, hosts=(1, 2), tpms=False, **libvirt):
         document = cluster(hosts=hosts, user="root")
         document["libvirt"] |= libvirt
         del document["vms"]
         lab.up(document)
         super().__init__(lab)
         self.lab = lab
+        for host in self.uris if tpms else ():  # for the certificates of emulated TPMs
+            folder = lab.layout.host(host).libvirt / "lib/swtpm-localca"
+            folder.mkdir()
+            os.chown(folder, os.stat("/var/lib/swtpm-localca").st_uid, 0)
 
     def start(self, host, name, more="", devices="", autostart=False):
         domain = self.connection(host).defineXML(xml(name, more, devices))

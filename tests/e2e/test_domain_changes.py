@@ -78,7 +78,7 @@ def test_a_snapshot_in_a_move_is_not_left_behind(lab):
 
 
 def test_a_source_keeps_a_copy_of_the_tpm_that_libvirt_deletes(lab):
-    fleet = Fleet(lab)
+    fleet = Fleet(lab, tpms=True)
     domain = fleet.start(A, "win", devices=TPM)
     fleet.wait_until_listed({"win": A})
     certificate = fleet.tpm_certificate(A, "win")

@@ -16,7 +16,7 @@ RUNNING = Copy("running", True, False)
 
 
 def fleet_that_shares_tpms(lab):
-    fleet = Fleet(lab)
+    fleet = Fleet(lab, tpms=True)
     shared = lab.layout.guests / "swtpm"
     shared.mkdir(parents=True)
     for host in fleet.uris:
@@ -56,7 +56,7 @@ def test_a_restart_that_fails_at_first_keeps_a_shared_tpm(lab):
 
 
 def test_a_domain_that_dies_as_it_arrives_is_rebooted_with_its_tpm(lab):
-    fleet = Fleet(lab)
+    fleet = Fleet(lab, tpms=True)
     start(lab, fleet, "web", devices=TPM)
     certificate = fleet.tpm_certificate(SOURCE, "web")
     with drain_held(lab, "web", "resumed") as (drain, qemu, _):

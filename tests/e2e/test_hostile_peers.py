@@ -504,6 +504,13 @@ def test_a_hostile_host_cannot_exhaust_a_daemons_memory(lab):
     assert int(re.search(r"VmHWM:\s*(\d+) kB", status)[1]) * 1024 < 256 * MIB
     assert f"disconnecting {thief}" in lab.layout.host(victim).log.read_text()
 
+    end = time.monotonic() + 5  # longer than a daemon that is short of memory stays in its rack
+    while time.monotonic() < end:
+        with contextlib.suppress(OSError):
+            peers.append(Peer(lab, thief, victim))
+            waiting_calls(peers[-1])
+    assert "staying out of the rack" not in lab.layout.host(victim).log.read_text()
+
     for peer in peers:
         peer.socket.close()
     lab.gangway("drains", "set-cap", "80Mbps")

@@ -17,7 +17,7 @@ SOURCE = "r01-h01"
 
 
 def ordinary_fleet(lab):
-    fleet = Fleet(lab, hosts=(2, 2), user="libvirt-qemu", ownership=True)
+    fleet = Fleet(lab, hosts=(2, 2), user="libvirt-qemu", ownership=True, tpms=True)
     if 'user = "root"' in (lab.layout.host(SOURCE).libvirt / "etc/qemu.conf").read_text():
         pytest.skip("QEMU's user cannot reach the lab's folders")
     return fleet

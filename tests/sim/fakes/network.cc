@@ -93,7 +93,7 @@ void TlsStream::close() { socket_of(session_).close(); }
 // ---- Dialling
 
 void Peers::send_heartbeats() {}  // no simulated loop falls behind
-bool Peers::is_over_memory_limit() { return false; }
+bool Peers::is_short_of_memory() { return false; }
 
 Network::Network(Credentials& credentials, std::string address, Duration failure_timeout)
     : credentials_(credentials),

@@ -215,6 +215,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 
 ## A command or a report says what is not so (`answers`)
 
+- **Open:** [`vm create` no longer starts a guest elsewhere if its host is off](vm-create-refuses-a-host-that-is-off.md)
 - [A coordinator whose clock is ahead skips the source's check](clock-ahead-skips-the-source-check.md)
 - [A domain is said to run twice after one of the two hosts has lost power](second-copy-outlives-its-hosts-power.md)
 - [A drain reports "9 of 8 guests moved"](nine-of-eight-guests-moved.md)

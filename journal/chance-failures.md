@@ -57,3 +57,13 @@ These were made between `c9630dc` and `97d87cf`, at load averages of 30 to 285 o
 
 `Etcd.GoesOnWhileAnyOneMemberIsStopped` read an old value once, at `9ef4a86`. It wrote one key again and again without a condition, and a member that wakes carries out the write that it was
 sent while it was stopped. The client says that a write may take effect at any later time. The test now writes a new key in each round, and reads all of them.
+
+## After the fixes that followed 3253054
+
+| test | cause | cure |
+|---|---|---|
+| `test_power_is_lost_on_any_set_of_hosts_before_the_commit` | It cut the destination's power 3 s before the mirror's. The guest was rightly restored on the mirror, and lost again | It cuts the destination last |
+| `accepted_backup_doubles_a_silent_hosts_guest` | It took a dead guest for alive. The guest's host was off, so most likely another process had its id | It looks at the process's arguments |
+| `StallsTest.TheReplicaOfAGuestThatIsBeingDeletedHoldsUpNoDrain` | A simulated host that had gone away still finished a deletion | Such a host reports nothing |
+
+Three more were defects of the system: [a descriptor](bugs/own-descriptor-taken-for-a-foreign-one.md), [a flood](bugs/flood-pushes-a-host-out-of-its-rack.md) and [a DIMM](bugs/domain-with-a-freed-block-is-refused.md).

@@ -158,3 +158,17 @@ With the mended rule, and with the scripts that were open at that commit or were
 | broken (script) | 8 | A5 A10 B4 E11 H3 H4 H5 I2 |
 | not exercised | 13 | A13 C10 E14 G2 G4 G5 H7 H9 I1 I3 I4 I5 I6 |
 | held | 69 | A1 A2 A3 A4 A6 A7 A8 A9 A11 A12 B2 B3 B5 C1 C2 C3 C5 C6 C7 C8 C11 D1 D2 D3 D4 D5 D6 E1 E2 E3 E4 E5 E6 E7 E8 E9 E10 E12 E13 E15 E16 F1 F2 F3 F5 F6 F7 F8 F9 F10 F11 F12 G1 G3 H6 H8 H10 J1 J2 J3 J4 J5 J6 J7 J8 J9 J10 J11 J12 |
+
+## The reviews' own scripts, after the fixes
+
+All 167 scripts that need no whole machines were run once at 5f7d5ad, as the reviews wrote them. 158 no longer showed their defect.
+
+| script | result |
+|---|---|
+| `control_host_in_a_rack_passes_the_cap`, `store_stall_passes_the_cap_in_a_full_rack`, `thin_cap_is_passed_in_a_full_rack` | show: known issues |
+| `idle_leader_lets_calls_pass_the_cap` | is among the 158, but nothing has fixed it, so it stays a known issue |
+| `intact_copy_is_destroyed_for_one_that_never_ran` | showed, because of a later fix. It passes since 7e7dc4f |
+| `restart_elsewhere_loses_nvram_and_tpm` | could not set its case up. It passes since the lab was mended |
+| `domain_waits_for_a_host_without_libvirt` | shows. It demands a restart elsewhere on a host's own word, which is now refused, and was replaced |
+| `repair_undoes_qemus_writes_and_hangs_a_channel` | cannot set its case up, since that domain is now refused. It was replaced |
+| `shutdown_after_undone_handover_deletes_definition`, `stopped_daemon_freezes_a_throttled_domain` | cannot set their cases up, since the order of the arrival and the throttle have changed. They were replaced |

@@ -96,6 +96,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 - **Open:** [`virsh suspend` in the pause succeeds, and the guest runs](suspend-in-the-pause-is-lost.md)
 - **Partly fixed:** [A command that waited for a move succeeds on the stopped source](waiting-command-acts-on-the-stopped-source.md)
 - [A DIMM that is unplugged in the last rounds hangs the move](unplugged-dimm-hangs-a-move.md)
+- [A domain is refused until its daemon restarts, after a DIMM was unplugged](domain-with-a-freed-block-is-refused.md)
 - [A drain crashes QEMU after a disk or a CD is put into a suspended domain](drain-crashes-qemu-after-a-disk-is-plugged.md)
 - [A guest that goes to sleep during its move is frozen](guest-that-sleeps-in-a-move-is-frozen.md)
 - [A guest that panics in its last rounds stays paused](panic-in-a-move-is-never-restarted.md)

@@ -18,6 +18,9 @@ class LocalGuests {
   Task<> adopt_all();
   Task<> adopt_rest(std::string guest);
   std::set<std::string> unadopted() const;
+  // Replaces it with a new view of the same process, as a restarted daemon would have. The caller
+  // holds the guest's lock, and then has it reconciled.
+  Task<> adopt_again(std::shared_ptr<guest::LocalGuest> local_guest);
 
   // Starts an instance, paused. Throws Error::kNoRoom. If `fill` is given, a later daemon adopts
   // the instance only if `fill` has returned. `offer` is guest::start()'s.

@@ -62,6 +62,19 @@ Task<RunDecision> Moves::await_decision(std::string guest, Task<RunDecision> ste
 
 // ---- Before a move begins
 
+// QEMU frees an unplugged DIMM some time after libvirt has dropped it, so a domain may have been
+// taken up with a block that it no longer has. Its move waits until the new view is reconciled.
+Task<> Moves::refresh_memory(std::string guest) {
+  const auto instances = guests_.of(guest);
+  if (instances.size() != 1 || !instances[0]->definition().has_libvirt()) co_return;
+  guest::Vmm& vmm = instances[0]->vmm();
+  if (vmm.is_held() || !instances[0]->has_run_here() || reconciler_.is_awaiting_commit(guest))
+    co_return;
+  bool is_stale = false;
+  co_await try_await(blocking().run([&] { return vmm.has_other_memory(); }), is_stale);
+  if (is_stale) co_await guests_.adopt_again(instances[0]);
+}
+
 Task<proto::MoveEnded> Moves::send(proto::MoveOrder order) {
   const auto slot = reconciler_.slot_of(order.guest());
   const auto redirect = std::make_shared<move::Redirect>(order);
@@ -80,6 +93,7 @@ Task<proto::MoveEnded> Moves::send(proto::MoveOrder order) {
   const Semaphore::Permit lock = co_await slot->lock.acquire();
   if (is_successor) slot->has_successor = false;
   GANGWAY_CHECK(!slot->move);
+  if (!is_successor) co_await refresh_memory(order.guest());
   const auto local_guests = guests_.of(order.guest());
   if (local_guests.size() != 1 || !local_guests[0]->has_run_here() ||
       local_guests[0]->vmm().is_held() || reconciler_.is_awaiting_commit(order.guest())) {

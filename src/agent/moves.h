@@ -40,6 +40,7 @@ class Moves {
   bool is_ready = false;  // to receive: the host has adopted its instances, and is registered
 
  private:
+  Task<> refresh_memory(std::string guest);
   using Instance = std::shared_ptr<guest::LocalGuest>;
 
   Task<> leave(move::SourceMove& move, Instance instance);

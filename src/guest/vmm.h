@@ -49,6 +49,8 @@ class Vmm {
 
   // Why no move could succeed while the guest stays as it is. Empty if one could.
   virtual std::string why_unmovable() { return ""; }
+  // Whether memory() no longer has the process's RAM blocks, so that it must be adopted again.
+  virtual bool has_other_memory() { return false; }
 
   virtual bool is_alive() = 0;  // does not block
   // Ends the process, and waits until it can no longer run.

@@ -5,8 +5,10 @@ import signal
 import subprocess
 import threading
 import time
+from pathlib import Path
 
 import libvirt
+import libvirt_qemu
 import pytest
 from domains import Fleet, disk
 from gangway_lab import processes
@@ -73,6 +75,28 @@ def test_libvirt_can_act_on_what_a_guest_does_in_its_last_rounds(lab):
         (host,) = fleet.copies(name)
         assert "ua-dimm" not in fleet.domain(host, name).XMLDesc()
         lab.gangway("uncordon", "r01")
+
+
+def test_a_domain_moves_although_it_was_taken_up_with_a_block_that_has_since_gone(lab):
+    fleet = Fleet(lab)
+    lab.command("strike", "kill", SOURCE)
+    domain = fleet.start(SOURCE, "web")
+    monitor = libvirt_qemu.VIR_DOMAIN_QEMU_MONITOR_COMMAND_HMP
+    libvirt_qemu.qemuMonitorCommand(domain, "object_add memory-backend-ram,id=m,size=22M", monitor)
+    lab.command("undo", "kill")
+    fleet.wait_until_listed({"web": SOURCE})
+    (pid,) = qemu_processes(lab, "web")
+
+    def has_block():
+        lines = Path(f"/proc/{pid}/maps").read_text().splitlines()
+        ranges = (line.split()[0].split("-") for line in lines)
+        return any(int(end, 16) - int(start, 16) == 22 << 20 for start, end in ranges)
+
+    assert has_block()
+    libvirt_qemu.qemuMonitorCommand(domain, "object_del m", monitor)
+    wait_for(lambda: not has_block())
+    fleet.drain("r01")
+    assert fleet.running()["web"].startswith("r02")
 
 
 def test_a_domain_is_paused_afterwards_only_if_its_user_suspended_it(lab):

@@ -350,7 +350,7 @@ Task<> SimulatedRacks::reconcile(std::string host, std::string guest) {
     co_return;
   }
   const auto record = co_await change(host, guest, confirm());
-  if (!record) co_return;
+  if (!record || hosts_.at(host).away) co_return;  // it may have gone while it was asking
   memory_[guest] = record->definition().memory_bytes();
   ChangeGuest request;
   if (has(record->image().wanted(), host)) {

@@ -43,12 +43,12 @@ class Domain final : public Vmm {
   void leave_to_administrator() override;
 
   std::string why_unmovable() override;
+  bool has_other_memory() override;
   bool is_alive() override { return memory_.process().is_alive(); }
   void destroy() override;  // it leaves the definition, unless it has been told this:
   void set_undefines(bool undefines) override { undefines_ = undefines; }
 
  private:
-  bool has_other_size();
   void try_to_activate_disks();
   // Does nothing if the process has gone, since the UUID may then name another.
   void change(std::string_view doing, const std::function<void(const DomainHandle&)>& work);
@@ -60,7 +60,6 @@ class Domain final : public Vmm {
   Connection& connection_;
   const proto::LibvirtDomain domain_;
   const std::string uuid_;
-  const uint64_t memory_bytes_;  // as its XML had it
   const Path directory_;
   const Hold hold_;
   Owners owners_at_source_;

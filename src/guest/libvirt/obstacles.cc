@@ -63,7 +63,7 @@ std::string why_state_is_unmovable(int state, const Process& qemu) {
 // A DIMM can be exchanged for another of the same size, which leaves the XML as it was.
 std::string why_blocks_are_unmovable(const ProcessMemory& memory) {
   if (find_large_blocks(memory.process()) == memory.blocks()) return "";
-  return "its RAM blocks have changed since it was taken up; restart its host's gangwayd";
+  return "its RAM blocks have changed since it was taken up";
 }
 
 // `virsh reboot` presses the guest's power button, and notes that the guest is to be reset once it

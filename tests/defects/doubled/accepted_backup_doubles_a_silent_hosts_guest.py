@@ -40,8 +40,11 @@ def case():
         lab.gangway("store", "accept", ask(lab, "status")["store_id"])
 
         def hosts():
-            return sorted({e["host"] for e in lab.log(GUEST) if processes.is_alive(e["pid"])})
+            spec = str(lab.layout.guest_spec(GUEST))  # another process may have a dead one's id
+            lines = lab.log(GUEST)
+            return sorted({e["host"] for e in lines if spec in processes.arguments(e["pid"])})
 
+        assert hosts()
         within(30, lambda: len(hosts()) > 1)
         print("vm list:", {key: lab.vms()[GUEST][key] for key in ("host", "state", "last_error")})
         return len(hosts()) > 1, f"the guest runs on {hosts()}"

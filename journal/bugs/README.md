@@ -126,6 +126,7 @@ A bug is fixed unless it is marked. `tools/bug-index` writes this page.
 ## The store is erased or stays down (`store`)
 
 - [A full disk makes the supervisor throw a sound log away](full-disk-throws-a-sound-log-away.md)
+- [A host disputes a store again just after `store accept`](host-disputes-a-store-that-was-just-accepted.md)
 - [A late copy of a request takes the turn to rejoin for good](late-request-keeps-the-turn-to-rejoin.md)
 - [A loss of power during a rejoin keeps the store down](blackout-during-a-rejoin-keeps-the-store-down.md)
 - [A member votes with old files, and the store loses a committed move](old-files-vote-within-one-boot.md)

@@ -11,8 +11,10 @@ constexpr int kMinDisputes = 2;
 // Every live host calls within this time, even if its last call was waiting for the old store.
 constexpr Duration kProbation = kCheckInInterval + kCallTimeout;
 
+// Calls that were sent just before a store was lost carry slightly different marks. Any mark that
+// the host takes from the accepted store is of a later era.
 bool same(const proto::StoreMark& a, const proto::StoreMark& b) {
-  return a.store() == b.store() && a.era() == b.era() && a.revision() == b.revision();
+  return a.store() == b.store() && a.era() == b.era();
 }
 
 }  // namespace

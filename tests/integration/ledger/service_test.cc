@@ -175,6 +175,22 @@ TEST_F(ServiceTest, ABootThatIsKnownToHaveEndedTakesUpNoDomain) {
   });
 }
 
+TEST_F(ServiceTest, AnAcceptanceCoversEveryMarkOfTheLostEra) {
+  run([&]() -> Task<> {
+    co_await prepare();
+    proto::DisputeRecord dispute;
+    dispute.set_accepted(true);
+    proto::StoreMark& mark = *dispute.mutable_mark() = ledger().lineage.latest();
+    mark.set_era(mark.era() + 1);
+    co_await cluster_.put(ledger().disputes.key("late"), dispute.SerializeAsString());
+    const net::Identity late{"late", net::Identity::Role::kHost, "r1"};
+    mark.set_revision(mark.revision() + 1);
+    EXPECT_TRUE(co_await settle([&] { return check_mark(ledger(), late, mark, false); }));
+    mark.set_era(mark.era() + 1);
+    EXPECT_FALSE(co_await settle([&] { return check_mark(ledger(), late, mark, false); }));
+  });
+}
+
 TEST_F(ServiceTest, ProbationOutlastsTheRewritingOfEveryGuest) {
   run([&]() -> Task<> {
     co_await prepare();

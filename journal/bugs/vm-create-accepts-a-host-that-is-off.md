@@ -1,10 +1,10 @@
-# `vm create` accepts a host that is off
+# `vm create` for a host that is off logs a reboot, and does not say where the guest is
 Cause: answers. State: fixed.
 
-**How it showed.** It succeeded on another host, and logged a reboot of a guest that had never run.
+**How it showed.** It named one host, succeeded on another without a word, and logged a reboot of a guest that had never run.
 
-**What caused it.** A named host was asked only for room.
+**What caused it.** A named host was asked only for room. So the guest was given to the dead host, and then restarted.
 
-**The fix.** It waits up to 10 s for that host to be live, and is then refused. This departs from promise F4 of the list, by which the guest starts on another host. The review asked for the refusal, and both cannot hold. The check of the promises will go on naming F4.
+**The fix.** It waits up to 10 s for that host to be live. Otherwise the guest is given to another host from the start, and the command says so. The review's script demands a refusal. That was tried, and [broke a promise](vm-create-refuses-a-host-that-is-off.md), so the test below replaces that script.
 
-**The test.** `tests/e2e/test_safe.py::test_no_guest_is_created_on_a_host_that_is_off`
+**The test.** `tests/e2e/test_safe.py::test_a_guest_for_a_host_that_is_off_is_created_on_another_and_the_command_says_so`

@@ -129,10 +129,13 @@ def test_a_pause_is_held_against_its_groups_limit(lab):
     assert wait_for(over_limit) == ["0"]
 
 
-def test_no_guest_is_created_on_a_host_that_is_off(lab):
+def test_a_guest_for_a_host_that_is_off_is_created_on_another_and_the_command_says_so(lab):
     lab.up(scenario(vms(count=1, memory="1MiB"), hosts=(2, 2)))
     lab.gangway("vm", "delete", "web-0001")
     lab.command("strike", "power-loss", HOST)
     wait_for(lambda: not json.loads(lab.gangway("host", "list", "--json").stdout)[0]["live"])
-    assert "does not answer" in lab.gangway("vm", "create", lab.layout.definitions, status=1).stderr
-    assert not lab.vms()
+    said = lab.gangway("vm", "create", lab.layout.definitions).stdout
+    assert f"web-0001 is on r01-h02, not on {HOST}." in said
+    vm = lab.vms()["web-0001"]
+    assert (vm["host"], vm["state"], int(vm["epoch"])) == ("r01-h02", "running", 1), vm
+    assert "reboot" not in lab.gangway("events").stdout

@@ -40,8 +40,7 @@ api::VmList wait_for_guests(Client& client, const std::string& route,
   }
 }
 
-void show_started(Invocation& invocation, const api::VmList& list) {
-  std::string words;
+void show_started(Invocation& invocation, const api::VmList& list, std::string words = "") {
   size_t running = 0;
   for (const api::Vm& vm : list.vms()) {
     if (vm.state() == "running") {
@@ -72,7 +71,15 @@ void create(Invocation& invocation, const Options& options) {
                                vms.begin() + std::min(first + kGuestsInOneRequest, vms.size()));
     created.MergeFrom(wait_for_guests(invocation.client(), "POST /v1/vms", request));
   }
-  show_started(invocation, created);
+  std::map<std::string, std::string> named_hosts;
+  for (const api::NewVm& vm : vms) named_hosts[vm.definition().name()] = vm.host();
+  std::string elsewhere;
+  for (const api::Vm& vm : created.vms()) {
+    const std::string& named = named_hosts[vm.name()];
+    if (named.empty() || named == vm.host()) continue;
+    elsewhere += fmt::format("{} is on {}, not on {}.\n", vm.name(), vm.host(), named);
+  }
+  show_started(invocation, created, elsewhere);
 }
 
 std::string note_on(const api::Vm& vm) {

@@ -58,6 +58,9 @@ void check_prune(const api::PruneImages& request) {
 std::string host_for(const ClusterView& cluster, const api::NewVm& vm) {
   const proto::GuestDefinition& guest = vm.definition();
   const Records& records = cluster.records;
+  const auto suits = [&](const std::string& host) {
+    return cluster.takes_guests(host) && cluster.fits(guest, host);
+  };
   if (!vm.host().empty()) {
     if (records.rack_of(vm.host()).empty()) {
       throw Error(Error::kNotFound, "there is no host {} for {}", vm.host(), guest.name());
@@ -67,8 +70,12 @@ std::string host_for(const ClusterView& cluster, const api::NewVm& vm) {
                   guest.name());
     }
     if (!cluster.racks.live(vm.host())) {
-      throw Error(Error::kConflict, "{} does not answer, so {} cannot go there", vm.host(),
-                  guest.name());
+      std::string host = roomiest(cluster, records.hosts_in(records.rack_of(vm.host())), suits);
+      if (host.empty())
+        host = roomiest(cluster, std::views::keys(cluster.ledger.hosts.all()), suits);
+      if (!host.empty()) return host;
+      throw Error(Error::kNoRoom, "{} does not answer, and no other host has room for {}",
+                  vm.host(), guest.name());
     }
     if (cluster.fits(guest, vm.host())) return vm.host();
     throw Error(Error::kNoRoom, "{} has {} free, or a guest of the same group: no room for {}",
@@ -77,9 +84,6 @@ std::string host_for(const ClusterView& cluster, const api::NewVm& vm) {
   if (!vm.rack().empty() && records.hosts_in(vm.rack()).empty()) {
     throw Error(Error::kNotFound, "there is no rack {} for {}", vm.rack(), guest.name());
   }
-  const auto suits = [&](const std::string& host) {
-    return cluster.takes_guests(host) && cluster.fits(guest, host);
-  };
   std::string host = vm.rack().empty()
                          ? roomiest(cluster, std::views::keys(cluster.ledger.hosts.all()), suits)
                          : roomiest(cluster, records.hosts_in(vm.rack()), suits);

@@ -217,11 +217,15 @@ class Cluster:
         return None
 
     def migrator_processes(self, names):
-        """gangwayd, and on a control host the store's keeper and its etcd."""
+        """gangwayd, and on a control host the store's keeper and its etcd.
+
+        Not the shell that seals the member's disk: it does nothing until etcd has ended.
+        """
         pids = [pid for name in names for pid in self.hosts[name].pids()]
         if controls := [name for name in names if not self.hosts[name].rack]:
             everything = self.processes_by_host()
-            pids += [pid for name in controls for pid in everything[name] if pid not in pids]
+            others = [pid for name in controls for pid in everything[name] if pid not in pids]
+            pids += [pid for pid in others if "gangway-seal" not in processes.arguments(pid)]
         return pids
 
     def guest_copies(self):

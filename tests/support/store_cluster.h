@@ -1,6 +1,8 @@
 #pragma once
 
+#include <fcntl.h>
 #include <gtest/gtest.h>
+#include <sys/file.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
 
@@ -75,6 +77,9 @@ class StoreCluster {
     signal(member, SIGKILL);
     while (keepers_[member] != 0 && waitpid(-keepers_[member], nullptr, 0) > 0) continue;
     keepers_[member] = 0;
+  }
+  void wait_until_disk_is_unused(int member) const {
+    flock(File::open(disk(member) / "store/lock", O_RDWR).descriptor(), LOCK_EX);
   }
   void cut_power(int member) {
     kill(member);

@@ -50,22 +50,31 @@ void check_installed_etcd() {
   check_etcd_version(printed);
 }
 
-// The child dies with the calling thread, and inherits `shared`.
-pid_t spawn_child(std::vector<std::string> command, const File& shared) {
+// The child has `descriptors`, each under its key, and the standard ones. `prepare` runs in it, and
+// says whether to go on.
+pid_t spawn_child(std::vector<std::string> command, const std::map<int, int>& descriptors,
+                  const std::function<bool()>& prepare) {
   std::vector<char*> arguments;
   arguments.reserve(command.size() + 1);
   for (std::string& argument : command) arguments.push_back(argument.data());
   arguments.push_back(nullptr);
-  const pid_t parent = getpid();
+  const int unused = descriptors.rbegin()->first + 1;
+  std::map<int, File> copies;  // out of the way of the numbers that they are to get
+  for (const auto& [number, from] : descriptors) {
+    copies[number] = File(fcntl(from, F_DUPFD_CLOEXEC, unused));
+    if (!copies[number]) throw system_error("starting " + command[0]);
+  }
   const pid_t child = fork();
-  if (child < 0) throw system_error("starting etcd");
+  if (child < 0) throw system_error("starting " + command[0]);
   if (child > 0) return child;
-  prctl(PR_SET_PDEATHSIG, SIGKILL);
-  dup2(shared.descriptor(), STDERR_FILENO + 1);
-  fcntl(STDERR_FILENO + 1, F_SETFD, 0);
-  close_range(STDERR_FILENO + 2, ~0U, 0);
-  if (getppid() == parent) execvp(arguments[0], arguments.data());
+  for (const auto& [number, copy] : copies) dup2(copy.descriptor(), number);
+  close_range(unused, ~0U, 0);
+  if (prepare()) execvp(arguments[0], arguments.data());
   _exit(127);
+}
+
+void wait_for_end(pid_t child) {
+  while (waitpid(child, nullptr, 0) < 0 && errno == EINTR) continue;
 }
 
 }  // namespace
@@ -148,7 +157,38 @@ void Member::start(const Members& cluster, const char* how) {
     command.push_back("--peer-crl-file=" + settings_.tls.revoked.string());
   }
   command.insert(command.end(), kTuning.begin(), kTuning.end());
-  child_ = spawn_child(std::move(command), lock_);
+  const File lifeline = start_sealer();
+  child_ = spawn_child(std::move(command), {{3, lock_.descriptor()}, {4, lifeline.descriptor()}},
+                       [parent = getpid()] {
+                         prctl(PR_SET_PDEATHSIG, SIGKILL);
+                         return getppid() == parent;
+                       });
+}
+
+// The seal is written when the returned end of a pipe is closed, which etcd's death does. A process
+// of its own does that, since etcd also dies when the supervisor does.
+File Member::start_sealer() {
+  wait_for_sealer();
+  const StoreDirectory::Seal seal = files_.break_seal();
+  std::array<int, 2> ends{};
+  if (pipe2(ends.data(), O_CLOEXEC) != 0) throw system_error("starting etcd");
+  const File input(ends[0]);
+  File lifeline(ends[1]);
+  sealer_ = spawn_child(
+      {"/bin/sh", "-c", R"(read -r _; printf %s "$1")", "gangway-seal", seal.text},
+      {{0, input.descriptor()}, {1, seal.file.descriptor()}, {3, lock_.descriptor()}}, [] {
+        setsid();
+        prctl(PR_SET_PDEATHSIG, SIGCONT);  // if it were left stopped, it would keep the lock
+        std::signal(SIGTERM, SIG_IGN);     // systemd sends it to every process of the service
+        return true;
+      });
+  return lifeline;
+}
+
+void Member::wait_for_sealer() {
+  if (sealer_ == 0) return;
+  kill(sealer_, SIGCONT);
+  wait_for_end(std::exchange(sealer_, 0));
 }
 
 void Member::start_from_log(bool alone) {
@@ -193,14 +233,15 @@ void Member::note_caught_up() {
 void Member::stop() {
   if (!running()) return;
   kill(child_, SIGKILL);  // all that it has acknowledged is on disk
-  while (waitpid(child_, nullptr, 0) < 0 && errno == EINTR) continue;
-  child_ = 0;
+  wait_for_end(std::exchange(child_, 0));
+  wait_for_sealer();
 }
 
 bool Member::running() {
   int status = 0;
   if (child_ == 0 || waitpid(child_, &status, WNOHANG) == 0) return child_ != 0;
   child_ = 0;
+  wait_for_sealer();
   // These two causes say nothing against its files.
   const bool was_killed = WIFSIGNALED(status) && WTERMSIG(status) == SIGKILL;
   if (!was_killed && files_.has_room(StoreDirectory::Room::kToRun)) {

@@ -15,7 +15,7 @@ std::string peer_url(const std::string& client_address);
 // This host's etcd: the child process and its directory, DATA_DIR/store. Besides the files of
 // StoreDirectory, that has:
 //
-//   lock            held by the supervisor and its child
+//   lock            held by the supervisor and its children
 //   authority.pem   whose certificates etcd accepts
 //
 // Every call blocks, briefly, and throws Error.
@@ -38,6 +38,8 @@ class Member {
 
  private:
   void start(const Members& cluster, const char* how);
+  File start_sealer();
+  void wait_for_sealer();
   void replace_log();
   Path trusted_authority() const;
 
@@ -45,6 +47,7 @@ class Member {
   StoreDirectory files_;
   File lock_;
   pid_t child_ = 0;
+  pid_t sealer_ = 0;
   int deaths_ = 0;  // since it was last up to date
   Time died_at_;
 };

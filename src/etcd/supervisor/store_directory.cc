@@ -4,8 +4,8 @@
 #include <sys/stat.h>
 
 #include <algorithm>
-#include <fstream>
 
+#include "base/bytes.h"
 #include "base/error.h"
 #include "base/units.h"
 #include "etcd/supervisor/database.h"
@@ -19,6 +19,7 @@ namespace fs = std::filesystem;
 constexpr uint64_t kRoomForLog = 128'000'000;
 // etcd renames a new segment just after it has written to it.
 constexpr Duration kMaxRenameDelay = 250ms;
+constexpr std::string_view kBrokenSeal = "etcd is running\n";  // as long as a seal
 
 bool has_records(const Path& etcd) {
   const Path database = etcd / "member" / "snap" / "db";
@@ -85,7 +86,6 @@ void StoreDirectory::set_log_aside() {
   sync_directory(etcd());
   sync_directory(path_);
   fs::remove_all(discarded);
-  if (!revision_file_.empty()) fs::remove(revision_file_);
 }
 
 // A member that runs from its log already has a database and a segment. One that rejoins needs new
@@ -134,15 +134,23 @@ proto::SeenHistory StoreDirectory::seen_history() const {
 void StoreDirectory::save_seen_history(const proto::SeenHistory& seen) const {
   const std::string once = seen.SerializeAsString();
   replace_file(etcd() / "history", once + once);
-  if (!revision_file_.empty())
-    replace_unsynced_file(revision_file_, std::to_string(seen.revision()));
+}
+
+// In place, so that neither write needs room on the disk.
+StoreDirectory::Seal StoreDirectory::break_seal() {
+  Seal seal{File::open(etcd() / "seal", O_WRONLY | O_CREAT), fmt::format("{:016x}", random_id())};
+  if (!expected_seal_.empty()) replace_unsynced_file(expected_seal_, seal.text);
+  seal.file.write_at(0, as_bytes(kBrokenSeal));
+  seal.file.sync();
+  return seal;
 }
 
 // A snapshot of the whole disk brings back even the times of its files.
 bool StoreDirectory::was_rolled_back() const {
-  int64_t revision = 0;
-  std::ifstream(revision_file_) >> revision;
-  return seen_history().revision() < revision;
+  const auto content = [](const Path& path) { return fs::exists(path) ? read_file(path) : ""; };
+  const std::string seal = content(etcd() / "seal");
+  return seal.empty() || seal == kBrokenSeal ||
+         (!expected_seal_.empty() && seal != content(expected_seal_));
 }
 
 // A copy of the directory that is put back has another inode or another time of birth. A copy that

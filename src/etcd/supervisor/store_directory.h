@@ -10,6 +10,7 @@ namespace gangway::etcd {
 //   etcd/           etcd's own, but for these:
 //     history       see seen_history()
 //     learner       see has_no_vote()
+//     seal          see break_seal()
 //     witness       see is_current()
 //   previous/       an earlier etcd/, until its replacement has caught up
 //   current         see is_current()
@@ -19,7 +20,7 @@ class StoreDirectory {
  public:
   StoreDirectory(Path path, const Path& run_dir, std::string boot_id)
       : path_(std::move(path)),
-        revision_file_(run_dir.empty() ? Path() : run_dir / "revision"),
+        expected_seal_(run_dir.empty() ? Path() : run_dir / "seal"),
         boot_id_(std::move(boot_id)) {}
 
   const Path& path() const { return path_; }
@@ -49,12 +50,20 @@ class StoreDirectory {
   bool is_current() const;
   void forget_current();
 
+  // To be called before etcd starts. The disk is not current until `text` is written to `file`,
+  // which must be after etcd's last write. So no earlier snapshot of the disk can pass for it.
+  struct Seal {
+    File file;
+    std::string text;
+  };
+  Seal break_seal();
+
  private:
   std::string stamp() const;
   bool was_rolled_back() const;
 
   const Path path_;
-  const Path revision_file_;  // that of seen_history(), where no rollback of the disk reaches it
+  const Path expected_seal_;  // where no rollback of the disk reaches it
   const std::string boot_id_;
 };
 

@@ -225,30 +225,40 @@ Task<> name_store(StoreCluster& cluster, uint64_t id) {
   }
 }
 
-// Of a snapshot of the whole disk, only the older history would show.
+// A snapshot of the whole disk keeps the inodes and the times. So it shows only in the contents of
+// the supervisor's own files, and those are what is put back here.
 TEST(Supervisor, DoesNotVoteWithADiskThatWasRolledBackWithinOneBoot) {
   StoreCluster cluster(3);
-  const Path run_dir = cluster.disk(0).string() + ".run";
-  const Path history = cluster.disk(0) / "store/etcd/history";
-  create_directory(run_dir);
+  create_directory(Path(cluster.disk(0).string() + ".run"));
+  const auto take_snapshot = [&] {
+    std::map<Path, std::string> files;
+    for (const char* name : {"history", "seal"}) {
+      const Path path = cluster.disk(0) / "store/etcd" / name;
+      if (exists(path)) files[path] = read_file(path);
+    }
+    return files;
+  };
   run([&]() -> Task<> {
     co_await name_store(cluster, 1);
-    const std::string first = co_await identity_of(cluster, 0);
-    const std::string older = read_file(history);
-    cluster.kill(0);
-    cluster.start(0);
-    co_await cluster.healthy(3);
-    EXPECT_EQ(co_await identity_of(cluster, 0), first);
+    for (const bool is_taken_while_it_runs : {true, false}) {
+      const std::string identity = co_await identity_of(cluster, 0);
+      while (!exists(cluster.disk(0) / "store/etcd/history")) co_await sleep(20ms);
+      cluster.kill(0);
+      cluster.wait_until_disk_is_unused(0);
+      auto snapshot = take_snapshot();
+      cluster.start(0);
+      co_await cluster.healthy(3);
+      EXPECT_EQ(co_await identity_of(cluster, 0), identity);
 
-    const Transaction write{.writes = {{"key", "new"}}};
-    const Revision revision = (co_await cluster.etcd().transact(write, 60s)).revision;
-    const Path noted = run_dir / "revision";
-    while (!exists(noted) || std::stol(read_file(noted)) < revision) co_await sleep(20ms);
-    cluster.kill(0);
-    replace_file(history, older);
-    cluster.start(0);
-    co_await cluster.healthy(3);
-    EXPECT_NE(co_await identity_of(cluster, 0), first);
+      if (is_taken_while_it_runs) snapshot = take_snapshot();
+      co_await cluster.put("key", "new");
+      cluster.kill(0);
+      cluster.wait_until_disk_is_unused(0);
+      for (const auto& [path, content] : snapshot) replace_file(path, content);
+      cluster.start(0);
+      co_await cluster.healthy(3);
+      EXPECT_NE(co_await identity_of(cluster, 0), identity);
+    }
   });
 }
 

@@ -1,7 +1,10 @@
 # The source's paused copy can be resumed while its daemon is down
-Cause: arrival. State: open.
+Cause: arrival. State: fixed.
 
 **How it showed.** The source's daemon was killed between the handover and the commit. `virsh resume` there succeeded, and the domain ran on both hosts.
-**What caused it.** Only a job of libvirt's keeps others from resuming that copy, and the job ends with the daemon's connection.
-**What was tried.** [The next daemon begins another job](sources-paused-copy-can-be-resumed.md). Nothing holds one meanwhile.
-**The test.** `tests/defects/arrival/held_copy_is_resumed_while_its_daemon_is_down.py`
+**What caused it.** Only a job of libvirt's kept others from resuming that copy, and the job ends with the daemon's connection, or with libvirtd.
+**The fix.** QEMU refuses `cont` while it dumps memory. Before the root is sent, it is made to dump one byte into a full pipe of which it has both ends (`guest/libvirt/latch.h`).
+A stopped QEMU would hang libvirt's calls, and a process that keeps the job would not outlast libvirtd. The destination's copy needs no latch: libvirt destroys it with its job, and after that it is the guest.
+A first version ended the dump while the domain had no job, which crashes libvirtd 9.0. That can still happen if the daemon dies in that millisecond.
+It costs two commands of the monitor in each pause, and the taint `custom-monitor` after a late abort. If a security policy refuses them, the move goes on with a warning. No AppArmor or SELinux was tried.
+**The test.** `tests/e2e/test_held_copies.py::test_the_sources_copy_cannot_be_resumed_whatever_is_down`

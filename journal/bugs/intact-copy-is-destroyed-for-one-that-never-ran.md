@@ -4,5 +4,5 @@ Cause: arrival. State: fixed.
 **How it showed.** The destination's daemon and its new QEMU both died just after the handover. The domain ended up shut off, with no event, and the drain exited with 0.
 **What caused it.** Only the daemon that had received the domain knew that it had not run.
 **The fix.** That is now noted in `run_dir` (`move/arrival_note.h`), and withdrawn just before the first resume. Only that note, in the same boot, sends a guest back. It costs three small writes to a tmpfs in the pause.
-The note is wrong only if the daemon dies within Finish, somebody then resumes the domain by hand, and it stops again before the daemon is back.
+After Finish the note alone is [not enough](stale-copy-resumes-while-libvirtd-is-down.md).
 **The test.** `tests/e2e/test_domain_arrivals.py::test_a_domain_that_never_ran_goes_back_though_its_destinations_daemon_died`, `tests/unit/move/exploration_test.cc` and `gangway-sim --domains`.

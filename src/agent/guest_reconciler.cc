@@ -183,6 +183,7 @@ Task<> GuestReconciler::reconcile(std::string guest) {
   for (const proto::Image* image : ledger::images_of(*record)) {
     if (std::ranges::count(image->wanted(), self_.host) != 0) vault_reconciler_.wake();
   }
+  co_await guests_.end_spare_namesakes(*record, ledger_);
   if (guests_.runs_namesake_of(*record))
     throw Error(Error::kCorrupt, "it runs here, but the ledger has another guest of this name");
   co_await apply_record(*record);
@@ -282,8 +283,20 @@ Task<> GuestReconciler::follow_commit(const GuestRecord& record) {
   awaiting_commit_.insert(guest);
   if (is_source && move.source_check() == proto::MoveRecord::NO_CHECK) {
     co_await check_after_restart(guest, record.uncommitted());
-  } else if (!is_source && !record.uncommitted().replicas().empty()) {
-    co_await ledger_.ask(ledger::synced_request(self_, guest, MoveId{move.id()}, {}));
+  } else if (!is_source &&
+             (!record.uncommitted().replicas().empty() || record.uncommitted().awaits_resume())) {
+    proto::ChangeGuest change = ledger::synced_request(self_, guest, MoveId{move.id()}, {});
+    std::optional<move::ArrivalNote> arrival;
+    if (record.uncommitted().awaits_resume()) {
+      const InstanceId instance{record.instance()};
+      arrival.emplace(guests_.directory_of(instance), guest, instance);
+      // apply_record() has just resumed it.
+      if (arrival->stage() && arrival->stage() != move::ArrivalNote::Stage::kStarted)
+        arrival->write(move::ArrivalNote::Stage::kStarted);
+      change.mutable_synced()->set_held_us(to_microseconds(arrival->held()));
+    }
+    co_await ledger_.ask(std::move(change));
+    if (arrival) arrival->remove();
     vault_reconciler_.wake();
   }
 }

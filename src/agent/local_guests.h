@@ -4,6 +4,7 @@
 #include <set>
 
 #include "guest/local_guest.h"
+#include "ledger/client/fenced_client.h"
 
 namespace gangway::agent {
 
@@ -41,6 +42,8 @@ class LocalGuests {
   void note_running(const guest::LocalGuest& local_guest) const;
   // Whether another guest of that name runs here, as after a reinstall. The record is not about it.
   bool runs_namesake_of(const proto::GuestRecord& record) const;
+  // Destroys those namesakes that are known to be what a move of a deleted guest has left behind.
+  Task<> end_spare_namesakes(proto::GuestRecord record, ledger::FencedLedgerClient& ledger);
 
   std::vector<std::shared_ptr<guest::LocalGuest>> all() const;
   std::vector<std::shared_ptr<guest::LocalGuest>> of(const std::string& guest) const;
@@ -49,6 +52,7 @@ class LocalGuests {
   Path directory_of(InstanceId instance) const;
 
  private:
+  uint64_t other_life(guest::LocalGuest& local_guest, const proto::GuestRecord& record) const;
   Task<std::optional<Error>> try_to_adopt(Path directory);
   std::shared_ptr<guest::LocalGuest> adopt(const Path& directory) const;
 

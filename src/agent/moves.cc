@@ -63,7 +63,7 @@ Task<RunDecision> Moves::await_decision(std::string guest, Task<RunDecision> ste
 // ---- Before a move begins
 
 // QEMU frees an unplugged DIMM some time after libvirt has dropped it, so a domain may have been
-// taken up with a block that it no longer has. Its move waits until the new view is reconciled.
+// taken up with a block that it no longer has. This then throws, until the new view is reconciled.
 Task<> Moves::refresh_memory(std::string guest) {
   const auto instances = guests_.of(guest);
   if (instances.size() != 1 || !instances[0]->definition().has_libvirt()) co_return;
@@ -72,7 +72,10 @@ Task<> Moves::refresh_memory(std::string guest) {
     co_return;
   bool is_stale = false;
   co_await try_await(blocking().run([&] { return vmm.has_other_memory(); }), is_stale);
-  if (is_stale) co_await guests_.adopt_again(instances[0]);
+  if (!is_stale) co_return;
+  co_await guests_.adopt_again(instances[0]);
+  reconciler_.reconcile_soon(guest);
+  throw Error(Error::kNotFound, "its memory has changed, so its move must be ordered again");
 }
 
 Task<proto::MoveEnded> Moves::send(proto::MoveOrder order) {
@@ -135,6 +138,7 @@ Task<proto::MoveBegun> Moves::receive(proto::BeginMove request, net::ConnectionP
   auto lock = std::make_shared<Semaphore::Permit>(co_await slot->lock.acquire());
   GANGWAY_CHECK(!slot->move);
   co_await guests_.adopt_rest(request.guest());
+  co_await guests_.end_spare_namesakes(*record, host_.ledger);
   if (guests_.runs_namesake_of(*record))
     throw Error(Error::kConflict, "the destination runs another guest of the same name");
   co_await destroy_leftovers(*record, request.guest());

@@ -289,7 +289,8 @@ std::string describe_outcome(const api::Drain& drain) {
 }
 
 std::string describe_report(const api::Report& report) {
-  Columns moves({"GUEST", "FROM", "TO", "OUTCOME", "TOOK", "SENT", "PAUSE", "MOVE", "NOTE"});
+  Columns moves(
+      {"GUEST", "FROM", "TO", "OUTCOME", "TOOK", "SENT", "PAUSE", "STORE", "MOVE", "NOTE"});
   for (const proto::MoveRecord& move : report.moves()) {
     const proto::MoveStats& stats = move.stats();
     std::string note = move.reason();
@@ -302,6 +303,7 @@ std::string describe_report(const api::Report& report) {
                format_duration((move.decided_unix_ms() - move.opened_unix_ms()) * 1ms),
                format_bytes(stats.pages().wire_bytes()),
                stats.pause_us() > 0 ? format_duration(stats.pause_us() * 1us) : "-",
+               stats.pause().store_us() > 0 ? format_duration(stats.pause().store_us() * 1us) : "-",
                fmt::format("{:016x}", move.id()), note});
   }
   Columns restarts;

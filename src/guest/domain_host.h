@@ -39,6 +39,8 @@ class DomainHost {
   virtual Stamps stamps_of_active(const proto::LibvirtDomain& domain) = 0;
   // A number that nearly always changes when any domain is started, stopped or changed.
   virtual uint64_t activity() = 0;
+  // Whether a move has paused the domain, by the word of its QEMU alone. It asks no libvirtd.
+  virtual bool is_held(const proto::LibvirtDomain&) { return false; }
   // For each need, why this host does not meet it, or an empty text if it does.
   virtual std::vector<std::string> check_needs(const std::vector<std::string>& needs) = 0;
 

@@ -42,6 +42,10 @@ class Vmm {
     return "";
   }
 
+  // After a refusal: keeps everybody from resuming it, even if this daemon dies. Returns whether it
+  // is paused and will stay so. The calls that resume it undo this.
+  virtual bool forbid_resume() { return true; }
+
   // These three matter only for an instance that others can pause and resume as well.
   virtual bool is_held() { return false; }  // whether Gangway has paused it, or is about to
   virtual void keep_paused() {}             // pauses it again if need be, and keeps others out

@@ -8,7 +8,7 @@
 
 namespace gangway::move {
 
-// What a destination knows of a domain from the arrival of its root until the ledger has heard how
+// What a destination knows of a guest from the arrival of its root until the ledger has heard how
 // it started. The note outlasts the instance and the daemon, but not the boot.
 //
 // A domain that has run may have written to its disks, so its source's copy must never run again.
@@ -21,6 +21,7 @@ class ArrivalNote {
     kNeverRan,    // Gangway has not made it run
     kMayHaveRun,  // it has been told to, and nobody has seen it run
     kStarted,     // it is running or suspended, as it was at its source
+    kRefused,     // it has never run, and nobody can make it run any more
   };
 
   // `directory` is the instance's. It need not exist.

@@ -81,7 +81,9 @@ Task<> DestinationMove::await_root() {
 }
 
 Task<ledger::RunDecision> DestinationMove::take_over() {
+  const Time asked = now();
   ledger::RunDecision decision = co_await ledger_.await_outcome(handover_);
+  store_wait_ = now() - asked;
   std::optional<Error> error;
   if (decision == ledger::RunDecision::kRun) error = co_await try_await(start_guest(), decision);
   if (decision == ledger::RunDecision::kEnd) note_.remove();
@@ -102,9 +104,13 @@ Task<ledger::RunDecision> DestinationMove::start_guest() {
     return has_died ? "its instance died before it ran" : vmm.finish_arrival();
   };
   const auto resume = [&] {
-    note(ArrivalNote::Stage::kMayHaveRun);
+    note_.write(ArrivalNote::Stage::kMayHaveRun);
     std::string refusal = vmm.resume_arrival();
-    note(refusal.empty() ? ArrivalNote::Stage::kStarted : ArrivalNote::Stage::kNeverRan);
+    const bool is_final = !refusal.empty() && (!vmm.is_alive() || vmm.forbid_resume());
+    if (!refusal.empty() && !is_final) refusal = vmm.resume_arrival();  // others may have, since
+    note_.write(refusal.empty() ? ArrivalNote::Stage::kStarted
+                : is_final      ? ArrivalNote::Stage::kRefused
+                                : ArrivalNote::Stage::kNeverRan);
     return refusal;
   };
   std::string why_not = co_await blocking().run(finish, Priority::kUrgent);
@@ -114,15 +120,11 @@ Task<ledger::RunDecision> DestinationMove::start_guest() {
 
   spdlog::warn("it goes back to its source: {}: guest={}", why_not, guest_->name());
   co_await blocking().run([&] { vmm.destroy(); }, Priority::kUrgent);
+  note_.write(ArrivalNote::Stage::kRefused);
   co_await ledger_.retry_until_answered(
       ledger::arrival_request(ledger_.self(), guest_->name(), guest_->instance(),
                               proto::ChangeGuest::Report::NEVER_RAN, note_.held(), why_not));
   co_return ledger::RunDecision::kEnd;
-}
-
-// Any other guest can go back to its source whether or not it has run.
-void DestinationMove::note(ArrivalNote::Stage stage) {
-  if (guest_->definition().has_libvirt()) note_.write(stage);
 }
 
 Task<> DestinationMove::sync_image() {
@@ -142,6 +144,7 @@ Task<bool> DestinationMove::report_synced() {
       ledger::synced_request(ledger_.self(), guest_->name(), handover_.move(), synced_hosts_);
   change.mutable_synced()->set_held_us(to_microseconds(started_ - root_arrived_));
   const auto error = co_await try_await(ledger_.retry_until_answered(change));
+  if (!error && !guest_->definition().has_libvirt()) note_.remove();
   co_return !error && !synced_hosts_.empty();
 }
 
@@ -249,7 +252,7 @@ Task<proto::Finalized> DestinationMove::finalize(const proto::Finalize& final_me
   if (handover_.has_given_up()) throw Error(Error::kConflict, "the move is over");
   phase_ = Phase::kFinalizing;
   const Time began = root_arrived_ = now();
-  note(ArrivalNote::Stage::kNeverRan);
+  note_.write(ArrivalNote::Stage::kNeverRan);
   const std::string device_state(
       as_text(page::decompress(packed_state, final_message.device_state_bytes()).span()));
   proto::Image image;
@@ -268,6 +271,7 @@ Task<proto::Finalized> DestinationMove::finalize(const proto::Finalize& final_me
   if (!handover_.verified(std::move(image))) throw Error(Error::kConflict, "the move is over");
   changed_.notify();
   co_await changed_.until([&] { return step_ >= Step::kDecided; });
+  finalized.set_store_us(to_microseconds(store_wait_));
   co_return finalized;
 }
 

@@ -42,7 +42,6 @@ class DestinationMove : public std::enable_shared_from_this<DestinationMove> {
   };
 
   Task<ledger::RunDecision> start_guest();
-  void note(ArrivalNote::Stage stage);
 
   Task<proto::Accepted> accept(const proto::Offer& offer);
   Task<proto::Prepared> prepare(const proto::Prepare& request);
@@ -73,6 +72,7 @@ class DestinationMove : public std::enable_shared_from_this<DestinationMove> {
   FullReads::Turn turn_;
   Time check_began_, check_ended_;  // in the latest pause
   Time root_arrived_, started_;
+  Duration store_wait_{};
   bool preparing_ = false;
   std::vector<std::string> synced_hosts_;
 };

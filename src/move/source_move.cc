@@ -55,6 +55,7 @@ Task<> SourceMove::open() {
       record->move().destination() != order_.destination()) {
     throw Error(Error::kConflict, "the ledger would not open the move");
   }
+  if (!guest_->definition().has_libvirt()) handover_.set_life(record->first_instance());
   const std::chrono::microseconds max_pause(order_.max_pause_us() > 0 ? order_.max_pause_us()
                                                                       : gang.max_pause_us());
   stats_.set_max_pause_us(max_pause.count());
@@ -134,7 +135,8 @@ Task<RunDecision> SourceMove::report_check() {
   // The move may have ended before the report arrived.
   co_await report_stats();
   const bool ended =
-      record && ledger::may_run(*record, ledger_.self(), guest_->instance()) == RunDecision::kEnd;
+      record && handover_.is_about(*record) &&
+      ledger::may_run(*record, ledger_.self(), guest_->instance()) == RunDecision::kEnd;
   co_return ended ? RunDecision::kEnd : decision_;
 }
 
@@ -273,6 +275,7 @@ Task<> SourceMove::finalize(Switchover& switchover) {
     opened_->departing.record_pause();
     times.set_resumed_us(to_microseconds(now() - paused_at));
     times.set_destination_verified_us(times.root_sent_us() + finalized.body.verified_us());
+    times.set_store_us(std::min(finalized.body.store_us(), times.resumed_us()));
     *times.mutable_destination() = bounded(finalized.body.verification());
     log_pause();
   } catch (const Error&) {

@@ -55,7 +55,8 @@ proto::GuestReply MemoryLedger::change(const proto::ChangeGuest& request, const 
       .drain_running = open_gangs.contains(request.open().gang()),
       .caller_rack = caller.rack,
       .rack_key = rack_key(request.hand_over().image().gang(), caller.rack)};
-  if (!guests.contains(request.guest())) {
+  if (!guests.contains(request.guest()) ||
+      ledger::is_about_namesake(request, guests[request.guest()])) {
     if (const auto left = ledger::deleted_record(request, context)) *reply.mutable_record() = *left;
     return reply;
   }

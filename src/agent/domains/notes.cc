@@ -84,11 +84,16 @@ void DomainNotes::set_arrival(const std::string& uuid, uint64_t instance) const 
   if (instance != 0) return replace_unsynced_file(file, std::to_string(instance));
   fs::remove(file);
   fs::remove(permits_dir_ / (uuid + ".resumable"));
+  fs::remove(permits_dir_ / (uuid + ".unfinished"));
 }
 
 bool DomainNotes::was_resumable(const std::string& uuid, uint64_t instance) const {
-  uint64_t noted = 0;
-  return std::ifstream(permits_dir_ / (uuid + ".resumable")) >> noted && noted == instance;
+  const auto names_it = [&](const char* extension) {
+    uint64_t noted = 0;
+    return std::ifstream(permits_dir_ / (uuid + extension)) >> noted && noted == instance;
+  };
+  return names_it(".resumable") ||
+         (fs::exists(permits_dir_ / (uuid + ".finishing")) && !names_it(".unfinished"));
 }
 
 }  // namespace gangway::agent

@@ -52,8 +52,8 @@ class DomainNotes {
   // shows that an instance without a note is Gangway's to define or to destroy.
   uint64_t arrival(const std::string& uuid) const;
   void set_arrival(const std::string& uuid, uint64_t instance) const;
-  // Whether libvirt's hook saw that arrival end after its migration job had. Anybody could have
-  // resumed it in between, if the daemon was down.
+  // For an arrival that has ended: whether anybody could have resumed it, if the daemon was down.
+  // Once Finish has been called that is so, unless libvirt's hook saw it end inside its job.
   bool was_resumable(const std::string& uuid, uint64_t instance) const;
 
  private:

@@ -36,7 +36,11 @@ class DomainReconciler {
   Task<> end_unless_wanted(std::shared_ptr<guest::LocalGuest> instance, const Record& record);
   Task<Record> act_as_owner(proto::GuestRecord record);
   Task<Record> report_arrival(const proto::GuestRecord& record, move::ArrivalNote& arrival,
-                              proto::ChangeGuest::Report::What what);
+                              proto::ChangeGuest::Report::What what, std::string reason = "");
+  Task<> find_held_instance(const proto::GuestRecord& record);
+  Task<std::optional<std::string>> end_if_never_ran(const proto::GuestRecord& record,
+                                                    std::shared_ptr<guest::LocalGuest> own,
+                                                    move::ArrivalNote& arrival);
   Task<Record> attach(proto::GuestRecord record);
   Task<Record> boot(proto::GuestRecord record);
   Task<> define(const proto::GuestRecord& record);

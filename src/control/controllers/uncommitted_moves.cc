@@ -87,6 +87,8 @@ std::optional<Duration> UncommittedMoves::reconcile(const std::string& name) {
                        .drain = move.gang(),
                        .text = fmt::format("on {}, from its paused instance, because {}",
                                            move.source(), reason)});
+  } else if (!loss.empty() && !failed && guest->uncommitted().awaits_resume()) {
+    queue_.write(name, ledger::end_wait_for_resume(*guest, unix_ms()));
   } else if (move.source_check() == MoveRecord::NO_CHECK &&
              (!source_loss.empty() || is_long_unreachable(move.source()) ||
               has_check_stalled(name, move.source()))) {
@@ -105,6 +107,12 @@ std::string awaited_by_commit(const ClusterView& cluster, const proto::GuestReco
     return fmt::format(
         "{0} to report that it runs and is defined there. See that daemon's log; if {0} has lost "
         "power, run `gangway host confirm-off {0}`",
+        guest.owner());
+  }
+  if (ledger::is_saved(guest) && guest.uncommitted().awaits_resume()) {
+    return fmt::format(
+        "{0} to report that it runs there. If {0} has lost power, run `gangway host confirm-off "
+        "{0}`",
         guest.owner());
   }
   if (ledger::is_saved(guest)) return source + " to check its paused instance";

@@ -22,6 +22,7 @@ class Domain final : public Vmm {
   static std::unique_ptr<Domain> receive(const Settings& settings,
                                          const proto::GuestDefinition& definition,
                                          const Path& directory, std::string_view offer);
+  static bool is_latched(const proto::LibvirtDomain& domain);  // it does not ask libvirtd
   static std::unique_ptr<Domain> adopt(const Settings& settings,
                                        const proto::GuestDefinition& definition,
                                        const Path& directory);  // as guest::adopt()
@@ -39,6 +40,7 @@ class Domain final : public Vmm {
   std::string finish_arrival() override;
   bool is_arriving() override;
   std::string resume_arrival() override;
+  bool forbid_resume() override;
   void keep_paused() override;
   void leave_to_administrator() override;
 
@@ -62,11 +64,13 @@ class Domain final : public Vmm {
   const std::string uuid_;
   const Path directory_;
   const Hold hold_;
+  const Latch latch_;
   Owners owners_at_source_;
   Owners owners_at_destination_;
   ProcessMemory memory_;
   Outgoing outgoing_;
   std::atomic<bool> undefines_ = false;
+  bool has_tried_latch_ = false;  // in keep_paused()
   // If an earlier daemon left it held, as a move's source.
   std::optional<std::filesystem::file_time_type> left_held_at_;
   std::unique_ptr<Incoming> incoming_;  // if this daemon made the instance for a move

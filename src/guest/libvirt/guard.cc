@@ -34,8 +34,13 @@ started)
     rm -f "$permit.starting"
     [ -e "$note.stopped" ] && rm -f "$note.stopped" && sync '{0}' ;;
 stopped)
-    [ -e "$permit.finishing" ] && grep -s '^<domstatus ' "/run/libvirt/qemu/$1.xml" | grep -qv "reason='migration'" &&
-        cp "$permit.arrival" "$permit.resumable"
+    if [ -e "$permit.finishing" ]; then
+        status="/run/libvirt/qemu/$1.xml"
+        if grep -qs "^<domstatus .*reason='migration'" "$status" && ! grep -qs "async='migration out'" "$status"
+        then cp "$permit.arrival" "$permit.unfinished"
+        else cp "$permit.arrival" "$permit.resumable"
+        fi
+    fi
     [ -e "$note" ] && [ -e "$permit" ] && [ ! -e "$permit.starting" ] &&
         touch "$note.stopped" && sync "$note.stopped" '{0}'
     rm -f "$permit.starting" ;;

@@ -8,6 +8,7 @@
 #include "guest/libvirt/definition/kept.h"
 #include "guest/libvirt/definition/needs.h"
 #include "guest/libvirt/definition/tpm.h"
+#include "guest/libvirt/domain.h"
 #include "guest/libvirt/guard.h"
 #include "guest/libvirt/migration/variables.h"
 #include "guest/libvirt/open_disks.h"
@@ -33,6 +34,12 @@ bool has_migration_job(const DomainHandle& domain) {
 bool is_in_transit(const DomainHandle& domain) {
   const DomainState found = state_of(domain.get());
   if (found.state != VIR_DOMAIN_PAUSED) return false;
+  proto::LibvirtDomain named;
+  char uuid[VIR_UUID_STRING_BUFLEN] = {};
+  check(virDomainGetUUIDString(domain.get(), uuid));
+  named.set_name(virDomainGetName(domain.get()));
+  named.set_uuid(uuid);
+  if (Domain::is_latched(named)) return true;  // it may be the spare copy of a move
   // libvirt also gives this reason for a domain that it has restored from a file, paused.
   if (found.reason == VIR_DOMAIN_PAUSED_MIGRATION) return has_migration_job(domain);
   return found.reason == VIR_DOMAIN_PAUSED_STARTING_UP ||
@@ -158,6 +165,7 @@ class Host final : public DomainHost {
     return stamps_of(domain.name());
   }
   uint64_t activity() override { return libvirt::activity(); }
+  bool is_held(const proto::LibvirtDomain& domain) override { return Domain::is_latched(domain); }
 
   std::string define(const std::string& uuid, const proto::SavedDomain& saved) override {
     return connection_.call("defining a domain", uuid, [=, allowed = allowed_](virConnectPtr to) {

@@ -60,6 +60,9 @@ Effect apply(const proto::GuestRecord& guest, const proto::ChangeGuest& change,
 void require_caller(const std::string& party, const proto::GuestRecord& guest,
                     const RequestContext& in);
 
+// Whether the request is about another guest that had this name, and so has no record.
+bool is_about_namesake(const proto::ChangeGuest& change, const proto::GuestRecord& guest);
+
 // Returns the record that a host is shown for a guest that has none. If the store knows the outcome
 // of the move in the request, it has not been wiped. The guest was then deleted, and is shown as
 // DELETING. Otherwise this returns nothing.

@@ -134,6 +134,7 @@ proto::ChangeGuest Handover::request() const {
     // This is also how a source learns of the handover: the abort then has no effect.
     if (abort_) *change.mutable_abort() = *abort_;
     change.mutable_abort()->set_id(move_);
+    change.mutable_abort()->set_first_instance(life_);
   }
   return change;
 }

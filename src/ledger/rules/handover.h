@@ -54,6 +54,13 @@ class Handover {
   Handover(Self self, std::string guest, MoveId move, InstanceId instance)
       : self_(std::move(self)), guest_(std::move(guest)), move_(move), instance_(instance) {}
 
+  // Source, optionally: the guest's first instance. The record of another guest of that name, as
+  // after a reinstall, then counts as no record.
+  void set_life(uint64_t first_instance) { life_ = first_instance; }
+  bool is_about(const proto::GuestRecord& record) const {
+    return life_ == 0 || record.first_instance() == life_;
+  }
+
   // Source: just before the root is sent. Returns false if it must not be.
   [[nodiscard]] bool mark_root_sent();
   // Destination: the roots are equal and the image is finished. Returns false if it is too late.
@@ -79,6 +86,7 @@ class Handover {
   std::string guest_;
   MoveId move_;
   InstanceId instance_;
+  uint64_t life_ = 0;
   bool root_sent_ = false;
   std::optional<proto::Image> image_;
   std::optional<proto::ChangeGuest::AbortMove> abort_;

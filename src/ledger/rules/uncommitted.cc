@@ -34,6 +34,8 @@ Effect synced(GuestRecord guest, const ChangeGuest::ImageSynced& synced, const R
   if (!is_from_destination(guest, synced, in)) return {};
   if (synced.held_us() != 0)
     guest.mutable_uncommitted()->mutable_move()->set_held_us(synced.held_us());
+  if (guest.uncommitted().replicas().empty()) return end_wait_for_resume(guest, in.unix_ms);
+  guest.mutable_uncommitted()->clear_awaits_resume();
   return end_first_sync(guest, {synced.hosts().begin(), synced.hosts().end()}, in.unix_ms);
 }
 
@@ -150,7 +152,14 @@ void include_hold_in_pause(MoveRecord& move) {
       move.stats().pause_us(), pause.quiet_stop_us() + pause.root_sent_us() + move.held_us()));
 }
 
+Effect end_wait_for_resume(GuestRecord guest, int64_t unix_ms) {
+  if (!guest.uncommitted().awaits_resume()) return {};
+  guest.mutable_uncommitted()->clear_awaits_resume();
+  return commit_if_ready(std::move(guest), unix_ms);
+}
+
 Effect commit_if_ready(GuestRecord guest, int64_t unix_ms) {
+  if (guest.uncommitted().awaits_resume()) return {.guest = std::move(guest)};
   if (awaits_arrival(guest)) return {.guest = std::move(guest)};
   const bool checked = guest.uncommitted().move().source_check() != MoveRecord::NO_CHECK;
   if (is_saved(guest) && checked) return end_move(guest, MoveRecord::COMMITTED, unix_ms);

@@ -58,6 +58,9 @@ void include_hold_in_pause(proto::MoveRecord& move);
 // Writes `guest`, and commits its move if nothing is missing. This is the only way to COMMITTED.
 Effect commit_if_ready(proto::GuestRecord guest, int64_t unix_ms);
 
+// For an emulated guest that is known to have run at its destination, or to be lost there.
+Effect end_wait_for_resume(proto::GuestRecord guest, int64_t unix_ms);
+
 // Ends the destination's own attempt to save the image. The hosts in `synced` now hold the image,
 // and the other hosts in `replicas` are told to repair their replicas. A second call does nothing.
 Effect end_first_sync(const proto::GuestRecord& guest, const std::vector<std::string>& synced,

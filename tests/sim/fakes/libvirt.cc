@@ -60,6 +60,7 @@ class Instance : public guest::DirectVmm, public guest::PlainMemory {
   }
   bool is_arriving() override { return live().arriving; }
   std::string resume_arrival() override {
+    if (!qemu_.hold) return "";
     if (world().hiccup_odds != 0 && world().one_in(6)) {
       note("a destination could not resume a domain");
       return "its disk is locked";

@@ -48,6 +48,24 @@ class Uncommitted : public testing::Test {
   GuestRecord guest_;
 };
 
+TEST_F(Uncommitted, AnEmulatedGuestsMoveWaitsUntilItIsKnownToRunOrToBeLost) {
+  by("a", kChecked);
+  EXPECT_EQ(write(end_first_sync(guest_, {"b", "m"}, 0)), MoveRecord::UNKNOWN);
+  const GuestRecord saved = guest_;
+  EXPECT_EQ(by("b", "synced { id: 2 boot_id: 'boot' held_us: 7 }"), MoveRecord::COMMITTED);
+  EXPECT_EQ(write(end_wait_for_resume(saved, 0)), MoveRecord::COMMITTED);
+}
+
+TEST(Namesakes, ASourceTakesTheRecordOfAnotherGuestForNone) {
+  Handover handover({"a", "boot"}, "web", MoveId{2}, InstanceId{1});
+  handover.set_life(1);
+  GuestRecord record;
+  record.set_first_instance(1);
+  EXPECT_FALSE(is_about_namesake(handover.request(), record));
+  record.set_first_instance(9);
+  EXPECT_TRUE(is_about_namesake(handover.request(), record));
+}
+
 TEST_F(Uncommitted, CommitsOnlyWithBothTheSyncAndTheCheck) {
   const GuestRecord handed_over = guest_;
   EXPECT_EQ(by("a", kChecked), MoveRecord::UNKNOWN);

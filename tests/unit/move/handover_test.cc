@@ -55,6 +55,8 @@ TEST_F(Handovers, HandoverThatComesFirstWins) {
   EXPECT_EQ(ask(destination_, kDestination), RunDecision::kRun) << "asking again changes nothing";
   record_ = *end_first_sync(record_, {"b"}, 0).guest;
   record_ = *end_source_check(record_, MoveRecord::CHECKED, 0).guest;
+  EXPECT_EQ(ask(source_, kSource), RunDecision::kKeep) << "nobody has said that it runs";
+  record_ = *end_wait_for_resume(record_, 0).guest;
   EXPECT_EQ(ask(source_, kSource), RunDecision::kEnd);
 }
 

@@ -38,10 +38,10 @@ void Keeper::take_job() {
   };
   try {
     if (Connection::shared(uri_).call("asking for a domain's job", uuid_, is_unkept))
-      job_ = std::make_unique<SourceJob>(uri_, uuid_);
+      job_ = std::make_unique<SourceJob>(uri_, uuid_, SourceJob::For::kKeeping);
   } catch (const Error& error) {
     if (std::exchange(has_warned_, true)) return;
-    spdlog::warn("{}; others could resume its paused copy: uuid={}", error.what(), uuid_);
+    spdlog::warn("{}; others could change its paused copy: uuid={}", error.what(), uuid_);
   }
 }
 

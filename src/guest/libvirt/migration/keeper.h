@@ -8,9 +8,9 @@
 
 namespace gangway::guest::libvirt {
 
-// Keeps others from resuming a held domain. A move's own job does that, but ends when this daemon
-// or libvirtd restarts. The keeper then begins another job, which does nothing. Any thread may
-// call.
+// Keeps others from changing a held domain, and from resuming one that has no Latch. A move's own
+// job does that, but ends when this daemon or libvirtd restarts. The keeper then begins another
+// job, which does nothing. Any thread may call.
 class Keeper {
  public:
   Keeper(std::string uri, std::string uuid) : uri_(std::move(uri)), uuid_(std::move(uuid)) {}

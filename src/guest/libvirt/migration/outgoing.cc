@@ -221,12 +221,21 @@ std::string Outgoing::save_device_state() {
   state.set_cookie(std::move(saved.cookie));
   state.set_was_running(was_running);
   if (!state.was_running()) state.set_variables(variables::read(offered_xml_));
+  close_latch(current, was_running);
   on_saved();
   return state.SerializeAsString();
 }
 
+// Before the root is sent, so that there is no moment in which this copy could run beside another.
+void Outgoing::close_latch(const std::shared_ptr<Attempt>& saved, bool was_running) {
+  const std::lock_guard lock(mutex_);
+  if (attempt_ != saved) throw Error(Error::kFailed, "the domain's migration has been cancelled");
+  latch_.close(was_running, &saved->job());
+}
+
 void Outgoing::cancel() {
   const std::lock_guard lock(mutex_);
+  if (hold_.exists()) latch_.open(attempt_ ? &attempt_->job() : nullptr);
   if (!attempt_) return;
   const bool stays_paused = attempt_->cancel();
   if (attempt_->has_stopped_early()) starts_late_ = true;
@@ -245,7 +254,7 @@ void Outgoing::confirm(bool undefine) {
     // libvirtd has restarted.
     spdlog::warn("{}; beginning another job: uuid={}", error.what(), uuid_);
   }
-  SourceJob(uri_, uuid_).stop_domain(undefine);
+  SourceJob(uri_, uuid_, SourceJob::For::kKeeping).stop_domain(undefine);
 }
 
 }  // namespace gangway::guest::libvirt

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "guest/libvirt/hold.h"
+#include "guest/libvirt/latch.h"
 #include "guest/libvirt/migration/attempt.h"
 #include "guest/libvirt/migration/same_disks.h"
 #include "guest/libvirt/migration/throttle.h"
@@ -49,12 +50,14 @@ class Outgoing final : public Departure {
   std::shared_ptr<Attempt> begin_attempt();  // null if there is one already
   Error explain(Attempt& failed, const Error& error);
   void check_blocks();
+  void close_latch(const std::shared_ptr<Attempt>& saved, bool was_running);
 
   const std::string uri_;
   const std::string uuid_;
   const ProcessMemory& memory_;
   const Path directory_;
   const Hold hold_;
+  const Latch latch_{uri_, uuid_, memory_.process()};
   Throttle throttle_;
   SourceDisks disks_{uri_, uuid_, memory_.process()};
   std::string offered_xml_;

@@ -25,6 +25,10 @@ using Confirm = int(virDomainPtr, virTypedParameterPtr, int, const char* cookie,
 // libvirt takes a disk for shared only on the file systems that it knows, so storage.h checks that.
 constexpr unsigned kSourceFlags =
     VIR_MIGRATE_LIVE | VIR_MIGRATE_CHANGE_PROTECTION | VIR_MIGRATE_UNSAFE;
+// For an offline migration, libvirt does not ask QEMU what stands in the way. Confirm goes by its
+// own flags.
+constexpr unsigned kKeepingFlags = VIR_MIGRATE_CHANGE_PROTECTION | VIR_MIGRATE_UNSAFE |
+                                   VIR_MIGRATE_OFFLINE | VIR_MIGRATE_PERSIST_DEST;
 // Through a tunnel, QEMU reads a pipe from libvirtd. It needs no socket of its own, for which its
 // user and its AppArmor profile would need rights.
 constexpr unsigned kDestinationFlags =
@@ -123,16 +127,18 @@ bool await_close(const Pipes& pipes, const Process& qemu) {
 
 }  // namespace
 
-SourceJob::SourceJob(const std::string& uri, std::string uuid)
+SourceJob::SourceJob(const std::string& uri, std::string uuid, For purpose)
     : connection_(uri),
       uuid_(std::move(uuid)),
-      begun_(connection_.call("beginning its migration", uuid_, [uuid = uuid_](virConnectPtr to) {
-        DomainHandle domain = get_domain(to, uuid);
-        CookieOut cookie;
-        std::string xml = take(phase<Begin>("virDomainMigrateBegin3Params")(
-            domain.get(), nullptr, 0, &cookie.data, &cookie.size, kSourceFlags));
-        return Begun{share(domain.release(), virDomainFree), std::move(xml), cookie.text()};
-      })) {}
+      begun_(connection_.call(
+          "beginning its migration", uuid_, [uuid = uuid_, purpose](virConnectPtr to) {
+            DomainHandle domain = get_domain(to, uuid);
+            CookieOut cookie;
+            std::string xml = take(phase<Begin>("virDomainMigrateBegin3Params")(
+                domain.get(), nullptr, 0, &cookie.data, &cookie.size,
+                purpose == For::kKeeping ? kKeepingFlags : kSourceFlags));
+            return Begun{share(domain.release(), virDomainFree), std::move(xml), cookie.text()};
+          })) {}
 
 std::string SourceJob::perform(const std::string& socket_path, std::string prepared_cookie) {
   return connection_.call(
@@ -153,6 +159,11 @@ std::string SourceJob::perform(const std::string& socket_path, std::string prepa
 auto SourceJob::call(std::string_view doing, auto work) {
   return connection_.call(
       doing, uuid_, [domain = begun_.domain, work](virConnectPtr) { return work(domain.get()); });
+}
+
+std::string SourceJob::with_domain(std::string_view doing,
+                                   const std::function<std::string(virDomainPtr)>& work) {
+  return call(doing, work);
 }
 
 bool SourceJob::is_running() {

@@ -17,7 +17,10 @@ namespace gangway::guest::libvirt {
 // domain. It has a connection of its own, and libvirt drops the job if that closes.
 class SourceJob {
  public:
-  SourceJob(const std::string& uri, std::string uuid);  // Begin
+  // libvirt begins no real migration of a domain whose Latch is closed. A job that is only to keep
+  // others out, or to stop the domain, can always begin. It has no use for perform().
+  enum class For { kMigrating, kKeeping };
+  SourceJob(const std::string& uri, std::string uuid, For purpose = For::kMigrating);  // Begin
 
   const std::string& xml() const { return begun_.xml; }
   const std::string& cookie() const { return begun_.cookie; }
@@ -33,6 +36,10 @@ class SourceJob {
   void resume();                                         // only after the end of the job
   void abort();                                          // makes perform() fail
   bool has_suspended() const { return has_suspended_; }  // a guest that was running
+
+  // Any other call about the domain, on this job's connection. `work` is as in Connection::call().
+  std::string with_domain(std::string_view doing,
+                          const std::function<std::string(virDomainPtr)>& work);
 
   // Each ends the job, by Confirm. The first resumes the domain if it was running. The second stops
   // it as one that has migrated, so libvirt leaves the owners and labels of its shared disks alone.

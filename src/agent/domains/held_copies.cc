@@ -1,0 +1,80 @@
+// How the DomainReconciler takes over the two copies of a move that an earlier daemon has left.
+#include <spdlog/spdlog.h>
+
+#include "agent/domains/reconciler.h"
+#include "move/verification.h"
+
+namespace gangway::agent {
+
+using guest::DomainHost;
+using Stage = move::ArrivalNote::Stage;
+
+// A source's copy is lost to this daemon if run_dir has been emptied. It would then stay paused for
+// ever, whether it is the guest or a spare copy.
+Task<> DomainReconciler::find_held_instance(const proto::GuestRecord& record) {
+  const proto::LibvirtDomain& domain = record.definition().libvirt();
+  const proto::DomainNote* note = notes_.find(domain.uuid());
+  if (note == nullptr || note->instance() == 0 || note->boot_id() != self_.boot_id ||
+      note->guest() != record.definition().name() || guests_.domain(domain.uuid())) {
+    co_return;
+  }
+  const InstanceId instance{note->instance()};
+  if (!co_await libvirt_.peek([&](DomainHost& host) { return host.is_held(domain); })) co_return;
+  spdlog::warn("found the paused copy of a move, which run_dir no longer had: guest={}",
+               record.definition().name());
+  co_await guests_.create(record.definition(), instance, guest::Start::kFound);
+}
+
+// For a domain whose arrival the ledger awaits. If it has never run and cannot, this ends it and
+// returns why, which may be an empty text. Otherwise `arrival` says what else is known.
+Task<std::optional<std::string>> DomainReconciler::end_if_never_ran(
+    const proto::GuestRecord& record, std::shared_ptr<guest::LocalGuest> own,
+    move::ArrivalNote& arrival) {
+  const std::string& uuid = record.definition().libvirt().uuid();
+  const auto may_have_run = [&] { return notes_.was_resumable(uuid, record.instance()); };
+  if (!own) {
+    if (arrival.stage() == Stage::kNeverRan && may_have_run()) {
+      // The hook may yet say otherwise. It has had its turn once libvirt has seen the domain end.
+      const auto listed = co_await libvirt_.run([](DomainHost& host) { return host.list(); });
+      const auto is_it = [&](const auto& domain) { return domain.uuid == uuid && domain.active; };
+      const auto found = co_await libvirt_.run([&](DomainHost& host) {
+        return std::ranges::any_of(listed, is_it) ? host.describe(uuid) : std::nullopt;
+      });
+      if (found && found->in_transit)
+        throw Error(Error::kUnknown, "libvirt has not yet seen its QEMU end");
+      if (may_have_run()) arrival.write(Stage::kMayHaveRun);
+    }
+    if (arrival.stage() != Stage::kNeverRan && arrival.stage() != Stage::kRefused)
+      co_return std::nullopt;
+    co_return "";
+  }
+  if (!arrival.stage() || arrival.stage() == Stage::kStarted) co_return std::nullopt;
+
+  guest::Vmm& vmm = own->vmm();
+  std::string refusal;
+  // libvirt ends a domain that is still arriving when its daemon has gone.
+  if (arrival.stage() == Stage::kNeverRan &&
+      co_await blocking().run([&] { return vmm.is_arriving(); })) {
+    // Finish may have ended meanwhile, and others may have had their chance.
+    co_await guests_.destroy(own);
+    co_return co_await end_if_never_ran(record, nullptr, arrival);
+  }
+  const auto resume = [&] {
+    arrival.write(Stage::kMayHaveRun);
+    refusal = vmm.resume_arrival();
+    return !refusal.empty() && vmm.is_alive() && vmm.forbid_resume();
+  };
+  if (!co_await blocking().run(resume, Priority::kUrgent)) co_return std::nullopt;
+  // Others may have run it and suspended it again, while no daemon was here. Its memory tells.
+  if (record.uncommitted().device_state_digest().size() != sizeof(page::Digest) ||
+      !co_await move::matches_root(*own, record.uncommitted())) {
+    throw Error(Error::kFailed, "{}; it may have run here, so its source's copy is of no use",
+                refusal);
+  }
+  spdlog::warn("it goes back to its source: {}: guest={}", refusal, own->name());
+  arrival.write(Stage::kRefused);
+  co_await guests_.destroy(own);
+  co_return refusal;
+}
+
+}  // namespace gangway::agent

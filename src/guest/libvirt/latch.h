@@ -1,0 +1,43 @@
+// Makes QEMU itself refuse to resume a paused guest.
+//
+// A job of libvirt's keeps others from resuming a domain, but ends when this daemon or libvirtd
+// does. QEMU refuses to resume while it dumps the guest's memory. So the latch is a dump of one
+// byte, into a full pipe of which QEMU has both ends. That needs no other process and no file, and
+// QEMU goes on answering libvirt. Reading the pipe opens the latch.
+//
+// Any thread may call. Every call blocks for a bounded time, and throws Error.
+#pragma once
+
+#include "guest/libvirt/migration/phases.h"
+#include "guest/process/process.h"
+
+namespace gangway::guest::libvirt {
+
+class Latch {
+ public:
+  Latch(std::string uri, std::string uuid, Process qemu)
+      : uri_(std::move(uri)), uuid_(std::move(uuid)), qemu_(std::move(qemu)) {}
+
+  // For a paused domain. Returns false, with a warning, if libvirt or QEMU will not have it, as
+  // under a security policy. If it throws, the latch may close later, unless open() is called.
+  // With a job it uses that job's connection, on which no other domain can hold it up.
+  bool close(bool was_running, SourceJob* job = nullptr) const;
+  // It is safe to repeat. Without the domain's job it begins one, so the domain must have none.
+  void open(SourceJob* job = nullptr) const;
+
+  // If any daemon has begun to close it, and none has opened it since: what close() was told. So a
+  // hold is known even if run_dir has been lost. It asks no libvirtd.
+  struct Closed {
+    bool was_running;
+  };
+  static std::optional<Closed> find(const Process& qemu);
+
+ private:
+  std::string ask(SourceJob* job, std::string json, std::shared_ptr<File> passed = nullptr) const;
+
+  const std::string uri_;
+  const std::string uuid_;
+  const Process qemu_;
+};
+
+}  // namespace gangway::guest::libvirt

@@ -1,0 +1,256 @@
+"""The two copies of a move, while a daemon is down between the root and the commit."""
+
+import contextlib
+import os
+import shutil
+import signal
+import subprocess
+import threading
+import time
+from pathlib import Path
+
+import libvirt
+import pytest
+from domains import Fleet, disk
+from gangway_lab import processes
+from gangway_lab.breakpoints import Breakpoints
+from harness import needs_root, scenario, vms, wait_for
+from test_commands import ask
+from test_domain_arrivals import SOURCE, boots, drain_held, keep_writers_out, moves, start
+from virt import Copy, Hosts, has_loaded, qemu_processes
+
+pytestmark = [needs_root, pytest.mark.long]
+
+RUNNING = Copy("running", True, False)
+
+
+def resumes_on(lab, name, host):
+    return sum(line["event"] == "resume" and line["host"] == host for line in lab.log(name))
+
+
+def try_to_resume(fleet, host, name):
+    """Returns libvirt's error, or None."""
+    try:
+        libvirt.open(fleet.uris[host]).lookupByName(name).resume()
+    except libvirt.libvirtError as error:
+        return str(error)
+
+
+def empty_run_dir(lab, host):
+    for entry in lab.layout.host(host).run_dir.iterdir():
+        shutil.rmtree(entry) if entry.is_dir() else entry.unlink()
+
+
+def with_disk(lab, fleet, name):
+    lab.layout.guests.mkdir(exist_ok=True)
+    volume = lab.layout.guests / "volume"
+    volume.write_bytes(bytes(1 << 20))
+    start(lab, fleet, name, devices=disk(volume))
+    return volume
+
+
+@contextlib.contextmanager
+def root_arrived(lab, name, in_pause=lambda destination: None):
+    """Yields as drain_held(), while the destination's QEMU is stopped before it has loaded."""
+    with drain_held(lab, name, "paused") as (drain, qemu, destination):
+        processes.send([qemu], signal.SIGSTOP)
+        in_pause(destination)
+    wait_for(lambda: list(lab.layout.host(destination).run_dir.glob("*/hold")))
+    yield drain, qemu, destination
+    processes.send([qemu], signal.SIGCONT)
+
+
+@contextlib.contextmanager
+def emulated_guest_paused(lab, name):
+    """Yields the drain."""
+    breakpoints = Breakpoints(lab.layout)
+    breakpoints.set(name, "paused", None)
+    try:
+        drain = lab.start_drain("r01")
+        wait_for(lambda: breakpoints.caught_on(name, "paused"))
+        yield drain
+    finally:
+        breakpoints.release(name, "paused", None)
+
+
+def kill_daemon_after_finish(lab, fleet, name, in_pause=lambda destination: None):
+    """The daemon next writes its note of the arrival, and a FIFO in the draft's place stops it."""
+    with root_arrived(lab, name, in_pause) as (drain, qemu, destination):
+        draft = lab.layout.host(destination).run_dir / f"{name}.arrival.new"
+        os.mkfifo(draft)
+    finished = [libvirt.VIR_DOMAIN_PAUSED, libvirt.VIR_DOMAIN_PAUSED_USER]
+    wait_for(lambda: has_loaded(qemu) and fleet.domain(destination, name).state() == finished)
+
+    def has_no_job():
+        with contextlib.suppress(libvirt.libvirtError):
+            return fleet.domain(destination, name).jobInfo()[0] == libvirt.VIR_DOMAIN_JOB_NONE
+
+    wait_for(has_no_job)
+    lab.command("strike", "kill", destination)
+    draft.unlink()
+    return drain, qemu, destination
+
+
+def test_the_sources_copy_cannot_be_resumed_whatever_is_down(lab):
+    fleet = Fleet(lab)
+    start(lab, fleet, "web")
+    with drain_held(lab, "web", "resumed") as (drain, qemu, destination):
+        (mirror,) = {"r02-h01", "r02-h02"} - {destination}
+        lab.command("strike", "kill", mirror)  # so the move cannot commit
+    before = resumes_on(lab, "web", SOURCE)
+    lab.command("strike", "kill", SOURCE)
+    assert try_to_resume(fleet, SOURCE, "web")
+    lab.command("strike", "kill-libvirtd", SOURCE)
+    lab.command("undo", "kill-libvirtd", SOURCE)
+    wait_for(lambda: Hosts(lab).copies("web")[SOURCE].state != "unknown")
+    assert try_to_resume(fleet, SOURCE, "web")
+    assert resumes_on(lab, "web", SOURCE) == before
+
+    # The next daemon knows nothing of that copy, and is raced until it has ended it.
+    empty_run_dir(lab, SOURCE)
+    has_ended = threading.Event()
+
+    def insist():
+        while not has_ended.wait(0.01):
+            try_to_resume(fleet, SOURCE, "web")
+
+    racer = threading.Thread(target=insist)
+    racer.start()
+    try:
+        lab.command("undo", "kill")
+        assert drain.wait(300) == 0
+    finally:
+        has_ended.set()
+        racer.join()
+    wait_for(lambda: list(qemu_processes(lab, "web")) == [qemu])
+    assert resumes_on(lab, "web", SOURCE) == before
+    assert Hosts(lab).copies("web") == {destination: RUNNING}
+
+
+def test_the_sources_copy_runs_on_after_an_abort_though_run_dir_was_emptied(lab):
+    fleet = Fleet(lab)
+    start(lab, fleet, "web")
+    with root_arrived(lab, "web") as (drain, qemu, _):
+        before = resumes_on(lab, "web", SOURCE)
+        lab.command("strike", "kill", SOURCE)
+        processes.kill([qemu])
+    empty_run_dir(lab, SOURCE)
+    lab.command("undo", "kill")
+    wait_for(lambda: resumes_on(lab, "web", SOURCE) > before)
+    assert drain.wait(300) == 0
+    assert boots(lab, "web") == 1
+    assert list(fleet.copies("web").values()) == [RUNNING]
+
+
+def test_a_domain_that_others_ran_does_not_go_back_though_libvirtd_missed_its_end(lab):
+    fleet = Fleet(lab)
+    start(lab, fleet, "web")
+    drain, qemu, destination = kill_daemon_after_finish(lab, fleet, "web")
+    before = resumes_on(lab, "web", SOURCE)
+    fleet.domain(destination, "web").resume()
+    lab.command("strike", "kill-libvirtd", destination)
+    processes.kill([qemu])
+    tries = fleet.log(destination).count("will try again")
+    lab.command("undo", "kill", destination)
+    has_gone_back = lambda: resumes_on(lab, "web", SOURCE) > before
+    wait_for(lambda: has_gone_back() or fleet.log(destination).count("will try again") > tries)
+    assert not has_gone_back()
+    lab.command("undo", "kill-libvirtd")
+    drain.wait(300)
+    wait_for(lambda: list(fleet.copies("web").values()) == [RUNNING])
+    assert boots(lab, "web") == 2
+
+
+def test_a_domain_that_a_restarted_daemon_cannot_resume_goes_back(lab):
+    fleet = Fleet(lab)
+    with open(with_disk(lab, fleet, "db")) as holder:
+        lock = lambda _: keep_writers_out(holder)
+        drain, _, destination = kill_daemon_after_finish(lab, fleet, "db", lock)
+        lab.command("undo", "kill")
+        wait_for(lambda: "it goes back to its source" in fleet.log(destination))
+    assert drain.wait(300) == 0
+    assert boots(lab, "db") == 1
+    assert list(fleet.copies("db").values()) == [RUNNING]
+
+
+def test_a_refused_domain_goes_back_though_its_daemon_dies_as_it_is_ended(lab):
+    fleet = Fleet(lab)
+    gate = lab.folder / "gate"
+    with open(with_disk(lab, fleet, "db")) as holder:
+        with drain_held(lab, "db", "paused") as (drain, _, destination):
+            keep_writers_out(holder)
+            gate.touch()
+            hook = lab.layout.host(destination).libvirt / "etc/hooks/qemu.d/wait"
+            hook.write_text(
+                f'#!/bin/sh\n[ "$2" = stopped -a -e {gate} ] || exit 0\n'
+                f"echo here > {gate}; while [ -e {gate} ]; do sleep 0.1; done\n"
+            )
+            hook.chmod(0o755)
+        wait_for(gate.read_text)
+        lab.command("strike", "kill", destination)
+        gate.unlink()
+    lab.command("undo", "kill")
+    assert drain.wait(300) == 0
+    assert boots(lab, "db") == 1
+    assert list(fleet.copies("db").values()) == [RUNNING]
+
+
+def test_an_emulated_guests_pause_is_reported_whole_though_its_destination_dies_in_it(lab):
+    lab.up(scenario(vms(count=1), hosts=(1, 3)))
+    with emulated_guest_paused(lab, "web-0001") as drain:
+        destination = lab.vms()["web-0001"]["destination"]
+        note = lab.layout.host(destination).run_dir / "web-0001.arrival"
+        arriving = [
+            pid
+            for pid in processes.descendants(int(lab.layout.reaper_pid.read_text()))
+            if "gangway-guest" in str(processes.arguments(pid)[:1])
+            and pid != lab.log("web-0001")[0]["pid"]
+        ]
+        processes.send(arriving, signal.SIGSTOP)
+    wait_for(note.exists)  # the root has arrived
+    began = time.monotonic()
+    draft = Path(f"{note}.new")
+    os.mkfifo(draft)  # which stops the daemon just before the resume
+    processes.send(arriving, signal.SIGCONT)
+    wait_for(lambda: lab.vms()["web-0001"]["host"] == destination)
+    lab.command("strike", "kill", destination)
+    draft.unlink()
+    wait_for(lambda: "to report that it runs there" in str(ask(lab, "drains", "list")))
+    assert drain.poll() is None and lab.log("web-0001")[-1]["event"] == "pause"
+    at_least = time.monotonic() - began
+    lab.command("undo", "kill")
+    assert drain.wait(300) == 0
+    (move,) = moves(lab)
+    assert int(move["stats"]["pause_us"]) / 1e6 >= at_least
+
+
+def test_a_reinstall_in_a_move_does_not_end_a_guest_whose_name_is_then_taken(lab):
+    lab.up(scenario(vms(count=1, memory="4MiB"), hosts=(1, 2)))
+    process = Path(f"/proc/{wait_for(lambda: lab.log('web-0001'))[0]['pid']}/exe")
+    others = ["r02-h01", "r02-h02"]
+    with emulated_guest_paused(lab, "web-0001") as drain:
+        drain.kill()
+        lab.command("strike", "kill", SOURCE)
+    for host in others:
+        lab.command("strike", "wipe", host)
+    for entry in Path(lab.hosts()[SOURCE]["data_dir"]).iterdir():
+        shutil.rmtree(entry) if entry.is_dir() else entry.unlink()
+    for name in ("control-1", "control-2", "control-3"):
+        lab.command("strike", "power-loss", name)
+        shutil.rmtree(Path(lab.hosts()[name]["data_dir"], "store"))
+    lab.command("undo", "power-loss")
+    lab.command("undo", "wipe")
+
+    def hosts():
+        with contextlib.suppress(AssertionError, ValueError, subprocess.CalledProcessError):
+            return [host for host in ask(lab, "status")["hosts"] if host["live"]]
+        return []
+
+    wait_for(lambda: len(hosts()) == 2)
+    file = lab.layout.definitions
+    file.write_text(file.read_text().replace("r01", "r02"))
+    lab.gangway("vm", "create", file)
+    lab.command("undo")
+    log = lab.layout.host(SOURCE).log
+    wait_for(lambda: not process.exists() or "another guest of this name" in log.read_text())
+    assert process.exists()

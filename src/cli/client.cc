@@ -5,6 +5,7 @@
 #include "net/config.h"
 #include "net/https.h"
 
+#include <netinet/tcp.h>
 #include <boost/asio/redirect_error.hpp>
 #include <boost/beast/http.hpp>
 
@@ -16,6 +17,8 @@ using asio::use_awaitable;
 
 constexpr Duration kQuietDelay = 3s;  // an election takes less, and is not worth a message
 constexpr Duration kLongReply = 1min;
+constexpr Duration kKeepAlive = 3s;
+constexpr Duration kDeadAfter = 20s;
 
 // Why one control host gave no answer.
 struct Miss {
@@ -26,6 +29,18 @@ struct Miss {
 Miss miss_for(const boost::system::error_code& code) {
   if (code.category() != asio::error::get_ssl_category()) return {code.message()};
   return {fmt::format("TLS failed: {}; check the [tls] files", code.message()), true};
+}
+
+// A host that loses power does not hang up, and some replies may rightly take many minutes. So its
+// kernel is asked whether the connection still exists.
+void notice_a_dead_host(int socket) {
+  const auto set = [socket](int level, int option, int value) {
+    setsockopt(socket, level, option, &value, sizeof value);
+  };
+  set(SOL_SOCKET, SO_KEEPALIVE, 1);
+  set(IPPROTO_TCP, TCP_KEEPIDLE, kKeepAlive / 1s);
+  set(IPPROTO_TCP, TCP_KEEPINTVL, kKeepAlive / 1s);
+  set(IPPROTO_TCP, TCP_USER_TIMEOUT, kDeadAfter / 1ms);
 }
 
 }  // namespace
@@ -122,6 +137,7 @@ Task<> Client::connect(Duration timeout) {
   if (peer.role != net::Identity::Role::kControl) {
     throw Error(Error::kDenied, "{} is {}, which is not a control host", address, peer.name);
   }
+  notice_a_dead_host(stream_->tls.next_layer().socket().native_handle());
 }
 
 Task<> Client::ask(Exchange& exchange) {

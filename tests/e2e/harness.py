@@ -116,6 +116,19 @@ class Lab:
     def gangway(self, *arguments, status=0):
         return execute("gangway", "--config", self.layout.client_config, *arguments, status=status)
 
+    def without_relays(self, first=0):
+        """The start of a command line for `gangway` in the lab's core, which asks that control host
+        first. A relay would hide from it that a control host has lost power."""
+        described = json.loads(self.layout.description.read_text())
+        hosts, port = described["control_hosts"], described["ports"]["api"]
+        api = [f"{host['address']}:{port}" for host in hosts[first:] + hosts[:first]]
+        rest = self.layout.client_config.read_text().partition("\n")[2]
+        (config := self.folder / f"direct-{first}.toml").write_text(
+            f"api = {json.dumps(api)}\n{rest}"
+        )
+        core = hosts[0]["netns"].replace(hosts[0]["name"], "core")
+        return ["ip", "netns", "exec", core, BIN / "gangway", "--config", config]
+
     def start_drain(self, *arguments, max_pause="60s"):
         report = self.layout.drain_reports / f"{len(self._drains)}.json"
         command = [BIN / "gangway", "--config", self.layout.client_config, "drain", *arguments]

@@ -172,3 +172,36 @@ def test_a_trial_passes_on_a_host_that_has_been_switched_off_and_on(lab):
     lab.command("undo")
     wait_for(lambda: is_live() and fleet.copies("any") == {})  # its libvirt answers too
     assert doctor(lab, "--trial", "r01-h01", "r02-h01")["passed"]
+
+
+@needs_root
+@pytest.mark.long
+def test_a_trials_domain_is_not_said_to_be_kept_after_a_loss_of_power(lab):
+    fleet = Fleet(lab)
+    with incoming_qemus_held(lab) as is_held:
+        trial, _ = start_trial(lab)
+        try:
+            wait_for(is_held)
+            fleet.cut_power("r01-h01")
+            trial.wait(120)
+            wait_for(lambda: not lab.vms())
+        finally:
+            trial.kill()
+    notes = lab.layout.host("r01-h01").libvirt / "etc/gangway"
+    lab.command("undo")
+    wait_for(lambda: not list(notes.glob("????????-*-????????????")))
+    assert "start it with virsh" not in fleet.log("r01-h01")  # nothing is left to start
+
+
+@needs_root
+@pytest.mark.long
+def test_the_command_notices_that_its_coordinator_has_lost_power(lab):
+    Fleet(lab)
+    with incoming_qemus_held(lab) as is_held:
+        trial = subprocess.Popen([*lab.without_relays(), "doctor", "--trial"])
+        wait_for(is_held)
+        lab.command("strike", "power-loss", "coordinator")
+    try:
+        trial.wait(120)
+    finally:
+        trial.kill()

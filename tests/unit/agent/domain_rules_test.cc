@@ -55,6 +55,8 @@ TEST(DomainInstances, OneThatHasLostItsNoteIsNotDestroyed) {
   EXPECT_EQ(fate({}, kAnotherLife, nullptr), InstanceFate::kForget);
   EXPECT_EQ(fate({}, kMovedAway, "instance: 0"), InstanceFate::kForget);
   EXPECT_EQ(fate({.held = true}, kAnotherLife, nullptr), InstanceFate::kUnmanaged);
+  EXPECT_EQ(fate({.held = true}, kMovedAway, nullptr), InstanceFate::kUnmanaged);
+  EXPECT_EQ(fate({}, kMovedAway, "instance: 7"), InstanceFate::kForget);
 }
 
 TEST(DomainInstances, AreEndedOnlyIfGangwayHasPutTheGuestElsewhere) {

@@ -159,6 +159,44 @@ With the mended rule, and with the scripts that were open at that commit or were
 | not exercised | 13 | A13 C10 E14 G2 G4 G5 H7 H9 I1 I3 I4 I5 I6 |
 | held | 69 | A1 A2 A3 A4 A6 A7 A8 A9 A11 A12 B2 B3 B5 C1 C2 C3 C5 C6 C7 C8 C11 D1 D2 D3 D4 D5 D6 E1 E2 E3 E4 E5 E6 E7 E8 E9 E10 E12 E13 E15 E16 F1 F2 F3 F5 F6 F7 F8 F9 F10 F11 F12 G1 G3 H6 H8 H10 J1 J2 J3 J4 J5 J6 J7 J8 J9 J10 J11 J12 |
 
+## The third check, of commit `a78ffbf`
+
+A third independent checker ran `tests/checker/promises run 6203 --jobs 3`, at loads of up to 120. It took 16 minutes, and all ten runs ended.
+It then added three runs, for the promises that had no rule and for five known issues: `intruders` (seeds 6204 and 6205, each with a part of its rounds), `sites` and `known-domains` (6204).
+In all: 66213 requests, 128 drains, 280 faults, 954 commits. Two first drafts of `intruders` ended early on mistakes of their own, and are not counted.
+The new rules object to every lie that was written for them.
+
+| round | what happened | promises |
+|---|---|---|
+| `doctor_and_trials` | **New:** the command hung when the coordinator lost power ([the bug](bugs/command-waits-for-a-coordinator-that-has-lost-power.md)) | F12 |
+| `doctor_and_trials` | **New:** an event said that a domain which no longer existed was kept ([the bug](bugs/transient-domain-is-said-to-be-kept.md)) | F8, B1 |
+| `create_on_a_dead_host` | Known: `vm create` refused a host that was off | F4, B1 |
+| `suspend_in_the_pause` | Known: `virsh suspend` succeeded, and the domain ran on | H1, H2 |
+| `replace_a_disk_in_the_pause` | Known: the guest got the file that had replaced its disk | B4 |
+| `edit_behind_a_dead_daemon` | Known: a domain was booted elsewhere without the disk that it had just been given, and its own host kept the newer definition | H3, B4, B1 |
+| `resume_the_held_copy` | Known: a domain ran twice for 3.7 s | A5, H4, B1 |
+| `remove_the_guard` | Known: a domain ran twice, and both copies ran on | A5, H4, H1, H3, B4, B1 |
+| `restart_libvirt_in_a_move` | **The rule was wrong.** A domain had a second, stopped definition. Its owner's `virsh migrate --undefinesource` had left it, because libvirtd was killed in that command | H3, B4 |
+| `revoke_and_rotate` | **The round was wrong.** It revoked the control hosts' old certificates before they had loaded the new ones, so for under a second `gangway` rightly refused them all | F3 |
+
+That rule now excuses only such a definition, and only while Gangway has not moved the domain from or to that host. That round now waits for the daemons.
+The excuse of rule 11 is narrower: the host that lost power must be the one that the event blames, and must have lost it before the event.
+
+| verdict | count | promises |
+|---|---|---|
+| broken | 10 | A5 B1 B4 F4 F8 F12 H1 H2 H3 H4 |
+| broken (script) | 5 | A10 C4 E11 H5 I2 |
+| not exercised | 1 | A13, which needs 10 TB |
+| held | 80 | all others, F3 among them |
+
+Twelve promises were exercised for the first time, some only in part:
+
+- **E14:** the most in any second was 0.20 cores under `--cpu 0.25`. The default's average was not measured.
+- **G5:** the coordinator was replaced after 12.0 s. A slow leader of etcd was seen to have handed over after 3.2 s, where about 2 s are promised. The rule allows 3 s more, for the load.
+- **G2, G4, I3, I4:** no store of another cluster, no unreadable record but a guest's, no XML that libvirt itself would refuse, and no search for keys.
+
+No round has a hostile host (I2), a control host in a rack, a full rack under a thin cap (A10), or a probe that is wrong for one host. Only scripts show those.
+
 ## The reviews' own scripts, after the fixes
 
 All 167 scripts that need no whole machines were run once at 5f7d5ad, as the reviews wrote them. 158 no longer showed their defect.

@@ -12,9 +12,9 @@ def hold(record, guest, seconds):
     record.holds.append([guest, 2, 2 + seconds])
 
 
-def reboot_before_the_first_start(record, fault, host="r1-h1"):
+def reboot_before_the_first_start(record, fault, host="r1-h1", struck="r1-h2", at=0.1):
     record.calls[0].arguments = [f"checker/{GUEST}.toml"]
-    record.faults.append(Fault(fault, ["r1-h2"], 0.1, 3))
+    record.faults.append(Fault(fault, [struck], at, 3))
     change(last(record, "events").reply[0], unix_ms=44_000)
     event = dict(subject=GUEST, kind="rebooted", drain="", actor="", unix_ms=900)
     last(record, "events").reply.insert(0, dict(event, text=f"on {host}, because r1-h2 is off"))
@@ -39,6 +39,16 @@ CASES = {
     "another guest was held": (8, True, lambda r: hold(r, "other", 6)),
     "first host lost": (11, False, lambda r: reboot_before_the_first_start(r, "power-loss")),
     "first host not lost": (11, True, lambda r: reboot_before_the_first_start(r, "kill")),
+    "another host than the one blamed was lost": (
+        11,
+        True,
+        lambda r: reboot_before_the_first_start(r, "power-loss", struck="r2-h2"),
+    ),
+    "first host lost only after the event": (
+        11,
+        True,
+        lambda r: reboot_before_the_first_start(r, "power-loss", at=0.99),
+    ),
     "first start elsewhere": (
         11,
         True,

@@ -11,10 +11,6 @@ import ssl
 import subprocess
 import threading
 import time
-import tomllib
-
-from harness import BIN
-
 
 now = time.monotonic
 CONTROL = ["control-1", "control-2", "control-3"]
@@ -57,6 +53,7 @@ class Client:
             racks={n: h["rack"] for n, h in self.hosts.items() if h["rack"]},
             members={},
             mishaps=[],
+            sights=[],
         )
         self.tls = ssl.create_default_context(cafile=lab.layout.certificates / "ca.pem")
         self.tls.load_cert_chain(
@@ -66,12 +63,7 @@ class Client:
             os.open(f"/run/netns/{self.hosts[c]['netns']}", os.O_RDONLY) for c in CONTROL
         ]
         self.home = os.open("/proc/thread-self/ns/net", os.O_RDONLY)
-        text = lab.layout.client_config.read_text()
-        api = tomllib.loads(text)["api"]
-        for n in range(3):
-            (lab.folder / f"client-{n}.toml").write_text(
-                f"api = {json.dumps(api[n:] + api[:n])}\n" + text.partition("\n")[2]
-            )
+        self.commands = [lab.without_relays(n) for n in range(3)]
         self.threads, self.daemons, self.frozen = [], [], []
 
     # ---- Asking
@@ -91,6 +83,10 @@ class Client:
         self.r["calls"].append(call)
         return call
 
+    def saw(self, kind, **facts):
+        """What is no call of an ordinary client: a stranger's, or a look at a disk or a process."""
+        self.r["sights"].append(dict(kind=kind, at=now(), **facts))
+
     def socket_on(self, n):
         """On the control host's own machine, so that one which is cut off is asked too."""
         assert libc.setns(self.spaces[n], 0) == 0
@@ -99,18 +95,18 @@ class Client:
         finally:
             assert libc.setns(self.home, 0) == 0
 
-    def send(self, n, route, body, patience):
+    def send(self, n, route, body, patience, tls=None, port=7443, **headers):
         plain = self.socket_on(n)
         address = self.hosts[CONTROL[n]]["address"]
         connection = http.client.HTTPConnection(address, 7443)
         try:
             plain.settimeout(patience)
-            plain.connect((address, 7443))
-            connection.sock = self.tls.wrap_socket(plain, server_hostname=address)
+            plain.connect((address, port))
+            connection.sock = (tls or self.tls).wrap_socket(plain, server_hostname=address)
             connection.request(
                 *route.split(),
                 None if body is None else json.dumps(body),
-                {"Content-Type": "application/json"},
+                {"Content-Type": "application/json"} | headers,
             )
             answer = connection.getresponse()
             data = answer.read()
@@ -142,15 +138,7 @@ class Client:
             time.sleep(0.05)
 
     def cli(self, op, *words, patience=300, read=None, **args):
-        line = [
-            BIN / "gangway",
-            "--config",
-            self.lab.folder / f"client-{random.randrange(3)}.toml",
-            "--timeout",
-            "200s",
-            *map(str, words),
-            "--json",
-        ]
+        line = [*random.choice(self.commands), "--timeout", "200s", *map(str, words), "--json"]
         begin = now()
         try:
             done = subprocess.run(
@@ -194,14 +182,14 @@ class Client:
             on=on,
         )
 
-    def begin_drain(self, places, mbps=CAP, to=()):
+    def begin_drain(self, places, mbps=CAP, to=(), **more):
         self.drained |= set(places)
         body = {
             "places": places,
             "to": list(to),
             "cap_bits_per_second": mbps * 10**6,
             "max_pause_us": 5 * 10**6,
-        }
+        } | more
         call = self.insist(
             "drain",
             "POST /v1/drains",

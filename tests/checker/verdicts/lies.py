@@ -160,6 +160,44 @@ def a_domain_runs_on_two_hosts(r):
     r["doubles"].append([r["end"], "dom-1", ["r01-h01", "r02-h01"]])
 
 
+def sight(r, kind, **facts):
+    return next(s for s in r["sights"] if s["kind"] == kind and facts.items() <= s.items())
+
+
+def misreport(promise, kind, which, **facts):
+    def change(r):
+        sight(r, kind, **which).update(facts)
+
+    change.__name__ = f"{kind} with {facts}"
+    lie(promise)(change)
+
+
+misreport("I1", "stranger", dict(who="viewer", status=403), status=200)
+misreport("I1", "stranger", dict(who="nobody"), status=403)
+misreport("I1", "handshake", dict(who="TLS 1.2"), greeted=True)
+misreport("I3", "must-stay", {}, strayed=["writer"])
+misreport("I4", "disks", {}, found=["a log"])
+misreport("I5", "revoked", {}, viewer=[200])
+misreport("I5", "revoked", {}, since=0)
+misreport("I6", "hostile-guests", {}, left=["web-0001"])
+misreport("E14", "cpu", {}, cores=0.1)
+misreport("G2", "wrong-store", {}, after=[])
+misreport("G4", "unreadable", {}, key="another")
+misreport("G5", "cut-coordinator", {}, since=0)
+misreport("G5", "slow-leader", {}, since=0)
+misreport("C10", "late-write", {}, at=0)
+misreport("H5", "must-stay", {}, named=[])
+misreport("H7", "hooks", {}, runs=[])
+misreport("H9", "checkup", dict(status=0), safe=False)
+misreport("H9", "trials", {}, left=["gangway-trial-1"])
+
+
+@lie("H7")
+def the_second_hook_ends_late(r):
+    for run in sight(r, "hooks")["runs"]:
+        run[1] += 60 * (run[0] == "after")
+
+
 def main(record):
     text, before = json.dumps(record), set(rules.check(Story(record)))
     missed = 0

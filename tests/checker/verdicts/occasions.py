@@ -35,6 +35,7 @@ NEEDS = {
     "C7": "failed-guests; not a lack of room",
     "C8": "campaign-undone",
     "C9": "slow_drain_and_power_loss restores",
+    "C10": "saw-late-write",
     "C11": "campaign-full-reads",
     "D1": "restores lost-disks",
     "D2": "export",
@@ -55,6 +56,7 @@ NEEDS = {
     "E11": "report",
     "E12": "group commits",
     "E13": "status; only the memory",
+    "E14": "saw-cpu; not the default's average",
     "E15": "hung-disk; not the naming",
     "E16": "campaign-commits",
     "F1": "group rack-cap cordon faults",
@@ -70,14 +72,25 @@ NEEDS = {
     "F11": "status faults",
     "F12": "faults",
     "G1": "store_disks",
+    "G2": "saw-wrong-store; not another cluster's",
     "G3": "no-majority",
+    "G4": "saw-unreadable; only a guest's record",
+    "G5": "saw-cut-coordinator saw-slow-leader; with 3 s of slack",
     "H1": "virsh-destroy virsh-migrate",
     "H2": "virsh-suspend domain-commits",
     "H3": "virsh-desc domain-commits",
     "H4": "domain-restarts",
+    "H5": "saw-must-stay; not what a destination lacks",
     "H6": "domains-on-drained-hosts; not the list of inactive ones",
+    "H7": "saw-hooks saw-veto",
     "H8": "virsh-label",
+    "H9": "saw-checkup saw-trials",
     "H10": "campaign-faults; only that no guest is left held",
+    "I1": "saw-stranger saw-handshake",
+    "I3": "saw-must-stay; only XML that the source's libvirt runs",
+    "I4": "saw-disks; not fingerprints or keys",
+    "I5": "saw-revoked saw-rotated",
+    "I6": "saw-hostile-guests",
     "J1": "commits; only by A1",
     "J2": "commits",
     "J3": "campaign-commits",
@@ -98,6 +111,7 @@ def in_record(s):
     found.update(fault.do for fault in s.faults)
     found.update(each["theme"] for each in s.r["rounds"])
     found.update(f"virsh-{act['verb']}" for act in s.r.get("acts", ()) if act["ok"])
+    found.update(f"saw-{sight['kind']}" for sight in s.r.get("sights", ()))
     kind = "" if s.r["members"] else "domain-"
     found[f"{kind}commits"] = sum(map(len, s.commits.values()))
     found[f"{kind}restarts"] = len(s.restarts)

@@ -204,7 +204,9 @@ class Recorder(Client):
             and not status["images"]["under_replicated"]
             and not status["disputes"]
             and all(
-                vm["state"] == "running" and not vm["destination"] and not vm["uncommitted_source"]
+                vm["state"] in ("running", "suspended")
+                and not vm["destination"]
+                and not vm["uncommitted_source"]
                 for vm in vms
             )
         )

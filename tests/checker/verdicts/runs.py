@@ -10,8 +10,10 @@ from pathlib import Path
 from harness import Lab, execute
 
 from .aimed import AimedAtDomains, AimedAtGuests
+from .intruders import Intruders
+from .sites import Sites
 
-# Each takes three to seven minutes.
+# Each takes three to ten minutes.
 RUNS = {
     "hosts": (
         AimedAtGuests,
@@ -33,6 +35,17 @@ RUNS = {
         "start_behind_a_silent_daemon label_after_a_migration migrate_and_lose_power"
         " edit_and_lose_power plug_disks_in_a_move plug_a_disk_between_moves blackout"
         " migrate_in_a_cut_off_rack",
+    ),
+    "intruders": (
+        Intruders,
+        "strangers stolen_disks revoke_and_rotate hostile_guests limit_the_cpu unreadable_record"
+        " poor_leaders wrong_stores write_behind_the_pause",
+    ),
+    "sites": (Sites, "hooks doctor_and_trials domains_that_must_stay"),
+    "known-domains": (
+        Sites,
+        "suspend_in_the_pause replace_a_disk_in_the_pause edit_behind_a_dead_daemon"
+        " resume_the_held_copy remove_the_guard",
     ),
 }
 

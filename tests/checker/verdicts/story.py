@@ -133,6 +133,9 @@ class Story:
     def at(self, unix_ms):
         return unix_ms / 1000 - self.r["unix"] if unix_ms else None
 
+    def saw(self, kind):
+        return [Bag(**sight) for sight in self.r.get("sights", ()) if sight["kind"] == kind]
+
     def ok(self, *ops):
         return [call for op in ops for call in self.calls[op] if call.ok]
 

@@ -1,6 +1,7 @@
 """Byte for byte, one place, always runnable: judged from the guests' own logs."""
 
 import math
+import re
 from collections import Counter
 
 from .images import RETURN
@@ -63,12 +64,14 @@ def restarts_are_reported(record, story):
             yield 11, restart.line.at, f"{restart.guest} was {kind}, and no event says so"
 
 
-def hidden_restarts(record, story, guest):
+def hidden_restarts(record, story, event):
     """Yields (line, kind) for restarts that the guest's log alone does not show as such."""
+    guest, at = event["subject"], record.time(event["unix_ms"])
     lines = record.guests.get(guest, [])
+    blamed = record.racks.keys() & re.findall(r"[\w-]+", event["text"].partition("because")[2])
     for call in record.said("vm create"):  # its first host lost power before it had run there
         if lines and any(argument.endswith(f"/{guest}.toml") for argument in call.arguments):
-            if any(record.lost_power(h, call.begin - RETURN, lines[0].at) for h in record.racks):
+            if any(record.lost_power(host, call.begin - RETURN, at) for host in blamed):
                 yield lines[0], "rebooted"
     for move in story.undone():  # so did its destination
         for before, line in zip(lines, lines[1:]):
@@ -89,7 +92,7 @@ def reported_restarts_happen(record, story):
         shown = [(each.line, each.kind) for each in story.restarts if each.guest == guest]
         if any(
             (line.host, kind) == (host, event["kind"]) and at - record.skew < line.at < until
-            for line, kind in (*shown, *hidden_restarts(record, story, guest))
+            for line, kind in (*shown, *hidden_restarts(record, story, event))
         ):
             continue
         # The coordinator may not know yet that the host has just rebooted.

@@ -5,9 +5,10 @@ took effect somewhere between its begin and its end, and a fault may have had an
 was undone.
 """
 
-from . import answers, domains, drains, guests, places
+from . import answers, domains, drains, guests, places, sights
 
-RULES = [rule for module in (answers, guests, places, drains, domains) for rule in module.RULES]
+MODULES = answers, guests, places, drains, domains, sights
+RULES = [rule for module in MODULES for rule in module.RULES]
 
 
 def check(story):

@@ -6,6 +6,27 @@ from types import SimpleNamespace as Bag
 from ..story import POWER
 
 
+def is_left_by_virsh(s, name, host, at):
+    """Whether that host's libvirtd died in a `virsh migrate` from it, which then undefines nothing,
+    and Gangway has moved the domain neither from there nor to there since."""
+    cut = [
+        act["begin"]
+        for act in s.r["acts"]
+        if (act["domain"], act["host"], act["verb"], act["ok"]) == (name, host, "migrate", False)
+        and act["end"] < at
+        and any(
+            f.begin > act["begin"]
+            for f in s.struck(act["begin"], act["end"], [host], ["kill-libvirtd"])
+        )
+    ]
+    return bool(cut) and not any(
+        m.guest == name
+        and host in (m.source, m.destination)
+        and max(cut) < (m.handed_over or 0) < at
+        for m in s.moves.values()
+    )
+
+
 def domains_do_as_their_owners_say(s):
     for at, name, hosts in s.r.get("doubles", ()):
         yield "A5 H4", at, f"libvirt had {name} running on {hosts}"
@@ -18,9 +39,10 @@ def domains_do_as_their_owners_say(s):
             lately, dark = [a for a in acts if since < a.begin < at], s.struck(
                 since, at, s.racks, POWER
             )
-            if len(found["copies"]) != 1 or not all(
-                copy["persistent"] for copy in found["copies"].values()
-            ):
+            idle = [host for host, copy in found["copies"].items() if copy["state"] == "shut off"]
+            spare = [host for host in idle if is_left_by_virsh(s, name, host, at)]
+            is_single = 1 in (len(found["copies"]), len(found["copies"]) - len(spare))
+            if not is_single or not all(copy["persistent"] for copy in found["copies"].values()):
                 yield "B4 H3", at, f"{name} is not defined in exactly one place: { {h: (c['state'], c['persistent']) for h, c in found['copies'].items()} }"
             active = [host for host, copy in found["copies"].items() if copy["state"] != "shut off"]
             listed = [vm["host"] for vm in rest["vms"] if vm["name"] == name]

@@ -8,8 +8,9 @@ from ..story import CONTROL, LOSS, SILENT, deleted, refusal
 def one_place_and_byte_for_byte(s):
     for guest, instances in s.instances.items():
         runs = sorted((begin, end, it.host) for it in instances for begin, end in it.runs)
-        for (_, end, first), (begin, _, second) in zip(runs, runs[1:]):
+        for (_, end, first), (begin, until, second) in zip(runs, runs[1:]):
             if begin < end:
+                end = min(end, until)
                 yield "A5", begin, f"{guest} ran on {first} and on {second} for {end - begin:.3f} s"
         paused = {}
         for line in s.r["logs"][guest]:

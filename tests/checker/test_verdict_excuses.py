@@ -1,0 +1,114 @@
+"""Each excuse in verdicts/rules/ covers its own case, and none that differs from it in one fact."""
+
+from types import SimpleNamespace
+
+import pytest
+
+from verdicts.rules.domains import domains_do_as_their_owners_say
+from verdicts.rules.drains import drains_end
+from verdicts.story import Story
+
+
+def record(
+    cordoned=(True, True),
+    neighbour="r02-h03",
+    group="apart",
+    separate=True,
+    refused=("left",),
+    guests=2,
+    to=("r02",),
+    listed=True,
+):
+    """r02-h01 hangs, r02-h02 is cordoned, and r02-h03 runs a guest of the same group."""
+    racks = {host: host[:3] for host in ("r01-h01", "r02-h01", "r02-h02", "r02-h03")}
+
+    def call(op, at, reply):
+        return dict(op=op, args={}, begin=at, end=at + 0.1, ok=True, reply=reply)
+
+    def status(at, is_cordoned):
+        hosts = [
+            dict(name=host, rack=rack, cordoned=host == "r02-h02" and is_cordoned)
+            for host, rack in racks.items()
+        ]
+        return call("status", at, dict(hosts=hosts, unconfirmed=False))
+
+    vms = [dict(name="left", host="r01-h01", group="apart")]
+    vms += [dict(name="moved", host=neighbour, group=group)]
+    drain = dict(id="d", state="FINISHED", started_unix_ms=10_000, elapsed_seconds=130, to=to)
+    drain.update(stalled_on="r02-h01", refusals=[dict(guest=name) for name in refused])
+    drain.update(moves=dict(committed=1, guests=guests))
+    calls = [status(20, cordoned[0]), status(100, cordoned[1]), call("watch", 141, drain)]
+    return dict(
+        racks=racks,
+        calls=calls + [call("vms", 100, dict(vms=vms))] * listed,
+        own_faults=[dict(do="hung-disk", hosts=["r02-h01"], begin=12, end=150)],
+        group_rules={"apart": dict(separate=separate)},
+        unix=0,
+        lab=[],
+        logs={},
+        rests=[],
+    )
+
+
+def objections(**facts):
+    return [promises for promises, _, _ in drains_end(Story(record(**facts)))]
+
+
+def test_a_guest_that_had_no_other_host_is_excused():
+    assert objections() == []
+
+
+NEAR_MISSES = {
+    "a host was uncordoned at first": dict(cordoned=(False, True)),
+    "a host was uncordoned later": dict(cordoned=(True, False)),
+    "the group's other guest is on the cordoned host": dict(neighbour="r02-h02"),
+    "the neighbour is of another group": dict(group="other"),
+    "the group may share a host": dict(separate=False),
+    "a guest without a group was left too": dict(refused=("left", "plain"), guests=3),
+    "a guest was left, and not named": dict(guests=3),
+    "no guest is named": dict(refused=(), guests=1),
+    "the drain could use any rack": dict(to=()),
+    "nobody listed the guests": dict(listed=False),
+}
+
+
+@pytest.mark.parametrize("name", NEAR_MISSES)
+def test_one_other_fact_takes_the_excuse_away(name):
+    assert objections(**NEAR_MISSES[name]) == ["A4 E15"]
+
+
+def leftovers(fault="kill-libvirtd", struck="a", at=1.5, ok=False, state="shut off", moves=()):
+    """`virsh migrate` took the domain from a to b, from 1 s to 2 s, and a still defines it."""
+    act = dict(domain="d", host="a", verb="migrate", what="place", begin=1, end=2, ok=ok)
+    copies = {"a": dict(state=state, persistent=True), "b": dict(state="running", persistent=True)}
+    rest = dict(at=9, vms=[], settled=False, libvirt={"d": dict(copies=copies)})
+    faults = [dict(do=fault, hosts=[struck], begin=at, end=5)]
+    facts = dict(acts=[act], rests=[rest], domains={"d": {}}, own_faults=faults)
+    story = Story(dict(facts, racks={}, calls=[], lab=[], logs={}))
+    for n, (source, destination) in enumerate(moves):
+        story.moves[n] = SimpleNamespace(
+            guest="d", source=source, destination=destination, opened=6, handed_over=7
+        )
+    return [promises for promises, _, _ in domains_do_as_their_owners_say(story)]
+
+
+def test_a_definition_that_an_interrupted_virsh_has_left_is_excused():
+    assert leftovers() == leftovers(moves=[("c", "b")]) == []
+
+
+@pytest.mark.parametrize(
+    "facts",
+    [
+        dict(fault="kill"),
+        dict(struck="b"),
+        dict(at=0.5),
+        dict(at=3),
+        dict(ok=True),
+        dict(state="paused"),
+        dict(moves=[("a", "b")]),
+        dict(moves=[("b", "a")]),
+    ],
+    ids=str,
+)
+def test_any_other_second_definition_is_not(facts):
+    assert leftovers(**facts) == ["B4 H3"]

@@ -24,7 +24,8 @@ target_precompile_headers(gangway_base PRIVATE base/precompiled.h)
 layer(page gangway_base zstd xxhash)
 layer(net gangway_base)
 # The kernel's <linux/tcp.h> cannot be included beside the C library's, which Asio brings in.
-set_source_files_properties(net/tcp_info.cc PROPERTIES SKIP_PRECOMPILE_HEADERS ON)
+set_source_files_properties(net/socket_traffic.cc net/tcp_info.cc
+                            PROPERTIES SKIP_PRECOMPILE_HEADERS ON)
 layer(ca gangway_net)
 layer(guest gangway_page virt virt-qemu pugixml)
 layer(etcd gangway_net absl::strings)

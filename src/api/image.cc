@@ -1,5 +1,6 @@
 #include "api/image.h"
 
+#include "control/own_uplink.h"
 #include "page/digest_table.h"
 #include "proto/vault.pb.h"
 
@@ -42,8 +43,10 @@ class ImageReader {
     const ImageSource::Holder& holder = source_.holders(holder_);
     // Its own connection, since the holder paces it under the rack's cap.
     if (!connection_) connection_ = co_await network_.dial(holder.name(), holder.address());
+    if (!source_.to_rack().empty()) control::OwnUplink::leave_uncharged(*connection_);
     proto::ReadImage request;
     *request.mutable_image() = source_.image();
+    request.set_to_rack(source_.to_rack());
     request.set_first_page(next_page_);
     request.set_pages(std::min(kPagesAtOnce, source_.memory_bytes() / kPageSize - next_page_));
     const auto reply = co_await connection_->call_with<proto::ImagePages>(request, {});

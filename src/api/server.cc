@@ -1,5 +1,6 @@
 #include "api/server.h"
 
+#include <netinet/tcp.h>
 #include <spdlog/spdlog.h>
 
 #include "base/json.h"
@@ -20,7 +21,8 @@ using Role = net::Identity::Role;
 using Message = http::request<http::string_body>;
 
 constexpr Duration kHandshakeTime = 10s;
-constexpr Duration kIdleTime = 60s;  // to send a request, or to take a piece of a reply
+constexpr Duration kIdleTime = 60s;         // to send a request, or to take a piece of a reply
+constexpr size_t kPacedBytes = 128 * kKiB;  // a longer reply goes in parts of this size
 
 // A browser sends its certificate for a request from any site. But it names that site in Origin,
 // and sends JSON for it only with a CORS permission, which we never give.
@@ -47,7 +49,13 @@ void check_role(const Message& message, const net::Identity& caller) {
   }
 }
 
-Task<> send(net::HttpsStream& stream, http::status status, Response response, bool keep_alive) {
+Task<> send(net::HttpsStream& stream, http::status status, Response response, bool keep_alive,
+            const Server::Pace& pace) {
+  if (response.body.size() > kPacedBytes) {
+    response.length = response.body.size();
+    const Buffer all = Buffer::copy_of(as_bytes(std::exchange(response.body, "")));
+    response.next_piece = [all]() -> Task<Buffer> { co_return all; };
+  }
   http::response<http::string_body> message(status, 11, std::move(response.body));
   message.keep_alive(keep_alive);
   message.content_length(response.next_piece ? response.length : message.body().size());
@@ -61,9 +69,13 @@ Task<> send(net::HttpsStream& stream, http::status status, Response response, bo
 
   for (uint64_t sent = 0; sent < response.length;) {
     const Buffer piece = co_await response.next_piece();
-    stream.allow(kIdleTime);
-    sent += co_await asio::async_write(stream.tls, asio::buffer(piece.data(), piece.size()),
-                                       use_awaitable);
+    for (size_t at = 0; at < piece.size(); at += kPacedBytes) {
+      const size_t size = std::min(kPacedBytes, piece.size() - at);
+      if (pace) co_await pace(size);
+      stream.allow(kIdleTime);
+      sent += co_await asio::async_write(stream.tls, asio::buffer(piece.data() + at, size),
+                                         use_awaitable);
+    }
   }
 }
 
@@ -90,6 +102,9 @@ void Server::listen(const std::string& address) {
         continue;
       }
       std::ignore = socket.set_option(tcp::no_delay(true), failed);
+      // Or what was granted while a client did not read would later cross all at once.
+      const int unsent = kPacedBytes;
+      setsockopt(socket.native_handle(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &unsent, sizeof unsent);
       spawn("an HTTPS connection",
             serve_connection(std::make_shared<net::HttpsStream>(std::move(socket), credentials_)));
     }
@@ -137,7 +152,7 @@ Task<> Server::answer_all(net::HttpsStream& stream, const net::Identity& caller,
     if (failed) {
       const Error error(Error::kInvalid, "reading the request: {}", failed.message());
       if (parser.got_some()) {
-        co_await send(stream, http::status::bad_request, response_to(error), false);
+        co_await send(stream, http::status::bad_request, response_to(error), false, pace_);
       }
       co_return;
     }
@@ -163,7 +178,7 @@ Task<> Server::answer_all(net::HttpsStream& stream, const net::Identity& caller,
     }
     sent_after = now();
     keep_alive = !is_brief && message.keep_alive() && status != http::status::forbidden;
-    co_await send(stream, status, std::move(response), keep_alive);
+    co_await send(stream, status, std::move(response), keep_alive, pace_);
   }
 }
 

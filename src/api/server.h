@@ -46,8 +46,11 @@ class Server {
   // out.
   static constexpr size_t kMaxBriefConnectionsEach = 32;
 
-  Server(net::Credentials& credentials, Handler handler)
-      : credentials_(credentials), handler_(std::move(handler)) {}
+  // Awaited before each part of a long reply, with its bytes.
+  using Pace = std::function<Task<>(uint64_t)>;
+
+  Server(net::Credentials& credentials, Handler handler, Pace pace = nullptr)
+      : credentials_(credentials), handler_(std::move(handler)), pace_(std::move(pace)) {}
 
   void listen(const std::string& address);
 
@@ -59,6 +62,7 @@ class Server {
 
   net::Credentials& credentials_;
   const Handler handler_;
+  const Pace pace_;
   std::list<net::HttpsStream*> handshakes_;
   std::map<std::string, size_t> connections_;  // by the caller's name
 };

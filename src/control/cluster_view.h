@@ -35,6 +35,10 @@ class ClusterView {
   // By drain: the racks between which it has replicas copied. Its cap holds there too.
   std::map<std::string, Names> replica_racks;
 
+  // For all drains together: see Reserves::moves_a_second().
+  double moves_a_second = 1;
+  Time next_order{};
+
   Semaphore one_trial;  // hosts have one firmware file for all test domains
 
   // Holds room on a host for as long as it lives, which must not be longer than the ClusterView.

@@ -22,8 +22,8 @@ bool same(const RackSpec& a, const RackSpec& b) {
   const auto same_gang = [](const proto::Gang& x, const proto::Gang& y) {
     return x.id() == y.id() && x.cpu_cores() == y.cpu_cores();
   };
-  return a.cap == b.cap && a.cordoned == b.cordoned && a.senders == b.senders &&
-         std::ranges::equal(a.gangs, b.gangs, same_gang) &&
+  return a.cap == b.cap && a.reserve == b.reserve && a.cordoned == b.cordoned &&
+         a.senders == b.senders && std::ranges::equal(a.gangs, b.gangs, same_gang) &&
          std::ranges::equal(a.orders, b.orders, same_id);
 }
 
@@ -152,6 +152,7 @@ proto::SyncRack RackLinks::compose(Link& link) const {
   proto::SyncRack sync_request;
   sync_request.set_term(term_.number());
   sync_request.set_cap_bits_per_second(link.spec.cap);
+  sync_request.set_reserve_bytes_per_second(link.spec.reserve);
   sync_request.mutable_gangs()->Add(link.spec.gangs.begin(), link.spec.gangs.end());
   sync_request.mutable_orders()->Add(link.spec.orders.begin(), link.spec.orders.end());
   sync_request.mutable_cordoned()->Add(link.spec.cordoned.begin(), link.spec.cordoned.end());

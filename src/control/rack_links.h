@@ -13,6 +13,7 @@ namespace gangway::control {
 // What the coordinator wants of one rack.
 struct RackSpec {
   uint64_t cap = 0;
+  uint64_t reserve = 0;  // bytes a second
   std::vector<proto::Gang> gangs;
   std::vector<proto::MoveOrder> orders;
   Names senders;  // these three as in proto::SyncRack

@@ -4,6 +4,7 @@
 #include "control/controllers/record_gc.h"
 #include "control/doctor/trial.h"
 #include "control/drain/report.h"
+#include "control/reserves.h"
 
 namespace gangway::control {
 namespace {
@@ -129,11 +130,16 @@ void Reconciler::sync_racks() {
     const std::string& rack = cluster.records.rack_of(place);
     if (stored.record.cordoned() && !rack.empty()) specs[rack].cordoned.insert(place);
   }
+  const Reserves reserves(cluster.records);
+  cluster.moves_a_second = std::numeric_limits<double>::infinity();
   for (const auto& [rack, leader] : cluster.ledger.leaders.all()) {
     auto asked = specs.extract(rack);
     RackSpec spec = asked ? std::move(asked.mapped()) : RackSpec();
     spec.cap =
         cluster.records.cap_within(rack, spec.cap > 0 ? spec.cap : cluster.settings.default_cap);
+    spec.reserve = reserves.of(rack, spec.cap);
+    cluster.moves_a_second =
+        std::min(cluster.moves_a_second, reserves.moves_a_second(rack, spec.cap));
     cluster.racks.set_spec(rack, std::move(spec));
   }
 }

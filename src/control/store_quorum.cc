@@ -1,17 +1,12 @@
 #include "control/store_quorum.h"
 
+#include "control/reserves.h"
 #include "proto/rack.pb.h"
 
 namespace gangway::control {
 namespace {
 
 constexpr Duration kPingTimeout = 3s;
-
-// A loopback address is no sign of which machine it is.
-bool is_same_machine(std::string_view a, std::string_view b) {
-  return !a.empty() && !a.starts_with("127.") &&
-         a.substr(0, a.rfind(':')) == b.substr(0, b.rfind(':'));
-}
 
 struct Pings {
   Names answered;

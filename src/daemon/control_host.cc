@@ -1,6 +1,7 @@
 #include <spdlog/spdlog.h>
 
 #include "api/service.h"
+#include "control/own_uplink.h"
 #include "daemon/roles.h"
 #include "etcd/supervisor/supervisor.h"
 #include "ledger/server/election.h"
@@ -21,12 +22,15 @@ Task<> run_control_host(const Config& config, const ControlHostConfig& host) {
   ledger::Election election(ledger, self);
   control::Coordinator coordinator(network, ledger, election, host.coordinator);
   api::Service service(coordinator, ledger, election, network);
-  api::Server server(credentials, std::bind_front(&api::Service::answer, &service));
+  control::OwnUplink uplink(network, coordinator.records(), host.api_address, host.members);
+  api::Server server(credentials, std::bind_front(&api::Service::answer, &service),
+                     std::bind_front(&control::OwnUplink::await_room, &uplink));
 
   network.listen();
   server.listen(host.api_address);
   ledger.cache.start();
   election.start();
+  spawn("charging this host's traffic", uplink.run());
   spdlog::info("gangwayd {} is control host {}, at {} and https://{}", GANGWAY_VERSION, config.name,
                config.address, host.api_address);
   co_await coordinator.run();

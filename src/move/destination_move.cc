@@ -173,8 +173,8 @@ Task<proto::Prepared> DestinationMove::prepare(const proto::Prepare& request) {
   // No guest is paused for a move that the store could not decide.
   const auto try_the_store = [&]() -> Task<> {
     const Time began = now();
-    const auto record =
-        co_await ledger_.retry_until_answered(ledger::confirm_request(guest_->name()));
+    const auto record = co_await ledger_.retry_until_answered(
+        ledger::confirm_request(guest_->name()), ledger::Urgent::kYes);
     if (!record || record->move().id() != guest_->instance()) {
       throw Error(Error::kConflict, "the move has been aborted");
     }

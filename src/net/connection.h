@@ -76,6 +76,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   bool is_paced() const { return writer_.pacer() != nullptr; }
   double idle_share_of_cap() const { return is_paced() ? writer_.pacer()->idle_share() : 1; }
   size_t backlog() const { return writer_.backlog(); }  // bytes waiting to be sent
+  TcpInfo tcp_info() const;                             // while it is open
   // These three include the lanes.
   Duration queue_delay() const;  // for how long the oldest unsent message has waited
   uint64_t wire_bytes() const;   // sent, if it is paced

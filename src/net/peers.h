@@ -29,8 +29,9 @@ class Peers {
   // For a daemon that has fallen so far behind that its peers may take it for dead.
   void send_heartbeats();
 
- private:
   std::vector<ConnectionPtr> open_connections() const;
+
+ private:
   bool is_over_memory_limit();
   void check_memory(Connection& latest);
 

@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "base/error.h"
+#include "ledger/rules/reserve.h"
 
 namespace gangway::rack {
 namespace {
@@ -19,9 +20,8 @@ constexpr uint64_t kGrantOnThinCaps = 8 * kKiB;
 constexpr Duration kMaxBulkHeadStart = 100ms;
 constexpr double kHeadStartPerQueueLength = 3;
 
-// For what nobody asks leave for: handshakes, pings, and hosts' calls to the ledger.
-// It leaves room for one grant a second.
-double reserve(double cap) {
+// For what nobody asks leave for, even in the smallest rack. It leaves room for one grant a second.
+double least_reserve(double cap) {
   return std::max(0.003 * cap, std::min({cap / 3, 128e3, cap - kGrantOnThinCaps}));
 }
 
@@ -40,9 +40,11 @@ Duration head_start(proto::AskGrant::Urgency urgency) {
 
 }  // namespace
 
-void Budget::set_cap(uint64_t bits_per_second) {
+void Budget::set_cap(uint64_t bits_per_second, uint64_t reserve) {
   const double cap = bits_per_second / 8.0;
-  rate_ = cap - reserve(cap);
+  // A rack may have outgrown its cap. No drain starts there, but its hosts still need the ledger.
+  rate_ =
+      cap - std::max(least_reserve(cap), std::min<double>(reserve, cap - ledger::kLeastGranted));
   // At a much lower rate, one grant at the old would take many seconds to make up for.
   tokens_ = std::max(tokens_, -rate_ * to_seconds(kWindow));
 }

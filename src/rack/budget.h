@@ -24,7 +24,8 @@ class Budget {
     uint64_t bytes;
   };
 
-  void set_cap(uint64_t bits_per_second);  // nothing is granted until it is set
+  // Nothing is granted until it is set. `reserve` is in bytes a second, and is never granted.
+  void set_cap(uint64_t bits_per_second, uint64_t reserve = 0);
 
   // Among bulk senders, one with a higher `priority`, from 0 to 1, gets a larger share.
   AskId ask(uint64_t bytes, proto::AskGrant::Urgency urgency, Time now, double priority = 0);

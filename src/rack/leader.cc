@@ -67,7 +67,14 @@ void Leader::route(net::Router& router, std::function<Task<std::shared_ptr<Leade
     co_return proto::Done();
   });
   router.on<proto::AnnounceCall>(kControl, [=](auto& request, Call&) -> Task<proto::Done> {
-    co_await (co_await current())->uplink_->spend(Uplink::kIn, wire_size(request.bytes()));
+    const Uplink::Direction direction = request.leaves_rack() ? Uplink::kOut : Uplink::kIn;
+    co_await (co_await current())->uplink_->spend(direction, wire_size(request.bytes()));
+    co_return proto::Done();
+  });
+  router.on<proto::ChargeControlHost>(kControl, [=](auto& request, Call&) -> Task<proto::Done> {
+    const auto leader = co_await current();
+    leader->uplink_->charge(Uplink::kOut, request.bytes().out());
+    leader->uplink_->charge(Uplink::kIn, request.bytes().in());
     co_return proto::Done();
   });
   router.on<proto::MoveProgress>(kOwnRack, [=](auto& move, Call& call) -> Task<proto::Done> {
@@ -242,7 +249,8 @@ proto::RackReport Leader::sync_rack(const proto::SyncRack& request, net::Connect
     throw Error(Error::kConflict, "a newer coordinator has taken over");
   }
   coordinator_term_ = request.term();
-  uplink_->set_cap(request.cap_bits_per_second(), !request.gangs().empty());
+  uplink_->set_cap(request.cap_bits_per_second(), !request.gangs().empty(),
+                   request.reserve_bytes_per_second());
   uplink_->set_senders({request.senders().begin(), request.senders().end()});
   proto::RackView next = view_;
   next.set_cap_bits_per_second(request.cap_bits_per_second());

@@ -1,60 +1,142 @@
 #include "rack/ledger_pacer.h"
 
+#include "ledger/rules/reserve.h"
 #include "proto/rack.pb.h"
 
 namespace gangway::rack {
 namespace {
 
-// A leader may stop granting while a call is in its queue, and a guest may need that call to start.
-constexpr Duration kMaxWait = 5s;
+using ledger::CallBytes;
+using ledger::Urgent;
 
-proto::CallBytes to_proto(ledger::CallBytes bytes) {
+constexpr uint64_t kKeptForUrgent = ledger::kHostShare / 3;
+constexpr Duration kWindow = 1s;
+constexpr Duration kAskAgain = 200ms;  // a leader that could not grant
+constexpr Duration kLookAtShare = 10ms;
+
+// For how long a call waits for the leader's answer before it tries the share as well. An honest
+// leader answers in time, so that few of its grants go unused.
+Duration patience_of(Urgent urgent) {
+  return urgent == Urgent::kNo ? 5s : urgent == Urgent::kSoon ? 250ms : 0ms;
+}
+
+proto::CallBytes to_proto(CallBytes bytes) {
   proto::CallBytes message;
   message.set_out(bytes.out);
   message.set_in(bytes.in);
   return message;
 }
 
-struct Progress {
-  bool answered = false;
-  bool crossed = false;
-  CondVar changed;
-};
-
-// It runs on after its caller has stopped waiting, since a late grant must be released too.
-Task<> ask_and_release(net::ConnectionPtr leader, ledger::CallBytes bytes,
-                       std::shared_ptr<Progress> progress) {
-  proto::AskCallGrant request;
-  *request.mutable_bytes() = to_proto(bytes);
-  proto::ReleaseCall report;
-  co_await try_await(leader->call<proto::CallBytes>(request, 24h), *report.mutable_granted());
-  progress->answered = true;
-  progress->changed.notify();
-  if (report.granted().ByteSizeLong() == 0) co_return;
-  co_await progress->changed.until([&] { return progress->crossed; });
-  leader->tell(report);
-}
+uint64_t excess(uint64_t bytes, uint64_t limit) { return bytes - std::min(bytes, limit); }
 
 }  // namespace
+
+struct LedgerPacer::LeadersGrant {
+  net::ConnectionPtr leader;
+  CallBytes asked;
+  Time asked_at = now();
+  bool answered = false;
+  bool abandoned = false;  // the call has gone without it
+  proto::CallBytes granted;
+
+  bool is_granted() const { return granted.in() > 0; }
+  void release(CallBytes used) {
+    proto::ReleaseCall report;
+    *report.mutable_extra() =
+        to_proto({excess(used.out, asked.out), excess(used.in, granted.in())});
+    *report.mutable_granted() = std::exchange(granted, {});
+    leader->tell(report);
+  }
+};
 
 void LedgerPacer::use(net::ConnectionPtr leader) {
   if (leader_) leader_->close("another connection replaces it");
   leader_ = std::move(leader);
 }
 
-Task<LedgerPacer::Release> LedgerPacer::acquire(ledger::CallBytes bytes) {
-  const auto progress = std::make_shared<Progress>();
-  if (leader_ && leader_->is_open()) {
-    spawn("asking for a grant", ask_and_release(leader_, bytes, progress));
-    co_await progress->changed.until([&] { return progress->answered; }, now() + kMaxWait);
+Task<LedgerPacer::Grant> LedgerPacer::acquire(Ask ask) {
+  if (ask.urgent == Urgent::kLeader)
+    co_return Grant{.release = [this](CallBytes used) { charge(used); }};
+  const Turn turn{-static_cast<int>(ask.urgent), ++arrived_};
+  const Duration patience = patience_of(ask.urgent);
+  const auto changed = std::make_shared<CondVar>();
+  std::shared_ptr<LeadersGrant> asked;
+  std::optional<Grant> grant;
+  for (Time next_ask{}; ask.is_wanted();) {
+    if (asked && asked->is_granted()) {
+      const uint64_t cut = std::min(excess(asked->asked.in, asked->granted.in()), ask.spare);
+      grant = Grant{cut, std::bind_front(&LeadersGrant::release, std::exchange(asked, nullptr))};
+      break;
+    }
+    if (asked && asked->answered) {
+      asked = nullptr;
+      next_ask = now() + kAskAgain;
+    }
+    const bool will_ask = !asked && has_leader() && now() >= next_ask;
+    const Time patient_until = (asked ? asked->asked_at : now()) + patience;
+    if ((asked || will_ask) && now() < patient_until) {
+      leave_queue(turn);
+    } else {
+      waiting_for_share_.emplace(turn, changed);
+    }
+    const bool is_first = !waiting_for_share_.empty() && waiting_for_share_.begin()->first == turn;
+    if (is_first) grant = take_from_share(ask);
+    if (grant) break;
+    if (will_ask) asked = ask_leader(ask, changed);
+    if (asked && asked->answered) continue;
+    co_await changed->wait(now() + (is_first ? kLookAtShare : kAskAgain));
   }
-  co_return [progress] {
-    progress->crossed = true;
-    progress->changed.notify();
-  };
+  leave_queue(turn);
+  if (asked) asked->abandoned = true;
+  if (asked && asked->is_granted()) asked->release({});
+  co_return grant.value_or(Grant());
 }
 
-void LedgerPacer::charge(ledger::CallBytes bytes) {
+std::shared_ptr<LedgerPacer::LeadersGrant> LedgerPacer::ask_leader(
+    const Ask& ask, std::shared_ptr<CondVar> answered) {
+  auto grant = std::make_shared<LeadersGrant>();
+  grant->leader = leader_;
+  grant->asked = ask.cost();
+  proto::AskCallGrant request;
+  *request.mutable_bytes() = to_proto(grant->asked);
+  request.set_urgent(ask.urgent != Urgent::kNo);
+  // It runs on after the call has stopped waiting, since a late grant must be released too.
+  spawn("asking for a grant", [grant, request, answered]() -> Task<> {
+    co_await try_await(grant->leader->call<proto::CallBytes>(request, 24h), grant->granted);
+    grant->answered = true;
+    answered->notify();
+    if (grant->abandoned && grant->is_granted()) grant->release({});
+  });
+  return grant;
+}
+
+// A request cannot be cut. One that is larger than the share takes all of it, for several seconds.
+std::optional<LedgerPacer::Grant> LedgerPacer::take_from_share(const Ask& ask) {
+  for (; !spent_.empty() && spent_.begin()->first <= now(); spent_.erase(spent_.begin()))
+    share_in_use_ -= spent_.begin()->second;
+  const uint64_t limit = ledger::kHostShare - (ask.urgent == Urgent::kYes ? 0 : kKeptForUrgent);
+  const uint64_t room = excess(limit, share_in_use_);
+  const CallBytes cost = ask.cost();
+  if (room < std::min(std::max(cost.out, excess(cost.in, ask.spare)), limit)) return std::nullopt;
+  const uint64_t taken = std::min(std::max(cost.out, cost.in), room);
+  share_in_use_ += taken;
+  const auto release = [this, taken, limit](CallBytes used) {
+    const uint64_t bytes = std::max(used.out, used.in);
+    share_in_use_ -= excess(taken, bytes);
+    const Duration length = std::max(kWindow, from_seconds(static_cast<double>(bytes) / limit));
+    spent_.emplace(now() + length, std::min(taken, bytes));
+    if (!waiting_for_share_.empty()) waiting_for_share_.begin()->second->notify();
+    charge(used);  // the leader reports all that crosses its uplink
+  };
+  return Grant{.cut = std::min(excess(cost.in, taken), ask.spare), .release = release};
+}
+
+void LedgerPacer::leave_queue(Turn turn) {
+  if (waiting_for_share_.erase(turn) != 0 && !waiting_for_share_.empty())
+    waiting_for_share_.begin()->second->notify();
+}
+
+void LedgerPacer::charge(CallBytes bytes) {
   proto::ReleaseCall report;
   *report.mutable_extra() = to_proto(bytes);
   if (leader_) leader_->tell(report);

@@ -1,22 +1,40 @@
 #pragma once
 
+#include <map>
+
 #include "ledger/client/call_pacer.h"
 #include "net/connection.h"
 
 namespace gangway::rack {
 
-// Gets the grants for this host's calls to the ledger from the rack's leader. With no leader it
-// lets them pass: a host needs the ledger to get one, and no pages cross until then. Loop only.
+// Lets a call to the ledger go only with a grant of the rack's leader, or within this host's own
+// share of the reserve. The share needs no leader, so elections and handovers never depend on one.
+// Urgent calls try the share first. Others use it only while they get no grant, and leave a part
+// of it to the urgent. It lives as long as the loop runs. Loop only.
 class LedgerPacer : public ledger::CallPacer {
  public:
   // The last connection is closed, so that its leader releases what is left.
   void use(net::ConnectionPtr leader);
+  bool has_leader() const { return leader_ && leader_->is_open(); }
 
-  Task<Release> acquire(ledger::CallBytes bytes) override;
-  void charge(ledger::CallBytes bytes) override;
+  Task<Grant> acquire(Ask ask) override;
 
  private:
+  struct LeadersGrant;
+  using Turn = std::pair<int, uint64_t>;  // the most urgent first, and then by arrival
+
+  std::shared_ptr<LeadersGrant> ask_leader(const Ask& ask, std::shared_ptr<CondVar> answered);
+  std::optional<Grant> take_from_share(const Ask& ask);
+  void leave_queue(Turn turn);
+  void charge(ledger::CallBytes bytes);
+
   net::ConnectionPtr leader_;
+  // As in a Budget, bytes count until a second after they have crossed. A call counts with the
+  // larger of its two directions.
+  uint64_t share_in_use_ = 0;
+  std::multimap<Time, uint64_t> spent_;  // each until that time
+  std::map<Turn, std::shared_ptr<CondVar>> waiting_for_share_;
+  uint64_t arrived_ = 0;
 };
 
 }  // namespace gangway::rack

@@ -12,6 +12,7 @@ namespace gangway::rack {
 namespace {
 
 constexpr Duration kHealthCheck = 2s;
+constexpr Duration kGrantorSearch = 500ms;
 constexpr Duration kFitnessCheck = 1s;
 constexpr int kUnfitChecksToLeave = 3;
 constexpr Duration kMaxStandAside = 30s;
@@ -59,10 +60,22 @@ Member::Member(net::Network& network, ledger::Client& ledger,
   });
 }
 
+// The record may name this host's last daemon, until the others have elected another leader.
 Task<> Member::find_grantor() {
+  co_await try_await(dial_grantor());
+  spawn("finding a leader for grants", [this]() -> Task<> {
+    for (co_await sleep(kGrantorSearch); followed_term_ == 0; co_await sleep(kGrantorSearch)) {
+      if (!ledger_pacer_.has_leader()) co_await try_await(dial_grantor());
+    }
+  });
+}
+
+Task<> Member::dial_grantor() {
   const proto::LeaderRecord leader = (co_await ledger_.elect_leader(proto::ElectLeader())).record();
-  ledger_pacer_.use(
-      co_await network_.dial(leader.host(), leader.address(), network_.failure_timeout() / 4));
+  if (leader.host() == name()) co_return;
+  const net::ConnectionPtr connection =
+      co_await network_.dial(leader.host(), leader.address(), network_.failure_timeout() / 4);
+  followed_term_ == 0 ? ledger_pacer_.use(connection) : connection->close("this host has joined");
 }
 
 // Such a host keeps its old connections, but can make no use of a new one. As a leader it would

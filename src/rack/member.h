@@ -44,6 +44,7 @@ class Member {
   void tell_progress(const proto::MoveProgress& progress) const;
 
  private:
+  Task<> dial_grantor();
   std::string why_unfit();
   Task<> leave_while_unfit();
   Task<int64_t> serve_one_leader(int64_t lost_term);

@@ -2,8 +2,9 @@
 
 namespace gangway::rack {
 
-std::shared_ptr<Pacer> Pacer::attach(Member& member, net::Connection& connection) {
-  const std::string& rack = connection.peer().rack;
+std::shared_ptr<Pacer> Pacer::attach(Member& member, net::Connection& connection,
+                                     const std::string& stands_in) {
+  const std::string& rack = stands_in.empty() ? connection.peer().rack : stands_in;
   auto pacer = std::make_shared<Pacer>(member, rack);
   if (rack != member.network().identity().rack && !connection.is_paced()) {
     connection.pace_with(pacer);

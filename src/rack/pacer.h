@@ -7,8 +7,10 @@ namespace gangway::rack {
 // Keeps one connection across the core within the grants of the rack's leader, whoever that is.
 class Pacer : public net::Pacer, public std::enable_shared_from_this<Pacer> {
  public:
-  // Paces the connection if it leaves the rack and is not paced yet. Never null.
-  static std::shared_ptr<Pacer> attach(Member& member, net::Connection& connection);
+  // Paces the connection if it leaves the rack and is not paced yet. Never null. A control
+  // host's certificate names no rack, so it may say where it stands.
+  static std::shared_ptr<Pacer> attach(Member& member, net::Connection& connection,
+                                       const std::string& stands_in = "");
 
   Pacer(Member& member, std::string to_rack) : member_(member), to_rack_(std::move(to_rack)) {}
   void set_urgency(proto::AskGrant::Urgency urgency) { urgency_ = urgency; }

@@ -1,6 +1,7 @@
 #include "rack/uplink.h"
 
 #include "base/names.h"
+#include "ledger/rules/reserve.h"
 
 namespace gangway::rack {
 namespace {
@@ -10,6 +11,9 @@ namespace {
 constexpr Duration kGapBetweenLeaders = 150ms;
 constexpr Duration kConfirmWhenBusy = 400ms;
 constexpr Duration kConfirmWhenIdle = 10s;
+// After these times, a host is told to make its call within its own share.
+constexpr Duration kSlowConfirmation = 500ms;
+constexpr Duration kMaxCallWait = 3s;
 
 // What asking for and releasing one grant puts on the core, each way.
 constexpr uint64_t kGrantFee = 400;
@@ -23,7 +27,10 @@ Uplink::Uplink(net::Network& network, ledger::Client& ledger, int64_t term,
     : network_(network),
       ledger_(ledger),
       term_(term),
-      begins_(vacant_since ? *vacant_since + kConfirmationLasts + kGapBetweenLeaders : now()) {}
+      begins_(vacant_since ? *vacant_since + kConfirmationLasts + kGapBetweenLeaders : now()) {
+  // A budget keeps a third of so low a cap in reserve.
+  for (Budget& budget : budgets_) budget.set_cap(8 * ledger::kLeastGranted * 3 / 2);
+}
 
 Task<> Uplink::run() {
   spawn("granting", [self = shared_from_this()] { return self->serve_budgets(); });
@@ -33,9 +40,11 @@ Task<> Uplink::run() {
   while (!stopped_) {
     const Time asked = now();
     recheck_wanted_ = false;
+    unanswered_since_ = unanswered_since_.value_or(asked);
     try {
       if ((co_await ledger_.elect_leader(confirm, kConfirmationLasts)).term() != term_) break;
       confirmed_until_ = asked + kConfirmationLasts;
+      unanswered_since_.reset();
       changed_.notify();
     } catch (const Error&) {
       recheck_wanted_ = true;
@@ -62,11 +71,11 @@ void Uplink::stop() {
   }
 }
 
-void Uplink::set_cap(uint64_t bits_per_second, bool busy) {
+void Uplink::set_cap(uint64_t bits_per_second, bool busy, uint64_t reserve) {
   // Hosts call the ledger when a drain ends, and its last second is still under its cap.
   if (busy_ && !busy) cap_held_until_ = now() + 1s;
   cap_ = busy || now() >= cap_held_until_ ? bits_per_second : std::min(cap_, bits_per_second);
-  for (Budget& budget : budgets_) budget.set_cap(cap_);
+  for (Budget& budget : budgets_) budget.set_cap(cap_, reserve);
   busy_ = busy;
   changed_.notify();
   confirmation_wanted_.notify();
@@ -240,31 +249,64 @@ void Uplink::release_outstanding(const net::Connection& asker, Outstanding& outs
   changed_.notify();
 }
 
-// Hosts need the ledger even while this leader cannot grant. No pages cross then.
-Task<proto::CallBytes> Uplink::ask(proto::AskCallGrant request, net::ConnectionPtr asker) {
-  const auto self = shared_from_this();
-  proto::CallBytes granted;
-  if (cap_ == 0 || is_stalled()) {
-    charge(kOut, request.bytes().out());
-    charge(kIn, request.bytes().in());
-    co_return granted;
-  }
-  const Semaphore::Permit permit = co_await gathering_.acquire();
-  granted.set_out(co_await take_for_call(kOut, request.bytes().out(), asker));
-  granted.set_in(co_await take_for_call(kIn, request.bytes().in(), asker));
-  co_return granted;
+// A leader that is merely idle has itself confirmed as soon as somebody asks.
+bool Uplink::cannot_grant() const {
+  const bool is_unanswered = unanswered_since_ && now() > *unanswered_since_ + kSlowConfirmation;
+  return now() < begins_ || (is_stalled() && is_unanswered);
 }
 
-// Returns the bytes that are left to be released. A call that is too large to fit in the budget at
-// once is paid for over several seconds.
-Task<uint64_t> Uplink::take_for_call(Direction direction, uint64_t bytes,
+struct Uplink::Gathering {
+  proto::ReleaseCall held;
+  bool begun = false;
+  bool ended = false;
+  bool abandoned = false;
+  CondVar changed;
+};
+
+Task<proto::CallBytes> Uplink::ask(proto::AskCallGrant request, net::ConnectionPtr asker) {
+  constexpr Duration kLookAgain = 100ms;
+  const auto self = shared_from_this();
+  if (cannot_grant()) co_return proto::CallBytes();
+  const auto call = std::make_shared<Gathering>();
+  spawn("gathering grants", [self, request, asker, call]() -> Task<> {
+    co_await try_await(self->gather(request, asker, *call));
+    call->ended = true;
+    call->changed.notify();
+    if (call->abandoned) self->release(call->held, asker);
+  });
+  const Time deadline = now() + kMaxCallWait;
+  while (!call->ended && !cannot_grant() && (call->begun || now() < deadline))
+    co_await call->changed.wait(now() + kLookAgain);
+  call->abandoned = !call->ended;
+  co_return call->ended && !stopped_ ? call->held.granted() : proto::CallBytes();
+}
+
+Task<> Uplink::gather(proto::AskCallGrant request, net::ConnectionPtr asker, Gathering& call) {
+  const proto::CallBytes& bytes = request.bytes();
+  Semaphore::Permit permit;
+  if (!request.urgent() || std::max(bytes.out(), bytes.in()) > budgets_[kIn].largest_grant())
+    permit = co_await gathering_.acquire();
+  if (call.abandoned) co_return;
+  call.begun = true;
+  proto::CallBytes& held = *call.held.mutable_granted();
+  held.set_out(co_await take_for_call(kOut, bytes.out(), request.urgent(), asker));
+  if (call.abandoned) co_return;
+  // A larger reply comes in pieces.
+  const uint64_t in = std::min<uint64_t>(bytes.in(), budgets_[kIn].bytes_per_second() / 2);
+  held.set_in(co_await take_for_call(kIn, in, request.urgent(), asker));
+}
+
+// Returns the bytes that are left to be released. A request that is too large to fit in the budget
+// at once is paid for over several seconds.
+Task<uint64_t> Uplink::take_for_call(Direction direction, uint64_t bytes, bool urgent,
                                      net::ConnectionPtr asker) {
+  const auto urgency = urgent ? proto::AskGrant::PAUSED : proto::AskGrant::CATCHING_UP;
   bytes = std::min<uint64_t>(bytes, net::kMaxMessageBytes);
   uint64_t held = 0;
   while (bytes > 0) {
     if (held > budgets_[direction].bytes_per_second() / 2)
       release_of_call(direction, std::exchange(held, 0), account_of(asker));
-    const uint64_t more = (co_await take(direction, bytes, proto::AskGrant::PAUSED)).bytes();
+    const uint64_t more = (co_await take(direction, bytes, urgency)).bytes();
     account_of(asker).of_calls[direction] += more;
     held += more;
     bytes -= more;

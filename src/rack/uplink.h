@@ -24,7 +24,8 @@ class Uplink : public std::enable_shared_from_this<Uplink> {
   void stop();
   void stop_granting() { begins_ = Time::max(); }  // for good; those who ask wait until stop()
 
-  void set_cap(uint64_t bits_per_second, bool busy);
+  // Until it is set, grants keep to what the lowest cap allows. `reserve` is as for Budget.
+  void set_cap(uint64_t bits_per_second, bool busy, uint64_t reserve = 0);
   void set_senders(std::set<std::string> racks) { strangers_.set_senders(std::move(racks)); }
   void recheck_leadership();  // something suggests that there is a new leader: find out now
 
@@ -32,7 +33,8 @@ class Uplink : public std::enable_shared_from_this<Uplink> {
   Task<proto::Grant> ask(proto::AskGrant request, net::ConnectionPtr asker);
   void release(const proto::ReleaseGrant& report, const net::ConnectionPtr& asker);
 
-  // From a host of this rack, for its calls to the ledger.
+  // From a host of this rack, for its calls to the ledger. It grants nothing if that would take
+  // long.
   Task<proto::CallBytes> ask(proto::AskCallGrant request, net::ConnectionPtr asker);
   void release(const proto::ReleaseCall& report, const net::ConnectionPtr& asker);
 
@@ -70,7 +72,11 @@ class Uplink : public std::enable_shared_from_this<Uplink> {
   Task<> serve_budgets();
   Task<proto::Grant> take(Direction direction, uint64_t bytes, proto::AskGrant::Urgency urgency,
                           double priority = 0);
-  Task<uint64_t> take_for_call(Direction direction, uint64_t bytes, net::ConnectionPtr asker);
+  struct Gathering;
+  bool cannot_grant() const;
+  Task<> gather(proto::AskCallGrant request, net::ConnectionPtr asker, Gathering& call);
+  Task<uint64_t> take_for_call(Direction direction, uint64_t bytes, bool urgent,
+                               net::ConnectionPtr asker);
   void release_of_call(Direction direction, uint64_t bytes, Account& account);
   Task<Semaphore::Permit> await_turn(const net::Connection& asker);
   Task<proto::Grant> take_inbound(const proto::AskGrant& request, Outstanding& outstanding);
@@ -87,6 +93,7 @@ class Uplink : public std::enable_shared_from_this<Uplink> {
   const int64_t term_;
   Time begins_;
   Time confirmed_until_{};
+  std::optional<Time> unanswered_since_;  // its requests to be confirmed
   uint64_t cap_ = 0;
   Time cap_held_until_{};
   bool busy_ = false;

@@ -110,7 +110,7 @@ void serve(Vault& vault, rack::Member& member, FrameListener listener) {
 
   router.on<proto::ReadImage>(
       Allow::kControl, [&, reading](auto& request, Call& call) -> Task<proto::ImagePages> {
-        rack::Pacer::attach(member, *call.connection);
+        rack::Pacer::attach(member, *call.connection, request.to_rack());
         const Semaphore::Permit permit = co_await reading->acquire();
         const auto image = co_await open_for(*call.connection, vault, request.image());
         const size_t first = std::min<size_t>(request.first_page(), image->pages());

@@ -15,6 +15,7 @@ namespace {
 constexpr size_t kMinOrders = 8;
 constexpr size_t kMaxOrders = 24;
 constexpr size_t kGuestsPerOrder = 6;
+constexpr Duration kOrderBurst = 200ms;  // see ClusterView::moves_a_second
 constexpr uint64_t kThinCap = 20'000'000;
 // By then, a rack that has not heard of the drain is in trouble, and is not waited for.
 constexpr Duration kPropagationDelay = 2s;
@@ -134,7 +135,7 @@ void Dispatcher::give_orders(Source& source, size_t max) {
   const size_t max_to_host = fair_share(source, &LeavingGuest::destination, max);
   bool crowded_out = false;
   for (LeavingGuest* entry : source.queue) {
-    if (source.ordered.size() >= max) break;
+    if (source.ordered.size() >= max || now() < cluster_.next_order) break;
     if (entry->retry.needs_solo_retry() || !is_due(*entry) || !is_expected(entry)) continue;
     if (count_like(source, &LeavingGuest::source, *entry) >= max_from_host ||
         (cluster_.racks.is_slow(entry->destination) &&
@@ -143,6 +144,8 @@ void Dispatcher::give_orders(Source& source, size_t max) {
     }
     if (order(*entry)) {
       source.ordered.push_back(entry);
+      cluster_.next_order = std::max(cluster_.next_order, now() - kOrderBurst) +
+                            from_seconds(1 / cluster_.moves_a_second);
     } else {
       crowded_out = true;
     }

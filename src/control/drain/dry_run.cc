@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "control/controllers/uncommitted_moves.h"
+#include "control/reserves.h"
 
 namespace gangway::control {
 namespace {
@@ -102,6 +103,10 @@ void judge_deadline(const Records& records, const OtherDrains& others, api::Plan
     longest = std::max(longest, bytes_on(uplink) / uplink.cap_bits_per_second());
   }
   double most = 0;
+  const Reserves reserves(records);
+  uint64_t lowest = kMinCap;
+  for (const auto& [rack, hosts] : records.racks())
+    lowest = std::max(lowest, reserves.lowest_cap(rack));
   for (const auto& uplink : plan.uplinks()) {
     if (bytes_on(uplink) == 0) continue;
     const double needed = bytes_on(uplink) / longest * plan.seconds() / deadline;
@@ -111,7 +116,7 @@ void judge_deadline(const Records& records, const OtherDrains& others, api::Plan
     if (!plan.deadline_obstacle().empty()) return;
   }
   const double megabits = kDeadlineMargin * most / 1e6;
-  plan.set_cap_for_deadline(std::clamp(std::ceil(megabits), kMinCap / 1e6, 1e9) * 1e6);
+  plan.set_cap_for_deadline(std::clamp(std::ceil(megabits), lowest / 1e6, 1e9) * 1e6);
 }
 
 }  // namespace

@@ -4,6 +4,7 @@
 #include "control/reconciler.h"
 #include "control/requests/drain_request.h"
 #include "control/requests/forget_host.h"
+#include "control/reserves.h"
 
 namespace gangway::control {
 namespace {
@@ -115,7 +116,10 @@ Task<> ClusterApi::set_rack_cap(api::SetRackCap request, std::string actor) {
   const std::string& rack = request.rack();
   const uint64_t cap = request.cap_bits_per_second();
   check_rack(records_, rack);
-  if (request.has_cap_bits_per_second()) check_cap(cap);
+  if (request.has_cap_bits_per_second()) {
+    check_cap(cap);
+    Reserves(records_).check(rack, cap);
+  }
   co_await reconciler->cluster.term.change([&](etcd::Transaction& transaction) {
     proto::PlaceRecord record = records_.place(rack);
     if (record.cap_bits_per_second() != cap) {

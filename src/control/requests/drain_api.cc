@@ -6,6 +6,7 @@
 #include "control/drain/report.h"
 #include "control/reconciler.h"
 #include "control/requests/drain_request.h"
+#include "control/reserves.h"
 #include "ledger/server/disputes.h"
 
 namespace gangway::control {
@@ -194,6 +195,8 @@ Task<api::Drain> DrainApi::update_drain(api::UpdateDrain request, std::string ac
   co_await reconciler->cluster.term.change([&](etcd::Transaction& transaction) {
     proto::DrainRecord drain = reconciler->record_of(request.id());
     const std::string done = apply_update(drain, request);
+    if (!done.empty() && request.action() == api::UpdateDrain::SET_CAP)
+      Reserves(records_).check(drain);
     if (!done.empty()) {
       ledger_.drains.put(transaction, request.id(), ledger_.drains.revision(request.id()), drain);
     }

@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "control/reserves.h"
 #include "ledger/rules/proofs.h"
 #include "ledger/rules/vault_keys.h"
 
@@ -104,6 +105,7 @@ proto::DrainRecord draft_drain(const Records& records, const Settings& settings,
   drain.set_cap_bits_per_second(request.has_cap_bits_per_second() ? request.cap_bits_per_second()
                                                                   : settings.default_cap);
   check_cap(drain.cap_bits_per_second());
+  Reserves(records).check(drain);
   drain.set_order_key(ledger::new_order_key());
   *drain.mutable_gang() = draft_gang(settings, request);
   drain.mutable_gang()->set_fingerprint_bytes(fingerprint_bytes(records, drain));

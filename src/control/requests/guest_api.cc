@@ -8,6 +8,7 @@
 #include "base/names.h"
 #include "control/controllers/restart_host.h"
 #include "control/reconciler.h"
+#include "control/reserves.h"
 #include "control/roll_call.h"
 #include "ledger/rules/domains.h"
 #include "ledger/rules/restarts.h"
@@ -401,6 +402,10 @@ api::ImageSource GuestApi::locate_image(const std::string& name) {
     throw Error(Error::kConflict, "no host that has the image of {} is live ({})", name,
                 listed(image->hosts()));
   }
+  const ClusterView& cluster = reconciler->cluster;
+  const std::string rack = rack_of_control_host(records_, cluster.network.identity().name);
+  const auto is_live = [&](const std::string& host) { return cluster.racks.live(host); };
+  if (std::ranges::any_of(records_.hosts_in(rack), is_live)) source.set_to_rack(rack);
   return source;
 }
 

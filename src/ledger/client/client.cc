@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "net/parse.h"
+
 namespace gangway::ledger {
 namespace {
 
@@ -13,7 +15,10 @@ constexpr Duration kSlowOtherwise = 1s;
 // once.
 constexpr Duration kDelayInDispute = 1s;
 
-constexpr size_t kHandshakeBytes = 4 * kKiB;  // each way
+constexpr size_t kHandshakeBytes = 3000;  // each way
+constexpr size_t kLeastPiece = 3 * kKiB;  // no reply is cut below this
+// A handover adds an image to a record, and should not need a second call for that.
+constexpr size_t kGrowthInHandover = kKiB;
 
 // A message's bytes with its envelope, its headers and the acknowledgements of the other side's.
 size_t on_the_wire(size_t bytes, size_t other_side) {
@@ -42,79 +47,133 @@ Client::Client(net::Network& network, std::vector<std::string> control_addresses
       hedge_(addresses_.size(),
              std::hash<std::string>()(network.identity().name) % addresses_.size()),
       connections_(addresses_.size()),
+      dialling_(addresses_.size()),
       mark_(std::move(mark_file)) {}
 
 struct Client::Try {
   proto::CallTerms terms;
   size_t request_bytes = 0;
-  bool waits = false;              // for a grant, before each copy
-  CallPacer::Release first_grant;  // taken in advance, so that the wait is not taken for slowness
+  Urgent urgent = Urgent::kNo;
+  // Taken in advance, so that the wait is not taken for slowness.
+  std::optional<CallPacer::Grant> first_grant;
   bool over = false;
+
+  CallBytes cost(size_t handshake, size_t reply_bytes) const {
+    return {.out = handshake + on_the_wire(request_bytes, reply_bytes),
+            .in = handshake + on_the_wire(reply_bytes, request_bytes)};
+  }
 };
 
-CallBytes Client::cost_of(const Try& attempt, size_t control_host) const {
+size_t Client::handshake_bytes(size_t control_host) const {
   const net::ConnectionPtr connection = connections_[control_host].lock();
-  const size_t handshake = connection && connection->is_open() ? 0 : kHandshakeBytes;
-  const size_t reply_bytes = attempt.terms.max_reply_bytes();
-  return {.out = handshake + on_the_wire(attempt.request_bytes, reply_bytes),
-          .in = handshake + on_the_wire(reply_bytes, attempt.request_bytes)};
+  return dialling_[control_host] > 0 || (connection && connection->is_open()) ? 0 : kHandshakeBytes;
+}
+
+Task<CallPacer::Grant> Client::await_grant(std::shared_ptr<Try> attempt,
+                                           std::optional<size_t> control_host) {
+  if (pacer == nullptr) co_return CallPacer::Grant();
+  const size_t reply_bytes = attempt->terms.max_reply_bytes();
+  CallPacer::Ask ask;
+  ask.urgent = attempt->urgent;
+  ask.cost = [&] {
+    return attempt->cost(handshake_bytes(control_host.value_or(hedge_.preferred())), reply_bytes);
+  };
+  ask.spare = reply_bytes - std::min(reply_bytes, kLeastPiece);
+  ask.is_wanted = [&] { return !attempt->over; };
+  co_return co_await pacer->acquire(ask);
 }
 
 template <typename Reply, typename Request>
 Task<net::WithPayload<Reply>> Client::send(Request request, std::shared_ptr<Try> attempt,
                                            size_t control_host, Time deadline) {
-  CallPacer::Release release = std::exchange(attempt->first_grant, nullptr);
-  if (attempt->waits && !release)
-    release = co_await pacer->acquire(cost_of(*attempt, control_host));
-  if (pacer != nullptr && !attempt->waits) pacer->charge(cost_of(*attempt, control_host));
+  std::optional<CallPacer::Grant> grant = std::exchange(attempt->first_grant, std::nullopt);
+  if (!grant) grant = co_await await_grant(attempt, control_host);
+  proto::CallTerms terms = attempt->terms;
+  terms.set_max_reply_bytes(terms.max_reply_bytes() - grant->cut);
+  CallBytes used;
   net::WithPayload<Reply> answer;
   const auto exchange = [&]() -> Task<> {
     if (attempt->over) throw Error(Error::kUnknown, "its grant came too late");
-    const net::ConnectionPtr connection = co_await network_.shared("", addresses_[control_host]);
+    const size_t handshake = handshake_bytes(control_host);
+    used = {handshake, handshake};
+    net::ConnectionPtr connection;
+    ++dialling_[control_host];
+    const auto unreachable =
+        co_await try_await(network_.shared("", addresses_[control_host]), connection);
+    --dialling_[control_host];
+    if (unreachable) throw Error(*unreachable);
     connections_[control_host] = connection;
     if (now() >= deadline) throw Error(Error::kUnknown, "connecting took too long");
-    const Buffer terms = Buffer::copy_of(as_bytes(attempt->terms.SerializeAsString()));
-    answer = co_await connection->call_with<Reply>(request, terms, deadline - now());
+    used = attempt->cost(handshake, terms.max_reply_bytes());  // a reply may still come
+    const Buffer payload = Buffer::copy_of(as_bytes(terms.SerializeAsString()));
+    answer = co_await connection->call_with<Reply>(request, payload, deadline - now());
+    used = attempt->cost(handshake, answer.body.ByteSizeLong() + answer.payload.size());
   };
   const auto error = co_await try_await(exchange());
-  if (release) release();
+  grant->release(used);
   if (error) throw Error(*error);
-  if (pacer != nullptr && !attempt->waits) pacer->charge({.in = answer.body.ByteSizeLong()});
   co_return answer;
 }
 
 template <typename Reply, typename Request>
-Task<Reply> Client::call(Request request, Duration slow, Urgent urgent, Duration timeout) {
+Task<std::pair<Reply, proto::StoreStamp>> Client::try_call(const Request& request, Duration slow,
+                                                           Urgent urgent, Duration timeout,
+                                                           proto::CallTerms terms) {
   using Answer = net::WithPayload<Reply>;
-  size_t& last_reply_bytes = last_reply_bytes_[request.GetTypeName()];
-  for (size_t expected = last_reply_bytes;;) {
-    const auto attempt = std::make_shared<Try>();
-    attempt->request_bytes = request.ByteSizeLong();
-    attempt->waits = pacer != nullptr && urgent == Urgent::kNo;
-    if (attempt->waits) {
-      attempt->terms.set_max_reply_bytes(allowance_after(expected));
-      attempt->first_grant = co_await pacer->acquire(cost_of(*attempt, hedge_.preferred()));
+  const auto attempt = std::make_shared<Try>();
+  attempt->terms = std::move(terms);
+  attempt->request_bytes = request.ByteSizeLong();
+  attempt->urgent = urgent;
+  attempt->first_grant = co_await await_grant(attempt, std::nullopt);
+  const proto::StoreMark& mark = *attempt->terms.mutable_mark() = mark_.get();
+  const auto ask = [this, request, attempt](size_t control_host, Time deadline) {
+    return send<Reply>(request, attempt, control_host, deadline);
+  };
+  Answer answer;
+  const auto error = co_await try_await(hedge_.ask<Answer>(slow, timeout, ask), answer);
+  attempt->over = true;
+  if (const auto unused = std::exchange(attempt->first_grant, std::nullopt)) unused->release({});
+  if (error) throw Error(*error);
+  proto::StoreStamp stamp;
+  if (!stamp.ParseFromArray(answer.payload.data(), static_cast<int>(answer.payload.size()))) {
+    throw Error(Error::kUnknown, "a control host sent a malformed stamp");
+  }
+  note(stamp, mark);
+  if (stamp.disputed()) {
+    co_await sleep(std::min(timeout, kDelayInDispute));
+    throw Error(Error::kUnknown, "{}", describe_dispute(stamp.latest(), mark));
+  }
+  co_return std::pair(std::move(answer.body), std::move(stamp));
+}
+
+template <typename Reply, typename Request>
+Task<Reply> Client::call(Request request, Duration slow, Urgent urgent, Duration timeout,
+                         std::string kept_as) {
+  size_t& usual_bytes = last_reply_bytes_[request.GetTypeName()];
+  Known known = kept_.contains(kept_as) ? kept_[kept_as] : Known();
+  size_t expected = known.bytes.empty() ? usual_bytes : 0;
+  if (std::is_same_v<Reply, proto::GuestReply> && urgent == Urgent::kYes)
+    expected += kGrowthInHandover;
+  for (;;) {
+    proto::CallTerms terms;
+    if (pacer != nullptr) terms.set_max_reply_bytes(allowance_after(expected));
+    terms.set_known_digest(known.digest);
+    terms.set_known_bytes(known.bytes.size());
+    auto [reply, stamp] = co_await try_call<Reply>(request, slow, urgent, timeout, terms);
+    expected = stamp.withheld_bytes() + reply.ByteSizeLong();
+    usual_bytes = std::max(expected, usual_bytes * 7 / 8);
+    known.digest = stamp.digest();
+    if (stamp.withheld_bytes() != 0) {
+      if (stamp.piece_offset() != known.bytes.size()) known.bytes.clear();  // the reply has changed
+      known.bytes += stamp.piece();
+      if (known.bytes.size() < stamp.withheld_bytes()) continue;
+      if (!net::parse_from_peer(known.bytes, reply))
+        throw Error(Error::kUnknown, "a control host sent a malformed reply");
     }
-    const proto::StoreMark& mark = *attempt->terms.mutable_mark() = mark_.get();
-    const auto ask = [this, request, attempt](size_t control_host, Time deadline) {
-      return send<Reply>(request, attempt, control_host, deadline);
-    };
-    Answer answer;
-    const auto error = co_await try_await(hedge_.ask<Answer>(slow, timeout, ask), answer);
-    attempt->over = true;
-    if (attempt->first_grant) std::exchange(attempt->first_grant, nullptr)();
-    if (error) throw Error(*error);
-    proto::StoreStamp stamp;
-    if (!stamp.ParseFromArray(answer.payload.data(), static_cast<int>(answer.payload.size()))) {
-      throw Error(Error::kUnknown, "a control host sent a malformed stamp");
-    }
-    note(stamp, mark);
-    if (stamp.disputed()) {
-      co_await sleep(std::min(timeout, kDelayInDispute));
-      throw Error(Error::kUnknown, "{}", describe_dispute(stamp.latest(), mark));
-    }
-    last_reply_bytes = expected = stamp.withheld_bytes() + answer.body.ByteSizeLong();
-    if (stamp.withheld_bytes() == 0) co_return std::move(answer.body);
+    kept_.erase(kept_as);
+    if (!kept_as.empty() && expected > 0)
+      kept_[kept_as] = {known.digest, reply.SerializeAsString()};
+    co_return std::move(reply);
   }
 }
 
@@ -146,7 +205,7 @@ Task<std::optional<proto::GuestRecord>> Client::change(proto::ChangeGuest change
 }
 
 Task<> Client::send_stats(proto::ReportMoveStats stats) {
-  co_await call<proto::Done>(std::move(stats), kSlowOtherwise, Urgent::kYes);
+  co_await call<proto::Done>(std::move(stats), kSlowOtherwise, Urgent::kSoon);
 }
 
 Task<> Client::register_host(proto::HostRecord host) {
@@ -185,13 +244,15 @@ Task<proto::HostRecord> Client::check_in() {
 Task<proto::HostAssignments> Client::assignments() {
   proto::ListAssignments request;
   for (const std::string& gang : stored_gangs()) request.add_gangs(gang);
-  return call<proto::HostAssignments>(std::move(request), kSlowOtherwise);
+  return call<proto::HostAssignments>(std::move(request), kSlowOtherwise, Urgent::kNo, kCallTimeout,
+                                      "assignments");
 }
 
 Task<proto::GangAccess> Client::check_gang(std::string gang) {
   proto::CheckGang request;
-  request.set_gang(std::move(gang));
-  return call<proto::GangAccess>(std::move(request), kSlowForLeader);
+  request.set_gang(gang);
+  return call<proto::GangAccess>(std::move(request), kSlowForLeader, Urgent::kNo, kCallTimeout,
+                                 "access " + gang);
 }
 
 Task<std::string> Client::vault_key(std::string gang) {
@@ -224,7 +285,9 @@ Task<> Client::remove_leftover(uint64_t first_instance) {
 }
 
 Task<proto::Leader> Client::elect_leader(proto::ElectLeader election, Duration timeout) {
-  return call<proto::Leader>(std::move(election), kSlowForLeader, Urgent::kYes, timeout);
+  const bool leads = election.action() == proto::ElectLeader::CONFIRM || !election.rack().empty();
+  return call<proto::Leader>(std::move(election), kSlowForLeader,
+                             leads ? Urgent::kLeader : Urgent::kYes, timeout);
 }
 
 }  // namespace gangway::ledger

@@ -24,12 +24,11 @@ namespace gangway::ledger {
 // Every call carries the host's mark. A store that does not include it is empty, older or another
 // cluster's, and counts as one that does not answer. So no caller needs a check of its own.
 //
-// Calls cross the rack's uplink, so each waits for a grant from `pacer`, unless it is urgent. A
-// reply that is larger than its grant is withheld, and the call is made again with a larger grant.
+// Calls cross the rack's uplink, so each copy of one waits for a grant from `pacer`. A reply that
+// is larger than its grant comes in pieces, for each of which the call is made again.
 class Client {
  public:
-  // An urgent call is only charged. It must be small, and must not come from all hosts at once.
-  enum class Urgent : bool { kNo, kYes };
+  using Urgent = ledger::Urgent;
 
   Client(net::Network& network, std::vector<std::string> control_addresses, Path mark_file = {});
 
@@ -62,21 +61,37 @@ class Client {
   Task<> check_has_gone(proto::HostRecord before, proto::HostRecord own);
   void note(const proto::StoreStamp& stamp, const proto::StoreMark& sent);
 
+  // A reply, or its beginning.
+  struct Known {
+    std::string digest;
+    std::string bytes;
+  };
+  // A reply is kept under the name `kept_as`, if there is one, and crosses again only if it
+  // differs.
   template <typename Reply, typename Request>
   Task<Reply> call(Request request, Duration slow, Urgent urgent = Urgent::kNo,
-                   Duration timeout = kCallTimeout);
+                   Duration timeout = kCallTimeout, std::string kept_as = "");
+  template <typename Reply, typename Request>
+  Task<std::pair<Reply, proto::StoreStamp>> try_call(const Request& request, Duration slow,
+                                                     Urgent urgent, Duration timeout,
+                                                     proto::CallTerms terms);
   // One try of a call, which may be sent to several control hosts.
   struct Try;
   template <typename Reply, typename Request>
   Task<net::WithPayload<Reply>> send(Request request, std::shared_ptr<Try> attempt,
                                      size_t control_host, Time deadline);
-  CallBytes cost_of(const Try& attempt, size_t control_host) const;
+  // Without `control_host`, it is for the one that will be asked first.
+  Task<CallPacer::Grant> await_grant(std::shared_ptr<Try> attempt,
+                                     std::optional<size_t> control_host);
+  size_t handshake_bytes(size_t control_host) const;
 
   net::Network& network_;
   std::vector<std::string> addresses_;
   etcd::Hedge hedge_;
   std::vector<std::weak_ptr<net::Connection>> connections_;  // by control host
   std::map<std::string, size_t> last_reply_bytes_;           // by the request's type
+  std::vector<int> dialling_;  // by control host: the calls that wait for its connection
+  std::map<std::string, Known> kept_;
   MarkFile mark_;
   uint64_t store_ = 0;  // that answered last
   bool disputed_ = false;

@@ -53,11 +53,11 @@ Task<std::optional<proto::GuestRecord>> FencedLedgerClient::report(
 }
 
 Task<std::optional<proto::GuestRecord>> FencedLedgerClient::retry_until_answered(
-    proto::ChangeGuest change) {
+    proto::ChangeGuest change, Urgent urgent) {
   for (int failures = 0;; ++failures) {
     Duration delay = 50ms;
     try {
-      co_return co_await ask(change, Client::Urgent::kYes);
+      co_return co_await ask(change, urgent);
     } catch (const Error& error) {
       if (is_refusal(error)) throw;
       if (error.kind() != Error::kUnknown) delay = 1s;
@@ -75,7 +75,8 @@ Task<RunDecision> FencedLedgerClient::await_outcome(const Handover& handover) {
   for (int missing = 0;;) {
     std::optional<proto::GuestRecord> record;
     const proto::ChangeGuest request = abort ? *abort : handover.request();
-    if (const auto refusal = co_await try_await(retry_until_answered(request), record)) {
+    if (const auto refusal =
+            co_await try_await(retry_until_answered(request, Urgent::kYes), record)) {
       spdlog::error("the ledger refused to decide a move: {}: guest={}", refusal->what(),
                     request.guest());
       if (abort) co_await sleep(1s);

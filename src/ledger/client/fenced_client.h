@@ -28,9 +28,9 @@ class FencedLedgerClient {
                                                  proto::ChangeGuest::Report::What what,
                                                  std::string reason = "");
   // Asks until there is an answer, however long that takes. Throws if the ledger refuses the
-  // request itself, since to repeat it cannot help. It is for the few calls of a move, which wait
-  // for no grant.
-  Task<std::optional<proto::GuestRecord>> retry_until_answered(proto::ChangeGuest change);
+  // request itself, since to repeat it cannot help. It is for the few calls of a move.
+  Task<std::optional<proto::GuestRecord>> retry_until_answered(proto::ChangeGuest change,
+                                                               Urgent urgent = Urgent::kSoon);
   // Never kWait, and never throws: only the ledger's record ends a handover.
   Task<RunDecision> await_outcome(const Handover& handover);
 

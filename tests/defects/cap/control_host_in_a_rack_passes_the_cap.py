@@ -4,8 +4,6 @@ control host sends and receives. So while a drain into c1 fills its cap, the cal
 drain, between two other racks, come on top. And export-image enters c1 at the holder's cap.
 """
 
-# Open: expected to fail until this defect is fixed.
-
 import subprocess
 import threading
 import time

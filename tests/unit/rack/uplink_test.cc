@@ -35,6 +35,17 @@ class UplinkTest : public testing::Test {
     });
     return answer;
   }
+  // It asks again, as a host does, since a leader that is held up grants nothing.
+  Task<proto::CallBytes> ask_for_call(net::ConnectionPtr asker, uint64_t out, uint64_t in) {
+    proto::AskCallGrant call;
+    call.mutable_bytes()->set_out(out);
+    call.mutable_bytes()->set_in(in);
+    for (int tries = 1;; ++tries) {
+      const proto::CallBytes granted = co_await uplink_->ask(call, asker);
+      if (granted.in() > 0 || tries == 20) co_return granted;
+      co_await sleep(100ms);
+    }
+  }
   static uint64_t await(const std::shared_ptr<std::optional<uint64_t>>& answer) {
     run_until([&] { return answer->has_value(); });
     return **answer;
@@ -68,24 +79,38 @@ TEST_F(UplinkTest, GrantToAHostThatDiedWhileWaitingIsNotLostForGood) {
   EXPECT_EQ(await(ask(connect("a3"))), kGrant);
 }
 
-TEST_F(UplinkTest, CallToTheLedgerWaitsForRoomUnlessTheLeaderCannotGrant) {
+TEST_F(UplinkTest, CallToTheLedgerWaitsForRoom) {
   start();
   const net::ConnectionPtr host = connect("a2");
-  proto::AskCallGrant call;
-  call.mutable_bytes()->set_out(kGrant);
-  EXPECT_EQ(result_of(uplink_->ask(call, host)).out(), 0);
-
   uplink_->set_cap(kOneGrantASecond, true);
   const net::ConnectionPtr sender = connect("a3");
   EXPECT_EQ(await(ask(sender)), kGrant);
-  if (uplink_->is_stalled()) GTEST_SKIP() << "this process was held up";
   std::optional<proto::CallBytes> granted;
-  spawn("asking", [&]() -> Task<> { granted = co_await uplink_->ask(call, host); });
+  spawn("asking", [&]() -> Task<> { granted = co_await ask_for_call(host, kGrant, 1); });
   result_of(sleep(100ms));
   EXPECT_FALSE(granted.has_value());
   sender->close("it has died");
   run_until([&] { return granted.has_value(); });
   EXPECT_EQ(granted->out(), kGrant);
+}
+
+TEST_F(UplinkTest, IdleLeaderGrantsCallsAndNoReplyLargerThanASecondHolds) {
+  start();
+  uplink_->set_cap(100 * kOneGrantASecond, false);
+  const net::ConnectionPtr host = connect("a2");
+  run_until([&] { return !uplink_->is_stalled(); });
+  run_until([&] { return uplink_->is_stalled(); });
+  const proto::CallBytes granted = result_of(ask_for_call(host, kGrant, 8 * kMiB));
+  EXPECT_EQ(granted.out(), kGrant);
+  EXPECT_LT(8 * granted.in(), 100 * kOneGrantASecond);
+}
+
+TEST_F(UplinkTest, LeaderThatCannotGrantSaysSo) {
+  start();
+  uplink_->stop_granting();
+  proto::AskCallGrant call;
+  call.mutable_bytes()->set_in(kGrant);
+  EXPECT_EQ(result_of(uplink_->ask(call, connect("a2"))).in(), 0);
 }
 
 TEST_F(UplinkTest, RackWithNoPartInADrainCannotHoldOrBlockTheUplink) {

@@ -1,0 +1,37 @@
+#pragma once
+
+#include "control/records.h"
+
+namespace gangway::control {
+
+// Says how much of each rack's cap is kept for traffic that has no grant, and which caps are too
+// low for that. docs/cap.md explains the numbers. It must not outlive a change of the records.
+class Reserves {
+ public:
+  static constexpr uint64_t kLeastForControlHost = 500'000;  // bytes a second
+
+  explicit Reserves(const Records& records);
+
+  uint64_t of(const std::string& rack, uint64_t cap) const;  // in bytes a second
+  uint64_t lowest_cap(const std::string& rack) const;
+  // These throw Error::kInvalid, and name the lowest cap that can be kept.
+  void check(const std::string& rack, uint64_t cap) const;
+  void check(const proto::DrainRecord& drain) const;  // every rack that it may use
+
+  // How many moves the whole cluster may begin in a second. Each costs every control host some
+  // traffic of the store, which cannot wait for grants. Infinite if the rack has no control host.
+  double moves_a_second(const std::string& rack, uint64_t cap) const;
+
+ private:
+  const Records& records_;
+  std::map<std::string, uint64_t> control_hosts_;  // how many, by rack
+};
+
+// The rack that its configuration names, or else that of a host with its name or its IP address.
+// Empty if it stands in none that has hosts.
+std::string rack_of_control_host(const Records& records, const std::string& name);
+
+// Compares two addresses. A loopback address is no sign of which machine it is.
+bool is_same_machine(std::string_view a, std::string_view b);
+
+}  // namespace gangway::control

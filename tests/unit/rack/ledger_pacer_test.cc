@@ -1,0 +1,84 @@
+#include "rack/ledger_pacer.h"
+
+#include "ledger/rules/reserve.h"
+#include "ledger/server/pieces.h"
+#include "support/members.h"
+
+namespace gangway::rack {
+namespace {
+
+using ledger::Urgent;
+
+// A host whose rack has no leader, and a control host that has its assignments.
+class LedgerPacerTest : public testing::Test {
+ protected:
+  LedgerPacerTest() {
+    client_.pacer = &pacer_;
+    control_.router().on<proto::ListAssignments>(
+        net::Allow::kHosts, [this](auto&, net::Call& call) -> Task<proto::HostAssignments> {
+          proto::CallTerms terms;
+          terms.ParseFromArray(call.payload.data(), static_cast<int>(call.payload.size()));
+          proto::HostAssignments reply = assignments_;
+          proto::StoreStamp stamp;
+          ledger::fit_to_terms(terms, reply, stamp);
+          call.reply_payload = Buffer::copy_of(as_bytes(stamp.SerializeAsString()));
+          sent_.emplace_back(now(), reply.ByteSizeLong() + stamp.ByteSizeLong());
+          if (sent_.size() == change_after_) assignments_.set_open_gangs(0, "changed");
+          co_return reply;
+        });
+    for (int i = 0; i < 14; ++i) assignments_.add_open_gangs(std::string(1000, 'a' + i));
+  }
+  Task<LedgerPacer::Grant> acquire(Urgent urgent, uint64_t bytes) {
+    LedgerPacer::Ask ask;
+    ask.urgent = urgent;
+    ask.cost = [bytes] { return ledger::CallBytes{bytes, bytes}; };
+    return pacer_.acquire(ask);
+  }
+  std::string read() { return result_of(client_.assignments()).SerializeAsString(); }
+
+  Members members_;
+  net::Network& control_ = members_.join({"other", net::Identity::Role::kControl});
+  LedgerPacer& pacer_ = forever<LedgerPacer>();
+  ledger::Client& client_ =
+      forever<ledger::Client>(members_.host("a1"), std::vector{control_.address()});
+  proto::HostAssignments assignments_;
+  size_t change_after_ = 0;  // so many replies
+  std::vector<std::pair<Time, size_t>> sent_;
+};
+
+TEST_F(LedgerPacerTest, LongReplyComesInPiecesWithinTheShareAndOnlyOnce) {
+  change_after_ = 2;
+  const std::string first = read();
+  EXPECT_EQ(first, assignments_.SerializeAsString());
+  for (const auto& [begin, ignored] : sent_) {
+    size_t in_a_second = 0;
+    for (const auto& [time, bytes] : sent_) {
+      if (time >= begin && time < begin + 1s) in_a_second += bytes;
+    }
+    EXPECT_LE(in_a_second, ledger::kHostShare);
+  }
+
+  sent_.clear();
+  EXPECT_EQ(read(), first);
+  ASSERT_FALSE(sent_.empty());
+  for (const auto& [time, bytes] : sent_) EXPECT_LT(bytes, 100);
+
+  assignments_.mutable_open_gangs()->DeleteSubrange(1, 13);
+  EXPECT_EQ(read(), assignments_.SerializeAsString());
+}
+
+TEST_F(LedgerPacerTest, OtherCallsLeaveRoomForAHandover) {
+  const auto large = result_of(acquire(Urgent::kNo, 10 * ledger::kHostShare));
+  bool went = false;
+  spawn("asking", [&]() -> Task<> {
+    co_await acquire(Urgent::kSoon, 1000);
+    went = true;
+  });
+  result_of(acquire(Urgent::kYes, 4000)).release({});
+  EXPECT_FALSE(went);
+  large.release({});
+  run_until([&] { return went; });
+}
+
+}  // namespace
+}  // namespace gangway::rack

@@ -73,6 +73,7 @@ wrong guesses. [docs/](../docs/) says how it works now. An entry tells of its ow
 | entry | about |
 |---|---|
 | [libvirt-phases.md](libvirt-phases.md) | Moving a libvirt domain: calling the phases, choosing the pause, pairing RAM blocks, throttling |
+| [unobserved-hosts.md](unobserved-hosts.md) | Which restarts must wait because a host ran on without reporting, and what cannot be known |
 | [libvirt-domains.md](libvirt-domains.md) | Whose a domain is: taking it up, what others do to it, autostart, and which host could run it |
 | [doctor.md](doctor.md) | `gangway doctor`: a move of one guest without a cordon, and a test domain that checks itself |
 | [qemu.md](qemu.md) | Gangway's own launcher for QEMU, and tuning QEMU's migration for the comparison |

@@ -51,6 +51,7 @@ class RackLinks {
     uint64_t bytes_per_second = 0;
     uint64_t incarnation = 0;  // of its daemon
     proto::Slowness slow = proto::NOT_SLOW;
+    bool has_hung_up = false;  // that was the last that was heard of it, so it still had power
   };
   const Health& health(const std::string& host) const { return value_at(hosts_, host); }
   bool live(const std::string& host) const {  // and so it has a readable record
@@ -142,6 +143,7 @@ class RackLinks {
   proto::SyncRack compose(Link& link) const;
   void absorb(const std::string& rack, const proto::SyncRack& sent,
               const proto::RackReport& report);
+  void note_hung_up(const std::string& rack, const std::string& host);
   void update_health(const std::string& rack);
   void mark(const std::string& host, Health::Presence presence);
   bool has_left(const std::string& rack) const;  // its leader, for another rack

@@ -27,6 +27,7 @@ class DomainHost {
 
   virtual std::vector<Listed> list() = 0;
   virtual std::optional<Description> describe(const std::string& uuid) = 0;  // if it is active
+  virtual std::optional<Description> describe_stopped(const std::string& uuid) = 0;  // if it is not
   // A number that changes whenever the domain is defined again, even unchanged, and with its
   // autostart, checkpoints and snapshots. It outlasts a reboot. 0 if libvirt keeps none of these.
   virtual uint64_t stamp_of(const std::string& uuid) = 0;
@@ -41,6 +42,9 @@ class DomainHost {
   virtual uint64_t activity() = 0;
   // Whether a move has paused the domain, by the word of its QEMU alone. It asks no libvirtd.
   virtual bool is_held(const proto::LibvirtDomain&) { return false; }
+  // Whether libvirt is ending the domain's process because a migration has succeeded. It asks no
+  // libvirtd.
+  virtual bool is_migration_ending(const proto::LibvirtDomain&) { return false; }
   // For each need, why this host does not meet it, or an empty text if it does.
   virtual std::vector<std::string> check_needs(const std::vector<std::string>& needs) = 0;
 
@@ -69,7 +73,8 @@ class DomainHost {
   virtual Path guards_dir() const = 0;
   // Makes libvirt refuse to start any domain whose UUID names a file in `guarded` but none in
   // `permitted`. While one that has both is stopped or migrated away, there is also UUID.stopped in
-  // `guarded`. This costs little if the guard is in place already.
+  // `guarded`; after a migration, UUID.migrated in `permitted` too. While one runs that was started
+  // without either, there is UUID.runs in `guarded`. This costs little if the guard is in place.
   virtual void install_guard(const Path& guarded, const Path& permitted) = 0;
 
   // These are for `gangway doctor`. The last takes any step but CHECK.

@@ -68,6 +68,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   // acknowledges our pings, it may be silent for as long as a lane may.
   void expect_congestion() { expects_congestion_ = true; }
   bool is_open() const { return !close_reason_; }
+  // Whether it was closed from the other end. A peer that loses power only falls silent.
+  bool has_peer_hung_up() const { return has_peer_hung_up_; }
   // Waits for the close and returns its reason. Meanwhile the peer must answer pings.
   Task<std::string> watch();
 
@@ -122,6 +124,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   const Identity peer_;
   std::optional<std::string> close_reason_;
   CondVar closed_;
+  bool has_peer_hung_up_ = false;
   bool expects_congestion_ = false;
 
   std::vector<std::shared_ptr<Connection>> lanes_;

@@ -154,6 +154,7 @@ void Leader::join(const proto::Join& request, net::ConnectionPtr connection) {
 
   if (host.connection) host.connection->close("it joined again");
   host.connection = connection;
+  std::erase(hung_up_, name);
   note_hosts_changed();
   spawn("watching " + name, [self = shared_from_this(), name, connection]() -> Task<> {
     const std::string reason = co_await connection->watch();
@@ -163,6 +164,7 @@ void Leader::join(const proto::Join& request, net::ConnectionPtr connection) {
     }
     spdlog::warn("lost {}: {}", name, reason);
     self->hosts_.erase(host);
+    if (connection->has_peer_hung_up()) self->hung_up_.push_back(name);
     ++self->health_version_;
     self->note_hosts_changed();
     self->uplink_->recheck_leadership();
@@ -283,6 +285,7 @@ proto::RackReport Leader::sync_rack(const proto::SyncRack& request, net::Connect
       proto::HostHealth& health = *report.add_hosts() = host.join.health();
       health.set_slow(slowness_in(view_, name));
     }
+    report.mutable_hung_up()->Add(hung_up_.begin(), hung_up_.end());
   }
   for (const auto& [id, move] : admission_.running()) *report.add_started() = move.progress;
   report.set_bytes_out(uplink_->budget(Uplink::kOut).total());

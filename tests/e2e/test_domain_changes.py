@@ -10,7 +10,7 @@ from domains import TPM, Fleet
 from harness import needs_root, wait_for
 from test_domain_arrivals import keep_writers_out
 from test_domain_definitions import A, B, B2, allow_replacing, disk_of, events, put_overlay, qcow2
-from test_domain_definitions import publish, state_dir
+from test_domain_definitions import publish, state_dir, unobserved_until_power_loss
 from test_domain_hooks import gate_in
 from virt import Copy
 
@@ -24,17 +24,18 @@ def test_failed_restarts_touch_no_definition_and_wait_for_a_newer_one(lab):
     for host in (B, B2):
         fleet.connection(host).defineXML(domain.XMLDesc(libvirt.VIR_DOMAIN_XML_INACTIVE))
     fleet.wait_until_listed({"db": A})
-    lab.command("strike", "kill", A)
-    overlay = put_overlay(lab, domain)
+    lab.gangway("cordon", "r02")
+    with unobserved_until_power_loss(lab, fleet, A):
+        overlay = put_overlay(lab, domain, "apart")
 
     def failures():
         return fleet.log(A).count("cannot start")
 
-    with open(lab.layout.guests / overlay) as top:
+    with open(lab.layout.guests / "apart" / overlay) as top:
         with open(lab.layout.guests / "base") as base:
             keep_writers_out(base)
-            fleet.cut_power(A)
             keep_writers_out(top)
+            lab.gangway("uncordon", "r02")
             wait_for(lambda: events(lab, "not_started", "db"))
             for host in (B, B2):
                 assert fleet.copy(host, "db").persistent

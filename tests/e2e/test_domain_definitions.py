@@ -37,8 +37,9 @@ def disk_of(domain, flags=0):
     return Path(source.get("file")).name
 
 
-def put_overlay(lab, domain):
-    overlay = lab.layout.guests / f"{domain.name()}-overlay.qcow2"
+def put_overlay(lab, domain, folder="."):
+    overlay = lab.layout.guests / folder / f"{domain.name()}-overlay.qcow2"
+    overlay.parent.mkdir(exist_ok=True)
     domain.snapshotCreateXML(
         f"""<domainsnapshot><disks><disk name='vda' snapshot='external'>
         <source file='{overlay}'/></disk></disks></domainsnapshot>""",
@@ -46,6 +47,18 @@ def put_overlay(lab, domain):
         | libvirt.VIR_DOMAIN_SNAPSHOT_CREATE_NO_METADATA,
     )
     return overlay.name
+
+
+@contextlib.contextmanager
+def unobserved_until_power_loss(lab, fleet, host):
+    """The host's daemon is down, and to all others the host seems to have lost power already."""
+    probe = lab.layout.power_probe.read_text()
+    lab.layout.power_probe.write_text("#!/bin/sh\nexit 1\n")
+    lab.command("strike", "partition", host)
+    lab.command("strike", "kill", host)
+    yield
+    fleet.cut_power(host)
+    lab.layout.power_probe.write_text(probe)
 
 
 def state_dir(lab, host):
@@ -211,10 +224,9 @@ def test_a_returning_host_keeps_a_definition_that_the_store_never_had(lab):
     domain = fleet.start(A, "db", devices=qcow2(lab, "base"), autostart=True)
     saved = fleet.start(A, "saved")
     fleet.wait_until_listed({"db": A, "saved": A})
-    lab.command("strike", "kill", A)
-    saved.managedSave()
-    overlay = put_overlay(lab, domain)
-    fleet.cut_power(A)
+    with unobserved_until_power_loss(lab, fleet, A):
+        saved.managedSave()
+        overlay = put_overlay(lab, domain, "apart")
     wait_for(lambda: sum(host != A for host in fleet.running().values()) == 2)
 
     lab.command("undo")

@@ -1,12 +1,16 @@
 """A site's own commands around each move, and what others do to a domain while it is moving."""
 
 import json
+import os
+import signal
 
 import libvirt
 import pytest
 from domains import Fleet
+from gangway_lab import processes
 from harness import needs_root, wait_for
-from virt import Copy
+from test_domain_arrivals import drain_held, start
+from virt import Copy, has_loaded, libvirtd_of
 
 pytestmark = needs_root
 
@@ -83,3 +87,32 @@ def test_what_others_do_during_a_move_stands(lab):
     assert fleet.copies("edited") == {now["edited"]: Copy("running", True, True)}
     inactive = fleet.domain(now["edited"], "edited").XMLDesc(libvirt.VIR_DOMAIN_XML_INACTIVE)
     assert "<title>new</title>" in inactive
+
+
+@pytest.mark.long
+def test_the_second_hook_does_not_say_moved_of_a_domain_that_goes_back(lab):
+    fleet, records = with_hooks(lab, [], "true")
+    start(lab, fleet, "web")
+    with drain_held(lab, "web", "paused") as (drain, qemu, destination):
+        processes.send([qemu], signal.SIGSTOP)
+    wait_for(lambda: list(lab.layout.host(destination).run_dir.glob("*/hold")))
+    lab.command("strike", "pause", "store-quorum")
+    processes.send([qemu], signal.SIGCONT)
+    wait_for(lambda: has_loaded(qemu))
+    os.kill(libvirtd_of(lab, destination), signal.SIGSTOP)
+    lab.command("undo", "pause")
+    # On a very slow machine the move may be aborted before its handover.
+    wait_for(lambda: lab.vms()["web"]["host"] != SOURCE or records())
+    lab.command("strike", "kill", destination)
+    processes.kill([qemu])
+    os.kill(libvirtd_of(lab, destination), signal.SIGCONT)
+
+    starts = fleet.log(SOURCE).count("ready, with")
+    lab.command("strike", "kill", SOURCE)
+    lab.command("undo", "kill", SOURCE)
+    wait_for(lambda: fleet.log(SOURCE).count("ready, with") > starts)
+    lab.command("undo", "kill")
+    assert drain.wait(300) == 0
+    assert [line for line in records() if "moved" in line] == [
+        f"web moved {fleet.running()['web']}"
+    ]

@@ -54,9 +54,12 @@ def test_a_domain_that_was_migrated_in_a_rack_that_is_cut_off_is_not_started_aga
     domain = fleet.start(A, "web")
     fleet.start(A, "left")
     fleet.wait_until_listed({"web": A, "left": A})
+    probe = lab.layout.power_probe.read_text()
+    without_probe(lab)  # or else, after a slow migration, "left" would wait for its own host
     lab.command("strike", "partition", "r01")
     domain.migrateToURI3(fleet.uris[A2], {}, MIGRATE)
     fleet.cut_power(A)
+    lab.layout.power_probe.write_text(probe)
 
     wait_for(lambda: f"libvirt on {A2} to say" in note_on(lab, "web"))
     assert lab.vms()["web"]["state"] == "stopped"

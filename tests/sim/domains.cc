@@ -112,7 +112,7 @@ void migrate(Domain& domain, Qemu& from, Machine& to) {
   arrived.machine = &to;
   from.alive = from.running = false;
   domain.qemu = &arrived;
-  libvirtd(*from.machine).note_stopped(from.uuid, true);
+  libvirtd(*from.machine).note_migrated(from.uuid);
   libvirtd(to).note_stopped(from.uuid, false);
   domain.may_lose_autostart = libvirtd(to).definitions.contains(from.uuid);
   libvirtd(to).define(from.uuid, domain.definition);

@@ -13,11 +13,13 @@ class Domains {
   Domains(std::unique_ptr<guest::DomainHost> host, const Path& data_dir, const Path& run_dir,
           HookSettings hooks, ledger::FencedLedgerClient& ledger, LocalGuests& guests,
           DomainWatcher::ReconcileSoon reconcile_soon)
-      : guests_(guests),
+      : ledger_(ledger.unfenced()),
+        guests_(guests),
         notes_(host->guards_dir(), guest::permits_dir(run_dir)),
         libvirt_(std::move(host)),
         notices_(ledger.unfenced()),
-        reconciler_(libvirt_, notes_, notices_, ledger, guests),
+        unlisted_(libvirt_, notes_, ledger, reconcile_soon),
+        reconciler_(libvirt_, notes_, notices_, unlisted_, ledger, guests),
         watcher_(libvirt_, notes_, reconciler_, ledger, guests, std::move(reconcile_soon)),
         hooks_(std::move(hooks), data_dir, run_dir, ledger) {}
 
@@ -55,10 +57,12 @@ class Domains {
   Task<> list_unmovable(proto::LibvirtAnswer& answer);
   Task<> list_domains(proto::LibvirtAnswer& answer);
 
+  const ledger::Client& ledger_;
   LocalGuests& guests_;
   DomainNotes notes_;
   Libvirt libvirt_;
   DomainNotices notices_;
+  UnlistedDomains unlisted_;
   DomainReconciler reconciler_;
   DomainWatcher watcher_;
   MoveHooks hooks_;

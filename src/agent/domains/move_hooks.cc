@@ -6,6 +6,7 @@
 #include "base/lists.h"
 #include "base/names.h"
 #include "base/pool.h"
+#include "ledger/rules/uncommitted.h"
 
 namespace gangway::agent {
 namespace {
@@ -90,9 +91,12 @@ Task<> MoveHooks::after_move(proto::HookedMove move) {
   std::optional<proto::GuestRecord> record;
   for (;; co_await sleep(kPollInterval)) {
     record = co_await ledger_.retry_until_answered(ledger::confirm_request(move.guest()));
-    if (!record || record->move().id() != move.id()) break;
+    if (!record) break;
+    const bool is_arriving =
+        ledger::awaits_arrival(*record) && record->uncommitted().move().id() == move.id();
+    if (record->move().id() != move.id() && !is_arriving) break;
   }
-  // A domain is never given back after its handover, so the hook need not wait for the commit.
+  // A domain is never given back after its arrival, so the hook need not wait for the commit.
   const std::string host = record ? record->owner() : "";
   const std::string& self = ledger_.self().host;
   std::vector<std::string> environment = environment_of(move, self);

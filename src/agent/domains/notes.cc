@@ -31,7 +31,9 @@ const proto::DomainNote* DomainNotes::find(const std::string& uuid) const {
 Task<> DomainNotes::write(std::string uuid, proto::DomainNote note, Permit permit) {
   co_await blocking().run([&] {
     if (permit == Permit::kGive) replace_unsynced_file(permits_dir_ / uuid, "");
+    if (permit == Permit::kWithdraw) fs::remove(permits_dir_ / uuid);
     replace_file(notes_dir_ / uuid, note.SerializeAsString());
+    clear_unseen(uuid);
   });
   notes_[uuid] = std::move(note);
 }
@@ -40,6 +42,8 @@ Task<> DomainNotes::erase(std::string uuid) {
   co_await blocking().run([&] {
     if (fs::remove(notes_dir_ / uuid)) sync_directory(notes_dir_);
     fs::remove(permits_dir_ / uuid);
+    fs::remove(permits_dir_ / (uuid + ".migrated"));
+    clear_unseen(uuid);
     fs::remove(notes_dir_ / (uuid + ".stamp"));
     fs::remove(notes_dir_ / (uuid + ".stopped"));
   });
@@ -70,6 +74,22 @@ void DomainNotes::set_stopped(const std::string& uuid, bool stopped) const {
   if (stopped) return replace_file(notes_dir_ / (uuid + ".stopped"), "");
   fs::remove(notes_dir_ / (uuid + ".stopped"));
   sync_directory(notes_dir_);
+}
+
+bool DomainNotes::was_migrated(const std::string& uuid) const {
+  return fs::exists(permits_dir_ / (uuid + ".migrated"));
+}
+
+std::set<std::string> DomainNotes::unseen() const {
+  std::set<std::string> uuids;
+  for (const auto& entry : fs::directory_iterator(notes_dir_)) {
+    if (entry.path().extension() == ".runs") uuids.insert(entry.path().stem());
+  }
+  return uuids;
+}
+
+void DomainNotes::clear_unseen(const std::string& uuid) const {
+  if (fs::remove(notes_dir_ / (uuid + ".runs"))) sync_directory(notes_dir_);
 }
 
 uint64_t DomainNotes::arrival(const std::string& uuid) const {

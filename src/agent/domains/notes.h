@@ -2,6 +2,7 @@
 
 #include <map>
 #include <mutex>
+#include <set>
 
 #include "base/async.h"
 #include "base/file.h"
@@ -26,7 +27,7 @@ class DomainNotes {
   const std::map<std::string, proto::DomainNote>& all() const { return notes_; }
   const proto::DomainNote* find(const std::string& uuid) const;
 
-  enum class Permit { kGive, kLeave };
+  enum class Permit { kGive, kLeave, kWithdraw };
   Task<> write(std::string uuid, proto::DomainNote note, Permit permit);
   Task<> erase(std::string uuid);
 
@@ -47,6 +48,14 @@ class DomainNotes {
   // loss of power, and needs no store.
   bool was_stopped(const std::string& uuid) const;
   void set_stopped(const std::string& uuid, bool stopped) const;
+
+  // Whether it has stopped because others migrated it, in this boot.
+  bool was_migrated(const std::string& uuid) const;
+
+  // The domains that libvirt has started, and has not stopped, and that have had no note since.
+  // That survives a loss of power.
+  std::set<std::string> unseen() const;
+  void clear_unseen(const std::string& uuid) const;
 
   // The last instance that a move has brought in this boot, or 0. There need be no note. Only this
   // shows that an instance without a note is Gangway's to define or to destroy.

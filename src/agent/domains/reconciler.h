@@ -5,6 +5,7 @@
 #include "agent/domains/libvirt.h"
 #include "agent/domains/notes.h"
 #include "agent/domains/notices.h"
+#include "agent/domains/unlisted.h"
 #include "agent/local_guests.h"
 #include "ledger/client/fenced_client.h"
 #include "move/arrival_note.h"
@@ -18,8 +19,14 @@ class DomainReconciler {
   using Record = std::optional<proto::GuestRecord>;
 
   DomainReconciler(Libvirt& libvirt, DomainNotes& notes, DomainNotices& notices,
-                   ledger::FencedLedgerClient& ledger, LocalGuests& guests)
-      : libvirt_(libvirt), notes_(notes), notices_(notices), ledger_(ledger), guests_(guests) {}
+                   UnlistedDomains& unlisted, ledger::FencedLedgerClient& ledger,
+                   LocalGuests& guests)
+      : libvirt_(libvirt),
+        notes_(notes),
+        notices_(notices),
+        unlisted_(unlisted),
+        ledger_(ledger),
+        guests_(guests) {}
 
   // `record` is the answer to a writing transaction. Returns the record as it stands afterwards.
   Task<Record> reconcile(std::string guest, Record record);
@@ -57,6 +64,7 @@ class DomainReconciler {
   Libvirt& libvirt_;
   DomainNotes& notes_;
   DomainNotices& notices_;
+  UnlistedDomains& unlisted_;
   ledger::FencedLedgerClient& ledger_;
   const ledger::Self& self_ = ledger_.self();
   LocalGuests& guests_;

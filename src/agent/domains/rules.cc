@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/names.h"
+#include "page/digest.h"
 
 namespace gangway::agent {
 
@@ -79,6 +80,23 @@ bool has_newest_definition(const proto::DomainNote* note, const GuestRecord& rec
   if (record.last_run() == 0 && !home.empty() && home != record.owner()) return false;
   return note->instance() != 0 &&
          (record.last_run() == note->instance() || record.last_run() == note->last_run());
+}
+
+proto::ChangeGuest take_up_request(const std::string& name, const ledger::Self& self,
+                                   guest::DomainHost::Description found, bool is_guarded) {
+  proto::ChangeGuest change;
+  change.set_guest(name);
+  proto::ChangeGuest::TakeUp& request = *change.mutable_take_up();
+  request.set_boot_id(self.boot_id);
+  request.set_saved(found.saved.SerializeAsString());
+  proto::GuestDefinition& definition = *request.mutable_definition() = std::move(found.definition);
+  definition.set_name(name);
+  definition.mutable_libvirt()->set_autostart(found.saved.autostart());
+  definition.mutable_libvirt()->set_lists_boot_needs(true);
+  definition.mutable_libvirt()->set_starts_unasked(found.saved.autostart() && !is_guarded);
+  definition.mutable_libvirt()->set_digest(
+      page::hash_text(definition.SerializeAsString() + request.saved()));
+  return change;
 }
 
 std::string unique_name(const proto::LibvirtDomain& domain) {

@@ -4,6 +4,7 @@
 // the record does not name is ended only if Gangway itself has put the guest somewhere else.
 #pragma once
 
+#include "guest/domain_host.h"
 #include "ledger/rules/handover.h"
 #include "proto/domains.pb.h"
 
@@ -51,6 +52,10 @@ DefinitionFate fate_of_definition(const IdleDefinition& definition, const proto:
 // Whether this host's definition is at least as new as the saved one: the guest has run nowhere
 // else since the note was written.
 bool has_newest_definition(const proto::DomainNote* note, const proto::GuestRecord& record);
+
+// `is_guarded`: as DomainHost::install_guard() makes it.
+proto::ChangeGuest take_up_request(const std::string& name, const ledger::Self& self,
+                                   guest::DomainHost::Description found, bool is_guarded);
 
 // The guest's name if the domain's own name is taken or is not plain.
 std::string unique_name(const proto::LibvirtDomain& domain);

@@ -315,20 +315,8 @@ Task<> DomainWatcher::note_published(const GuestRecord& record, uint64_t stamp) 
 
 proto::ChangeGuest DomainWatcher::describe(const std::string& name,
                                            DomainHost::Description found) const {
-  proto::ChangeGuest change;
-  change.set_guest(name);
-  proto::ChangeGuest::TakeUp& request = *change.mutable_take_up();
-  request.set_boot_id(ledger_.self().boot_id);
-  request.set_saved(found.saved.SerializeAsString());
-  proto::GuestDefinition& definition = *request.mutable_definition() = std::move(found.definition);
-  definition.set_name(name);
-  definition.mutable_libvirt()->set_autostart(found.saved.autostart());
-  definition.mutable_libvirt()->set_lists_boot_needs(true);
-  const bool is_guarded = is_guarded_ && !unguarded_.contains(definition.libvirt().uuid());
-  definition.mutable_libvirt()->set_starts_unasked(found.saved.autostart() && !is_guarded);
-  definition.mutable_libvirt()->set_digest(
-      page::hash_text(definition.SerializeAsString() + request.saved()));
-  return change;
+  const bool is_guarded = is_guarded_ && !unguarded_.contains(found.definition.libvirt().uuid());
+  return take_up_request(name, ledger_.self(), std::move(found), is_guarded);
 }
 
 }  // namespace gangway::agent

@@ -42,7 +42,9 @@ Task<> DomainSearch::search(std::vector<std::string> uuids) {
     questions.try_emplace(stored.record.rack(), question).first->second.add_hosts(host);
   }
   const auto answered = std::make_shared<Names>();
-  std::vector<Result> results(uuids.size(), {.asked = now(), .answered = answered});
+  const auto former_hosts = std::make_shared<std::map<std::string, uint64_t>>();
+  std::vector<Result> results(uuids.size(),
+                              {.asked = now(), .answered = answered, .former_hosts = former_hosts});
   const auto take = [&](const std::string& rack, const proto::LibvirtAnswers& reply) {
     for (const proto::LibvirtAnswer& answer : reply.answers()) {
       if (!answer.error().empty() || !has(questions[rack].hosts(), answer.host())) continue;
@@ -53,6 +55,10 @@ Task<> DomainSearch::search(std::vector<std::string> uuids) {
       for (const uint32_t index : answer.guarded()) {
         if (index < results.size()) results[index].guarded.insert(answer.host());
       }
+      for (const uint32_t index : answer.defined()) {
+        if (index < results.size()) results[index].defined.insert(answer.host());
+      }
+      if (answer.former_hosts() != 0) (*former_hosts)[answer.host()] = answer.former_hosts();
     }
   };
   co_await cluster_.racks.ask_each<proto::LibvirtAnswers>("", questions,

@@ -14,8 +14,10 @@ class DomainSearch {
     Time asked;
     Time ended;
     std::shared_ptr<const Names> answered;  // nothing is known of any other host
-    Names running;                          // these two as in proto::LibvirtAnswer
+    Names running;                          // these four as in proto::LibvirtAnswer
     Names guarded;
+    Names defined;
+    std::shared_ptr<const std::map<std::string, uint64_t>> former_hosts;  // by those that know
   };
   // Returns a search that began no earlier than `since`, and has only just ended. It is valid until
   // a wait. If there is none, this returns null, and one is made in the background.

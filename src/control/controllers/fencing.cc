@@ -12,10 +12,11 @@ constexpr Duration kPauseStep = 250ms;
 constexpr Duration kMaxPause = 5s;
 constexpr Duration kAnswerLife = 2 * kMaxPause;
 constexpr size_t kMaxWitnesses = 3;
-constexpr Duration kTrialInterval = 5min;
+constexpr Duration kTrialInterval = 1min;
 constexpr Duration kAnswerTimeout = 4s;
-// A restart or an upgrade of a daemon is over by then.
-constexpr Duration kUnattendedAfter = 5min;
+constexpr Duration kKnockTimeout = 200ms;  // it delays each restart
+// A probe may go on saying "on" for some seconds after a loss of power.
+constexpr Duration kUnattendedAfter = 10s;
 
 }  // namespace
 
@@ -43,8 +44,26 @@ std::string Fencing::evidence(const std::string& host, const std::string& boot_i
   return cluster_.racks.unreachable(host) ? power_of(host, boot_id).evidence() : "";
 }
 
+bool Fencing::has_hung_up(const std::string& host) const {
+  return cluster_.racks.unreachable(host) && cluster_.racks.health(host).has_hung_up;
+}
+
+bool Fencing::is_unattended(const std::string& host) const {
+  return has_hung_up(host) || (cluster_.racks.unreachable(host) &&
+                               value_at(cluster_.ledger.power.all(), host).record.unattended());
+}
+
+std::string Fencing::doubt_about(const std::string& host) const {
+  const std::string& doubt = value_at(probing_, host).doubt;
+  if (doubt.empty() || !cluster_.racks.unreachable(host)) return "";
+  return fmt::format(
+      "the power probe says that {0} is off, but {1}; if it has no power, run `gangway host "
+      "confirm-off {0}`",
+      host, doubt);
+}
+
 void Fencing::probe(const std::string& host) {
-  if (cluster_.settings.power_probe.empty() || now() < probing_[host].next) return;
+  if (now() < probing_[host].next) return;
   probing_[host].next = Time::max();
   probing_[host].asked = now();
   cluster_.term.start("probing " + host, [this, host]() -> Task<> {
@@ -63,13 +82,34 @@ Task<Power> Fencing::find_power(std::string host) {
   if (cluster_.term.over() || record == nullptr) co_return Power::kUnknown;
   const std::string boot_id = record->boot_id();
   const etcd::Revision before = cluster_.ledger.power.revision(host);
-  Power power = co_await ask_power_probe(cluster_.settings, host);
-  if (power == Power::kOff && is_probe_wrong(host)) power = Power::kUnknown;
-  if (power == Power::kOff && !co_await can_say_on(host)) power = Power::kUnknown;
+  const bool is_long_silent = now() > cluster_.racks.health(host).since + kUnattendedAfter;
+  const bool has_proof = is_off_given(host, Power::kOff);
+  Power power = Power::kUnknown;
+  if (!cluster_.settings.power_probe.empty())
+    power = co_await ask_power_probe(cluster_.settings, host);
+  const bool is_up = power == Power::kOn || (!has_proof && co_await knock(host));
+  std::string doubt;
+  if (power == Power::kOff) {
+    if (is_up) {
+      doubt = "its address answers";
+    } else if (is_probe_wrong(host)) {
+      doubt = "it also said so while that host answered";
+    } else if (!co_await can_say_on(host)) {
+      doubt = "it says \"on\" for no other host";
+    }
+  }
+  if (!doubt.empty()) power = Power::kUnknown;
   probing_[host].answered = now();
   probing_[host].power = power;
-  co_await note_power(host, boot_id, before, power);
+  probing_[host].doubt = std::move(doubt);
+  co_await note_power(host, boot_id, before, power, is_up && is_long_silent);
   co_return power;
+}
+
+// This path depends on neither the probe, the rack's leader nor the host's daemon.
+Task<bool> Fencing::knock(std::string host) {
+  return cluster_.network.knock(host, value_at(cluster_.ledger.hosts.all(), host).record.address(),
+                                kKnockTimeout);
 }
 
 // A broken script exits with 2 as well: Python does for a missing file, and sh for a syntax error.
@@ -94,7 +134,7 @@ Task<bool> Fencing::can_say_on(std::string host) {
 
 // `before` is the record's revision when the probe began. What has been written since is newer.
 Task<> Fencing::note_power(std::string host, std::string boot_id, etcd::Revision before,
-                           Power power) {
+                           Power power, bool runs_unheard) {
   co_await cluster_.term.change([&](etcd::Transaction& transaction) -> std::optional<Event> {
     const auto* record = cluster_.ledger.hosts.find(host);
     if (record == nullptr || record->boot_id() != boot_id || !cluster_.racks.unreachable(host) ||
@@ -102,24 +142,40 @@ Task<> Fencing::note_power(std::string host, std::string boot_id, etcd::Revision
       return {};
     }
     proto::PowerRecord known = power_of(host, boot_id);
+    known.set_boot_id(boot_id);
+    known.set_probe_is_wrong(is_probe_wrong(host));
+    const std::string unchanged = known.SerializeAsString();
     const bool was_off = !known.evidence().empty() && !known.lapsed();
-    const bool is_long_silent = now() > cluster_.racks.health(host).since + kUnattendedAfter;
     if (power == Power::kOff && !was_off) {
       known.set_evidence(fmt::format("the power probe found {} off", host));
       known.clear_by_administrator();
       known.clear_lapsed();
-    } else if (power == Power::kOn && was_off) {
-      known.set_lapsed(true);
-    } else if (power == Power::kOn && is_long_silent && !known.unattended()) {
-      known.set_unattended(true);
-    } else {
-      return {};
+    } else if (power == Power::kOn) {
+      if (was_off) known.set_lapsed(true);
+      known.clear_probe_is_wrong();
     }
-    known.set_boot_id(boot_id);
-    known.set_probe_is_wrong(is_probe_wrong(host));
-    cluster_.ledger.power.put(transaction, host, before, known);
+    if (runs_unheard || has_hung_up(host)) known.set_unattended(true);
+    if (known.SerializeAsString() != unchanged)
+      cluster_.ledger.power.put(transaction, host, before, known);
     return {};
   });
+}
+
+// The next coordinator must know it too.
+Task<> Fencing::note_hang_up(std::string host) {
+  const auto note = [&](etcd::Transaction& transaction) -> std::optional<Event> {
+    const auto* record = cluster_.ledger.hosts.find(host);
+    if (record == nullptr || !has_hung_up(host)) return {};
+    proto::PowerRecord known = power_of(host, record->boot_id());
+    if (known.unattended()) return {};
+    known.set_boot_id(record->boot_id());
+    known.set_probe_is_wrong(is_probe_wrong(host));
+    known.set_unattended(true);
+    cluster_.ledger.power.put(transaction, host, cluster_.ledger.power.revision(host), known);
+    return {};
+  };
+  while (!cluster_.term.over() && co_await try_await(cluster_.term.change(note)))
+    co_await sleep(kPauseStep);
 }
 
 bool Fencing::is_off_given(const std::string& host, std::optional<Power> probed) const {
@@ -172,6 +228,7 @@ Task<> Fencing::withdraw_false_proof(std::string host) {
     co_await cluster_.term.change([&](etcd::Transaction& transaction) -> std::optional<Event> {
       const auto* record = cluster_.ledger.hosts.find(host);
       if (record == nullptr || power_of(host, record->boot_id()).boot_id().empty()) return {};
+      if (!cluster_.racks.live(host)) return {};
       const etcd::Revision revision = cluster_.ledger.power.revision(host);
       if (is_probe_wrong(host)) {
         proto::PowerRecord kept;
@@ -216,7 +273,7 @@ Task<> Fencing::try_probe(std::string host) {
   const bool is_wrong = power == Power::kOff;
   if (power == Power::kUnknown || is_wrong == is_probe_wrong(host)) co_return;
   if (is_wrong) {
-    if (!co_await answers(host)) co_return;
+    if (!co_await knock(host) && !co_await answers(host)) co_return;
     co_await cluster_.ledger.cache.catch_up();  // it registers a new boot before it is heard from
   }
   co_await cluster_.term.change([&](etcd::Transaction& transaction) -> std::optional<Event> {
@@ -247,6 +304,10 @@ void Fencing::step(const Changes& changes) {
     }
   }
   for (const auto& host : changes.hosts) {
+    if (has_hung_up(host) && cluster_.libvirt.has_libvirt(host)) {
+      cluster_.term.start("noting that " + host + " has hung up",
+                          [this, host] { return note_hang_up(host); });
+    }
     if (!cluster_.racks.live(host)) continue;
     if (value_at(probing_, host).next != Time::max()) probing_.erase(host);
     const auto* record = cluster_.ledger.hosts.find(host);

@@ -30,7 +30,14 @@ class Fencing {
   // What others than the host know of that boot; empty if nothing.
   const proto::PowerRecord& power_of(const std::string& host, const std::string& boot_id) const;
 
-  // Asks the power probe about a host that is unreachable, unless that has just been done.
+  // Whether a host that is unreachable is known to have had power after its daemon was last heard.
+  // Its domains may have been changed since, and its guard removed.
+  bool is_unattended(const std::string& host) const;
+  // Why the probe's "off" does not count for a host that is unreachable, or empty.
+  std::string doubt_about(const std::string& host) const;
+
+  // Asks the power probe about a host that is unreachable, and knocks at its port, unless that has
+  // just been done.
   void probe(const std::string& host);
   // Whether the host is off at present. If there is a probe, it must have been asked in the last
   // few seconds, so this asks it too. An administrator's word counts until the probe says "on".
@@ -47,11 +54,16 @@ class Fencing {
     Time asked;
     Time answered;
     std::optional<Power> power;
+    std::string doubt;
   };
 
   Task<Power> find_power(std::string host);
   Task<bool> can_say_on(std::string host);
-  Task<> note_power(std::string host, std::string boot_id, etcd::Revision before, Power power);
+  Task<bool> knock(std::string host);
+  Task<> note_power(std::string host, std::string boot_id, etcd::Revision before, Power power,
+                    bool runs_unheard);
+  Task<> note_hang_up(std::string host);
+  bool has_hung_up(const std::string& host) const;
   bool is_off_given(const std::string& host, std::optional<Power> probed) const;
   Task<> withdraw_false_proof(std::string host);
   bool is_probe_wrong(const std::string& host) const;

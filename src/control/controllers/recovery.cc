@@ -14,6 +14,7 @@ constexpr Duration kLookAgain = 250ms;
 constexpr Duration kRemindInterval = 2s;
 constexpr Duration kDoubledAfter = 5s;
 constexpr Duration kUnstarted = 3s;
+constexpr Duration kTakeUpTime = 5s;  // a host that runs a domain has usually said so by then
 constexpr Duration kLibvirtAnswerLife = 10s;
 // After a power cut hosts come back one by one, and a better one may be about to.
 constexpr Duration kWaitForBetterHost = 10s;
@@ -84,8 +85,15 @@ Recovery::Again Recovery::reconcile(const std::string& name) {
     // The right store may say that it runs on another host.
     if (ledger::is_disputed(cluster_.ledger)) return wait_for_trusted_store(name);
     if (guest->state() == State::STOPPED) return restart(name, *guest);
-    if (!leave_to_others(name, *guest, evidence))
-      queue_.write(name, ledger::mark_stopped(*guest, evidence, unix_ms()));
+    if (leave_to_others(name, *guest, evidence)) return {};
+    ledger::Effect stopped = ledger::mark_stopped(*guest, evidence, unix_ms());
+    // A host that was only starting a domain had no definition to change.
+    if (guest->definition().has_libvirt() && guest->state() != State::BOOTING &&
+        (fencing_.is_unattended(guest->owner()) ||
+         fencing_.power_of(guest->owner(), guest->boot_id()).unattended())) {
+      stopped.guest->mutable_restart()->set_is_unconfirmed(true);
+    }
+    queue_.write(name, std::move(stopped));
     return {};
   }
   cases_[name].stopped_since.reset();
@@ -223,14 +231,18 @@ Recovery::Again Recovery::restart(const std::string& name, const proto::GuestRec
         fmt::format("{}, which has its paused instance, to answer or be known to be off", source));
   }
   const std::string cause = ledger::cause_of_loss(guest);
-  if (leave_to_others(name, guest, cause)) return {};
   Case& known = cases_[name];
+  const bool is_insisted = now() < known.insisted_until;
+  if (guest.restart().origin() == proto::Restart::MIGRATED && !is_insisted &&
+      guest.restart().home().empty()) {
+    return await_new_host(name, guest);
+  }
+  if (leave_to_others(name, guest, cause)) return {};
   if (known.restarts > 0) {
     const Duration backoff = kFirstBackoff * (1 << std::min(known.restarts - 1, kMaxDoublings));
     if (now() < known.restarted + backoff) return known.restarted + backoff - now();
   }
   if (!known.stopped_since) known.stopped_since = now();
-  const bool is_insisted = now() < known.insisted_until;
   const RestartGate::Verdict verdict = gate_.judge(guest, *known.stopped_since, is_insisted);
   if (verdict.is_asking) return kLookAgain;
   if (!verdict.awaited.empty()) return wait_for(name, guest, verdict.awaited);
@@ -299,6 +311,28 @@ Recovery::Again Recovery::restart(const std::string& name, const proto::GuestRec
   return {};
 }
 
+// Nobody says where `virsh migrate` has taken a domain, and it may have left the cluster. So it is
+// never started unasked. It only stays in the list while a silent host may have it.
+Recovery::Again Recovery::await_new_host(const std::string& name, const proto::GuestRecord& guest) {
+  auto& since = cases_[name].stopped_since;
+  if (!since) since = now();
+  const DomainSearch::Result* found = search_.find(guest, *since);
+  if (found == nullptr) return kLookAgain;
+  const auto can_take_up = [&](const auto& host) { return cluster_.libvirt.has_libvirt(host); };
+  if (std::ranges::any_of(found->running, can_take_up)) return kLookAgain;
+  for (const auto& [host, stored] : cluster_.ledger.hosts.all()) {
+    if (!found->running.empty() || !can_take_up(host) || host == guest.owner()) continue;
+    if (found->answered->contains(host)) continue;
+    if (now() < *since + kTakeUpTime) return kLookAgain;
+    return wait_for(name, guest,
+                    fmt::format("{0} to say whether it was migrated there; if no host runs it or "
+                                "will, run `gangway vm reboot {1}`, or `gangway vm delete {1}`",
+                                host, name));
+  }
+  queue_.write(name, ledger::give_up_domain(guest, ledger::cause_of_loss(guest), unix_ms()));
+  return {};
+}
+
 // Returns whether the domain is not Gangway's to start again, and then says so in its record.
 bool Recovery::leave_to_others(const std::string& name, const proto::GuestRecord& guest,
                                const std::string& cause) {
@@ -320,6 +354,9 @@ bool Recovery::leave_to_others(const std::string& name, const proto::GuestRecord
   // An administrator has asked for this restart, and a start that fails is tried again.
   if (now() < value_at(cases_, name).insisted_until || !guest.restart().home().empty())
     return false;
+  // Its own host has returned, which would have started it only if it has autostart.
+  if (guest.restart().origin() != proto::Restart::RECORD)
+    return !domain.autostart() && forget("restart_domains is off");
   const std::string text =
       fmt::format("{}; it is not restarted, since {}", cause,
                   domain.starts_unasked() ? "its host would start it too when it returns"

@@ -46,6 +46,7 @@ class Recovery {
   Again remind_owner(const std::string& name, const proto::GuestRecord& guest);
   Again check_second_copy(const std::string& name, const proto::GuestRecord& guest);
   Again restart(const std::string& name, const proto::GuestRecord& guest);
+  Again await_new_host(const std::string& name, const proto::GuestRecord& guest);
   bool log_outcome(const std::string& name, const proto::GuestRecord& guest);
   bool leave_to_others(const std::string& name, const proto::GuestRecord& guest,
                        const std::string& cause);

@@ -31,6 +31,10 @@ RestartGate::Verdict RestartGate::judge(const proto::GuestRecord& guest, Time st
   if (is_insisted) return {.may_stay = has_answered};
 
   const std::string of_silent = awaited_of_silent(guest, *found->answered);
+  if (guest.restart().origin() != proto::Restart::RECORD) {
+    std::string awaited = of_silent.empty() ? awaited_of_unlisted(guest, *found) : of_silent;
+    if (!awaited.empty()) return {.awaited = std::move(awaited)};
+  }
   // A site that returns from a blackout with one host dead must start the other hosts' domains. If
   // a domain had been stopped or migrated, the guard on its own host would have noted that.
   const std::string& other = guest.also_runs_on();
@@ -66,6 +70,29 @@ std::string RestartGate::awaited_after_new_store(const proto::GuestRecord& guest
     return or_insist(host + " to tell the accepted store what it runs", guest);
   }
   return "";
+}
+
+// The store had no record of such a domain, so it may have run on another host since it ran on its
+// own. An empty store does not even know which hosts there are.
+std::string RestartGate::awaited_of_unlisted(const proto::GuestRecord& guest,
+                                             const DomainSearch::Result& found) {
+  for (const std::string& host : found.defined) {
+    if (host == guest.owner()) continue;
+    return or_insist(host + " to undefine its own definition of it, which may be newer", guest);
+  }
+  if (guest.restart().origin() != proto::Restart::OTHER_STORE) return "";
+  const auto is_as_now = [&](const auto& entry) {
+    return entry.second == cluster_.ledger.hosts_digest();
+  };
+  const auto is_heard = [&](const auto& entry) {
+    return found.answered->contains(entry.first) || !cluster_.libvirt.may_run_domains(entry.first);
+  };
+  if (found.former_hosts->contains(guest.owner()) &&
+      std::ranges::all_of(*found.former_hosts, is_as_now) &&
+      std::ranges::all_of(cluster_.ledger.hosts.all(), is_heard)) {
+    return "";
+  }
+  return or_insist("all the hosts of the former store to answer", guest);
 }
 
 // Any host with libvirt could run the domain, for all that is known of it while it is silent.
@@ -106,11 +133,13 @@ std::string RestartGate::why_only_at_home(const proto::GuestRecord& guest) {
         "or a TPM there; to start it without them, run `gangway vm reboot {}`",
         home, guest.definition().name());
   }
-  if (!guest.definition().libvirt().autostart()) return "";
-  const auto* latest = cluster_.ledger.power.find(home);
-  const bool is_unattended =
-      cluster_.racks.unreachable(home) && latest != nullptr && latest->unattended();
-  if (is_unattended || guest.restart().is_unguarded()) {
+  if (guest.restart().is_unconfirmed() || fencing_.is_unattended(home)) {
+    return fmt::format(
+        "{} to start it, since that host ran on without reporting; if neither the domain nor "
+        "Gangway's hook was changed meanwhile, run `gangway vm reboot {}`",
+        home, guest.definition().name());
+  }
+  if (guest.definition().libvirt().autostart() && guest.restart().is_unguarded()) {
     return or_insist(home + " to start it, since its guard against autostart was not confirmed",
                      guest);
   }

@@ -28,6 +28,8 @@ class RestartGate {
 
  private:
   std::string awaited_after_new_store(const proto::GuestRecord& guest, bool is_insisted);
+  std::string awaited_of_unlisted(const proto::GuestRecord& guest,
+                                  const DomainSearch::Result& found);
   std::string awaited_of_silent(const proto::GuestRecord& guest, const Names& answered);
   std::string why_only_at_home(const proto::GuestRecord& guest);
 

@@ -37,12 +37,10 @@ void check_may_forget(const ClusterView& cluster, const std::string& host) {
                   "`gangway vm list`, or run `gangway vm delete {0}`",
                   name);
     }
-    const bool is_leaving =
-        guest.definition().has_libvirt() || guest.state() == proto::GuestRecord::DELETING;
-    // One that is only being started here is another host's.
-    const bool is_own = guest.owner() == host && (guest.state() != proto::GuestRecord::BOOTING ||
-                                                  guest.restart().home() == host);
-    if (is_own && is_leaving && !guest.has_uncommitted()) continue;
+    // A domain that ran there may have been lost, unless a manager sees to that.
+    const bool is_leaving = !guest.definition().libvirt().manager().empty() ||
+                            guest.state() == proto::GuestRecord::DELETING;
+    if (guest.owner() == host && is_leaving && !guest.has_uncommitted()) continue;
     throw Error(Error::kConflict,
                 "{0} needs {1}; run `gangway host confirm-off {1}` if that is off, and let the "
                 "guest and its image be moved, or delete it",

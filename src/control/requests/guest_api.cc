@@ -13,6 +13,7 @@
 #include "ledger/rules/domains.h"
 #include "ledger/rules/restarts.h"
 #include "ledger/rules/uncommitted.h"
+#include "ledger/server/disputes.h"
 
 namespace gangway::control {
 namespace {
@@ -167,7 +168,13 @@ bool was_just_rebooted(const Records& records, const std::string& guest) {
   return false;
 }
 
-ledger::Effect deletion_of(const proto::GuestRecord& guest) {
+ledger::Effect deletion_of(const ClusterView& cluster, const proto::GuestRecord& guest) {
+  // This leaves the domain as it is. If its host returns and runs it, it is listed again.
+  if (guest.definition().has_libvirt() && cluster.racks.unreachable(guest.owner()) &&
+      (guest.state() == State::RUNNING || guest.state() == State::FOUND) && !guest.has_move() &&
+      !guest.has_uncommitted()) {
+    return ledger::give_up_domain(guest, "it was deleted", unix_ms());
+  }
   if (guest.definition().has_libvirt() && !ledger::is_down(guest) &&
       guest.state() != State::DELETING && guest.restart().failure().empty()) {
     throw Error(Error::kConflict,
@@ -209,6 +216,19 @@ void describe_guest(const Records& records, const proto::GuestRecord& guest, api
   vm.set_isolated(definition.isolated());
   vm.set_uuid(definition.libvirt().uuid());
   vm.set_unmovable(ledger::why_it_must_stay(definition));
+}
+
+// The record of a lost guest says that it runs for as long as the store or the probe is in doubt.
+void add_what_fencing_knows(const Reconciler& reconciler, const proto::GuestRecord& guest,
+                            api::Vm& vm) {
+  if (guest.state() != State::RUNNING) return;
+  const std::string evidence = reconciler.fencing.evidence(guest);
+  if (evidence.empty()) {
+    if (vm.last_error().empty()) vm.set_last_error(reconciler.fencing.doubt_about(guest.owner()));
+  } else if (ledger::is_disputed(reconciler.cluster.ledger)) {
+    vm.set_state(state_name(State::STOPPED));
+    vm.set_last_error(evidence + "; it waits for a store that the hosts trust");
+  }
 }
 
 }  // namespace
@@ -271,11 +291,11 @@ Task<api::VmList> GuestApi::delete_vms(api::VmNames request, std::string actor) 
   const Names names(request.names().begin(), request.names().end());
   for (const auto& name : names) {  // so that a refusal leaves the earlier batches alone too
     ledger_.guests.require_readable(name);
-    if (const auto* guest = ledger_.guests.find(name)) deletion_of(*guest);
+    if (const auto* guest = ledger_.guests.find(name)) deletion_of(reconciler->cluster, *guest);
   }
   co_await change_each(reconciler->cluster, names, {.actor = actor, .kind = "delete"},
-                       [](const std::string&, const proto::GuestRecord* guest) {
-                         return guest ? deletion_of(*guest) : ledger::Effect();
+                       [&](const std::string&, const proto::GuestRecord* guest) {
+                         return guest ? deletion_of(reconciler->cluster, *guest) : ledger::Effect();
                        });
   co_return co_await wait_for_guests(*reconciler, names);
 }
@@ -368,7 +388,9 @@ api::VmList GuestApi::list_vms() {
   const auto reconciler = coordinator_.reconciler();
   api::VmList list;
   for (const auto& [name, guest] : ledger_.guests.all()) {
-    describe_guest(records_, guest.record, *list.add_vms());
+    api::Vm& vm = *list.add_vms();
+    describe_guest(records_, guest.record, vm);
+    add_what_fencing_knows(*reconciler, guest.record, vm);
   }
   for (const auto& [name, entry] : ledger_.guests.unreadable()) {
     api::Vm& vm = *list.add_vms();
@@ -451,6 +473,9 @@ Task<api::Pruned> GuestApi::prune_images(api::PruneImages request, std::string a
     pruned.insert(name);
     return ledger::prune_image(*guest, unix_ms());
   };
+  // So that a refusal leaves the earlier batches alone too.
+  for (const auto& name : names) prune(name, ledger_.guests.find(name));
+  pruned.clear();
   co_await change_each(cluster, names, {.actor = actor, .kind = "prune"}, prune);
   api::Pruned reply;
   reply.set_images(pruned.size());

@@ -19,7 +19,8 @@ constexpr char kDriverLock[] = "/run/libvirt/qemu/driver.pid";
 // DomainNotes::was_resumable().
 constexpr char kGuardScript[] = R"(#!/bin/sh
 # Written by gangwayd. It keeps libvirt from starting a domain that may be running on another host.
-# It also notes that a domain has stopped or left, so that Gangway does not start it after a reboot.
+# It also notes that a domain has stopped or left, so that Gangway does not start it after a reboot,
+# and that one runs which gangwayd has yet to see, so that Gangway does.
 case "$2 $3" in "prepare begin" | "started begin" | "stopped end") ;; *) exit 0 ;; esac
 uuid=$(sed -n 's|^  <uuid>\(.*\)</uuid>$|\1|p' | head -n 1)
 note='{0}'/"$uuid" permit='{1}'/"$uuid"
@@ -31,7 +32,8 @@ prepare)
     echo "Gangway may have moved $1, or started it on another host. Wait for gangwayd to find out, or remove $note" >&2
     exit 1 ;;
 started)
-    rm -f "$permit.starting"
+    rm -f "$permit.starting" "$permit.migrated"
+    [ -e "$note" ] || [ -e "$permit.arrival" ] || {{ touch "$note.runs" && sync "$note.runs" '{0}'; }}
     [ -e "$note.stopped" ] && rm -f "$note.stopped" && sync '{0}' ;;
 stopped)
     if [ -e "$permit.finishing" ]; then
@@ -43,6 +45,8 @@ stopped)
     fi
     [ -e "$note" ] && [ -e "$permit" ] && [ ! -e "$permit.starting" ] &&
         touch "$note.stopped" && sync "$note.stopped" '{0}'
+    [ -e "$permit" ] && grep -qs "^  <job .* phase='confirm3'" "/run/libvirt/qemu/$1.xml" && touch "$permit.migrated"
+    [ -e "$note.runs" ] && rm -f "$note.runs" && sync '{0}'
     rm -f "$permit.starting" ;;
 esac
 exit 0

@@ -7,6 +7,7 @@
 #include "guest/libvirt/definition/followed.h"
 #include "guest/libvirt/definition/kept.h"
 #include "guest/libvirt/definition/needs.h"
+#include "guest/libvirt/definition/overlays.h"
 #include "guest/libvirt/definition/tpm.h"
 #include "guest/libvirt/domain.h"
 #include "guest/libvirt/guard.h"
@@ -47,9 +48,10 @@ bool is_in_transit(const DomainHandle& domain) {
          found.reason == VIR_DOMAIN_PAUSED_POSTCOPY_FAILED;
 }
 
-std::optional<DomainHost::Description> describe(virConnectPtr connection, const std::string& uuid) {
+std::optional<DomainHost::Description> describe(virConnectPtr connection, const std::string& uuid,
+                                                bool active) {
   const DomainHandle domain = find_domain(connection, uuid);
-  if (!domain || check(virDomainIsActive(domain.get())) == 0) return std::nullopt;
+  if (!domain || (check(virDomainIsActive(domain.get())) != 0) != active) return std::nullopt;
   DomainHost::Description found{.stamp = stamp_of(domain), .in_transit = is_in_transit(domain)};
   const pugi::xml_document live = parse_xml(xml_of(domain));
   found.definition = read_definition(live.first_child());
@@ -147,7 +149,18 @@ class Host final : public DomainHost {
 
   std::optional<Description> describe(const std::string& uuid) override {
     return connection_.call("describing a domain", uuid,
-                            [=](virConnectPtr to) { return libvirt::describe(to, uuid); });
+                            [=](virConnectPtr to) { return libvirt::describe(to, uuid, true); });
+  }
+
+  std::optional<Description> describe_stopped(const std::string& uuid) override {
+    return connection_.call("describing a domain", uuid,
+                            [=](virConnectPtr to) { return libvirt::describe(to, uuid, false); });
+  }
+
+  bool is_migration_ending(const proto::LibvirtDomain& domain) override {
+    pugi::xml_document status;
+    status.load_file(fmt::format("/run/libvirt/qemu/{}.xml", domain.name()).c_str());
+    return !!status.select_node("domstatus/job[@phase='confirm3']");
   }
 
   uint64_t stamp_of(const std::string& uuid) override {
@@ -198,6 +211,7 @@ class Host final : public DomainHost {
                        }
                        const std::string xml =
                            with_lasting_tpm(checked_xml(to, unpack_xml(saved), uuid, allowed));
+                       refuse_covered_disks(to, parse_xml(xml).first_child());
                        const DomainHandle made(
                            check(virDomainCreateXML(to, xml.c_str(), VIR_DOMAIN_START_PAUSED)));
                        try {

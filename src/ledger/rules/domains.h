@@ -28,8 +28,8 @@ Effect take_up(const proto::GuestRecord* guest, const proto::ChangeGuest& change
 Effect give_up_domain(const proto::GuestRecord& guest, const std::string& reason, int64_t unix_ms);
 
 // The owner no longer runs the domain. If another host has said that it does, that one is to take
-// it up. Otherwise as give_up_domain().
-Effect leave_owner(const proto::GuestRecord& guest, const RequestContext& in);
+// it up. If none has yet, one that was migrated is STOPPED. Otherwise as give_up_domain().
+Effect leave_owner(const proto::GuestRecord& guest, bool was_migrated, const RequestContext& in);
 
 // Whether no host runs the guest by the ledger's word, or is about to. Whoever runs such a domain
 // takes it up.

@@ -56,12 +56,14 @@ proto::StoreStamp stamp_for(const Ledger& ledger, const std::string& caller,
                             const proto::StoreMark& mark) {
   proto::StoreStamp stamp;
   *stamp.mutable_latest() = ledger.lineage.latest();
+  stamp.mutable_latest()->set_hosts(ledger.hosts_digest());
   // A store with no guest may have been founded by accident, and there is nothing to protect in it.
   const bool too_early =
       mark.store() == 0 && (ledger.guests.all().empty() || is_on_probation(ledger));
   stamp.set_keep(!too_early && !is_disputed(ledger));
   const proto::DisputeRecord* dispute = ledger.disputes.find(caller);
   if (dispute != nullptr && dispute->has_mark()) stamp.set_keep(dispute->accepted());
+  stamp.set_replaces(dispute != nullptr && dispute->accepted() && same(dispute->mark(), mark));
   return stamp;
 }
 

@@ -5,6 +5,19 @@
 #include "ledger/rules/fetches.h"
 
 namespace gangway::ledger {
+namespace {
+
+// It is the same in every process, and in every release.
+uint64_t hash_of(std::string_view name) {
+  uint64_t hash = 0;
+  for (const unsigned char letter : name) {
+    hash = (hash ^ letter) * 0x9e3779b97f4a7c15;
+    hash ^= hash >> 29;
+  }
+  return hash;
+}
+
+}  // namespace
 
 std::string move_name(uint64_t id) { return fmt::format("{:016x}", id); }
 
@@ -20,6 +33,9 @@ Ledger::Ledger(etcd::Client& etcd) : etcd(etcd) {
     for (const std::string& host : after ? hosts_named_by(*after) : std::vector<std::string>()) {
       guests_by_host_[host].insert(name);
     }
+  });
+  hosts.observe([this](const std::string& name, const auto* before, const auto* after) {
+    if ((before == nullptr) != (after == nullptr)) hosts_digest_ ^= hash_of(name);
   });
   moves.observe([this](const std::string& name, const auto*, const proto::MoveRecord* after) {
     winding_down_.erase(name);

@@ -54,6 +54,9 @@ class Ledger {
   // The guests whose records name a host in any way (see hosts_named_by()).
   const std::set<std::string>& guests_of(std::string_view host) const;
 
+  // A number that two stores have in common only if the same hosts are registered in both.
+  uint64_t hosts_digest() const { return hosts_digest_; }
+
   // The keys in `moves` of those that are winding down (see is_winding_down()).
   const std::set<std::string>& winding_down() const { return winding_down_; }
 
@@ -90,6 +93,7 @@ class Ledger {
   std::optional<Revision> found_guests_at_;
   absl::node_hash_map<std::string, std::set<std::string>> guests_by_host_;
   std::set<std::string> winding_down_;
+  uint64_t hosts_digest_ = 0;
   Time clock_began_ = now();
 };
 

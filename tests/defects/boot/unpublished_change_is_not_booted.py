@@ -1,5 +1,6 @@
-"""An overlay is put on a domain's disk while its host's daemon is down, and the host then loses
-power. No other host can know of the overlay, so the domain is booted elsewhere on its base image.
+"""A host is cut off, an overlay in another directory is put on a domain's disk, and the host loses
+power at once. No other host can know of the overlay, so the domain is booted elsewhere on its base
+image.
 """
 
 # Open: no other host can tell this from a loss of power with no change before it.
@@ -12,8 +13,8 @@ from test_domain_definitions import disk_of, put_overlay
 def case(lab, fleet):
     domain = fleet.start(A, "db", devices=disk(image(lab.layout.guests / "base.img")))
     fleet.wait_until_listed({"db": A})
-    lab.command("strike", "kill", A)
-    overlay = put_overlay(lab, domain)
+    lab.command("strike", "partition", A)
+    overlay = put_overlay(lab, domain, "apart")
     fleet.cut_power(A)
     host = soon(lambda: (host := fleet.running().get("db")) != A and host, 60)
     if not host:

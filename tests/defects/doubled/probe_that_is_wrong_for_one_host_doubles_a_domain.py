@@ -3,7 +3,7 @@ right for the others. That host is cut off, and its domain is started elsewhere.
 probe is right.
 """
 
-# Open: the probe is tried on a live host only every 5 minutes, and here it goes wrong in between.
+# Open: the probe is tried on a live host only every minute, and here it goes wrong in between.
 # Breaks: A5 H4
 
 import sys

@@ -328,6 +328,37 @@ TEST_F(RecoveryTest, PruningSparesAGuestThatMayBeDownEvenIfItIsNamed) {
   });
 }
 
+TEST_F(RecoveryTest, APruneThatIsRefusedChangesNothing) {
+  test([&]() -> Task<> {
+    api::CreateVms create;
+    for (int i = 0; i < 100; ++i) {
+      api::NewVm& vm = *create.add_vms();
+      vm.set_rack("r1");
+      vm.mutable_definition()->set_name(fmt::format("a{}", i));
+      vm.mutable_definition()->set_memory_bytes(kPageSize);
+      vm.mutable_definition()->mutable_emulated();
+    }
+    co_await guest_api().create_vms(create, "ada");
+    co_await drain("r1");
+    // The last name is that of a guest on a host with few others.
+    std::string last = "r1-h01-g01";
+    for (const auto& [name, stored] : control_->ledger.guests.all()) {
+      if (name.starts_with("r1") &&
+          guests_in(stored.record.owner()) < guests_in(guest(last).owner()))
+        last = name;
+    }
+    api::PruneImages prune;
+    for (const auto& [name, stored] : control_->ledger.guests.all()) {
+      if (name == last || (name.starts_with("a") && stored.record.owner() != guest(last).owner()))
+        prune.add_guests(name);
+    }
+    EXPECT_GT(prune.guests_size(), 30);  // so it takes two transactions
+    co_await go_away(guest(last).owner());
+    EXPECT_EQ(co_await failure_of(guest_api().prune_images(prune, "ada")), Error::kConflict);
+    EXPECT_TRUE(guest(prune.guests(0)).has_image());
+  });
+}
+
 TEST_F(RecoveryTest, AnImageThatCanNeverBeRestoredIsErasedWhenItsDrainEnds) {
   test([&]() -> Task<> {
     racks_->with_writable_disk = {"r1-h01-g01"};

@@ -122,11 +122,19 @@ class Host : public guest::DomainHost {
   }
 
   std::optional<Description> describe(const std::string& uuid) override {
-    const auto definition = definitions().find(uuid);
+    answering(machine_);
     const Qemu* qemu = active_on(machine_, uuid);
     if (qemu == nullptr) return std::nullopt;
-    Description found{.stamp = stamp_of(uuid),
-                      .in_transit = qemu->arriving || (qemu->migrating && qemu->hold)};
+    return description(uuid, qemu->arriving || (qemu->migrating && qemu->hold));
+  }
+  std::optional<Description> describe_stopped(const std::string& uuid) override {
+    if (!definitions().contains(uuid) || active_on(machine_, uuid) != nullptr) return std::nullopt;
+    note("a host listed a domain that it had lost unseen");
+    return description(uuid, false);
+  }
+  Description description(const std::string& uuid, bool in_transit) {
+    const auto definition = definitions().find(uuid);
+    Description found{.stamp = stamp_of(uuid), .in_transit = in_transit};
     found.definition.set_memory_bytes(kMemoryBytes);
     found.definition.mutable_libvirt()->set_uuid(uuid);
     found.definition.mutable_libvirt()->set_name(domains().at(uuid).name);
@@ -238,6 +246,14 @@ void Libvirtd::note_stopped(const std::string& uuid, bool stopped) const {
   const Path file = guarded / (uuid + ".stopped");
   if (!stopped) remove(file);
   if (stopped && exists(guarded / uuid) && exists(permitted / uuid)) std::ofstream{file};
+  if (!stopped) remove(permitted / (uuid + ".migrated"));
+  if (stopped) remove(guarded / (uuid + ".runs"));
+  if (!stopped && !exists(guarded / uuid)) std::ofstream{guarded / (uuid + ".runs")};
+}
+
+void Libvirtd::note_migrated(const std::string& uuid) const {
+  note_stopped(uuid, true);
+  if (!guarded.empty() && exists(permitted / uuid)) std::ofstream{permitted / (uuid + ".migrated")};
 }
 
 Qemu* active_on(const Machine& machine, const std::string& uuid) {

@@ -55,6 +55,7 @@ struct Libvirtd {
   }
   bool may_start(const std::string& uuid) const;
   void note_stopped(const std::string& uuid, bool stopped) const;  // as the guard's hook does
+  void note_migrated(const std::string& uuid) const;               // likewise
 };
 
 std::map<std::string, Domain>& domains();  // by UUID

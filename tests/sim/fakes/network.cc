@@ -107,6 +107,14 @@ void Network::listen() {
   };
 }
 
+Task<bool> Network::knock(std::string, std::string address, Duration allowed) {
+  const Machine& here = world().current->machine;
+  const Machine& there = sim::machine_named(address);
+  const bool answers = cross(here, there, kPacketHeaders) && cross(there, here, kPacketHeaders);
+  co_await sleep(answers ? 1ms : allowed);
+  co_return answers;
+}
+
 Task<ConnectionPtr> Network::dial(std::string, std::string address,
                                   std::optional<Duration> timeout) {
   const Machine& here = world().current->machine;

@@ -67,6 +67,14 @@ TEST(Domains, AreNotStartedElsewhereBecauseTheirHostSaysThatTheyDied) {
   EXPECT_TRUE(by("a", &guest, died).empty());
 }
 
+TEST(Domains, ThatAHostSaysItHasLostReplaceNoRecordAndStayWithThatHost) {
+  const GuestRecord lost = *by("a", nullptr, request("lost: UNSEEN")).guest;
+  EXPECT_EQ(lost.state(), GuestRecord::STOPPED);
+  EXPECT_TRUE(lost.restart().is_unconfirmed());
+  EXPECT_TRUE(by("b", &lost, request(kCurrent + std::string("lost: UNSEEN"))).empty());
+  EXPECT_TRUE(by("a", nullptr, request("lost: MIGRATED")).empty());
+}
+
 TEST(Domains, LateMessagesChangeNothing) {
   const GuestRecord guest = on_a();
   EXPECT_TRUE(by("a", nullptr, request("boot_id: 'earlier'")).empty());

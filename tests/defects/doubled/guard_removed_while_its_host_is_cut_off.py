@@ -1,9 +1,9 @@
-"""There is no power probe. Gangway's hook is removed while a host's daemon is down, and the host
-then loses power. After a true `confirm-off`, its domain is started elsewhere. When the host returns,
-libvirt autostarts it there too. With `control`, the hook stays.
+"""There is no power probe. Gangway's hook is removed while a host is cut off and its daemon is
+down, and the host then loses power. After a true `confirm-off`, its domain is started elsewhere.
+When the host returns, libvirt autostarts it there too. With `control`, the hook stays.
 """
 
-# Open: expected to fail until this defect is fixed.
+# Open: no other host can tell this from a loss of power with no change before it.
 # Breaks: A5 H4
 
 import subprocess
@@ -21,6 +21,7 @@ def case(lab, fleet):
     fleet.start(A, "web", autostart=True)
     fleet.wait_until_listed({"web": A})
     hook = lab.layout.host(A).libvirt / "etc/hooks/qemu.d/gangway"
+    lab.command("strike", "partition", A)
     lab.command("strike", "kill", A)
     if "control" not in sys.argv:
         hook.unlink()

@@ -7,11 +7,12 @@ A restart elsewhere rests on what the host last reported: the domain's definitio
 | sign | covers | what it misses |
 |---|---|---|
 | the host ended its connection, which a loss of power never does | a daemon that dies or is stopped, at once and without a probe | a host that is cut off; a leader's daemon that ends while there is no coordinator |
+| the host told its rack that it has a change, and cannot reach the store | a store that is down, and a rack that is cut off, if another host of the rack lives on | the few seconds until the call to the store has failed |
 | the probe says "on", or the host's address answers, after 10 s of silence | a host that is cut off, or whose daemon hangs | the first 10 to 20 s; a host that is cut off, if there is no probe; any time without a coordinator |
 | a newer qcow2 image beside the disk names it as its backing file | the usual snapshot, however it was missed | an overlay in another directory; every other change |
 
 The 10 s are there because a probe may say "on" for some seconds after the power has gone. Without them a plain loss of power would sometimes restart nothing.
-The first two signs cost availability: after a host has hung with its power on, its domains need `gangway vm reboot`. To the control hosts, that host looks just like one that was cut off and changed.
+The probe's sign costs availability: after a host has hung with its power on, its domains need `gangway vm reboot`. To the control hosts, that host looks just like one that was cut off and changed.
 
 ## What no sign can show
 

@@ -51,7 +51,7 @@ class RackLinks {
     uint64_t bytes_per_second = 0;
     uint64_t incarnation = 0;  // of its daemon
     proto::Slowness slow = proto::NOT_SLOW;
-    bool has_hung_up = false;  // that was the last that was heard of it, so it still had power
+    bool has_hung_up = false;  // as in proto::RackReport; it has not been heard since
   };
   const Health& health(const std::string& host) const { return value_at(hosts_, host); }
   bool live(const std::string& host) const {  // and so it has a readable record

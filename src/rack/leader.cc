@@ -40,6 +40,7 @@ Leader::Leader(net::Network& network, ledger::Client& ledger, const proto::Leade
       coordinator_term_(elected.coordinator_term()) {
   view_.clear_cap_bits_per_second();
   view_.clear_gangs();
+  hung_up_.assign(view_.unconfirmed().begin(), view_.unconfirmed().end());
 }
 
 void Leader::route(net::Router& router, std::function<Task<std::shared_ptr<Leader>>()> current) {
@@ -145,7 +146,10 @@ void Leader::join(const proto::Join& request, net::ConnectionPtr connection) {
     throw Error(Error::kInvalid, "that Join is malformed");
   }
   Host& host = hosts_[name];
-  if (host.join.health().slow() != request.health().slow()) note_hosts_changed();
+  if (host.join.health().slow() != request.health().slow() ||
+      host.join.health().has_unpublished() != request.health().has_unpublished()) {
+    note_hosts_changed();
+  }
   host.join = request;
   host.join.mutable_health()->set_name(name);
   host.join.mutable_health()->set_incarnation(request.incarnation());
@@ -163,8 +167,9 @@ void Leader::join(const proto::Join& request, net::ConnectionPtr connection) {
       co_return;
     }
     spdlog::warn("lost {}: {}", name, reason);
+    if (connection->has_peer_hung_up() || host->second.join.health().has_unpublished())
+      self->hung_up_.push_back(name);
     self->hosts_.erase(host);
-    if (connection->has_peer_hung_up()) self->hung_up_.push_back(name);
     ++self->health_version_;
     self->note_hosts_changed();
     self->uplink_->recheck_leadership();
@@ -203,6 +208,10 @@ Task<> Leader::publish_views(int hosts_absent) {
       next.set_id(random_id());
       view_ = next;
       ++health_version_;
+    }
+    view_.mutable_unconfirmed()->Assign(hung_up_.begin(), hung_up_.end());
+    for (const auto& [name, host] : hosts_) {
+      if (host.join.health().has_unpublished()) view_.add_unconfirmed(name);
     }
     publish();
     if (slowness_in(view_, name_) != proto::NOT_SLOW) co_return co_await resign();

@@ -19,7 +19,8 @@ constexpr Duration kMaxStandAside = 30s;
 
 bool differs_much(const proto::HostHealth& a, const proto::HostHealth& b) {
   const auto [less, more] = std::minmax({a.disk_free_bytes(), b.disk_free_bytes()});
-  return more - less > more / 8 || a.slow() != b.slow();
+  return more - less > more / 8 || a.slow() != b.slow() ||
+         a.has_unpublished() != b.has_unpublished();
 }
 
 // Any host may have become the leader.
@@ -30,6 +31,7 @@ void check_view(const proto::RackView& view) {
     return is_name(gang.id()) && gang.fingerprint_bytes() >= 1 && gang.fingerprint_bytes() <= 8;
   };
   if (view.hosts_size() > kMaxHosts || view.gangs_size() > kMaxGangs ||
+      view.unconfirmed_size() > kMaxHosts || !std::ranges::all_of(view.unconfirmed(), is_name) ||
       !std::ranges::all_of(view.gangs(), is_sound)) {
     throw Error(Error::kInvalid, "the leader's view of the rack is malformed");
   }
@@ -187,6 +189,7 @@ Task<> Member::report_health(net::ConnectionPtr leader, proto::Join join) {
 proto::HostHealth Member::health() const {
   proto::HostHealth health = health_();
   health.set_slow(slowness_);
+  health.set_has_unpublished(has_unpublished_);
   return health;
 }
 
@@ -285,6 +288,11 @@ bool Member::is_slow(std::string_view name) const {
 void Member::set_slowness(proto::Slowness slowness) {
   slowness_ = slowness;
   slowness_changed_.notify();
+}
+
+void Member::set_has_unpublished(bool has_unpublished) {
+  if (std::exchange(has_unpublished_, has_unpublished) != has_unpublished)
+    slowness_changed_.notify();  // report_health() waits for that
 }
 
 Task<proto::Gang> Member::gang(std::string id) {

@@ -33,6 +33,7 @@ class Member {
   bool is_slow(std::string_view name) const;  // by that view
   // Tells the leader whether this host is slow. The view follows, if the leader agrees.
   void set_slowness(proto::Slowness slowness);
+  void set_has_unpublished(bool has_unpublished);  // as in proto::HostHealth
   // Returns a gang's settings, from the ledger. It waits briefly for the leader to announce the
   // gang, and throws Error::kNotFound if that does not happen. Otherwise it throws as
   // ledger::Permissions::get() does.
@@ -66,6 +67,7 @@ class Member {
   const std::function<proto::HostHealth()> health_;
   const uint64_t incarnation_ = random_id();
   proto::Slowness slowness_ = proto::NOT_SLOW;
+  bool has_unpublished_ = false;
   CondVar slowness_changed_;
   proto::RackView view_;
   CondVar changed_;

@@ -95,6 +95,24 @@ def test_domains_wait_for_a_host_that_had_power_while_it_was_cut_off(lab):
     assert waits(lab, "web", A, UNREPORTED)
 
 
+@pytest.mark.parametrize("is_leader", [True, False])
+def test_a_rack_remembers_a_change_that_could_not_be_published(lab, is_leader):
+    fleet = start_fleet(lab, (2, 2))
+    without_probe(lab)
+    leader = json.loads(lab.gangway("rack", "list", "--json").stdout)[0]["leader"]
+    [home] = {leader} if is_leader else {A, A2} - {leader}
+    db = fleet.start(home, "db", devices=qcow2(lab, "base"))
+    fleet.wait_until_listed({"db": home})
+    lab.command("strike", "partition", "r01")
+    logged = len(fleet.log(home))
+    put_overlay(lab, db, "apart")
+    wait_for(lambda: f"the domain {db.UUIDString()}" in fleet.log(home)[logged:])
+    fleet.cut_power(home)
+    lab.command("undo", "partition")
+    confirm_off(lab, home)
+    assert waits(lab, "db", home, UNREPORTED)
+
+
 def test_no_domain_is_booted_on_a_disk_that_has_been_given_an_overlay(lab):
     fleet = start_fleet(lab, (1, 2))
     without_probe(lab)  # so that only the storage can tell

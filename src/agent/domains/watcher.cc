@@ -115,6 +115,7 @@ Task<> DomainWatcher::look() {
   std::erase_if(seen_, [&](const auto& entry) {
     return !entry.second.looking && !active.contains(entry.first);
   });
+  tell_unpublished();
   for (const std::string& uuid : active) {
     Seen& seen = seen_[uuid];
     const auto instance = guests_.domain(uuid);
@@ -164,15 +165,23 @@ Task<> DomainWatcher::look_at(std::string uuid) {
   const auto error = co_await try_await(refresh(instance));
   if (!error) {
     seen.published_stamps = seen.stamps;
+    if (std::exchange(seen.is_unpublished, false)) tell_unpublished();
     co_return;
   }
   const bool has_changed =
       seen.stamps.transient != seen.published_stamps.transient || !co_await is_published(instance);
   if (has_changed && instance->vmm().is_alive()) {
     seen.next_look = now() + kListInterval;
-    co_await try_await(mark_outdated(instance, error->what()));
+    seen.is_unpublished |= error->kind() == Error::kUnknown;
+    tell_unpublished();
+    if (!co_await try_await(mark_outdated(instance, error->what()))) seen.is_unpublished = false;
+    tell_unpublished();
   }
   throw Error(*error);
+}
+
+void DomainWatcher::tell_unpublished() {
+  on_unpublished(std::ranges::any_of(seen_, [](auto& each) { return each.second.is_unpublished; }));
 }
 
 Task<bool> DomainWatcher::is_published(std::shared_ptr<guest::LocalGuest> instance) {

@@ -24,6 +24,9 @@ class DomainWatcher {
 
   Task<> run();  // never returns
 
+  // Is told whether any domain has a change that the store cannot be told of.
+  std::function<void(bool)> on_unpublished = [](bool) {};
+
   bool is_guarded() const { return is_guarded_; }  // see DomainHost::install_guard()
 
   // Brings the instance's record up to date, and returns the domain as libvirt has it now. Throws
@@ -40,7 +43,8 @@ class DomainWatcher {
   struct Seen {
     Time next_look;
     bool looking = false;
-    uint64_t instance = 0;  // these two are what the ledger was last known to have
+    bool is_unpublished = false;  // it has changed, and not even a mark says so
+    uint64_t instance = 0;        // these two are what the ledger was last known to have
     uint64_t digest = 0;
     guest::DomainHost::Stamps stamps;            // from just before the last look
     guest::DomainHost::Stamps published_stamps;  // from just before the last that succeeded
@@ -54,6 +58,7 @@ class DomainWatcher {
                     const std::set<std::string>& running_before);
   Task<> mark_outdated(std::shared_ptr<guest::LocalGuest> instance, std::string reason);
   bool is_settled(guest::LocalGuest& instance) const;  // it is defined, and not held
+  void tell_unpublished();
   void start_look(const std::string& uuid);
   Task<> keep_guard();
   Task<> look();

@@ -1,0 +1,14 @@
+# Suspicions that proved harmless
+
+Reviews listed these "by reading". One that was a bug has a file in [bugs/](bugs/README.md) instead.
+
+## Restarts and records
+
+- **A daemon that dies between attaching to a rebooted domain and holding it leaves it paused.** `Domain::attach` writes the hold before the file by which a later daemon adopts the process.
+  Without that file the record is still BOOTING, and the next daemon attaches again.
+- **A failed restart undefines a definition that its host had before.** A restart boots a transient domain, and touches definitions only once that has started
+  (`test_failed_restarts_touch_no_definition_and_wait_for_a_newer_one`).
+- **A renamed domain keeps two records, and is restarted twice.** Its host gives up the record whose instance it no longer has (`test_a_renamed_domain_has_one_record`).
+- **With `restart_domains = false`, a destination that loses power before it has defined a domain gives up its record, and the source has undefined it.** The source keeps its definition until
+  the arrival is reported, which follows the definition. A record that is given up before that takes back the source's leftover (`TheSourceKeepsItsCopyAndItsDefinitionUntilThen`).
+- **`vm delete` of over 30 guests fails after it has deleted some.** It checks every name first. `image prune` [did not](bugs/refused-prune-has-pruned-some-images.md).

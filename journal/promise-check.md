@@ -197,6 +197,10 @@ Twelve promises were exercised for the first time, some only in part:
 
 No round has a hostile host (I2), a control host in a rack, a full rack under a thin cap (A10), or a probe that is wrong for one host. Only scripts show those.
 
+`hosts` and the three new runs were repeated in full at `84f793f`, with seed 6206: 25244 requests, 44 drains, 95 faults, 361 commits.
+The two new bugs, the refusal by `vm create` and the resumed copy no longer showed, and `intruders` and `sites` had no objection. The other four known issues above showed again.
+So did `slow_drain_and_power_loss` (C4, C9), which seed 6203 had missed: guests were down for about 100 s under a running drain's low cap.
+
 ## The reviews' own scripts, after the fixes
 
 All 167 scripts that need no whole machines were run once at 5f7d5ad, as the reviews wrote them. 158 no longer showed their defect.

@@ -3,5 +3,5 @@ Cause: deleting. State: fixed.
 
 **How it showed.** `virsh define` succeeded in the pause, and the destination got the old definition.
 **What caused it.** A held domain was not read again, and a change from "not defined" did not count.
-**The fix.** The source compares the stamp just before it sends the root, and aborts if it differs. That adds five `stat` calls and one small read to the pause. A later edit stays at the source, with an event.
+**The fix.** The source compares the stamp just before it sends the root, and aborts if it differs. That adds five `stat` calls and one small read to the pause. Of a later edit the source keeps a copy, with an event.
 **The test.** `tests/e2e/test_domain_definitions.py::test_an_edit_in_the_pause_follows_the_domain`

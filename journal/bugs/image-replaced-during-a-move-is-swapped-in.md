@@ -1,8 +1,9 @@
 # An image that is replaced late in a move becomes the guest's disk
-Cause: disks. State: partly fixed.
+Cause: disks. State: fixed.
 
-**How it showed.** An image was replaced by a rename in a move's last rounds. The destination noticed, and the move was aborted. The next attempt succeeded, with the new file.
-**What caused it.** QEMU opens its images again by their paths when it ends a migration's stream, and so closes the old file. The source had last looked when that stream began, which can be minutes earlier.
-**The fix.** The source looks again just before it asks for the pause, and each second while it waits for it. That costs one more question to libvirt before each pause.
-A file that is replaced after the last look, in the pause or up to a second before it, is still swapped in. QEMU opens the path by itself, as in any migration, and libvirt leaves no step between the stop and that.
-**The test.** `tests/e2e/test_domain_disks.py::test_an_image_that_is_replaced_in_the_last_rounds_stays_the_guests`, and for what is left `tests/defects/disks/image_is_replaced_in_the_pause.py`
+**How it showed.** An image was replaced by a rename in a move's last rounds, or in its pause. The guest went on with the new file, and its own was gone.
+**What caused it.** QEMU opens its images again by their paths: when it ends a migration's stream, and when the guest runs again at either end. It closes the old file then.
+**The fix.** The source looks before it asks for the pause. It also gives each written image a hard link for the attempt (`guest/libvirt/migration/own_images.h`). Whichever end is about to run the guest puts the image back at its path first,
+and gives that path back to the other file afterwards. With no hard links the domain stays paused, and the daemon keeps the image open. It costs a link for each image and attempt, and two opens of each in the pause.
+A rename between that last look and QEMU's own open, or while the daemon is down, still reaches QEMU, since a path cannot be locked on shared storage. The link keeps the image then, and the daemon suspends the domain when it sees that. What the guest wrote until then is in the other file.
+**The test.** `tests/e2e/test_domain_images.py::test_a_guest_keeps_an_image_that_is_replaced_in_its_pause`, and `tests/e2e/test_domain_disks.py::test_an_image_that_is_replaced_in_the_last_rounds_stays_the_guests`

@@ -54,7 +54,7 @@ class DomainHost {
   // domain as `saved` says, so it undefines one that is to be transient.
   virtual std::string define(const std::string& uuid, const proto::SavedDomain& saved) = 0;
   virtual std::string undefine(const std::string& uuid) = 0;
-  // Only keeps that copy, for Vmm::set_undefines(), and needs no job of the domain's. It returns an
+  // Only keeps those, for Vmm::set_undefines(), and needs no job of the domain's. It returns an
   // empty text if the definition must be left to undefine().
   virtual std::string prepare_to_undefine(const std::string& /*uuid*/) { return ""; }
 

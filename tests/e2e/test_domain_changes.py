@@ -115,3 +115,20 @@ def test_a_domain_that_an_earlier_release_recorded_waits_for_its_host(lab):
     wait_for(lambda: "an earlier release" in lab.vms()["db"].get("last_error", ""))
     lab.gangway("vm", "reboot", "db")
     wait_for(lambda: fleet.running().get("db") in (B, B2))
+
+
+def test_a_renamed_domain_loses_its_old_record_although_it_has_been_taken_up_again(lab):
+    fleet = Fleet(lab)
+    domain = fleet.start(A, "old")
+    fleet.wait_until_listed({"old": A})
+    key = "/gangway/guests/old"
+    record = b64decode(json.loads(etcdctl(lab, "get", key, "-w", "json"))["kvs"][0]["value"])
+    domain.destroy()
+    domain.rename("new")
+    fleet.domain(A, "new").create()
+    fleet.wait_until_listed({"new": A})
+    lab.command("strike", "kill", A)
+    etcdctl(lab, "put", key, value=record)  # as if it had not been given up first
+    lab.command("undo", "kill")
+    wait_for(lambda: not etcdctl(lab, "get", key, "--keys-only").strip())
+    fleet.wait_until_listed({"new": A})

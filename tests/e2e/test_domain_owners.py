@@ -51,12 +51,14 @@ class Guest:
             <source file='{self.disk}'/><target dev='vda' bus='virtio'/></disk>"""
         fleet.start(SOURCE, name, devices=devices)
         wait_for(lambda: fleet.running().get(name) == SOURCE)
-        self._since = self.disk.stat().st_ctime_ns
+        self.disk.chmod(0o4600)
+        self._since = self.disk.stat().st_mtime_ns
 
     def assert_kept_its_disk(self):
-        """The guest writes nothing, so only a change of owner would change that time."""
+        """Any change of owner clears the set-user-id bit, even one that is undone."""
         status = self.disk.stat()
-        assert (status.st_uid, status.st_ctime_ns) == (QEMU_USER_ID, self._since)
+        assert (status.st_uid, status.st_mode & 0o7777) == (QEMU_USER_ID, 0o4600)
+        assert status.st_mtime_ns == self._since
 
     def qemu(self, at_source):
         found = qemu_processes(self.lab, self.name).items()
@@ -142,7 +144,8 @@ def test_a_move_with_no_fault_does_not_make_libvirt_wait_for_the_locks(lab):
     devices = "".join(disk(volume).replace("'vda'", f"'{volume.name}'") for volume in volumes)
     fleet.start(SOURCE, "web", devices=devices)
     fleet.wait_until_listed({"web": SOURCE})
-    changed = [volume.stat().st_ctime_ns for volume in volumes]
+    for volume in volumes:
+        volume.chmod(0o4600)  # any change of owner clears that first bit
     fleet.drain("r01")
     assert "unable to lock" not in lab.layout.host(SOURCE).libvirtd_log.read_text().lower()
-    assert [volume.stat().st_ctime_ns for volume in volumes] == changed
+    assert [volume.stat().st_mode & 0o7777 for volume in volumes] == [0o4600] * 2

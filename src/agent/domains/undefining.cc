@@ -24,12 +24,13 @@ class Listing {
 
 // Commands for a moving domain wait for its job, which ends with the source's copy. They would then
 // succeed on the stopped domain, and never reach the guest. So the definition goes in the same
-// step.
+// step, even one that was edited too late to follow the guest. A copy of it is kept.
 Task<> DomainReconciler::destroy(std::shared_ptr<guest::LocalGuest> instance,
                                  const Record& record) {
   const std::string uuid = instance->definition().libvirt().uuid();
   const proto::DomainNote* found = notes_.find(uuid);
   std::string kept;
+  bool is_edited = false;
   if (found != nullptr && found->instance() == instance->instance() && instance->vmm().is_held()) {
     const proto::DomainNote note = *found;
     IdleDefinition definition;
@@ -37,7 +38,7 @@ Task<> DomainReconciler::destroy(std::shared_ptr<guest::LocalGuest> instance,
       if (!record || record->first_instance() != note.first_instance())
         definition.is_leftover = co_await ledger_.unfenced().has_leftover(note.first_instance());
       co_await libvirt_.run([&](DomainHost& host) {
-        definition.is_redefined = is_redefined(host, uuid, note);
+        is_edited = is_redefined(host, uuid, note);
         if (fate_of_definition(definition, note, record ? &*record : nullptr, self_) ==
             DefinitionFate::kUndefine)
           kept = host.prepare_to_undefine(uuid);
@@ -49,8 +50,13 @@ Task<> DomainReconciler::destroy(std::shared_ptr<guest::LocalGuest> instance,
   instance->vmm().set_undefines(!kept.empty());
   co_await guests_.destroy(instance);
   if (kept.empty()) co_return;
-  if (co_await libvirt_.run([&](DomainHost& host) { return host.stamp_of(uuid); }) == 0)
-    notices_.add(instance->name(), "undefined", "it has left this host; a copy is in " + kept);
+  if (co_await libvirt_.run([&](DomainHost& host) { return host.stamp_of(uuid); }) != 0) co_return;
+  notices_.add(instance->name(), "undefined", "it has left this host; a copy is in " + kept);
+  if (!is_edited) co_return;
+  notices_.add(instance->name(), "kept",
+               "its definition was changed here after its move's pause, and may be newer than the "
+               "one that the guest has now; compare that with the copy in " +
+                   kept);
 }
 
 bool DomainReconciler::is_redefined(DomainHost& host, const std::string& uuid,

@@ -58,6 +58,7 @@ class Domain final : public Vmm {
   void end_copy_that_owns_disks();
   void confirm();
   void protect_files();
+  void settle_images();
 
   Connection& connection_;
   const proto::LibvirtDomain domain_;
@@ -68,6 +69,7 @@ class Domain final : public Vmm {
   Owners owners_at_source_;
   Owners owners_at_destination_;
   ProcessMemory memory_;
+  const OwnImages images_;
   Outgoing outgoing_;
   std::atomic<bool> undefines_ = false;
   bool has_tried_latch_ = false;  // in keep_paused()

@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include "base/bytes.h"
+#include "guest/libvirt/as_owner.h"
 #include "guest/libvirt/definition/description.h"
 #include "guest/libvirt/definition/storage.h"
 #include "guest/libvirt/opened_as.h"
@@ -39,23 +40,6 @@ Path path_of(virConnectPtr connection, pugi::xml_node layer) {
   if (type == "block") return source.attribute("dev").value();
   const bool has_volume = type == "volume" && source.attribute("volume");
   return has_volume ? path_of_volume(connection, source) : Path();
-}
-
-// A qcow2 image may keep its data in another file, which older versions of libvirt know nothing of.
-Path data_file_of(const Path& image) {
-  constexpr uint32_t kMagic = 0x514649fb, kDataFileName = 0x44415441, kHasDataFile = 1 << 2;
-  constexpr size_t kFeaturesAt = 76, kLengthAt = 100, kMaxHeaderBytes = 64 * kKiB;
-  const File file(::open(image.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
-  if (!file) return {};  // a server that squashes root
-  std::string header(kMaxHeaderBytes, 0);
-  file.read_at(0, {reinterpret_cast<uint8_t*>(header.data()), header.size()});
-  const auto number = [&](size_t at) { return be32toh(load<uint32_t>(&as_bytes(header)[at])); };
-  if (number(0) != kMagic || number(4) < 3 || (number(kFeaturesAt) & kHasDataFile) == 0) return {};
-  for (size_t at = number(kLengthAt); at + 8 < header.size() && number(at) != 0;
-       at += 8 + (size_t{number(at + 4)} + 7) / 8 * 8) {
-    if (number(at) == kDataFileName) return "/" / Path(header.substr(at + 8, number(at + 4)));
-  }
-  throw Error(Error::kConflict, "its image has a data file whose name cannot be found");
 }
 
 class Descriptors {
@@ -106,6 +90,31 @@ uint64_t size_of(const Path& descriptor) {
 }
 
 }  // namespace
+
+Path data_file_of(const Path& image) {
+  constexpr uint32_t kMagic = 0x514649fb, kDataFileName = 0x44415441, kHasDataFile = 1 << 2;
+  constexpr size_t kFeaturesAt = 76, kLengthAt = 100, kMaxHeaderBytes = 64 * kKiB;
+  const File found = File::open(image, O_PATH);
+  const Path same = fmt::format("/proc/self/fd/{}", found.descriptor());
+  File file(::open(same.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
+  if (struct stat status{}; !file && ::fstat(found.descriptor(), &status) == 0) {
+    const AsOwner owner(status.st_uid, status.st_gid);
+    file = File(::open(same.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
+  }
+  if (!file) {
+    throw Error(Error::kConflict,
+                "neither root nor its owner can read its image, which may name a data file");
+  }
+  std::string header(kMaxHeaderBytes, 0);
+  file.read_at(0, {reinterpret_cast<uint8_t*>(header.data()), header.size()});
+  const auto number = [&](size_t at) { return be32toh(load<uint32_t>(&as_bytes(header)[at])); };
+  if (number(0) != kMagic || number(4) < 3 || (number(kFeaturesAt) & kHasDataFile) == 0) return {};
+  for (size_t at = number(kLengthAt); at + 8 < header.size() && number(at) != 0;
+       at += 8 + (size_t{number(at + 4)} + 7) / 8 * 8) {
+    if (number(at) == kDataFileName) return "/" / Path(header.substr(at + 8, number(at + 4)));
+  }
+  throw Error(Error::kConflict, "its image has a data file whose name cannot be found");
+}
 
 std::vector<OpenDisk> find_open_disks(virConnectPtr connection, pugi::xml_node domain,
                                       const Process& qemu) {

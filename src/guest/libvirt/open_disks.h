@@ -18,6 +18,10 @@ struct OpenDisk {
   bool is_data_file = false;
 };
 
+// A qcow2 image may keep its data in another file, which older versions of libvirt know nothing of.
+// Returns an empty path if it does not.
+Path data_file_of(const Path& image);
+
 // Returns the files of the disks in `domain`, which is the XML that QEMU was started from, with its
 // backing chains. It leaves out a disk that the XML itself names by its server. Throws
 // Error::kConflict if a path does not lead to a file that QEMU has open.

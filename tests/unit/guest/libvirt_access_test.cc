@@ -1,6 +1,9 @@
+#include <fcntl.h>
 #include <gmock/gmock.h>
+#include <linux/capability.h>
 #include <sys/mount.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 #include <sys/sysmacros.h>
 
 #include <thread>
@@ -57,6 +60,27 @@ TEST(Access, AllowsWhatOrdinaryDomainsHave) {
       </devices>
       <seclabel type='dynamic' model='apparmor'><label>c1,c2</label><imagelabel>l</imagelabel></seclabel>)"),
             "");
+}
+
+// Without its power over files, root stands before an image as on a server that squashes root.
+TEST(Access, FindsTheDataFileOfAnImageThatOnlyItsOwnerCanRead) {
+  if (::geteuid() != 0) GTEST_SKIP() << "it needs root";
+  const Scratch scratch;
+  const Path image = scratch / "image";
+  std::string header(112, 0);
+  header.replace(0, 8, "QFI\xfb\0\0\0\3", 8);
+  header[79] = 4;
+  header[103] = 112;
+  replace_file(image, header + std::string("DATA\0\0\0\5/data", 13));
+  ASSERT_EQ(::chown(image.c_str(), 4321, 4321), 0);
+  std::jthread([&] {
+    __user_cap_header_struct version{_LINUX_CAPABILITY_VERSION_3};
+    constexpr uint32_t kKept = 1 << CAP_SETUID | 1 << CAP_SETGID;
+    __user_cap_data_struct powers[2] = {{kKept, kKept}};
+    ASSERT_EQ(::syscall(SYS_capset, &version, powers), 0);
+    EXPECT_EQ(data_file_of(image), "/data");
+    EXPECT_THROW(File::open(image, O_RDONLY), Error);
+  });
 }
 
 TEST(Access, RefusesWhatReachesTheHost) {

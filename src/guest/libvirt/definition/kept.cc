@@ -1,13 +1,10 @@
 #include "guest/libvirt/definition/kept.h"
 
-#include <linux/magic.h>
 #include <sys/stat.h>
-#include <sys/vfs.h>
 
 #include <map>
 
 #include "guest/libvirt/definition/description.h"
-#include "guest/libvirt/definition/storage.h"
 #include "guest/libvirt/definition/tpm.h"
 #include "page/digest.h"
 
@@ -113,22 +110,11 @@ std::string keep_copy(const DomainHandle& domain, const std::string& uuid,
   return keep(uuid, files);
 }
 
-// libvirt deletes the TPM's state of a domain that it undefines after a migration, unless it knows
-// the file system for a shared one. The guest may be using that very state.
-bool could_lose_tpm(const DomainHandle& domain) {
-  const pugi::xml_document xml = parse_xml(xml_of(domain));
-  const pugi::xml_node tpm = xml.select_node("domain/devices/tpm/backend[@type='emulator']").node();
-  if (!tpm) return false;
-  struct statfs system{};
-  const std::optional<std::string> storage = storage_identity(kTpms);
-  if (tpm.child("source") || !storage || ::statfs(kTpms, &system) != 0) return true;
-  return !is_local_storage(*storage) && system.f_type != NFS_SUPER_MAGIC;
-}
-
-std::map<std::string, std::string> files_of_tpm(const std::string& uuid) {
+std::map<std::string, std::string> files_of_tpm(const Path& state) {
   std::map<std::string, std::string> files;
-  if (!fs::exists(Path(kTpms) / uuid)) return files;
-  for (const auto& entry : fs::recursive_directory_iterator(Path(kTpms) / uuid)) {
+  if (fs::is_regular_file(state)) files["tpm"] = read_file(state);
+  if (!fs::is_directory(state)) return files;
+  for (const auto& entry : fs::recursive_directory_iterator(state)) {
     const std::string name = entry.path().filename();
     if (entry.is_regular_file() && name.starts_with("tpm")) files[name] = read_file(entry);
   }
@@ -190,12 +176,18 @@ bool pack_checkpoints(const DomainHandle& domain, proto::SavedDomain& saved) {
 }
 
 std::string prepare_to_undefine(const DomainHandle& domain, const std::string& uuid) {
+  const pugi::xml_document xml = parse_xml(xml_of(domain));
+  // libvirt deletes this host's state of the TPM, and the destination may not have synced its own.
+  // No domain is moved whose state is shared, since the guest would be using that very state.
   if (check(virDomainIsPersistent(domain.get())) == 0 ||
-      check(virDomainHasManagedSaveImage(domain.get(), 0)) != 0 || could_lose_tpm(domain)) {
+      !why_tpm_is_unmovable(xml.child("domain")).empty()) {
     return "";
   }
-  // libvirt deletes this host's state of the TPM, and the destination may not have synced its own.
-  return keep_copy(domain, uuid, checkpoints_of(domain), files_of_tpm(uuid));
+  std::string where = keep_copy(domain, uuid, checkpoints_of(domain),
+                                files_of_tpm(state_of_tpm(xml.child("domain"))));
+  if (check(virDomainHasManagedSaveImage(domain.get(), 0)) != 0)
+    where += ", and its managed save is " + set_managed_save_aside(domain).string();
+  return where;
 }
 
 std::string replace_definition(virConnectPtr connection, const std::string& uuid,

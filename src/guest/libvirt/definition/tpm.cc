@@ -16,12 +16,14 @@ std::string with_lasting_tpm(const std::string& xml) {
   return print_xml(copy.child("domain"));
 }
 
+Path state_of_tpm(pugi::xml_node domain) {
+  const pugi::xml_attribute chosen =
+      domain.select_node(kBackend).node().child("source").attribute("path");
+  return chosen ? chosen.value() : Path(kTpms) / domain.child_value("uuid");
+}
+
 std::string identity_of_tpm(pugi::xml_node domain) {
-  const pugi::xml_node backend = domain.select_node(kBackend).node();
-  if (!backend) return "";
-  const pugi::xml_attribute chosen = backend.child("source").attribute("path");
-  return storage_identity(chosen ? chosen.value() : Path(kTpms) / domain.child_value("uuid"))
-      .value_or("");
+  return domain.select_node(kBackend) ? storage_identity(state_of_tpm(domain)).value_or("") : "";
 }
 
 std::string why_tpm_is_unmovable(pugi::xml_node domain) {

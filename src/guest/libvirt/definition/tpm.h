@@ -10,6 +10,8 @@
 #include <pugixml.hpp>
 #include <string>
 
+#include "base/file.h"
+
 namespace gangway::guest::libvirt {
 
 inline constexpr char kTpms[] = "/var/lib/libvirt/swtpm";
@@ -17,6 +19,7 @@ inline constexpr char kTpms[] = "/var/lib/libvirt/swtpm";
 // That XML, for a domain whose TPM's state outlasts it.
 std::string with_lasting_tpm(const std::string& xml);
 
+Path state_of_tpm(pugi::xml_node domain);  // a directory or a file, if it has a TPM
 // The storage_identity() of its TPM's state on this host. Empty if there is none.
 std::string identity_of_tpm(pugi::xml_node domain);
 

@@ -29,8 +29,9 @@ bool has_passed_over_memory(const QemuEvents::Seen& seen) {
 
 }  // namespace
 
-Attempt::Attempt(const std::string& uri, const std::string& uuid)
-    : events_(uri, uuid, kEvents),
+Attempt::Attempt(const std::string& uri, const std::string& uuid, const OwnImages& images)
+    : images_(images),
+      events_(uri, uuid, kEvents),
       job_(std::make_shared<SourceJob>(uri, uuid)),
       at_begin_(events_.look().state) {}
 
@@ -122,6 +123,7 @@ bool Attempt::cancel() {
   const std::lock_guard lock(ending_);
   if (has_ended_) return stays_paused_;
   is_watched_ = false;
+  if (!images_.put_back() && can_stay_paused()) return has_ended_ = stays_paused_ = true;
   std::optional<Seen> before;
   try {
     if (at_begin_.state == VIR_DOMAIN_RUNNING) before = events_.look();
@@ -154,6 +156,13 @@ void Attempt::finish_restart() {
   if (events_.look().state.state != VIR_DOMAIN_CRASHED) return;
   job_->suspend();
   job_->resume();
+}
+
+// QEMU and libvirt resume a guest whose stream fails, but not one whose stream has ended.
+bool Attempt::can_stay_paused() {
+  if (!saver_->stopped_since()) return false;
+  saver_->release_qemu();
+  return !saver_->is_performing_after(Connection::kTimeout) && saver_->has_performed();
 }
 
 void Attempt::end_job() {

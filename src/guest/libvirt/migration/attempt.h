@@ -1,5 +1,6 @@
 #pragma once
 
+#include "guest/libvirt/migration/own_images.h"
 #include "guest/libvirt/migration/state_saver.h"
 #include "guest/libvirt/qemu_events.h"
 
@@ -14,7 +15,7 @@ namespace gangway::guest::libvirt {
 // Any thread may call. Every call blocks for a bounded time, and throws Error.
 class Attempt : public std::enable_shared_from_this<Attempt> {
  public:
-  Attempt(const std::string& uri, const std::string& uuid);  // Begin
+  Attempt(const std::string& uri, const std::string& uuid, const OwnImages& images);  // Begin
   // Starts Perform, as StateSaver does, and the watch. Once, before the calls below.
   void start(const Path& directory, uint64_t memory_bytes, const std::string& prepared_cookie);
 
@@ -32,6 +33,7 @@ class Attempt : public std::enable_shared_from_this<Attempt> {
   void end_watch() { is_watched_ = false; }
 
   // Ends the job. Returns whether somebody else has paused the domain in it, which then stays so.
+  // So does one that would run on another's image; its job ends with this object.
   bool cancel();
 
  private:
@@ -40,9 +42,11 @@ class Attempt : public std::enable_shared_from_this<Attempt> {
   std::string describe_change(const Seen& seen);
   bool is_paused_by_others(const Seen& seen) const;
   bool stays_stopped(const Seen& seen) const;
+  bool can_stay_paused();
   void end_job();
   void finish_restart();
 
+  const OwnImages images_;
   QemuEvents events_;  // before Begin, so that none is missed
   const std::shared_ptr<SourceJob> job_;
   const DomainState at_begin_;

@@ -21,6 +21,8 @@ class Incoming final : public Arrival {
   void check_disks(const Settings& settings, const std::string& uuid, const Process& qemu,
                    std::string_view offer);
 
+  const std::vector<OpenDisk>& open_disks() const { return disks_->open(); }  // after that
+
   std::string answer() override { return answer_; }
   void load_device_state(std::string_view state) override;
 

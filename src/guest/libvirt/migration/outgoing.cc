@@ -39,12 +39,14 @@ bool has_small_state(const std::string& xml) {
 
 }  // namespace
 
-Outgoing::Outgoing(std::string uri, std::string uuid, const ProcessMemory& memory, Path directory)
+Outgoing::Outgoing(std::string uri, std::string uuid, const ProcessMemory& memory, Path directory,
+                   const OwnImages& images)
     : uri_(std::move(uri)),
       uuid_(std::move(uuid)),
       memory_(memory),
       directory_(std::move(directory)),
       hold_(directory_, uuid_),
+      images_(images),
       throttle_(memory.process()) {}
 
 std::string Outgoing::begin() {
@@ -119,7 +121,7 @@ void Outgoing::get_ready() {
 std::shared_ptr<Attempt> Outgoing::begin_attempt() {
   std::unique_lock lock(mutex_);
   if (attempt_) return nullptr;
-  const auto begun = std::make_shared<Attempt>(uri_, uuid_);
+  const auto begun = std::make_shared<Attempt>(uri_, uuid_, images_);
   const std::string reason = hardware_of(begun->job()) != offered_xml_
                                  ? "the domain was changed during its move"
                                  : why_move_must_wait(begun->job().xml());
@@ -127,12 +129,17 @@ std::shared_ptr<Attempt> Outgoing::begin_attempt() {
     begun->job().cancel();
     throw Error(Error::kConflict, "{}", reason);
   }
+  try {
+    images_.keep(disks_.check_unchanged());
+  } catch (const Error&) {
+    begun->job().cancel();
+    throw;
+  }
   begun->start(directory_, memory_.pages() * kPageSize, prepared_cookie_);
   attempt_ = begun;
   is_approaching_ = false;
   lock.unlock();
   check_blocks();
-  disks_.check_unchanged();
   return begun;
 }
 
@@ -171,8 +178,8 @@ std::shared_ptr<Attempt> Outgoing::attempt() {
 std::optional<Time> Outgoing::approach_pause(Time deadline) {
   const bool is_late = starts_late_ && begin_attempt();
   const auto current = attempt();
-  // QEMU opens its images again by their paths as it ends its stream. After that not even an abort
-  // would give the guest back a file that has been replaced.
+  // QEMU opens its images again by their paths as it ends its stream. It is better not to come
+  // that far with one that has been replaced.
   if (!is_late && (!is_approaching_ || now() > next_look_at_disks_)) {
     disks_.check_unchanged();
     next_look_at_disks_ = now() + kBetweenLooksAtDisks;
@@ -241,6 +248,7 @@ void Outgoing::cancel() {
   if (attempt_->has_stopped_early()) starts_late_ = true;
   attempt_.reset();
   if (stays_paused && hold_.exists()) hold_.begin(/*was_running=*/false);
+  if (!hold_.exists()) images_.settle();  // or else whoever ends the hold does
 }
 
 void Outgoing::confirm(bool undefine) {

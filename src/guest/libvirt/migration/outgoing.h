@@ -18,7 +18,8 @@ namespace gangway::guest::libvirt {
 class Outgoing final : public Departure {
  public:
   // `memory` must outlive it. `directory` is the instance's.
-  Outgoing(std::string uri, std::string uuid, const ProcessMemory& memory, Path directory);
+  Outgoing(std::string uri, std::string uuid, const ProcessMemory& memory, Path directory,
+           const OwnImages& images);
 
   std::string begin() override;
   void accept(std::string_view answer) override;
@@ -58,6 +59,7 @@ class Outgoing final : public Departure {
   const Path directory_;
   const Hold hold_;
   const Latch latch_{uri_, uuid_, memory_.process()};
+  const OwnImages images_;
   Throttle throttle_;
   SourceDisks disks_{uri_, uuid_, memory_.process()};
   std::string offered_xml_;

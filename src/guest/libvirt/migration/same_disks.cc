@@ -168,7 +168,11 @@ void SourceDisks::check_copies(const proto::DomainAnswer& answer) const {
   }
 }
 
-void SourceDisks::check_unchanged() const { check_equal(offered_, find()); }
+std::vector<OpenDisk> SourceDisks::check_unchanged() const {
+  std::vector<OpenDisk> disks = find();
+  check_equal(offered_, disks);
+  return disks;
+}
 
 DestinationDisks::DestinationDisks(std::string uri, std::string uuid, Process qemu,
                                    const proto::DomainOffer& offer, const Allowed& allowed)

@@ -19,7 +19,9 @@ class SourceDisks {
   void add_to(proto::DomainOffer& offer);
   // Throws Error::kNoRoom if a copy at the destination has other content.
   void check_copies(const proto::DomainAnswer& answer) const;
-  void check_unchanged() const;  // since the offer; call it once libvirt lets nobody change them
+  // Since the offer. Call it once libvirt lets nobody change them. Returns them as they are open
+  // now.
+  std::vector<OpenDisk> check_unchanged() const;
 
  private:
   std::vector<OpenDisk> find() const;
@@ -38,6 +40,7 @@ class DestinationDisks {
   DestinationDisks(std::string uri, std::string uuid, Process qemu, const proto::DomainOffer& offer,
                    const Allowed& allowed);
 
+  const std::vector<OpenDisk>& open() const { return open_; }
   void add_to(proto::DomainAnswer& answer) const;
   // QEMU opens its files again by their paths when it begins to write, so those must still be
   // right.

@@ -19,7 +19,7 @@ namespace gangway::guest::libvirt {
 // written the last byte. So this stops reading in between, for as long as the memory is being sent.
 // The memory and the device state are then of one moment.
 //
-// Its calls are made in the order below, one at a time; the last four may overlap the others. They
+// Its calls are made in the order below, one at a time; the last five may overlap the others. They
 // block for a bounded time, and throw Error.
 class StateSaver {
  public:
@@ -48,6 +48,8 @@ class StateSaver {
   };
   State finish();  // lets QEMU go on, and waits until Perform has returned
 
+  void release_qemu();  // only the first of those
+
   // Makes Perform fail, unless it has all but returned, and makes the calls above throw.
   void interrupt();
   // Waits for Perform. If it has succeeded, the job is still there.
@@ -69,7 +71,6 @@ class StateSaver {
 
   void read_to_end();
   void hold_qemu();
-  void release_qemu();
   void publish_progress(bool has_ended);
   Error explain(const Error& error);
 

@@ -1,0 +1,43 @@
+// Keeps a guest on its own images, if others replace or delete them while it is paused.
+//
+// QEMU closes each image that it writes to, and opens it again by its path: when it ends a
+// migration's stream, and when the guest runs again at either end. So the source gives each image
+// a second name, a hard link beside it, for as long as an attempt lasts. Either end puts the image
+// back at its path before QEMU opens it. The other file gets that path again afterwards, so all is
+// as if there had been no move.
+//
+// The images are listed in the instance's directory, so that a later daemon knows them. Any thread
+// may call. No call waits long for storage that hangs, and only the first two throw.
+#pragma once
+
+#include <mutex>
+
+#include "guest/libvirt/open_disks.h"
+
+namespace gangway::guest::libvirt {
+
+class OwnImages {
+ public:
+  OwnImages(const Path& directory, std::string uuid, Process qemu);
+
+  // One of these comes first. The source makes the links, and the destination only uses them.
+  void keep(const std::vector<OpenDisk>& disks) const { list(disks, /*makes_links=*/true); }
+  void note(const std::vector<OpenDisk>& disks) const { list(disks, /*makes_links=*/false); }
+
+  // Call it before QEMU may open them. If it returns false, a path leads to another file, and the
+  // guest must not run. That happens on storage that has no hard links.
+  bool put_back() const;
+  // Call it once QEMU has opened them, or never will. Returns false if it has got another file all
+  // the same. The link of an image that has lost its path stays, and is logged.
+  bool settle() const;
+
+ private:
+  struct State;
+
+  void list(const std::vector<OpenDisk>& disks, bool makes_links) const;
+  std::optional<bool> run(std::function<bool(State&)> work) const;
+
+  const std::shared_ptr<State> state_;
+};
+
+}  // namespace gangway::guest::libvirt

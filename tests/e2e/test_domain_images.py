@@ -1,0 +1,126 @@
+"""What others do to a domain's image and definition in the pause of its move, or just after."""
+
+import contextlib
+import os
+import re
+import signal
+import subprocess
+from pathlib import Path
+
+import libvirt
+import pytest
+from gangway_lab.breakpoints import Breakpoints
+from harness import BIN, needs_root, wait_for
+from last_rounds import SOURCE, Guest, patient_fleet
+from test_domain_definitions import events
+from virt import incoming_qemus_held, qemu_processes
+
+pytestmark = [needs_root, pytest.mark.long]
+
+
+@contextlib.contextmanager
+def drain_held(lab, name, moment):
+    breakpoints = Breakpoints(lab.layout)
+    breakpoints.set(name, moment, None)
+    drain = lab.start_drain("r01", "--verify", "full")  # it makes no quiet stop
+    try:
+        wait_for(lambda: breakpoints.caught_on(name, moment), 120)
+        yield drain
+    finally:
+        breakpoints.release(name, moment, None)
+
+
+def plan_of(lab):
+    command = [BIN / "gangway", "--config", lab.layout.client_config, "drain", "r01", "--dry-run"]
+    return subprocess.run(command, capture_output=True, text=True).stdout
+
+
+def replace(path):
+    path.with_name("new").write_bytes(b"restored".ljust(1 << 20, b"\0"))
+    path.with_name("new").rename(path)
+
+
+def writes_to(lab, name, status):
+    (pid,) = qemu_processes(lab, name)
+    links = [each for each in Path(f"/proc/{pid}/fd").iterdir() if each.is_file()]
+    return any(os.path.samestat(x.stat(), status) and x.lstat().st_mode & 0o200 for x in links)
+
+
+def test_a_guest_keeps_an_image_that_is_replaced_in_its_pause(lab):
+    fleet, images = patient_fleet(lab, hosts=(2, 2)), lab.layout.guests
+
+    def begin(name):
+        lab.gangway("uncordon", "r01")
+        guest, path = Guest(fleet, name), images / f"{name}.img"
+        own = path.stat()
+        return guest, path, own, images / f".gangway-{guest.domain.UUIDString()}-{own.st_ino}"
+
+    def check_as_without_a_move(guest, path, own, link, rack):
+        wait_for(lambda: guest.states() == {rack: "running"}, 120)
+        assert writes_to(lab, guest.name, own)
+        wait_for(lambda: path.read_bytes().startswith(b"restored"), 120)
+        assert os.path.samestat(link.stat(), own)
+        link.unlink()
+
+    # Before the source's QEMU opens it again.
+    guest, path, own, link = begin("early")
+    with drain_held(lab, "early", "stopping") as drain:
+        replace(path)
+    assert drain.wait(300) == 3
+    check_as_without_a_move(guest, path, own, link, "r01")
+    guest.domain.destroy()
+
+    # After the destination's last look before the handover.
+    guest, path, own, link = begin("late")
+    with drain_held(lab, "late", "paused") as drain:
+        ((arriving, there),) = (x for x in qemu_processes(lab, "late").items() if x[1] != SOURCE)
+        os.kill(arriving, signal.SIGSTOP)
+    wait_for(lambda: list(lab.layout.host(there).run_dir.glob("*/hold")), 120)
+    replace(path)
+    os.kill(arriving, signal.SIGCONT)
+    assert drain.wait(300) == 0
+    check_as_without_a_move(guest, path, own, link, "r02")
+
+    # With no link, the guest must not run.
+    guest, path, own, link = begin("linkless")
+    link.touch()
+    with drain_held(lab, "linkless", "stopping") as drain:
+        replace(path)
+    assert drain.wait(300) == 3
+    kept = wait_for(lambda: re.search(r"own image is (/proc/\S+)", fleet.log(SOURCE)), 120)[1]
+    assert guest.states()["r01"] == "paused" and lab.log("linkless")[-1]["event"] == "pause"
+    link.unlink()
+    path.write_bytes(Path(kept).read_bytes())
+    guest.domain.resume()
+    guest.obey()
+    assert not list(images.glob(".gangway-*"))
+
+
+def test_late_changes_of_a_definition_are_neither_lost_nor_falsely_confirmed(lab):
+    fleet = patient_fleet(lab)
+    guest = Guest(fleet, "web")
+    guest.domain.setAutostart(True)
+    stored = guest.domain.XMLDesc(libvirt.VIR_DOMAIN_XML_INACTIVE)
+    with drain_held(lab, "web", "resumed") as drain:
+        fleet.connection(SOURCE).defineXML(stored.replace("</name>", "</name><title>late</title>"))
+        command = ["virsh", "-c", fleet.uris[SOURCE], "autostart", "--disable", "web"]
+        virsh = subprocess.Popen(command)  # it waits for the move's job
+    assert virsh.wait(120) != 0
+    assert drain.wait(300) == 0
+    assert guest.states() == {"r02": "running"}
+    folder = wait_for(lambda: events(lab, "kept", "web"), 120)[0]["text"].split("/var/")[1]
+    assert "<title>late" in (lab.layout.host(SOURCE).libvirt / folder / "domain.xml").read_text()
+    assert not list(lab.layout.guests.glob(".gangway-*"))
+    lab.gangway("uncordon", "r01")
+
+    # A snapshot that changes no disk of the running domain would be left behind.
+    domain = fleet.start(SOURCE, "db")
+    wait_for(lambda: "db" in fleet.running())
+    with incoming_qemus_held(lab) as is_held:
+        drain = lab.start_drain("r01")
+        wait_for(is_held, 120)
+        memory = f"<memory snapshot='external' file='{lab.layout.guests}/db.memory'/>"
+        domain.snapshotCreateXML(f"<domainsnapshot>{memory}</domainsnapshot>")
+        wait_for(lambda: "snapshots" in plan_of(lab), 120)
+    assert drain.wait(300) == 3
+    assert fleet.running()["db"] == SOURCE and domain.snapshotNum() == 1
